@@ -1,0 +1,77 @@
+// Package call is the seam between a front end, which speaks to gateways, and
+// a backend, which gets commands chosen. A replica and an edge are both
+// backends, so every front end runs unchanged on either.
+//
+// Commands and replies cross the seam in packs, so that a pipeline of a
+// thousand commands costs one hand-over and no allocation.
+package call
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+)
+
+// Backend answers commands.
+type Backend interface {
+	// Open starts a conversation, normally one for each client connection.
+	// Ports are the unit of fairness under overload.
+	//
+	// deliver receives replies, in any order. It is never called concurrently
+	// with itself, must not block, and must not keep the pack. It may be
+	// called from inside Submit, and must not call Submit itself.
+	Open(deliver func(replies Pack)) Port
+
+	// OrdersWrites reports whether writes to one key, submitted in order on
+	// one port, take effect in that order without the caller waiting between
+	// them. Even then a caller must wait for an unanswered read or blind add
+	// before it submits a command that conflicts with it, because those may
+	// be sent again behind its back when they meet an expired key.
+	OrdersWrites() bool
+}
+
+// Port is one conversation with a backend.
+type Port interface {
+	// Submit copies the commands, which must be valid, and returns without
+	// waiting for them. Each gets exactly one reply under its tag. A command
+	// that cannot be proposed within patience is dropped with TRYAGAIN; zero
+	// asks for the backend's default. Calls on one port must not overlap.
+	Submit(commands Pack, patience time.Duration)
+
+	// Close abandons the replies that are still due. Their commands may run.
+	Close()
+}
+
+// Browser answers the questions that read one replica and may lag.
+type Browser interface {
+	// Scan returns about count keys from the cursor on. Zero starts and ends.
+	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
+	// Keys counts the stored keys.
+	Keys(ctx context.Context) (int64, error)
+	// Now is the cluster's estimate of the time.
+	Now() time.Time
+}
+
+// Pack is a run of tagged commands, or of tagged replies.
+type Pack []byte
+
+// Append adds one item.
+func (p Pack) Append(tag uint64, item []byte) Pack {
+	p = binary.AppendUvarint(p, tag)
+	p = binary.AppendUvarint(p, uint64(len(item)))
+	return append(p, item...)
+}
+
+// Next splits off the first item. ok is false if the pack is empty or cut short.
+func (p Pack) Next() (tag uint64, item []byte, rest Pack, ok bool) {
+	tag, n := binary.Uvarint(p)
+	if n <= 0 {
+		return 0, nil, p, false
+	}
+	size, m := binary.Uvarint(p[n:])
+	if m <= 0 || size > uint64(len(p)-n-m) {
+		return 0, nil, p, false
+	}
+	end := n + m + int(size)
+	return tag, p[n+m : end : end], p[end:], true
+}

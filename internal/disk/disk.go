@@ -1,0 +1,33 @@
+// Package disk is the one door to storage: a flat folder of files. The log and
+// the snapshots run unchanged on the real one and on a fake that loses
+// whatever was not synced.
+package disk
+
+import "io"
+
+// Folder is a flat set of named files. It is safe for concurrent use.
+type Folder interface {
+	// Open opens a file for reading and writing. The error for a missing file
+	// matches fs.ErrNotExist.
+	Open(name string) (File, error)
+	// Create makes an empty file, or empties the one that has the name.
+	Create(name string) (File, error)
+	// Rename replaces to, if it exists. Open files stay usable.
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the names in order.
+	List() ([]string, error)
+	// Sync makes earlier creations, renames and removals durable.
+	Sync() error
+}
+
+// File is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the contents and the size durable.
+	Sync() error
+	Size() (int64, error)
+	Truncate(size int64) error
+}

@@ -1,0 +1,85 @@
+package replica
+
+// The values of Status.Role.
+const (
+	RoleVoter      = "voter"
+	RoleCatchingUp = "catching_up"
+)
+
+// Status is a replica's view of itself and its peers at one moment. INFO, the
+// metrics, the status page and the status command are all drawn from it.
+type Status struct {
+	ID          int    `json:"id"`
+	Cluster     string `json:"cluster"`
+	Incarnation uint32 `json:"incarnation"`
+	Role        string `json:"role"`
+	Coordinator bool   `json:"coordinator"`
+	// Ready means a voter that is in touch with a majority.
+	Ready bool `json:"ready"`
+	// Base counts the extensions applied here.
+	Base uint64 `json:"base"`
+	Keys int64  `json:"keys"`
+
+	// This replica's own proposals, by how it learned them.
+	CommandsFast    uint64 `json:"commands_fast"`
+	CommandsClassic uint64 `json:"commands_classic"`
+	// CommandsApplied counts the commands of every lane.
+	CommandsApplied uint64 `json:"commands_applied"`
+	// Commands answered with TRYAGAIN, LOADING or CLUSTERDOWN; with OOM; with UNKNOWN.
+	CommandsShed    uint64 `json:"commands_shed"`
+	CommandsOOM     uint64 `json:"commands_oom"`
+	CommandsUnknown uint64 `json:"commands_unknown"`
+	Elections       uint64 `json:"elections"`
+	Syncs           uint64 `json:"syncs"`
+	// Latency counts own proposals by the time from arrival to answer. Bucket
+	// i holds those of at most LatencyBoundsMicros[i], and the last the rest.
+	Latency          [len(LatencyBoundsMicros) + 1]uint64 `json:"latency"`
+	LatencySumMicros uint64                               `json:"latency_sum_micros"`
+
+	// The newest checkpoint that is durable here.
+	CheckpointID     uint64 `json:"checkpoint_id"`
+	CheckpointDigest string `json:"checkpoint_digest"`
+	CheckpointActive bool   `json:"checkpoint_active"`
+	Checkpoints      uint64 `json:"checkpoints"`
+
+	DiskBytes    int64 `json:"disk_bytes"`
+	MaxDiskBytes int64 `json:"max_disk_bytes"`
+	// HistoryBytes is the part of the log that no durable snapshot covers.
+	HistoryBytes    int64 `json:"history_bytes"`
+	MaxHistoryBytes int64 `json:"max_history_bytes"`
+	MaxMemoryBytes  int64 `json:"max_memory_bytes"`
+	// Fullness is the share of the room for keys that is taken. At 1, new keys get OOM.
+	Fullness float64 `json:"fullness"`
+
+	CatchUp *CatchUp     `json:"catch_up,omitempty"`
+	Peers   []PeerStatus `json:"peers"`
+	HotKeys []HotKey     `json:"hot_keys,omitempty"`
+}
+
+// LatencyBoundsMicros are the upper bounds of Status.Latency's buckets.
+var LatencyBoundsMicros = [...]int64{250, 500, 1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000}
+
+// CatchUp is the progress of a replica that is not yet a voter.
+type CatchUp struct {
+	// Stage is "loading", "snapshot", "history" or "joining".
+	Stage string `json:"stage"`
+	// Done and Total count chunks for a snapshot and extensions for history.
+	Done        uint64  `json:"done"`
+	Total       uint64  `json:"total"`
+	SecondsLeft float64 `json:"seconds_left"`
+}
+
+// PeerStatus is what a replica last heard from another.
+type PeerStatus struct {
+	ID          int    `json:"id"`
+	Reachable   bool   `json:"reachable"`
+	Voter       bool   `json:"voter"`
+	Coordinator bool   `json:"coordinator"`
+	Base        uint64 `json:"base"`
+}
+
+// HotKey is a key with its estimated share of recent commands.
+type HotKey struct {
+	Key   string  `json:"key"`
+	Share float64 `json:"share"`
+}
