@@ -1,0 +1,25 @@
+# Go is the only requirement. Tests that drive another program (redis-cli,
+# Envoy, promtool, Chromium) skip when it is missing, and `make test` ends with
+# a list of what was skipped. .ci/run installs them all.
+
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
+
+.PHONY: build test lint unit clean
+
+# One static binary.
+build:
+	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/tallyhouse ./cmd/tallyhouse
+
+test: lint unit
+
+lint:
+	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...)); \
+	if [ -n "$$unformatted" ]; then echo "run gofmt -w on: $$unformatted"; exit 1; fi
+	go vet ./...
+	go tool staticcheck ./...
+
+unit:
+	@scripts/test ./...
+
+clean:
+	rm -rf bin out .tools
