@@ -1,0 +1,67 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strconv"
+)
+
+// maxKeyBytes is the store's limit on a key.
+const maxKeyBytes = 512
+
+// makeKey names the state of one limit:
+//
+//	shop:plan=free:user=ann#w60000   a window of 60,000 ms
+//	shop:plan=free:user=ann#b1000    a bucket, refilled over 1,000 ms
+//	shop:account=42                  a budget, spelled so that people can top it up
+//
+// Values come from the public, so no two descriptors may share a key: whoever
+// could forge another's key could use up their quota. Separators inside names
+// and values are therefore escaped. The suffix keeps a rule whose algorithm or
+// period was edited away from state that meant something else.
+//
+// path holds the node that each entry picked, or is nil for an override.
+func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
+	key := appendEscaped(make([]byte, 0, 96), domain)
+	for i, entry := range entries {
+		key = appendEscaped(append(key, ':'), entry.Key)
+		if path != nil && path[i].pooled {
+			key = appendEscaped(append(key, '~'), path[i].Value)
+		} else {
+			key = appendEscaped(append(key, '='), entry.Value)
+		}
+	}
+	switch rule.Algorithm {
+	case Window:
+		key = strconv.AppendInt(append(key, "#w"...), rule.Period.Milliseconds(), 10)
+	case Bucket:
+		key = strconv.AppendInt(append(key, "#b"...), rule.Period.Milliseconds(), 10)
+	}
+	return shorten(key)
+}
+
+func appendEscaped(key []byte, text string) []byte {
+	const digits = "0123456789ABCDEF"
+	for i := range len(text) {
+		switch c := text[i]; c {
+		case '%', ':', '=', '~', '#':
+			key = append(key, '%', digits[c>>4], digits[c&15])
+		default:
+			key = append(key, c)
+		}
+	}
+	return key
+}
+
+// shorten replaces the tail of a long key by a hash of the whole. The head
+// stays, because users are confined by key prefix. The hash must be
+// cryptographic, because an attacker chooses its input.
+func shorten(key []byte) []byte {
+	if len(key) <= maxKeyBytes {
+		return key
+	}
+	const mark = "#h"
+	sum := sha256.Sum256(key)
+	head := key[:maxKeyBytes-len(mark)-hex.EncodedLen(len(sum))]
+	return hex.AppendEncode(append(head, mark...), sum[:])
+}

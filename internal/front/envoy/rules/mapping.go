@@ -1,0 +1,123 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// parser reads one file. It keeps the first error and makes later reads
+// harmless, so that the code that knows the format need not check each one.
+type parser struct {
+	file  string
+	nodes int
+	err   error
+}
+
+func (p *parser) fail(line int, format string, args ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf("%s:%d: %s", p.file, line, fmt.Sprintf(format, args...))
+	}
+}
+
+// mapping is a YAML mapping whose fields remember their lines.
+type mapping struct {
+	*parser
+	line   int
+	fields map[string]yaml.Node
+}
+
+// mapping opens n, which may hold only the known fields: a misspelt one would
+// otherwise lift a limit in silence.
+func (p *parser) mapping(n *yaml.Node, known ...string) mapping {
+	m := mapping{parser: p, line: n.Line}
+	if resolve(n).Kind != yaml.MappingNode {
+		p.fail(n.Line, "expected fields such as %q", known[0]+":")
+		return m
+	}
+	if err := n.Decode(&m.fields); err != nil {
+		p.fail(n.Line, "%v", err)
+	}
+	byLine := func(a, b string) int { return cmp.Compare(m.lineOf(a), m.lineOf(b)) }
+	for _, name := range slices.SortedFunc(maps.Keys(m.fields), byLine) {
+		if !slices.Contains(known, name) {
+			m.refuse(name, "is not known here; the fields are %s", strings.Join(known, ", "))
+		}
+	}
+	return m
+}
+
+func resolve(n *yaml.Node) *yaml.Node {
+	if n.Kind == yaml.AliasNode {
+		return n.Alias
+	}
+	return n
+}
+
+// get returns nil if the field is missing or blank.
+func (m mapping) get(name string) *yaml.Node {
+	n, ok := m.fields[name]
+	if !ok || n.ShortTag() == "!!null" {
+		return nil
+	}
+	return &n
+}
+
+func (m mapping) has(name string) bool { return m.get(name) != nil }
+
+func (m mapping) lineOf(name string) int {
+	if n, ok := m.fields[name]; ok {
+		return n.Line
+	}
+	return m.line
+}
+
+// refuse blames a field, or the mapping that lacks it.
+func (m mapping) refuse(name, format string, args ...any) {
+	m.fail(m.lineOf(name), "%s %s", name, fmt.Sprintf(format, args...))
+}
+
+// forbid refuses whichever of the fields are present.
+func (m mapping) forbid(where string, names ...string) {
+	for _, name := range names {
+		if m.has(name) {
+			m.refuse(name, "has no meaning in %s", where)
+		}
+	}
+}
+
+func field[T any](m mapping, name, want string) (value T) {
+	if n := m.get(name); n != nil && n.Decode(&value) != nil {
+		m.refuse(name, "must be %s", want)
+	}
+	return value
+}
+
+func (m mapping) text(name string) string { return field[string](m, name, "text") }
+
+func (m mapping) flag(name string) bool { return field[bool](m, name, "true or false") }
+
+func (m mapping) count(name string) uint32 {
+	const want = "a whole number from 0 to 4294967295"
+	// The decoder would cut 0.5 down to 0, which blocks everything.
+	if n := m.get(name); n != nil && n.ShortTag() != "!!int" {
+		m.refuse(name, "must be %s", want)
+	}
+	return field[uint32](m, name, want)
+}
+
+func (m mapping) list(name string) []*yaml.Node {
+	n := m.get(name)
+	if n == nil {
+		return nil
+	}
+	if n = resolve(n); n.Kind != yaml.SequenceNode {
+		m.refuse(name, "must be a list")
+		return nil
+	}
+	return n.Content
+}

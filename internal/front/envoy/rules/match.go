@@ -1,0 +1,98 @@
+package rules
+
+import "strings"
+
+// Match is a rule applied to one descriptor.
+type Match struct {
+	Rule *Rule
+	// Key holds the state of the limit.
+	Key []byte
+	// Label names the rule in metrics. Detail is the same with those of the
+	// request's values that the rule asks to show, so callers must bound how
+	// many different ones they keep.
+	Label, Detail string
+}
+
+// Match finds the rule for a descriptor.
+func (d *Domain) Match(entries []Entry) (Match, bool) {
+	var room [8]*node
+	path := room[:0]
+	at := &d.root
+	for _, entry := range entries {
+		if at = at.child(entry); at == nil {
+			return Match{}, false
+		}
+		path = append(path, at)
+	}
+	if at.rule == nil {
+		return Match{}, false
+	}
+	match := Match{Rule: at.rule, Key: makeKey(d.Name, entries, path, at.rule)}
+	match.Label, match.Detail = labels(entries, path)
+	return match, true
+}
+
+// Override applies a rule that came with the descriptor, and ignores the tree.
+func (d *Domain) Override(entries []Entry, rule *Rule) Match {
+	const label = "(override)"
+	return Match{Rule: rule, Key: makeKey(d.Name, entries, nil, rule), Label: label, Detail: label}
+}
+
+func (n *node) child(entry Entry) *node {
+	if exact := n.children[entry]; exact != nil && entry.Value != "" {
+		return exact
+	}
+	for _, pattern := range n.patterns {
+		if pattern.Key == entry.Key && fits(pattern.Value, entry.Value) {
+			return pattern
+		}
+	}
+	return n.children[Entry{Key: entry.Key}]
+}
+
+// fits reports whether value matches a pattern with at least one star, where a
+// star stands for any text. Taking each literal part as early as possible is
+// never wrong, so a hostile value cannot cause backtracking.
+func fits(pattern, value string) bool {
+	part, pattern, _ := strings.Cut(pattern, "*")
+	value, ok := strings.CutPrefix(value, part)
+	for ok {
+		var more bool
+		if part, pattern, more = strings.Cut(pattern, "*"); !more {
+			return strings.HasSuffix(value, part)
+		}
+		_, value, ok = strings.Cut(value, part)
+	}
+	return false
+}
+
+// labels spells a path as envoyproxy/ratelimit does in its statistics, such as
+// "plan_free.user", so that dashboards are easy to port.
+func labels(entries []Entry, path []*node) (label, detail string) {
+	last := path[len(path)-1]
+	var plainRoom, detailedRoom [128]byte
+	plain, detailed := plainRoom[:0], detailedRoom[:0]
+	for i, n := range path {
+		plain = appendLabel(plain, n.Entry)
+		if (n.labelled || last.detailed) && !n.pooled {
+			detailed = appendLabel(detailed, entries[i])
+		} else {
+			detailed = appendLabel(detailed, n.Entry)
+		}
+	}
+	if label = string(plain); label == string(detailed) {
+		return label, label
+	}
+	return label, string(detailed)
+}
+
+func appendLabel(label []byte, entry Entry) []byte {
+	if len(label) > 0 {
+		label = append(label, '.')
+	}
+	label = append(label, entry.Key...)
+	if entry.Value != "" {
+		label = append(append(label, '_'), entry.Value...)
+	}
+	return label
+}

@@ -1,0 +1,103 @@
+// Package rules reads rate limit rules and finds the one that governs a
+// descriptor. The files are those of envoyproxy/ratelimit, with a few more
+// fields that a rule may choose to use.
+//
+// Envoy describes a request as a domain and some descriptors. A descriptor is
+// a path of entries, such as (plan=free, user=ann). The rules of a domain form
+// a tree, and each entry picks one child: by exact value, else by the first
+// pattern that fits, else by the bare key. The rule on the node where the path
+// ends applies. A dead end is final, even if another child would have led on.
+//
+// Nothing here counts anything. A [Match] names a rule and the key that holds
+// its state; package envoy turns matches into commands.
+package rules
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/structpb"
+)
+
+// Algorithm says what a rule's key holds.
+type Algorithm uint8
+
+// The algorithms. Only Window exists in envoyproxy/ratelimit.
+const (
+	Window Algorithm = iota // a fixed window, aligned to the Unix epoch
+	Bucket                  // a token bucket
+	Budget                  // a counter that an operator tops up
+)
+
+// Charge says whether a refused request still costs something.
+type Charge uint8
+
+const (
+	// Always counts every hit, as envoyproxy/ratelimit does. Usage reported
+	// after a response needs it: that call looks like any other, but the usage
+	// is real whatever we answer.
+	Always Charge = iota
+	// Admitted counts a request only if every limit on it had room.
+	Admitted
+)
+
+// Rule is one limit. It never changes once loaded.
+type Rule struct {
+	Name      string
+	Replaces  []string // names of rules that lapse on a request that matches this one
+	Unlimited bool     // if set, the next five fields are unused
+
+	Algorithm Algorithm
+	Charge    Charge
+	Limit     uint32        // hits a period; unused by a budget
+	Period    time.Duration // whole milliseconds; unused by a budget
+	Burst     uint32        // a bucket's size
+
+	Shadow   bool             // counts, but never refuses
+	Quota    bool             // refuses only if every such rule on the request is exhausted
+	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
+}
+
+// Set is the rules of all domains. It never changes once loaded.
+type Set struct {
+	domains map[string]*Domain
+}
+
+// Domain returns nil if no file names it.
+func (s *Set) Domain(name string) *Domain { return s.domains[name] }
+
+// Domain is the rules that share one name in Envoy's filter configuration.
+type Domain struct {
+	Name string
+	// Headers asks Envoy to add RateLimit-* headers to its response.
+	Headers bool
+	root    node
+}
+
+// Entry is one step of a descriptor.
+type Entry struct{ Key, Value string }
+
+// node is a place in a domain's tree.
+type node struct {
+	Entry          // Value is empty for a bare key, and may be a pattern
+	rule     *Rule // nil if descriptors that end here are not limited
+	pooled   bool  // all values that fit the pattern share one key
+	detailed bool  // metrics show the value at every level of a path that ends here
+	labelled bool  // metrics show the value at this level
+
+	children map[Entry]*node
+	patterns []*node // the children whose value holds a star, in file order
+}
+
+// Units are the periods that have a name. Months and years have fixed lengths,
+// so that every window is a whole number of periods from the epoch.
+var Units = map[string]time.Duration{
+	"SECOND": time.Second,
+	"MINUTE": time.Minute,
+	"HOUR":   time.Hour,
+	"DAY":    day,
+	"WEEK":   7 * day,
+	"MONTH":  30 * day,
+	"YEAR":   365 * day,
+}
+
+const day = 24 * time.Hour
