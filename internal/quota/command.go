@@ -1,0 +1,207 @@
+package quota
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+)
+
+// Time is nanoseconds since the Unix epoch.
+type Time int64
+
+// Command is an encoded command. Every form delimits itself:
+//
+//	op:       kind, key, the kind's fields
+//	group:    kind, count, that many commands
+//	once:     kind, id, ttl, command
+//	numbered: kind, session, number, number-acked, command
+//
+// Only Validate, Kind and Op may be called on bytes that have not been validated.
+type Command []byte
+
+// The first byte of a command holds its kind and two bits.
+const (
+	kindMask  = 0x3f
+	flagsBit  = 0x40 // the op has Flags
+	strictBit = 0x80 // only on the outermost form
+)
+
+// Limits that Validate enforces.
+const (
+	MaxCommandBytes = 64 << 10
+	MaxKeyBytes     = 512     // also for the names of holds and TH.ONCE ids
+	MaxChecks       = 64      // in one TH.ALL
+	MaxOps          = 1024    // in one command, however they are grouped
+	MaxUnacked      = 1 << 16 // how far a session's numbers may run beyond acked
+
+	// MaxPeriodMs, a century, bounds periods, the life of holds and ids, and the
+	// time that a bucket takes to fill.
+	MaxPeriodMs = 100 * 366 * 24 * 3600 * 1000
+)
+
+// AppendGroup starts a group. The caller then appends exactly that many parts.
+func AppendGroup(dst []byte, kind Kind, parts int) Command {
+	return binary.AppendUvarint(append(dst, byte(kind)), uint64(parts))
+}
+
+// AppendOnce starts a TH.ONCE. The caller then appends the command to run.
+func AppendOnce(dst, id []byte, ttlMs int64) Command {
+	return binary.AppendVarint(appendBytes(append(dst, byte(KindOnce)), id), ttlMs)
+}
+
+// SessionID names a client session: its birth time, then six random bytes.
+type SessionID [12]byte
+
+// NewSessionID makes an id from the time and the low 48 bits of random.
+func NewSessionID(birth Time, random uint64) SessionID {
+	var id SessionID
+	ms := uint64(birth / millisecond)
+	binary.BigEndian.PutUint64(id[:8], ms<<16|random>>32&0xffff)
+	binary.BigEndian.PutUint32(id[8:], uint32(random))
+	return id
+}
+
+// Birth is when the session began, to the millisecond.
+func (id SessionID) Birth() Time {
+	return Time(0).plusMs(int64(binary.BigEndian.Uint64(id[:8]) >> 16))
+}
+
+// MaxNumberingBytes is the most that AppendNumbered adds to a command.
+// MaxCommandBytes includes it: a command without a number must leave room.
+const MaxNumberingBytes = 1 + len(SessionID{}) + binary.MaxVarintLen64 + 3
+
+// AppendNumbered appends cmd as the given number of a session, so that it runs
+// at most once however often it is sent. Numbers start at 1. The client
+// promises that it has an answer for, or has given up on, every number up to
+// acked, and keeps acked < number <= acked+MaxUnacked.
+//
+// A read is harmless to repeat and must store nothing, so it is appended as it is.
+func AppendNumbered(dst []byte, cmd Command, session SessionID, number, acked uint64) Command {
+	if cmd.IsRead() {
+		return append(dst, cmd...)
+	}
+	dst = append(append(dst, byte(KindNumbered)|cmd[0]&strictBit), session[:]...)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, number), number-acked)
+	return append(append(dst, cmd[0]&^strictBit), cmd[1:]...)
+}
+
+// Numbering is what AppendNumbered puts before a command.
+type Numbering struct {
+	Session       SessionID
+	Number, Acked uint64
+}
+
+// Numbering splits off the command's number. Without one, inner is c and ok is false.
+func (c Command) Numbering() (n Numbering, inner Command, ok bool) {
+	if c.Kind() != KindNumbered {
+		return n, c, false
+	}
+	r := reader{data: c}
+	r.numbering(&n)
+	return n, r.rest(), true
+}
+
+// Kind is that of the outermost form.
+func (c Command) Kind() Kind {
+	if len(c) == 0 {
+		return 0
+	}
+	return Kind(c[0] & kindMask)
+}
+
+// Op decodes a command that is a single op, numbered or not.
+func (c Command) Op() (op Op, ok bool) {
+	r := c.body()
+	if !r.kind().IsOp() {
+		return op, false
+	}
+	r.op(&op)
+	return op, !r.broken
+}
+
+// Ops yields every op in the command, in order, however it is grouped.
+func (c Command) Ops() iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		var op Op
+		for r := c.body(); r.nextOp(&op) && yield(op); {
+		}
+	}
+}
+
+// Strict returns a copy that conflicts as a write and never answers Again.
+func (c Command) Strict() Command {
+	c = slices.Clone(c)
+	c[0] |= strictBit
+	return c
+}
+
+// IsStrict reports whether c came from Strict.
+func (c Command) IsStrict() bool { return c[0]&strictBit != 0 }
+
+// String describes the command for logs and failing tests.
+func (c Command) String() string {
+	if err := c.Validate(); err != nil {
+		return fmt.Sprintf("invalid(%x)", []byte(c))
+	}
+	var words []string
+	if c.IsStrict() {
+		words = append(words, "strict")
+	}
+	n, inner, numbered := c.Numbering()
+	if numbered {
+		words = append(words, fmt.Sprintf("%x#%d/%d", n.Session, n.Number, n.Acked))
+	}
+	if !inner.Kind().IsOp() {
+		words = append(words, inner.Kind().String())
+	}
+	for op := range c.Ops() {
+		words = append(words, fmt.Sprintf("%v(%q %q n=%d rate=%d/%d burst=%d ttl=%d flags=%#x)",
+			op.Kind, op.Key, op.Hold, op.N, op.Limit, op.PeriodMs, op.Burst, op.TTLMs, op.Flags))
+	}
+	return strings.Join(words, " ")
+}
+
+// body returns a reader that stands after the numbering, if there is any.
+func (c Command) body() reader {
+	r := reader{data: c}
+	if c.Kind() == KindNumbered {
+		r.take(1 + uint64(len(SessionID{})))
+		r.uvarint()
+		r.uvarint()
+	}
+	return r
+}
+
+func (r *reader) numbering(n *Numbering) {
+	r.byte()
+	copy(n.Session[:], r.take(uint64(len(n.Session))))
+	n.Number = r.uvarint()
+	n.Acked = n.Number - r.uvarint()
+}
+
+func (r *reader) group() (kind Kind, parts int) {
+	return Kind(r.byte() & kindMask), int(min(r.uvarint(), MaxOps+1))
+}
+
+func (r *reader) once() (id []byte, ttlMs int64) {
+	r.byte()
+	return r.bytes(), r.varint()
+}
+
+// nextOp decodes the next op, passing over the heads of groups and TH.ONCE.
+func (r *reader) nextOp(op *Op) bool {
+	for !r.done() {
+		switch kind := r.kind(); {
+		case kind == KindOnce:
+			r.once()
+		case kind.IsGroup():
+			r.group()
+		default:
+			r.op(op)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,104 @@
+package quota
+
+import "bytes"
+
+// Mode is how a command uses a key.
+type Mode uint8
+
+const (
+	ModeRead  Mode = iota // commutes with other reads
+	ModeAdd               // commutes with other adds
+	ModeWrite             // commutes with nothing on the same key
+)
+
+// Conflicts reports whether two uses of one key must be ordered.
+func (m Mode) Conflicts(other Mode) bool { return m != other || m == ModeWrite }
+
+// Touch is one use of a key.
+type Touch struct {
+	Key  []byte // points into the command
+	Mode Mode
+	// Once marks a TH.ONCE id. Ids and keys are separate name spaces; mixing
+	// them up when looking for conflicts is safe, and only orders too much.
+	Once bool
+}
+
+// Touches appends what the command uses. All touches of one command have the
+// same mode. A key that the command names twice is listed twice.
+func (c Command) Touches(dst []Touch) []Touch {
+	r := c.body()
+	mode := r.mode()
+	if c.IsStrict() {
+		mode = ModeWrite
+	}
+	if r.kind().IsOp() {
+		r.at++
+		return append(dst, Touch{Key: r.bytes(), Mode: mode})
+	}
+	for !r.done() {
+		switch kind := r.kind(); {
+		case kind == KindOnce:
+			id, _ := r.once()
+			dst = append(dst, Touch{Key: id, Mode: mode, Once: true})
+		case kind.IsGroup():
+			r.group()
+		default:
+			var op Op
+			r.op(&op)
+			dst = append(dst, Touch{Key: op.Key, Mode: mode})
+		}
+	}
+	return dst
+}
+
+// Mode is how the command uses each of its keys.
+func (c Command) Mode() Mode {
+	if c.IsStrict() {
+		return ModeWrite
+	}
+	r := c.body()
+	return r.mode()
+}
+
+// IsRead reports whether the command is a read, or the Strict copy of one.
+func (c Command) IsRead() bool {
+	r := c.body()
+	return r.mode() == ModeRead
+}
+
+// mode is that of the command that comes next, which must be the last.
+//
+// Looking at a bucket or window is a write: the answer moves with time, so
+// the key must remember that time, or a later command could contradict it.
+func (r *reader) mode() Mode {
+	switch kind := r.kind(); {
+	case kind == KindDebit:
+		if endsInZero(r.data) {
+			return ModeRead
+		}
+	case kind.IsOp():
+		return shapes[kind].mode
+	case kind == KindMGet, kind == KindMExists:
+		return ModeRead
+	}
+	return ModeWrite
+}
+
+// endsInZero reports whether a debit's amount, its last field, is zero,
+// without decoding what comes before. A number ends in a zero byte only if it
+// is zero or padded, and Validate refuses padding.
+func endsInZero(debit []byte) bool { return debit[len(debit)-1] == 0 }
+
+// Conflicts reports whether the order of two commands can matter.
+func Conflicts(a, b Command) bool {
+	var spaceA, spaceB [4]Touch
+	touchesB := b.Touches(spaceB[:0])
+	for _, x := range a.Touches(spaceA[:0]) {
+		for _, y := range touchesB {
+			if x.Mode.Conflicts(y.Mode) && x.Once == y.Once && bytes.Equal(x.Key, y.Key) {
+				return true
+			}
+		}
+	}
+	return false
+}

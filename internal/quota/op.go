@@ -1,0 +1,194 @@
+package quota
+
+import "encoding/binary"
+
+// Kind says what a command does. The values are part of the disk format.
+type Kind uint8
+
+// The kinds of Op, each with the fields that it uses besides Key.
+const (
+	KindAdd      Kind = iota + 1 // TH.ADD: N
+	KindDebit                    // TH.DEBIT: N; FlagForce or FlagRefund
+	KindTake                     // TH.TAKE: N, Limit, PeriodMs, Burst (0 means Limit); FlagForce or FlagRefund
+	KindWindow                   // TH.WINDOW: N, Limit, PeriodMs; FlagForce or FlagRefund
+	KindReserve                  // TH.RESERVE: Hold, N, TTLMs
+	KindSettle                   // TH.SETTLE: Hold, N
+	KindThrottle                 // CL.THROTTLE: Burst (max_burst), Limit (count), PeriodMs, N (quantity)
+	KindGet                      // GET
+	KindSet                      // SET, SETEX, PSETEX: N, TTLMs (0 means none); FlagNX, FlagXX, FlagGet, FlagKeepTTL, FlagAt
+	KindSetNX                    // SETNX: N
+	KindGetDel                   // GETDEL
+	KindDel                      // DEL, UNLINK
+	KindExists                   // EXISTS
+	KindType                     // TYPE
+	KindIncrBy                   // INCR, INCRBY, DECR, DECRBY: N
+	KindExpire                   // EXPIRE and its variants: TTLMs; FlagNX, FlagXX, FlagGT, FlagLT, FlagAt
+	KindTTL                      // TTL
+	KindPTTL                     // PTTL
+	KindPersist                  // PERSIST
+	opKindsEnd
+)
+
+// The kinds of group, each with the parts that it takes.
+const (
+	KindAll     Kind = iota + 32 // TH.ALL: KindDebit, KindTake, KindWindow, KindReserve
+	KindMGet                     // MGET: KindGet
+	KindMSet                     // MSET: KindSet without options
+	KindMDel                     // DEL of several keys: KindDel
+	KindMExists                  // EXISTS of several keys: KindExists
+	KindMulti                    // MULTI..EXEC: any command but KindMulti and KindNumbered
+)
+
+// The kinds of prefix, which wrap one command.
+const (
+	KindOnce     Kind = iota + 48 // TH.ONCE
+	KindNumbered                  // a command of a client session
+)
+
+// IsOp reports whether k is the kind of a single Op.
+func (k Kind) IsOp() bool { return k >= KindAdd && k < opKindsEnd }
+
+// IsGroup reports whether k is the kind of a group.
+func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindMulti }
+
+// Flags are an Op's options.
+type Flags uint16
+
+const (
+	// FlagForce charges even when there is no room; the reply still says
+	// whether there was. In TH.ALL the check is charged whatever the verdict.
+	FlagForce Flags = 1 << iota
+	// FlagRefund gives N back, and is always granted. A window or bucket stops
+	// at nothing used. In TH.ALL it takes effect whatever the verdict.
+	FlagRefund
+	FlagNX      // only if there is no key (SET) or no expiry (EXPIRE)
+	FlagXX      // only if there is one
+	FlagAt      // TTLMs is a Unix time, not a duration
+	FlagGet     // reply with the old value
+	FlagKeepTTL // keep the key's expiry
+	FlagGT      // only if the new expiry is later
+	FlagLT      // only if the new expiry is sooner
+)
+
+// Op is one operation on one key. Fields that its Kind does not use are ignored.
+type Op struct {
+	Kind     Kind
+	Flags    Flags
+	Key      []byte
+	Hold     []byte
+	N        int64
+	Limit    int64
+	PeriodMs int64
+	Burst    int64
+	TTLMs    int64
+}
+
+// fields says which of an Op's fields are encoded.
+type fields uint8
+
+const (
+	hasHold fields = 1 << iota
+	hasN
+	hasRate // Limit and PeriodMs
+	hasBurst
+	hasTTL
+)
+
+// shapes describes each kind of Op.
+var shapes = [kindMask + 1]struct {
+	name   string
+	fields fields
+	flags  Flags // the options allowed
+	mode   Mode
+	access Access
+}{
+	KindAdd:      {"th.add", hasN, 0, ModeAdd, AccessSpend},
+	KindDebit:    {"th.debit", hasN, FlagForce | FlagRefund, ModeWrite, AccessSpend},
+	KindTake:     {"th.take", hasN | hasRate | hasBurst, FlagForce | FlagRefund, ModeWrite, AccessSpend},
+	KindWindow:   {"th.window", hasN | hasRate, FlagForce | FlagRefund, ModeWrite, AccessSpend},
+	KindReserve:  {"th.reserve", hasHold | hasN | hasTTL, 0, ModeWrite, AccessSpend},
+	KindSettle:   {"th.settle", hasHold | hasN, 0, ModeWrite, AccessSpend},
+	KindThrottle: {"cl.throttle", hasN | hasRate | hasBurst, 0, ModeWrite, AccessSpend},
+	KindGet:      {"get", 0, 0, ModeRead, AccessRead},
+	KindSet:      {"set", hasN | hasTTL, FlagNX | FlagXX | FlagGet | FlagKeepTTL | FlagAt, ModeWrite, AccessAdmin},
+	KindSetNX:    {"setnx", hasN, 0, ModeWrite, AccessAdmin},
+	KindGetDel:   {"getdel", 0, 0, ModeWrite, AccessAdmin},
+	KindDel:      {"del", 0, 0, ModeWrite, AccessAdmin},
+	KindExists:   {"exists", 0, 0, ModeRead, AccessRead},
+	KindType:     {"type", 0, 0, ModeRead, AccessRead},
+	KindIncrBy:   {"incrby", hasN, 0, ModeWrite, AccessSpend},
+	KindExpire:   {"expire", hasTTL, FlagNX | FlagXX | FlagGT | FlagLT | FlagAt, ModeWrite, AccessAdmin},
+	KindTTL:      {"ttl", 0, 0, ModeRead, AccessRead},
+	KindPTTL:     {"pttl", 0, 0, ModeRead, AccessRead},
+	KindPersist:  {"persist", 0, 0, ModeWrite, AccessAdmin},
+	KindAll:      {name: "th.all"},
+	KindMGet:     {name: "mget"},
+	KindMSet:     {name: "mset"},
+	KindMDel:     {name: "del"},
+	KindMExists:  {name: "exists"},
+	KindMulti:    {name: "multi"},
+	KindOnce:     {name: "th.once"},
+	KindNumbered: {name: "numbered"},
+}
+
+// String is the command's name in lower case.
+func (k Kind) String() string {
+	if k > kindMask || shapes[k].name == "" {
+		return "unknown"
+	}
+	return shapes[k].name
+}
+
+// Append encodes the op, as a whole command or as the next part of a group.
+func (op Op) Append(dst []byte) Command {
+	first, has := byte(op.Kind&kindMask), shapes[op.Kind&kindMask].fields
+	if op.Flags != 0 {
+		first |= flagsBit
+	}
+	dst = appendBytes(append(dst, first), op.Key)
+	if op.Flags != 0 {
+		dst = binary.AppendUvarint(dst, uint64(op.Flags))
+	}
+	if has&hasHold != 0 {
+		dst = appendBytes(dst, op.Hold)
+	}
+	if has&hasN != 0 {
+		dst = binary.AppendVarint(dst, op.N)
+	}
+	if has&hasRate != 0 {
+		dst = binary.AppendVarint(binary.AppendVarint(dst, op.Limit), op.PeriodMs)
+	}
+	if has&hasBurst != 0 {
+		dst = binary.AppendVarint(dst, op.Burst)
+	}
+	if has&hasTTL != 0 {
+		dst = binary.AppendVarint(dst, op.TTLMs)
+	}
+	return dst
+}
+
+// op decodes the Op that comes next.
+func (r *reader) op(op *Op) {
+	first := r.byte()
+	*op = Op{}
+	op.Kind, op.Key = Kind(first&kindMask), r.bytes()
+	has := shapes[first&kindMask].fields
+	if first&flagsBit != 0 {
+		op.Flags = Flags(min(r.uvarint(), 1<<16-1))
+	}
+	if has&hasHold != 0 {
+		op.Hold = r.bytes()
+	}
+	if has&hasN != 0 {
+		op.N = r.varint()
+	}
+	if has&hasRate != 0 {
+		op.Limit, op.PeriodMs = r.varint(), r.varint()
+	}
+	if has&hasBurst != 0 {
+		op.Burst = r.varint()
+	}
+	if has&hasTTL != 0 {
+		op.TTLMs = r.varint()
+	}
+}

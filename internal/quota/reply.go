@@ -1,0 +1,210 @@
+package quota
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Reply is one encoded value: a Type, then its contents. An array's head is
+// followed by its elements.
+type Reply []byte
+
+// Type says what a Value is. The values are part of the disk format.
+type Type uint8
+
+const (
+	TypeStatus Type = iota + 1
+	TypeNil
+	TypeInt
+	TypeBulk
+	TypeArray
+	TypeError
+	// TypeAgain never reaches a client: see [Reply.IsAgain].
+	TypeAgain
+)
+
+// Code classifies an error. The values are part of the disk format.
+type Code uint8
+
+const (
+	CodeErr Code = iota + 1
+	CodeWrongType
+	CodeNoAuth
+	CodeNoPerm
+	CodeTryAgain
+	CodeLoading
+	CodeClusterDown
+	CodeOOM
+	CodeUnknown
+	// CodeSessionExpired refuses a numbered command whose session has ended or
+	// whose number was acknowledged. This copy did not run and no later one
+	// will, but an earlier one may have, so its prefix is UNKNOWN.
+	CodeSessionExpired
+	codesEnd
+)
+
+var prefixes = [codesEnd]string{
+	"ERR", "ERR", "WRONGTYPE", "NOAUTH", "NOPERM", "TRYAGAIN", "LOADING", "CLUSTERDOWN", "OOM", "UNKNOWN", "UNKNOWN",
+}
+
+// String is the prefix that a Redis client sees.
+func (c Code) String() string {
+	if c >= codesEnd {
+		c = CodeErr
+	}
+	return prefixes[c]
+}
+
+// AppendOK appends the status OK.
+func AppendOK(dst []byte) Reply { return append(dst, byte(TypeStatus), 2, 'O', 'K') }
+
+// AppendStatus appends a simple string.
+func AppendStatus(dst []byte, text string) Reply {
+	return appendBytes(append(dst, byte(TypeStatus)), text)
+}
+
+// AppendNil appends the missing value.
+func AppendNil(dst []byte) Reply { return append(dst, byte(TypeNil)) }
+
+// AppendInt appends an integer.
+func AppendInt(dst []byte, n int64) Reply { return binary.AppendVarint(append(dst, byte(TypeInt)), n) }
+
+// AppendBulk appends a byte string.
+func AppendBulk(dst, b []byte) Reply { return appendBytes(append(dst, byte(TypeBulk)), b) }
+
+// AppendArray starts an array. The caller then appends that many elements.
+func AppendArray(dst []byte, elements int) Reply {
+	return binary.AppendUvarint(append(dst, byte(TypeArray)), uint64(elements))
+}
+
+// AppendInts appends a whole array of integers.
+func AppendInts(dst []byte, ints ...int64) Reply {
+	dst = AppendArray(dst, len(ints))
+	for _, n := range ints {
+		dst = AppendInt(dst, n)
+	}
+	return dst
+}
+
+// AppendError appends an error. The text leaves out the code's prefix.
+func AppendError(dst []byte, code Code, text string) Reply {
+	return appendBytes(append(dst, byte(TypeError), byte(code)), text)
+}
+
+// AppendAgain appends the reply that IsAgain recognises.
+func AppendAgain(dst []byte) Reply { return append(dst, byte(TypeAgain)) }
+
+// IsAgain reports that a read or add met a deadline and did nothing. Its
+// proposer must send it again, Strict, under the same number.
+func (r Reply) IsAgain() bool { return len(r) > 0 && Type(r[0]) == TypeAgain }
+
+// Code is that of the error that r is, or zero if it is none.
+func (r Reply) Code() Code {
+	if len(r) < 2 || Type(r[0]) != TypeError {
+		return 0
+	}
+	return Code(r[1])
+}
+
+// Value is a decoded value, or the head of an array.
+type Value struct {
+	Type  Type
+	Code  Code   // of an error
+	Int   int64  // an integer, or the number of elements that follow
+	Bytes []byte // a status, a bulk, or an error's text; points into the reply
+}
+
+// Next splits off the first value. It is safe on any bytes: ok is false if
+// they are empty or malformed.
+func (r Reply) Next() (v Value, rest Reply, ok bool) {
+	in := reader{data: r}
+	switch v.Type = Type(in.byte()); v.Type {
+	case TypeNil, TypeAgain:
+	case TypeStatus, TypeBulk:
+		v.Bytes = in.bytes()
+	case TypeInt:
+		v.Int = in.varint()
+	case TypeArray:
+		elements := in.uvarint()
+		if elements > uint64(len(in.rest())) {
+			in.fail()
+		}
+		v.Int = int64(elements)
+	case TypeError:
+		v.Code, v.Bytes = Code(in.byte()), in.bytes()
+	default:
+		in.fail()
+	}
+	if in.broken {
+		return Value{}, nil, false
+	}
+	return v, in.rest(), true
+}
+
+// Split splits off the first value together with its elements, if it has any.
+func (r Reply) Split() (first, rest Reply, ok bool) {
+	rest = r
+	for due := int64(1); due > 0; due-- {
+		var v Value
+		if v, rest, ok = rest.Next(); !ok {
+			return nil, nil, false
+		}
+		if v.Type == TypeArray {
+			due += v.Int
+		}
+	}
+	return r[:len(r)-len(rest)], rest, true
+}
+
+// Valid reports whether r is exactly one well-formed value.
+func (r Reply) Valid() bool {
+	_, rest, ok := r.Split()
+	return ok && len(rest) == 0
+}
+
+// Ints appends the elements of a flat array of integers. ok is false for any other reply.
+func (r Reply) Ints(dst []int64) (ints []int64, ok bool) {
+	head, rest, ok := r.Next()
+	if !ok || head.Type != TypeArray {
+		return dst, false
+	}
+	for range head.Int {
+		var v Value
+		if v, rest, ok = rest.Next(); !ok || v.Type != TypeInt {
+			return dst, false
+		}
+		dst = append(dst, v.Int)
+	}
+	return dst, true
+}
+
+// String prints a reply as OK, nil, 7, "7", [1 7], ERR text, or again.
+func (r Reply) String() string {
+	if !r.Valid() {
+		return fmt.Sprintf("invalid(%x)", []byte(r))
+	}
+	v, rest, _ := r.Next()
+	switch v.Type {
+	case TypeStatus:
+		return string(v.Bytes)
+	case TypeNil:
+		return "nil"
+	case TypeInt:
+		return strconv.FormatInt(v.Int, 10)
+	case TypeBulk:
+		return strconv.Quote(string(v.Bytes))
+	case TypeError:
+		return v.Code.String() + " " + string(v.Bytes)
+	case TypeAgain:
+		return "again"
+	}
+	elements := make([]string, v.Int)
+	for i := range elements {
+		var element Reply
+		element, rest, _ = rest.Split()
+		elements[i] = element.String()
+	}
+	return "[" + strings.Join(elements, " ") + "]"
+}

@@ -1,0 +1,245 @@
+package quota
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+)
+
+// maxRelativeTTLMs keeps now+ttl inside 64 bits at any time.
+const maxRelativeTTLMs = 1<<63 - 1 - int64(never/millisecond)
+
+var (
+	errMalformed = errors.New("malformed command")
+	errTooLong   = fmt.Errorf("command is longer than %d bytes", MaxCommandBytes-MaxNumberingBytes)
+	errTooMany   = fmt.Errorf("a command may hold at most %d operations", MaxOps)
+	errKey       = fmt.Errorf("a key must be 1 to %d bytes long", MaxKeyBytes)
+	errHold      = fmt.Errorf("a hold's name must be 1 to %d bytes long", MaxKeyBytes)
+	errID        = fmt.Errorf("a TH.ONCE id must be 1 to %d bytes long", MaxKeyBytes)
+	errChecks    = fmt.Errorf("TH.ALL takes 1 to %d checks", MaxChecks)
+	errOnceMGet  = fmt.Errorf("TH.ONCE can remember an MGET of at most %d keys", MaxChecks)
+	errPeriod    = fmt.Errorf("the period must be 1 to %d ms", int64(MaxPeriodMs))
+	errTTL       = fmt.Errorf("ttl_ms must be 1 to %d", int64(MaxPeriodMs))
+	errNumber    = fmt.Errorf("a session's number must be 1 to %d beyond the one acknowledged", MaxUnacked)
+	errCost      = errors.New("the amount must not be negative")
+	errLimit     = errors.New("the limit must not be negative")
+	errRate      = errors.New("the limit must be at least 1")
+	errBurst     = errors.New("the burst must not be negative")
+	errSlowFill  = errors.New("the bucket would take more than a century to fill: lower the burst or raise the rate")
+	errTooFast   = errors.New("the rate must be at most one token a nanosecond")
+	errSyntax    = errors.New("syntax error")
+	errExpireNX  = errors.New("NX and XX, GT or LT options at the same time are not compatible")
+	errExpireGT  = errors.New("GT and LT options at the same time are not compatible")
+)
+
+// Validate accepts exactly the byte strings that a Machine can apply. The
+// error's text is for the client, to follow the prefix ERR.
+func (c Command) Validate() error {
+	v := validator{reader: reader{data: c}}
+	numbered := c.Kind() == KindNumbered
+	if numbered {
+		var n Numbering
+		v.numbering(&n)
+		if c[0]&flagsBit != 0 || v.broken {
+			return errMalformed
+		}
+		if n.Acked >= n.Number || n.Number-n.Acked > MaxUnacked {
+			return errNumber
+		}
+	}
+	if len(c) > MaxCommandBytes || len(v.rest()) > MaxCommandBytes-MaxNumberingBytes {
+		return errTooLong
+	}
+	err := v.command(0)
+	if v.broken || err == nil && (!v.done() || numbered && c.IsRead()) {
+		return errMalformed
+	}
+	return err
+}
+
+type validator struct {
+	reader
+	ops int
+}
+
+// command checks the next command, which is a part of parent if that is not zero.
+func (v *validator) command(parent Kind) error {
+	kind := v.kind()
+	if !kind.IsOp() && !kind.IsGroup() && kind != KindOnce {
+		return errMalformed
+	}
+	if first := v.data[v.at]; v.at > 0 && first&strictBit != 0 || !kind.IsOp() && first&flagsBit != 0 {
+		return errMalformed
+	}
+	if !mayHold(parent, kind) {
+		return fmt.Errorf("'%v' is not allowed inside '%v'", kind, parent)
+	}
+	switch {
+	case kind == KindOnce:
+		return v.onceCommand()
+	case kind.IsGroup():
+		return v.groupCommand(parent)
+	}
+	var op Op
+	v.op(&op)
+	if v.ops++; v.ops > MaxOps {
+		return errTooMany
+	}
+	if parent == KindMSet && (op.Flags != 0 || op.TTLMs != 0) {
+		return errSyntax
+	}
+	return op.validate()
+}
+
+func mayHold(parent, part Kind) bool {
+	switch parent {
+	case KindAll:
+		return part == KindDebit || part == KindTake || part == KindWindow || part == KindReserve
+	case KindMGet:
+		return part == KindGet
+	case KindMSet:
+		return part == KindSet
+	case KindMDel:
+		return part == KindDel
+	case KindMExists:
+		return part == KindExists
+	case KindMulti:
+		return part != KindMulti
+	case KindOnce:
+		return part != KindMulti && part != KindOnce
+	}
+	return true
+}
+
+func (v *validator) onceCommand() error {
+	id, ttlMs := v.once()
+	switch {
+	case !validName(id):
+		return errID
+	case !validPeriod(ttlMs):
+		return errTTL
+	}
+	return v.command(KindOnce)
+}
+
+func (v *validator) groupCommand(parent Kind) error {
+	kind, parts := v.group()
+	switch {
+	case kind == KindAll && (parts == 0 || parts > MaxChecks):
+		return errChecks
+	case kind == KindMGet && parent == KindOnce && parts > MaxChecks:
+		return errOnceMGet
+	case parts > MaxOps:
+		return errTooMany
+	case parts == 0 && kind != KindMulti:
+		return errMalformed
+	}
+	for range parts {
+		if err := v.command(kind); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validName(name []byte) bool { return len(name) >= 1 && len(name) <= MaxKeyBytes }
+func validPeriod(ms int64) bool  { return ms >= 1 && ms <= MaxPeriodMs }
+
+func (f Flags) any(of Flags) bool { return f&of != 0 }
+func (f Flags) all(of Flags) bool { return f&of == of }
+
+func (op *Op) validate() error {
+	shape := &shapes[op.Kind]
+	switch {
+	case !validName(op.Key):
+		return errKey
+	case shape.fields&hasHold != 0 && !validName(op.Hold):
+		return errHold
+	case op.Flags&^shape.flags != 0 || op.Flags.all(FlagForce|FlagRefund):
+		return errSyntax
+	}
+	switch op.Kind {
+	case KindDebit, KindTake, KindWindow, KindReserve, KindSettle:
+		return op.validateCharge()
+	case KindThrottle:
+		return op.validateThrottle()
+	case KindSet:
+		return op.validateSet()
+	case KindExpire:
+		return op.validateExpire()
+	}
+	return nil
+}
+
+func (op *Op) validateCharge() error {
+	switch {
+	case op.N < 0:
+		return errCost
+	case op.Kind == KindReserve && !validPeriod(op.TTLMs):
+		return errTTL
+	case op.Kind != KindTake && op.Kind != KindWindow:
+		return nil
+	case !validPeriod(op.PeriodMs):
+		return errPeriod
+	case op.Kind == KindTake && op.Limit < 1:
+		return errRate
+	case op.Limit < 0:
+		return errLimit
+	case op.Burst < 0:
+		return errBurst
+	case !fillsInTime(uint64(op.Burst), op):
+		return errSlowFill
+	}
+	return nil
+}
+
+func (op *Op) validateThrottle() error {
+	switch {
+	case !validPeriod(op.PeriodMs):
+		return errPeriod
+	case op.Limit < 1:
+		return errRate
+	case op.Limit > op.PeriodMs*int64(millisecond):
+		return errTooFast
+	case op.Burst < 0:
+		return errBurst
+	case !fillsInTime(uint64(op.Burst)+1, op):
+		return errSlowFill
+	}
+	return nil
+}
+
+// fillsInTime reports whether burst * PeriodMs / Limit <= MaxPeriodMs.
+func fillsInTime(burst uint64, op *Op) bool {
+	needHi, needLo := bits.Mul64(burst, uint64(op.PeriodMs))
+	mostHi, mostLo := bits.Mul64(MaxPeriodMs, uint64(op.Limit))
+	return needHi < mostHi || needHi == mostHi && needLo <= mostLo
+}
+
+func (op *Op) validateSet() error {
+	switch {
+	case op.Flags.all(FlagNX | FlagXX), op.Flags.any(FlagKeepTTL) && op.TTLMs != 0:
+		return errSyntax
+	case op.TTLMs < 0, op.Flags.any(FlagAt) && op.TTLMs == 0:
+		return errExpireTime(op.Kind)
+	case !op.Flags.any(FlagAt) && op.TTLMs > maxRelativeTTLMs:
+		return errExpireTime(op.Kind)
+	}
+	return nil
+}
+
+func (op *Op) validateExpire() error {
+	switch {
+	case op.Flags.any(FlagNX) && op.Flags.any(FlagXX|FlagGT|FlagLT):
+		return errExpireNX
+	case op.Flags.all(FlagGT | FlagLT):
+		return errExpireGT
+	case !op.Flags.any(FlagAt) && op.TTLMs > maxRelativeTTLMs:
+		return errExpireTime(op.Kind)
+	}
+	return nil
+}
+
+func errExpireTime(kind Kind) error {
+	return fmt.Errorf("invalid expire time in '%v' command", kind)
+}
