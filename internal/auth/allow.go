@@ -1,0 +1,82 @@
+package auth
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Denied says why a user may not run a command.
+type Denied struct {
+	// Code is quota.CodeNoAuth if there is no valid credential, and otherwise
+	// quota.CodeNoPerm.
+	Code quota.Code
+	// Reason leaves out the code's prefix.
+	Reason string
+}
+
+// Error is the whole line that a Redis client sees.
+func (d *Denied) Error() string { return d.Code.String() + " " + d.Reason }
+
+// Allow returns nil if the user may run the command, which must be valid, and
+// otherwise a *Denied. It judges the encoded command, op by op, so it does not
+// matter which protocol, alias or wrapper a client used to say it.
+func (u *User) Allow(cmd quota.Command) error {
+	r := u.current()
+	switch {
+	case r.role == none:
+		return &Denied{quota.CodeNoAuth, "Authentication required."}
+	case r.over(nil) == Admin:
+		return nil
+	}
+	if op, single := cmd.Op(); single {
+		return u.allowOp(r, &op)
+	}
+	for op := range cmd.Ops() {
+		if err := u.allowOp(r, &op); err != nil {
+			return err
+		}
+	}
+	return u.allowIDs(r, cmd)
+}
+
+func (u *User) allowOp(r *rights, op *quota.Op) error {
+	has, needs := r.over(op.Key), roleFor(op)
+	switch {
+	case has == none:
+		return u.denied("has no permissions to access the '%s' key", string(op.Key))
+	case has < needs:
+		return u.denied("has no permissions to run the '%v' command: this use of it needs the %v role", op.Kind, needs)
+	}
+	return nil
+}
+
+// allowIDs treats TH.ONCE ids as keys. Ids are shared by the whole cluster, so
+// a user who could name any id could learn of another tenant's, or take it first.
+func (u *User) allowIDs(r *rights, cmd quota.Command) error {
+	var space [8]quota.Touch
+	for _, touch := range cmd.Touches(space[:0]) {
+		if touch.Once && r.over(touch.Key) < Spend {
+			return u.denied("has no permissions to use the id '%s': it must start with a prefix under which the user may spend", string(touch.Key))
+		}
+	}
+	return nil
+}
+
+func roleFor(op *quota.Op) Role {
+	switch op.Access() {
+	case quota.AccessRead:
+		// Even a look at a rate limit is a write, under a limit that the caller names.
+		if op.Kind == quota.KindTake || op.Kind == quota.KindWindow || op.Kind == quota.KindThrottle {
+			return Spend
+		}
+		return Read
+	case quota.AccessSpend:
+		return Spend
+	}
+	return Admin
+}
+
+func (u *User) denied(format string, args ...any) error {
+	return &Denied{quota.CodeNoPerm, "User " + u.name + " " + fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,162 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Secrets are checked with one fast hash and guesses are not throttled much,
+// so a secret's only defence is its length.
+const minSecretBytes = 16
+
+// userSpec is one user as the operator writes it.
+type userSpec struct {
+	Name         string   `yaml:"name"`
+	Role         string   `yaml:"role"`
+	Prefixes     []string `yaml:"prefixes"`
+	Owns         []string `yaml:"owns"`
+	SecretFile   string   `yaml:"secret_file"`
+	SecretSHA256 []string `yaml:"secret_sha256"`
+}
+
+// entry is a userSpec that has been checked.
+type entry struct {
+	name    string
+	rights  *rights
+	secrets []digest
+}
+
+var (
+	validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+	yamlLine  = regexp.MustCompile(`line [0-9]+`)
+)
+
+func readUsersFile(path string) ([]entry, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("users file: %w", err)
+	}
+	specs, err := decodeUsers(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var entries []entry
+	for i, spec := range specs {
+		e, err := spec.check(filepath.Dir(path))
+		if err == nil && slices.ContainsFunc(entries, func(o entry) bool { return o.name == e.name }) {
+			err = fmt.Errorf("the name %s is taken", e.name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: user %d: %w", path, i+1, err)
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func decodeUsers(text []byte) ([]userSpec, error) {
+	var file struct {
+		Users []userSpec `yaml:"users"`
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	// A misspelt "prefixes" would otherwise grant every key.
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&file); err != nil && err != io.EOF {
+		// The decoder quotes what it read, which may be a misplaced secret.
+		where := yamlLine.FindString(err.Error())
+		if where == "" {
+			where = "line 1"
+		}
+		return nil, fmt.Errorf("%s: want `users:`, a list with the fields name, role, prefixes, owns, secret_file and secret_sha256", where)
+	}
+	if len(file.Users) == 0 {
+		return nil, errors.New("no users are listed")
+	}
+	return file.Users, nil
+}
+
+func (s userSpec) check(dir string) (entry, error) {
+	if !validName.MatchString(s.Name) {
+		return entry{}, errors.New("a name is 1 to 64 letters, digits and _.@-")
+	}
+	role, ok := map[string]Role{"read": Read, "spend": Spend, "admin": Admin}[s.Role]
+	if !ok {
+		return entry{}, errors.New("role must be read, spend or admin")
+	}
+	if s.Prefixes == nil {
+		s.Prefixes = []string{""}
+	}
+	secrets, err := s.digests(dir)
+	return entry{s.Name, &rights{role: role, prefixes: s.Prefixes, owns: s.Owns}, secrets}, err
+}
+
+func (s userSpec) digests(dir string) ([]digest, error) {
+	var all []digest
+	for _, text := range s.SecretSHA256 {
+		sum, err := hex.DecodeString(text)
+		if err != nil || len(sum) != sha256.Size {
+			return nil, errors.New("secret_sha256 is a list of 64 hex digits each")
+		}
+		if digest(sum) == sha256.Sum256(nil) {
+			return nil, errors.New("secret_sha256 is the digest of an empty secret")
+		}
+		all = append(all, digest(sum))
+	}
+	if path := s.SecretFile; path != "" {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(dir, path)
+		}
+		secrets, err := readSecrets(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, secret := range secrets {
+			all = append(all, sha256.Sum256([]byte(secret)))
+		}
+	}
+	if len(all) == 0 {
+		return nil, errors.New("give secret_file or secret_sha256")
+	}
+	return all, nil
+}
+
+// ReadSecret returns the secret that a process should present: the first in
+// the file. Servers accept every line, which is how a secret is rotated.
+func ReadSecret(path string) (string, error) {
+	secrets, err := readSecrets(path)
+	if err != nil {
+		return "", err
+	}
+	return secrets[0], nil
+}
+
+func readSecrets(path string) ([]string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("secret file: %w", err)
+	}
+	var secrets []string
+	for line := range strings.Lines(string(text)) {
+		switch secret := strings.TrimSpace(line); {
+		case len(secret) >= minSecretBytes:
+			secrets = append(secrets, secret)
+		case secret != "":
+			return nil, fmt.Errorf("%s: a secret needs at least %d characters", path, minSecretBytes)
+		}
+	}
+	if len(secrets) == 0 {
+		return nil, fmt.Errorf("%s holds no secret", path)
+	}
+	return secrets, nil
+}

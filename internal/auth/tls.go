@@ -1,0 +1,135 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+)
+
+// PeerName is the DNS name that marks a certificate as a replica's. The
+// cluster's authority also signs edges' certificates, and an edge, which faces
+// the gateways, must not be able to vote.
+const PeerName = "replica.tallyhouse.internal"
+
+// CertFiles names PEM files: a certificate with its key, and the authorities
+// to trust. A process that only dials needs just CA, and one that only listens
+// for clients just Cert and Key.
+type CertFiles struct {
+	Cert, Key, CA string
+}
+
+// Certs makes TLS configurations that follow its files: each handshake uses
+// what the last Reload read. A nil *Certs gives nil configurations, which mean
+// plain TCP.
+type Certs struct {
+	files  CertFiles
+	loaded atomic.Pointer[material]
+}
+
+type material struct {
+	own   *tls.Certificate // nil without CertFiles.Cert
+	roots *x509.CertPool   // nil without CertFiles.CA
+}
+
+// LoadCerts reads the files. With none named it returns nil.
+func LoadCerts(files CertFiles) (*Certs, error) {
+	if files == (CertFiles{}) {
+		return nil, nil
+	}
+	if (files.Cert == "") != (files.Key == "") {
+		return nil, errors.New("a TLS certificate and its key go together: give both")
+	}
+	c := &Certs{files: files}
+	if err := c.Reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Reload reads the files again. Open connections are not affected.
+func (c *Certs) Reload() error {
+	if c == nil {
+		return nil
+	}
+	var m material
+	if c.files.Cert != "" {
+		own, err := tls.LoadX509KeyPair(c.files.Cert, c.files.Key)
+		if err != nil {
+			return fmt.Errorf("certificate %s: %w", c.files.Cert, err)
+		}
+		m.own = &own
+	}
+	if c.files.CA != "" {
+		text, err := os.ReadFile(c.files.CA)
+		if err != nil {
+			return fmt.Errorf("certificate authority: %w", err)
+		}
+		m.roots = x509.NewCertPool()
+		if !m.roots.AppendCertsFromPEM(text) {
+			return fmt.Errorf("%s holds no PEM certificate", c.files.CA)
+		}
+	}
+	c.loaded.Store(&m)
+	return nil
+}
+
+// Server is for the ports that clients use. Clients prove themselves with a
+// secret, not a certificate. It is nil if there is no certificate to show.
+func (c *Certs) Server() *tls.Config {
+	if c == nil || c.files.Cert == "" {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loaded.Load().own, nil },
+	}
+}
+
+// Client is for dialling a replica's client port, as an edge or a tool does.
+// It accepts any replica of the cluster, at whatever address. It is nil if
+// there is no authority to trust.
+func (c *Certs) Client() *tls.Config {
+	if c == nil || c.files.CA == "" {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The built-in check cannot follow a changing set of authorities.
+		// VerifyConnection does the same work, on resumed sessions too.
+		InsecureSkipVerify: true,
+		VerifyConnection:   c.verifyReplica,
+	}
+}
+
+// Peer is mutual TLS between replicas, for both dialling and accepting: each
+// side must show a replica's certificate from a trusted authority. It is nil
+// unless all three files were given.
+func (c *Certs) Peer() *tls.Config {
+	config := c.Client()
+	if config == nil || c.files.Cert == "" {
+		return nil
+	}
+	config.GetCertificate = c.Server().GetCertificate
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loaded.Load().own, nil }
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+func (c *Certs) verifyReplica(state tls.ConnectionState) error {
+	chain := state.PeerCertificates
+	if len(chain) == 0 {
+		return errors.New("the other side showed no certificate")
+	}
+	options := x509.VerifyOptions{Roots: c.loaded.Load().roots, Intermediates: x509.NewCertPool(), DNSName: PeerName}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return fmt.Errorf("not a replica of this cluster: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package auth
+
+import "sync/atomic"
+
+// Role is what a user may do to a key. Each role includes the ones before it.
+type Role uint8
+
+const (
+	none Role = iota
+	// Read may look.
+	Read
+	// Spend may also take quota. The only way for a spender to raise a balance
+	// is to release a hold, which gives back no more than the hold took.
+	Spend
+	// Admin may also top up, overwrite, expire and delete.
+	Admin
+)
+
+func (r Role) String() string { return [...]string{"none", "read", "spend", "admin"}[r] }
+
+// User is an authenticated caller. It is safe for concurrent use, and follows
+// reloads of the users file. A nil *User may do nothing.
+type User struct {
+	name   string
+	rights atomic.Pointer[rights]
+}
+
+// rights never change; a reload replaces them. The zero value grants nothing.
+type rights struct {
+	role     Role
+	prefixes []string
+	// owns are prefixes under which the user is an admin whatever its role:
+	// a gateway's own usage counters, which it raises and expires.
+	owns []string
+}
+
+// everyone is the user of a process that asks for no credentials.
+var everyone = func() *User {
+	u := &User{name: DefaultName}
+	u.rights.Store(&rights{role: Admin, prefixes: []string{""}})
+	return u
+}()
+
+func (u *User) current() *rights {
+	if u == nil {
+		return &rights{}
+	}
+	return u.rights.Load()
+}
+
+// Name is safe to log.
+func (u *User) Name() string { return u.name }
+
+// Valid reports whether the credential that the user showed is still accepted.
+func (u *User) Valid() bool { return u.current().role != none }
+
+// IsAdmin reports whether the user is an admin of every key. Backups, exports
+// and profiles need that, because they cannot be limited to a prefix.
+func (u *User) IsAdmin() bool { return u.current().over(nil) == Admin }
+
+// Sees reports whether the user may know of the key. Whatever lists keys, as
+// SCAN does, leaves out the others.
+func (u *User) Sees(key []byte) bool { return u.current().over(key) >= Read }
+
+// SeesAll reports whether Sees is true of every key.
+func (u *User) SeesAll() bool { return u.Sees(nil) }
+
+// ScopeID turns a caller's own idempotency key into a TH.ONCE id that the
+// user is allowed, by putting the user's first prefix before it.
+func (u *User) ScopeID(id string) string {
+	r := u.current()
+	switch {
+	case len(r.prefixes) > 0:
+		return r.prefixes[0] + id
+	case len(r.owns) > 0:
+		return r.owns[0] + id
+	}
+	return id
+}
+
+// over returns the role held over one key.
+func (r *rights) over(key []byte) Role {
+	switch {
+	case hasAnyPrefix(key, r.owns):
+		return Admin
+	case hasAnyPrefix(key, r.prefixes):
+		return r.role
+	}
+	return none
+}
+
+func hasAnyPrefix(key []byte, prefixes []string) bool {
+	for _, p := range prefixes {
+		if len(key) >= len(p) && string(key[:len(p)]) == p {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,169 @@
+// Package auth decides who may connect and what they may do, in one place for
+// every front end: RESP, the native protocol, HTTP and gRPC.
+//
+// A caller proves a name with a secret (Users.Authenticate) and gets a User,
+// which is asked about each command before it is proposed (User.Allow). The
+// state machine knows nothing of users: replicas trust each other, and prove
+// it with mutual TLS (Certs).
+//
+// Users and certificates come from files, and both follow changes to those
+// files while the process runs (Watch). A file that cannot be used is
+// reported, and what was loaded before stays in force.
+package auth
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/base64"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// DefaultName is the user meant by a secret that comes without a name.
+const DefaultName = "default"
+
+// The texts are Redis's, because clients recognise them.
+//
+//lint:file-ignore ST1005 Redis ends these texts with a full stop.
+var (
+	ErrNoCredential    = errors.New("NOAUTH Authentication required.")
+	ErrWrongCredential = errors.New("WRONGPASS invalid username-password pair or user is disabled.")
+)
+
+// Users is the set of people and programs that may connect. A nil *Users is
+// valid, and means that no credentials are asked for: everyone is an admin.
+type Users struct {
+	path     string
+	accounts atomic.Pointer[map[string]account]
+	reload   sync.Mutex
+}
+
+// An account has a login for each of its secrets, so that withdrawing one
+// secret cuts off exactly the connections that used it.
+type account []login
+
+type login struct {
+	secret digest
+	user   *User
+}
+
+type digest [sha256.Size]byte
+
+// LoadUsers reads a users file; docs/security.md describes the format. An
+// empty path gives nil, which admits everyone.
+func LoadUsers(path string) (*Users, error) {
+	if path == "" {
+		return nil, nil
+	}
+	u := &Users{path: path}
+	u.accounts.Store(&map[string]account{})
+	if err := u.Reload(); err != nil {
+		return nil, err
+	}
+	return u, nil
+}
+
+// Reload reads the file again. Open connections get their user's new rights
+// with their next command, and none if the user or its secret is gone.
+func (u *Users) Reload() error {
+	if u == nil {
+		return nil
+	}
+	u.reload.Lock()
+	defer u.reload.Unlock()
+	entries, err := readUsersFile(u.path)
+	if err != nil {
+		return err
+	}
+	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
+	for _, e := range entries {
+		for _, secret := range e.secrets {
+			if after[e.name].find(secret) != nil {
+				continue
+			}
+			user := before[e.name].find(secret)
+			if user == nil {
+				user = &User{name: e.name}
+			}
+			user.rights.Store(e.rights)
+			after[e.name] = append(after[e.name], login{secret, user})
+		}
+	}
+	u.accounts.Store(&after)
+	for name, old := range before {
+		for _, l := range old {
+			if !slices.Contains(after[name], l) {
+				l.user.rights.Store(&rights{})
+			}
+		}
+	}
+	return nil
+}
+
+// find compares digests in constant time, so that timing tells nothing of a
+// secret, not even its length.
+func (a account) find(secret digest) *User {
+	var found *User
+	for _, l := range a {
+		if subtle.ConstantTimeCompare(l.secret[:], secret[:]) == 1 {
+			found = l.user
+		}
+	}
+	return found
+}
+
+// Anonymous returns the user of a caller who has shown no credential: nil if
+// credentials are required.
+func (u *Users) Anonymous() *User {
+	if u == nil {
+		return everyone
+	}
+	return nil
+}
+
+// Authenticate checks a name and a secret. An empty name means DefaultName.
+// An unknown name and a wrong secret give the same error.
+func (u *Users) Authenticate(name, secret string) (*User, error) {
+	if u == nil {
+		return everyone, nil
+	}
+	if name == "" {
+		name = DefaultName
+	}
+	sum := sha256.Sum256([]byte(secret))
+	if user := (*u.accounts.Load())[name].find(sum); user != nil {
+		return user, nil
+	}
+	return nil, ErrWrongCredential
+}
+
+// AuthenticateHeader checks the value of an Authorization header, or of gRPC's
+// authorization metadata: "Basic base64(name:secret)", "Bearer name:secret",
+// or "Bearer secret" for DefaultName.
+func (u *Users) AuthenticateHeader(value string) (*User, error) {
+	if u == nil {
+		return everyone, nil
+	}
+	if value == "" {
+		return nil, ErrNoCredential
+	}
+	scheme, credential, _ := strings.Cut(value, " ")
+	switch {
+	case strings.EqualFold(scheme, "Basic"):
+		plain, err := base64.StdEncoding.DecodeString(credential)
+		if err != nil {
+			return nil, ErrWrongCredential
+		}
+		credential = string(plain)
+	case !strings.EqualFold(scheme, "Bearer"):
+		return nil, ErrWrongCredential
+	}
+	name, secret, named := strings.Cut(credential, ":")
+	if !named {
+		name, secret = DefaultName, credential
+	}
+	return u.Authenticate(name, secret)
+}
