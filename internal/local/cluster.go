@@ -1,0 +1,240 @@
+// Package local runs whole clusters on one machine, each replica and each edge
+// a real process with real sockets and files. The dev and demo commands are
+// built on it, and so is every test that kills, freezes or wipes a replica.
+//
+// No child outlives its parent, however the parent ends: see lifeline.go.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Config describes a cluster.
+type Config struct {
+	// Binary is the tallyhouse executable. Empty means the running one.
+	Binary string
+	// Dir holds the replicas' folders and everyone's logs. If a cluster was
+	// founded there before, it resumes.
+	Dir      string
+	Replicas int
+	Edges    int
+	// Port is the first edge's, and fixes the others: see ports.go. Zero picks
+	// free ones.
+	Port int
+	// Backup names a file to found the cluster from.
+	Backup string
+	// Rules is a folder of Envoy rate limit rules. With it, edges serve gRPC.
+	Rules string
+	// More flags for every replica and every edge, and more variables for both.
+	ServeFlags, EdgeFlags, Env []string
+}
+
+// Cluster is a set of processes, running or not.
+type Cluster struct {
+	Replicas []*Process
+	Edges    []*Process
+
+	config Config
+	ports  *ports
+}
+
+// Start is New, then Start and WaitReady on every process.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// New gives out addresses and founds the cluster if need be. It starts nothing.
+func New(config Config) (_ *Cluster, err error) {
+	if config.Binary == "" {
+		if config.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{config: config}
+	if c.ports, err = claimPorts(config.Port, config.Replicas, config.Edges); err != nil {
+		return nil, err
+	}
+	for id := range config.Replicas {
+		c.Replicas = append(c.Replicas, c.newReplica(id))
+	}
+	for i := range config.Edges {
+		c.Edges = append(c.Edges, c.newEdge(i))
+	}
+	if err := c.foundOnce(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) newProcess(name string, slot int, flags []string) *Process {
+	return &Process{
+		Name:    name,
+		Addr:    c.ports.addr(respPort, slot),
+		HTTP:    c.ports.addr(httpPort, slot),
+		LogPath: filepath.Join(c.config.Dir, name+".log"),
+		Flags:   slices.Clone(flags),
+		Binary:  c.config.Binary,
+		env:     c.config.Env,
+	}
+}
+
+func (c *Cluster) newReplica(id int) *Process {
+	p := c.newProcess(fmt.Sprint("replica-", id), 1+id, c.config.ServeFlags)
+	p.Peer = c.ports.addr(innerPort, 1+id)
+	p.Dir = filepath.Join(c.config.Dir, p.Name)
+	p.args = func() []string {
+		return slices.Concat([]string{"serve"}, c.identity(id), c.listeners(p))
+	}
+	return p
+}
+
+func (c *Cluster) newEdge(i int) *Process {
+	slot := 0
+	if i > 0 {
+		slot = c.config.Replicas + i
+	}
+	p := c.newProcess(fmt.Sprint("edge-", i), slot, c.config.EdgeFlags)
+	if c.config.Rules != "" {
+		p.GRPC = c.ports.addr(innerPort, slot)
+		p.Flags = append(p.Flags, "--grpc", p.GRPC, "--rules", c.config.Rules)
+	}
+	p.args = func() []string {
+		return append([]string{"edge", "--replicas", strings.Join(c.Addrs(), ",")}, c.listeners(p)...)
+	}
+	return p
+}
+
+func (c *Cluster) identity(id int) []string {
+	peers := c.each(func(p *Process) string { return p.Peer })
+	return []string{"--id", strconv.Itoa(id), "--peers", strings.Join(peers, ","), "--data", c.Replicas[id].Dir}
+}
+
+func (c *Cluster) listeners(p *Process) []string {
+	return []string{"--listen", p.Addr, "--http", p.HTTP, "--replicas-http", strings.Join(c.HTTPAddrs(), ",")}
+}
+
+// foundOnce formats the replicas' folders, unless a marker says that this was
+// done. The folders themselves cannot say so: a wiped replica must rejoin.
+func (c *Cluster) foundOnce() error {
+	marker, size := filepath.Join(c.config.Dir, "replicas"), fmt.Sprintln(len(c.Replicas))
+	switch found, err := os.ReadFile(marker); {
+	case err == nil && string(found) != size:
+		return fmt.Errorf("%s holds a cluster of %s replicas, not %d", c.config.Dir, strings.TrimSpace(string(found)), len(c.Replicas))
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+
+	if err := os.MkdirAll(c.config.Dir, 0o750); err != nil {
+		return err
+	}
+	verb := []string{"init"}
+	if c.config.Backup != "" {
+		verb = []string{"restore", c.config.Backup}
+	}
+	for id, p := range c.Replicas {
+		if out, err := p.command(append(verb, c.identity(id)...)).CombinedOutput(); err != nil {
+			return fmt.Errorf("founding %s: %w: %s", p.Name, err, out)
+		}
+	}
+	return os.WriteFile(marker, []byte(size), 0o640)
+}
+
+// Processes lists the replicas, then the edges.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Replicas, c.Edges) }
+
+// Addrs lists the replicas' RESP addresses.
+func (c *Cluster) Addrs() []string { return c.each(func(p *Process) string { return p.Addr }) }
+
+// HTTPAddrs lists the replicas' HTTP addresses.
+func (c *Cluster) HTTPAddrs() []string { return c.each(func(p *Process) string { return p.HTTP }) }
+
+func (c *Cluster) each(field func(*Process) string) (values []string) {
+	for _, p := range c.Replicas {
+		values = append(values, field(p))
+	}
+	return values
+}
+
+// Start starts whatever is not running, and waits until all are ready.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, p := range c.Processes() {
+		if p.Running() {
+			continue
+		}
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	// One process that exits can keep the others waiting for ever, so the first
+	// failure ends the wait.
+	waits, ctx := errgroup.WithContext(ctx)
+	for _, p := range c.Processes() {
+		waits.Go(func() error { return p.WaitReady(ctx) })
+	}
+	return waits.Wait()
+}
+
+// Coordinator waits until a running replica says that it is the coordinator.
+func (c *Cluster) Coordinator(ctx context.Context) (found *Process, err error) {
+	err = poll(ctx, func() bool {
+		for _, p := range c.Replicas {
+			if s, err := p.Status(ctx); err == nil && s.Coordinator {
+				found = p
+			}
+		}
+		return found != nil
+	})
+	return found, err
+}
+
+// Move gives a replica new addresses, as if it were on another machine. Each
+// process learns of them when it next starts.
+func (c *Cluster) Move(id int) (err error) {
+	p := c.Replicas[id]
+	slot, err := c.ports.spareSlot()
+	if err == nil {
+		p.Addr, p.HTTP, p.Peer = c.ports.addr(respPort, slot), c.ports.addr(httpPort, slot), c.ports.addr(innerPort, slot)
+	}
+	return err
+}
+
+// Stop asks every process to finish what it is doing, and waits.
+func (c *Cluster) Stop() error { return c.together((*Process).Stop) }
+
+// Kill crashes every process at once.
+func (c *Cluster) Kill() {
+	c.together(func(p *Process) error { p.Kill(); return nil })
+}
+
+// Close kills what still runs and frees the ports. The files stay.
+func (c *Cluster) Close() {
+	c.Kill()
+	c.ports.release()
+}
+
+func (c *Cluster) together(act func(*Process) error) error {
+	var acts errgroup.Group
+	for _, p := range c.Processes() {
+		acts.Go(func() error { return act(p) })
+	}
+	return acts.Wait()
+}

@@ -1,0 +1,6 @@
+package local
+
+import "syscall"
+
+// killWithThread covers the child that is frozen, and so cannot notice its pipe.
+func killWithThread(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }

@@ -1,0 +1,107 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/settings"
+)
+
+// WriteTable prints the view for people: a line for each replica, then what
+// needs saying about those that are not voting, then the summary.
+func (v View) WriteTable(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tSTATE\tLAG\tKEYS\tFULL\tCMD/S\tFAST\tCHECKPOINT\tHISTORY\tDISK\tMEMORY")
+	for _, m := range v.Replicas {
+		fmt.Fprintln(table, strings.Join(m.cells(), "\t"))
+	}
+	fmt.Fprintln(table)
+	for _, m := range v.Replicas {
+		if note := m.note(); note != "" {
+			fmt.Fprintf(table, "replica %d: %s\n", m.ID, note)
+		}
+	}
+	fmt.Fprintf(table, "%s: %s\n", v.Health, v.Summary)
+	return table.Flush()
+}
+
+func (m Member) cells() []string {
+	cells := []string{fmt.Sprint(m.ID), m.State, "-", "-", "-", "-", "-", "-", "-", "-", "-"}
+	if m.State != Down {
+		cells[2] = fmt.Sprint(m.Lag)
+	}
+	r := m.Report
+	if r == nil {
+		return cells
+	}
+	rate, fast := r.recentProposals()
+	return append(cells[:3], Commas(r.Keys), percent(r.Fullness), rate, fast, r.checkpoint(),
+		ofBound(r.HistoryBytes, r.MaxHistoryBytes), ofBound(r.DiskBytes, r.MaxDiskBytes), ofBound(r.ResidentBytes, r.MaxMemoryBytes))
+}
+
+// recentProposals gives the rate of the replica's own commands over its
+// samples, and the share of them that took the fast ballot.
+func (r *Report) recentProposals() (rate, fastShare string) {
+	var fast, all uint64
+	for _, s := range r.Samples {
+		fast += s.Fast
+		all += s.Fast + s.Classic
+	}
+	if all == 0 {
+		return "0", "-"
+	}
+	return Commas(int64(all) / int64(len(r.Samples))), percent(float64(fast) / float64(all))
+}
+
+func (r *Report) checkpoint() string {
+	text := "none"
+	if r.CheckpointID > 0 {
+		text = fmt.Sprintf("%d %.8s", r.CheckpointID, r.CheckpointDigest)
+	}
+	if r.CheckpointActive {
+		text += " +writing"
+	}
+	return text
+}
+
+func (m Member) note() string {
+	if m.Report != nil && m.Report.CatchUp != nil {
+		return Progress(*m.Report.CatchUp)
+	}
+	return m.Error
+}
+
+// Progress describes a catch-up in a few words.
+func Progress(c replica.CatchUp) string {
+	text := "catching up, " + c.Stage
+	if c.Total > 0 {
+		const width = 20
+		done := int(min(c.Done, c.Total) * width / c.Total)
+		text += fmt.Sprintf(" [%s%s] %d of %d", strings.Repeat("#", done), strings.Repeat(".", width-done), c.Done, c.Total)
+	}
+	if c.SecondsLeft >= 1 {
+		text += fmt.Sprintf(", %s left", time.Duration(c.SecondsLeft)*time.Second)
+	}
+	return text
+}
+
+func ofBound(used, bound int64) string {
+	if bound == 0 {
+		return settings.Size(used).String()
+	}
+	return fmt.Sprintf("%s %s", settings.Size(used), percent(float64(used)/float64(bound)))
+}
+
+func percent(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }
+
+// Commas writes a count with its thousands set apart.
+func Commas(n int64) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", Commas(n/1000), n%1000)
+}
