@@ -1,0 +1,111 @@
+package courier
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	never time.Duration = math.MaxInt64
+
+	// commandOverhead is roughly what a command costs besides its bytes.
+	commandOverhead = 200
+	// Buffers are reused, unless that would let one rare burst pin them.
+	largestRecycled = 4 << 10
+	largestBody     = 256
+)
+
+// command is an unanswered command. Answered ones are kept for reuse.
+type command struct {
+	body []byte
+	port *Port
+	tag  uint64
+	next *command // in its port's queue, or among the spares
+	life uint64   // counts reuses
+
+	arrivedAt, patientUntil time.Duration
+
+	attempts
+}
+
+// attempts is what a command gathers from its first sending on.
+type attempts struct {
+	session *session // nil for a read, and for a command that came numbered
+	number  uint64
+	read    bool
+
+	sends    int
+	last     *link  // where the latest copy went
+	asked    uint64 // the links that were given a copy
+	inFlight bool   // it counts toward the limit
+
+	// A copy can have run, or still run, if it is open (no reply yet) or ended
+	// in doubt (its link broke, or its replica said UNKNOWN).
+	open     int
+	doubtful bool
+	refusal  []byte // the latest reply that refused a copy
+
+	retryAt, giveUpAt time.Duration
+}
+
+func (cmd *command) mayRun() bool { return !cmd.read && (cmd.open > 0 || cmd.doubtful) }
+
+// ref points at a command, and notices when that has been answered.
+type ref struct {
+	command *command
+	life    uint64
+}
+
+func (r ref) live() bool { return r.command.life == r.life }
+
+func (c *Courier) newCommand(body []byte) *command {
+	cmd := c.spare
+	if cmd == nil {
+		cmd = new(command)
+	}
+	c.spare, cmd.next = cmd.next, nil
+	cmd.body = append(cmd.body, body...)
+	c.hold(cmd, +1)
+	return cmd
+}
+
+func (c *Courier) hold(cmd *command, sign int) {
+	c.heldBytes += sign * (len(cmd.body) + commandOverhead)
+}
+
+// finish gives a command its one answer, and forgets it.
+func (c *Courier) finish(cmd *command, reply []byte) {
+	c.answer(cmd.port, cmd.tag, reply)
+	c.land(cmd)
+	if cmd.session != nil {
+		cmd.session.acknowledge(cmd.number)
+	}
+	c.hold(cmd, -1)
+	if cap(cmd.body) > largestBody {
+		cmd.body = nil
+	}
+	*cmd = command{body: cmd.body[:0], life: cmd.life + 1, next: c.spare}
+	c.spare = cmd
+}
+
+// land stops counting a command toward the limit.
+func (c *Courier) land(cmd *command) {
+	if cmd.inFlight {
+		cmd.inFlight = false
+		c.limit.inFlight--
+	}
+}
+
+func (c *Courier) answer(port *Port, tag uint64, reply []byte) {
+	if len(port.replies) == 0 {
+		c.answered = append(c.answered, port)
+	}
+	port.replies = port.replies.Append(tag, reply)
+}
+
+func recycle(buffer []byte) []byte {
+	if cap(buffer) > largestRecycled && len(buffer) < cap(buffer)/8 {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,235 @@
+// Package courier gets commands to the cluster and their answers back, at
+// most once each, whichever replicas fail. It is all the logic of an edge and
+// of the Go client, with no I/O, clock or goroutine: commands, replies, link
+// events and the time go in, and [Courier.Flush] returns what to send.
+//
+// A command passes through these stages, one to a file:
+//
+//   - queue.go: it waits in its port's queue. Ports take turns, and a command
+//     that outwaits its patience is dropped before it costs a replica anything.
+//   - limit.go, send.go: when the in-flight limit and the pace allow, it leaves
+//     in a pack. Each pack goes to one replica, the healthy ones in turn.
+//   - session.go: on its way out a write is given a number in a client session.
+//     The state machine runs each number once, so copies are harmless.
+//   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
+//     goes to one of those, under a budget.
+//   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
+//     if no copy can have run or still run. Otherwise the courier keeps trying
+//     until its deadline, and then says UNKNOWN.
+//
+// The courier does not order commands, not even those of one port: a copy may
+// overtake anything. A caller that needs two commands in order waits for the
+// first one's answer. After that no copy of it can run again.
+//
+// A link may lose, delay and reorder packs, and repeat replies. It must not
+// deliver a pack of commands twice: one delivery might be refused while the
+// other runs.
+package courier
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// Config tunes a courier. Only Replicas and Seed are required.
+type Config struct {
+	Replicas int
+	// Seed drives jitter and the ids of client sessions. No two couriers of a
+	// cluster may share one, or they would be given each other's replies.
+	Seed [32]byte
+
+	// Patience is how long a command may wait for a replica that will take it,
+	// unless it was submitted with its own. The default is 1 s.
+	Patience time.Duration
+	// Deadline is how long after it was first sent a command is given up as
+	// UNKNOWN. The default is 5 s.
+	Deadline time.Duration
+	// MinHedgeDelay is the least time a replica is given to answer before its
+	// commands go to another. The default is 4 ms.
+	MinHedgeDelay time.Duration
+	// Pace is the mean time between packs when busy. The default is 250 µs.
+	Pace time.Duration
+	// MaxBytes bounds the memory of unanswered commands. The default is 32 MiB.
+	MaxBytes int
+	// SessionLife is how long new commands are numbered in one client session.
+	// The default is well inside the state machine's horizon; tests of expired
+	// sessions set it beyond.
+	SessionLife time.Duration
+}
+
+func (c Config) withDefaults() Config {
+	c.Patience = cmp.Or(c.Patience, time.Second)
+	c.Deadline = cmp.Or(c.Deadline, 5*time.Second)
+	c.MinHedgeDelay = cmp.Or(c.MinHedgeDelay, 4*time.Millisecond)
+	c.Pace = cmp.Or(c.Pace, 250*time.Microsecond)
+	c.MaxBytes = cmp.Or(c.MaxBytes, 32<<20)
+	c.SessionLife = cmp.Or(c.SessionLife, defaultSessionLife)
+	return c
+}
+
+// MaxReplicas is the most links that a courier can have.
+const MaxReplicas = 64
+
+// Courier is not safe for concurrent use. Every method takes now, the time
+// since any fixed moment on a clock that never goes back. Inputs take effect
+// at the next Flush.
+type Courier struct {
+	config Config
+	random *rand.Rand
+
+	ports     ring[*Port] // those with commands queued, in turn
+	queued    int
+	flying    []ref // sent commands; some are answered already
+	heldBytes int   // of every unanswered command
+	spare     *command
+	sweptAt   time.Duration
+
+	overload overload
+	limit    limit
+	pace     bucket
+	budget   bucket
+	trip     roundTrip
+
+	links   []link
+	turn    int           // the link that wins a tie
+	readyAt time.Duration // when a link was last seen ready
+
+	sessions    []*session // those that take new commands
+	clockAtZero time.Time  // the cluster's time when now was 0
+	scratch     []byte
+
+	answered []*Port // those with replies to hand over
+	out      Effects
+	stats    Stats
+}
+
+// New returns a courier whose links are all down.
+func New(config Config) *Courier {
+	if config.Replicas < 1 || config.Replicas > MaxReplicas {
+		panic(fmt.Sprintf("courier: %d replicas", config.Replicas))
+	}
+	config = config.withDefaults()
+	c := &Courier{
+		config: config,
+		random: rand.New(rand.NewChaCha8(config.Seed)),
+		pace:   fullBucket(paceBurst, config.Pace),
+		budget: fullBucket(budgetMost, budgetRefillEvery),
+		trip:   roundTrip{mean: config.MinHedgeDelay, deviation: config.MinHedgeDelay / 2},
+		limit:  limit{calm: config.MinHedgeDelay},
+		links:  make([]link, config.Replicas),
+	}
+	for i := range c.links {
+		c.links[i].replica = i
+		c.links[i].outgoing.Replica = i
+	}
+	c.turn = c.random.IntN(config.Replicas)
+	return c
+}
+
+// Effects is what the caller must do. It is valid until the courier's next call.
+type Effects struct {
+	Sends   []Send
+	Pings   []int // replicas to ask for a Pulse
+	Answers []Answer
+	// Next is when to call Flush again, if no input comes first.
+	Next time.Duration
+	// Hold is a time before which new commands would only wait for the pace or
+	// the limit, so that the caller need not hurry to submit them.
+	Hold time.Duration
+}
+
+// Send is a pack of commands for one replica. Its replies go to Receive.
+type Send struct {
+	Replica  int
+	Commands call.Pack
+	Patience time.Duration
+}
+
+func (s *Send) reset() { s.Commands, s.Patience = s.Commands[:0], 0 }
+
+// Answer is a pack of replies for one port.
+type Answer struct {
+	Port    *Port
+	Replies call.Pack
+}
+
+// Flush does all that is due. Call it after any run of inputs, and at Next.
+func (c *Courier) Flush(now time.Duration) *Effects {
+	out := &c.out
+	out.Sends, out.Pings, out.Answers = out.Sends[:0], out.Pings[:0], out.Answers[:0]
+
+	c.overload.tick(now)
+	c.limit.tick(now, c.overload.on)
+	c.hedge(now)
+	c.sweep(now)
+	out.Hold = c.dispatch(now)
+	out.Next = min(c.ping(now), c.nextDue(out.Hold))
+	c.collect()
+	return out
+}
+
+// nextDue is when something other than a ping next needs attention.
+func (c *Courier) nextDue(hold time.Duration) time.Duration {
+	next := never
+	if c.heldBytes > 0 {
+		next = c.sweptAt + sweepEvery
+	}
+	if c.queued > 0 {
+		next = min(next, hold)
+	}
+	for i := range c.links {
+		if since, ok := c.links[i].waitingSince(); ok {
+			next = min(next, since+c.hedgeDelay())
+		}
+	}
+	return next
+}
+
+// collect moves what has piled up in links and ports into the effects.
+func (c *Courier) collect() {
+	for i := range c.links {
+		if outgoing := &c.links[i].outgoing; len(outgoing.Commands) > 0 {
+			c.stats.Packs++
+			c.out.Sends = append(c.out.Sends, *outgoing)
+			outgoing.reset()
+		}
+	}
+	for _, port := range c.answered {
+		if !port.closed {
+			c.out.Answers = append(c.out.Answers, Answer{port, port.replies})
+		}
+		port.replies = recycle(port.replies)
+	}
+	clear(c.answered)
+	c.answered = c.answered[:0]
+}
+
+// Ready reports whether some replica is connected and says that it can serve.
+func (c *Courier) Ready() bool {
+	for i := range c.links {
+		if c.links[i].up && c.links[i].ready {
+			return true
+		}
+	}
+	return false
+}
+
+// Idle reports whether every command submitted has been answered.
+func (c *Courier) Idle() bool { return c.heldBytes == 0 }
+
+// Clock is the cluster's time, or zero if no replica has been ready yet.
+func (c *Courier) Clock(now time.Duration) time.Time {
+	if c.clockAtZero.IsZero() {
+		return time.Time{}
+	}
+	return c.clockAtZero.Add(now)
+}
+
+// jitter returns between one and one and a half times d.
+func (c *Courier) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(c.random.Int64N(int64(d/2)+1))
+}

@@ -1,0 +1,122 @@
+package courier
+
+import "time"
+
+const (
+	// A hedge is not free: a write's duplicate conflicts with it, so both take
+	// the classic path. Hedges and retries together may add a tenth to the
+	// load. The savings cover all that one replica has in flight.
+	budgetShare       = 0.1
+	budgetMost        = 4096
+	budgetRefillEvery = 20 * time.Millisecond
+
+	longestHedgeDelay = 150 * time.Millisecond
+	// Three copies get past two frozen replicas, and five can lose no more.
+	mostHedgedCopies = 3
+	// A replica that ignores a ping for this many hedge delays is evacuated.
+	silentDelays = 2
+)
+
+// roundTrip smooths the time that replicas take to answer, as TCP does.
+type roundTrip struct{ mean, deviation time.Duration }
+
+func (r *roundTrip) observe(sample time.Duration) {
+	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 16
+	r.mean += (sample - r.mean) / 16
+}
+
+// hedgeDelay is how long a replica may go without answering before its
+// commands are sent to another.
+func (c *Courier) hedgeDelay() time.Duration {
+	usual := max(2*c.trip.mean, c.trip.mean+4*c.trip.deviation)
+	return max(c.config.MinHedgeDelay, min(usual, longestHedgeDelay))
+}
+
+// hedge judges replicas, not commands: one that is overdue loses all that it
+// has in flight at once, and gets nothing new.
+func (c *Courier) hedge(now time.Duration) {
+	delay := c.hedgeDelay()
+	// Every link is judged before any is chosen as a target, so that a stall
+	// of the whole cluster, or of this process, leaves no target at all.
+	for i := range c.links {
+		l := &c.links[i]
+		if since, ok := l.waitingSince(); ok && now-since >= delay {
+			c.strike(now, l)
+		}
+	}
+	for i := range c.links {
+		l := &c.links[i]
+		c.hedgeLate(now, l, delay)
+		if l.silent && !l.evacuated && now-l.struckAt >= silentDelays*delay {
+			c.evacuate(now, l)
+		}
+		l.trim()
+	}
+}
+
+func (c *Courier) strike(now time.Duration, l *link) {
+	c.stats.Strikes++
+	l.judged = l.copies.end
+	if !l.silent {
+		l.silent, l.struckAt = true, now
+		l.pingAt, l.pingGap = now, firstPing
+	}
+	l.evacuated = false
+	c.rest(now, l, Slow)
+}
+
+// hedgeLate sends elsewhere the copies that earned a link its strike, for as
+// long as there is a prompt replica to take them and budget to pay.
+func (c *Courier) hedgeLate(now time.Duration, l *link, delay time.Duration) {
+	for l.hedged = max(l.hedged, l.front, l.copies.first); l.hedged < l.judged; l.hedged++ {
+		sent := l.copies.at(l.hedged)
+		if !sent.reliedOn(l) || sent.command.sends >= mostHedgedCopies {
+			continue
+		}
+		target := c.pick(now, l.bit()|c.stalling(now, delay), Healthy)
+		if target == nil || !c.budget.take(now) {
+			return
+		}
+		c.stats.Hedges++
+		c.send(now, sent.command, target)
+	}
+}
+
+// stalling names the links that are well on the way to a strike themselves.
+func (c *Courier) stalling(now, delay time.Duration) (links uint64) {
+	for i := range c.links {
+		l := &c.links[i]
+		if since, ok := l.waitingSince(); ok && now-max(since, l.answeredAt) > delay/2 {
+			links |= l.bit()
+		}
+	}
+	return links
+}
+
+// evacuate treats a replica as lost, and moves even its overtaken copies. It
+// is outside the budget, and cannot feed a storm: it needs a replica that
+// ignores pings while another answers, and happens once for each silence.
+func (c *Courier) evacuate(now time.Duration, l *link) {
+	var unheard uint64
+	for i := range c.links {
+		if c.links[i].heardAt <= l.struckAt {
+			unheard |= c.links[i].bit()
+		}
+	}
+	target := c.pick(now, unheard, Slow)
+	if target == nil {
+		return
+	}
+	l.evacuated = true
+	for tag := l.copies.first; tag < l.copies.end; tag++ {
+		if sent := l.copies.at(tag); sent.reliedOn(l) {
+			c.stats.Reroutes++
+			c.send(now, sent.command, target)
+		}
+	}
+}
+
+// reliedOn reports whether this copy, on l, is its command's latest hope.
+func (s *sentCopy) reliedOn(l *link) bool {
+	return s.open && s.live() && s.command.last == l
+}

@@ -1,0 +1,77 @@
+package courier
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Normally the limit is loose: a passing stall should be worked off at
+	// full speed. Under overload it is tight, since all that waits inside the
+	// cluster delays commands that can no longer be shed.
+	looseFloor, looseQueueing = 4096, 100 * time.Millisecond
+	tightFloor, tightQueueing = 128, 6 * time.Millisecond
+
+	ratePeriod  = 50 * time.Millisecond
+	ratePeriods = 20
+)
+
+// limit decides how many commands may be in flight. By Little's law, a
+// cluster that answers r commands a second keeps each for t if it is given
+// r×t at once. So the limit is the best recent rate, times the round trip of
+// calm times, with some to spare. While the cluster has room, commands return
+// sooner than that and the limit grows by itself.
+type limit struct {
+	// inFlight leaves out overtaken commands. They wait for the coordinator,
+	// perhaps for a whole election, and must not keep out those that do not.
+	inFlight int
+
+	answered    int // in this period
+	periodStart time.Duration
+	periods     int
+	rates       [ratePeriods]float64 // answers a second
+	bestRate    float64
+
+	calm      time.Duration // the round trip without overload
+	tripSum   time.Duration
+	tripCount int
+}
+
+func (l *limit) allowed(overloaded bool) int {
+	floor, queueing := looseFloor, looseQueueing
+	if overloaded {
+		floor, queueing = tightFloor, tightQueueing
+	}
+	return max(floor, int(l.bestRate*(2*l.calm+queueing).Seconds()))
+}
+
+func (l *limit) observe(roundTrip time.Duration) {
+	l.tripSum += roundTrip
+	l.tripCount++
+}
+
+func (l *limit) tick(now time.Duration, overloaded bool) {
+	elapsed := now - l.periodStart
+	if elapsed < ratePeriod {
+		return
+	}
+	l.rates[l.periods%ratePeriods] = float64(l.answered) / elapsed.Seconds()
+	l.bestRate = slices.Max(l.rates[:])
+	l.answered, l.periodStart = 0, now
+	if l.periods++; l.periods%ratePeriods == 0 && l.tripCount > 0 {
+		l.updateCalm(l.tripSum/time.Duration(l.tripCount), overloaded)
+		l.tripSum, l.tripCount = 0, 0
+	}
+}
+
+func (l *limit) updateCalm(mean time.Duration, overloaded bool) {
+	switch {
+	case !overloaded:
+		// It rises slowly, so that the onset of overload is not taken for calm.
+		l.calm = min(mean, l.calm+l.calm/4+time.Millisecond)
+	case l.allowed(true) == tightFloor:
+		// The cluster is this slow with next to nothing of ours in it, so
+		// holding back cannot help: the old figure no longer applies.
+		l.calm = mean
+	}
+}

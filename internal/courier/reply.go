@@ -1,0 +1,106 @@
+package courier
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// The replies that the courier makes itself.
+var (
+	replyOverloaded = quota.AppendError(nil, quota.CodeTryAgain, "overloaded; the command did not run")
+	replyNoAnswer   = quota.AppendError(nil, quota.CodeTryAgain, "no replica answered the read in time")
+	replyNoSession  = quota.AppendError(nil, quota.CodeTryAgain, "the client session expired; the command did not run")
+	replyNoReplica  = quota.AppendError(nil, quota.CodeClusterDown, "no replica is ready; the command did not run")
+	replyUnknown    = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command takes effect at most once")
+)
+
+// Receive takes a replica's replies.
+func (c *Courier) Receive(now time.Duration, replica int, replies call.Pack) {
+	l := &c.links[replica]
+	l.hear(now)
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if !l.copies.holds(tag) || !l.copies.at(tag).open {
+			continue
+		}
+		sent := l.copies.at(tag)
+		sent.open = false
+		code := quota.Reply(reply).Code()
+		c.learn(now, l, tag, code)
+		if sent.live() {
+			sent.command.open--
+			c.settle(now, sent.command, l, code, reply)
+		}
+	}
+}
+
+// isOutcome reports whether a reply came from running the command, so that
+// every other copy would get the same.
+func isOutcome(code quota.Code) bool {
+	return code == 0 || code == quota.CodeErr || code == quota.CodeWrongType
+}
+
+// settle decides what the reply to one copy means for its command.
+func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota.Code, reply []byte) {
+	if isOutcome(code) {
+		c.limit.answered++
+		c.finish(cmd, reply)
+		return
+	}
+	switch code {
+	case quota.CodeSessionExpired:
+		c.sessionExpired(now, cmd, from, reply)
+		return
+	case quota.CodeTryAgain, quota.CodeLoading, quota.CodeClusterDown:
+		cmd.refusal = bytes.Clone(reply)
+	case quota.CodeOOM, quota.CodeNoAuth, quota.CodeNoPerm:
+		// Another replica would most likely say the same, but that is no
+		// proof: it may have let an earlier copy through.
+		if !cmd.mayRun() {
+			c.finish(cmd, reply)
+			return
+		}
+		cmd.refusal = bytes.Clone(reply)
+	default: // UNKNOWN, or an error too new to trust
+		cmd.doubtful = true
+	}
+	c.reroute(now, cmd, from)
+}
+
+// learn takes from a reply what it says about the replica.
+func (c *Courier) learn(now time.Duration, l *link, tag uint64, code quota.Code) {
+	switch {
+	case code == quota.CodeLoading, code == quota.CodeClusterDown:
+		c.setReady(now, l, false)
+	case code == quota.CodeTryAgain && l.health(now) < Shedding:
+		c.rest(now, l, Shedding)
+	case isOutcome(code) && tag >= l.front:
+		c.advance(now, l, tag)
+	}
+}
+
+// advance moves a link's front past an answered copy and the rest of its pack.
+func (c *Courier) advance(now time.Duration, l *link, tag uint64) {
+	answered := l.copies.at(tag)
+	l.answeredAt = now
+	if tag >= l.struckBefore {
+		l.strikes = 0
+	}
+	// Only winners are timed, and each counts for little: the backlog of a
+	// replica that has just thawed says nothing about how long to wait.
+	if answered.live() {
+		c.trip.observe(min(now-answered.sentAt, 2*c.hedgeDelay()))
+		c.limit.observe(now - answered.sentAt)
+	}
+	for l.front = max(l.front, l.copies.first); l.front < l.copies.end; l.front++ {
+		sent := l.copies.at(l.front)
+		if sent.sentAt > answered.sentAt {
+			return
+		}
+		if sent.live() {
+			c.land(sent.command)
+		}
+	}
+}

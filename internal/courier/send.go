@@ -1,0 +1,79 @@
+package courier
+
+import "time"
+
+const (
+	// paceBurst packs may leave back to back, so a client that is seldom busy
+	// never waits for the pace.
+	paceBurst = 4
+	// FullPackBytes is a pack that would gain nothing by waiting for more.
+	FullPackBytes = 32 << 10
+	// fullPackCommands would make such a pack, at a common size.
+	fullPackCommands = 512
+)
+
+// dispatch sends queued commands, as the limit and the pace allow. It returns
+// the time before which it could send no more.
+//
+// A pack goes whole to one replica. Dealing its commands out to all five would
+// spread the load no better over a millisecond, for five times the packets.
+func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
+	allowed := c.limit.allowed(c.overload.on)
+	for c.queued > 0 {
+		l := c.pick(now, 0, Silent)
+		if l == nil || c.limit.inFlight >= allowed {
+			// Only news from a replica can end this wait.
+			return now + sweepEvery
+		}
+		full := min(c.queued, allowed-c.limit.inFlight) >= fullPackCommands
+		if !full && !c.pace.take(now) {
+			break
+		}
+		c.fill(now, l, allowed)
+		c.turn = l.replica + 1
+	}
+	return c.pace.readyAt()
+}
+
+// fill adds one pack's worth of queued commands to what a link will send.
+func (c *Courier) fill(now time.Duration, l *link, allowed int) {
+	full := len(l.outgoing.Commands) + FullPackBytes
+	overdueAt := now + c.overdueAfter(1)
+	for len(l.outgoing.Commands) < full && c.limit.inFlight < allowed {
+		cmd := c.nextQueued(now)
+		if cmd == nil {
+			return
+		}
+		c.number(now, cmd)
+		cmd.giveUpAt, cmd.inFlight = now+c.config.Deadline, true
+		c.limit.inFlight++
+		c.flying = append(c.flying, ref{cmd, cmd.life})
+		c.budget.earn(budgetShare)
+		c.appendCopy(now, cmd, l)
+		cmd.retryAt = overdueAt
+	}
+}
+
+// send gives a link another copy of a command.
+func (c *Courier) send(now time.Duration, cmd *command, l *link) {
+	c.appendCopy(now, cmd, l)
+	cmd.retryAt = now + c.overdueAfter(cmd.sends)
+}
+
+func (c *Courier) appendCopy(now time.Duration, cmd *command, l *link) {
+	cmd.sends++
+	cmd.open++
+	cmd.last = l
+	cmd.asked |= l.bit()
+
+	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
+	l.outgoing.Commands = l.outgoing.Commands.Append(tag, c.encode(cmd))
+	l.sent++
+
+	// A pack has one patience, and no command may be dropped for another's haste.
+	until := cmd.patientUntil
+	if cmd.sends > 1 {
+		until = cmd.giveUpAt
+	}
+	l.outgoing.Patience = max(l.outgoing.Patience, min(until-now, c.config.Patience), time.Millisecond)
+}

@@ -1,0 +1,101 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const defaultSessionLife = 30 * time.Second
+
+// session numbers writes, and knows which numbers are finished with.
+type session struct {
+	id   quota.SessionID
+	born time.Time
+	// finished has an entry for each number from the lowest unanswered one on.
+	// Number n is at position n-1, so finished.first is what is acknowledged.
+	finished ring[bool]
+}
+
+// acknowledge lets the replicas forget a number's reply, and refuse its copies
+// that are still on their way. They learn of it with the session's next command.
+func (s *session) acknowledge(number uint64) {
+	*s.finished.at(number - 1) = true
+	for s.finished.len() > 0 && *s.finished.at(s.finished.first) {
+		s.finished.pop()
+	}
+}
+
+// number prepares a command for its first sending. Reads need no number, and
+// a command that has one belongs to the session of a client further out.
+func (c *Courier) number(now time.Duration, cmd *command) {
+	body := quota.Command(cmd.body)
+	if cmd.read = body.IsRead(); cmd.read || body.Kind() == quota.KindNumbered {
+		return
+	}
+	cmd.session = c.sessionWithRoom(now)
+	cmd.number = cmd.session.finished.push(false) + 1
+}
+
+// sessionWithRoom normally returns the only session. But one stuck command
+// holds back its session's acknowledgements, and at full speed that fills the
+// session in a fifth of a second. The rest then carry on in another.
+func (c *Courier) sessionWithRoom(now time.Duration) *session {
+	for _, s := range c.sessions {
+		if s.finished.len() < quota.MaxUnacked {
+			return s
+		}
+	}
+	// The birth is in the cluster's time: a gateway's own clock could make a
+	// session that is already past the horizon, or that never reaches it.
+	born := c.Clock(now)
+	s := &session{id: quota.NewSessionID(quota.Time(born.UnixNano()), c.random.Uint64()), born: born}
+	c.sessions = append(c.sessions, s)
+	c.stats.Sessions++
+	return s
+}
+
+// tendSessions stops using sessions that are old, long before the replicas
+// would refuse them, and lets the others take turns, so that each has commands
+// to carry its acknowledgements.
+func (c *Courier) tendSessions(now time.Duration) {
+	clock := c.Clock(now)
+	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool {
+		return clock.Sub(s.born).Abs() >= c.config.SessionLife
+	})
+	if len(c.sessions) > 1 {
+		first := c.sessions[0]
+		c.sessions = append(slices.Delete(c.sessions, 0, 1), first)
+	}
+}
+
+// sessionExpired handles a reply which says that no copy under this number
+// will run from now on. It comes only after a long pause or a leap of the clock.
+func (c *Courier) sessionExpired(now time.Duration, cmd *command, from *link, reply []byte) {
+	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool { return s == cmd.session })
+	switch {
+	case cmd.open > 0:
+		// That copy may have run in time, and its reply be on the way.
+	case cmd.doubtful:
+		c.giveUp(cmd)
+	case cmd.session == nil:
+		c.finish(cmd, reply) // for its owner to deal with
+	default:
+		// Every copy was refused, so only now is a new number safe.
+		cmd.session.acknowledge(cmd.number)
+		c.number(now, cmd)
+		cmd.refusal = replyNoSession
+		c.reroute(now, cmd, from)
+	}
+}
+
+// encode returns a command as it goes on the wire, valid until the next call.
+func (c *Courier) encode(cmd *command) []byte {
+	s := cmd.session
+	if s == nil {
+		return cmd.body
+	}
+	c.scratch = quota.AppendNumbered(c.scratch[:0], cmd.body, s.id, cmd.number, s.finished.first)
+	return c.scratch
+}
