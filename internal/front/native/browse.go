@@ -1,0 +1,130 @@
+package native
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+const (
+	// maxScanCount keeps a page of the longest keys well inside a frame.
+	maxScanCount  = 1000
+	maxBrowsers   = 16 // at once, on one connection
+	browseTimeout = 10 * time.Second
+)
+
+// browsed is the answer to a scan or a count.
+type browsed struct {
+	number uint64 // the next cursor, or the count
+	keys   call.Pack
+	err    error
+}
+
+// Scan returns about count of the server's keys, from the cursor on.
+func (c *Client) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
+	answer := c.ask(ctx, kindScan, cursor, uint64(max(count, 1)))
+	for _, key, rest, ok := answer.keys.Next(); ok; _, key, rest, ok = rest.Next() {
+		keys = append(keys, key)
+	}
+	return answer.number, keys, answer.err
+}
+
+// Keys counts the server's keys.
+func (c *Client) Keys(ctx context.Context) (int64, error) {
+	answer := c.ask(ctx, kindCount)
+	return int64(answer.number), answer.err
+}
+
+func (c *Client) ask(ctx context.Context, k kind, arguments ...uint64) browsed {
+	answer := make(chan browsed, 1)
+	c.mu.Lock()
+	c.lastID++
+	id := c.lastID
+	c.questions[id] = answer
+	c.mu.Unlock()
+	defer c.takeQuestion(id)
+
+	c.out.send(k, nil, append([]uint64{id}, arguments...)...)
+	select {
+	case a := <-answer:
+		return a
+	case <-ctx.Done():
+		return browsed{err: ctx.Err()}
+	case <-c.out.done:
+		return browsed{err: errors.New("the connection to the replica was lost")}
+	}
+}
+
+func (c *Client) takeQuestion(id uint64) chan<- browsed {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answer := c.questions[id]
+	delete(c.questions, id)
+	return answer
+}
+
+func (c *Client) receiveBrowsed(k kind, payload []byte) error {
+	var id uint64
+	var answer browsed
+	tail, err := readNumbers(payload, &id)
+	if k == kindFailed {
+		answer.err = errors.New(string(tail))
+	} else if err == nil {
+		answer.keys, err = readNumbers(bytes.Clone(tail), &answer.number)
+	}
+	if err != nil {
+		return err
+	}
+	if asker := c.takeQuestion(id); asker != nil {
+		asker <- answer
+	}
+	return nil
+}
+
+// browse answers a scan or a count in the background, so that commands behind
+// it on the connection do not wait.
+func (c *serverConn) browse(k kind, payload []byte) error {
+	var id, cursor, count uint64
+	arguments := []*uint64{&id}
+	if k == kindScan {
+		arguments = append(arguments, &cursor, &count)
+	}
+	if _, err := readNumbers(payload, arguments...); err != nil {
+		return err
+	}
+	if c.browsers.Add(1) > maxBrowsers {
+		c.browsers.Add(-1)
+		c.out.send(kindFailed, []byte("too many scans at once"), id)
+		return nil
+	}
+	c.background.Go(func() {
+		answer := c.look(k, cursor, int(min(max(count, 1), maxScanCount)))
+		c.browsers.Add(-1)
+		if answer.err != nil {
+			c.out.send(kindFailed, []byte(answer.err.Error()), id)
+		} else {
+			c.out.send(kindBrowsed, answer.keys, id, answer.number)
+		}
+	})
+	return nil
+}
+
+func (c *serverConn) look(k kind, cursor uint64, count int) browsed {
+	ctx, cancel := context.WithTimeout(c.ctx, browseTimeout)
+	defer cancel()
+	if k == kindCount {
+		n, err := c.Browser.Keys(ctx)
+		return browsed{number: uint64(n), err: err}
+	}
+	next, keys, err := c.Browser.Scan(ctx, cursor, count)
+	answer := browsed{number: next, err: err}
+	for _, key := range keys {
+		if c.user.Sees(key) {
+			answer.keys = answer.keys.Append(0, key)
+		}
+	}
+	return answer
+}

@@ -1,0 +1,164 @@
+package native
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// Pulse is what a server says of itself.
+type Pulse struct {
+	Clock time.Time // the cluster's time
+	Ready bool
+}
+
+// RefusedError is a server's refusal of the handshake, such as a wrong password.
+type RefusedError struct{ Text string }
+
+func (e *RefusedError) Error() string { return e.Text }
+
+// Client is the calling end of a connection. One goroutine runs Listen; the
+// other methods are safe for concurrent use.
+type Client struct {
+	conn   net.Conn
+	frames *frameReader
+	out    *outbox
+
+	mu        sync.Mutex
+	questions map[uint64]chan<- browsed
+	lastID    uint64
+}
+
+// Open shakes hands on a new connection to a RESP port, which it then owns.
+// An empty password skips AUTH.
+func Open(ctx context.Context, conn net.Conn, user, password string) (*Client, Pulse, error) {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	frames := newFrameReader(conn)
+	pulse, err := shakeHands(conn, frames, user, password)
+	if err != nil {
+		conn.Close()
+		return nil, Pulse{}, err
+	}
+	conn.SetDeadline(time.Time{})
+	return &Client{conn: conn, frames: frames, out: newOutbox(conn), questions: map[uint64]chan<- browsed{}}, pulse, nil
+}
+
+func shakeHands(conn net.Conn, frames *frameReader, user, password string) (Pulse, error) {
+	if password != "" {
+		if err := askRESP(conn, frames.from, "AUTH", cmp.Or(user, "default"), password); err != nil {
+			return Pulse{}, err
+		}
+	}
+	if err := askRESP(conn, frames.from, "TH.NATIVE"); err != nil {
+		return Pulse{}, err
+	}
+	if _, err := conn.Write(appendFrame(nil, kindHello, nil, Version)); err != nil {
+		return Pulse{}, err
+	}
+	k, payload, err := frames.next()
+	if err != nil {
+		return Pulse{}, err
+	}
+	if k == kindGoodbye {
+		return Pulse{}, &RefusedError{string(payload)}
+	}
+	var version uint64
+	payload, err = readNumbers(payload, &version)
+	if err != nil || k != kindHello || version != Version {
+		return Pulse{}, fmt.Errorf("expected a hello of version %d, got frame %d of version %d", Version, k, version)
+	}
+	return readPulse(payload)
+}
+
+// askRESP sends a command that should be answered OK.
+func askRESP(conn net.Conn, replies *bufio.Reader, words ...string) error {
+	request := "*" + strconv.Itoa(len(words)) + "\r\n"
+	for _, word := range words {
+		request += "$" + strconv.Itoa(len(word)) + "\r\n" + word + "\r\n"
+	}
+	if _, err := conn.Write([]byte(request)); err != nil {
+		return err
+	}
+	line, err := replies.ReadSlice('\n')
+	if err != nil {
+		return fmt.Errorf("no answer to %s (do both ends agree on TLS?): %w", words[0], err)
+	}
+	reply := strings.TrimSpace(string(line))
+	if text, refused := strings.CutPrefix(reply, "-"); refused {
+		return &RefusedError{text}
+	}
+	if reply != "+OK" {
+		return fmt.Errorf("%s got %.40q: is this the --listen address?", words[0], reply)
+	}
+	return nil
+}
+
+func readPulse(payload []byte) (Pulse, error) {
+	var ready, micros uint64
+	_, err := readNumbers(payload, &ready, &micros)
+	return Pulse{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1}, err
+}
+
+// Send copies commands and returns at once. If the connection is broken they
+// are lost, which Listen reports.
+func (c *Client) Send(commands call.Pack, patience time.Duration) {
+	c.out.sendPack(kindCommands, commands, uint64(max(patience, 0).Microseconds()))
+}
+
+// Ping asks for a pulse.
+func (c *Client) Ping() { c.out.send(kindPing, nil) }
+
+// Close ends the connection, and with it Listen.
+func (c *Client) Close() { c.conn.Close() }
+
+// Listen hands over what the server sends, until the connection fails or
+// carries nothing for as long as silence. It then closes the connection and
+// says why. onReplies must not keep its pack.
+func (c *Client) Listen(silence time.Duration, onReplies func(call.Pack), onPulse func(Pulse)) error {
+	var err error
+	for err == nil {
+		c.conn.SetReadDeadline(time.Now().Add(silence))
+		err = c.receive(onReplies, onPulse)
+	}
+	c.conn.Close()
+	if errors.Is(c.out.close(), errSlowPeer) {
+		return errSlowPeer
+	}
+	return err
+}
+
+func (c *Client) receive(onReplies func(call.Pack), onPulse func(Pulse)) error {
+	k, payload, err := c.frames.next()
+	if err != nil {
+		return err
+	}
+	switch k {
+	case kindReplies:
+		if !wellFormed(payload) {
+			return errMalformed
+		}
+		onReplies(payload)
+		return nil
+	case kindPulse:
+		pulse, err := readPulse(payload)
+		if err == nil {
+			onPulse(pulse)
+		}
+		return err
+	case kindBrowsed, kindFailed:
+		return c.receiveBrowsed(k, payload)
+	case kindGoodbye:
+		return fmt.Errorf("the server said goodbye: %s", payload)
+	}
+	return fmt.Errorf("%w: unknown kind %d", errMalformed, k)
+}
