@@ -1,0 +1,51 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+	"github.com/tallyhouse/tallyhouse/internal/front/native"
+)
+
+var errNoReplica = errors.New("no replica is ready")
+
+// Scan returns about count keys of one replica, from the cursor on.
+func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
+	client, err := e.browsed()
+	if err != nil {
+		return 0, nil, err
+	}
+	return client.Scan(ctx, cursor, count)
+}
+
+// Keys counts the keys of one replica.
+func (e *Edge) Keys(ctx context.Context) (int64, error) {
+	client, err := e.browsed()
+	if err != nil {
+		return 0, err
+	}
+	return client.Keys(ctx)
+}
+
+// browsed picks the first replica that answers, so that the pages of a scan
+// come from the same one unless it fails.
+func (e *Edge) browsed() (*native.Client, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for i, stats := range e.courier.Stats(e.now()).Links {
+		if stats.Health < courier.Silent {
+			return e.links[i].client, nil
+		}
+	}
+	return nil, errNoReplica
+}
+
+// Now is the cluster's time, or this machine's until a replica has told it.
+func (e *Edge) Now() time.Time {
+	if offset := e.clockOffset.Load(); offset != 0 {
+		return time.Unix(0, offset).Add(e.now())
+	}
+	return time.Now()
+}

@@ -1,0 +1,150 @@
+// Package edge is a backend that owns no data: it passes commands on to the
+// replicas, through a [courier.Courier] and one connection to each. Front ends
+// on top of it make the edge process, and typed calls make the Go client.
+//
+// One goroutine, the loop, owns the courier. Ports and connections never wait
+// for it: they append to its inbox, which it takes whole. So the busier the
+// edge, the more it does for each wake-up and each lock.
+//
+//	ports ───────▶ inbox ──▶ loop ──▶ a writer for each replica
+//	connections ──▶             └───▶ the ports' deliver functions
+package edge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+)
+
+// Config says where the replicas are. Only Replicas is required.
+type Config struct {
+	// Replicas are the --listen addresses of the replicas, or of other edges.
+	Replicas []string
+	// Credentials is asked at every connection, so that secrets can rotate.
+	// Nil, or an empty password, shows none.
+	Credentials func() (user, password string, err error)
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Dial replaces the system's TCP dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Tuning's Replicas and Seed are filled in by New.
+	Tuning courier.Config
+	// Log is told when a connection is made or lost. Nil discards.
+	Log *slog.Logger
+}
+
+// Edge is a call.Backend and a call.Browser. It is safe for concurrent use.
+type Edge struct {
+	config Config
+	start  time.Time
+	links  []*link
+	inbox  inbox
+
+	// mu lets others look at the courier between turns of the loop.
+	mu      sync.Mutex
+	courier *courier.Courier
+
+	// What the loop last saw, for questions that must not wait for it.
+	ready       atomic.Bool
+	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+var (
+	_ call.Backend = (*Edge)(nil)
+	_ call.Browser = (*Edge)(nil)
+)
+
+// New starts connecting to the replicas, and keeps at it until Close. Commands
+// may be submitted at once; they wait for a connection as long as their patience.
+func New(config Config) (*Edge, error) {
+	if n := len(config.Replicas); n < 1 || n > courier.MaxReplicas {
+		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", courier.MaxReplicas, n)
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Tuning.Replicas = len(config.Replicas)
+	rand.Read(config.Tuning.Seed[:])
+
+	e := &Edge{config: config, start: time.Now(), courier: courier.New(config.Tuning)}
+	e.inbox.wake = make(chan struct{}, 1)
+	for i, address := range config.Replicas {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)
+		}
+		e.links = append(e.links, &link{replica: i, address: address})
+	}
+
+	ctx, stop := context.WithCancel(context.Background())
+	e.stop = stop
+	e.running.Go(func() { e.loop(ctx) })
+	for _, l := range e.links {
+		e.running.Go(func() { e.keepConnected(ctx, l) })
+	}
+	return e, nil
+}
+
+func (e *Edge) now() time.Duration { return time.Since(e.start) }
+
+// OrdersWrites is false: a hedged command may overtake an earlier one.
+func (e *Edge) OrdersWrites() bool { return false }
+
+// Ready reports whether some replica can serve, and the edge is not draining.
+func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }
+
+// WaitReady returns once a replica can serve. It gives up when ctx ends, or
+// when every replica has refused the handshake, and says what each one did.
+func (e *Edge) WaitReady(ctx context.Context) error {
+	err := poll(ctx, func() bool { return e.ready.Load() || e.refusedByAll() })
+	if e.ready.Load() {
+		return nil
+	}
+	problems := []error{err}
+	for _, l := range e.links {
+		problems = append(problems, fmt.Errorf("%s: %w", l.address, l.trouble()))
+	}
+	return fmt.Errorf("no replica is ready: %w", errors.Join(problems...))
+}
+
+// Drain refuses new commands with LOADING, and returns when those already
+// submitted have been answered, or when ctx ends.
+func (e *Edge) Drain(ctx context.Context) error {
+	e.inbox.refuse()
+	return poll(ctx, func() bool {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.courier.Idle() && e.inbox.empty()
+	})
+}
+
+// Close ends the connections and answers every command that is still due,
+// with UNKNOWN if it may have run.
+func (e *Edge) Close() {
+	e.inbox.refuse()
+	e.stop()
+	e.running.Wait()
+}
+
+// poll serves waits that are rare, so that the loop need not know of them.
+func poll(ctx context.Context, done func() bool) error {
+	for pause := time.Millisecond; !done(); pause = min(2*pause, 16*time.Millisecond) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package edge
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// maxInboxBytes is reached only when the loop itself is short of CPU.
+	maxInboxBytes = 16 << 20
+	eventBytes    = 128
+	// keptInboxBytes is how much buffer outlives a burst.
+	keptInboxBytes = 1 << 20
+)
+
+var (
+	replyDraining = quota.AppendError(nil, quota.CodeLoading, "shutting down; the command did not run")
+	replyBusy     = quota.AppendError(nil, quota.CodeTryAgain, "overloaded; the command did not run")
+)
+
+type eventKind uint8
+
+const (
+	portSubmitted eventKind = iota
+	portClosed
+	linkUp
+	linkReplied
+	linkPulsed
+	linkDown
+)
+
+// event is one input for the courier.
+type event struct {
+	kind       eventKind
+	start, end int // of its pack, in the mail's bytes
+
+	port     *port
+	patience time.Duration
+
+	link   *link
+	client *native.Client
+	pulse  courier.Pulse
+}
+
+// mail is a run of events. Their packs share one buffer.
+type mail struct {
+	events []event
+	bytes  call.Pack
+}
+
+func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
+
+func (m *mail) reset() {
+	if m.size() > keptInboxBytes {
+		*m = mail{}
+	}
+	clear(m.events)
+	m.events, m.bytes = m.events[:0], m.bytes[:0]
+}
+
+// inbox is where every other goroutine leaves its work for the loop.
+type inbox struct {
+	wake chan struct{}
+	// hold is the time before which new commands could not leave anyway. Not
+	// waking the loop until then is what makes a busy edge cheap. While it is
+	// not zero, the loop promises to look again.
+	hold     atomic.Int64
+	refusing atomic.Bool
+
+	mu   sync.Mutex
+	mail mail
+}
+
+// post adds an event that is not a submission, and wakes the loop.
+func (in *inbox) post(ev event, pack call.Pack) {
+	in.mu.Lock()
+	in.add(ev, pack)
+	in.mu.Unlock()
+	in.signal()
+}
+
+// submit adds commands, or returns the reply that refuses them.
+func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refusal quota.Reply) {
+	in.mu.Lock()
+	switch {
+	case in.refusing.Load():
+		refusal = replyDraining
+	case in.mail.size() > maxInboxBytes:
+		refusal = replyBusy
+	default:
+		in.add(ev, commands)
+	}
+	urgent := len(in.mail.bytes) >= courier.FullPackBytes
+	in.mu.Unlock()
+	if urgent || now >= time.Duration(in.hold.Load()) {
+		in.signal()
+	}
+	return refusal
+}
+
+func (in *inbox) add(ev event, pack call.Pack) {
+	ev.start = len(in.mail.bytes)
+	in.mail.bytes = append(in.mail.bytes, pack...)
+	ev.end = len(in.mail.bytes)
+	in.mail.events = append(in.mail.events, ev)
+}
+
+func (in *inbox) signal() {
+	select {
+	case in.wake <- struct{}{}:
+	default:
+	}
+}
+
+// swap trades the loop's finished mail for all that has gathered.
+func (in *inbox) swap(m *mail) {
+	m.reset()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*m, in.mail = in.mail, *m
+}
+
+// refuse takes the lock, so that no submission slips in after it returns.
+func (in *inbox) refuse() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.refusing.Store(true)
+}
+
+func (in *inbox) empty() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(in.mail.events) == 0
+}

@@ -1,0 +1,93 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+)
+
+// loop drives the courier until ctx ends.
+//
+// Its timer is only a backstop. In an idle process Go's timers are up to a
+// millisecond late, which is several times the pace; so a pack that is due
+// normally leaves when the next command or reply wakes the loop.
+func (e *Edge) loop(ctx context.Context) {
+	var m mail
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	defer context.AfterFunc(ctx, e.inbox.signal)()
+	for ctx.Err() == nil {
+		if next := e.turn(&m, false); next > e.now() {
+			timer.Reset(next - e.now())
+			select {
+			case <-e.inbox.wake:
+			case <-timer.C:
+			}
+		}
+	}
+	e.turn(&m, true)
+	e.ready.Store(false)
+}
+
+// turn gives the courier its mail and does what it asks. It returns when the
+// next turn is due.
+func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.inbox.swap(m)
+	now := e.now()
+	for i := range m.events {
+		e.handle(now, &m.events[i], m)
+	}
+	if last {
+		e.courier.Abandon(now)
+	}
+	out := e.courier.Flush(now)
+	e.perform(out)
+
+	e.ready.Store(e.courier.Ready())
+	if clock := e.courier.Clock(0); !clock.IsZero() {
+		e.clockOffset.Store(clock.UnixNano())
+	}
+	if out.Hold > now {
+		e.inbox.hold.Store(int64(out.Hold))
+		return min(out.Next, out.Hold)
+	}
+	// A submission during this turn may have trusted the hold that ends here.
+	if e.inbox.hold.Swap(0) != 0 && !e.inbox.empty() {
+		return now
+	}
+	return out.Next
+}
+
+func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
+	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
+	case portSubmitted:
+		e.courier.Submit(now, &ev.port.queue, pack, ev.patience)
+	case portClosed:
+		e.courier.Close(&ev.port.queue)
+	case linkUp:
+		ev.link.client = ev.client
+		e.courier.LinkUp(now, ev.link.replica, ev.pulse)
+	case linkReplied:
+		e.courier.Receive(now, ev.link.replica, pack)
+	case linkPulsed:
+		e.courier.Pong(now, ev.link.replica, ev.pulse)
+	case linkDown:
+		ev.link.client = nil
+		e.courier.LinkDown(now, ev.link.replica)
+	}
+}
+
+func (e *Edge) perform(out *courier.Effects) {
+	for _, send := range out.Sends {
+		e.links[send.Replica].client.Send(send.Commands, send.Patience)
+	}
+	for _, replica := range out.Pings {
+		e.links[replica].client.Ping()
+	}
+	for _, answer := range out.Answers {
+		answer.Port.Owner.(*port).answer(answer.Replies)
+	}
+}

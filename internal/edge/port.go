@@ -1,0 +1,55 @@
+package edge
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+)
+
+// port is one conversation with the edge.
+type port struct {
+	edge   *Edge
+	queue  courier.Port // the loop's
+	closed atomic.Bool
+
+	// delivering keeps a refusal by Submit apart from the loop's replies.
+	delivering sync.Mutex
+	deliver    func(replies call.Pack)
+}
+
+// Open starts a conversation. deliver is called from the edge's one loop, so
+// every other port waits for it.
+func (e *Edge) Open(deliver func(replies call.Pack)) call.Port {
+	p := &port{edge: e, deliver: deliver}
+	p.queue.Owner = p
+	return p
+}
+
+func (p *port) Submit(commands call.Pack, patience time.Duration) {
+	refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: patience}, commands)
+	if refusal == nil {
+		return
+	}
+	var replies call.Pack
+	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
+		replies = replies.Append(tag, refusal)
+	}
+	p.answer(replies)
+}
+
+func (p *port) Close() {
+	if !p.closed.Swap(true) {
+		p.edge.inbox.post(event{kind: portClosed, port: p}, nil)
+	}
+}
+
+func (p *port) answer(replies call.Pack) {
+	p.delivering.Lock()
+	defer p.delivering.Unlock()
+	if !p.closed.Load() {
+		p.deliver(replies)
+	}
+}
