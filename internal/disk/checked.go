@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+var (
+	// ErrDamaged means that something once durable is missing or altered.
+	ErrDamaged = errors.New("damaged data")
+	// ErrVersion means that data is intact, but in a format that this program
+	// does not know. It must not be repaired as if it were damage.
+	ErrVersion = errors.New("unknown format version: run the release that wrote it")
+)
+
+// A checked file is a checksum of the rest, a version byte, and the data.
+const (
+	checkedVersion  = 1
+	maxCheckedBytes = 16 << 20
+	// CheckedOverhead is what WriteAtomic adds to its data, in bytes.
+	CheckedOverhead = 8 + 1
+)
+
+// WriteAtomic durably replaces a small file. A crash leaves the old contents or
+// the new, and perhaps a file name+".new" that the next call reuses.
+func WriteAtomic(f Folder, name string, data []byte) error {
+	if len(data) > maxCheckedBytes-CheckedOverhead {
+		return fmt.Errorf("%s: %d bytes are too many for a checked file", name, len(data))
+	}
+	contents := make([]byte, 8, CheckedOverhead+len(data))
+	contents = append(append(contents, checkedVersion), data...)
+	binary.LittleEndian.PutUint64(contents, xxh3.Hash(contents[8:]))
+	draft := name + ".new"
+	if err := writeSynced(f, draft, contents); err != nil {
+		return err
+	}
+	if err := f.Rename(draft, name); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+func writeSynced(f Folder, name string, contents []byte) error {
+	file, err := f.Create(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(contents, 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// ReadChecked returns what WriteAtomic wrote. The error for a missing file
+// matches fs.ErrNotExist.
+func ReadChecked(f Folder, name string) ([]byte, error) {
+	file, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	if size < CheckedOverhead || size > maxCheckedBytes {
+		return nil, fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
+	}
+	contents := make([]byte, size)
+	if err := ReadFull(file, contents, 0); err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint64(contents) != xxh3.Hash(contents[8:]) {
+		return nil, fmt.Errorf("%s fails its checksum: %w", name, ErrDamaged)
+	}
+	if contents[8] != checkedVersion {
+		return nil, fmt.Errorf("%s has format %d: %w", name, contents[8], ErrVersion)
+	}
+	return contents[CheckedOverhead:], nil
+}
+
+// ReadFull reads bytes that are known to have been written, so a file that ends
+// before them is damaged.
+func ReadFull(file File, p []byte, offset int64) error {
+	n, err := file.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("a file ends before byte %d: %w", offset+int64(len(p)), ErrDamaged)
+	}
+	return err
+}
+
+// RemoveAll durably removes the files whose names start with prefix.
+func RemoveAll(f Folder, prefix string) error {
+	names, err := f.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		if err := f.Remove(name); err != nil {
+			return err
+		}
+	}
+	return f.Sync()
+}

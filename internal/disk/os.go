@@ -1,0 +1,130 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const lockName = "LOCK"
+
+// ErrInUse means that another process holds the folder.
+var ErrInUse = errors.New("the folder is in use by another process")
+
+// OS is a folder on a real file system, locked against other processes.
+type OS struct {
+	path string
+	dir  *os.File
+	lock *os.File
+}
+
+// OpenOS creates dir if need be and locks it. The kernel drops the lock when
+// the process ends, so a crash never leaves one behind.
+func OpenOS(dir string) (*OS, error) {
+	if err := makeDir(filepath.Clean(dir)); err != nil {
+		return nil, err
+	}
+	lock, err := takeLock(dir)
+	if err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(dir)
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return &OS{path: dir, dir: handle, lock: lock}, nil
+}
+
+// makeDir is os.MkdirAll made durable: synced files are worth nothing in a
+// directory that a power cut can take away.
+func makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+func takeLock(dir string) (*os.File, error) {
+	lock, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if err == nil {
+		return lock, nil
+	}
+	lock.Close()
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%s: %w: stop that process, or choose another folder", dir, ErrInUse)
+	}
+	return nil, fmt.Errorf("locking %s: %w", dir, err)
+}
+
+// Close gives up the lock. Files are closed by whoever opened them.
+func (o *OS) Close() error { return errors.Join(o.dir.Close(), o.lock.Close()) }
+
+// Open implements Folder.
+func (o *OS) Open(name string) (File, error) { return o.open(name, os.O_RDWR) }
+
+// Create implements Folder.
+func (o *OS) Create(name string) (File, error) {
+	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (o *OS) open(name string, flags int) (File, error) {
+	file, err := os.OpenFile(filepath.Join(o.path, name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Rename implements Folder.
+func (o *OS) Rename(from, to string) error {
+	return os.Rename(filepath.Join(o.path, from), filepath.Join(o.path, to))
+}
+
+// Remove implements Folder.
+func (o *OS) Remove(name string) error { return os.Remove(filepath.Join(o.path, name)) }
+
+// List implements Folder. It leaves out the lock, and directories such as the
+// lost+found of a volume mounted here.
+func (o *OS) List() ([]string, error) {
+	entries, err := os.ReadDir(o.path)
+	var names []string
+	for _, entry := range entries {
+		if entry.Name() != lockName && !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Sync implements Folder.
+func (o *OS) Sync() error { return o.dir.Sync() }
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
