@@ -1,0 +1,202 @@
+package wal
+
+import "github.com/tallyhouse/tallyhouse/internal/disk"
+
+const (
+	// spareFiles is how far ahead of the writer Prepare tries to stay.
+	spareFiles = 2
+	// fillBytes is the most that one Prepare puts in the way of the writer's sync.
+	fillBytes = 256 << 10
+)
+
+var zeros [fillBytes]byte
+
+// Release says that no Replay will ever start before before. Files that end by
+// then may be reused, but stay readable until they are. It does no I/O.
+func (l *Log) Release(before Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.released = max(l.released, before)
+}
+
+// Keep makes a ring of that many bytes reuse released files rather than grow.
+// Until it is called, the ring grows to MaxBytes first. It does no I/O.
+func (l *Log) Keep(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keepBytes = bytes
+}
+
+// Limit is the highest After that a Write may have, given what is released. It
+// never falls while the log is open, and does no I/O.
+func (l *Log) Limit() Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	needed := l.ring.from(l.reusableBefore())
+	room := max(0, l.maxBytes-int64(needed.end()-needed.start()))
+	// The seal after the last group needs a place too.
+	return l.ring.end() + Position(room-room%l.fileBytes) - headerBytes
+}
+
+func (l *Log) reusableBefore() Position { return min(l.released, l.end) }
+
+// A step is one small change to the set of files.
+type step int
+
+const (
+	stepNone    step = iota
+	stepFill         // add zeros to the draft, and name it once it is full
+	stepRecycle      // rename the oldest file to be the next
+	stepRemove       // delete the oldest file, which is a leftover of other Options
+)
+
+// stepToward chooses the next step toward a ring that holds position at.
+func (l *Log) stepToward(at Position) step {
+	reusable := len(l.ring) > 0 && l.ring[0].end <= l.reusableBefore()
+	fits := l.bytes-l.draftBytes+l.fileBytes <= l.maxBytes
+	switch {
+	case !l.replayed:
+		return stepNone
+	case reusable && l.bytes > l.maxBytes:
+		return stepRemove
+	case at < l.ring.end():
+		return stepNone
+	case l.draftBytes > 0, fits && (!reusable || l.bytes < l.keepBytes):
+		return stepFill
+	case !reusable:
+		return stepNone
+	case l.ring[0].bytes() != l.fileBytes:
+		return stepRemove
+	}
+	return stepRecycle
+}
+
+func (l *Log) stepAhead() step {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stepToward(l.end + Position(spareFiles*l.fileBytes) - 1)
+}
+
+// WantsPrepare reports whether Prepare has something to do. It does no I/O.
+func (l *Log) WantsPrepare() bool { return l.stepAhead() != stepNone }
+
+// Prepare takes one small step toward having files ready ahead of the writer.
+// A Write waits for it only when it has run out of files.
+func (l *Log) Prepare() error {
+	l.growing.Lock()
+	defer l.growing.Unlock()
+	return l.take(l.stepAhead(), l.fillDraft)
+}
+
+// reach makes the ring hold position at, for a writer that cannot wait for zeros.
+func (l *Log) reach(at Position) error {
+	if files, _ := l.view(); at < files.end() {
+		return nil
+	}
+	l.growing.Lock()
+	defer l.growing.Unlock()
+	for {
+		l.mu.Lock()
+		next := l.stepToward(at)
+		l.mu.Unlock()
+		if next == stepNone { // Limit has promised that this means success.
+			return l.growFailure
+		}
+		if err := l.take(next, l.stretchDraft); err != nil {
+			return err
+		}
+	}
+}
+
+// take syncs the folder after every change of names, so that a crash cannot
+// keep a later one without an earlier and leave a gap.
+func (l *Log) take(next step, fill func() (added int64, err error)) error {
+	if l.growFailure != nil {
+		return l.growFailure
+	}
+	switch next {
+	case stepFill:
+		l.growFailure = l.growDraft(fill)
+	case stepRecycle:
+		oldest := l.dropOldest()
+		l.growFailure = l.enlist(oldest.File, fileName(oldest.start))
+	case stepRemove:
+		l.growFailure = l.removeOldest()
+	}
+	return l.growFailure
+}
+
+func (l *Log) growDraft(fill func() (added int64, err error)) (err error) {
+	if l.draft == nil {
+		if l.draft, err = l.folder.Create(draftName); err != nil {
+			return err
+		}
+	}
+	added, err := fill()
+	if err != nil {
+		return err
+	}
+	if err := l.draft.Sync(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.bytes += added
+	l.draftBytes = (l.draftBytes + added) % l.fileBytes
+	l.mu.Unlock()
+	if l.draftBytes > 0 {
+		return nil
+	}
+	full := l.draft
+	l.draft = nil
+	return l.enlist(full, draftName)
+}
+
+func (l *Log) fillDraft() (int64, error) {
+	n, err := l.draft.WriteAt(zeros[:min(fillBytes, l.fileBytes-l.draftBytes)], l.draftBytes)
+	return int64(n), err
+}
+
+// stretchDraft leaves a hole. Syncs in it are slower, but only on this lap.
+func (l *Log) stretchDraft() (int64, error) {
+	return l.fileBytes - l.draftBytes, l.draft.Truncate(l.fileBytes)
+}
+
+// enlist makes a file of fileBytes the last in the ring.
+func (l *Log) enlist(handle disk.File, name string) error {
+	files, _ := l.view()
+	start := files.end()
+	err := l.folder.Rename(name, fileName(start))
+	if err == nil {
+		err = l.folder.Sync()
+	}
+	if err != nil {
+		handle.Close()
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ring = append(l.ring, file{handle, start, start + Position(l.fileBytes)})
+	return nil
+}
+
+// dropOldest comes before the file is touched, so that a reader who finds it
+// changed can tell reuse from damage.
+func (l *Log) dropOldest() file {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldest := l.ring[0]
+	l.ring = l.ring[1:]
+	return oldest
+}
+
+func (l *Log) removeOldest() error {
+	oldest := l.dropOldest()
+	oldest.Close()
+	if err := l.folder.Remove(fileName(oldest.start)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.bytes -= oldest.bytes()
+	l.mu.Unlock()
+	return l.folder.Sync()
+}

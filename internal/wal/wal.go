@@ -1,0 +1,145 @@
+// Package wal is the write-ahead log: one endless stream of bytes, kept in a
+// ring of files that are filled with zeros once and then reused. Overwriting
+// blocks that exist already is what makes a sync cheap.
+//
+//	  released, still readable      needed          spare
+//	[ log-0000 ][ log-1000 ][ log-2000 ][ log-3000 ][ log-4000 ]
+//	                          ^ Release      ^ end
+//
+// A file is named by the position of its first byte, and the oldest is renamed
+// to become the next. The unit of the stream is the group: whatever the caller
+// gathered since its last sync, kept whole or not at all.
+//
+// # Torn or damaged
+//
+// A group that fails its checksum was either being written when the power went,
+// and is harmless, or was durable and perhaps acknowledged. Each group starts
+// with a mark made from its position and the folder's secret, and a mark is
+// written only once all before it is durable. So a bad group with a mark
+// anywhere after it is damage. What a reused file held before has the marks of
+// other positions, and clients cannot forge one without the secret.
+//
+// After each sync the next mark is written at once, as a seal, so that the last
+// group has a mark after it too. The seal is not synced. One case therefore
+// looks like a torn write and is not: the last group is damaged and a power cut
+// also took its seal. Only the other replicas can notice that.
+//
+// The package starts no goroutine and reads no clock.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+)
+
+// Position is an offset in the stream. The first group is at 0.
+type Position = uint64
+
+var (
+	// ErrDamaged means that something once durable is missing or altered.
+	ErrDamaged = disk.ErrDamaged
+	// ErrFull means that a group does not fit until more is released.
+	ErrFull = errors.New("the log is full")
+	// ErrGone means that the log holds no group at a position.
+	ErrGone = errors.New("that part of the log is gone")
+)
+
+// Options may differ from one run to the next.
+type Options struct {
+	// FileBytes is the size of new files. It is rounded down to whole sectors.
+	FileBytes int64
+	// MaxBytes bounds the ring at its peak, spare files included. It must hold
+	// two files. Beside the ring there is one file of 18 bytes.
+	MaxBytes int64
+	// Salt becomes the secret of a new log, and should be random. A log that
+	// exists keeps its own.
+	Salt uint64
+}
+
+// Log is an open log. Replay comes first. After it, one goroutine may Write
+// while others call anything else.
+type Log struct {
+	folder    disk.Folder
+	fileBytes int64
+	maxBytes  int64
+	secret    secret
+
+	// These belong to the writer.
+	hasSecretFile bool
+	tail          []byte // the page that holds end, up to end
+	failure       error  // once a write has failed, what is on disk is unknown
+
+	// growing is held, across I/O, by whoever changes the set of files.
+	growing     sync.Mutex
+	draft       disk.File // a new file being filled with zeros
+	growFailure error     // once a step has failed, the names on disk are unknown
+
+	// mu is never held across I/O.
+	mu         sync.Mutex
+	replayed   bool
+	ring       ring
+	bytes      int64 // of the ring, the draft and a file being renamed
+	draftBytes int64
+	end        Position // all before it is durable
+	released   Position
+	keepBytes  int64
+}
+
+// Open opens the log in f, which may be empty and may hold other files.
+func Open(f disk.Folder, o Options) (*Log, error) {
+	o.FileBytes -= o.FileBytes % disk.SectorBytes
+	if o.FileBytes <= 0 || o.MaxBytes < 2*o.FileBytes {
+		return nil, fmt.Errorf("a log of %d bytes in files of %d cannot work: it needs two files of at least %d bytes",
+			o.MaxBytes, o.FileBytes, disk.SectorBytes)
+	}
+	l := &Log{folder: f, fileBytes: o.FileBytes, maxBytes: o.MaxBytes, keepBytes: o.MaxBytes, secret: secret(o.Salt)}
+	err := l.openFiles()
+	if err == nil {
+		err = l.loadSecret()
+	}
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Close closes the files. There is nothing to flush.
+func (l *Log) Close() error {
+	l.growing.Lock()
+	defer l.growing.Unlock()
+	var err error
+	if l.draft != nil {
+		err = l.draft.Close()
+	}
+	files, _ := l.view()
+	for _, f := range files {
+		err = errors.Join(err, f.Close())
+	}
+	return err
+}
+
+// Erase removes a log that is not open. If it is interrupted, what remains
+// reads as whole, damaged or empty, and never as a shorter log.
+func Erase(f disk.Folder) error {
+	if err := disk.RemoveAll(f, secretName); err != nil {
+		return err
+	}
+	return disk.RemoveAll(f, namePrefix)
+}
+
+// Bytes is the size of the ring on disk. It does no I/O.
+func (l *Log) Bytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
+}
+
+func (l *Log) view() (files ring, end Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ring, l.end
+}
