@@ -1,0 +1,177 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+	// connectTimeout is short because a fresh attempt gets through a healed
+	// network sooner than TCP's own retries do.
+	connectTimeout   = time.Second
+	lookupTimeout    = 5 * time.Second
+	handshakeTimeout = 2 * time.Second
+	// maxHandshakes bounds what strangers can make us hold.
+	maxHandshakes = 64
+)
+
+func (t *Transport) keepDialling(r *route) {
+	addr := t.config.Addrs[r.peer]
+	log := t.config.Log.With("peer", r.peer, "addr", addr, "class", r.class.String())
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		// Being unreachable is the normal state of a peer that is down, and was
+		// logged when the link was lost.
+		if socket, err := t.connect(addr); err != nil {
+			log.Debug("cannot reach peer", "error", err)
+		} else if conn, err := t.greet(socket, r); err != nil {
+			socket.Close()
+			t.refused("handshake with peer failed", addr, err)
+		} else {
+			log.Debug("connected to peer")
+			if err := t.serve(r, socket, conn, true); t.ctx.Err() == nil && r.class == live {
+				log.Info("lost the connection to a peer", "error", err)
+			}
+			backoff = minBackoff
+		}
+		if !t.pause(backoff) {
+			return
+		}
+	}
+}
+
+// connect looks the name up every time, since a replacement may have taken it,
+// and separately, since a slow resolver must not use up connectTimeout.
+func (t *Transport) connect(addr string) (socket net.Conn, err error) {
+	host, port, _ := net.SplitHostPort(addr)
+	if host == "" {
+		host = "localhost"
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, lookupTimeout)
+	defer cancel()
+	ips, err := net.DefaultResolver.LookupHost(ctx, host)
+	dialer := net.Dialer{Timeout: connectTimeout}
+	for _, ip := range ips {
+		if socket, err = dialer.DialContext(t.ctx, "tcp", net.JoinHostPort(ip, port)); err == nil {
+			break
+		}
+	}
+	return socket, err
+}
+
+// greet is the dialler's half of the handshake.
+func (t *Transport) greet(socket net.Conn, r *route) (net.Conn, error) {
+	defer t.limitHandshake(socket)()
+	conn := socket
+	if config := t.config.ClientTLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(t.config.Addrs[r.peer])
+		}
+		conn = tls.Client(socket, config)
+	}
+	ours := t.hello(r.peer, r.class)
+	if _, err := conn.Write(ours.encode()); err != nil {
+		return nil, err
+	}
+	theirs, err := readHello(conn)
+	if err != nil {
+		return nil, err
+	}
+	return conn, ours.check(theirs)
+}
+
+func (t *Transport) keepAccepting() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		socket, err := t.listener.Accept()
+		if err != nil { // Out of file descriptors, or closed.
+			t.refused("cannot accept peers", t.listener.Addr().String(), err)
+			if !t.pause(maxBackoff) {
+				return
+			}
+			continue
+		}
+		handshakes <- struct{}{}
+		t.running.Go(func() {
+			r, conn, err := t.answer(socket)
+			<-handshakes
+			if err != nil {
+				socket.Close()
+				host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+				t.refused("refused a connection on the peer port", host, err)
+				return
+			}
+			err = t.serve(r, socket, conn, false)
+			t.config.Log.Debug("a peer's connection ended", "peer", r.peer, "class", r.class.String(), "error", err)
+		})
+	}
+}
+
+// answer is the listener's half of the handshake. It replies even to a hello
+// that it refuses, so that both ends can log what is wrong.
+func (t *Transport) answer(socket net.Conn) (*route, net.Conn, error) {
+	defer t.limitHandshake(socket)()
+	conn := socket
+	if t.config.ServerTLS != nil {
+		conn = tls.Server(socket, t.config.ServerTLS)
+	}
+	theirs, err := readHello(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	ours := t.hello(int(theirs.from), theirs.class)
+	if _, err := conn.Write(ours.encode()); err != nil {
+		return nil, nil, err
+	}
+	if err := ours.check(theirs); err != nil {
+		return nil, nil, err
+	}
+	return t.routes[theirs.from][theirs.class], conn, nil
+}
+
+// limitHandshake makes I/O on socket fail after handshakeTimeout or on Close,
+// until lift is called.
+func (t *Transport) limitHandshake(socket net.Conn) (lift func()) {
+	socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	stop := context.AfterFunc(t.ctx, func() { socket.Close() })
+	return func() {
+		stop()
+		socket.SetDeadline(time.Time{})
+	}
+}
+
+func (t *Transport) refused(message, addr string, err error) {
+	if t.ctx.Err() == nil && t.refusals.admit(message+addr) {
+		t.config.Log.Warn(message, "addr", addr, "error", err)
+	}
+}
+
+// A refusalLog keeps a peer that redials ten times a second from flooding the log.
+type refusalLog struct {
+	mu    sync.Mutex
+	since time.Time
+	seen  map[string]bool
+}
+
+const (
+	refusalPeriod     = 10 * time.Second
+	refusalsPerPeriod = 32
+)
+
+func (r *refusalLog) admit(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.since) > refusalPeriod {
+		r.since, r.seen = time.Now(), map[string]bool{}
+	}
+	if r.seen[key] || len(r.seen) >= refusalsPerPeriod {
+		return false
+	}
+	r.seen[key] = true
+	return true
+}

@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Each end of a connection starts with a hello. Its layout must stay the same in
+// every version, so that a mismatch can be named.
+//
+//	magic (4) | version | cluster size | from | to | class | checksum (4)
+const (
+	helloMagic  = "TLYP"
+	helloBytes  = len(helloMagic) + 5 + 4
+	wireVersion = 1
+)
+
+var errStranger = errors.New("the other end is not a replica's peer port, or only one of us uses TLS")
+
+type hello struct {
+	version, size, from, to uint8
+	class                   class
+}
+
+func (t *Transport) hello(to int, c class) hello {
+	return hello{wireVersion, uint8(len(t.config.Addrs)), uint8(t.config.ID), uint8(to), c}
+}
+
+func (h hello) encode() []byte {
+	p := append([]byte(helloMagic), h.version, h.size, h.from, h.to, uint8(h.class))
+	return binary.LittleEndian.AppendUint32(p, checksum(p))
+}
+
+func readHello(r io.Reader) (hello, error) {
+	p := make([]byte, helloBytes)
+	if _, err := io.ReadFull(r, p); err != nil {
+		return hello{}, fmt.Errorf("waiting for a hello: %w", err)
+	}
+	fields := p[len(helloMagic):]
+	h := hello{fields[0], fields[1], fields[2], fields[3], class(fields[4])}
+	if string(h.encode()) != string(p) {
+		return hello{}, errStranger
+	}
+	return h, nil
+}
+
+// check says what is wrong with the other end's hello, given ours.
+func (h hello) check(theirs hello) error {
+	switch {
+	case theirs.version != h.version:
+		return fmt.Errorf("it speaks wire version %d and we speak %d: run matching releases", theirs.version, h.version)
+	case theirs.size != h.size:
+		return fmt.Errorf("it has %d peers and we have %d: compare the lists of peers", theirs.size, h.size)
+	case theirs.to != h.from:
+		return fmt.Errorf("it wants replica %d and we are %d: compare the order of the peers", theirs.to, h.from)
+	case theirs.from != h.to:
+		return fmt.Errorf("it is replica %d and we want %d: compare the order of the peers", theirs.from, h.to)
+	case theirs.from == h.from || theirs.from >= h.size:
+		return fmt.Errorf("it claims to be replica %d and we are %d of %d: give each replica its own id", theirs.from, h.from, h.size)
+	case theirs.class != h.class || theirs.class >= classCount:
+		return fmt.Errorf("it asks for traffic of unknown class %d", theirs.class)
+	}
+	return nil
+}

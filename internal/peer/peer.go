@@ -1,0 +1,190 @@
+// Package peer carries opaque frames between replicas, over TCP or mutual TLS.
+//
+// It is lossy by contract. A frame arrives intact or not at all, and at most
+// once. Frames keep their order except across a change of connection. In return,
+// sending never blocks and no queue grows: the protocol above must repair gaps
+// anyway, because replicas restart.
+//
+// To each peer there are two routes, live and bulk, so that a snapshot never
+// stands in line before a vote. A route has one queue and may have several
+// links, because everybody dials everybody and every link works both ways. We
+// send on the link that we dialled, and on one that the peer dialled when ours is
+// down or silent. So a replica that comes back at a new address is reachable as
+// soon as it calls.
+//
+// Both ends of an idle link send heartbeats. A link on which nothing arrives is
+// closed and dialled again, since after a partition TCP would wait out a backoff
+// as long as the partition itself.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	defaultQueueBytes = 16 << 20
+	flushTimeout      = 200 * time.Millisecond
+)
+
+// Config describes one replica's end of the transport.
+type Config struct {
+	ID int
+	// Addrs is where to dial each replica. Replicas may have different lists.
+	Addrs []string
+	// Listen defaults to Addrs[ID], or to its port on all interfaces if its host
+	// is a name other than localhost.
+	Listen string
+	// Listener, if set, is used instead of Listen. The transport closes it.
+	Listener net.Listener
+	// ServerTLS and ClientTLS are both set or both nil.
+	ServerTLS, ClientTLS *tls.Config
+	// QueueBytes bounds what waits on each route, 16 MiB by default. As much again
+	// may be in the middle of a write. A larger frame may wait alone.
+	QueueBytes int
+	// Deliver is called concurrently, by each link's reader, and owns the frame.
+	// While it blocks, that link is not read.
+	Deliver func(from int, frame []byte)
+	Log     *slog.Logger
+}
+
+// Transport is one replica's connections. It is safe for concurrent use.
+type Transport struct {
+	config   Config
+	listener net.Listener
+	routes   [][classCount]*route // by peer; nil for ourselves
+	refusals refusalLog
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup // all goroutines but readers, which Deliver may hold up
+}
+
+// Start listens, and dials the other replicas in the background.
+func Start(c Config) (*Transport, error) {
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	t := &Transport{config: c, listener: c.Listener, routes: make([][classCount]*route, len(c.Addrs))}
+	if t.listener == nil {
+		var err error
+		if t.listener, err = net.Listen("tcp", c.Listen); err != nil {
+			return nil, fmt.Errorf("listening for peers: %w", err)
+		}
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for peer := range c.Addrs {
+		for class := range classCount {
+			if peer != c.ID {
+				t.routes[peer][class] = &route{peer: peer, class: class, queueBytes: c.QueueBytes}
+			}
+		}
+	}
+	for r := range t.allRoutes {
+		t.running.Go(func() { t.keepDialling(r) })
+	}
+	t.running.Go(t.keepAccepting)
+	t.running.Go(t.keepWatch)
+	return t, nil
+}
+
+func (c *Config) complete() error {
+	switch {
+	case c.ID < 0 || c.ID >= len(c.Addrs) || len(c.Addrs) > math.MaxUint8:
+		return fmt.Errorf("replica %d is not among %d peers", c.ID, len(c.Addrs))
+	case (c.ServerTLS == nil) != (c.ClientTLS == nil):
+		return errors.New("TLS between peers needs both a server and a client configuration")
+	case c.Deliver == nil:
+		return errors.New("a transport needs a Deliver function")
+	}
+	for _, addr := range c.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("a peer must be given as host:port: %w", err)
+		}
+	}
+	c.Addrs = slices.Clone(c.Addrs)
+	if c.Listen == "" {
+		c.Listen = defaultListen(c.Addrs[c.ID])
+	}
+	if c.QueueBytes <= 0 {
+		c.QueueBytes = defaultQueueBytes
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	return nil
+}
+
+// defaultListen does not bind to a name, which may not resolve yet, or may
+// resolve to something else here than it does for the others.
+func defaultListen(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if host == "localhost" || net.ParseIP(host) != nil {
+		return addr
+	}
+	return ":" + port
+}
+
+func (t *Transport) allRoutes(yield func(*route) bool) {
+	for _, routes := range t.routes {
+		for _, r := range routes {
+			if r != nil && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// Send queues a copy of frame for another replica. It never blocks.
+func (t *Transport) Send(to int, frame []byte) { t.send(to, live, frame) }
+
+// SendBulk is Send on a connection of its own, for large frames that can wait.
+func (t *Transport) SendBulk(to int, frame []byte) { t.send(to, bulk, frame) }
+
+func (t *Transport) send(to int, c class, frame []byte) {
+	if to == t.config.ID || len(frame) > MaxFrameBytes {
+		panic(fmt.Sprintf("peer: replica %d sends %d bytes to replica %d", t.config.ID, len(frame), to))
+	}
+	t.routes[to][c].enqueue(frame)
+}
+
+// Stats describes the routes to one peer.
+type Stats struct {
+	Connected    bool // the live route has a link that is not silent
+	QueuedBytes  int64
+	SentBytes    int64
+	DroppedBytes int64 // from queues that were full, or had no link for too long
+}
+
+// Stats describes the routes to a peer. For ourselves it is zero.
+func (t *Transport) Stats(peer int) (s Stats) {
+	for _, r := range t.routes[peer] {
+		if r != nil {
+			r.addTo(&s)
+		}
+	}
+	return s
+}
+
+// Close gives queued frames a moment to leave, and closes everything. It does
+// not wait for calls of Deliver that are under way.
+func (t *Transport) Close() error {
+	deadline := time.Now().Add(flushTimeout)
+	for r := range t.allRoutes {
+		for r.flushing() && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	t.cancel()
+	err := t.listener.Close()
+	t.running.Wait()
+	return err
+}
