@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+)
+
+type userHandler func(http.ResponseWriter, *http.Request, *auth.User)
+
+func ignoreUser(h http.Handler) userHandler {
+	return func(w http.ResponseWriter, r *http.Request, _ *auth.User) { h.ServeHTTP(w, r) }
+}
+
+func (s *server) forUsers(next userHandler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		user, err := s.Users.AuthenticateHeader(r.Header.Get("Authorization"))
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Tallyhouse"`)
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+			return
+		}
+		next(w, r, user)
+	})
+}
+
+func (s *server) forAdmins(next http.HandlerFunc) http.Handler {
+	return s.forUsers(func(w http.ResponseWriter, r *http.Request, user *auth.User) {
+		if !user.IsAdmin() {
+			http.Error(w, "NOPERM this needs an admin of every key", http.StatusForbidden)
+			return
+		}
+		s.Log.Info("admin request", "user", user.Name(), "from", r.RemoteAddr, "path", r.URL.Path)
+		next(w, r)
+	})
+}

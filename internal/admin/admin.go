@@ -1,0 +1,109 @@
+// Package admin serves the operator's side of the --http port.
+//
+//	anyone      GET  /healthz            the process is alive
+//	            GET  /readyz             it can answer commands
+//	any user    GET  /                   the status page
+//	            GET  /status             the cluster, as a status.View
+//	            GET  /status/self        this replica, as a status.Report
+//	            GET  /metrics            for Prometheus
+//	admins      POST /admin/checkpoint   take a checkpoint and wait for it
+//	            POST /admin/backup       take a checkpoint and stream it
+//	            GET  /debug/pprof/       profiles
+//
+// An edge has no /status/self and no /admin.
+package admin
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/status"
+)
+
+// Replica is what the operator may ask of a replica.
+type Replica interface {
+	Status() replica.Status
+	Checkpoint(ctx context.Context) error
+	Backup(ctx context.Context, w io.Writer) error
+}
+
+// Config describes the process.
+type Config struct {
+	Version string
+	Users   *auth.Users
+	Ready   func() bool
+	// Replica is nil on an edge.
+	Replica Replica
+	// ReplicasHTTP lists the replicas' HTTP addresses by id, and Client reaches
+	// them. Without it a replica's view has only what its peers tell it.
+	ReplicasHTTP []string
+	Client       status.Client
+	// Collectors add to the metrics.
+	Collectors []prometheus.Collector
+	Log        *slog.Logger
+}
+
+type server struct {
+	Config
+	recorder *status.Recorder // nil on an edge
+}
+
+//go:embed page
+var files embed.FS
+
+// New returns the handler. It records the replica's samples until ctx ends.
+func New(ctx context.Context, config Config) http.Handler {
+	s, mux := &server{Config: config}, http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
+	mux.HandleFunc("GET /readyz", s.serveReady)
+
+	mux.Handle("GET /", s.forUsers(servePage))
+	mux.Handle("GET /status", s.forUsers(s.serveView))
+	mux.Handle("GET /metrics", s.forUsers(ignoreUser(s.metrics())))
+
+	mux.Handle("GET /debug/pprof/", s.forAdmins(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", s.forAdmins(pprof.Trace))
+
+	if s.Replica != nil {
+		s.recorder = status.NewRecorder(s.Replica.Status, s.Version)
+		go s.recorder.Run(ctx)
+		mux.Handle("GET /status/self", s.forUsers(s.serveReport))
+		mux.Handle("POST /admin/checkpoint", s.forAdmins(s.serveCheckpoint))
+		mux.Handle("POST /admin/backup", s.forAdmins(s.serveBackup))
+	}
+	// A browser that has shown an admin's credential for the status page would
+	// show it again for a form on any other site.
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if !s.Ready() {
+		http.Error(w, "not ready: catching up, stopping, or out of touch with a majority", http.StatusServiceUnavailable)
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+func servePage(w http.ResponseWriter, r *http.Request, _ *auth.User) {
+	// Key names reach the page, and anyone who can spend can choose one.
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+	page, _ := fs.Sub(files, "page")
+	http.FileServerFS(page).ServeHTTP(w, r)
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	json.NewEncoder(w).Encode(value)
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+func (s *server) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(Collector(s.scrapeProcess))
+	registry.MustRegister(s.Collectors...)
+	if s.Replica != nil {
+		registry.MustRegister(Collector(func(m Scrape) { scrapeReplica(m, s.Replica.Status()) }))
+	}
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func (s *server) scrapeProcess(m Scrape) {
+	kind := "edge"
+	if s.Replica != nil {
+		kind = "replica"
+	}
+	m.Gauge("build_info", "Always 1; the labels say what this process is.", 1, "version", s.Version, "kind", kind)
+	m.Flag("ready", "Whether this process can answer commands.", s.Ready())
+}
+
+func scrapeReplica(m Scrape, s replica.Status) {
+	scrapeProtocol(m, s)
+	scrapeCommands(m, s)
+	scrapeBounds(m, s)
+
+	var progress replica.CatchUp
+	if s.CatchUp != nil {
+		progress = *s.CatchUp
+	}
+	m.Gauge("catch_up_remaining_seconds", "Estimated time left in this stage of catching up; 0 on a voter.", progress.SecondsLeft)
+}
+
+func scrapeProtocol(m Scrape, s replica.Status) {
+	m.Flag("voter", "Whether this replica votes, rather than catches up.", s.Role == replica.RoleVoter)
+	m.Flag("coordinator", "Whether this replica is the coordinator.", s.Coordinator)
+	m.Gauge("incarnation", "This replica's incarnation; it rises with each start and each installed snapshot.", float64(s.Incarnation))
+	m.Gauge("base_extensions", "Extensions applied here.", float64(s.Base))
+	m.Counter("elections_total", "Elections that this replica stood in.", s.Elections)
+	m.Counter("syncs_total", "Syncs of the log.", s.Syncs)
+
+	size := s.ID + 1
+	for _, peer := range s.Peers {
+		size = max(size, peer.ID+1)
+		m.Flag("peer_reachable", "Whether this replica hears from the peer.", peer.Reachable, "peer", strconv.Itoa(peer.ID))
+	}
+	m.Gauge("replicas", "Size of the cluster.", float64(size))
+}
+
+func scrapeCommands(m Scrape, s replica.Status) {
+	const learned, failed = "This replica's own commands, by the ballot in which it learned them.", "Commands that got an error from this replica."
+	m.Counter("commands_total", learned, s.CommandsFast, "ballot", "fast")
+	m.Counter("commands_total", learned, s.CommandsClassic, "ballot", "classic")
+	m.Counter("commands_failed_total", failed, s.CommandsShed, "reason", "shed")
+	m.Counter("commands_failed_total", failed, s.CommandsOOM, "reason", "oom")
+	m.Counter("commands_failed_total", failed, s.CommandsUnknown, "reason", "unknown")
+	m.Counter("commands_applied_total", "Commands applied here, from every lane.", s.CommandsApplied)
+	m.Durations("command_duration_seconds", "Time from a command's arrival at this replica to its answer.",
+		replica.LatencyBoundsMicros[:], s.Latency[:], s.LatencySumMicros)
+}
+
+func scrapeBounds(m Scrape, s replica.Status) {
+	m.Gauge("keys", "Keys stored.", float64(s.Keys))
+	m.Gauge("fullness_ratio", "Share of the room for keys that is taken. At 1, new keys get OOM.", s.Fullness)
+	m.Gauge("disk_bytes", "Size of all files.", float64(s.DiskBytes))
+	m.Gauge("max_disk_bytes", "The bound on all files.", float64(s.MaxDiskBytes))
+	m.Gauge("history_bytes", "Log that no durable snapshot covers.", float64(s.HistoryBytes))
+	m.Gauge("max_history_bytes", "The history at which commands get TRYAGAIN.", float64(s.MaxHistoryBytes))
+	m.Gauge("max_memory_bytes", "The bound on process_resident_memory_bytes.", float64(s.MaxMemoryBytes))
+
+	m.Counter("checkpoints_total", "Snapshots written here.", s.Checkpoints)
+	m.Gauge("checkpoint_id", "The newest checkpoint that is durable here.", float64(s.CheckpointID))
+	m.Flag("checkpoint_active", "Whether a snapshot is being written.", s.CheckpointActive)
+}

@@ -1,0 +1,63 @@
+// The replicas and the hottest keys. Text from the server goes in as text
+// nodes only, never as markup.
+
+import { bytes, count, duration, percent } from "./format.js";
+
+function element(name, className, ...children) {
+  const node = document.createElement(name);
+  if (className) node.className = className;
+  node.append(...children);
+  return node;
+}
+
+function meter(label, value, share, tone = "") {
+  const fill = element("i");
+  fill.style.width = `${100 * Math.min(share || 0, 1)}%`;
+  return element("div", `meter ${tone}`, element("p", "", element("span", "", label), element("span", "", value)), element("div", "", fill));
+}
+
+function boundMeter(label, used, bound) {
+  return meter(label, `${bytes(used)} of ${bytes(bound)}`, used / bound);
+}
+
+function catchUpMeter({ stage, done, total, seconds_left }) {
+  const left = seconds_left >= 1 ? `, ${duration(seconds_left)} left` : "";
+  return meter(stage, total ? percent(done / total) + left : "", done / total, "amber");
+}
+
+function roomMeter({ fullness }) {
+  return meter("room for keys", `${percent(fullness)} taken`, fullness, fullness >= 0.95 ? "red" : fullness >= 0.8 ? "amber" : "");
+}
+
+function checkpointLine(report) {
+  const newest = report.checkpoint_id
+    ? [`checkpoint ${report.checkpoint_id} · `, element("code", "", report.checkpoint_digest.slice(0, 8))]
+    : ["no checkpoint yet"];
+  return element("small", "", ...newest, report.checkpoint_active ? " · writing" : "");
+}
+
+function details({ report, state, lag, error }) {
+  if (!report) {
+    const heard = state === "down" ? "No other replica hears from it." : `As its peers see it: ${count(lag)} behind.`;
+    return [element("small", "", heard), element("small", "", error ?? "")];
+  }
+  return [
+    element("small", "", `up ${duration(report.uptime_seconds)} · ${count(lag)} behind`),
+    report.catch_up ? catchUpMeter(report.catch_up) : roomMeter(report),
+    boundMeter("disk", report.disk_bytes, report.max_disk_bytes),
+    boundMeter("memory", report.resident_bytes, report.max_memory_bytes),
+    checkpointLine(report),
+  ];
+}
+
+export function replicaCard(member) {
+  const name = element("a", "", `Replica ${member.id}`);
+  if (member.report) name.href = `//${member.http}/`;
+  const heading = element("h2", "", name, element("span", "state", member.state));
+  return element("article", member.state.replace(" ", "-"), heading, ...details(member));
+}
+
+export function hotKeyRows(hotKeys) {
+  const hottest = hotKeys.toSorted((a, b) => b.share - a.share).slice(0, 10);
+  return hottest.map(({ key, share }) => element("li", "", meter(element("code", "", key), percent(share, 1), share / hottest[0].share)));
+}

@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"context"
+	"os/exec"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/status"
+)
+
+func TestPageInChromium(t *testing.T) {
+	if _, err := exec.LookPath("chromium"); err != nil {
+		t.Skip("chromium is not installed (apt-get install chromium)")
+	}
+	first := newVoter(0, "<img src=x>")
+	first.status.Coordinator, first.status.CheckpointActive = true, true
+	first.status.Keys, first.status.MaxHistoryBytes = 20_000_000, 1<<30
+	behind := &fakeReplica{status: replica.Status{ID: 3, CatchUp: &replica.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 30}}}
+
+	users := testUsers(t)
+	var addrs []string
+	for _, r := range []Replica{first, newVoter(1), newVoter(2), behind} {
+		addrs = append(addrs, listen(t, Config{Replica: r, Users: users}))
+	}
+	edge := listen(t, Config{ReplicasHTTP: append(addrs, "127.0.0.1:1"), Users: users})
+	awaitSamples(t, addrs[3], 3)
+
+	page := render(t, "http://root:root@"+edge+"/")
+	for what, pattern := range map[string]string{
+		"health":          `<b>degraded</b><span>3 of 5 replicas voting`,
+		"keys":            `id="keys">20,000,000<`,
+		"fast share":      `id="fast">90%<`,
+		"p99":             `id="p99">0.997 ms<`,
+		"answered":        `id="in-time">99.5%<`,
+		"coordinator":     `Replica 0</a><span class="state">coordinator<`,
+		"catch-up":        `snapshot</span><span>25%, 30 s left<`,
+		"dead replica":    `Replica 4</a><span class="state">down<`,
+		"checkpoint mark": `id="latency-chart"[^>]*><rect class="band"`,
+		"rate line":       `<path class="line blue" d="M[0-9.]+,[0-9.]+L`,
+		"history's bound": `<line class="limit".*>1 GiB</text>`,
+		"escaped hot key": `<code>&lt;img src=x&gt;</code>`,
+	} {
+		if !regexp.MustCompile(pattern).Match(page) {
+			t.Errorf("the page lacks the %s: %s", what, pattern)
+		}
+	}
+	if t.Failed() {
+		t.Logf("%.3000s", page)
+	}
+}
+
+func awaitSamples(t *testing.T, addr string, n int) {
+	for client := (status.Client{Authorization: "Bearer root:root"}); ; time.Sleep(100 * time.Millisecond) {
+		view, err := client.View(t.Context(), addr, n)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(view.Replicas[len(view.Replicas)-1].Report.Samples) == n {
+			return
+		}
+	}
+}
+
+// render returns the page's document once its scripts have run, in a browser
+// that can resolve no name.
+func render(t *testing.T, url string) []byte {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	page, err := exec.CommandContext(ctx, "chromium", "--headless", "--no-sandbox", "--disable-gpu",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=2500", "--dump-dom", url).Output()
+	if err != nil {
+		t.Fatalf("chromium: %v", err)
+	}
+	return page
+}
