@@ -27,7 +27,6 @@
 package courier
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -46,7 +45,7 @@ type Config struct {
 	// unless it was submitted with its own. The default is 1 s.
 	Patience time.Duration
 	// Deadline is how long after it was first sent a command is given up as
-	// UNKNOWN. The default is 5 s.
+	// UNKNOWN. The default is 5 s, and the most 20 s.
 	Deadline time.Duration
 	// MinHedgeDelay is the least time a replica is given to answer before its
 	// commands go to another. The default is 4 ms.
@@ -62,13 +61,20 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Patience = cmp.Or(c.Patience, time.Second)
-	c.Deadline = cmp.Or(c.Deadline, 5*time.Second)
-	c.MinHedgeDelay = cmp.Or(c.MinHedgeDelay, 4*time.Millisecond)
-	c.Pace = cmp.Or(c.Pace, 250*time.Microsecond)
-	c.MaxBytes = cmp.Or(c.MaxBytes, 32<<20)
-	c.SessionLife = cmp.Or(c.SessionLife, defaultSessionLife)
+	c.Patience = positiveOr(c.Patience, time.Second)
+	c.Deadline = min(positiveOr(c.Deadline, 5*time.Second), longestDeadline)
+	c.MinHedgeDelay = min(positiveOr(c.MinHedgeDelay, 4*time.Millisecond), longestDeadline)
+	c.Pace = positiveOr(c.Pace, 250*time.Microsecond)
+	c.MaxBytes = positiveOr(c.MaxBytes, 32<<20)
+	c.SessionLife = positiveOr(c.SessionLife, defaultSessionLife)
 	return c
+}
+
+func positiveOr[T ~int | ~int64](value, fallback T) T {
+	if value > 0 {
+		return value
+	}
+	return fallback
 }
 
 // MaxReplicas is the most links that a courier can have.

@@ -63,6 +63,8 @@ func (c *Courier) sweep(now time.Duration) {
 func (c *Courier) review(now time.Duration, cmd *command) {
 	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
 	switch {
+	case cmd.port.closed && now >= cmd.retryAt:
+		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
 	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
 		c.giveUp(cmd)
 	case now >= cmd.retryAt:

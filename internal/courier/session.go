@@ -7,7 +7,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-const defaultSessionLife = 30 * time.Second
+// A number is sent for the last time at most defaultSessionLife plus
+// longestDeadline after its session's birth, which must be inside the horizon.
+const (
+	defaultSessionLife = 30 * time.Second
+	longestDeadline    = 20 * time.Second
+)
 
 // session numbers writes, and knows which numbers are finished with.
 type session struct {

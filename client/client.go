@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/edge"
+)
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	commands
+}
+
+// Once makes calls that run once for their id. See [Client.Once].
+type Once struct {
+	commands
+}
+
+// commands carries the calls that Client and Once share.
+type commands struct {
+	*connection
+	once    bool
+	onceID  string
+	onceTTL time.Duration
+}
+
+type connection struct {
+	edge      *edge.Edge
+	exchanges sync.Pool
+	closed    atomic.Bool
+}
+
+// Dial connects to a cluster. Give it the --listen address of every replica,
+// or of some edges. It returns as soon as one of them can serve, and keeps
+// connecting to the rest until Close; ctx limits only that first wait.
+func Dial(ctx context.Context, addresses []string, options ...Option) (*Client, error) {
+	s := settings{edge: edge.Config{Replicas: addresses}}
+	for _, option := range options {
+		option(&s)
+	}
+	e, err := edge.New(s.edge)
+	if err != nil {
+		return nil, &Error{Kind: ErrInvalid, cause: err}
+	}
+	if !s.lazy {
+		if err := e.WaitReady(ctx); err != nil {
+			e.Close()
+			return nil, dialError(err)
+		}
+	}
+	return &Client{commands{connection: &connection{edge: e}}}, nil
+}
+
+// Once returns calls that run once for the id, from whichever process they are
+// made. A repeat within ttl changes nothing and gets the first call's answer.
+// Using the id for a different call is an error that matches [ErrInvalid].
+//
+// A user that is limited to a prefix of keys must begin its ids with that prefix.
+func (c *Client) Once(id string, ttl time.Duration) Once {
+	return Once{commands{connection: c.connection, once: true, onceID: id, onceTTL: ttl}}
+}
+
+// Ready reports whether the client is connected to a replica that can serve.
+func (c *Client) Ready() bool { return c.edge.Ready() }
+
+// Close ends the connections. Calls in progress return at once, writes perhaps
+// with [ErrUnknown], and later ones return [ErrClosed]. The error is always nil.
+func (c *Client) Close() error {
+	c.closed.Store(true)
+	c.edge.Close()
+	return nil
+}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// The kinds of error, for use with [errors.Is]. Only after ErrUnknown can a
+// write have taken effect.
+var (
+	// ErrUnknown means that a write was sent and no outcome came in time. It
+	// takes effect at most once. If the call's context ended first, the error
+	// matches the context's error too.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrUnavailable means that the cluster is overloaded or out of reach, or
+	// that the context ended before a write was sent or a read was answered.
+	// The call can safely be made again.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrFull means that the cluster has no room for a new key, hold or id.
+	ErrFull = errors.New("no room")
+	// ErrWrongType means that the key holds another kind of value, such as a
+	// bucket where a counter was expected.
+	ErrWrongType = errors.New("wrong type")
+	// ErrDenied means a wrong credential, or a call that its user may not make.
+	ErrDenied = errors.New("denied")
+	// ErrInvalid means a bad argument, or a result that does not fit in 64 bits.
+	ErrInvalid = errors.New("invalid")
+	// ErrClosed means a call after [Client.Close].
+	ErrClosed = errors.New("client is closed")
+)
+
+// Error is the type of every error that this package returns.
+type Error struct {
+	// Kind is one of the package's Err values.
+	Kind  error
+	cause error
+}
+
+func (e *Error) Error() string {
+	if e.cause == nil {
+		return "tallyhouse: " + e.Kind.Error()
+	}
+	return "tallyhouse: " + e.Kind.Error() + ": " + e.cause.Error()
+}
+
+// Unwrap lets [errors.Is] match the kind, and a context's error.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.Kind}
+	}
+	return []error{e.Kind, e.cause}
+}
+
+func replyError(reply quota.Reply) error {
+	kind := ErrUnknown
+	switch reply.Code() {
+	case quota.CodeErr:
+		kind = ErrInvalid
+	case quota.CodeWrongType:
+		kind = ErrWrongType
+	case quota.CodeNoAuth, quota.CodeNoPerm:
+		kind = ErrDenied
+	case quota.CodeTryAgain, quota.CodeLoading, quota.CodeClusterDown:
+		kind = ErrUnavailable
+	case quota.CodeOOM:
+		kind = ErrFull
+	}
+	return &Error{Kind: kind, cause: errors.New(reply.String())}
+}
+
+// unexpected is for a reply that this client cannot read. The command did run.
+func unexpected(reply quota.Reply) error {
+	return &Error{Kind: ErrUnknown, cause: errors.New("unexpected reply " + reply.String())}
+}
+
+func dialError(err error) error {
+	if refused, ok := errors.AsType[*native.RefusedError](err); ok {
+		if prefix, _, _ := strings.Cut(refused.Text, " "); prefix == "NOAUTH" || prefix == "WRONGPASS" {
+			return &Error{Kind: ErrDenied, cause: err}
+		}
+	}
+	return &Error{Kind: ErrUnavailable, cause: err}
+}

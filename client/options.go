@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/edge"
+)
+
+// An Option changes how [Dial] sets up a client.
+type Option func(*settings)
+
+type settings struct {
+	edge edge.Config
+	lazy bool
+}
+
+// WithPassword logs in. An empty user is the one named "default".
+func WithPassword(user, password string) Option {
+	return WithCredentials(func() (string, string, error) { return user, password, nil })
+}
+
+// WithCredentials logs in with what get returns. It is called for every new
+// connection, perhaps concurrently, so a secret can be rotated without a restart.
+func WithCredentials(get func() (user, password string, err error)) Option {
+	return func(s *settings) { s.edge.Credentials = get }
+}
+
+// WithTLS encrypts the connections. Without a ServerName in config, each
+// certificate must name the host that was dialled.
+func WithTLS(config *tls.Config) Option {
+	return func(s *settings) { s.edge.TLS = config }
+}
+
+// WithDialer makes the connections with dial, say through a proxy. TLS is added on top.
+func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
+	return func(s *settings) { s.edge.Dial = dial }
+}
+
+// WithLogger reports connections as they are made and lost. By default the
+// client logs nothing.
+func WithLogger(log *slog.Logger) Option {
+	return func(s *settings) { s.edge.Log = log }
+}
+
+// WithTimeout is how long the client keeps trying to learn the outcome of a
+// call that it has sent, if the call's context allows that long. The default
+// is 5 s, and more than 20 s counts as 20 s.
+func WithTimeout(d time.Duration) Option {
+	return func(s *settings) { s.edge.Tuning.Deadline = d }
+}
+
+// WithHedgeDelay is the least time that a replica may keep calls waiting before
+// they are also sent to another. The client raises it by itself on a slow
+// network. The default is 4 ms.
+func WithHedgeDelay(d time.Duration) Option {
+	return func(s *settings) { s.edge.Tuning.MinHedgeDelay = d }
+}
+
+// WithoutWaiting makes Dial return at once, for a program that must start
+// even when the cluster is away. Calls fail with [ErrUnavailable] until it is back.
+func WithoutWaiting() Option {
+	return func(s *settings) { s.lazy = true }
+}
