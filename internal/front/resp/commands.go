@@ -1,0 +1,128 @@
+package resp
+
+import (
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// command is one row of the table that dispatch and COMMAND both read.
+type command struct {
+	name string
+	// arity counts the name too. Minus n means at least n, as in Redis.
+	arity   int
+	flags   commandFlags
+	syntax  string
+	summary string
+
+	// Exactly one of these is set. build translates a command for the backend;
+	// answer replies on the spot, to the arguments after the name.
+	build  func(*translator)
+	answer func(*conn, [][]byte) error
+}
+
+type commandFlags uint8
+
+const (
+	readOnly   commandFlags = 1 << iota
+	beforeAuth              // may be sent without a credential
+	inMulti                 // is answered on the spot even inside a transaction
+	cellErrors              // its errors start as redis-cell's do
+)
+
+func forwarded(name string, arity int, flags commandFlags, build func(*translator), syntax, summary string) *command {
+	return &command{name: name, arity: arity, flags: flags, build: build, syntax: syntax, summary: summary}
+}
+
+func local(name string, arity int, flags commandFlags, answer func(*conn, [][]byte) error, syntax, summary string) *command {
+	return &command{name: name, arity: arity, flags: flags, answer: answer, syntax: syntax, summary: summary}
+}
+
+var (
+	commands []*command
+	byName   = map[string]*command{} // in upper case
+)
+
+// The table is filled in init because TH.ONCE and COMMAND, which are in it, read it.
+func init() {
+	const conditions = " [NX|XX|GT|LT]"
+	commands = []*command{
+		forwarded("th.add", 3, 0, (*translator).add, "key n", "Adds n to a counter, without reading it."),
+		forwarded("th.debit", 3, 0, (*translator).debit, "key n", "Subtracts n if the balance is at least n."),
+		forwarded("th.take", -5, 0, (*translator).take, "key n limit period_ms [BURST b]", "Takes n tokens from a bucket."),
+		forwarded("th.window", 5, 0, (*translator).window, "key n limit period_ms", "Counts n against a fixed window."),
+		forwarded("th.reserve", 5, 0, (*translator).reserve, "key hold n ttl_ms", "Debits n, which comes back unless it is settled in time."),
+		forwarded("th.settle", 4, 0, (*translator).settle, "key hold actual", "Closes a hold and charges the actual amount."),
+		forwarded("th.all", -4, 0, (*translator).all, "check [check ...]", "Charges every DEBIT, TAKE, WINDOW and RESERVE check, or none."),
+		forwarded("th.once", -4, 0, (*translator).once, "id ttl_ms command [argument ...]", "Runs a command once for each id."),
+		forwarded("cl.throttle", -5, cellErrors, (*translator).throttle, "key max_burst count period [quantity]", "Applies a rate limit as redis-cell does."),
+
+		forwarded("get", 2, readOnly, onKey(quota.KindGet), "key", "Reads a counter."),
+		forwarded("mget", -2, readOnly, onKeys(quota.KindMGet, quota.KindGet), "key [key ...]", "Reads several counters at one moment."),
+		forwarded("set", -3, 0, (*translator).set, "key value [NX|XX] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", "Sets a counter."),
+		forwarded("setex", 4, 0, setExpiring(seconds), "key seconds value", "Sets a counter that expires."),
+		forwarded("psetex", 4, 0, setExpiring(milliseconds), "key milliseconds value", "Sets a counter that expires."),
+		forwarded("setnx", 3, 0, (*translator).setNX, "key value", "Sets a counter if the key is missing."),
+		forwarded("mset", -3, 0, (*translator).mset, "key value [key value ...]", "Sets several counters at one moment."),
+		forwarded("getdel", 2, 0, onKey(quota.KindGetDel), "key", "Reads a counter and deletes it."),
+		forwarded("del", -2, 0, onKeys(quota.KindMDel, quota.KindDel), "key [key ...]", "Deletes keys, with their holds."),
+		forwarded("unlink", -2, 0, onKeys(quota.KindMDel, quota.KindDel), "key [key ...]", "Deletes keys, with their holds."),
+		forwarded("exists", -2, readOnly, onKeys(quota.KindMExists, quota.KindExists), "key [key ...]", "Counts the keys that exist."),
+		forwarded("type", 2, readOnly, onKey(quota.KindType), "key", "Says what a key holds."),
+		forwarded("incr", 2, 0, (*translator).incr, "key", "Adds 1 and returns the total."),
+		forwarded("incrby", 3, 0, (*translator).incrBy, "key n", "Adds n and returns the total."),
+		forwarded("decr", 2, 0, (*translator).decr, "key", "Subtracts 1 and returns the total."),
+		forwarded("decrby", 3, 0, (*translator).decrBy, "key n", "Subtracts n and returns the total."),
+		forwarded("expire", -3, 0, expire(seconds, 0), "key seconds"+conditions, "Sets how long a key lasts."),
+		forwarded("pexpire", -3, 0, expire(milliseconds, 0), "key milliseconds"+conditions, "Sets how long a key lasts."),
+		forwarded("expireat", -3, 0, expire(seconds, quota.FlagAt), "key unix_seconds"+conditions, "Sets when a key ends."),
+		forwarded("pexpireat", -3, 0, expire(milliseconds, quota.FlagAt), "key unix_milliseconds"+conditions, "Sets when a key ends."),
+		forwarded("ttl", 2, readOnly, onKey(quota.KindTTL), "key", "Gives the seconds that a key has left."),
+		forwarded("pttl", 2, readOnly, onKey(quota.KindPTTL), "key", "Gives the milliseconds that a key has left."),
+		forwarded("persist", 2, 0, onKey(quota.KindPersist), "key", "Removes a key's expiry."),
+
+		local("multi", 1, inMulti, (*conn).multi, "", "Starts a transaction."),
+		local("exec", 1, inMulti, (*conn).exec, "", "Runs the transaction as one command."),
+		local("discard", 1, inMulti, (*conn).discard, "", "Drops the transaction."),
+		local("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
+		local("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
+
+		local("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
+		local("auth", -2, beforeAuth, (*conn).auth, "[user] secret", "Proves who the client is."),
+		local("quit", -1, beforeAuth|inMulti, (*conn).quit, "", "Closes the connection, after every reply."),
+		local("ping", -1, 0, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
+		local("echo", 2, 0, (*conn).echo, "message", "Returns the message."),
+		local("select", 2, 0, (*conn).selectDB, "index", "Accepts 0, the only database."),
+		local("client", -2, 0, (*conn).client, "ID|INFO|GETNAME|SETNAME|SETINFO [argument ...]", "Names or describes the connection."),
+		local("command", -1, 0, (*conn).command, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
+		local("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
+		local("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
+		local("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
+		local("th.native", 1, 0, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
+	}
+	for _, cmd := range commands {
+		byName[strings.ToUpper(cmd.name)] = cmd
+	}
+}
+
+func lookup(name []byte) *command {
+	var folded [16]byte
+	if len(name) > len(folded) {
+		return nil
+	}
+	for i, c := range name {
+		folded[i] = upper(c)
+	}
+	return byName[string(folded[:len(name)])]
+}
+
+func (cmd *command) accepts(args int) bool {
+	return args == cmd.arity || cmd.arity < 0 && args >= -cmd.arity
+}
+
+func (cmd *command) errArity() error {
+	if cmd.flags&cellErrors != 0 {
+		return errCell("Usage: " + cmd.name + " " + cmd.syntax)
+	}
+	return errArity(cmd.name)
+}

@@ -1,0 +1,75 @@
+package resp
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// Config describes a server. Only Backend and Browser are required.
+type Config struct {
+	Backend call.Backend
+	Browser call.Browser
+	// Users is nil if no credentials are asked for.
+	Users *auth.Users
+	// TLS, if set, is required of every connection.
+	TLS *tls.Config
+	// Info gives the fields of INFO's Tallyhouse section. Every user can read
+	// them, so they must name no key.
+	Info func() []Field
+	// Native takes over a connection that has sent TH.NATIVE and been answered
+	// OK. buffered is what the client had sent after that command. The
+	// connection is closed when Native returns.
+	Native  func(conn net.Conn, buffered []byte, user *auth.User) error
+	Version string
+	Log     *slog.Logger
+	Limits  Limits
+}
+
+// Field is one line of INFO.
+type Field struct {
+	Name, Value string
+}
+
+// Limits bound what clients can make the server hold. Zero means the default.
+type Limits struct {
+	// MaxConnections includes those handed to Config.Native.
+	MaxConnections int
+	// MaxFrameBytes bounds one command as it is sent.
+	MaxFrameBytes int
+	// MaxPipeline bounds a connection's unanswered commands. A client may send
+	// more; they wait in the socket.
+	MaxPipeline int
+	// MaxBufferBytes is shared by all connections' buffers. Once it is used up,
+	// each is held to a small allowance and those that are stuck are closed.
+	MaxBufferBytes int64
+	// IdleTimeout closes a connection that sends no command. The default is
+	// never, as in Redis, because pooled clients fail a request on finding out.
+	IdleTimeout time.Duration
+	// StallTimeout closes a connection that does not read its replies, or that
+	// does not authenticate.
+	StallTimeout time.Duration
+}
+
+// DefaultLimits are used for the fields that are left zero.
+var DefaultLimits = Limits{
+	MaxConnections: 16384,
+	MaxFrameBytes:  256 << 10,
+	MaxPipeline:    8192,
+	MaxBufferBytes: 256 << 20,
+	StallTimeout:   30 * time.Second,
+}
+
+func (l Limits) withDefaults() Limits {
+	l.MaxConnections = cmp.Or(l.MaxConnections, DefaultLimits.MaxConnections)
+	l.MaxFrameBytes = cmp.Or(l.MaxFrameBytes, DefaultLimits.MaxFrameBytes)
+	l.MaxPipeline = cmp.Or(l.MaxPipeline, DefaultLimits.MaxPipeline)
+	l.MaxBufferBytes = cmp.Or(l.MaxBufferBytes, DefaultLimits.MaxBufferBytes)
+	l.StallTimeout = cmp.Or(l.StallTimeout, DefaultLimits.StallTimeout)
+	return l
+}

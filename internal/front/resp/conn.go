@@ -1,0 +1,158 @@
+package resp
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// phase is how far a connection is through its life. It only moves forward.
+type phase uint8
+
+const (
+	open       phase = iota
+	finishing        // nothing more is read; what has been is answered
+	switching        // as finishing, but then it is handed over
+	handedOver       // it belongs to Config.Native
+	aborted          // nothing more is read or written
+)
+
+// lingerTime is how long a finished connection waits for the client's close.
+const lingerTime = 500 * time.Millisecond
+
+// conn is one client. Its reader goroutine lasts as long as it does, and is
+// the only one to close it; pumps come and go (see write.go).
+type conn struct {
+	server *Server
+	socket net.Conn
+	id     uint64
+	inbox  inbox
+
+	// mu guards the rest, and keeps calls to port.Submit apart. It is never
+	// held across anything that can block.
+	mu sync.Mutex
+	// changed is signalled when there may be room, or the phase has moved.
+	changed sync.Cond
+	phase   phase
+	port    call.Port
+	pipe    pipeline
+	// delivered and sending are the spare halves of inbox.replies and pipe.out.
+	delivered call.Pack
+	sending   []byte
+	writing   bool
+	charge    int // this connection's part of Server.bufferBytes
+	activity  activity
+
+	// Only the reader changes these.
+	in          []byte // read and not yet run
+	args        [][]byte
+	translator  translator
+	reply       output // of the command being answered on the spot
+	transaction transaction
+	user        *auth.User
+	name        string
+}
+
+func newConn(s *Server, socket net.Conn, id uint64) *conn {
+	if s.config.TLS != nil {
+		socket = tls.Server(socket, s.config.TLS)
+	}
+	c := &conn{server: s, socket: socket, id: id, user: s.config.Users.Anonymous()}
+	c.changed.L = &c.mu
+	c.inbox.pump = c.pump
+	c.pipe.gate.OrdersWrites = s.config.Backend.OrdersWrites()
+	return c
+}
+
+func (c *conn) serve() {
+	defer c.server.forget(c)
+	defer c.socket.Close()
+	c.readUntilEnd()
+	last, buffered := c.finish()
+	if last == finishing {
+		c.linger()
+	}
+	c.server.speaking.Done()
+	if last == handedOver {
+		if err := c.server.config.Native(c.socket, buffered, c.user); err != nil {
+			c.server.config.Log.Debug("native connection ended", "client", c.socket.RemoteAddr(), "error", err)
+		}
+	}
+}
+
+// finish waits for every reply to be written, then gives up the port and the
+// buffers. It returns the last phase, and the input that was not run.
+func (c *conn) finish() (last phase, buffered []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.advance(finishing)
+	c.waitUntil(c.idle)
+	if c.phase == switching {
+		c.phase = handedOver
+		c.socket.SetDeadline(time.Time{})
+	}
+	if c.port != nil {
+		c.port.Close()
+		c.port = nil
+	}
+	buffered = c.in
+	c.release()
+	return c.phase, buffered
+}
+
+// linger lets the client close first. Closing a socket with unread input
+// resets it, which can destroy replies that the client has not read yet.
+func (c *conn) linger() {
+	c.socket.SetDeadline(time.Now().Add(lingerTime))
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		io.Copy(io.Discard, c.socket)
+	}
+}
+
+// The methods below need mu.
+
+func (c *conn) advance(to phase) { c.phase = max(c.phase, to) }
+
+// idle reports that every command read so far is answered, and written.
+func (c *conn) idle() bool { return c.pipe.depth() == 0 && len(c.pipe.out) == 0 && !c.writing }
+
+// waitUntil sets everything that is queued in motion, and waits. It returns
+// false if the connection was aborted.
+func (c *conn) waitUntil(done func() bool) bool {
+	c.dispatchQueued()
+	for c.phase != aborted && !done() {
+		c.changed.Wait()
+	}
+	return c.phase != aborted
+}
+
+// unlocked runs something that may block.
+func (c *conn) unlocked(f func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	f()
+}
+
+var longAgo = time.Unix(1, 0)
+
+// nudge interrupts the reader's wait for input, so that it looks around.
+func (c *conn) nudge() {
+	if c.phase == open {
+		c.socket.SetReadDeadline(longAgo)
+	}
+}
+
+// abort interrupts whatever the connection is waiting for, for good.
+func (c *conn) abort() {
+	if c.phase == handedOver {
+		go c.socket.Close() // a TLS close may block
+	}
+	c.advance(aborted)
+	c.socket.SetDeadline(longAgo)
+	c.changed.Broadcast()
+}

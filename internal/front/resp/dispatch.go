@@ -1,0 +1,97 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// run gives one command its place in the pipeline, with or without an answer.
+func (c *conn) run(args [][]byte) {
+	if err := c.dispatch(args); err != nil {
+		c.server.count.refused.Add(1)
+		c.transaction.spoil()
+		c.reply.buf = c.reply.buf[:0]
+		c.reply.failure(err.Error())
+	}
+	c.queueReply()
+}
+
+func (c *conn) queueReply() {
+	if len(c.reply.buf) > 0 {
+		c.pipe.addAnswered(c.reply.buf)
+		c.reply.buf = c.reply.buf[:0]
+	}
+}
+
+// endWith makes err the connection's last reply.
+func (c *conn) endWith(err error) {
+	c.reply.failure(err.Error())
+	c.queueReply()
+	c.advance(finishing)
+}
+
+func (c *conn) dispatch(args [][]byte) error {
+	cmd := lookup(args[0])
+	switch {
+	case cmd == nil && (is(args[0], "POST") || is(args[0], "HOST:")):
+		// A web page can make a browser post commands to a port on loopback,
+		// where no credentials are asked for. Stop before the body.
+		c.advance(finishing)
+		return errHTTP
+	case !c.user.Valid() && (cmd == nil || cmd.flags&beforeAuth == 0):
+		c.server.count.denied.Add(1)
+		return auth.ErrNoCredential
+	case cmd == nil:
+		return errUnknownCommand(args)
+	case !cmd.accepts(len(args)):
+		return cmd.errArity()
+	case cmd.answer == nil:
+		return c.forward(cmd, args[1:])
+	case c.transaction.open && cmd.flags&inMulti == 0:
+		return errNotInMulti
+	}
+	return cmd.answer(c, args[1:])
+}
+
+// forward sends a command on its way to the backend.
+func (c *conn) forward(cmd *command, args [][]byte) error {
+	encoded, err := c.translator.translate(cmd, args)
+	if err != nil {
+		return err
+	}
+	if err := c.allow(encoded); err != nil {
+		return err
+	}
+	if c.transaction.open {
+		return c.queueInTransaction(encoded)
+	}
+	c.propose(encoded)
+	return nil
+}
+
+func (c *conn) allow(cmd quota.Command) error {
+	err := c.user.Allow(cmd)
+	if err != nil {
+		c.server.count.denied.Add(1)
+	}
+	return err
+}
+
+func (c *conn) propose(cmd quota.Command) {
+	if held := c.pipe.add(cmd, c.reply.resp3); held {
+		c.server.count.held.Add(1)
+	}
+}
+
+func errUnknownCommand(args [][]byte) error {
+	var first strings.Builder
+	for _, arg := range args[1:] {
+		if first.Len() < maxQuotedBytes {
+			fmt.Fprintf(&first, "'%s' ", arg[:min(len(arg), maxQuotedBytes-first.Len())])
+		}
+	}
+	return fmt.Errorf("ERR unknown command '%s', with args beginning with: %s", clip(args[0]), first.String())
+}

@@ -1,0 +1,31 @@
+// Package resp serves the Redis protocol, RESP2 and RESP3, over a call.Backend.
+// It is the same on a replica and on an edge.
+//
+// # The life of a command
+//
+// A connection's goroutine reads what has arrived (read.go) and splits it into
+// arguments (parse.go). Each command is looked up (commands.go) and either
+// answered on the spot, or translated to a quota.Command (translate.go), which
+// is validated and checked against the user's rights (dispatch.go). It then
+// takes the next slot in the connection's pipeline (pipeline.go), where
+// package order says whether it must wait for an earlier command on its key.
+// All that one read made ready goes to the backend in one pack.
+//
+// The backend delivers replies in any order, from a goroutine that serves
+// everyone and must not be delayed. So delivery only copies them and starts a
+// short-lived goroutine (write.go), which puts them in their slots, submits
+// what they unblocked, and writes every reply whose turn has come.
+//
+// # Costs
+//
+// A lone request costs one read and one write, and an idle connection one
+// goroutine and a few hundred bytes of buffers. Buffers grow with use and are
+// reused, so that a command allocates nothing.
+//
+// # Bounds
+//
+// A connection with too much unanswered or unwritten is not read until it has
+// room again, which pushes back on that client alone (memory.go). A periodic
+// sweep takes buffers back from quiet connections and closes those that are
+// stuck (sweep.go).
+package resp

@@ -1,0 +1,202 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+//lint:file-ignore ST1005 The texts are Redis's, full stops included.
+
+// redisVersion is the Redis whose behaviour we follow. Clients read it to
+// decide which commands and options to use.
+const redisVersion = "7.2.0"
+
+const maxNameBytes = 256
+
+func (c *conn) ok() error {
+	c.reply.status("OK")
+	return nil
+}
+
+func (c *conn) hello(args [][]byte) error {
+	protocol := c.protocol()
+	if len(args) > 0 {
+		var ok bool
+		if protocol, ok = parseInt(args[0]); !ok {
+			return errors.New("ERR Protocol version is not an integer or out of range")
+		}
+		if protocol != 2 && protocol != 3 {
+			return errors.New("NOPROTO unsupported protocol version")
+		}
+		args = args[1:]
+	}
+	if err := c.helloOptions(args); err != nil {
+		return err
+	}
+	c.reply.resp3 = protocol == 3
+	c.describeServer()
+	return nil
+}
+
+func (c *conn) protocol() int64 {
+	if c.reply.resp3 {
+		return 3
+	}
+	return 2
+}
+
+// helloOptions changes nothing unless all of them are good.
+func (c *conn) helloOptions(args [][]byte) error {
+	var credential [][]byte
+	name := []byte(c.name)
+	for len(args) > 0 {
+		switch {
+		case is(args[0], "AUTH") && len(args) >= 3:
+			credential, args = args[1:3], args[3:]
+		case is(args[0], "SETNAME") && len(args) >= 2:
+			name, args = args[1], args[2:]
+		default:
+			return fmt.Errorf("ERR Syntax error in HELLO option '%s'", clip(args[0]))
+		}
+	}
+	if err := checkName(name); err != nil {
+		return err
+	}
+	if credential != nil {
+		if err := c.login(credential[0], credential[1]); err != nil {
+			return err
+		}
+	}
+	if !c.user.Valid() {
+		c.server.count.denied.Add(1)
+		return errors.New("NOAUTH HELLO must be called with the client already authenticated, or as HELLO <proto> AUTH <user> <pass>")
+	}
+	c.name = string(name)
+	return nil
+}
+
+func (c *conn) describeServer() {
+	r := &c.reply
+	r.pairs(7)
+	r.pair("server", "tallyhouse")
+	r.pair("version", redisVersion)
+	r.text("proto")
+	r.integer(c.protocol())
+	r.text("id")
+	r.integer(int64(c.id))
+	// To a Redis client, every replica and edge is a master: it takes writes.
+	r.pair("mode", "standalone")
+	r.pair("role", "master")
+	r.text("modules")
+	r.array(0)
+}
+
+func (c *conn) auth(args [][]byte) error {
+	var name []byte
+	switch len(args) {
+	case 1:
+	case 2:
+		name = args[0]
+	default:
+		return errSyntax
+	}
+	if err := c.login(name, args[len(args)-1]); err != nil {
+		return err
+	}
+	return c.ok()
+}
+
+// login leaves the user as it was if it fails, as Redis does. It logs not even
+// the name, since people type secrets in its place.
+func (c *conn) login(name, secret []byte) error {
+	user, err := c.server.config.Users.Authenticate(string(name), string(secret))
+	if err != nil {
+		c.server.count.authFailures.Add(1)
+		return err
+	}
+	c.user = user
+	return nil
+}
+
+func (c *conn) client(args [][]byte) error {
+	switch sub := args[0]; {
+	case is(sub, "ID") && len(args) == 1:
+		c.reply.integer(int64(c.id))
+	case is(sub, "INFO") && len(args) == 1:
+		c.reply.prose(fmt.Sprintf("id=%d addr=%v laddr=%v name=%s db=0 user=%s resp=%d\n",
+			c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.user.Name(), c.protocol()))
+	case is(sub, "GETNAME") && len(args) == 1 && c.name == "":
+		c.reply.null()
+	case is(sub, "GETNAME") && len(args) == 1:
+		c.reply.text(c.name)
+	case is(sub, "SETNAME") && len(args) == 2:
+		if err := checkName(args[1]); err != nil {
+			return err
+		}
+		c.name = string(args[1])
+		return c.ok()
+	case is(sub, "SETINFO") && len(args) == 3:
+		return c.ok()
+	default:
+		// This is also the answer to MAINT_NOTIFICATIONS, which clients probe for.
+		return errSubcommand("CLIENT", sub, "ID, INFO, GETNAME, SETNAME and SETINFO")
+	}
+	return nil
+}
+
+func checkName(name []byte) error {
+	switch {
+	case len(name) > maxNameBytes:
+		return fmt.Errorf("ERR Client names are at most %d bytes long.", maxNameBytes)
+	case slices.ContainsFunc(name, func(c byte) bool { return c < '!' || c > '~' }):
+		return errors.New("ERR Client names cannot contain spaces, newlines or special characters.")
+	}
+	return nil
+}
+
+func (c *conn) ping(args [][]byte) error {
+	switch len(args) {
+	case 0:
+		c.reply.status("PONG")
+		return nil
+	case 1:
+		return c.echo(args)
+	}
+	return errArity("ping")
+}
+
+func (c *conn) echo(args [][]byte) error {
+	c.reply.bulk(args[0])
+	return nil
+}
+
+func (c *conn) selectDB(args [][]byte) error {
+	switch index, ok := parseInt(args[0]); {
+	case !ok:
+		return errNotInteger
+	case index != 0:
+		return errors.New("ERR DB index is out of range")
+	}
+	return c.ok()
+}
+
+func (c *conn) time([][]byte) error {
+	now := c.server.config.Browser.Now()
+	c.reply.texts(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
+	return nil
+}
+
+func (c *conn) quit([][]byte) error {
+	c.advance(finishing)
+	return c.ok()
+}
+
+func (c *conn) native([][]byte) error {
+	if c.server.config.Native == nil {
+		return errors.New("ERR TH.NATIVE is not served here: connect to a replica")
+	}
+	c.advance(switching)
+	return c.ok()
+}

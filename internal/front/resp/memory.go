@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"errors"
+	"unsafe"
+)
+
+const (
+	firstInputBytes = 256
+	// fullReadBytes is as far as the input grows just to take more in one read.
+	fullReadBytes = 64 << 10
+	// smallFrameBytes is accepted from anyone, however short memory is.
+	smallFrameBytes = 4 << 10
+
+	// One connection's bounds while there is memory to spare. The one on output
+	// is generous because many clients send a whole pipeline before they read.
+	maxLiveBytes   = 1 << 20
+	maxOutputBytes = 8 << 20
+
+	// Once Limits.MaxBufferBytes is used up, a connection with more than its
+	// allowance is starved: it carries on with a short pipeline.
+	allowanceBytes  = 16 << 10
+	starvedPipeline = 16
+)
+
+var errNoMemory = errors.New("TRYAGAIN the server is short of memory for large commands")
+
+// The methods in this file need mu.
+
+// hasRoom reports whether the connection may take on another command.
+func (c *conn) hasRoom() bool {
+	p := &c.pipe
+	if c.starved() {
+		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing
+	}
+	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out) < maxOutputBytes
+}
+
+func (c *conn) starved() bool {
+	c.account()
+	return c.charge > allowanceBytes && c.server.bufferBytes.Load() > c.server.limits.MaxBufferBytes
+}
+
+// account brings the server's total up to date. Buffers are reused, so in a
+// steady state this writes nothing that other connections read.
+func (c *conn) account() {
+	// The inbox and delivered swap places, so they are about the same size.
+	now := c.pipe.memory() + 2*cap(c.delivered) + cap(c.sending) +
+		cap(c.in) + cap(c.args)*int(unsafe.Sizeof([]byte{})) +
+		cap(c.translator.out) + cap(c.reply.buf) + cap(c.transaction.parts)
+	if now != c.charge {
+		c.server.bufferBytes.Add(int64(now - c.charge))
+		c.charge = now
+	}
+}
+
+// growInput follows a read that filled the buffer.
+func (c *conn) growInput() {
+	needed := len(c.in) == cap(c.in)
+	switch starved := c.starved(); {
+	case starved && needed && len(c.in) >= smallFrameBytes:
+		c.endWith(errNoMemory)
+	case starved:
+		c.trim()
+	case needed || cap(c.in) < fullReadBytes:
+		c.resizeInput(2 * cap(c.in))
+	}
+}
+
+func (c *conn) resizeInput(size int) {
+	c.in = append(make([]byte, 0, size), c.in...)
+	// These point into the old buffer.
+	clear(c.args[:cap(c.args)])
+	c.translator.args = nil
+	c.account()
+}
+
+// trim gives back the buffers that are not in use. Only the reader may call it.
+func (c *conn) trim() {
+	c.args, c.translator, c.reply.buf = nil, translator{}, nil
+	c.resizeInput(len(c.in) + firstInputBytes)
+	if c.idle() {
+		c.trimPipeline()
+	}
+}
+
+func (c *conn) trimPipeline() {
+	c.pipe.reset()
+	c.delivered, c.sending = nil, nil
+	c.inbox.take(nil)
+	c.account()
+}
+
+// release gives back everything, at the end.
+func (c *conn) release() {
+	c.in, c.args, c.translator, c.reply, c.transaction = nil, nil, translator{}, output{}, transaction{}
+	c.trimPipeline()
+}

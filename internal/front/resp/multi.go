@@ -1,0 +1,82 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+//lint:file-ignore ST1005 The texts are Redis's, full stops included.
+
+var errLongTransaction = fmt.Errorf("ERR a transaction holds at most %d commands and %d bytes", quota.MaxOps, quota.MaxCommandBytes)
+
+// transaction collects the commands between MULTI and EXEC, which then go to
+// the backend as one.
+type transaction struct {
+	open bool
+	// spoiled means that a command was refused, so that none may run.
+	spoiled bool
+	count   int
+	parts   []byte
+}
+
+func (t *transaction) spoil() { t.spoiled = t.open }
+func (t *transaction) end()   { *t = transaction{parts: t.parts[:0]} }
+
+func (c *conn) multi([][]byte) error {
+	if c.transaction.open {
+		// Not returned as an error, because Redis lets the transaction go on.
+		c.reply.failure("ERR MULTI calls can not be nested")
+		return nil
+	}
+	c.transaction.open = true
+	return c.ok()
+}
+
+func (c *conn) queueInTransaction(cmd quota.Command) error {
+	t := &c.transaction
+	switch size := len(t.parts) + len(cmd); {
+	case t.count == quota.MaxOps || size > quota.MaxCommandBytes:
+		return errLongTransaction
+	case size > smallFrameBytes && c.starved():
+		return errNoMemory
+	}
+	t.parts = append(t.parts, cmd...)
+	t.count++
+	c.reply.status("QUEUED")
+	return nil
+}
+
+func (c *conn) exec([][]byte) error {
+	t := &c.transaction
+	defer t.end()
+	switch {
+	case !t.open:
+		return errors.New("ERR EXEC without MULTI")
+	case t.spoiled:
+		return errors.New("EXECABORT Transaction discarded because of previous errors.")
+	case t.count == 0:
+		c.reply.array(0)
+		return nil
+	}
+	cmd := append(quota.AppendGroup(c.translator.out[:0], quota.KindMulti, t.count), t.parts...)
+	c.translator.out = cmd
+	if err := cmd.Validate(); err != nil {
+		return fmt.Errorf("EXECABORT Transaction discarded because of: %w", err)
+	}
+	// The user's rights may have shrunk since the parts were queued.
+	if err := c.allow(cmd); err != nil {
+		return err
+	}
+	c.propose(cmd)
+	return nil
+}
+
+func (c *conn) discard([][]byte) error {
+	if !c.transaction.open {
+		return errors.New("ERR DISCARD without MULTI")
+	}
+	c.transaction.end()
+	return c.ok()
+}

@@ -1,0 +1,118 @@
+package resp
+
+import (
+	"strconv"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// output builds replies. RESP3 differs from RESP2, in what we send, only in
+// having its own null, map and text types.
+type output struct {
+	buf   []byte
+	resp3 bool
+}
+
+func (o *output) header(kind byte, n int64) {
+	if uint64(n) < 10 {
+		o.buf = append(o.buf, kind, '0'+byte(n), '\r', '\n')
+		return
+	}
+	o.buf = append(strconv.AppendInt(append(o.buf, kind), n, 10), '\r', '\n')
+}
+
+func (o *output) integer(n int64) { o.header(':', n) }
+func (o *output) array(n int)     { o.header('*', int64(n)) }
+
+func (o *output) status(text string) {
+	o.buf = append(append(append(o.buf, '+'), text...), '\r', '\n')
+}
+
+func (o *output) bulk(b []byte) {
+	o.header('$', int64(len(b)))
+	o.buf = append(append(o.buf, b...), '\r', '\n')
+}
+
+func (o *output) text(s string) { o.bulk([]byte(s)) }
+
+func (o *output) texts(all ...string) {
+	o.array(len(all))
+	for _, s := range all {
+		o.text(s)
+	}
+}
+
+// failure blanks line ends, because errors quote the client's own bytes, which
+// must not be able to pass for a second reply.
+func (o *output) failure(text string) {
+	o.buf = append(o.buf, '-')
+	for _, c := range []byte(text) {
+		if c == '\r' || c == '\n' {
+			c = ' '
+		}
+		o.buf = append(o.buf, c)
+	}
+	o.buf = append(o.buf, '\r', '\n')
+}
+
+func (o *output) null() {
+	if o.resp3 {
+		o.buf = append(o.buf, "_\r\n"...)
+	} else {
+		o.buf = append(o.buf, "$-1\r\n"...)
+	}
+}
+
+// pairs starts a map of n entries.
+func (o *output) pairs(n int) {
+	if o.resp3 {
+		o.header('%', int64(n))
+	} else {
+		o.array(2 * n)
+	}
+}
+
+func (o *output) pair(name, value string) {
+	o.text(name)
+	o.text(value)
+}
+
+// prose is text meant for people, which redis-cli prints without escapes.
+func (o *output) prose(s string) {
+	if !o.resp3 {
+		o.text(s)
+		return
+	}
+	o.header('=', int64(len("txt:")+len(s)))
+	o.buf = append(append(append(o.buf, "txt:"...), s...), '\r', '\n')
+}
+
+// appendReply converts a backend's reply. Both encodings put an array's
+// elements after its head, so values convert one by one.
+func appendReply(dst []byte, reply quota.Reply, resp3 bool) []byte {
+	o := output{buf: dst, resp3: resp3}
+	for due := int64(1); due > 0; due-- {
+		value, rest, _ := reply.Next()
+		reply = rest
+		switch value.Type {
+		case quota.TypeInt:
+			o.integer(value.Int)
+		case quota.TypeArray:
+			o.array(int(value.Int))
+			due += value.Int
+		case quota.TypeStatus:
+			o.status(string(value.Bytes))
+		case quota.TypeBulk:
+			o.bulk(value.Bytes)
+		case quota.TypeNil:
+			o.null()
+		case quota.TypeError:
+			o.failure(value.Code.String() + " " + string(value.Bytes))
+		default:
+			o.buf = dst
+			o.failure("UNKNOWN the reply could not be read")
+			return o.buf
+		}
+	}
+	return o.buf
+}

@@ -1,0 +1,128 @@
+package resp
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/order"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// keptSlotBytes is the largest buffer that a slot keeps for its next command.
+const keptSlotBytes = 256
+
+// pipeline turns commands that are answered in any order into replies in the
+// order asked. A command's tag is its place in that order. It does no I/O: the
+// connection empties ready into the backend, and out into the socket.
+type pipeline struct {
+	gate order.Gate
+	// slots is a ring, a power of two long, that holds the tags in [head, tail).
+	slots      []slot
+	head, tail uint64
+	// liveBytes sums the slots' sizes, and keptBytes their buffers' capacities.
+	liveBytes, keptBytes int
+
+	ready call.Pack
+	out   []byte
+}
+
+type slot struct {
+	ticket *order.Ticket
+	// data is the command while it is held, and the reply while it waits its turn.
+	data     []byte
+	size     int32
+	answered bool
+	// resp3 is as of the command, since a HELLO behind it may already have run.
+	resp3 bool
+}
+
+func (p *pipeline) depth() int            { return int(p.tail - p.head) }
+func (p *pipeline) slot(tag uint64) *slot { return &p.slots[tag&uint64(len(p.slots)-1)] }
+
+// add queues a command for the backend, and reports whether it has to wait.
+func (p *pipeline) add(cmd quota.Command, resp3 bool) (held bool) {
+	tag, s := p.push(len(cmd))
+	ticket, send := p.gate.Admit(tag, cmd)
+	s.ticket, s.resp3 = ticket, resp3
+	if send {
+		p.ready = p.ready.Append(tag, cmd)
+	} else {
+		p.keep(s, append(s.data[:0], cmd...))
+	}
+	return !send
+}
+
+// addAnswered queues a reply that needed no backend.
+func (p *pipeline) addAnswered(reply []byte) {
+	if p.depth() == 0 {
+		p.out = append(p.out, reply...)
+		return
+	}
+	_, s := p.push(len(reply))
+	s.answered = true
+	p.keep(s, append(s.data[:0], reply...))
+}
+
+// complete takes the backend's reply to a command.
+func (p *pipeline) complete(tag uint64, reply quota.Reply) {
+	if tag < p.head || tag >= p.tail || p.slot(tag).answered {
+		panic(fmt.Sprintf("resp: a second or stray reply to tag %d, outside [%d, %d) or answered", tag, p.head, p.tail))
+	}
+	s := p.slot(tag)
+	p.gate.Done(s.ticket)
+	for next, ok := p.gate.Release(); ok; next, ok = p.gate.Release() {
+		p.ready = p.ready.Append(next, p.slot(next).data)
+	}
+	if tag != p.head {
+		s.answered = true
+		p.keep(s, appendReply(s.data[:0], reply, s.resp3))
+		return
+	}
+	p.out = appendReply(p.out, reply, s.resp3)
+	for p.pop(); p.depth() > 0 && p.slot(p.head).answered; p.pop() {
+		p.out = append(p.out, p.slot(p.head).data...)
+	}
+}
+
+func (p *pipeline) push(size int) (tag uint64, s *slot) {
+	if p.depth() == len(p.slots) {
+		p.grow()
+	}
+	tag, s = p.tail, p.slot(p.tail)
+	s.size, s.answered = int32(size), false
+	p.tail++
+	p.liveBytes += size
+	return tag, s
+}
+
+func (p *pipeline) pop() {
+	s := p.slot(p.head)
+	if cap(s.data) > keptSlotBytes {
+		p.keep(s, nil)
+	}
+	p.liveBytes -= int(s.size)
+	p.head++
+}
+
+func (p *pipeline) keep(s *slot, data []byte) {
+	p.keptBytes += cap(data) - cap(s.data)
+	s.data = data
+}
+
+func (p *pipeline) grow() {
+	bigger := make([]slot, max(2, 2*len(p.slots)))
+	for tag := p.head; tag < p.tail; tag++ {
+		bigger[tag&uint64(len(bigger)-1)] = *p.slot(tag)
+	}
+	p.slots = bigger
+}
+
+// reset frees the memory, and forgets whatever is queued.
+func (p *pipeline) reset() {
+	*p = pipeline{gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}}
+}
+
+func (p *pipeline) memory() int {
+	return p.gate.Bytes() + len(p.slots)*int(unsafe.Sizeof(slot{})) + p.keptBytes + cap(p.ready) + cap(p.out)
+}

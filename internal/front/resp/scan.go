@@ -1,0 +1,95 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// maxScanCount lowers a larger COUNT, which is only ever a hint.
+	maxScanCount  = 2048
+	browseTimeout = 5 * time.Second
+)
+
+func (c *conn) scan(args [][]byte) error {
+	cursor, err := strconv.ParseUint(string(args[0]), 10, 64)
+	if err != nil {
+		return errors.New("ERR invalid cursor")
+	}
+	pattern, count, err := scanOptions(args[1:])
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	err = c.browse(func(ctx context.Context) (err error) {
+		cursor, keys, err = c.server.config.Browser.Scan(ctx, cursor, count)
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return !c.user.Sees(key) || !matchGlob(pattern, key) })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.reply.array(2)
+	c.reply.text(strconv.FormatUint(cursor, 10))
+	c.reply.array(len(keys))
+	for _, key := range keys {
+		c.reply.bulk(key)
+	}
+	return nil
+}
+
+func scanOptions(args [][]byte) (pattern []byte, count int, err error) {
+	t := translator{args: args}
+	pattern, n := []byte("*"), int64(10)
+	for len(t.args) > 0 {
+		switch {
+		case t.word("MATCH"):
+			pattern = t.bytes()
+		case t.word("COUNT"):
+			n = t.int()
+		default:
+			t.fail(errSyntax)
+		}
+	}
+	if n < 1 {
+		t.fail(errSyntax)
+	}
+	if len(pattern) > quota.MaxKeyBytes {
+		t.fail(fmt.Errorf("ERR a pattern is at most %d bytes long", quota.MaxKeyBytes))
+	}
+	return pattern, int(min(n, maxScanCount)), t.err
+}
+
+func (c *conn) dbsize([][]byte) error {
+	if !c.user.SeesAll() {
+		c.server.count.denied.Add(1)
+		return fmt.Errorf("NOPERM User %s has no permissions to run the 'dbsize' command, which counts every user's keys", c.user.Name())
+	}
+	var keys int64
+	err := c.browse(func(ctx context.Context) (err error) {
+		keys, err = c.server.config.Browser.Keys(ctx)
+		return err
+	})
+	c.reply.integer(keys)
+	return err
+}
+
+// browse asks the Browser once the connection's earlier commands are answered,
+// so that a pipeline that writes and then lists sees what it would unpipelined.
+func (c *conn) browse(ask func(context.Context) error) (err error) {
+	if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
+		return errors.New("ERR the connection is closed")
+	}
+	ctx, cancel := context.WithTimeout(c.server.closed, browseTimeout)
+	defer cancel()
+	if c.unlocked(func() { err = ask(ctx) }); err != nil {
+		return fmt.Errorf("TRYAGAIN cannot read the keys now: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Server answers Redis clients. Its methods are safe for concurrent use.
+type Server struct {
+	config  Config
+	limits  Limits
+	started time.Time
+
+	// bufferBytes is the sum of every connection's charge.
+	bufferBytes atomic.Int64
+	// draining is set once, under mu. No connection is added after it.
+	draining atomic.Bool
+	// closed ends with the server, and cancels its SCANs and its sweep.
+	closed context.Context
+	cancel context.CancelFunc
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+	// speaking counts the connections that are neither closed nor handed over.
+	speaking sync.WaitGroup
+
+	count counters
+}
+
+// NewServer returns a server that runs until Shutdown or Close.
+func NewServer(config Config) *Server {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{config: config, limits: config.Limits.withDefaults(), started: time.Now(), conns: map[*conn]struct{}{}}
+	s.closed, s.cancel = context.WithCancel(context.Background())
+	go s.sweepUntilClosed()
+	return s
+}
+
+// Serve accepts connections until the server stops, and then returns nil.
+// It closes the listener, which should be a plain one: see Config.TLS.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mu.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mu.Unlock()
+	for !s.draining.Load() {
+		switch socket, err := listener.Accept(); {
+		case err == nil:
+			s.admit(socket)
+		case s.draining.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// Most likely out of file descriptors, which passes.
+			s.config.Log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func (s *Server) admit(socket net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.draining.Load():
+		socket.Close()
+	case len(s.conns) >= s.limits.MaxConnections:
+		s.count.rejected.Add(1)
+		go reject(socket)
+	default:
+		c := newConn(s, socket, s.count.accepted.Add(1))
+		s.conns[c] = struct{}{}
+		s.speaking.Add(1)
+		go c.serve()
+	}
+}
+
+func reject(socket net.Conn) {
+	socket.SetDeadline(time.Now().Add(lingerTime))
+	io.WriteString(socket, "-ERR max number of clients reached\r\n")
+	socket.Close()
+}
+
+func (s *Server) forget(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+}
+
+func (s *Server) connections() []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.AppendSeq(make([]*conn, 0, len(s.conns)), maps.Keys(s.conns))
+}
+
+func (s *Server) stopAccepting() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.draining.Store(true)
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+}
+
+// Shutdown stops accepting and reading, answers every command that has been
+// read, and closes the connections. So a command without an answer has not
+// run. If ctx ends first, it closes them at once and returns ctx's error.
+//
+// Connections that were handed to Config.Native are left for it to drain, or
+// for Close.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopAccepting()
+	defer s.cancel()
+	defer context.AfterFunc(ctx, s.Close)()
+	for _, c := range s.connections() {
+		c.mu.Lock()
+		c.nudge()
+		c.mu.Unlock()
+	}
+	s.speaking.Wait()
+	return ctx.Err()
+}
+
+// Close ends every connection now. Commands that are unanswered may still run.
+func (s *Server) Close() {
+	s.stopAccepting()
+	s.cancel()
+	for _, c := range s.connections() {
+		c.mu.Lock()
+		c.abort()
+		c.mu.Unlock()
+	}
+	s.speaking.Wait()
+}
