@@ -1,0 +1,78 @@
+// Package ask runs commands for the front ends that work one request at a
+// time, HTTP and gRPC. It is their only way to the backend, so no handler can
+// forget to validate a command or to check its user's rights.
+package ask
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Error is a command that gave no result. Its code says whether it may have run.
+type Error struct {
+	Code quota.Code
+	Text string
+}
+
+func (e *Error) Error() string { return e.Code.String() + " " + e.Text }
+
+// Vet returns an *Error unless every command is valid and allowed to the user.
+func Vet(user *auth.User, commands ...quota.Command) error {
+	for _, command := range commands {
+		if err := command.Validate(); err != nil {
+			return &Error{quota.CodeErr, err.Error()}
+		}
+		if err := user.Allow(command); err != nil {
+			if denied, ok := errors.AsType[*auth.Denied](err); ok {
+				return &Error{denied.Code, denied.Reason}
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// Run vets the commands, runs them in no particular order, and returns their
+// replies, which may be errors. If one command fails vetting, none runs.
+func Run(ctx context.Context, backend call.Backend, user *auth.User, commands ...quota.Command) ([]quota.Reply, error) {
+	if err := Vet(user, commands...); err != nil || len(commands) == 0 {
+		return nil, err
+	}
+	var pack call.Pack
+	for i, command := range commands {
+		pack = pack.Append(uint64(i), command)
+	}
+	replies, due, done := make([]quota.Reply, len(commands)), len(commands), make(chan struct{})
+
+	// A port for each request, not each connection: the requests that share
+	// an HTTP/2 connection are strangers, and must not queue behind each other.
+	port := backend.Open(func(delivered call.Pack) {
+		for tag, reply, rest, ok := delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
+			replies[tag] = slices.Clone(reply)
+			if due--; due == 0 {
+				close(done)
+			}
+		}
+	})
+	defer port.Close()
+	port.Submit(pack, 0)
+	select {
+	case <-done:
+		return replies, nil
+	case <-ctx.Done():
+		return nil, &Error{quota.CodeUnknown, "the caller stopped waiting; the command may still take effect"}
+	}
+}
+
+// Failure returns the *Error that a reply is, or nil.
+func Failure(reply quota.Reply) error {
+	if v, _, _ := reply.Next(); v.Type == quota.TypeError {
+		return &Error{v.Code, string(v.Bytes)}
+	}
+	return nil
+}
