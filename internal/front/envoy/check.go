@@ -1,0 +1,152 @@
+package envoy
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// check is one descriptor on its way to a status.
+type check struct {
+	rules.Match // Rule is nil if none applies
+	hits        int64
+	refund      bool
+
+	// The outcome, once the check has been charged.
+	verdict ask.Verdict
+	over    bool
+	err     error
+}
+
+// makeChecks returns a check for each descriptor. domain is nil if there are
+// no rules for it, and then nothing is limited.
+func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, error) {
+	if request.Domain == "" {
+		return nil, errors.New("the domain must not be empty")
+	}
+	if n := len(request.Descriptors); n == 0 || n > maxDescriptors {
+		return nil, fmt.Errorf("a request must have 1 to %d descriptors", maxDescriptors)
+	}
+	checks := make([]*check, len(request.Descriptors))
+	for i, descriptor := range request.Descriptors {
+		match, err := findRule(domain, descriptor)
+		if err != nil {
+			return nil, err
+		}
+		checks[i] = &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+	}
+	dropReplaced(checks)
+	return checks, nil
+}
+
+func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rules.Match, error) {
+	if domain == nil {
+		return rules.Match{}, nil
+	}
+	entries := make([]rules.Entry, len(descriptor.Entries))
+	for i, entry := range descriptor.Entries {
+		entries[i] = rules.Entry{Key: entry.Key, Value: entry.Value}
+	}
+	override := descriptor.Limit
+	if override == nil {
+		match, _ := domain.Match(entries)
+		return match, nil
+	}
+	period := rules.Units[override.Unit.String()]
+	if period == 0 {
+		return rules.Match{}, fmt.Errorf("a descriptor's limit has unit %v", override.Unit)
+	}
+	return domain.Override(entries, &rules.Rule{Limit: override.RequestsPerUnit, Period: period}), nil
+}
+
+// hits is what a descriptor costs. Zero in the request means one, because that
+// field cannot tell zero from absent. The descriptor's can, and zero only looks.
+func hits(request *rls.RateLimitRequest, descriptor *common.RateLimitDescriptor) int64 {
+	if descriptor.HitsAddend != nil {
+		return int64(min(descriptor.HitsAddend.Value, math.MaxInt64))
+	}
+	return int64(max(request.HitsAddend, 1))
+}
+
+// dropReplaced removes the rules that another on the request names in its
+// replaces. A rule that is itself replaced still replaces others.
+func dropReplaced(checks []*check) {
+	var replaced []string
+	for _, c := range checks {
+		if c.Rule != nil {
+			replaced = append(replaced, c.Rule.Replaces...)
+		}
+	}
+	for _, c := range checks {
+		if c.limited() && slices.Contains(replaced, c.Rule.Name) {
+			c.Rule = nil
+		}
+	}
+}
+
+// limited reports whether the check has a key to charge.
+func (c *check) limited() bool { return c.Rule != nil && !c.Rule.Unlimited }
+
+// binding reports whether the check has a say in refusing the request.
+func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refund }
+
+// looksAtBudget reports whether the check asks if a budget has anything left.
+func (c *check) looksAtBudget() bool {
+	return c.Rule.Algorithm == rules.Budget && c.hits == 0 && !c.refund
+}
+
+var kinds = [...]quota.Kind{rules.Window: quota.KindWindow, rules.Bucket: quota.KindTake, rules.Budget: quota.KindDebit}
+
+func (c *check) op() quota.Op {
+	op := quota.Op{
+		Kind:     kinds[c.Rule.Algorithm],
+		Key:      c.Key,
+		N:        c.hits,
+		Limit:    int64(c.Rule.Limit),
+		PeriodMs: c.Rule.Period.Milliseconds(),
+		Burst:    int64(c.Rule.Burst),
+	}
+	switch {
+	case c.hits == 0: // a plain read, which commutes with other reads
+	case c.refund:
+		op.Flags = quota.FlagRefund
+	case c.Rule.Charge == rules.Always:
+		op.Flags = quota.FlagForce
+	}
+	return op
+}
+
+func (c *check) record(reply quota.Reply) {
+	c.verdict, c.err = ask.ReadVerdict(reply)
+	// An empty budget has room for a debit of nothing. But whoever looks is
+	// about to spend, and an account that never paid must not get a free call.
+	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0)
+	c.over = c.err == nil && !c.refund && !hadRoom
+}
+
+// refused reports whether the outcomes so far refuse the request. Rules in
+// quota mode are alternatives: they refuse it only when all are exhausted.
+func refused(checks []*check) bool {
+	quotas, exhausted := 0, 0
+	for _, c := range checks {
+		switch {
+		case !c.binding():
+		case c.Rule.Quota:
+			quotas++
+			if c.over {
+				exhausted++
+			}
+		case c.over:
+			return true
+		}
+	}
+	return quotas > 0 && exhausted == quotas
+}

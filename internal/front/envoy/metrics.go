@@ -1,0 +1,88 @@
+package envoy
+
+import (
+	"sync"
+
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/status"
+)
+
+// The public chooses the values in a detailed label, so only this many, this
+// long, get series of their own. The rest count under the rule's plain label.
+const (
+	maxDetails     = 1000
+	maxDetailBytes = 200
+)
+
+type metrics struct {
+	calls        *prometheus.CounterVec
+	checks       *prometheus.CounterVec
+	rulesRefused prometheus.Gauge
+
+	mu      sync.Mutex
+	details map[string]bool
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	return &metrics{
+		calls: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_calls_total",
+			Help: "Calls from Envoy, by answer: OK, OVER_LIMIT or a gRPC error code.",
+		}, []string{"answer"}),
+		checks: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_checks_total",
+			Help: "Descriptors that matched a rule, by outcome: within, over, shadow_over, refund or error.",
+		}, []string{"domain", "rule", "outcome"}),
+		rulesRefused: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tallyhouse_envoy_rules_refused",
+			Help: "1 while the rules on disk are refused and older ones are in force.",
+		}),
+		details: map[string]bool{},
+	}
+}
+
+func (m *metrics) countCall(response *rls.RateLimitResponse, err error) {
+	answer := response.GetOverallCode().String()
+	if err != nil {
+		answer = status.Code(err).String()
+	}
+	m.calls.WithLabelValues(answer).Inc()
+}
+
+func (m *metrics) countChecks(domain string, checks []*check) {
+	for _, c := range checks {
+		if c.Rule != nil {
+			m.checks.WithLabelValues(domain, m.label(c), outcome(c)).Inc()
+		}
+	}
+}
+
+func (m *metrics) label(c *check) string {
+	if c.Detail == c.Label || len(c.Detail) > maxDetailBytes {
+		return c.Label
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.details[c.Detail] && len(m.details) == maxDetails {
+		return c.Label
+	}
+	m.details[c.Detail] = true
+	return c.Detail
+}
+
+func outcome(c *check) string {
+	switch {
+	case c.err != nil:
+		return "error"
+	case c.refund:
+		return "refund"
+	case c.over && c.Rule.Shadow:
+		return "shadow_over"
+	case c.over:
+		return "over"
+	}
+	return "within"
+}
