@@ -1,0 +1,147 @@
+package web
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// operation is a command on one key. Its fields have the names that the
+// command reference gives to its arguments.
+type operation struct {
+	kind     quota.Kind
+	required []string
+	optional string
+	render   func(quota.Reply) (object, error)
+}
+
+type object = map[string]any
+
+var operations = map[string]operation{
+	"add":     {quota.KindAdd, []string{"key", "n"}, "", renderNothing},
+	"debit":   {quota.KindDebit, []string{"key", "n"}, "", renderBalance},
+	"take":    {quota.KindTake, []string{"key", "n", "limit", "period_ms"}, "burst", renderRate},
+	"window":  {quota.KindWindow, []string{"key", "n", "limit", "period_ms"}, "", renderRate},
+	"reserve": {quota.KindReserve, []string{"key", "hold", "n", "ttl_ms"}, "", renderBalance},
+	"settle":  {quota.KindSettle, []string{"key", "hold", "actual"}, "", renderSettlement},
+	"set":     {quota.KindSet, []string{"key", "value"}, "", renderNothing},
+	"delete":  {quota.KindDel, []string{"key"}, "", renderDeletion},
+}
+
+func (a api) single(name string) action {
+	operation := operations[name]
+	return func(r *http.Request, user *auth.User) (any, error) {
+		args, err := readArguments(r)
+		if err != nil {
+			return nil, err
+		}
+		op, err := operation.op(args)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := a.runOnce(r, user, op.Append(nil))
+		if err != nil {
+			return nil, err
+		}
+		return operation.render(reply)
+	}
+}
+
+func (a api) all(r *http.Request, user *auth.User) (any, error) {
+	command, checks, err := readChecks(r)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := a.runOnce(r, user, command)
+	if err != nil {
+		return nil, err
+	}
+	granted, parts, err := ask.ReadAll(reply, len(checks))
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]object, len(checks))
+	for i, check := range checks {
+		if replies[i], err = check.render(parts[i]); err != nil {
+			return nil, err
+		}
+	}
+	return object{"granted": granted, "replies": replies}, nil
+}
+
+func readChecks(r *http.Request) (command quota.Command, checks []operation, err error) {
+	args, err := readArguments(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	var list []arguments
+	if len(args) != 1 || json.Unmarshal(args["checks"], &list) != nil {
+		return nil, nil, badRequest(`the body must hold only "checks", a list of objects`)
+	}
+	command = quota.AppendGroup(nil, quota.KindAll, len(list))
+	for _, args := range list {
+		name, _ := text("op", args["op"])
+		check, known := operations[string(name)]
+		if !known {
+			return nil, nil, badRequest(`a check's "op" must be debit, take, window or reserve`)
+		}
+		delete(args, "op")
+		op, err := check.op(args)
+		if err != nil {
+			return nil, nil, err
+		}
+		command, checks = op.Append(command), append(checks, check)
+	}
+	return command, checks, nil
+}
+
+// runOnce honours the request's Idempotency-Key, if it has one.
+func (a api) runOnce(r *http.Request, user *auth.User, command quota.Command) (quota.Reply, error) {
+	head, err := onceHead(r.Header, user)
+	if err != nil {
+		return nil, err
+	}
+	return a.run(r, user, append(head, command...))
+}
+
+func (a api) get(r *http.Request, user *auth.User) (any, error) {
+	op := quota.Op{Kind: quota.KindGet, Key: []byte(r.URL.Query().Get("key"))}
+	reply, err := a.run(r, user, op.Append(nil))
+	if err != nil {
+		return nil, err
+	}
+	if value, _, _ := reply.Next(); value.Type == quota.TypeBulk {
+		return object{"found": true, "value": json.Number(value.Bytes)}, nil // may pass 64 bits
+	}
+	return object{"found": false, "value": 0}, nil
+}
+
+func renderNothing(quota.Reply) (object, error) { return object{}, nil }
+
+func renderBalance(reply quota.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{"granted": v.Granted, "balance": v.Left}, err
+}
+
+func renderSettlement(reply quota.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{"found": v.Granted, "balance": v.Left}, err
+}
+
+func renderRate(reply quota.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{
+		"granted":        v.Granted,
+		"remaining":      v.Left,
+		"retry_after_ms": v.RetryAfterMs,
+		"reset_after_ms": v.ResetAfterMs,
+	}, err
+}
+
+func renderDeletion(reply quota.Reply) (object, error) {
+	deleted, _, _ := reply.Next()
+	return object{"found": deleted.Int > 0}, nil
+}

@@ -1,0 +1,97 @@
+package web
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// gate answers a proxy's forward-auth with 200 or 429.
+//
+// The URL comes from the proxy's configuration, and is trusted. The headers
+// are those of the request being judged, and are not: an Idempotency-Key among
+// them is ignored, or a client could replay one admission for ever.
+func (a api) gate(w http.ResponseWriter, r *http.Request) {
+	op, refusal, err := readGate(r)
+	var verdict ask.Verdict
+	if err == nil {
+		verdict, err = a.judge(r, op)
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	if op.Kind != quota.KindDebit {
+		describeLimit(w.Header(), op, verdict)
+	}
+	status := refusal
+	if verdict.Granted {
+		status = http.StatusOK
+	}
+	respond(w, status, object{"granted": verdict.Granted})
+}
+
+func (a api) judge(r *http.Request, op quota.Op) (ask.Verdict, error) {
+	// Authorization is often taken by the credential of the proxy's own client.
+	user, err := a.authenticate(cmp.Or(r.Header.Get("Tallyhouse-Authorization"), r.Header.Get("Authorization")))
+	if err != nil {
+		return ask.Verdict{}, err
+	}
+	reply, err := a.run(r, user, op.Append(nil))
+	if err != nil {
+		return ask.Verdict{}, err
+	}
+	return ask.ReadVerdict(reply)
+}
+
+// readGate returns the op to run, and the status with which to refuse.
+func readGate(r *http.Request) (op quota.Op, refusal int, err error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return op, 0, badRequest("the query is malformed: %v", err)
+	}
+	take := func(name, otherwise string) string {
+		defer query.Del(name)
+		return cmp.Or(query.Get(name), otherwise)
+	}
+	name, key, header := take("op", "take"), take("key", ""), take("header", "")
+	if name != "take" && name != "window" && name != "debit" {
+		return op, 0, badRequest(`"op" must be take, window or debit`)
+	}
+	if header != "" && r.Header.Get(header) == "" {
+		return op, 0, badRequest("the request needs the header %s", header)
+	}
+	// nginx's auth_request turns anything but 401 and 403 into a 500.
+	refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]
+	if refusal == 0 {
+		return op, 0, badRequest(`"refuse_with" must be 429 or 403`)
+	}
+
+	// What is left of the query is numbers, which JSON spells the same way.
+	args := arguments{"key": json.RawMessage(`""`), "n": json.RawMessage("1")}
+	for field := range query {
+		args[field] = json.RawMessage(query.Get(field))
+	}
+	op, err = operations[name].op(args)
+	op.Key = []byte(key + r.Header.Get(header))
+	return op, refusal, err
+}
+
+// describeLimit writes the fields of draft-ietf-httpapi-ratelimit-headers.
+func describeLimit(header http.Header, op quota.Op, verdict ask.Verdict) {
+	policy := fmt.Sprintf(`"default";q=%d`, op.Limit)
+	if op.PeriodMs%1000 == 0 {
+		policy += fmt.Sprintf(";w=%d", op.PeriodMs/1000)
+	}
+	seconds := int64(verdict.Wait().Seconds())
+	header.Set("RateLimit-Policy", policy)
+	header.Set("RateLimit", fmt.Sprintf(`"default";r=%d;t=%d`, verdict.Left, seconds))
+	if verdict.RetryAfterMs > 0 {
+		header.Set("Retry-After", fmt.Sprint(seconds))
+	}
+}

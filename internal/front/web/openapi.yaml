@@ -1,0 +1,504 @@
+openapi: 3.0.3
+info:
+  title: Tallyhouse
+  version: "1"
+  description: >-
+    Counters, budgets and rate limits on a replicated store. Every command is
+    linearizable. A refusal is a normal reply with granted false, and charges
+    nothing. A missing counter counts as 0. Bodies are at most 128 KiB.
+
+security:
+  - basic: []
+  - bearer: []
+  - {} # a process without --users
+
+paths:
+  /v1/add:
+    post:
+      operationId: add
+      summary: Add to a counter
+      description: Adding more than 0 needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Add"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/debit:
+    post:
+      operationId: debit
+      summary: Subtract n if the balance is at least n
+      description: With n = 0 it only looks.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Debit"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Balance"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/take:
+    post:
+      operationId: take
+      summary: Take n tokens from a bucket
+      description: A new bucket is full, and gains limit tokens each period. With n = 0 it only looks.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Take"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rate"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/window:
+    post:
+      operationId: window
+      summary: Count n against a fixed window
+      description: Windows are aligned to the Unix epoch. With n = 0 it only looks.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Window"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rate"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/reserve:
+    post:
+      operationId: reserve
+      summary: Debit n under the name of a hold
+      description: Unless it is settled within ttl_ms, n comes back. Repeating an open hold charges nothing more.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Reserve"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Balance"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/settle:
+    post:
+      operationId: settle
+      summary: Close a hold at its actual cost
+      description: An actual of 0 releases the hold. More than was reserved may take the balance below 0.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settle"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Settlement"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/all:
+    post:
+      operationId: all
+      summary: Charge every check, or none
+      description: Each inner reply says whether that check had room.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/All"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AllReply"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/set:
+    post:
+      operationId: set
+      summary: Set a counter
+      description: Needs the admin role. Open holds stay open.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Set"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/delete:
+    post:
+      operationId: delete
+      summary: Delete a key and its holds
+      description: Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Delete"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Deletion"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/get:
+    get:
+      operationId: get
+      summary: Read a counter
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Name"}}
+      responses:
+        "200":
+          description: The counter.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Counter"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/gate:
+    get:
+      operationId: gate
+      summary: Forward-auth for a proxy
+      description: >-
+        Charges one limit, and answers with a status. Any method works. It
+        ignores Idempotency-Key, which here would be the end user's to choose.
+      security:
+        - proxy: []
+        - basic: []
+        - bearer: []
+        - {}
+      parameters:
+        - {name: op, in: query, schema: {type: string, enum: [take, window, debit], default: take}}
+        - {name: key, in: query, description: "The key, or its start if header is given.", schema: {type: string}}
+        - {name: header, in: query, description: The request header whose value completes the key., schema: {type: string}}
+        - {name: "n", in: query, description: The cost. The default is 1., schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: limit, in: query, description: For take and window., schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: period_ms, in: query, description: For take and window., schema: {$ref: "#/components/schemas/Milliseconds"}}
+        - {name: burst, in: query, description: For take., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: refuse_with, in: query, description: nginx needs 403., schema: {type: integer, enum: [429, 403], default: 429}}
+      responses:
+        "200": {$ref: "#/components/responses/Gate"}
+        "429": {$ref: "#/components/responses/Gate"}
+        "403":
+          description: Refused under refuse_with=403, or the key is not the user's.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Verdict"
+                  - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This file
+      security: []
+      responses:
+        "200":
+          description: The description of the API.
+
+components:
+  securitySchemes:
+    basic: {type: http, scheme: basic}
+    bearer: {type: http, scheme: bearer, bearerFormat: "name:secret"}
+    proxy:
+      type: apiKey
+      in: header
+      name: Tallyhouse-Authorization
+      description: Holds what Authorization would, and leaves that to the end user.
+
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Runs the command once. A repeat by the same user, through any replica or
+        edge, gets the first reply. The same key with another command is an error.
+      schema: {type: string, minLength: 1, maxLength: 255}
+    IdempotencyTTL:
+      name: Idempotency-TTL-Ms
+      in: header
+      description: How long the key is remembered. The default is one hour.
+      schema: {$ref: "#/components/schemas/Milliseconds"}
+
+  responses:
+    Gate:
+      description: The verdict. A debit has none of these headers.
+      headers:
+        RateLimit:
+          description: What remains, and the seconds until more does.
+          schema: {type: string, pattern: '^"default";r=\d+;t=\d+$'}
+        RateLimit-Policy:
+          description: The limit, and its period if that is whole seconds.
+          schema: {type: string, pattern: '^"default";q=\d+(;w=\d+)?$'}
+        Retry-After:
+          description: Seconds, on a refusal that waiting will cure.
+          schema: {type: integer, minimum: 1}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Verdict"}
+    Error:
+      description: |
+        | status | error | did it run? |
+        |---|---|---|
+        | 400 | ERR | no: bad input |
+        | 401 | NOAUTH | no |
+        | 403 | NOPERM | no |
+        | 409 | WRONGTYPE | no: the key holds another kind of value |
+        | 503 | TRYAGAIN, LOADING, CLUSTERDOWN | no: send it again |
+        | 504 | UNKNOWN | maybe, at most once: repeat it only under the same Idempotency-Key |
+        | 507 | OOM | no: there is no room for a new key |
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+
+  schemas:
+    Name: {type: string, minLength: 1, maxLength: 512, description: At most 512 bytes.}
+    Amount: {type: integer, format: int64, minimum: 0}
+    Milliseconds: {type: integer, format: int64, minimum: 1}
+
+    Add:
+      type: object
+      additionalProperties: false
+      required: [key, "n"]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {type: integer, format: int64}
+    Debit:
+      type: object
+      additionalProperties: false
+      required: [key, "n"]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+    Take:
+      type: object
+      additionalProperties: false
+      required: [key, "n", limit, period_ms]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        limit: {type: integer, format: int64, minimum: 1}
+        period_ms: {$ref: "#/components/schemas/Milliseconds"}
+        burst: {type: integer, format: int64, minimum: 1, description: The most tokens stored. The default is limit.}
+    Window:
+      type: object
+      additionalProperties: false
+      required: [key, "n", limit, period_ms]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        limit: {$ref: "#/components/schemas/Amount"}
+        period_ms: {$ref: "#/components/schemas/Milliseconds"}
+    Reserve:
+      type: object
+      additionalProperties: false
+      required: [key, hold, "n", ttl_ms]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        hold: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        ttl_ms: {$ref: "#/components/schemas/Milliseconds"}
+    Settle:
+      type: object
+      additionalProperties: false
+      required: [key, hold, actual]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        hold: {$ref: "#/components/schemas/Name"}
+        actual: {$ref: "#/components/schemas/Amount"}
+    Set:
+      type: object
+      additionalProperties: false
+      required: [key, value]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        value: {type: integer, format: int64}
+    Delete:
+      type: object
+      additionalProperties: false
+      required: [key]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+
+    All:
+      type: object
+      additionalProperties: false
+      required: [checks]
+      properties:
+        checks:
+          type: array
+          minItems: 1
+          maxItems: 64
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/DebitCheck"
+              - $ref: "#/components/schemas/TakeCheck"
+              - $ref: "#/components/schemas/WindowCheck"
+              - $ref: "#/components/schemas/ReserveCheck"
+    DebitCheck:
+      type: object
+      additionalProperties: false
+      required: [op, key, "n"]
+      properties:
+        op: {type: string, enum: [debit]}
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+    TakeCheck:
+      type: object
+      additionalProperties: false
+      required: [op, key, "n", limit, period_ms]
+      properties:
+        op: {type: string, enum: [take]}
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        limit: {type: integer, format: int64, minimum: 1}
+        period_ms: {$ref: "#/components/schemas/Milliseconds"}
+        burst: {type: integer, format: int64, minimum: 1, description: The most tokens stored. The default is limit.}
+    WindowCheck:
+      type: object
+      additionalProperties: false
+      required: [op, key, "n", limit, period_ms]
+      properties:
+        op: {type: string, enum: [window]}
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        limit: {$ref: "#/components/schemas/Amount"}
+        period_ms: {$ref: "#/components/schemas/Milliseconds"}
+    ReserveCheck:
+      type: object
+      additionalProperties: false
+      required: [op, key, hold, "n", ttl_ms]
+      properties:
+        op: {type: string, enum: [reserve]}
+        key: {$ref: "#/components/schemas/Name"}
+        hold: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        ttl_ms: {$ref: "#/components/schemas/Milliseconds"}
+
+    Done:
+      type: object
+      additionalProperties: false
+    Verdict:
+      type: object
+      additionalProperties: false
+      required: [granted]
+      properties:
+        granted: {type: boolean}
+    Balance:
+      type: object
+      additionalProperties: false
+      required: [granted, balance]
+      properties:
+        granted: {type: boolean}
+        balance: {type: integer, format: int64}
+    Rate:
+      type: object
+      additionalProperties: false
+      required: [granted, remaining, retry_after_ms, reset_after_ms]
+      properties:
+        granted: {type: boolean}
+        remaining: {$ref: "#/components/schemas/Amount"}
+        retry_after_ms: {type: integer, format: int64, minimum: -1, description: "0 if granted, -1 if n can never fit."}
+        reset_after_ms: {$ref: "#/components/schemas/Amount"}
+    Settlement:
+      type: object
+      additionalProperties: false
+      required: [found, balance]
+      properties:
+        found: {type: boolean}
+        balance: {type: integer, format: int64}
+    Deletion:
+      type: object
+      additionalProperties: false
+      required: [found]
+      properties:
+        found: {type: boolean}
+    Counter:
+      type: object
+      additionalProperties: false
+      required: [found, value]
+      properties:
+        found: {type: boolean}
+        value: {type: integer, description: "Exact, even past 64 bits."}
+    AllReply:
+      type: object
+      additionalProperties: false
+      required: [granted, replies]
+      properties:
+        granted: {type: boolean}
+        replies:
+          type: array
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/Balance"
+              - $ref: "#/components/schemas/Rate"
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error, message]
+      properties:
+        error: {type: string, enum: [ERR, NOAUTH, NOPERM, WRONGTYPE, TRYAGAIN, LOADING, CLUSTERDOWN, UNKNOWN, OOM]}
+        message: {type: string}

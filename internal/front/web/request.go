@@ -1,0 +1,117 @@
+package web
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// arguments is a JSON object whose values are still to be read. A struct would
+// not do: it cannot tell a missing amount from zero, which only looks.
+type arguments map[string]json.RawMessage
+
+func readArguments(r *http.Request) (arguments, error) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return nil, badRequest("the body must arrive within %v and be at most %d bytes", bodyTimeout, maxBodyBytes)
+	}
+	var args arguments
+	if err := json.Unmarshal(body, &args); err != nil {
+		return nil, badRequest("the body must be one JSON object")
+	}
+	return args, nil
+}
+
+// op accepts exactly the operation's fields.
+func (o operation) op(args arguments) (quota.Op, error) {
+	op := quota.Op{Kind: o.kind}
+	for _, name := range o.required {
+		if args[name] == nil {
+			return op, badRequest("%q is required", name)
+		}
+	}
+	for name, value := range args {
+		if name != o.optional && !slices.Contains(o.required, name) || name == "" {
+			return op, badRequest("%q is not a field of this command", name)
+		}
+		if err := setField(&op, name, value); err != nil {
+			return op, err
+		}
+	}
+	if args["burst"] != nil && op.Burst == 0 {
+		return op, badRequest(`"burst" must be at least 1`) // the encoding reads zero as absent
+	}
+	return op, nil
+}
+
+func setField(op *quota.Op, name string, value json.RawMessage) (err error) {
+	switch name {
+	case "key":
+		op.Key, err = text(name, value)
+	case "hold":
+		op.Hold, err = text(name, value)
+	case "n", "actual", "value":
+		op.N, err = integer(name, string(value))
+	case "limit":
+		op.Limit, err = integer(name, string(value))
+	case "period_ms":
+		op.PeriodMs, err = integer(name, string(value))
+	case "burst":
+		op.Burst, err = integer(name, string(value))
+	case "ttl_ms":
+		op.TTLMs, err = integer(name, string(value))
+	default:
+		panic("web: no place in an op for field " + name)
+	}
+	return err
+}
+
+func text(name string, value json.RawMessage) ([]byte, error) {
+	var s string
+	if json.Unmarshal(value, &s) != nil {
+		return nil, badRequest("%q must be a string", name)
+	}
+	return []byte(s), nil
+}
+
+func integer(name, digits string) (int64, error) {
+	n, err := strconv.ParseInt(digits, 10, 64)
+	if err != nil {
+		return 0, badRequest("%q must be a 64-bit integer", name)
+	}
+	return n, nil
+}
+
+const (
+	maxIdempotencyKeyBytes = 255
+	// Remembered replies live inside the memory bound, so the default covers
+	// retries, not days.
+	defaultIdempotencyTTL = time.Hour
+)
+
+// onceHead returns the start of a TH.ONCE if the request has an
+// Idempotency-Key, and otherwise nothing.
+func onceHead(header http.Header, user *auth.User) (head quota.Command, err error) {
+	keys := header.Values("Idempotency-Key")
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	if len(keys) > 1 || keys[0] == "" || len(keys[0]) > maxIdempotencyKeyBytes {
+		return nil, badRequest("send one Idempotency-Key of 1 to %d bytes", maxIdempotencyKeyBytes)
+	}
+	ttlMs := defaultIdempotencyTTL.Milliseconds()
+	if digits := header.Get("Idempotency-TTL-Ms"); digits != "" {
+		if ttlMs, err = integer("Idempotency-TTL-Ms", digits); err != nil {
+			return nil, err
+		}
+	}
+	// With the name in it, two users who pick the same key do not meet.
+	id := user.ScopeID("http:" + user.Name() + ":" + keys[0])
+	return quota.AppendOnce(nil, []byte(id), ttlMs), nil
+}

@@ -1,0 +1,133 @@
+// Package web is the JSON API under /v1/, and the gate that a proxy's
+// forward-auth can ask. openapi.yaml describes both, and the tests hold every
+// response to it.
+//
+// As on RESP, a refusal is a normal reply: 200, with "granted": false. Only the
+// gate turns it into a status, because a proxy reads nothing else.
+package web
+
+import (
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	maxBodyBytes = 128 << 10 // room for the largest TH.ALL
+	bodyTimeout  = 10 * time.Second
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Config describes the API. Without Users it asks for no credentials.
+type Config struct {
+	Backend call.Backend
+	Users   *auth.Users
+}
+
+type api struct{ Config }
+
+// New returns the handler for everything under /v1/. TLS, and the limits on
+// connections, headers and idle time, belong to the http.Server around it.
+func New(config Config) http.Handler {
+	a := api{config}
+	mux := http.NewServeMux()
+	for name := range operations {
+		mux.Handle("POST /v1/"+name, a.endpoint(a.single(name)))
+	}
+	mux.Handle("POST /v1/all", a.endpoint(a.all))
+	mux.Handle("GET /v1/get", a.endpoint(a.get))
+	mux.HandleFunc("/v1/gate", a.gate)
+	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		w.Write(openAPI)
+	})
+	return mux
+}
+
+// action does the work of an endpoint, and returns the body of its response.
+type action func(*http.Request, *auth.User) (any, error)
+
+func (a api) endpoint(do action) http.Handler {
+	// Loopback needs no credentials, so without this any web page that an
+	// operator visits could post to a local cluster.
+	origins := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		user, err := a.authenticate(r.Header.Get("Authorization"))
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="tallyhouse"`)
+			fail(w, err)
+		} else if err := origins.Check(r); err != nil {
+			fail(w, &ask.Error{Code: quota.CodeNoPerm, Text: err.Error()})
+		} else if body, err := do(r, user); err != nil {
+			fail(w, err)
+		} else {
+			respond(w, http.StatusOK, body)
+		}
+	})
+}
+
+func (a api) authenticate(credential string) (*auth.User, error) {
+	user, err := a.Users.AuthenticateHeader(credential)
+	if err != nil {
+		return nil, &ask.Error{Code: quota.CodeNoAuth, Text: "the credential is missing or wrong"}
+	}
+	return user, nil
+}
+
+// run returns a reply that is not an error.
+func (a api) run(r *http.Request, user *auth.User, command quota.Command) (quota.Reply, error) {
+	replies, err := ask.Run(r.Context(), a.Backend, user, command)
+	if err != nil {
+		return nil, err
+	}
+	return replies[0], ask.Failure(replies[0])
+}
+
+func respond(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body)
+}
+
+func badRequest(format string, args ...any) error {
+	return &ask.Error{Code: quota.CodeErr, Text: fmt.Sprintf(format, args...)}
+}
+
+// statuses keep apart what certainly did not run (503) and what may have (504).
+var statuses = map[quota.Code]int{
+	quota.CodeErr:            http.StatusBadRequest,
+	quota.CodeNoAuth:         http.StatusUnauthorized,
+	quota.CodeNoPerm:         http.StatusForbidden,
+	quota.CodeWrongType:      http.StatusConflict,
+	quota.CodeTryAgain:       http.StatusServiceUnavailable,
+	quota.CodeLoading:        http.StatusServiceUnavailable,
+	quota.CodeClusterDown:    http.StatusServiceUnavailable,
+	quota.CodeUnknown:        http.StatusGatewayTimeout,
+	quota.CodeSessionExpired: http.StatusGatewayTimeout,
+	quota.CodeOOM:            http.StatusInsufficientStorage,
+}
+
+func fail(w http.ResponseWriter, err error) {
+	failed, ok := errors.AsType[*ask.Error](err)
+	if !ok || statuses[failed.Code] == 0 {
+		failed = &ask.Error{Code: quota.CodeUnknown, Text: err.Error()}
+	}
+	status := statuses[failed.Code]
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	respond(w, status, object{"error": failed.Code.String(), "message": failed.Text})
+}
