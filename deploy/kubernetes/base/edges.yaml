@@ -1,0 +1,59 @@
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: tallyhouse-edge
+spec:
+  replicas: 3
+  selector:
+    matchLabels: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, seccompProfile: {type: RuntimeDefault}}
+      containers:
+        - name: edge
+          image: tallyhouse
+          args: [edge, --config, /settings/settings.yaml]
+          ports:
+            - {name: resp, containerPort: 7379}
+            - {name: http, containerPort: 8379}
+          livenessProbe:
+            httpGet: {path: /healthz, port: http, scheme: HTTPS}
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: http, scheme: HTTPS}
+            periodSeconds: 2
+          # Keep answering until the service has stopped sending us connections.
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
+          resources:
+            requests: {cpu: "2", memory: 1Gi}
+          securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: settings, mountPath: /settings}
+            - {name: secrets, mountPath: /secrets}
+      volumes:
+        - {name: settings, configMap: {name: tallyhouse}}
+        - {name: secrets, secret: {secretName: tallyhouse-edge}}
+---
+# What the gateways connect to.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tallyhouse
+spec:
+  selector: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}
+  ports:
+    - {name: resp, port: 7379}
+    - {name: http, port: 8379}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tallyhouse-edges
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tallyhouse, app.kubernetes.io/component: edge}

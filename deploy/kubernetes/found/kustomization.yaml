@@ -1,0 +1,30 @@
+# Apply this once, to found the cluster, and then apply ../base over it. Left in
+# place, it would format a lost volume as a founder's, and that replica would
+# vote as if it had never promised anything.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [../base]
+patches:
+  - patch: |
+      apiVersion: apps/v1
+      kind: StatefulSet
+      metadata: {name: tallyhouse}
+      spec:
+        template:
+          spec:
+            initContainers:
+              - name: found
+                image: copied-from-the-replica
+                args: [init, --config, /settings/settings.yaml]
+                env:
+                  - name: TALLYHOUSE_ID
+                    valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+                securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+                volumeMounts:
+                  - {name: data, mountPath: /data}
+                  - {name: settings, mountPath: /settings}
+replacements:
+  - source: {kind: StatefulSet, fieldPath: spec.template.spec.containers.0.image}
+    targets:
+      - select: {kind: StatefulSet}
+        fieldPaths: [spec.template.spec.initContainers.0.image]

@@ -1,0 +1,86 @@
+# Pages are for what gateways feel, or will after one more failure.
+groups:
+  - name: tallyhouse
+    rules:
+      # Voters beyond a bare majority. The size comes from the scrape targets,
+      # because dead replicas report nothing.
+      - record: tallyhouse:spare_voters
+        expr: |
+          (sum(tallyhouse_ready{job="tallyhouse-replica"}) or vector(0))
+            - (floor(count(up{job="tallyhouse-replica"}) / 2) + 1)
+
+      # Share of commands that a replica did not answer correctly within 20 ms.
+      - record: tallyhouse:miss_share:rate1m
+        expr: |
+          1 - sum(rate(tallyhouse_command_duration_seconds_bucket{le="0.02"}[1m]))
+            / (sum(rate(tallyhouse_command_duration_seconds_count[1m])) + sum(rate(tallyhouse_commands_failed_total[1m])))
+
+      - alert: TallyhouseNoMajority
+        expr: tallyhouse:spare_voters < 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: No majority of replicas is voting, so nothing is answered.
+          runbook: docs/runbook.md#the-majority-is-lost
+
+      - alert: TallyhouseNoSpareVoter
+        expr: tallyhouse:spare_voters == 0 and count(up{job="tallyhouse-replica"}) > 1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Losing one more replica would stop the service.
+          runbook: docs/runbook.md#replace-a-machine
+
+      - alert: TallyhouseReplicaNotVoting
+        expr: up{job="tallyhouse-replica"} unless on (job, instance) tallyhouse_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, cut off or still catching up."
+          runbook: docs/runbook.md#replace-a-machine
+
+      - alert: TallyhouseMissingDeadlines
+        expr: tallyhouse:miss_share:rate1m > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of commands fail or take over 20 ms."
+          runbook: docs/runbook.md#answers-are-slow
+
+      - alert: TallyhouseRefusingNewKeys
+        expr: sum(rate(tallyhouse_commands_failed_total{reason="oom"}[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The bound is full, and new keys get OOM.
+          runbook: docs/runbook.md#the-bound-is-full
+
+      - alert: TallyhouseNearlyFull
+        expr: max(tallyhouse_fullness_ratio) > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the room for keys is taken."
+          runbook: docs/runbook.md#the-bound-is-full
+
+      - alert: TallyhouseCheckpointsFallBehind
+        expr: tallyhouse_history_bytes / tallyhouse_max_history_bytes > 0.9
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} writes history faster than its checkpoints free it."
+          runbook: docs/runbook.md#the-bound-is-full
+
+      - alert: TallyhouseRestarting
+        expr: changes(tallyhouse_incarnation[30m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting or rebuilding its state."
+          runbook: docs/runbook.md#a-replica-will-not-start
+
+      - alert: TallyhouseEdgeShedding
+        expr: sum by (instance) (rate(tallyhouse_edge_commands_failed_total[1m])) / sum by (instance) (rate(tallyhouse_edge_commands_total[1m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer for {{ $value | humanizePercentage }} of its commands."
+          runbook: docs/runbook.md#answers-are-slow

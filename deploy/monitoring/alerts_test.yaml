@@ -1,0 +1,44 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+
+tests:
+  - name: replicas die one after another, and take their metrics with them
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse-replica", instance="a"}', values: 1x9 0x30}
+      - {series: 'up{job="tallyhouse-replica", instance="b"}', values: 1x19 0x20}
+      - {series: 'up{job="tallyhouse-replica", instance="c"}', values: 1x19 0x20}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="a"}', values: 1x9 stale}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="b"}', values: 1x19 stale}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", instance="c"}', values: 1x19 stale}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseNoSpareVoter"}', value: 1}
+          - {labels: '{alertname="TallyhouseReplicaNotVoting"}', value: 1}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseNoMajority"}', value: 1}
+          - {labels: '{alertname="TallyhouseReplicaNotVoting"}', value: 3}
+
+  - name: errors are misses, however quick the answers are
+    interval: 15s
+    input_series:
+      - {series: 'tallyhouse_command_duration_seconds_bucket{le="0.02"}', values: 0+1000x80}
+      - {series: tallyhouse_command_duration_seconds_count, values: 0+1000x80}
+      - {series: 'tallyhouse_commands_failed_total{reason="oom"}', values: 0x40 0+10x39}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseMissingDeadlines"}', value: 1}
+          - {labels: '{alertname="TallyhouseRefusingNewKeys"}', value: 1}

@@ -1,0 +1,17 @@
+# /etc/tallyhouse/replica.yaml. Only id differs between the machines.
+id: 0
+peers: [tally0:9379, tally1:9379, tally2:9379, tally3:9379, tally4:9379]
+replicas-http: [tally0:8379, tally1:8379, tally2:8379, tally3:8379, tally4:8379]
+peer-listen: :9379
+listen: :7379
+http: :8379
+
+data: /var/lib/tallyhouse
+max-disk: 4GiB
+max-memory: 4GiB
+
+users: /etc/tallyhouse/users.yaml
+tls-ca: /etc/tallyhouse/ca.crt
+tls-cert: /etc/tallyhouse/replica.crt
+tls-key: /etc/tallyhouse/replica.key
+log-format: json
