@@ -77,6 +77,13 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting or rebuilding its state."
           runbook: docs/runbook.md#a-replica-will-not-start
 
+      - alert: TallyhouseRulesRefused
+        expr: tallyhouse_envoy_rules_refused == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses its new Envoy rules, and would not start with them. Its log names the line."
+
       - alert: TallyhouseEdgeShedding
         expr: sum by (instance) (rate(tallyhouse_edge_commands_failed_total[1m])) / sum by (instance) (rate(tallyhouse_edge_commands_total[1m])) > 0.001
         for: 5m

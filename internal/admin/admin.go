@@ -48,9 +48,9 @@ type Config struct {
 	// them. Without it a replica's view has only what its peers tell it.
 	ReplicasHTTP []string
 	Client       status.Client
-	// Collectors add to the metrics.
-	Collectors []prometheus.Collector
-	Log        *slog.Logger
+	// Metrics is served, with the process's and the replica's figures added.
+	Metrics *prometheus.Registry
+	Log     *slog.Logger
 }
 
 type server struct {

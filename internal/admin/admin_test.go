@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
@@ -53,7 +55,7 @@ func newVoter(id int, hotKeys ...string) *fakeReplica {
 }
 
 func listen(t *testing.T, config Config) (addr string) {
-	config.Log = slog.New(slog.DiscardHandler)
+	config.Log, config.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
 	config.Ready = func() bool { return config.Replica == nil || config.Replica.Status().Ready }
 	server := httptest.NewServer(New(t.Context(), config))
 	t.Cleanup(server.Close)

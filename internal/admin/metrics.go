@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -12,14 +11,12 @@ import (
 )
 
 func (s *server) metrics() http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(Collector(s.scrapeProcess))
-	registry.MustRegister(s.Collectors...)
+	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.Metrics.MustRegister(Collector(s.scrapeProcess))
 	if s.Replica != nil {
-		registry.MustRegister(Collector(func(m Scrape) { scrapeReplica(m, s.Replica.Status()) }))
+		s.Metrics.MustRegister(Collector(func(m Scrape) { scrapeReplica(m, s.Replica.Status()) }))
 	}
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})
 }
 
 func (s *server) scrapeProcess(m Scrape) {

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+)
+
+func init() { root.AddCommand(devCommand()) }
+
+func devCommand() *cobra.Command {
+	config := local.Config{Edges: 1}
+	cmd := &cobra.Command{
+		Use:   "dev [-- flags for every replica]",
+		Short: "Run a whole cluster on this machine",
+		Long: `Starts a cluster on loopback, each replica and one edge its own process, and prints
+how to connect. Ctrl-C stops them all, and the same --data resumes.
+
+Kill a replica to see what happens: it is started again after ten seconds.`,
+		Example: "  tallyhouse dev --replicas 3 -- --max-disk 512MiB",
+		RunE: func(cmd *cobra.Command, serveFlags []string) error {
+			config.ServeFlags = serveFlags
+			return local.Dev(cmd.Context(), config, os.Stdout)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&config.Replicas, "replicas", 5, "1, 3, 5 or 7")
+	flags.StringVar(&config.Dir, "data", "data", "`folder` for the replicas' files and logs")
+	flags.IntVar(&config.Port, "port", 7379, "the edge's port; the replicas take the next ones, and HTTP is 1000 higher (0: any free ones)")
+	flags.StringVar(&config.Rules, "rules", "", "`folder` of Envoy rate limit rules, to serve over gRPC")
+	flags.StringVar(&config.Backup, "restore", "", "found the cluster from this backup `file`, if --data is new")
+	return cmd
+}

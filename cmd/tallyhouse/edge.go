@@ -1,0 +1,41 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/node"
+)
+
+func init() { root.AddCommand(edgeCommand()) }
+
+func edgeCommand() *cobra.Command {
+	var (
+		shared nodeFlags
+		own    node.EdgeConfig
+	)
+	cmd := &cobra.Command{
+		Use:   "edge --replicas L0,L1,.. --listen ADDR --http ADDR [--grpc ADDR --rules DIR]",
+		Short: "Run a stateless front door",
+		Long: `Runs a stateless front door. It takes the same commands as a replica, and does the
+batching, failover and exactly-once retries for the gateways behind it.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := shared.resolve()
+			if err != nil {
+				return err
+			}
+			return node.RunEdge(cmd.Context(), config, own)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&own.Replicas, "replicas", nil, "the replicas' --listen `addresses`")
+	flags.StringVar(&own.User, "user", "", "the `name` under which the edge connects to the replicas")
+	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")
+	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
+	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
+	shared.declare(flags, 65536)
+	cmd.MarkFlagsRequiredTogether("grpc", "rules")
+	cmd.MarkFlagRequired("replicas")
+	return cmd
+}

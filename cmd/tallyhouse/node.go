@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/local"
+	"github.com/tallyhouse/tallyhouse/internal/node"
+)
+
+const (
+	defaultRESP = "127.0.0.1:7379"
+	defaultHTTP = "127.0.0.1:8379"
+)
+
+// nodeFlags are the flags that serve and edge share.
+type nodeFlags struct {
+	config              node.Config
+	logLevel, logFormat string
+	exitWithParent      bool
+}
+
+func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
+	c := &n.config
+	flags.StringVar(&c.Listen, "listen", defaultRESP, "`address` for RESP and the Go client")
+	flags.StringVar(&c.HTTP, "http", defaultHTTP, "`address` for the JSON API, the status page, metrics and probes")
+	flags.StringSliceVar(&c.ReplicasHTTP, "replicas-http", nil, "every replica's --http `addresses`, by id, for the status page to show them all")
+
+	flags.StringVar(&c.UsersFile, "users", "", "`file` of users and their rights; without it, no credentials are asked for")
+	flags.StringVar(&c.Certs.Cert, "tls-cert", "", "this process's certificate `file`; turns TLS on")
+	flags.StringVar(&c.Certs.Key, "tls-key", "", "the certificate's key `file`")
+	flags.StringVar(&c.Certs.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates")
+	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
+
+	flags.IntVar(&c.Limits.MaxConnections, "max-connections", maxConnections, "open connections on each port")
+	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
+	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
+
+	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")
+	flags.BoolVar(&n.exitWithParent, local.LifelineFlag, false, "exit when standard input closes")
+	flags.MarkHidden(local.LifelineFlag)
+}
+
+// resolve acts on the flags that concern the whole process, and returns the rest.
+func (n *nodeFlags) resolve() (node.Config, error) {
+	if n.exitWithParent {
+		go local.ExitWithParent()
+	}
+	if n.config.Limits.MaxConnections < 1 {
+		return n.config, fmt.Errorf("--max-connections must be at least 1")
+	}
+	var level slog.Level
+	if level.UnmarshalText([]byte(n.logLevel)) != nil {
+		return n.config, fmt.Errorf("--log-level is debug, info, warn or error, not %q", n.logLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); n.logFormat {
+	case "text":
+		n.config.Log = slog.New(slog.NewTextHandler(os.Stderr, options))
+	case "json":
+		n.config.Log = slog.New(slog.NewJSONHandler(os.Stderr, options))
+	default:
+		return n.config, fmt.Errorf("--log-format is text or json, not %q", n.logFormat)
+	}
+	n.config.Version = version
+	return n.config, nil
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/status"
+)
+
+func init() { root.AddCommand(statusCommand()) }
+
+func statusCommand() *cobra.Command {
+	var (
+		caller callerFlags
+		addrs  []string
+		asJSON bool
+		wait   time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "status [--http ADDR,..]",
+		Short: "Show the replicas, their roles and their use of the bounds",
+		Long: `Shows the cluster as one replica or edge sees it, or, given every replica's address
+in the order of their ids, as each sees itself. LAG is in extensions. CMD/S and FAST
+are of the replica's own commands in the last five seconds.
+
+It fails if no majority is voting. With --wait it fails unless all are.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := caller.client()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), cmp.Or(wait, 5*time.Second))
+			defer cancel()
+			look := client.Look
+			if wait > 0 {
+				look = client.AwaitHealthy
+			}
+			view, err := look(ctx, addrs)
+			if len(view.Replicas) == 0 {
+				return err
+			}
+			if asJSON {
+				return errors.Join(err, printJSON(view))
+			}
+			return errors.Join(err, view.WriteTable(os.Stdout))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&addrs, "http", []string{defaultHTTP}, "the --http `addresses` to ask")
+	flags.DurationVar(&wait, "wait", 0, "wait this long for every replica to vote")
+	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	caller.declare(flags)
+	return cmd
+}
+
+// callerFlags say who an operator's tool is to the cluster.
+type callerFlags struct {
+	user, secretFile, ca string
+}
+
+func (c *callerFlags) declare(flags *pflag.FlagSet) {
+	flags.StringVar(&c.user, "user", auth.DefaultName, "the `name` to connect under")
+	flags.StringVar(&c.secretFile, "secret-file", "", "`file` with that user's secret")
+	flags.StringVar(&c.ca, "tls-ca", "", "`file` of the authority that signed the replicas' certificates; turns TLS on")
+}
+
+func (c *callerFlags) client() (status.Client, error) {
+	certs, err := auth.LoadCerts(auth.CertFiles{CA: c.ca})
+	client := status.NewClient(certs.Client())
+	if err != nil || c.secretFile == "" {
+		return client, err
+	}
+	secret, err := auth.ReadSecret(c.secretFile)
+	client.Authorization = "Bearer " + c.user + ":" + secret
+	return client, err
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

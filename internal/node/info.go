@@ -1,0 +1,66 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/edge"
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+func replicaInfo(s replica.Status) []resp.Field {
+	fields := []resp.Field{
+		field("role", s.Role),
+		field("coordinator", s.Coordinator),
+		field("ready", s.Ready),
+		field("replica_id", s.ID),
+		field("incarnation", s.Incarnation),
+		field("base", s.Base),
+		field("keys", s.Keys),
+		field("fullness", s.Fullness),
+		field("commands_fast", s.CommandsFast),
+		field("commands_classic", s.CommandsClassic),
+		field("commands_applied", s.CommandsApplied),
+		field("checkpoint_id", s.CheckpointID),
+		field("checkpoint_digest", s.CheckpointDigest),
+		field("checkpoint_active", s.CheckpointActive),
+		field("disk_bytes", s.DiskBytes),
+		field("max_disk_bytes", s.MaxDiskBytes),
+		field("history_bytes", s.HistoryBytes),
+		field("max_history_bytes", s.MaxHistoryBytes),
+	}
+	if c := s.CatchUp; c != nil {
+		fields = append(fields,
+			field("catch_up_stage", c.Stage),
+			field("catch_up_done", c.Done),
+			field("catch_up_total", c.Total),
+			field("catch_up_seconds_left", c.SecondsLeft))
+	}
+	return fields
+}
+
+func edgeInfo(s edge.Stats) []resp.Field {
+	fields := []resp.Field{
+		field("role", "edge"),
+		field("ready", s.Ready),
+		field("commands", s.Commands),
+		field("commands_shed", s.Shed),
+		field("commands_unknown", s.Unknown),
+		field("commands_resent", s.Hedges+s.Reroutes+s.Retries),
+	}
+	for i, r := range s.Replicas {
+		fields = append(fields, field(fmt.Sprint("replica", i), fmt.Sprintf("address=%s,health=%s,sent=%d", r.Address, r.Health, r.Sent)))
+	}
+	return fields
+}
+
+// field writes a value as Redis would.
+func field(name string, value any) resp.Field {
+	switch v := value.(type) {
+	case bool:
+		value = map[bool]int{true: 1}[v]
+	case float64:
+		value = fmt.Sprintf("%.3f", v)
+	}
+	return resp.Field{Name: name, Value: fmt.Sprint(value)}
+}
