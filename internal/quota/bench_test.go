@@ -1,0 +1,163 @@
+package quota
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+var benchKeys = flag.Int("keys", 1_000_000, "keys in the benchmarks' machine")
+
+const benchBatch = 256
+
+var benchConfig = Config{Chunks: 4096, OffHeap: true}
+
+func benchKey(i int) []byte { return fmt.Appendf(nil, "budget:%017d", i) }
+
+// filled returns a machine of counters, which the benchmarks share.
+var filled = func() func() *Machine {
+	var m *Machine
+	return func() *Machine {
+		if m == nil {
+			m = NewMachine(benchConfig)
+			for i := range *benchKeys {
+				m.Apply([]Command{Op{Kind: KindSet, Key: benchKey(i), N: 1e12}.Append(nil)}, epoch, nil)
+			}
+		}
+		return m
+	}
+}()
+
+// commands builds two million commands that lie together, as in a log.
+func commands(build func(dst []byte, i int) Command) []Command {
+	all := make([]Command, 1<<21)
+	var log []byte
+	for i := range all {
+		start := len(log)
+		log = build(log, i)
+		all[i] = log[start:len(log):len(log)]
+	}
+	return all
+}
+
+func onRandomKeys(op Op) []Command {
+	return commands(func(dst []byte, _ int) Command {
+		op.Key = benchKey(rand.IntN(*benchKeys))
+		if op.Kind == KindTake {
+			op.Key[0] = 'r'
+		}
+		return op.Append(dst)
+	})
+}
+
+func applyAll(b *testing.B, m *Machine, all []Command) {
+	b.ReportAllocs()
+	b.ResetTimer()
+	for i := 0; i < b.N; i += benchBatch {
+		m.Apply(all[i%len(all):][:benchBatch], epoch+Time(i), nil)
+	}
+}
+
+func BenchmarkApply(b *testing.B) {
+	for _, op := range []Op{
+		{Kind: KindAdd, N: 1}, {Kind: KindDebit, N: 1}, {Kind: KindGet},
+		{Kind: KindTake, N: 1, Limit: 1e6, PeriodMs: 1e11},
+	} {
+		all := onRandomKeys(op)
+		b.Run(op.Kind.String(), func(b *testing.B) { applyAll(b, filled(), all) })
+	}
+}
+
+func BenchmarkNumbered(b *testing.B) {
+	m, debits := filled(), onRandomKeys(Op{Kind: KindDebit, N: 1})
+	batch, next := make([]Command, benchBatch), [32]uint64{}
+	salt := rand.Uint64()
+	b.ReportAllocs()
+	b.ResetTimer()
+	for i := 0; i < b.N; i += benchBatch {
+		client := i / benchBatch % len(next)
+		id, acked := NewSessionID(epoch, salt+uint64(client)), next[client]
+		for j := range batch {
+			next[client]++
+			batch[j] = AppendNumbered(batch[j][:0], debits[(i+j)%len(debits)], id, next[client], acked)
+		}
+		if m.Apply(batch, epoch, nil); i%(1<<18) == 0 {
+			m.Barrier(epoch)
+		}
+	}
+}
+
+// BenchmarkHolds settles a random hold and opens another, among a million on one key.
+func BenchmarkHolds(b *testing.B) {
+	const open = 1 << 20
+	m, key := NewMachine(benchConfig), []byte("pool")
+	defer m.Close()
+	m.Apply([]Command{Op{Kind: KindSet, Key: key, N: 1e15}.Append(nil)}, epoch, nil)
+	reserve := func(dst []byte, i int) Command {
+		return Op{Kind: KindReserve, Key: key, Hold: benchKey(i), N: 5, TTLMs: 1e6}.Append(dst)
+	}
+	for i := range open {
+		m.Apply([]Command{reserve(nil, i)}, epoch-open+Time(i), nil)
+	}
+	order := rand.Perm(open)
+	applyAll(b, m, commands(func(dst []byte, i int) Command {
+		if i%2 == 1 {
+			return reserve(dst, order[i/2])
+		}
+		return Op{Kind: KindSettle, Key: key, Hold: benchKey(order[i/2]), N: 3}.Append(dst)
+	}))
+}
+
+func BenchmarkTouches(b *testing.B) {
+	c := AppendNumbered(nil, Op{Kind: KindDebit, Key: benchKey(1), N: 1}.Append(nil), NewSessionID(epoch, 1), 1e6, 1e6-100)
+	var touches []Touch
+	for b.Loop() {
+		touches = c.Touches(touches[:0])
+	}
+}
+
+func BenchmarkValidate(b *testing.B) {
+	c := Op{Kind: KindDebit, Key: benchKey(1), N: 1}.Append(nil)
+	for b.Loop() {
+		_ = c.Validate()
+	}
+}
+
+func BenchmarkNewMachine(b *testing.B) {
+	for b.Loop() {
+		NewMachine(Config{Chunks: 4})
+	}
+}
+
+func BenchmarkSweepStep(b *testing.B) {
+	for m := filled(); b.Loop(); {
+		m.Sweep()
+	}
+}
+
+func BenchmarkCaptureAndLoad(b *testing.B) {
+	m := filled()
+	var capturing, loading time.Duration
+	var bytes int
+	for b.Loop() {
+		start := time.Now()
+		chunks := snapshot(m)
+		capturing, start, bytes = time.Since(start), time.Now(), 0
+		loaded := NewMachine(benchConfig)
+		for i, chunk := range chunks {
+			if err := loaded.Load(i, chunk); err != nil {
+				b.Fatal(err)
+			}
+			bytes += len(chunk)
+		}
+		loading = time.Since(start)
+		loaded.Close()
+	}
+	keys := float64(m.Keys())
+	b.ReportMetric(float64(capturing)/keys, "capture-ns/key")
+	b.ReportMetric(float64(loading)/keys, "load-ns/key")
+	b.ReportMetric(float64(bytes)/keys, "snapshot-B/key")
+	b.ReportMetric(float64(m.table.ResidentBytes())/keys, "memory-B/key")
+}

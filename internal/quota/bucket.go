@@ -1,0 +1,100 @@
+package quota
+
+// A bucket is GCRA: it stores only the time at which it will be full again.
+//
+// A token is worth period/limit nanoseconds, which is seldom whole. So the
+// arithmetic is in ticks of 1/limit nanoseconds, where a token is exactly
+// period ticks and nothing is ever rounded. The value holds that time rounded
+// up (ends) and the ticks by which it was rounded (amount).
+type bucket struct {
+	ticksPerNs    int64
+	ticksPerToken int64
+	capacity      Int128 // in ticks
+}
+
+func bucketOf(op *Op) bucket {
+	period, burst := op.PeriodMs*int64(millisecond), op.Burst
+	if burst == 0 {
+		burst = op.Limit
+	}
+	return bucket{ticksPerNs: op.Limit, ticksPerToken: period, capacity: product(burst, period)}
+}
+
+// debt is how many ticks the bucket lacks of being full.
+func (b *bucket) debt(c *cell) Int128 {
+	if !c.exists() {
+		return Int128{}
+	}
+	// The rounding may have been counted under a higher limit.
+	return product(int64(c.ends-c.now), b.ticksPerNs).minus(wide(min(c.amount, b.ticksPerNs-1)))
+}
+
+func (b *bucket) setDebt(c *cell, debt Int128) {
+	if !debt.positive() {
+		c.value = value{last: c.last}
+		return
+	}
+	c.become(EntryBucket)
+	wait, rounding := b.duration(debt)
+	c.ends, c.amount = c.now.plus(wait), rounding
+}
+
+// duration rounds ticks up to nanoseconds, and says by how many ticks.
+func (b *bucket) duration(ticks Int128) (d Time, rounding int64) {
+	ns, part := ticks.divide(b.ticksPerNs)
+	if part == 0 {
+		return Time(ns), 0
+	}
+	return Time(ns + 1), b.ticksPerNs - part
+}
+
+func (b *bucket) cost(tokens int64) Int128 { return product(tokens, b.ticksPerToken) }
+
+// wait is how long until the tokens are there: zero if they are, never if they cannot fit.
+func (b *bucket) wait(c *cell, tokens int64) Time {
+	cost := b.cost(tokens)
+	if b.capacity.less(cost) {
+		return never
+	}
+	lack := b.debt(c).minus(b.capacity.minus(cost))
+	if !lack.positive() {
+		return 0
+	}
+	wait, _ := b.duration(lack)
+	return min(wait, never-1)
+}
+
+func (b *bucket) take(c *cell, tokens int64)     { b.setDebt(c, b.debt(c).plus(b.cost(tokens))) }
+func (b *bucket) giveBack(c *cell, tokens int64) { b.setDebt(c, b.debt(c).minus(b.cost(tokens))) }
+
+func (b *bucket) remaining(c *cell) int64 {
+	stored := b.capacity.minus(b.debt(c))
+	if !stored.positive() {
+		return 0
+	}
+	tokens, _ := stored.divide(b.ticksPerToken)
+	return tokens
+}
+
+func (c *cell) untilFull() Time { return max(c.ends-c.now, 0) }
+
+// throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
+// nanoseconds and answers in seconds.
+func (m *Machine) throttle(op *Op, c *cell) {
+	interval, limit := op.PeriodMs*int64(millisecond)/op.Limit, op.Burst+1
+	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval)}
+	var wait Time
+	if op.N < 0 {
+		b.giveBack(c, -max(op.N, -1<<63+1))
+	} else if wait = b.wait(c, op.N); wait == 0 && op.N > 0 {
+		b.take(c, op.N)
+	}
+	retryAfter := int64(-1)
+	if wait != 0 && wait != never {
+		retryAfter = throttleSeconds(wait)
+	}
+	m.out = AppendInts(m.out, oneIf(wait != 0), limit, b.remaining(c), retryAfter, throttleSeconds(c.untilFull()))
+}
+
+// throttleSeconds rounds up, but not for less than a millisecond.
+func throttleSeconds(d Time) int64 { return int64(d/second) + oneIf(d%second >= millisecond) }

@@ -1,0 +1,87 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/table"
+
+// cell is a key's value while a command works on it.
+type cell struct {
+	value
+	key *table.Key
+	now Time // the command's time on this key
+
+	wasRemoved bool // the table holds EntryNothing for it
+}
+
+// is reports whether the cell holds that kind, or nothing.
+func (c *cell) is(kind EntryKind) bool { return c.kind == kind || c.kind == EntryNothing }
+
+func (c *cell) exists() bool { return c.kind != EntryNothing }
+
+func (m *Machine) fetch(c *cell, key *table.Key) {
+	c.decode(m.table.Get(key))
+	c.key, c.wasRemoved = key, c.kind == EntryNothing && c.last != 0
+	c.now = max(m.stamp, m.clock, c.last)
+}
+
+// look fetches a value for a read or an add, as it stands at the key's own
+// time. It reports false if the value ends between then and the command's
+// time: acting on that would need a write, to make every later command agree.
+func (m *Machine) look(c *cell, key *table.Key) (steady bool) {
+	m.fetch(c, key)
+	if deadline := c.deadline(); deadline <= m.clock {
+		c.value = value{}
+	} else if deadline <= c.now && c.exists() {
+		return false
+	}
+	return true
+}
+
+// open fetches a value that is about to be stored. What ended by the agreed
+// clock is forgotten altogether, as if it had been swept.
+func (m *Machine) open(c *cell, key *table.Key) {
+	m.fetch(c, key)
+	if c.holds.root != 0 {
+		m.table.Keep(key) // its saved form depends on its holds, which change first
+	}
+	if c.deadline() <= m.clock {
+		m.clear(c)
+		c.last = 0
+	}
+}
+
+// openForWrite also brings the value up to the command's time.
+func (m *Machine) openForWrite(c *cell, key *table.Key) {
+	m.open(c, key)
+	if !c.exists() && c.last == 0 {
+		return // a write that leaves a missing key missing must not take room
+	}
+	c.last = c.now
+	if c.deadline() <= c.now {
+		m.clear(c)
+	} else if c.holds.root != 0 {
+		m.lapseHolds(c, c.now)
+	}
+}
+
+// clear removes the value and its holds, and keeps the key's time.
+func (m *Machine) clear(c *cell) {
+	m.dropHolds(c)
+	c.value = value{last: c.last}
+}
+
+// become makes the cell one of the given kind, which it is already unless it is empty.
+func (c *cell) become(kind EntryKind) { c.kind, c.last = kind, c.now }
+
+func (m *Machine) store(c *cell) {
+	if c.wasRemoved {
+		m.removedKeys--
+	}
+	if !c.exists() {
+		if c.last <= m.clock {
+			m.table.Delete(c.key)
+			return
+		}
+		m.removedKeys++
+	}
+	tag, size := c.layout()
+	c.encode(m.table.Put(c.key, size), tag)
+}

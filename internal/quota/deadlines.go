@@ -1,0 +1,201 @@
+package quota
+
+import (
+	"fmt"
+	"unsafe"
+)
+
+// deadlineTrees holds, for each counter with holds, a treap of the amounts by
+// deadline. Every node knows its subtree's sum, so that a million holds can
+// lapse together in as few steps as one. Nodes hold no pointers, and the trees
+// are derived from the holds' records: they are never saved or compared.
+type deadlineTrees struct {
+	seed   uint64
+	blocks []*[blockNodes]node
+	issued nodeID
+	trees  int
+	// freed is a stack of whole subtrees, which are taken apart as their nodes
+	// are needed. That makes freeing a tree one step.
+	freed nodeID
+}
+
+// nodeID is zero for no node.
+type nodeID uint32
+
+type node struct {
+	deadline    Time
+	amount      Int128 // of the holds with this deadline
+	sum         Int128 // of the subtree
+	left, right nodeID
+	holds       uint32
+	nextFreed   nodeID
+}
+
+const (
+	blockNodes = 256
+	nodeBytes  = int64(unsafe.Sizeof(node{}))
+)
+
+func (t *deadlineTrees) node(id nodeID) *node { return &t.blocks[id/blockNodes][id%blockNodes] }
+
+func (t *deadlineTrees) bytes() int64 { return int64(t.issued) * nodeBytes }
+
+func (t *deadlineTrees) newNode(n node) nodeID {
+	id := t.freed
+	if id != 0 {
+		old := *t.node(id)
+		t.freed = old.nextFreed
+		t.free(old.left)
+		t.free(old.right)
+	} else {
+		t.issued++
+		if id = t.issued; int(id/blockNodes) == len(t.blocks) {
+			t.blocks = append(t.blocks, new([blockNodes]node))
+		}
+	}
+	*t.node(id) = n
+	return id
+}
+
+func (t *deadlineTrees) free(root nodeID) {
+	if root != 0 {
+		t.node(root).nextFreed, t.freed = t.freed, root
+	}
+}
+
+// treeEnded gives back the memory of a burst of holds, once none is left.
+func (t *deadlineTrees) treeEnded() {
+	if t.trees--; t.trees == 0 {
+		clear(t.blocks[1:])
+		t.blocks, t.issued, t.freed = t.blocks[:1], 0, 0
+	}
+}
+
+// priority is a hash, so that no choice of deadlines can unbalance a tree.
+func (t *deadlineTrees) priority(id nodeID) uint64 {
+	x := (uint64(t.node(id).deadline) ^ t.seed) * 0x9e3779b97f4a7c15
+	x = (x ^ x>>32) * 0xd6e8feb86659fd93
+	return x ^ x>>32
+}
+
+func (t *deadlineTrees) sum(id nodeID) Int128 {
+	if id == 0 {
+		return Int128{}
+	}
+	return t.node(id).sum
+}
+
+// add puts one hold in a tree, which may be empty, and returns the new root.
+func (t *deadlineTrees) add(root nodeID, deadline Time, amount int64) nodeID {
+	if root == 0 {
+		t.trees++
+	}
+	return t.insert(root, deadline, wide(amount))
+}
+
+func (t *deadlineTrees) insert(id nodeID, deadline Time, amount Int128) nodeID {
+	if id == 0 {
+		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, holds: 1})
+	}
+	n := t.node(id)
+	n.sum = n.sum.plus(amount)
+	switch {
+	case deadline == n.deadline:
+		n.amount, n.holds = n.amount.plus(amount), n.holds+1
+	case deadline < n.deadline:
+		if n.left = t.insert(n.left, deadline, amount); t.priority(n.left) > t.priority(id) {
+			return t.rotate(id, &n.left, &t.node(n.left).right)
+		}
+	default:
+		if n.right = t.insert(n.right, deadline, amount); t.priority(n.right) > t.priority(id) {
+			return t.rotate(id, &n.right, &t.node(n.right).left)
+		}
+	}
+	return id
+}
+
+// rotate lifts a child above its parent, which takes over its inner subtree.
+func (t *deadlineTrees) rotate(parent nodeID, child, inner *nodeID) nodeID {
+	lifted := *child
+	p, c := t.node(parent), t.node(lifted)
+	p.sum, c.sum = p.sum.minus(c.sum).plus(t.sum(*inner)), p.sum
+	*child, *inner = *inner, parent
+	return lifted
+}
+
+// remove takes one hold out, and returns the new root.
+func (t *deadlineTrees) remove(id nodeID, deadline Time, amount int64) nodeID {
+	if id == 0 {
+		panic(fmt.Sprintf("quota: an open hold of %d until %d is not in its tree", amount, deadline))
+	}
+	n := t.node(id)
+	n.sum = n.sum.minus(wide(amount))
+	switch {
+	case deadline < n.deadline:
+		n.left = t.remove(n.left, deadline, amount)
+	case deadline > n.deadline:
+		n.right = t.remove(n.right, deadline, amount)
+	case n.holds > 1:
+		n.amount, n.holds = n.amount.minus(wide(amount)), n.holds-1
+	default:
+		rest := t.join(n.left, n.right)
+		n.left, n.right = 0, 0
+		t.free(id)
+		return rest
+	}
+	return id
+}
+
+func (t *deadlineTrees) join(early, late nodeID) nodeID {
+	if early == 0 || late == 0 {
+		return max(early, late)
+	}
+	e, l := t.node(early), t.node(late)
+	if t.priority(early) > t.priority(late) {
+		e.sum = e.sum.plus(l.sum)
+		e.right = t.join(e.right, late)
+		return early
+	}
+	l.sum = l.sum.plus(e.sum)
+	l.left = t.join(early, l.left)
+	return late
+}
+
+// cut takes out every hold that ends by the given time, and returns their sum.
+func (t *deadlineTrees) cut(id nodeID, at Time) (root nodeID, lapsed Int128) {
+	if id == 0 {
+		return 0, lapsed
+	}
+	n := t.node(id)
+	if n.deadline > at {
+		n.left, lapsed = t.cut(n.left, at)
+		n.sum = n.sum.minus(lapsed)
+		return id, lapsed
+	}
+	later, mine := n.right, n.amount.plus(t.sum(n.left))
+	n.right = 0
+	t.free(id)
+	root, lapsed = t.cut(later, at)
+	return root, lapsed.plus(mine)
+}
+
+// sumUpTo is what cut would return.
+func (t *deadlineTrees) sumUpTo(id nodeID, at Time) (lapsed Int128) {
+	for id != 0 {
+		if n := t.node(id); n.deadline > at {
+			id = n.left
+		} else {
+			lapsed, id = lapsed.plus(n.amount).plus(t.sum(n.left)), n.right
+		}
+	}
+	return lapsed
+}
+
+// earliest is the first deadline in a tree.
+func (t *deadlineTrees) earliest(id nodeID) Time {
+	first := never
+	for ; id != 0; id = t.node(id).left {
+		first = t.node(id).deadline
+	}
+	return first
+}

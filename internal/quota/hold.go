@@ -1,0 +1,146 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/table"
+
+// Each hold is a record of its own, named by its key and its name, so a key
+// with a million holds is spread over all chunks like anything else.
+//
+// The counter itself has only a holdSet. With it, any number of holds lapse or
+// are dropped in one cheap step; their records are left for the sweeper.
+type holdSet struct {
+	// generation is on the records of the holds that belong to this set. It is
+	// this replica's own numbering, and never reaches a chunk.
+	generation uint64
+	root       nodeID // the amounts by deadline; zero if there are no holds
+}
+
+// hold is the value of a hold's record.
+type hold struct {
+	deadline   Time
+	amount     int64
+	generation uint64
+}
+
+const holdBytes = 24
+
+func decodeHold(b []byte) hold {
+	return hold{Time(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
+}
+
+func (m *Machine) putHold(key *table.Key, h hold) {
+	b := m.table.Put(key, holdBytes)
+	le.PutUint64(b, uint64(h.deadline))
+	le.PutUint64(b[8:], uint64(h.amount))
+	le.PutUint64(b[16:], h.generation)
+}
+
+// holdKey names a hold's record. The result is valid until the next call.
+func (m *Machine) holdKey(key, name []byte) (k table.Key) {
+	m.holdName = append(appendBytes(m.holdName[:0], key), name...)
+	m.table.Hash(&k, spaceHolds, m.holdName)
+	return k
+}
+
+func splitHoldName(both []byte) (key, name []byte) {
+	r := reader{data: both}
+	return r.bytes(), r.rest()
+}
+
+// owner is the value of the key that a hold's record names.
+func (m *Machine) owner(holdName []byte) (v value) {
+	name, _ := splitHoldName(holdName)
+	var key table.Key
+	m.table.Hash(&key, spaceKeys, name)
+	v.decode(m.table.Get(&key))
+	return v
+}
+
+// owns reports whether the hold belongs to v, and both still stand at the given time.
+func (v *value) owns(h hold, at Time) bool {
+	return h.generation == v.holds.generation && h.deadline > at && v.deadline() > at
+}
+
+func (m *Machine) findHold(key *table.Key, c *cell) (h hold, open bool) {
+	b := m.table.Get(key)
+	if b == nil {
+		return h, false
+	}
+	h = decodeHold(b)
+	return h, c.owns(h, c.now)
+}
+
+func (m *Machine) isOpen(op *Op, c *cell) bool {
+	if c.holds.root == 0 {
+		return false
+	}
+	key := m.holdKey(op.Key, op.Hold)
+	_, open := m.findHold(&key, c)
+	return open
+}
+
+// openHold remembers an amount that has just been debited.
+func (m *Machine) openHold(op *Op, c *cell) {
+	key := m.holdKey(op.Key, op.Hold)
+	m.addHold(&key, c, c.now.plusMs(op.TTLMs), op.N)
+}
+
+func (m *Machine) addHold(key *table.Key, c *cell, deadline Time, amount int64) {
+	if c.holds.root == 0 {
+		m.lastGeneration++
+		c.holds.generation = m.lastGeneration
+	}
+	m.putHold(key, hold{deadline, amount, c.holds.generation})
+	c.holds.root = m.deadlines.add(c.holds.root, deadline, amount)
+}
+
+func (m *Machine) settle(op *Op, c *cell) {
+	key := m.holdKey(op.Key, op.Hold)
+	h, open := m.findHold(&key, c)
+	balance := c.balance
+	if open {
+		balance = balance.plus(wide(h.amount - op.N))
+	}
+	if !balance.fits() {
+		m.out = appendOverflow(m.out)
+		return
+	}
+	if open {
+		m.table.Delete(&key)
+		c.balance = balance
+		m.shrinkHolds(c, m.deadlines.remove(c.holds.root, h.deadline, h.amount))
+	}
+	m.out = AppendInts(m.out, oneIf(open), int64(balance.lo))
+}
+
+// lapseHolds gives back the holds that end by the given time.
+func (m *Machine) lapseHolds(c *cell, at Time) {
+	root, lapsed := m.deadlines.cut(c.holds.root, at)
+	c.balance = c.balance.plus(lapsed)
+	m.shrinkHolds(c, root)
+}
+
+// lookAtHolds is lapseHolds for a read, which changes nothing outside the
+// cell. It reports false if an amount comes back between the agreed clock and
+// the read's time. Writes have already lapsed what ended by the key's own time.
+func (m *Machine) lookAtHolds(c *cell) (steady bool) {
+	lapsed := m.deadlines.sumUpTo(c.holds.root, m.clock)
+	c.balance = c.balance.plus(lapsed)
+	return m.deadlines.sumUpTo(c.holds.root, c.now) == lapsed
+}
+
+// dropHolds forgets all holds, and gives nothing back.
+func (m *Machine) dropHolds(c *cell) {
+	if c.holds.root != 0 {
+		m.deadlines.free(c.holds.root)
+		m.shrinkHolds(c, 0)
+	}
+}
+
+// shrinkHolds installs what is left of a set's tree.
+func (m *Machine) shrinkHolds(c *cell, root nodeID) {
+	if c.holds.root = root; root == 0 {
+		m.noteEndedHolds(&c.value)
+		m.deadlines.treeEnded()
+		c.holds = holdSet{}
+	}
+}

@@ -1,0 +1,120 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+)
+
+// session remembers which of a client's numbers have run, and their replies.
+//
+// Its state must not depend on the order of commands that commute. So it is a
+// set, and two maxima. In particular an acknowledgement refuses nothing by
+// itself: a number that the client gave up on may still be on its way, and
+// would run on the replicas that saw it first. Only a barrier raises the floor.
+type session struct {
+	id         SessionID
+	lastActive Time
+	acked      uint64
+	floor      uint64 // acked, as of the last barrier; no number up to it runs
+	pages      []page // by index
+
+	era       uint64 // in which floor was last raised
+	saved     uint64 // the last capture that has no more need of this session
+	chunk     int
+	liveBytes int64 // what its numbers beyond acked take in a chunk
+}
+
+// page holds the outcomes of a run of numbers.
+type page struct {
+	index     uint64 // number / pageNumbers
+	seen      uint16 // a bit for each number that is in the log
+	liveBytes int32
+	log       []byte
+}
+
+const (
+	pageNumbers  = 16
+	pageLogBytes = 320 // sixteen ordinary outcomes
+)
+
+// outcome is one entry of a page's log.
+//
+// The fingerprint makes a command's identity more than its number. Should a
+// faulty client give one number to two commands on different keys, replicas
+// would meet them in different orders. Both run, so that all still agree.
+type outcome struct {
+	number      uint64
+	fingerprint uint64
+	reply       Reply
+}
+
+func (o outcome) chunkBytes() int32 { return int32(outcomeEntryBytes + len(o.reply)) }
+
+func (p *page) add(o outcome) {
+	p.seen |= 1 << (o.number % pageNumbers)
+	p.log = appendBytes(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), o.reply)
+}
+
+func (p *page) outcomes(yield func(outcome) bool) {
+	for r := (reader{data: p.log}); !r.done(); {
+		if !yield(outcome{p.index*pageNumbers + uint64(r.byte()), r.uint64(), r.bytes()}) {
+			return
+		}
+	}
+}
+
+// find returns the reply of a command that has run, or nil.
+func (p *page) find(number, fingerprint uint64) Reply {
+	if p.seen&(1<<(number%pageNumbers)) == 0 {
+		return nil
+	}
+	for o := range p.outcomes {
+		if o.number == number && o.fingerprint == fingerprint {
+			return o.reply
+		}
+	}
+	return nil
+}
+
+// search finds where the number's page is, or belongs.
+func (s *session) search(number uint64) (i int, found bool) {
+	index := number / pageNumbers
+	if last := len(s.pages) - 1; last >= 0 && s.pages[last].index <= index {
+		if s.pages[last].index == index {
+			return last, true
+		}
+		return last + 1, false
+	}
+	return slices.BinarySearchFunc(s.pages, index, func(p page, index uint64) int { return cmp.Compare(p.index, index) })
+}
+
+// unacked returns the pages that may hold numbers beyond acked.
+func (s *session) unacked() []page {
+	i, _ := s.search(s.acked + 1)
+	return s.pages[i:]
+}
+
+// acknowledge raises acked, and returns how many live bytes that frees.
+func (s *session) acknowledge(acked uint64) (freed int64) {
+	pages := s.unacked()
+	s.acked = acked
+	for i := 0; i < len(pages) && pages[i].index <= acked/pageNumbers; i++ {
+		p := &pages[i]
+		var live int32
+		if p.index == acked/pageNumbers && p.seen>>(acked%pageNumbers+1) != 0 {
+			live = p.liveBytesBeyond(acked)
+		}
+		freed, p.liveBytes = freed+int64(p.liveBytes-live), live
+	}
+	s.liveBytes -= freed
+	return freed
+}
+
+func (p *page) liveBytesBeyond(acked uint64) (live int32) {
+	for o := range p.outcomes {
+		if o.number > acked {
+			live += o.chunkBytes()
+		}
+	}
+	return live
+}

@@ -1,0 +1,174 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/table"
+)
+
+// sessions is every client session.
+type sessions struct {
+	horizon Time
+	era     uint64 // counts the barriers that this machine has applied
+	byID    map[SessionID]*session
+	byChunk [][]*session
+	recent  *session // commands come in runs from one client
+
+	spareLogs    [][]byte
+	maxSpareLogs int
+
+	pagesBytes int64 // memory of all pages in use
+	liveBytes  int64 // the sum of the sessions' own
+}
+
+func newSessions(config Config) sessions {
+	maxSpareLogs := int64(1 << 17) // two million numbers between barriers
+	if config.MaxMemoryBytes > 0 {
+		maxSpareLogs = min(maxSpareLogs, config.MaxMemoryBytes/sessionsShare/4/pageLogBytes)
+	}
+	return sessions{
+		horizon:      Time(config.SessionHorizon),
+		byID:         make(map[SessionID]*session),
+		byChunk:      make([][]*session, config.Chunks),
+		maxSpareLogs: int(maxSpareLogs),
+	}
+}
+
+const (
+	textSessionEnded = "the client session has ended; the command will not run now, but may have before"
+	textSessionEarly = "the client session's birth is in the future; set the client's clock"
+	textAcknowledged = "the command's number was already acknowledged"
+)
+
+// runNumbered runs a command unless its session has done so before.
+func (m *Machine) runNumbered(j *job) {
+	s, refusal := m.openSession(&j.number)
+	if s == nil {
+		m.out = AppendError(m.out, CodeSessionExpired, refusal)
+		return
+	}
+	s.lastActive = max(s.lastActive, m.stamp, m.clock)
+	if j.number.Acked > s.acked {
+		m.sessions.liveBytes -= s.acknowledge(j.number.Acked)
+	}
+	number, fingerprint := j.number.Number, m.fingerprint(j.body.rest())
+	p := m.sessions.page(s, number)
+	if first := p.find(number, fingerprint); first != nil {
+		m.out = append(m.out, first...)
+		return
+	}
+	m.change(j)
+	m.sessions.record(s, p, outcome{number, fingerprint, m.out})
+}
+
+// openSession returns the session, ready to be changed, or why the number is refused.
+func (m *Machine) openSession(n *Numbering) (s *session, refusal string) {
+	all, birth := &m.sessions, n.Session.Birth()
+	if birth > max(m.stamp, m.clock).plus(all.horizon) {
+		// It would never grow idle. Known sessions are not spared, because
+		// whether one is known depends on the order of its commands.
+		return nil, textSessionEarly
+	}
+	s = all.find(n.Session)
+	switch {
+	case s == nil && all.ended(birth, m.clock), s != nil && all.ended(s.lastActive, m.clock):
+		// A session is never less recent than its birth, so once it has ended it
+		// is refused the same way before and after it is swept.
+		return nil, textSessionEnded
+	case s == nil:
+		s = m.newSession(n.Session)
+	}
+	m.refreshSession(s)
+	if n.Number <= s.floor {
+		return nil, textAcknowledged
+	}
+	return s, ""
+}
+
+func (all *sessions) ended(lastActive, clock Time) bool { return lastActive.plus(all.horizon) <= clock }
+
+func (all *sessions) find(id SessionID) *session {
+	if all.recent == nil || all.recent.id != id {
+		all.recent = all.byID[id]
+	}
+	return all.recent
+}
+
+func (m *Machine) newSession(id SessionID) *session {
+	all := &m.sessions
+	s := &session{id: id, lastActive: id.Birth(), era: all.era, saved: m.capture.serial}
+	var key table.Key
+	m.table.Hash(&key, spaceSessions, s.id[:])
+	s.chunk = key.Chunk()
+	all.byID[id], all.byChunk[s.chunk] = s, append(all.byChunk[s.chunk], s)
+	return s
+}
+
+// refreshSession must precede any change. It does what the barriers since the
+// last change have left undone.
+func (m *Machine) refreshSession(s *session) {
+	m.keepSession(s)
+	if all := &m.sessions; s.era != all.era {
+		s.era, s.floor = all.era, s.acked
+		all.dropPages(s, len(s.pages)-len(s.unacked()))
+	}
+}
+
+// removeSession forgets the i-th session of a chunk, and puts the last in its place.
+func (all *sessions) removeSession(chunk, i int) {
+	list := all.byChunk[chunk]
+	s, last := list[i], len(list)-1
+	all.dropPages(s, len(s.pages))
+	all.liveBytes -= s.liveBytes
+	delete(all.byID, s.id)
+	list[i], list[last] = list[last], nil
+	all.byChunk[chunk], all.recent = list[:last], nil
+}
+
+// page returns the number's page, making it if need be.
+func (all *sessions) page(s *session, number uint64) *page {
+	i, found := s.search(number)
+	if !found {
+		s.pages = slices.Insert(s.pages, i, page{index: number / pageNumbers, log: all.newLog()})
+		all.pagesBytes += pageBytes + pageLogBytes
+	}
+	return &s.pages[i]
+}
+
+// pageBytes is a page in a slice that may be half empty.
+const pageBytes = 2 * 40
+
+func (all *sessions) newLog() []byte {
+	last := len(all.spareLogs) - 1
+	if last < 0 {
+		return make([]byte, 0, pageLogBytes)
+	}
+	log := all.spareLogs[last]
+	all.spareLogs = all.spareLogs[:last]
+	return log
+}
+
+func (all *sessions) record(s *session, p *page, o outcome) {
+	before := cap(p.log)
+	p.add(o)
+	all.pagesBytes += int64(cap(p.log) - before)
+	if o.number > s.acked {
+		p.liveBytes += o.chunkBytes()
+		s.liveBytes += int64(o.chunkBytes())
+		all.liveBytes += int64(o.chunkBytes())
+	}
+}
+
+// dropPages frees a session's first n pages.
+func (all *sessions) dropPages(s *session, n int) {
+	for _, p := range s.pages[:n] {
+		all.pagesBytes -= pageBytes + int64(cap(p.log))
+		if cap(p.log) == pageLogBytes && len(all.spareLogs) < all.maxSpareLogs {
+			all.spareLogs = append(all.spareLogs, p.log[:0])
+		}
+	}
+	wasBusy := len(s.pages) >= cap(s.pages)/8
+	if s.pages = slices.Delete(s.pages, 0, n); !wasBusy {
+		s.pages = append([]page(nil), s.pages...)
+	}
+}

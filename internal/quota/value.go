@@ -1,0 +1,129 @@
+package quota
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/table"
+)
+
+// The table's name spaces.
+const (
+	spaceKeys table.Space = iota
+	spaceHolds
+	spaceOnce
+	spaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
+)
+
+// value is what a key holds.
+type value struct {
+	// kind is EntryCounter, EntryBucket, EntryWindow, or EntryNothing for a
+	// missing key. A key that was removed stays as nothing until the agreed
+	// clock passes its time, so that its time cannot run backwards.
+	kind EntryKind
+	last Time // of the latest write
+
+	// A counter.
+	balance   Int128
+	expiresMs int64 // the last millisecond of its life, as in Redis; zero for none
+	holds     holdSet
+
+	// A bucket or window.
+	ends   Time  // when it is full again, or over
+	amount int64 // a window's use; for a bucket see bucket.go
+}
+
+// deadline is the first time at which the value is gone.
+func (v *value) deadline() Time {
+	switch {
+	case v.kind == EntryNothing:
+		return v.last
+	case v.kind != EntryCounter:
+		return v.ends
+	case v.expiresMs != 0:
+		return millisecond.plusMs(v.expiresMs)
+	}
+	return never
+}
+
+// In the table a value is a tag, its time, and one 64-bit word; then whatever
+// else its kind or the tag calls for. A plain counter takes 17 bytes.
+const (
+	tagKindMask = 0x0f
+	tagWide     = 0x10 // the balance needs 128 bits
+	tagExpires  = 0x20
+	tagHolds    = 0x40 // only in the table
+	tagTime     = 0x80 // only in chunks, which leave out a time that no longer matters
+
+	plainValueBytes = 1 + 8 + 8
+	maxValueBytes   = plainValueBytes + 8 + 8 // leaving out holdSetBytes, which holds pay for
+	holdSetBytes    = 8 + 4
+)
+
+var le = binary.LittleEndian
+
+func (v *value) layout() (tag byte, size int) {
+	tag, size = byte(v.kind), plainValueBytes
+	if v.kind == EntryBucket || v.kind == EntryWindow {
+		return tag, size + 8
+	}
+	if !v.balance.fits() {
+		tag, size = tag|tagWide, size+8
+	}
+	if v.expiresMs != 0 {
+		tag, size = tag|tagExpires, size+8
+	}
+	if v.holds.root != 0 {
+		tag, size = tag|tagHolds, size+holdSetBytes
+	}
+	return tag, size
+}
+
+// encode fills b, whose tag and size come from layout.
+func (v *value) encode(b []byte, tag byte) {
+	b[0] = tag
+	le.PutUint64(b[1:], uint64(v.last))
+	if v.kind == EntryBucket || v.kind == EntryWindow {
+		le.PutUint64(b[9:], uint64(v.amount))
+		le.PutUint64(b[17:], uint64(v.ends))
+		return
+	}
+	le.PutUint64(b[9:], v.balance.lo)
+	b = b[plainValueBytes:]
+	if tag&tagWide != 0 {
+		le.PutUint64(b, uint64(v.balance.hi))
+		b = b[8:]
+	}
+	if tag&tagExpires != 0 {
+		le.PutUint64(b, uint64(v.expiresMs))
+		b = b[8:]
+	}
+	if tag&tagHolds != 0 {
+		le.PutUint64(b, v.holds.generation)
+		le.PutUint32(b[8:], uint32(v.holds.root))
+	}
+}
+
+// decode reads what encode wrote. Nil is a missing key.
+func (v *value) decode(b []byte) {
+	*v = value{}
+	if b == nil {
+		return
+	}
+	tag, word := b[0], int64(le.Uint64(b[9:]))
+	v.kind, v.last = EntryKind(tag&tagKindMask), Time(le.Uint64(b[1:]))
+	b = b[plainValueBytes:]
+	if v.kind == EntryBucket || v.kind == EntryWindow {
+		v.amount, v.ends = word, Time(le.Uint64(b))
+		return
+	}
+	v.balance = wide(word)
+	if tag&tagWide != 0 {
+		v.balance.hi, b = int64(le.Uint64(b)), b[8:]
+	}
+	if tag&tagExpires != 0 {
+		v.expiresMs, b = int64(le.Uint64(b)), b[8:]
+	}
+	if tag&tagHolds != 0 {
+		v.holds = holdSet{generation: le.Uint64(b), root: nodeID(le.Uint32(b[8:]))}
+	}
+}

@@ -1,0 +1,42 @@
+package quota
+
+import "math"
+
+// A window stores what has been used (amount) and when it is over (ends). The
+// limit comes with each command, so a new one applies at once. So does a new
+// period, with the next charge: the use so far counts in the window it defines.
+
+func untilWindowEnds(op *Op, c *cell) Time {
+	period := Time(op.PeriodMs) * millisecond
+	return period - c.now%period
+}
+
+// windowWait is how long until op.N fits: zero if it does, never if it cannot.
+func windowWait(op *Op, c *cell) Time {
+	switch {
+	case op.N > op.Limit:
+		return never
+	case c.amount <= op.Limit-op.N:
+		return 0
+	}
+	return windowReset(op, c)
+}
+
+// windowReset is how long until nothing counts as used.
+func windowReset(op *Op, c *cell) Time {
+	if c.exists() {
+		return c.ends - c.now
+	}
+	return untilWindowEnds(op, c)
+}
+
+// useWindow adds n, of either sign, to the use.
+func useWindow(op *Op, c *cell, n int64) {
+	used := c.amount + min(n, math.MaxInt64-c.amount)
+	if used <= 0 {
+		c.value = value{last: c.last}
+		return
+	}
+	c.become(EntryWindow)
+	c.amount, c.ends = used, c.now+untilWindowEnds(op, c)
+}

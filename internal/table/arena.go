@@ -1,0 +1,117 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// offset is a place in the arena. No item lies at zero.
+type offset uint64
+
+const (
+	// A page begins with a link: to the last item of the slab's previous page,
+	// or to the next free page.
+	linkBytes = 8
+
+	offHeapPageBytes = 64 << 10
+	heapPageBytes    = 8 << 10 // a simulator makes thousands of tiny tables
+
+	// maxArenaBytes is what a slot can address.
+	maxArenaBytes = 1 << offsetBits * fineStep
+)
+
+// arena hands out pages of one size from one run of memory.
+type arena struct {
+	memory    []byte // off the heap, its capacity is the reserved address space
+	pageBytes offset
+	offHeap   bool
+	free      offset // just past the link of the first free page, or zero
+}
+
+func newArena(config Config) arena {
+	if !config.OffHeap {
+		return arena{pageBytes: heapPageBytes}
+	}
+	// Address space costs nothing until it is touched. Take plenty, since other
+	// replicas with higher limits may admit more than this one expects.
+	bytes := min(max(4*config.ExpectedBytes, 32<<30), maxArenaBytes)
+	memory, err := reserve(bytes)
+	for err != nil && bytes/2 >= max(config.ExpectedBytes, 64<<20) {
+		bytes /= 2
+		memory, err = reserve(bytes)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("table: cannot reserve %d bytes of address space: %v", bytes, err))
+	}
+	return arena{memory: memory[:0], pageBytes: offHeapPageBytes, offHeap: true}
+}
+
+// Close gives the memory back. The table must not be used afterwards.
+func (a *arena) Close() {
+	if a.offHeap && a.memory != nil {
+		release(a.memory[:cap(a.memory)])
+	}
+	a.memory = nil
+}
+
+// ResidentBytes is the memory that has been touched, free pages included.
+func (a *arena) ResidentBytes() int64 { return int64(len(a.memory)) }
+
+// link is that of the page whose first item lies at first.
+func (a *arena) link(first offset) offset {
+	return offset(binary.LittleEndian.Uint64(a.memory[first-linkBytes:]))
+}
+
+func (a *arena) setLink(first, to offset) {
+	binary.LittleEndian.PutUint64(a.memory[first-linkBytes:], uint64(to))
+}
+
+// newPage returns the place of a page's first item. On the heap it may move all memory.
+func (a *arena) newPage() (first offset) {
+	if a.free != 0 {
+		first, a.free = a.free, a.link(a.free)
+		return first
+	}
+	used, needed := len(a.memory), len(a.memory)+int(a.pageBytes)
+	if needed > cap(a.memory) {
+		if a.offHeap {
+			panic(fmt.Sprintf("table: all %d bytes of reserved address space are in use", used))
+		}
+		a.memory = append(make([]byte, 0, 2*needed), a.memory...)
+	}
+	a.memory = a.memory[:needed]
+	return offset(used + linkBytes)
+}
+
+// slab is a stack of items of one size.
+type slab struct {
+	last  offset // zero when empty
+	items int64
+}
+
+// push adds an item to the slab and returns its place.
+func (a *arena) push(s *slab, itemBytes int) offset {
+	size := offset(itemBytes)
+	if s.last != 0 && s.last&(a.pageBytes-1)+2*size <= a.pageBytes {
+		s.last += size
+	} else {
+		first := a.newPage()
+		a.setLink(first, s.last)
+		s.last = first
+	}
+	s.items++
+	return s.last
+}
+
+// pop drops the slab's last item.
+func (a *arena) pop(s *slab, itemBytes int) {
+	s.items--
+	if s.last&(a.pageBytes-1) != linkBytes {
+		s.last -= offset(itemBytes)
+		return
+	}
+	first := s.last
+	s.last = a.link(first)
+	a.setLink(first, a.free)
+	a.free = first
+}

@@ -1,0 +1,204 @@
+package table
+
+import (
+	"fmt"
+	"unsafe"
+)
+
+// Position is the top of a key's hash: its chunk, then its tag. Walks go in
+// this order, which no split or merge disturbs.
+type Position uint64
+
+const (
+	tagBits    = 28
+	offsetBits = 64 - tagBits
+)
+
+func (p Position) chunk() int  { return int(p >> tagBits) }
+func (p Position) tag() uint32 { return uint32(p & (1<<tagBits - 1)) }
+
+// slot is a tag and a record's place; zero if empty. The tag is all that a
+// split or a merge needs, so neither touches a record.
+type slot uint64
+
+func newSlot(tag uint32, at offset) slot { return slot(tag)<<offsetBits | slot(at/fineStep) }
+func (s slot) tag() uint32               { return uint32(s >> offsetBits) }
+func (s slot) offset() offset            { return offset(s&(1<<offsetBits-1)) * fineStep }
+
+const (
+	segmentSlots = 509 // sixteen segments and a link fill a page
+	segmentBytes = int(unsafe.Sizeof(segment{}))
+
+	// A growing index thus costs 10 to 20 bytes a record, and a shrinking one up to 24.
+	splitAt = 420
+	mergeAt = 340 // in two segments together
+)
+
+// segment is a small hash table with linear probing. It holds the tags that
+// begin with the same depth bits as its first.
+type segment struct {
+	segmentHead
+	slots [segmentSlots]slot
+}
+
+type segmentHead struct {
+	first       Position
+	depth, used uint32
+}
+
+func home(tag uint32) int { return int(tag % segmentSlots) }
+
+func following(i int) int {
+	if i == segmentSlots-1 {
+		return 0
+	}
+	return i + 1
+}
+
+// span is how many positions the segment covers.
+func (h segmentHead) span() Position { return 1 << (tagBits - h.depth) }
+
+func (s *segment) add(added slot) {
+	i := home(added.tag())
+	for s.slots[i] != 0 {
+		i = following(i)
+	}
+	s.slots[i] = added
+	s.used++
+}
+
+func (s *segment) indexOf(tag uint32, at offset) int {
+	wanted := newSlot(tag, at)
+	for i := home(tag); s.slots[i] != 0; i = following(i) {
+		if s.slots[i] == wanted {
+			return i
+		}
+	}
+	panic(fmt.Sprintf("table: the record at %d with tag %#x is not in segment %+v", at, tag, s.segmentHead))
+}
+
+// drop empties a slot, and closes the gap so that no search stops short.
+func (s *segment) drop(gap int) {
+	behind := func(from, to int) int { return (to - from + segmentSlots) % segmentSlots }
+	for i := following(gap); s.slots[i] != 0; i = following(i) {
+		if behind(home(s.slots[i].tag()), i) >= behind(gap, i) {
+			s.slots[gap], gap = s.slots[i], i
+		}
+	}
+	s.slots[gap] = 0
+	s.used--
+}
+
+// directory finds a chunk's segments by the top bits of a tag, as in
+// extendible hashing. It has one entry for every 200 records or so.
+type directory struct {
+	entries []offset // empty until the chunk's first record
+	shift   uint32   // from a tag to an entry
+}
+
+func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
+
+func (t *Table) segmentOffset(p Position) offset {
+	d := &t.chunks[p.chunk()]
+	if i := int(p.tag() >> (d.shift & 31)); i < len(d.entries) {
+		return d.entries[i]
+	}
+	return 0
+}
+
+// segmentAt returns the segment that covers p, or nil if the chunk has none.
+func (t *Table) segmentAt(p Position) *segment {
+	if at := t.segmentOffset(p); at != 0 {
+		return t.segment(at)
+	}
+	return nil
+}
+
+// register points the directory at a segment.
+func (t *Table) register(at offset) {
+	head := t.segment(at).segmentHead
+	d := &t.chunks[head.first.chunk()]
+	if d.entries == nil {
+		d.entries, d.shift = make([]offset, 1), tagBits
+	}
+	if tagBits-head.depth < d.shift {
+		doubled := make([]offset, 2*len(d.entries))
+		for i := range doubled {
+			doubled[i] = d.entries[i/2]
+		}
+		d.entries, d.shift = doubled, d.shift-1
+	}
+	entries := d.entries[head.first.tag()>>d.shift:][:head.span()>>d.shift]
+	for i := range entries {
+		entries[i] = at
+	}
+}
+
+func (t *Table) newSegment(first Position, depth uint32) *segment {
+	at := t.push(&t.segments, segmentBytes)
+	*t.segment(at) = segment{segmentHead: segmentHead{first: first, depth: depth}}
+	t.register(at)
+	return t.segment(at)
+}
+
+func (t *Table) insert(p Position, at offset) {
+	s := t.segmentAt(p)
+	if s == nil {
+		s = t.newSegment(p-Position(p.tag()), 0)
+	}
+	for s.used >= splitAt {
+		t.split(t.segmentOffset(p))
+		s = t.segmentAt(p)
+	}
+	s.add(newSlot(p.tag(), at))
+}
+
+func (t *Table) split(at offset) {
+	old := *t.segment(at)
+	if old.depth == tagBits {
+		panic(fmt.Sprintf("table: %d records share position %#x", old.used, old.first))
+	}
+	middle := old.first + old.span()/2
+	upper := t.newSegment(middle, old.depth+1)
+	lower := t.segment(at)
+	*lower = segment{segmentHead: segmentHead{first: old.first, depth: old.depth + 1}}
+	halves, bit := [2]*segment{lower, upper}, tagBits-lower.depth
+	for _, s := range &old.slots {
+		if s != 0 {
+			halves[s.tag()>>bit&1].add(s)
+		}
+	}
+}
+
+func (t *Table) remove(p Position, at offset) {
+	s := t.segmentAt(p)
+	s.drop(s.indexOf(p.tag(), at))
+	if s.used <= mergeAt/2 {
+		t.merge(s)
+	}
+}
+
+// merge takes in the other half of the segment that s was split from, if both are sparse.
+func (t *Table) merge(s *segment) {
+	if s.depth == 0 {
+		return
+	}
+	hole := t.segmentOffset(s.first ^ s.span())
+	other := t.segment(hole)
+	if other.depth != s.depth || s.used+other.used > mergeAt {
+		return
+	}
+	for _, moved := range &other.slots {
+		if moved != 0 {
+			s.add(moved)
+		}
+	}
+	at := t.segmentOffset(s.first)
+	s.first, s.depth = min(s.first, other.first), s.depth-1
+	t.register(at)
+	if last := t.segments.last; last != hole {
+		*other = *t.segment(last)
+		t.register(hole)
+	}
+	t.pop(&t.segments, segmentBytes)
+}

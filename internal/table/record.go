@@ -1,0 +1,83 @@
+package table
+
+import "encoding/binary"
+
+// record is the memory from a record's start onward: a header, the name, the value.
+//
+// The header is 48 bits: the name's length, the value's length, the space, and
+// the epoch of the last capture that has no more need of this record.
+type record []byte
+
+const (
+	headerBytes = 6
+
+	nameBits  = 11
+	valueBits = 12
+	spaceBits = 2
+	epochBits = 23
+
+	spaceShift = nameBits + valueBits
+	epochShift = spaceShift + spaceBits
+	epochMask  = 1<<epochBits - 1
+)
+
+func (r record) init(space Space, name []byte, valueBytes int, epoch uint32) {
+	binary.LittleEndian.PutUint32(r, uint32(len(name))|uint32(valueBytes)<<nameBits|uint32(space)<<spaceShift)
+	r.setEpoch(epoch)
+	copy(r[headerBytes:], name)
+}
+
+func (r record) nameBytes() int { return int(binary.LittleEndian.Uint32(r) & (1<<nameBits - 1)) }
+func (r record) valueBytes() int {
+	return int(binary.LittleEndian.Uint32(r) >> nameBits & (1<<valueBits - 1))
+}
+func (r record) bytes() int { return headerBytes + r.nameBytes() + r.valueBytes() }
+func (r record) space() Space {
+	return Space(binary.LittleEndian.Uint32(r) >> spaceShift & (1<<spaceBits - 1))
+}
+
+// The epoch fills the top of the header's last four bytes.
+const epochShiftInWord = epochShift - 16
+
+func (r record) epoch() uint32 { return binary.LittleEndian.Uint32(r[2:]) >> epochShiftInWord }
+
+func (r record) setEpoch(epoch uint32) {
+	others := binary.LittleEndian.Uint32(r[2:]) & (1<<epochShiftInWord - 1)
+	binary.LittleEndian.PutUint32(r[2:], others|epoch<<epochShiftInWord)
+}
+
+func (r record) name() []byte {
+	end := headerBytes + r.nameBytes()
+	return r[headerBytes:end:end]
+}
+
+func (r record) value() []byte {
+	start := headerBytes + r.nameBytes()
+	end := start + r.valueBytes()
+	return r[start:end:end]
+}
+
+// Records are rounded up to a size class: in fine steps as far as the longest
+// key with a counter, and in coarse ones beyond, so that few slabs are in use.
+const (
+	fineStep       = 4
+	fineBytes      = 576
+	coarseStep     = 64
+	maxRecordBytes = 4032
+
+	classes = fineBytes/fineStep + (maxRecordBytes-fineBytes)/coarseStep + 1
+)
+
+func classOf(bytes int) int {
+	if bytes <= fineBytes {
+		return (bytes + fineStep - 1) / fineStep
+	}
+	return fineBytes/fineStep + (bytes-fineBytes+coarseStep-1)/coarseStep
+}
+
+func classBytes(class int) int {
+	if class <= fineBytes/fineStep {
+		return class * fineStep
+	}
+	return fineBytes + (class-fineBytes/fineStep)*coarseStep
+}

@@ -1,0 +1,25 @@
+package table
+
+// IndexBytesPerRecord is the most that a growing index spends on a record.
+const IndexBytesPerRecord = 20
+
+// Overheads of a record beyond its name and value, without the index.
+const (
+	SmallRecordOverheadBytes = headerBytes + fineStep - 1 // if both together are at most 570 bytes
+	LargeRecordOverheadBytes = headerBytes + coarseStep - 1
+)
+
+// FixedBytes is the most memory that a table takes apart from its records: a
+// segment for each chunk, a started page for each slab, and a started huge
+// page. On the heap it is zero, so that a simulator's tiny bounds have meaning.
+func (c Config) FixedBytes() int64 {
+	if !c.OffHeap {
+		return 0
+	}
+	return int64(c.Chunks*segmentBytes) + (classes+1)*offHeapPageBytes + 2<<20
+}
+
+// IndexBytes is the memory of the index beyond one segment for each chunk.
+func (t *Table) IndexBytes() int64 {
+	return max(t.segments.items-int64(len(t.chunks)), 0) * int64(segmentBytes)
+}

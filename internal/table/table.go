@@ -1,0 +1,226 @@
+// Package table keeps byte strings in memory, by the hundred million, and can
+// save them as they stood at one instant while they go on changing.
+//
+// Nothing here takes longer as the table grows, and the garbage collector has
+// nothing to look at:
+//
+//   - Records lie in slabs, one for each size. A slab has no holes, because its
+//     last record moves into the place of a deleted one. So there is never
+//     anything to compact, and an emptied page can serve any size (arena.go).
+//   - The index is split by hash into chunks, and each chunk into segments of
+//     about 4 KiB that split and merge one at a time (index.go).
+//   - A capture visits the chunks in order. Whatever would change a record that
+//     it has not reached first keeps that record's old form (capture.go).
+//
+// A Table is for one goroutine. Bytes that it returns are valid until it next changes.
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Space is one of four separate name spaces.
+type Space uint8
+
+// Limits of a record.
+const (
+	Spaces        = 4
+	MaxNameBytes  = 1<<nameBits - 1
+	MaxEntryBytes = maxRecordBytes - headerBytes // name and value together
+)
+
+// Config shapes a table.
+type Config struct {
+	// Chunks is a power of two. Each chunk can hold about a hundred million records.
+	Chunks int
+	// OffHeap maps memory from the system. Otherwise records live in one Go
+	// slice that is copied when it grows, which suits only small tables.
+	OffHeap bool
+	// ExpectedBytes is a hint for how much address space to reserve off the heap.
+	ExpectedBytes int64
+}
+
+// Table maps keys to values.
+type Table struct {
+	arena
+	slabs    [classes]slab
+	segments slab
+	chunks   []directory
+	seed     uint64
+	shift    uint // from a hash to a Position
+	// version counts the changes that may move a record or a slot.
+	version uint64
+	usage   [Spaces]Usage
+	capture capture
+}
+
+// Usage is what one space holds.
+type Usage struct{ Records, NameBytes, ValueBytes int64 }
+
+// New returns an empty table. It panics if the system refuses the address space.
+func New(config Config) *Table {
+	if bits.OnesCount(uint(config.Chunks)) != 1 || config.Chunks > 1<<24 {
+		panic(fmt.Sprintf("table: %d chunks is not a power of two up to 2^24", config.Chunks))
+	}
+	return &Table{
+		arena:   newArena(config),
+		chunks:  make([]directory, config.Chunks),
+		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
+		version: 1,
+	}
+}
+
+// SetSeed chooses the hash function. The table must be empty.
+func (t *Table) SetSeed(seed uint64) {
+	if t.usage != [Spaces]Usage{} {
+		panic(fmt.Sprintf("table: seed changed while holding %+v", t.usage))
+	}
+	t.seed = seed
+}
+
+// Usage is what the space holds.
+func (t *Table) Usage(space Space) Usage { return t.usage[space] }
+
+// Key is a hashed name. It remembers where it was last found, so that a Put
+// after a Get does not search again.
+type Key struct {
+	Name     []byte
+	position Position
+	space    Space
+
+	version uint64 // of the table, when the two below were true
+	slot    *slot  // nil if the key is absent
+	record  record
+}
+
+// Hash readies k for name, which must not point into the table if k is to be changed.
+func (t *Table) Hash(k *Key, space Space, name []byte) {
+	k.Name, k.space, k.version = name, space, 0
+	k.position = t.position(space, name)
+}
+
+func (t *Table) position(space Space, name []byte) Position {
+	return Position(xxh3.HashSeed(name, t.seed+uint64(space)) >> (t.shift & 63))
+}
+
+// Chunk is the chunk that the key belongs to.
+func (k *Key) Chunk() int { return k.position.chunk() }
+
+// Equal reports whether two keys are the same.
+func (k *Key) Equal(other *Key) bool {
+	return k.position == other.position && k.space == other.space && bytes.Equal(k.Name, other.Name)
+}
+
+// Get returns the key's value, which the caller must not change, or nil.
+func (t *Table) Get(k *Key) []byte {
+	if !t.locate(k) {
+		return nil
+	}
+	return k.record.value()
+}
+
+// Put makes room for a value of the given size, which the caller must fill.
+func (t *Table) Put(k *Key, size int) []byte {
+	if t.locate(k) {
+		t.keep(k)
+		if value := k.record.value(); len(value) == size {
+			return value
+		}
+		t.Delete(k)
+	}
+	if len(k.Name) > MaxNameBytes || len(k.Name)+size > MaxEntryBytes {
+		panic(fmt.Sprintf("table: a name of %d bytes with a value of %d is too large", len(k.Name), size))
+	}
+	t.version++
+	class := classOf(headerBytes + len(k.Name) + size)
+	at := t.push(&t.slabs[class], classBytes(class))
+	t.insert(k.position, at)
+	r := t.record(at)
+	r.init(k.space, k.Name, size, t.capture.epoch)
+	t.count(r, 1)
+	return r.value()
+}
+
+// Delete removes the key, if it is there.
+func (t *Table) Delete(k *Key) {
+	if !t.locate(k) {
+		return
+	}
+	t.keep(k)
+	t.version++
+	t.count(k.record, -1)
+	hole, class := k.slot.offset(), classOf(k.record.bytes())
+	t.remove(k.position, hole)
+	if last := t.slabs[class].last; last != hole {
+		t.move(last, hole)
+	}
+	t.pop(&t.slabs[class], classBytes(class))
+}
+
+// move puts a record in another place and tells the index.
+func (t *Table) move(from, to offset) {
+	r := t.record(from)
+	position := t.position(r.space(), r.name())
+	segment := t.segmentAt(position)
+	segment.slots[segment.indexOf(position.tag(), from)] = newSlot(position.tag(), to)
+	copy(t.record(to), r[:r.bytes()])
+}
+
+func (t *Table) count(r record, sign int64) {
+	usage := &t.usage[r.space()]
+	usage.Records += sign
+	usage.NameBytes += sign * int64(r.nameBytes())
+	usage.ValueBytes += sign * int64(r.valueBytes())
+}
+
+func (t *Table) record(at offset) record { return record(t.memory[at:]) }
+
+// locate brings k's memory of its place up to date, and reports whether it is present.
+func (t *Table) locate(k *Key) bool {
+	if k.version != t.version {
+		t.search(k)
+	}
+	return k.slot != nil
+}
+
+func (t *Table) search(k *Key) {
+	k.version, k.slot = t.version, nil
+	segment, tag := t.segmentAt(k.position), k.position.tag()
+	if segment == nil {
+		return
+	}
+	for i := home(tag); segment.slots[i] != 0; i = following(i) {
+		if s := &segment.slots[i]; s.tag() == tag {
+			if r := t.record(s.offset()); r.space() == k.space && bytes.Equal(r.name(), k.Name) {
+				k.slot, k.record = s, r
+				return
+			}
+		}
+	}
+}
+
+// PrefetchSlot starts the first of the two cache misses that finding k takes.
+func (t *Table) PrefetchSlot(k *Key) {
+	if segment := t.segmentAt(k.position); segment != nil {
+		i := home(k.position.tag())
+		prefetchSlots(&segment.slots[i], &segment.slots[min(i+3, segmentSlots-1)])
+	}
+}
+
+// PrefetchRecord starts the second. It waits for the first.
+func (t *Table) PrefetchRecord(k *Key) {
+	segment, tag := t.segmentAt(k.position), k.position.tag()
+	if segment == nil {
+		return
+	}
+	for i := home(tag); segment.slots[i] != 0; i = following(i) {
+		if s := segment.slots[i]; s.tag() == tag {
+			t.prefetchRecord(s.offset(), headerBytes+len(k.Name)+typicalValueBytes)
+			return
+		}
+	}
+}
