@@ -1,0 +1,160 @@
+// Package check judges what clients sent and were told. It shares no code with
+// the store: its model is written from the public interface alone, so a
+// mistake in the state machine is not repeated here.
+//
+// A history passes if its commands can be put in one order in which
+//
+//   - a command answered before another was sent comes first;
+//   - commands of one connection that share a key keep their order;
+//   - a command whose reply was lost, or was UNKNOWN, runs once at any time
+//     after it was sent, or never, and one that got another error never runs;
+//   - the model, run in that order from empty keys, gives every reply.
+//
+// Keys are judged apart, unless a command joins them into a group. Finding the
+// order is NP-complete, so there are three outcomes: an order was found, none
+// exists, or the search gave up. Only the first is a pass.
+//
+// The model is in entry.go, counter.go, limiter.go and model.go. search.go looks
+// for an order of any commands. It drowns on a hot counter with thousands in
+// flight, where ledger.go and chain.go read the order off the balances instead.
+// record.go and files.go keep histories that do not fit in memory.
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Op is one command as its client saw it.
+type Op struct {
+	// Conn names the connection. Zero promises no order. Ops of a connection
+	// that have the same Call must be listed in the order they were sent.
+	Conn uint64
+	// Args is the command's name and arguments. See also Transaction.
+	Args []string
+	// Reply is the reply in RESP2 or RESP3, or empty if none came.
+	Reply string
+	// Call and Return are in nanoseconds since the epoch of the store's clock.
+	Call, Return int64
+}
+
+func (o Op) String() string {
+	reply := strings.TrimSpace(strings.ReplaceAll(o.Reply, "\r\n", " "))
+	return fmt.Sprintf("[%d, %d] conn %d: %s -> %s", o.Call, o.Return, o.Conn, strings.Join(o.Args, " "), cmp.Or(reply, "(lost)"))
+}
+
+// Options tune the judge. The zero value suits a store with perfect clocks.
+type Options struct {
+	// Tolerance is how far the store's clock may be from the history's. It
+	// loosens expiry, buckets and windows, never the order of commands.
+	Tolerance time.Duration
+	// Patience is how many steps a search may take without getting further.
+	// Zero means two million.
+	Patience int
+}
+
+// Finding is a group of keys that did not pass.
+type Finding struct {
+	Key string `json:"key"`
+	Why string `json:"why"`
+	// Ops are the commands around the trouble.
+	Ops []string `json:"ops,omitempty"`
+}
+
+func (f Finding) String() string {
+	return strings.Join(append([]string{fmt.Sprintf("key %q: %s", f.Key, f.Why)}, f.Ops...), "\n    ")
+}
+
+// Report is the verdict on a history.
+type Report struct {
+	Commands int64 `json:"commands"`
+	// Lost commands may have run. Rejected ones got an error and did not.
+	Lost     int64 `json:"lost"`
+	Rejected int64 `json:"rejected"`
+	Keys     int64 `json:"keys"`
+	// Unread counts the keys with a blind add that no later reply looked at.
+	// Nothing shows whether those adds were kept.
+	Unread int64 `json:"unread_keys"`
+	// Wrong and Undecided count groups of keys. The first few are described.
+	Wrong      int64     `json:"wrong"`
+	Undecided  int64     `json:"undecided"`
+	Violations []Finding `json:"violations,omitempty"`
+	Doubts     []Finding `json:"doubts,omitempty"`
+}
+
+const maxFindings = 10
+
+// The two ways not to pass.
+var (
+	ErrWrong     = errors.New("the history is wrong")
+	ErrUndecided = errors.New("the history could not be decided")
+)
+
+// Err is nil for a pass, and otherwise wraps ErrWrong or ErrUndecided.
+func (r *Report) Err() error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("%w in %d groups of keys, such as %v", ErrWrong, r.Wrong, r.Violations[0])
+	case r.Undecided > 0:
+		return fmt.Errorf("%w in %d groups of keys, such as %v", ErrUndecided, r.Undecided, r.Doubts[0])
+	}
+	return nil
+}
+
+func (r *Report) violate(f Finding) { r.merge(Report{Wrong: 1, Violations: []Finding{f}}) }
+func (r *Report) doubt(f Finding)   { r.merge(Report{Undecided: 1, Doubts: []Finding{f}}) }
+
+func (r *Report) merge(o Report) {
+	r.Commands += o.Commands
+	r.Lost += o.Lost
+	r.Rejected += o.Rejected
+	r.Keys += o.Keys
+	r.Unread += o.Unread
+	r.Wrong += o.Wrong
+	r.Undecided += o.Undecided
+	r.Violations = append(r.Violations, o.Violations[:min(len(o.Violations), maxFindings-len(r.Violations))]...)
+	r.Doubts = append(r.Doubts, o.Doubts[:min(len(o.Doubts), maxFindings-len(r.Doubts))]...)
+}
+
+// History judges a history that starts from an empty store. It is
+// deterministic and starts no goroutine.
+func History(ops []Op, options Options) Report {
+	options.Patience = cmp.Or(options.Patience, 2_000_000)
+	// The store may round its clock to milliseconds.
+	options.Tolerance += time.Millisecond
+
+	report := Report{Commands: int64(len(ops))}
+	for name, commands := range partition(ops, &report) {
+		g := newGroup(name, commands, options, &report)
+		if g != nil {
+			g.judge(&report)
+		}
+	}
+	return report
+}
+
+// smallGroup is the size up to which searching is as quick as anything.
+const smallGroup = 8
+
+func (g *group) judge(report *Report) {
+	report.Keys += int64(len(g.keys))
+	report.Unread += g.unreadKeys()
+	if len(g.commands) > smallGroup {
+		proved, violation := g.judgeLedgers()
+		if violation != nil {
+			report.violate(*violation)
+		}
+		if proved || violation != nil {
+			return
+		}
+	}
+	switch result, finding := g.search(); result {
+	case impossible:
+		report.violate(finding)
+	case gaveUp:
+		report.doubt(finding)
+	}
+}

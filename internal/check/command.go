@@ -1,0 +1,138 @@
+package check
+
+import (
+	"math"
+	"strconv"
+)
+
+type verb uint8
+
+const (
+	verbAdd verb = iota
+	verbIncr
+	verbDebit
+	verbReserve
+	verbSettle
+	verbTake
+	verbThrottle
+	verbWindow
+	verbGet
+	verbMGet
+	verbGetDel
+	verbSet
+	verbSetNX
+	verbDel
+	verbExists
+	verbType
+	verbExpire
+	verbTTL
+	verbPersist
+)
+
+// action is what a command does to one key.
+type action struct {
+	verb verb
+	// key indexes the command's keys.
+	key int32
+	n   int64
+	// ms is a time to live, a deadline, a period, or the unit of TTL's reply.
+	ms           float64
+	limit, burst int64
+	hold         string
+	flags        flag
+	reply        reply
+}
+
+type flag uint16
+
+const (
+	flagNX flag = 1 << iota
+	flagXX
+	flagGT
+	flagLT
+	flagGet
+	flagKeepTTL
+	flagExpires
+	flagAbsolute
+	// flagUncharged marks a check of a TH.ALL that was refused as a whole.
+	flagUncharged
+	// flagVerdictOnly marks a check whose key is named twice in its TH.ALL.
+	flagVerdictOnly
+)
+
+func (a *action) has(f flag) bool { return a.flags&f != 0 }
+
+// clause is a plain command: the whole of an op, or one part of a transaction.
+type clause struct {
+	actions []action
+	form    form
+	reply   reply
+}
+
+// form says how a clause's reply is made from its actions.
+type form uint8
+
+const (
+	formEach  form = iota // every action has its own reply
+	formCount             // the reply counts the keys that existed
+	formAll               // TH.ALL
+)
+
+// command is an op, parsed.
+type command struct {
+	op      *Op
+	keys    []string
+	clauses []clause
+	// onceMs is the time to live of a TH.ONCE id, which is then the last key.
+	onceMs float64
+	// call and ret are the op's, except that a lost command never returns.
+	call, ret int64
+	lost      bool
+	conn      uint64
+	// garbled marks a reply of the wrong shape, which no order explains.
+	garbled bool
+
+	// Set once the command is in a group.
+	slots []int32    // keys, as indexes into the group's
+	after []*command // what its connection sent just before on its keys
+	index int
+}
+
+const never = math.MaxInt64
+
+// onceKey gives a TH.ONCE id a name that no sensible key has.
+func onceKey(id string) string { return "\x00TH.ONCE " + id }
+
+// Transaction is the Args of an op that stands for MULTI, the commands and
+// EXEC. Its Reply is EXEC's.
+func Transaction(commands ...[]string) []string {
+	args := []string{"EXEC"}
+	for _, c := range commands {
+		args = append(append(args, strconv.Itoa(len(c))), c...)
+	}
+	return args
+}
+
+// inert reports that the command, by its reply, changed nothing.
+func (c *command) inert() bool {
+	for i := range c.clauses {
+		for j := range c.clauses[i].actions {
+			if !c.clauses[i].actions[j].inert() {
+				return false
+			}
+		}
+	}
+	return c.onceMs == 0
+}
+
+func (a *action) inert() bool {
+	switch a.verb {
+	case verbGet, verbMGet, verbExists, verbType, verbTTL:
+		return true
+	case verbDebit, verbTake, verbWindow:
+		return a.n == 0 || a.reply.refused() || a.has(flagUncharged) || a.reply.wrongType()
+	case verbReserve, verbSettle:
+		return a.reply.refused() || a.has(flagUncharged) || a.reply.wrongType()
+	}
+	return a.reply.wrongType()
+}

@@ -1,0 +1,140 @@
+package check
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/big"
+	"math/bits"
+	"slices"
+	"strconv"
+)
+
+// span is a moment known only to lie between two times, in Unix milliseconds.
+// Clients never learn the exact time at which the store ran a command, so every
+// time in the model is a span.
+type span struct{ lo, hi float64 }
+
+func (s span) plus(ms float64) span { return span{s.lo + ms, s.hi + ms} }
+func (s span) meet(o span) span     { return span{max(s.lo, o.lo), min(s.hi, o.hi)} }
+func (s span) empty() bool          { return s.lo > s.hi }
+
+// sum is a 128-bit integer: blind adds stay exact past 64 bits.
+type sum struct {
+	hi int64
+	lo uint64
+}
+
+func (s sum) plus(n int64) sum {
+	lo, carry := bits.Add64(s.lo, uint64(n), 0)
+	return sum{s.hi + n>>63 + int64(carry), lo}
+}
+
+func (s sum) int64() (n int64, fits bool) { return int64(s.lo), s.hi == int64(s.lo)>>63 }
+
+func (s sum) String() string {
+	if n, fits := s.int64(); fits {
+		return strconv.FormatInt(n, 10)
+	}
+	v := big.NewInt(s.hi)
+	return v.Lsh(v, 64).Add(v, new(big.Int).SetUint64(s.lo)).String()
+}
+
+type kind uint8
+
+const (
+	missing kind = iota
+	counter
+	bucket
+	window
+	onceID
+)
+
+// entry is the state of one key. It is never changed in place.
+type entry struct {
+	fields
+	holds []hold // by name
+}
+
+type fields struct {
+	kind kind
+	// value is a counter's balance, or what a window has used.
+	value sum
+	// A mortal entry vanishes at its deadline: a counter expires, a bucket is
+	// full, a window ends, an id is forgotten.
+	mortal   bool
+	deadline span
+	// shape is a bucket's milliseconds a token, or a window's period.
+	shape float64
+	// first is the command that a TH.ONCE id belongs to.
+	first *command
+}
+
+type hold struct {
+	name     string
+	amount   int64
+	deadline span
+}
+
+func (e entry) equal(o entry) bool { return e.fields == o.fields && slices.Equal(e.holds, o.holds) }
+
+var hashSeed = maphash.MakeSeed()
+
+func (e entry) hash() uint64 {
+	h := maphash.Comparable(hashSeed, e.fields)
+	for _, held := range e.holds {
+		h += maphash.Comparable(hashSeed, held)
+	}
+	return h
+}
+
+// maxDoubtfulHolds caps the holds whose every subset is tried as lapsed.
+const maxDoubtfulHolds = 8
+
+// aged lists what time may have made of the entry by now, least changed first.
+// complete is false if there were too many possibilities to list.
+func (e entry) aged(now span) (out []entry, complete bool) {
+	if e.mortal && now.lo > e.deadline.hi {
+		return []entry{{}}, true
+	}
+	out, complete = e.lapsed(now)
+	if e.mortal && now.hi >= e.deadline.lo {
+		out = append(out, entry{})
+	}
+	return out, complete
+}
+
+func (e entry) lapsed(now span) (out []entry, complete bool) {
+	var doubtful []hold
+	for _, h := range e.holds {
+		if now.lo > h.deadline.hi {
+			e = e.release(h)
+		} else if now.hi >= h.deadline.lo {
+			doubtful = append(doubtful, h)
+		}
+	}
+	slices.SortStableFunc(doubtful, func(a, b hold) int { return cmp.Compare(a.deadline.lo, b.deadline.lo) })
+	complete = len(doubtful) <= maxDoubtfulHolds
+	out = []entry{e}
+	for _, h := range doubtful {
+		from := out
+		if !complete {
+			from = out[len(out)-1:]
+		}
+		for _, earlier := range from {
+			out = append(out, earlier.release(h))
+		}
+	}
+	return out, complete
+}
+
+func (e entry) findHold(name string) (int, bool) {
+	return slices.BinarySearchFunc(e.holds, name, func(h hold, name string) int { return cmp.Compare(h.name, name) })
+}
+
+// release closes a hold and gives its amount back.
+func (e entry) release(h hold) entry {
+	i, _ := e.findHold(h.name)
+	e.holds = slices.Delete(slices.Clone(e.holds), i, i+1)
+	e.value = e.value.plus(h.amount)
+	return e
+}

@@ -1,0 +1,212 @@
+package check
+
+import "slices"
+
+// state is the entries of one command's keys, in the order of command.keys.
+type state []entry
+
+func (s state) equal(o state) bool { return slices.EqualFunc(s, o, entry.equal) }
+
+func (s state) with(key int32, e entry) state {
+	s = slices.Clone(s)
+	s[key] = e
+	return s
+}
+
+// maxOutcomes caps the ways in which one command's keys may have aged.
+const maxOutcomes = 1024
+
+// step lists the states that the command can leave, given its reply. There are
+// several when a deadline may or may not have passed, and none if the reply is
+// wrong. complete is false if the list was cut short.
+func (c *command) step(before state, now span) (after []state, complete bool) {
+	if c.garbled {
+		return nil, true
+	}
+	starts, complete := c.age(before, now)
+	for _, s := range starts {
+		if c.onceMs > 0 {
+			after = append(after, c.runOnce(s, now)...)
+		} else {
+			after = append(after, c.run(s, now)...)
+		}
+	}
+	return after, complete
+}
+
+func (c *command) age(before state, now span) (states []state, complete bool) {
+	states, complete = []state{before}, true
+	for key, e := range before {
+		if !e.mortal && len(e.holds) == 0 || e.kind == bucket && c.onlyTakes(int32(key)) && now.lo <= e.deadline.hi {
+			continue // A take allows for refilling by itself.
+		}
+		options, all := e.aged(now)
+		var next []state
+		for _, s := range states {
+			for _, option := range options {
+				next = append(next, s.with(int32(key), option))
+			}
+		}
+		complete = complete && all && len(next) <= maxOutcomes
+		states = next[:min(len(next), maxOutcomes)]
+	}
+	return states, complete
+}
+
+func (c *command) onlyTakes(key int32) bool {
+	for i := range c.clauses {
+		for j := range c.clauses[i].actions {
+			if a := &c.clauses[i].actions[j]; a.key == key && a.verb != verbTake && a.verb != verbThrottle {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *command) runOnce(s state, now span) []state {
+	id := int32(len(s) - 1)
+	if first := s[id].first; first != nil {
+		repeat := slices.Equal(first.op.Args[3:], c.op.Args[3:]) && (first.lost || first.op.Reply == c.op.Reply)
+		if repeat || c.lost {
+			return []state{s}
+		}
+		return nil
+	}
+	remembered := entry{fields: fields{kind: onceID, mortal: true, deadline: now.plus(c.onceMs), first: c}}
+	after := c.run(s.with(id, remembered), now)
+	if c.clauses[0].reply.wrongType() {
+		// The interface does not say whether an error uses up the id.
+		after = append(after, c.run(s, now)...)
+	}
+	return after
+}
+
+func (c *command) run(s state, now span) []state {
+	states := c.clauses[0].run(s, now)
+	for i := 1; i < len(c.clauses); i++ {
+		var next []state
+		for _, s := range states {
+			next = append(next, c.clauses[i].run(s, now)...)
+		}
+		states = next
+	}
+	return states
+}
+
+func (c *clause) run(before state, now span) []state {
+	if c.reply.wrongType() {
+		if c.meetsWrongType(before) {
+			return []state{before}
+		}
+		return nil
+	}
+	var out []state
+	after, ok := c.apply(before, now)
+	if ok {
+		out = append(out, after)
+	}
+	// With its reply lost, a clause that could not have been granted was
+	// refused, and one that hangs on the exact time may have been.
+	if c.reply.lost() && (!ok || slices.ContainsFunc(c.actions, action.hangsOnTime)) {
+		out = append(out, before)
+	}
+	return out
+}
+
+func (a action) hangsOnTime() bool {
+	return a.verb == verbTake || a.verb == verbThrottle || a.verb == verbWindow || a.has(flagGT|flagLT)
+}
+
+func (c *clause) meetsWrongType(s state) bool {
+	for i := range c.actions {
+		a := &c.actions[i]
+		if !a.suits(s[a.key].kind) {
+			return true
+		}
+		for j := range c.actions[:i] {
+			if earlier := &c.actions[j]; earlier.key == a.key && !a.suits(earlier.needs()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// apply runs the actions, taking a lost verdict to be a grant.
+func (c *clause) apply(before state, now span) (state, bool) {
+	s, existed := before, int64(0)
+	for i := range c.actions {
+		a := &c.actions[i]
+		if s[a.key].kind != missing {
+			existed++
+		}
+		e, ok := a.apply(s[a.key], now)
+		if !ok {
+			return nil, false
+		}
+		s = s.with(a.key, e)
+	}
+	if c.form == formAll && c.reply.refused() {
+		return before, true
+	}
+	return s, c.form != formCount || c.reply.isInt(existed)
+}
+
+// needs is the kind of entry that the action works on, or missing for any.
+func (a *action) needs() kind {
+	switch a.verb {
+	case verbTake, verbThrottle:
+		return bucket
+	case verbWindow:
+		return window
+	case verbAdd, verbIncr, verbDebit, verbReserve, verbSettle, verbGet, verbGetDel:
+		return counter
+	}
+	if a.has(flagGet) {
+		return counter
+	}
+	return missing
+}
+
+func (a *action) suits(k kind) bool { return k == missing || a.needs() == missing || a.needs() == k }
+
+// apply gives the entry that the action leaves, and whether its reply fits.
+func (a *action) apply(e entry, now span) (entry, bool) {
+	if !a.suits(e.kind) {
+		return e, false
+	}
+	switch a.verb {
+	case verbAdd:
+		return e.credit(a.n), a.reply.isText("OK")
+	case verbIncr:
+		e = e.credit(a.n)
+		total, fits := e.value.int64()
+		return e, fits && a.reply.isInt(total)
+	case verbDebit, verbReserve:
+		return a.debit(e, now)
+	case verbSettle:
+		return a.settle(e)
+	case verbTake, verbThrottle:
+		return a.take(e, now)
+	case verbWindow:
+		return a.window(e, now)
+	case verbGet, verbMGet:
+		return e, e.readsAs(&a.reply)
+	case verbGetDel:
+		return entry{}, e.readsAs(&a.reply)
+	case verbSet, verbSetNX:
+		return a.set(e, now)
+	case verbDel:
+		return entry{}, true
+	case verbType:
+		return e, a.reply.lost() || a.reply.kind == replyText && (a.reply.text == "none") == (e.kind == missing)
+	case verbExpire:
+		return a.expire(e, now)
+	case verbTTL:
+		return e, a.ttl(e, now)
+	case verbPersist:
+		return a.persist(e)
+	}
+	return e, true
+}

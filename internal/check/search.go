@@ -1,0 +1,320 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"slices"
+)
+
+type result uint8
+
+const (
+	found result = iota
+	impossible
+	gaveUp
+)
+
+// search looks for an order depth first, as Wing and Gong do, with Lowe's
+// memory of dead ends. Three rules keep it narrow without losing any order:
+//
+//   - Only the command that returned first, the due one, must be placed now.
+//     Commands that share no key with it, even through others, can wait.
+//   - A command that changed nothing, and whose reply fits, is placed for good.
+//   - Of two ways to reach one state, that which used up a subset of the
+//     other's lost commands can do whatever the other can.
+type search struct {
+	*group
+	state []entry
+	done  []bool
+	// pending is the answered commands not yet placed, by return. answered and
+	// lost are the commands not yet placed on each key, by call.
+	pending        *link
+	answered, lost []*link
+	links          [][]*link
+
+	path []move
+	// hash covers the state and the answered commands placed.
+	hash     uint64
+	used     *lostUse
+	deadEnds map[uint64][]*lostUse
+
+	// maxRun limits the lost commands placed in a row.
+	maxRun     int
+	incomplete bool
+	// steps counts the work since placed last reached a new high, which is deepest.
+	steps, placed, deepest int
+	stuck                  Finding
+}
+
+// move is one placed command. choice is where its alternatives resume.
+type move struct {
+	command *command
+	before  state
+	choice  choice
+	run     int
+}
+
+type choice struct {
+	candidate, outcome int
+	final              bool
+}
+
+// lostUse is a list of the lost commands placed, newest first.
+type lostUse struct {
+	command *command
+	earlier *lostUse
+}
+
+// search tries short runs of lost commands first: nearly every history needs
+// no more, and the long ones are where the time goes.
+func (g *group) search() (r result, f Finding) {
+	for _, maxRun := range []int{1, 2, 3, 5, math.MaxInt} {
+		patience := g.options.Patience
+		if maxRun < math.MaxInt {
+			patience /= 4
+		}
+		s := newSearch(g, maxRun)
+		if r, f = s.run(patience), s.stuck; r != gaveUp {
+			return r, f
+		}
+	}
+	f.Why = "the search gave up where " + f.Why
+	return gaveUp, f
+}
+
+func newSearch(g *group, maxRun int) *search {
+	s := &search{
+		group: g, maxRun: maxRun, deepest: -1, pending: newRing(),
+		state: make([]entry, len(g.keys)), done: make([]bool, len(g.commands)), links: make([][]*link, len(g.commands)),
+	}
+	for range g.keys {
+		s.answered, s.lost = append(s.answered, newRing()), append(s.lost, newRing())
+	}
+	byReturn := make([]*command, 0, len(g.commands))
+	for i, c := range g.commands {
+		rings := s.lost
+		if !c.lost {
+			rings, byReturn = s.answered, append(byReturn, c)
+		}
+		for _, slot := range c.slots {
+			s.links[i] = append(s.links[i], rings[slot].push(c))
+		}
+	}
+	slices.SortStableFunc(byReturn, func(a, b *command) int { return cmp.Compare(a.ret, b.ret) })
+	for _, c := range byReturn {
+		s.links[c.index] = append(s.links[c.index], s.pending.push(c))
+	}
+	return s
+}
+
+func (s *search) run(patience int) result {
+	var from choice
+	for s.pending.next != s.pending {
+		if s.placed > s.deepest {
+			s.deepest, s.steps, s.stuck = s.placed, 0, Finding{}
+		}
+		if s.steps > patience && s.stuck.Why != "" {
+			return gaveUp
+		}
+		if fresh := from == (choice{}); !(fresh && s.isDeadEnd()) {
+			if s.advance(from) {
+				from = choice{}
+				continue
+			}
+			s.noteDeadEnd()
+		}
+		if len(s.path) == 0 && s.incomplete {
+			return gaveUp
+		} else if len(s.path) == 0 {
+			return impossible
+		}
+		from = s.retreat()
+	}
+	return found
+}
+
+// advance places one more command, trying the choices from the given one on.
+func (s *search) advance(from choice) bool {
+	if from.final {
+		return false
+	}
+	due := s.pending.next.command
+	fresh := from == choice{}
+	if fresh && s.placeInert(due) {
+		return true
+	}
+	candidates := s.candidates(due)
+	if fresh && slices.ContainsFunc(candidates[1:], s.placeInert) {
+		return true
+	}
+	for i := from.candidate; i < len(candidates); i, from.outcome = i+1, 0 {
+		c := candidates[i]
+		if c.lost && s.lostRun() >= s.maxRun {
+			s.incomplete = true
+			break
+		}
+		before, outcomes := s.try(c, due)
+		for j := from.outcome; j < len(outcomes); j++ {
+			if !c.lost || !outcomes[j].equal(before) {
+				s.place(c, before, outcomes[j], choice{candidate: i, outcome: j + 1})
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *search) placeInert(c *command) bool {
+	if c.lost || !c.inert() {
+		return false
+	}
+	before, outcomes := s.try(c, c)
+	fits := slices.ContainsFunc(outcomes, before.equal)
+	if fits {
+		s.place(c, before, before, choice{final: true})
+	}
+	return fits
+}
+
+// candidates lists the due command, then the answered and then the lost
+// commands that could go before it and make a difference to it.
+func (s *search) candidates(due *command) []*command {
+	out, lost := []*command{due}, []*command(nil)
+	slots := slices.Clone(due.slots)
+	for i := 0; i < len(slots); i++ {
+		for _, ring := range [...]*link{s.answered[slots[i]], s.lost[slots[i]]} {
+			for l := ring.next; l != ring && l.command.call <= due.ret; l = l.next {
+				c := l.command
+				if c == due || len(c.slots) > 1 && !reachedFirstBy(c, &slots, i) {
+					continue
+				}
+				if c.lost {
+					lost = append(lost, c)
+				} else {
+					out = append(out, c)
+				}
+			}
+		}
+	}
+	// A lost command most likely ran soon after it was sent, or never.
+	slices.Reverse(lost)
+	s.steps += (len(out) + len(lost)) / 16
+	return append(out, lost...)
+}
+
+// reachedFirstBy adds c's keys to slots, and reports whether none comes before the i-th.
+func reachedFirstBy(c *command, slots *[]int32, i int) bool {
+	for _, slot := range c.slots {
+		if at := slices.Index(*slots, slot); at < 0 {
+			*slots = append(*slots, slot)
+		} else if at < i {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *search) try(c, due *command) (before state, outcomes []state) {
+	s.steps++
+	if slices.ContainsFunc(c.after, func(earlier *command) bool { return !s.done[earlier.index] }) {
+		return nil, nil
+	}
+	before = make(state, len(c.slots))
+	for i, slot := range c.slots {
+		before[i] = s.state[slot]
+	}
+	latest := c.ret
+	if c.lost {
+		latest = due.ret
+	}
+	outcomes, complete := c.step(before, s.now(c, latest))
+	s.incomplete = s.incomplete || !complete
+	return before, outcomes
+}
+
+func (s *search) lostRun() int {
+	if len(s.path) == 0 {
+		return 0
+	}
+	return s.path[len(s.path)-1].run
+}
+
+func (s *search) place(c *command, before, after state, next choice) {
+	m := move{command: c, before: before, choice: next}
+	if c.lost {
+		m.run, s.used = s.lostRun()+1, &lostUse{c, s.used}
+	} else {
+		s.placed++
+	}
+	s.path = append(s.path, m)
+	s.flip(c, after)
+	for _, l := range s.links[c.index] {
+		l.remove()
+	}
+}
+
+func (s *search) retreat() choice {
+	m := s.path[len(s.path)-1]
+	s.path = s.path[:len(s.path)-1]
+	if m.command.lost {
+		s.used = s.used.earlier
+	} else {
+		s.placed--
+	}
+	s.flip(m.command, m.before)
+	for _, l := range s.links[m.command.index] {
+		l.restore()
+	}
+	return m.choice
+}
+
+// flip toggles whether c is placed, and gives its keys new entries.
+func (s *search) flip(c *command, entries state) {
+	s.done[c.index] = !s.done[c.index]
+	if !c.lost {
+		s.hash ^= maphash.Comparable(hashSeed, c.index)
+	}
+	for i, slot := range c.slots {
+		for _, e := range [...]entry{s.state[slot], entries[i]} {
+			s.hash ^= maphash.Comparable(hashSeed, [2]uint64{uint64(slot), e.hash()})
+		}
+		s.state[slot] = entries[i]
+	}
+}
+
+func (s *search) isDeadEnd() bool {
+	return slices.ContainsFunc(s.deadEnds[s.hash], func(u *lostUse) bool {
+		for u != nil && s.done[u.command.index] {
+			u = u.earlier
+			s.steps++
+		}
+		return u == nil
+	})
+}
+
+func (s *search) noteDeadEnd() {
+	if s.deadEnds == nil {
+		s.deadEnds = map[uint64][]*lostUse{}
+	}
+	s.deadEnds[s.hash] = append(s.deadEnds[s.hash], s.used)
+	if s.stuck.Why == "" {
+		s.stuck = s.explain()
+	}
+}
+
+// explain describes the present dead end: the last few commands placed, the
+// one that is due, and some that overlap it.
+func (s *search) explain() Finding {
+	due := s.pending.next.command
+	f := Finding{Key: due.keys[0], Why: fmt.Sprintf("no order explains %v", due.op)}
+	for _, m := range s.path[max(0, len(s.path)-6):] {
+		f.Ops = append(f.Ops, "placed: "+m.command.op.String())
+	}
+	candidates := s.candidates(due)
+	for _, c := range candidates[:min(len(candidates), 12)] {
+		f.Ops = append(f.Ops, "open:   "+c.op.String())
+	}
+	return f
+}
