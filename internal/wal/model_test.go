@@ -1,0 +1,227 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func seeded(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }
+
+func noise(rng *rand.Rand, n int) []byte {
+	p := make([]byte, n)
+	for i := range p {
+		p[i] = byte(rng.Uint32())
+	}
+	return p
+}
+
+type entry struct {
+	at   Position
+	body []byte
+}
+
+func sameEntries(a, b []entry) bool {
+	return slices.EqualFunc(a, b, func(a, b entry) bool { return a.at == b.at && bytes.Equal(a.body, b.body) })
+}
+
+func replay(f disk.Folder, o Options, from Position) (l *Log, got []entry, end Position, err error) {
+	if l, err = Open(f, o); err == nil {
+		end, err = l.Replay(from, func(at Position, group []byte) error {
+			got = append(got, entry{at, bytes.Clone(group)})
+			return nil
+		})
+	}
+	return l, got, end, err
+}
+
+// A model uses a log at random, and remembers what the log has promised.
+type model struct {
+	rng     *rand.Rand
+	disk    *disk.Memory
+	options Options
+	log     *Log
+
+	from, end Position
+	entries   []entry // durable, from from on
+	inDoubt   []entry // the write that failed, if any
+	limit     Position
+}
+
+func newModel(seed int, o Options) *model {
+	return &model{rng: seeded(seed), disk: disk.NewMemory(), options: o}
+}
+
+// open requires all that was promised, and nothing else but the write in doubt.
+func (m *model) open() error {
+	m.options.Salt = m.rng.Uint64()
+	l, got, end, err := replay(m.disk, m.options, m.from)
+	if err != nil {
+		return err
+	}
+	if !sameEntries(got, m.entries) && !sameEntries(got, append(m.entries, m.inDoubt...)) {
+		return fmt.Errorf("replayed %d groups up to %d, but %d were durable up to %d", len(got), end, len(m.entries), m.end)
+	}
+	m.log, m.entries, m.end, m.inDoubt, m.limit = l, got, end, nil, 0
+	return nil
+}
+
+func (m *model) write(body []byte) error {
+	fits := After(m.end, len(body)) <= m.log.Limit()
+	err := m.log.Write(m.end, body)
+	switch {
+	case fits == errors.Is(err, ErrFull):
+		return fmt.Errorf("the group fits: %t, but Write returned %v", fits, err)
+	case !fits:
+		return nil
+	case err != nil:
+		m.inDoubt = []entry{{m.end, body}}
+		return err
+	}
+	m.entries = append(m.entries, entry{m.end, body})
+	m.end = After(m.end, len(body))
+	return nil
+}
+
+func (m *model) release(groups int) {
+	m.entries, m.from = m.entries[groups:], m.end
+	if len(m.entries) > 0 {
+		m.from = m.entries[0].at
+	}
+	m.log.Release(m.from)
+}
+
+func (m *model) read() error {
+	var got []entry
+	at := m.from
+	next, err := m.log.Read(at, m.end, 1<<30, func(group []byte) {
+		got = append(got, entry{at, bytes.Clone(group)})
+		at = After(at, len(group))
+	})
+	if err != nil || next != m.end || !sameEntries(got, m.entries) {
+		return fmt.Errorf("read %d of %d groups, up to %d of %d: %v", len(got), len(m.entries), next, m.end, err)
+	}
+	return nil
+}
+
+func (m *model) step() error {
+	limit := m.log.Limit()
+	if limit < m.limit || int64(limit-m.from) < m.options.MaxBytes-2*max(m.options.FileBytes, largestFileBytes) {
+		return fmt.Errorf("the limit went from %d to %d, with %d released", m.limit, limit, m.from)
+	}
+	m.limit = limit
+	switch m.rng.IntN(10) {
+	case 0, 1:
+		m.release(m.rng.IntN(len(m.entries) + 1))
+	case 2, 3:
+		return m.log.Prepare()
+	case 4:
+		m.log.Keep(m.rng.Int64N(m.options.MaxBytes))
+		return m.read()
+	case 5:
+		return m.write(noise(m.rng, m.rng.IntN(3*int(m.options.FileBytes))))
+	case 6:
+		// Alike each time, so that two torn writes could add up to a whole one.
+		return m.write(bytes.Repeat([]byte("same"), 200))
+	default:
+		return m.write(noise(m.rng, m.rng.IntN(100)))
+	}
+	return nil
+}
+
+// live opens the log and uses it until the disk fails or the steps are taken.
+func (m *model) live(t *testing.T, steps int) {
+	t.Helper()
+	err := m.open()
+	for ; err == nil && steps > 0; steps-- {
+		err = m.step()
+	}
+	if err != nil && !errors.Is(err, disk.ErrCrashed) {
+		t.Fatal(err)
+	}
+	if err == nil && m.log.Bytes() > m.disk.Bytes() {
+		t.Fatalf("the log claims %d bytes in a folder of %d", m.log.Bytes(), m.disk.Bytes())
+	}
+}
+
+func (m *model) die() {
+	if m.rng.IntN(2) == 0 {
+		m.disk.Kill()
+	} else {
+		m.disk.Crash(m.rng)
+	}
+}
+
+const (
+	largestFileBytes = 6144
+	secretFileBytes  = 18
+)
+
+var small = Options{FileBytes: 1024, MaxBytes: 6 * 1024, Salt: 7}
+
+func TestCrashAtEveryOperation(t *testing.T) {
+	for seed := range 12 {
+		for ops, failed := 1, true; failed; ops++ {
+			m := newModel(seed, small)
+			m.disk.FailAfter(ops)
+			m.live(t, 50)
+			failed, m.rng = m.disk.Failed(), seeded(1000*seed+ops)
+			m.die()
+			m.live(t, 5)
+			m.disk.Crash(m.rng)
+			m.live(t, 0)
+			if m.disk.PeakBytes() > small.MaxBytes+secretFileBytes {
+				t.Fatalf("seed %d, operation %d: a peak of %d bytes", seed, ops, m.disk.PeakBytes())
+			}
+		}
+	}
+}
+
+// Short lives put crashes into recovery, and into the recovery from that.
+func TestCrashesInQuickSuccession(t *testing.T) {
+	for seed := range 100 {
+		m := newModel(seed, small)
+		for range 100 {
+			m.disk.FailAfter(1 + m.rng.IntN(16))
+			m.live(t, 10)
+			m.die()
+		}
+		if m.live(t, 0); m.end < Position(small.MaxBytes) {
+			t.Fatalf("seed %d never went round the ring", seed)
+		}
+	}
+}
+
+func TestOptionsMayChangeBetweenRuns(t *testing.T) {
+	for seed := range 30 {
+		m := newModel(seed, small)
+		for range 10 {
+			m.options.FileBytes = disk.SectorBytes * (1 + m.rng.Int64N(largestFileBytes/disk.SectorBytes))
+			m.options.MaxBytes = 2*largestFileBytes + m.rng.Int64N(20_000)
+			m.disk.FailAfter(1 + m.rng.IntN(200))
+			m.live(t, 60)
+			m.die()
+		}
+		m.options = Options{FileBytes: 1024, MaxBytes: 2 * largestFileBytes}
+		m.live(t, 400)
+		if m.log.Bytes() > m.options.MaxBytes || m.disk.Bytes() != m.log.Bytes()+secretFileBytes {
+			t.Fatalf("seed %d: the log has %d bytes and its folder %d", seed, m.log.Bytes(), m.disk.Bytes())
+		}
+	}
+}
