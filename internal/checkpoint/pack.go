@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 )
 
@@ -16,7 +16,7 @@ import (
 const (
 	packedHeaderBytes = 8 + 1
 	encodingRaw       = 0
-	encodingS2        = 1
+	encodingMinLZ     = 1
 )
 
 const (
@@ -25,18 +25,20 @@ const (
 	// maxRatio bounds what a few hostile bytes can make Unpack allocate. A chunk
 	// that would shrink by more is stored raw.
 	maxRatio = 256
-	// Below minCompressBytes there is nothing to gain.
-	minCompressBytes = 64
+	// Below minCompressBytes there is little to gain. It also keeps the
+	// simulator's files the same on processors whose encoders differ.
+	minCompressBytes = 1024
 )
 
 func appendPacked(dst, chunk []byte) []byte {
 	start := len(dst)
-	dst = slices.Grow(dst, packedHeaderBytes+s2.MaxEncodedLen(len(chunk)))[:start+packedHeaderBytes]
+	dst = append(dst, make([]byte, packedHeaderBytes)...)
 	encoding, payload := byte(encodingRaw), chunk
-	if len(chunk) >= minCompressBytes {
-		small := s2.Encode(dst[len(dst):cap(dst)], chunk)
-		if len(small) <= len(chunk)-len(chunk)/8 && len(chunk) <= maxRatio*len(small) {
-			encoding, payload = encodingS2, small
+	if len(chunk) >= minCompressBytes && len(chunk) <= minlz.MaxBlockSize {
+		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(chunk)))
+		small, err := minlz.Encode(dst[len(dst):cap(dst)], chunk, minlz.LevelFastest)
+		if err == nil && len(small) <= len(chunk)-len(chunk)/8 && len(chunk) <= maxRatio*len(small) {
+			encoding, payload = encodingMinLZ, small
 		}
 	}
 	dst[start+8] = encoding
@@ -52,10 +54,10 @@ func checkPacked(packed []byte) (rawBytes int, err error) {
 	}
 	encoding, payload := packed[8], packed[packedHeaderBytes:]
 	rawBytes = len(payload)
-	if encoding == encodingS2 {
-		rawBytes, err = s2.DecodedLen(payload)
+	if encoding == encodingMinLZ {
+		rawBytes, err = minlz.DecodedLen(payload)
 	}
-	if err != nil || encoding > encodingS2 || rawBytes < len(payload) || rawBytes > min(MaxChunkBytes, maxRatio*len(payload)) {
+	if err != nil || encoding > encodingMinLZ || rawBytes < len(payload) || rawBytes > min(MaxChunkBytes, maxRatio*len(payload)) {
 		return 0, fmt.Errorf("a chunk has a malformed header: %w", ErrDamaged)
 	}
 	return rawBytes, nil
@@ -71,9 +73,7 @@ func Unpack(dst, packed []byte) ([]byte, error) {
 	if packed[8] == encodingRaw {
 		return append(dst, payload...), nil
 	}
-	start := len(dst)
-	dst = slices.Grow(dst, rawBytes)[:start+rawBytes]
-	if _, err := s2.Decode(dst[start:], payload); err != nil {
+	if dst, err = minlz.AppendDecoded(slices.Grow(dst, rawBytes), payload); err != nil {
 		return nil, fmt.Errorf("a chunk does not decompress: %w", ErrDamaged)
 	}
 	return dst, nil
