@@ -78,6 +78,9 @@ func (c *conn) resizeInput(size int) {
 // trim gives back the buffers that are not in use. Only the reader may call it.
 func (c *conn) trim() {
 	c.args, c.translator, c.reply.buf = nil, translator{}, nil
+	if !c.transaction.open {
+		c.transaction = transaction{}
+	}
 	c.resizeInput(len(c.in) + firstInputBytes)
 	if c.idle() {
 		c.trimPipeline()

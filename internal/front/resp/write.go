@@ -47,10 +47,10 @@ func (i *inbox) take(spare call.Pack) call.Pack {
 func (c *conn) pump() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.delivered = c.inbox.take(c.delivered)
 	if c.phase > switching {
 		return
 	}
+	c.delivered = c.inbox.take(c.delivered)
 	for tag, reply, rest, ok := c.delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
 		c.pipe.complete(tag, quota.Reply(reply))
 	}
