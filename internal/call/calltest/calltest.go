@@ -1,0 +1,125 @@
+// Package calltest is a backend for tests: the real state machine, in memory,
+// with no replication. It can take every liberty that package call allows, so
+// that a front end which relies on more is caught.
+package calltest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Options are all optional. With none, commands are run and answered in order,
+// from inside Submit.
+type Options struct {
+	// MaxDelay makes each command wait a random time up to this before it runs,
+	// and its reply likewise, so that both get out of order.
+	MaxDelay time.Duration
+	// OrdersWrites keeps writes in order in spite of MaxDelay, as a replica does.
+	OrdersWrites bool
+	// Now replaces the clock.
+	Now func() time.Time
+}
+
+// Backend is a call.Backend and a call.Browser.
+type Backend struct {
+	options Options
+
+	mu      sync.Mutex
+	machine *quota.Machine
+}
+
+// New returns an empty backend. It needs no closing.
+func New(options Options) *Backend {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4})}
+}
+
+// Do runs one command at once, for a test to set up or look at the state.
+func (b *Backend) Do(cmd quota.Command) (reply quota.Reply) {
+	if err := cmd.Validate(); err != nil {
+		panic(fmt.Sprintf("calltest: command %x is invalid: %v", []byte(cmd), err))
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	stamp := quota.Time(b.Now().UnixNano())
+	keep := func(_ int, r quota.Reply) { reply = slices.Clone(r) }
+	if b.machine.Apply([]quota.Command{cmd}, stamp, keep); reply.IsAgain() {
+		b.machine.Apply([]quota.Command{cmd.Strict()}, stamp, keep)
+	}
+	return reply
+}
+
+func (b *Backend) OrdersWrites() bool { return b.options.OrdersWrites }
+func (b *Backend) Now() time.Time     { return b.options.Now() }
+
+func (b *Backend) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next, keys := b.machine.Scan(cursor, count)
+	return next, keys, nil
+}
+
+func (b *Backend) Keys(context.Context) (int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.machine.Keys(), nil
+}
+
+func (b *Backend) Open(deliver func(call.Pack)) call.Port {
+	return &port{backend: b, deliver: deliver}
+}
+
+type port struct {
+	backend *Backend
+
+	mu      sync.Mutex
+	deliver func(call.Pack) // nil once closed
+}
+
+func (p *port) Submit(commands call.Pack, _ time.Duration) {
+	var replies call.Pack
+	for tag, cmd, rest, ok := slices.Clone(commands).Next(); ok; tag, cmd, rest, ok = rest.Next() {
+		if p.backend.options.MaxDelay > 0 {
+			p.runLate(tag, cmd)
+		} else {
+			replies = replies.Append(tag, p.backend.Do(cmd))
+		}
+	}
+	p.send(replies)
+}
+
+func (p *port) runLate(tag uint64, cmd quota.Command) {
+	later := func(f func()) { time.AfterFunc(rand.N(p.backend.options.MaxDelay), f) }
+	run := func() {
+		reply := p.backend.Do(cmd)
+		later(func() { p.send(call.Pack{}.Append(tag, reply)) })
+	}
+	if p.backend.OrdersWrites() && cmd.Mode() == quota.ModeWrite {
+		run()
+	} else {
+		later(run)
+	}
+}
+
+func (p *port) send(replies call.Pack) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.deliver != nil && len(replies) > 0 {
+		p.deliver(replies)
+	}
+}
+
+func (p *port) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.deliver = nil
+}
