@@ -1,0 +1,285 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// stoppedClock is on a whole minute.
+func stoppedClock() time.Time { return time.Unix(1_800_000_000, 0) }
+
+var scripts = map[string]string{
+	"quota": `
+		TH.ADD b 100                     → OK
+		th.debit b 30                    → [1 70]
+		TH.DEBIT b 71                    → [0 70]
+		TH.RESERVE b h 50 1000           → [1 20]
+		TH.SETTLE b h 10                 → [1 60]
+		TH.SETTLE b h 10                 → [0 60]
+		TH.TAKE t 4 10 1000              → [1 6 0 400]
+		TH.TAKE u 2 10 1000 burst 3      → [1 1 0 200]
+		TH.WINDOW w 3 5 60000            → [1 2 0 60000]
+		TH.WINDOW w 3 5 60000            → [0 2 60000 60000]
+		TH.ALL DEBIT b 1 TAKE u 1 10 1000 BURST 3 window w 1 5 60000 RESERVE b h 9 1000 → [1 [1 50] [1 0 0 300] [1 1 0 60000] [1 50]]
+		TH.ALL DEBIT b 1 DEBIT none 1    → [0 [1 50] [0 0]]
+		TH.ONCE id 1000 TH.ALL DEBIT b 5 → [1 [1 45]]
+		TH.ONCE id 1000 th.all debit b 5 → [1 [1 45]]
+		TH.ONCE id 1000 INCR b           → -ERR …another command
+		CL.THROTTLE user123 15 30 60     → [0 16 15 -1 2]
+		CL.THROTTLE user123 15 30 60 16  → [1 16 15 2 2]
+		GET t                            → -WRONGTYPE Operation against a key holding the wrong kind of value`,
+	"counters": `
+		GET a           → nil
+		SET a 5         → OK
+		SET a 6 NX      → nil
+		SET b 6 XX      → nil
+		SET a 7 xx get  → "5"
+		SETNX a 1       → 0
+		INCR a          → 8
+		INCRBY a 10     → 18
+		DECR a          → 17
+		DECRBY a -3     → 20
+		MSET b 1 c 2    → OK
+		MGET a none c   → ["20" nil "2"]
+		MGET a          → ["20"]
+		EXISTS a a none → 2
+		EXISTS a        → 1
+		TYPE a          → string
+		DBSIZE          → 3
+		SCAN 0 MATCH [^ab] COUNT 100 → ["0" ["c"]]
+		GETDEL a        → "20"
+		DEL a b         → 1
+		UNLINK c        → 1
+		SET m 9223372036854775807 → OK
+		INCR m          → -ERR increment or decrement would overflow
+		TH.ADD m 1      → OK
+		GET m           → "9223372036854775808"`,
+	"expiry": `
+		SET a 1 EX 10                → OK
+		SET a 2 KEEPTTL              → OK
+		PTTL a                       → 10000
+		SET a 1 PX 2000              → OK
+		TTL a                        → 2
+		SET a 1 EXAT 1800000003      → OK
+		TTL a                        → 3
+		SET a 1 PXAT 1800000004000   → OK
+		TTL a                        → 4
+		SETEX a 5 50                 → OK
+		TTL a                        → 5
+		PSETEX a 6000 60             → OK
+		TTL a                        → 6
+		GET a                        → "60"
+		EXPIRE a 7 NX                → 0
+		EXPIRE a 7 LT                → 0
+		EXPIRE a 7 XX GT             → 1
+		TTL a                        → 7
+		PEXPIRE a 8000               → 1
+		TTL a                        → 8
+		EXPIREAT a 1800000009        → 1
+		TTL a                        → 9
+		PEXPIREAT a 1800000010000    → 1
+		TTL a                        → 10
+		PERSIST a                    → 1
+		TTL a                        → -1
+		EXPIRE a -1                  → 1
+		TTL a                        → -2`,
+	"transactions": `
+		EXEC        → -ERR EXEC without MULTI
+		DISCARD     → -ERR DISCARD without MULTI
+		MULTI       → OK
+		INCRBY a 2  → QUEUED
+		MULTI       → -ERR MULTI calls can not be nested
+		EXPIRE a 9  → QUEUED
+		TH.TAKE a 1 1 1 → QUEUED
+		MGET a b    → QUEUED
+		EXEC        → [2 1 -WRONGTYPE … ["2" nil]]
+		MULTI       → OK
+		INCR a      → QUEUED
+		DISCARD     → OK
+		MULTI       → OK
+		EXEC        → []
+		MULTI       → OK
+		INCR a      → QUEUED
+		INCR        → -ERR wrong number of arguments for 'incr' command
+		EXEC        → -EXECABORT Transaction discarded because of previous errors.
+		MULTI       → OK
+		INCR a      → QUEUED
+		INFO        → -ERR Command not allowed inside a transaction
+		EXEC        → -EXECABORT …
+		GET a       → "2"`,
+	"bad input": `
+		EVAL x 0                  → -ERR unknown command 'EVAL', with args beginning with: 'x' '0'…
+		"a\r\n+OK"                → -ERR unknown command 'a  +OK'…
+		GET                       → -ERR wrong number of arguments for 'get' command
+		MSET a 1 b                → -ERR wrong number of arguments for 'mset' command
+		MSET a 1 b x              → -ERR value is not an integer or out of range
+		SET "" 1                  → -ERR a key must be 1 to 512 bytes long
+		SET a 1.5                 → -ERR value is not an integer or out of range
+		SET a 1 NX XX             → -ERR syntax error
+		SET a 1 EX 1 PX 1         → -ERR syntax error
+		SET a 1 EX                → -ERR syntax error
+		SET a 1 EX 0              → -ERR invalid expire time in 'set' command
+		SETEX a -1 1              → -ERR invalid expire time in 'setex' command
+		EXPIRE a 9223372036854776 → -ERR invalid expire time in 'expire' command
+		EXPIRE a 1 SOON           → -ERR Unsupported option SOON
+		EXPIRE a 1 NX XX          → -ERR NX and XX, GT or LT options at the same time are not compatible
+		DECRBY a -9223372036854775808 → -ERR decrement would overflow
+		TH.DEBIT a -1             → -ERR the amount must not be negative
+		TH.TAKE a 1 1 0           → -ERR the period must be…
+		TH.TAKE a 1 1 1 BURST 0   → -ERR the burst must be at least 1
+		TH.TAKE a 1 1 1 2         → -ERR syntax error
+		TH.RESERVE a h 1 0        → -ERR ttl_ms must be…
+		TH.ALL TAKE a 1 1 1 SET b → -ERR check 2 must start with DEBIT, TAKE, WINDOW or RESERVE, not 'SET'
+		TH.ALL WINDOW a 1         → -ERR syntax error
+		TH.ONCE id 1 PING         → -ERR 'ping' is not allowed inside 'th.once'
+		TH.ONCE id 1 TH.ONCE b 1 INCR a → -ERR 'th.once' is not allowed inside 'th.once'
+		TH.ONCE id 1 INCR a b     → -ERR wrong number of arguments for 'incr' command
+		TH.ONCE id x INCR a       → -ERR value is not an integer or out of range
+		CL.THROTTLE a 1 1         → -Cell error: Usage: cl.throttle key…
+		CL.THROTTLE a 1 1 1 1 1   → -Cell error: Usage: cl.throttle key…
+		CL.THROTTLE a 1 0 1       → -Cell error: …
+		CL.THROTTLE a 1 1 0       → -Cell error: the period must be…seconds
+		CL.THROTTLE a 1 1 x       → -Cell error: …integer
+		SCAN x                    → -ERR invalid cursor
+		SCAN 0 COUNT 0            → -ERR syntax error
+		TH.NATIVE                 → -ERR TH.NATIVE is not served here…
+		DBSIZE                    → 0`,
+	"connecting": `
+		PING                         → PONG
+		PING "a b"                   → "a b"
+		ECHO ""                      → ""
+		SELECT 0                     → OK
+		SELECT 1                     → -ERR DB index is out of range
+		TIME                         → ["1800000000" "0"]
+		AUTH anything                → OK
+		HELLO 4                      → -NOPROTO…
+		HELLO 3 SETNAME "a b"        → -ERR Client names cannot contain…
+		CLIENT GETNAME               → nil
+		CONFIG GET save              → ["save" ""]
+		CONFIG SET save x            → -ERR unknown subcommand…
+		GET none                     → nil
+		HELLO 3 SETNAME gw           → {"server" "tallyhouse" "version" "7.2.0" "proto" 3 "id" 1 "mode" "standalone" "role" "master" "modules" []}
+		MGET none                    → [null]
+		CLIENT GETNAME               → "gw"
+		CLIENT SETNAME other         → OK
+		CLIENT INFO                  → "txt:id=1 addr=… name=other db=0 user=default resp=3…
+		CLIENT ID                    → 1
+		CLIENT SETINFO LIB-NAME x    → OK
+		CLIENT MAINT_NOTIFICATIONS ON → -ERR unknown subcommand…
+		CONFIG GET APPEND* databases → {"appendonly" "yes" "appendfsync" "always" "databases" "1"}
+		COMMAND INFO mset none       → [["mset" -3 [write] 1 -1 2 [] [] [] []] null]
+		COMMAND DOCS ping none       → {"ping" {"summary" "…" "group" "connection" "arguments" [{"flags" [optional] "name" "message" "type" "string"}]}}
+		COMMAND LIST                 → ["th.add" …]
+		INFO                         → "txt:# Server…loading:0…# Tallyhouse…role:voter…
+		HELLO 2                      → ["server" … "proto" 2 …]
+		INFO tallyhouse              → "# Tallyhouse…role:voter…
+		GET none                     → nil
+		QUIT                         → OK`,
+}
+
+// Each script goes as one pipeline to a backend that shuffles all it may, so
+// this checks the order on each key as well as the meaning of each command.
+func TestScripts(t *testing.T) {
+	for name, script := range scripts {
+		for _, ordersWrites := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/ordersWrites=%v", name, ordersWrites), func(t *testing.T) {
+				backend := calltest.New(calltest.Options{MaxDelay: time.Millisecond, OrdersWrites: ordersWrites, Now: stoppedClock})
+				_, addr := start(t, Config{Backend: backend, Info: func() []Field { return []Field{{"role", "voter"}} }})
+				dial(t, addr).play(script)
+			})
+		}
+	}
+}
+
+func TestOversizedCommandsAreRefusedAndTheConnectionLives(t *testing.T) {
+	_, addr := start(t, Config{Backend: calltest.New(calltest.Options{})})
+	w := dial(t, addr)
+	w.send("MSET"+strings.Repeat(" k 1", quota.MaxOps+1), "TH.ALL"+strings.Repeat(" TAKE k 1 1 1", quota.MaxChecks+1), "INCR "+strings.Repeat("k", 513), "MULTI")
+	w.expect("-ERR a command may hold at most…", "-ERR TH.ALL takes 1 to 64 checks", "-ERR a key must be…", "OK")
+	w.send(slices.Repeat([]string{"INCR k"}, quota.MaxOps+1)...)
+	w.expect(slices.Repeat([]string{"QUEUED"}, quota.MaxOps)...)
+	w.expect("-ERR a transaction holds at most…")
+	w.play("EXEC → -EXECABORT…\nDBSIZE → 0")
+}
+
+func TestAFailedBrowseAsksForARetry(t *testing.T) {
+	_, addr := start(t, Config{})
+	dial(t, addr).play("DBSIZE → -TRYAGAIN cannot read the keys now: catching up\nPING → PONG")
+}
+
+func TestADeepPipelineMeansWhatItWouldOneAtATime(t *testing.T) {
+	templates := []string{"GET %d", "TH.ADD %d 3", "TH.ADD %d 1", "TH.DEBIT %d 2", "INCR %d", "MGET %d 1", "TH.ALL DEBIT 2 1 DEBIT %d 1", "ECHO %d"}
+	random := rand.New(rand.NewPCG(1, 1))
+	keys := rand.NewZipf(random, 1.1, 5, 500)
+	lines := make([]string, 3000)
+	for i := range lines {
+		lines[i] = fmt.Sprintf(templates[random.IntN(len(templates))], keys.Uint64())
+	}
+	_, addr := start(t, Config{Backend: calltest.New(calltest.Options{})})
+	serial := dial(t, addr)
+	var want []string
+	for _, line := range lines {
+		serial.send(line)
+		want = append(want, serial.reply())
+	}
+	for _, ordersWrites := range []bool{false, true} {
+		_, addr := start(t, Config{Backend: calltest.New(calltest.Options{MaxDelay: 100 * time.Microsecond, OrdersWrites: ordersWrites})})
+		w := dial(t, addr)
+		w.send(lines...)
+		w.expect(want...)
+	}
+}
+
+// FuzzConnection sends any bytes to a real state machine, which panics on an
+// invalid command. Each whole frame must get one well-formed reply.
+func FuzzConnection(f *testing.F) {
+	for _, script := range scripts {
+		var all []byte
+		for line := range strings.Lines(script) {
+			command, _, _ := strings.Cut(line, "→")
+			all = fmt.Appendln(all, strings.TrimSpace(command))
+			f.Add(fmt.Appendln(nil, strings.TrimSpace(command)))
+		}
+		f.Add(all)
+	}
+	f.Add([]byte(frame("TH.ADD", "k", "1") + frame("GET", "k")))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		backend := calltest.New(calltest.Options{Now: stoppedClock})
+		s := NewServer(Config{Backend: backend, Browser: backend})
+		defer s.Close()
+		var sent bytes.Buffer
+		near, _ := net.Pipe()
+		s.admit(recorded{near, bytes.NewReader(input), &sent})
+		s.speaking.Wait()
+
+		near, _ = net.Pipe()
+		w, replies := wrap(t, recorded{near, &sent, nil}), uint64(0)
+		for _, err := w.in.Peek(1); err == nil; _, err = w.in.Peek(1) {
+			w.reply()
+			replies++
+		}
+		if stats := s.Stats(); replies != stats.Commands+stats.ProtocolErrors {
+			t.Fatalf("%d replies; %+v", replies, stats)
+		}
+	})
+}
+
+// recorded is a connection that plays back fixed input.
+type recorded struct {
+	net.Conn
+	in  io.Reader
+	out io.Writer
+}
+
+func (r recorded) Read(b []byte) (int, error)  { return r.in.Read(b) }
+func (r recorded) Write(b []byte) (int, error) { return r.out.Write(b) }
