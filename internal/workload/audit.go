@@ -1,0 +1,74 @@
+package workload
+
+import "fmt"
+
+// auditGroups is how many sums a stream's keys are spread over. Sums, unlike
+// balances, stay small enough to collect from a thousand generators.
+const auditGroups = 64
+
+// Books is what the replies say happened to a group of counters.
+type Books struct {
+	Moved int64 `json:"moved,omitempty"`
+	// Requests without an outcome may have moved them this much further.
+	MayRise int64 `json:"may_rise,omitempty"`
+	MayFall int64 `json:"may_fall,omitempty"`
+}
+
+// Tally is the balances of a stream's counters at a quiet moment.
+type Tally struct {
+	Keys int                `json:"keys"`
+	Sums [auditGroups]int64 `json:"sums"`
+}
+
+func (t *Tally) add(index uint32, balance int64) {
+	t.Keys++
+	t.Sums[index%auditGroups] += balance
+}
+
+func (t *Tally) merge(o *Tally) {
+	t.Keys += o.Keys
+	for i, sum := range o.Sums {
+		t.Sums[i] += sum
+	}
+}
+
+// Audit compares the counters with what was acknowledged.
+type Audit struct {
+	// Skipped says why there was no audit, if so.
+	Skipped string `json:"skipped,omitempty"`
+	Keys    int    `json:"keys"`
+	// Leeway is the amount that requests without an outcome leave open. At 0, a
+	// passed audit is exact.
+	Leeway   int64    `json:"leeway"`
+	Mismatch []string `json:"mismatch,omitempty"`
+}
+
+func (r *Result) audit() (a Audit) {
+	switch {
+	case r.Opening == nil || r.Closing == nil:
+		return Audit{Skipped: "it needs the load or count step, and the audit step"}
+	case len(r.Senders) != r.Generators:
+		return Audit{Skipped: fmt.Sprintf("the traffic of only %d generators of %d is here", len(r.Senders), r.Generators)}
+	}
+	for i := range r.Spec.Streams {
+		s, opening, closing := &r.Spec.Streams[i], &r.Opening[i], &r.Closing[i]
+		if !s.audited() {
+			continue
+		}
+		if opening.Keys != s.Keys || closing.Keys != s.Keys {
+			return Audit{Skipped: fmt.Sprintf("of the %d keys of %s, %d were opened and %d read back", s.Keys, s.Prefix, opening.Keys, closing.Keys)}
+		}
+		a.Keys += s.Keys
+		for group, b := range r.Traffic.Streams[i].Books {
+			a.Leeway += b.MayRise + b.MayFall
+			if moved := closing.Sums[group] - opening.Sums[group]; moved < b.Moved-b.MayFall || moved > b.Moved+b.MayRise {
+				a.Mismatch = append(a.Mismatch, fmt.Sprintf("group %d of %s moved by %d, but the replies allow %d to %d",
+					group, s.Prefix, moved, b.Moved-b.MayFall, b.Moved+b.MayRise))
+			}
+		}
+	}
+	if a.Keys == 0 {
+		a.Skipped = "the workload has no lasting counters"
+	}
+	return a
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+// Client is a blocking connection, for the work around a run that is not timed.
+type Client struct {
+	conn net.Conn
+	// buffer[read:] has been received and not yet returned.
+	buffer []byte
+	read   int
+	frame  frame
+}
+
+// Dial connects, and logs in if there is a password.
+func Dial(ctx context.Context, address, user, password string) (*Client, error) {
+	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{conn: conn}
+	if password == "" {
+		return c, nil
+	}
+	args := slices.DeleteFunc([]string{"AUTH", user, password}, func(s string) bool { return s == "" })
+	if err = c.ask(2*time.Second, args...); err == nil && c.frame.kind == '-' {
+		err = fmt.Errorf("%s: %s", address, c.frame.text)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends the connection.
+func (c *Client) Close() error { return c.conn.Close() }
+
+// Send writes commands. They and their replies must be done within the timeout.
+func (c *Client) Send(commands []byte, timeout time.Duration) error {
+	c.conn.SetDeadline(time.Now().Add(timeout))
+	_, err := c.conn.Write(commands)
+	return err
+}
+
+// Receive returns the next value in RESP, which is valid until the next call.
+func (c *Client) Receive() ([]byte, error) {
+	for {
+		size, err := c.frame.scan(c.buffer[c.read:])
+		if size > 0 || err != nil {
+			c.read += size
+			return c.buffer[c.read-size : c.read], err
+		}
+		// A connection that keeps filling its buffer earns a larger one.
+		room := 512
+		if len(c.buffer) == cap(c.buffer) {
+			room = min(max(2*cap(c.buffer), room), 64<<10)
+		}
+		c.buffer, c.read = slices.Grow(append(c.buffer[:0], c.buffer[c.read:]...), room), 0
+		n, err := c.conn.Read(c.buffer[len(c.buffer):cap(c.buffer)])
+		if err != nil {
+			return nil, err
+		}
+		c.buffer = c.buffer[:len(c.buffer)+n]
+	}
+}
+
+// ask leaves the reply in c.frame.
+func (c *Client) ask(timeout time.Duration, args ...string) error {
+	if err := c.Send(AppendCommand(nil, args...), timeout); err != nil {
+		return err
+	}
+	_, err := c.Receive()
+	return err
+}

@@ -1,0 +1,129 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// arrival is the outcome of dialling for a gateway.
+type arrival struct {
+	gateway   *gateway
+	connected bool
+	fd        int
+	address   int
+}
+
+// dialServing connects to an address, if it is answering commands.
+func (r *run) dialServing(ctx context.Context, address int) (*Client, error) {
+	c, err := Dial(ctx, r.Addresses[address], r.User, r.Password)
+	if err != nil {
+		return nil, err
+	}
+	r.connections.Add(1)
+	if r.Stay {
+		return c, nil
+	}
+	if err = c.ask(2*time.Second, "GET", "bench:probe"); err == nil && c.frame.notServing() {
+		err = fmt.Errorf("%s: %s", r.Addresses[address], c.frame.text)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// dialFirst tries the addresses in turn, from the given one.
+func (r *run) dialFirst(ctx context.Context, from int) (c *Client, address int, err error) {
+	for i := range r.Addresses {
+		address = (from + i) % len(r.Addresses)
+		if c, err = r.dialServing(ctx, address); err == nil {
+			break
+		}
+	}
+	if errors.Is(err, syscall.EMFILE) {
+		err = fmt.Errorf("%w: use fewer connections, or more generators", err)
+	}
+	return c, address, err
+}
+
+func (r *run) dialAny(ctx context.Context, from int) (arrival, error) {
+	c, address, err := r.dialFirst(ctx, from)
+	if err != nil {
+		return arrival{}, err
+	}
+	return detach(c, address)
+}
+
+// detach takes a socket away from the Go runtime, whose poller would otherwise
+// wake for it too. It stays non-blocking.
+func detach(c *Client, address int) (arrival, error) {
+	defer c.Close()
+	raw, err := c.conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return arrival{}, err
+	}
+	a := arrival{address: address}
+	controlErr := raw.Control(func(fd uintptr) { a.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	err = errors.Join(err, controlErr)
+	a.connected = err == nil
+	return a, err
+}
+
+// dial looks for a new connection for the gateway, in the background.
+func (w *worker) dial(g *gateway, address int, delay time.Duration) {
+	if g.dialling {
+		return
+	}
+	g.dialling = true
+	w.dialers.Go(func() {
+		time.Sleep(delay)
+		var a arrival
+		if c, err := w.dialServing(w.dialContext, address); err == nil {
+			a, _ = detach(c, address)
+		}
+		a.gateway, a.address = g, address
+		w.arrivals <- a
+	})
+}
+
+// elsewhere picks where to go when an address has failed.
+func (w *worker) elsewhere(g *gateway, failed int) int {
+	if n := len(w.Addresses); n > 1 && !w.Stay {
+		return (failed + 1 + rand.IntN(n-1)) % n
+	}
+	return g.home
+}
+
+// welcome puts a new connection to use. One that it replaces stays open until
+// its replies are in.
+func (w *worker) welcome(a arrival) {
+	g := a.gateway
+	g.dialling, g.settled = false, w.time
+	if a.connected && w.poller.add(a.fd) != nil {
+		unix.Close(a.fd)
+		a.connected = false
+	}
+	if !a.connected {
+		if g.failures++; g.conn.fd < 0 {
+			// Every address gets one prompt try.
+			w.dial(g, w.elsewhere(g, a.address), min(time.Duration(g.failures/len(w.Addresses))*20*time.Millisecond, 250*time.Millisecond))
+		}
+		return
+	}
+	if g.conn.fd >= 0 {
+		g.conn = w.newConn(g)
+	}
+	g.failures, g.conn.fd, g.conn.address = 0, a.fd, a.address
+	if a.fd >= len(w.byFD) {
+		w.byFD = append(w.byFD, make([]*conn, a.fd+1-len(w.byFD))...)
+	}
+	w.byFD[a.fd] = g.conn
+	w.touch(g.conn)
+}

@@ -1,0 +1,41 @@
+package workload
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// poller waits for sockets to become readable, with a timeout in nanoseconds.
+type poller struct {
+	fd     int
+	events [256]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &poller{fd: fd}, err
+}
+
+func (p *poller) add(fd int) error {
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
+}
+
+// remove must precede closing: a child between fork and exec shares the socket.
+func (p *poller) remove(fd int) { unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
+
+// wait appends the readable sockets. An interrupted wait finds none.
+func (p *poller) wait(ready []int, timeout time.Duration) []int {
+	if timeout > 0 {
+		// epoll_wait counts in milliseconds, and epoll_pwait2 is not everywhere.
+		spec := unix.NsecToTimespec(int64(timeout))
+		if n, _ := unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, &spec, nil); n <= 0 {
+			return ready
+		}
+	}
+	n, _ := unix.EpollWait(p.fd, p.events[:], 0)
+	for _, event := range p.events[:max(n, 0)] {
+		ready = append(ready, int(event.Fd))
+	}
+	return ready
+}

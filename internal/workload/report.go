@@ -1,0 +1,250 @@
+package workload
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+)
+
+// Summary describes a set of requests. The percentiles are of right answers;
+// failures show in the miss share.
+type Summary struct {
+	Name     string  `json:"name,omitempty"`
+	Seconds  float64 `json:"seconds"`
+	Requests int64   `json:"requests"`
+	Failed   int64   `json:"failed"`
+	// Rate is right answers a second.
+	Rate      float64 `json:"rate"`
+	MissShare float64 `json:"miss_share"`
+	P50Ms     float64 `json:"p50_ms"`
+	P90Ms     float64 `json:"p90_ms"`
+	P99Ms     float64 `json:"p99_ms"`
+	P999Ms    float64 `json:"p999_ms"`
+	MaxMs     float64 `json:"max_ms"`
+}
+
+func (s *Step) summary(seconds float64) Summary {
+	answered, q := s.Waits.total(), s.Waits.quantileMs
+	out := Summary{
+		Seconds: seconds, Requests: answered + s.Failed, Failed: s.Failed, MissShare: ratio(s.Late+s.Failed, answered+s.Failed),
+		P50Ms: q(0.5), P90Ms: q(0.9), P99Ms: q(0.99), P999Ms: q(0.999), MaxMs: q(1),
+	}
+	if seconds > 0 {
+		out.Rate = float64(answered) / seconds
+	}
+	return out
+}
+
+func (s Summary) named(name string) Summary {
+	s.Name = name
+	return s
+}
+
+func ratio(part, whole int64) float64 { return float64(part) / float64(max(whole, 1)) }
+
+// Report is the figures of a run. Times named At are seconds from its start.
+type Report struct {
+	Workload string `json:"workload"`
+	RunID    string `json:"run_id"`
+	// Mode is "open loop", or "closed loop" and the depth.
+	Mode        string `json:"mode"`
+	Senders     int    `json:"generators"`
+	Connections int    `json:"connections"`
+	StartUnixMs int64  `json:"start_unix_ms"`
+
+	Overall Summary   `json:"overall"`
+	Streams []Summary `json:"streams"`
+	// Conditions split the run by what the watched replicas were doing.
+	Conditions []Summary `json:"conditions,omitempty"`
+	// WorstMissShare is that of the worst 10 seconds: the number that matters.
+	WorstMissShare float64 `json:"worst_miss_share"`
+	WorstAt        float64 `json:"worst_at"`
+	LongestWaitMs  float64 `json:"longest_wait_ms"`
+	LongestGapMs   int64   `json:"longest_gap_ms"`
+	LongestGapAt   float64 `json:"longest_gap_at"`
+	// Lateness is the generator's own part of the waits.
+	Lateness Summary `json:"generator_lateness"`
+
+	Failures   map[string]int64 `json:"failures,omitempty"`
+	Errors     []string         `json:"errors,omitempty"`
+	Unknown    int64            `json:"unknown"`
+	Retries    int64            `json:"retries"`
+	Reconnects int64            `json:"reconnects"`
+	Wrong      int64            `json:"wrong"`
+	Wrongs     []string         `json:"wrongs,omitempty"`
+	Audit      Audit            `json:"audit"`
+	Cluster    *Cluster         `json:"cluster,omitempty"`
+	Marks      []Mark           `json:"marks,omitempty"`
+	// Timeline has an entry for each second. The Result has one for each tenth.
+	Timeline []Summary `json:"timeline"`
+}
+
+// Report works out the figures.
+func (r *Result) Report() *Report {
+	t := &r.Traffic
+	seconds := float64(t.End-t.Start) / 1e9
+	out := &Report{
+		Workload: r.Spec.Name, RunID: r.RunID, Mode: "open loop", Senders: len(r.Senders), Connections: r.Spec.Connections,
+		StartUnixMs: t.Start / 1e6, LongestWaitMs: float64(t.LongestWait) / 1e6, Lateness: (&Step{Waits: t.Lateness}).summary(seconds),
+		Failures: t.Failures, Errors: t.Errors, Unknown: t.Unknown, Retries: t.Retries, Reconnects: t.Reconnects,
+		Wrong: t.Wrong, Wrongs: t.Wrongs, Audit: r.audit(), Cluster: r.cluster(), Marks: r.marks(), Conditions: r.byCondition(),
+	}
+	if r.Depth > 0 {
+		out.Mode = fmt.Sprintf("closed loop, depth %d", r.Depth)
+	}
+	var all Step
+	for i := range t.Streams {
+		all.merge(&t.Streams[i].Step)
+		out.Streams = append(out.Streams, t.Streams[i].summary(seconds).named(r.Spec.Streams[i].Prefix))
+	}
+	out.Overall, out.Timeline = all.summary(seconds).named("all"), t.slices(10)
+	out.WorstMissShare, out.WorstAt = t.worstMissShare()
+	gapMs, atMs := t.longestGap()
+	out.LongestGapMs, out.LongestGapAt = gapMs, float64(atMs)/1000
+	return out
+}
+
+// slices summarises the timeline, so many steps at a time.
+func (t *Traffic) slices(steps int) (out []Summary) {
+	for chunk := range slices.Chunk(t.Timeline, steps) {
+		var sum Step
+		for i := range chunk {
+			sum.merge(&chunk[i])
+		}
+		out = append(out, sum.summary(float64(len(chunk))/10))
+	}
+	return out
+}
+
+// worstMissShare slides a 10-second window along the timeline, step by step.
+func (t *Traffic) worstMissShare() (share, at float64) {
+	window := min(100, len(t.Timeline))
+	var missed, offered int64
+	count := func(s *Step, sign int64) {
+		missed, offered = missed+sign*(s.Late+s.Failed), offered+sign*(s.Waits.total()+s.Failed)
+	}
+	for i := range t.Timeline {
+		if count(&t.Timeline[i], 1); i >= window {
+			count(&t.Timeline[i-window], -1)
+		}
+		if i >= window-1 && ratio(missed, offered) > share {
+			share, at = ratio(missed, offered), float64(i+1-window)/10
+		}
+	}
+	return share, at
+}
+
+func (r *Result) byCondition() (out []Summary) {
+	if len(r.Samples) == 0 {
+		return nil
+	}
+	conditions := r.conditions()
+	for _, part := range []struct {
+		name  string
+		holds func(condition) bool
+	}{
+		{"baseline", func(c condition) bool { return c == 0 }},
+		{"checkpoint", func(c condition) bool { return c&checkpointing != 0 }},
+		{"catch-up", func(c condition) bool { return c&catchingUp != 0 }},
+		{"replica down", func(c condition) bool { return c&replicaDown != 0 }},
+	} {
+		var sum Step
+		steps := 0
+		for i, c := range conditions {
+			if part.holds(c) {
+				sum.merge(&r.Traffic.Timeline[i])
+				steps++
+			}
+		}
+		if steps > 0 {
+			out = append(out, sum.summary(float64(steps)/10).named(part.name))
+		}
+	}
+	return out
+}
+
+// Err says whether the store was caught being wrong, or answered nothing at
+// all. Being slow is not an error.
+func (r *Report) Err() error {
+	switch {
+	case r.Wrong > 0:
+		return fmt.Errorf("%d wrong answers, such as: %s", r.Wrong, r.Wrongs[0])
+	case len(r.Audit.Mismatch) > 0:
+		return fmt.Errorf("the audit failed: %s", r.Audit.Mismatch[0])
+	case r.Cluster != nil && len(r.Cluster.Diverged) > 0:
+		return fmt.Errorf("replicas diverged: %s", r.Cluster.Diverged[0])
+	case r.Overall.Requests > 0 && r.Overall.Failed == r.Overall.Requests:
+		return fmt.Errorf("every request failed: %v %q", r.Failures, r.Errors)
+	}
+	return nil
+}
+
+// Print writes the report for people.
+func (r *Report) Print(out io.Writer) {
+	if r.Senders == 0 {
+		fmt.Fprintf(out, "%s, run %s: done, no traffic sent\n", r.Workload, r.RunID)
+		return
+	}
+	fmt.Fprintf(out, "%s, run %s: %s, %d connections, %d generator(s)\n\n", r.Workload, r.RunID, r.Mode, r.Connections, r.Senders)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(w, "\tseconds\tanswers/s\tp50 ms\tp90\tp99\tp99.9\tmax\tmissed\t")
+	for _, s := range slices.Concat([]Summary{r.Overall}, r.Streams, r.Conditions) {
+		fmt.Fprintf(w, "%s\t%.1f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.4f%%\t\n",
+			s.Name, s.Seconds, s.Rate, s.P50Ms, s.P90Ms, s.P99Ms, s.P999Ms, s.MaxMs, 100*s.MissShare)
+	}
+	w.Flush()
+	fmt.Fprintln(out)
+	w = tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	line := func(name, format string, args ...any) { fmt.Fprintf(w, name+"\t"+format+"\n", args...) }
+	r.printWaits(line)
+	r.printChecks(line)
+	w.Flush()
+}
+
+type linePrinter func(name, format string, args ...any)
+
+func (r *Report) printWaits(line linePrinter) {
+	line("miss share", "%.4f%% in the worst 10 s, from %.1f s", 100*r.WorstMissShare, r.WorstAt)
+	line("longest wait", "%.1f ms", r.LongestWaitMs)
+	line("longest gap", "%d ms without an answer, at %.1f s", r.LongestGapMs, r.LongestGapAt)
+	if l := r.Lateness; l.Requests > 0 {
+		line("generator late", "p50 %.2f ms, p99 %.2f ms, max %.1f ms (part of the waits above)", l.P50Ms, l.P99Ms, l.MaxMs)
+	}
+	for _, s := range r.Conditions {
+		if base := r.Conditions[0]; base.Name == "baseline" && s != base && base.P99Ms > 0 {
+			line(s.Name, "p99 is %.2fx the baseline's", s.P99Ms/base.P99Ms)
+		}
+	}
+	for _, why := range slices.Sorted(maps.Keys(r.Failures)) {
+		line("failed", "%d: %s", r.Failures[why], why)
+	}
+	for _, text := range r.Errors {
+		line("error seen", "%s", text)
+	}
+	if r.Unknown+r.Retries+r.Reconnects > 0 {
+		line("attempts", "%d without an outcome, %d retries, %d reconnects", r.Unknown, r.Retries, r.Reconnects)
+	}
+}
+
+func (r *Report) printChecks(line linePrinter) {
+	if c := r.Cluster; c != nil {
+		line("replicas", "%.1f%% fast path, peak disk %d MiB, %d checkpoints, %d compared, %d mismatches",
+			100*c.FastShare, c.PeakDiskBytes>>20, c.Checkpoints, c.Compared, len(c.Diverged))
+	}
+	line("wrong answers", "%d", r.Wrong)
+	for _, text := range r.Wrongs {
+		line("", "%s", text)
+	}
+	switch a := r.Audit; {
+	case a.Skipped != "":
+		line("audit", "not done: %s", a.Skipped)
+	case len(a.Mismatch) > 0:
+		line("audit", "FAILED in %d groups of keys: %s", len(a.Mismatch), a.Mismatch[0])
+	case a.Leeway > 0:
+		line("audit", "%d counters agree, within the %d that requests without an outcome leave open", a.Keys, a.Leeway)
+	default:
+		line("audit", "%d counters are exact", a.Keys)
+	}
+}
