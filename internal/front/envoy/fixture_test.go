@@ -1,0 +1,78 @@
+package envoy
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// fixture is a server over a state machine in memory, with a clock that stands still.
+type fixture struct {
+	server    *Server
+	backend   *faulty
+	clock     atomic.Int64
+	rulesFile string
+}
+
+func start(t testing.TB, rulesText string, config Config) *fixture {
+	t.Helper()
+	f := &fixture{rulesFile: filepath.Join(t.TempDir(), "rules.yaml")}
+	f.clock.Store(time.Date(2027, 1, 1, 0, 0, 10, 0, time.UTC).UnixNano())
+	f.writeRules(t, rulesText)
+	folder, err := rules.Open(filepath.Dir(f.rulesFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
+	f.backend = &faulty{calltest.New(calltest.Options{Now: now}), map[string]quota.Code{}}
+	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
+	f.server = New(config)
+	return f
+}
+
+func (f *fixture) writeRules(t testing.TB, text string) {
+	t.Helper()
+	if err := os.WriteFile(f.rulesFile, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// faulty fails the commands that touch a broken key.
+type faulty struct {
+	*calltest.Backend
+	broken map[string]quota.Code
+}
+
+type faultyPort struct {
+	call.Port
+	backend *faulty
+	deliver func(call.Pack)
+}
+
+func (b *faulty) Open(deliver func(call.Pack)) call.Port {
+	return faultyPort{b.Backend.Open(deliver), b, deliver}
+}
+
+func (p faultyPort) Submit(commands call.Pack, patience time.Duration) {
+	var sound call.Pack
+	for tag, command, rest, ok := commands.Next(); ok; tag, command, rest, ok = rest.Next() {
+		var code quota.Code
+		for op := range quota.Command(command).Ops() {
+			code = max(code, p.backend.broken[string(op.Key)])
+		}
+		if code == 0 {
+			sound = sound.Append(tag, command)
+		} else {
+			p.deliver(call.Pack(nil).Append(tag, quota.AppendError(nil, code, "broken")))
+		}
+	}
+	p.Port.Submit(sound, patience)
+}

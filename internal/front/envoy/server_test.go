@@ -1,0 +1,207 @@
+package envoy
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
+)
+
+const shopAndBank = `
+domain: shop
+descriptors:
+  - {key: user, detailed_metric: true, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: credit, rate_limit: {algorithm: budget, charge: admitted}}
+---
+domain: bank
+descriptors:
+  - {key: user, rate_limit: {unit: minute, requests_per_unit: 5}}
+`
+
+func (f *fixture) listen(t testing.TB) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	served := make(chan error)
+	go func() { served <- f.server.Serve(t.Context(), listener) }()
+	t.Cleanup(func() {
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String()
+}
+
+func dial(t testing.TB, addr string, config *tls.Config) *grpc.ClientConn {
+	transport := insecure.NewCredentials()
+	if config != nil {
+		transport = credentials.NewTLS(config)
+	}
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(transport))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func callAs(conn *grpc.ClientConn, credential, domain string, descriptors ...string) string {
+	ctx := context.Background()
+	if credential != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", credential)
+	}
+	return describe(rls.NewRateLimitServiceClient(conn).ShouldRateLimit(ctx, makeRequest(domain, descriptors...)))
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened:", what)
+		}
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	own, foreign := authtest.NewCertificate(t), authtest.NewCertificate(t)
+	f := start(t, shopAndBank, Config{Users: authtest.Users(t), TLS: own.Server})
+	addr := f.listen(t)
+	conn, gateway := dial(t, addr, own.Client), authtest.Bearer("gateway")
+
+	for why, c := range map[string]struct{ got, want string }{
+		"no credential":     {callAs(conn, "", "shop", "user=ann"), "Unauthenticated"},
+		"a wrong secret":    {callAs(conn, gateway+"x", "shop", "user=ann"), "Unauthenticated"},
+		"an unknown user":   {callAs(conn, authtest.Bearer("nobody"), "shop", "user=ann"), "Unauthenticated"},
+		"a reader":          {callAs(conn, authtest.Bearer("reader"), "shop", "user=ann"), "PermissionDenied"},
+		"a foreign prefix":  {callAs(conn, gateway, "bank", "user=ann"), "PermissionDenied"},
+		"a top-up":          {callAs(conn, gateway, "shop", "user=ann", "credit=ann refund"), "PermissionDenied"},
+		"another authority": {callAs(dial(t, addr, foreign.Client), gateway, "shop", "user=ann"), "Unavailable"},
+		"plain text":        {callAs(dial(t, addr, nil), gateway, "shop", "user=ann"), "Unavailable"},
+		"a huge message":    {callAs(conn, gateway, "shop", "user="+strings.Repeat("x", maxRequestBytes)), "ResourceExhausted"},
+	} {
+		if c.got != "error "+c.want {
+			t.Errorf("%s: got %q, want %s", why, c.got, c.want)
+		}
+	}
+
+	// None of that charged anything, and those with the right get through.
+	const untouched = "OK\n  OK left=4 of 5/MINUTE reset=50s"
+	if got := callAs(conn, gateway, "shop", "user=ann"); got != untouched {
+		t.Errorf("the gateway got %q", got)
+	}
+	if got := callAs(conn, authtest.Bearer("admin"), "bank", "user=ann"); got != untouched {
+		t.Errorf("the admin got %q", got)
+	}
+	if got := callAs(conn, authtest.Bearer("admin"), "shop", "credit=ann refund"); got != "OK\n  OK left=1" {
+		t.Errorf("the admin's top-up got %q", got)
+	}
+}
+
+func TestRulesReloadWhileServing(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	conn := dial(t, f.listen(t), nil)
+	sees := func(want string) bool { return strings.Contains(callAs(conn, "", "shop", "user=ann hits=0"), want) }
+	callAs(conn, "", "shop", "user=ann")
+
+	f.writeRules(t, "domain: [")
+	eventually(t, "the file is refused", func() bool { return testutil.ToFloat64(f.server.metrics.rulesRefused) == 1 })
+	if !sees("left=4 of 5") {
+		t.Error("the old rules did not stay")
+	}
+
+	f.writeRules(t, strings.ReplaceAll(shopAndBank, "5", "9"))
+	eventually(t, "the alarm clears", func() bool { return testutil.ToFloat64(f.server.metrics.rulesRefused) == 0 })
+	if !sees("left=8 of 9") {
+		t.Error("the new limit does not apply to the old count")
+	}
+}
+
+func TestHealthFollowsTheBackend(t *testing.T) {
+	var ready atomic.Bool
+	f := start(t, shopAndBank, Config{Ready: ready.Load, Users: authtest.Users(t)})
+	health := healthv1.NewHealthClient(dial(t, f.listen(t), nil))
+	for _, want := range []string{"NOT_SERVING", "SERVING", "NOT_SERVING"} {
+		ready.Store(want == "SERVING")
+		eventually(t, want, func() bool {
+			response, _ := health.Check(t.Context(), &healthv1.HealthCheckRequest{Service: "ratelimit"})
+			return response.GetStatus().String() == want
+		})
+	}
+}
+
+func TestAnIdleConnectionMakesRoomForTheNext(t *testing.T) {
+	f := start(t, shopAndBank, Config{MaxConnections: 1, IdleTimeout: 200 * time.Millisecond})
+	addr := f.listen(t)
+	first := dial(t, addr, nil)
+	callAs(first, "", "shop", "user=ann")
+	if got := callAs(dial(t, addr, nil), "", "shop", "user=ann"); !strings.Contains(got, "left=3") {
+		t.Errorf("the second connection got %q", got)
+	}
+	if first.GetState() == connectivity.Ready {
+		t.Error("two connections were served at once")
+	}
+}
+
+func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for left := 4; left >= 0; left-- {
+		if got := describe(f.server.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))); !strings.Contains(got, fmt.Sprint("left=", left)) {
+			t.Fatalf("got %q, want %d left", got, left)
+		}
+	}
+}
+
+func TestDetailedMetricsAreBounded(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	for i := range maxDetails + 7 {
+		f.server.ShouldRateLimit(t.Context(), makeRequest("shop", fmt.Sprint("user=", i)))
+	}
+	checks := f.server.metrics.checks
+	if series := testutil.CollectAndCount(checks); series != maxDetails+1 {
+		t.Errorf("%d series", series)
+	}
+	for label, want := range map[string]float64{"user_3": 1, "user": 7} {
+		if got := testutil.ToFloat64(checks.WithLabelValues("shop", label, "within")); got != want {
+			t.Errorf("%s counted %v, want %v", label, got, want)
+		}
+	}
+}
+
+// BenchmarkCall includes the client and the in-memory state machine.
+func BenchmarkCall(b *testing.B) {
+	f := start(b, shopAndBank, Config{})
+	request := makeRequest("shop", "user=ann")
+	b.Run("handler", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			f.server.ShouldRateLimit(b.Context(), request)
+		}
+	})
+	client := rls.NewRateLimitServiceClient(dial(b, f.listen(b), nil))
+	b.Run("grpc", func(b *testing.B) {
+		b.SetParallelism(64)
+		b.RunParallel(func(pb *testing.PB) {
+			for pb.Next() {
+				client.ShouldRateLimit(b.Context(), request)
+			}
+		})
+	})
+}

@@ -1,0 +1,116 @@
+package envoy
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	typev3 "github.com/envoyproxy/go-control-plane/envoy/type/v3"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// TestStories runs testdata/. The clock starts ten seconds into an hour.
+//
+//	rules              starts a server on the YAML that follows
+//	call [hits=N] [domain=D]
+//	                   one descriptor a line: a=1,b=2 [hits=N] [refund] [limit=N/UNIT]
+//	add n=N            tops up the key that follows
+//	wait for=D         moves the clock
+//	break with=CODE    fails every command on the key that follows
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var f *fixture
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			var word string
+			var n int
+			switch d.Cmd {
+			case "rules":
+				f = start(t, d.Input, Config{})
+			case "call":
+				request := makeRequest("shop", strings.Split(d.Input, "\n")...)
+				d.MaybeScanArgs(t, "domain", &request.Domain)
+				d.MaybeScanArgs(t, "hits", &n)
+				request.HitsAddend = uint32(n)
+				return describe(f.server.ShouldRateLimit(t.Context(), request))
+			case "add":
+				d.ScanArgs(t, "n", &n)
+				f.backend.Do(quota.Op{Kind: quota.KindAdd, Key: []byte(d.Input), N: int64(n)}.Append(nil))
+			case "wait":
+				var length time.Duration
+				d.ScanArgs(t, "for", &length)
+				f.clock.Add(int64(length))
+			case "break":
+				d.ScanArgs(t, "with", &word)
+				f.backend.broken[d.Input] = map[string]quota.Code{"TRYAGAIN": quota.CodeTryAgain, "OOM": quota.CodeOOM}[word]
+			default:
+				t.Fatalf("unknown command %q", d.Cmd)
+			}
+			return ""
+		})
+	})
+}
+
+func makeRequest(domain string, descriptors ...string) *rls.RateLimitRequest {
+	request := &rls.RateLimitRequest{Domain: domain}
+	for _, line := range descriptors {
+		if words := strings.Fields(line); len(words) > 0 {
+			request.Descriptors = append(request.Descriptors, makeDescriptor(words[0], words[1:]))
+		}
+	}
+	return request
+}
+
+func makeDescriptor(entries string, options []string) *common.RateLimitDescriptor {
+	d := &common.RateLimitDescriptor{}
+	for entry := range strings.SplitSeq(entries, ",") {
+		key, value, _ := strings.Cut(entry, "=")
+		d.Entries = append(d.Entries, &common.RateLimitDescriptor_Entry{Key: key, Value: value})
+	}
+	for _, option := range options {
+		name, value, _ := strings.Cut(option, "=")
+		digits, unit, _ := strings.Cut(value, "/")
+		n, _ := strconv.ParseUint(digits, 10, 64)
+		switch name {
+		case "hits":
+			d.HitsAddend = wrapperspb.UInt64(n)
+		case "refund":
+			d.IsNegativeHits = true
+		case "limit":
+			d.Limit = &common.RateLimitDescriptor_RateLimitOverride{
+				RequestsPerUnit: uint32(n),
+				Unit:            typev3.RateLimitUnit(typev3.RateLimitUnit_value[unit]),
+			}
+		}
+	}
+	return d
+}
+
+func describe(response *rls.RateLimitResponse, err error) string {
+	if err != nil {
+		return "error " + status.Code(err).String()
+	}
+	text := response.OverallCode.String()
+	for _, s := range response.Statuses {
+		text += fmt.Sprintf("\n  %v left=%d", s.Code, s.LimitRemaining)
+		if limit := s.CurrentLimit; limit != nil {
+			text += fmt.Sprintf(" of %d/%v reset=%v", limit.RequestsPerUnit, limit.Unit, s.DurationUntilReset.AsDuration())
+		}
+	}
+	for _, header := range response.ResponseHeadersToAdd {
+		text += fmt.Sprintf("\n%s: %s", header.Key, header.Value)
+	}
+	if response.DynamicMetadata != nil {
+		metadata, _ := json.Marshal(response.DynamicMetadata.AsMap())
+		text += "\n" + string(metadata)
+	}
+	return text
+}
