@@ -12,14 +12,10 @@
 // always go, and nothing deadlocks. Each step costs a constant for each key,
 // however deep the pipeline.
 //
-// The package does no I/O, and its results do not depend on map order.
+// The package does no I/O, and the same calls always give the same results.
 package order
 
-import (
-	"github.com/zeebo/xxh3"
-
-	"github.com/tallyhouse/tallyhouse/internal/quota"
-)
+import "github.com/tallyhouse/tallyhouse/internal/quota"
 
 // Gate orders one connection's commands. The zero value is ready to use. It is
 // not safe for concurrent use.
@@ -28,24 +24,23 @@ type Gate struct {
 	// it has been sent, instead of when it is answered. Set it before any use.
 	OrdersWrites bool
 
-	// locks holds the keys in use, by hash. A collision only orders too much.
-	locks map[uint64]*lock
+	locks lockTable
 	// The tickets that hold all their keys and await Release, oldest first.
 	firstReady, lastReady *Ticket
 
-	spareLocks   []*lock
-	spareTickets []*Ticket
-	touches      []quota.Touch
-	bytes        int
+	spare   *Ticket // a list of those that are done
+	touches []quota.Touch
+	bytes   int // of all tickets
 }
 
 // Ticket stands for a command from Admit until Done.
 type Ticket struct {
-	tag       uint64
-	mode      quota.Mode
-	claims    []claim // one for each distinct key
-	missing   int     // claims that are still queued
-	nextReady *Ticket
+	tag     uint64
+	mode    quota.Mode
+	missing int32    // claims that are still queued
+	next    *Ticket  // in the list of the ready, or of the spare
+	claims  []claim  // one for each distinct key
+	only    [1]claim // the space for claims, unless there are more keys
 }
 
 type claim struct {
@@ -54,35 +49,26 @@ type claim struct {
 	next   *claim // behind this one in the lock's queue
 }
 
-// lock is the state of one key. It has a holder as long as it exists.
-type lock struct {
-	hash        uint64
-	mode        quota.Mode // of the holders
-	holders     int
-	first, last *claim
-	// newest is the ticket that is being admitted, to spot a key named twice.
-	newest *Ticket
-}
-
 // Admit takes the connection's next command. If send is true the caller sends
 // it now; otherwise it keeps it until Release returns its tag. Either way it
 // passes the ticket, which may be nil, to Done when the answer is final.
 func (g *Gate) Admit(tag uint64, cmd quota.Command) (ticket *Ticket, send bool) {
-	if g.OrdersWrites && len(g.locks) == 0 && cmd.Mode() == quota.ModeWrite {
+	if g.OrdersWrites && g.locks.count == 0 && cmd.Mode() == quota.ModeWrite {
 		return nil, true
 	}
 	g.touches = cmd.Touches(g.touches[:0])
 	if len(g.touches) == 0 {
 		return nil, true
 	}
-	t := g.newTicket(tag, g.touches)
-	for _, touch := range g.touches {
-		g.claim(t, xxh3.Hash(touch.Key))
+	t := g.newTicket(len(g.touches))
+	t.tag, t.mode = tag, g.touches[0].Mode
+	for i := range g.touches {
+		t.claim(g.locks.get(g.touches[i].Key))
+		g.touches[i].Key = nil // it points into the caller's buffer
 	}
-	for _, c := range t.claims {
-		c.lock.newest = nil
+	for i := range t.claims {
+		t.claims[i].lock.claimed = false
 	}
-	clear(g.touches) // they point into the caller's buffer
 	if t.missing > 0 {
 		return t, false
 	}
@@ -90,14 +76,27 @@ func (g *Gate) Admit(tag uint64, cmd quota.Command) (ticket *Ticket, send bool) 
 	return t, true
 }
 
-func (g *Gate) claim(t *Ticket, hash uint64) {
-	l := g.locks[hash]
-	if l == nil {
-		l = g.newLock(hash)
-	} else if l.newest == t {
+// newTicket makes room for every claim now, because queues will point at them.
+func (g *Gate) newTicket(keys int) *Ticket {
+	t := g.spare
+	if t == nil {
+		t = new(Ticket)
+		t.claims = t.only[:0]
+		g.bytes += ticketBytes
+	}
+	g.spare, t.next = t.next, nil
+	if keys > cap(t.claims) {
+		g.bytes += (keys - cap(t.claims)) * claimBytes
+		t.claims = make([]claim, 0, keys)
+	}
+	return t
+}
+
+func (t *Ticket) claim(l *lock) {
+	if l.claimed {
 		return
 	}
-	l.newest = t
+	l.claimed = true
 	t.claims = append(t.claims, claim{lock: l, ticket: t})
 	if l.first == nil && l.admits(t.mode) {
 		l.mode = t.mode
@@ -114,8 +113,6 @@ func (g *Gate) claim(t *Ticket, hash uint64) {
 	t.missing++
 }
 
-func (l *lock) admits(mode quota.Mode) bool { return l.holders == 0 || !l.mode.Conflicts(mode) }
-
 // Release returns the tag of a held command that may go now. Call it after
 // Done until ok is false, and send the commands in the order returned.
 func (g *Gate) Release() (tag uint64, ok bool) {
@@ -123,7 +120,7 @@ func (g *Gate) Release() (tag uint64, ok bool) {
 	if t == nil {
 		return 0, false
 	}
-	g.firstReady, t.nextReady = t.nextReady, nil
+	g.firstReady = t.next
 	g.sent(t)
 	return t.tag, true
 }
@@ -146,19 +143,18 @@ func (g *Gate) Done(t *Ticket) {
 		panic("order: Done of a command that is still held")
 	}
 	g.unlock(t)
-	g.spareTickets = append(g.spareTickets, t)
+	g.spare, t.next = t, g.spare
 }
 
 func (g *Gate) unlock(t *Ticket) {
-	for _, c := range t.claims {
-		l := c.lock
+	for i := range t.claims {
+		l := t.claims[i].lock
 		l.holders--
 		for l.first != nil && l.admits(l.first.ticket.mode) {
 			g.grantFirst(l)
 		}
 		if l.holders == 0 {
-			delete(g.locks, l.hash)
-			g.spareLocks = append(g.spareLocks, l)
+			g.locks.remove(l)
 		}
 	}
 	t.claims = t.claims[:0]
@@ -175,7 +171,13 @@ func (g *Gate) grantFirst(l *lock) {
 	if g.firstReady == nil {
 		g.firstReady = t
 	} else {
-		g.lastReady.nextReady = t
+		g.lastReady.next = t
 	}
 	g.lastReady = t
 }
+
+const ticketBytes, claimBytes, lockBytes = 80, 24, 48
+
+// Bytes is the gate's memory. Tickets and locks are reused, so it is that of
+// the deepest pipeline so far; replace an idle gate to free it.
+func (g *Gate) Bytes() int { return g.bytes + g.locks.made*lockBytes + len(g.locks.buckets)*8 }

@@ -16,7 +16,7 @@ func op(kind quota.Kind, key string) quota.Command {
 }
 
 func drawCommand(t *rapid.T) quota.Command {
-	key := rapid.SampledFrom([]string{"a", "b", "c", "d"})
+	key := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f"})
 	kinds := []quota.Kind{quota.KindGet, quota.KindAdd, quota.KindDebit, quota.KindMGet, quota.KindAll, quota.KindOnce}
 	kind := rapid.SampledFrom(kinds).Draw(t, "kind")
 	switch kind {
@@ -90,8 +90,8 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
-				if len(live) == 0 && len(g.locks) > 0 {
-					t.Fatalf("%d locks outlive their commands", len(g.locks))
+				if len(live) == 0 && g.locks.count > 0 {
+					t.Fatalf("%d locks outlive their commands", g.locks.count)
 				}
 			},
 		})

@@ -143,6 +143,24 @@ func (r Reply) Next() (v Value, rest Reply, ok bool) {
 	return v, in.rest(), true
 }
 
+// CutInt is Next for a value that should be an integer, and much cheaper.
+func (r Reply) CutInt() (n int64, rest Reply, ok bool) {
+	if len(r) == 0 || Type(r[0]) != TypeInt {
+		return 0, r, false
+	}
+	n, size := binary.Varint(r[1:])
+	return n, r[1+max(size, 0):], size > 0
+}
+
+// CutArray is Next for the head of an array.
+func (r Reply) CutArray() (elements int, rest Reply, ok bool) {
+	if len(r) == 0 || Type(r[0]) != TypeArray {
+		return 0, r, false
+	}
+	n, size := binary.Uvarint(r[1:])
+	return int(n), r[1+max(size, 0):], size > 0 && n < uint64(len(r))
+}
+
 // Split splits off the first value together with its elements, if it has any.
 func (r Reply) Split() (first, rest Reply, ok bool) {
 	rest = r

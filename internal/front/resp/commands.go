@@ -8,7 +8,7 @@ import (
 
 // command is one row of the table that dispatch and COMMAND both read.
 type command struct {
-	name string
+	name, upperName string
 	// arity counts the name too. Minus n means at least n, as in Redis.
 	arity   int
 	flags   commandFlags
@@ -40,7 +40,8 @@ func local(name string, arity int, flags commandFlags, answer func(*conn, [][]by
 
 var (
 	commands []*command
-	byName   = map[string]*command{} // in upper case
+	// byLength leaves a few names to compare, which is quicker than hashing one.
+	byLength [len("cl.throttle") + 1][]*command
 )
 
 // The table is filled in init because TH.ONCE and COMMAND, which are in it, read it.
@@ -101,19 +102,20 @@ func init() {
 		local("th.native", 1, 0, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
 	}
 	for _, cmd := range commands {
-		byName[strings.ToUpper(cmd.name)] = cmd
+		cmd.upperName = strings.ToUpper(cmd.name)
+		byLength[len(cmd.name)] = append(byLength[len(cmd.name)], cmd)
 	}
 }
 
 func lookup(name []byte) *command {
-	var folded [16]byte
-	if len(name) > len(folded) {
-		return nil
+	if len(name) < len(byLength) {
+		for _, cmd := range byLength[len(name)] {
+			if is(name, cmd.upperName) {
+				return cmd
+			}
+		}
 	}
-	for i, c := range name {
-		folded[i] = upper(c)
-	}
-	return byName[string(folded[:len(name)])]
+	return nil
 }
 
 func (cmd *command) accepts(args int) bool {

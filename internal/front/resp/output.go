@@ -92,14 +92,20 @@ func (o *output) prose(s string) {
 func appendReply(dst []byte, reply quota.Reply, resp3 bool) []byte {
 	o := output{buf: dst, resp3: resp3}
 	for due := int64(1); due > 0; due-- {
+		// Nearly all values are of these two types.
+		if n, rest, ok := reply.CutInt(); ok {
+			o.integer(n)
+			reply = rest
+			continue
+		}
+		if n, rest, ok := reply.CutArray(); ok {
+			o.array(n)
+			reply, due = rest, due+int64(n)
+			continue
+		}
 		value, rest, _ := reply.Next()
 		reply = rest
 		switch value.Type {
-		case quota.TypeInt:
-			o.integer(value.Int)
-		case quota.TypeArray:
-			o.array(int(value.Int))
-			due += value.Int
 		case quota.TypeStatus:
 			o.status(string(value.Bytes))
 		case quota.TypeBulk:
