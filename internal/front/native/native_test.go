@@ -1,0 +1,259 @@
+package native
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+var (
+	clock    = time.Date(2031, 5, 1, 0, 0, 0, 0, time.UTC)
+	everyone = (*auth.Users)(nil).Anonymous()
+)
+
+// mirror is a backend that answers a command with itself and its patience. It
+// panics on an invalid one, as a real backend might.
+type mirror struct{ deliver func(call.Pack) }
+
+func (mirror) Open(deliver func(call.Pack)) call.Port { return mirror{deliver} }
+func (mirror) OrdersWrites() bool                     { return false }
+func (mirror) Close()                                 {}
+func (mirror) Now() time.Time                         { return clock }
+func (mirror) Keys(context.Context) (int64, error)    { return 0, errors.New("cannot count") }
+
+func (mirror) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
+	return cursor + uint64(count), [][]byte{[]byte("a:1"), []byte("b:1")}, nil
+}
+
+func (m mirror) Submit(commands call.Pack, patience time.Duration) {
+	var replies call.Pack
+	for tag, command, rest, ok := commands.Next(); ok; tag, command, rest, ok = rest.Next() {
+		if err := quota.Command(command).Validate(); err != nil {
+			panic(err)
+		}
+		replies = replies.Append(tag, mirrored(command, patience))
+	}
+	m.deliver(replies)
+}
+
+func mirrored(command []byte, patience time.Duration) quota.Reply {
+	return quota.AppendBulk(nil, fmt.Appendf(nil, "%s%v", command, patience))
+}
+
+var server = &Server{Backend: mirror{}, Browser: mirror{}, Ready: func() bool { return true }}
+
+// serve returns the client's end of a connection that is past TH.NATIVE, and
+// what Serve returns.
+func serve(t *testing.T, user *auth.User) (net.Conn, <-chan error) {
+	near, far := net.Pipe()
+	t.Cleanup(func() { near.Close() })
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(far, nil, user) }()
+	return near, served
+}
+
+// afterRESP plays the RESP front end, which says OK to TH.NATIVE.
+type afterRESP struct {
+	net.Conn
+	ok io.Reader
+}
+
+func (c afterRESP) Read(b []byte) (int, error) { return io.MultiReader(c.ok, c.Conn).Read(b) }
+
+func (c afterRESP) Write(b []byte) (int, error) {
+	if bytes.HasSuffix(b, []byte("TH.NATIVE\r\n")) {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+type listener struct {
+	*Client
+	replies chan call.Pack
+	pulses  chan Pulse
+	ended   chan error
+}
+
+func connect(t *testing.T, user *auth.User) listener {
+	conn, _ := serve(t, user)
+	client, pulse, err := Open(t.Context(), afterRESP{conn, strings.NewReader("+OK\r\n")}, "", "")
+	if err != nil || !pulse.Ready || !pulse.Clock.Equal(clock) {
+		t.Fatalf("handshake: %+v, %v", pulse, err)
+	}
+	l := listener{client, make(chan call.Pack, 1000), make(chan Pulse, 10), make(chan error, 1)}
+	go func() {
+		l.ended <- client.Listen(time.Minute,
+			func(replies call.Pack) { l.replies <- bytes.Clone(replies) },
+			func(pulse Pulse) { l.pulses <- pulse })
+	}()
+	return l
+}
+
+// exchange returns the replies in the order of their commands.
+func (l listener) exchange(patience time.Duration, commands ...quota.Command) []quota.Reply {
+	var pack call.Pack
+	for i, command := range commands {
+		pack = pack.Append(uint64(i), command)
+	}
+	l.Send(pack, patience)
+	replies := make([]quota.Reply, len(commands))
+	for due := len(commands); due > 0; {
+		for tag, reply, rest, ok := (<-l.replies).Next(); ok; tag, reply, rest, ok = rest.Next() {
+			replies[tag] = reply
+			due--
+		}
+	}
+	return replies
+}
+
+func get(key string) quota.Command {
+	return quota.Op{Kind: quota.KindGet, Key: []byte(key)}.Append(nil)
+}
+
+func TestPackLargerThanAFrameCrossesWhole(t *testing.T) {
+	var commands []quota.Command
+	for i := range maxPayloadBytes/500 + 1 {
+		commands = append(commands, get(fmt.Sprintf("%0500d", i)))
+	}
+	for i, reply := range connect(t, everyone).exchange(7*time.Millisecond, commands...) {
+		if !bytes.Equal(reply, mirrored(commands[i], 7*time.Millisecond)) {
+			t.Fatalf("command %d got %v", i, reply)
+		}
+	}
+}
+
+func TestPingIsAnswered(t *testing.T) {
+	l := connect(t, everyone)
+	l.Ping()
+	if pulse := <-l.pulses; !pulse.Ready || !pulse.Clock.Equal(clock) {
+		t.Errorf("got %+v", pulse)
+	}
+}
+
+func TestEveryCommandAndKeyIsVetted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users")
+	write := func(secret string) {
+		text := fmt.Sprintf("users: [{name: ann, role: read, prefixes: ['a:'], secret_sha256: ['%x']}]", sha256.Sum256([]byte(secret)))
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write("first-secret-of-ann")
+	users, err := auth.LoadUsers(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ann, _ := users.Authenticate("ann", "first-secret-of-ann")
+	l := connect(t, ann)
+
+	del := quota.Op{Kind: quota.KindDel, Key: []byte("a:1")}.Append(nil)
+	replies := l.exchange(0, get("a:1"), get("b:1"), get(""), nil, del, quota.AppendNumbered(nil, del, quota.SessionID{}, 1, 0))
+	for i, want := range []quota.Code{0, quota.CodeNoPerm, quota.CodeErr, quota.CodeErr, quota.CodeNoPerm, quota.CodeNoPerm} {
+		if replies[i].Code() != want {
+			t.Errorf("command %d got %v; want code %d", i, replies[i], want)
+		}
+	}
+	if next, keys, err := l.Scan(t.Context(), 5, 1e9); next != 5+maxScanCount || fmt.Sprintf("%s", keys) != "[a:1]" {
+		t.Errorf("scan: %d, %s, %v", next, keys, err)
+	}
+
+	write("second-secret-of-ann")
+	if err := users.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	l.Ping()
+	if err := <-l.ended; !strings.Contains(err.Error(), errRevoked.Error()) {
+		t.Errorf("after its secret was withdrawn, the connection ended with %v", err)
+	}
+}
+
+func TestBrowsingReportsFailures(t *testing.T) {
+	l := connect(t, everyone)
+	if _, err := l.Keys(t.Context()); err == nil || err.Error() != "cannot count" {
+		t.Errorf("got %v", err)
+	}
+	l.Close()
+	if _, _, err := l.Scan(t.Context(), 0, 1); err == nil {
+		t.Error("a scan on a closed connection succeeded")
+	}
+}
+
+func TestBrokenRulesGetAGoodbye(t *testing.T) {
+	hello := appendFrame(nil, kindHello, nil, Version)[: headerBytes+1 : headerBytes+1]
+	for name, input := range map[string][]byte{
+		"no hello":     appendFrame(nil, kindPing, nil),
+		"old version":  appendFrame(nil, kindHello, nil, 0),
+		"unknown kind": appendFrame(hello, 99, nil),
+		"torn pack":    appendFrame(hello, kindCommands, []byte{1, 9, 1}, 0),
+		"huge frame":   append(hello, 0xff, 0xff, 0xff, 0xff, byte(kindCommands)),
+	} {
+		conn, served := serve(t, everyone)
+		conn.Write(input)
+		var last kind
+		for frames := newFrameReader(conn); ; {
+			k, _, err := frames.next()
+			if err != nil {
+				break
+			}
+			last = k
+		}
+		if err := <-served; last != kindGoodbye || err == nil {
+			t.Errorf("%s: the last frame was of kind %d, and Serve returned %v", name, last, err)
+		}
+	}
+}
+
+func TestNewerClientIsOfferedOurVersion(t *testing.T) {
+	conn, _ := serve(t, everyone)
+	conn.Write(appendFrame(nil, kindHello, []byte("more to come"), Version+1))
+	if k, payload, err := newFrameReader(conn).next(); err != nil || k != kindHello || payload[0] != Version {
+		t.Errorf("got frame %d, %x, %v", k, payload, err)
+	}
+}
+
+func TestClientThatNeverReadsIsDropped(t *testing.T) {
+	conn, served := serve(t, everyone)
+	conn.Write(appendFrame(nil, kindHello, nil, Version))
+	var pack call.Pack
+	for range 100 {
+		pack = pack.Append(0, get(strings.Repeat("k", 500)))
+	}
+	frame := appendFrame(nil, kindCommands, pack, 0)
+	for sent := 0; ; sent += len(frame) {
+		if _, err := conn.Write(frame); err != nil {
+			break
+		}
+		if sent > 3*maxOutboxBytes {
+			t.Fatalf("the server took %d bytes, and holds their replies", sent)
+		}
+	}
+	if err := <-served; !errors.Is(err, errSlowPeer) {
+		t.Errorf("Serve returned %v", err)
+	}
+}
+
+func TestRefusedHandshakeCarriesTheServersWords(t *testing.T) {
+	near, far := net.Pipe()
+	go func() {
+		bufio.NewReader(far).ReadByte()
+		io.WriteString(far, "-WRONGPASS no\r\n")
+	}()
+	_, _, err := Open(t.Context(), near, "ann", "guess")
+	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Text != "WRONGPASS no" {
+		t.Errorf("got %v", err)
+	}
+}
