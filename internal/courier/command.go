@@ -45,7 +45,7 @@ type attempts struct {
 	doubtful bool
 	refusal  []byte // the latest reply that refused a copy
 
-	retryAt, giveUpAt time.Duration
+	sentAt, retryAt, giveUpAt time.Duration
 }
 
 func (cmd *command) mayRun() bool { return !cmd.read && (cmd.open > 0 || cmd.doubtful) }

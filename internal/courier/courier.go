@@ -54,9 +54,8 @@ type Config struct {
 	Pace time.Duration
 	// MaxBytes bounds the memory of unanswered commands. The default is 32 MiB.
 	MaxBytes int
-	// SessionLife is how long new commands are numbered in one client session.
-	// The default is well inside the state machine's horizon; tests of expired
-	// sessions set it beyond.
+	// SessionLife is how long an idle client session is still used. The default
+	// is half the state machine's horizon; tests of expired sessions set it beyond.
 	SessionLife time.Duration
 }
 

@@ -29,7 +29,8 @@ func (r *roundTrip) observe(sample time.Duration) {
 // commands are sent to another.
 func (c *Courier) hedgeDelay() time.Duration {
 	usual := max(2*c.trip.mean, c.trip.mean+4*c.trip.deviation)
-	return max(c.config.MinHedgeDelay, min(usual, longestHedgeDelay))
+	// The cap gives way if it would make every replica late every time.
+	return max(c.config.MinHedgeDelay, min(usual, longestHedgeDelay), c.trip.mean*3/2)
 }
 
 // hedge judges replicas, not commands: one that is overdue loses all that it
@@ -47,8 +48,8 @@ func (c *Courier) hedge(now time.Duration) {
 	for i := range c.links {
 		l := &c.links[i]
 		c.hedgeLate(now, l, delay)
-		if l.silent && !l.evacuated && now-l.struckAt >= silentDelays*delay {
-			c.evacuate(now, l)
+		if l.silent && !l.evacuated {
+			c.evacuate(now, l, delay)
 		}
 		l.trim()
 	}
@@ -58,7 +59,7 @@ func (c *Courier) strike(now time.Duration, l *link) {
 	c.stats.Strikes++
 	l.judged = l.copies.end
 	if !l.silent {
-		l.silent, l.struckAt = true, now
+		l.silent, l.struckAt, l.evacuateAt = true, now, never
 		l.pingAt, l.pingGap = now, firstPing
 	}
 	l.evacuated = false
@@ -96,7 +97,7 @@ func (c *Courier) stalling(now, delay time.Duration) (links uint64) {
 // evacuate treats a replica as lost, and moves even its overtaken copies. It
 // is outside the budget, and cannot feed a storm: it needs a replica that
 // ignores pings while another answers, and happens once for each silence.
-func (c *Courier) evacuate(now time.Duration, l *link) {
+func (c *Courier) evacuate(now time.Duration, l *link, delay time.Duration) {
 	var unheard uint64
 	for i := range c.links {
 		if c.links[i].heardAt <= l.struckAt {
@@ -105,6 +106,11 @@ func (c *Courier) evacuate(now time.Duration, l *link) {
 	}
 	target := c.pick(now, unheard, Slow)
 	if target == nil {
+		return
+	}
+	// The wait starts only now. After a stall of the whole cluster one replica
+	// is the first to be heard, and must not be given the backlog of all five.
+	if l.evacuateAt = min(l.evacuateAt, now+silentDelays*delay); now < l.evacuateAt {
 		return
 	}
 	l.evacuated = true

@@ -10,7 +10,7 @@ const (
 	// full speed. Under overload it is tight, since all that waits inside the
 	// cluster delays commands that can no longer be shed.
 	looseFloor, looseQueueing = 4096, 100 * time.Millisecond
-	tightFloor, tightQueueing = 128, 6 * time.Millisecond
+	tightFloor, tightQueueing = 32, 6 * time.Millisecond
 
 	ratePeriod  = 50 * time.Millisecond
 	ratePeriods = 20
@@ -35,6 +35,7 @@ type limit struct {
 	calm      time.Duration // the round trip without overload
 	tripSum   time.Duration
 	tripCount int
+	atFloor   bool // when calm was last updated
 }
 
 func (l *limit) allowed(overloaded bool) int {
@@ -65,11 +66,13 @@ func (l *limit) tick(now time.Duration, overloaded bool) {
 }
 
 func (l *limit) updateCalm(mean time.Duration, overloaded bool) {
+	wasAtFloor := l.atFloor
+	l.atFloor = overloaded && l.inFlight <= tightFloor && l.allowed(true) == tightFloor
 	switch {
 	case !overloaded:
 		// It rises slowly, so that the onset of overload is not taken for calm.
 		l.calm = min(mean, l.calm+l.calm/4+time.Millisecond)
-	case l.allowed(true) == tightFloor:
+	case wasAtFloor && l.atFloor:
 		// The cluster is this slow with next to nothing of ours in it, so
 		// holding back cannot help: the old figure no longer applies.
 		l.calm = mean

@@ -53,13 +53,13 @@ type link struct {
 	// Copies before hedged have been considered for a hedge.
 	hedged uint64
 
-	heardAt, answeredAt time.Duration
-	strikes             int // since the last timely answer
-	struckAt            time.Duration
-	struckBefore        uint64 // answers to earlier copies are not timely
-	silent, evacuated   bool   // since struckAt
-	restUntil           time.Duration
-	restingAs           Health
+	heardAt, answeredAt  time.Duration
+	strikes              int // since the last timely answer
+	struckAt, evacuateAt time.Duration
+	struckBefore         uint64 // answers to earlier copies are not timely
+	silent, evacuated    bool   // since struckAt
+	restUntil            time.Duration
+	restingAs            Health
 
 	pingAt, pingGap time.Duration
 

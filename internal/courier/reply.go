@@ -46,6 +46,9 @@ func isOutcome(code quota.Code) bool {
 func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota.Code, reply []byte) {
 	if isOutcome(code) {
 		c.limit.answered++
+		if cmd.session != nil {
+			cmd.session.activeAt = c.Clock(cmd.sentAt)
+		}
 		c.finish(cmd, reply)
 		return
 	}

@@ -45,7 +45,7 @@ func (c *Courier) fill(now time.Duration, l *link, allowed int) {
 			return
 		}
 		c.number(now, cmd)
-		cmd.giveUpAt, cmd.inFlight = now+c.config.Deadline, true
+		cmd.sentAt, cmd.giveUpAt, cmd.inFlight = now, now+c.config.Deadline, true
 		c.limit.inFlight++
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)

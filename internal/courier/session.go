@@ -7,17 +7,20 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// A number is sent for the last time at most defaultSessionLife plus
-// longestDeadline after its session's birth, which must be inside the horizon.
+// Replicas end a session that has been idle for their horizon. A command is
+// last sent at most defaultSessionLife plus longestDeadline after its session
+// was known to be active, which leaves minutes for clocks to disagree.
 const (
-	defaultSessionLife = 30 * time.Second
+	defaultSessionLife = quota.DefaultSessionHorizon / 2
 	longestDeadline    = 20 * time.Second
 )
 
 // session numbers writes, and knows which numbers are finished with.
 type session struct {
-	id   quota.SessionID
-	born time.Time
+	id quota.SessionID
+	// activeAt is the cluster's time at its birth, or when the last command to
+	// get an outcome was first sent.
+	activeAt time.Time
 	// finished has an entry for each number from the lowest unanswered one on.
 	// Number n is at position n-1, so finished.first is what is acknowledged.
 	finished ring[bool]
@@ -55,19 +58,19 @@ func (c *Courier) sessionWithRoom(now time.Duration) *session {
 	// The birth is in the cluster's time: a gateway's own clock could make a
 	// session that is already past the horizon, or that never reaches it.
 	born := c.Clock(now)
-	s := &session{id: quota.NewSessionID(quota.Time(born.UnixNano()), c.random.Uint64()), born: born}
+	s := &session{id: quota.NewSessionID(quota.Time(born.UnixNano()), c.random.Uint64()), activeAt: born}
 	c.sessions = append(c.sessions, s)
 	c.stats.Sessions++
 	return s
 }
 
-// tendSessions stops using sessions that are old, long before the replicas
+// tendSessions stops using sessions that have been idle, long before the replicas
 // would refuse them, and lets the others take turns, so that each has commands
 // to carry its acknowledgements.
 func (c *Courier) tendSessions(now time.Duration) {
 	clock := c.Clock(now)
 	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool {
-		return clock.Sub(s.born).Abs() >= c.config.SessionLife
+		return clock.Sub(s.activeAt).Abs() >= c.config.SessionLife
 	})
 	if len(c.sessions) > 1 {
 		first := c.sessions[0]

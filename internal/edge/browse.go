@@ -29,8 +29,8 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 	return client.Keys(ctx)
 }
 
-// browsed picks the first replica that answers, so that the pages of a scan
-// come from the same one unless it fails.
+// browsed picks the first replica that answers. A cursor is good on any of
+// them, so a scan survives a failover.
 func (e *Edge) browsed() (*native.Client, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

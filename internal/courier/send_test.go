@@ -1,0 +1,90 @@
+package courier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+func TestHeavyPortDoesNotDelayALightOne(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1, MaxBytes: 4 << 20})
+	var heavy Port
+	var flood call.Pack
+	for tag := range uint64(50_000) {
+		flood = flood.Append(1000+tag, get("heavy"))
+	}
+	s.Submit(0, &heavy, flood, 0)
+	light := s.submit(get("light"))
+	s.wantNoAnswer(light)
+	if op, _ := s.wire[1].command.Op(); string(op.Key) != "light" {
+		t.Errorf("the second command sent is %v", s.wire[1].command)
+	}
+	if s.heldBytes > 4<<20 || len(s.answers) == 0 {
+		t.Errorf("%d bytes are held, and %d commands were refused", s.heldBytes, len(s.answers))
+	}
+}
+
+func TestCommandsThatNobodyWaitsForAreNotSent(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.LinkDown(0, 0)
+	var leaver Port
+	s.Submit(0, &leaver, call.Pack(nil).Append(100, add("abandoned")), 0)
+	s.Submit(0, &s.port, call.Pack(nil).Append(101, add("impatient")), 2*ms)
+	s.Close(&leaver)
+	s.now = 3 * ms
+	s.LinkUp(s.now, 0, Pulse{Clock: epoch, Ready: true})
+	s.wait(time.Second)
+	s.wantNoAnswer(100)
+	s.wantAnswer(101, quota.CodeTryAgain)
+	if len(s.wire) > 0 || !s.Idle() {
+		t.Errorf("sent %v", s.wire)
+	}
+}
+
+// echo submits a pack, and answers whatever that sends.
+func echo(c *Courier, now time.Duration, port *Port, commands call.Pack, replies *call.Pack) {
+	c.Submit(now, port, commands, 0)
+	send := c.Flush(now).Sends[0]
+	*replies = (*replies)[:0]
+	for tag, _, rest, more := send.Commands.Next(); more; tag, _, rest, more = rest.Next() {
+		*replies = replies.Append(tag, ok)
+	}
+	c.Receive(now, send.Replica, *replies)
+}
+
+func steadyCourier() (round func()) {
+	c := New(Config{Replicas: 5})
+	for i := range 5 {
+		c.LinkUp(0, i, Pulse{Clock: epoch, Ready: true})
+	}
+	var port Port
+	var commands, replies call.Pack
+	for tag := range uint64(64) {
+		commands = commands.Append(tag, add("tenant:12345:requests"))
+	}
+	var now time.Duration
+	return func() {
+		now += ms / 4
+		echo(c, now, &port, commands, &replies)
+	}
+}
+
+func TestNoAllocationForACommand(t *testing.T) {
+	round := steadyCourier()
+	for range 100 {
+		round()
+	}
+	if n := testing.AllocsPerRun(1000, round); n != 0 {
+		t.Errorf("%v allocations for a pack", n)
+	}
+}
+
+func BenchmarkPackOf64(b *testing.B) {
+	round := steadyCourier()
+	b.ReportAllocs()
+	for b.Loop() {
+		round()
+	}
+}
