@@ -1,0 +1,309 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// patient keeps a busy test machine from causing failures.
+var patient = courier.Config{Patience: 20 * time.Second, Deadline: 20 * time.Second}
+
+type browsingBackend interface {
+	call.Backend
+	call.Browser
+}
+
+// serve puts a backend behind a RESP port, and returns its address.
+func serve(t testing.TB, backend browsingBackend, ready func() bool, config resp.Config) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Backend, config.Browser = backend, backend
+	config.Native = (&native.Server{Backend: backend, Browser: backend, Ready: ready}).Serve
+	server := resp.NewServer(config)
+	go server.Serve(listener)
+	t.Cleanup(func() {
+		ended, cancel := context.WithCancel(context.Background())
+		cancel()
+		server.Shutdown(ended)
+	})
+	return listener.Addr().String()
+}
+
+func always() bool { return true }
+
+// replicas are n doors to one state machine.
+func replicas(t testing.TB, n int) (addresses []string) {
+	store := calltest.New(calltest.Options{})
+	for range n {
+		addresses = append(addresses, serve(t, store, always, resp.Config{}))
+	}
+	return addresses
+}
+
+func start(t testing.TB, config Config) *Edge {
+	config.Tuning = patient
+	e, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(e.Close)
+	return e
+}
+
+// wires are connections that a test can cut, or make deaf: then commands still
+// run, and their replies are lost.
+type wires struct {
+	deaf  sync.Map // of addresses
+	conns sync.Map // the latest for each address
+}
+
+type wire struct {
+	net.Conn
+	deaf func() bool
+}
+
+func (w wire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	for err == nil && w.deaf() {
+		_, err = w.Conn.Read(b)
+		n = 0
+	}
+	return n, err
+}
+
+func (w *wires) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	w.conns.Store(address, conn)
+	return wire{conn, func() bool { _, deaf := w.deaf.Load(conn); return deaf }}, nil
+}
+
+func (w *wires) deafen(address string) {
+	if conn, ok := w.conns.Load(address); ok {
+		w.deaf.Store(conn, true)
+	}
+}
+
+func (w *wires) cut(address string) {
+	if conn, ok := w.conns.Load(address); ok {
+		conn.(net.Conn).Close()
+	}
+}
+
+// caller makes one call at a time on a port of its own.
+type caller struct {
+	port    call.Port
+	replies chan quota.Reply
+}
+
+func newCaller(e *Edge) caller {
+	c := caller{replies: make(chan quota.Reply, 1)}
+	c.port = e.Open(func(replies call.Pack) {
+		_, reply, _, _ := replies.Next()
+		c.replies <- slices.Clone(reply)
+	})
+	return c
+}
+
+func (c caller) send(key string) {
+	c.port.Submit(call.Pack(nil).Append(0, quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)), 0)
+}
+
+func (c caller) incr(key string) string {
+	c.send(key)
+	return (<-c.replies).String()
+}
+
+// countUnder has many callers count, each on its own key, while disturb runs.
+// A command that is lost or runs twice shows as a wrong total.
+func countUnder(t *testing.T, e *Edge, disturb func(progress func())) {
+	var callers sync.WaitGroup
+	var stop atomic.Bool
+	var answered atomic.Int64
+	for i := range 40 {
+		callers.Go(func() {
+			c := newCaller(e)
+			for n := 1; !stop.Load(); n++ {
+				if got := c.incr(fmt.Sprint("key", i)); got != fmt.Sprint(n) {
+					t.Errorf("caller %d: call %d was answered %s", i, n, got)
+					return
+				}
+				answered.Add(1)
+			}
+		})
+	}
+	disturb(func() {
+		goal := answered.Load() + 300
+		poll(t.Context(), func() bool { return answered.Load() >= goal || t.Failed() })
+	})
+	stop.Store(true)
+	callers.Wait()
+}
+
+func waitUntilUsable(t *testing.T, e *Edge) {
+	poll(t.Context(), func() bool {
+		return !slices.ContainsFunc(e.Stats().Replicas, func(r ReplicaStats) bool { return !r.Usable })
+	})
+}
+
+func TestCountsStayExactAsRepliesAreLost(t *testing.T) {
+	var w wires
+	addresses := replicas(t, 3)
+	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	countUnder(t, e, func(progress func()) {
+		for _, address := range addresses {
+			waitUntilUsable(t, e)
+			w.deafen(address)
+			progress()
+			w.cut(address)
+			progress()
+		}
+	})
+	if stats := e.Stats(); stats.Hedges+stats.Reroutes == 0 {
+		t.Errorf("nothing failed over: %+v", stats)
+	}
+}
+
+func TestCountsStayExactThroughTwoTiers(t *testing.T) {
+	var w wires
+	addresses := replicas(t, 3)
+	a, b := start(t, Config{Replicas: addresses}), start(t, Config{Replicas: addresses})
+	doors := []string{serve(t, a, a.Ready, resp.Config{}), serve(t, b, b.Ready, resp.Config{})}
+	outer := start(t, Config{Replicas: doors, Dial: w.dial})
+	countUnder(t, outer, func(progress func()) {
+		waitUntilUsable(t, outer)
+		w.deafen(doors[0])
+		progress()
+		w.cut(doors[0])
+		progress()
+		if err := b.Drain(t.Context()); err != nil {
+			t.Error(err)
+		}
+		progress()
+	})
+	if n := a.Stats().Sessions + b.Stats().Sessions; n != 0 {
+		t.Errorf("the inner edges began %d sessions of their own", n)
+	}
+}
+
+func TestDrainFinishesWhatItTookAndTakesNoMore(t *testing.T) {
+	var ready atomic.Bool
+	e := start(t, Config{Replicas: []string{serve(t, calltest.New(calltest.Options{}), ready.Load, resp.Config{})}})
+	early := newCaller(e)
+	early.send("k")
+	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if e.Drain(brief) == nil {
+		t.Error("drained with a command unanswered")
+	}
+	if got := newCaller(e).incr("k"); !strings.HasPrefix(got, "LOADING") {
+		t.Errorf("a late command got %s", got)
+	}
+	ready.Store(true)
+	if err := e.Drain(t.Context()); err != nil || e.Ready() {
+		t.Errorf("drain: %v; ready: %v", err, e.Ready())
+	}
+	if got := (<-early.replies).String(); got != "1" {
+		t.Errorf("the early command got %s", got)
+	}
+}
+
+func TestCloseAnswersWhatIsDue(t *testing.T) {
+	var w wires
+	addresses := replicas(t, 1)
+	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	waitUntilUsable(t, e)
+	w.deafen(addresses[0])
+	c := newCaller(e)
+	c.send("k")
+	poll(t.Context(), func() bool { return e.Stats().Packs > 0 })
+	e.Close()
+	if got := <-c.replies; got.Code() != quota.CodeUnknown {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestBrowsingReachesAReplica(t *testing.T) {
+	e := start(t, Config{Replicas: append([]string{"127.0.0.1:1"}, replicas(t, 1)...)})
+	newCaller(e).incr("only")
+	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+		t.Errorf("Keys: %d, %v", n, err)
+	}
+	if _, keys, err := e.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
+		t.Errorf("Scan: %s, %v", keys, err)
+	}
+	if dead := e.Stats().Replicas[0]; dead.Usable || dead.Health != "down" {
+		t.Errorf("got %+v", dead)
+	}
+}
+
+func TestTLSChecksTheReplica(t *testing.T) {
+	issue := func() *auth.Certs {
+		authority, err := auth.OpenAuthority(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		files, err := authority.Issue(auth.Subject{Name: "replica", Replica: true, Lifetime: time.Hour})
+		if err != nil {
+			t.Fatal(err)
+		}
+		certs, err := auth.LoadCerts(files)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return certs
+	}
+	ours, theirs := issue(), issue()
+	addresses := []string{serve(t, calltest.New(calltest.Options{}), always, resp.Config{TLS: ours.Server()})}
+	if got := newCaller(start(t, Config{Replicas: addresses, TLS: ours.Client()})).incr("k"); got != "1" {
+		t.Errorf("got %s", got)
+	}
+	stranger := start(t, Config{Replicas: addresses, TLS: theirs.Client()})
+	poll(t.Context(), func() bool { return stranger.Ready() || stranger.Stats().Replicas[0].Problem != "" })
+	if problem := stranger.Stats().Replicas[0].Problem; !strings.Contains(problem, "certificate") {
+		t.Errorf("with another authority, the problem is %q", problem)
+	}
+}
+
+// BenchmarkManyPorts has each of 15,000 ports keep one command in flight. The
+// replicas' doors and state machine run in the same process, and are included.
+func BenchmarkManyPorts(b *testing.B) {
+	e := start(b, Config{Replicas: replicas(b, 5)})
+	var left atomic.Int64
+	left.Store(int64(b.N))
+	var callers sync.WaitGroup
+	for i := range 15_000 {
+		callers.Go(func() {
+			answered := make(chan struct{}, 1)
+			port := e.Open(func(call.Pack) { answered <- struct{}{} })
+			pack := call.Pack(nil).Append(0, quota.Op{Kind: quota.KindAdd, Key: fmt.Append(nil, "key", i), N: 1}.Append(nil))
+			for left.Add(-1) >= 0 {
+				port.Submit(pack, 0)
+				<-answered
+			}
+		})
+	}
+	callers.Wait()
+	stats := e.Stats()
+	b.ReportMetric(float64(stats.Commands)/float64(stats.Packs), "commands/pack")
+	b.ReportMetric(float64(stats.Shed), "shed")
+}
