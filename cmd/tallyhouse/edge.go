@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/node"
 )
 
@@ -34,6 +35,8 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
+	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", courier.DefaultMinHedgeDelay, "the least `time` that a replica gets before its commands also go to another")
+	flags.DurationVar(&own.Tuning.Pace, "pace", courier.DefaultPace, "the mean `time` between packs of commands when busy")
 	shared.declare(flags, 65536)
 	cmd.MarkFlagsRequiredTogether("grpc", "rules")
 	cmd.MarkFlagRequired("replicas")

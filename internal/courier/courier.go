@@ -48,9 +48,9 @@ type Config struct {
 	// UNKNOWN. The default is 5 s, and the most 20 s.
 	Deadline time.Duration
 	// MinHedgeDelay is the least time a replica is given to answer before its
-	// commands go to another. The default is 4 ms.
+	// commands go to another.
 	MinHedgeDelay time.Duration
-	// Pace is the mean time between packs when busy. The default is 250 µs.
+	// Pace is the mean time between packs when busy.
 	Pace time.Duration
 	// MaxBytes bounds the memory of unanswered commands. The default is 32 MiB.
 	MaxBytes int
@@ -59,11 +59,17 @@ type Config struct {
 	SessionLife time.Duration
 }
 
+// The defaults of the two settings that an operator may want to change.
+const (
+	DefaultMinHedgeDelay = 4 * time.Millisecond
+	DefaultPace          = 250 * time.Microsecond
+)
+
 func (c Config) withDefaults() Config {
 	c.Patience = positiveOr(c.Patience, time.Second)
 	c.Deadline = min(positiveOr(c.Deadline, 5*time.Second), longestDeadline)
-	c.MinHedgeDelay = min(positiveOr(c.MinHedgeDelay, 4*time.Millisecond), longestDeadline)
-	c.Pace = positiveOr(c.Pace, 250*time.Microsecond)
+	c.MinHedgeDelay = min(positiveOr(c.MinHedgeDelay, DefaultMinHedgeDelay), longestDeadline)
+	c.Pace = positiveOr(c.Pace, DefaultPace)
 	c.MaxBytes = positiveOr(c.MaxBytes, 32<<20)
 	c.SessionLife = positiveOr(c.SessionLife, defaultSessionLife)
 	return c

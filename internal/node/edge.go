@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/edge"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
@@ -17,6 +18,7 @@ type EdgeConfig struct {
 	User, SecretFile string
 	// GRPC is an address for Envoy, and Rules a folder of its rules. Both or neither.
 	GRPC, Rules string
+	Tuning      courier.Config
 }
 
 // RunEdge serves until ctx ends.
@@ -30,7 +32,9 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	}
 	defer n.close()
 
-	e, err := edge.New(edge.Config{Replicas: own.Replicas, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Log: n.Log})
+	e, err := edge.New(edge.Config{
+		Replicas: own.Replicas, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
+	})
 	if err != nil {
 		return err
 	}
