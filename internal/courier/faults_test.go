@@ -11,6 +11,7 @@ import (
 const second = time.Second
 
 func TestIdleCourierSendsAtOnceAndBusyOneFillsPacks(t *testing.T) {
+	t.Parallel()
 	idle := newWorld(t, 1, Config{})
 	idle.offer(0, second, 500)
 	idle.run(2 * second)
@@ -32,6 +33,7 @@ func TestIdleCourierSendsAtOnceAndBusyOneFillsPacks(t *testing.T) {
 }
 
 func TestNobodyNoticesALostReplica(t *testing.T) {
+	t.Parallel()
 	const from, to = 300 * ms, 900 * ms
 	faults := map[string]func(*world){
 		"killed":     func(w *world) { w.kill(2, from, to) },
@@ -64,6 +66,7 @@ func TestNobodyNoticesALostReplica(t *testing.T) {
 }
 
 func TestElectionDelaysOnlyConflictsAndStartsNoStorm(t *testing.T) {
+	t.Parallel()
 	for _, hotShare := range []float64{0.05, 0.5, 1} {
 		w := newWorld(t, 1, Config{})
 		w.hotShare = hotShare
@@ -79,6 +82,7 @@ func TestElectionDelaysOnlyConflictsAndStartsNoStorm(t *testing.T) {
 }
 
 func TestStallOfTheWholeClusterIsWaitedOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, Config{})
 	w.cost = 20 * time.Microsecond
 	for i := range w.replicas {
@@ -92,6 +96,7 @@ func TestStallOfTheWholeClusterIsWaitedOut(t *testing.T) {
 }
 
 func TestHedgeDelayFollowsASlowNetwork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, Config{})
 	for i := range w.replicas {
 		w.replicas[i].slowness = 40 * ms
@@ -106,7 +111,8 @@ func TestHedgeDelayFollowsASlowNetwork(t *testing.T) {
 }
 
 func TestThreeTimesThePeakKeepsGoodputAndRecovers(t *testing.T) {
-	const peak = 12_000
+	t.Parallel()
+	const peak = 8000
 	for _, patience := range []time.Duration{0, 20 * ms} {
 		w := newWorld(t, 1, Config{})
 		w.cost, w.patience = second/peak, patience
@@ -147,6 +153,7 @@ func lossyWorld(t *testing.T, seed uint64) *world {
 }
 
 func TestEveryAnswerIsTrueOnALossyCluster(t *testing.T) {
+	t.Parallel()
 	seen := map[quota.Code]int{}
 	renewals := 0
 	for seed := range uint64(24) {
@@ -162,6 +169,7 @@ func TestEveryAnswerIsTrueOnALossyCluster(t *testing.T) {
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	t.Parallel()
 	if a, b := lossyWorld(t, 1), lossyWorld(t, 1); !reflect.DeepEqual(a.requests, b.requests) {
 		t.Error("two runs differ")
 	}
@@ -169,6 +177,7 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 
 // The limit that overload brought must not keep a slower cluster overloaded for ever.
 func TestLimitRecoversWhenTheClusterStaysSlow(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, Config{})
 	w.at(second, func() {
 		w.overload.dropped(w.now, true)

@@ -10,6 +10,9 @@ const (
 	FullPackBytes = 32 << 10
 	// fullPackCommands would make such a pack, at a common size.
 	fullPackCommands = 512
+	// A pack's replies return together. If one pack could take the whole limit,
+	// the cluster would stand idle from its replies until the next one came.
+	packsInLimit = 4
 )
 
 // dispatch sends queued commands, as the limit and the pace allow. It returns
@@ -25,21 +28,21 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 			// Only news from a replica can end this wait.
 			return now + sweepEvery
 		}
-		full := min(c.queued, allowed-c.limit.inFlight) >= fullPackCommands
-		if !full && !c.pace.take(now) {
+		most := min(c.queued, allowed-c.limit.inFlight, allowed/packsInLimit)
+		if most < fullPackCommands && !c.pace.take(now) {
 			break
 		}
-		c.fill(now, l, allowed)
+		c.fill(now, l, most)
 		c.turn = l.replica + 1
 	}
 	return c.pace.readyAt()
 }
 
 // fill adds one pack's worth of queued commands to what a link will send.
-func (c *Courier) fill(now time.Duration, l *link, allowed int) {
+func (c *Courier) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
 	overdueAt := now + c.overdueAfter(1)
-	for len(l.outgoing.Commands) < full && c.limit.inFlight < allowed {
+	for ; most > 0 && len(l.outgoing.Commands) < full; most-- {
 		cmd := c.nextQueued(now)
 		if cmd == nil {
 			return

@@ -16,7 +16,7 @@ const (
 	maxInboxBytes = 16 << 20
 	eventBytes    = 128
 	// keptInboxBytes is how much buffer outlives a burst.
-	keptInboxBytes = 1 << 20
+	keptInboxBytes = 4 << 20
 )
 
 var (
