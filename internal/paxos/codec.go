@@ -1,0 +1,175 @@
+package paxos
+
+import "github.com/tallyhouse/tallyhouse/internal/wire"
+
+func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
+	switch k {
+	case kindBatch:
+		return d.readBatch(r)
+	case kindFetchBatches:
+		return &fetchBatches{readLaneID(r), r.Uint(), r.Uint()}
+	case kindVotes:
+		return readVotes(r)
+	case kindResendVotes:
+		return &resendVotes{r.Uint()}
+	case kindExtend:
+		return &extend{readBallot(r), r.Uint(), readExtensions(r)}
+	case kindFetchOffer:
+		return &fetchOffer{r.Uint()}
+	case kindAcceptance:
+		return &acceptance{readBallot(r), r.Uint()}
+	case kindChosen:
+		return &chosen{extension: readExtension(r), ballot: readBallot(r)}
+	case kindPrepare:
+		return &prepare{readBallot(r)}
+	case kindPromise:
+		m := &promise{ballot: readBallot(r), base: r.Uint(), accepted: readBallot(r), tail: readExtensions(r)}
+		m.joined.read(r)
+		return m
+	case kindReserve:
+		return &reserve{Incarnation(r.Uint())}
+	case kindReservations:
+		m := &reservations{yours: readProgress(r)}
+		m.reserved.read(r)
+		return m
+	case kindStatus:
+		return readStatus(r)
+	case kindVote:
+		v := readVote(r)
+		return &v
+	case kindStreamDiscarded:
+		return &streamDiscarded{}
+	case kindAcceptorState:
+		return readAcceptorState(r)
+	case kindProgress:
+		p := readProgress(r)
+		return &p
+	case kindRestatement:
+		return &restatement{r.Uint(), r.Bool()}
+	}
+	r.Require(false)
+	return nil
+}
+
+func (m *resendVotes) write(w *wire.Writer) { w.Uint(m.from) }
+func (m *fetchOffer) write(w *wire.Writer)  { w.Uint(m.from) }
+func (m *prepare) write(w *wire.Writer)     { m.ballot.write(w) }
+func (m *reserve) write(w *wire.Writer)     { w.Uint(uint64(m.incarnation)) }
+func (*streamDiscarded) write(*wire.Writer) {}
+
+func (m *fetchBatches) write(w *wire.Writer) {
+	m.lane.write(w)
+	w.Uint(m.from)
+	w.Uint(m.to)
+}
+
+func (v *vote) write(w *wire.Writer) {
+	v.lane.write(w)
+	w.Uint(v.position)
+	w.Uint(v.base)
+	v.clean.write(w)
+}
+
+func readVote(r *wire.Reader) vote { return vote{readLaneID(r), r.Uint(), r.Uint(), readBits(r)} }
+
+func (m *votes) write(w *wire.Writer) {
+	w.Bool(m.member)
+	w.Uint(m.start)
+	w.Uint(m.base)
+	w.Uint(m.first)
+	w.Uint(m.durable)
+	w.Int(len(m.votes))
+	for i := range m.votes {
+		m.votes[i].write(w)
+	}
+}
+
+func readVotes(r *wire.Reader) *votes {
+	m := &votes{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), make([]vote, r.Count(5))}
+	for i := range m.votes {
+		m.votes[i] = readVote(r)
+	}
+	return m
+}
+
+func (m *extend) write(w *wire.Writer) {
+	m.ballot.write(w)
+	w.Uint(m.whole)
+	writeExtensions(w, m.extensions)
+}
+
+func (a *acceptance) write(w *wire.Writer) {
+	a.ballot.write(w)
+	w.Uint(a.length)
+}
+
+// The extension's index comes first, for AppendHistory to see.
+func (m *chosen) write(w *wire.Writer) {
+	m.extension.write(w)
+	m.ballot.write(w)
+}
+
+func (m *promise) write(w *wire.Writer) {
+	m.ballot.write(w)
+	w.Uint(m.base)
+	m.accepted.write(w)
+	writeExtensions(w, m.tail)
+	m.joined.write(w)
+}
+
+func (m *reservations) write(w *wire.Writer) {
+	m.yours.write(w)
+	m.reserved.write(w)
+}
+
+func (s *status) write(w *wire.Writer) {
+	w.Bool(s.voting)
+	w.Bool(s.eligible)
+	w.Bool(s.room)
+	w.Bool(s.follows)
+	w.Byte(s.hears)
+	w.Uint(s.base)
+	s.promised.write(w)
+	s.leads.write(w)
+	s.yours.write(w)
+	w.Int(len(s.taken))
+	for _, t := range s.taken {
+		t.lane.write(w)
+		w.Uint(t.position)
+	}
+}
+
+func readStatus(r *wire.Reader) *status {
+	s := &status{
+		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), hears: r.Byte(),
+		base: r.Uint(), promised: readBallot(r), leads: acceptance{readBallot(r), r.Uint()},
+		yours: readProgress(r), taken: make([]lanePosition, r.Count(3)),
+	}
+	for i := range s.taken {
+		s.taken[i] = lanePosition{readLaneID(r), r.Uint()}
+	}
+	return s
+}
+
+func (m *acceptorState) write(w *wire.Writer) {
+	w.Bool(m.trusted)
+	m.promised.write(w)
+	m.reserved.write(w)
+	for _, p := range m.seen {
+		p.write(w)
+	}
+}
+
+func readAcceptorState(r *wire.Reader) *acceptorState {
+	m := &acceptorState{trusted: r.Bool(), promised: readBallot(r)}
+	m.reserved.read(r)
+	for i := range m.seen {
+		m.seen[i] = readProgress(r)
+	}
+	return m
+}
+
+func (m *restatement) write(w *wire.Writer) {
+	w.Uint(m.base)
+	w.Bool(m.checkpoint)
+}

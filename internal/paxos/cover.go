@@ -1,0 +1,92 @@
+package paxos
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// Identity is what the first Join of a cluster decides for good.
+type Identity struct {
+	// Cluster tells this cluster from every other. It is zero until then.
+	Cluster uint64
+	// Seed is the secret with which every replica hashes keys into chunks.
+	Seed uint64
+}
+
+// Cover says which commands a snapshot holds: a frontier, and a few single
+// commands beyond it. At one barrier it is the same on every replica. The zero
+// Cover is the empty history.
+type Cover struct {
+	Base     uint64
+	Identity Identity
+	origin   ballot
+	joined   incarnations
+	parts    []part
+}
+
+// Cover describes the base. The state machine matches it only during
+// Host.Barrier: at other times it has also applied fast commands.
+func (n *Node) Cover() Cover {
+	c := Cover{Base: n.base, Identity: n.identity, origin: n.baseOrigin, joined: n.joined}
+	for _, l := range n.lanes {
+		p := part{lane: l.id, through: l.settled}
+		for _, s := range l.slots {
+			if !s.settled.empty() {
+				p.first = append(p.first, pick{s.batch.Position, s.settled})
+			}
+		}
+		for _, position := range slices.Sorted(maps.Keys(l.covered)) {
+			p.first = append(p.first, pick{position, l.covered[position]})
+		}
+		if len(p.first) > 0 {
+			n.reached("covered single commands beyond the frontier")
+		}
+		if p.last() > 0 {
+			c.parts = append(c.parts, p)
+		}
+	}
+	return c
+}
+
+func (n *Node) startFrom(c Cover) {
+	n.base, n.eraStart, n.baseOrigin = c.Base, c.Base, c.origin
+	n.identity, n.joined = c.Identity, c.joined
+	n.reserved.merge(c.joined)
+	for _, p := range c.parts {
+		if l := n.lane(p.lane); l != nil {
+			l.settled, l.covered = p.through, map[uint64]Bits{}
+			for _, f := range p.first {
+				l.covered[f.position] = f.commands
+			}
+		}
+	}
+}
+
+// Refounded returns the cover from which a new cluster starts with the same
+// state: it has no lanes yet, and will choose a new name.
+func (c Cover) Refounded() Cover {
+	return Cover{Base: c.Base, Identity: Identity{Seed: c.Identity.Seed}}
+}
+
+// Encode returns the form that ParseCover reads.
+func (c Cover) Encode() []byte {
+	var w wire.Writer
+	w.Uint(c.Base)
+	w.Fixed(c.Identity.Cluster)
+	w.Fixed(c.Identity.Seed)
+	c.origin.write(&w)
+	c.joined.write(&w)
+	writeParts(&w, c.parts)
+	return w
+}
+
+// ParseCover reads what Encode wrote.
+func ParseCover(b []byte) (Cover, error) {
+	r := wire.NewReader(b)
+	c := Cover{Base: r.Uint(), Identity: Identity{r.Fixed(), r.Fixed()}, origin: readBallot(r)}
+	c.joined.read(r)
+	c.parts = readParts(r)
+	return c, r.End()
+}

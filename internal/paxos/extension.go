@@ -1,0 +1,140 @@
+package paxos
+
+import "github.com/tallyhouse/tallyhouse/internal/wire"
+
+// extension is one step by which classic ballots grow the history. It names
+// commands and holds none. It orders them so: every lane's first commands, then
+// the rest of every lane's batches through a position, then their barriers.
+type extension struct {
+	index uint64
+	// origin is the ballot that built it, and previous is the origin of the
+	// extension before. One ballot builds one history, so two extensions with
+	// the same index and origin end the same whole history.
+	origin, previous ballot
+	parts            []part // in lane order
+}
+
+// part is an extension's share of one lane.
+type part struct {
+	lane    LaneID
+	through uint64
+	first   []pick // in position order
+}
+
+// pick names single commands of a batch.
+type pick struct {
+	position uint64
+	commands Bits
+}
+
+// last returns the highest position that the part names.
+func (p *part) last() uint64 {
+	if len(p.first) == 0 {
+		return p.through
+	}
+	return max(p.through, p.first[len(p.first)-1].position)
+}
+
+// noteJoins raises joined to the incarnations that have joined by the end of
+// the extension. A lane's first batch is its Join, so naming it is enough.
+func (e *extension) noteJoins(joined *incarnations) {
+	for _, p := range e.parts {
+		if p.through > 0 {
+			joined[p.lane.Replica] = max(joined[p.lane.Replica], p.lane.Incarnation)
+		}
+	}
+}
+
+// holds reports whether every batch that the extension names has been taken,
+// and otherwise sees to it that they are fetched.
+func (n *Node) holds(e *extension, witness int) bool {
+	all := true
+	for i := range e.parts {
+		p := &e.parts[i]
+		l := n.lane(p.lane)
+		if l == nil {
+			return false // from a history that lost
+		}
+		if p.last() > l.taken() {
+			l.named = max(l.named, p.last())
+			l.hear(p.last(), witness)
+			n.takeEarly(l)
+			all = all && p.last() <= l.taken()
+		}
+	}
+	return all
+}
+
+// beyondBase returns the part of a run of extensions that continues the base.
+// It is empty if the run ends in the base or belongs to a history that lost.
+func (n *Node) beyondBase(run []*extension) []*extension {
+	for i, e := range run {
+		if e.index == n.base+1 && e.previous == n.baseOrigin {
+			return run[i:]
+		}
+	}
+	return nil
+}
+
+func (e *extension) write(w *wire.Writer) {
+	w.Uint(e.index)
+	e.origin.write(w)
+	w.Bool(e.previous != e.origin)
+	if e.previous != e.origin {
+		e.previous.write(w)
+	}
+	writeParts(w, e.parts)
+}
+
+func readExtension(r *wire.Reader) *extension {
+	e := &extension{index: r.Uint(), origin: readBallot(r)}
+	e.previous = e.origin
+	if r.Bool() {
+		e.previous = readBallot(r)
+	}
+	e.parts = readParts(r)
+	return e
+}
+
+func writeExtensions(w *wire.Writer, run []*extension) {
+	w.Int(len(run))
+	for _, e := range run {
+		e.write(w)
+	}
+}
+
+func readExtensions(r *wire.Reader) []*extension {
+	run := make([]*extension, r.Count(6))
+	for i := range run {
+		run[i] = readExtension(r)
+		r.Require(run[i].index == run[0].index+uint64(i))
+	}
+	return run
+}
+
+func writeParts(w *wire.Writer, parts []part) {
+	w.Int(len(parts))
+	for _, p := range parts {
+		p.lane.write(w)
+		w.Uint(p.through)
+		w.Int(len(p.first))
+		for _, f := range p.first {
+			w.Uint(f.position)
+			f.commands.write(w)
+		}
+	}
+}
+
+func readParts(r *wire.Reader) []part {
+	parts := make([]part, r.Count(4))
+	for i := range parts {
+		p := part{lane: readLaneID(r), through: r.Uint(), first: make([]pick, r.Count(2))}
+		for j := range p.first {
+			p.first[j] = pick{r.Uint(), readBits(r)}
+			r.Require(j == 0 || p.first[j-1].position < p.first[j].position)
+		}
+		r.Require(i == 0 || parts[i-1].lane.compare(p.lane) < 0)
+		parts[i] = p
+	}
+	return parts
+}

@@ -1,0 +1,178 @@
+package paxos
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+)
+
+// ErrSuperseded ends a replica whose id another process has taken over.
+var ErrSuperseded = errors.New("another process has joined the cluster with this replica's id")
+
+// joining is the state of a replica between its start and its Join.
+//
+// A disk cannot know that it is old, so every start tries to join as if the
+// disk were empty: it reserves an incarnation with a majority of the others,
+// catches up, and proposes a Join that they choose without it. Only when too
+// few others are voting for that to work does it vote from its disk.
+type joining struct {
+	// wanted is the incarnation being reserved, and granted who has agreed.
+	wanted  Incarnation
+	granted uint
+	ask     backoff
+	// found is the progress that the disk showed at the start.
+	found progress
+	// When a majority of the others was last seen voting, and working.
+	votersAt, workingAt time.Duration
+}
+
+// join moves a starting replica along.
+func (n *Node) join() {
+	if n.member {
+		return
+	}
+	j := &n.joining
+	grants := bits.OnesCount(j.granted)
+	if j.wanted == 0 {
+		n.wantIncarnation()
+	}
+	if grants < n.quorum.majority && n.durable.reserved[n.cfg.ID] >= j.wanted && j.ask.ready(n.now, n.patience()) {
+		n.broadcast(&reserve{j.wanted})
+	}
+	if grants >= n.quorum.majority {
+		n.incarnation = j.wanted
+	}
+	if n.mustVoteFromDisk(grants) {
+		n.reached("voted from disk")
+		n.incarnation, n.voting = j.wanted, true
+		n.voteOnBacklog()
+		n.announce()
+	}
+	if n.incarnation != 0 && n.caughtUp && n.lane(n.self()).taken() == 0 && n.host.Room() {
+		n.propose(&Draft{}, Batch{Kind: Join, secret: n.cfg.Rand.Uint64() | 1})
+	}
+}
+
+func (n *Node) wantIncarnation() {
+	count := Incarnation(n.reserved[n.cfg.ID].Count()) + 1
+	wanted := count<<32 | Incarnation(n.cfg.Rand.Uint32())
+	n.joining.wanted, n.joining.granted = wanted, 0
+	n.joining.ask.reset()
+	n.reserved[n.cfg.ID] = wanted
+	n.log.stateChanged = true
+}
+
+func (n *Node) mustVoteFromDisk(grants int) bool {
+	j := &n.joining
+	if n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority {
+		j.votersAt = n.now
+	}
+	if n.countVoters(func(p *peer) bool { return p.status.follows }) >= n.quorum.majority {
+		j.workingAt = n.now
+	}
+	if n.voting || !n.trusted || n.durable.reserved[n.cfg.ID] < j.wanted {
+		return false
+	}
+	if n.cfg.Replicas == 1 {
+		return true
+	}
+	needed := n.quorum.majority - 1
+	if n.cfg.StrictStart {
+		needed++
+	}
+	// Enough others may vote and yet be unable to reach each other, in which
+	// case they need this replica just as much.
+	wait := 3 * n.cfg.ElectionTimeout
+	return grants >= needed && (n.now-j.votersAt > wait || n.now-j.workingAt > 10*wait)
+}
+
+func (n *Node) hearReserve(from int, m *reserve) {
+	if !n.trusted {
+		return // it may have forgotten a higher reservation
+	}
+	if m.incarnation.Count() > n.reserved[from].Count() {
+		n.reserved[from] = m.incarnation
+		n.log.stateChanged = true
+	}
+	n.peers[from].awaitsReservations = true
+}
+
+// sendReservations answers with every reservation that is durable here. The
+// asker learns whether it got its own, and gets back those it has forgotten.
+func (n *Node) sendReservations() {
+	for id := range n.peers {
+		if p := &n.peers[id]; p.awaitsReservations && n.durable.reserved[id] == n.reserved[id] {
+			p.awaitsReservations = false
+			n.send(id, &reservations{n.durable.reserved, n.seen[id]})
+		}
+	}
+}
+
+func (n *Node) hearReservations(from int, m *reservations) {
+	if n.member {
+		return
+	}
+	n.checkStale(m.yours)
+	before := n.reserved
+	n.reserved.merge(m.reserved)
+	n.log.stateChanged = n.log.stateChanged || n.reserved != before
+	switch j, theirs := &n.joining, m.reserved[n.cfg.ID]; {
+	case theirs == j.wanted:
+		j.granted |= 1 << from
+	case theirs.Count() >= j.wanted.Count() && n.incarnation == 0:
+		n.wantIncarnation()
+	}
+}
+
+// checkStale marks the disk if a peer remembers it further on than it is.
+func (n *Node) checkStale(remembered progress) {
+	earlierLife := n.incarnation == 0 || remembered.incarnation < n.incarnation
+	if n.member || !n.trusted || !earlierLife || !n.joining.found.less(remembered) {
+		return
+	}
+	n.reached("found its disk stale")
+	n.trusted, n.voting, n.stale = false, false, true
+	n.log.stateChanged = true
+	n.stepDown()
+}
+
+// admit applies a Join.
+func (n *Node) admit(join *Batch) {
+	id := join.Lane
+	n.joined[id.Replica] = max(n.joined[id.Replica], id.Incarnation)
+	n.reserved.merge(n.joined)
+	if id.Replica == n.cfg.ID && n.incarnation == 0 && id.Incarnation > n.joining.wanted {
+		n.joining.wanted, n.joining.granted = 0, 0
+	}
+	if n.identity.Cluster == 0 {
+		// Frames and the status page show the name, so it must not give the
+		// seed away.
+		n.identity.Cluster = uint64(id.Incarnation)<<32 ^ join.secret>>32 | 1
+	}
+	if n.identity.Seed == 0 {
+		n.identity.Seed = join.secret
+	}
+}
+
+// becomeMember starts full service. Whatever an earlier vote of this replica
+// helped to choose lies before the Join, so it owes the past nothing.
+func (n *Node) becomeMember() {
+	n.member, n.voting, n.trusted = true, true, true
+	n.log.stateChanged = true
+	n.discardStream()
+	n.recordAct(&streamDiscarded{})
+	n.voteOnBacklog()
+	n.announce()
+}
+
+// supersededBy stops this replica if the extension holds its successor's Join.
+// It must neither accept nor apply that: the successor would not know what it
+// had gone on to do.
+func (n *Node) supersededBy(e *extension) bool {
+	var joined incarnations
+	if e.noteJoins(&joined); n.incarnation != 0 && joined[n.cfg.ID] > n.incarnation {
+		n.reached("saw itself superseded")
+		n.err = ErrSuperseded
+	}
+	return n.err != nil
+}

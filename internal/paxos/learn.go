@@ -1,0 +1,145 @@
+package paxos
+
+// Learn hands the Host everything that is now known to be chosen, by either
+// path. It is apart from Flush so that votes and syncs need not wait for it.
+func (n *Node) Learn() {
+	for n.err == nil {
+		c := n.nextChosen()
+		if c == nil || n.supersededBy(c.extension) || !n.holds(c.extension, c.ballot.owner.Replica) {
+			break
+		}
+		n.settle(c)
+	}
+	n.learnFast()
+}
+
+// ripen queues a slot for learnFast once it has enough durable votes.
+func (n *Node) ripen(s *slot) {
+	durable := 0
+	for i := range s.votes {
+		if s.votes[i].durable {
+			durable++
+		}
+	}
+	if durable >= n.quorum.fast && !s.queued {
+		s.queued = true
+		n.ripe = append(n.ripe, s)
+	}
+}
+
+// learnFast applies the commands that have a fast quorum of clean votes.
+func (n *Node) learnFast() {
+	waiting := n.ripe[:0]
+	for _, s := range n.ripe {
+		if s.queued = !s.gone && n.tally(s); s.queued {
+			waiting = append(waiting, s)
+		}
+	}
+	clear(n.ripe[len(waiting):])
+	n.ripe = waiting
+}
+
+// tally counts a slot's votes, and reports whether some must wait for the base.
+func (n *Node) tally(s *slot) (again bool) {
+	var clean counter
+	for i := range n.peers {
+		switch v := &s.votes[i]; {
+		case !v.durable:
+		case v.base > n.base:
+			// The vote may be clean only because a conflicting command had
+			// been settled, which must be applied here first.
+			again = true
+		case v.base < n.eraStart:
+			// A Join may have released that voter from its vote.
+		default:
+			clean.add(v.clean)
+		}
+	}
+	n.apply(s, clean[n.quorum.fast], true)
+	return again
+}
+
+func (n *Node) apply(s *slot, commands Bits, fast bool) {
+	if commands = commands.without(s.applied); !commands.empty() {
+		s.applied = s.applied.or(commands)
+		n.host.Apply(s.batch, commands, fast)
+	}
+}
+
+// hearChosen notes an extension that a peer's history shows was chosen.
+func (n *Node) hearChosen(c *chosen) {
+	if c.index > n.base && c.index <= n.base+maxAhead {
+		n.told[c.index] = c
+	}
+}
+
+func (n *Node) nextChosen() *chosen {
+	if c := n.told[n.base+1]; c != nil {
+		return c
+	}
+	if e := n.offer.extensions[n.base+1]; e != nil && e.index <= n.chosenThrough() {
+		return &chosen{n.offer.ballot, e}
+	}
+	return nil
+}
+
+// settle adds the next chosen extension to the base.
+func (n *Node) settle(c *chosen) {
+	assert(c.index == n.base+1 && c.previous == n.baseOrigin,
+		"chosen extension %d follows %v, but base %d ends in %v", c.index, c.previous, n.base, n.baseOrigin)
+	n.record(c)
+	for _, p := range c.parts {
+		l := n.lane(p.lane)
+		for _, f := range p.first {
+			s := l.slot(f.position)
+			s.settled = s.settled.or(f.commands)
+			n.apply(s, f.commands, false)
+		}
+	}
+	var barriers []*Batch
+	for _, p := range c.parts {
+		for l := n.lane(p.lane); l.settled < p.through; n.forget(l) {
+			s := l.slots[0]
+			n.apply(s, firstBits(s.batch.Len()), false)
+			if s.batch.barrier() {
+				barriers = append(barriers, s.batch)
+			}
+		}
+	}
+
+	n.base, n.baseOrigin = c.index, c.origin
+	delete(n.told, c.index)
+	delete(n.offer.extensions, c.index)
+	n.tail = n.beyondBase(n.tail)
+	// A replica that has lost its promises gets back here the only one that
+	// still matters: that of the ballot which chose its Join.
+	n.raisePromise(c.ballot)
+	if barriers != nil {
+		n.passBarrier(barriers)
+	}
+	n.stream.trim()
+}
+
+// passBarrier ends an era. The barriers of one extension act as one.
+func (n *Node) passBarrier(batches []*Batch) {
+	var barrier Barrier
+	for _, b := range batches {
+		barrier.Stamp = max(barrier.Stamp, b.Stamp)
+		barrier.Checkpoint = barrier.Checkpoint || b.Kind == Checkpoint
+		if b.Kind == Join {
+			n.admit(b)
+		}
+	}
+	n.closeLanes()
+	n.eraStart = n.base
+	for _, l := range n.lanes {
+		for _, s := range l.slots {
+			assert(s.applied == s.settled, "batch %v/%d was applied outside the cover of barrier %d",
+				l.id, s.batch.Position, n.base)
+		}
+	}
+	if !n.member && n.incarnation != 0 && n.joined[n.cfg.ID] == n.incarnation {
+		n.becomeMember()
+	}
+	n.host.Barrier(barrier)
+}

@@ -1,0 +1,220 @@
+package paxos
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// logBuffer gathers the next group of records. A group reaches the disk whole
+// or not at all, and groups do so in order.
+type logBuffer struct {
+	records wire.Writer
+	// at is the log position that the group will have.
+	at uint64
+	// acted means that it holds a vote, a promise or an acceptance.
+	acted bool
+	// The small state is recorded when the group is sealed: at once if it
+	// binds this replica, and now and then if only seen has changed.
+	stateChanged, seenChanged bool
+	stateAt                   time.Duration
+	progress                  progress
+
+	replaying bool
+	// restated means that the log holds a restatement.
+	restated bool
+}
+
+// durability is what a prefix of the log lets this replica announce.
+type durability struct {
+	streamEnd uint64
+	promised  ballot
+	accepted  acceptance
+	reserved  incarnations
+	progress  progress
+}
+
+func (n *Node) written() durability {
+	return durability{n.stream.end(), n.promised, n.acceptedThrough, n.reserved, n.log.progress}
+}
+
+func (n *Node) record(m message) {
+	if !n.log.replaying {
+		appendMessage(&n.log.records, m)
+	}
+}
+
+// recordAct records something that others are waiting to see durable.
+func (n *Node) recordAct(m message) {
+	n.record(m)
+	n.log.acted = true
+}
+
+func (n *Node) recordState() {
+	n.record(&acceptorState{n.trusted, n.promised, n.reserved, n.seen})
+	n.log.stateChanged, n.log.seenChanged, n.log.stateAt = false, false, n.now
+}
+
+// Urgent reports whether anybody is waiting for the records gathered so far.
+func (n *Node) Urgent() bool { return n.log.acted || n.log.stateChanged }
+
+// UnsealedBytes returns the size of the records gathered so far.
+func (n *Node) UnsealedBytes() int { return len(n.log.records) }
+
+// Seal ends the group and returns it, or nil if there is nothing to write. The
+// next is gathered in spare, and will be written where after says. The caller
+// calls Synced before it seals again.
+func (n *Node) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) []byte {
+	log := &n.log
+	if log.stateChanged || log.seenChanged && n.now-log.stateAt >= 10*n.cfg.Heartbeat {
+		n.recordState()
+	}
+	if log.acted && n.voting {
+		log.progress = progress{n.incarnation, log.progress.syncs + 1}
+		n.record(&log.progress)
+	}
+	log.acted = false
+	group := log.records
+	if len(group) == 0 {
+		return nil
+	}
+	n.sealed = n.written()
+	log.records, log.at = spare[:0], after(log.at, len(group))
+	return group
+}
+
+// Synced says that the last group sealed is durable.
+func (n *Node) Synced() { n.durable = n.sealed }
+
+// Restate records again everything beyond the base that this replica must not
+// forget, and returns the log position of that. With a snapshot of this base or
+// a later one, the log before that position is no longer needed. checkpoint
+// says that such a snapshot is being captured here.
+func (n *Node) Restate(checkpoint bool) (at uint64) {
+	n.log.restated = true
+	n.record(&restatement{n.base, checkpoint})
+	n.recordState()
+	n.record(&n.log.progress)
+	for _, l := range n.lanes {
+		for _, s := range l.slots {
+			s.loggedAt = n.log.at
+			n.record(s.batch)
+		}
+	}
+	for i := range n.stream.votes {
+		if v := &n.stream.votes[i]; !v.slot.gone {
+			n.record(&v.vote)
+		}
+	}
+	n.record(&extend{ballot: n.accepted, extensions: n.tail})
+	return n.log.at
+}
+
+// RestatementBytes estimates what Restate would write: the unsettled batches,
+// and for each a vote and its share of the tail.
+func (n *Node) RestatementBytes() (size int) {
+	for _, l := range n.lanes {
+		size += l.slotBytes + l.slotBytes/8 + 96*len(l.slots)
+	}
+	return size + 256 + 32*len(n.tail)
+}
+
+// Founding returns the first group of a founder's log. It is the only way for
+// a disk to be trusted without a Join: an empty log counts as marked.
+func Founding() []byte {
+	var w wire.Writer
+	appendMessage(&w, &restatement{})
+	appendMessage(&w, &acceptorState{trusted: true})
+	return w
+}
+
+// HistoryStart returns a log position from which the log holds every batch and
+// extension that comes after the present base.
+func (n *Node) HistoryStart() uint64 {
+	at := n.log.at
+	for _, l := range n.lanes {
+		if len(l.slots) > 0 {
+			at = min(at, l.slots[0].loggedAt)
+		}
+	}
+	return at
+}
+
+// Replay takes in the log's group at a position, and keeps slices of it. It
+// calls restated at each restatement, with whether a checkpoint was being
+// captured of the state as it now is.
+func (n *Node) Replay(at uint64, group []byte, restated func(checkpoint bool)) error {
+	records, err := n.decoder.readMessages(wire.NewReader(group))
+	if err != nil {
+		return err
+	}
+	n.log.at = at
+	for _, m := range records {
+		if r, ok := m.(*restatement); ok {
+			if r.base > n.base {
+				return fmt.Errorf("the log resumes at extension %d, but what precedes it ends at %d", r.base, n.base)
+			}
+			n.log.restated = true
+			n.discardStream()
+			n.tail = nil
+			restated(r.checkpoint && r.base == n.base)
+		} else if n.log.restated { // what precedes the first restatement is in the snapshot
+			if err := n.replay(m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) replay(m message) error {
+	switch m := m.(type) {
+	case *Batch:
+		if l := n.lane(m.Lane); l != nil && m.Position == l.taken()+1 {
+			n.take(l, m)
+		} else if l != nil && l.slot(m.Position) != nil {
+			l.slot(m.Position).loggedAt = n.log.at
+		}
+	case *vote:
+		if l := n.lane(m.lane); l != nil && l.slot(m.position) != nil {
+			n.window.admit(l.slot(m.position).batch)
+			n.appendVote(*m, l.slot(m.position))
+		}
+	case *streamDiscarded:
+		n.discardStream()
+	case *extend:
+		if m.ballot != n.accepted {
+			n.accepted, n.tail = m.ballot, nil
+		}
+		n.tail = n.beyondBase(append(n.tail, m.extensions...))
+	case *chosen:
+		if m.index <= n.base {
+			break
+		}
+		if m.index > n.base+1 || !n.holds(m.extension, n.cfg.ID) {
+			return fmt.Errorf("the log lacks what precedes extension %d", m.index)
+		}
+		n.settle(m)
+	case *acceptorState:
+		n.trusted, n.seen = m.trusted, m.seen
+		n.reserved.merge(m.reserved)
+		n.raisePromise(m.promised)
+	case *progress:
+		n.log.progress = *m
+	}
+	return nil
+}
+
+// AppendHistory appends to a frame's body the records of a log group that help
+// a replica whose base is the given one: batches, and later chosen extensions.
+func AppendHistory(body, group []byte, base uint64) []byte {
+	for r := wire.NewReader(group); len(r.Rest()) > 0; {
+		whole := r.Rest()
+		k, content := readEnvelope(r)
+		if k == kindBatch || k == kindChosen && wire.NewReader(content).Uint() > base {
+			body = append(body, whole[:len(whole)-len(r.Rest())]...)
+		}
+	}
+	return body
+}

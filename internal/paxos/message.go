@@ -1,0 +1,145 @@
+package paxos
+
+import "github.com/tallyhouse/tallyhouse/internal/wire"
+
+// message is something sent to a peer, or recorded in the log, or both.
+type message interface {
+	kind() kind
+	write(*wire.Writer)
+}
+
+// kind is part of the wire and disk formats: add to the end only.
+type kind byte
+
+const kindBits = 5
+
+const (
+	kindBatch kind = iota + 1
+	kindFetchBatches
+	kindVotes
+	kindResendVotes
+	kindExtend
+	kindFetchOffer
+	kindAcceptance
+	kindChosen
+	kindPrepare
+	kindPromise
+	kindReserve
+	kindReservations
+	kindStatus
+	kindVote
+	kindStreamDiscarded
+	kindAcceptorState
+	kindProgress
+	kindRestatement
+)
+
+// fetchBatches asks for unsettled batches.
+type fetchBatches struct {
+	lane     LaneID
+	from, to uint64
+}
+
+// votes carries a stretch of the sender's stream, numbered from first. Those
+// before start concern only batches in base; those before durable are synced.
+type votes struct {
+	member                      bool
+	start, base, first, durable uint64
+	votes                       []vote
+}
+
+// resendVotes asks for the stream again from a number on.
+type resendVotes struct{ from uint64 }
+
+// extend is phase 2a. In the log, it records that the extensions were accepted.
+type extend struct {
+	ballot     ballot
+	whole      uint64
+	extensions []*extension
+}
+
+// fetchOffer asks the coordinator for its extensions from an index on.
+type fetchOffer struct{ from uint64 }
+
+// chosen records an applied extension, and a ballot that chose it.
+type chosen struct {
+	ballot ballot
+	*extension
+}
+
+// prepare is phase 1a.
+type prepare struct{ ballot ballot }
+
+// promise is phase 1b. joined includes the Joins in the tail.
+type promise struct {
+	ballot   ballot
+	base     uint64
+	accepted ballot
+	tail     []*extension
+	joined   incarnations
+}
+
+// reserve asks for an incarnation.
+type reserve struct{ incarnation Incarnation }
+
+// reservations answers reserve. yours is the asker's progress as remembered.
+type reservations struct {
+	reserved incarnations
+	yours    progress
+}
+
+// status is the heartbeat.
+type status struct {
+	voting, eligible, room bool
+	// follows means that the sender is in touch with a coordinator.
+	follows bool
+	// hears has a bit for each replica that the sender has heard lately.
+	hears    byte
+	base     uint64
+	promised ballot
+	// leads is the sender's ballot and history, if it is the coordinator.
+	leads acceptance
+	yours progress
+	taken []lanePosition
+}
+
+type lanePosition struct {
+	lane     LaneID
+	position uint64
+}
+
+// streamDiscarded records that the votes before it no longer count.
+type streamDiscarded struct{}
+
+// acceptorState records what an acceptor keeps besides its votes and its tail.
+type acceptorState struct {
+	trusted  bool
+	promised ballot
+	reserved incarnations
+	seen     [MaxReplicas]progress
+}
+
+// restatement opens the records that Restate writes.
+type restatement struct {
+	base       uint64
+	checkpoint bool
+}
+
+func (*Batch) kind() kind           { return kindBatch }
+func (*fetchBatches) kind() kind    { return kindFetchBatches }
+func (*votes) kind() kind           { return kindVotes }
+func (*resendVotes) kind() kind     { return kindResendVotes }
+func (*extend) kind() kind          { return kindExtend }
+func (*fetchOffer) kind() kind      { return kindFetchOffer }
+func (*acceptance) kind() kind      { return kindAcceptance }
+func (*chosen) kind() kind          { return kindChosen }
+func (*prepare) kind() kind         { return kindPrepare }
+func (*promise) kind() kind         { return kindPromise }
+func (*reserve) kind() kind         { return kindReserve }
+func (*reservations) kind() kind    { return kindReservations }
+func (*status) kind() kind          { return kindStatus }
+func (*vote) kind() kind            { return kindVote }
+func (*streamDiscarded) kind() kind { return kindStreamDiscarded }
+func (*acceptorState) kind() kind   { return kindAcceptorState }
+func (*progress) kind() kind        { return kindProgress }
+func (*restatement) kind() kind     { return kindRestatement }

@@ -1,0 +1,142 @@
+package paxos
+
+import "time"
+
+// peer is what this replica knows of another. Its own entry is used only for
+// what it tells itself: its votes, promises and acceptances.
+type peer struct {
+	status   status
+	heardAt  time.Duration
+	everSeen bool
+	// worstGap is the longest recent silence that turned out to be harmless.
+	worstGap time.Duration
+
+	accepted acceptance
+	view     view
+
+	// What has been sent to it, and what it is waiting for.
+	outbox                 []byte
+	votesSent, durableSent uint64
+	awaitsPromise          ballot
+	awaitsReservations     bool
+}
+
+// heard feeds the failure detector.
+func (n *Node) heard(from int) {
+	p := &n.peers[from]
+	// A much longer silence was an outage, and says nothing about the network.
+	if gap := n.now - p.heardAt; p.everSeen && gap < 5*n.cfg.ElectionTimeout {
+		p.worstGap = max(p.worstGap, gap)
+	}
+	p.heardAt, p.everSeen = n.now, true
+}
+
+// alive reports whether a peer has been heard lately. A noisy link gets more
+// time, but only so much that failover stays prompt.
+func (n *Node) alive(id int) bool {
+	p := &n.peers[id]
+	timeout := min(max(n.cfg.ElectionTimeout, 2*p.worstGap), 3*n.cfg.ElectionTimeout)
+	return p.everSeen && n.now-p.heardAt < timeout
+}
+
+// connected reports whether a peer and this replica hear each other.
+func (n *Node) connected(id int) bool {
+	return n.alive(id) && n.peers[id].status.hears&(1<<n.cfg.ID) != 0
+}
+
+// countVoters counts the other connected replicas that vote and pass the test.
+func (n *Node) countVoters(test func(*peer) bool) (count int) {
+	for id := range n.peers {
+		if p := &n.peers[id]; p.status.voting && n.connected(id) && test(p) {
+			count++
+		}
+	}
+	return count
+}
+
+// HasMajority reports whether this replica votes and is in touch with enough
+// other voters to make a majority.
+func (n *Node) HasMajority() bool {
+	return n.voting && 1+n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority
+}
+
+// patience is how long something may be missing before it is asked for.
+func (n *Node) patience() time.Duration { return n.cfg.Heartbeat / 2 }
+
+// announce brings the next heartbeat forward.
+func (n *Node) announce() { n.heartbeatAt = 0 }
+
+// heartbeat tells every peer this replica's state. It repeats whatever a lost
+// message would have said, or shows the receiver what to ask for.
+func (n *Node) heartbeat() {
+	n.heartbeatAt = n.now + n.cfg.Heartbeat
+	s := status{
+		voting: n.voting, eligible: n.eligible(), follows: n.following != nobody, room: n.host.Room(),
+		base: n.base, promised: n.promised,
+	}
+	if n.lead != nil {
+		s.leads = acceptance{n.lead.ballot, n.lead.length}
+	}
+	for _, l := range n.lanes {
+		s.taken = append(s.taken, lanePosition{l.id, l.taken()})
+	}
+	for id := range n.peers {
+		if n.alive(id) {
+			s.hears |= 1 << id
+		}
+		n.peers[id].worstGap -= n.peers[id].worstGap / 512
+	}
+	for id := range n.peers {
+		s.yours = n.seen[id]
+		n.send(id, &s)
+	}
+}
+
+func (n *Node) hearStatus(from int, s *status) {
+	n.peers[from].status = *s
+	n.checkStale(s.yours)
+	if s.voting {
+		n.yieldTo(s.promised)
+	}
+	for _, t := range s.taken {
+		if l := n.lane(t.lane); l != nil {
+			l.hear(t.position, from)
+		}
+	}
+}
+
+// FurthestBase returns the highest base among this replica and its live peers.
+func (n *Node) FurthestBase() uint64 {
+	furthest := n.base
+	for id := range n.peers {
+		if n.connected(id) {
+			furthest = max(furthest, n.peers[id].status.base)
+		}
+	}
+	return furthest
+}
+
+// measureLag calls the replica caught up while it keeps reaching, within a
+// short time, the base that its peers had.
+func (n *Node) measureLag() {
+	furthest := n.FurthestBase()
+	late := n.now-n.chasingSince > 2*n.cfg.ElectionTimeout
+	if n.base >= min(n.chasing, furthest) {
+		n.caughtUp = n.base == furthest || !late && n.chasing > 0
+		n.chasing, n.chasingSince = furthest, n.now
+	} else if late {
+		n.caughtUp = false
+	}
+}
+
+// Peer is what a Node's owner may know of another replica.
+type Peer struct {
+	Connected, Voting, Coordinator bool
+	Base                           uint64
+}
+
+// Peer describes another replica.
+func (n *Node) Peer(id int) Peer {
+	s := &n.peers[id].status
+	return Peer{n.connected(id), s.voting, n.following == id, s.base}
+}
