@@ -50,6 +50,10 @@ func (b *Batch) Command(i int) quota.Command {
 
 func (b *Batch) barrier() bool { return b.Kind != Commands }
 
+// logBytes estimates the log that the batch takes, with its vote and its share
+// of the extensions.
+func (b *Batch) logBytes() int { return len(b.encoded) + 128 }
+
 // Draft gathers the commands of the next batch.
 type Draft struct {
 	count    int

@@ -24,7 +24,7 @@
 // finished syncs, and takes away frames to send and records to log:
 //
 //	node.Tick(now)
-//	node.Step(from, frame)      // any number
+//	node.Step(now, from, frame) // any number
 //	node.Flush()
 //	send(peer, node.Outbox(peer))
 //	write(node.Seal())          // and, once that is durable, node.Synced()

@@ -39,17 +39,21 @@ func (d *Decoder) History(body []byte) (History, error) {
 // History is a stretch of a peer's log.
 type History []message
 
-// StepHistory takes in a peer's history and learns from it.
-func (n *Node) StepHistory(from int, h History) {
+// StepHistory takes in a peer's history and learns from it. It reports false
+// if it could not use all of it, for want of room or of what went before.
+func (n *Node) StepHistory(from int, h History) (complete bool) {
 	for _, m := range h {
 		switch m := m.(type) {
 		case *Batch:
 			n.receive(from, m)
 		case *chosen:
 			n.hearChosen(m)
-			n.Learn()
+			if n.Learn(); n.base < m.index {
+				return false
+			}
 		}
 	}
+	return true
 }
 
 // Outbox appends to dst the frame that is waiting for a peer, if there is one.

@@ -1,8 +1,9 @@
 package paxos
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
-	"math/bits"
 	"time"
 )
 
@@ -16,9 +17,10 @@ var ErrSuperseded = errors.New("another process has joined the cluster with this
 // catches up, and proposes a Join that they choose without it. Only when too
 // few others are voting for that to work does it vote from its disk.
 type joining struct {
-	// wanted is the incarnation being reserved, and granted who has agreed.
+	// wanted is the incarnation being reserved. granted holds, for each replica
+	// that has agreed, the incarnation that did.
 	wanted  Incarnation
-	granted uint
+	granted incarnations
 	ask     backoff
 	// found is the progress that the disk showed at the start.
 	found progress
@@ -32,10 +34,10 @@ func (n *Node) join() {
 		return
 	}
 	j := &n.joining
-	grants := bits.OnesCount(j.granted)
 	if j.wanted == 0 {
 		n.wantIncarnation()
 	}
+	grants := n.countGrants()
 	if grants < n.quorum.majority && n.durable.reserved[n.cfg.ID] >= j.wanted && j.ask.ready(n.now, n.patience()) {
 		n.broadcast(&reserve{j.wanted})
 	}
@@ -53,10 +55,21 @@ func (n *Node) join() {
 	}
 }
 
+// countGrants leaves out a grant whose maker has been succeeded: the successor
+// may have lost the disk, and recovered from replicas that had not granted yet.
+func (n *Node) countGrants() (grants int) {
+	for id, granter := range n.joining.granted {
+		if granter != 0 && granter.Count() >= n.reserved[id].Count() {
+			grants++
+		}
+	}
+	return grants
+}
+
 func (n *Node) wantIncarnation() {
 	count := Incarnation(n.reserved[n.cfg.ID].Count()) + 1
 	wanted := count<<32 | Incarnation(n.cfg.Rand.Uint32())
-	n.joining.wanted, n.joining.granted = wanted, 0
+	n.joining.wanted, n.joining.granted = wanted, incarnations{}
 	n.joining.ask.reset()
 	n.reserved[n.cfg.ID] = wanted
 	n.log.stateChanged = true
@@ -118,7 +131,7 @@ func (n *Node) hearReservations(from int, m *reservations) {
 	n.log.stateChanged = n.log.stateChanged || n.reserved != before
 	switch j, theirs := &n.joining, m.reserved[n.cfg.ID]; {
 	case theirs == j.wanted:
-		j.granted |= 1 << from
+		j.granted[from] = max(j.granted[from], m.reserved[from])
 	case theirs.Count() >= j.wanted.Count() && n.incarnation == 0:
 		n.wantIncarnation()
 	}
@@ -142,12 +155,13 @@ func (n *Node) admit(join *Batch) {
 	n.joined[id.Replica] = max(n.joined[id.Replica], id.Incarnation)
 	n.reserved.merge(n.joined)
 	if id.Replica == n.cfg.ID && n.incarnation == 0 && id.Incarnation > n.joining.wanted {
-		n.joining.wanted, n.joining.granted = 0, 0
+		n.joining.wanted = 0
 	}
 	if n.identity.Cluster == 0 {
 		// Frames and the status page show the name, so it must not give the
 		// seed away.
-		n.identity.Cluster = uint64(id.Incarnation)<<32 ^ join.secret>>32 | 1
+		sum := sha256.Sum256(join.encoded)
+		n.identity.Cluster = binary.LittleEndian.Uint64(sum[:]) | 1
 	}
 	if n.identity.Seed == 0 {
 		n.identity.Seed = join.secret

@@ -110,7 +110,7 @@ func (n *Node) receive(from int, b *Batch) {
 			l.early = map[uint64]*Batch{}
 		}
 		l.early[b.Position] = b
-		l.earlyBytes += len(b.encoded)
+		l.earlyBytes += b.logBytes()
 	}
 }
 
@@ -135,7 +135,7 @@ func (n *Node) takeEarly(l *lane) {
 func (n *Node) take(l *lane, b *Batch) {
 	if e := l.early[b.Position]; e != nil {
 		delete(l.early, b.Position)
-		l.earlyBytes -= len(e.encoded)
+		l.earlyBytes -= e.logBytes()
 	}
 	s := &slot{batch: b, loggedAt: n.log.at}
 	if covered, ok := l.covered[b.Position]; ok {
@@ -143,7 +143,7 @@ func (n *Node) take(l *lane, b *Batch) {
 		delete(l.covered, b.Position)
 	}
 	l.slots = append(l.slots, s)
-	l.slotBytes += len(b.encoded)
+	l.slotBytes += b.logBytes()
 	l.refill.reset()
 	n.record(b)
 	if n.voting {
@@ -157,7 +157,7 @@ func (n *Node) forget(l *lane) {
 	l.slots[0] = nil
 	l.slots = l.slots[1:]
 	l.settled++
-	l.slotBytes -= len(s.batch.encoded)
+	l.slotBytes -= s.batch.logBytes()
 	s.gone = true
 	if s.inWindow {
 		n.window.release(s.batch)

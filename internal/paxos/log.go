@@ -67,7 +67,7 @@ func (n *Node) UnsealedBytes() int { return len(n.log.records) }
 // calls Synced before it seals again.
 func (n *Node) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) []byte {
 	log := &n.log
-	if log.stateChanged || log.seenChanged && n.now-log.stateAt >= 10*n.cfg.Heartbeat {
+	if log.stateChanged || log.seenChanged && n.now-log.stateAt >= 10*n.cfg.Heartbeat && n.host.Room() {
 		n.recordState()
 	}
 	if log.acted && n.voting {
@@ -111,11 +111,10 @@ func (n *Node) Restate(checkpoint bool) (at uint64) {
 	return n.log.at
 }
 
-// RestatementBytes estimates what Restate would write: the unsettled batches,
-// and for each a vote and its share of the tail.
+// RestatementBytes estimates what Restate would write.
 func (n *Node) RestatementBytes() (size int) {
 	for _, l := range n.lanes {
-		size += l.slotBytes + l.slotBytes/8 + 96*len(l.slots)
+		size += l.slotBytes
 	}
 	return size + 256 + 32*len(n.tail)
 }

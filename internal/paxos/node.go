@@ -156,7 +156,8 @@ func (n *Node) Tick(now time.Duration) {
 }
 
 // Step takes in a peer's frame.
-func (n *Node) Step(from int, f *Frame) {
+func (n *Node) Step(now time.Duration, from int, f *Frame) {
+	n.now = now
 	if n.err != nil {
 		return
 	}
@@ -230,6 +231,14 @@ func (n *Node) Flush() {
 	}
 }
 
+// Due returns when Flush next has something to do, if nothing arrives before.
+func (n *Node) Due() time.Duration {
+	if n.lead != nil && n.now < n.lead.extendedAt+n.cfg.ExtensionPace {
+		return min(n.heartbeatAt, n.lead.extendedAt+n.cfg.ExtensionPace)
+	}
+	return n.heartbeatAt
+}
+
 // Err returns the reason why this Node has stopped, if it has.
 func (n *Node) Err() error { return n.err }
 
@@ -240,6 +249,8 @@ type State struct {
 	Base        uint64
 	// Member means that it has applied its Join, and may serve clients.
 	Member, Voting, Coordinator, CaughtUp bool
+	// Led means that it is the coordinator, or in touch with one.
+	Led bool
 	// Stale means that its disk turned out to have been rolled back.
 	Stale     bool
 	Elections uint64
@@ -247,7 +258,7 @@ type State struct {
 
 // State describes this Node.
 func (n *Node) State() State {
-	return State{n.incarnation, n.identity, n.base, n.member, n.voting, n.lead != nil, n.caughtUp, n.stale, n.elections}
+	return State{n.incarnation, n.identity, n.base, n.member, n.voting, n.lead != nil, n.caughtUp, n.following != nobody, n.stale, n.elections}
 }
 
 // Base returns the number of extensions applied.

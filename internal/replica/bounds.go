@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+
+	// chunks is part of the disk format, and the same in every cluster.
+	chunks = 4096
+	// sessionHorizon is how long a silent client session is remembered.
+	sessionHorizon = 10 * time.Minute
+
+	minDiskBytes   = 16 * mib
+	minMemoryBytes = 128 * mib
+	// programBytes is set aside for the binary and the Go runtime.
+	programBytes = 48 * mib
+)
+
+// Bounds shares the disk and the memory out. Each part is enforced where it is
+// used, so that their sum holds at the peak.
+type Bounds struct {
+	DiskBytes, MemoryBytes int64
+	// Machine limits the keys, both in memory and as one snapshot.
+	Machine quota.Config
+	// LogBytes is the ring of log files, each of LogFileBytes.
+	LogBytes, LogFileBytes int64
+	// LaneBytes caps one lane's unsettled batches.
+	LaneBytes int
+	// KeptBytes caps the old values that a capture holds on to.
+	KeptBytes int64
+	// QueueBytes caps the commands waiting to be proposed.
+	QueueBytes int
+	// PeerQueueBytes caps what is waiting to be sent to one peer.
+	PeerQueueBytes int
+	// FrontBytes is for the front ends' connections.
+	FrontBytes int64
+	// PieceBytes is the unit in which history and snapshots move.
+	PieceBytes int
+}
+
+// planBounds gives a third of the disk to each of two snapshots and to the log,
+// and three fifths of the memory to the keys.
+func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
+	if diskBytes < minDiskBytes {
+		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold two snapshots and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
+	}
+	if memoryBytes < minMemoryBytes {
+		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, minMemoryBytes/mib)
+	}
+	const smallFilesBytes = 256 * kib // the label and the evidence
+	slot := diskBytes / 100 * 32
+	log := diskBytes - 2*slot - smallFilesBytes
+	free := memoryBytes - programBytes
+	lane := min(log/20, free/80) / int64(replicas)
+	return Bounds{
+		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
+		Machine: quota.Config{
+			Chunks: chunks, SessionHorizon: sessionHorizon, OffHeap: true,
+			MaxMemoryBytes:   free / 100 * 60,
+			MaxSnapshotBytes: slot - checkpoint.Overhead(chunks) - 64*kib,
+		},
+		LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
+		LaneBytes:      int(min(lane, 32*mib)),
+		KeptBytes:      free / 100 * 10,
+		QueueBytes:     int(min(free/100, 16*mib)),
+		PeerQueueBytes: int(min(free/16/int64(replicas), 32*mib)),
+		FrontBytes:     free / 100 * 8,
+		PieceBytes:     int(min(log/32, 512*kib)),
+	}, nil
+}
+
+// historyBytes is how much of the log new commands may fill. The rest is kept
+// for what frees it again: every lane's unsettled batches, the way to the next
+// barrier, and the restatement there.
+func (b Bounds) historyBytes() int64 { return b.LogBytes / 4 * 3 }
+
+// growthBytes is how much one lane's commands in flight may add to the keys.
+// The machine calls itself full with room to spare for every lane's.
+func (b Bounds) growthBytes(replicas int) int {
+	return int(min(b.Machine.MaxMemoryBytes, b.Machine.MaxSnapshotBytes)) / 16 / replicas
+}

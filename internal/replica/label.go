@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+const (
+	labelFile = "label"
+	// formatVersion covers the log's records, the cover and the chunks.
+	formatVersion = 1
+)
+
+// label says whose folder this is. It is written last when a folder is
+// formatted and removed first when one is given up, so a folder without it
+// counts as empty whatever else it holds.
+type label struct {
+	id, replicas int
+	// salt makes this folder's log checksums differ from every other's.
+	salt uint64
+	// cluster is zero for a founder, which learns the name from its history.
+	cluster uint64
+}
+
+func (l label) write(folder disk.Folder) error {
+	var w wire.Writer
+	w.Int(formatVersion)
+	w.Int(l.id)
+	w.Int(l.replicas)
+	w.Fixed(l.salt)
+	w.Fixed(l.cluster)
+	return disk.WriteAtomic(folder, labelFile, w)
+}
+
+func readLabel(folder disk.Folder) (label, error) {
+	data, err := disk.ReadChecked(folder, labelFile)
+	if err != nil {
+		return label{}, err
+	}
+	r := wire.NewReader(data)
+	if version := r.Uint(); version != formatVersion {
+		return label{}, fmt.Errorf("the folder is in format %d, and this program reads format %d", version, formatVersion)
+	}
+	l := label{r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed()}
+	return l, r.End()
+}
+
+func removeLabel(folder disk.Folder) error {
+	if err := folder.Remove(labelFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return folder.Sync()
+}
+
+// reformat leaves a folder with an empty log, which counts as marked.
+func reformat(folder disk.Folder, l label) error {
+	for _, erase := range []func(disk.Folder) error{removeLabel, wal.Erase, checkpoint.Erase} {
+		if err := erase(folder); err != nil {
+			return err
+		}
+	}
+	return l.write(folder)
+}
+
+// Found formats an empty folder for one of a cluster's first replicas.
+func Found(folder disk.Folder, id, replicas int, salt uint64, logFileBytes int64) error {
+	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: salt})
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if _, err := log.Replay(0, func(wal.Position, []byte) error { return nil }); err != nil {
+		return err
+	}
+	if err := log.Write(0, paxos.Founding()); err != nil {
+		return err
+	}
+	return label{id: id, replicas: replicas, salt: salt}.write(folder)
+}
+
+func checkMembership(id, replicas int) error {
+	if replicas < 1 || replicas > paxos.MaxReplicas || replicas%2 == 0 {
+		return fmt.Errorf("a cluster has 1, 3, 5 or 7 replicas, not %d", replicas)
+	}
+	if id < 0 || id >= replicas {
+		return fmt.Errorf("the id must be from 0 to %d, not %d", replicas-1, id)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package replica
+
+import "github.com/tallyhouse/tallyhouse/internal/wal"
+
+// logger is group commit: one group is written and synced while the next one
+// gathers, so a slower disk only makes the groups larger.
+type logger struct {
+	// logStart is where the history that the newest snapshot lacks begins.
+	// The log is durable up to durableEnd, and being written up to logEnd.
+	logStart, durableEnd, logEnd wal.Position
+	// restatedAt is the position of the last restatement.
+	restatedAt wal.Position
+	spareGroup []byte
+	preparing  bool
+}
+
+func (n *Node) writeLog(evenIfNobodyWaits bool) {
+	if n.durableEnd < n.logEnd || !n.paxos.Urgent() && !evenIfNobodyWaits {
+		return
+	}
+	const sealBytes = 512 // at most, what sealing adds
+	if wal.After(n.logEnd, n.paxos.UnsealedBytes()+sealBytes) > n.log.Limit() {
+		n.reached("found the log full")
+		return
+	}
+	group := n.paxos.Seal(n.spareGroup, wal.After)
+	if group == nil {
+		return
+	}
+	at := n.logEnd
+	n.logEnd, n.spareGroup = wal.After(at, len(group)), nil
+	n.indexHistory()
+	n.background(LogWorker, func() error { return n.log.Write(at, group) }, func() {
+		n.durableEnd, n.spareGroup = n.logEnd, group
+		n.Totals.syncs++
+		n.paxos.Synced()
+	})
+}
+
+// uncoveredBytes is the history that no durable snapshot covers.
+func (n *Node) uncoveredBytes() int64 {
+	return int64(n.logEnd-n.logStart) + int64(n.paxos.UnsealedBytes())
+}
+
+// room reports whether the log can take another batch.
+func (n *Node) room() bool {
+	if n.replaying {
+		return true
+	}
+	unsealed := n.paxos.UnsealedBytes()
+	if unsealed > 4*n.Protocol.Replicas*n.Bounds.LaneBytes {
+		return false // the disk has stalled
+	}
+	// While a capture is about to free the log, the reserve is left alone: it
+	// is needed afterwards, to reach the next barrier.
+	if n.capture != nil && n.uncoveredBytes() >= n.Bounds.historyBytes() {
+		return false
+	}
+	needed := unsealed + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)
+	return wal.After(n.logEnd, needed) <= n.log.Limit()
+}
+
+// releaseLog is truncation. It waits for nobody. The files stay readable until
+// their room is needed, which gives a replica that is catching up the longest
+// life that the bound allows.
+func (n *Node) releaseLog() {
+	n.log.Release(n.logStart)
+	n.log.Keep(4 * n.checkpointEvery())
+}
+
+// prepareSpare keeps written files ahead of the log, because syncing a file
+// that grows takes several times longer.
+func (n *Node) prepareSpare() {
+	if !n.preparing && n.log.WantsPrepare() {
+		n.preparing = true
+		n.background(SpareWorker, n.log.Prepare, func() { n.preparing = false })
+	}
+}

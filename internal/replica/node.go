@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wal"
+)
+
+// ErrReopen ends a Node whose folder has changed under it. Open another.
+var ErrReopen = errors.New("the folder must be opened again")
+
+// Node is one incarnation of a replica. It is not safe for concurrent use.
+type Node struct {
+	Settings
+	env Env
+	now time.Duration
+	err error
+	// busy counts the background work that is not done.
+	busy int
+	// cluster is the cluster's name, or zero until it is known.
+	cluster uint64
+
+	// paxos is nil in a blank Node, and so are the next three.
+	paxos             *paxos.Node
+	machine           *quota.Machine
+	log               *wal.Log
+	store             *checkpoint.Store
+	seeded, replaying bool
+
+	intake
+	flights
+	logger
+	checkpointer
+	catchUp
+	beacons
+
+	frame    []byte
+	commands []quota.Command
+	samples  keySamples
+	choresAt time.Duration
+	reported paxos.State
+}
+
+func newNode(s Settings, env Env) *Node {
+	n := &Node{Settings: s, env: env, now: env.Now()}
+	n.peers = make([]peerBeacon, s.Protocol.Replicas)
+	n.inFlight = map[uint64]*flight{}
+	return n
+}
+
+// Turn does all that can be done now, and returns when to call it again at the
+// latest. Call it also after any Receive, Submit or finished background work.
+func (n *Node) Turn() (next time.Duration) {
+	n.now = n.env.Now()
+	next = n.now + n.Protocol.Heartbeat/4
+	n.compareClusters()
+	switch {
+	case n.err != nil:
+		n.abandonFlights()
+		n.refuseQueued()
+	case n.paxos == nil:
+		n.refuseQueued()
+		n.awaitCluster()
+	default:
+		next = min(next, n.work())
+	}
+	n.deliverReplies()
+	return next
+}
+
+func (n *Node) work() (next time.Duration) {
+	// Votes and the sync go first, so that the other replicas and the disk are
+	// busy while this one applies.
+	n.paxos.Tick(n.now)
+	next = n.proposeQueued()
+	n.flush(false)
+	n.paxos.Learn()
+	n.deliverReplies()
+
+	choresDue := n.now >= n.choresAt
+	if choresDue {
+		n.chores()
+	}
+	n.proposeBarriers()
+	n.fetchHistory()
+	n.advanceTransfer()
+	n.flush(choresDue)
+	if n.paceCapture() {
+		next = n.now
+	}
+	if err := n.paxos.Err(); err != nil {
+		n.stop(err)
+	}
+	return min(next, n.choresAt, n.paxos.Due())
+}
+
+// flush sends and logs what the protocol has produced.
+func (n *Node) flush(evenIfNobodyWaits bool) {
+	n.paxos.Flush()
+	n.writeLog(evenIfNobodyWaits)
+	for to := range n.peers {
+		var ok bool
+		if n.frame, ok = n.paxos.Outbox(appendHeader(n.frame[:0], kindProtocol, n.cluster), to); ok {
+			n.env.Send(to, n.frame, false)
+		}
+	}
+}
+
+func (n *Node) chores() {
+	n.choresAt = n.now + n.Protocol.Heartbeat/4
+	if n.machine.Sweep() {
+		n.choresAt = n.now
+	}
+	n.sendBeacons()
+	n.expireFlights()
+	n.prepareSpare()
+	n.reportChanges()
+}
+
+// Receive takes in a peer's frame.
+func (n *Node) Receive(from int, f *Frame) {
+	if n.err != nil {
+		return
+	}
+	n.now = n.env.Now()
+	if b, ok := f.body.(*beacon); ok {
+		n.hearBeacon(from, f.cluster, b)
+		return
+	}
+	if n.paxos == nil || n.foreign(f.cluster) {
+		return
+	}
+	switch m := f.body.(type) {
+	case *paxos.Frame:
+		n.paxos.Step(n.now, from, m)
+	case *historyRequest:
+		n.serveHistory(from, m)
+	case *historyPiece:
+		n.hearHistory(from, m)
+	case *chunkRequest:
+		n.serveChunk(from, m)
+	case *chunkReply:
+		n.hearChunk(from, m)
+	}
+}
+
+// background runs disk work off the loop. A failure ends the Node: after a
+// failed sync nobody can know what the disk holds.
+func (n *Node) background(worker Worker, work func() error, done func()) {
+	var err error
+	finish := func() {
+		n.busy--
+		if err != nil {
+			n.stop(fmt.Errorf("disk: %w", err))
+		} else if n.err == nil {
+			done()
+		}
+	}
+	n.busy++
+	if n.replaying {
+		err = work()
+		finish()
+		return
+	}
+	n.env.Go(worker, func() { err = work() }, finish)
+}
+
+func (n *Node) stop(err error) {
+	if n.err == nil || n.err == ErrReopen {
+		n.err = err
+	}
+}
+
+// Err returns why the Node has ended, if it has.
+func (n *Node) Err() error { return n.err }
+
+// Idle reports whether no background work is under way.
+func (n *Node) Idle() bool { return n.busy == 0 }
+
+// host is a Node as the protocol sees it.
+type host Node
+
+func (h *host) Room() bool { return (*Node)(h).room() }
+
+func (h *host) Barrier(b paxos.Barrier) { (*Node)(h).passBarrier(b) }
+
+func (h *host) Apply(b *paxos.Batch, commands paxos.Bits, fast bool) {
+	n := (*Node)(h)
+	if n.Observer != nil {
+		n.Observer.Applied(b, commands, fast)
+	}
+	n.commands = n.commands[:0]
+	for i := range commands.All() {
+		n.commands = append(n.commands, b.Command(i))
+	}
+	n.Totals.applied += uint64(len(n.commands))
+	n.samples.offer(n.commands)
+	if f := n.flightOf(b); f != nil {
+		n.land(f, commands, fast)
+	} else {
+		n.machine.Apply(n.commands, b.Stamp, nil)
+	}
+}

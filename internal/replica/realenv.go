@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"os"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/peer"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// realEnv is the Env of a Server.
+type realEnv struct {
+	start       time.Time
+	clockOffset atomic.Int64
+	transport   *peer.Transport
+	workers     [Workers]chan job
+	closed      chan struct{}
+}
+
+type job struct{ work, done func() }
+
+func newRealEnv(transport *peer.Transport, mailbox *mailbox, clockOffsetFile string) *realEnv {
+	e := &realEnv{start: time.Now(), transport: transport, closed: make(chan struct{})}
+	for w := range e.workers {
+		// A Node limits what it gives each worker to well below this.
+		e.workers[w] = make(chan job, 1024)
+		go func() {
+			for j := range e.workers[w] {
+				j.work()
+				mailbox.postFinished(j.done)
+			}
+		}()
+	}
+	if clockOffsetFile != "" {
+		go e.followClockOffset(clockOffsetFile)
+	}
+	return e
+}
+
+func (e *realEnv) Now() time.Duration { return time.Since(e.start) }
+
+func (e *realEnv) Wall() quota.Time { return quota.Time(time.Now().UnixNano() + e.clockOffset.Load()) }
+
+func (e *realEnv) Send(to int, frame []byte, bulk bool) {
+	if bulk {
+		e.transport.SendBulk(to, frame)
+	} else {
+		e.transport.Send(to, frame)
+	}
+}
+
+func (e *realEnv) Go(worker Worker, work, done func()) { e.workers[worker] <- job{work, done} }
+
+func (e *realEnv) Each(n int, work func(int) error) error {
+	var g errgroup.Group
+	g.SetLimit(min(runtime.GOMAXPROCS(0), 4))
+	for i := range n {
+		g.Go(func() error { return work(i) })
+	}
+	return g.Wait()
+}
+
+func (e *realEnv) followClockOffset(path string) {
+	for {
+		text, _ := os.ReadFile(path) // a missing or half-written file changes nothing
+		if offset, err := time.ParseDuration(strings.TrimSpace(string(text))); err == nil {
+			e.clockOffset.Store(int64(offset))
+		}
+		select {
+		case <-e.closed:
+			return
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (e *realEnv) close() {
+	close(e.closed)
+	for _, jobs := range e.workers {
+		close(jobs)
+	}
+	e.transport.Close()
+}

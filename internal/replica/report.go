@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Status describes the Node.
+func (n *Node) Status() Status {
+	s := n.Settings.loadingStatus()
+	n.Totals.fill(&s)
+	if n.paxos == nil {
+		s.CatchUp.Stage = "joining"
+		return s
+	}
+	state := n.paxos.State()
+	if n.cluster != 0 {
+		s.Cluster = fmt.Sprintf("%016x", n.cluster)
+	}
+	s.Incarnation, s.Coordinator, s.Base = state.Incarnation.Count(), state.Coordinator, state.Base
+	s.Ready, s.Keys, s.Fullness = n.Ready(), n.machine.Keys(), n.machine.Fullness()
+	if s.CatchUp = n.progress(); s.CatchUp == nil {
+		s.Role = RoleVoter
+	}
+	if s.CheckpointID, s.CheckpointActive = n.newest.id, n.capture != nil; n.newest.id != 0 {
+		s.CheckpointDigest = fmt.Sprintf("%016x", n.stateDigest)
+	}
+	s.DiskBytes, s.HistoryBytes = n.log.Bytes()+n.store.Bytes(), n.uncoveredBytes()
+	for id := range n.peers {
+		if p := n.paxos.Peer(id); id != s.ID {
+			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting, p.Coordinator, p.Base})
+		}
+	}
+	s.HotKeys = n.samples.hottest(n.now)
+	return s
+}
+
+func (s *Settings) loadingStatus() Status {
+	return Status{
+		ID: s.Protocol.ID, Role: RoleCatchingUp, CatchUp: &CatchUp{Stage: "loading"},
+		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxHistoryBytes: s.Bounds.historyBytes(),
+	}
+}
+
+func (t *Totals) fill(s *Status) {
+	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
+	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
+	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.checkpoints
+	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
+}
+
+// progress returns nil for a replica that has nothing to catch up on.
+func (n *Node) progress() *CatchUp {
+	var c CatchUp
+	switch state := n.paxos.State(); {
+	case n.transfer != nil:
+		c = CatchUp{Stage: "snapshot", Done: uint64(n.transfer.stored), Total: uint64(n.Bounds.Machine.Chunks)}
+	case !state.CaughtUp:
+		c = CatchUp{Stage: "history", Done: state.Base, Total: n.paxos.FurthestBase()}
+	case !state.Member:
+		c = CatchUp{Stage: "joining", Done: state.Base, Total: state.Base}
+	default:
+		return nil
+	}
+	c.SecondsLeft = n.meter.secondsLeft(c, n.now)
+	return &c
+}
+
+// meter estimates when a stage of catching up will end, from how fast its gap
+// has closed so far.
+type meter struct {
+	stage    string
+	gap      uint64
+	since    time.Duration
+	loggedAt time.Duration
+}
+
+func (m *meter) secondsLeft(c CatchUp, now time.Duration) float64 {
+	gap := c.Total - c.Done
+	if c.Stage != m.stage || gap >= m.gap {
+		m.stage, m.gap, m.since = c.Stage, gap, now
+		return 0
+	}
+	return (now - m.since).Seconds() * float64(gap) / float64(m.gap-gap)
+}
+
+// reportChanges logs what an operator would want to know.
+func (n *Node) reportChanges() {
+	was, is := n.reported, n.paxos.State()
+	n.reported = is
+	n.Totals.elections += is.Elections - was.Elections
+	if is.Stale && !was.Stale {
+		n.Log.Error("the folder is older than the other replicas remember it; it will not vote until it has rejoined")
+	}
+	if is.Voting && !is.Member && !was.Voting {
+		n.Log.Info("too few other replicas are voting; voting from disk")
+	}
+	if is.Member && !was.Member {
+		n.Totals.hurry = false
+		n.Log.Info("joined", "incarnation", is.Incarnation.Count(), "keys", n.machine.Keys())
+	}
+	if is.Coordinator != was.Coordinator {
+		n.Log.Info("coordination changed hands", "coordinator", is.Coordinator)
+	}
+	if c := n.progress(); c == nil {
+		n.meter = meter{loggedAt: n.now}
+	} else if n.now-n.meter.loggedAt > 2*time.Second {
+		n.meter.loggedAt = n.now
+		n.Log.Info("catching up", "stage", c.Stage, "done", c.Done, "total", c.Total, "seconds_left", int(c.SecondsLeft))
+	}
+}
+
+// keySamples remembers the key of one command in every few hundred.
+type keySamples struct {
+	keys       [][]byte
+	next, skip int
+	touches    []quota.Touch
+
+	top   []HotKey
+	topAt time.Duration
+}
+
+func (s *keySamples) offer(commands []quota.Command) {
+	const every, kept = 251, 1024
+	for ; s.skip < len(commands); s.skip += every {
+		if s.touches = commands[s.skip].Touches(s.touches[:0]); len(s.touches) == 0 {
+			continue
+		}
+		if len(s.keys) < kept {
+			s.keys = append(s.keys, nil)
+		}
+		s.keys[s.next] = append(s.keys[s.next][:0], s.touches[len(s.touches)-1].Key...)
+		s.next = (s.next + 1) % kept
+	}
+	s.skip -= len(commands)
+}
+
+func (s *keySamples) hottest(now time.Duration) []HotKey {
+	if now-s.topAt < time.Second {
+		return s.top
+	}
+	counts := map[string]int{}
+	for _, key := range s.keys {
+		counts[string(key)]++
+	}
+	var top []HotKey
+	for key, count := range counts {
+		if count > 2 {
+			top = append(top, HotKey{key, float64(count) / float64(len(s.keys))})
+		}
+	}
+	slices.SortFunc(top, func(a, b HotKey) int { return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Key, b.Key)) })
+	s.top, s.topAt = top[:min(len(top), 10)], now
+	return s.top
+}

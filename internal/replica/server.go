@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/peer"
+)
+
+// Config is what an operator decides about a replica.
+type Config struct {
+	ID    int
+	Peers []string
+	// PeerListen is where to listen for peers, if not at Peers[ID].
+	PeerListen string
+	Dir        string
+
+	MaxDiskBytes, MaxMemoryBytes int64
+	// StrictStart makes voting from disk wait for one more replica than it needs.
+	StrictStart bool
+	// ElectionTimeout is the least silence before an election. Zero means 100 ms.
+	ElectionTimeout time.Duration
+	// CheckpointBytes is the history between checkpoints. Zero is automatic.
+	CheckpointBytes int64
+	// ClassicOnly turns the fast path off, to measure it.
+	ClassicOnly bool
+	// ClockOffsetFile names a file holding a duration, such as -2h, that is
+	// added to this replica's clock. It lets tests move a clock without root.
+	ClockOffsetFile string
+
+	ServerTLS, ClientTLS *tls.Config
+	Log                  *slog.Logger
+}
+
+var errClosed = errors.New("the replica is closed")
+
+// Server runs a replica's Nodes, one after another, on real sockets and disks.
+type Server struct {
+	settings Settings
+	folder   *disk.OS
+	env      *realEnv
+	mailbox  *mailbox
+	decoders sync.Pool
+
+	// mu is held for each turn. node is nil while the next one is being opened.
+	mu       sync.Mutex
+	node     *Node
+	draining bool
+
+	ready atomic.Bool
+	closing     atomic.Bool
+	done        chan struct{}
+	err         error
+}
+
+// Start returns at once. Until the folder is loaded, commands get LOADING.
+func Start(c Config) (*Server, error) {
+	settings, err := c.settings()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{settings: settings, mailbox: newMailbox(settings.Bounds.PeerQueueBytes), done: make(chan struct{})}
+	s.decoders.New = func() any { return &paxos.Decoder{Seed: settings.Protocol.WindowSeed} }
+	if s.folder, err = disk.OpenOS(c.Dir); err != nil {
+		return nil, err
+	}
+	s.settings.Folder = s.folder
+	transport, err := peer.Start(peer.Config{
+		ID: c.ID, Addrs: c.Peers, Listen: c.PeerListen, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS,
+		QueueBytes: settings.Bounds.PeerQueueBytes, Deliver: s.hearPeer, Log: settings.Log,
+	})
+	if err != nil {
+		s.folder.Close()
+		return nil, err
+	}
+	s.env = newRealEnv(transport, s.mailbox, c.ClockOffsetFile)
+
+	// The keys live outside Go's heap, which gets what is left. The heap is
+	// small, so letting it grow well beyond its live size makes collections rare.
+	b := settings.Bounds
+	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - b.KeptBytes - programBytes/2)
+	debug.SetGCPercent(400)
+	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
+		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_history_bytes", b.historyBytes())
+	go s.run()
+	return s, nil
+}
+
+func (c Config) settings() (Settings, error) {
+	if err := checkMembership(c.ID, len(c.Peers)); err != nil {
+		return Settings{}, err
+	}
+	bounds, err := planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+	return Settings{
+		Protocol: paxos.Config{
+			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ClassicOnly: c.ClassicOnly,
+			Heartbeat: 10 * time.Millisecond, ElectionTimeout: cmp.Or(c.ElectionTimeout, 100*time.Millisecond),
+			ExtensionPace: 200 * time.Microsecond,
+			WindowSeed:    rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		},
+		Bounds: bounds, BatchPace: 300 * time.Microsecond, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes,
+		Patience: time.Second, GiveUp: 3 * time.Second,
+		Totals: &Totals{}, Log: cmp.Or(c.Log, slog.Default()),
+	}, err
+}
+
+// hearPeer runs on the goroutine that read the frame.
+func (s *Server) hearPeer(from int, data []byte) {
+	decoder := s.decoders.Get().(*paxos.Decoder)
+	frame, err := ParseFrame(data, decoder)
+	s.decoders.Put(decoder)
+	if err != nil {
+		s.settings.Log.Warn("dropped a frame", "peer", from, "cause", err)
+		return
+	}
+	s.mailbox.postFrame(from, frame, len(data))
+}
+
+func (s *Server) run() {
+	err := ErrReopen
+	for err == ErrReopen {
+		var node *Node
+		if node, err = s.open(); err == nil {
+			err = s.serve(node)
+		}
+	}
+	if err != errClosed {
+		s.err = err
+	}
+	s.ready.Store(false)
+	s.mailbox.close()
+	s.env.close()
+	s.folder.Close()
+	close(s.done)
+}
+
+// open loads the folder, and meanwhile refuses commands and drops frames.
+func (s *Server) open() (node *Node, err error) {
+	opened := make(chan struct{})
+	go func() {
+		defer close(opened)
+		node, err = Open(s.settings, s.env)
+	}()
+	var mail mail
+	for {
+		select {
+		case <-opened:
+			return node, err
+		case <-s.mailbox.bell:
+			s.mailbox.collect(&mail)
+			mail.refuseCommands(replyLoading)
+		}
+	}
+}
+
+// serve is the loop. Everything that touches the Node happens in it, or under mu.
+func (s *Server) serve(node *Node) error {
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	var mail mail
+	for {
+		s.mailbox.collect(&mail)
+		s.mu.Lock()
+		s.node = node
+		if s.closing.Load() {
+			node.stop(errClosed)
+		}
+		if s.draining {
+			node.Drain()
+		}
+		mail.handTo(node)
+		next := node.Turn()
+		s.ready.Store(node.Ready())
+		if node.Err() != nil && node.Idle() {
+			node.Turn() // to answer whoever still waits
+			s.node = nil
+			s.mu.Unlock()
+			node.Close()
+			return node.Err()
+		}
+		s.mu.Unlock()
+
+		if wait := next - s.env.Now(); wait > 0 {
+			alarm.Reset(wait)
+			select {
+			case <-s.mailbox.bell:
+			case <-alarm.C:
+			}
+		}
+	}
+}
+
+// Close stops the replica. Commands that are still unanswered get UNKNOWN.
+func (s *Server) Close() error {
+	s.closing.Store(true)
+	s.mailbox.ring()
+	<-s.done
+	return s.err
+}
+
+// Done is closed when the replica has stopped, by Close or by itself.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Err says why a replica stopped by itself.
+func (s *Server) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+)
+
+// ErrLoading is the answer to a question that needs the keys, before they are here.
+var ErrLoading = errors.New("this replica is catching up")
+
+// Open implements call.Backend.
+func (s *Server) Open(deliver func(call.Pack)) call.Port {
+	p := &serverPort{mailbox: s.mailbox}
+	p.port.Deliver = func(replies call.Pack) {
+		if !p.closed.Load() {
+			deliver(replies)
+		}
+	}
+	return p
+}
+
+// OrdersWrites implements call.Backend: conflicting commands keep the order of their lane.
+func (s *Server) OrdersWrites() bool { return true }
+
+type serverPort struct {
+	mailbox *mailbox
+	port    Port
+	closed  atomic.Bool
+}
+
+func (p *serverPort) Submit(commands call.Pack, patience time.Duration) {
+	p.mailbox.postCommands(&p.port, commands, patience)
+}
+
+func (p *serverPort) Close() { p.closed.Store(true) }
+
+// look runs f between two turns, if a Node with keys is running.
+func (s *Server) look(f func(*Node)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil || s.node.paxos == nil {
+		return ErrLoading
+	}
+	f(s.node)
+	return nil
+}
+
+// await looks at the Node until the condition holds.
+func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
+	for {
+		var met bool
+		if err := s.look(func(n *Node) { met = condition(n) }); met || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(2 * time.Millisecond):
+		}
+	}
+}
+
+// Scan implements call.Browser.
+func (s *Server) Scan(_ context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
+	const mostAtOnce = 1000 // commands wait meanwhile
+	err = s.look(func(n *Node) { next, keys = n.machine.Scan(cursor, min(count, mostAtOnce)) })
+	return next, keys, err
+}
+
+// Keys implements call.Browser.
+func (s *Server) Keys(context.Context) (keys int64, err error) {
+	err = s.look(func(n *Node) { keys = n.machine.Keys() })
+	return keys, err
+}
+
+// Now implements call.Browser.
+func (s *Server) Now() time.Time {
+	now := s.env.Wall()
+	_ = s.look(func(n *Node) { now = n.Stamp() }) // while loading, its own clock is all it has
+	return time.Unix(0, int64(now))
+}
+
+// Ready reports whether the replica would propose a new command.
+func (s *Server) Ready() bool { return s.ready.Load() }
+
+// Status describes the replica.
+func (s *Server) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil {
+		return s.settings.loadingStatus()
+	}
+	return s.node.Status()
+}
+
+// FrontBytes is the memory that the front ends may use for their connections.
+func (s *Server) FrontBytes() int64 { return s.settings.Bounds.FrontBytes }
+
+// Checkpoint asks every replica for a checkpoint, and waits until it is durable here.
+func (s *Server) Checkpoint(ctx context.Context) error {
+	var after uint64
+	if err := s.look(func(n *Node) { after = n.WantCheckpoint() }); err != nil {
+		return err
+	}
+	return s.await(ctx, func(n *Node) bool { return n.newest.id > after })
+}
+
+// Backup takes a checkpoint and streams it. It pins nothing, so it fails if the
+// reader is slower than two more checkpoints.
+func (s *Server) Backup(ctx context.Context, w io.Writer) error {
+	var snapshot *checkpoint.Snapshot
+	err := s.Checkpoint(ctx)
+	if err == nil {
+		err = s.look(func(n *Node) { snapshot = n.store.Newest() })
+	}
+	if err == nil {
+		_, err = snapshot.WriteTo(w)
+	}
+	return err
+}
+
+// Drain refuses new commands, hands coordination over, and waits until the
+// commands in flight are answered and another replica coordinates.
+func (s *Server) Drain(ctx context.Context) {
+	s.mu.Lock()
+	s.draining = true
+	s.mu.Unlock()
+	s.mailbox.ring()
+	ctx, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
+	defer cancel()
+	_ = s.await(ctx, (*Node).drained) // it stops either way
+}
+
+func (n *Node) drained() bool {
+	state := n.paxos.State()
+	handedOver := state.Led && !state.Coordinator || n.Protocol.Replicas == 1 || !n.paxos.HasMajority()
+	return n.draining && !n.Waiting() && handedOver
+}
