@@ -24,9 +24,6 @@ func (n *Node) hearExtend(m *extend) {
 		n.yieldTo(m.ballot)
 	}
 	for _, e := range m.extensions {
-		if n.supersededBy(e) {
-			return
-		}
 		if e.index > n.base && e.index <= n.base+maxAhead {
 			n.offer.extensions[e.index] = e
 		}
@@ -54,6 +51,9 @@ func (n *Node) accept() {
 		e := o.extensions[length+1]
 		if e == nil || e.previous != previous || !n.holds(e, o.ballot.owner.Replica) {
 			break
+		}
+		if n.supersededBy(e) {
+			return
 		}
 		run = append(run, e)
 		length, previous = e.index, e.origin

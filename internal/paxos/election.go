@@ -28,7 +28,9 @@ func (n *Node) yieldTo(b ballot) {
 
 // eligible reports whether this replica could do a coordinator's job.
 func (n *Node) eligible() bool {
-	return n.voting && !n.resigned && n.caughtUp && n.now-n.roomAt < n.cfg.ElectionTimeout && n.HasMajority()
+	crowdedOut := n.now-n.roomAt > n.cfg.ElectionTimeout &&
+		n.countVoters(func(p *peer) bool { return p.status.room }) >= n.quorum.majority
+	return !n.resigned && n.caughtUp && !crowdedOut && n.HasMajority()
 }
 
 // watchCoordinator works out whom this replica follows, and stands for

@@ -117,7 +117,7 @@ func (n *Node) settle(c *chosen) {
 	if barriers != nil {
 		n.passBarrier(barriers)
 	}
-	n.stream.trim()
+	n.trimStream()
 }
 
 // passBarrier ends an era. The barriers of one extension act as one.
@@ -130,14 +130,14 @@ func (n *Node) passBarrier(batches []*Batch) {
 			n.admit(b)
 		}
 	}
-	n.closeLanes()
-	n.eraStart = n.base
 	for _, l := range n.lanes {
 		for _, s := range l.slots {
 			assert(s.applied == s.settled, "batch %v/%d was applied outside the cover of barrier %d",
 				l.id, s.batch.Position, n.base)
 		}
 	}
+	n.closeLanes()
+	n.eraStart = n.base
 	if !n.member && n.incarnation != 0 && n.joined[n.cfg.ID] == n.incarnation {
 		n.becomeMember()
 	}

@@ -21,6 +21,8 @@ type logBuffer struct {
 	stateAt                   time.Duration
 	progress                  progress
 
+	// syncing means that the group before is sealed and not yet durable.
+	syncing   bool
 	replaying bool
 	// restated means that the log holds a restatement.
 	restated bool
@@ -79,13 +81,13 @@ func (n *Node) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) 
 	if len(group) == 0 {
 		return nil
 	}
-	n.sealed = n.written()
+	n.sealed, log.syncing = n.written(), true
 	log.records, log.at = spare[:0], after(log.at, len(group))
 	return group
 }
 
 // Synced says that the last group sealed is durable.
-func (n *Node) Synced() { n.durable = n.sealed }
+func (n *Node) Synced() { n.durable, n.log.syncing = n.sealed, false }
 
 // Restate records again everything beyond the base that this replica must not
 // forget, and returns the log position of that. With a snapshot of this base or
@@ -187,6 +189,9 @@ func (n *Node) replay(m message) error {
 			n.accepted, n.tail = m.ballot, nil
 		}
 		n.tail = n.beyondBase(append(n.tail, m.extensions...))
+		if last := len(m.extensions) - 1; last >= 0 {
+			n.acceptedThrough = acceptance{m.ballot, m.extensions[last].index}
+		}
 	case *chosen:
 		if m.index <= n.base {
 			break

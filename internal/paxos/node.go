@@ -103,11 +103,14 @@ type Node struct {
 	failedCampaigns             int
 	elections                   uint64
 
-	peers               []peer
-	heartbeatAt, roomAt time.Duration
-	caughtUp            bool
-	chasing             uint64
-	chasingSince        time.Duration
+	peers       []peer
+	heartbeatAt time.Duration
+	// When the log last had room, and when it last also had nothing to sync.
+	roomAt, loggingAt time.Duration
+	// At chasingSince the base was chasingFrom, and the peers' was chasing.
+	caughtUp             bool
+	chasing, chasingFrom uint64
+	chasingSince         time.Duration
 
 	// The log. Nothing is announced beyond durable; sealed is on its way there.
 	log             logBuffer
@@ -128,7 +131,7 @@ func New(cfg Config, cover Cover, host Host) *Node {
 
 // Start ends the replay. logEnd is where the next group of records will go.
 func (n *Node) Start(now time.Duration, logEnd uint64) {
-	n.now, n.roomAt, n.chasingSince = now, now, now
+	n.now, n.roomAt, n.loggingAt, n.chasingSince = now, now, now, now
 	n.log.replaying, n.log.at = false, logEnd
 	n.log.stateChanged, n.log.acted = false, false
 	n.joining = joining{found: n.log.progress, votersAt: now, workingAt: now}
@@ -147,6 +150,9 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	if n.host.Room() {
 		n.roomAt = now
+		if !n.log.syncing {
+			n.loggingAt = now
+		}
 	}
 	n.measureLag()
 	n.join()

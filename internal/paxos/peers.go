@@ -1,6 +1,9 @@
 package paxos
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // peer is what this replica knows of another. Its own entry is used only for
 // what it tells itself: its votes, promises and acceptances.
@@ -71,7 +74,7 @@ func (n *Node) announce() { n.heartbeatAt = 0 }
 func (n *Node) heartbeat() {
 	n.heartbeatAt = n.now + n.cfg.Heartbeat
 	s := status{
-		voting: n.voting, eligible: n.eligible(), follows: n.following != nobody, room: n.host.Room(),
+		voting: n.voting && !n.stuck(), eligible: n.eligible(), follows: n.following != nobody, room: n.host.Room(),
 		base: n.base, promised: n.promised,
 	}
 	if n.lead != nil {
@@ -116,14 +119,32 @@ func (n *Node) FurthestBase() uint64 {
 	return furthest
 }
 
+// quorumBase returns the least base at which this replica could work with some
+// majority. One peer that is further on and cannot serve must not hold it back.
+func (n *Node) quorumBase() uint64 {
+	bases := append(make([]uint64, 0, MaxReplicas), n.base)
+	for id := range n.peers {
+		if s := &n.peers[id].status; s.voting && n.connected(id) {
+			bases = append(bases, s.base)
+		}
+	}
+	slices.Sort(bases)
+	return bases[min(n.quorum.majority, len(bases))-1]
+}
+
+// stuck reports that the disk has taken nothing for so long that the others
+// should stop counting on this replica.
+func (n *Node) stuck() bool { return n.now-n.loggingAt > 20*n.cfg.ElectionTimeout }
+
 // measureLag calls the replica caught up while it keeps reaching, within a
 // short time, the base that its peers had.
 func (n *Node) measureLag() {
-	furthest := n.FurthestBase()
+	target := n.quorumBase()
 	late := n.now-n.chasingSince > 2*n.cfg.ElectionTimeout
-	if n.base >= min(n.chasing, furthest) {
-		n.caughtUp = n.base == furthest || !late && n.chasing > 0
-		n.chasing, n.chasingSince = furthest, n.now
+	if n.base >= min(n.chasing, target) {
+		// Reaching a target proves little if it was no effort.
+		n.caughtUp = n.base >= target || !late && (n.caughtUp || n.chasing > n.chasingFrom)
+		n.chasing, n.chasingFrom, n.chasingSince = target, n.base, n.now
 	} else if late {
 		n.caughtUp = false
 	}

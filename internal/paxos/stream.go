@@ -1,5 +1,7 @@
 package paxos
 
+import "slices"
+
 // vote is an acceptor's verdict on one batch.
 type vote struct {
 	lane     LaneID
@@ -21,7 +23,7 @@ func (s streamID) less(o streamID) bool {
 }
 
 // stream is this acceptor's votes in the order cast. They are numbered without
-// gaps, and those before start concern only settled batches.
+// gaps, and those before start are settled or repeated later.
 type stream struct {
 	start uint64
 	votes []castVote
@@ -34,11 +36,26 @@ type castVote struct {
 
 func (s *stream) end() uint64 { return s.start + uint64(len(s.votes)) }
 
-func (s *stream) trim() {
+// trimStream drops the votes on settled batches.
+func (n *Node) trimStream() {
+	s := &n.stream
 	for len(s.votes) > 0 && s.votes[0].slot.gone {
 		s.votes[0].slot = nil
 		s.votes = s.votes[1:]
 		s.start++
+	}
+	// A batch that nobody else can get stays at the front for as long as that
+	// lasts. The votes that still matter are then issued again under new
+	// numbers, in the same order, which tells a reader nothing new.
+	unsettled := 0
+	for _, l := range n.lanes {
+		unsettled += len(l.slots)
+	}
+	if len(s.votes) > 4*unsettled+64 {
+		n.reached("renumbered a stream")
+		s.start = s.end()
+		s.votes = slices.DeleteFunc(s.votes, func(v castVote) bool { return v.slot.gone })
+		n.recordAct(&n.log.progress) // any record will do: it is the sync that counts
 	}
 }
 

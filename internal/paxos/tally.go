@@ -103,7 +103,7 @@ func (n *Node) readVote(voter int, number uint64, v *vote) bool {
 		}
 		return false
 	}
-	l.voted[voter] = v.position
+	l.voted[voter] = max(l.voted[voter], v.position)
 	if s := l.slot(v.position); s != nil {
 		s.votes[voter] = heardVote{base: v.base, clean: v.clean.and(firstBits(s.batch.Len()))}
 		view := &n.peers[voter].view

@@ -20,7 +20,7 @@ const (
 var (
 	replyLoading    = quota.AppendError(nil, quota.CodeLoading, "this replica is catching up")
 	replyNoMajority = quota.AppendError(nil, quota.CodeClusterDown, "this replica cannot reach a majority")
-	replyDraining   = quota.AppendError(nil, quota.CodeTryAgain, "this replica is shutting down")
+	replyDraining   = quota.AppendError(nil, quota.CodeLoading, "this replica is shutting down")
 	replyOverloaded = quota.AppendError(nil, quota.CodeTryAgain, "this replica is overloaded")
 	replyOOM        = quota.AppendError(nil, quota.CodeOOM, "the configured bound has no room for anything new")
 	replyUnknown    = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command may still take effect, at most once")
