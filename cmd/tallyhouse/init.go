@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+func init() { root.AddCommand(initCommand()) }
+
+func initCommand() *cobra.Command {
+	var self identityFlags
+	cmd := &cobra.Command{
+		Use:   "init --id N --peers A0,A1,.. --data DIR",
+		Short: "Format one founding replica's folder",
+		Long: `Formats one founding replica's folder. Run it once for each replica of a new cluster.
+
+Never run it to replace a lost disk: the replica would vote as if it had never
+promised anything. Start "serve" on the empty folder, and it will rejoin.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := self.check(); err != nil {
+				return err
+			}
+			if err := replica.Init(self.dir, self.id, len(self.peers)); err != nil {
+				return err
+			}
+			fmt.Printf("%s is ready for replica %d of %d\n", self.dir, self.id, len(self.peers))
+			return nil
+		},
+	}
+	self.declare(cmd)
+	return cmd
+}
+
+// identityFlags say which replica is meant, to init, serve and restore.
+type identityFlags struct {
+	id    int
+	peers []string
+	dir   string
+}
+
+func (f *identityFlags) declare(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&f.id, "id", 0, "this replica's index in --peers, from 0")
+	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, "the `addresses` at which the 1, 3, 5 or 7 replicas reach each other")
+	cmd.Flags().StringVar(&f.dir, "data", "", "this replica's `folder`")
+	for _, name := range []string{"id", "peers", "data"} {
+		cmd.MarkFlagRequired(name)
+	}
+}
+
+func (f *identityFlags) check() error {
+	switch n := len(f.peers); {
+	case !slices.Contains([]int{1, 3, 5, 7}, n):
+		return fmt.Errorf("a cluster has 1, 3, 5 or 7 replicas, not %d", n)
+	case f.id < 0 || f.id >= n:
+		return fmt.Errorf("--id is an index in --peers, from 0 to %d, not %d", n-1, f.id)
+	case len(slices.Compact(slices.Sorted(slices.Values(f.peers)))) < n:
+		return fmt.Errorf("--peers lists an address twice")
+	}
+	return nil
+}

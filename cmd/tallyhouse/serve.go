@@ -1,0 +1,54 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/node"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/settings"
+)
+
+func init() { root.AddCommand(serveCommand()) }
+
+func serveCommand() *cobra.Command {
+	var (
+		self   identityFlags
+		shared nodeFlags
+		own    = replica.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB)}
+	)
+	cmd := &cobra.Command{
+		Use:   "serve --id N --peers A0,A1,.. --data DIR --listen ADDR --http ADDR",
+		Short: "Run a replica",
+		Long: `Runs a replica. On an empty, old or damaged folder it catches up from the running
+cluster before it votes or answers. It never founds a cluster: "init" does that.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := self.check(); err != nil {
+				return err
+			}
+			config, err := shared.resolve()
+			if err != nil {
+				return err
+			}
+			own.ID, own.Peers, own.Dir = self.id, self.peers, self.dir
+			return node.RunReplica(cmd.Context(), config, own)
+		},
+	}
+	self.declare(cmd)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers)")
+	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
+	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
+	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "history between checkpoints (default: chosen from --max-disk)")
+	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election (default: the built-in one)")
+	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")
+	shared.declare(flags, resp.DefaultLimits.MaxConnections)
+
+	flags.BoolVar(&own.ClassicOnly, "classic-only", false, "never vote clean, to measure what the fast ballot gains")
+	flags.StringVar(&own.ClockOffsetFile, "clock-offset-file", "", "`file` with an offset for the clock, for fault tests")
+	flags.MarkHidden("classic-only")
+	flags.MarkHidden("clock-offset-file")
+	return cmd
+}
