@@ -147,15 +147,12 @@ func (m *Machine) openChecks(all *checks, r *reader) {
 		all.ops = append(all.ops, Op{})
 		key := &all.keys[distinct]
 		m.nextOp(r, &all.ops[i], key)
-		m.table.PrefetchSlot(key)
 		for all.cellOf[i] = 0; !all.keys[all.cellOf[i]].Equal(key); {
 			all.cellOf[i]++
 		}
 		distinct = max(distinct, all.cellOf[i]+1)
 	}
-	for i := range distinct {
-		m.table.PrefetchRecord(&all.keys[i])
-	}
+	m.table.Prefetch(all.keys[:min(distinct, table.PrefetchKeys)])
 	for i := range distinct {
 		all.cells = append(all.cells, cell{})
 		m.openForWrite(&all.cells[i], &all.keys[i])

@@ -128,9 +128,8 @@ func (m *Machine) attachHolds() error {
 // same entries as the one that made the snapshot.
 func (m *Machine) attachHold(e *Entry) (open bool, err error) {
 	var c cell
-	var owner table.Key
-	m.table.Hash(&owner, spaceKeys, e.Key)
-	m.fetch(&c, &owner)
+	m.table.Hash(&m.partKey, spaceKeys, e.Key)
+	m.fetch(&c, &m.partKey)
 	key := m.holdKey(e.Key, e.Hold)
 	if c.kind != EntryCounter || m.table.Get(&key) != nil {
 		return false, fmt.Errorf("hold %q on %q comes twice, or has no counter", e.Hold, e.Key)

@@ -49,6 +49,8 @@ type Machine struct {
 	stamp    Time
 	out      Reply
 	jobs     [pipelineDepth]job
+	keys     [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
+	partKey  table.Key
 	checks   *checks
 	holdName []byte
 }
@@ -89,7 +91,7 @@ func (m *Machine) Barrier(stamp Time) {
 const latestStamp Time = 6e18
 
 // pipelineDepth is how many commands wait for memory together.
-const pipelineDepth = 16
+const pipelineDepth = table.PrefetchKeys
 
 // job is a command, taken apart.
 type job struct {
@@ -99,7 +101,7 @@ type job struct {
 	number   Numbering
 	single   bool // it is one op, and the two below are set
 	op       Op
-	key      table.Key
+	key      *table.Key
 }
 
 // Apply runs valid commands in order. reply may be nil; its r is valid only
@@ -112,13 +114,9 @@ func (m *Machine) Apply(cmds []Command, stamp Time, reply func(i int, r Reply)) 
 	for first := 0; first < len(cmds); first += pipelineDepth {
 		jobs := m.jobs[:min(pipelineDepth, len(cmds)-first)]
 		for i := range jobs {
-			m.prepare(&jobs[i], cmds[first+i])
+			m.prepare(&jobs[i], &m.keys[i], cmds[first+i])
 		}
-		for i := range jobs {
-			if jobs[i].single {
-				m.table.PrefetchRecord(&jobs[i].key)
-			}
-		}
+		m.table.Prefetch(m.keys[:len(jobs)])
 		for i := range jobs {
 			m.out = m.out[:0]
 			m.run(&jobs[i])
@@ -129,8 +127,8 @@ func (m *Machine) Apply(cmds []Command, stamp Time, reply func(i int, r Reply)) 
 	}
 }
 
-func (m *Machine) prepare(j *job, c Command) {
-	j.body = reader{data: c}
+func (m *Machine) prepare(j *job, key *table.Key, c Command) {
+	j.body, j.key = reader{data: c}, key
 	if j.numbered = c.Kind() == KindNumbered; j.numbered {
 		j.body.numbering(&j.number)
 	}
@@ -138,21 +136,19 @@ func (m *Machine) prepare(j *job, c Command) {
 		j.mode = ModeWrite
 	}
 	if j.single = j.body.kind().IsOp(); j.single {
-		r := j.body
-		r.op(&j.op)
-		m.table.Hash(&j.key, spaceKeys, j.op.Key)
-		m.table.PrefetchSlot(&j.key)
+		start := j.body.at
+		m.nextOp(&j.body, &j.op, key)
+		j.body.at = start
 	}
 }
 
 func (m *Machine) run(j *job) {
-	var c cell
 	switch {
 	case j.mode == ModeRead:
 		if !m.read(j) {
 			m.out = AppendAgain(m.out[:0])
 		}
-	case j.mode == ModeAdd && !m.look(&c, &j.key):
+	case j.mode == ModeAdd && m.meetsDeadline(j.key):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
 		// reply whichever runs first.
@@ -164,13 +160,21 @@ func (m *Machine) run(j *job) {
 	}
 }
 
+func (m *Machine) meetsDeadline(key *table.Key) bool {
+	if isPlainCounter(m.table.Get(key)) {
+		return false
+	}
+	var c cell
+	return !m.look(&c, key)
+}
+
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
 	case j.mode == ModeAdd:
-		m.blindAdd(&j.op, &j.key)
+		m.blindAdd(&j.op, j.key)
 	case j.single:
-		m.writeOp(&j.op, &j.key)
+		m.writeOp(&j.op, j.key)
 	default:
 		m.write(&j.body)
 	}
@@ -187,9 +191,8 @@ func (m *Machine) write(r *reader) {
 		m.group(r, func() bool { m.write(r); return true })
 	default:
 		var op Op
-		var key table.Key
-		m.nextOp(r, &op, &key)
-		m.writeOp(&op, &key)
+		m.nextOp(r, &op, &m.partKey)
+		m.writeOp(&op, &m.partKey)
 	}
 }
 
@@ -208,11 +211,11 @@ func (m *Machine) writeOp(op *Op, key *table.Key) {
 // read runs a read, and reports false if it met a deadline.
 func (m *Machine) read(j *job) (steady bool) {
 	if j.single {
-		return m.readOp(&j.op, &j.key)
+		return m.readOp(&j.op, j.key)
 	}
 	return m.group(&j.body, func() bool {
-		m.nextOp(&j.body, &j.op, &j.key)
-		return m.readOp(&j.op, &j.key)
+		m.nextOp(&j.body, &j.op, j.key)
+		return m.readOp(&j.op, j.key)
 	})
 }
 

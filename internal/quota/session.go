@@ -34,7 +34,7 @@ type page struct {
 
 const (
 	pageNumbers  = 16
-	pageLogBytes = 320 // sixteen ordinary outcomes
+	pageLogBytes = 448 // sixteen ordinary outcomes
 )
 
 // outcome is one entry of a page's log.

@@ -66,7 +66,7 @@ func (m *Machine) isGarbage(space table.Space, name, b []byte) bool {
 		return !owner.owns(decodeHold(b), m.clock)
 	case space == spaceOnce:
 		return decodeRemembered(b).deadline <= m.clock
-	case b[0] == byte(EntryCounter): // a plain counter, which lasts for ever
+	case isPlainCounter(b):
 		return false
 	}
 	var v value
@@ -76,17 +76,17 @@ func (m *Machine) isGarbage(space table.Space, name, b []byte) bool {
 
 // reclaim looks again, because commands may have run since the record was found.
 func (m *Machine) reclaim(space table.Space, name []byte) {
-	var key table.Key
-	m.table.Hash(&key, space, name)
-	if b := m.table.Get(&key); b == nil || !m.isGarbage(space, name, b) {
+	key := &m.partKey
+	m.table.Hash(key, space, name)
+	if b := m.table.Get(key); b == nil || !m.isGarbage(space, name, b) {
 		return
 	}
 	if space != spaceKeys {
-		m.table.Delete(&key)
+		m.table.Delete(key)
 		return
 	}
 	var c cell
-	if m.open(&c, &key); c.holds.root != 0 {
+	if m.open(&c, key); c.holds.root != 0 {
 		m.lapseHolds(&c, m.clock)
 	}
 	m.store(&c)

@@ -61,6 +61,9 @@ const (
 
 var le = binary.LittleEndian
 
+// isPlainCounter reports whether an encoded value is a counter that time cannot change.
+func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
+
 func (v *value) layout() (tag byte, size int) {
 	tag, size = byte(v.kind), plainValueBytes
 	if v.kind == EntryBucket || v.kind == EntryWindow {

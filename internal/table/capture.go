@@ -61,14 +61,14 @@ func (t *Table) Keep(k *Key) {
 
 func (t *Table) keep(k *Key) {
 	if t.Capturing() {
-		t.keepRecord(k.record, k.Chunk())
+		t.keepRecord(k)
 	}
 }
 
-func (t *Table) keepRecord(r record, chunk int) {
-	if c := &t.capture; r.epoch() != c.epoch {
+func (t *Table) keepRecord(k *Key) {
+	if c, r := &t.capture, t.record(k.slot.offset()); r.epoch() != c.epoch {
 		c.scratch = t.save(c.scratch[:0], r)
-		t.KeepEncoded(chunk, c.scratch)
+		t.KeepEncoded(k.Chunk(), c.scratch)
 	}
 }
 

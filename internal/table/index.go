@@ -106,6 +106,16 @@ func (t *Table) segmentOffset(p Position) offset {
 	return 0
 }
 
+func slotOffset(segment offset, i int) offset {
+	return segment + offset(unsafe.Sizeof(segmentHead{})) + offset(i)*offset(unsafe.Sizeof(slot(0)))
+}
+
+// slotIn reads one slot. Going through a *segment would cost another cache
+// miss, because Go checks a pointer for nil by reading what it points to.
+func (t *Table) slotIn(segment offset, i int) slot {
+	return *(*slot)(unsafe.Pointer(&t.memory[slotOffset(segment, i)]))
+}
+
 // segmentAt returns the segment that covers p, or nil if the chunk has none.
 func (t *Table) segmentAt(p Position) *segment {
 	if at := t.segmentOffset(p); at != 0 {

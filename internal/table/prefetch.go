@@ -2,12 +2,47 @@ package table
 
 import "unsafe"
 
-// typicalValueBytes is how far past a name to prefetch.
-const typicalValueBytes = 24
+// PrefetchKeys is the most keys that Prefetch takes.
+const PrefetchKeys = 32
 
-func prefetchSlots(first, last *slot) { prefetch(unsafe.Pointer(first), unsafe.Pointer(last)) }
+// Prefetch brings in what finding the keys will read. A lookup waits for three
+// things in turn: the directory, a slot and the record. Taking each step for all
+// keys together makes those waits overlap.
+func (t *Table) Prefetch(keys []Key) {
+	const (
+		typicalProbeBytes = 3 * 8
+		typicalValueBytes = 20
+	)
+	var segments [PrefetchKeys]offset
+	for i := range keys {
+		segments[i] = t.segmentOffset(keys[i].position)
+	}
+	for i := range keys {
+		if segments[i] != 0 {
+			t.prefetch(slotOffset(segments[i], home(keys[i].position.tag())), typicalProbeBytes)
+		}
+	}
+	for i := range keys {
+		if s := t.likelySlot(segments[i], keys[i].position.tag()); s != 0 {
+			t.prefetch(s.offset(), headerBytes+len(keys[i].Name)+typicalValueBytes)
+		}
+	}
+}
 
-func (a *arena) prefetchRecord(at offset, bytes int) {
+// likelySlot is the first slot with the tag, or zero.
+func (t *Table) likelySlot(segment offset, tag uint32) slot {
+	if segment == 0 {
+		return 0
+	}
+	for i := home(tag); ; i = following(i) {
+		if s := t.slotIn(segment, i); s == 0 || s.tag() == tag {
+			return s
+		}
+	}
+}
+
+// prefetch asks for the cache lines at both ends of a run of bytes.
+func (a *arena) prefetch(at offset, bytes int) {
 	last := min(int(at)+bytes, len(a.memory)) - 1
 	prefetch(unsafe.Pointer(&a.memory[at]), unsafe.Pointer(&a.memory[last]))
 }

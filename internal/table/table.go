@@ -93,8 +93,8 @@ type Key struct {
 	space    Space
 
 	version uint64 // of the table, when the two below were true
-	slot    *slot  // nil if the key is absent
-	record  record
+	slot    slot   // zero if the key is absent
+	value   []byte
 }
 
 // Hash readies k for name, which must not point into the table if k is to be changed.
@@ -120,15 +120,15 @@ func (t *Table) Get(k *Key) []byte {
 	if !t.locate(k) {
 		return nil
 	}
-	return k.record.value()
+	return k.value
 }
 
 // Put makes room for a value of the given size, which the caller must fill.
 func (t *Table) Put(k *Key, size int) []byte {
 	if t.locate(k) {
 		t.keep(k)
-		if value := k.record.value(); len(value) == size {
-			return value
+		if len(k.value) == size {
+			return k.value
 		}
 		t.Delete(k)
 	}
@@ -152,8 +152,9 @@ func (t *Table) Delete(k *Key) {
 	}
 	t.keep(k)
 	t.version++
-	t.count(k.record, -1)
-	hole, class := k.slot.offset(), classOf(k.record.bytes())
+	hole := k.slot.offset()
+	class := classOf(t.record(hole).bytes())
+	t.count(t.record(hole), -1)
 	t.remove(k.position, hole)
 	if last := t.slabs[class].last; last != hole {
 		t.move(last, hole)
@@ -184,43 +185,25 @@ func (t *Table) locate(k *Key) bool {
 	if k.version != t.version {
 		t.search(k)
 	}
-	return k.slot != nil
+	return k.slot != 0
 }
 
 func (t *Table) search(k *Key) {
-	k.version, k.slot = t.version, nil
-	segment, tag := t.segmentAt(k.position), k.position.tag()
-	if segment == nil {
+	k.version, k.slot = t.version, 0
+	segment, tag := t.segmentOffset(k.position), k.position.tag()
+	if segment == 0 {
 		return
 	}
-	for i := home(tag); segment.slots[i] != 0; i = following(i) {
-		if s := &segment.slots[i]; s.tag() == tag {
+	for i := home(tag); ; i = following(i) {
+		s := t.slotIn(segment, i)
+		if s == 0 {
+			return
+		}
+		if s.tag() == tag {
 			if r := t.record(s.offset()); r.space() == k.space && bytes.Equal(r.name(), k.Name) {
-				k.slot, k.record = s, r
+				k.slot, k.value = s, r.value()
 				return
 			}
-		}
-	}
-}
-
-// PrefetchSlot starts the first of the two cache misses that finding k takes.
-func (t *Table) PrefetchSlot(k *Key) {
-	if segment := t.segmentAt(k.position); segment != nil {
-		i := home(k.position.tag())
-		prefetchSlots(&segment.slots[i], &segment.slots[min(i+3, segmentSlots-1)])
-	}
-}
-
-// PrefetchRecord starts the second. It waits for the first.
-func (t *Table) PrefetchRecord(k *Key) {
-	segment, tag := t.segmentAt(k.position), k.position.tag()
-	if segment == nil {
-		return
-	}
-	for i := home(tag); segment.slots[i] != 0; i = following(i) {
-		if s := segment.slots[i]; s.tag() == tag {
-			t.prefetchRecord(s.offset(), headerBytes+len(k.Name)+typicalValueBytes)
-			return
 		}
 	}
 }

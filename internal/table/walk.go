@@ -33,7 +33,7 @@ func (t *Table) gather(from Position, records []offset) (_ []offset, next Positi
 		}
 	}
 	for _, at := range records[:min(len(records), lookahead)] {
-		t.prefetchRecord(at, cacheLineBytes)
+		t.prefetch(at, cacheLineBytes)
 	}
 	return records, s.first + s.span()
 }
@@ -45,6 +45,6 @@ const (
 
 func (t *Table) prefetchAhead(records []offset, i int) {
 	if i+lookahead < len(records) {
-		t.prefetchRecord(records[i+lookahead], cacheLineBytes)
+		t.prefetch(records[i+lookahead], cacheLineBytes)
 	}
 }

@@ -1,0 +1,166 @@
+package quota
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func snapshotBytes(m *Machine) (bytes int64) {
+	for _, chunk := range snapshot(m) {
+		bytes += int64(len(chunk))
+	}
+	return bytes
+}
+
+func TestEstimatesAreUpperBounds(t *testing.T) {
+	for seed := range uint64(*seeds / 100) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 300 {
+			e, before := w.event(), m.Footprint()
+			if e.command == nil {
+				e.applyTo(m)
+				if bytes := snapshotBytes(m); bytes > before.SnapshotBytes {
+					t.Fatalf("seed %d: the snapshot has %d bytes, more than %+v", seed, bytes, before)
+				}
+				m.Sweep()
+				continue
+			}
+			m.stamp = e.stamp
+			needsRoom, records := m.needsRoom(e.command), m.recordsFootprint()
+			reply := e.applyTo(m)
+			after, most := m.Footprint(), int64(MaxGrowthBytes(e.command))
+			if after.MemoryBytes > before.MemoryBytes+most || after.SnapshotBytes > before.SnapshotBytes+most {
+				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %d", seed, e.command, before, after, most)
+			}
+			if !needsRoom && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
+				t.Fatalf("seed %d: %v took room that it was said not to need", seed, e.command)
+			}
+			if reply.Code() != CodeSessionExpired && len(reply) > maxReplyBytes(e.command) {
+				t.Fatalf("seed %d: %v has a reply of %d bytes", seed, e.command, len(reply))
+			}
+		}
+	}
+}
+
+var smallConfig = Config{Chunks: 4, MaxMemoryBytes: 1 << 20, MaxSnapshotBytes: 256 << 10}
+
+// fill makes counters until the machine refuses, and returns how many.
+func fill(m *Machine) (keys int) {
+	for ; ; keys++ {
+		c := Op{Kind: KindAdd, Key: benchKey(keys), N: 1}.Append(nil)
+		if !m.Admit(c) {
+			return keys
+		}
+		apply(m, c, epoch)
+	}
+}
+
+func TestAFullMachineServesItsKeys(t *testing.T) {
+	m := NewMachine(smallConfig)
+	keys, old := fill(m), string(benchKey(0))
+	if capacity := smallConfig.Capacity(len(old)); int64(keys) < capacity || int64(keys) > capacity+1 {
+		t.Errorf("%d keys fitted, and Capacity says %d", keys, capacity)
+	}
+	for line, want := range map[string]bool{
+		"debit OLD 1": true, "0#1/0 add OLD 1": true, "set OLD 5 100": true, "get new": true, "del new": true,
+		"debit new 1": true, "take new 0 5 10": true, "set new 1 xx": true, "settle OLD h 1": true,
+		"add new 1": false, "take new 1 5 10": false, "debit new 1 force": false, "reserve OLD h 1 10": false,
+		"once id 10 debit OLD 1": false, "all debit OLD 1, window new 1 5 10": false, "0#1/0 multi get OLD; incrby new 1": false,
+	} {
+		if got := m.Admit(parse(strings.ReplaceAll(line, "OLD", old))); got != want {
+			t.Errorf("Admit(%s) = %v", line, got)
+		}
+	}
+	for i := range keys { // make every value as large as it can be
+		key := benchKey(i)
+		apply(m, Op{Kind: KindAdd, Key: key, N: math.MaxInt64}.Append(nil), epoch)
+		apply(m, Op{Kind: KindExpire, Key: key, TTLMs: 1000}.Append(nil), epoch)
+	}
+	if bytes := snapshotBytes(m); bytes > smallConfig.MaxSnapshotBytes*15/16 {
+		t.Errorf("the snapshot grew to %d bytes", bytes)
+	}
+	m.Barrier(at(1001))
+	if sweepAll(m); m.Keys() != 0 || fill(m) != keys {
+		t.Errorf("the room of expired keys did not come back")
+	}
+}
+
+func TestSessionsHaveTheirOwnBound(t *testing.T) {
+	m := NewMachine(smallConfig)
+	add := func(session int, number, acked uint64) bool {
+		c := AppendNumbered(nil, parse("add k 1"), NewSessionID(epoch, uint64(session)), number, acked)
+		return m.Admit(c) && apply(m, c, epoch).String() == "OK"
+	}
+	const modest, greedy, late = 1, 2, 3
+	add(modest, 1, 0)
+	number := uint64(1)
+	for add(greedy, number, 0) {
+		number++
+	}
+	if bytes := snapshotBytes(m); bytes > smallConfig.MaxSnapshotBytes/16 {
+		t.Errorf("sessions take %d bytes", bytes)
+	}
+	if add(late, 1, 0) || !add(modest, 2, 0) {
+		t.Error("with little room, a modest session should go on and a new one wait")
+	}
+	if !add(greedy, number, number-1) || !add(late, 1, 0) {
+		t.Error("acknowledging everything should be admitted, and make room")
+	}
+}
+
+func TestScanAndConcurrentLoad(t *testing.T) {
+	source := NewMachine(smallConfig)
+	keys := fill(source)
+	apply(source, parse(fmt.Sprintf("multi reserve %s h 1 50; del %s; once id 9 get k", benchKey(1), benchKey(0))), epoch)
+	m := NewMachine(Config{Chunks: smallConfig.Chunks, OffHeap: true})
+	defer m.Close()
+	var loaders sync.WaitGroup
+	for i, chunk := range snapshot(source) {
+		loaders.Go(func() {
+			if err := m.Load(i, chunk); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	loaders.Wait()
+	seen, total := map[string]bool{}, 0
+	for cursor, first := uint64(0), true; first || cursor != 0; first = false {
+		var found [][]byte
+		cursor, found = m.Scan(cursor, 10)
+		for _, key := range found {
+			seen[string(key)], total = true, total+1
+		}
+	}
+	if want := keys - 1; total != want || len(seen) != want || m.Keys() != int64(want) || seen[string(benchKey(0))] {
+		t.Errorf("scanned %d keys, %d distinct, and counted %d; want %d", total, len(seen), m.Keys(), want)
+	}
+}
+
+func TestLoadRefusesAnotherClustersChunks(t *testing.T) {
+	source, m := NewMachine(smallConfig), NewMachine(smallConfig)
+	fill(source)
+	if m.SetSeed(7); m.Load(0, snapshot(source)[0]) == nil {
+		t.Error("a chunk hashed with another seed was loaded")
+	}
+}
+
+func TestApplyDoesNotAllocate(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	var batch []Command
+	for line := range strings.SplitSeq("add k 5|get k|debit k 1|take b 1 5 10|window w 1 5 10|reserve k h 1 9|settle k h 1|"+
+		"all debit k 1, take b 1 5 10|mget k b|once id 1 incrby k 1|multi incrby j 1; expire j 5|0#1/0 add k 1", "|") {
+		batch = append(batch, parse(line))
+	}
+	now := epoch
+	if allocations := testing.AllocsPerRun(100, func() {
+		now += 3 * millisecond
+		m.Apply(batch, now, nil)
+		m.Barrier(now)
+		m.Sweep()
+	}); allocations != 0 {
+		t.Errorf("%v allocations a batch", allocations)
+	}
+}

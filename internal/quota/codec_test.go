@@ -1,0 +1,139 @@
+package quota
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// FuzzCommand checks that Validate is total, and that whatever it accepts is
+// safe for everything that trusts it.
+func FuzzCommand(f *testing.F) {
+	w := newWorld(1)
+	for i := range 60 {
+		f.Add([]byte(w.command()), uint64(i), int64(w.stamp()))
+	}
+	f.Fuzz(func(t *testing.T, input []byte, seed uint64, stamp int64) {
+		c := Command(input)
+		if c.Op(); c.Validate() != nil {
+			return
+		}
+		_, _, _ = c.String(), c.Access(), MaxGrowthBytes(c)
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 10 {
+			w.event().applyTo(m)
+		}
+		before := digests(t, snapshot(m))
+		m.needsRoom(c)
+		if reply := apply(m, c, Time(stamp)); !reply.Valid() || reply.IsAgain() && c.Mode() == ModeWrite {
+			t.Fatalf("%v replied %v", c, reply)
+		}
+		after := snapshot(m)
+		if c.Mode() == ModeRead && !slices.Equal(before, digests(t, after)) {
+			t.Fatalf("%v changed the state", c)
+		}
+		if again := snapshot(restore(t, worldConfig, after)); !slices.Equal(digests(t, after), digests(t, again)) {
+			t.Fatalf("after %v, saved %v and loaded %v", c, entries(after), entries(again))
+		}
+	})
+}
+
+// FuzzChunk checks that no bytes can crash a loader, or the machine that it fills.
+func FuzzChunk(f *testing.F) {
+	config := worldConfig
+	config.Chunks = 1
+	for seed := range uint64(30) {
+		w, m := newWorld(seed), NewMachine(config)
+		for range 20 {
+			w.event().applyTo(m)
+		}
+		f.Add(snapshot(m)[0], seed)
+	}
+	f.Fuzz(func(t *testing.T, chunk []byte, seed uint64) {
+		_, malformed := ChunkDigest(chunk)
+		w, m := newWorld(seed), NewMachine(config)
+		if m.Load(0, chunk) != nil {
+			return
+		}
+		if malformed != nil {
+			t.Fatalf("loaded a chunk that has no digest: %v", malformed)
+		}
+		for range 40 {
+			w.event().applyTo(m)
+			m.Sweep()
+		}
+		snapshot(m)
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	f.Add([]byte(AppendError(AppendInts(AppendArray(nil, 2), 1, -2), CodeOOM, "full")))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		r := Reply(input)
+		if ints, ok := r.Ints(nil); ok && r.Valid() && r.String() != fmt.Sprint(ints) {
+			t.Fatalf("%v reads as %v", r, ints)
+		}
+		if first, rest, ok := r.Split(); ok && (!first.Valid() || len(first)+len(rest) != len(r)) {
+			t.Fatalf("%x splits into %x and %x", input, []byte(first), []byte(rest))
+		}
+	})
+}
+
+func TestACommandCutShortOrPaddedIsInvalid(t *testing.T) {
+	w := newWorld(2)
+	for range 500 {
+		c := w.command()
+		for cut := range c {
+			if c[:cut].Validate() == nil {
+				t.Fatalf("the first %d bytes of %v are valid", cut, c)
+			}
+		}
+		if append(slices.Clone(c), 0).Validate() == nil {
+			t.Fatalf("%v is valid with a byte after it", c)
+		}
+	}
+	// Padding would make a debit of 1 end in zero, and so pass for a read.
+	if (Command{byte(KindDebit), 1, 'k', 0x82, 0}).Validate() == nil {
+		t.Error("a padded number is valid")
+	}
+}
+
+func TestTheLargestCommandsRunAndAreSaved(t *testing.T) {
+	name := strings.Repeat("n", MaxKeyBytes)
+	var checks []string
+	for i := range MaxChecks {
+		checks = append(checks, "take "+name[i:]+" 4000000000000000000 9000000000000000000 3162240000000")
+	}
+	m := NewMachine(worldConfig)
+	for _, line := range []string{"reserve " + name[1:] + "k " + name + " 0 5", "once " + name + " 5 all " + strings.Join(checks, ", ")} {
+		c := parse(line)
+		if err := c.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		first := apply(m, c, epoch)
+		if m = restore(t, worldConfig, snapshot(m)); first.Code() != 0 || !bytes.Equal(first, apply(m, c, epoch)) {
+			t.Errorf("the reply %v did not survive a restart", first)
+		}
+	}
+	for _, line := range []string{"get x" + name, "all debit k 1, " + strings.Join(checks, ", "), "mget" + strings.Repeat(" k", MaxOps+1), "mget" + strings.Repeat(" "+name, 128)} {
+		if parse(line).Validate() == nil {
+			t.Errorf("%.30s... is valid", line)
+		}
+	}
+}
+
+func TestAccess(t *testing.T) {
+	for want, lines := range map[Access]string{
+		AccessRead:  "get k|mget k j|debit k 0|take k 0 5 10|multi ttl k; exists k",
+		AccessSpend: "debit k 1|add k -1|incrby k -1|settle k h 0|window k 1 5 10 refund|once id 5 get k|0#1/0 all debit k 0, reserve k h 1 5",
+		AccessAdmin: "add k 1|incrby k 1|debit k 1 refund|set k 0|expire k 5|getdel k|mdel k j|multi debit k 1; once id 5 persist k",
+	} {
+		for line := range strings.SplitSeq(lines, "|") {
+			if got := parse(line).Access(); got != want {
+				t.Errorf("%s needs access %d, want %d", line, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+)
+
+// plain is the oracle: values by space and name.
+type plain map[string]string
+
+func plainName(space Space, name []byte) string { return string(rune('0'+space)) + string(name) }
+
+// pair is a table and its oracle, changed together at random.
+type pair struct {
+	*Table
+	t      *testing.T
+	random *rand.Rand
+	plain  plain
+}
+
+func newPair(t *testing.T, config Config) *pair {
+	p := &pair{New(config), t, rand.New(rand.NewPCG(1, 2)), plain{}}
+	t.Cleanup(p.Close)
+	return p
+}
+
+// change reads one of so many keys, then puts it with the given chance, or deletes it.
+func (p *pair) change(keys int, putChance float64) {
+	var k Key
+	n := p.random.IntN(keys)
+	space, name := Space(n%Spaces), fmt.Appendf(nil, "%0*d", n/Spaces%40, n/Spaces)
+	p.Hash(&k, space, name)
+	p.Prefetch([]Key{k})
+	want, present := p.plain[plainName(space, name)]
+	if got := p.Get(&k); string(got) != want || (got != nil) != present {
+		p.t.Fatalf("%s holds %q, want %q", name, got, want)
+	}
+	if p.random.Float64() >= putChance {
+		p.Delete(&k)
+		delete(p.plain, plainName(space, name))
+		return
+	}
+	size := p.random.IntN(3) * 8
+	if p.random.IntN(100) == 0 {
+		size = p.random.IntN(MaxEntryBytes - len(name) + 1)
+	}
+	value := bytes.Repeat([]byte{byte(p.random.Uint32())}, size)
+	copy(p.Put(&k, size), value)
+	p.plain[plainName(space, name)] = string(value)
+}
+
+// collect returns a visitor that fills a map, and objects to repeats.
+func (p *pair) collect(into plain) func(Space, []byte, []byte) {
+	return func(space Space, name, value []byte) {
+		if _, twice := into[plainName(space, name)]; twice {
+			p.t.Fatalf("%s came twice", name)
+		}
+		into[plainName(space, name)] = string(value)
+	}
+}
+
+func (p *pair) walkAll(between func()) plain {
+	seen := plain{}
+	for next := p.Walk(0, p.collect(seen)); next != 0; next = p.Walk(next, p.collect(seen)) {
+		between()
+	}
+	return seen
+}
+
+func TestAgainstAPlainMap(t *testing.T) {
+	for _, config := range []Config{{Chunks: 1}, {Chunks: 8, OffHeap: true}} {
+		p := newPair(t, config)
+		for _, putChance := range []float64{0.9, 0.05, 0.7, 0} { // grow and shrink, twice
+			before := p.segments.items
+			for range 50_000 {
+				p.change(16_000, putChance)
+			}
+			if grew := p.segments.items > before; grew != (putChance > 0.5) || p.segments.items == before {
+				t.Errorf("the index went from %d to %d segments", before, p.segments.items)
+			}
+			var records int64
+			for space := range Space(Spaces) {
+				records += p.Usage(space).Records
+			}
+			if seen := p.walkAll(func() {}); !maps.Equal(seen, p.plain) || records != int64(len(seen)) {
+				t.Fatalf("walked %d records and counted %d, want %d", len(seen), records, len(p.plain))
+			}
+		}
+	}
+}
+
+func TestAWalkShowsWhatStaysExactlyOnce(t *testing.T) {
+	p := newPair(t, Config{Chunks: 2})
+	for range 20_000 {
+		p.change(10_000, 1)
+	}
+	for _, putChance := range []float64{0, 1} { // while segments merge, then while they split
+		var k Key
+		for i := range 500 {
+			p.Hash(&k, 0, fmt.Append(nil, "stays", i))
+			p.Put(&k, 0)
+		}
+		seen := p.walkAll(func() {
+			for range 2000 {
+				p.change(10_000, putChance)
+			}
+		})
+		for i := range 500 {
+			if _, ok := seen[fmt.Sprint("0stays", i)]; !ok {
+				t.Fatalf("the walk missed record %d", i)
+			}
+		}
+	}
+}
+
+func encodePlainly(dst []byte, space Space, name, value []byte) []byte {
+	dst = binary.BigEndian.AppendUint16(append(dst, byte(space), byte(len(name))), uint16(len(value)))
+	return append(append(dst, name...), value...)
+}
+
+// captureChunk steps through one chunk, and checks that its records belong there.
+func (p *pair) captureChunk(index int, into plain, between func()) {
+	var chunk []byte
+	for done := false; !done; between() {
+		chunk, done = p.CaptureStep(chunk)
+	}
+	for len(chunk) > 0 {
+		space, nameEnd := Space(chunk[0]), 4+int(chunk[1])
+		end := nameEnd + int(binary.BigEndian.Uint16(chunk[2:]))
+		if p.position(space, chunk[4:nameEnd]).chunk() != index {
+			p.t.Fatalf("%s is in chunk %d", chunk[4:nameEnd], index)
+		}
+		p.collect(into)(space, chunk[4:nameEnd], chunk[nameEnd:end])
+		chunk = chunk[end:]
+	}
+}
+
+func TestACaptureHoldsTheTableAsItBegan(t *testing.T) {
+	const chunks = 4
+	p := newPair(t, Config{Chunks: chunks})
+	p.capture.epoch = epochMask - 3 // the epoch wraps on the way
+	for round, putChance := range []float64{1, 0.9, 0.02, 0.9, 0.5, 0.5, 0.1, 0.9} {
+		churn := func() {
+			for range 1500 {
+				p.change(16_000, putChance)
+			}
+		}
+		want, got := maps.Clone(p.plain), plain{}
+		p.BeginCapture(encodePlainly)
+		churn()
+		if round == 4 {
+			p.captureChunk(0, got, churn)
+			p.AbortCapture()
+			continue
+		}
+		if round > 0 && p.KeptBytes() == 0 {
+			t.Error("nothing was kept")
+		}
+		for index := range chunks {
+			p.captureChunk(index, got, churn)
+		}
+		if !maps.Equal(got, want) || p.Capturing() {
+			t.Fatalf("round %d: captured %d records, which differ from the %d at the start", round, len(got), len(want))
+		}
+	}
+}
+
+// Memory is a count of bytes, not a timing, so it can be tested.
+func TestMemoryIsDenseAndReusedAcrossSizes(t *testing.T) {
+	const counterBytes, budget = 17, 48
+	table := New(Config{Chunks: 1, OffHeap: true})
+	defer table.Close()
+	var k Key
+	var peak int64
+	for _, nameBytes := range []int{22, 512, 9, 130} {
+		keys := 8 << 20 / (nameBytes + budget)
+		name := make([]byte, nameBytes)
+		for i := range keys {
+			binary.BigEndian.PutUint64(name, uint64(i))
+			table.Hash(&k, 0, name)
+			table.Put(&k, counterBytes)
+			peak = max(peak, int64((i+1)*(nameBytes+budget)))
+			if resident := table.ResidentBytes(); resident > peak+4*offHeapPageBytes {
+				t.Fatalf("%d keys of %d bytes take %d bytes", i+1, nameBytes, resident)
+			}
+		}
+		for i := range keys {
+			binary.BigEndian.PutUint64(name, uint64(i))
+			table.Hash(&k, 0, name)
+			table.Delete(&k)
+		}
+	}
+}
