@@ -173,8 +173,7 @@ func (c *Courier) Flush(now time.Duration) *Effects {
 	out := &c.out
 	out.Sends, out.Pings, out.Answers = out.Sends[:0], out.Pings[:0], out.Answers[:0]
 
-	c.overload.tick(now)
-	c.limit.tick(now, c.overload.on)
+	c.measure(now)
 	c.hedge(now)
 	c.sweep(now)
 	out.Hold = c.dispatch(now)

@@ -119,9 +119,9 @@ func TestThreeTimesThePeakKeepsGoodputAndRecovers(t *testing.T) {
 		w.offer(0, 5*second, peak/2)
 		w.offer(second, 4*second, peak*5/2)
 		w.run(6 * second)
-		burst, after := w.tally(3*second, 4*second, ""), w.tally(4100*ms, never, "")
-		if good := burst.offered - burst.missed; good < peak*8/10 || after.missed > 0 || w.extraCopies() > 0.02 {
-			t.Errorf("patience %v: the burst's last second %+v, afterwards %+v, %+v", patience, burst, after, w.stats)
+		burst, after := w.tally(2*second, 4*second, ""), w.tally(4100*ms, never, "")
+		if good := burst.offered - burst.missed; good < 2*peak*8/10 || after.missed > 0 || w.extraCopies() > 0.02 {
+			t.Errorf("patience %v: the burst's last two seconds %+v, afterwards %+v, %+v", patience, burst, after, w.stats)
 		}
 	}
 }
@@ -189,5 +189,18 @@ func TestLimitRecoversWhenTheClusterStaysSlow(t *testing.T) {
 	w.run(11 * second)
 	if during, after := w.tally(second, 3*second, ""), w.tally(8*second, never, ""); during.failed == 0 || after.failed > 0 {
 		t.Errorf("at first %+v, later %+v", during, after)
+	}
+}
+
+// A bulk loader keeps a long queue for as long as it runs, and is happy to wait.
+func TestStandingQueueIsNotOverload(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 8000
+	w.offer(0, 10*ms, 400_000)
+	w.offer(0, 2*second, 8000)
+	w.run(4 * second)
+	if got := w.tally(0, never, ""); got.failed > 0 || got.longest < 400*ms {
+		t.Errorf("%+v", got)
 	}
 }

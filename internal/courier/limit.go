@@ -9,7 +9,7 @@ const (
 	// Normally the limit is loose: a passing stall should be worked off at
 	// full speed. Under overload it is tight, since all that waits inside the
 	// cluster delays commands that can no longer be shed.
-	looseFloor, looseQueueing = 4096, 100 * time.Millisecond
+	looseFloor, looseQueueing = 1024, 100 * time.Millisecond
 	tightFloor, tightQueueing = 32, 6 * time.Millisecond
 
 	ratePeriod  = 50 * time.Millisecond
@@ -51,18 +51,17 @@ func (l *limit) observe(roundTrip time.Duration) {
 	l.tripCount++
 }
 
-func (l *limit) tick(now time.Duration, overloaded bool) {
-	elapsed := now - l.periodStart
-	if elapsed < ratePeriod {
-		return
-	}
-	l.rates[l.periods%ratePeriods] = float64(l.answered) / elapsed.Seconds()
+// endPeriod returns the answers a second since it was last called.
+func (l *limit) endPeriod(now time.Duration, overloaded bool) (rate float64) {
+	rate = float64(l.answered) / (now - l.periodStart).Seconds()
+	l.rates[l.periods%ratePeriods] = rate
 	l.bestRate = slices.Max(l.rates[:])
 	l.answered, l.periodStart = 0, now
 	if l.periods++; l.periods%ratePeriods == 0 && l.tripCount > 0 {
 		l.updateCalm(l.tripSum/time.Duration(l.tripCount), overloaded)
 		l.tripSum, l.tripCount = 0, 0
 	}
+	return rate
 }
 
 func (l *limit) updateCalm(mean time.Duration, overloaded bool) {

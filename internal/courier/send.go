@@ -10,9 +10,6 @@ const (
 	FullPackBytes = 32 << 10
 	// fullPackCommands would make such a pack, at a common size.
 	fullPackCommands = 512
-	// A pack's replies return together. If one pack could take the whole limit,
-	// the cluster would stand idle from its replies until the next one came.
-	packsInLimit = 4
 )
 
 // dispatch sends queued commands, as the limit and the pace allow. It returns
@@ -28,7 +25,7 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 			// Only news from a replica can end this wait.
 			return now + sweepEvery
 		}
-		most := min(c.queued, allowed-c.limit.inFlight, allowed/packsInLimit)
+		most := min(c.queued, allowed-c.limit.inFlight)
 		if most < fullPackCommands && !c.pace.take(now) {
 			break
 		}
