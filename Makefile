@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit clean
+.PHONY: build test lint unit tools clean
 
 # One static binary.
 build:
@@ -18,8 +18,12 @@ lint:
 	go vet ./...
 	go tool staticcheck ./...
 
-unit:
+unit: tools
 	@scripts/test ./...
+
+# Envoy, and the Redis clients that the examples use, into .tools.
+tools:
+	@examples/install.sh
 
 clean:
 	rm -rf bin out .tools

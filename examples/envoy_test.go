@@ -1,0 +1,125 @@
+package examples
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
+)
+
+func needEnvoy(t *testing.T) string { return need(t, "../.tools/envoy/bin/envoy", runInstall) }
+
+func startEnvoy(t *testing.T, edge *local.Process, oldNew ...string) (e example, reached *atomic.Int64) {
+	e = newExample(t)
+	behind, reached := service(t)
+	config := copyFile(t, "envoy/envoy.yaml", append(oldNew,
+		"port_value: 8000", "port_value: "+port(e.addr),
+		"port_value: 8001", "port_value: "+port(behind),
+		"port_value: 9379", "port_value: "+port(edge.GRPC))...)
+	e.run(nil, needEnvoy(t), "-c", config, "--concurrency", "2", "--disable-hot-restart", "--log-level", "error")
+	return e, reached
+}
+
+// restOfTheDay is how long the example's window has to run. If it is about to
+// turn, which would admit more, this waits for the next one.
+func restOfTheDay() time.Duration {
+	left := func() time.Duration { return time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)) }
+	if left() < localtest.Patience {
+		time.Sleep(left() + time.Second)
+	}
+	return left()
+}
+
+func testEnvoy(t *testing.T, edge *local.Process) {
+	e, reached := startEnvoy(t, edge)
+	today := restOfTheDay()
+	for i, status := range []int{200, 200, 200, 200, 200, 429} {
+		r := e.get("X-Api-Key: ann").expect(t, status, "")
+		r.expectHeader(t, "X-RateLimit-Limit", "5, 5;w=86400")
+		r.expectHeader(t, "X-RateLimit-Remaining", fmt.Sprint(max(4-i, 0)))
+		r.expectSeconds(t, "X-RateLimit-Reset", today)
+	}
+
+	// Ann's window refuses, so the account is not charged, and staff get both of its calls.
+	topUp(t, edge, "shop:account=acme", 2)
+	e.get("X-Api-Key: ann", "X-Account: acme").expect(t, 429, "")
+	for _, status := range []int{200, 200, 429} {
+		e.get("X-Api-Key: staff-1", "X-Account: acme").expect(t, status, "")
+	}
+	if reached.Load() != 7 {
+		t.Errorf("%d requests reached the service, want 7", reached.Load())
+	}
+}
+
+func testEnvoyLateUsage(t *testing.T, edge *local.Process) {
+	e, _ := startEnvoy(t, edge)
+	e.get("X-Team: red").expect(t, 429, "")
+	topUp(t, edge, "shop:tokens=red", 100)
+	for _, balance := range []string{`"value":30}`, `"value":-40}`} {
+		e.get("X-Team: red").expect(t, 200, "")
+		read := func() response { return send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "") }
+		for patience := localtest.Context(t); !strings.Contains(read().body, balance) && patience.Err() == nil; {
+			time.Sleep(10 * time.Millisecond) // Envoy reports after it has answered
+		}
+		read().expect(t, 200, balance)
+	}
+	e.get("X-Team: red").expect(t, 429, "")
+}
+
+// A charge that was lost with the replica would admit too many; one that was
+// repeated on another replica would admit too few.
+func TestEnvoyAdmitsExactlyTheLimitWhileAReplicaIsKilled(t *testing.T) {
+	const limit, clients = 600, 12
+	needEnvoy(t)
+	rules := copyFile(t, "envoy/rules/shop.yaml", "requests_per_unit: 5", fmt.Sprint("requests_per_unit: ", limit))
+	cluster := localtest.Start(t, local.Config{Replicas: 5, Edges: 1, Rules: filepath.Dir(rules)})
+	victim, err := cluster.Coordinator(localtest.Context(t))
+	must(t, err)
+	e, reached := startEnvoy(t, cluster.Edges[0])
+	topUp(t, cluster.Edges[0], "shop:account=acme", limit)
+	restOfTheDay()
+
+	var crowd sync.WaitGroup
+	admitted := map[string]*atomic.Int64{"X-Api-Key: ann": {}, "X-Account: acme": {}}
+	for header, count := range admitted {
+		for range clients {
+			crowd.Go(func() { untilRefused(e, header, count, 2*limit) })
+		}
+	}
+	for patience := localtest.Context(t); reached.Load() < limit/2 && !t.Failed() && patience.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	victim.Kill()
+	beforeDeath := reached.Load()
+	crowd.Wait()
+
+	for header, count := range admitted {
+		if count.Load() != limit {
+			t.Errorf("%s: admitted %d, want %d", header, count.Load(), limit)
+		}
+	}
+	if reached.Load() != 2*limit || beforeDeath == reached.Load() {
+		t.Errorf("%d requests reached the service, %d of them before the kill", reached.Load(), beforeDeath)
+	}
+	send("http://"+cluster.Edges[0].HTTP+"/v1/get?key=shop:account=acme", "").expect(t, 200, `"value":0}`)
+}
+
+func untilRefused(e example, header string, admitted *atomic.Int64, giveUpAt int64) {
+	for admitted.Load() < giveUpAt {
+		switch r := e.get(header); r.status {
+		case 200:
+			admitted.Add(1)
+		case 429:
+			return
+		default:
+			e.t.Errorf("%s: got %d %q", header, r.status, r.body)
+			return
+		}
+	}
+}
