@@ -11,8 +11,8 @@ import (
 
 const (
 	// pieceBytes is the most that is ever unsynced, and so the most that a sync
-	// of the log can find queued ahead of it.
-	pieceBytes = 256 << 10
+	// of the log can find queued ahead of it. See journal entry 15.
+	pieceBytes = 64 << 10
 	// shrinkBytes is the most that one Commit gives back to the file system.
 	shrinkBytes = 16 << 20
 )
