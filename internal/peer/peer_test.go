@@ -129,13 +129,21 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 		a.Send(1, buffer)
 		clear(buffer)
 	}
-	a.Close() // which flushes
 	eventually(t, "all arrive", func() bool { return len(b.received(0)) == 1000 })
 	for i, got := range b.received(0) {
 		if !bytes.Equal(got, frame(i)) {
 			t.Fatalf("frame %d is wrong", i)
 		}
 	}
+}
+
+func TestCloseFlushes(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t, Config{}, Config{})
+	a.settle(t, 1)
+	a.Send(1, []byte("last words"))
+	a.Close()
+	eventually(t, "they arrive", func() bool { return len(b.received(0)) == 1 })
 }
 
 func TestLargestFrameFitsThroughASmallQueue(t *testing.T) {
@@ -337,18 +345,35 @@ func TestDefaultListen(t *testing.T) {
 	}
 }
 
+// BenchmarkRoundTrip times a small frame alone, and beside a transfer that keeps
+// four frames of 1 MiB in flight.
 func BenchmarkRoundTrip(b *testing.B) {
-	var echo atomic.Pointer[node]
-	back := make(chan struct{})
-	near, far := startPair(b,
+	b.Run("alone", func(b *testing.B) { benchmarkRoundTrip(b, nil) })
+	b.Run("beside SendBulk", func(b *testing.B) { benchmarkRoundTrip(b, (*Transport).SendBulk) })
+	b.Run("beside Send", func(b *testing.B) { benchmarkRoundTrip(b, (*Transport).Send) })
+}
+
+func benchmarkRoundTrip(b *testing.B, transfer func(t *Transport, to int, frame []byte)) {
+	small, large := make([]byte, 1000), make([]byte, 1<<20)
+	var near, far *node
+	started, back := make(chan struct{}), make(chan struct{})
+	near, far = startPair(b,
 		Config{Deliver: func(int, []byte) { back <- struct{}{} }},
-		Config{Deliver: func(from int, frame []byte) { echo.Load().Send(from, frame) }})
-	echo.Store(far)
+		Config{Deliver: func(_ int, frame []byte) {
+			if <-started; len(frame) == len(small) {
+				far.Send(0, frame)
+			} else {
+				transfer(near.Transport, 1, frame)
+			}
+		}})
+	close(started)
 	near.settle(b, 1)
 	far.settle(b, 0)
-	b.ReportAllocs()
-	for frame := make([]byte, 1000); b.Loop(); <-back {
-		near.Send(1, frame)
+	for i := 0; i < 4 && transfer != nil; i++ {
+		transfer(near.Transport, 1, large)
+	}
+	for ; b.Loop(); <-back {
+		near.Send(1, small)
 	}
 }
 
