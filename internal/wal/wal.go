@@ -20,9 +20,10 @@
 // other positions, and clients cannot forge one without the secret.
 //
 // After each sync the next mark is written at once, as a seal, so that the last
-// group has a mark after it too. The seal is not synced. One case therefore
-// looks like a torn write and is not: the last group is damaged and a power cut
-// also took its seal. Only the other replicas can notice that.
+// group has a mark after it too. The seal is not synced. Damage therefore looks
+// like a torn write only if every later mark is lost as well, as when the last
+// group is damaged and a power cut took its seal. Only the other replicas can
+// notice that.
 //
 // The package starts no goroutine and reads no clock.
 package wal
