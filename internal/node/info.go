@@ -47,6 +47,7 @@ func edgeInfo(s edge.Stats) []resp.Field {
 		field("commands_shed", s.Shed),
 		field("commands_unknown", s.Unknown),
 		field("commands_resent", s.Hedges+s.Reroutes+s.Retries),
+		field("packs", s.Packs),
 	}
 	for i, r := range s.Replicas {
 		fields = append(fields, field(fmt.Sprint("replica", i), fmt.Sprintf("address=%s,health=%s,sent=%d", r.Address, r.Health, r.Sent)))
