@@ -90,9 +90,6 @@ func (a *action) expire(e entry, now span) (entry, bool) {
 	if e.kind == missing {
 		return e, a.reply.isInt(0)
 	}
-	if e.kind != counter {
-		return e, a.reply.kind != replyBroken // The interface leaves this open.
-	}
 	deadline := a.deadline(now)
 	may, mayNot := true, false
 	switch {
@@ -127,9 +124,6 @@ func (a *action) ttl(e entry, now span) bool {
 }
 
 func (a *action) persist(e entry) (entry, bool) {
-	if e.kind != counter {
-		return e, e.kind != missing || a.reply.isInt(0)
-	}
 	ok := a.reply.isInt(bit(e.mortal))
 	e.mortal, e.deadline = false, span{}
 	return e, ok

@@ -116,14 +116,16 @@ func (a *action) window(e entry, now span) (entry, bool) {
 	charged := a.n * bit(got.granted && !a.has(flagUncharged))
 
 	used, _ := e.value.int64()
-	end := e.deadline
+	end, shape := e.deadline, a.ms
 	if e.kind == missing || e.shape != a.ms {
 		end = span{(math.Floor(now.lo/a.ms) + 1) * a.ms, (math.Floor(now.hi/a.ms) + 1) * a.ms}
 	}
 	if e.kind == window && e.shape != a.ms {
-		// The interface does not say what carries over to a new period.
+		// The interface does not say what carries over to a new period, so
+		// until this window is over we take the store's word.
+		shape = 0
 		end = span{min(end.lo, e.deadline.lo), max(end.hi, e.deadline.hi)}
-		if used = 0; detailed && ok {
+		if used = a.limit * bit(!got.granted); detailed && ok {
 			used = a.limit - got.remaining - charged
 		}
 	} else if detailed && ok && (used+charged > 0 || got.reset != 0) {
@@ -140,7 +142,7 @@ func (a *action) window(e entry, now span) (entry, bool) {
 		ok = got.remaining == max(a.limit-used-charged, 0) && (got.granted || a.windowRetryFits(got))
 	}
 	if got.granted && a.n > 0 {
-		e.fields = fields{kind: window, value: sum{}.plus(used + a.n), mortal: true, deadline: end, shape: a.ms}
+		e.fields = fields{kind: window, value: sum{}.plus(used + a.n), mortal: true, deadline: end, shape: shape}
 	}
 	return e, ok
 }

@@ -86,12 +86,27 @@ func (c *command) run(s state, now span) []state {
 	states := c.clauses[0].run(s, now)
 	for i := 1; i < len(c.clauses); i++ {
 		var next []state
+		if slices.ContainsFunc(c.clauses[i-1].actions, action.setsDate) {
+			states = c.ageAll(states, now)
+		}
 		for _, s := range states {
 			next = append(next, c.clauses[i].run(s, now)...)
 		}
 		states = next
 	}
 	return states
+}
+
+// setsDate reports an action whose deadline may have passed already, so that
+// the key is gone for the rest of its transaction.
+func (a action) setsDate() bool { return a.has(flagAbsolute) }
+
+func (c *command) ageAll(states []state, now span) (out []state) {
+	for _, s := range states {
+		aged, _ := c.age(s, now) // step has found out whether that is all.
+		out = append(out, aged...)
+	}
+	return out
 }
 
 func (c *clause) run(before state, now span) []state {
@@ -160,7 +175,7 @@ func (a *action) needs() kind {
 		return bucket
 	case verbWindow:
 		return window
-	case verbAdd, verbIncr, verbDebit, verbReserve, verbSettle, verbGet, verbGetDel:
+	case verbAdd, verbIncr, verbDebit, verbReserve, verbSettle, verbGet, verbGetDel, verbExpire, verbPersist:
 		return counter
 	}
 	if a.has(flagGet) {

@@ -1,0 +1,135 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/xml"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+const testStart = 1_800_000_000 * int64(time.Second)
+
+// synthetic is a run with one request every so often, which waits as told.
+func synthetic(length, every time.Duration, wait func(at time.Duration) time.Duration) *Result {
+	r := &Result{RunID: "r", Generators: 1, Senders: []int{0}, Spec: Spec{Streams: make([]Stream, 1)}}
+	r.Traffic = Traffic{Start: testStart, End: testStart + int64(length), Streams: make([]StreamTraffic, 1)}
+	for at := time.Duration(0); at < length; at += every {
+		r.Traffic.add(0, testStart+int64(at), int64(wait(at)), "")
+	}
+	return r
+}
+
+func TestWorstWindowSlides(t *testing.T) {
+	// The stall straddles 20 s, so fixed windows would each see half of it.
+	from, to := 19800*time.Millisecond, 20220*time.Millisecond
+	report := synthetic(40*time.Second, time.Millisecond, func(at time.Duration) time.Duration {
+		if from <= at && at < to {
+			return to - at
+		}
+		return 0
+	}).Report()
+	if report.WorstMissShare != 0.04 || report.LongestGapMs != 420 || report.LongestGapAt != 19.8 || report.LongestWaitMs != 420 {
+		t.Errorf("missed %v, gap %d ms at %v, wait %v", report.WorstMissShare, report.LongestGapMs, report.LongestGapAt, report.LongestWaitMs)
+	}
+}
+
+func TestWaitsSplitByWhatReplicasDid(t *testing.T) {
+	r := synthetic(10*time.Second, time.Millisecond, func(at time.Duration) time.Duration {
+		return time.Millisecond * time.Duration(1+4*bit(at/time.Second == 3))
+	})
+	sample := func(ms int64, replica, info string) {
+		s := Sample{UnixMs: testStart/1e6 + ms, Replica: replica}
+		s.parse("role:voter\r\n" + info)
+		r.Samples = append(r.Samples, s)
+	}
+	sample(-50, "a", "commands_fast:100")
+	sample(3000, "a", "commands_fast:100\r\ncheckpoint_active:1")
+	sample(3990, "a", "commands_fast:190\r\ncommands_classic:10\r\ncheckpoint_id:7\r\ncheckpoint_digest:x\r\ncoordinator:1")
+	sample(5000, "b", "checkpoint_id:7\r\ncheckpoint_digest:y")
+	r.Marks = []Mark{{testStart/1e6 + 2000, "kill <2>"}}
+	report := r.Report()
+	if c := report.Conditions; len(c) != 2 || c[0].P99Ms > 1.04 || c[1].P50Ms < 5 || c[1].Seconds != 1 {
+		t.Errorf("%+v", c)
+	}
+	if c := report.Cluster; c.FastShare != 0.9 || c.Checkpoints != 1 || report.Err() == nil || len(report.Marks) != 2 {
+		t.Errorf("%+v, %v", c, report.Marks)
+	}
+	var err error
+	for plot := xml.NewDecoder(bytes.NewReader(r.Plot())); err == nil; {
+		_, err = plot.Token()
+	}
+	if err != io.EOF {
+		t.Errorf("the plot: %v", err)
+	}
+}
+
+func TestAThousandGeneratorsFitIn60MB(t *testing.T) {
+	r := synthetic(300*time.Second, time.Second/300, func(time.Duration) time.Duration {
+		return time.Duration(3e6 * math.Exp(0.6*rand.NormFloat64()))
+	})
+	r.Generators = 1000
+	path := filepath.Join(t.TempDir(), "result")
+	if err := r.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	info, _ := os.Stat(path)
+	if t.Log(info.Size()); info.Size() > 60_000 {
+		t.Errorf("one file of a five-minute run has %d bytes", info.Size())
+	}
+}
+
+func TestPercentilesRoundUpALittle(t *testing.T) {
+	for ms := 0.1; ms < 1e5; ms *= 1.07 {
+		var h Histogram
+		h.add(int64(ms * 1e6))
+		if got := h.quantileMs(0.99); got < ms || got > ms*1.032 {
+			t.Fatalf("%v ms came back as %v", ms, got)
+		}
+	}
+}
+
+func TestZipfFollowsItsLaw(t *testing.T) {
+	const keys, draws = 100_000, 500_000
+	for _, exponent := range []float64{0, 0.6, 0.99} {
+		z, random := newZipf(keys, exponent), rand.NewPCG(1, 2)
+		counts, total := make([]float64, keys), 0.0
+		for range draws {
+			counts[z.rank(random.Uint64(), random.Uint64())]++
+		}
+		for rank := range keys {
+			total += math.Pow(float64(rank+1), -exponent)
+		}
+		var got, want float64
+		for rank, count := range counts {
+			got, want = got+count/draws, want+math.Pow(float64(rank+1), -exponent)/total
+			if math.Abs(got-want) > 0.003 {
+				t.Fatalf("exponent %v: ranks up to %d have a share of %v, not %v", exponent, rank, got, want)
+			}
+		}
+	}
+}
+
+func TestKeysMoveWithTheClock(t *testing.T) {
+	stream := Stream{Weight: 1, Prefix: "k:", Keys: 1000, KeyBytes: 20, Zipf: 50, Ops: map[string]float64{"get": 1}}
+	shifting, fresh := stream, stream
+	shifting.ShiftEveryS, fresh.FreshEveryS = 2, 2
+	for want, s := range map[int][]Stream{1: {stream}, 5: {shifting, fresh}} {
+		for i := range s {
+			source, seen := NewSource(Spec{Streams: s[i : i+1]}, "r"), map[string]bool{}
+			for second := range int64(10) {
+				var r Request
+				source.SetTime(testStart + second*1e9)
+				source.Next(&r)
+				seen[string(source.AppendKey(nil, &r))] = true
+			}
+			if len(seen) != want {
+				t.Errorf("%+v: the hottest key was %v", s[i], seen)
+			}
+		}
+	}
+}
