@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools clean
+.PHONY: build test lint unit tools compare clean
 
 # One static binary.
 build:
@@ -24,6 +24,11 @@ unit: tools
 # Envoy, and the Redis clients that the examples use, into .tools.
 tools:
 	@examples/install.sh
+
+# Redis, etcd and Tallyhouse on one workload; about ten minutes on a quiet machine.
+# Flags go in ARGS: make compare ARGS='-only tally,redis -runs 5'
+compare: build
+	cd experiments/compare && go run -mod=mod . $(ARGS)
 
 clean:
 	rm -rf bin out .tools

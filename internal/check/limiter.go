@@ -125,7 +125,7 @@ func (a *action) window(e entry, now span) (entry, bool) {
 		// until this window is over we take the store's word.
 		shape = 0
 		end = span{min(end.lo, e.deadline.lo), max(end.hi, e.deadline.hi)}
-		if used = a.limit * bit(!got.granted); detailed && ok {
+		if used = (a.limit + 1) * bit(!got.granted); detailed && (got.granted || got.remaining > 0) {
 			used = a.limit - got.remaining - charged
 		}
 	} else if detailed && ok && (used+charged > 0 || got.reset != 0) {
