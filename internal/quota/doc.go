@@ -1,5 +1,5 @@
 // Package quota defines the commands, says which of them conflict, and runs
-// them. It does no I/O, reads no clock and starts no goroutine.
+// them. It does no I/O, reads no clock, and depends on no scheduling.
 //
 // # Commands and replies
 //

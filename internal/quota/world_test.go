@@ -10,8 +10,10 @@ import (
 // sessions, deadlines a few milliseconds away, and stamps that wander around them.
 type world struct {
 	*rand.Rand
-	nowMs    int64
-	keys     int
+	nowMs int64
+	keys  int
+	// pools makes most commands work on holds, which need several to get interesting.
+	pools    bool
 	clients  [2]client
 	numbered []Command // sent before, and so liable to come again
 }
@@ -39,7 +41,7 @@ func (e event) applyTo(m *Machine) Reply {
 
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.keys = 1 + w.IntN(4)
+	w.keys, w.pools = 1+w.IntN(4), w.IntN(3) == 0
 	for i := range w.clients {
 		w.clients[i].id = NewSessionID(epoch, w.Uint64())
 	}
@@ -58,7 +60,7 @@ func (w *world) event() event {
 		w.nowMs += 50 // long enough to end sessions
 	}
 	if w.IntN(8) == 0 {
-		return event{stamp: w.stamp()}
+		return event{stamp: w.stamp() - pick(w, 0, 5*millisecond)}
 	}
 	return event{w.command(), w.stamp()}
 }
@@ -104,6 +106,9 @@ func (w *world) valid(build func() Command) Command {
 }
 
 func (w *world) unnumbered() Command {
+	if w.pools && w.IntN(10) > 0 {
+		return w.op(pick(w, KindReserve, KindReserve, KindReserve, KindSettle, KindAdd, KindGet))
+	}
 	switch w.IntN(16) {
 	case 0:
 		return w.group(KindAll, func() Command { return w.op(pick(w, KindDebit, KindTake, KindWindow, KindReserve)) })

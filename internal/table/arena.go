@@ -24,8 +24,8 @@ const (
 type arena struct {
 	memory    []byte // off the heap, its capacity is the reserved address space
 	pageBytes offset
-	offHeap   bool
-	free      offset // just past the link of the first free page, or zero
+	warmer    *warmer // nil on the heap
+	free      offset  // just past the link of the first free page, or zero
 }
 
 func newArena(config Config) arena {
@@ -43,18 +43,19 @@ func newArena(config Config) arena {
 	if err != nil {
 		panic(fmt.Sprintf("table: cannot reserve %d bytes of address space: %v", bytes, err))
 	}
-	return arena{memory: memory[:0], pageBytes: offHeapPageBytes, offHeap: true}
+	return arena{memory: memory[:0], pageBytes: offHeapPageBytes, warmer: startWarmer(memory)}
 }
 
 // Close gives the memory back. The table must not be used afterwards.
 func (a *arena) Close() {
-	if a.offHeap && a.memory != nil {
+	if a.warmer != nil {
+		a.warmer.stop()
 		release(a.memory[:cap(a.memory)])
 	}
-	a.memory = nil
+	a.memory, a.warmer = nil, nil
 }
 
-// ResidentBytes is the memory that has been touched, free pages included.
+// ResidentBytes is the memory that has ever been in use, free pages included.
 func (a *arena) ResidentBytes() int64 { return int64(len(a.memory)) }
 
 // link is that of the page whose first item lies at first.
@@ -74,12 +75,14 @@ func (a *arena) newPage() (first offset) {
 	}
 	used, needed := len(a.memory), len(a.memory)+int(a.pageBytes)
 	if needed > cap(a.memory) {
-		if a.offHeap {
+		if a.warmer != nil {
 			panic(fmt.Sprintf("table: all %d bytes of reserved address space are in use", used))
 		}
 		a.memory = append(make([]byte, 0, 2*needed), a.memory...)
 	}
-	a.memory = a.memory[:needed]
+	if a.memory = a.memory[:needed]; a.warmer != nil {
+		a.warmer.keepAheadOf(needed)
+	}
 	return offset(used + linkBytes)
 }
 
