@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -31,7 +32,9 @@ func (c Client) Look(ctx context.Context, addrs []string) (view View, err error)
 // an error with the last view that it completed.
 func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) {
 	view, err := c.Look(ctx, addrs)
-	for view.Health != Healthy {
+	// Peers may still vouch for a replica that has only just stopped.
+	silent := func(m Member) bool { return m.Error != "" }
+	for view.Health != Healthy || slices.ContainsFunc(view.Replicas, silent) {
 		select {
 		case <-ctx.Done():
 			return view, errors.Join(fmt.Errorf("not every replica votes: %w", ctx.Err()), err)

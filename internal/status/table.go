@@ -38,14 +38,14 @@ func (m Member) cells() []string {
 	if r == nil {
 		return cells
 	}
-	rate, fast := r.recentProposals()
-	return append(cells[:3], Commas(r.Keys), percent(r.Fullness), rate, fast, r.checkpoint(),
+	rate, fast := r.RecentProposals()
+	return append(cells[:3], Commas(r.Keys), percent(r.Fullness), rate, fast, r.Checkpoint(),
 		ofBound(r.HistoryBytes, r.MaxHistoryBytes), ofBound(r.DiskBytes, r.MaxDiskBytes), ofBound(r.ResidentBytes, r.MaxMemoryBytes))
 }
 
-// recentProposals gives the rate of the replica's own commands over its
+// RecentProposals gives the rate of the replica's own commands over its
 // samples, and the share of them that took the fast ballot.
-func (r *Report) recentProposals() (rate, fastShare string) {
+func (r *Report) RecentProposals() (rate, fastShare string) {
 	var fast, all uint64
 	for _, s := range r.Samples {
 		fast += s.Fast
@@ -57,7 +57,8 @@ func (r *Report) recentProposals() (rate, fastShare string) {
 	return Commas(int64(all) / int64(len(r.Samples))), percent(float64(fast) / float64(all))
 }
 
-func (r *Report) checkpoint() string {
+// Checkpoint names the newest one, and says if the next is being written.
+func (r *Report) Checkpoint() string {
 	text := "none"
 	if r.CheckpointID > 0 {
 		text = fmt.Sprintf("%d %.8s", r.CheckpointID, r.CheckpointDigest)
@@ -70,14 +71,14 @@ func (r *Report) checkpoint() string {
 
 func (m Member) note() string {
 	if m.Report != nil && m.Report.CatchUp != nil {
-		return Progress(*m.Report.CatchUp)
+		return "catching up, " + Progress(*m.Report.CatchUp)
 	}
 	return m.Error
 }
 
 // Progress describes a catch-up in a few words.
 func Progress(c replica.CatchUp) string {
-	text := "catching up, " + c.Stage
+	text := c.Stage
 	if c.Total > 0 {
 		const width = 20
 		done := int(min(c.Done, c.Total) * width / c.Total)
