@@ -31,13 +31,13 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		Backend: server,
 		Browser: server,
 		replica: server,
-		ready:   func() bool { return ctx.Err() == nil && server.Status().Ready },
+		ready:   func() bool { return ctx.Err() == nil && server.Ready() },
 		info:    func() []resp.Field { return replicaInfo(server.Status()) },
 	})
 
 	select {
 	case <-server.Done():
-		return errors.Join(server.Err(), server.Close())
+		return server.Close()
 	case err = <-n.failed:
 	case <-ctx.Done():
 	}

@@ -71,4 +71,3 @@ func reviewLogs(t testing.TB, c *local.Cluster) {
 		}
 	}
 }
-
