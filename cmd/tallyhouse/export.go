@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/backup"
+)
+
+func init() { root.AddCommand(exportCommand()) }
+
+func exportCommand() *cobra.Command {
+	var export backup.Export
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write a backup's keys as CSV or JSON lines",
+		Long: `Writes a row for each key and each open hold of a backup, in no order:
+
+  kind      value                         expires
+  counter   balance, open holds deducted  its time to live, if it has one
+  window    used so far                   the window's end
+  bucket                                  when it is full again
+  hold      amount held                   when that comes back`,
+		Example: "  tallyhouse export march.backup --prefix usage: > usage.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			// Verified first, so that no bill is ever made from half a backup.
+			summary, err := verifyFile(args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(os.Stderr, "%s holds %s\n", args[0], summary)
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			_, err = export.Write(os.Stdout, file, chunkProgress("exporting"))
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&export.JSON, "json", false, "write JSON lines instead of CSV")
+	cmd.Flags().StringVar(&export.Prefix, "prefix", "", "only the keys that begin with this `text`")
+	return cmd
+}
