@@ -6,8 +6,7 @@ peer-listen: :9379
 listen: :7379
 http: :8379
 
-# Not the volume's root, which may hold a lost+found.
-data: /data/replica
+data: /data
 max-disk: 4GiB
 max-memory: 4GiB
 

@@ -1,0 +1,121 @@
+// Package deploy holds no code. Its tests keep the files here true of the binary.
+package deploy
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/settings"
+)
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// check runs a tool that should have no complaint.
+func check(t *testing.T, debianPackage, input string, command ...string) (output string) {
+	t.Helper()
+	if _, err := exec.LookPath(command[0]); err != nil {
+		t.Skipf("%s is not installed (apt-get install %s)", command[0], debianPackage)
+	}
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Stdin = strings.NewReader(input)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Errorf("%v: %v\n%s", command, err, out)
+	}
+	return string(out)
+}
+
+func TestAlertsFireWhenTheyShould(t *testing.T) {
+	check(t, "prometheus", "", "promtool", "check", "config", "--syntax-only", "monitoring/prometheus.yaml")
+	check(t, "prometheus", "", "promtool", "test", "rules", "monitoring/alerts_test.yaml")
+}
+
+func TestMetrics(t *testing.T) {
+	c := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: "../examples/envoy/rules", ServeFlags: []string{"--max-disk=256MiB"}})
+	var all string
+	for _, p := range c.Processes() {
+		body, err := p.Client.Do(t.Context(), http.MethodGet, p.HTTP, "/metrics")
+		if err != nil {
+			t.Fatal(err)
+		}
+		metrics, _ := io.ReadAll(body)
+		body.Close()
+		all += string(metrics)
+		t.Run(p.Name+" satisfies promtool", func(t *testing.T) {
+			check(t, "prometheus", string(metrics), "promtool", "check", "metrics")
+		})
+	}
+	for _, path := range []string{"monitoring/alerts.yaml", "monitoring/dashboard.json", "../docs/runbook.md"} {
+		for _, name := range regexp.MustCompile(`\btallyhouse_[a-z_]+`).FindAllString(read(t, path), -1) {
+			if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(all) {
+				t.Errorf("%s uses %s, which no process exports", path, name)
+			}
+		}
+	}
+}
+
+func TestAlertsPointIntoTheRunbook(t *testing.T) {
+	runbook := strings.ToLower(read(t, "../docs/runbook.md"))
+	for _, link := range regexp.MustCompile(`runbook.md#(.*)`).FindAllStringSubmatch(read(t, "monitoring/alerts.yaml"), -1) {
+		if !strings.Contains(runbook, "\n## "+strings.ReplaceAll(link[1], "-", " ")+"\n") {
+			t.Errorf("the runbook has no section for %s", link[0])
+		}
+	}
+}
+
+func TestSystemdAcceptsTheUnits(t *testing.T) {
+	for _, name := range []string{"tallyhouse-replica.service", "tallyhouse-edge.service"} {
+		path := filepath.Join(t.TempDir(), name)
+		unit := strings.Replace(read(t, "systemd/"+name), "/usr/local/bin/tallyhouse", localtest.Binary(t), 1)
+		os.WriteFile(path, []byte(unit), 0o644)
+		if out := check(t, "systemd", "", "systemd-analyze", "verify", path); strings.Contains(out, name) {
+			t.Error(out) // a misspelt key is only a warning
+		}
+	}
+}
+
+// Each file must get the binary past its flags, as far as a secret that is not
+// on this machine.
+func TestSettingsFilesNameRealFlags(t *testing.T) {
+	for _, args := range [][]string{
+		{"serve", "--config=systemd/replica.yaml"},
+		{"edge", "--config=systemd/edge.yaml"},
+		{"serve", "--config=kubernetes/base/settings.yaml", "--id=0"},
+		{"edge", "--config=kubernetes/base/settings.yaml"},
+	} {
+		out, _ := exec.Command(localtest.Binary(t), append(args, "--users=/missing")...).CombinedOutput()
+		if !bytes.Contains(out, []byte("users file: open")) && !bytes.Contains(out, []byte("secret file: open")) {
+			t.Errorf("%v: %s", args, out)
+		}
+	}
+}
+
+func TestComposeNamesRealFlags(t *testing.T) {
+	known := map[string]bool{}
+	for _, verb := range []string{"serve", "edge"} {
+		help, _ := exec.Command(localtest.Binary(t), verb, "--help").Output()
+		for _, flag := range regexp.MustCompile(`--([a-z-]+)`).FindAllStringSubmatch(string(help), -1) {
+			known[settings.Variable(flag[1])] = true
+		}
+	}
+	for _, name := range regexp.MustCompile(`TALLYHOUSE_[A-Z_]+`).FindAllString(read(t, "compose/compose.yaml"), -1) {
+		if !known[name] {
+			t.Errorf("%s sets no flag", name)
+		}
+	}
+}
