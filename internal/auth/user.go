@@ -62,9 +62,6 @@ func (u *User) IsAdmin() bool { return u.current().over(nil) == Admin }
 // SCAN does, leaves out the others.
 func (u *User) Sees(key []byte) bool { return u.current().over(key) >= Read }
 
-// SeesAll reports whether Sees is true of every key.
-func (u *User) SeesAll() bool { return u.Sees(nil) }
-
 // ScopeID turns a caller's own idempotency key into a TH.ONCE id that the
 // user is allowed, by putting the user's first prefix before it.
 func (u *User) ScopeID(id string) string {

@@ -1,0 +1,80 @@
+package auth
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// drawCommand uses the whole encoding, as a native client could: that includes
+// forced charges and refunds, which RESP cannot express.
+func drawCommand(t *rapid.T) quota.Command {
+	small := rapid.Int64Range(-3, 3)
+	op := quota.Op{
+		Kind:  quota.Kind(rapid.IntRange(int(quota.KindAdd), int(quota.KindPersist)).Draw(t, "kind")),
+		Flags: rapid.SampledFrom([]quota.Flags{0, 0, quota.FlagRefund, quota.FlagForce, quota.FlagXX, quota.FlagAt}).Draw(t, "flags"),
+		Key:   []byte(rapid.SampledFrom([]string{"mine:budget", "mine:budget", "theirs:budget"}).Draw(t, "key")),
+		Hold:  []byte("h"), N: small.Draw(t, "n"), TTLMs: small.Draw(t, "ttl"), Limit: 5, PeriodMs: 1000,
+	}
+	harmless := quota.Op{Kind: quota.KindDebit, Key: []byte("mine:other")}
+	switch form := rapid.SampledFrom([]quota.Kind{0, quota.KindAll, quota.KindMulti, quota.KindOnce, quota.KindNumbered}).Draw(t, "form"); form {
+	case quota.KindAll, quota.KindMulti:
+		return op.Append(harmless.Append(quota.AppendGroup(nil, form, 2)))
+	case quota.KindOnce:
+		return op.Append(quota.AppendOnce(nil, []byte("mine:id"), 1))
+	case quota.KindNumbered:
+		session := quota.NewSessionID(quota.Time(time.Now().UnixNano()), rapid.Uint64().Draw(t, "session"))
+		return quota.AppendNumbered(nil, op.Append(nil), session, 1, 0).Strict()
+	}
+	return op.Append(nil)
+}
+
+// This judges Allow by what the state machine does, not by a second list of
+// which commands are dangerous.
+func TestWhatIsAllowedCannotRaiseOrEndABudget(t *testing.T) {
+	users := must(LoadUsers(usersFile(t,
+		"{name: spender, role: spend, prefixes: ['mine:'], secret_file: s}",
+		"{name: reader, role: read, prefixes: ['mine:'], secret_file: s}")))
+	charged := 0
+	rapid.Check(t, func(t *rapid.T) {
+		now := time.Now()
+		store := calltest.New(calltest.Options{Now: func() time.Time { return now }})
+		balance := func(key string) int {
+			value, _, _ := store.Do(quota.Op{Kind: quota.KindGet, Key: []byte(key)}.Append(nil)).Next()
+			n, err := strconv.Atoi(string(value.Bytes))
+			if err != nil {
+				t.Fatalf("%s is gone", key)
+			}
+			return n
+		}
+		for _, key := range []string{"mine:budget", "theirs:budget"} {
+			store.Do(quota.Op{Kind: quota.KindSet, Key: []byte(key), N: 1000}.Append(nil))
+		}
+		for range 200 {
+			user := must(users.Authenticate(rapid.SampledFrom([]string{"spender", "reader"}).Draw(t, "user"), secret))
+			cmd := drawCommand(t)
+			if cmd.Validate() != nil || user.Allow(cmd) != nil {
+				continue
+			}
+			before := balance("mine:budget")
+			store.Do(cmd)
+			if rapid.Bool().Draw(t, "release") {
+				store.Do(quota.Op{Kind: quota.KindSettle, Key: []byte("mine:budget"), Hold: []byte("h")}.Append(nil))
+			}
+			now = now.Add(time.Second) // holds lapse, and any expiry takes effect
+			after := balance("mine:budget")
+			if after > before || after < before-3 || after != before && user.Name() == "reader" || balance("theirs:budget") != 1000 {
+				t.Fatalf("%s ran %v: from %d to %d", user.Name(), cmd, before, after)
+			}
+			charged += before - after
+		}
+	})
+	if charged == 0 {
+		t.Error("nothing was ever allowed to spend")
+	}
+}
