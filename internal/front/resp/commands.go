@@ -34,7 +34,7 @@ func forwarded(name string, arity int, flags commandFlags, build func(*translato
 	return &command{name: name, arity: arity, flags: flags, build: build, syntax: syntax, summary: summary}
 }
 
-func local(name string, arity int, flags commandFlags, answer func(*conn, [][]byte) error, syntax, summary string) *command {
+func answered(name string, arity int, flags commandFlags, answer func(*conn, [][]byte) error, syntax, summary string) *command {
 	return &command{name: name, arity: arity, flags: flags, answer: answer, syntax: syntax, summary: summary}
 }
 
@@ -82,24 +82,24 @@ func init() {
 		forwarded("pttl", 2, readOnly, onKey(quota.KindPTTL), "key", "Gives the milliseconds that a key has left."),
 		forwarded("persist", 2, 0, onKey(quota.KindPersist), "key", "Removes a key's expiry."),
 
-		local("multi", 1, inMulti, (*conn).multi, "", "Starts a transaction."),
-		local("exec", 1, inMulti, (*conn).exec, "", "Runs the transaction as one command."),
-		local("discard", 1, inMulti, (*conn).discard, "", "Drops the transaction."),
-		local("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
-		local("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
+		answered("multi", 1, inMulti, (*conn).multi, "", "Starts a transaction."),
+		answered("exec", 1, inMulti, (*conn).exec, "", "Runs the transaction as one command."),
+		answered("discard", 1, inMulti, (*conn).discard, "", "Drops the transaction."),
+		answered("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
+		answered("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
 
-		local("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
-		local("auth", -2, beforeAuth, (*conn).auth, "[user] secret", "Proves who the client is."),
-		local("quit", -1, beforeAuth|inMulti, (*conn).quit, "", "Closes the connection, after every reply."),
-		local("ping", -1, 0, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
-		local("echo", 2, 0, (*conn).echo, "message", "Returns the message."),
-		local("select", 2, 0, (*conn).selectDB, "index", "Accepts 0, the only database."),
-		local("client", -2, 0, (*conn).client, "ID|INFO|GETNAME|SETNAME|SETINFO [argument ...]", "Names or describes the connection."),
-		local("command", -1, 0, (*conn).command, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
-		local("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
-		local("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
-		local("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
-		local("th.native", 1, 0, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
+		answered("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
+		answered("auth", -2, beforeAuth, (*conn).auth, "[user] secret", "Proves who the client is."),
+		answered("quit", -1, beforeAuth|inMulti, (*conn).quit, "", "Closes the connection, after every reply."),
+		answered("ping", -1, 0, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
+		answered("echo", 2, 0, (*conn).echo, "message", "Returns the message."),
+		answered("select", 2, 0, (*conn).selectDB, "index", "Accepts 0, the only database."),
+		answered("client", -2, 0, (*conn).client, "ID|INFO|GETNAME|SETNAME|SETINFO [argument ...]", "Names or describes the connection."),
+		answered("command", -1, 0, (*conn).command, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
+		answered("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
+		answered("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
+		answered("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
+		answered("th.native", 1, 0, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
 	}
 	for _, cmd := range commands {
 		cmd.upperName = strings.ToUpper(cmd.name)

@@ -218,6 +218,7 @@ func TestAFailedBrowseAsksForARetry(t *testing.T) {
 }
 
 func TestADeepPipelineMeansWhatItWouldOneAtATime(t *testing.T) {
+	t.Parallel()
 	templates := []string{"GET %d", "TH.ADD %d 3", "TH.ADD %d 1", "TH.DEBIT %d 2", "INCR %d", "MGET %d 1", "TH.ALL DEBIT 2 1 DEBIT %d 1", "ECHO %d"}
 	random := rand.New(rand.NewPCG(1, 1))
 	keys := rand.NewZipf(random, 1.1, 5, 500)

@@ -30,7 +30,8 @@ var errNoMemory = errors.New("TRYAGAIN the server is short of memory for large c
 // hasRoom reports whether the connection may take on another command.
 func (c *conn) hasRoom() bool {
 	p := &c.pipe
-	if c.starved() {
+	// A stranger is always kept short, or it could use up the budget with errors.
+	if c.starved() || c.user == nil {
 		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing
 	}
 	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out) < maxOutputBytes
@@ -62,7 +63,7 @@ func (c *conn) growInput() {
 		c.endWith(errNoMemory)
 	case starved:
 		c.trim()
-	case needed || cap(c.in) < fullReadBytes:
+	case needed || cap(c.in) < fullReadBytes && c.user != nil:
 		c.resizeInput(2 * cap(c.in))
 	}
 }

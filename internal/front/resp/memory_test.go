@@ -32,6 +32,7 @@ func peakUntil(t *testing.T, s *Server, bystander *wire, done func(Stats) bool) 
 }
 
 func TestAClientThatNeverReadsIsBoundedAndThenClosed(t *testing.T) {
+	t.Parallel()
 	s, addr := start(t, Config{Limits: Limits{StallTimeout: time.Second}})
 	go flood(dial(t, addr))
 	peak := peakUntil(t, s, dial(t, addr), func(s Stats) bool { return s.ClosedStalled == 1 })
@@ -41,6 +42,7 @@ func TestAClientThatNeverReadsIsBoundedAndThenClosed(t *testing.T) {
 }
 
 func TestConnectionsTogetherKeepToTheBudget(t *testing.T) {
+	t.Parallel()
 	const budget, offenders = 1 << 20, 8
 	s, addr := start(t, Config{Limits: Limits{MaxBufferBytes: budget, StallTimeout: time.Second}})
 	for range offenders {

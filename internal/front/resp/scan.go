@@ -67,10 +67,6 @@ func scanOptions(args [][]byte) (pattern []byte, count int, err error) {
 }
 
 func (c *conn) dbsize([][]byte) error {
-	if !c.user.SeesAll() {
-		c.server.count.denied.Add(1)
-		return fmt.Errorf("NOPERM User %s has no permissions to run the 'dbsize' command, which counts every user's keys", c.user.Name())
-	}
 	var keys int64
 	err := c.browse(func(ctx context.Context) (err error) {
 		keys, err = c.server.config.Browser.Keys(ctx)

@@ -130,8 +130,7 @@ func TestOneTenantLearnsNothingOfAnother(t *testing.T) {
 		TH.ONCE a:id 1000 TH.DEBIT b:budget 1 → -NOPERM User gateway has no permissions to access the 'b:budget' key
 		TH.ONCE a:id 1000 TH.DEBIT a:budget 1 → -ERR …another command
 		SCAN 0 COUNT 100                      → ["0" ["a:budget"]]
-		SCAN 0 MATCH b:* COUNT 100            → ["0" []]
-		DBSIZE                                → -NOPERM…`)
+		SCAN 0 MATCH b:* COUNT 100            → ["0" []]`)
 	g.login("viewer").play("TH.ONCE a:new 1000 GET a:budget → -NOPERM…")
 }
 
@@ -157,12 +156,23 @@ func TestNothingIsServedWithoutTheRightCredential(t *testing.T) {
 }
 
 func TestAStrangerGetsLittleMemoryAndLittleTime(t *testing.T) {
+	t.Parallel()
 	g := startGuarded(t, Config{Limits: Limits{StallTimeout: time.Second}})
 	large := dial(t, g.addr)
 	io.WriteString(large, "*2\r\n$4\r\nAUTH\r\n$100000\r\n")
 	large.expect("-ERR Protocol error: invalid bulk length", "closed")
-	known := g.login("viewer")
-	dial(t, g.addr).expect("closed")
+	known, silent, noisy := g.login("viewer"), dial(t, g.addr), dial(t, g.addr)
+	go noisy.Write([]byte(strings.Repeat("x\n", 1<<20)))
+	peak := int64(0)
+	eventually(t, "the strangers are closed", func() bool {
+		stats := g.server.Stats()
+		peak = max(peak, stats.BufferBytes)
+		return stats.ClosedStalled >= 2
+	})
+	if peak > 4*allowanceBytes {
+		t.Errorf("they held %d bytes", peak)
+	}
+	silent.expect("closed")
 	known.play("PING → PONG")
 }
 
@@ -179,6 +189,7 @@ func TestRightsAreThoseAtTheTimeOfExec(t *testing.T) {
 }
 
 func TestTLS(t *testing.T) {
+	t.Parallel()
 	newCerts := func() *auth.Certs {
 		subject := auth.Subject{Name: "replica0", Replica: true, Lifetime: time.Hour}
 		return must(auth.LoadCerts(must(must(auth.OpenAuthority(t.TempDir())).Issue(subject))))

@@ -73,6 +73,7 @@ func TestAClientMaySendEverythingBeforeItReads(t *testing.T) {
 }
 
 func TestAHalfClosedClientGetsItsRepliesAndThenTheClose(t *testing.T) {
+	t.Parallel()
 	_, addr := start(t, Config{Limits: Limits{StallTimeout: 400 * time.Millisecond}})
 	for range 10 {
 		w := dial(t, addr)
@@ -103,6 +104,7 @@ func TestWhatEndsAConnectionComesAfterEarlierReplies(t *testing.T) {
 }
 
 func TestShutdownAnswersWhatWasRead(t *testing.T) {
+	t.Parallel()
 	backend := &manual{}
 	s, addr := start(t, Config{Backend: backend})
 	busy, idle := dial(t, addr), dial(t, addr)
@@ -171,6 +173,7 @@ func TestConnectionsAreLimited(t *testing.T) {
 }
 
 func TestIdleConnectionsAreClosedButWaitingOnesAreNot(t *testing.T) {
+	t.Parallel()
 	backend := &manual{}
 	s, addr := start(t, Config{Backend: backend, Limits: Limits{IdleTimeout: 400 * time.Millisecond}})
 	waiting := dial(t, addr)
