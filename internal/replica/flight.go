@@ -102,11 +102,11 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 		n.unlanded -= len(f.waiters)
 	}
 	if f.unanswered -= len(n.commands); f.unanswered == 0 {
-		n.retire(f)
+		n.release(f)
 	}
 }
 
-func (n *Node) retire(f *flight) {
+func (n *Node) release(f *flight) {
 	if !f.landing {
 		n.unlanded -= len(f.waiters)
 	}
@@ -136,7 +136,7 @@ func (n *Node) giveUpBefore(limit time.Duration) {
 				n.reply(w.port, w.tag, replyUnknown)
 			}
 		}
-		n.retire(f)
+		n.release(f)
 	}
 }
 

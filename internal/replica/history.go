@@ -131,6 +131,11 @@ func (n *Node) serveHistory(to int, m *historyRequest) {
 	from, ok := m.from, true
 	if from == 0 {
 		from, ok = n.index.find(m.base)
+		// The index is sparse, and may point before the oldest file. What
+		// follows the newest snapshot must always be on offer.
+		if m.base >= n.newest.id {
+			from, ok = max(from, n.logStart), true
+		}
 	}
 	until, cluster := n.durableEnd, n.cluster
 	n.donate(func() (err error) {

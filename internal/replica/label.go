@@ -27,6 +27,9 @@ type label struct {
 	salt uint64
 	// cluster is zero for a founder, which learns the name from its history.
 	cluster uint64
+	// retired means that another process has taken the id over. Starting this
+	// one again would take it back, and a supervisor would do so for ever.
+	retired bool
 }
 
 func (l label) write(folder disk.Folder) error {
@@ -36,6 +39,7 @@ func (l label) write(folder disk.Folder) error {
 	w.Int(l.replicas)
 	w.Fixed(l.salt)
 	w.Fixed(l.cluster)
+	w.Bool(l.retired)
 	return disk.WriteAtomic(folder, labelFile, w)
 }
 
@@ -48,7 +52,7 @@ func readLabel(folder disk.Folder) (label, error) {
 	if version := r.Uint(); version != formatVersion {
 		return label{}, fmt.Errorf("the folder is in format %d, and this program reads format %d", version, formatVersion)
 	}
-	l := label{r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed()}
+	l := label{r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed(), r.Bool()}
 	return l, r.End()
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
@@ -21,7 +22,8 @@ type Node struct {
 	now time.Duration
 	err error
 	// busy counts the background work that is not done.
-	busy int
+	busy       int
+	diskFailed atomic.Bool
 	// cluster is the cluster's name, or zero until it is known.
 	cluster uint64
 
@@ -93,8 +95,8 @@ func (n *Node) work() (next time.Duration) {
 	if n.paceCapture() {
 		next = n.now
 	}
-	if err := n.paxos.Err(); err != nil {
-		n.stop(err)
+	if errors.Is(n.paxos.Err(), paxos.ErrSuperseded) {
+		n.retire()
 	}
 	return min(next, n.choresAt, n.paxos.Due())
 }
@@ -157,17 +159,26 @@ func (n *Node) background(worker Worker, work func() error, done func()) {
 		n.busy--
 		if err != nil {
 			n.stop(fmt.Errorf("disk: %w", err))
-		} else if n.err == nil {
+		} else if n.err == nil && !n.diskFailed.Load() {
 			done()
 		}
 	}
 	n.busy++
 	if n.replaying {
-		err = work()
+		if n.err == nil {
+			err = work()
+		}
 		finish()
 		return
 	}
-	n.env.Go(worker, func() { err = work() }, finish)
+	n.env.Go(worker, func() {
+		// Later work may depend on what failed.
+		if !n.diskFailed.Load() {
+			if err = work(); err != nil {
+				n.diskFailed.Store(true)
+			}
+		}
+	}, finish)
 }
 
 func (n *Node) stop(err error) {

@@ -57,6 +57,9 @@ func (n *Node) recover() error {
 		return fmt.Errorf("the folder belongs to replica %d of %d, not to replica %d of %d",
 			l.id, l.replicas, n.Protocol.ID, n.Protocol.Replicas)
 	}
+	if l.retired {
+		return fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
+	}
 	n.cluster = l.cluster
 	if n.store, err = checkpoint.Open(n.Folder); err != nil {
 		return err
@@ -161,8 +164,15 @@ func (n *Node) awaitCluster() {
 	if members < n.majority() || n.busy > 0 {
 		return
 	}
-	l := label{n.Protocol.ID, n.Protocol.Replicas, n.rand().Uint64(), cluster}
+	l := label{id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), cluster: cluster}
 	n.background(SnapshotWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
+}
+
+// retire ends a Node that has been superseded.
+func (n *Node) retire() {
+	n.stop(paxos.ErrSuperseded)
+	l := label{id: n.Protocol.ID, replicas: n.Protocol.Replicas, cluster: n.cluster, retired: true}
+	n.background(SnapshotWorker, func() error { return l.write(n.Folder) }, nil)
 }
 
 // Close frees a Node that is Idle.

@@ -56,10 +56,10 @@ type Server struct {
 	node     *Node
 	draining bool
 
-	ready atomic.Bool
-	closing     atomic.Bool
-	done        chan struct{}
-	err         error
+	ready   atomic.Bool
+	closing atomic.Bool
+	done    chan struct{}
+	err     error
 }
 
 // Start returns at once. Until the folder is loaded, commands get LOADING.

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/order"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+// request is one command as its client saw it. Its tag is its index in
+// world.requests.
+type request struct {
+	conn    *conn
+	args    []string
+	command quota.Command
+	ticket  *order.Ticket
+	// reply is nil until it comes, which may be never.
+	reply              quota.Reply
+	sentAt, answeredAt time.Duration
+}
+
+// ran reports whether the reply says that the command took effect.
+func (r *request) ran() bool {
+	code := r.reply.Code()
+	return r.reply != nil && (code == 0 || code == quota.CodeErr || code == quota.CodeWrongType)
+}
+
+// lost reports whether the client cannot tell if the command took effect.
+func (r *request) lost() bool {
+	return r.reply == nil || r.reply.Code() == quota.CodeUnknown || r.reply.Code() == quota.CodeSessionExpired
+}
+
+// conn is a gateway's pipelined connection, kept in order as a front end does.
+type conn struct {
+	w *world
+	// number tells connections apart. Zero is never used.
+	number uint64
+	gate   order.Gate
+	submit func(call.Pack)
+	broken bool
+}
+
+// dial connects straight to a machine's process. It returns nil if there is none.
+func (w *world) dial(m *machine) *conn {
+	p := m.process
+	if p == nil {
+		return nil
+	}
+	w.scheduled++
+	c := &conn{w: w, number: w.scheduled, gate: order.Gate{}} // STOPGAP: OrdersWrites: true
+	port := &replica.Port{Deliver: func(replies call.Pack) {
+		replies = bytes.Clone(replies)
+		w.after(0, func() { c.hear(replies) })
+	}}
+	c.submit = func(commands call.Pack) { p.do(func() { p.node.Submit(port, commands, 0) }) }
+	p.hangUps = append(p.hangUps, func() { c.broken = true })
+	return c
+}
+
+func (c *conn) send(args []string, command quota.Command) *request {
+	w := c.w
+	r := &request{conn: c, args: args, command: command, sentAt: w.now}
+	tag := uint64(len(w.requests))
+	w.requests = append(w.requests, r)
+	w.oracle.submitted[identity(command)] = true
+	w.tracef("request %d on connection %d: %v", tag, c.number, args)
+	var now bool
+	if r.ticket, now = c.gate.Admit(tag, command.Strict()); now { // STOPGAP: not Strict
+		c.submit(call.Pack(nil).Append(tag, command))
+	}
+	return r
+}
+
+func (c *conn) hear(replies call.Pack) {
+	w := c.w
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		r := w.requests[tag]
+		if r.reply != nil {
+			w.failf("request %d was answered twice: %v and %v", tag, r.reply, quota.Reply(reply))
+			return
+		}
+		r.reply, r.answeredAt = bytes.Clone(reply), w.now
+		w.tracef("reply %d: %v", tag, r.reply)
+		if r.reply.Code() == quota.CodeSessionExpired {
+			w.reached["told a client that its session had expired"]++
+		}
+		c.gate.Done(r.ticket)
+	}
+	for tag, ok := c.gate.Release(); ok; tag, ok = c.gate.Release() {
+		c.submit(call.Pack(nil).Append(tag, w.requests[tag].command))
+	}
+}

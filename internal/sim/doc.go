@@ -1,0 +1,13 @@
+// Package sim runs whole clusters inside one goroutine: the production
+// replica.Node, log, snapshots and client logic, on a fake network, clock and
+// disk. Everything follows from a seed, so a failure can be replayed:
+//
+//	go run ./internal/sim/simulate -seed 1234 -trace
+//
+// A run has three acts (campaign.go). First clients send colliding commands
+// while faults strike (faults.go). Then only a majority is healed, and must
+// answer. Then everything is healed, and every replica must rejoin and save
+// the same checkpoint. Throughout, the oracle compares what the replicas learn
+// with the plain histories of package cstruct (oracle.go), and at the end what
+// the clients saw must be linearizable (judge.go).
+package sim

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+)
+
+// storm strikes a world with faults. It keeps within what the promises cover:
+// a majority's disks stay intact, at most one clock is wild, and a disk is
+// rolled back only while some peer that it must consult knows better.
+type storm struct {
+	*world
+	clients *clients
+	// over stops faults, and the undoing of earlier ones.
+	over bool
+	// While calm no new fault strikes. rolledBack is the machine that it was
+	// for, until that has rejoined.
+	calm       bool
+	rolledBack *machine
+	copies     []*disk.Memory
+	wildClock  int
+}
+
+// faults lists them all. Each run draws its own few, so that some runs do
+// nothing but the rare ones.
+var faults = []func(*storm, *machine){
+	(*storm).cutLinks, (*storm).holdLinks, (*storm).slowLinks, (*storm).isolate, (*storm).split,
+	(*storm).pause, (*storm).restart, (*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).stallDisk,
+	(*storm).wipe, (*storm).replace, (*storm).corrupt, (*storm).rollBack,
+	(*storm).jumpClock, (*storm).checkpoint,
+}
+
+func (s *storm) rage(d time.Duration) {
+	var drawn []func(*storm, *machine)
+	for range 1 + s.rand.IntN(8) {
+		drawn = append(drawn, pick(s.rand, faults...))
+	}
+	gap := pick(s.rand, 20*ms, 60*ms, 200*ms)
+	s.copies, s.wildClock = make([]*disk.Memory, s.replicas), s.rand.IntN(s.replicas)
+	for end := s.now + d; s.now < end || s.calm; s.runFor(s.upTo(gap)) {
+		if s.err != nil {
+			return
+		}
+		// Commands that are in flight when a fault strikes are the ones at risk.
+		s.clients.burst()
+		s.runFor(s.upTo(3*s.delay + s.jitter + s.diskTime))
+		if !s.calm {
+			s.reached["faults"]++
+			pick(s.rand, drawn...)(s, s.victim())
+		}
+	}
+	s.over = true
+}
+
+// victim favours the coordinator.
+func (s *storm) victim() *machine {
+	if c := s.coordinator(); c != nil && s.chance(0.3) {
+		return c
+	}
+	return pick(s.rand, s.machines...)
+}
+
+func (w *world) coordinator() *machine {
+	for _, m := range w.machines {
+		if m.process != nil && m.process.node.Status().Coordinator {
+			return m
+		}
+	}
+	return nil
+}
+
+// later undoes a fault after a short or a long while.
+func (s *storm) later(undo func()) {
+	s.after(s.upTo(pick(s.rand, 5*ms, 40*ms, 400*ms)), func() {
+		if !s.over {
+			undo()
+		}
+	})
+}
+
+func (s *storm) harmLinks(name string, chosen func(from, to int) bool, harm func(*link)) {
+	var harmed [][2]int
+	s.eachLink(func(from, to int) {
+		if chosen(from, to) {
+			harm(&s.links[from][to])
+			harmed = append(harmed, [2]int{from, to})
+		}
+	})
+	s.tracef("%s %v", name, harmed)
+	s.later(func() {
+		s.tracef("mend %v", harmed)
+		for _, l := range harmed {
+			s.mend(l[0], l[1])
+		}
+	})
+}
+
+func (s *storm) someLinks(int, int) bool { return s.chance(0.3) }
+
+func cut(l *link) { l.cut = true }
+
+func (s *storm) cutLinks(*machine) { s.harmLinks("cut", s.someLinks, cut) }
+
+func (s *storm) holdLinks(*machine) {
+	s.harmLinks("hold", s.someLinks, func(l *link) { l.held = true })
+}
+
+func (s *storm) slowLinks(*machine) {
+	s.harmLinks("slow", s.someLinks, func(l *link) { l.slow = s.upTo(30 * ms) })
+}
+
+// isolate cuts a machine off one way or both.
+func (s *storm) isolate(m *machine) {
+	ways := 1 + s.rand.IntN(3)
+	s.harmLinks("cut", func(from, to int) bool { return ways&1 != 0 && from == m.id || ways&2 != 0 && to == m.id }, cut)
+}
+
+func (s *storm) split(*machine) {
+	side := s.rand.Uint()
+	s.harmLinks("cut", func(from, to int) bool { return side>>from&1 != side>>to&1 }, cut)
+}
+
+func (s *storm) pause(m *machine) {
+	if p := m.process; p != nil && !p.paused {
+		s.tracef("pause %d", m.id)
+		p.paused = true
+		s.later(p.resume)
+	}
+}
+
+// mayStop is false while a rolled-back disk relies on what its peers remember.
+func (s *storm) mayStop() bool { return s.rolledBack == nil || !s.rolledBack.damaged }
+
+func (s *storm) restart(m *machine) {
+	if !s.mayStop() {
+		return
+	}
+	pick(s.rand, m.kill, m.crash, m.crash)()
+	s.startLater(m)
+}
+
+// startLater also sends commands just as the machine's Join is on its way.
+func (s *storm) startLater(m *machine) {
+	s.later(func() {
+		if s.machines[m.id] == m {
+			m.start()
+			s.after(s.upTo(2*heartbeat), s.clients.burst)
+		}
+	})
+}
+
+func (s *storm) blackOut(*machine) {
+	for _, m := range s.machines {
+		if s.chance(0.9) {
+			s.restart(m)
+		}
+	}
+}
+
+// failDisk cuts the power at one of the next disk operations.
+func (s *storm) failDisk(m *machine) {
+	if s.mayStop() {
+		m.disk.FailAfter(1 + s.rand.IntN(30))
+	}
+}
+
+func (s *storm) stallDisk(m *machine) { m.diskStalledUntil = s.now + s.upTo(200*ms) }
+
+// mayDamage keeps a majority's disks intact, and one more if starts are strict.
+func (s *storm) mayDamage(m *machine) bool {
+	damaged := 1
+	if s.strictStart {
+		damaged++
+	}
+	for _, other := range s.machines {
+		if other != m && other.damaged {
+			damaged++
+		}
+	}
+	return damaged <= s.replicas/2 && s.mayStop()
+}
+
+func (s *storm) wipe(m *machine) {
+	if s.mayDamage(m) {
+		s.tracef("wipe %d", m.id)
+		m.crash()
+		m.disk, m.damaged, s.copies[m.id] = disk.NewMemory(), true, nil
+		s.startLater(m)
+	}
+}
+
+// replace starts the id on an empty machine while the old one still runs.
+func (s *storm) replace(old *machine) {
+	if !s.mayDamage(old) || !old.ready() || slices.ContainsFunc(s.zombies, func(z *machine) bool { return z.process != nil }) {
+		return
+	}
+	s.tracef("replace %d", old.id)
+	old.zombie, s.zombies = true, []*machine{old}
+	m := &machine{w: s.world, id: old.id, disk: disk.NewMemory(), damaged: true}
+	s.machines[m.id], s.copies[m.id] = m, nil
+	m.start()
+}
+
+func (s *storm) corrupt(m *machine) {
+	if s.mayDamage(m) && m.process != nil {
+		s.tracef("corrupt %d", m.id)
+		m.kill()
+		m.disk.Corrupt(s.rand)
+		m.damaged, s.copies[m.id] = true, nil
+		s.startLater(m)
+	}
+}
+
+// rollBack copies a disk the first time, and puts the copy back the second.
+func (s *storm) rollBack(m *machine) {
+	old := s.copies[m.id]
+	if old == nil {
+		if !m.damaged {
+			s.copies[m.id] = m.disk.Clone()
+		}
+		return
+	}
+	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.damaged || !m.ready() || m.process.paused }) {
+		return
+	}
+	// First let every peer hear how far the disk has really got.
+	loss := s.loss
+	s.calm, s.loss = true, 0
+	s.eachLink(s.mend)
+	processes := make([]*process, s.replicas)
+	for id, other := range s.machines {
+		other.disk.FailAfter(1 << 30)
+		processes[id] = other.process
+	}
+	m.diskStalledUntil = s.now + 400*ms
+	s.after(300*ms, func() {
+		s.calm, s.loss = false, loss
+		if slices.ContainsFunc(processes, func(p *process) bool { return p.dead || !p.node.Ready() }) {
+			return
+		}
+		s.tracef("roll back %d", m.id)
+		m.crash()
+		old.Crash(s.rand)
+		m.disk, m.damaged, m.diskStalledUntil = old, true, 0
+		s.rolledBack, s.copies[m.id] = m, nil
+		s.startLater(m)
+	})
+}
+
+// jumpClock throws one clock hours out. Of three replicas, two may be all that
+// have met, and the earlier of two clocks wins, so there it only jumps forward.
+func (s *storm) jumpClock(*machine) {
+	m := s.machines[s.wildClock]
+	switch {
+	case s.replicas >= 5:
+		m.skew = s.upTo(6*time.Hour) - 3*time.Hour
+	case s.replicas == 3:
+		m.skew = s.upTo(3 * time.Hour)
+	}
+}
+
+func (s *storm) checkpoint(m *machine) {
+	if p := m.process; p != nil {
+		p.do(func() { p.node.WantCheckpoint() })
+	}
+}

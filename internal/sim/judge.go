@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/tallyhouse/tallyhouse/internal/check"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// clockTolerance covers the clocks' skew, and how stale a reading of a peer's
+// clock can be after the longest pause.
+const clockTolerance = time.Second
+
+// judge checks what the clients saw, twice: everything against the model that
+// the check command uses, and the plain keys with Porcupine.
+func (w *world) judge() {
+	var ops []check.Op
+	plain := map[string][]porcupine.Operation{}
+	for _, r := range w.requests {
+		appliedAt, applied := w.oracle.appliedAt[identity(r.command)]
+		// Leaving out a command that says nothing only makes the rest harder
+		// to explain, and spares the search.
+		if !r.ran() && (!r.lost() || !applied || r.command.IsRead()) {
+			continue
+		}
+		op := check.Op{Conn: r.conn.number, Args: r.args, Call: int64(epoch) + int64(r.sentAt), Return: int64(epoch) + int64(r.answeredAt)}
+		end := appliedAt
+		if r.ran() {
+			op.Reply, end = respOf(r.reply), r.answeredAt
+		}
+		ops = append(ops, op)
+		if key := r.args[1]; slices.Contains(plainKeys, key) {
+			plain[key] = append(plain[key], porcupine.Operation{Input: r, Call: int64(r.sentAt), Return: int64(end)})
+		}
+	}
+	report := check.History(ops, check.Options{Tolerance: clockTolerance})
+	if err := report.Err(); err != nil {
+		w.failf("%w", err)
+	}
+	for _, key := range plainKeys {
+		if result := porcupine.CheckOperationsTimeout(counterModel, plain[key], time.Minute); result != porcupine.Ok {
+			w.failf("Porcupine's verdict on key %s is %s", key, result)
+		}
+	}
+}
+
+// counter is the state of a plain key.
+type counter struct {
+	exists bool
+	value  int64
+}
+
+var counterModel = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{counter{}} },
+	Step: func(state, input, _ any) []any {
+		r := input.(*request)
+		next, reply := state.(counter).after(r.args)
+		switch {
+		case r.lost(): // it was applied, but an expired session refuses even then
+			return []any{next, state}
+		case reply == r.reply.String():
+			return []any{next}
+		}
+		return nil
+	},
+	Equal: func(a, b any) bool { return a == b },
+}).ToModel()
+
+func (c counter) after(args []string) (next counter, reply string) {
+	if args[0] == "GET" {
+		if !c.exists {
+			return c, "nil"
+		}
+		return c, strconv.Quote(strconv.FormatInt(c.value, 10))
+	}
+	n, _ := strconv.ParseInt(args[2], 10, 64)
+	switch {
+	case args[0] == "TH.ADD":
+		return counter{true, c.value + n}, "OK"
+	case args[0] == "INCRBY":
+		return counter{true, c.value + n}, strconv.FormatInt(c.value+n, 10)
+	case c.value < n:
+		return c, fmt.Sprintf("[0 %d]", c.value)
+	default:
+		return counter{true, c.value - n}, fmt.Sprintf("[1 %d]", c.value-n)
+	}
+}
+
+func respOf(r quota.Reply) (resp string) {
+	for v, rest, ok := r.Next(); ok; v, rest, ok = rest.Next() {
+		switch v.Type {
+		case quota.TypeStatus:
+			resp += "+" + string(v.Bytes) + "\r\n"
+		case quota.TypeNil:
+			resp += check.Null
+		case quota.TypeInt:
+			resp += check.Int(v.Int)
+		case quota.TypeBulk:
+			resp += check.Bulk(string(v.Bytes))
+		case quota.TypeArray:
+			resp += fmt.Sprintf("*%d\r\n", v.Int)
+		default:
+			resp += fmt.Sprintf("-%v %s\r\n", v.Code, v.Bytes)
+		}
+	}
+	return resp
+}

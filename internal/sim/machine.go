@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+// machine is a disk, a clock, and at times a replica's process.
+type machine struct {
+	w       *world
+	id      int
+	disk    *disk.Memory
+	skew    time.Duration
+	process *process
+	// diskStalledUntil holds back the log's writes.
+	diskStalledUntil time.Duration
+	// damaged is set from when its disk is harmed until it has durably rejoined.
+	damaged bool
+	zombie  bool
+}
+
+// process runs Nodes one after another, as replica.Server does, and is their Env.
+type process struct {
+	*machine
+	node     *replica.Node
+	settings replica.Settings
+	decoder  paxos.Decoder
+	learner  *learner
+	dead     bool
+
+	// A paused process keeps what happens to it in backlog.
+	paused  bool
+	backlog []func()
+	// turnAt is when the next turn is scheduled.
+	turnAt time.Duration
+	// queues holds each worker's jobs, of which the first is under way.
+	queues [replica.Workers][]job
+	// syncsAsMember counts the log writes begun and finished since it joined.
+	syncsAsMember int
+	// hangUps tell its clients that it has died.
+	hangUps []func()
+}
+
+type job struct{ work, done func() }
+
+func (w *world) foundMachine(id int) *machine {
+	m := &machine{w: w, id: id, disk: disk.NewMemory()}
+	if err := replica.Found(m.disk, id, w.replicas, w.rand.Uint64(), w.bounds().LogFileBytes); err != nil {
+		w.failf("formatting replica %d: %w", id, err)
+	}
+	return m
+}
+
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	w := m.w
+	w.tracef("start %d", m.id)
+	p := &process{machine: m}
+	p.settings = replica.Settings{
+		Protocol: paxos.Config{
+			ID: m.id, Replicas: w.replicas, Heartbeat: heartbeat, ElectionTimeout: w.electionTimeout,
+			ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: w.reach,
+			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		},
+		Bounds: w.bounds(), Folder: m.disk,
+		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes,
+		Patience: 100 * ms, GiveUp: 400 * ms,
+		Totals: &replica.Totals{}, Log: slog.New(slog.DiscardHandler),
+	}
+	if w.trace != nil {
+		p.settings.Log = slog.New(slog.NewTextHandler(w.trace, &slog.HandlerOptions{ReplaceAttr: withoutTime})).With("replica", m.id)
+	}
+	m.process = p
+	p.open()
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
+
+func (p *process) open() {
+	p.learner, p.syncsAsMember = p.w.oracle.newLearner(p.id), 0
+	p.settings.Observer = p.learner
+	var err error
+	if p.node, err = replica.Open(p.settings, p); err != nil {
+		p.exit(err)
+		return
+	}
+	p.wake(0)
+}
+
+// exit handles a process that ends by itself.
+func (p *process) exit(err error) {
+	switch {
+	case p.zombie && (p.disk.Failed() || errors.Is(err, paxos.ErrSuperseded)):
+		p.kill()
+	case p.disk.Failed():
+		p.w.reach("lost power in the middle of disk work")
+		p.crash()
+		p.w.after(p.w.upTo(50*ms), p.start)
+	default:
+		p.w.failf("replica %d stopped: %w", p.id, err)
+		p.kill()
+	}
+}
+
+// kill ends the process. What it wrote stays in the page cache.
+func (m *machine) kill() {
+	if p := m.process; p != nil {
+		m.w.tracef("stop %d", m.id)
+		p.dead, m.process = true, nil
+		for _, hangUp := range p.hangUps {
+			m.w.after(m.w.delay, hangUp)
+		}
+	}
+	if peak, bound := m.disk.PeakBytes(), m.w.bounds().DiskBytes; peak > bound {
+		m.w.failf("replica %d used %d bytes of disk, and its bound is %d", m.id, peak, bound)
+	}
+	m.disk.Kill()
+}
+
+// crash cuts the power.
+func (m *machine) crash() {
+	m.kill()
+	m.disk.Crash(m.w.rand)
+}
+
+func (m *machine) ready() bool { return m.process != nil && m.process.node.Ready() }
+
+// inbox returns the delivery of a frame to the process that is running now.
+func (m *machine) inbox(from int, data []byte) func() {
+	p := m.process
+	if p == nil {
+		return func() {}
+	}
+	return func() {
+		p.do(func() {
+			frame, err := replica.ParseFrame(data, &p.decoder)
+			if err != nil {
+				m.w.failf("replica %d cannot parse a frame from %d: %w", m.id, from, err)
+				return
+			}
+			p.node.Receive(from, frame)
+		})
+	}
+}
+
+// do runs f in the process, as soon as it is not paused, and then a turn.
+func (p *process) do(f func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.backlog = append(p.backlog, f)
+	default:
+		f()
+		p.wake(0)
+	}
+}
+
+func (p *process) resume() {
+	backlog := p.backlog
+	p.paused, p.backlog = false, nil
+	for _, f := range backlog {
+		p.do(f)
+	}
+	p.wake(0)
+}
+
+func (p *process) wake(delay time.Duration) {
+	at := p.w.now + delay
+	if p.turnAt != 0 && p.turnAt <= at {
+		return
+	}
+	p.turnAt = at
+	p.w.after(delay, func() {
+		if p.turnAt == at {
+			p.turnAt = 0
+			p.turn()
+		}
+	})
+}
+
+func (p *process) turn() {
+	if p.dead || p.paused {
+		return
+	}
+	next := p.node.Turn()
+	switch err := p.node.Err(); {
+	case err == nil || !p.node.Idle():
+		p.wake(max(next-p.w.now, 20*us))
+	case errors.Is(err, replica.ErrReopen) && !p.zombie:
+		p.node.Turn()
+		p.node.Close()
+		p.open()
+	case errors.Is(err, replica.ErrReopen):
+		p.kill() // it would now take the id back from its replacement
+	default:
+		p.exit(err)
+	}
+}
+
+// Now implements replica.Env.
+func (p *process) Now() time.Duration { return p.w.now }
+
+// Wall implements replica.Env.
+func (p *process) Wall() quota.Time { return epoch + quota.Time(p.w.now+p.skew) }
+
+// Send implements replica.Env.
+func (p *process) Send(to int, frame []byte, _ bool) { p.w.send(p.id, to, frame) }
+
+// Each implements replica.Env.
+func (p *process) Each(n int, work func(int) error) error {
+	for _, i := range p.w.rand.Perm(n) {
+		if err := work(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Go implements replica.Env.
+func (p *process) Go(worker replica.Worker, work, done func()) {
+	if p.queues[worker] = append(p.queues[worker], job{work, done}); len(p.queues[worker]) == 1 {
+		p.beginJob(worker)
+	}
+}
+
+func (p *process) beginJob(worker replica.Worker) {
+	takes := p.w.upTo(p.w.diskTime)
+	if worker == replica.LogWorker {
+		takes += max(0, p.diskStalledUntil-p.w.now)
+	}
+	member := worker == replica.LogWorker && p.damaged && p.node.Ready()
+	p.w.after(takes, func() {
+		p.do(func() {
+			j := p.queues[worker][0]
+			j.work()
+			if member && !p.disk.Failed() {
+				// The first such write may have been sealed just before it joined.
+				p.syncsAsMember++
+				p.damaged = p.damaged && p.syncsAsMember < 2
+			}
+			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
+				p.beginJob(worker)
+			}
+			j.done()
+		})
+	})
+}

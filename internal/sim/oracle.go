@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/cstruct"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// oracle checks the promises of Generalized Paxos: learned histories hold only
+// proposed commands, only grow, and are pairwise compatible. A barrier
+// conflicts with everything, so it is enough to compare era by era.
+type oracle struct {
+	w *world
+	// submitted holds every command that a replica was given, and appliedAt
+	// when each was first applied, both by identity.
+	submitted map[string]bool
+	appliedAt map[string]time.Duration
+	commands  map[place]*command
+	// eras is by the base at which each begins.
+	eras    map[uint64]*era
+	digests map[uint64]uint64
+	// learners includes those of dead processes: they may have answered.
+	learners []*learner
+}
+
+// place is where a command was proposed.
+type place struct {
+	lane     paxos.LaneID
+	position uint64
+	index    int
+}
+
+type command struct {
+	place
+	quota.Command
+	// era is the one in which it was learned.
+	era uint64
+}
+
+func (c *command) String() string {
+	return fmt.Sprintf("%v/%d/%d:%v", c.lane, c.position, c.index, c.Command)
+}
+
+// era is the whole history between two barriers.
+type era struct {
+	history cstruct.History[*command]
+	end     uint64
+	barrier paxos.Barrier
+}
+
+func newOracle(w *world) *oracle {
+	return &oracle{
+		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{},
+		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{},
+	}
+}
+
+// identity is the same for a command and for every copy that is sent for it.
+func identity(c quota.Command) string {
+	_, inner, _ := c.Numbering()
+	return string(inner.Strict())
+}
+
+func history(commands []*command) cstruct.History[*command] {
+	return cstruct.New(func(a, b *command) bool { return quota.Conflicts(a.Command, b.Command) }, commands...)
+}
+
+// learner follows one Node.
+type learner struct {
+	*oracle
+	id int
+	// learned is what it has applied since the barrier at base eraStart.
+	eraStart uint64
+	learned  []*command
+}
+
+func (o *oracle) newLearner(id int) *learner {
+	l := &learner{oracle: o, id: id}
+	o.learners = append(o.learners, l)
+	return l
+}
+
+// Resumed implements replica.Observer.
+func (l *learner) Resumed(base uint64) { l.eraStart = base }
+
+// Applied implements replica.Observer.
+func (l *learner) Applied(b *paxos.Batch, commands paxos.Bits, fast bool) {
+	for i := range commands.All() {
+		at := place{b.Lane, b.Position, i}
+		c := l.commands[at]
+		if c == nil {
+			c = &command{at, b.Command(i), l.eraStart}
+			l.commands[at] = c
+			l.firstApplied(c)
+		}
+		if l.w.trace != nil {
+			l.w.tracef("replica %d applies %v fast=%v", l.id, c, fast)
+		}
+		if c.era != l.eraStart || string(c.Command) != string(b.Command(i)) {
+			l.w.failf("replica %d learned %v after barrier %d, and another learned %v after barrier %d",
+				l.id, b.Command(i), l.eraStart, c, c.era)
+		}
+		l.learned = append(l.learned, c)
+	}
+	if fast {
+		l.w.reached["learned by the fast path"]++
+	}
+}
+
+func (o *oracle) firstApplied(c *command) {
+	id := identity(c.Command)
+	if !o.submitted[id] {
+		o.w.failf("%v was learned, and nobody had proposed it", c)
+	}
+	if _, ok := o.appliedAt[id]; !ok {
+		o.appliedAt[id] = o.w.now
+	} else if _, _, numbered := c.Numbering(); numbered && !c.IsStrict() {
+		o.w.reached["applied a second copy of a numbered command"]++
+	}
+}
+
+// Passed implements replica.Observer.
+func (l *learner) Passed(base uint64, barrier paxos.Barrier) {
+	l.w.tracef("replica %d passes barrier %d", l.id, base)
+	mine := &era{l.history(), base, barrier}
+	switch theirs := l.eras[l.eraStart]; {
+	case theirs == nil:
+		l.eras[l.eraStart] = mine
+	case theirs.end != base || theirs.barrier != barrier || !theirs.history.Equal(mine.history):
+		l.w.failf("after barrier %d, replica %d learned %v up to barrier %d, and another learned %v up to barrier %d",
+			l.eraStart, l.id, l.learned, base, theirs.history.Commands(), theirs.end)
+	}
+	l.eraStart, l.learned = base, nil
+}
+
+func (l *learner) history() cstruct.History[*command] {
+	h := history(l.learned)
+	if h.Len() != len(l.learned) {
+		l.w.failf("replica %d applied a command twice: %v", l.id, l.learned)
+	}
+	return h
+}
+
+// Saved implements replica.Observer.
+func (l *learner) Saved(base, digest uint64) {
+	if theirs, ok := l.digests[base]; ok && theirs != digest {
+		l.w.failf("replica %d saved checkpoint %d with digest %x, and another with %x", l.id, base, digest, theirs)
+	}
+	l.digests[base] = digest
+	l.w.reached["saved a checkpoint"]++
+}
+
+// checkUnfinished compares the eras that learners were in the middle of.
+func (o *oracle) checkUnfinished() {
+	for i, l := range o.learners {
+		if len(l.learned) == 0 {
+			continue
+		}
+		mine := l.history()
+		if whole := o.eras[l.eraStart]; whole != nil && !mine.IsPrefixOf(whole.history) {
+			o.w.failf("after barrier %d, replica %d learned %v, which does not lead to %v",
+				l.eraStart, l.id, l.learned, whole.history.Commands())
+		}
+		for _, other := range o.learners[:i] {
+			if other.eraStart == l.eraStart && !mine.Compatible(other.history()) {
+				o.w.failf("replicas %d and %d learned incompatible histories: %v and %v", l.id, other.id, l.learned, other.learned)
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+// shape is what stays fixed during a run.
+type shape struct {
+	replicas int
+
+	// A frame takes delay and up to jitter more. Disk work takes up to diskTime.
+	delay, jitter, diskTime time.Duration
+	loss, duplication       float64
+	// reorder lets a link's frames overtake each other, as TCP's do only
+	// across a reconnection.
+	reorder bool
+
+	logBytes, checkpointBytes int64
+	chunks                    int
+	pace, barrierEvery        time.Duration
+	electionTimeout           time.Duration
+	sessionHorizon            time.Duration
+	strictStart               bool
+}
+
+// heartbeat is the same in every run: only its ratio to the other times matters.
+const heartbeat = 20 * ms
+
+// plainShape has a fixed delay, instant disks, and no accidents.
+func plainShape(replicas int) shape {
+	return shape{
+		replicas: replicas, delay: ms, logBytes: 1 << 20, chunks: 4,
+		barrierEvery: time.Hour, electionTimeout: 3 * heartbeat, sessionHorizon: time.Hour,
+	}
+}
+
+func randomShape(r *rand.Rand) shape {
+	return shape{
+		replicas:        pick(r, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 7),
+		delay:           pick(r, 50*us, 500*us, 2*ms),
+		jitter:          pick(r, 0, 300*us, 2*ms, 6*ms),
+		diskTime:        pick(r, 100*us, ms, 5*ms),
+		loss:            pick(r, 0, 0, 0, 0.01, 0.1),
+		duplication:     pick(r, 0, 0, 0.05),
+		reorder:         r.IntN(4) == 0,
+		logBytes:        pick[int64](r, 32<<10, 64<<10, 256<<10),
+		checkpointBytes: pick[int64](r, 1<<10, 4<<10, 0),
+		chunks:          pick(r, 1, 4, 8),
+		pace:            pick(r, 0, 300*us),
+		barrierEvery:    pick(r, 30*ms, 200*ms, time.Second),
+		electionTimeout: 3 * heartbeat,
+		sessionHorizon:  pick(r, 300*ms, time.Hour, time.Hour),
+		strictStart:     r.IntN(16) == 0,
+	}
+}
+
+// bounds has production's proportions at a tiny size.
+func (s shape) bounds() replica.Bounds {
+	const snapshotBytes, smallFilesBytes = 32 << 10, 1 << 10
+	return replica.Bounds{
+		DiskBytes: s.logBytes + 2*(snapshotBytes+checkpoint.Overhead(s.chunks)) + smallFilesBytes,
+		Machine: quota.Config{
+			Chunks: s.chunks, MaxMemoryBytes: 1 << 30, MaxSnapshotBytes: snapshotBytes, SessionHorizon: s.sessionHorizon,
+		},
+		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
+		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32,
+		KeptBytes: 1 << 20, QueueBytes: 4 << 10,
+	}
+}

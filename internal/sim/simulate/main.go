@@ -1,0 +1,41 @@
+// Simulate runs the simulator on one seed or on many.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/sim"
+)
+
+func main() {
+	seed := flag.Uint64("seed", 1, "the first seed")
+	seeds := flag.Int("seeds", 1, "how many seeds to run")
+	failures := flag.Int("failures", 1, "stop after this many failures")
+	trace := flag.Bool("trace", false, "narrate the first seed, and run no other")
+	flag.Parse()
+	debug.SetGCPercent(1000) // the live heap is tiny
+
+	start := time.Now()
+	var result sim.Result
+	if *trace {
+		result = sim.Run(*seed, os.Stdout)
+	} else {
+		result = sim.Campaign(*seed, *seeds, *failures)
+	}
+	for _, path := range slices.Sorted(maps.Keys(result.Reached)) {
+		fmt.Printf("%12d  %s\n", result.Reached[path], path)
+	}
+	for _, err := range result.Failures {
+		fmt.Println("FAIL", err)
+	}
+	fmt.Printf("%d seeds from %d, %d failed, in %v\n", result.Seeds, *seed, len(result.Failures), time.Since(start).Round(time.Second/10))
+	if len(result.Failures) > 0 {
+		os.Exit(1)
+	}
+}

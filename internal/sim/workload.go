@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Plain keys get only commands that involve no time and no other key, so that
+// Porcupine can judge them with a model of a few lines.
+var (
+	plainKeys = []string{"p0", "p1"}
+	richKeys  = []string{"r0", "r1", "r2"}
+)
+
+// spoken is a command in both its forms: as a gateway says it, and encoded.
+type spoken struct {
+	args    []string
+	command quota.Command
+}
+
+func say(op quota.Op, words ...any) spoken {
+	s := spoken{command: op.Append(nil)}
+	for _, word := range words {
+		s.args = append(s.args, fmt.Sprint(word))
+	}
+	return s
+}
+
+func add(key string, n int64) spoken {
+	return say(quota.Op{Kind: quota.KindAdd, Key: []byte(key), N: n}, "TH.ADD", key, n)
+}
+
+func debit(key string, n int64) spoken {
+	return say(quota.Op{Kind: quota.KindDebit, Key: []byte(key), N: n}, "TH.DEBIT", key, n)
+}
+
+func get(key string) spoken { return say(quota.Op{Kind: quota.KindGet, Key: []byte(key)}, "GET", key) }
+
+func incrBy(key string, n int64) spoken {
+	return say(quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: n}, "INCRBY", key, n)
+}
+
+// randomCommand makes every write unique by its amount, so that a command that
+// runs twice or not at all changes what is seen.
+func (w *world) randomCommand() spoken {
+	n := int64(len(w.requests) + 1)
+	if w.chance(0.6) {
+		key := pick(w.rand, plainKeys...)
+		return pick(w.rand, add, add, debit, debit, incrBy, func(key string, _ int64) spoken { return get(key) })(key, n)
+	}
+	key, other := pick(w.rand, richKeys...), "r"+strconv.Itoa(len(richKeys))
+	hold, ttl := "h"+strconv.Itoa(w.rand.IntN(2)), 1+w.rand.Int64N(60)
+	switch w.rand.IntN(10) {
+	case 0:
+		return say(quota.Op{Kind: quota.KindSet, Key: []byte(key), N: 10 * n, TTLMs: ttl}, "PSETEX", key, ttl, 10*n)
+	case 1:
+		return say(quota.Op{Kind: quota.KindReserve, Key: []byte(key), Hold: []byte(hold), N: n, TTLMs: ttl}, "TH.RESERVE", key, hold, n, ttl)
+	case 2:
+		return say(quota.Op{Kind: quota.KindSettle, Key: []byte(key), Hold: []byte(hold), N: n}, "TH.SETTLE", key, hold, n)
+	case 3:
+		return all(debit(key, n), debit(other, 1))
+	case 4:
+		inner, id := incrBy(other, n), "once"+strconv.FormatInt(n, 10)
+		return spoken{append([]string{"TH.ONCE", id, "50"}, inner.args...), append(quota.AppendOnce(nil, []byte(id), 50), inner.command...)}
+	case 5:
+		return debit(key, n)
+	case 6, 7:
+		return get(key)
+	default:
+		return add(key, n)
+	}
+}
+
+// keyGroup names the keys that must be judged together with the command's.
+func keyGroup(args []string) string {
+	if slices.Contains(plainKeys, args[1]) {
+		return args[1]
+	}
+	return "rich"
+}
+
+func all(checks ...spoken) spoken {
+	s := spoken{[]string{"TH.ALL"}, quota.AppendGroup(nil, quota.KindAll, len(checks))}
+	for _, check := range checks {
+		s.args = append(append(s.args, check.args[0][len("TH."):]), check.args[1:]...)
+		s.command = append(s.command, check.command...)
+	}
+	return s
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	ms = time.Millisecond
+	us = time.Microsecond
+
+	// epoch is the true time at which every run begins.
+	epoch = quota.Time(1_800_000_000 * time.Second)
+)
+
+// world is one simulated cluster, with its clients.
+type world struct {
+	shape
+	rand   *rand.Rand
+	now    time.Duration
+	events eventQueue
+	// scheduled numbers the events, so that those of one moment keep their order.
+	scheduled uint64
+
+	// machines[id] is the machine that has the id now. zombies are machines
+	// that were replaced while still running.
+	machines []*machine
+	zombies  []*machine
+	links    [][]link
+	oracle   *oracle
+	requests []*request
+
+	reached map[string]int
+	trace   io.Writer
+	err     error
+}
+
+func newWorld(s shape, rng *rand.Rand, trace io.Writer) *world {
+	w := &world{shape: s, rand: rng, now: ms, reached: map[string]int{}, trace: trace}
+	w.oracle = newOracle(w)
+	for id := range s.replicas {
+		w.links = append(w.links, make([]link, s.replicas))
+		w.machines = append(w.machines, w.foundMachine(id))
+	}
+	return w
+}
+
+type event struct {
+	at     time.Duration
+	number uint64
+	run    func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].number < q[j].number
+}
+
+// Push and Pop only resize, so that no event is boxed in an interface.
+func (q *eventQueue) Push(any) {}
+func (q *eventQueue) Pop() any { *q = (*q)[:len(*q)-1]; return nil }
+
+func (w *world) after(delay time.Duration, run func()) {
+	w.scheduled++
+	w.events = append(w.events, event{w.now + delay, w.scheduled, run})
+	heap.Push(&w.events, nil)
+}
+
+// runUntil runs events until the condition holds, and reports whether it did
+// within the limit. The condition is looked at every simulated millisecond.
+func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
+	for end := w.now + limit; w.err == nil && w.now < end; {
+		if condition() {
+			return true
+		}
+		w.runFor(ms)
+	}
+	return false
+}
+
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	for w.err == nil && len(w.events) > 0 && w.events[0].at <= end {
+		e := w.events[0]
+		heap.Pop(&w.events)
+		w.now = e.at
+		e.run()
+	}
+	w.now = end
+}
+
+func (w *world) failf(format string, args ...any) {
+	if w.err == nil {
+		w.err = fmt.Errorf("at %v: "+format, append([]any{w.now}, args...)...)
+	}
+}
+
+func (w *world) tracef(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.3f  %s\n", float64(w.now)/float64(ms), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) reach(path string) {
+	w.reached[path]++
+	w.tracef("(%s)", path)
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+// upTo returns a time from zero to d.
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
