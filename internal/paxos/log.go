@@ -212,13 +212,15 @@ func (n *Node) replay(m message) error {
 
 // AppendHistory appends to a frame's body the records of a log group that help
 // a replica whose base is the given one: batches, and later chosen extensions.
-func AppendHistory(body, group []byte, base uint64) []byte {
-	for r := wire.NewReader(group); len(r.Rest()) > 0; {
+// It stops when the body has reached limit bytes, and returns the records left.
+func AppendHistory(body, group []byte, base uint64, limit int) (longer, left []byte) {
+	r := wire.NewReader(group)
+	for len(r.Rest()) > 0 && len(body) < limit {
 		whole := r.Rest()
 		k, content := readEnvelope(r)
 		if k == kindBatch || k == kindChosen && wire.NewReader(content).Uint() > base {
 			body = append(body, whole[:len(whole)-len(r.Rest())]...)
 		}
 	}
-	return body
+	return body, r.Rest()
 }

@@ -24,6 +24,8 @@ const evidenceFile = "diverged"
 type beacon struct {
 	wall              quota.Time
 	voting, capturing bool
+	// stranded means that only a newer checkpoint can bring the sender forward.
+	stranded bool
 	// checkpoints are the last two that became durable, newest first.
 	checkpoints []checkpointName
 }
@@ -70,6 +72,7 @@ func (n *Node) sendBeacons() {
 	w.Fixed(uint64(n.env.Wall()))
 	w.Bool(n.paxos.State().Voting)
 	w.Bool(n.capture != nil)
+	w.Bool(n.stranded())
 	w.Int(len(n.saved))
 	for _, c := range n.saved {
 		w.Uint(c.id)
@@ -84,7 +87,7 @@ func (n *Node) sendBeacons() {
 }
 
 func readBeacon(r *wire.Reader) *beacon {
-	b := &beacon{quota.Time(r.Fixed()), r.Bool(), r.Bool(), make([]checkpointName, r.Below(3))}
+	b := &beacon{quota.Time(r.Fixed()), r.Bool(), r.Bool(), r.Bool(), make([]checkpointName, r.Below(3))}
 	for i := range b.checkpoints {
 		b.checkpoints[i] = checkpointName{r.Uint(), r.Fixed()}
 	}
@@ -97,7 +100,7 @@ func (n *Node) hearBeacon(from int, cluster uint64, b *beacon) {
 		if p.cluster != cluster {
 			n.Log.Error("refusing a peer that belongs to another cluster", "peer", from)
 		}
-		b.capturing, b.checkpoints = false, nil
+		*b = beacon{voting: b.voting}
 	} else {
 		p.clock.sample(b.wall, n.now)
 	}
@@ -138,13 +141,26 @@ func (n *Node) mostPeersCapturing() bool {
 	return n.countPeers(func(p *peerBeacon) bool { return p.capturing }) >= n.majority()
 }
 
-func (n *Node) newestAmongPeers() (newest checkpointName) {
+// newestAmongPeers returns the newest checkpoint on offer, other than except.
+func (n *Node) newestAmongPeers(except checkpointName) (newest checkpointName) {
 	for id := range n.peers {
-		if c := n.peers[id].checkpoints; len(c) > 0 && c[0].id > newest.id && n.paxos.Peer(id).Connected {
+		if c := n.peers[id].checkpoints; len(c) > 0 && c[0].id > newest.id && c[0] != except && n.paxos.Peer(id).Connected {
 			newest = c[0]
 		}
 	}
 	return newest
+}
+
+// stranded reports a full log that neither a capture nor a transfer will free.
+func (n *Node) stranded() bool { return n.capture == nil && n.transfer == nil && !n.room() }
+
+func (n *Node) peerStranded() bool {
+	for id := range n.peers {
+		if p := n.paxos.Peer(id); n.peers[id].stranded && p.Connected && p.Base >= n.newest.id {
+			return true
+		}
+	}
+	return false
 }
 
 // compareDigests stops this replica if a majority agrees on another digest for

@@ -45,8 +45,9 @@ type Bounds struct {
 	PieceBytes int
 }
 
-// planBounds gives a third of the disk to each of two snapshots and to the log,
-// and three fifths of the memory to the keys.
+// planBounds gives 36% of the disk to each of two snapshots and the rest to the
+// log, and 60% of the memory to the keys. 4 GiB of each then holds 20 million
+// keys of 32 bytes.
 func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 	if diskBytes < minDiskBytes {
 		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold two snapshots and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
@@ -55,10 +56,12 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, minMemoryBytes/mib)
 	}
 	const smallFilesBytes = 256 * kib // the label and the evidence
-	slot := diskBytes / 100 * 32
+	slot := diskBytes / 100 * 36
 	log := diskBytes - 2*slot - smallFilesBytes
 	free := memoryBytes - programBytes
 	lane := min(log/20, free/80) / int64(replicas)
+	// The transport can hold four times its limit for each peer.
+	peerQueue := min(max(free/40/int64(replicas), mib), 32*mib)
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
@@ -70,9 +73,9 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 		LaneBytes:      int(min(lane, 32*mib)),
 		KeptBytes:      free / 100 * 10,
 		QueueBytes:     int(min(free/100, 16*mib)),
-		PeerQueueBytes: int(min(free/16/int64(replicas), 32*mib)),
+		PeerQueueBytes: int(peerQueue),
 		FrontBytes:     free / 100 * 8,
-		PieceBytes:     int(min(log/32, 512*kib)),
+		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 	}, nil
 }
 

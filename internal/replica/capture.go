@@ -82,7 +82,7 @@ func (n *Node) proposeBarriers() {
 		return
 	}
 	idle := n.capture == nil && n.transfer == nil
-	due := state.Coordinator && n.uncoveredBytes() >= n.checkpointEvery() && !n.mostPeersCapturing()
+	due := state.Coordinator && (n.uncoveredBytes() >= n.checkpointEvery() || n.peerStranded()) && !n.mostPeersCapturing()
 	switch {
 	case idle && (due || n.wanted || n.logPressed()):
 		n.paxos.ProposeBarrier(paxos.Checkpoint, n.Stamp())

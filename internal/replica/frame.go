@@ -40,11 +40,11 @@ func ParseFrame(data []byte, decoder *paxos.Decoder) (f *Frame, err error) {
 	case kindBeacon:
 		f.body = readBeacon(r)
 	case kindHistoryRequest:
-		f.body = &historyRequest{r.Uint(), r.Uint(), r.Uint()}
+		f.body = &historyRequest{r.Uint(), r.Uint(), readCursor(r)}
 	case kindHistoryPiece:
 		m := &historyPiece{ticket: r.Uint()}
 		m.history, err = decoder.History(r.Bytes())
-		m.next, m.last, m.gone = r.Uint(), r.Bool(), r.Bool()
+		m.next, m.last, m.gone = readCursor(r), r.Bool(), r.Bool()
 		f.body = m
 	case kindChunkRequest:
 		f.body = &chunkRequest{r.Uint(), r.Below(chunks+1) - 1}

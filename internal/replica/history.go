@@ -7,18 +7,36 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
 // historyRequest asks for what follows base. from is where the last piece
 // ended in the donor's log, or zero to start.
-type historyRequest struct{ ticket, base, from uint64 }
+type historyRequest struct {
+	ticket, base uint64
+	from         cursor
+}
+
+// cursor is a place in a log: a group, and an offset into its records, because
+// one group can be larger than a piece.
+type cursor struct {
+	group  wal.Position
+	offset uint64
+}
+
+func (c cursor) write(w *wire.Writer) {
+	w.Uint(c.group)
+	w.Uint(c.offset)
+}
+
+func readCursor(r *wire.Reader) cursor { return cursor{r.Uint(), r.Uint()} }
 
 // historyPiece is a stretch of the donor's log. last means that the log ends
 // there, and gone that the donor no longer has it.
 type historyPiece struct {
 	ticket     uint64
 	history    paxos.History
-	next       uint64
+	next       cursor
 	last, gone bool
 }
 
@@ -27,6 +45,8 @@ type historyPiece struct {
 type catchUp struct {
 	index    historyIndex
 	transfer *transfer
+	// failed is the checkpoint of the last transfer that was given up.
+	failed checkpointName
 	// serving counts the requests of others that wait for the DonorWorker.
 	serving int
 
@@ -92,7 +112,7 @@ func (n *Node) fetchHistory() {
 	for range n.peers {
 		n.donor = (n.donor + 1) % len(n.peers)
 		if p := n.paxos.Peer(n.donor); p.Connected && p.Base > base && n.lacking&(1<<n.donor) == 0 {
-			n.askForHistory(0)
+			n.askForHistory(cursor{})
 			return
 		}
 	}
@@ -100,12 +120,12 @@ func (n *Node) fetchHistory() {
 	n.beginTransfer()
 }
 
-func (n *Node) askForHistory(from uint64) {
+func (n *Node) askForHistory(from cursor) {
 	n.ticket, n.askedAt = n.rand().Uint64()|1, n.now
 	w := appendHeader(n.frame[:0], kindHistoryRequest, n.cluster)
 	w.Uint(n.ticket)
 	w.Uint(n.paxos.Base())
-	w.Uint(from)
+	from.write(&w)
 	n.env.Send(n.donor, w, false)
 }
 
@@ -129,28 +149,26 @@ func (n *Node) hearHistory(from int, m *historyPiece) {
 
 func (n *Node) serveHistory(to int, m *historyRequest) {
 	from, ok := m.from, true
-	if from == 0 {
-		from, ok = n.index.find(m.base)
+	if from == (cursor{}) {
+		from.group, ok = n.index.find(m.base)
 		// The index is sparse, and may point before the oldest file. What
 		// follows the newest snapshot must always be on offer.
 		if m.base >= n.newest.id {
-			from, ok = max(from, n.logStart), true
+			from.group, ok = max(from.group, n.logStart), true
 		}
 	}
 	until, cluster := n.durableEnd, n.cluster
 	n.donate(func() (err error) {
 		var body []byte
 		next := from
-		if ok && from < until {
-			next, err = n.log.Read(from, until, n.Bounds.PieceBytes, func(group []byte) {
-				body = paxos.AppendHistory(body, group, m.base)
-			})
+		if ok && from.group < until {
+			body, next, err = n.readHistory(from, until, m.base)
 		}
 		w := appendHeader(make([]byte, 0, len(body)+64), kindHistoryPiece, cluster)
 		w.Uint(m.ticket)
 		w.Bytes(body)
-		w.Uint(next)
-		w.Bool(next >= until)
+		next.write(&w)
+		w.Bool(next.group >= until)
 		w.Bool(!ok || err != nil)
 		n.env.Send(to, w, true)
 		if errors.Is(err, wal.ErrGone) {
@@ -158,6 +176,24 @@ func (n *Node) serveHistory(to int, m *historyRequest) {
 		}
 		return err
 	})
+}
+
+// readHistory runs on the DonorWorker.
+func (n *Node) readHistory(from cursor, until wal.Position, base uint64) (body []byte, next cursor, err error) {
+	next, full := from, false
+	_, err = n.log.Read(from.group, until, n.Bounds.PieceBytes, func(group []byte) {
+		if full || next.offset > uint64(len(group)) {
+			return
+		}
+		var left []byte
+		body, left = paxos.AppendHistory(body, group[next.offset:], base, 2*n.Bounds.PieceBytes)
+		if full = len(left) > 0; full {
+			next.offset = uint64(len(group) - len(left))
+		} else {
+			next = cursor{group: wal.After(next.group, len(group))}
+		}
+	})
+	return body, next, err
 }
 
 // donate reads for a peer in the background. A read that fails means that the

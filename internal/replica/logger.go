@@ -53,7 +53,8 @@ func (n *Node) room() bool {
 	}
 	// While a capture is about to free the log, the reserve is left alone: it
 	// is needed afterwards, to reach the next barrier.
-	if n.capture != nil && n.uncoveredBytes() >= n.Bounds.historyBytes() {
+	// Nor may the old values that it keeps outgrow their share of the memory.
+	if n.capture != nil && (n.uncoveredBytes() >= n.Bounds.historyBytes() || n.machine.KeptBytes() >= n.Bounds.KeptBytes) {
 		return false
 	}
 	needed := unsealed + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)

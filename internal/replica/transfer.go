@@ -65,7 +65,11 @@ type askedChunk struct {
 }
 
 func (n *Node) beginTransfer() {
-	name := n.newestAmongPeers()
+	// One that has just failed is tried again only if there is no other.
+	name := n.newestAmongPeers(n.failed)
+	if name.id <= n.paxos.Base() {
+		name = n.newestAmongPeers(checkpointName{})
+	}
 	if name.id <= n.paxos.Base() || n.capture != nil && n.capture.committing {
 		return
 	}
@@ -96,7 +100,7 @@ func (n *Node) advanceTransfer() {
 			// Donors pin nothing. The next attempt starts on a younger
 			// checkpoint, and does not hold back.
 			n.reached("outlived the checkpoint that it was fetching")
-			n.transfer, n.Totals.hurry = nil, true
+			n.transfer, n.failed, n.Totals.hurry = nil, t.name, true
 			return
 		}
 		w := appendHeader(n.frame[:0], kindChunkRequest, n.cluster)
