@@ -55,7 +55,7 @@ func WithTimeout(d time.Duration) Option {
 
 // WithHedgeDelay is the least time that a replica may keep calls waiting before
 // they are also sent to another. The client raises it by itself on a slow
-// network. The default is 4 ms.
+// network. The default is 8 ms.
 func WithHedgeDelay(d time.Duration) Option {
 	return func(s *settings) { s.edge.Tuning.MinHedgeDelay = d }
 }

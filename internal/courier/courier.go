@@ -61,14 +61,14 @@ type Config struct {
 
 // The defaults of the two settings that an operator may want to change.
 const (
-	DefaultMinHedgeDelay = 4 * time.Millisecond
+	DefaultMinHedgeDelay = 8 * time.Millisecond
 	DefaultPace          = 250 * time.Microsecond
 )
 
 func (c Config) withDefaults() Config {
 	c.Patience = positiveOr(c.Patience, time.Second)
 	c.Deadline = min(positiveOr(c.Deadline, 5*time.Second), longestDeadline)
-	c.MinHedgeDelay = min(positiveOr(c.MinHedgeDelay, DefaultMinHedgeDelay), longestDeadline)
+	c.MinHedgeDelay = min(max(positiveOr(c.MinHedgeDelay, DefaultMinHedgeDelay), time.Millisecond), longestDeadline)
 	c.Pace = positiveOr(c.Pace, DefaultPace)
 	c.MaxBytes = positiveOr(c.MaxBytes, 32<<20)
 	c.SessionLife = positiveOr(c.SessionLife, defaultSessionLife)
@@ -129,8 +129,8 @@ func New(config Config) *Courier {
 		random: rand.New(rand.NewChaCha8(config.Seed)),
 		pace:   fullBucket(paceBurst, config.Pace),
 		budget: fullBucket(budgetMost, budgetRefillEvery),
-		trip:   roundTrip{mean: config.MinHedgeDelay, deviation: config.MinHedgeDelay / 2},
-		limit:  limit{calm: config.MinHedgeDelay},
+		trip:   roundTrip{mean: config.MinHedgeDelay / 5},
+		limit:  limit{calm: config.MinHedgeDelay / 2},
 		links:  make([]link, config.Replicas),
 	}
 	for i := range c.links {
@@ -193,8 +193,9 @@ func (c *Courier) nextDue(hold time.Duration) time.Duration {
 	}
 	for i := range c.links {
 		if since, ok := c.links[i].waitingSince(); ok {
-			next = min(next, since+c.hedgeDelay())
+			next = min(next, since+c.strikeDelay())
 		}
+		next = min(next, c.links[i].hedgeAt)
 	}
 	return next
 }

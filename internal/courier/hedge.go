@@ -10,11 +10,11 @@ const (
 	budgetMost        = 4096
 	budgetRefillEvery = 20 * time.Millisecond
 
-	longestHedgeDelay = 150 * time.Millisecond
+	longestStrikeDelay = 60 * time.Millisecond
+	// longestGrace bounds the time between a strike and its hedges.
+	longestGrace = 15 * time.Millisecond
 	// Three copies get past two frozen replicas, and five can lose no more.
 	mostHedgedCopies = 3
-	// A replica that ignores a ping for this many hedge delays is evacuated.
-	silentDelays = 2
 )
 
 // roundTrip smooths the time that replicas take to answer, as TCP does.
@@ -25,18 +25,25 @@ func (r *roundTrip) observe(sample time.Duration) {
 	r.mean += (sample - r.mean) / 16
 }
 
-// hedgeDelay is how long a replica may go without answering before its
-// commands are sent to another.
-func (c *Courier) hedgeDelay() time.Duration {
+// strikeDelay is how long a replica may go without answering before it gets no
+// new commands. That costs nothing, so it is short, and often a false alarm.
+func (c *Courier) strikeDelay() time.Duration {
 	usual := max(2*c.trip.mean, c.trip.mean+4*c.trip.deviation)
 	// The cap gives way if it would make every replica late every time.
-	return max(c.config.MinHedgeDelay, min(usual, longestHedgeDelay), c.trip.mean*3/2)
+	return max(c.config.MinHedgeDelay*2/5, min(usual, longestStrikeDelay), c.trip.mean*3/2)
 }
 
-// hedge judges replicas, not commands: one that is overdue loses all that it
-// has in flight at once, and gets nothing new.
+// hedgeDelay is how long a command waits at such a replica before a copy goes
+// to another. By then most false alarms are over.
+func (c *Courier) hedgeDelay() time.Duration {
+	strike := c.strikeDelay()
+	return max(c.config.MinHedgeDelay, strike+min(strike*3/2, longestGrace))
+}
+
+// hedge judges replicas, not commands: only the copies at a replica that has
+// fallen behind are candidates.
 func (c *Courier) hedge(now time.Duration) {
-	delay := c.hedgeDelay()
+	delay := c.strikeDelay()
 	// Every link is judged before any is chosen as a target, so that a stall
 	// of the whole cluster, or of this process, leaves no target at all.
 	for i := range c.links {
@@ -47,9 +54,9 @@ func (c *Courier) hedge(now time.Duration) {
 	}
 	for i := range c.links {
 		l := &c.links[i]
-		c.hedgeLate(now, l, delay)
+		c.hedgeLate(now, l)
 		if l.silent && !l.evacuated {
-			c.evacuate(now, l, delay)
+			c.evacuate(now, l)
 		}
 		l.trim()
 	}
@@ -68,13 +75,18 @@ func (c *Courier) strike(now time.Duration, l *link) {
 
 // hedgeLate sends elsewhere the copies that earned a link its strike, for as
 // long as there is a prompt replica to take them and budget to pay.
-func (c *Courier) hedgeLate(now time.Duration, l *link, delay time.Duration) {
+func (c *Courier) hedgeLate(now time.Duration, l *link) {
+	l.hedgeAt = never
 	for l.hedged = max(l.hedged, l.front, l.copies.first); l.hedged < l.judged; l.hedged++ {
 		sent := l.copies.at(l.hedged)
 		if !sent.reliedOn(l) || sent.command.sends >= mostHedgedCopies {
 			continue
 		}
-		target := c.pick(now, l.bit()|c.stalling(now, delay), Healthy)
+		if due := sent.sentAt + c.hedgeDelay(); now < due {
+			l.hedgeAt = due
+			return
+		}
+		target := c.pick(now, l.bit()|c.stalling(now), Healthy)
 		if target == nil || !c.budget.take(now) {
 			return
 		}
@@ -84,10 +96,10 @@ func (c *Courier) hedgeLate(now time.Duration, l *link, delay time.Duration) {
 }
 
 // stalling names the links that are well on the way to a strike themselves.
-func (c *Courier) stalling(now, delay time.Duration) (links uint64) {
+func (c *Courier) stalling(now time.Duration) (links uint64) {
 	for i := range c.links {
 		l := &c.links[i]
-		if since, ok := l.waitingSince(); ok && now-max(since, l.answeredAt) > delay/2 {
+		if since, ok := l.waitingSince(); ok && now-max(since, l.answeredAt) > c.strikeDelay()/2 {
 			links |= l.bit()
 		}
 	}
@@ -97,7 +109,7 @@ func (c *Courier) stalling(now, delay time.Duration) (links uint64) {
 // evacuate treats a replica as lost, and moves even its overtaken copies. It
 // is outside the budget, and cannot feed a storm: it needs a replica that
 // ignores pings while another answers, and happens once for each silence.
-func (c *Courier) evacuate(now time.Duration, l *link, delay time.Duration) {
+func (c *Courier) evacuate(now time.Duration, l *link) {
 	var unheard uint64
 	for i := range c.links {
 		if c.links[i].heardAt <= l.struckAt {
@@ -110,7 +122,7 @@ func (c *Courier) evacuate(now time.Duration, l *link, delay time.Duration) {
 	}
 	// The wait starts only now. After a stall of the whole cluster one replica
 	// is the first to be heard, and must not be given the backlog of all five.
-	if l.evacuateAt = min(l.evacuateAt, now+silentDelays*delay); now < l.evacuateAt {
+	if l.evacuateAt = min(l.evacuateAt, now+c.hedgeDelay()); now < l.evacuateAt {
 		return
 	}
 	l.evacuated = true

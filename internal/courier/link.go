@@ -51,7 +51,8 @@ type link struct {
 	// Copies before judged are closed, or have already earned the link a strike.
 	judged uint64
 	// Copies before hedged have been considered for a hedge.
-	hedged uint64
+	hedged  uint64
+	hedgeAt time.Duration // when the next one is due
 
 	heardAt, answeredAt  time.Duration
 	strikes              int // since the last timely answer
@@ -171,7 +172,7 @@ func (c *Courier) rest(now time.Duration, l *link, as Health) {
 	l.strikes++
 	l.struckBefore = l.copies.end
 	l.restingAs = as
-	l.restUntil = now + c.jitter(min(c.hedgeDelay()<<min(l.strikes, 16), longestRest))
+	l.restUntil = now + c.jitter(min(c.strikeDelay()<<min(l.strikes, 16), longestRest))
 }
 
 // pick returns the healthiest link that is not to be avoided, or nil if that

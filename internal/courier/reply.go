@@ -94,7 +94,7 @@ func (c *Courier) advance(now time.Duration, l *link, tag uint64) {
 	// Only winners are timed, and each counts for little: the backlog of a
 	// replica that has just thawed says nothing about how long to wait.
 	if answered.live() {
-		c.trip.observe(min(now-answered.sentAt, 2*c.hedgeDelay()))
+		c.trip.observe(min(now-answered.sentAt, 2*c.strikeDelay()))
 		c.limit.observe(now - answered.sentAt)
 	}
 	for l.front = max(l.front, l.copies.first); l.front < l.copies.end; l.front++ {

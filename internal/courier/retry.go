@@ -15,7 +15,7 @@ const (
 // overdueAfter is how long to wait for a reply to a command's latest copy,
 // when nothing else is wrong with the replica that has it.
 func (c *Courier) overdueAfter(sends int) time.Duration {
-	return c.jitter(max(overdueLeast, 4*c.hedgeDelay()) * time.Duration(1+sends/4))
+	return c.jitter(max(overdueLeast, 2*c.hedgeDelay()) * time.Duration(1+sends/4))
 }
 
 // reroute finds another way for a command whose copy on from has failed. A
