@@ -142,15 +142,22 @@ func (m *Machine) needsRoom(c Command) bool {
 			r.group()
 		default:
 			var op Op
-			if m.nextOp(&r, &op, &key); op.Kind == KindReserve {
-				key = m.holdKey(op.Key, op.Hold)
-			}
-			if op.mayCreate() && m.table.Get(&key) == nil {
+			if m.nextOp(&r, &op, &key); op.mayCreate() && !m.hasRecords(&op, &key) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// hasRecords looks for the key even if it finds the hold, whose record may outlive its key's.
+func (m *Machine) hasRecords(op *Op, key *table.Key) bool {
+	if op.Kind == KindReserve {
+		if hold := m.holdKey(op.Key, op.Hold); m.table.Get(&hold) == nil {
+			return false
+		}
+	}
+	return m.table.Get(key) != nil
 }
 
 // mayCreate reports whether the op can make a record where there was none.

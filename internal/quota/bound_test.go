@@ -16,7 +16,7 @@ func snapshotBytes(m *Machine) (bytes int64) {
 }
 
 func TestEstimatesAreUpperBounds(t *testing.T) {
-	for seed := range uint64(*seeds / 100) {
+	for seed := range uint64(*seeds / 50) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 300 {
 			e, before := w.event(), m.Footprint()
