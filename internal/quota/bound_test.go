@@ -16,6 +16,7 @@ func snapshotBytes(m *Machine) (bytes int64) {
 }
 
 func TestEstimatesAreUpperBounds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*seeds / 50) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 300 {

@@ -57,6 +57,7 @@ func (s swap) difference(t *testing.T) (difference string, replyA, replyB Reply)
 func shareAKey(a, b Command) bool { return Conflicts(a.Strict(), b) }
 
 func TestCommandsDeclaredToCommuteDo(t *testing.T) {
+	t.Parallel()
 	reached := map[string]int{}
 	for seed := range uint64(*seeds) {
 		s := newSwap(seed)

@@ -39,6 +39,7 @@ func (p *plainPool) settle(name int, actual int64) (found bool) {
 }
 
 func TestHoldsAgainstAPlainMap(t *testing.T) {
+	t.Parallel()
 	random, m := rand.New(rand.NewPCG(1, 2)), NewMachine(worldConfig)
 	pool, now, most := plainPool{balance: 20_000, holds: map[int]hold{}}, epoch, 0
 	apply(m, parse("set k 20000"), now)
@@ -99,6 +100,7 @@ func (b *plainBucket) msUntil(tokens *big.Rat) int64 {
 func floor(x *big.Rat) int64 { return new(big.Int).Div(x.Num(), x.Denom()).Int64() }
 
 func TestBucketsAgainstExactFractions(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	upTo := func(most int64) int64 { return 1 + random.Int64N(most>>random.IntN(62)+1) }
 	for range 300 {

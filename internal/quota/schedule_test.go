@@ -65,6 +65,7 @@ func (r *busyReplica) finish() {
 }
 
 func TestCleanupIsInvisible(t *testing.T) {
+	t.Parallel()
 	restarts, kept := 0, 0
 	for seed := range uint64(*seeds / 40) {
 		w := newWorld(seed)
