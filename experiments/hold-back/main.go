@@ -7,7 +7,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/order"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -16,11 +15,11 @@ import (
 const depth, total = 1024, 200_000
 
 func main() {
-	fmt.Println("keys                 stop at a conflict   gate   gate, writes ordered")
+	fmt.Println("keys               stop at a shared key   gate   gate, writes ordered")
 	for _, offset := range []float64{10_000, 100, 1} {
 		commands := draw(offset)
 		fmt.Printf("Zipf, offset %-7.0f %18.0f %6.0f %22.0f\n", offset,
-			total/float64(stopAtConflict(commands)), total/float64(gated(commands, false)), total/float64(gated(commands, true)))
+			total/float64(stopAtSharedKey(commands)), total/float64(gated(commands, false)), total/float64(gated(commands, true)))
 	}
 }
 
@@ -37,37 +36,37 @@ func draw(offset float64) []quota.Command {
 	return commands
 }
 
-// stopAtConflict sends commands in order, up to the first that must wait.
-func stopAtConflict(commands []quota.Command) (rounds int) {
+// stopAtSharedKey sends commands in order, up to the first that must wait.
+func stopAtSharedKey(commands []quota.Command) (rounds int) {
 	for ; len(commands) > 0; rounds++ {
-		sent := 0
-		for sent < min(depth, len(commands)) &&
-			!slices.ContainsFunc(commands[:sent], func(c quota.Command) bool { return quota.Conflicts(c, commands[sent]) }) {
-			sent++
+		sent := map[string]bool{}
+		for len(sent) < depth && len(commands) > 0 {
+			op, _ := commands[0].Op()
+			if sent[string(op.Key)] {
+				break
+			}
+			sent[string(op.Key)], commands = true, commands[1:]
 		}
-		commands = commands[sent:]
 	}
 	return rounds
 }
 
 func gated(commands []quota.Command, ordersWrites bool) (rounds int) {
 	gate := order.Gate{OrdersWrites: ordersWrites}
-	tickets, answered := make([]*order.Ticket, len(commands)), make([]bool, len(commands))
-	var sent []uint64
+	answered := make([]bool, len(commands))
 	for head, tail := 0, 0; head < len(commands); rounds++ {
 		for ; tail < min(head+depth, len(commands)); tail++ {
-			var now bool
-			if tickets[tail], now = gate.Admit(uint64(tail), commands[tail]); now {
-				sent = append(sent, uint64(tail))
+			gate.Admit(uint64(tail), commands[tail])
+		}
+		var sent []*order.Ticket
+		for ticket := gate.Release(); ticket != nil; ticket = gate.Release() {
+			sent = append(sent, ticket)
+		}
+		for _, ticket := range sent {
+			for _, tag := range ticket.Tags() {
+				answered[tag] = true
 			}
-		}
-		for _, tag := range sent {
-			gate.Done(tickets[tag])
-			answered[tag] = true
-		}
-		sent = sent[:0]
-		for tag, ok := gate.Release(); ok; tag, ok = gate.Release() {
-			sent = append(sent, tag)
+			gate.Done(ticket)
 		}
 		for head < tail && answered[head] {
 			head++

@@ -25,8 +25,9 @@ type Backend interface {
 	// OrdersWrites reports whether writes to one key, submitted in order on
 	// one port, take effect in that order without the caller waiting between
 	// them. Even then a caller must wait for an unanswered read or blind add
-	// before it submits a command that conflicts with it, because those may
-	// be sent again behind its back when they meet an expired key.
+	// before it submits anything on the same key. Those are not ordered among
+	// themselves, and may be sent again behind its back when they meet an
+	// expired key. Package order does this waiting.
 	OrdersWrites() bool
 }
 

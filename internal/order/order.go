@@ -4,11 +4,15 @@
 // A backend may run the commands that it holds in any order. Waiting for each
 // reply before sending the next command would restore the order, at the price
 // of a round trip each. A Gate holds a command back only while an earlier one
-// of the same connection conflicts with it.
+// of the same connection is unanswered on one of its keys.
 //
-// It works like a table of fair read-write locks. Each key in use has holders,
-// which commute with each other, and a queue. A command joins the queues of all
-// its keys at once and goes when it holds them all, so the oldest command can
+// That goes even for commands that commute. Two reads in flight together may
+// show a new value and then an old one, and of two adds another client may see
+// only the second. So that a hot key does not cost a round trip for each, a run
+// of adds is sent as one add of their sum, and a run of equal reads as one read.
+//
+// Each key in use has a queue. A command joins the queues of all its keys at
+// once and goes when it is first in all of them, so the oldest command can
 // always go, and nothing deadlocks. Each step costs a constant for each key,
 // however deep the pipeline.
 //
@@ -20,12 +24,12 @@ import "github.com/tallyhouse/tallyhouse/internal/quota"
 // Gate orders one connection's commands. The zero value is ready to use. It is
 // not safe for concurrent use.
 type Gate struct {
-	// OrdersWrites is call.Backend's: a write then gives up its keys as soon as
-	// it has been sent, instead of when it is answered. Set it before any use.
+	// OrdersWrites is call.Backend's: a write then leaves its queues as soon as
+	// it is sent, instead of when it is answered. Set it before any use.
 	OrdersWrites bool
 
-	locks lockTable
-	// The tickets that hold all their keys and await Release, oldest first.
+	queues queueTable
+	// The tickets that await nothing but Release, in the order to send them.
 	firstReady, lastReady *Ticket
 
 	spare   *Ticket // a list of those that are done
@@ -33,141 +37,56 @@ type Gate struct {
 	bytes   int // of all tickets
 }
 
-// Ticket stands for a command from Admit until Done.
-type Ticket struct {
-	tag     uint64
-	mode    quota.Mode
-	missing int32    // claims that are still queued
-	next    *Ticket  // in the list of the ready, or of the spare
-	claims  []claim  // one for each distinct key
-	only    [1]claim // the space for claims, unless there are more keys
-}
-
-type claim struct {
-	lock   *lock
-	ticket *Ticket
-	next   *claim // behind this one in the lock's queue
-}
-
-// Admit takes the connection's next command. If send is true the caller sends
-// it now; otherwise it keeps it until Release returns its tag. Either way it
-// passes the ticket, which may be nil, to Done when the answer is final.
-func (g *Gate) Admit(tag uint64, cmd quota.Command) (ticket *Ticket, send bool) {
-	if g.OrdersWrites && g.locks.count == 0 && cmd.Mode() == quota.ModeWrite {
-		return nil, true
-	}
+// Admit copies the connection's next command, to come out of Release now or
+// later. It reports whether the command is behind another on one of its keys.
+func (g *Gate) Admit(tag uint64, cmd quota.Command) (held bool) {
 	g.touches = cmd.Touches(g.touches[:0])
-	if len(g.touches) == 0 {
-		return nil, true
-	}
-	t := g.newTicket(len(g.touches))
-	t.tag, t.mode = tag, g.touches[0].Mode
+	defer clear(g.touches) // they point into the caller's buffer
+
+	var t *Ticket
 	for i := range g.touches {
-		t.claim(g.locks.get(g.touches[i].Key))
-		g.touches[i].Key = nil // it points into the caller's buffer
+		q := g.queues.get(g.touches[i].Key)
+		if i == 0 {
+			if q.last != nil && g.combine(q.last.ticket, tag, cmd) {
+				return q.last.ticket.ahead > 0
+			}
+			t = g.newTicket(tag, cmd, g.touches[0].Mode, len(g.touches))
+		}
+		t.join(q)
 	}
-	for i := range t.claims {
-		t.claims[i].lock.claimed = false
+	if t == nil {
+		t = g.newTicket(tag, cmd, quota.ModeWrite, 0)
 	}
-	if t.missing > 0 {
-		return t, false
+	if t.ahead == 0 {
+		g.pushReady(t)
+		g.leaveIfOrdered(t)
 	}
-	g.sent(t)
-	return t, true
+	return t.ahead > 0
 }
 
-// newTicket makes room for every claim now, because queues will point at them.
-func (g *Gate) newTicket(keys int) *Ticket {
-	t := g.spare
+// Release returns a ticket whose command must be sent now, or nil. After any
+// number of calls to Admit and Done, call it until it returns nil, and send
+// the commands in that order.
+func (g *Gate) Release() *Ticket {
+	t := g.firstReady
 	if t == nil {
-		t = new(Ticket)
-		t.claims = t.only[:0]
-		g.bytes += ticketBytes
+		return nil
 	}
-	g.spare, t.next = t.next, nil
-	if keys > cap(t.claims) {
-		g.bytes += (keys - cap(t.claims)) * claimBytes
-		t.claims = make([]claim, 0, keys)
-	}
+	g.firstReady, t.released = t.next, true
+	g.leaveIfOrdered(t)
 	return t
 }
 
-func (t *Ticket) claim(l *lock) {
-	if l.claimed {
-		return
-	}
-	l.claimed = true
-	t.claims = append(t.claims, claim{lock: l, ticket: t})
-	if l.first == nil && l.admits(t.mode) {
-		l.mode = t.mode
-		l.holders++
-		return
-	}
-	c := &t.claims[len(t.claims)-1]
-	if l.first == nil {
-		l.first = c
-	} else {
-		l.last.next = c
-	}
-	l.last = c
-	t.missing++
-}
-
-// Release returns the tag of a held command that may go now. Call it after
-// Done until ok is false, and send the commands in the order returned.
-func (g *Gate) Release() (tag uint64, ok bool) {
-	t := g.firstReady
-	if t == nil {
-		return 0, false
-	}
-	g.firstReady = t.next
-	g.sent(t)
-	return t.tag, true
-}
-
-// sent lets the commands behind a write follow it, if the backend keeps them
-// behind it. Reads and adds always keep their keys until they are answered,
-// since the backend may send them a second time.
-func (g *Gate) sent(t *Ticket) {
-	if g.OrdersWrites && t.mode == quota.ModeWrite {
-		g.unlock(t)
-	}
-}
-
-// Done records that a command that was sent has its final answer.
+// Done records that a ticket's command has its final answer, and ends the ticket.
 func (g *Gate) Done(t *Ticket) {
-	if t == nil {
-		return
+	if !t.released {
+		panic("order: Done of a ticket that is not released, or is done")
 	}
-	if t.missing > 0 {
-		panic("order: Done of a command that is still held")
-	}
-	g.unlock(t)
-	g.spare, t.next = t, g.spare
+	g.leave(t)
+	g.recycle(t)
 }
 
-func (g *Gate) unlock(t *Ticket) {
-	for i := range t.claims {
-		l := t.claims[i].lock
-		l.holders--
-		for l.first != nil && l.admits(l.first.ticket.mode) {
-			g.grantFirst(l)
-		}
-		if l.holders == 0 {
-			g.locks.remove(l)
-		}
-	}
-	t.claims = t.claims[:0]
-}
-
-func (g *Gate) grantFirst(l *lock) {
-	t := l.first.ticket
-	l.first = l.first.next
-	l.mode = t.mode
-	l.holders++
-	if t.missing--; t.missing > 0 {
-		return
-	}
+func (g *Gate) pushReady(t *Ticket) {
 	if g.firstReady == nil {
 		g.firstReady = t
 	} else {
@@ -176,8 +95,28 @@ func (g *Gate) grantFirst(l *lock) {
 	g.lastReady = t
 }
 
-const ticketBytes, claimBytes, lockBytes = 80, 24, 48
+// leaveIfOrdered lets others follow a write whose turn to be sent is fixed, if
+// the backend keeps them behind it. Reads and adds always stay until they are
+// answered, since the backend may send them a second time.
+func (g *Gate) leaveIfOrdered(t *Ticket) {
+	if g.OrdersWrites && t.mode == quota.ModeWrite {
+		g.leave(t)
+	}
+}
 
-// Bytes is the gate's memory. Tickets and locks are reused, so it is that of
+// leave takes a ticket from the front of all its queues.
+func (g *Gate) leave(t *Ticket) {
+	for i := range t.places {
+		p := &t.places[i]
+		if p.behind == nil {
+			g.queues.remove(p.queue)
+		} else if p.behind.ahead--; p.behind.ahead == 0 {
+			g.pushReady(p.behind)
+		}
+	}
+	t.places = t.places[:0]
+}
+
+// Bytes is the gate's memory. Tickets and queues are reused, so it is that of
 // the deepest pipeline so far; replace an idle gate to free it.
-func (g *Gate) Bytes() int { return g.bytes + g.locks.made*lockBytes + len(g.locks.buckets)*8 }
+func (g *Gate) Bytes() int { return g.bytes + g.queues.bytes() }

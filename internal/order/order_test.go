@@ -1,7 +1,10 @@
 package order
 
 import (
+	"bytes"
 	"fmt"
+	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,7 +20,7 @@ func op(kind quota.Kind, key string) quota.Command {
 
 func drawCommand(t *rapid.T) quota.Command {
 	key := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f"})
-	kinds := []quota.Kind{quota.KindGet, quota.KindAdd, quota.KindDebit, quota.KindMGet, quota.KindAll, quota.KindOnce}
+	kinds := []quota.Kind{quota.KindGet, quota.KindAdd, quota.KindTTL, quota.KindDebit, quota.KindMGet, quota.KindAll, quota.KindOnce}
 	kind := rapid.SampledFrom(kinds).Draw(t, "kind")
 	switch kind {
 	case quota.KindOnce:
@@ -30,6 +33,9 @@ func drawCommand(t *rapid.T) quota.Command {
 			cmd = append(cmd, op(map[quota.Kind]quota.Kind{quota.KindMGet: quota.KindGet, quota.KindAll: quota.KindDebit}[kind], k)...)
 		}
 		return cmd
+	case quota.KindAdd:
+		n := rapid.SampledFrom([]int64{0, 1, -2, math.MaxInt64, math.MinInt64}).Draw(t, "n")
+		return quota.Op{Kind: kind, Key: []byte(key.Draw(t, "key")), N: n}.Append(nil)
 	}
 	return op(kind, key.Draw(t, "key"))
 }
@@ -38,64 +44,120 @@ func drawCommand(t *rapid.T) quota.Command {
 type unanswered struct {
 	tag    uint64
 	cmd    quota.Command
-	ticket *Ticket
-	sent   bool
+	ticket *Ticket // once it is sent
 }
+
+func shareAKey(a, b quota.Command) bool { return quota.Conflicts(a.Strict(), b) }
 
 // mustWait is the rule, stated plainly, for the last of the commands.
 func mustWait(commands []*unanswered, ordersWrites bool) bool {
 	last := commands[len(commands)-1]
 	return slices.ContainsFunc(commands[:len(commands)-1], func(earlier *unanswered) bool {
-		keptInOrder := ordersWrites && earlier.sent && earlier.cmd.Mode() == quota.ModeWrite
-		return quota.Conflicts(earlier.cmd, last.cmd) && !keptInOrder
+		sent := earlier.ticket != nil
+		together := sent && earlier.ticket == last.ticket
+		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == quota.ModeWrite
+		return shareAKey(earlier.cmd, last.cmd) && !together && !keptInOrder
 	})
 }
 
+// standsFor reports whether running sent is running all of parts.
+func standsFor(sent quota.Command, parts []quota.Command) bool {
+	whole, _ := sent.Op()
+	if whole.Kind != quota.KindAdd || sent.Kind() != quota.KindAdd {
+		differs := func(part quota.Command) bool { return !bytes.Equal(part, sent) }
+		return !slices.ContainsFunc(parts, differs) && (len(parts) == 1 || sent.IsRead())
+	}
+	sum := new(big.Int)
+	for _, part := range parts {
+		add, _ := part.Op()
+		if add.Kind != quota.KindAdd || !bytes.Equal(add.Key, whole.Key) {
+			return false
+		}
+		sum.Add(sum, big.NewInt(add.N))
+	}
+	return sum.Cmp(big.NewInt(whole.N)) == 0
+}
+
 func TestHoldsExactlyWhatMustWait(t *testing.T) {
+	combined := map[quota.Kind]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		g := Gate{OrdersWrites: rapid.Bool().Draw(t, "ordersWrites")}
 		var live []*unanswered
 		var tags uint64
-		send := func(tag uint64) {
-			i := slices.IndexFunc(live, func(u *unanswered) bool { return u.tag == tag })
-			if live[i].sent || mustWait(live[:i+1], g.OrdersWrites) {
-				t.Fatalf("sent too early, or twice: %v", live[i].cmd)
+		send := func(ticket *Ticket) {
+			var parts []quota.Command
+			for _, tag := range ticket.Tags() {
+				i := slices.IndexFunc(live, func(u *unanswered) bool { return u.tag == tag && u.ticket == nil })
+				if live[i].ticket = ticket; mustWait(live[:i+1], g.OrdersWrites) {
+					t.Fatalf("sent too early: %v", live[i].cmd)
+				}
+				parts = append(parts, live[i].cmd)
 			}
-			live[i].sent = true
+			if !standsFor(ticket.Command(), parts) {
+				t.Fatalf("%v was sent for %v", ticket.Command(), parts)
+			}
+			combined[parts[0].Kind()] += len(parts) - 1
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"admit": func(t *rapid.T) {
-				tags++
-				u := &unanswered{tag: tags, cmd: drawCommand(t)}
-				live = append(live, u)
-				var now bool
-				if u.ticket, now = g.Admit(u.tag, u.cmd); now {
-					send(u.tag)
+				cmd := drawCommand(t)
+				if len(live) > 0 && rapid.Bool().Draw(t, "repeat") {
+					cmd = rapid.SampledFrom(live).Draw(t, "of").cmd
 				}
+				tags++
+				live = append(live, &unanswered{tag: tags, cmd: cmd})
+				g.Admit(tags, cmd)
 			},
 			"answer": func(t *rapid.T) {
-				i := rapid.IntRange(0, len(live)).Draw(t, "which")
-				if i == len(live) || !live[i].sent {
-					return
-				}
-				g.Done(live[i].ticket)
-				live = slices.Delete(live, i, i+1)
-				for tag, ok := g.Release(); ok; tag, ok = g.Release() {
-					send(tag)
+				if i := rapid.IntRange(0, len(live)).Draw(t, "which"); i < len(live) && live[i].ticket != nil {
+					ticket := live[i].ticket
+					live = slices.DeleteFunc(live, func(u *unanswered) bool { return u.ticket == ticket })
+					g.Done(ticket)
 				}
 			},
-			"": func(t *rapid.T) {
+			"release": func(t *rapid.T) {
+				for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+					send(ticket)
+				}
 				for i, u := range live {
-					if !u.sent && !mustWait(live[:i+1], g.OrdersWrites) {
+					if u.ticket == nil && !mustWait(live[:i+1], g.OrdersWrites) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
-				if len(live) == 0 && g.locks.count > 0 {
-					t.Fatalf("%d locks outlive their commands", g.locks.count)
+				if len(live) == 0 && g.queues.count > 0 {
+					t.Fatalf("%d queues outlive their commands", g.queues.count)
 				}
 			},
 		})
 	})
+	if combined[quota.KindAdd] == 0 || combined[quota.KindGet] == 0 {
+		t.Errorf("adds or reads were never combined: %v", combined)
+	}
+}
+
+func TestWhatCombines(t *testing.T) {
+	add := func(n int64) quota.Command { return quota.Op{Kind: quota.KindAdd, Key: []byte("a"), N: n}.Append(nil) }
+	both := slices.Concat(quota.AppendGroup(nil, quota.KindMGet, 2), op(quota.KindGet, "a"), op(quota.KindGet, "b"))
+	for want, commands := range map[string][]quota.Command{
+		"[0 1 2]":       {add(1), add(-1), add(0)},
+		"[0 1][2]":      {add(math.MaxInt64 - 1), add(1), add(1)},
+		"[0][1 2]":      {add(math.MinInt64), add(-1), add(1)},
+		"[0][1][2]":     {add(1), op(quota.KindGet, "a"), add(1)},
+		"[0 1][2][3 4]": {both, both, op(quota.KindDebit, "b"), both, both},
+	} {
+		var g Gate
+		for tag, cmd := range commands {
+			g.Admit(uint64(tag), cmd)
+		}
+		got := ""
+		for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+			got += fmt.Sprint(ticket.Tags())
+			g.Done(ticket)
+		}
+		if got != want {
+			t.Errorf("%v went as %s, want %s", commands, got, want)
+		}
+	}
 }
 
 // BenchmarkGate keeps a pipeline full of commands on Zipf keys, and answers
@@ -110,26 +172,20 @@ func BenchmarkGate(b *testing.B) {
 		for _, depth := range []int{16, 4096} {
 			b.Run(fmt.Sprintf("ordersWrites=%v/depth=%d", ordersWrites, depth), func(b *testing.B) {
 				g := Gate{OrdersWrites: ordersWrites}
-				tickets, sent := make([]*Ticket, depth), make([]uint64, depth)
-				var head, tail, next int
-				admit := func(tag uint64) {
-					var now bool
-					if tickets[tag], now = g.Admit(tag, commands[next%len(commands)]); now {
-						sent[tail%depth], tail = tag, tail+1
-					}
-					next++
-				}
-				for tag := range uint64(depth) {
-					admit(tag)
-				}
+				sent := make([]*Ticket, depth)
+				var head, tail, unanswered int
 				b.ReportAllocs()
-				for ; b.Loop(); head++ {
-					answered := sent[head%depth]
-					g.Done(tickets[answered])
-					for tag, ok := g.Release(); ok; tag, ok = g.Release() {
-						sent[tail%depth], tail = tag, tail+1
+				for next := 0; b.Loop(); next++ {
+					if unanswered == depth {
+						unanswered -= len(sent[head%depth].Tags())
+						g.Done(sent[head%depth])
+						head++
 					}
-					admit(answered)
+					g.Admit(uint64(next), commands[next%len(commands)])
+					unanswered++
+					for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+						sent[tail%depth], tail = ticket, tail+1
+					}
 				}
 			})
 		}

@@ -14,7 +14,7 @@ const keptSlotBytes = 256
 
 // pipeline turns commands that are answered in any order into replies in the
 // order asked. A command's tag is its place in that order. It does no I/O: the
-// connection empties ready into the backend, and out into the socket.
+// connection gives takeReady to the backend, and out to the socket.
 type pipeline struct {
 	gate order.Gate
 	// slots is a ring, a power of two long, that holds the tags in [head, tail).
@@ -28,8 +28,9 @@ type pipeline struct {
 }
 
 type slot struct {
+	// ticket is set on the oldest of the commands that were sent as one.
 	ticket *order.Ticket
-	// data is the command while it is held, and the reply while it waits its turn.
+	// data is the reply while it waits its turn.
 	data     []byte
 	size     int32
 	answered bool
@@ -43,14 +44,19 @@ func (p *pipeline) slot(tag uint64) *slot { return &p.slots[tag&uint64(len(p.slo
 // add queues a command for the backend, and reports whether it has to wait.
 func (p *pipeline) add(cmd quota.Command, resp3 bool) (held bool) {
 	tag, s := p.push(len(cmd))
-	ticket, send := p.gate.Admit(tag, cmd)
-	s.ticket, s.resp3 = ticket, resp3
-	if send {
-		p.ready = p.ready.Append(tag, cmd)
-	} else {
-		p.keep(s, append(s.data[:0], cmd...))
+	s.resp3 = resp3
+	return p.gate.Admit(tag, cmd)
+}
+
+// takeReady returns the commands that may go now. They last until the next call.
+func (p *pipeline) takeReady() call.Pack {
+	p.ready = p.ready[:0]
+	for t := p.gate.Release(); t != nil; t = p.gate.Release() {
+		tag := t.Tags()[0]
+		p.slot(tag).ticket = t
+		p.ready = p.ready.Append(tag, t.Command())
 	}
-	return !send
+	return p.ready
 }
 
 // addAnswered queues a reply that needed no backend.
@@ -66,14 +72,19 @@ func (p *pipeline) addAnswered(reply []byte) {
 
 // complete takes the backend's reply to a command.
 func (p *pipeline) complete(tag uint64, reply quota.Reply) {
-	if tag < p.head || tag >= p.tail || p.slot(tag).answered {
-		panic(fmt.Sprintf("resp: a second or stray reply to tag %d, outside [%d, %d) or answered", tag, p.head, p.tail))
+	if tag < p.head || tag >= p.tail || p.slot(tag).ticket == nil {
+		panic(fmt.Sprintf("resp: a second or stray reply to tag %d; the pipeline is [%d, %d)", tag, p.head, p.tail))
 	}
+	t := p.slot(tag).ticket
+	p.slot(tag).ticket = nil
+	for _, tag := range t.Tags() {
+		p.answer(tag, reply)
+	}
+	p.gate.Done(t)
+}
+
+func (p *pipeline) answer(tag uint64, reply quota.Reply) {
 	s := p.slot(tag)
-	p.gate.Done(s.ticket)
-	for next, ok := p.gate.Release(); ok; next, ok = p.gate.Release() {
-		p.ready = p.ready.Append(next, p.slot(next).data)
-	}
 	if tag != p.head {
 		s.answered = true
 		p.keep(s, appendReply(s.data[:0], reply, s.resp3))

@@ -13,7 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 )
 
-func TestOnlyConflictingCommandsWaitAndRepliesKeepTheirOrder(t *testing.T) {
+func TestOnlyCommandsThatShareAKeyWaitAndRepliesKeepTheirOrder(t *testing.T) {
 	backend := &manual{}
 	s, addr := start(t, Config{Backend: backend})
 	w := dial(t, addr)
@@ -23,15 +23,31 @@ func TestOnlyConflictingCommandsWaitAndRepliesKeepTheirOrder(t *testing.T) {
 	first[1].answer(5)
 	first[0].answer(1)
 	w.expect("1")
-	reads := backend.take(t, "get a", "ttl a")
-	reads[1].answer(3)
-	reads[0].answer(2)
+	backend.take(t, "get a")[0].answer(2)
+	backend.take(t, "ttl a")[0].answer(3)
 	w.expect("2", "PONG", "3")
 	backend.take(t, "th.add a")[0].answer(4)
 	w.expect("4", "5")
 	if stats := s.Stats(); stats.Held != 3 || stats.Commands != 6 {
 		t.Errorf("%+v", stats)
 	}
+}
+
+// If two reads of a key were in flight together, the later one could be
+// answered with the older value.
+func TestRunsOfReadsAndOfAddsGoAsOneAndOneAtATime(t *testing.T) {
+	backend := &manual{ordersWrites: true}
+	_, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.send("GET a", "GET a")
+	first := backend.take(t, "get a")[0]
+	w.send("GET a", "TH.ADD a 2", "GET b", "TH.ADD a 3")
+	backend.take(t, "get b")[0].answer(9)
+	first.answer(1)
+	backend.take(t, "get a")[0].answer(2)
+	sum := backend.take(t, "th.add a")[0]
+	sum.answer(sum.op.N)
+	w.expect("1", "1", "2", "5", "9", "5")
 }
 
 func TestWritesDoNotWaitForWritesThatTheBackendOrders(t *testing.T) {

@@ -94,12 +94,12 @@ func (c *conn) dispatchQueued() {
 }
 
 func (c *conn) submit() {
-	if len(c.pipe.ready) == 0 {
+	commands := c.pipe.takeReady()
+	if len(commands) == 0 {
 		return
 	}
 	if c.port == nil {
 		c.port = c.server.config.Backend.Open(c.inbox.deliver)
 	}
-	c.port.Submit(c.pipe.ready, 0)
-	c.pipe.ready = c.pipe.ready[:0]
+	c.port.Submit(commands, 0)
 }

@@ -1,0 +1,52 @@
+package order
+
+import (
+	"bytes"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// combine makes t stand for cmd as well, if it can. t is last in the queue of
+// cmd's first key.
+//
+// Every command of a ticket arrived before it is sent, and is answered after.
+// So they can all take effect at one moment, one right after the other.
+func (g *Gate) combine(t *Ticket, tag uint64, cmd quota.Command) bool {
+	if t.released || t.mode == quota.ModeWrite {
+		return false
+	}
+	before := t.sliceBytes()
+	if !t.repeatsRead(cmd) && !t.absorbAdd(cmd) {
+		return false
+	}
+	t.tags = append(t.tags, tag)
+	g.bytes += t.sliceBytes() - before
+	return true
+}
+
+// repeatsRead reports that cmd is the same read, with nothing between them on any key.
+func (t *Ticket) repeatsRead(cmd quota.Command) bool {
+	for i := range t.places {
+		if t.places[i].behind != nil {
+			return false
+		}
+	}
+	return t.mode == quota.ModeRead && bytes.Equal(t.cmd, cmd)
+}
+
+// absorbAdd adds cmd's amount to t's, if both are plain adds and the sum fits.
+func (t *Ticket) absorbAdd(cmd quota.Command) bool {
+	if t.cmd.Kind() != quota.KindAdd || cmd.Kind() != quota.KindAdd || cmd.IsStrict() {
+		return false
+	}
+	first, _ := t.cmd.Op()
+	both, _ := cmd.Op()
+	sum := first.N + both.N
+	// The keys are compared because queues go by hash alone.
+	if overflows := (sum > first.N) != (both.N > 0); overflows || !bytes.Equal(first.Key, both.Key) {
+		return false
+	}
+	both.N = sum
+	t.cmd = both.Append(t.cmd[:0])
+	return true
+}

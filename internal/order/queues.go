@@ -1,0 +1,76 @@
+package order
+
+import (
+	"hash/maphash"
+	"unsafe"
+)
+
+// queue is that of one key. It knows only its end: each place names the ticket
+// behind it. Between calls it is never empty.
+type queue struct {
+	hash uint64
+	next *queue // in its bucket, or in the list of the spare
+	last *place
+}
+
+// queueTable finds the queue of a key. Nearly every command adds a queue and
+// removes it, and a Go map needs three lookups for that where this needs one.
+//
+// Keys are told apart by their hashes alone: a collision only orders too much.
+type queueTable struct {
+	buckets     []*queue // a power of two of them
+	spare       *queue
+	count, made int
+}
+
+// seed keeps a client from choosing keys that share a bucket.
+var seed = maphash.MakeSeed()
+
+func (t *queueTable) bucket(hash uint64) **queue { return &t.buckets[hash&uint64(len(t.buckets)-1)] }
+
+// get adds an empty queue if the key has none.
+func (t *queueTable) get(key []byte) *queue {
+	if 2*t.count >= len(t.buckets) {
+		t.grow()
+	}
+	hash := maphash.Bytes(seed, key)
+	bucket := t.bucket(hash)
+	for q := *bucket; q != nil; q = q.next {
+		if q.hash == hash {
+			return q
+		}
+	}
+	q := t.spare
+	if q == nil {
+		q = new(queue)
+		t.made++
+	}
+	t.spare = q.next
+	*q = queue{hash: hash, next: *bucket}
+	*bucket = q
+	t.count++
+	return q
+}
+
+func (t *queueTable) remove(q *queue) {
+	link := t.bucket(q.hash)
+	for *link != q {
+		link = &(*link).next
+	}
+	*link, q.next, t.spare = q.next, t.spare, q
+	t.count--
+}
+
+func (t *queueTable) grow() {
+	old := t.buckets
+	t.buckets = make([]*queue, max(4, 2*len(old)))
+	for _, q := range old {
+		for q != nil {
+			bucket, next := t.bucket(q.hash), q.next
+			q.next, *bucket = *bucket, q
+			q = next
+		}
+	}
+}
+
+func (t *queueTable) bytes() int { return t.made*int(unsafe.Sizeof(queue{})) + len(t.buckets)*8 }
