@@ -13,10 +13,12 @@ import (
 // request is one command as its client saw it. Its tag is its index in
 // world.requests.
 type request struct {
-	conn    *conn
-	args    []string
+	conn *conn
+	args []string
+	// command is what the replicas see: for a run of adds, their sum.
 	command quota.Command
-	ticket  *order.Ticket
+	// ticket is set on the oldest of the requests that were sent as one.
+	ticket *order.Ticket
 	// reply is nil until it comes, which may be never.
 	reply              quota.Reply
 	sentAt, answeredAt time.Duration
@@ -50,7 +52,7 @@ func (w *world) dial(m *machine) *conn {
 		return nil
 	}
 	w.scheduled++
-	c := &conn{w: w, number: w.scheduled, gate: order.Gate{}} // STOPGAP: OrdersWrites: true
+	c := &conn{w: w, number: w.scheduled, gate: order.Gate{OrdersWrites: true}}
 	port := &replica.Port{Deliver: func(replies call.Pack) {
 		replies = bytes.Clone(replies)
 		w.after(0, func() { c.hear(replies) })
@@ -65,31 +67,44 @@ func (c *conn) send(args []string, command quota.Command) *request {
 	r := &request{conn: c, args: args, command: command, sentAt: w.now}
 	tag := uint64(len(w.requests))
 	w.requests = append(w.requests, r)
-	w.oracle.submitted[identity(command)] = true
 	w.tracef("request %d on connection %d: %v", tag, c.number, args)
-	var now bool
-	if r.ticket, now = c.gate.Admit(tag, command.Strict()); now { // STOPGAP: not Strict
-		c.submit(call.Pack(nil).Append(tag, command))
-	}
+	c.gate.Admit(tag, command)
+	c.release()
 	return r
+}
+
+func (c *conn) release() {
+	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
+		tag := t.Tags()[0]
+		c.w.requests[tag].ticket = t
+		c.w.oracle.submitted[identity(t.Command())] = true
+		if len(t.Tags()) > 1 {
+			for _, tag := range t.Tags() {
+				c.w.requests[tag].command = bytes.Clone(t.Command())
+			}
+			c.w.reached["sent several commands of a connection as one"]++
+		}
+		c.submit(call.Pack(nil).Append(tag, t.Command()))
+	}
 }
 
 func (c *conn) hear(replies call.Pack) {
 	w := c.w
 	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
-		r := w.requests[tag]
-		if r.reply != nil {
-			w.failf("request %d was answered twice: %v and %v", tag, r.reply, quota.Reply(reply))
+		first := w.requests[tag]
+		if first.reply != nil {
+			w.failf("request %d was answered twice: %v and %v", tag, first.reply, quota.Reply(reply))
 			return
 		}
-		r.reply, r.answeredAt = bytes.Clone(reply), w.now
-		w.tracef("reply %d: %v", tag, r.reply)
-		if r.reply.Code() == quota.CodeSessionExpired {
+		for _, tag := range first.ticket.Tags() {
+			r := w.requests[tag]
+			r.reply, r.answeredAt = bytes.Clone(reply), w.now
+			w.tracef("reply %d: %v", tag, r.reply)
+		}
+		if first.reply.Code() == quota.CodeSessionExpired {
 			w.reached["told a client that its session had expired"]++
 		}
-		c.gate.Done(r.ticket)
+		c.gate.Done(first.ticket)
 	}
-	for tag, ok := c.gate.Release(); ok; tag, ok = c.gate.Release() {
-		c.submit(call.Pack(nil).Append(tag, w.requests[tag].command))
-	}
+	c.release()
 }
