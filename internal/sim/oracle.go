@@ -18,7 +18,10 @@ type oracle struct {
 	// when each was first applied, both by identity.
 	submitted map[string]bool
 	appliedAt map[string]time.Duration
-	commands  map[place]*command
+	// sums holds the adds that stand for several, with when each was last
+	// applied. Only these can have the identity of another write to a plain key.
+	sums     map[string]time.Duration
+	commands map[place]*command
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
@@ -53,7 +56,7 @@ type era struct {
 
 func newOracle(w *world) *oracle {
 	return &oracle{
-		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{},
+		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, sums: map[string]time.Duration{},
 		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{},
 	}
 }
@@ -114,6 +117,9 @@ func (o *oracle) firstApplied(c *command) {
 	id := identity(c.Command)
 	if !o.submitted[id] {
 		o.w.failf("%v was learned, and nobody had proposed it", c)
+	}
+	if _, ok := o.sums[id]; ok {
+		o.sums[id] = o.w.now
 	}
 	if _, ok := o.appliedAt[id]; !ok {
 		o.appliedAt[id] = o.w.now
