@@ -23,4 +23,6 @@ In a profile of the chosen design, 70% of the time is in the kernel: 30% in the 
 
 **Wrong guess.** We aimed at well under 400 ns and expected parsing to be most of it. Parsing is 9% of the profile. The rest is flat: keeping order a quarter, converting replies 12%, translating and validating 14%. The machine matters as much: the first version had measured 672 ns a few minutes earlier, under less load.
 
+After entry 18's mend, three more runs gave 590, 562 and 576 ns on four threads, and 341, 333 and 356 ns on one. So about 40% is the price of reading on one core and replying on another: waking threads, and probably moving each command's ticket and slot between caches. We have not tried to win that back.
+
 A command allocates nothing once the buffers have grown, and a test holds that.
