@@ -82,9 +82,6 @@ func (c *conn) release() {
 			for _, tag := range t.Tags() {
 				c.w.requests[tag].command = bytes.Clone(t.Command())
 			}
-			if id := identity(t.Command()); !t.Command().IsRead() {
-				c.w.oracle.sums[id] = max(c.w.oracle.sums[id], c.w.oracle.appliedAt[id])
-			}
 			c.w.reached["sent several commands of a connection as one"]++
 		}
 		c.submit(call.Pack(nil).Append(tag, t.Command()))

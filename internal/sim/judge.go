@@ -22,11 +22,9 @@ func (w *world) judge() {
 	var ops []check.Op
 	plain := map[string][]porcupine.Operation{}
 	for _, r := range w.requests {
-		appliedAt, applied := w.oracle.appliedAt[identity(r.command)]
-		if last, ok := w.oracle.sums[identity(r.command)]; ok {
-			// The first to be applied may have been its namesake.
-			appliedAt, applied = last, last >= r.sentAt
-		}
+		// A sum of adds can have the identity of an earlier request.
+		appliedAt := w.oracle.appliedAt[identity(r.command)]
+		applied := appliedAt >= r.sentAt
 		// Leaving out a command that says nothing only makes the rest harder
 		// to explain, and spares the search.
 		if !r.ran() && (!r.lost() || !applied || r.command.IsRead()) {

@@ -15,13 +15,10 @@ import (
 type oracle struct {
 	w *world
 	// submitted holds every command that a replica was given, and appliedAt
-	// when each was first applied, both by identity.
+	// when the last of its copies was first applied, both by identity.
 	submitted map[string]bool
 	appliedAt map[string]time.Duration
-	// sums holds the adds that stand for several, with when each was last
-	// applied. Only these can have the identity of another write to a plain key.
-	sums     map[string]time.Duration
-	commands map[place]*command
+	commands  map[place]*command
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
@@ -56,7 +53,7 @@ type era struct {
 
 func newOracle(w *world) *oracle {
 	return &oracle{
-		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, sums: map[string]time.Duration{},
+		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{},
 		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{},
 	}
 }
@@ -118,14 +115,10 @@ func (o *oracle) firstApplied(c *command) {
 	if !o.submitted[id] {
 		o.w.failf("%v was learned, and nobody had proposed it", c)
 	}
-	if _, ok := o.sums[id]; ok {
-		o.sums[id] = o.w.now
-	}
-	if _, ok := o.appliedAt[id]; !ok {
-		o.appliedAt[id] = o.w.now
-	} else if _, _, numbered := c.Numbering(); numbered && !c.IsStrict() {
+	if _, _, numbered := c.Numbering(); numbered && !c.IsStrict() && o.appliedAt[id] != 0 {
 		o.w.reached["applied a second copy of a numbered command"]++
 	}
+	o.appliedAt[id] = o.w.now
 }
 
 // Passed implements replica.Observer.
