@@ -18,7 +18,7 @@ const (
 	sessionHorizon = 10 * time.Minute
 
 	minDiskBytes   = 16 * mib
-	minMemoryBytes = 128 * mib
+	minMemoryBytes = 160 * mib
 	// programBytes is set aside for the binary and the Go runtime.
 	programBytes = 48 * mib
 )
