@@ -1,13 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -81,14 +81,14 @@ func (r *redis) prepare(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	ask := func(args ...string) []byte {
+	ask := func(args ...string) string {
 		sendErr := c.Send(workload.AppendCommand(nil, args...), time.Second)
 		reply, receiveErr := c.Receive()
 		err = cmp.Or(err, sendErr, receiveErr)
-		return bytes.TrimSpace(bytes.TrimPrefix(reply, []byte("$40")))
+		return strings.TrimSpace(strings.TrimPrefix(string(reply), "$40"))
 	}
-	r.debitSHA, r.takeSHA = string(ask("SCRIPT", "LOAD", debitScript)), string(ask("SCRIPT", "LOAD", takeScript))
-	if online := bytes.Count(ask("INFO", "replication"), []byte("state=online")); err == nil && online != len(r.servers)-1 {
+	r.debitSHA, r.takeSHA = ask("SCRIPT", "LOAD", debitScript), ask("SCRIPT", "LOAD", takeScript)
+	if online := strings.Count(ask("INFO", "replication"), "state=online"); err == nil && online != len(r.servers)-1 {
 		return fmt.Errorf("only %d replicas are online", online)
 	}
 	return err

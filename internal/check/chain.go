@@ -44,12 +44,12 @@ type blind struct {
 // rising splits the postings, with balances measured from the start in the
 // direction of travel. It fails if they go both ways.
 func (l *ledger) rising() (sighted []posting, blinds []*blind, ok bool) {
-	sign := int64(1)
+	l.direction = 1
 	if slices.ContainsFunc(l.postings, func(p posting) bool { return p.delta < 0 }) {
-		sign = -1
+		l.direction = -1
 	}
 	for _, p := range l.postings {
-		p.delta, p.saw = sign*p.delta, sign*(p.saw-l.start)
+		p.delta, p.saw = l.direction*p.delta, l.direction*(p.saw-l.start)
 		switch {
 		case p.delta < 0, p.delta == 0 && !p.sighted:
 			return nil, nil, false

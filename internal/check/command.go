@@ -93,9 +93,10 @@ type command struct {
 	garbled bool
 
 	// Set once the command is in a group.
-	slots []int32    // keys, as indexes into the group's
-	after []*command // what its connection sent just before on its keys
-	index int
+	slots  []int32    // keys, as indexes into the group's
+	after  []*command // what its connection sent just before on its keys
+	index  int
+	pinned bool // see layRails
 }
 
 const never = math.MaxInt64

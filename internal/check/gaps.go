@@ -8,8 +8,8 @@ import (
 
 // filler assigns blinds to gaps so that each gap is filled exactly. With equal
 // amounts, earliest deadline first succeeds whenever anything does. With unequal
-// ones this is bin packing: it fills greedily, and on getting stuck goes back a
-// random way and fills differently.
+// ones this is bin packing: it fills greedily, and on getting stuck fills some
+// earlier gaps differently.
 type filler struct {
 	sizes []int64
 	// open are the gaps that are not empty, and then the one after the end.
@@ -30,8 +30,10 @@ type filler struct {
 }
 
 const (
-	maxRetries   = 3000   // without getting further
+	maxRetries   = 50_000 // without getting further
 	maxGapStates = 20_000 // in one attempt at one gap
+	// Trades cannot change several gaps together, so some retries are rewinds.
+	rewindEvery = 16
 )
 
 // fillGaps sets each blind's gap. If it cannot, stuck is a gap that it could
@@ -44,12 +46,12 @@ func fillGaps(sizes []int64, blinds []*blind) (stuck int, certain bool) {
 		}
 	}
 	f.open = append(f.open, len(sizes))
-	equal := true
+	equal, allLost := true, true
 	for _, b := range blinds {
 		if i, _ := slices.BinarySearch(f.open, b.first); f.open[i] > b.last {
 			return b.last, true
 		}
-		b.gap, equal = len(sizes), equal && b.delta == blinds[0].delta
+		b.gap, equal, allLost = len(sizes), equal && b.delta == blinds[0].delta, allLost && b.lost
 	}
 	slices.SortStableFunc(blinds, func(a, b *blind) int { return a.first - b.first })
 
@@ -65,8 +67,12 @@ func fillGaps(sizes []int64, blinds []*blind) (stuck int, certain bool) {
 		if retries++; equal || retries > maxRetries {
 			return f.open[furthest], equal
 		}
+		if allLost && at > 0 && retries%rewindEvery != 0 {
+			f.trade(at-1-f.random.IntN(min(at, 1<<f.random.IntN(9))), retries%2 == 1)
+			continue
+		}
 		f.noise = f.random.Float64() / 3
-		f.rewind(1 + f.random.IntN(2+retries/8))
+		f.rewind(1 + f.random.IntN(1<<f.random.IntN(8)))
 	}
 	return -1, false
 }
@@ -83,6 +89,49 @@ func (f *filler) fill(gap, next int) bool {
 		}
 		return cmp.Or(a.last-b.last, cmp.Compare(a.ret, b.ret), a.index-b.index)
 	})
+	taken, ok := f.take(gap, next)
+	if ok {
+		f.taken = append(f.taken, taken)
+	}
+	return ok
+}
+
+// trade empties an earlier gap and fills it again at random, which changes the
+// leftovers without touching the gaps in between. With steal, the gap that is
+// stuck chooses first. All this suits only lost commands, which have no order
+// among themselves to keep.
+func (f *filler) trade(at int, steal bool) {
+	gap, stuck, original := f.open[at], len(f.taken), f.pool
+	f.pool = slices.Concat(f.taken[at], original)
+	f.random.Shuffle(len(f.pool), func(i, j int) { f.pool[i], f.pool[j] = f.pool[j], f.pool[i] })
+	setGap(f.pool, len(f.sizes))
+	var stolen, later []*blind
+	if steal {
+		stolen, _ = f.take(f.open[stuck], f.open[stuck+1])
+		setGap(stolen, len(f.sizes))
+	}
+	f.pool = slices.DeleteFunc(f.pool, func(b *blind) bool {
+		if b.first > gap {
+			later = append(later, b)
+		}
+		return b.first > gap
+	})
+	if taken, ok := f.take(gap, f.open[at+1]); ok {
+		f.taken[at], f.pool = taken, slices.Concat(f.pool, later, stolen)
+	} else {
+		setGap(f.taken[at], gap)
+		f.pool = original
+	}
+}
+
+func setGap(blinds []*blind, gap int) {
+	for _, b := range blinds {
+		b.gap = gap
+	}
+}
+
+// take removes blinds that fill the gap from the pool, preferring its front.
+func (f *filler) take(gap, next int) ([]*blind, bool) {
 	f.spare = append(f.spare[:0], make([]int64, len(f.pool)+1)...)
 	for i, b := range slices.Backward(f.pool) {
 		f.spare[i] = f.spare[i+1] + b.delta
@@ -97,15 +146,12 @@ func (f *filler) fill(gap, next int) bool {
 	f.skipped = f.skipped[:0]
 	taken, ok := f.choose(urgent, left)
 	if !ok {
-		return false
+		return nil, false
 	}
 	taken = append(taken, f.pool[:urgent]...)
-	for _, b := range taken {
-		b.gap = gap
-	}
-	f.taken = append(f.taken, taken)
+	setGap(taken, gap)
 	f.pool = slices.DeleteFunc(f.pool, func(b *blind) bool { return b.gap == gap })
-	return true
+	return taken, true
 }
 
 // choose finds blinds in pool[from:] that add up to left, preferring early ones.

@@ -12,6 +12,8 @@ type group struct {
 	// commands are in the order of their calls.
 	commands []*command
 	options  Options
+	// rails, if laid, has a rail or nil for each key.
+	rails []*rail
 }
 
 // partition parses the ops and yields them group by group. A key's ops are

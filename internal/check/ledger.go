@@ -14,6 +14,8 @@ type ledger struct {
 	key     string
 	opening *command
 	start   int64
+	// direction is -1 if anything lowers the balance, and otherwise 1.
+	direction int64
 	// postings are in the order of their calls.
 	postings []posting
 	// foreign marks a key with other commands. If those were all lost, the
@@ -49,10 +51,11 @@ func (g *group) judgeLedgers() (proved bool, violation *Finding) {
 		if violation != nil && !l.foreignLost {
 			return false, violation
 		}
-		if len(ledgers) == 1 && order != nil {
-			return g.replays(order), nil
+		if len(ledgers) == 1 && order != nil && g.replays(order) {
+			return true, nil
 		}
 	}
+	g.layRails(ledgers)
 	return false, nil
 }
 

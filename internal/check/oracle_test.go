@@ -85,8 +85,9 @@ type recipe struct {
 	start, most int
 	ops, conns  int
 	// overlap is about how many commands are in flight.
-	overlap   int
-	lostShare float64
+	overlap    int
+	lostShare  float64
+	lostAllRun bool
 }
 
 func (r recipe) history(random *rand.Rand) (ops []Op) {
@@ -106,7 +107,7 @@ func (r recipe) history(random *rand.Rand) (ops []Op) {
 		op.Call = max(at-random.Int64N(int64(r.overlap)), last[conn].Call)
 		op.Return = max(at+random.Int64N(int64(r.overlap)), last[conn].Return)
 		if last[conn] = op; random.Float64() < r.lostShare {
-			if random.IntN(2) == 0 {
+			if r.lostAllRun || random.IntN(2) == 0 {
 				store.do(op.Args)
 			}
 			ops = append(ops, op)
@@ -157,6 +158,7 @@ func TestAgreesWithPorcupine(t *testing.T) {
 		"rising":     {verbs: []string{"TH.ADD", "TH.ADD", "INCRBY", "GET"}, keys: one, most: 3},
 		"equal adds": {verbs: []string{"TH.ADD", "TH.ADD", "GET"}, keys: one, most: 1},
 		"both ways":  {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, start: 2, most: 3},
+		"joined":     {verbs: []string{"TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 12, most: 3},
 		"anything":   {verbs: []string{"TH.ADD", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -209,6 +211,20 @@ func TestHotKeysWithThousandsInFlight(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// When clients time out on a store that is only slow, every lost debit has run,
+// and each is needed to fill some gap.
+func TestLostDebitsWithNoneToSpare(t *testing.T) {
+	for name, r := range map[string]recipe{
+		"one key":     {verbs: []string{"TH.DEBIT"}, keys: []string{"a"}, lostShare: 0.1},
+		"joined keys": {verbs: []string{"TH.ALL", "TH.DEBIT"}, keys: []string{"a", "b"}, lostShare: 0.01},
+	} {
+		r.start, r.most, r.ops, r.conns, r.overlap, r.lostAllRun = 1e9, 100, 5000, 40, 30, true
+		if report := History(r.history(rand.New(rand.NewPCG(1, 2))), Options{}); report.Err() != nil {
+			t.Errorf("%s: %v", name, report.Err())
+		}
 	}
 }
 

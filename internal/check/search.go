@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -21,7 +20,8 @@ const (
 //
 //   - Only the command that returned first, the due one, must be placed now.
 //     Commands that share no key with it, even through others, can wait.
-//   - A command that changed nothing, and whose reply fits, is placed for good.
+//   - A command whose reply fits is placed for good, if it changed nothing or
+//     can fit nowhere else.
 //   - Of two ways to reach one state, that which used up a subset of the
 //     other's lost commands can do whatever the other can.
 type search struct {
@@ -33,6 +33,9 @@ type search struct {
 	pending        *link
 	answered, lost []*link
 	links          [][]*link
+	// visit numbers the calls of candidates, which marks what it has reached.
+	visit                        int
+	visitedCommands, visitedKeys []int
 
 	path []move
 	// hash covers the state and the answered commands placed.
@@ -70,17 +73,22 @@ type lostUse struct {
 // search tries short runs of lost commands first: nearly every history needs
 // no more, and the long ones are where the time goes.
 func (g *group) search() (r result, f Finding) {
-	for _, maxRun := range []int{1, 2, 3, 5, math.MaxInt} {
+	runs := []int{1, 2, 3, 5, math.MaxInt}
+	if g.rails != nil && !slices.Contains(g.rails, nil) {
+		runs = []int{math.MaxInt} // Rails do the same job better.
+	}
+	for _, maxRun := range runs {
 		patience := g.options.Patience
 		if maxRun < math.MaxInt {
 			patience /= 4
 		}
 		s := newSearch(g, maxRun)
 		if r, f = s.run(patience), s.stuck; r != gaveUp {
+			f.Why = "no order explains " + f.Why
 			return r, f
 		}
 	}
-	f.Why = "the search gave up where " + f.Why
+	f.Why = "the search gave up, having got as far as " + f.Why
 	return gaveUp, f
 }
 
@@ -88,6 +96,7 @@ func newSearch(g *group, maxRun int) *search {
 	s := &search{
 		group: g, maxRun: maxRun, deepest: -1, pending: newRing(),
 		state: make([]entry, len(g.keys)), done: make([]bool, len(g.commands)), links: make([][]*link, len(g.commands)),
+		visitedCommands: make([]int, len(g.commands)), visitedKeys: make([]int, len(g.keys)),
 	}
 	for range g.keys {
 		s.answered, s.lost = append(s.answered, newRing()), append(s.lost, newRing())
@@ -142,16 +151,18 @@ func (s *search) advance(from choice) bool {
 	}
 	due := s.pending.next.command
 	fresh := from == choice{}
-	if fresh && s.placeInert(due) {
+	if fresh && s.placeForGood(due) {
 		return true
 	}
 	candidates := s.candidates(due)
-	if fresh && slices.ContainsFunc(candidates[1:], s.placeInert) {
+	if fresh && slices.ContainsFunc(candidates[1:], s.placeForGood) {
 		return true
 	}
 	for i := from.candidate; i < len(candidates); i, from.outcome = i+1, 0 {
 		c := candidates[i]
-		if c.lost && s.lostRun() >= s.maxRun {
+		if c.pinned {
+			continue // It has been tried for good.
+		} else if c.lost && s.lostRun() >= s.maxRun {
 			s.incomplete = true
 			break
 		}
@@ -166,30 +177,33 @@ func (s *search) advance(from choice) bool {
 	return false
 }
 
-func (s *search) placeInert(c *command) bool {
-	if c.lost || !c.inert() {
+func (s *search) placeForGood(c *command) bool {
+	if c.lost || !c.pinned && !c.inert() {
 		return false
 	}
 	before, outcomes := s.try(c, c)
-	fits := slices.ContainsFunc(outcomes, before.equal)
-	if fits {
-		s.place(c, before, before, choice{final: true})
+	i := slices.IndexFunc(outcomes, func(after state) bool { return c.pinned || after.equal(before) })
+	if i >= 0 {
+		s.place(c, before, outcomes[i], choice{final: true})
 	}
-	return fits
+	return i >= 0
 }
 
 // candidates lists the due command, then the answered and then the lost
 // commands that could go before it and make a difference to it.
 func (s *search) candidates(due *command) []*command {
 	out, lost := []*command{due}, []*command(nil)
-	slots := slices.Clone(due.slots)
+	s.visit++
+	s.visitedCommands[due.index] = s.visit
+	slots := s.unvisited(nil, due)
 	for i := 0; i < len(slots); i++ {
 		for _, ring := range [...]*link{s.answered[slots[i]], s.lost[slots[i]]} {
 			for l := ring.next; l != ring && l.command.call <= due.ret; l = l.next {
 				c := l.command
-				if c == due || len(c.slots) > 1 && !reachedFirstBy(c, &slots, i) {
+				if s.visitedCommands[c.index] == s.visit {
 					continue
 				}
+				s.visitedCommands[c.index], slots = s.visit, s.unvisited(slots, c)
 				if c.lost {
 					lost = append(lost, c)
 				} else {
@@ -199,21 +213,19 @@ func (s *search) candidates(due *command) []*command {
 		}
 	}
 	// A lost command most likely ran soon after it was sent, or never.
-	slices.Reverse(lost)
+	slices.SortStableFunc(lost, func(a, b *command) int { return cmp.Compare(b.call, a.call) })
 	s.steps += (len(out) + len(lost)) / 16
 	return append(out, lost...)
 }
 
-// reachedFirstBy adds c's keys to slots, and reports whether none comes before the i-th.
-func reachedFirstBy(c *command, slots *[]int32, i int) bool {
+// unvisited appends those keys of c that this visit has not reached before.
+func (s *search) unvisited(slots []int32, c *command) []int32 {
 	for _, slot := range c.slots {
-		if at := slices.Index(*slots, slot); at < 0 {
-			*slots = append(*slots, slot)
-		} else if at < i {
-			return false
+		if s.visitedKeys[slot] != s.visit {
+			s.visitedKeys[slot], slots = s.visit, append(slots, slot)
 		}
 	}
-	return true
+	return slots
 }
 
 func (s *search) try(c, due *command) (before state, outcomes []state) {
@@ -231,7 +243,7 @@ func (s *search) try(c, due *command) (before state, outcomes []state) {
 	}
 	outcomes, complete := c.step(before, s.now(c, latest))
 	s.incomplete = s.incomplete || !complete
-	return before, outcomes
+	return before, slices.DeleteFunc(outcomes, func(after state) bool { return !s.onRails(c, before, after, s.done) })
 }
 
 func (s *search) lostRun() int {
@@ -308,7 +320,7 @@ func (s *search) noteDeadEnd() {
 // one that is due, and some that overlap it.
 func (s *search) explain() Finding {
 	due := s.pending.next.command
-	f := Finding{Key: due.keys[0], Why: fmt.Sprintf("no order explains %v", due.op)}
+	f := Finding{Key: due.keys[0], Why: due.op.String()}
 	for _, m := range s.path[max(0, len(s.path)-6):] {
 		f.Ops = append(f.Ops, "placed: "+m.command.op.String())
 	}

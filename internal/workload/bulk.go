@@ -12,6 +12,7 @@ import (
 const (
 	sweepConnections = 40
 	sweepBatch       = 1000
+	sweepTimeout     = 15 * time.Second
 	// sweepPatience outlasts a restart of the whole cluster.
 	sweepPatience = 90 * time.Second
 )
@@ -136,7 +137,7 @@ func (w *sweeper) attempt(p *plan, todo []uint32, tally *Tally) (again []uint32,
 		out = w.encode(p, out, index)
 	}
 	sent, reply := w.run.now(), &w.client.frame
-	broken, final := w.client.Send(out, w.run.Timeout), false
+	broken, final := w.client.Send(out, sweepTimeout), false
 	for _, index := range todo {
 		var raw []byte
 		if broken == nil {

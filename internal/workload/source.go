@@ -122,10 +122,18 @@ func (s *Source) Next(r *Request) {
 	case Reserve, Once:
 		r.id = s.random.Uint64()
 	case All:
-		for i := 1; i < p.allKeys(); i++ {
-			for r.keys[i] = s.key(p); slices.Contains(r.keys[:i], r.keys[i]); {
-				r.keys[i] = (r.keys[i] + 1) % uint32(p.Keys)
-			}
+		s.addPartners(p, r)
+	}
+}
+
+func (s *Source) addPartners(p *plan, r *Request) {
+	for i, n := uint32(1), uint32(p.allKeys()); i < n; i++ {
+		if first := r.keys[0]; p.AllTogether {
+			r.keys[i] = first - first%n + (first+i)%n
+			continue
+		}
+		for r.keys[i] = s.key(p); slices.Contains(r.keys[:i], r.keys[i]); {
+			r.keys[i] = (r.keys[i] + 1) % uint32(p.Keys)
 		}
 	}
 }

@@ -70,6 +70,8 @@ type Stream struct {
 	HoldMs int64 `json:"hold_ms,omitempty"`
 	// AllKeys is the number of keys in a TH.ALL.
 	AllKeys int `json:"all_keys,omitempty"`
+	// AllTogether gives each key fixed partners in TH.ALL, as a user has one team.
+	AllTogether bool `json:"all_together,omitempty"`
 	// Conflicting marks the streams whose share SetConflicts sets.
 	Conflicting bool `json:"conflicting,omitempty"`
 }
@@ -150,6 +152,8 @@ func (s *Stream) validate() error {
 		return errors.New("take and window need a stream to themselves, a limit and a period_ms")
 	case s.has("all") && (s.allKeys() < 1 || s.allKeys() > min(maxAllKeys, s.Keys)):
 		return fmt.Errorf("all_keys must be from 1 to %d, and at most keys", maxAllKeys)
+	case s.AllTogether && s.Keys%s.allKeys() != 0:
+		return errors.New("with all_together, keys must be a multiple of all_keys")
 	case s.FreshEveryS > 0 && s.Initial != 0:
 		return errors.New("fresh keys cannot be loaded beforehand, so initial must be 0")
 	}
@@ -198,6 +202,9 @@ func (s *Spec) ScaleKeys(factor float64) {
 	for i := range s.Streams {
 		if keys := &s.Streams[i].Keys; *keys > 1000 {
 			*keys = max(int(float64(*keys)*factor+0.5), 1000)
+			if s.Streams[i].AllTogether {
+				*keys -= *keys % s.Streams[i].allKeys()
+			}
 		}
 	}
 }
