@@ -66,9 +66,13 @@ func run(ctx context.Context) error {
 		return fmt.Errorf("loading keys: %w: %s", err, out)
 	}
 	before := edgeInfo(ctx, edge)
-	start := time.Now().Unix() + 4
+	cpuBefore := cpuSeconds(cluster.Replicas)
+	start := time.Now().Unix() + 6
 	struck := make(chan error, 1)
 	time.AfterFunc(time.Until(time.Unix(start+2, 0)), func() { struck <- strike(ctx, cluster) })
+	if *timeline {
+		go watch(ctx, edge, time.Unix(start, 0))
+	}
 	bench := exec.Command(*binary, append(common, "--steps", "count,send,audit", "--warmup", "1s", "--start-at", fmt.Sprint(start))...)
 	bench.Stderr = os.Stderr
 	out, benchErr := bench.Output()
@@ -76,7 +80,7 @@ func run(ctx context.Context) error {
 	if err := errors.Join(json.Unmarshal(out, &report), <-struck); err != nil {
 		return errors.Join(benchErr, err)
 	}
-	show(report, before, edgeInfo(ctx, edge))
+	show(report, before, edgeInfo(ctx, edge), cpuSeconds(cluster.Replicas)-cpuBefore)
 	return benchErr
 }
 
@@ -131,10 +135,33 @@ func edgeInfo(ctx context.Context, addr string) map[string]float64 {
 	return figures
 }
 
-func show(r workload.Report, before, after map[string]float64) {
+func watch(ctx context.Context, edge string, start time.Time) {
+	time.Sleep(time.Until(start))
+	for now := range time.Tick(time.Second) {
+		i := edgeInfo(ctx, edge)
+		fmt.Printf("  edge at %2.0f s: taken %.0f, shed %.0f, queued %.0f, in flight %.0f of %.0f, overloaded %.0f, round trip %.1f ms\n", now.Sub(start).Seconds(),
+			i["commands"], i["commands_shed"], i["queued"], i["in_flight"], i["in_flight_limit"], i["overloaded"], i["round_trip_ms"])
+	}
+}
+
+// cpuSeconds is 0 where there is no /proc.
+func cpuSeconds(processes []*local.Process) (seconds float64) {
+	for _, p := range processes {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID()))
+		if fields := strings.Fields(string(stat)); len(fields) > 14 {
+			user, _ := strconv.ParseFloat(fields[13], 64)
+			system, _ := strconv.ParseFloat(fields[14], 64)
+			seconds += (user + system) / 100
+		}
+	}
+	return seconds
+}
+
+func show(r workload.Report, before, after map[string]float64, cpu float64) {
 	grew := func(name string) float64 { return after[name] - before[name] }
-	fmt.Printf("%s | wrong %d | resent %.0f, packs %.0f | generator p99 %.2f\n", summary(r.Overall), r.Wrong,
-		grew("commands_resent"), grew("packs"), r.Lateness.P99Ms)
+	fmt.Printf("%d offered, %s | wrong %d | resent %.0f, packs %.0f | replicas %.1f CPU s | generator p99 %.2f\n",
+		r.Overall.Requests, summary(r.Overall), r.Wrong,
+		grew("commands_resent"), grew("packs"), cpu, r.Lateness.P99Ms)
 	if *timeline {
 		for _, s := range slices.Concat(r.Timeline, r.Streams) {
 			fmt.Printf("  %-8s %7d offered, %7.0f in time, %s\n", s.Name, s.Requests, float64(s.Requests)*(1-s.MissShare), summary(s))

@@ -201,6 +201,19 @@ func TestStandingQueueIsNotOverload(t *testing.T) {
 	w.offer(0, 2*second, 8000)
 	w.run(4 * second)
 	if got := w.tally(0, never, ""); got.failed > 0 || got.longest < 400*ms {
+		t.Errorf("%+v, %+v", got, w.stats)
+	}
+}
+
+// Callers that time out and retry can keep a cluster a little over its peak
+// for good, unless it sheds enough to answer the rest in time.
+func TestSlightOverloadIsNoticedToo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 12_000
+	w.offer(0, 4*second, 14_000)
+	w.run(6 * second)
+	if got := w.tally(3*second, never, ""); got.offered-got.missed < 10_000 {
 		t.Errorf("%+v", got)
 	}
 }

@@ -79,7 +79,7 @@ func (c *Courier) hedgeLate(now time.Duration, l *link) {
 	l.hedgeAt = never
 	for l.hedged = max(l.hedged, l.front, l.copies.first); l.hedged < l.judged; l.hedged++ {
 		sent := l.copies.at(l.hedged)
-		if !sent.reliedOn(l) || sent.command.sends >= mostHedgedCopies {
+		if !sent.reliedOn(l) || c.saturated() || sent.command.sends >= mostHedgedCopies {
 			continue
 		}
 		if due := sent.sentAt + c.hedgeDelay(); now < due {
@@ -93,6 +93,11 @@ func (c *Courier) hedgeLate(now time.Duration, l *link) {
 		c.stats.Hedges++
 		c.send(now, sent.command, target)
 	}
+}
+
+// saturated reports that a hedge would only take the place of a new command.
+func (c *Courier) saturated() bool {
+	return c.overload.on || c.queued > c.limit.allowed(false)-c.limit.inFlight
 }
 
 // stalling names the links that are well on the way to a strike themselves.

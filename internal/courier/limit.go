@@ -29,12 +29,14 @@ type limit struct {
 	answered    int // in this period
 	periodStart time.Duration
 	periods     int
-	rates       [ratePeriods]float64 // answers a second
+	rate        float64              // answers a second, smoothed
+	rates       [ratePeriods]float64 // its recent values
 	bestRate    float64
 
 	calm      time.Duration // the round trip without overload
 	tripSum   time.Duration
 	tripCount int
+	reached   bool // the limit has held commands back since calm was last updated
 	atFloor   bool // when calm was last updated
 }
 
@@ -51,25 +53,25 @@ func (l *limit) observe(roundTrip time.Duration) {
 	l.tripCount++
 }
 
-// endPeriod returns the answers a second since it was last called.
-func (l *limit) endPeriod(now time.Duration, overloaded bool) (rate float64) {
-	rate = float64(l.answered) / (now - l.periodStart).Seconds()
-	l.rates[l.periods%ratePeriods] = rate
+func (l *limit) endPeriod(now time.Duration, overloaded bool) {
+	// Replies come in bursts, and the best of raw periods would be twice too high.
+	l.rate += (float64(l.answered)/(now-l.periodStart).Seconds() - l.rate) / 3
+	l.rates[l.periods%ratePeriods] = l.rate
 	l.bestRate = slices.Max(l.rates[:])
 	l.answered, l.periodStart = 0, now
 	if l.periods++; l.periods%ratePeriods == 0 && l.tripCount > 0 {
 		l.updateCalm(l.tripSum/time.Duration(l.tripCount), overloaded)
-		l.tripSum, l.tripCount = 0, 0
+		l.tripSum, l.tripCount, l.reached = 0, 0, false
 	}
-	return rate
 }
 
 func (l *limit) updateCalm(mean time.Duration, overloaded bool) {
 	wasAtFloor := l.atFloor
 	l.atFloor = overloaded && l.inFlight <= tightFloor && l.allowed(true) == tightFloor
 	switch {
-	case !overloaded:
-		// It rises slowly, so that the onset of overload is not taken for calm.
+	case !overloaded && (!l.reached || l.allowed(false) == looseFloor):
+		// A round trip that the limit itself decided must not raise the limit.
+		// Other ones do so slowly, lest the onset of overload be taken for calm.
 		l.calm = min(mean, l.calm+l.calm/4+time.Millisecond)
 	case wasAtFloor && l.atFloor:
 		// The cluster is this slow with next to nothing of ours in it, so

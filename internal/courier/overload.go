@@ -8,6 +8,8 @@ const (
 	// Overload begins when drops have gone on for this long, and ends when they
 	// have stopped for as long.
 	overloadSpell = 250 * time.Millisecond
+	// It also begins when the backlog has gained this much work.
+	runawayGrowth = 200 * time.Millisecond
 )
 
 // overload tells a queue that will drain from one that will not, in the manner
@@ -19,8 +21,8 @@ type overload struct {
 	dropping                bool
 	firstDropAt, lastDropAt time.Duration
 
-	queued  int // at the end of the last rate period
-	growing int // for how many periods in a row
+	backlog int // at the end of the last rate period
+	growth  int // how much it has gained lately: see watch
 }
 
 // dropped records a command lost to the queue. A grave loss needs no second
@@ -33,16 +35,15 @@ func (o *overload) dropped(now time.Duration, grave bool) {
 	o.on = o.on || grave || now-o.firstDropAt >= overloadSpell
 }
 
-// watch sees overload coming before anything is dropped: period after period,
-// the cluster works at full speed and still the queue grows by a good part of
-// what it answers. A stalled cluster does not answer, and the queue of callers
-// that wait for their replies does not grow.
-func (o *overload) watch(now time.Duration, queued, answered int, fullSpeed bool) {
-	if o.growing++; !fullSpeed || queued-o.queued <= answered/4 {
-		o.growing = 0
-	}
-	o.queued = queued
-	if time.Duration(o.growing)*ratePeriod >= overloadSpell {
+// watch sees overload coming before anything is dropped, as a backlog that
+// keeps growing while the cluster works. A period counts for no more than was
+// answered in it, so that neither a stall nor one burst looks like overload;
+// and the backlog of callers that wait for their replies does not grow.
+func (o *overload) watch(now time.Duration, backlog, answered int, rate float64) {
+	o.growth = max(0, o.growth+min(backlog-o.backlog, answered)-answered/32)
+	o.backlog = backlog
+	if o.growth > max(looseFloor, int(rate*runawayGrowth.Seconds())) {
+		o.growth = 0
 		o.dropped(now, true)
 	}
 }
@@ -53,7 +54,7 @@ func (c *Courier) measure(now time.Duration) {
 		c.overload.on, c.overload.dropping = false, false
 	}
 	if answered := c.limit.answered; now-c.limit.periodStart >= ratePeriod {
-		rate := c.limit.endPeriod(now, c.overload.on)
-		c.overload.watch(now, c.queued, answered, rate > c.limit.bestRate/2)
+		c.limit.endPeriod(now, c.overload.on)
+		c.overload.watch(now, c.queued+c.limit.inFlight, answered, c.limit.bestRate)
 	}
 }

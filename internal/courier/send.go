@@ -22,6 +22,7 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 	for c.queued > 0 {
 		l := c.pick(now, 0, Silent)
 		if l == nil || c.limit.inFlight >= allowed {
+			c.limit.reached = c.limit.reached || l != nil
 			// Only news from a replica can end this wait.
 			return now + sweepEvery
 		}

@@ -48,6 +48,11 @@ func edgeInfo(s edge.Stats) []resp.Field {
 		field("commands_unknown", s.Unknown),
 		field("commands_resent", s.Hedges+s.Reroutes+s.Retries),
 		field("packs", s.Packs),
+		field("queued", s.Queued),
+		field("in_flight", s.InFlight),
+		field("in_flight_limit", s.Limit),
+		field("overloaded", s.Overloaded),
+		field("round_trip_ms", s.RoundTrip.Seconds()*1000),
 	}
 	for i, r := range s.Replicas {
 		fields = append(fields, field(fmt.Sprint("replica", i), fmt.Sprintf("address=%s,health=%s,sent=%d", r.Address, r.Health, r.Sent)))
