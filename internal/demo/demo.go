@@ -72,7 +72,7 @@ func (d *demo) run(ctx context.Context, dir string) (err error) {
 	checkpointBytes := fmt.Sprint(max(300*d.Rate, 256<<10))
 	d.cluster, err = local.Start(ctx, local.Config{
 		Binary: d.Binary, Dir: dir, Port: d.Port, Replicas: 5, Edges: 1,
-		ServeFlags: []string{"--max-disk", "128MiB", "--max-memory", "256MiB", "--checkpoint-every", checkpointBytes},
+		ServeFlags: []string{"--max-disk", "192MiB", "--max-memory", "512MiB", "--checkpoint-every", checkpointBytes},
 	})
 	if err != nil {
 		return err

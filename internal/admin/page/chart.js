@@ -56,5 +56,5 @@ function describe(point, series, format) {
 // The next number whose quarters are round.
 function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(value || 4));
-  return [1, 2, 4, 6, 8, 10].map(n => n * power).find(top => top >= (value || 4));
+  return [1, 1.2, 1.6, 2, 2.4, 3.2, 4, 6, 8, 10].map(n => n * power).find(top => top >= (value || 4));
 }
