@@ -26,7 +26,8 @@ type overload struct {
 }
 
 // dropped records a command lost to the queue. A grave loss needs no second
-// opinion: the queue was full, runaway, or longer than the default patience.
+// opinion: the queue was full, kept growing, or outlasted the default
+// patience.
 func (o *overload) dropped(now time.Duration, grave bool) {
 	if !o.dropping {
 		o.dropping, o.firstDropAt = true, now
