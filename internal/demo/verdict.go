@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -58,26 +57,37 @@ func leeway(r *workload.Report) string {
 	return fmt.Sprintf(", give or take %d requests that got no outcome", r.Unknown)
 }
 
-// commonDigest takes a checkpoint, and compares it once every replica has it.
+// commonDigest asks for checkpoints until all five have written the same one. A
+// replica that is still writing the last lets the next go by.
 func (d *demo) commonDigest(ctx context.Context) (string, error) {
-	asked := d.cluster.Replicas[0]
-	body, err := asked.Client.Do(ctx, http.MethodPost, asked.HTTP, "/admin/checkpoint")
-	if err != nil {
-		return "", err
-	}
-	body.Close()
-	for all := make([]replica.Status, len(d.cluster.Replicas)); ; time.Sleep(50 * time.Millisecond) {
-		for i, p := range d.cluster.Replicas {
-			if all[i], err = p.Status(ctx); err != nil {
-				return "", err
-			}
-		}
-		if slices.ContainsFunc(all, func(s replica.Status) bool { return s.CheckpointID != all[0].CheckpointID }) {
-			continue
-		}
-		if slices.ContainsFunc(all, func(s replica.Status) bool { return s.CheckpointDigest != all[0].CheckpointDigest }) {
+	for {
+		all, err := d.checkpoint(ctx)
+		switch {
+		case err != nil:
+			return "", err
+		case slices.ContainsFunc(all, func(s replica.Status) bool { return s.CheckpointID != all[0].CheckpointID }):
+		case slices.ContainsFunc(all, func(s replica.Status) bool { return s.CheckpointDigest != all[0].CheckpointDigest }):
 			return "", fmt.Errorf("the digests of checkpoint %d differ", all[0].CheckpointID)
+		default:
+			return all[0].CheckpointDigest, nil
 		}
-		return all[0].CheckpointDigest, nil
 	}
+}
+
+// checkpoint asks for one, and returns each replica's status once it is not writing.
+func (d *demo) checkpoint(ctx context.Context) (all []replica.Status, err error) {
+	if err := d.cluster.Replicas[0].Checkpoint(ctx); err != nil {
+		return nil, err
+	}
+	for _, p := range d.cluster.Replicas {
+		s, err := p.Status(ctx)
+		for ; err == nil && s.CheckpointActive; s, err = p.Status(ctx) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, s)
+	}
+	return all, nil
 }

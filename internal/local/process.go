@@ -160,6 +160,15 @@ func (p *Process) Status(ctx context.Context) (replica.Status, error) {
 	return p.Client.Replica(ctx, p.HTTP)
 }
 
+// Checkpoint asks a replica for one, and waits until it is durable there.
+func (p *Process) Checkpoint(ctx context.Context) error {
+	body, err := p.Client.Do(ctx, http.MethodPost, p.HTTP, "/admin/checkpoint")
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
 // LogTail returns the last lines that the process wrote.
 func (p *Process) LogTail(lines int) string {
 	log, err := os.ReadFile(p.LogPath)

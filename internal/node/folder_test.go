@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -11,13 +10,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/local"
 	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
 )
-
-func checkpoint(t *testing.T, p *local.Process) {
-	t.Helper()
-	body, err := p.Client.Do(localtest.Context(t), http.MethodPost, p.HTTP, "/admin/checkpoint")
-	must(t, err)
-	body.Close()
-}
 
 // refused requires the process to end by itself, with an error that says why.
 func refused(t *testing.T, p *local.Process, reason string) {
@@ -39,8 +31,9 @@ func TestAMachineIsReplacedAtANewAddress(t *testing.T) {
 
 	// Once the others have cut their history, only a snapshot can fill it.
 	l.awaitAnswers()
-	checkpoint(t, c.Replicas[0])
-	checkpoint(t, c.Replicas[0])
+	for _, p := range c.Replicas[:4] {
+		must(t, p.Checkpoint(localtest.Context(t)))
+	}
 
 	must(t, c.Move(4))
 	for _, p := range c.Replicas[:4] {
