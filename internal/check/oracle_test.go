@@ -241,3 +241,25 @@ func BenchmarkHotKey(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLostDebits shows why Porcupine is the oracle and not the judge.
+func BenchmarkLostDebits(b *testing.B) {
+	for _, lostShare := range []float64{0, 0.1, 0.3} {
+		r := hotKeys["debits"]
+		r.keys, r.ops, r.conns, r.overlap, r.lostShare = []string{"k"}, 60, 60, 10, lostShare
+		ops := r.history(rand.New(rand.NewPCG(1, 2)))
+		report := History(ops, Options{})
+		for name, accepts := range map[string]func() bool{
+			"ours":      func() bool { return History(ops, Options{}).Wrong == 0 },
+			"porcupine": func() bool { return porcupineAccepts(ops) },
+		} {
+			b.Run(name+"/"+strconv.FormatInt(report.Lost, 10), func(b *testing.B) {
+				for b.Loop() {
+					if !accepts() {
+						b.Fatal("refused")
+					}
+				}
+			})
+		}
+	}
+}
