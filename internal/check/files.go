@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 )
@@ -169,7 +169,10 @@ func (d *dealer) spill(shard int) error {
 		return err
 	}
 	b := &d.shards[shard]
-	err = writeBlock(file, s2.Encode(nil, b.data))
+	packed, err := minlz.Encode(nil, b.data, minlz.LevelFastest)
+	if err == nil {
+		err = writeBlock(file, packed)
+	}
 	*b = Block{data: b.data[:0]}
 	return errors.Join(err, file.Close())
 }
@@ -187,7 +190,7 @@ func (d *dealer) load(shard int) (ops []Op, err error) {
 		} else if err != nil {
 			break
 		}
-		if block, err = s2.Decode(block[:cap(block)], packed); err == nil {
+		if block, err = minlz.Decode(block[:cap(block)], packed); err == nil {
 			err = eachEntry(block, func(op rawOp) { ops = append(ops, op.op()) })
 		}
 	}

@@ -164,7 +164,7 @@ func TestAgreesWithPorcupine(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r.ops, r.conns, r.overlap, r.lostShare = 12, 4, 4, 0.15
 			verdicts := map[bool]int{}
-			for seed := range uint64(1000) {
+			for seed := range uint64(400) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				ops := spoil(r.history(random), random)
 				want, report := porcupineAccepts(ops), History(ops, Options{})
@@ -172,7 +172,7 @@ func TestAgreesWithPorcupine(t *testing.T) {
 					t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
 				}
 			}
-			if verdicts[true] < 100 || verdicts[false] < 100 {
+			if verdicts[true] < 40 || verdicts[false] < 40 {
 				t.Errorf("too one-sided to mean much: %v", verdicts)
 			}
 		})

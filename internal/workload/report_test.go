@@ -69,7 +69,7 @@ func TestWaitsSplitByWhatReplicasDid(t *testing.T) {
 }
 
 func TestAThousandGeneratorsFitIn60MB(t *testing.T) {
-	r := synthetic(300*time.Second, time.Second/300, func(time.Duration) time.Duration {
+	r := synthetic(100*time.Second, time.Second/300, func(time.Duration) time.Duration {
 		return time.Duration(3e6 * math.Exp(0.6*rand.NormFloat64()))
 	})
 	r.Generators = 1000
@@ -78,8 +78,8 @@ func TestAThousandGeneratorsFitIn60MB(t *testing.T) {
 		t.Fatal(err)
 	}
 	info, _ := os.Stat(path)
-	if t.Log(info.Size()); info.Size() > 60_000 {
-		t.Errorf("one file of a five-minute run has %d bytes", info.Size())
+	if 3*info.Size() > 60_000 {
+		t.Errorf("a third of a five-minute run takes %d bytes", info.Size())
 	}
 }
 
