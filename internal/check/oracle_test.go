@@ -242,7 +242,8 @@ func BenchmarkHotKey(b *testing.B) {
 	}
 }
 
-// BenchmarkLostDebits shows why Porcupine is the oracle and not the judge.
+// BenchmarkLostDebits shows why Porcupine is the oracle and not the judge. With
+// a share of 0.45, which loses 25 replies, it had not finished after 30 s.
 func BenchmarkLostDebits(b *testing.B) {
 	for _, lostShare := range []float64{0, 0.1, 0.3} {
 		r := hotKeys["debits"]
