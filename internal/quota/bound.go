@@ -107,6 +107,13 @@ func (m *Machine) Admit(c Command) bool {
 	return m.Fullness() < 1 || !m.needsRoom(c)
 }
 
+// Greedy reports whether Admit refuses the command because its session holds
+// too many unacknowledged replies. That is overload, and passes by itself.
+func (m *Machine) Greedy(c Command) bool {
+	n, _, numbered := c.Numbering()
+	return numbered && m.sessions.byID[n.Session] != nil && !m.admitNumber(c)
+}
+
 // admitNumber turns away new sessions and greedy ones first, and then all. But
 // acknowledgements ride on commands, so one that acknowledges everything before
 // it must get through, if it stores no more than it frees or than one ordinary reply.

@@ -104,6 +104,11 @@ func TestSessionsHaveTheirOwnBound(t *testing.T) {
 	if bytes := snapshotBytes(m); bytes > smallConfig.MaxSnapshotBytes/16 {
 		t.Errorf("sessions take %d bytes", bytes)
 	}
+	for session, want := range map[uint64]bool{greedy: true, modest: false, late: false} {
+		if got := m.Greedy(AppendNumbered(nil, parse("add k 1"), NewSessionID(epoch, session), number, 0)); got != want {
+			t.Errorf("Greedy(session %d) = %v", session, got)
+		}
+	}
 	if add(late, 1, 0) || !add(modest, 2, 0) {
 		t.Error("with little room, a modest session should go on and a new one wait")
 	}

@@ -197,14 +197,23 @@ func (n *Node) draftNext(p *Port, f *flight) {
 	case !n.machine.Admit(command):
 		// Refused here because a refusal inside the state machine would depend
 		// on the order of commands that are meant to commute.
-		n.Totals.oom++
-		n.reply(p, tag, replyOOM)
+		n.reply(p, tag, n.noRoom(command))
 	default:
 		n.draft.Add(command)
 		f.waiters = append(f.waiters, waiter{p, tag, a.at})
 		f.growthBytes += quota.MaxGrowthBytes(command)
 	}
 	n.advance(p, a.end-p.taken-len(rest))
+}
+
+// noRoom keeps OOM, which nobody retries, for a lack of room that will last.
+func (n *Node) noRoom(command quota.Command) quota.Reply {
+	if n.machine.Greedy(command) {
+		n.Totals.shed++
+		return replyOverloaded
+	}
+	n.Totals.oom++
+	return replyOOM
 }
 
 // refuseQueued refuses every waiting command if there is an obstacle.
