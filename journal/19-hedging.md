@@ -31,3 +31,5 @@
 | rolling restart | 121 | 26.8% | 10.8 |
 
 The miss shares follow the machine's noise and not the fault, so these runs cannot show the targets of 1% and 0.1%. An earlier run with the single delay waited 303 ms at most for a killed coordinator.
+
+At 300,000 commands/s through one edge of four threads (400 connections, written every 500 µs), with a follower frozen, nothing failed, the longest wait was 92 ms and 8.0% missed, at a machine load of 44. A run with no fault at a load of 80 failed 18% of its requests. With 15,000 connections at 50,000 commands/s and a load of 69, nothing failed, and p99 was 156 ms.
