@@ -36,10 +36,11 @@ var (
 )
 
 func main() {
-	seeds := flag.Int("seeds", 3, "runs pooled into each figure")
+	seeds := flag.Int("seeds", 3, "runs pooled into each figure of the first table")
 	flag.Parse()
 	table("100,000 commands/s on a million uneven keys", *seeds, setting{perSecond: 100_000, keys: 1_000_000, commands: 30_000})
-	table("2,000 commands/s on one key", *seeds, setting{perSecond: 2000, keys: 1, commands: 2000})
+	// Many short runs, because one key's history is quadratic to compare.
+	table("2,000 commands/s on one key", 5**seeds, setting{perSecond: 2000, keys: 1, commands: 400})
 }
 
 func table(title string, seeds int, s setting) {

@@ -13,8 +13,9 @@ const (
 	coordinator = 0
 
 	syncTime = 400 * time.Microsecond
-	// jitter is the mean of a message's random extra delay, as a share of the least.
-	jitter = 0.1
+	// jitter is the most by which a message is late, as a share of the least
+	// delay. It is bounded because on a busy link all wait behind the latest.
+	jitter = 0.2
 )
 
 // world is the clock, the network and the disks.
@@ -49,7 +50,7 @@ func (w *world) run() {
 func (w *world) send(from, to int, arrive func()) {
 	when := w.now
 	if from != to {
-		when += time.Duration(float64(w.delay) * (1 + jitter*w.random.ExpFloat64()))
+		when += time.Duration(float64(w.delay) * (1 + jitter*w.random.Float64()))
 	}
 	last := &w.lastArrival[from][to]
 	*last = max(*last, when)
