@@ -26,6 +26,7 @@
 /*
  * A new coordinator may have heard less of a stream than the last one had.
  * With REREAD=0 none has, and then an unheard vote is simply one cast later.
+ * That is not so before a restart, so those streams are still cut anywhere.
  */
 #ifndef REREAD
 #define REREAD 1
@@ -58,6 +59,7 @@
 #define isBarrier(c)	((c) >= WRITES)
 #define joinOf(restart)	(WRITES + CHECKPOINTS + (restart))
 #define restarter(restart) ((restart) % RESTARTERS)
+#define mayRestart(replica) (RESTARTS > 0 && (replica) < RESTARTERS)
 
 /*
  * Streams: every replica's first, then two for each restart: the one that it
@@ -309,7 +311,7 @@ inline coordinatorHears() {
 	:: s < STREAMS ->
 		do
 		:: voteAt(s, heard) != 0 -> heard++
-		:: REREAD || voteAt(s, heard) == 0 -> break
+		:: REREAD || mayRestart(owner(s)) || voteAt(s, heard) == 0 -> break
 		od;
 		skip;
 		d_step { tally() }
