@@ -24,7 +24,7 @@
 /*
  * A process acts in rising order of ballot, so any run can be rearranged to
  * finish with one ballot before it starts the next. IN_TURN explores only
- * those runs; without it the argument is not relied on.
+ * those runs; without it, accepts of old and new ballots interleave.
  */
 #ifndef IN_TURN
 #define IN_TURN 0
