@@ -124,7 +124,10 @@ func (c *Cluster) newEdge(i int) *Process {
 }
 
 func (c *Cluster) identity(id int) []string {
-	peers := c.each(func(p *Process) string { return p.Peer })
+	peers := c.Replicas[id].Peers
+	if peers == nil {
+		peers = c.each(func(p *Process) string { return p.Peer })
+	}
 	return []string{"--id", strconv.Itoa(id), "--peers", strings.Join(peers, ","), "--data", c.Replicas[id].Dir}
 }
 

@@ -32,6 +32,9 @@ type Process struct {
 	// Binary and Flags are read at each start, so they can change between two.
 	Binary string
 	Flags  []string
+	// Peers, if set, is where this replica looks for each one, so that a test
+	// can stand between them.
+	Peers []string
 	// Client reaches HTTP. Set it if Flags turn on TLS or users.
 	Client status.Client
 
