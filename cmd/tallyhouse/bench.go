@@ -76,6 +76,7 @@ func (b *benchFlags) declare(f *pflag.FlagSet) {
 	f.DurationVar(&c.GiveUp, "give-up", 0, "stop waiting for a request after this long")
 	f.IntVar(&c.Retries, "retries", 0, "times to resend what was shed, lost or given up")
 	f.BoolVar(&c.Stay, "stay", false, "never move a connection to another address")
+	f.IntVar(&c.Backlog, "backlog", 0, "fail a request unsent if its connection owes this many replies")
 	f.BoolVar(&c.Echo, "echo", false, `the server is "bench echo": check nothing`)
 	f.StringVar(&c.RunID, "run-id", "", "names the keys, to share or reuse them (default: fresh keys)")
 	f.StringSliceVar(&b.steps, "steps", []string{"load", "send", "audit"}, "some of load, count, send and audit; count replaces load on keys that exist")

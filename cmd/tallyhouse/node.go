@@ -24,7 +24,7 @@ type nodeFlags struct {
 	exitWithParent      bool
 }
 
-func (n *nodeFlags) declare(flags *pflag.FlagSet) {
+func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
 	c := &n.config
 	flags.StringVar(&c.Listen, "listen", defaultRESP, "`address` for RESP and the Go client")
 	flags.StringVar(&c.HTTP, "http", defaultHTTP, "`address` for the JSON API, the status page, metrics and probes")
@@ -36,8 +36,7 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Certs.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates")
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
 
-	flags.IntVar(&c.Limits.MaxConnections, "max-connections", 0,
-		fmt.Sprintf("open connections on each port (default: %d on an edge; on a replica, what --max-memory has room for)", node.EdgeConnections))
+	flags.IntVar(&c.Limits.MaxConnections, "max-connections", maxConnections, "open connections on each port")
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
@@ -52,8 +51,8 @@ func (n *nodeFlags) resolve() (node.Config, error) {
 	if n.exitWithParent {
 		go local.ExitWithParent()
 	}
-	if n.config.Limits.MaxConnections < 0 {
-		return n.config, fmt.Errorf("--max-connections cannot be negative")
+	if n.config.Limits.MaxConnections < 1 {
+		return n.config, fmt.Errorf("--max-connections must be at least 1")
 	}
 	var level slog.Level
 	if level.UnmarshalText([]byte(n.logLevel)) != nil {

@@ -36,7 +36,7 @@ func (w *worker) issue(g *gateway, due int64) {
 		w.source.Next(&f.Request)
 		w.expectTrend(&f)
 	}
-	if f.due = due; w.inFlight >= maxInFlight {
+	if f.due = due; w.inFlight >= maxInFlight || w.Backlog > 0 && g.conn.flights.size >= w.Backlog {
 		w.finish(&f, failedBacklog)
 		return
 	}

@@ -46,6 +46,9 @@ type Config struct {
 	Retries int
 	// Stay keeps each connection at its first address, whatever happens there.
 	Stay bool
+	// Backlog, if set, fails a request unsent when its connection owes so many
+	// replies. That limits what one fault can lose, and so keeps a record decidable.
+	Backlog int
 
 	// Echo says that the server is ServeEcho, so that answers mean nothing.
 	Echo bool
