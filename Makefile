@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools compare spec spec-quick clean
+.PHONY: build test lint unit tools faults compare clean
 
 # One static binary.
 build:
@@ -25,17 +25,16 @@ unit: tools
 tools:
 	@examples/install.sh
 
+# Real clusters under load and faults, judged against docs/promises.md; about a
+# quarter of an hour on ten cores. As root it adds power cuts and slow and full
+# disks. Flags go in ARGS: make faults ARGS='-clusters 1 -seed 7 -rounds 1'
+faults:
+	go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long $(ARGS)
+
 # Redis, etcd and Tallyhouse on one workload; about ten minutes on a quiet machine.
 # Flags go in ARGS: make compare ARGS='-only tally,redis -runs 5'
 compare: build
 	cd experiments/compare && go run -mod=mod . $(ARGS)
-
-# The protocol's models, searched exhaustively. These need Spin and a C compiler.
-spec:
-	@spec/check
-
-spec-quick:
-	@spec/check quick
 
 clean:
 	rm -rf bin out .tools

@@ -1,0 +1,25 @@
+// Package faults checks the promises in docs/promises.md from the outside. It was
+// written from the documents, and knows the store only by its command line, its
+// sockets, its folders and what the kernel says about its processes.
+//
+// A round (round.go) founds five replicas and an edge with small bounds, puts
+// them under load, and plays scenarios drawn from a seed (scenarios.go). A
+// scenario is a few acts (acts.go), such as a kill or a cut link. Four judges
+// look on:
+//
+//   - Every command and reply is recorded, and package check must find one order
+//     that explains them all (load.go). The round ends with a crash of every
+//     process before the keys are read back, so a lost acknowledgement shows.
+//   - From the faults in force, situation.go works out who must answer and who
+//     must not. A witness at each process (witness.go) sees whether they do.
+//   - A monitor compares checkpoint digests, and measures each folder and each
+//     process against its bound (monitor.go).
+//   - No process may panic, or end unless it was told to.
+//
+// The seed fixes the scenarios and their victims, but not the scheduling of real
+// processes. A failed round therefore keeps its folder: events.log tells what was
+// done when, beside each process's log and the records.
+//
+// FAULTS_BINARY names an executable to test in place of the one built from this
+// source, such as one with a planted bug.
+package faults

@@ -1,0 +1,125 @@
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var (
+	long     = flag.Bool("long", false, "run TestLong, which the flags below describe")
+	seed     = flag.Uint64("seed", 1, "the first round's seed; each later round takes the next")
+	clusters = flag.Int("clusters", 3, "rounds to play at once; each keeps about three cores busy")
+	rounds   = flag.Int("rounds", 0, "stop after so many rounds, whatever the counts")
+	faults   = flag.Int("faults", 1000, "go on until so many faults")
+	commands = flag.Int64("commands", 100e6, "and so many answered commands")
+	rate     = flag.Float64("rate", 50_000, "commands a second to each cluster")
+	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
+	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
+	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
+)
+
+// TestShort plays every scenario that needs no root, once.
+func TestShort(t *testing.T) {
+	scenarios, skipped := Scenarios(false)
+	t.Logf("left to \"make faults\" as root on Linux: %s", strings.Join(skipped, ", "))
+	tally := play(t, t.Context(), Config{Binary: binary(t), Seed: 1, Scenarios: scenarios, Rate: 6000, Hold: 200 * time.Millisecond})
+	t.Log(tally.Summary())
+	if !t.Failed() && (tally.Compared == 0 || tally.Reached["a minority was watched"] == 0) {
+		t.Errorf("the round was too tame to show anything:\n%v", tally)
+	}
+}
+
+func TestLong(t *testing.T) {
+	if !*long {
+		t.Skip(`it takes a quarter of an hour: run "make faults"`)
+	}
+	// An interrupted run must still thaw and unmount its volumes.
+	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	config, total, begun := longConfig(t), NewTally(), 0
+	var mu sync.Mutex
+	next := func(done *Tally) (Config, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(done)
+		config.Seed, begun = *seed+uint64(begun), begun+1
+		wanted := begun <= *rounds || *rounds == 0 && !t.Failed() && (total.FaultCount() < *faults || total.Answered < *commands)
+		return config, wanted && ctx.Err() == nil
+	}
+	var players sync.WaitGroup
+	for range *clusters {
+		players.Go(func() {
+			for config, wanted := next(NewTally()); wanted; {
+				tally := play(t, ctx, config)
+				fmt.Printf("seed %d: %s\n", config.Seed, tally.Summary())
+				config, wanted = next(tally)
+			}
+		})
+	}
+	players.Wait()
+	fmt.Printf("\n%v\n", total)
+}
+
+func longConfig(t *testing.T) Config {
+	obstacle := CanMount()
+	scenarios, skipped := Scenarios(obstacle == nil)
+	if obstacle != nil {
+		fmt.Printf("SKIPPED (%v): %s. Crashes are kills, which keep unsynced writes.\n", obstacle, strings.Join(skipped, ", "))
+	}
+	wanted := regexp.MustCompile(*only)
+	scenarios = slices.DeleteFunc(scenarios, func(s Scenario) bool { return !wanted.MatchString(s.Name) })
+	if len(scenarios) == 0 {
+		t.Fatalf("no scenario matches %q", *only)
+	}
+	return Config{Binary: binary(t), Scenarios: slices.Repeat(scenarios, *repeat), Rate: *rate, Hold: *hold, Volumes: obstacle == nil}
+}
+
+// play keeps the folder of a round that fails.
+func play(t *testing.T, ctx context.Context, config Config) *Tally {
+	var err error
+	if config.Dir, err = os.MkdirTemp("", fmt.Sprintf("faults-%d-", config.Seed)); err != nil {
+		t.Error(err)
+		return NewTally()
+	}
+	tally, err := Run(ctx, config)
+	if err != nil {
+		tally.Broken = append(tally.Broken, fmt.Sprint("the round could not be judged: ", err))
+	}
+	if len(tally.Broken) > 0 {
+		t.Errorf("seed %d, evidence in %s:\n%s", config.Seed, config.Dir, strings.Join(tally.Broken, "\n"))
+	} else {
+		os.RemoveAll(config.Dir)
+	}
+	return tally
+}
+
+// binary builds the store as it is released. The race detector's own memory
+// would be counted against the bound.
+func binary(t *testing.T) string {
+	if path := os.Getenv("FAULTS_BINARY"); path != "" {
+		return path
+	}
+	// go test reuses a pass until something changes that the test has opened.
+	for _, dir := range []string{"../../cmd", "../../internal"} {
+		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
+	}
+	path := filepath.Join(t.TempDir(), "tallyhouse")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "../../cmd/tallyhouse")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building tallyhouse: %v\n%s", err, out)
+	}
+	return path
+}

@@ -1,0 +1,130 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+	"github.com/tallyhouse/tallyhouse/internal/workload"
+)
+
+// The bounds leave room for some 75,000 keys, and for a second or two of history.
+const (
+	maxDiskBytes   = 16 << 20
+	maxMemoryBytes = 160 << 20
+)
+
+const samplePace = 25 * time.Millisecond
+
+// monitor watches the replicas' digests, folders and memory.
+type monitor struct {
+	broken func(format string, args ...any)
+
+	mu sync.Mutex
+	// digests holds the first that was seen for each checkpoint.
+	digests                        map[string]*sighting
+	compared                       int
+	peakDiskBytes, peakMemoryBytes int64
+}
+
+type sighting struct {
+	digest string
+	at     set
+}
+
+// measure goes on while a replica is frozen or cut off, which is when it matters.
+func (m *monitor) measure(ctx context.Context, p *local.Process) {
+	for ; ctx.Err() == nil; time.Sleep(samplePace) {
+		m.sawUsage(p.Name, folderBytes(p.Dir), peakResidentBytes(p.PID()))
+	}
+}
+
+func (m *monitor) sawUsage(name string, diskBytes, memoryBytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if diskBytes > maxDiskBytes && m.peakDiskBytes <= maxDiskBytes {
+		m.broken("files stay within --max-disk: %s has %d bytes", name, diskBytes)
+	}
+	if memoryBytes > maxMemoryBytes && m.peakMemoryBytes <= maxMemoryBytes {
+		m.broken("a replica stays within --max-memory: %s has had %d bytes", name, memoryBytes)
+	}
+	m.peakDiskBytes, m.peakMemoryBytes = max(m.peakDiskBytes, diskBytes), max(m.peakMemoryBytes, memoryBytes)
+}
+
+func (m *monitor) compare(ctx context.Context, id int, p *local.Process) {
+	for ; ctx.Err() == nil; time.Sleep(4 * samplePace) {
+		if fields := info(ctx, p.Addr); fields["checkpoint_digest"] != "" {
+			m.sawDigest(id, fields["checkpoint_id"], fields["checkpoint_digest"])
+		}
+	}
+}
+
+func (m *monitor) sawDigest(id int, checkpoint, digest string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch first := m.digests[checkpoint]; {
+	case first == nil:
+		m.digests[checkpoint] = &sighting{digest, setOf(id)}
+	case first.digest != digest:
+		m.broken("replicas hold the same state: checkpoint %s is %s at %v and %s at %d", checkpoint, first.digest, first.at, digest, id)
+	case !first.at.has(id):
+		first.at |= setOf(id)
+		m.compared++
+	}
+}
+
+func (m *monitor) checkpoints() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.digests)
+}
+
+// folderBytes counts a file once, even if it is renamed while we look.
+func folderBytes(dir string) (total int64) {
+	entries, _ := os.ReadDir(dir)
+	seen := map[uint64]bool{}
+	for _, entry := range entries {
+		file, err := entry.Info()
+		if err != nil {
+			continue
+		}
+		if inode := file.Sys().(*syscall.Stat_t).Ino; !seen[inode] {
+			seen[inode] = true
+			total += file.Size()
+		}
+	}
+	return total
+}
+
+// peakResidentBytes is the kernel's own high-water mark, so no peak falls between
+// two samples. It is 0 where there is no /proc.
+func peakResidentBytes(pid int) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	fmt.Sscan(rest, &kibibytes)
+	return kibibytes << 10
+}
+
+// info is empty if the replica does not answer promptly.
+func info(ctx context.Context, address string) map[string]string {
+	client, err := workload.Dial(ctx, address, "", "")
+	if err != nil {
+		return nil
+	}
+	defer client.Close()
+	client.Send(workload.AppendCommand(nil, "INFO", "tallyhouse"), 250*time.Millisecond)
+	reply, _ := client.Receive()
+	fields := map[string]string{}
+	for _, line := range strings.Fields(string(reply)) {
+		if name, value, ok := strings.Cut(line, ":"); ok {
+			fields[name] = value
+		}
+	}
+	return fields
+}

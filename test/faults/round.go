@@ -1,0 +1,240 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/check"
+	"github.com/tallyhouse/tallyhouse/internal/local"
+	"github.com/tallyhouse/tallyhouse/internal/workload"
+)
+
+// Config describes a round.
+type Config struct {
+	// Binary is the executable under test. Dir must be empty.
+	Binary, Dir string
+	Seed        uint64
+	// Scenarios are played once each, in an order drawn from the seed.
+	Scenarios []Scenario
+	// Rate is in commands a second. Hold is about how long each fault lasts.
+	Rate float64
+	Hold time.Duration
+	// Volumes gives each replica a file system of its own: see CanMount.
+	Volumes bool
+}
+
+type round struct {
+	Config
+	ctx    context.Context
+	random *rand.Rand
+	events *log.Logger
+
+	cluster *local.Cluster
+	// processes are the replicas, then the edge.
+	processes []*local.Process
+	network   *network
+	volumes   []*volume
+	load      *load
+	witnesses witnesses
+	monitor   monitor
+
+	now situation
+	// mayExit have a disk that fails, and hung one that does not return.
+	mayExit, hung set
+	// undo ends the faults that now does not describe.
+	undo []func()
+
+	// mu guards scenario and tally.Broken. The rest is the scenario's alone.
+	mu       sync.Mutex
+	scenario string
+	tally    *Tally
+}
+
+// Run plays a round. Broken promises are in the tally; an error means that the
+// round could not be set up or judged.
+func Run(ctx context.Context, config Config) (*Tally, error) {
+	r := &round{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), tally: NewTally(), scenario: "start"}
+	r.monitor = monitor{broken: r.broken, digests: map[string]*sighting{}}
+	events, err := os.Create(filepath.Join(r.Dir, "events.log"))
+	if err != nil {
+		return r.tally, err
+	}
+	defer events.Close()
+	r.events = log.New(events, "", log.Lmicroseconds|log.LUTC)
+
+	defer r.close()
+	if err := r.found(); err != nil {
+		return r.tally, err
+	}
+	if err := r.load.record("witnesses", r.playWatched); err != nil {
+		return r.tally, err
+	}
+	return r.tally, r.judge()
+}
+
+func (r *round) found() (err error) {
+	r.cluster, err = local.New(local.Config{
+		Binary: r.Binary, Dir: r.Dir, Replicas: replicas, Edges: 1,
+		ServeFlags: []string{"--max-disk", fmt.Sprint(maxDiskBytes>>20, "MiB"), "--max-memory", fmt.Sprint(maxMemoryBytes>>20, "MiB")},
+		// More threads than a small server has would only spin.
+		Env: []string{"GOMAXPROCS=2"},
+	})
+	if err != nil {
+		return err
+	}
+	r.processes = r.cluster.Processes()
+	var peers []string
+	for _, p := range r.cluster.Replicas {
+		peers = append(peers, p.Peer)
+	}
+	if r.network, err = newNetwork(peers); err != nil {
+		return err
+	}
+	for id, p := range r.cluster.Replicas {
+		p.Peers, p.Flags = r.network.via[id], append(p.Flags, "--clock-offset-file", r.clockFile(id))
+		r.setClock(id, 0)
+		if err := r.moveToVolume(p); err != nil {
+			return err
+		}
+	}
+	if r.load, err = newLoad(r); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 3*patience)
+	defer cancel()
+	return r.cluster.Start(ctx)
+}
+
+func (r *round) moveToVolume(p *local.Process) error {
+	if !r.Volumes {
+		return nil
+	}
+	v, err := newVolume(p.Dir + "-volume")
+	if err != nil {
+		return err
+	}
+	r.volumes = append(r.volumes, v)
+	founded := p.Dir
+	p.Dir = filepath.Join(v.dir, "data")
+	return errors.Join(os.CopyFS(p.Dir, os.DirFS(founded)), v.sync(), os.RemoveAll(founded))
+}
+
+// playWatched plays the round while the witnesses and the monitor look on.
+func (r *round) playWatched(recorder *check.Recorder) error {
+	ctx, stop := context.WithCancel(r.ctx)
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	defer stop()
+	for id, p := range r.processes {
+		w := &r.witnesses[id]
+		w.writer.address, w.writer.commands = p.Addr, witnessWrites
+		w.reader.address, w.reader.commands = p.Addr, witnessReads
+		watchers.Go(func() { w.writer.run(ctx, recorder) })
+		watchers.Go(func() { w.reader.run(ctx, recorder) })
+		if id != edge {
+			watchers.Go(func() { r.monitor.measure(ctx, p) })
+			watchers.Go(func() { r.monitor.compare(ctx, id, p) })
+		}
+	}
+	r.observeFor(0)
+	if err := r.load.step(r.ctx, "load", workload.StepLoad); err != nil {
+		return err
+	}
+	return r.playUnderLoad()
+}
+
+func (r *round) playUnderLoad() error {
+	ctx, stop := context.WithCancel(r.ctx)
+	sent := make(chan error)
+	go func() { sent <- r.load.step(ctx, "traffic", workload.StepSend) }()
+	r.observeFor(time.Second)
+	for _, i := range r.random.Perm(len(r.Scenarios)) {
+		r.play(r.Scenarios[i])
+	}
+	stop()
+	err := <-sent
+	// Whatever is read back after this was on disk.
+	r.play(Scenario{Name: "last crash", play: func(r *round) { r.crash(allReplicas | setOf(edge)) }})
+	return err
+}
+
+func (r *round) play(s Scenario) {
+	if !r.going() {
+		return
+	}
+	r.mu.Lock()
+	r.scenario = s.Name
+	r.mu.Unlock()
+	r.note("--- %s", s.Name)
+	s.play(r)
+	r.mend()
+	r.observeFor(r.upTo(r.Hold / 2))
+}
+
+var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*differs from).*`)
+
+func (r *round) judge() error {
+	audited := r.going()
+	r.scenario = "verdict"
+	if audited {
+		if err := r.load.step(r.ctx, "audit", workload.StepAudit); err != nil {
+			return err
+		}
+	}
+	r.cluster.Kill()
+	for _, p := range r.processes {
+		if text, _ := os.ReadFile(p.LogPath); alarms.Match(text) {
+			r.broken("no process panics or diverges: %s logged %s", p.Name, alarms.Find(text))
+		}
+	}
+	t, m := r.tally, &r.monitor
+	t.Rounds, t.Checkpoints, t.Compared = 1, len(m.digests), m.compared
+	t.PeakDiskBytes, t.PeakMemoryBytes = m.peakDiskBytes, m.peakMemoryBytes
+	return r.judgeRecords(audited)
+}
+
+func (r *round) close() {
+	r.release(r.hung)
+	if r.cluster != nil {
+		r.cluster.Close()
+	}
+	if r.network != nil {
+		r.network.close()
+	}
+	for _, v := range r.volumes {
+		r.must(v.unmount())
+	}
+}
+
+// going is false once a promise is broken, since what follows would hide the cause.
+func (r *round) going() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.tally.Broken) == 0 && r.ctx.Err() == nil
+}
+
+// broken takes the promise, a colon, and what happened.
+func (r *round) broken(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	text := fmt.Sprintf("in %q, ", r.scenario) + fmt.Sprintf(format, args...)
+	r.tally.Broken = append(r.tally.Broken, text)
+	r.note("BROKEN %s", text)
+}
+
+// must fails the round if an act did not work, since it would then prove nothing.
+func (r *round) must(err error) {
+	if err != nil {
+		r.broken("the suite itself failed: %v", err)
+	}
+}
+
+func (r *round) note(format string, args ...any) { r.events.Printf(format, args...) }

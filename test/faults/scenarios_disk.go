@@ -1,0 +1,116 @@
+package faults
+
+import "time"
+
+func rollBack(r *round) {
+	putBack := r.keepCopy(r.cast()[0])
+	r.observeFor(0)
+	r.outlast(r.random.IntN(3))
+	putBack()
+}
+
+// forget has three replicas acknowledge writes alone, then takes two of them
+// away and the third's memory of it. If that one votes, the writes are lost.
+func forget(r *round, c []int, lose func()) {
+	r.cut("partition", between(setOf(c[:3]...), setOf(c[3:]...)))
+	r.observe()
+	r.kill(setOf(c[1], c[2]))
+	lose()
+	r.heal()
+	expectNoVote(r, c[0])
+}
+
+// expectNoVote gives the replica time to lose patience, and then a restart in
+// which to forget that its disk is bad.
+func expectNoVote(r *round, id int) {
+	r.now.barred |= setOf(id)
+	r.start(setOf(id))
+	r.observeFor(max(r.Hold, 700*time.Millisecond))
+	r.crash(setOf(id))
+	r.start(setOf(id))
+	r.observeFor(max(r.Hold, 700*time.Millisecond))
+}
+
+func emptyDiskDoesNotVote(r *round) {
+	c := r.cast()
+	forget(r, c, func() { r.wipe(setOf(c[0])) })
+}
+
+// strictStartDoesNotVote is the one rollback that nobody is there to notice.
+func strictStartDoesNotVote(r *round) {
+	c := r.cast()
+	putBack, p := r.keepCopy(c[0]), r.processes[c[0]]
+	r.observeFor(0)
+	flags := p.Flags
+	p.Flags = append(p.Flags, "--strict-start")
+	r.undo = append(r.undo, func() { p.Flags = flags })
+	forget(r, c, putBack)
+}
+
+// staleDiskDoesNotVote leaves two replicas running that know better.
+func staleDiskDoesNotVote(r *round) {
+	c := r.cast()
+	putBack := r.keepCopy(c[0])
+	r.observeFor(0)
+	r.observeFor(max(r.Hold, 500*time.Millisecond))
+	r.kill(setOf(c[1], c[2]))
+	putBack()
+	expectNoVote(r, c[0])
+}
+
+// interruptCatchUp starves an empty replica's links, so that it is still
+// fetching when one of those that it fetches from dies.
+func interruptCatchUp(r *round, coordinator bool) {
+	c := r.random.Perm(replicas)
+	learner, others := setOf(c[0]), c[1:]
+	r.wipe(learner)
+	r.network.starve(learner)
+	r.start(learner)
+	r.observeFor(150*time.Millisecond + r.upTo(300*time.Millisecond))
+	victim := "a donor"
+	if coordinator && r.coordinatorFirst(others) {
+		victim = "the coordinator"
+	}
+	if info(r.ctx, r.processes[c[0]].Addr)["role"] == "catching_up" {
+		r.tally.Reached[victim+" died during a catch-up"]++
+	}
+	r.kill(setOf(others[0]))
+	if r.oneIn(3) {
+		r.crash(learner)
+		r.start(learner)
+	}
+	r.network.starve(0)
+	r.now.doubtful = 0 // three others vote, so it must finish without the victim
+	r.observe()
+}
+
+func failingWrites(r *round) {
+	id := r.cast()[0]
+	r.failWrites(id)
+	if !r.await(func() bool { return !r.processes[id].Running() }) {
+		r.broken("a replica that cannot write exits: %d runs on", id)
+	}
+	r.observe()
+}
+
+func slowDisk(r *round) {
+	for _, id := range r.some(2).ids() {
+		r.slowDown(id)
+	}
+	r.outlast(3)
+}
+
+// fullDisk may also make the replica rebuild there, since one that is running
+// has most of its files already.
+func fullDisk(r *round) {
+	id := r.cast()[0]
+	if r.oneIn(2) {
+		r.wipe(setOf(id))
+	}
+	r.fill(id, r.random.Int64N(1<<20))
+	r.start(setOf(id))
+	r.observe()
+	if !r.processes[id].Running() {
+		r.tally.Reached["an exit on a full disk"]++
+	}
+}

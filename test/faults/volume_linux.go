@@ -1,0 +1,123 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// volume is a small ext4 file system in a file, which can be filled, held and
+// cut off without harm to anything else on the machine.
+type volume struct{ dir, image string }
+
+// From linux/fs.h and linux/ext4.h.
+const (
+	ioctlFreeze        = 0xC0045877
+	ioctlThaw          = 0xC0045878
+	ioctlShutdown      = 0x8004587D
+	shutdownNoLogFlush = 2
+)
+
+// CanMount says why Config.Volumes would not work here, or is nil.
+func CanMount() error {
+	if os.Geteuid() != 0 {
+		return errors.New("mounting needs root")
+	}
+	dir, err := os.MkdirTemp("", "faults-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	v, err := newVolume(filepath.Join(dir, "trial"))
+	if err != nil {
+		return err
+	}
+	return v.unmount()
+}
+
+func newVolume(dir string) (*volume, error) {
+	v := &volume{dir: dir, image: dir + ".img"}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := command("mkfs.ext4", "-q", "-b", "4096", "-m", "0", v.image, "64M"); err != nil {
+		return nil, err
+	}
+	return v, v.mount()
+}
+
+func (v *volume) mount() error { return command("mount", "-o", "loop,noatime", v.image, v.dir) }
+
+// unmount tries again while the monitor, or a child between fork and exec, has the folder open.
+func (v *volume) unmount() (err error) {
+	for range 1000 {
+		if err = unix.Unmount(v.dir, 0); err != unix.EBUSY {
+			break
+		}
+		unix.Poll(nil, 5)
+	}
+	return err
+}
+
+// dropUnsynced loses what is only in the page cache or in an open transaction.
+func (v *volume) dropUnsynced() error {
+	if err := v.control(func(fd int) error { return unix.IoctlSetPointerInt(fd, ioctlShutdown, shutdownNoLogFlush) }); err != nil {
+		return err
+	}
+	return errors.Join(v.unmount(), v.mount())
+}
+
+func (v *volume) hold(on bool) error {
+	request := uint(ioctlThaw)
+	if on {
+		request = ioctlFreeze
+	}
+	return v.control(func(fd int) error { return unix.IoctlSetInt(fd, request, 0) })
+}
+
+func (v *volume) sync() error { return v.control(unix.Syncfs) }
+
+func (v *volume) fill(spareBytes int64) error {
+	filler, err := os.Create(filepath.Join(v.dir, "filler"))
+	if err != nil {
+		return err
+	}
+	defer filler.Close()
+	const step = 4096
+	size := int64(0)
+	for ; err == nil; size += step {
+		err = unix.Fallocate(int(filler.Fd()), 0, size, step)
+	}
+	if err != unix.ENOSPC {
+		return err
+	}
+	return errors.Join(filler.Truncate(size-step-spareBytes), v.sync())
+}
+
+func (v *volume) unfill() error {
+	return errors.Join(os.Remove(filepath.Join(v.dir, "filler")), v.sync())
+}
+
+func (v *volume) control(call func(fd int) error) error {
+	dir, err := os.Open(v.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return call(int(dir.Fd()))
+}
+
+func command(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, out)
+	}
+	return nil
+}
+
+func limitFileSize(pid int, bytes uint64) error {
+	return unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: bytes}, nil)
+}
