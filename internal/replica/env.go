@@ -73,6 +73,8 @@ type Totals struct {
 	latencySum                                 time.Duration
 	// hurry is set when a paced catch-up was overtaken by truncation.
 	hurry bool
+	// joined is set once any of them has joined.
+	joined bool
 }
 
 // Observer follows the history that a Node learns.

@@ -22,6 +22,8 @@ var errDamaged = errors.New("the folder is damaged")
 // An empty or damaged folder gives a blank Node, which waits for the cluster.
 func Open(s Settings, env Env) (*Node, error) {
 	s.Protocol.LaneBytes = s.Bounds.LaneBytes
+	// A folder that this process has held ever since it joined is not an old one.
+	s.Protocol.StrictStart = s.Protocol.StrictStart && !s.Totals.joined
 	n := newNode(s, env)
 	err := n.recover()
 	if err == nil {

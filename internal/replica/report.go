@@ -100,7 +100,7 @@ func (n *Node) reportChanges() {
 		n.Log.Info("too few other replicas are voting; voting from disk")
 	}
 	if is.Member && !was.Member {
-		n.Totals.hurry = false
+		n.Totals.hurry, n.Totals.joined = false, true
 		n.Log.Info("joined", "incarnation", is.Incarnation.Count(), "keys", n.machine.Keys())
 	}
 	if is.Coordinator != was.Coordinator {
