@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/spf13/pflag"
 
@@ -22,6 +23,7 @@ type nodeFlags struct {
 	config              node.Config
 	logLevel, logFormat string
 	exitWithParent      bool
+	threads             int
 }
 
 func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
@@ -40,6 +42,9 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
+	// Go wakes an idle thread for every goroutine that becomes ready, so more
+	// threads than the work needs cost both processor time and latency.
+	flags.IntVar(&n.threads, "threads", min(runtime.GOMAXPROCS(0), 4), "threads that run at once; raise it for much TLS or gRPC")
 	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")
 	flags.BoolVar(&n.exitWithParent, local.LifelineFlag, false, "exit when standard input closes")
@@ -54,6 +59,10 @@ func (n *nodeFlags) resolve() (node.Config, error) {
 	if n.config.Limits.MaxConnections < 1 {
 		return n.config, fmt.Errorf("--max-connections must be at least 1")
 	}
+	if n.threads < 1 {
+		return n.config, fmt.Errorf("--threads must be at least 1")
+	}
+	runtime.GOMAXPROCS(n.threads)
 	var level slog.Level
 	if level.UnmarshalText([]byte(n.logLevel)) != nil {
 		return n.config, fmt.Errorf("--log-level is debug, info, warn or error, not %q", n.logLevel)

@@ -47,6 +47,7 @@ func scrapeProtocol(m Scrape, s replica.Status) {
 	m.Gauge("base_extensions", "Extensions applied here.", float64(s.Base))
 	m.Counter("elections_total", "Elections that this replica stood in.", s.Elections)
 	m.Counter("syncs_total", "Syncs of the log.", s.Syncs)
+	m.Seconds("sync_seconds_total", "Time that those syncs took.", s.SyncMicros)
 
 	size := s.ID + 1
 	for _, peer := range s.Peers {

@@ -21,6 +21,11 @@ func (m Scrape) Counter(name, help string, value uint64, labels ...string) {
 	m <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
 }
 
+// Seconds adds a total of time.
+func (m Scrape) Seconds(name, help string, micros uint64) {
+	m <- prometheus.MustNewConstMetric(describe(name, help, nil), prometheus.CounterValue, float64(micros)/1e6)
+}
+
 // Gauge adds a level.
 func (m Scrape) Gauge(name, help string, value float64, labels ...string) {
 	m <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value)

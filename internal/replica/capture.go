@@ -13,7 +13,7 @@ const (
 	// captureBytesPerSecond is the pace of a capture when nothing hurries it.
 	captureBytesPerSecond = 32 * mib
 	// minCheckpointBytes keeps a small store from checkpointing all the time.
-	minCheckpointBytes = 64 * mib
+	minCheckpointBytes = 512 * mib
 	// maxCapturePieces are on their way to the disk at once.
 	maxCapturePieces = 4
 )
@@ -139,7 +139,7 @@ func (n *Node) paceCapture() (more bool) {
 		return false
 	}
 	// Each turn takes a bounded share, so that commands are never far behind.
-	for until := c.bytes + 128*kib; n.captureDue(c); {
+	for until := c.bytes + 64*kib; n.captureDue(c); {
 		if c.bytes >= until {
 			return true
 		}

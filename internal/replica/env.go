@@ -70,7 +70,7 @@ type Totals struct {
 	fast, classic, applied, shed, oom, unknown uint64
 	elections, syncs, checkpoints              uint64
 	latency                                    [len(LatencyBoundsMicros) + 1]uint64
-	latencySum                                 time.Duration
+	latencySum, syncTime                       time.Duration
 	// hurry is set when a paced catch-up was overtaken by truncation.
 	hurry bool
 	// joined is set once any of them has joined.

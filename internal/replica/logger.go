@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/tallyhouse/tallyhouse/internal/wal"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/wal"
+)
 
 // logger is group commit: one group is written and synced while the next one
 // gathers, so a slower disk only makes the groups larger.
@@ -30,7 +34,13 @@ func (n *Node) writeLog(evenIfNobodyWaits bool) {
 	at := n.logEnd
 	n.logEnd, n.spareGroup = wal.After(at, len(group)), nil
 	n.indexHistory()
-	n.background(LogWorker, func() error { return n.log.Write(at, group) }, func() {
+	var took time.Duration
+	n.background(LogWorker, func() error {
+		start := n.env.Now()
+		defer func() { took = n.env.Now() - start }()
+		return n.log.Write(at, group)
+	}, func() {
+		n.Totals.syncTime += took
 		n.durableEnd, n.spareGroup = n.logEnd, group
 		n.Totals.syncs++
 		n.paxos.Synced()

@@ -50,6 +50,7 @@ func (t *Totals) fill(s *Status) {
 	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
 	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
 	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.checkpoints
+	s.SyncMicros = uint64(t.syncTime.Microseconds())
 	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/pace"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
 )
@@ -166,6 +167,7 @@ func (s *Server) open() (node *Node, err error) {
 func (s *Server) serve(node *Node) error {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
+	governor := pace.Governor{Interval: 250 * time.Microsecond}
 	var mail mail
 	for {
 		s.mailbox.collect(&mail)
@@ -189,6 +191,7 @@ func (s *Server) serve(node *Node) error {
 		}
 		s.mu.Unlock()
 
+		governor.Rest(s.env.Now())
 		if wait := next - s.env.Now(); wait > 0 {
 			alarm.Reset(wait)
 			select {

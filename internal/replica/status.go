@@ -31,6 +31,8 @@ type Status struct {
 	CommandsUnknown uint64 `json:"commands_unknown"`
 	Elections       uint64 `json:"elections"`
 	Syncs           uint64 `json:"syncs"`
+	// SyncMicros is the time that those syncs took.
+	SyncMicros uint64 `json:"sync_micros"`
 	// Latency counts own proposals by the time from arrival to answer. Bucket
 	// i holds those of at most LatencyBoundsMicros[i], and the last the rest.
 	Latency          [len(LatencyBoundsMicros) + 1]uint64 `json:"latency"`
