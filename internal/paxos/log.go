@@ -196,7 +196,7 @@ func (n *Node) replay(m message) error {
 		if m.index <= n.base {
 			break
 		}
-		if m.index > n.base+1 || !n.holds(m.extension, n.cfg.ID) {
+		if !n.continuesBase(m.extension) || !n.holds(m.extension, n.cfg.ID) {
 			return fmt.Errorf("the log lacks what precedes extension %d", m.index)
 		}
 		n.settle(m)
@@ -208,6 +208,16 @@ func (n *Node) replay(m message) error {
 		n.log.progress = *m
 	}
 	return nil
+}
+
+// continuesBase reports whether an extension read from the log could come next.
+func (n *Node) continuesBase(e *extension) bool {
+	for _, p := range e.parts {
+		if l := n.lane(p.lane); l == nil || len(p.first) > 0 && p.first[0].position <= l.settled {
+			return false
+		}
+	}
+	return e.index == n.base+1 && e.previous == n.baseOrigin
 }
 
 // AppendHistory appends to a frame's body the records of a log group that help

@@ -1,0 +1,119 @@
+package paxos
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+func encode(messages ...message) []byte {
+	var w wire.Writer
+	for _, m := range messages {
+		appendMessage(&w, m)
+	}
+	return w
+}
+
+func someParts() []part {
+	return []part{
+		{LaneID{0, 5 << 32}, 11, []pick{}},
+		{LaneID{2, 6<<32 | 9}, 12, []pick{{13, Bits{5}}, {300, Bits{0, 0, 0, 1 << 63}}}},
+	}
+}
+
+// everyMessage has one of each kind. No field is zero and neighbours differ, so
+// one that is dropped or swapped shows.
+func everyMessage() []message {
+	lane := LaneID{2, 3<<32 | 77}
+	b1, b2 := ballot{4, lane}, ballot{5, LaneID{1, 8 << 32}}
+	run := []*extension{{21, b2, b1, someParts()}, {22, b2, b2, []part{}}}
+	lives, far := incarnations{1, 2, 3, 4, 5, 6, 7}, progress{9 << 32, 1000}
+	v := vote{lane, 14, 15, firstBits(70)}
+	return []message{
+		batchOf(Commands, command(quota.KindAdd, "a"), command(quota.KindGet, "b")),
+		&fetchBatches{lane, 16, 17},
+		&votes{member: true, start: 1, base: 2, first: 3, durable: 4, votes: []vote{v, {lane, 15, 16, Bits{}}}},
+		&resendVotes{18},
+		&extend{b2, 19, run},
+		&fetchOffer{20},
+		&acceptance{b1, 23},
+		&chosen{b1, run[0]},
+		&prepare{b2},
+		&promise{ballot: b2, base: 20, accepted: b1, tail: run, joined: lives},
+		&reserve{lane.Incarnation},
+		&reservations{lives, far},
+		&status{
+			voting: true, room: true, hears: 0b101, base: 24, promised: b1,
+			leads: acceptance{b2, 25}, yours: far, taken: []lanePosition{{lane, 26}},
+		},
+		&status{voting: true, eligible: true, taken: []lanePosition{}},
+		&status{follows: true, taken: []lanePosition{}},
+		&v,
+		&streamDiscarded{},
+		&acceptorState{true, b1, lives, [MaxReplicas]progress{1: far, 6: {1, 2}}},
+		&far,
+		&restatement{27, true},
+	}
+}
+
+func TestEveryKindOfMessageRoundTrips(t *testing.T) {
+	tested := map[kind]bool{}
+	for _, m := range everyMessage() {
+		tested[m.kind()] = true
+		got, err := new(Decoder).readMessages(wire.NewReader(encode(m)))
+		if err != nil || !reflect.DeepEqual(got, []message{m}) {
+			t.Errorf("%T %+v came back as %+v, %v", m, m, got, err)
+		}
+	}
+	for k := range kind(1 << kindBits) {
+		if known := new(Decoder).readMessage(k, wire.NewReader(nil)) != nil; known != tested[k] {
+			t.Errorf("kind %d: known to the decoder: %v, tested: %v", k, known, tested[k])
+		}
+	}
+}
+
+func TestAMessageOfTheWrongLengthIsRefused(t *testing.T) {
+	for _, m := range everyMessage() {
+		whole := encode(m)[4:]
+		wrong := [][]byte{append(whole, 0)}
+		for length := range whole {
+			wrong = append(wrong, whole[:length])
+		}
+		for _, content := range wrong {
+			r := wire.NewReader(content)
+			if new(Decoder).readMessage(m.kind(), r); r.End() == nil {
+				t.Errorf("a %T of %d bytes was accepted with %d", m, len(whole), len(content))
+			}
+		}
+	}
+}
+
+func TestANodeGivesBackTheCoverThatItStartedFrom(t *testing.T) {
+	want := Cover{Base: 40, Identity: Identity{41, 42}, origin: ballot{43, LaneID{1, 44}}, joined: incarnations{5 << 32}, parts: someParts()}
+	parsed, err := ParseCover(newTestNode(0, want).Cover().Encode())
+	if err != nil || !reflect.DeepEqual(parsed, want) {
+		t.Errorf("got %+v, %v; want %+v", parsed, err, want)
+	}
+}
+
+func TestReplayRefusesAnExtensionThatDoesNotFit(t *testing.T) {
+	join := new(Draft).finish(Batch{Lane: LaneID{1, 1 << 32}, Position: 1, Kind: Join}, &Decoder{})
+	b := ballot{1, join.Lane}
+	first := &chosen{b, &extension{index: 1, origin: b, parts: []part{{lane: join.Lane, through: 1}}}}
+	for name, e := range map[string]*extension{
+		"after a gap":              {index: 3, origin: b, previous: b},
+		"of another history":       {index: 2, origin: b, previous: ballot{round: 9}},
+		"naming a missing batch":   {index: 2, origin: b, previous: b, parts: []part{{lane: join.Lane, through: 2}}},
+		"picking from settled one": {index: 2, origin: b, previous: b, parts: []part{{join.Lane, 1, []pick{{1, Bits{1}}}}}},
+	} {
+		n := newTestNode(0, Cover{})
+		if err := n.Replay(0, append(Founding(), encode(join, first)...), func(bool) {}); err != nil {
+			t.Fatal(err)
+		}
+		if n.Replay(1, encode(&chosen{b, e}), func(bool) {}) == nil {
+			t.Errorf("an extension %s was replayed", name)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package paxos
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Whole clusters are tested in package sim. The tests here are of the parts.
+
+func command(kind quota.Kind, key string) quota.Command {
+	op := quota.Op{Kind: kind, Key: []byte(key)}
+	if kind != quota.KindGet {
+		op.N = 1
+	}
+	return op.Append(nil)
+}
+
+func batchOf(kind BatchKind, commands ...quota.Command) *Batch {
+	var d Draft
+	for _, c := range commands {
+		d.Add(c)
+	}
+	return d.finish(Batch{Lane: LaneID{1, 1 << 32}, Position: 2, Kind: kind, Stamp: 7}, &Decoder{})
+}
+
+type idleHost struct{}
+
+func (idleHost) Apply(*Batch, Bits, bool) {}
+func (idleHost) Barrier(Barrier)          {}
+func (idleHost) Room() bool               { return true }
+
+func newTestNode(id int, cover Cover) *Node {
+	return New(Config{
+		ID: id, Replicas: 3, LaneBytes: 1 << 20, Heartbeat: 10 * time.Millisecond, ElectionTimeout: 30 * time.Millisecond,
+		Rand: rand.New(rand.NewPCG(1, uint64(id))),
+	}, cover, idleHost{})
+}
+
+// recording is what three replicas produce as they found a cluster and run a
+// few commands: real input for the fuzzers to start from.
+type recording struct {
+	frames, covers [][]byte
+	// log is the first replica's groups, end to end.
+	log []byte
+}
+
+func record(t testing.TB) (r recording) {
+	var nodes [3]*Node
+	for id := range nodes {
+		nodes[id] = newTestNode(id, Cover{})
+		if err := nodes[id].Replay(0, Founding(), func(bool) {}); err != nil {
+			t.Fatal(err)
+		}
+		nodes[id].Start(0, 0)
+	}
+	r.log = Founding()
+	for now := time.Duration(0); nodes[0].Base() < 8; now += 5 * time.Millisecond {
+		if now > time.Minute {
+			t.Fatal("the cluster makes no progress")
+		}
+		for _, n := range nodes {
+			r.turn(t, now, n, nodes[:])
+		}
+	}
+	r.covers = append(r.covers, Cover{}.Encode(), nodes[0].Cover().Encode())
+	return r
+}
+
+func (r *recording) turn(t testing.TB, now time.Duration, n *Node, all []*Node) {
+	if n.Tick(now); n.CanPropose() {
+		var d Draft
+		d.Add(command(quota.KindDebit, "hot"))
+		d.Add(command(quota.KindAdd, "usage"))
+		n.Propose(&d, quota.Time(now))
+	}
+	n.Flush()
+	if group := n.Seal(nil, func(at uint64, size int) uint64 { return at + uint64(size) }); group != nil {
+		if n.Synced(); n.cfg.ID == 0 {
+			r.log = append(r.log, group...)
+		}
+	}
+	n.Learn()
+	for to, peer := range all {
+		if data, ok := n.Outbox(nil, to); ok {
+			frame, err := new(Decoder).Frame(data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			peer.Step(now, n.cfg.ID, frame)
+			r.frames = append(r.frames, data)
+		}
+	}
+}
+
+// requireFrugal fails if parse allocates out of proportion to its input.
+func requireFrugal(t *testing.T, input []byte, parse func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	parse()
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(input))+1<<20 {
+		t.Fatalf("%d bytes of input took %d bytes of memory", len(input), used)
+	}
+}
