@@ -1,0 +1,102 @@
+package paxos
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// leastOverlap tries every pair of sets of the given sizes.
+func leastOverlap(replicas, a, b int) int {
+	least := replicas
+	for x := range uint(1) << replicas {
+		for y := range uint(1) << replicas {
+			if bits.OnesCount(x) == a && bits.OnesCount(y) == b {
+				least = min(least, bits.OnesCount(x&y))
+			}
+		}
+	}
+	return least
+}
+
+func TestQuorumsOverlapAsTheArgumentNeeds(t *testing.T) {
+	for replicas := 1; replicas <= MaxReplicas; replicas += 2 {
+		q := quorumsOf(replicas)
+		for claim, holds := range map[string]bool{
+			"two majorities meet":                               leastOverlap(replicas, q.majority, q.majority) > 0,
+			"a command in first has a voter in any fast quorum": leastOverlap(replicas, q.first, q.fast) > 0,
+			"rest's voters show a chosen command to be first":   leastOverlap(replicas, q.rest, q.fast) >= q.first,
+			"a majority alone can place a command":              q.rest <= q.majority,
+			"what is chosen fast is on a majority's disks":      q.fast >= q.majority,
+		} {
+			if !holds {
+				t.Errorf("%d replicas, %+v: it is false that %s", replicas, q, claim)
+			}
+		}
+	}
+	if got, want := quorumsOf(5), (quorums{majority: 3, fast: 4, first: 2, rest: 3}); got != want {
+		t.Errorf("five replicas have %+v, want %+v", got, want)
+	}
+}
+
+func TestCounterAgreesWithCountingOneByOne(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 0))
+	for range 100 {
+		var c counter
+		var naive [MaxBatchCommands]int
+		for range rng.IntN(MaxReplicas + 1) {
+			var vote Bits
+			for i := range naive {
+				if rng.IntN(3) > 0 {
+					vote.set(i)
+					naive[i]++
+				}
+			}
+			c.add(vote)
+		}
+		for k := 1; k <= MaxReplicas; k++ {
+			var want []int
+			for i, count := range naive {
+				if count >= k {
+					want = append(want, i)
+				}
+			}
+			if got := slices.Collect(c[k].All()); !slices.Equal(got, want) {
+				t.Fatalf("with at least %d votes: %v, want %v", k, got, want)
+			}
+		}
+	}
+}
+
+func TestFirstBits(t *testing.T) {
+	var want Bits
+	for n := range MaxBatchCommands {
+		if want.set(n); firstBits(n+1) != want {
+			t.Fatalf("the first %d are %x", n+1, firstBits(n+1))
+		}
+	}
+}
+
+func TestReachedByAgreesWithTryingEveryValue(t *testing.T) {
+	rng := rand.New(rand.NewPCG(4, 0))
+	for range 1000 {
+		count, values := 1+rng.IntN(4), make([]uint64, rng.IntN(MaxReplicas+1))
+		var reaching [6]int
+		for i := range values {
+			values[i] = rng.Uint64N(6)
+			for v := range values[i] + 1 {
+				reaching[v]++
+			}
+		}
+		var want uint64
+		for v, n := range reaching {
+			if n >= count {
+				want = uint64(v)
+			}
+		}
+		if got := reachedBy(count, values); got != want {
+			t.Fatalf("%d of %v reach %d, not %d", count, values, want, got)
+		}
+	}
+}

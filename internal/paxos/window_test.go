@@ -1,0 +1,106 @@
+package paxos
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// naiveWindow compares every command with every other.
+type naiveWindow []*Batch
+
+func (w naiveWindow) clean(b *Batch) (clean Bits) {
+	var before []quota.Command
+	for _, earlier := range w {
+		if earlier.barrier() {
+			return Bits{}
+		}
+		for i := range earlier.Len() {
+			before = append(before, earlier.Command(i))
+		}
+	}
+	for i := range b.Len() {
+		if !slices.ContainsFunc(before, func(c quota.Command) bool { return quota.Conflicts(c, b.Command(i)) }) {
+			clean.set(i)
+		}
+		before = append(before, b.Command(i))
+	}
+	return clean
+}
+
+func randomBatch(rng *rand.Rand, keys int) *Batch {
+	if rng.IntN(50) == 0 {
+		return batchOf(Routine)
+	}
+	commands := make([]quota.Command, 1+rng.IntN(8))
+	for i := range commands {
+		key := rng.IntN(keys)
+		kinds := []quota.Kind{quota.KindGet, quota.KindGet, quota.KindAdd, quota.KindAdd, quota.KindDebit}
+		commands[i] = command(kinds[rng.IntN(len(kinds))], strconv.Itoa(key))
+		if rng.IntN(8) == 0 {
+			commands[i] = slices.Concat(quota.AppendGroup(nil, quota.KindAll, 2),
+				command(quota.KindDebit, strconv.Itoa(key)), command(quota.KindDebit, strconv.Itoa(key+1)))
+		}
+	}
+	return batchOf(Commands, commands...)
+}
+
+func TestWindowAgreesWithComparingEveryPair(t *testing.T) {
+	for _, keys := range []int{3, 40, 400} {
+		rng := rand.New(rand.NewPCG(1, uint64(keys)))
+		var w window
+		var naive naiveWindow
+		for step := range 2000 {
+			b := randomBatch(rng, keys)
+			if got, want := w.admit(b), naive.clean(b); got != want {
+				t.Fatalf("%d keys, step %d: clean %x, want %x", keys, step, got, want)
+			}
+			// Lanes settle independently, so batches leave in any order.
+			for naive = append(naive, b); len(naive) > rng.IntN(30); {
+				i := rng.IntN(len(naive))
+				w.release(naive[i])
+				naive = slices.Delete(naive, i, i+1)
+			}
+		}
+	}
+}
+
+// Every key here wants one of the table's last cells, so that runs wrap round.
+func TestWindowFindsKeysAfterTheirNeighboursLeave(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 0))
+	var w window
+	held := map[uint32]*Batch{}
+	for range 20_000 {
+		key := uint32(rng.IntN(6))<<20 | 0xfffff - uint32(rng.IntN(3))
+		b := &Batch{marks: []mark{mark(key)<<3 | markWrite | markLast}}
+		if clean := !w.admit(b).empty(); clean != (held[key] == nil) {
+			t.Fatalf("key %x: clean is %v", key, clean)
+		}
+		if held[key] == nil {
+			held[key] = b
+		} else {
+			w.release(b)
+			w.release(held[key])
+			delete(held, key)
+		}
+	}
+}
+
+func TestWindowGivesBackWhatABurstTook(t *testing.T) {
+	var w window
+	burst, one := &Batch{}, batchOf(Commands, command(quota.KindAdd, "k"))
+	for key := range mark(100_000) {
+		burst.marks = append(burst.marks, key<<3|markWrite)
+	}
+	w.admit(burst)
+	w.release(burst)
+	for range 4 {
+		w.admit(one)
+	}
+	if w.used != 1 || len(w.cells) > 1<<15 {
+		t.Errorf("%d keys in %d cells", w.used, len(w.cells))
+	}
+}

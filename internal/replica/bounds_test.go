@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+)
+
+func TestThePartsFitInsideTheBounds(t *testing.T) {
+	for disk := int64(minDiskBytes); disk < 1<<42; disk += disk/2 + 1 {
+		for memory := int64(minMemoryBytes); memory < 1<<42; memory += memory/2 + 1 {
+			for replicas := 1; replicas <= 7; replicas += 2 {
+				b, err := planBounds(disk, memory, replicas)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for claim, holds := range claimsAbout(b, int64(replicas)) {
+					if !holds {
+						t.Fatalf("%d replicas, %+v: it is false that %s", replicas, b, claim)
+					}
+				}
+			}
+		}
+	}
+}
+
+func claimsAbout(b Bounds, replicas int64) map[string]bool {
+	snapshot := b.Machine.MaxSnapshotBytes + checkpoint.Overhead(b.Machine.Chunks)
+	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
+	memory := programBytes + b.Machine.MaxMemoryBytes + b.KeptBytes + b.FrontBytes +
+		int64(b.QueueBytes) + replicas*int64(b.PeerQueueBytes) + 2*unsettled
+	return map[string]bool{
+		"two snapshots and the log fit on the disk":              2*snapshot+b.LogBytes < b.DiskBytes,
+		"the parts fit in memory":                                memory <= b.MemoryBytes,
+		"the reserve holds all lanes, logged and then restated":  2*unsettled <= b.LogBytes-b.historyBytes(),
+		"the log is many files of whole pages":                   b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,
+		"what all lanes have in flight fits in the keys' margin": replicas*int64(b.growthBytes(int(replicas))) <= min(b.Machine.MaxMemoryBytes, b.Machine.MaxSnapshotBytes)/16,
+		"a piece of a transfer fits in a peer's queue":           b.PieceBytes <= b.PeerQueueBytes,
+	}
+}
+
+func TestFourGiBHoldTwentyMillionKeys(t *testing.T) {
+	b, err := planBounds(4<<30, 4<<30, 5)
+	if keys := b.Machine.Capacity(32); err != nil || keys < 20_000_000 {
+		t.Errorf("room for %d keys, %v", keys, err)
+	}
+}
+
+func TestABoundThatCannotWorkIsRefusedByName(t *testing.T) {
+	for flag, bounds := range map[string][2]int64{
+		"--max-disk":   {minDiskBytes - 1, minMemoryBytes},
+		"--max-memory": {minDiskBytes, minMemoryBytes - 1},
+	} {
+		if _, err := planBounds(bounds[0], bounds[1], 5); err == nil || !strings.Contains(err.Error(), flag) {
+			t.Errorf("too small a %s gives %v", flag, err)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+)
+
+// sampleFrames has a valid frame of each kind.
+func sampleFrames() [][]byte {
+	n := paxos.New(paxos.Config{Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{}, &host{replaying: true})
+	n.Start(0, 0)
+	n.Flush()
+	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, 7), 1)
+
+	beacon := appendHeader(nil, kindBeacon, 7)
+	beacon.Fixed(1 << 60)
+	beacon = append(beacon, 1, 0, 0, 1, 42)
+	beacon.Fixed(0xd16e57)
+
+	piece := appendHeader(nil, kindHistoryPiece, 7)
+	piece.Uint(9)
+	piece.Bytes(paxos.Founding())
+
+	return [][]byte{
+		protocol, beacon, append(piece, 100, 5, 1, 0),
+		append(appendHeader(nil, kindHistoryRequest, 7), 9, 10, 11, 12),
+		append(appendHeader(nil, kindChunkRequest, 7), 42, 3),
+		append(appendHeader(nil, kindChunkReply, 7), 42, 0, 2, 'h', 'i'),
+	}
+}
+
+func FuzzParseFrame(f *testing.F) {
+	for _, data := range sampleFrames() {
+		if _, err := ParseFrame(data, &paxos.Decoder{}); err != nil {
+			f.Fatalf("the sample of kind %d: %v", data[0], err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		frame, err := ParseFrame(data, &paxos.Decoder{})
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
+			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
+		}
+		if err != nil {
+			return
+		}
+		if m, ok := frame.body.(*chunkRequest); ok && (m.index < manifestIndex || m.index >= chunks) {
+			t.Fatalf("a request for chunk %d was accepted", m.index)
+		}
+		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), &paxos.Decoder{}); err == nil {
+			t.Fatal("a frame was accepted with a byte too many")
+		}
+	})
+}
