@@ -1,0 +1,163 @@
+package main
+
+import "slices"
+
+var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, answeringRules)
+
+// How many seeds a bug gets. Each is several times what it needed when it was
+// last measured, since any change to the code deals the seeds anew.
+const (
+	common = 500
+	rare   = 5000
+)
+
+func by(tests ...string) []string { return tests }
+
+// votingRules begins with the eleven weakened rules of journal entry 02.
+var votingRules = []mutant{
+	{"a fast quorum of three", common, by(), []edit{
+		{"paxos/quorum.go", "replicas - spare,", "majority,"}}},
+	{"first on one clean vote", common, by(), []edit{
+		{"paxos/quorum.go", "first:    spare + 1,", "first: 1,"}}},
+	{"first on three clean votes", common, by(), []edit{
+		{"paxos/quorum.go", "first:    spare + 1,", "first: 2*spare + 1,"}}},
+	{"rest on two votes", common, by(), []edit{
+		{"paxos/quorum.go", "2*spare + 1,", "spare + 1,"}}},
+	{"a window of clean commands only", common, by(), []edit{
+		{"paxos/batch.go", "marks   []mark\n", "marks []mark\nskipped map[*window]map[int]bool\n"},
+		{"paxos/window.go", "command, collided := 0, false\n\tfor _, m :=",
+			"if b.skipped == nil { b.skipped = map[*window]map[int]bool{} }\nb.skipped[w] = map[int]bool{}\ncommand, collided := 0, false\nfor i, m :="},
+		{"paxos/window.go", "collided = true\n\t\t}\n\t\tc.uses[m&markModeMask]++",
+			"collided, b.skipped[w][i] = true, true\n}\nif !b.skipped[w][i] { c.uses[m&markModeMask]++ }"},
+		{"paxos/window.go", "for _, m := range b.marks {\n\t\ti :=", "for j, m := range b.marks {\nif b.skipped[w][j] { continue }\ni :="}}},
+	{"a learner that ignores the base", common, by(), []edit{
+		{"paxos/learn.go", "case v.base > n.base:", "case false:"}}},
+	{"a checkpoint that commutes", common, by(), []edit{
+		{"paxos/window.go", "w.barriers++", "if b.Kind != Checkpoint { w.barriers++ }"},
+		{"paxos/window.go", "w.barriers--", "if b.Kind != Checkpoint { w.barriers-- }"}}},
+	{"clean votes before the Join", rare, by(), []edit{
+		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "n.cfg.ClassicOnly"}}},
+	{"a wiped replica's stream counted", rare, by(), []edit{
+		{"paxos/node.go", "if !n.voting {\n\t\treturn\n\t}\n\tn.sendPromises()",
+			"if !n.voting {\nif n.incarnation != 0 { n.voteOnBacklog(); n.offerVotes(heartbeat) }\nreturn\n}\nn.sendPromises()"}}},
+	{"an old incarnation's stream counted", rare, by(), []edit{
+		{"paxos/coordinator.go", "if !superseded && ", "if (superseded || true) && "}}},
+	{"votes of different eras counted together", rare, by(), []edit{
+		{"paxos/learn.go", "case v.base < n.eraStart:", "case false:"}}},
+
+	{"votes counted before they are synced", rare, by(), []edit{
+		{"paxos/tally.go", " && v.unsynced[synced].number < v.durable", ""}}},
+	{"a stream read across a gap", common, by(), []edit{
+		{"paxos/tally.go", "m.first > v.next && m.first == m.start {\n\t\tv.next, v.skippedAt, v.unread = m.start,",
+			"m.first > v.next {\nv.next, v.skippedAt, v.unread = m.first,"}}},
+	{"a stream counted before the base that it skips", rare, by(), []edit{
+		{"paxos/coordinator.go", " && v.skippedAt <= n.lead.length", ""}}},
+	{"a new stream mixed with the old one's votes", rare, by(), []edit{
+		{"paxos/tally.go", "n.forgetVotesOf(from)\n", "\n"}}},
+	{"a vote read without its batch", rare, by(), []edit{
+		{"paxos/tally.go", "\t\treturn false\n", "l.voted[voter] = max(l.voted[voter], v.position)\nreturn false\n"},
+		{"paxos/coordinator.go", "position <= heard;", "position <= min(heard, l.taken());"}}},
+	{"a restart that forgets its stream", rare, by(), []edit{
+		{"paxos/log.go", "n.durable = n.written()", "n.discardStream()\nn.durable = n.written()"}}},
+	{"a closed lane placed", common, by(), []edit{
+		{"paxos/coordinator.go", "return l.id.Incarnation >= n.lead.joined[l.id.Replica]", "return true"}}},
+}
+
+var classicRules = []mutant{
+	{"an extension chosen by a minority", common, by(), []edit{
+		{"paxos/accept.go", "reachedBy(n.quorum.majority,", "reachedBy(max(1, n.quorum.majority-1),"}}},
+	{"acceptances of different ballots counted together", rare, by(), []edit{
+		{"paxos/accept.go", "a.ballot == n.offer.ballot {", "true {"}}},
+	{"an acceptance sent before its sync", rare, by(), []edit{
+		{"paxos/node.go", "a := n.durable.accepted;", "a := n.acceptedThrough;"}}},
+	{"a promise sent before its sync", rare, by(), []edit{
+		{"paxos/election.go", " || n.durable.promised != n.promised", ""}}},
+	{"accepting below the promise", rare, by(), []edit{
+		{"paxos/accept.go", "!n.voting || o.ballot.less(n.promised)", "!n.voting"}}},
+	{"accepting before the history is whole", rare, by(), []edit{
+		{"paxos/accept.go", " || length < o.whole", ""}}},
+	{"accepting without the batches", rare, by(), []edit{
+		{"paxos/accept.go", " || !n.holds(e, o.ballot.owner.Replica)", ""}}},
+	{"phase 1 on a minority's promises", rare, by(), []edit{
+		{"paxos/election.go", "counted >= n.quorum.majority", "counted >= max(1, n.quorum.majority-1)"}}},
+	{"phase 1 adopts nothing", common, by(), []edit{
+		{"paxos/election.go", "n.takeLead(c.ballot, adopted)", "n.takeLead(c.ballot, nil)"}}},
+	{"phase 1 adopts the longest tail of any ballot", rare, by(), []edit{
+		{"paxos/election.go", "&& best.less(a)", "&& best.length < a.length"}}},
+	{"phase 1 recovers extension by extension", rare, by(), []edit{
+		{"paxos/election.go", "best, adopted = a, tail\n\t\t}",
+			"best, adopted, tail = a, tail, adopted\n}\n" +
+				"for _, e := range tail[min(len(tail), len(adopted)):] {\nnext := *e\nnext.previous = adopted[len(adopted)-1].origin\n" +
+				"adopted = append(adopted[:len(adopted):len(adopted)], &next)\n}"}}},
+	{"forgotten read as never accepted", common, by(), []edit{
+		{"paxos/election.go", "if p.base > n.base {", "if false {"}}},
+	{"a promise counted without its batches", rare, by(), []edit{
+		{"paxos/election.go", "if !n.holdsAll(tail, id) {", "if false {"}}},
+}
+
+var joiningRules = []mutant{
+	{"a superseded promise counted", rare, by(), []edit{
+		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
+	{"a superseded grant counted", rare, by(), []edit{
+		{"paxos/join.go", " && granter.Count() >= n.reserved[id].Count()", " && id >= 0"}}},
+	{"a marked disk votes", rare, by(), []edit{
+		{"paxos/join.go", "if n.voting || !n.trusted || ", "if n.voting || "}}},
+	{"a snapshot clears the mark", rare, by(), []edit{
+		{"paxos/log.go", "n.durable = n.written()", "n.trusted = n.trusted || n.base > 0\nn.durable = n.written()"}}},
+	{"a stale disk goes unnoticed", rare, by(), []edit{
+		{"paxos/join.go", "!n.joining.found.less(remembered)", "true"}}},
+	{"unsynced progress announced", common, by(), []edit{
+		{"paxos/frame.go", "n.durable.progress.write", "n.log.progress.write"}}},
+	{"no voting from disk", common, by(), []edit{
+		{"paxos/join.go", "return grants >= needed && ", "return n.base == 0 && grants >= needed && "}}},
+	{"voters counted that cannot reach each other", rare, by(), []edit{
+		{"paxos/join.go", " || n.now-j.workingAt > 10*wait", ""}}},
+	{"an incarnation used without reserving it", rare, by(), []edit{
+		{"paxos/join.go", "if grants >= n.quorum.majority {", "if n.reserved[n.cfg.ID] == j.wanted {"}}},
+	{"a Join that brings no promise", rare, by(), []edit{
+		{"paxos/learn.go", "n.raisePromise(c.ballot)", ""}}},
+	{"a window cleared without its stream", rare, by(), []edit{
+		{"paxos/join.go", "n.discardStream()", "for _, v := range n.stream.votes { v.slot.inWindow = false }\nn.window = window{}"}}},
+	{"a superseded process carries on", common, by(), []edit{
+		{"paxos/join.go", "n.err = ErrSuperseded", ""}}},
+}
+
+var checkpointRules = []mutant{
+	{"a cover without its single commands", rare, by(), []edit{
+		{"paxos/cover.go", "if !s.settled.empty() {", "if false {"}}},
+	{"a restatement without the accepted tail", rare, by(), []edit{
+		{"paxos/log.go", "ballot: n.accepted, extensions: n.tail}", "ballot: n.accepted}"}}},
+	{"a restatement without the votes", rare, by(), []edit{
+		{"paxos/log.go", "; !v.slot.gone {", "; false {"}}},
+	{"a checkpoint committed before its restatement", rare, by(), []edit{
+		{"replica/capture.go", "c.committing || n.durableEnd <= c.logStart", "c.committing"}}},
+	{"an install committed before its restatement", rare, by(), []edit{
+		{"replica/transfer.go", "t.committing || n.durableEnd <= t.logStart", "t.committing"}}},
+	{"the log released before the snapshot is durable", rare, by(), []edit{
+		{"replica/capture.go", "n.beginCapture(n.restatedAt)", "n.beginCapture(n.restatedAt)\nn.log.Release(min(n.restatedAt, n.durableEnd))"}}},
+	{"a donor refuses what follows its snapshot", rare, by(), []edit{
+		{"replica/history.go", "if m.base >= n.newest.id {", "if false {"}}},
+	{"disk work goes on after a failure", rare, by(), []edit{
+		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
+}
+
+var answeringRules = []mutant{
+	{"acknowledging before the sync", common, by(), []edit{
+		{"replica/logger.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
+	{"a log that is never synced", common, by(), []edit{
+		{"wal/write.go", "files.sync(at, end)", "error(nil)"}}},
+	{"a read from local state", common, by(), []edit{
+		{"replica/intake.go", "case !n.machine.Admit(command):",
+			"case quota.Command(command).Mode() == quota.ModeRead:\n" +
+				"n.machine.Apply([]quota.Command{command}, n.Stamp(), func(_ int, r quota.Reply) {\n" +
+				"if r.IsAgain() { r = replyOverloaded }\nn.reply(p, tag, r)\n})\n" +
+				"case !n.machine.Admit(command):"}}},
+	{"a skipped retry record", common, by(), []edit{
+		{"quota/sessions.go", "m.sessions.record(s, p, outcome{number, fingerprint, m.out})", ""}}},
+	{"a late copy reopens an ended session", rare, by(), []edit{
+		{"quota/sessions.go", "s == nil && all.ended(birth, m.clock), ", ""}}},
+	{"a barrier moves the agreed clock back", rare, by(), []edit{
+		{"quota/machine.go", "max(m.clock, min(stamp, latestStamp))", "min(stamp, latestStamp)"}}},
+	{"stamps from one clock", common, by(), []edit{
+		{"replica/clock.go", "return clocks[(len(clocks)-1)/2]", "return n.env.Wall()"}}},
+}
