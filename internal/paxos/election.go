@@ -45,7 +45,8 @@ func (n *Node) watchCoordinator() {
 	}
 	switch {
 	case n.following != nobody:
-		n.leaderlessAt, n.failedCampaigns = n.now, 0
+		// The wait that a contested election built up must not delay the next.
+		n.leaderlessAt, n.failedCampaigns, n.campaignAfter = n.now, 0, 0
 	case !n.eligible() || !n.majorityLeaderless():
 		// This is the pre-vote. A replica that alone has lost the coordinator
 		// raises no ballot, and so disturbs nobody when it comes back.
