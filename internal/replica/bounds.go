@@ -43,6 +43,8 @@ type Bounds struct {
 	FrontBytes int64
 	// PieceBytes is the unit in which history and snapshots move.
 	PieceBytes int
+	// TransferBytesPerSecond is the pace of a transfer, summed over its donors.
+	TransferBytesPerSecond int
 }
 
 // planBounds gives 36% of the disk to each of two snapshots and the rest to the
@@ -76,6 +78,8 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 		PeerQueueBytes: int(peerQueue),
 		FrontBytes:     free / 100 * 8,
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
+
+		TransferBytesPerSecond: 64 * mib,
 	}, nil
 }
 

@@ -12,12 +12,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
-const (
-	// transferBytesPerSecond is the pace of a transfer, summed over its donors.
-	transferBytesPerSecond = 64 * mib
-	// manifestIndex stands for the manifest in a chunkRequest.
-	manifestIndex = -1
-)
+// manifestIndex stands for the manifest in a chunkRequest.
+const manifestIndex = -1
 
 type chunkRequest struct {
 	id    uint64
@@ -120,7 +116,7 @@ func (n *Node) transferDue(t *transfer) bool {
 		}
 	}
 	return voters < n.majority() || n.Totals.hurry ||
-		float64(t.bytes) <= (n.now-t.startedAt).Seconds()*transferBytesPerSecond
+		float64(t.bytes) <= (n.now-t.startedAt).Seconds()*float64(n.Bounds.TransferBytesPerSecond)
 }
 
 func (n *Node) nextDonor(t *transfer) bool {
