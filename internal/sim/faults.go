@@ -30,6 +30,8 @@ var faults = []func(*storm, *machine){
 	(*storm).pause, (*storm).restart, (*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).stallDisk,
 	(*storm).wipe, (*storm).replace, (*storm).corrupt, (*storm).rollBack,
 	(*storm).jumpClock, (*storm).checkpoint,
+	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
+	(*storm).overtake, (*storm).stallSnapshots,
 }
 
 func (s *storm) rage(d time.Duration) {

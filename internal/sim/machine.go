@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/disk"
@@ -19,11 +20,13 @@ type machine struct {
 	disk    *disk.Memory
 	skew    time.Duration
 	process *process
-	// diskStalledUntil holds back the log's writes.
-	diskStalledUntil time.Duration
+	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
+	// those of checkpoints and transfers.
+	diskStalledUntil, snapshotsStalledUntil time.Duration
 	// damaged is set from when its disk is harmed until it has durably rejoined.
-	damaged bool
-	zombie  bool
+	// everDamaged stays set.
+	damaged, everDamaged bool
+	zombie               bool
 }
 
 // process runs Nodes one after another, as replica.Server does, and is their Env.
@@ -34,6 +37,8 @@ type process struct {
 	decoder  paxos.Decoder
 	learner  *learner
 	dead     bool
+	// lastReached is the last rare path that it took.
+	lastReached string
 
 	// A paused process keeps what happens to it in backlog.
 	paused  bool
@@ -64,11 +69,12 @@ func (m *machine) start() {
 	}
 	w := m.w
 	w.tracef("start %d", m.id)
+	m.everDamaged = m.everDamaged || m.damaged
 	p := &process{machine: m}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas, Heartbeat: heartbeat, ElectionTimeout: w.electionTimeout,
-			ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: w.reach,
+			ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: m.reach,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
 		Bounds: w.bounds(), Folder: m.disk,
@@ -81,6 +87,17 @@ func (m *machine) start() {
 	}
 	m.process = p
 	p.open()
+}
+
+// reach requires that no crash looks like damage. The replica would recover all
+// the same, but three at once would leave the cluster without a majority.
+func (m *machine) reach(path string) {
+	if m.process != nil {
+		m.process.lastReached = path
+	}
+	if m.w.reach(path); strings.HasPrefix(path, "found its disk") && !m.everDamaged {
+		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
+	}
 }
 
 func withoutTime(_ []string, a slog.Attr) slog.Attr {
@@ -239,8 +256,11 @@ func (p *process) Go(worker replica.Worker, work, done func()) {
 
 func (p *process) beginJob(worker replica.Worker) {
 	takes := p.w.upTo(p.w.diskTime)
-	if worker == replica.LogWorker {
+	switch worker {
+	case replica.LogWorker:
 		takes += max(0, p.diskStalledUntil-p.w.now)
+	case replica.SnapshotWorker:
+		takes += max(0, p.snapshotsStalledUntil-p.w.now)
 	}
 	member := worker == replica.LogWorker && p.damaged && p.node.Ready()
 	p.w.after(takes, func() {

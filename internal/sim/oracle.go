@@ -95,6 +95,7 @@ func (l *learner) Applied(b *paxos.Batch, commands paxos.Bits, fast bool) {
 			c = &command{at, b.Command(i), l.eraStart}
 			l.commands[at] = c
 			l.firstApplied(c)
+			l.checkStamp(b.Stamp)
 		}
 		if l.w.trace != nil {
 			l.w.tracef("replica %d applies %v fast=%v", l.id, c, fast)
@@ -119,6 +120,14 @@ func (o *oracle) firstApplied(c *command) {
 		o.w.reached["applied a second copy of a numbered command"]++
 	}
 	o.appliedAt[id] = o.w.now
+}
+
+// checkStamp requires that no wild clock has had its way. The judge cannot see
+// that, since the commands' lifetimes are shorter than its tolerance.
+func (o *oracle) checkStamp(stamp quota.Time) {
+	if at := time.Duration(stamp - epoch); at < -clockTolerance || at > o.w.now+clockTolerance {
+		o.w.failf("a batch is stamped %v", at)
+	}
 }
 
 // Passed implements replica.Observer.

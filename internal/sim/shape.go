@@ -21,7 +21,8 @@ type shape struct {
 	reorder bool
 
 	logBytes, checkpointBytes int64
-	chunks                    int
+	keptBytes                 int64
+	chunks, transferPace      int
 	pace, barrierEvery        time.Duration
 	electionTimeout           time.Duration
 	sessionHorizon            time.Duration
@@ -34,7 +35,7 @@ const heartbeat = 20 * ms
 // plainShape has a fixed delay, instant disks, and no accidents.
 func plainShape(replicas int) shape {
 	return shape{
-		replicas: replicas, delay: ms, logBytes: 1 << 20, chunks: 4,
+		replicas: replicas, delay: ms, logBytes: 1 << 20, keptBytes: 1 << 20, chunks: 4, transferPace: 64 << 20,
 		barrierEvery: time.Hour, electionTimeout: 3 * heartbeat, sessionHorizon: time.Hour,
 	}
 }
@@ -50,7 +51,9 @@ func randomShape(r *rand.Rand) shape {
 		reorder:         r.IntN(4) == 0,
 		logBytes:        pick[int64](r, 32<<10, 64<<10, 256<<10),
 		checkpointBytes: pick[int64](r, 1<<10, 4<<10, 0),
+		keptBytes:       pick[int64](r, 256, 1<<20),
 		chunks:          pick(r, 1, 4, 8),
+		transferPace:    pick(r, 1<<10, 64<<20),
 		pace:            pick(r, 0, 300*us),
 		barrierEvery:    pick(r, 30*ms, 200*ms, time.Second),
 		electionTimeout: 3 * heartbeat,
@@ -69,6 +72,6 @@ func (s shape) bounds() replica.Bounds {
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
 		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32,
-		KeptBytes: 1 << 20, QueueBytes: 4 << 10,
+		KeptBytes: s.keptBytes, QueueBytes: 4 << 10, TransferBytesPerSecond: s.transferPace,
 	}
 }

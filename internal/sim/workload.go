@@ -63,7 +63,8 @@ func (w *world) randomCommand() spoken {
 	case 3:
 		return all(debit(key, n), debit(other, 1))
 	case 4:
-		inner, id := incrBy(other, n), "once"+strconv.FormatInt(n, 10)
+		// Neighbours share an id, and perhaps nothing else.
+		inner, id := incrBy(pick(w.rand, key, other), n), "once"+strconv.FormatInt(n/8, 10)
 		return spoken{append([]string{"TH.ONCE", id, "50"}, inner.args...), append(quota.AppendOnce(nil, []byte(id), 50), inner.command...)}
 	case 5:
 		return debit(key, n)

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, answeringRules)
+var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, progressRules, answeringRules)
 
 // How many seeds a bug gets. Each is several times what it needed when it was
 // last measured, since any change to the code deals the seeds anew.
@@ -32,7 +32,7 @@ var votingRules = []mutant{
 		{"paxos/window.go", "for _, m := range b.marks {\n\t\ti :=", "for j, m := range b.marks {\nif b.skipped[w][j] { continue }\ni :="}}},
 	{"a learner that ignores the base", common, by(), []edit{
 		{"paxos/learn.go", "case v.base > n.base:", "case false:"}}},
-	{"a checkpoint that commutes", common, by(), []edit{
+	{"a checkpoint that commutes", common, by("checkpoint-race"), []edit{
 		{"paxos/window.go", "w.barriers++", "if b.Kind != Checkpoint { w.barriers++ }"},
 		{"paxos/window.go", "w.barriers--", "if b.Kind != Checkpoint { w.barriers-- }"}}},
 	{"clean votes before the Join", rare, by(), []edit{
@@ -50,15 +50,17 @@ var votingRules = []mutant{
 	{"a stream read across a gap", common, by(), []edit{
 		{"paxos/tally.go", "m.first > v.next && m.first == m.start {\n\t\tv.next, v.skippedAt, v.unread = m.start,",
 			"m.first > v.next {\nv.next, v.skippedAt, v.unread = m.first,"}}},
-	{"a stream counted before the base that it skips", rare, by(), []edit{
-		{"paxos/coordinator.go", " && v.skippedAt <= n.lead.length", ""}}},
 	{"a new stream mixed with the old one's votes", rare, by(), []edit{
 		{"paxos/tally.go", "n.forgetVotesOf(from)\n", "\n"}}},
-	{"a vote read without its batch", rare, by(), []edit{
-		{"paxos/tally.go", "\t\treturn false\n", "l.voted[voter] = max(l.voted[voter], v.position)\nreturn false\n"},
-		{"paxos/coordinator.go", "position <= heard;", "position <= min(heard, l.taken());"}}},
+	{"a vote read without its batch", rare, by("draft-04-lost-batch"), []edit{
+		{"paxos/lane.go", "\tvoted [MaxReplicas]uint64\n", "voted [MaxReplicas]uint64\nunheld [MaxReplicas]vote\n"},
+		{"paxos/tally.go", "l.hear(v.position, voter)", "l.hear(v.position, voter)\nl.unheld[voter] = *v"},
+		{"paxos/coordinator.go", "\treturn first\n",
+			"var clean counter\nfor _, v := range l.unheld { if v.position == l.taken()+1 { clean.add(v.clean) } }\n" +
+				"if c := clean[n.quorum.first]; !c.empty() { first, l.unheld = append(first, pick{l.taken() + 1, c}), [MaxReplicas]vote{} }\nreturn first\n"},
+		{"paxos/coordinator.go", "s.placed = s.placed.or(f.commands)", "if s != nil { s.placed = s.placed.or(f.commands) }"}}},
 	{"a restart that forgets its stream", rare, by(), []edit{
-		{"paxos/log.go", "n.durable = n.written()", "n.discardStream()\nn.durable = n.written()"}}},
+		{"paxos/log.go", "if !n.log.restated {\n\t\tn.Restate", "n.discardStream()\nif !n.log.restated {\nn.Restate"}}},
 	{"a closed lane placed", common, by(), []edit{
 		{"paxos/coordinator.go", "return l.id.Incarnation >= n.lead.joined[l.id.Replica]", "return true"}}},
 }
@@ -84,11 +86,11 @@ var classicRules = []mutant{
 		{"paxos/election.go", "n.takeLead(c.ballot, adopted)", "n.takeLead(c.ballot, nil)"}}},
 	{"phase 1 adopts the longest tail of any ballot", rare, by(), []edit{
 		{"paxos/election.go", "&& best.less(a)", "&& best.length < a.length"}}},
-	{"phase 1 recovers extension by extension", rare, by(), []edit{
-		{"paxos/election.go", "best, adopted = a, tail\n\t\t}",
-			"best, adopted, tail = a, tail, adopted\n}\n" +
-				"for _, e := range tail[min(len(tail), len(adopted)):] {\nnext := *e\nnext.previous = adopted[len(adopted)-1].origin\n" +
-				"adopted = append(adopted[:len(adopted):len(adopted)], &next)\n}"}}},
+	{"recovering extension by extension", rare, by("draft-01-whole-histories"), []edit{
+		{"paxos/extension.go", " && e.previous == n.baseOrigin", ""},
+		{"paxos/accept.go", "e.previous != previous || ", "previous.less(ballot{}) || "},
+		{"paxos/learn.go", " && c.previous == n.baseOrigin", ""},
+		{"paxos/log.go", " && e.previous == n.baseOrigin", ""}}},
 	{"forgotten read as never accepted", common, by(), []edit{
 		{"paxos/election.go", "if p.base > n.base {", "if false {"}}},
 	{"a promise counted without its batches", rare, by(), []edit{
@@ -100,30 +102,31 @@ var joiningRules = []mutant{
 		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
 	{"a superseded grant counted", rare, by(), []edit{
 		{"paxos/join.go", " && granter.Count() >= n.reserved[id].Count()", " && id >= 0"}}},
-	{"a marked disk votes", rare, by(), []edit{
+	{"a marked disk votes", rare, by("draft-02-marked-disk"), []edit{
 		{"paxos/join.go", "if n.voting || !n.trusted || ", "if n.voting || "}}},
-	{"a snapshot clears the mark", rare, by(), []edit{
-		{"paxos/log.go", "n.durable = n.written()", "n.trusted = n.trusted || n.base > 0\nn.durable = n.written()"}}},
+	{"a snapshot clears the mark", rare, by("draft-02-marked-disk"), []edit{
+		{"paxos/log.go", "if !n.log.restated {\n\t\tn.Restate", "n.trusted = n.trusted || n.base > 0\nif !n.log.restated {\nn.Restate"}}},
 	{"a stale disk goes unnoticed", rare, by(), []edit{
 		{"paxos/join.go", "!n.joining.found.less(remembered)", "true"}}},
-	{"unsynced progress announced", common, by(), []edit{
+	{"unsynced progress announced", common, by("draft-07-unsynced-votes"), []edit{
 		{"paxos/frame.go", "n.durable.progress.write", "n.log.progress.write"}}},
-	{"no voting from disk", common, by(), []edit{
+	{"no voting from disk", common, by("draft-07-all-start-together"), []edit{
 		{"paxos/join.go", "return grants >= needed && ", "return n.base == 0 && grants >= needed && "}}},
-	{"voters counted that cannot reach each other", rare, by(), []edit{
+	{"voters counted that cannot reach each other", rare, by("voters-apart"), []edit{
 		{"paxos/join.go", " || n.now-j.workingAt > 10*wait", ""}}},
-	{"an incarnation used without reserving it", rare, by(), []edit{
+	{"an incarnation used without reserving it", rare, by("draft-03-incarnations"), []edit{
 		{"paxos/join.go", "if grants >= n.quorum.majority {", "if n.reserved[n.cfg.ID] == j.wanted {"}}},
 	{"a Join that brings no promise", rare, by(), []edit{
 		{"paxos/learn.go", "n.raisePromise(c.ballot)", ""}}},
-	{"a window cleared without its stream", rare, by(), []edit{
-		{"paxos/join.go", "n.discardStream()", "for _, v := range n.stream.votes { v.slot.inWindow = false }\nn.window = window{}"}}},
+	{"a window cleared without its stream", rare, by("draft-06-window-and-stream"), []edit{
+		{"paxos/join.go", "n.recordAct(&streamDiscarded{})\n\tn.voteOnBacklog()",
+			"n.recordAct(&streamDiscarded{})\nn.voteOnBacklog()\nfor _, v := range n.stream.votes { v.slot.inWindow = false }\nn.window = window{}"}}},
 	{"a superseded process carries on", common, by(), []edit{
 		{"paxos/join.go", "n.err = ErrSuperseded", ""}}},
 }
 
 var checkpointRules = []mutant{
-	{"a cover without its single commands", rare, by(), []edit{
+	{"a cover without its single commands", rare, by("checkpoint-race"), []edit{
 		{"paxos/cover.go", "if !s.settled.empty() {", "if false {"}}},
 	{"a restatement without the accepted tail", rare, by(), []edit{
 		{"paxos/log.go", "ballot: n.accepted, extensions: n.tail}", "ballot: n.accepted}"}}},
@@ -135,13 +138,55 @@ var checkpointRules = []mutant{
 		{"replica/transfer.go", "t.committing || n.durableEnd <= t.logStart", "t.committing"}}},
 	{"the log released before the snapshot is durable", rare, by(), []edit{
 		{"replica/capture.go", "n.beginCapture(n.restatedAt)", "n.beginCapture(n.restatedAt)\nn.log.Release(min(n.restatedAt, n.durableEnd))"}}},
-	{"a donor refuses what follows its snapshot", rare, by(), []edit{
+	{"a donor refuses what follows its snapshot", rare, by("after-the-snapshot"), []edit{
 		{"replica/history.go", "if m.base >= n.newest.id {", "if false {"}}},
 	{"disk work goes on after a failure", rare, by(), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
 }
 
+// progressRules cost no right answer, only time or room.
+var progressRules = []mutant{
+	{"every fast quorum needs the coordinator", scriptOnly, by("no-coordinator"), []edit{
+		{"paxos/learn.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
+	{"no fast path", scriptOnly, by("orders", "delays"), []edit{
+		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "true"}}},
+	{"a wait between campaigns that outlives them", scriptOnly, by("second-election"), []edit{
+		{"paxos/election.go", "n.failedCampaigns, n.campaignAfter = n.now, 0, 0", "n.failedCampaigns = n.now, 0"}}},
+	{"a vote on a closed lane blocks its stream", rare, by(), []edit{
+		{"paxos/tally.go", "if l == nil {\n\t\treturn true", "if l == nil {\nreturn false"}}},
+	{"a hung disk counted as a voter", scriptOnly, by("hung-disk"), []edit{
+		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
+	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
+		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
+	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{
+		{"paxos/stream.go", "len(s.votes) > 4*unsettled+64", "unsettled < 0"}}},
+	{"lanes without a cap", scriptOnly, by("draft-09-room-for-the-barrier"), []edit{
+		{"replica/open.go", "s.Protocol.LaneBytes = s.Bounds.LaneBytes", "s.Protocol.LaneBytes = 1 << 30"}}},
+	{"holds outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
+		{"quota/bound.go", "m.table.Usage(spaceHolds), ", "table.Usage{}, "}}},
+	{"ids outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
+		{"quota/bound.go", "m.table.Usage(spaceOnce)", "table.Usage{}"}}},
+	{"kept values outside the bound", scriptOnly, by("kept-values"), []edit{
+		{"replica/logger.go", " || n.machine.KeptBytes() >= n.Bounds.KeptBytes", ""}}},
+	{"a transfer that never hurries", scriptOnly, by("draft-10-paced-transfer"), []edit{
+		{"replica/transfer.go", " || n.Totals.hurry ||", " ||"}}},
+	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{
+		{"replica/transfer.go", "n.newestAmongPeers(n.failed)", "n.newestAmongPeers(checkpointName{})"}}},
+}
+
 var answeringRules = []mutant{
+	{"digests never compared", scriptOnly, by("diverged"), []edit{
+		{"replica/beacon.go", "\tn.compareDigests()\n", ""}}},
+	{"a read that stores its reply", rare, by("draft-08-repeated-read"), []edit{
+		{"quota/machine.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
+	{"a write that passes an unanswered read", rare, by("draft-08-resent-read"), []edit{
+		{"order/order.go", "g.OrdersWrites && t.mode == quota.ModeWrite", "g.OrdersWrites"}}},
+	{"an id that conflicts with nothing", rare, by("draft-08-one-id-two-keys"), []edit{
+		{"quota/conflict.go", "dst = append(dst, Touch{Key: id, Mode: mode, Once: true})", "_ = id"}}},
+	{"a checkpoint that forgets holds", rare, by(), []edit{
+		{"quota/capture.go", "return appendHoldEntry(dst, name, h)", ""}}},
+	{"a checkpoint that forgets ids", rare, by(), []edit{
+		{"quota/capture.go", "return appendOnceEntry(dst, name, first)", ""}}},
 	{"acknowledging before the sync", common, by(), []edit{
 		{"replica/logger.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
 	{"a log that is never synced", common, by(), []edit{
@@ -152,11 +197,11 @@ var answeringRules = []mutant{
 				"n.machine.Apply([]quota.Command{command}, n.Stamp(), func(_ int, r quota.Reply) {\n" +
 				"if r.IsAgain() { r = replyOverloaded }\nn.reply(p, tag, r)\n})\n" +
 				"case !n.machine.Admit(command):"}}},
-	{"a skipped retry record", common, by(), []edit{
+	{"a skipped retry record", common, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "m.sessions.record(s, p, outcome{number, fingerprint, m.out})", ""}}},
-	{"a late copy reopens an ended session", rare, by(), []edit{
+	{"a late copy reopens an ended session", rare, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "s == nil && all.ended(birth, m.clock), ", ""}}},
-	{"a barrier moves the agreed clock back", rare, by(), []edit{
+	{"a barrier moves the agreed clock back", rare, by("draft-05-join-and-clock"), []edit{
 		{"quota/machine.go", "max(m.clock, min(stamp, latestStamp))", "min(stamp, latestStamp)"}}},
 	{"stamps from one clock", common, by(), []edit{
 		{"replica/clock.go", "return clocks[(len(clocks)-1)/2]", "return n.env.Wall()"}}},

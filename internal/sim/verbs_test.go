@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+type verb func(s *story, words []string)
+
+var verbs = map[string]verb{
+	"cut":       onLinks(func(s *story, from, to int) { s.links[from][to].cut = true }),
+	"hold":      onLinks(func(s *story, from, to int) { s.links[from][to].held = true }),
+	"slow":      onLinks(func(s *story, from, to int) { s.links[from][to].slow = 5 * ms }),
+	"mend":      onLinks(func(s *story, from, to int) { s.mend(from, to) }),
+	"partition": (*story).partition,
+
+	"crash":      onMachines((*machine).crash),
+	"start":      onMachines((*machine).start),
+	"restart":    onMachines(func(m *machine) { m.crash(); m.start() }),
+	"wipe":       onMachines(wipe),
+	"pause":      onMachines(func(m *machine) { m.process.paused = true }),
+	"resume":     onMachines(func(m *machine) { m.process.resume() }),
+	"checkpoint": onMachines(askForCheckpoint),
+	"miscount":   onMachines(miscount),
+	"rot":        onMachines(rot),
+	"stall":      (*story).stall,
+
+	"wait":  func(s *story, words []string) { s.runFor(duration(words[0])) },
+	"until": (*story).until,
+
+	"send":     (*story).sendNamed,
+	"pipeline": (*story).pipeline,
+	"copy":     (*story).sendCopy,
+	"ask":      (*story).ask,
+	"repeat":   (*story).repeat,
+	"load":     (*story).load,
+
+	"replies":     (*story).replies,
+	"delays":      (*story).delays,
+	"orders":      (*story).orders,
+	"saved":       (*story).saved,
+	"incarnation": (*story).incarnation,
+	"evidence":    (*story).evidence,
+	"coordinator": (*story).nameCoordinator,
+}
+
+// onLinks reads "01 > 234", or "01 <> 234" for both ways.
+func onLinks(act func(s *story, from, to int)) verb {
+	return func(s *story, words []string) {
+		left, right := s.some(words[0]), s.some(words[2])
+		leads := func(from, to int) bool {
+			return slices.Contains(left, s.machines[from]) && slices.Contains(right, s.machines[to])
+		}
+		s.eachLink(func(from, to int) {
+			if leads(from, to) || words[1] == "<>" && leads(to, from) {
+				act(s, from, to)
+			}
+		})
+	}
+}
+
+func (s *story) partition(sides []string) {
+	s.eachLink(func(from, to int) {
+		if slices.ContainsFunc(sides, func(side string) bool {
+			return slices.Contains(s.some(side), s.machines[from]) && slices.Contains(s.some(side), s.machines[to])
+		}) {
+			s.mend(from, to)
+		} else {
+			s.links[from][to] = link{cut: true}
+		}
+	})
+}
+
+func onMachines(act func(*machine)) verb {
+	return func(s *story, words []string) {
+		for _, m := range s.some(words[0]) {
+			act(m)
+		}
+	}
+}
+
+func wipe(m *machine) {
+	m.crash()
+	m.disk, m.damaged = disk.NewMemory(), true
+}
+
+func askForCheckpoint(m *machine) {
+	p := m.process
+	p.do(func() { p.node.WantCheckpoint() })
+}
+
+// rot overwrites the snapshot files under a running replica.
+func rot(m *machine) {
+	m.everDamaged = true
+	for _, name := range must(m.disk.List()) {
+		if strings.HasPrefix(name, "snapshot") {
+			f := must(m.disk.Open(name))
+			must(f.WriteAt(make([]byte, must(f.Size())), 0))
+		}
+	}
+}
+
+// stall reads "log 34 50ms" or "snapshots 4 1s".
+func (s *story) stall(words []string) {
+	for _, m := range s.some(words[1]) {
+		until := map[string]*time.Duration{"log": &m.diskStalledUntil, "snapshots": &m.snapshotsStalledUntil}
+		*until[words[0]] = s.now + duration(words[2])
+	}
+}
+
+var states = map[string]func(replica.Status) bool{
+	"ready":       func(s replica.Status) bool { return s.Ready },
+	"coordinator": func(s replica.Status) bool { return s.Coordinator },
+	"named":       func(s replica.Status) bool { return s.Incarnation > 0 },
+	"member":      func(s replica.Status) bool { return s.Role == replica.RoleVoter },
+	"loading":     func(s replica.Status) bool { return s.Role == replica.RoleCatchingUp },
+}
+
+// until reads "ready 34", or "someone" and a rare path that is yet to be taken.
+func (s *story) until(words []string) {
+	path := strings.Join(words[1:], " ")
+	before := s.reached[path]
+	if !s.waitFor(func() bool {
+		if words[0] == "someone" {
+			return s.reached[path] > before
+		}
+		return !slices.ContainsFunc(s.some(words[1]), func(m *machine) bool { return !states[words[0]](m.process.node.Status()) })
+	}) {
+		s.failf("waited in vain until %s %s:%s", words[0], path, s.describe())
+	}
+}
