@@ -19,7 +19,6 @@ var everydayPaths = []string{
 	"applied a second copy of a numbered command",
 	"asked for a stream again",
 	"closed a lane that had unplaced batches",
-	"covered single commands beyond the frontier",
 	"filled a gap in a lane",
 	"found its disk damaged",
 	"installed a snapshot",
@@ -36,7 +35,10 @@ var everydayPaths = []string{
 
 // rarePaths take a longer one.
 var rarePaths = []string{
+	"covered single commands beyond the frontier",
+	"discarded a superseded promise",
 	"found its disk stale",
+	"let a Join overtake a command",
 	"outlived the checkpoint that it was fetching",
 	"resumed a transfer",
 }

@@ -42,15 +42,18 @@ type story struct {
 
 func tell(t *testing.T, d *datadriven.TestData) string {
 	s := newStory(shapeOf(d))
-	s.play(t, func() {
-		for line := range strings.Lines(d.Input) {
-			if words := strings.Fields(line); len(words) > 0 && words[0] != "#" && s.err == nil {
-				s.tracef("> %s", strings.TrimSpace(line))
-				verbs[words[0]](s, words[1:])
-			}
-		}
-	})
+	s.play(t, func() { s.do(strings.Split(d.Input, "\n")...) })
 	return s.out.String()
+}
+
+// do runs lines of a story.
+func (s *story) do(lines ...string) {
+	for _, line := range lines {
+		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" && s.err == nil {
+			s.tracef("> %s", strings.TrimSpace(line))
+			verbs[words[0]](s, words[1:])
+		}
+	}
 }
 
 func shapeOf(d *datadriven.TestData) shape {

@@ -1,0 +1,153 @@
+package paxos
+
+import "testing"
+
+// These rules matter only after several accidents in a row. Each test puts one
+// replica straight into the last of them.
+
+func TestAPromiseWaitsForItsSync(t *testing.T) {
+	s := member(t)
+	s.Step(0, 1, &Frame{incarnation: life(1), messages: []message{&prepare{ballotOf(1, 1)}}})
+	s.Flush()
+	s.require(told[*promise](s, 1) == nil, "it promised what a power cut could take back")
+	s.hear(1)
+	s.require(told[*promise](s, 1) != nil, "it never promised")
+}
+
+func TestANewBallotsHistoryIsAcceptedWhole(t *testing.T) {
+	s, old, next := member(t), ballotOf(1, 1), ballotOf(2, 2)
+	run := chain(old, 2)
+	s.hear(1, &extend{old, 1, run})
+	run = append(run, &extension{index: 3, origin: next, previous: old})
+
+	s.hear(2, &extend{next, 3, run[:1]})
+	s.require(s.announced() == acceptance{old, 2} && len(s.tail) == 2, "it gave up an extension that may be chosen")
+	s.hear(2, &extend{next, 3, run[1:]})
+	s.require(s.announced() == acceptance{next, 3}, "it never accepted")
+}
+
+func TestAnExtensionIsAcceptedOnlyWithItsBatches(t *testing.T) {
+	s, b, batch := member(t), ballotOf(1, 1), debitBy(2)
+	s.hear(1, &extend{b, 1, []*extension{{index: 1, origin: b, parts: through(batch)}}})
+	s.require(s.announced().length == 0, "it accepted a command that it does not have")
+	s.hear(2, batch)
+	s.require(s.announced() == acceptance{b, 1}, "it never accepted")
+}
+
+// standHigh has replica 0 start a ballot above those that the tests use.
+func (s *stage) standHigh() ballot {
+	s.raisePromise(ballotOf(8, 4))
+	s.stand()
+	return s.campaign.ballot
+}
+
+func TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail(t *testing.T) {
+	s, low, high := member(t), ballotOf(1, 1), ballotOf(2, 2)
+	b := s.standHigh()
+	s.hear(1, &promise{ballot: b, accepted: low, tail: chain(low, 3)})
+	s.hear(2, &promise{ballot: b, accepted: high, tail: chain(high, 1)})
+	s.require(len(s.tail) == 2 && s.tail[0].origin == high, "it did not continue the highest ballot's history")
+}
+
+func TestASupersededPromiseIsNotCounted(t *testing.T) {
+	s := member(t)
+	b := s.standHigh()
+	s.hear(1, &promise{ballot: b})
+	s.hear(2, &promise{ballot: b, joined: incarnations{1: life(2)}})
+	s.require(s.lead == nil, "it leads on a promise that replica 1's next life knows nothing of")
+	s.hear(3, &promise{ballot: b})
+	s.require(s.lead != nil, "it never led")
+}
+
+func TestASupersededGrantIsNotCounted(t *testing.T) {
+	s := starting(t, Founding())
+	s.Tick(0)
+	grant := func(from int, firstReplicasLife Incarnation) {
+		s.hear(from, &reservations{reserved: incarnations{s.joining.wanted, firstReplicasLife, life(1), life(1), life(1)}})
+		s.Tick(0)
+	}
+	grant(1, life(1))
+	grant(2, life(2))
+	grant(3, life(2))
+	s.require(s.incarnation == 0, "it took a name that only two living replicas know of")
+	grant(4, life(2))
+	s.require(s.incarnation != 0, "it never took a name")
+}
+
+// Failure 3 of journal entry 02. Ballot 5 adopts and chooses the Join that
+// ballot 3 had placed. What else ballot 3 had proposed then arrives.
+func TestARejoinedReplicaRefusesBallotsBelowItsJoin(t *testing.T) {
+	s, old, chooser := starting(t), ballotOf(3, 1), ballotOf(5, 2)
+	s.incarnation = life(2)
+	join := joinOf(s.self())
+	s.hear(2, join, &chosen{chooser, &extension{index: 1, origin: old, parts: through(join)}})
+	s.require(s.member, "it never joined")
+	s.hear(1, &extend{old, 1, []*extension{{index: 2, origin: old, previous: old}}})
+	s.require(s.announced().length == 0, "it accepted what its last life may have promised to refuse")
+}
+
+func TestNoVoteIsCleanBeforeTheJoin(t *testing.T) {
+	s := votingFromDisk(t, Founding())
+	s.hear(1, debitBy(1))
+	s.require(len(s.stream.votes) == 1, "it never voted")
+	s.require(s.stream.votes[0].clean.empty(), "it voted clean, and may have forgotten a vote on a conflicting command")
+}
+
+func TestVotesOfDifferentErasAreNotAddedUp(t *testing.T) {
+	s, b, batch, join := member(t), ballotOf(1, 1), debitBy(1), joinOf(LaneID{4, life(2)})
+	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}}, batch)
+	s.hear(4, streamOf(cleanOn(batch, 0)))
+	s.hear(1, streamOf(cleanOn(batch, 1)))
+	s.hear(2, streamOf(cleanOn(batch, 1)))
+	s.require(s.applied == 0, "it counted a vote from which a Join has released its voter")
+	s.hear(3, streamOf(cleanOn(batch, 1)))
+	s.require(s.applied == 1, "it never learned")
+}
+
+// leading returns a coordinator.
+func leading(t *testing.T) *stage {
+	s := member(t)
+	b := s.standHigh()
+	s.hear(1, &promise{ballot: b})
+	s.hear(2, &promise{ballot: b})
+	return s
+}
+
+func (s *stage) placed(b *Batch) bool { return s.lane(b.Lane).placed >= b.Position }
+
+func TestAPlacedJoinVoidsTheOldStream(t *testing.T) {
+	s, batch, join := leading(t), debitBy(1), joinOf(LaneID{4, life(2)})
+	s.hear(2, join, streamOf(uncleanOn(join)))
+	s.hear(3, streamOf(uncleanOn(join)))
+	s.require(s.placed(join), "it never placed the Join")
+	s.hear(1, batch, streamOf(uncleanOn(batch)))
+	s.hear(4, streamOf(uncleanOn(batch)))
+	s.require(!s.placed(batch), "it relied on a window that replica 4 is about to clear")
+	s.hear(2, streamOf(uncleanOn(join), uncleanOn(batch)))
+	s.require(s.placed(batch), "it never placed the command")
+}
+
+func TestANewStreamVoidsTheOldOne(t *testing.T) {
+	s, batch := leading(t), debitBy(1)
+	s.hear(4, batch, streamOf(uncleanOn(batch)))
+	s.hearFrom(LaneID{4, life(2)}, streamOf())
+	s.hear(1, streamOf(uncleanOn(batch)))
+	s.require(!s.placed(batch), "it took a vote of replica 4's last life for one of this")
+	s.hear(2, streamOf(uncleanOn(batch)))
+	s.require(s.placed(batch), "it never placed the command")
+}
+
+// After an install the log starts at a restatement, in the middle of an era.
+func TestARestatementIsAllThatAnAcceptorNeeds(t *testing.T) {
+	s, b, batch := member(t), ballotOf(1, 1), debitBy(2)
+	s.hear(1, batch, &extend{b, 1, chain(b, 2)}, &prepare{ballotOf(2, 3)})
+	s.groups = nil
+	s.Restate(false)
+	s.sync()
+
+	s = votingFromDisk(t, s.groups...)
+	s.require(s.promised == ballotOf(2, 3), "it forgot its promise")
+	s.require(len(s.stream.votes) == 1 && s.stream.votes[0].vote == cleanOn(batch, 0), "it forgot a clean vote")
+	s.hear(1)
+	s.require(s.announced() == acceptance{b, 2}, "it does not announce what it had accepted")
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// crashEverywhere cuts the victims' power at the first disk operation of some
+// work, then in a new cluster at the second, and so on until the work is done
+// before the cut. begin starts the work, and returns how to tell that it is.
+//
+// play then requires that all rejoin and lose nothing, and that no disk was
+// found damaged.
+func crashEverywhere(t *testing.T, victims string, least int, begin func(*story) (done func() bool)) {
+	shape := plainShape(3)
+	shape.logBytes, shape.diskTime = 32<<10, 500*us
+	for operation, crashed := 1, true; crashed; operation++ {
+		s := newStory(shape)
+		s.play(t, func() {
+			done := begin(s)
+			s.rand = rand.New(rand.NewPCG(uint64(operation), 0)) // for what survives
+			for _, m := range s.some(victims) {
+				m.disk.FailAfter(operation)
+			}
+			lostPower := func() bool { return s.reached["lost power in the middle of disk work"] > 0 }
+			if !s.waitFor(func() bool { return lostPower() || done() }) {
+				s.failf("at operation %d, the work never ended:%s", operation, s.describe())
+			}
+			crashed = lostPower()
+			for _, m := range s.some(victims) {
+				m.crash()
+			}
+		})
+		if !crashed {
+			if t.Logf("crashed at each of %d operations", operation-1); operation <= least {
+				t.Errorf("the work cannot have been done in so few")
+			}
+		}
+	}
+}
+
+// All replicas crash, so that none can make up for what another has lost.
+func TestACrashAtEveryDiskOperationOfACheckpoint(t *testing.T) {
+	t.Parallel()
+	crashEverywhere(t, "*", 10, func(s *story) func() bool {
+		// Two earlier checkpoints, so that this one overwrites a slot.
+		s.do("repeat 8 via 1 TH.ADD key# 1", "checkpoint 0", "wait 20ms", "checkpoint 0", "wait 20ms")
+		before := s.reached["saved a checkpoint"]
+		s.do("checkpoint 0", "load via 1")
+		return func() bool { return s.reached["saved a checkpoint"] >= before+s.replicas }
+	})
+}
+
+// The replica is needed for the majority, and votes from its disk.
+func TestACrashAtEveryDiskOperationOfAnInstall(t *testing.T) {
+	t.Parallel()
+	crashEverywhere(t, "2", 10, func(s *story) func() bool {
+		s.do("repeat 40 via 1 INCRBY key# 1", "crash 2", "repeat 150 via 1 INCRBY k #", "crash 0", "start 2")
+		return func() bool { return s.reached["installed a snapshot"] > 0 }
+	})
+}
+
+// A wiped replica also formats its folder on the way.
+func TestACrashAtEveryDiskOperationOfARebuild(t *testing.T) {
+	t.Parallel()
+	crashEverywhere(t, "2", 20, func(s *story) func() bool {
+		s.do("repeat 150 via 1 INCRBY k #", "wipe 2", "start 2")
+		return func() bool { return s.reached["installed a snapshot"] > 0 }
+	})
+}
