@@ -95,7 +95,8 @@ func TestNoVoteIsCleanBeforeTheJoin(t *testing.T) {
 
 func TestVotesOfDifferentErasAreNotAddedUp(t *testing.T) {
 	s, b, batch, join := member(t), ballotOf(1, 1), debitBy(1), joinOf(LaneID{4, life(2)})
-	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}}, batch)
+	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}})
+	s.hear(1, batch)
 	s.hear(4, streamOf(cleanOn(batch, 0)))
 	s.hear(1, streamOf(cleanOn(batch, 1)))
 	s.hear(2, streamOf(cleanOn(batch, 1)))
@@ -140,7 +141,8 @@ func TestANewStreamVoidsTheOldOne(t *testing.T) {
 // After an install the log starts at a restatement, in the middle of an era.
 func TestARestatementIsAllThatAnAcceptorNeeds(t *testing.T) {
 	s, b, batch := member(t), ballotOf(1, 1), debitBy(2)
-	s.hear(1, batch, &extend{b, 1, chain(b, 2)}, &prepare{ballotOf(2, 3)})
+	s.hear(1, batch, &extend{b, 1, chain(b, 2)})
+	s.hear(3, &prepare{ballotOf(2, 3)})
 	s.groups = nil
 	s.Restate(false)
 	s.sync()

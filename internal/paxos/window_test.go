@@ -93,7 +93,7 @@ func TestWindowGivesBackWhatABurstTook(t *testing.T) {
 	var w window
 	burst, one := &Batch{}, batchOf(Commands, command(quota.KindAdd, "k"))
 	for key := range mark(100_000) {
-		burst.marks = append(burst.marks, key<<3|markWrite)
+		burst.marks = append(burst.marks, key*2654435761<<3|markWrite)
 	}
 	w.admit(burst)
 	w.release(burst)

@@ -3,10 +3,28 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
 // The faults in this file need timing that luck seldom supplies. Each was added
 // because a planted bug (see mutants) had survived without it.
+
+// focusOn strikes with one fault only, each time at a cluster that has recovered.
+// Among many faults, one that takes several steps is seldom left to finish.
+func (s *storm) focusOn(fault func(*storm, *machine), strikes int) {
+	s.copies = make([]*disk.Memory, s.replicas)
+	for range strikes {
+		s.reached["faults"]++
+		fault(s, pick(s.rand, s.machines...))
+		s.runFor(300 * ms)
+		s.heal(s.machines)
+	}
+	s.over = true
+}
+
+var intricateFaults = []func(*storm, *machine){(*storm).duel, (*storm).overtake}
 
 // whenever calls act, once, as soon as the condition holds during the storm.
 func (s *storm) whenever(condition func() bool, act func()) {
@@ -65,19 +83,43 @@ func (s *storm) ambush(*machine) {
 
 // duel cuts off one coordinator after another, each in its first moments, so
 // that the acceptors are left with tails of many ballots.
-func (s *storm) duel(*machine) {
-	var next func(last *machine, rounds int)
-	next = func(last *machine, rounds int) {
-		s.whenever(func() bool { c := s.coordinator(); return c != nil && c != last }, func() {
-			c := s.coordinator()
-			s.clients.burst()
-			s.harmLinks("cut", func(from, _ int) bool { return from == c.id && s.chance(0.8) || s.chance(0.15) }, cut)
-			if rounds > 1 {
-				next(c, rounds-1)
+func (s *storm) duel(*machine) { s.depose(nil, 6) }
+
+func (s *storm) depose(last *machine, rounds int) {
+	var c *machine
+	s.whenever(func() bool {
+		i := slices.IndexFunc(s.machines, func(m *machine) bool {
+			return m != last && m.process != nil && m.process.node.Status().Coordinator
+		})
+		if i >= 0 {
+			c = s.machines[i]
+		}
+		return c != nil
+	}, func() {
+		// Either it builds a tail that nobody hears of, or it alone learns
+		// that its tail is chosen.
+		s.cutAlso(pick(s.rand,
+			func(from, _ int) bool { return from == c.id },
+			func(from, to int) bool { return from != c.id && to != c.id },
+			s.someLinks))
+		for range s.rand.IntN(6) {
+			s.soon(6, func() { s.collide(pick(s.rand, s.machines...)) })
+		}
+		s.soon(pick(s.rand, 4, 12), func() {
+			if s.eachLink(s.mend); rounds > 0 {
+				s.cutAlso(func(from, to int) bool { return from == c.id || to == c.id })
+				s.depose(c, rounds-1)
 			}
 		})
-	}
-	next(nil, 5)
+	})
+}
+
+func (s *storm) cutAlso(chosen func(from, to int) bool) {
+	s.eachLink(func(from, to int) { s.links[from][to].cut = s.links[from][to].cut || chosen(from, to) })
+}
+
+func (s *storm) holdAlso(chosen func(from, to int) bool) {
+	s.eachLink(func(from, to int) { s.links[from][to].held = s.links[from][to].held || chosen(from, to) })
 }
 
 // flicker holds and releases links every few message delays, under commands.
@@ -130,44 +172,50 @@ func (s *storm) forgetTogether(*machine) {
 }
 
 // overtake makes a Join overtake a command. The command reaches only m, which
-// votes on it and is wiped. Once m is back, the command and a rival spread in
-// a random order.
+// votes on it and is wiped. When m is back, the command's proposer and the
+// coordinator have heard its old vote and none of its new ones.
 func (s *storm) overtake(m *machine) {
-	proposer := pick(s.rand, s.machines...)
-	if proposer == m || !proposer.ready() || !s.mayDamage(m) {
+	proposer, c := pick(s.rand, s.machines...), s.coordinator()
+	if c == nil || c == m || c == proposer || proposer == m || !s.mayDamage(m) {
 		return
 	}
-	hold := func(chosen func(from, to int) bool) {
-		s.eachLink(func(from, to int) { s.links[from][to].held = s.links[from][to].held || chosen(from, to) })
-	}
-	hold(func(from, to int) bool { return from == proposer.id && to != m.id })
+	s.holdAlso(func(from, to int) bool { return from == proposer.id && to != m.id })
 	s.collide(proposer)
-	s.after(s.pace+2*(s.delay+s.jitter)+2*s.diskTime, func() {
+	s.after(s.pace+s.delay+s.jitter+2*s.diskTime, func() {
 		if s.over || s.calm || s.machines[m.id] != m {
 			return
 		}
-		hold(func(from, to int) bool { return from == proposer.id || from == m.id && to == proposer.id })
+		s.holdAlso(func(from, to int) bool { return from == proposer.id || from == m.id && to == proposer.id })
 		s.wipe(m)
 		m.start()
-		joining := pick(s.rand, m.ready, func() bool { return m.process != nil && m.process.node.Status().Incarnation > 0 })
-		s.whenever(joining, func() {
-			s.reach("let a Join overtake a command")
-			s.soon(4, s.race)
+		s.whenever(func() bool { return m.process != nil && m.process.node.Status().Incarnation > 0 }, func() {
+			s.links[m.id][c.id].held = true
+			s.whenever(func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter }, func() {
+				s.reach("let a Join overtake a command")
+				s.race(proposer, c)
+			})
 		})
 	})
 }
 
-// race holds half of the links, sends a command, and releases them one by one.
-func (s *storm) race() {
+// race lets a proposer's held command reach some replicas before a rival and
+// the others after, while the coordinator hears their votes one by one.
+func (s *storm) race(proposer, c *machine) {
+	hop := s.delay + s.jitter
+	s.holdAlso(func(_, to int) bool { return to == c.id })
+	s.after(hop, func() { s.collide(c) })
 	s.eachLink(func(from, to int) {
-		if l := &s.links[from][to]; l.held || s.chance(0.4) {
-			l.held = true
-			s.soon(pick(s.rand, 2, 20), func() { s.mend(from, to) })
+		if to == c.id {
+			s.after(4*hop+s.upTo(2*heartbeat), func() { s.mend(from, to) })
+		} else if from == proposer.id {
+			s.after(pick(s.rand, 0, 3*hop), func() { s.mend(from, to) })
 		}
 	})
-	if ready := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.ready() }); len(ready) > 0 {
-		s.collide(pick(s.rand, ready...))
-	}
+	s.after(4*hop+3*heartbeat, func() {
+		if !s.over {
+			s.eachLink(s.mend)
+		}
+	})
 }
 
 // stallSnapshots lets the log run on while a checkpoint or an install cannot end.

@@ -44,7 +44,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	clients := newClients(w)
 	s := &storm{world: w, clients: clients}
-	s.rage(pick(rng, 200*ms, 500*ms, 1200*ms))
+	if w.replicas >= 5 && w.chance(0.2) {
+		s.focusOn(pick(rng, intricateFaults...), 4)
+	} else {
+		s.rage(pick(rng, 200*ms, 500*ms, 1200*ms))
+	}
 	clients.stopped = true
 	w.healMajority()
 	w.healAll()
@@ -55,7 +59,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 // finish makes the checks that need the whole run.
 func (w *world) finish() {
 	for _, m := range w.machines {
-		m.kill()
+		if m.kill(); m.staleUnnoticed {
+			w.failf("replica %d never noticed that its disk had been rolled back", m.id)
+		}
 	}
 	if w.oracle.checkUnfinished(); w.err == nil {
 		w.judge()

@@ -10,7 +10,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeeds")
 	seedCount = flag.Int("seeds", 0, "how many seeds TestSeeds runs, without asking which paths they reach")
-	narrate   = flag.Bool("trace", false, "narrate the stories")
+	narrate   = flag.Bool("narrate", false, "narrate the stories")
 )
 
 // everydayPaths are those that even a short campaign must take.

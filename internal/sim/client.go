@@ -43,6 +43,8 @@ type conn struct {
 	gate   order.Gate
 	submit func(call.Pack)
 	broken bool
+	// direct is nil for a connection through an edge.
+	direct *machine
 }
 
 // dial connects straight to a machine's process. It returns nil if there is none.
@@ -52,7 +54,7 @@ func (w *world) dial(m *machine) *conn {
 		return nil
 	}
 	w.scheduled++
-	c := &conn{w: w, number: w.scheduled, gate: order.Gate{OrdersWrites: true}}
+	c := &conn{w: w, number: w.scheduled, direct: m, gate: order.Gate{OrdersWrites: true}}
 	port := &replica.Port{Deliver: func(replies call.Pack) {
 		replies = bytes.Clone(replies)
 		w.after(0, func() { c.hear(replies) })

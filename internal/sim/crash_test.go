@@ -13,7 +13,7 @@ import (
 // found damaged.
 func crashEverywhere(t *testing.T, victims string, least int, begin func(*story) (done func() bool)) {
 	shape := plainShape(3)
-	shape.logBytes, shape.diskTime = 32<<10, 500*us
+	shape.logBytes, shape.diskTime = 16<<10, 500*us
 	for operation, crashed := 1, true; crashed; operation++ {
 		s := newStory(shape)
 		s.play(t, func() {

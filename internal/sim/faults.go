@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
 )
 
 // storm strikes a world with faults. It keeps within what the promises cover:
@@ -20,6 +21,7 @@ type storm struct {
 	calm       bool
 	rolledBack *machine
 	copies     []*disk.Memory
+	copiedAt   [paxos.MaxReplicas]time.Duration
 	wildClock  int
 }
 
@@ -220,7 +222,7 @@ func (s *storm) rollBack(m *machine) {
 	old := s.copies[m.id]
 	if old == nil {
 		if !m.damaged {
-			s.copies[m.id] = m.disk.Clone()
+			s.copies[m.id], s.copiedAt[m.id] = m.disk.Clone(), s.now
 		}
 		return
 	}
@@ -237,6 +239,10 @@ func (s *storm) rollBack(m *machine) {
 		processes[id] = other.process
 	}
 	m.diskStalledUntil = s.now + 400*ms
+	// It has voted since the copy, if it has answered a command sent since.
+	voted := slices.ContainsFunc(s.requests, func(r *request) bool {
+		return r.sentAt > s.copiedAt[m.id] && r.ran() && r.conn.direct == m && r.answeredAt < s.now-heartbeat
+	})
 	s.after(300*ms, func() {
 		s.calm, s.loss = false, loss
 		if slices.ContainsFunc(processes, func(p *process) bool { return p.dead || !p.node.Ready() }) {
@@ -246,7 +252,7 @@ func (s *storm) rollBack(m *machine) {
 		m.crash()
 		old.Crash(s.rand)
 		m.disk, m.damaged, m.diskStalledUntil = old, true, 0
-		s.rolledBack, s.copies[m.id] = m, nil
+		s.rolledBack, s.copies[m.id], m.staleUnnoticed = m, nil, voted
 		s.startLater(m)
 	})
 }

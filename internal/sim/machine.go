@@ -26,7 +26,9 @@ type machine struct {
 	// damaged is set from when its disk is harmed until it has durably rejoined.
 	// everDamaged stays set.
 	damaged, everDamaged bool
-	zombie               bool
+	// staleUnnoticed is set from a rollback that peers can prove until it says so.
+	staleUnnoticed bool
+	zombie         bool
 }
 
 // process runs Nodes one after another, as replica.Server does, and is their Env.
@@ -92,6 +94,7 @@ func (m *machine) start() {
 // reach requires that no crash looks like damage. The replica would recover all
 // the same, but three at once would leave the cluster without a majority.
 func (m *machine) reach(path string) {
+	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
 	if m.process != nil {
 		m.process.lastReached = path
 	}

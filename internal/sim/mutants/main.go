@@ -21,7 +21,7 @@ import (
 
 func main() {
 	only := flag.String("only", "", "plant only the bugs whose names match this pattern")
-	seeds := flag.Int("seeds", 0, "try this many seeds on every bug, instead of its own bound")
+	seeds := flag.Int("seeds", 0, "try this many seeds instead of each bug's own bound")
 	flag.Parse()
 	if err := run(*only, *seeds); err != nil {
 		fmt.Fprintln(os.Stderr, "FAIL", err)
@@ -50,7 +50,7 @@ func run(only string, seeds int) error {
 		if !pattern.MatchString(m.name) {
 			continue
 		}
-		if planted.Add(1); seeds > 0 {
+		if planted.Add(1); seeds > 0 && m.seeds != scriptOnly {
 			m.seeds = seeds
 		}
 		trials.Go(func() error {

@@ -40,7 +40,7 @@ func substitute(internal string, edits []edit) (map[string]string, error) {
 }
 
 // simulator is package sim's test program, built with some edits.
-type simulator struct{ scratch, simDir string }
+type simulator struct{ scratch, simDir, overlay string }
 
 func (s simulator) program() string { return filepath.Join(s.scratch, "sim.test") }
 
@@ -59,12 +59,11 @@ func plant(edits []edit) (s simulator, err error) {
 	if s.scratch, err = os.MkdirTemp("", "mutant"); err != nil {
 		return s, err
 	}
-	overlay, err := writeOverlay(s.scratch, sources)
-	if err != nil {
+	if s.overlay, err = writeOverlay(s.scratch, sources); err != nil {
 		return s, err
 	}
 	s.simDir = filepath.Join(internal, "sim")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", s.program(), s.simDir)
+	build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", s.overlay, "-o", s.program(), s.simDir)
 	if out, err := build.CombinedOutput(); err != nil {
 		return s, fmt.Errorf("it does not build: %w\n%s", err, out)
 	}

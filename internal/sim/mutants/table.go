@@ -32,17 +32,17 @@ var votingRules = []mutant{
 		{"paxos/window.go", "for _, m := range b.marks {\n\t\ti :=", "for j, m := range b.marks {\nif b.skipped[w][j] { continue }\ni :="}}},
 	{"a learner that ignores the base", common, by(), []edit{
 		{"paxos/learn.go", "case v.base > n.base:", "case false:"}}},
-	{"a checkpoint that commutes", common, by("checkpoint-race"), []edit{
+	{"a checkpoint that commutes", common, by("checkpoint-race", "TestACheckpointHasOneCoverWheneverItStarts"), []edit{
 		{"paxos/window.go", "w.barriers++", "if b.Kind != Checkpoint { w.barriers++ }"},
 		{"paxos/window.go", "w.barriers--", "if b.Kind != Checkpoint { w.barriers-- }"}}},
-	{"clean votes before the Join", rare, by(), []edit{
+	{"clean votes before the Join", rare, by("paxos.TestNoVoteIsCleanBeforeTheJoin"), []edit{
 		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "n.cfg.ClassicOnly"}}},
 	{"a wiped replica's stream counted", rare, by(), []edit{
 		{"paxos/node.go", "if !n.voting {\n\t\treturn\n\t}\n\tn.sendPromises()",
 			"if !n.voting {\nif n.incarnation != 0 { n.voteOnBacklog(); n.offerVotes(heartbeat) }\nreturn\n}\nn.sendPromises()"}}},
-	{"an old incarnation's stream counted", rare, by(), []edit{
+	{"an old incarnation's stream counted", rare, by("paxos.TestAPlacedJoinVoidsTheOldStream"), []edit{
 		{"paxos/coordinator.go", "if !superseded && ", "if (superseded || true) && "}}},
-	{"votes of different eras counted together", rare, by(), []edit{
+	{"votes of different eras counted together", rare, by("paxos.TestVotesOfDifferentErasAreNotAddedUp"), []edit{
 		{"paxos/learn.go", "case v.base < n.eraStart:", "case false:"}}},
 
 	{"votes counted before they are synced", rare, by(), []edit{
@@ -50,7 +50,7 @@ var votingRules = []mutant{
 	{"a stream read across a gap", common, by(), []edit{
 		{"paxos/tally.go", "m.first > v.next && m.first == m.start {\n\t\tv.next, v.skippedAt, v.unread = m.start,",
 			"m.first > v.next {\nv.next, v.skippedAt, v.unread = m.first,"}}},
-	{"a new stream mixed with the old one's votes", rare, by(), []edit{
+	{"a new stream mixed with the old one's votes", rare, by("paxos.TestANewStreamVoidsTheOldOne"), []edit{
 		{"paxos/tally.go", "n.forgetVotesOf(from)\n", "\n"}}},
 	{"a vote read without its batch", rare, by("draft-04-lost-batch"), []edit{
 		{"paxos/lane.go", "\tvoted [MaxReplicas]uint64\n", "voted [MaxReplicas]uint64\nunheld [MaxReplicas]vote\n"},
@@ -60,7 +60,7 @@ var votingRules = []mutant{
 				"if c := clean[n.quorum.first]; !c.empty() { first, l.unheld = append(first, pick{l.taken() + 1, c}), [MaxReplicas]vote{} }\nreturn first\n"},
 		{"paxos/coordinator.go", "s.placed = s.placed.or(f.commands)", "if s != nil { s.placed = s.placed.or(f.commands) }"}}},
 	{"a restart that forgets its stream", rare, by(), []edit{
-		{"paxos/log.go", "if !n.log.restated {\n\t\tn.Restate", "n.discardStream()\nif !n.log.restated {\nn.Restate"}}},
+		{"paxos/node.go", "n.durable = n.written()", "n.discardStream()\nn.durable = n.written()"}}},
 	{"a closed lane placed", common, by(), []edit{
 		{"paxos/coordinator.go", "return l.id.Incarnation >= n.lead.joined[l.id.Replica]", "return true"}}},
 }
@@ -72,19 +72,19 @@ var classicRules = []mutant{
 		{"paxos/accept.go", "a.ballot == n.offer.ballot {", "true {"}}},
 	{"an acceptance sent before its sync", rare, by(), []edit{
 		{"paxos/node.go", "a := n.durable.accepted;", "a := n.acceptedThrough;"}}},
-	{"a promise sent before its sync", rare, by(), []edit{
+	{"a promise sent before its sync", rare, by("paxos.TestAPromiseWaitsForItsSync"), []edit{
 		{"paxos/election.go", " || n.durable.promised != n.promised", ""}}},
 	{"accepting below the promise", rare, by(), []edit{
 		{"paxos/accept.go", "!n.voting || o.ballot.less(n.promised)", "!n.voting"}}},
-	{"accepting before the history is whole", rare, by(), []edit{
+	{"accepting before the history is whole", rare, by("paxos.TestANewBallotsHistoryIsAcceptedWhole"), []edit{
 		{"paxos/accept.go", " || length < o.whole", ""}}},
-	{"accepting without the batches", rare, by(), []edit{
+	{"accepting without the batches", rare, by("paxos.TestAnExtensionIsAcceptedOnlyWithItsBatches"), []edit{
 		{"paxos/accept.go", " || !n.holds(e, o.ballot.owner.Replica)", ""}}},
 	{"phase 1 on a minority's promises", rare, by(), []edit{
 		{"paxos/election.go", "counted >= n.quorum.majority", "counted >= max(1, n.quorum.majority-1)"}}},
 	{"phase 1 adopts nothing", common, by(), []edit{
 		{"paxos/election.go", "n.takeLead(c.ballot, adopted)", "n.takeLead(c.ballot, nil)"}}},
-	{"phase 1 adopts the longest tail of any ballot", rare, by(), []edit{
+	{"phase 1 adopts the longest tail of any ballot", rare, by("paxos.TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail"), []edit{
 		{"paxos/election.go", "&& best.less(a)", "&& best.length < a.length"}}},
 	{"recovering extension by extension", rare, by("draft-01-whole-histories"), []edit{
 		{"paxos/extension.go", " && e.previous == n.baseOrigin", ""},
@@ -98,14 +98,14 @@ var classicRules = []mutant{
 }
 
 var joiningRules = []mutant{
-	{"a superseded promise counted", rare, by(), []edit{
+	{"a superseded promise counted", rare, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
 		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
-	{"a superseded grant counted", rare, by(), []edit{
+	{"a superseded grant counted", rare, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
 		{"paxos/join.go", " && granter.Count() >= n.reserved[id].Count()", " && id >= 0"}}},
 	{"a marked disk votes", rare, by("draft-02-marked-disk"), []edit{
 		{"paxos/join.go", "if n.voting || !n.trusted || ", "if n.voting || "}}},
 	{"a snapshot clears the mark", rare, by("draft-02-marked-disk"), []edit{
-		{"paxos/log.go", "if !n.log.restated {\n\t\tn.Restate", "n.trusted = n.trusted || n.base > 0\nif !n.log.restated {\nn.Restate"}}},
+		{"paxos/node.go", "n.durable = n.written()", "n.trusted = n.trusted || n.base > 0\nn.durable = n.written()"}}},
 	{"a stale disk goes unnoticed", rare, by(), []edit{
 		{"paxos/join.go", "!n.joining.found.less(remembered)", "true"}}},
 	{"unsynced progress announced", common, by("draft-07-unsynced-votes"), []edit{
@@ -116,7 +116,7 @@ var joiningRules = []mutant{
 		{"paxos/join.go", " || n.now-j.workingAt > 10*wait", ""}}},
 	{"an incarnation used without reserving it", rare, by("draft-03-incarnations"), []edit{
 		{"paxos/join.go", "if grants >= n.quorum.majority {", "if n.reserved[n.cfg.ID] == j.wanted {"}}},
-	{"a Join that brings no promise", rare, by(), []edit{
+	{"a Join that brings no promise", rare, by("paxos.TestARejoinedReplicaRefusesBallotsBelowItsJoin"), []edit{
 		{"paxos/learn.go", "n.raisePromise(c.ballot)", ""}}},
 	{"a window cleared without its stream", rare, by("draft-06-window-and-stream"), []edit{
 		{"paxos/join.go", "n.recordAct(&streamDiscarded{})\n\tn.voteOnBacklog()",
@@ -128,17 +128,20 @@ var joiningRules = []mutant{
 var checkpointRules = []mutant{
 	{"a cover without its single commands", rare, by("checkpoint-race"), []edit{
 		{"paxos/cover.go", "if !s.settled.empty() {", "if false {"}}},
-	{"a restatement without the accepted tail", rare, by(), []edit{
+	{"a restatement without the accepted tail", rare, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
 		{"paxos/log.go", "ballot: n.accepted, extensions: n.tail}", "ballot: n.accepted}"}}},
-	{"a restatement without the votes", rare, by(), []edit{
+	{"a restatement without the votes", rare, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
 		{"paxos/log.go", "; !v.slot.gone {", "; false {"}}},
 	{"a checkpoint committed before its restatement", rare, by(), []edit{
 		{"replica/capture.go", "c.committing || n.durableEnd <= c.logStart", "c.committing"}}},
-	{"an install committed before its restatement", rare, by(), []edit{
+	{"an install committed before its restatement", rare, by("install-and-slow-log"), []edit{
 		{"replica/transfer.go", "t.committing || n.durableEnd <= t.logStart", "t.committing"}}},
 	{"the log released before the snapshot is durable", rare, by(), []edit{
 		{"replica/capture.go", "n.beginCapture(n.restatedAt)", "n.beginCapture(n.restatedAt)\nn.log.Release(min(n.restatedAt, n.durableEnd))"}}},
-	{"a donor refuses what follows its snapshot", rare, by("after-the-snapshot"), []edit{
+	{"a snapshot that counts before its chunks are synced", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint",
+		"TestACrashAtEveryDiskOperationOfAnInstall", "TestACrashAtEveryDiskOperationOfARebuild"), []edit{
+		{"checkpoint/writer.go", "if err := w.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\tc :=", "c :="}}},
+	{"a donor refuses what follows its snapshot", rare, by("replica.TestWhatFollowsTheNewestSnapshotIsAlwaysOnOffer"), []edit{
 		{"replica/history.go", "if m.base >= n.newest.id {", "if false {"}}},
 	{"disk work goes on after a failure", rare, by(), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
@@ -156,12 +159,16 @@ var progressRules = []mutant{
 		{"paxos/tally.go", "if l == nil {\n\t\treturn true", "if l == nil {\nreturn false"}}},
 	{"a hung disk counted as a voter", scriptOnly, by("hung-disk"), []edit{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
+	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
+		{"paxos/election.go", "hung := n.stuck() && ", "hung := false && "}}},
 	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
 	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{
 		{"paxos/stream.go", "len(s.votes) > 4*unsettled+64", "unsettled < 0"}}},
-	{"lanes without a cap", scriptOnly, by("draft-09-room-for-the-barrier"), []edit{
-		{"replica/open.go", "s.Protocol.LaneBytes = s.Bounds.LaneBytes", "s.Protocol.LaneBytes = 1 << 30"}}},
+	{"no room kept for the way to a barrier", scriptOnly, by("draft-09-room-for-the-barrier"), []edit{
+		{"replica/open.go", "s.Protocol.LaneBytes = s.Bounds.LaneBytes", "s.Protocol.LaneBytes = 1 << 30"},
+		{"replica/bounds.go", "b.LogBytes / 4 * 3", "b.LogBytes"},
+		{"replica/logger.go", " + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)", ""}}},
 	{"holds outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
 		{"quota/bound.go", "m.table.Usage(spaceHolds), ", "table.Usage{}, "}}},
 	{"ids outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
@@ -178,14 +185,16 @@ var answeringRules = []mutant{
 	{"digests never compared", scriptOnly, by("diverged"), []edit{
 		{"replica/beacon.go", "\tn.compareDigests()\n", ""}}},
 	{"a read that stores its reply", rare, by("draft-08-repeated-read"), []edit{
+		{"quota/command.go", "if cmd.IsRead() {", "if false {"},
+		{"quota/validate.go", " || numbered && c.IsRead()", ""},
 		{"quota/machine.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
 	{"a write that passes an unanswered read", rare, by("draft-08-resent-read"), []edit{
 		{"order/order.go", "g.OrdersWrites && t.mode == quota.ModeWrite", "g.OrdersWrites"}}},
 	{"an id that conflicts with nothing", rare, by("draft-08-one-id-two-keys"), []edit{
 		{"quota/conflict.go", "dst = append(dst, Touch{Key: id, Mode: mode, Once: true})", "_ = id"}}},
-	{"a checkpoint that forgets holds", rare, by(), []edit{
+	{"a checkpoint that forgets holds", rare, by("TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule"), []edit{
 		{"quota/capture.go", "return appendHoldEntry(dst, name, h)", ""}}},
-	{"a checkpoint that forgets ids", rare, by(), []edit{
+	{"a checkpoint that forgets ids", rare, by("TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule"), []edit{
 		{"quota/capture.go", "return appendOnceEntry(dst, name, first)", ""}}},
 	{"acknowledging before the sync", common, by(), []edit{
 		{"replica/logger.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 )
@@ -14,7 +15,8 @@ type mutant struct {
 	name string
 	// seeds bounds the random seeds, from the first on, of which one must fail.
 	seeds int
-	// tests must each fail. A story is named by its file in testdata.
+	// tests must each fail. They are sim's unless they begin with a package,
+	// and a story is named by its file in testdata.
 	tests []string
 	edits []edit
 }
@@ -30,7 +32,7 @@ func (m mutant) try(sound simulator) (verdict string, err error) {
 		return "", err
 	}
 	for _, name := range m.tests {
-		if out, passed := s.test(patternOf(name)); passed || !strings.Contains(out, "--- FAIL") {
+		if out, passed := s.testNamed(name); passed || !strings.Contains(out, "--- FAIL") {
 			err = errors.Join(err, fmt.Errorf("%s did not catch it: %.300s", name, out))
 		}
 	}
@@ -41,11 +43,15 @@ func (m mutant) try(sound simulator) (verdict string, err error) {
 	return verdict, errors.Join(err, seedErr)
 }
 
-func patternOf(name string) string {
-	if strings.HasPrefix(name, "Test") {
-		return "^" + name + "$"
+func (s simulator) testNamed(name string) (output string, passed bool) {
+	switch pkg, test, elsewhere := strings.Cut(name, "."); {
+	case elsewhere:
+		out, err := exec.Command("go", "test", "-vet=off", "-overlay", s.overlay, "-run", "^"+test+"$", filepath.Join(s.simDir, "..", pkg)).CombinedOutput()
+		return string(out), err == nil
+	case strings.HasPrefix(name, "Test"):
+		return s.test("^" + name + "$")
 	}
-	return "^TestStories$/^" + name + "$"
+	return s.test("^TestStories$/^" + name + "$")
 }
 
 var failedSeed = regexp.MustCompile(`seed (\d+): at \S+ (.*)`)
