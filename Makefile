@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools faults compare clean
+.PHONY: build test lint unit tools faults compare spec spec-quick clean
 
 # One static binary.
 build:
@@ -35,6 +35,13 @@ faults:
 # Flags go in ARGS: make compare ARGS='-only tally,redis -runs 5'
 compare: build
 	cd experiments/compare && go run -mod=mod . $(ARGS)
+
+# The protocol's models, searched exhaustively. These need Spin and a C compiler.
+spec:
+	@spec/check
+
+spec-quick:
+	@spec/check quick
 
 clean:
 	rm -rf bin out .tools
