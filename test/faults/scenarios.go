@@ -52,6 +52,7 @@ func Scenarios(volumes bool) (playable []Scenario, skipped []string) {
 		Scenario{"kill the coordinator in a catch-up", func(r *round) { interruptCatchUp(r, true) }},
 		Scenario{"wild clock", wildClock},
 		Scenario{"flood of keys", floodOfKeys},
+		Scenario{"stampede", stampede},
 		Scenario{"pile-up", pileUp},
 	)
 	add(runtime.GOOS == "linux", Scenario{"failing writes", failingWrites})
@@ -74,8 +75,7 @@ func crashEverything(r *round) {
 // crashOnlyHolders leaves the latest writes on just one of the running replicas,
 // and there only if they were synced before they were acknowledged.
 func crashOnlyHolders(r *round) {
-	c := r.cast()
-	r.cut("partition", between(setOf(c[:3]...), setOf(c[3:]...)))
+	c := threeAlone(r)
 	r.observe()
 	r.crash(setOf(c[:3]...))
 	r.network.setCut(r.now.cut, true) // nothing that is on its way may arrive
@@ -116,6 +116,13 @@ func rollingRestart(r *round) {
 func partition(r *round) {
 	few := r.some(2)
 	r.cut("partition", between(few, allReplicas&^few))
+}
+
+// threeAlone cuts the first three of its cast off from the rest.
+func threeAlone(r *round) []int {
+	c := r.cast()
+	r.cut("partition", between(setOf(c[:3]...), setOf(c[3:]...)))
+	return c
 }
 
 func oneWayPartition(r *round) {

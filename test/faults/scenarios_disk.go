@@ -9,10 +9,9 @@ func rollBack(r *round) {
 	putBack()
 }
 
-// forget has three replicas acknowledge writes alone, then takes two of them
+// forget lets three replicas acknowledge writes alone, then takes two of them
 // away and the third's memory of it. If that one votes, the writes are lost.
 func forget(r *round, c []int, lose func()) {
-	r.cut("partition", between(setOf(c[:3]...), setOf(c[3:]...)))
 	r.observe()
 	r.kill(setOf(c[1], c[2]))
 	lose()
@@ -32,15 +31,16 @@ func expectNoVote(r *round, id int) {
 }
 
 func emptyDiskDoesNotVote(r *round) {
-	c := r.cast()
+	c := threeAlone(r)
 	forget(r, c, func() { r.wipe(setOf(c[0])) })
 }
 
-// strictStartDoesNotVote is the one rollback that nobody is there to notice.
+// strictStartDoesNotVote is the one rollback that nobody is there to notice: the
+// copy is newer than all that the two who are cut off have heard.
 func strictStartDoesNotVote(r *round) {
-	c := r.cast()
-	putBack, p := r.keepCopy(c[0]), r.processes[c[0]]
+	c := threeAlone(r)
 	r.observeFor(0)
+	putBack, p := r.keepCopy(c[0]), r.processes[c[0]]
 	flags := p.Flags
 	p.Flags = append(p.Flags, "--strict-start")
 	r.undo = append(r.undo, func() { p.Flags = flags })
