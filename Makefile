@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools faults compare spec spec-quick clean
+.PHONY: build test lint unit tools sim mutants faults compare spec spec-quick clean
 
 # One static binary.
 build:
@@ -24,6 +24,16 @@ unit: tools
 # Envoy, and the Redis clients that the examples use, into .tools.
 tools:
 	@examples/install.sh
+
+# 10,000 simulated clusters, in about six minutes of processor time.
+# Flags go in ARGS: make sim ARGS='-seed 1234 -trace'
+sim:
+	go run ./internal/sim/simulate -seeds 10000 $(ARGS)
+
+# Plants each bug of internal/sim/mutants/table.go, and requires it to be caught.
+# Flags go in ARGS: make mutants ARGS='-only quorum'
+mutants:
+	go run ./internal/sim/mutants $(ARGS)
 
 # Real clusters under load and faults, judged against docs/promises.md; about a
 # quarter of an hour on ten cores. As root it adds power cuts and slow and full

@@ -171,14 +171,16 @@ func (s *storm) forgetTogether(*machine) {
 	}
 }
 
-// overtake makes a Join overtake a command. The command reaches only m, which
-// votes on it and is wiped. When m is back, the command's proposer and the
-// coordinator have heard its old vote and none of its new ones.
-func (s *storm) overtake(m *machine) {
-	proposer, c := pick(s.rand, s.machines...), s.coordinator()
-	if c == nil || c == m || c == proposer || proposer == m || !s.mayDamage(m) {
+// overtake makes a Join overtake a command. The command reaches only one
+// replica, which votes on it and is wiped. When that is back, the proposer and
+// the coordinator have heard its old vote and none of its new ones.
+func (s *storm) overtake(*machine) {
+	c := s.coordinator()
+	others := slices.DeleteFunc(s.rand.Perm(s.replicas), func(id int) bool { return s.machines[id] == c })
+	if c == nil || len(others) < 2 || !s.mayDamage(s.machines[others[0]]) {
 		return
 	}
+	m, proposer := s.machines[others[0]], s.machines[others[1]]
 	s.holdAlso(func(from, to int) bool { return from == proposer.id && to != m.id })
 	s.collide(proposer)
 	s.after(s.pace+s.delay+s.jitter+2*s.diskTime, func() {

@@ -117,7 +117,6 @@ var states = map[string]func(replica.Status) bool{
 	"coordinator": func(s replica.Status) bool { return s.Coordinator },
 	"named":       func(s replica.Status) bool { return s.Incarnation > 0 },
 	"member":      func(s replica.Status) bool { return s.Role == replica.RoleVoter },
-	"loading":     func(s replica.Status) bool { return s.Role == replica.RoleCatchingUp },
 }
 
 // until reads "ready 34", or "someone" and a rare path that is yet to be taken.
