@@ -20,6 +20,7 @@ lint:
 
 unit: tools
 	@scripts/test ./...
+	go test ./internal/sim # its long tests leave the race detector out
 
 # Envoy, and the Redis clients that the examples use, into .tools.
 tools:

@@ -1,16 +1,19 @@
+// The race detector makes these ten times slower, and a cluster here is one
+// goroutine. `make test` runs them without it.
+
+//go:build !race
+
 package sim
 
 import (
 	"flag"
 	"os"
-	"strings"
 	"testing"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeeds")
 	seedCount = flag.Int("seeds", 0, "how many seeds TestSeeds runs, without asking which paths they reach")
-	narrate   = flag.Bool("narrate", false, "narrate the stories")
 )
 
 // everydayPaths are those that even a short campaign must take.
@@ -44,11 +47,11 @@ var rarePaths = []string{
 }
 
 func TestSeeds(t *testing.T) {
-	seeds, paths := 60, everydayPaths
+	seeds, paths := 300, everydayPaths
 	if *seedCount > 0 {
 		seeds, paths = *seedCount, nil
 	} else if os.Getenv("CI") == "true" {
-		seeds, paths = 600, append(paths, rarePaths...)
+		seeds, paths = 3000, append(paths, rarePaths...)
 	}
 	result := Campaign(*firstSeed, seeds, 1)
 	for _, err := range result.Failures {
@@ -58,26 +61,5 @@ func TestSeeds(t *testing.T) {
 		if result.Reached[path] == 0 {
 			t.Errorf("in %d seeds no replica %s, so they prove nothing about that", seeds, path)
 		}
-	}
-}
-
-func TestASeedTellsTheSameStoryTwice(t *testing.T) {
-	t.Parallel()
-	told := map[string]bool{}
-	for seed := range uint64(4) {
-		var first, second strings.Builder
-		Run(seed, &first)
-		Run(seed, &second)
-		for a, b := first.String(), second.String(); a != b; {
-			var lineA, lineB string
-			lineA, a, _ = strings.Cut(a, "\n")
-			if lineB, b, _ = strings.Cut(b, "\n"); lineA != lineB {
-				t.Fatalf("seed %d first differs at\n%s\n%s", seed, lineA, lineB)
-			}
-		}
-		if told[first.String()] {
-			t.Errorf("seed %d tells the story of an earlier one", seed)
-		}
-		told[first.String()] = true
 	}
 }

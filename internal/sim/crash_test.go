@@ -1,3 +1,8 @@
+// The race detector makes these ten times slower, and a cluster here is one
+// goroutine. `make test` runs them without it.
+
+//go:build !race
+
 package sim
 
 import (

@@ -212,7 +212,7 @@ func (s *storm) corrupt(m *machine) {
 		s.tracef("corrupt %d", m.id)
 		m.kill()
 		m.disk.Corrupt(s.rand)
-		m.damaged, s.copies[m.id] = true, nil
+		m.damaged, m.spoiled, s.copies[m.id] = true, true, nil
 		s.startLater(m)
 	}
 }
@@ -251,7 +251,7 @@ func (s *storm) rollBack(m *machine) {
 		s.tracef("roll back %d", m.id)
 		m.crash()
 		old.Crash(s.rand)
-		m.disk, m.damaged, m.diskStalledUntil = old, true, 0
+		m.disk, m.damaged, m.spoiled, m.diskStalledUntil = old, true, true, 0
 		s.rolledBack, s.copies[m.id], m.staleUnnoticed = m, nil, voted
 		s.startLater(m)
 	})

@@ -24,8 +24,11 @@ type machine struct {
 	// those of checkpoints and transfers.
 	diskStalledUntil, snapshotsStalledUntil time.Duration
 	// damaged is set from when its disk is harmed until it has durably rejoined.
-	// everDamaged stays set.
-	damaged, everDamaged bool
+	damaged bool
+	// spoiled means that this disk was once corrupted or rolled back.
+	spoiled bool
+	// forgetful is set from a start on an empty disk until it has a name again.
+	forgetful bool
 	// staleUnnoticed is set from a rollback that peers can prove until it says so.
 	staleUnnoticed bool
 	zombie         bool
@@ -71,7 +74,9 @@ func (m *machine) start() {
 	}
 	w := m.w
 	w.tracef("start %d", m.id)
-	m.everDamaged = m.everDamaged || m.damaged
+	if m.disk.Bytes() == 0 {
+		m.spoiled, m.forgetful = false, true
+	}
 	p := &process{machine: m}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
@@ -91,14 +96,17 @@ func (m *machine) start() {
 	p.open()
 }
 
-// reach requires that no crash looks like damage. The replica would recover all
-// the same, but three at once would leave the cluster without a majority.
+// reach catches two things that do harm only after further accidents: a disk
+// that votes when it has forgotten, and one that is given up after a mere crash.
 func (m *machine) reach(path string) {
+	if path == "voted from disk" && m.forgetful {
+		m.w.failf("replica %d voted from a disk that had been wiped", m.id)
+	}
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
 	if m.process != nil {
 		m.process.lastReached = path
 	}
-	if m.w.reach(path); strings.HasPrefix(path, "found its disk") && !m.everDamaged {
+	if m.w.reach(path); strings.HasPrefix(path, "found its disk") && !m.spoiled {
 		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
 }
@@ -217,6 +225,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
+	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
 		p.wake(max(next-p.w.now, 20*us))

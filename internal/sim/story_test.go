@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 )
+
+var narrate = flag.Bool("narrate", false, "narrate the stories")
 
 // TestStories runs the races in testdata. testdata/README.md has the verbs.
 func TestStories(t *testing.T) {

@@ -95,7 +95,7 @@ func askForCheckpoint(m *machine) {
 
 // rot overwrites the snapshot files under a running replica.
 func rot(m *machine) {
-	m.everDamaged = true
+	m.spoiled = true
 	for _, name := range must(m.disk.List()) {
 		if strings.HasPrefix(name, "snapshot") {
 			f := must(m.disk.Open(name))

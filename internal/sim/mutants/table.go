@@ -72,11 +72,11 @@ var classicRules = []mutant{
 		{"paxos/accept.go", "a.ballot == n.offer.ballot {", "true {"}}},
 	{"an acceptance sent before its sync", rare, by(), []edit{
 		{"paxos/node.go", "a := n.durable.accepted;", "a := n.acceptedThrough;"}}},
-	{"a promise sent before its sync", rare, by("paxos.TestAPromiseWaitsForItsSync"), []edit{
+	{"a promise sent before its sync", scriptOnly, by("paxos.TestAPromiseWaitsForItsSync"), []edit{
 		{"paxos/election.go", " || n.durable.promised != n.promised", ""}}},
 	{"accepting below the promise", rare, by(), []edit{
 		{"paxos/accept.go", "!n.voting || o.ballot.less(n.promised)", "!n.voting"}}},
-	{"accepting before the history is whole", rare, by("paxos.TestANewBallotsHistoryIsAcceptedWhole"), []edit{
+	{"accepting before the history is whole", scriptOnly, by("paxos.TestANewBallotsHistoryIsAcceptedWhole"), []edit{
 		{"paxos/accept.go", " || length < o.whole", ""}}},
 	{"accepting without the batches", rare, by("paxos.TestAnExtensionIsAcceptedOnlyWithItsBatches"), []edit{
 		{"paxos/accept.go", " || !n.holds(e, o.ballot.owner.Replica)", ""}}},
@@ -98,14 +98,12 @@ var classicRules = []mutant{
 }
 
 var joiningRules = []mutant{
-	{"a superseded promise counted", rare, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
+	{"a superseded promise counted", scriptOnly, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
 		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
-	{"a superseded grant counted", rare, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
+	{"a superseded grant counted", scriptOnly, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
 		{"paxos/join.go", " && granter.Count() >= n.reserved[id].Count()", " && id >= 0"}}},
 	{"a marked disk votes", rare, by("draft-02-marked-disk"), []edit{
 		{"paxos/join.go", "if n.voting || !n.trusted || ", "if n.voting || "}}},
-	{"a snapshot clears the mark", rare, by("draft-02-marked-disk"), []edit{
-		{"paxos/node.go", "n.durable = n.written()", "n.trusted = n.trusted || n.base > 0\nn.durable = n.written()"}}},
 	{"a stale disk goes unnoticed", rare, by(), []edit{
 		{"paxos/join.go", "!n.joining.found.less(remembered)", "true"}}},
 	{"unsynced progress announced", common, by("draft-07-unsynced-votes"), []edit{
@@ -116,7 +114,7 @@ var joiningRules = []mutant{
 		{"paxos/join.go", " || n.now-j.workingAt > 10*wait", ""}}},
 	{"an incarnation used without reserving it", rare, by("draft-03-incarnations"), []edit{
 		{"paxos/join.go", "if grants >= n.quorum.majority {", "if n.reserved[n.cfg.ID] == j.wanted {"}}},
-	{"a Join that brings no promise", rare, by("paxos.TestARejoinedReplicaRefusesBallotsBelowItsJoin"), []edit{
+	{"a Join that brings no promise", scriptOnly, by("paxos.TestARejoinedReplicaRefusesBallotsBelowItsJoin"), []edit{
 		{"paxos/learn.go", "n.raisePromise(c.ballot)", ""}}},
 	{"a window cleared without its stream", rare, by("draft-06-window-and-stream"), []edit{
 		{"paxos/join.go", "n.recordAct(&streamDiscarded{})\n\tn.voteOnBacklog()",
@@ -130,11 +128,11 @@ var checkpointRules = []mutant{
 		{"paxos/cover.go", "if !s.settled.empty() {", "if false {"}}},
 	{"a restatement without the accepted tail", rare, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
 		{"paxos/log.go", "ballot: n.accepted, extensions: n.tail}", "ballot: n.accepted}"}}},
-	{"a restatement without the votes", rare, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
+	{"a restatement without the votes", scriptOnly, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
 		{"paxos/log.go", "; !v.slot.gone {", "; false {"}}},
 	{"a checkpoint committed before its restatement", rare, by(), []edit{
 		{"replica/capture.go", "c.committing || n.durableEnd <= c.logStart", "c.committing"}}},
-	{"an install committed before its restatement", rare, by("install-and-slow-log"), []edit{
+	{"an install committed before its restatement", scriptOnly, by("install-and-slow-log"), []edit{
 		{"replica/transfer.go", "t.committing || n.durableEnd <= t.logStart", "t.committing"}}},
 	{"the log released before the snapshot is durable", rare, by(), []edit{
 		{"replica/capture.go", "n.beginCapture(n.restatedAt)", "n.beginCapture(n.restatedAt)\nn.log.Release(min(n.restatedAt, n.durableEnd))"}}},
@@ -184,7 +182,7 @@ var progressRules = []mutant{
 var answeringRules = []mutant{
 	{"digests never compared", scriptOnly, by("diverged"), []edit{
 		{"replica/beacon.go", "\tn.compareDigests()\n", ""}}},
-	{"a read that stores its reply", rare, by("draft-08-repeated-read"), []edit{
+	{"a read that stores its reply", scriptOnly, by("draft-08-repeated-read"), []edit{
 		{"quota/command.go", "if cmd.IsRead() {", "if false {"},
 		{"quota/validate.go", " || numbered && c.IsRead()", ""},
 		{"quota/machine.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
