@@ -48,6 +48,7 @@ type window struct {
 	cells    []cell
 	used     int
 	barriers int
+	fetched  uint32 // means nothing; see fetch
 }
 
 // cell is free when all its counts are zero.
@@ -74,6 +75,7 @@ func (w *window) admit(b *Batch) (clean Bits) {
 		return Bits{}
 	}
 	w.fit(w.used + len(b.marks))
+	w.fetch(b.marks)
 	command, collided := 0, false
 	for _, m := range b.marks {
 		// A command that uses one key twice collides with itself. That is
@@ -104,6 +106,7 @@ func (w *window) release(b *Batch) {
 	if b.barrier() {
 		w.barriers--
 	}
+	w.fetch(b.marks)
 	for _, m := range b.marks {
 		i := w.find(m.key())
 		c := &w.cells[i]
@@ -112,6 +115,17 @@ func (w *window) release(b *Batch) {
 			w.closeGap(i)
 		}
 	}
+}
+
+// fetch brings the marks' cells back into the cache, which applying commands
+// has filled with other things. No branch here depends on a cell, so the misses
+// overlap. The sum is stored only so that the compiler keeps the reads.
+func (w *window) fetch(marks []mark) {
+	mask, sum := uint32(len(w.cells)-1), uint32(0)
+	for _, m := range marks {
+		sum += w.cells[m.key()&mask].key
+	}
+	w.fetched = sum
 }
 
 // find returns the key's cell, or the free one where it belongs.
