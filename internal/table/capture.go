@@ -16,9 +16,21 @@ type capture struct {
 	chunk  int
 	walk   Position // in chunk, or just past it once only kept records remain
 
-	kept      [][][]byte // for each chunk, blocks of records encoded ahead of the walk
+	kept      []keptBlocks // by chunk
 	keptBytes int64
 	scratch   []byte
+}
+
+// keptBlocks holds a chunk's records that were encoded ahead of the walk.
+type keptBlocks struct {
+	open []byte // apart from the others, so that adding to it is one cache miss less
+	full [][]byte
+}
+
+func (k *keptBlocks) closeBlock() {
+	if k.open != nil {
+		k.full, k.open = append(k.full, k.open), nil
+	}
 }
 
 const (
@@ -37,7 +49,7 @@ func (t *Table) BeginCapture(encode Encoder) {
 	t.capture = capture{
 		epoch:  (t.capture.epoch + 1) & epochMask,
 		encode: encode,
-		kept:   make([][][]byte, len(t.chunks)),
+		kept:   make([]keptBlocks, len(t.chunks)),
 	}
 }
 
@@ -80,15 +92,13 @@ func (t *Table) save(dst []byte, r record) []byte {
 // KeepEncoded adds bytes to a chunk that the capture has not finished, for
 // state that lives outside the table.
 func (t *Table) KeepEncoded(chunk int, encoded []byte) {
-	c := &t.capture
-	blocks := c.kept[chunk]
-	if n := len(blocks); n > 0 && len(blocks[n-1])+len(encoded) <= cap(blocks[n-1]) {
-		blocks[n-1] = append(blocks[n-1], encoded...)
-	} else if len(encoded) > 0 {
-		block := append(make([]byte, 0, max(len(encoded), keptBlockBytes)), encoded...)
-		c.kept[chunk] = append(blocks, block)
-		c.keptBytes += int64(cap(block))
+	k := &t.capture.kept[chunk]
+	if len(k.open)+len(encoded) > cap(k.open) {
+		k.closeBlock()
+		k.open = make([]byte, 0, max(len(encoded), keptBlockBytes))
+		t.capture.keptBytes += int64(cap(k.open))
 	}
+	k.open = append(k.open, encoded...)
 }
 
 // CaptureStep appends a bounded piece of the current chunk. Chunks come in
@@ -101,7 +111,7 @@ func (t *Table) CaptureStep(dst []byte) (out []byte, chunkDone bool) {
 	if dst = t.saveSegments(dst); c.walk.chunk() == c.chunk {
 		return dst, false
 	}
-	if dst = c.handOverKept(dst); len(c.kept[c.chunk]) > 0 {
+	if dst = c.handOverKept(dst); len(c.kept[c.chunk].full) > 0 {
 		return dst, false
 	}
 	if c.chunk++; c.chunk == len(t.chunks) {
@@ -112,10 +122,10 @@ func (t *Table) CaptureStep(dst []byte) (out []byte, chunkDone bool) {
 
 func (t *Table) saveSegments(dst []byte) []byte {
 	c := &t.capture
-	var space [splitAt]offset
+	var space gathered
 	for effort := 0; effort < stepRecords && c.walk.chunk() == c.chunk; {
 		var records []offset
-		records, c.walk = t.gather(c.walk, space[:0])
+		records, c.walk = t.gather(c.walk, &space)
 		for i, at := range records {
 			t.prefetchAhead(records, i)
 			if r := t.record(at); r.epoch() != c.epoch {
@@ -128,12 +138,14 @@ func (t *Table) saveSegments(dst []byte) []byte {
 }
 
 func (c *capture) handOverKept(dst []byte) []byte {
-	blocks := c.kept[c.chunk]
+	k := &c.kept[c.chunk]
+	k.closeBlock()
+	blocks := k.full
 	for limit := len(dst) + stepKeptBytes; len(blocks) > 0 && len(dst) < limit; blocks = blocks[1:] {
 		dst = append(dst, blocks[0]...)
 		c.keptBytes -= int64(cap(blocks[0]))
 		blocks[0] = nil
 	}
-	c.kept[c.chunk] = blocks
+	k.full = blocks
 	return dst
 }

@@ -8,8 +8,8 @@ func (t *Table) Walk(from Position, visit func(space Space, name, value []byte))
 	if from.chunk() >= len(t.chunks) {
 		return 0
 	}
-	var space [splitAt]offset
-	records, next := t.gather(from, space[:0])
+	var space gathered
+	records, next := t.gather(from, &space)
 	for i, at := range records {
 		t.prefetchAhead(records, i)
 		r := t.record(at)
@@ -21,17 +21,25 @@ func (t *Table) Walk(from Position, visit func(space Space, name, value []byte))
 	return next
 }
 
+// gathered has room for a segment's records, and one more.
+type gathered [splitAt + 1]offset
+
 // gather lists the records from a position to the end of its segment.
-func (t *Table) gather(from Position, records []offset) (_ []offset, next Position) {
+func (t *Table) gather(from Position, space *gathered) (records []offset, next Position) {
 	s := t.segmentAt(from)
 	if s == nil {
-		return records, Position(from.chunk()+1) << tagBits
+		return nil, Position(from.chunk()+1) << tagBits
 	}
+	// Whether a slot is in use is a coin toss, so this is written to need no
+	// branch: every slot is copied, and only those in use are counted.
+	first, n := max(newSlot(from.tag(), 0), 1), 0
 	for _, each := range &s.slots {
-		if each != 0 && each.tag() >= from.tag() {
-			records = append(records, each.offset())
+		space[n] = each.offset()
+		if each >= first {
+			n++
 		}
 	}
+	records = space[:n]
 	for _, at := range records[:min(len(records), lookahead)] {
 		t.prefetch(at, cacheLineBytes)
 	}
