@@ -105,12 +105,13 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	b.spans, b.marks = make([]span, count), make([]mark, 0, count)
 	for i := range b.spans {
 		c := quota.Command(r.Bytes())
-		if r.Require(c.Validate() == nil); r.Err() != nil {
+		var err error
+		d.touches, err = c.ValidTouches(d.touches[:0])
+		if r.Require(err == nil); r.Err() != nil {
 			break
 		}
 		end := len(b.encoded) - len(r.Rest())
 		b.spans[i] = span{uint32(end - len(c)), uint32(end)}
-		d.touches = c.Touches(d.touches[:0])
 		b.marks = appendMarks(b.marks, d.touches, d.Seed)
 	}
 	return b

@@ -137,6 +137,18 @@ func BenchmarkSweepStep(b *testing.B) {
 	}
 }
 
+// BenchmarkCapture is the part of a checkpoint that holds up commands.
+func BenchmarkCapture(b *testing.B) {
+	m := filled()
+	var piece []byte
+	for b.Loop() {
+		for m.BeginCapture(); m.table.Capturing(); {
+			piece, _ = m.CaptureStep(piece[:0])
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(m.Keys()), "ns/key")
+}
+
 func BenchmarkCaptureAndLoad(b *testing.B) {
 	m := filled()
 	var capturing, loading time.Duration

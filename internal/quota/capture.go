@@ -80,6 +80,9 @@ func (m *Machine) encodeRecord(dst []byte, space table.Space, name, b []byte) []
 			return appendOnceEntry(dst, name, first)
 		}
 	default:
+		if isPlainCounter(b) {
+			return appendPlainCounterEntry(dst, name, b, clock)
+		}
 		var v value
 		if v.decode(b); v.deadline() <= clock {
 			break

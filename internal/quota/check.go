@@ -106,8 +106,13 @@ func (m *Machine) report(op *Op, c *cell, v verdict) {
 	case KindWindow:
 		m.out = AppendInts(m.out, granted, max(op.Limit-c.amount, 0), retryAfterMs, ceilMs(windowReset(op, c)))
 	default:
-		m.out = AppendInt(AppendInt(AppendArray(m.out, 2), granted), int64(c.balance.lo))
+		m.out = appendVerdict(m.out, v.room(), int64(c.balance.lo))
 	}
+}
+
+// appendVerdict appends the reply of a check on a counter.
+func appendVerdict(dst []byte, granted bool, balance int64) Reply {
+	return AppendInt(AppendInt(AppendArray(dst, 2), oneIf(granted)), balance)
 }
 
 // checks is the working space of TH.ALL. Checks on one key share a cell.

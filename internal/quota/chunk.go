@@ -88,6 +88,18 @@ func appendKeyEntry(dst, key []byte, v *value) []byte {
 	return dst
 }
 
+// appendPlainCounterEntry is a short cut to appendKeyEntry for the commonest
+// value, straight from its form in the table.
+func appendPlainCounterEntry(dst, key, b []byte, clock Time) []byte {
+	last, balance := decodePlainCounter(b)
+	if last <= clock {
+		dst = appendBytes(append(dst, byte(EntryCounter)), key)
+	} else {
+		dst = le.AppendUint64(appendBytes(append(dst, byte(EntryCounter)|tagTime), key), uint64(last))
+	}
+	return binary.AppendVarint(dst, balance)
+}
+
 func appendHoldEntry(dst, holdName []byte, h hold) []byte {
 	key, name := splitHoldName(holdName)
 	dst = appendBytes(appendBytes(append(dst, byte(EntryHold)), key), name)

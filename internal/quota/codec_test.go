@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,11 @@ func FuzzCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte, seed uint64, stamp int64) {
 		c := Command(input)
-		if c.Op(); c.Validate() != nil {
+		touches, err := c.ValidTouches(nil)
+		if c.Op(); (err == nil) != (c.Validate() == nil) || err == nil && !reflect.DeepEqual(touches, c.Touches(nil)) {
+			t.Fatalf("%v: ValidTouches gave %v, %v", c, touches, err)
+		}
+		if err != nil {
 			return
 		}
 		_, _, _ = c.String(), c.Access(), MaxGrowthBytes(c)

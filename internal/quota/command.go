@@ -164,14 +164,20 @@ func (c Command) String() string {
 }
 
 // body returns a reader that stands after the numbering, if there is any.
-func (c Command) body() reader {
-	r := reader{data: c}
-	if c.Kind() == KindNumbered {
-		r.take(1 + uint64(len(SessionID{})))
-		r.uvarint()
-		r.uvarint()
+// It is kept small enough to be inlined: copying a reader that a call has just
+// filled stalls the processor for longer than a command takes to decode.
+func (c Command) body() reader { return reader{data: c.unnumbered()} }
+
+// unnumbered is what follows the numbering, or nothing if that is malformed.
+func (c Command) unnumbered() []byte {
+	if c.Kind() != KindNumbered {
+		return c
 	}
-	return r
+	r := reader{data: c}
+	r.take(1 + uint64(len(SessionID{})))
+	r.uvarint()
+	r.uvarint()
+	return r.rest()
 }
 
 func (r *reader) numbering(n *Numbering) {

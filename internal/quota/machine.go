@@ -171,6 +171,7 @@ func (m *Machine) meetsDeadline(key *table.Key) bool {
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
+	case j.single && m.changePlainCounter(j):
 	case j.mode == ModeAdd:
 		m.blindAdd(&j.op, j.key)
 	case j.single:

@@ -32,6 +32,10 @@ func (r *reader) byte() byte {
 }
 
 func (r *reader) uvarint() uint64 {
+	if i := r.at; i < len(r.data) && r.data[i] < 0x80 { // most lengths and amounts
+		r.at++
+		return uint64(r.data[i])
+	}
 	var x uint64
 	for i, shift := r.at, uint(0); i < len(r.data) && shift < 64; i, shift = i+1, shift+7 {
 		b := r.data[i]

@@ -79,11 +79,13 @@ func (p *page) find(number, fingerprint uint64) Reply {
 // search finds where the number's page is, or belongs.
 func (s *session) search(number uint64) (i int, found bool) {
 	index := number / pageNumbers
-	if last := len(s.pages) - 1; last >= 0 && s.pages[last].index <= index {
-		if s.pages[last].index == index {
-			return last, true
-		}
+	last := len(s.pages) - 1
+	if last < 0 || s.pages[last].index < index {
 		return last + 1, false
+	}
+	// Recent pages seldom have gaps between them, so counting back finds most.
+	if back := s.pages[last].index - index; back <= uint64(last) && s.pages[last-int(back)].index == index {
+		return last - int(back), true
 	}
 	return slices.BinarySearchFunc(s.pages, index, func(p page, index uint64) int { return cmp.Compare(p.index, index) })
 }

@@ -35,7 +35,34 @@ var (
 // Validate accepts exactly the byte strings that a Machine can apply. The
 // error's text is for the client, to follow the prefix ERR.
 func (c Command) Validate() error {
-	v := validator{reader: reader{data: c}}
+	var v validator
+	return v.validate(c)
+}
+
+// ValidTouches is Validate and then Touches, in one pass over a single op.
+func (c Command) ValidTouches(dst []Touch) ([]Touch, error) {
+	var v validator
+	if err := v.validate(c); err != nil {
+		return dst, err
+	}
+	if !v.single {
+		return c.Touches(dst), nil
+	}
+	return append(dst, Touch{Key: v.last.Key, Mode: v.mode}), nil
+}
+
+type validator struct {
+	reader
+	ops  int
+	last Op
+
+	// Of the whole command, once it has proved valid.
+	single bool
+	mode   Mode
+}
+
+func (v *validator) validate(c Command) error {
+	v.data = c
 	numbered := c.Kind() == KindNumbered
 	if numbered {
 		var n Numbering
@@ -50,16 +77,22 @@ func (c Command) Validate() error {
 	if len(c) > MaxCommandBytes || len(v.rest()) > MaxCommandBytes-MaxNumberingBytes {
 		return errTooLong
 	}
+	body := reader{data: v.rest()}
 	err := v.command(0)
-	if v.broken || err == nil && (!v.done() || numbered && c.IsRead()) {
+	switch {
+	case v.broken:
+		return errMalformed
+	case err != nil:
+		return err
+	}
+	v.single, v.mode = body.kind().IsOp(), body.mode()
+	if !v.done() || numbered && v.mode == ModeRead {
 		return errMalformed
 	}
-	return err
-}
-
-type validator struct {
-	reader
-	ops int
+	if c.IsStrict() {
+		v.mode = ModeWrite
+	}
+	return nil
 }
 
 // command checks the next command, which is a part of parent if that is not zero.
@@ -80,8 +113,8 @@ func (v *validator) command(parent Kind) error {
 	case kind.IsGroup():
 		return v.groupCommand(parent)
 	}
-	var op Op
-	v.op(&op)
+	op := &v.last
+	v.op(op)
 	if v.ops++; v.ops > MaxOps {
 		return errTooMany
 	}

@@ -64,6 +64,15 @@ var le = binary.LittleEndian
 // isPlainCounter reports whether an encoded value is a counter that time cannot change.
 func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
 
+func decodePlainCounter(b []byte) (last Time, balance int64) {
+	return Time(le.Uint64(b[1:])), int64(le.Uint64(b[9:]))
+}
+
+func encodePlainCounter(b []byte, last Time, balance int64) {
+	le.PutUint64(b[1:], uint64(last))
+	le.PutUint64(b[9:], uint64(balance))
+}
+
 func (v *value) layout() (tag byte, size int) {
 	tag, size = byte(v.kind), plainValueBytes
 	if v.kind == EntryBucket || v.kind == EntryWindow {
