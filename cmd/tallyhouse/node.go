@@ -26,7 +26,7 @@ type nodeFlags struct {
 	threads             int
 }
 
-func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
+func (n *nodeFlags) declare(flags *pflag.FlagSet) {
 	c := &n.config
 	flags.StringVar(&c.Listen, "listen", defaultRESP, "`address` for RESP and the Go client")
 	flags.StringVar(&c.HTTP, "http", defaultHTTP, "`address` for the JSON API, the status page, metrics and probes")
@@ -38,7 +38,8 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet, maxConnections int) {
 	flags.StringVar(&c.Certs.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates")
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
 
-	flags.IntVar(&c.Limits.MaxConnections, "max-connections", maxConnections, "open connections on each port")
+	flags.IntVar(&c.Limits.MaxConnections, "max-connections", 0,
+		fmt.Sprintf("open connections on each port (default: %d on an edge; on a replica, what --max-memory has room for)", node.EdgeConnections))
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
@@ -56,8 +57,8 @@ func (n *nodeFlags) resolve() (node.Config, error) {
 	if n.exitWithParent {
 		go local.ExitWithParent()
 	}
-	if n.config.Limits.MaxConnections < 1 {
-		return n.config, fmt.Errorf("--max-connections must be at least 1")
+	if n.config.Limits.MaxConnections < 0 {
+		return n.config, fmt.Errorf("--max-connections cannot be negative")
 	}
 	if n.threads < 1 {
 		return n.config, fmt.Errorf("--threads must be at least 1")

@@ -3,7 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/node"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/settings"
@@ -44,7 +43,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "history between checkpoints (default: chosen from --max-disk)")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election (default 100ms)")
 	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")
-	shared.declare(flags, resp.DefaultLimits.MaxConnections)
+	shared.declare(flags)
 
 	flags.BoolVar(&own.ClassicOnly, "classic-only", false, "never vote clean, to measure what the fast ballot gains")
 	flags.StringVar(&own.ClockOffsetFile, "clock-offset-file", "", "`file` with an offset for the clock, for fault tests")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
@@ -11,6 +12,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
+
+// EdgeConnections is the default limit on each of an edge's ports.
+const EdgeConnections = 65536
 
 // EdgeConfig is what only an edge has.
 type EdgeConfig struct {
@@ -26,6 +30,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	if _, _, err := own.credentials(); err != nil {
 		return err
 	}
+	config.Limits.MaxConnections = cmp.Or(config.Limits.MaxConnections, EdgeConnections)
 	n, err := open(config)
 	if err != nil {
 		return err

@@ -138,7 +138,7 @@ func (n *node) serve(b backend) {
 	n.run("--listen", func() error { return n.resp.Serve(n.respPort) })
 	n.run("--http", func() error { return n.http.Serve(httpPort) })
 	n.Log.Info("listening", "resp", n.respPort.Addr().String(), "http", n.httpPort.Addr().String(),
-		"tls", n.guard.Certs.Server() != nil, "users", n.guard.Users != nil, "version", n.Version)
+		"tls", n.guard.Certs.Server() != nil, "users", n.guard.Users != nil, "max_connections", n.Limits.MaxConnections, "version", n.Version)
 }
 
 func (n *node) routes(b backend) http.Handler {
