@@ -16,7 +16,7 @@ func (c Config) FixedBytes() int64 {
 	if !c.OffHeap {
 		return 0
 	}
-	return int64(c.Chunks*segmentBytes) + (classes+1)*offHeapPageBytes + warmAheadBytes
+	return int64(c.Chunks*segmentBytes) + int64(c.zones()*zonedClasses+classes-zonedClasses+1)*offHeapPageBytes + warmAheadBytes
 }
 
 // IndexBytes is the memory of the index beyond one segment for each chunk.

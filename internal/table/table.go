@@ -7,6 +7,7 @@
 //   - Records lie in slabs, one for each size. A slab has no holes, because its
 //     last record moves into the place of a deleted one. So there is never
 //     anything to compact, and an emptied page can serve any size (arena.go).
+//     Small records of neighbouring chunks lie together (zone.go).
 //   - The index is split by hash into chunks, and each chunk into segments of
 //     about 4 KiB that split and merge one at a time (index.go).
 //   - A capture visits the chunks in order. Whatever would change a record that
@@ -40,14 +41,15 @@ type Config struct {
 	// OffHeap maps memory from the system. Otherwise records live in one Go
 	// slice that is copied when it grows, which suits only small tables.
 	OffHeap bool
-	// ExpectedBytes is a hint for how much address space to reserve off the heap.
+	// ExpectedBytes is a hint for how much address space to reserve off the
+	// heap, and how many zones to have.
 	ExpectedBytes int64
 }
 
 // Table maps keys to values.
 type Table struct {
 	arena
-	slabs    [classes]slab
+	slabs    slabs
 	segments slab
 	chunks   []directory
 	seed     uint64
@@ -68,6 +70,7 @@ func New(config Config) *Table {
 	}
 	return &Table{
 		arena:   newArena(config),
+		slabs:   newSlabs(config),
 		chunks:  make([]directory, config.Chunks),
 		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
 		version: 1,
@@ -137,7 +140,7 @@ func (t *Table) Put(k *Key, size int) []byte {
 	}
 	t.version++
 	class := classOf(headerBytes + len(k.Name) + size)
-	at := t.push(&t.slabs[class], classBytes(class))
+	at := t.push(t.slabs.of(class, k.Chunk()), classBytes(class))
 	t.insert(k.position, at)
 	r := t.record(at)
 	r.init(k.space, k.Name, size, t.capture.epoch)
@@ -156,10 +159,11 @@ func (t *Table) Delete(k *Key) {
 	class := classOf(t.record(hole).bytes())
 	t.count(t.record(hole), -1)
 	t.remove(k.position, hole)
-	if last := t.slabs[class].last; last != hole {
-		t.move(last, hole)
+	s := t.slabs.of(class, k.Chunk())
+	if s.last != hole {
+		t.move(s.last, hole)
 	}
-	t.pop(&t.slabs[class], classBytes(class))
+	t.pop(s, classBytes(class))
 }
 
 // move puts a record in another place and tells the index.
