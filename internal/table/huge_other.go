@@ -3,3 +3,5 @@
 package table
 
 func adviseHugePages([]byte) {}
+
+func populate([]byte) bool { return false }

@@ -26,13 +26,22 @@ func startWarmer(memory []byte) *warmer {
 		var warm int64
 		for range w.wake {
 			for ; warm < min(w.wanted.Load(), int64(len(memory))); warm += hugePageBytes {
-				// Adding zero is a write that is harmless even if the table got here first.
-				atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[warm])), 0)
+				touch(memory[warm:])
 			}
 		}
 	}()
 	w.keepAheadOf(0)
 	return w
+}
+
+// touch prefers to leave the work to a system call. A goroutine in a page fault
+// cannot be stopped, so a garbage collection that began meanwhile would keep
+// every other goroutine waiting for it.
+func touch(page []byte) {
+	if !populate(page[:1]) {
+		// Adding zero is a write that is harmless even if the table got here first.
+		atomic.AddUint32((*uint32)(unsafe.Pointer(&page[0])), 0)
+	}
 }
 
 func (w *warmer) keepAheadOf(usedBytes int) {
