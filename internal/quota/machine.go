@@ -32,6 +32,7 @@ func (c Config) table() table.Config {
 // sessions. It is for one goroutine, except that calls of Load may overlap.
 type Machine struct {
 	config   Config
+	fixed    Footprint // the config's
 	seed     uint64
 	table    *table.Table
 	clock    Time // the agreed clock: the highest stamp of any barrier
@@ -62,6 +63,7 @@ func NewMachine(config Config) *Machine {
 	}
 	return &Machine{
 		config:   config,
+		fixed:    config.fixedFootprint(),
 		table:    table.New(config.table()),
 		sessions: newSessions(config),
 	}

@@ -83,11 +83,14 @@ func (s *session) search(number uint64) (i int, found bool) {
 	if last < 0 || s.pages[last].index < index {
 		return last + 1, false
 	}
-	// Recent pages seldom have gaps between them, so counting back finds most.
-	if back := s.pages[last].index - index; back <= uint64(last) && s.pages[last-int(back)].index == index {
-		return last - int(back), true
+	// Counting back from the last page finds it at once if there are no gaps,
+	// and otherwise leaves only the pages that follow to be searched.
+	from := last - int(min(s.pages[last].index-index, uint64(last)))
+	if s.pages[from].index == index {
+		return from, true
 	}
-	return slices.BinarySearchFunc(s.pages, index, func(p page, index uint64) int { return cmp.Compare(p.index, index) })
+	i, found = slices.BinarySearchFunc(s.pages[from:], index, func(p page, index uint64) int { return cmp.Compare(p.index, index) })
+	return from + i, found
 }
 
 // unacked returns the pages that may hold numbers beyond acked.
