@@ -60,6 +60,7 @@ func Scenarios(volumes bool) (playable []Scenario, skipped []string) {
 		Scenario{"power cut", func(r *round) { r.crash(r.some(2)); r.observeFor(r.upTo(r.Hold)) }},
 		Scenario{"slow disk", slowDisk},
 		Scenario{"hung disk", func(r *round) { r.hang(r.some(majority)); r.observe() }},
+		Scenario{"hung disk beside a bridge", hungBesideBridge},
 		Scenario{"full disk", fullDisk},
 	)
 	return playable, skipped

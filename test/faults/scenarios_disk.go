@@ -100,6 +100,17 @@ func slowDisk(r *round) {
 	r.outlast(3)
 }
 
+// hungBesideBridge leaves the coordinator in touch with a majority that cannot
+// store anything, while the far side of the bridge is one that can.
+func hungBesideBridge(r *round) {
+	c := r.random.Perm(replicas)
+	r.coordinatorFirst(c)
+	r.cut("bridge", between(setOf(c[0], c[1]), setOf(c[3], c[4])))
+	r.observeFor(r.Hold / 4)
+	r.hang(setOf(c[r.random.IntN(2)]))
+	r.observe()
+}
+
 // fullDisk may also make the replica rebuild there, since one that is running
 // has most of its files already.
 func fullDisk(r *round) {
