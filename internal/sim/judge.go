@@ -21,6 +21,7 @@ const clockTolerance = time.Second
 func (w *world) judge() {
 	var ops []check.Op
 	plain := map[string][]porcupine.Operation{}
+	inDoubt := w.doubts()
 	for _, r := range w.requests {
 		// A sum of adds can have the identity of an earlier request.
 		appliedAt := w.oracle.appliedAt[identity(r.command)]
@@ -37,7 +38,7 @@ func (w *world) judge() {
 		}
 		ops = append(ops, op)
 		if key := r.args[1]; slices.Contains(plainKeys, key) {
-			plain[key] = append(plain[key], porcupine.Operation{Input: r, Call: int64(r.sentAt), Return: int64(end)})
+			plain[key] = append(plain[key], porcupine.Operation{Input: r, Output: inDoubt(r), Call: int64(r.sentAt), Return: int64(end)})
 		}
 	}
 	report := check.History(ops, check.Options{Tolerance: clockTolerance})
@@ -51,6 +52,19 @@ func (w *world) judge() {
 	}
 }
 
+// doubts tells which lost requests may have had no effect, although they seem to
+// have been applied: an expired session refuses even then, and a sum of adds can
+// pass for another request. Each one doubles Porcupine's work.
+func (w *world) doubts() func(*request) bool {
+	senders := map[string]int{}
+	for _, r := range w.requests {
+		senders[identity(r.command)]++
+	}
+	return func(r *request) bool {
+		return r.lost() && (r.conn.direct == nil || senders[identity(r.command)] > 1)
+	}
+}
+
 // counter is the state of a plain key.
 type counter struct {
 	exists bool
@@ -59,13 +73,13 @@ type counter struct {
 
 var counterModel = (&porcupine.NondeterministicModel{
 	Init: func() []any { return []any{counter{}} },
-	Step: func(state, input, _ any) []any {
+	Step: func(state, input, inDoubt any) []any {
 		r := input.(*request)
 		next, reply := state.(counter).after(r.args)
 		switch {
-		case r.lost(): // it was applied, but an expired session refuses even then
+		case inDoubt.(bool):
 			return []any{next, state}
-		case reply == r.reply.String():
+		case r.lost() || reply == r.reply.String():
 			return []any{next}
 		}
 		return nil
