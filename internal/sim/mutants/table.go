@@ -4,11 +4,12 @@ import "slices"
 
 var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, progressRules, answeringRules)
 
-// How many seeds a bug gets. Each is several times what it needed when it was
-// last measured, since any change to the code deals the seeds anew.
+// How many seeds a bug gets. Each is over ten times what any needed when last
+// measured, since a change to the code deals the seeds anew. A trial ends at
+// the first seed that fails, so a generous bound costs nothing.
 const (
-	common = 500
-	rare   = 5000
+	common = 2000
+	rare   = 20_000
 )
 
 func by(tests ...string) []string { return tests }
@@ -141,7 +142,7 @@ var checkpointRules = []mutant{
 		{"checkpoint/writer.go", "if err := w.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\tc :=", "c :="}}},
 	{"a donor refuses what follows its snapshot", rare, by("replica.TestWhatFollowsTheNewestSnapshotIsAlwaysOnOffer"), []edit{
 		{"replica/history.go", "if m.base >= n.newest.id {", "if false {"}}},
-	{"disk work goes on after a failure", rare, by(), []edit{
+	{"disk work goes on after a failure", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint"), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
 }
 
