@@ -2,7 +2,7 @@
 
 **Problem.** Thousands of seeds passed, and that says little until we know which bugs they would have found. Journal 02 had warned that two weakened rules show only when a Join overtakes a command.
 
-**How to plant.** Flags in the production code would be quick to run, but they put a dead branch beside every safety rule, where it most needs to be plain. We did not build that. A bug is a text substitution that `go build -overlay` compiles (`internal/sim/mutants`). That costs a build for each, and the text can go out of date, so an ordinary test fails when it no longer matches. It did so once within ten minutes.
+**How to plant.** Flags in the production code would be quick to run, but they put a dead branch beside every safety rule, where it most needs to be plain. We did not build that. A bug is a text substitution that `go build -overlay` compiles (`internal/sim/mutants`). That costs a build for each, and the text can go out of date, so an ordinary test fails when it no longer matches.
 
 **The first result was poor.** Of 56 bugs planted, 18 survived 1,500 seeds, among them three of journal 02's eleven. More of the same faults seemed hopeless for most: they need five or six accidents in one order. Two things helped.
 
@@ -18,14 +18,14 @@
 
 Each figure is one draw, as the first row shows. Our wrong guess was that holding random links around a Join would do. It took holding exactly the links into the coordinator, and releasing them one at a time. The last column only stopped wasting strikes on clashing roles.
 
-*Checks that fire at the first accident, not the last.* A wiped disk must never vote; a disk that only crashed must never be found damaged or stale; a rolled-back one must be noticed; no stamp may follow a wild clock. "A marked disk votes" went from over 2,500 seeds to 56. A wild clock had been invisible, because the commands' lifetimes are shorter than the judge's tolerance.
+*Checks that fire at the first accident, not the last.* A wiped disk must never vote; a disk that only crashed must never be found damaged or stale; a rolled-back one must be noticed; no stamp may follow a wild clock. "A marked disk votes" had taken 1,283, 1,562 and over 2,500 seeds, and now takes 56. A wild clock had been invisible, because the commands' lifetimes are shorter than the judge's tolerance.
 
 **Now** there are 77 bugs, and `make mutants` catches all in about ten minutes of processor time. Random seeds catch 55, journal 02's eleven included, the slowest at seed 1,634. (A wiped replica's stream is caught as a stall, not as a divergence.) The other 22 are caught **only by a script**:
 
 - Seven safety rules that 2,500 seeds did not reach: a promise sent before its sync; accepting before the history is whole; a superseded promise, or grant, counted; a Join that brings no promise; a restatement without its votes; an install before its restatement. Six are tested on one replica in `paxos/rules_test.go`, and the last is a story.
 - Fifteen that a healed cluster forgives or that the random workload cannot show: speed, bounds on memory and keys, hung disks, a differing digest.
 
-**Stories that could not fail.** Each story must catch a named bug, and six did not at first. One raced two commands that every replica received in the same order. One missed its log threshold by a few commands. One planted bug was no bug: a wiped disk that looks healthy after a snapshot is also found stale, so we dropped it. We also dropped "a stream counted before the base that it skips": by our reading only a deposed coordinator can be behind a voter, and nothing that it builds is chosen.
+**Stories that could not fail.** Each story must catch a named bug, and seven did not at first. One raced two commands that every replica received in the same order. One missed its log threshold by a few commands. One planted bug was no bug: a wiped disk that looks healthy after a snapshot is also found stale, so we dropped it. We also dropped "a stream counted before the base that it skips": by our reading only a deposed coordinator can be behind a voter, and nothing that it builds is chosen.
 
 **Real bugs found,** each now with a test:
 
