@@ -31,9 +31,9 @@ func (n *Node) eligible() bool {
 	crowdedOut := n.now-n.roomAt > n.cfg.ElectionTimeout &&
 		n.countVoters(func(p *peer) bool { return p.status.room }) >= n.quorum.majority
 	// The others' promises can elect a replica whose own disk has hung, but it
-	// cannot serve them the history that they lack.
-	hung := n.stuck() && n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority
-	return !n.resigned && n.caughtUp && !crowdedOut && !hung && n.HasMajority()
+	// cannot serve them the history that they lack, nor be part
+	// of a majority that could choose anything.
+	return !n.resigned && n.caughtUp && !crowdedOut && !n.stuck() && n.HasMajority()
 }
 
 // watchCoordinator works out whom this replica follows, and stands for

@@ -159,7 +159,7 @@ var progressRules = []mutant{
 	{"a hung disk counted as a voter", scriptOnly, by("hung-disk"), []edit{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
 	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
-		{"paxos/election.go", "hung := n.stuck() && ", "hung := false && "}}},
+		{"paxos/election.go", " && !n.stuck() &&", " &&"}}},
 	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
 	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{
