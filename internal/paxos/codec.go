@@ -27,7 +27,7 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 		m.joined.read(r)
 		return m
 	case kindReserve:
-		return &reserve{Incarnation(r.Uint())}
+		return &reserve{Incarnation(r.Uint()), Incarnation(r.Uint()), r.Bool()}
 	case kindReservations:
 		m := &reservations{yours: readProgress(r)}
 		m.reserved.read(r)
@@ -54,7 +54,6 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 func (m *resendVotes) write(w *wire.Writer) { w.Uint(m.from) }
 func (m *fetchOffer) write(w *wire.Writer)  { w.Uint(m.from) }
 func (m *prepare) write(w *wire.Writer)     { m.ballot.write(w) }
-func (m *reserve) write(w *wire.Writer)     { w.Uint(uint64(m.incarnation)) }
 func (*streamDiscarded) write(*wire.Writer) {}
 
 func (m *fetchBatches) write(w *wire.Writer) {
@@ -115,6 +114,12 @@ func (m *promise) write(w *wire.Writer) {
 	m.accepted.write(w)
 	writeExtensions(w, m.tail)
 	m.joined.write(w)
+}
+
+func (m *reserve) write(w *wire.Writer) {
+	w.Uint(uint64(m.incarnation))
+	w.Uint(uint64(m.voted))
+	w.Bool(m.trusted)
 }
 
 func (m *reservations) write(w *wire.Writer) {

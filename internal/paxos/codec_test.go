@@ -42,7 +42,7 @@ func everyMessage() []message {
 		&chosen{b1, run[0]},
 		&prepare{b2},
 		&promise{ballot: b2, base: 20, accepted: b1, tail: run, joined: lives},
-		&reserve{lane.Incarnation},
+		&reserve{lane.Incarnation, lane.Incarnation / 2, true},
 		&reservations{lives, far},
 		&status{
 			voting: true, room: true, hears: 0b101, base: 24, promised: b1,

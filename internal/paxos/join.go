@@ -39,7 +39,7 @@ func (n *Node) join() {
 	}
 	grants := n.countGrants()
 	if grants < n.quorum.majority && n.durable.reserved[n.cfg.ID] >= j.wanted && j.ask.ready(n.now, n.patience()) {
-		n.broadcast(&reserve{j.wanted})
+		n.broadcast(n.request())
 	}
 	if grants >= n.quorum.majority {
 		n.incarnation = j.wanted
@@ -55,6 +55,10 @@ func (n *Node) join() {
 	}
 }
 
+func (n *Node) request() *reserve {
+	return &reserve{n.joining.wanted, n.joining.found.incarnation, n.trusted}
+}
+
 // countGrants leaves out a grant whose maker has been succeeded: the successor
 // may have lost the disk, and recovered from replicas that had not granted yet.
 func (n *Node) countGrants() (grants int) {
@@ -68,7 +72,7 @@ func (n *Node) countGrants() (grants int) {
 
 func (n *Node) wantIncarnation() {
 	count := Incarnation(n.reserved[n.cfg.ID].Count()) + 1
-	wanted := count<<32 | Incarnation(n.cfg.Rand.Uint32())
+	wanted := count<<32 | Incarnation(uint32(n.cfg.Disk)<<randomBits|n.cfg.Rand.Uint32N(1<<randomBits))
 	n.joining.wanted, n.joining.granted = wanted, incarnations{}
 	n.joining.ask.reset()
 	n.reserved[n.cfg.ID] = wanted
@@ -103,7 +107,9 @@ func (n *Node) hearReserve(from int, m *reserve) {
 	if !n.trusted {
 		return // it may have forgotten a higher reservation
 	}
-	if m.incarnation.Count() > n.reserved[from].Count() {
+	// An old machine that comes back while its replacement is joining could
+	// otherwise outbid it, and vote from a disk that nothing supersedes.
+	if m.incarnation.Count() > n.reserved[from].Count() && !n.reserved[from].displaces(m) {
 		n.reserved[from] = m.incarnation
 		n.log.stateChanged = true
 	}
@@ -126,6 +132,10 @@ func (n *Node) hearReservations(from int, m *reservations) {
 		return
 	}
 	n.checkStale(m.yours)
+	if n.joining.wanted != 0 && n.incarnation == 0 && m.reserved[n.cfg.ID].displaces(n.request()) {
+		n.reached("found that its id had moved to another disk")
+		n.mark()
+	}
 	before := n.reserved
 	n.reserved.merge(m.reserved)
 	n.log.stateChanged = n.log.stateChanged || n.reserved != before
@@ -144,6 +154,11 @@ func (n *Node) checkStale(remembered progress) {
 		return
 	}
 	n.reached("found its disk stale")
+	n.mark()
+}
+
+// mark keeps the disk from voting until a Join has cleared it.
+func (n *Node) mark() {
 	n.trusted, n.voting, n.stale = false, false, true
 	n.log.stateChanged = true
 	n.stepDown()

@@ -79,8 +79,12 @@ type promise struct {
 	joined   incarnations
 }
 
-// reserve asks for an incarnation.
-type reserve struct{ incarnation Incarnation }
+// reserve asks for an incarnation. trusted means that the asker might vote from
+// its disk, which last did so in the incarnation voted.
+type reserve struct {
+	incarnation, voted Incarnation
+	trusted            bool
+}
 
 // reservations answers reserve. yours is the asker's progress as remembered.
 type reservations struct {

@@ -14,12 +14,24 @@ const MaxReplicas = 7
 const nobody = -1
 
 // Incarnation names one life of a replica. The high half counts lives. The low
-// half is random, so that two lives never share a name even if every record of
-// the first is lost. Zero is a life that has no name yet.
+// half tells the disk, and is otherwise random, so that two lives do not share
+// a name even if every record of the first is lost. Zero is a life that has no name yet.
 type Incarnation uint64
 
 // Count returns how many lives the replica has begun.
 func (i Incarnation) Count() uint32 { return uint32(i >> 32) }
+
+// randomBits are an incarnation's lowest. Those between them and the count are
+// the same for every life on one disk.
+const randomBits = 12
+
+func (i Incarnation) disk() uint32 { return uint32(i) >> randomBits }
+
+// displaces reports whether i shows that the id has moved to another disk since
+// the asker's last voted.
+func (i Incarnation) displaces(m *reserve) bool {
+	return m.trusted && i.disk() != m.incarnation.disk() && i.Count() > m.voted.Count()
+}
 
 // incarnations holds one incarnation for each replica.
 type incarnations [MaxReplicas]Incarnation

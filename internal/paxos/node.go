@@ -23,6 +23,8 @@ type Config struct {
 	StrictStart bool
 	// ClassicOnly withholds every clean vote, to measure what they are worth.
 	ClassicOnly bool
+	// Disk is a random number that was drawn when the folder was formatted.
+	Disk uint64
 	// WindowSeed hashes keys for the window. Decoders must use the same.
 	WindowSeed uint64
 	Rand       *rand.Rand

@@ -62,7 +62,7 @@ func (n *Node) recover() error {
 	if l.retired {
 		return fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
 	}
-	n.cluster = l.cluster
+	n.cluster, n.Protocol.Disk = l.cluster, l.salt
 	if n.store, err = checkpoint.Open(n.Folder); err != nil {
 		return err
 	}
