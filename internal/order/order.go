@@ -10,6 +10,7 @@
 // show a new value and then an old one, and of two adds another client may see
 // only the second. So that a hot key does not cost a round trip for each, a run
 // of adds is sent as one add of their sum, and a run of equal reads as one read.
+// Any other run that has to wait goes as one transaction.
 //
 // Each key in use has a queue. A command joins the queues of all its keys at
 // once and goes when it is first in all of them, so the oldest command can

@@ -55,13 +55,19 @@ func mustWait(commands []*unanswered, ordersWrites bool) bool {
 	return slices.ContainsFunc(commands[:len(commands)-1], func(earlier *unanswered) bool {
 		sent := earlier.ticket != nil
 		together := sent && earlier.ticket == last.ticket
-		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == quota.ModeWrite
+		keptInOrder := sent && ordersWrites && earlier.ticket.Command().Mode() == quota.ModeWrite
 		return shareAKey(earlier.cmd, last.cmd) && !together && !keptInOrder
 	})
 }
 
 // standsFor reports whether running sent is running all of parts.
 func standsFor(sent quota.Command, parts []quota.Command) bool {
+	if sent.Kind() == quota.KindMulti { // its last ops are parts, and its first stands for the others
+		ops := slices.Collect(sent.Ops())
+		shared := len(parts) - len(ops) + 1
+		same := func(op quota.Op, part quota.Command) bool { return bytes.Equal(op.Append(nil), part) }
+		return sent.Validate() == nil && shared > 0 && standsFor(ops[0].Append(nil), parts[:shared]) && slices.EqualFunc(ops[1:], parts[shared:], same)
+	}
 	whole, _ := sent.Op()
 	if whole.Kind != quota.KindAdd || sent.Kind() != quota.KindAdd {
 		differs := func(part quota.Command) bool { return !bytes.Equal(part, sent) }
@@ -130,8 +136,8 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 			},
 		})
 	})
-	if combined[quota.KindAdd] == 0 || combined[quota.KindGet] == 0 {
-		t.Errorf("adds or reads were never combined: %v", combined)
+	if combined[quota.KindAdd] == 0 || combined[quota.KindGet] == 0 || combined[quota.KindDebit] == 0 {
+		t.Errorf("adds, reads or writes were never combined: %v", combined)
 	}
 }
 
@@ -142,7 +148,7 @@ func TestWhatCombines(t *testing.T) {
 		"[0 1 2]":       {add(1), add(-1), add(0)},
 		"[0 1][2]":      {add(math.MaxInt64 - 1), add(1), add(1)},
 		"[0][1 2]":      {add(math.MinInt64), add(-1), add(1)},
-		"[0][1][2]":     {add(1), op(quota.KindGet, "a"), add(1)},
+		"[0][1 2 3]":    {add(1), op(quota.KindGet, "a"), add(1), op(quota.KindDebit, "a")},
 		"[0 1][2][3 4]": {both, both, op(quota.KindDebit, "b"), both, both},
 	} {
 		var g Gate

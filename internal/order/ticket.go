@@ -13,6 +13,7 @@ type Ticket struct {
 	ahead    int32   // in how many queues it is not first
 	mode     quota.Mode
 	released bool
+	parts    uint8   // of the transaction that the gate has made of it, if any
 	places   []place // one for each distinct key
 	tags     []uint64
 	cmd      quota.Command
@@ -73,7 +74,7 @@ func (g *Gate) recycle(t *Ticket) {
 		t.useOwnSpace()
 		g.bytes += t.sliceBytes() - before
 	}
-	g.spare, t.next, t.released = t, g.spare, false
+	g.spare, t.next, t.released, t.parts = t, g.spare, false, 0
 }
 
 func (t *Ticket) useOwnSpace() {

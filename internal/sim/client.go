@@ -98,7 +98,7 @@ func (c *conn) hear(replies call.Pack) {
 			w.failf("request %d was answered twice: %v and %v", tag, first.reply, quota.Reply(reply))
 			return
 		}
-		for _, tag := range first.ticket.Tags() {
+		for tag, reply := range first.ticket.Replies(reply) {
 			r := w.requests[tag]
 			r.reply, r.answeredAt = bytes.Clone(reply), w.now
 			w.tracef("reply %d: %v", tag, r.reply)

@@ -155,10 +155,19 @@ func (constant) OrdersWrites() bool { return true }
 
 func (c constant) Open(deliver func(call.Pack)) call.Port {
 	var replies call.Pack
+	var reply quota.Reply
 	return portFunc(func(commands call.Pack) {
 		replies = replies[:0]
-		for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
-			replies = replies.Append(tag, c)
+		for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+			parts := 1
+			if reply = reply[:0]; quota.Command(cmd).Kind() == quota.KindMulti {
+				parts = int(cmd[1])
+				reply = quota.AppendArray(reply, parts)
+			}
+			for range parts {
+				reply = append(reply, c...)
+			}
+			replies = replies.Append(tag, reply)
 		}
 		deliver(replies)
 	})

@@ -77,7 +77,7 @@ func (p *pipeline) complete(tag uint64, reply quota.Reply) {
 	}
 	t := p.slot(tag).ticket
 	p.slot(tag).ticket = nil
-	for _, tag := range t.Tags() {
+	for tag, reply := range t.Replies(reply) {
 		p.answer(tag, reply)
 	}
 	p.gate.Done(t)
