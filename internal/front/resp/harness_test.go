@@ -190,7 +190,10 @@ type manual struct {
 }
 
 type request struct {
-	op     quota.Op
+	op quota.Op
+	// text is "kind key", or several of those joined by "+" for a transaction,
+	// whose ops answer n, n+1 and so on.
+	text   string
 	answer func(n int64)
 }
 
@@ -202,7 +205,20 @@ func (m *manual) Open(deliver func(call.Pack)) call.Port {
 		defer m.mu.Unlock()
 		for tag, cmd, rest, ok := append(call.Pack{}, commands...).Next(); ok; tag, cmd, rest, ok = rest.Next() {
 			op, _ := quota.Command(cmd).Op()
-			m.received = append(m.received, request{op, func(n int64) { deliver(call.Pack{}.Append(tag, quota.AppendInt(nil, n))) }})
+			var texts []string
+			for op := range quota.Command(cmd).Ops() {
+				texts = append(texts, op.Kind.String()+" "+string(op.Key))
+			}
+			m.received = append(m.received, request{op, strings.Join(texts, "+"), func(n int64) {
+				var reply quota.Reply
+				if len(texts) > 1 {
+					reply = quota.AppendArray(nil, len(texts))
+				}
+				for i := range texts {
+					reply = quota.AppendInt(reply, n+int64(i))
+				}
+				deliver(call.Pack{}.Append(tag, reply))
+			}})
 		}
 	})
 }
@@ -217,7 +233,7 @@ func (m *manual) take(t *testing.T, want ...string) (taken []request) {
 		return len(taken) >= len(want)
 	})
 	for i, r := range taken {
-		if got := r.op.Kind.String() + " " + string(r.op.Key); i >= len(want) || got != want[i] {
+		if got := r.text; i >= len(want) || got != want[i] {
 			t.Fatalf("command %d is %s, want %q", i, got, want)
 		}
 	}

@@ -23,11 +23,8 @@ func TestOnlyCommandsThatShareAKeyWaitAndRepliesKeepTheirOrder(t *testing.T) {
 	first[1].answer(5)
 	first[0].answer(1)
 	w.expect("1")
-	backend.take(t, "get a")[0].answer(2)
-	backend.take(t, "ttl a")[0].answer(3)
-	w.expect("2", "PONG", "3")
-	backend.take(t, "th.add a")[0].answer(4)
-	w.expect("4", "5")
+	backend.take(t, "get a+ttl a+th.add a")[0].answer(2)
+	w.expect("2", "PONG", "3", "4", "5")
 	if stats := s.Stats(); stats.Held != 3 || stats.Commands != 6 {
 		t.Errorf("%+v", stats)
 	}
@@ -41,13 +38,15 @@ func TestRunsOfReadsAndOfAddsGoAsOneAndOneAtATime(t *testing.T) {
 	w := dial(t, addr)
 	w.send("GET a", "GET a")
 	first := backend.take(t, "get a")[0]
-	w.send("GET a", "TH.ADD a 2", "GET b", "TH.ADD a 3")
+	w.send("TH.ADD a 2", "GET b", "TH.ADD a 3")
 	backend.take(t, "get b")[0].answer(9)
 	first.answer(1)
-	backend.take(t, "get a")[0].answer(2)
 	sum := backend.take(t, "th.add a")[0]
+	w.send("GET a", "GET a", "GET b")
+	backend.take(t, "get b")[0].answer(8)
 	sum.answer(sum.op.N)
-	w.expect("1", "1", "2", "5", "9", "5")
+	backend.take(t, "get a")[0].answer(2)
+	w.expect("1", "1", "5", "9", "5", "2", "2", "8")
 }
 
 func TestWritesDoNotWaitForWritesThatTheBackendOrders(t *testing.T) {
@@ -55,7 +54,7 @@ func TestWritesDoNotWaitForWritesThatTheBackendOrders(t *testing.T) {
 	_, addr := start(t, Config{Backend: backend})
 	dial(t, addr).send("INCR a", "TH.DEBIT a 1", "GET a", "DEL a", "INCR a")
 	backend.take(t, "incrby a", "th.debit a", "get a")[2].answer(0)
-	backend.take(t, "del a", "incrby a")
+	backend.take(t, "del a+incrby a")
 }
 
 func TestAPipelineBeyondTheLimitWaitsInTheSocket(t *testing.T) {
