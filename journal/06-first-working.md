@@ -1,0 +1,35 @@
+# The first version that worked, and what broke it first
+
+Commit `abad8a3`, tagged `first-working`: five replicas, edges, checkpoints, the bound and catch-up, before any tuning. Later versions are measured against it.
+
+On an otherwise idle 32-core virtual machine, the public workload, single runs unless two are given:
+
+| | keys | result |
+|---|---|---|
+| peak, pipelined RESP | 2 million | 1,370,000 and 1,376,000 commands/s; 7.8 and 8.3 µs of CPU a command over all five |
+| the same | 20 million | 1,101,000 commands/s |
+| 300,000/s through four edges | 20 million | p99 11.3 ms without a checkpoint and 24.1 ms with one (2.1x); miss share 3.6% |
+| 300,000/s straight to the replicas | 2 million | p99 13.3 ms; miss share 0.41%; the replicas used 20 cores |
+
+So it missed the targets for p99, for the checkpoint ratio and for the miss share.
+
+## Bugs that the checks found
+
+| found by | what was wrong | mend |
+|---|---|---|
+| the simulator, seed 4; then the fault suite by itself | Two pipelined `GET`s of one key returned the new value and then the old. The design let a connection's commuting commands fly together; they commute with each other, but not with another client's write between them. | They wait for each other, and go as one (journal 18). |
+| a benchmark | That rule let a connection through an edge do one debit of a key in each round trip. With a quarter of the load on one key and 64 connections, requests waited 10 s. | Any run that has to wait goes as one transaction. |
+| the simulator, seed 276 | A superseded process that was started again took its id back. Under a supervisor two machines would do so for ever. | It retires its folder. |
+| the fault suite | A replica started with `--strict-start` applied it again after installing a snapshot, long afterwards, and stalled a majority. | It binds only a process's first incarnation. |
+| the fault suite | A coordinator whose disk had hung kept the job while it reached two other voters, though those three could accept nothing. | A replica whose disk has taken nothing for 2 s never coordinates. |
+| a model | An old machine starting beside its replacement could take the higher incarnation and vote from its old disk. | Incarnations name their disk (journal 26). |
+
+Journal 05 has those in truncation, and 26, 28 and 29 the rest.
+
+## Where the simulator itself was wrong
+
+Each change was reviewed by someone who had not made it.
+
+- It expected a cluster with `--strict-start` to recover from two lost disks, which that flag rules out by design.
+- With dozens of commands open on one key during an outage, judging a single seed took minutes. Clients now keep at most seven open on a key. Verdicts are as strict, but outages see fewer conflicts.
+- It took a lost command to have run when its first copy was applied. That copy can be refused by an expired session, and a later one run (seed 6035).
