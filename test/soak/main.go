@@ -1,0 +1,100 @@
+// Soak runs "tallyhouse bench" against a local cluster for a long time, breaks a
+// replica now and then, and measures every process from outside. It fails if an
+// answer is wrong, a bound is passed, or something that should be level grows.
+//
+// Arguments after "--" go to bench. docs/soak.md has the recorded runs.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+)
+
+var (
+	binary     = flag.String("binary", "bin/tallyhouse", "the program to test")
+	out        = flag.String("out", "out/soak", "folder for the logs, the samples and the plot")
+	replicas   = flag.Int("replicas", 5, "replicas to run")
+	diskMiB    = flag.Int("disk", 32, "each replica's --max-disk, in MiB")
+	memoryMiB  = flag.Int("memory", 192, "each replica's --max-memory, in MiB")
+	serveFlags = flag.String("serve", "--threads 2 --checkpoint-every 1MiB", "more flags for the replicas")
+	faultEvery = flag.Duration("fault-every", 30*time.Second, "time between faults; 0 for none")
+)
+
+const (
+	samplesFile = "samples.jsonl"
+	marksFile   = "faults.txt"
+	resultFile  = "bench.gz"
+)
+
+func inOut(name string) string { return filepath.Join(*out, name) }
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	if _, err := os.Stat(*out); err == nil {
+		return fmt.Errorf("%s exists: remove it, or choose another -out", *out)
+	}
+	cluster, err := local.Start(ctx, local.Config{
+		Binary: *binary, Dir: *out, Replicas: *replicas, Edges: 1,
+		ServeFlags: strings.Fields(fmt.Sprintf("--max-disk %dMiB --max-memory %dMiB %s", *diskMiB, *memoryMiB, *serveFlags)),
+		EdgeFlags:  []string{"--threads", "2", "--pace", "2ms"},
+	})
+	if err != nil {
+		return err
+	}
+	defer discard(cluster)
+
+	// The first failure ends the run, and so does the end of the load.
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return record(ctx, cluster) })
+	parts.Go(func() error { return injectFaults(ctx, cluster) })
+	parts.Go(func() error { defer finish(); return bench(ctx, cluster) })
+	return parts.Wait()
+}
+
+func bench(ctx context.Context, c *local.Cluster) error {
+	if err := os.WriteFile(inOut(marksFile), nil, 0o640); err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, *binary, slices.Concat([]string{
+		"bench", "--quiet", "--workload", "soak", "--tick", "2ms", "--addrs", c.Edges[0].Addr,
+		"--watch", strings.Join(c.Addrs(), ","), "--marks", inOut(marksFile), "--out", inOut(resultFile),
+	}, flag.Args())...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	if err := cmd.Run(); err != nil {
+		return errors.Join(errors.New("bench failed"), err)
+	}
+	return nil
+}
+
+// discard ends the cluster and deletes its data. The logs stay.
+func discard(c *local.Cluster) {
+	c.Close()
+	for _, p := range c.Replicas {
+		os.RemoveAll(p.Dir)
+	}
+}

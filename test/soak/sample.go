@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/local"
+)
+
+// A sample is one second of one process. What could not be read is zero.
+type sample struct {
+	UnixMs  int64
+	Process string
+
+	// These come from the kernel.
+	DiskMiB, ResidentMiB, PeakResidentMiB, OpenFiles, MachineLoad float64
+	// These come from the process's metrics.
+	Goroutines, HeapGoalMiB, Keys, Fullness, CheckpointID, Checkpoints float64
+}
+
+const (
+	mib = 1 << 20
+	// A folder is at its largest only briefly, at the end of a checkpoint.
+	looksAtDisk = 10
+)
+
+// record samples every process until ctx ends.
+func record(ctx context.Context, c *local.Cluster) error {
+	file, err := os.OpenFile(inOut(samplesFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var samplers errgroup.Group
+	for _, p := range c.Processes() {
+		samplers.Go(func() (err error) {
+			for ctx.Err() == nil && err == nil {
+				err = json.NewEncoder(file).Encode(measure(p))
+			}
+			return err
+		})
+	}
+	return samplers.Wait()
+}
+
+// measure takes a second.
+func measure(p *local.Process) sample {
+	s := sample{Process: p.Name}
+	for range looksAtDisk {
+		time.Sleep(time.Second / looksAtDisk)
+		s.DiskMiB = max(s.DiskMiB, float64(folderBytes(p.Dir))/mib)
+	}
+	s.UnixMs = time.Now().UnixMilli()
+
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
+	s.ResidentMiB, s.PeakResidentMiB = after(status, "\nVmRSS:")/1024, after(status, "\nVmHWM:")/1024
+	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.PID()))
+	s.OpenFiles = float64(len(files))
+	load, _ := os.ReadFile("/proc/loadavg")
+	s.MachineLoad = after(load, "")
+
+	metrics := scrape(p)
+	metric := func(name string) float64 { return after(metrics, "\n"+name+" ") }
+	s.Goroutines, s.HeapGoalMiB = metric("go_goroutines"), metric("go_memstats_next_gc_bytes")/mib
+	s.Keys, s.Fullness = metric("tallyhouse_keys"), metric("tallyhouse_fullness_ratio")
+	s.CheckpointID, s.Checkpoints = metric("tallyhouse_checkpoint_id"), metric("tallyhouse_checkpoints_total")
+	return s
+}
+
+func folderBytes(dir string) (total int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			total += folderBytes(dir + "/" + entry.Name())
+		} else if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func scrape(p *local.Process) []byte {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	body, err := p.Client.Do(ctx, http.MethodGet, p.HTTP, "/metrics")
+	if err != nil {
+		return nil
+	}
+	defer body.Close()
+	text, _ := io.ReadAll(body)
+	return text
+}
+
+// after gives the number that follows label, or 0.
+func after(text []byte, label string) float64 {
+	_, rest, _ := strings.Cut(string(text), label)
+	for field := range strings.FieldsSeq(rest) {
+		number, _ := strconv.ParseFloat(field, 64)
+		return number
+	}
+	return 0
+}
