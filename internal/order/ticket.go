@@ -36,6 +36,17 @@ func (t *Ticket) Command() quota.Command { return t.cmd }
 // Tags are those of the commands that the reply answers, oldest first.
 func (t *Ticket) Tags() []uint64 { return t.tags }
 
+// Fetch reads what Tags and Done will, and returns nothing of meaning. In a deep
+// pipeline a ticket has left the cache by the time of its reply; fetching those
+// of many replies first lets the misses overlap.
+func (t *Ticket) Fetch() uint64 {
+	sum := t.tags[0]
+	for i := range t.places {
+		sum += t.places[i].queue.hash
+	}
+	return sum
+}
+
 func (t *Ticket) join(q *queue) {
 	if q.last != nil {
 		if q.last.ticket == t {

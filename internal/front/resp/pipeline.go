@@ -25,6 +25,8 @@ type pipeline struct {
 
 	ready call.Pack
 	out   []byte
+
+	fetched uint64 // stored only so that the compiler keeps the reads
 }
 
 type slot struct {
@@ -68,6 +70,18 @@ func (p *pipeline) addAnswered(reply []byte) {
 	_, s := p.push(len(reply))
 	s.answered = true
 	p.keep(s, append(s.data[:0], reply...))
+}
+
+// completeAll takes a pack of the backend's replies.
+func (p *pipeline) completeAll(replies call.Pack) {
+	for tag, _, rest, ok := replies.Next(); ok && p.depth() > 0; tag, _, rest, ok = rest.Next() {
+		if t := p.slot(tag).ticket; t != nil {
+			p.fetched += t.Fetch()
+		}
+	}
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		p.complete(tag, quota.Reply(reply))
+	}
 }
 
 // complete takes the backend's reply to a command.

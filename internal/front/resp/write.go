@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // writePieceBytes splits a long write, so that the sweep can tell a client
@@ -51,9 +50,7 @@ func (c *conn) pump() {
 		return
 	}
 	c.delivered = c.inbox.take(c.delivered)
-	for tag, reply, rest, ok := c.delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
-		c.pipe.complete(tag, quota.Reply(reply))
-	}
+	c.pipe.completeAll(c.delivered)
 	c.submit()
 	if !c.writing {
 		c.changed.Broadcast()
