@@ -6,9 +6,10 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo deve
 
 .PHONY: build test lint unit tools sim mutants faults compare spec spec-quick clean
 
-# One static binary.
+# One static binary, compiled with the help of a profile (scripts/profile). That
+# is not named default.pgo, so that plain builds and tests stay quick.
 build:
-	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/tallyhouse ./cmd/tallyhouse
+	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -ldflags '-X main.version=$(VERSION)' -o bin/tallyhouse ./cmd/tallyhouse
 
 test: lint unit
 
