@@ -17,7 +17,7 @@
 | 20 million | 37.4 | 7 µs | 96 and 102 µs | 8.2 and 2.8 ms | 1 of 625,000 (counted in the second run) |
 | 100 million | 35.0 | 11 µs | 128 µs | 15.6 ms | 40 of 3.1 million |
 
-A plain counter's worst case is 46 bytes: header 6, value 17, rounding 3, index 20. One with an expiry takes 8 more, and so can exceed 48. A table that is shrinking spends about 4 more on its index. Up to 45 MB are fixed.
+A plain counter's worst case is 46 bytes: header 6, value 17, rounding 3, index 20. One with an expiry takes 8 more, and so can exceed 48. A table that is shrinking spends about 4 more on its index. Up to 45 MB are fixed, and the zones of entry 30 add up to a thirty-second of the bound.
 
 **Wrong guess: huge pages are free.** They were our only long pause. The first touch of one takes 6 to 16 ms in this VM.
 
@@ -27,7 +27,7 @@ A plain counter's worst case is 46 bytes: header 6, value 17, rounding 3, index 
 | small pages | 10.2 µs | 155 µs | 0.9 ms |
 | **huge pages, touched 16 MiB ahead by a goroutine** | 7.5 µs | 96 µs | 8.2 ms |
 
-Small pages have the best worst case, but every lookup pays for ever, and growth is rare. We have not traced the long pauses that remain; a warmer that gets no core would explain them.
+Small pages have the best worst case, but every lookup pays for ever, and growth is rare. Entry 30 traces one cause of the long pauses that remain.
 
 **Wrong guess: a lookup is two cache misses.** The profile showed a third, a fifth of all the time, on a line that only forms a pointer. Go checks a pointer for nil by reading through it, which fetched each segment's first cache line. Lookups now address the slot directly.
 
