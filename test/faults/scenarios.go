@@ -58,6 +58,7 @@ func Scenarios(volumes bool) (playable []Scenario, skipped []string) {
 	add(runtime.GOOS == "linux", Scenario{"failing writes", failingWrites})
 	add(volumes,
 		Scenario{"power cut", func(r *round) { r.crash(r.some(2)); r.observeFor(r.upTo(r.Hold)) }},
+		Scenario{"power cut just after a rebuild", crashAfterRebuild},
 		Scenario{"slow disk", slowDisk},
 		Scenario{"hung disk", func(r *round) { r.hang(r.some(majority)); r.observe() }},
 		Scenario{"hung disk beside a bridge", hungBesideBridge},

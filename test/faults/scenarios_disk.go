@@ -93,6 +93,22 @@ func failingWrites(r *round) {
 	r.observe()
 }
 
+// crashAfterRebuild relies on a rebuilt disk from the moment that its replica
+// answers, as an operator would.
+func crashAfterRebuild(r *round) {
+	c := r.cast()
+	r.wipe(setOf(c[0]))
+	since := time.Now()
+	r.start(setOf(c[0]))
+	if !r.await(func() bool { return r.witnesses.acknowledging(since).has(c[0]) }) {
+		r.broken("an empty disk catches up: %d has not", c[0])
+	}
+	r.now.doubtful = 0
+	r.crash(allReplicas)
+	r.start(setOf(c[:majority]...))
+	r.observe()
+}
+
 func slowDisk(r *round) {
 	for _, id := range r.some(2).ids() {
 		r.slowDown(id)
