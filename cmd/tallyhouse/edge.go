@@ -36,7 +36,7 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
 	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", courier.DefaultMinHedgeDelay, "the least `time` that a replica gets before its commands also go to another")
-	flags.DurationVar(&own.Tuning.Pace, "pace", courier.DefaultPace, "the mean `time` between packs of commands when busy")
+	flags.DurationVar(&own.Tuning.Pace, "pace", courier.DefaultPace, "the least mean `time` between packs of commands; slow answers stretch it, up to 8 times")
 	shared.declare(flags)
 	cmd.MarkFlagsRequiredTogether("grpc", "rules")
 	cmd.MarkFlagRequired("replicas")

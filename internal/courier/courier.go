@@ -50,7 +50,8 @@ type Config struct {
 	// MinHedgeDelay is the least time a replica is given to answer before its
 	// commands go to another.
 	MinHedgeDelay time.Duration
-	// Pace is the mean time between packs when busy.
+	// Pace is the least mean time between packs when busy. A long round trip
+	// stretches it.
 	Pace time.Duration
 	// MaxBytes bounds the memory of unanswered commands. The default is 32 MiB.
 	MaxBytes int

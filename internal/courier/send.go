@@ -6,6 +6,9 @@ const (
 	// paceBurst packs may leave back to back, so a client that is seldom busy
 	// never waits for the pace.
 	paceBurst = 4
+	// A busy courier sends packsPerTrip in a round trip, but stretches the
+	// configured pace no more than mostStretch times for that.
+	packsPerTrip, mostStretch = 3, 8
 	// FullPackBytes is a pack that would gain nothing by waiting for more.
 	FullPackBytes = 32 << 10
 	// fullPackCommands would make such a pack, at a common size.
@@ -19,6 +22,7 @@ const (
 // spread the load no better over a millisecond, for five times the packets.
 func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 	allowed := c.limit.allowed(c.overload.on)
+	c.pace.refillEvery = c.packInterval()
 	for c.queued > 0 {
 		l := c.pick(now, 0, Silent)
 		if l == nil || c.limit.inFlight >= allowed {
@@ -34,6 +38,13 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 		c.turn = l.replica + 1
 	}
 	return c.pace.readyAt()
+}
+
+// packInterval follows the round trip. A replica that is sent more packets than
+// its network can take answers late, so all its edges then send fewer, without
+// knowing of each other. The wait adds a sixth of a round trip on average.
+func (c *Courier) packInterval() time.Duration {
+	return max(c.config.Pace, min(c.trip.mean/packsPerTrip, mostStretch*c.config.Pace))
 }
 
 // fill adds one pack's worth of queued commands to what a link will send.

@@ -43,6 +43,28 @@ func TestCommandsThatNobodyWaitsForAreNotSent(t *testing.T) {
 	}
 }
 
+func TestThePaceFollowsTheRoundTrip(t *testing.T) {
+	for trip, want := range map[time.Duration]int{ms / 2: 400, 3 * ms: 100, 30 * ms: 50} {
+		s := newScript(t, Config{Replicas: 1})
+		var due []time.Duration // when each command on the wire is answered
+		var before uint64
+		for ; s.now < 200*ms; s.now += ms / 10 {
+			if s.now == 100*ms {
+				before = s.stats.Packs
+			}
+			for ; len(due) > 0 && due[0] <= s.now; due, s.wire = due[1:], s.wire[1:] {
+				s.Receive(s.now, 0, call.Pack(nil).Append(s.wire[0].tag, ok))
+			}
+			for s.submit(get("k")); len(due) < len(s.wire); {
+				due = append(due, s.now+trip)
+			}
+		}
+		if packs := int(s.stats.Packs - before); packs < want*9/10 || packs > want*11/10 {
+			t.Errorf("%d packs in 100 ms with a round trip of %v, want about %d", packs, trip, want)
+		}
+	}
+}
+
 // echo submits a pack, and answers whatever that sends.
 func echo(c *Courier, now time.Duration, port *Port, commands call.Pack, replies *call.Pack) {
 	c.Submit(now, port, commands, 0)
@@ -66,7 +88,7 @@ func steadyCourier() (round func()) {
 	}
 	var now time.Duration
 	return func() {
-		now += ms / 4
+		now += ms
 		echo(c, now, &port, commands, &replies)
 	}
 }
