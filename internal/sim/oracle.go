@@ -15,15 +15,25 @@ import (
 type oracle struct {
 	w *world
 	// submitted holds every command that a replica was given, and appliedAt
-	// when the last of its copies was first applied, both by identity.
+	// when its last attempt was first applied, both by identity. A copy with
+	// the same number is no new attempt: it is answered from the record, or
+	// refused like the first. One in a new session follows only a refusal.
 	submitted map[string]bool
 	appliedAt map[string]time.Duration
+	attempts  map[attempt]bool
 	commands  map[place]*command
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
 	// learners includes those of dead processes: they may have answered.
 	learners []*learner
+}
+
+// attempt is what the copies of a numbered command have in common.
+type attempt struct {
+	session quota.SessionID
+	number  uint64
+	inner   string
 }
 
 // place is where a command was proposed.
@@ -53,7 +63,7 @@ type era struct {
 
 func newOracle(w *world) *oracle {
 	return &oracle{
-		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{},
+		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, attempts: map[attempt]bool{},
 		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{},
 	}
 }
@@ -116,8 +126,13 @@ func (o *oracle) firstApplied(c *command) {
 	if !o.submitted[id] {
 		o.w.failf("%v was learned, and nobody had proposed it", c)
 	}
-	if _, _, numbered := c.Numbering(); numbered && !c.IsStrict() && o.appliedAt[id] != 0 {
-		o.w.reached["applied a second copy of a numbered command"]++
+	if n, inner, numbered := c.Numbering(); numbered {
+		a := attempt{n.Session, n.Number, string(inner)}
+		if o.attempts[a] {
+			o.w.reached["applied a second copy of a numbered command"]++
+			return
+		}
+		o.attempts[a] = true
 	}
 	o.appliedAt[id] = o.w.now
 }
