@@ -220,6 +220,12 @@ func (w *world) insist(m *machine, command func() spoken) {
 
 // healAll requires every replica to rejoin, and all to save one checkpoint.
 func (w *world) healAll() {
+	// The runbook has the survivor of two processes with one id restarted.
+	for _, m := range w.machines {
+		if m.rivalled {
+			m.kill()
+		}
+	}
 	w.heal(w.machines)
 	w.requireAnswers(w.machines)
 	for _, key := range slices.Concat(plainKeys, richKeys) {

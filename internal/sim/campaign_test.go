@@ -40,6 +40,7 @@ var everydayPaths = []string{
 var rarePaths = []string{
 	"covered single commands beyond the frontier",
 	"discarded a superseded promise",
+	"found its disk replaced",
 	"found its disk stale",
 	"let a Join overtake a command",
 	"outlived the checkpoint that it was fetching",

@@ -30,7 +30,7 @@ type storm struct {
 var faults = []func(*storm, *machine){
 	(*storm).cutLinks, (*storm).holdLinks, (*storm).slowLinks, (*storm).isolate, (*storm).split,
 	(*storm).pause, (*storm).restart, (*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).stallDisk,
-	(*storm).wipe, (*storm).replace, (*storm).corrupt, (*storm).rollBack,
+	(*storm).wipe, (*storm).replace, (*storm).rival, (*storm).corrupt, (*storm).rollBack,
 	(*storm).jumpClock, (*storm).checkpoint,
 	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
 	(*storm).overtake, (*storm).stallSnapshots,
@@ -202,9 +202,23 @@ func (s *storm) replace(old *machine) {
 	}
 	s.tracef("replace %d", old.id)
 	old.zombie, s.zombies = true, []*machine{old}
-	m := &machine{w: s.world, id: old.id, disk: disk.NewMemory(), damaged: true}
+	m := &machine{w: s.world, id: old.id, disk: disk.NewMemory(), damaged: true, rivalled: old.rivalled}
 	s.machines[m.id], s.copies[m.id] = m, nil
 	m.start()
+}
+
+// rival replaces a machine, which then starts again beside its replacement.
+func (s *storm) rival(old *machine) {
+	if s.replace(old); !old.zombie {
+		return
+	}
+	old.rivalled, s.machines[old.id].rivalled = true, true
+	old.crash()
+	s.later(func() {
+		if slices.Contains(s.zombies, old) {
+			old.start()
+		}
+	})
 }
 
 func (s *storm) corrupt(m *machine) {

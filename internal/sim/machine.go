@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type machine struct {
 	disk    *disk.Memory
 	skew    time.Duration
 	process *process
+	// logBytes, if set, overrides the shape's.
+	logBytes int64
 	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
 	// those of checkpoints and transfers.
 	diskStalledUntil, snapshotsStalledUntil time.Duration
@@ -32,6 +35,9 @@ type machine struct {
 	// staleUnnoticed is set from a rollback that peers can prove until it says so.
 	staleUnnoticed bool
 	zombie         bool
+	// rivalled means that two machines have started with its id at once. Either
+	// may then lose, and the other's disk counts as damaged for good.
+	rivalled bool
 }
 
 // process runs Nodes one after another, as replica.Server does, and is their Env.
@@ -68,6 +74,12 @@ func (w *world) foundMachine(id int) *machine {
 	return m
 }
 
+func (m *machine) bounds() replica.Bounds {
+	s := m.w.shape
+	s.logBytes = cmp.Or(m.logBytes, s.logBytes)
+	return s.bounds()
+}
+
 func (m *machine) start() {
 	if m.process != nil {
 		return
@@ -84,7 +96,7 @@ func (m *machine) start() {
 			ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: m.reach,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
-		Bounds: w.bounds(), Folder: m.disk,
+		Bounds: m.bounds(), Folder: m.disk,
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes,
 		Patience: 100 * ms, GiveUp: 400 * ms,
 		Totals: &replica.Totals{}, Log: slog.New(slog.DiscardHandler),
@@ -106,7 +118,7 @@ func (m *machine) reach(path string) {
 	if m.process != nil {
 		m.process.lastReached = path
 	}
-	if m.w.reach(path); strings.HasPrefix(path, "found its disk") && !m.spoiled {
+	if m.w.reach(path); strings.HasPrefix(path, "found its disk") && !m.spoiled && !m.rivalled {
 		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
 }
@@ -134,6 +146,11 @@ func (p *process) exit(err error) {
 	switch {
 	case p.zombie && (p.disk.Failed() || errors.Is(err, paxos.ErrSuperseded)):
 		p.kill()
+	case p.rivalled && errors.Is(err, paxos.ErrSuperseded):
+		p.w.reach("lost its id to the machine that it had replaced")
+		p.kill()
+		p.disk = disk.NewMemory() // as the error tells the operator to
+		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed():
 		p.w.reach("lost power in the middle of disk work")
 		p.crash()
@@ -153,7 +170,7 @@ func (m *machine) kill() {
 			m.w.after(m.w.delay, hangUp)
 		}
 	}
-	if peak, bound := m.disk.PeakBytes(), m.w.bounds().DiskBytes; peak > bound {
+	if peak, bound := m.disk.PeakBytes(), m.bounds().DiskBytes; peak > bound {
 		m.w.failf("replica %d used %d bytes of disk, and its bound is %d", m.id, peak, bound)
 	}
 	m.disk.Kill()
@@ -229,7 +246,7 @@ func (p *process) turn() {
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
 		p.wake(max(next-p.w.now, 20*us))
-	case errors.Is(err, replica.ErrReopen) && !p.zombie:
+	case errors.Is(err, replica.ErrReopen) && (!p.zombie || p.rivalled):
 		p.node.Turn()
 		p.node.Close()
 		p.open()
@@ -282,7 +299,7 @@ func (p *process) beginJob(worker replica.Worker) {
 			if member && !p.disk.Failed() {
 				// The first such write may have been sealed just before it joined.
 				p.syncsAsMember++
-				p.damaged = p.damaged && p.syncsAsMember < 2
+				p.damaged = p.damaged && (p.rivalled || p.syncsAsMember < 2)
 			}
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)

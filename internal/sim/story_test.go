@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
 )
 
 var narrate = flag.Bool("narrate", false, "narrate the stories")
@@ -40,6 +42,7 @@ type story struct {
 	// last is the connection of the last command sent.
 	last    *conn
 	loading bool
+	shelved *disk.Memory
 	out     strings.Builder
 }
 

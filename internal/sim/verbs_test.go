@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ var verbs = map[string]verb{
 	"miscount":   onMachines(miscount),
 	"rot":        onMachines(rot),
 	"stall":      (*story).stall,
+	"swap":       (*story).swap,
+	"shrink":     (*story).shrink,
 
 	"wait":  func(s *story, words []string) { s.runFor(duration(words[0])) },
 	"until": (*story).until,
@@ -86,6 +89,22 @@ func onMachines(act func(*machine)) verb {
 func wipe(m *machine) {
 	m.crash()
 	m.disk, m.damaged = disk.NewMemory(), true
+}
+
+// swap takes a replica's disk out, and puts in the one that it took out last,
+// or else an empty one.
+func (s *story) swap(words []string) {
+	m := s.one(words[0])
+	m.crash()
+	m.disk, s.shelved = cmp.Or(s.shelved, disk.NewMemory()), m.disk
+	m.damaged, m.spoiled = true, true
+}
+
+// shrink reads "4 32768", and gives a replica an empty disk with so small a log.
+func (s *story) shrink(words []string) {
+	m := s.one(words[0])
+	wipe(m)
+	m.logBytes = number(words[1])
 }
 
 func askForCheckpoint(m *machine) {
