@@ -17,11 +17,7 @@ var ErrSuperseded = errors.New("another process has joined the cluster with this
 // catches up, and proposes a Join that they choose without it. Only when too
 // few others are voting for that to work does it vote from its disk.
 type joining struct {
-	// wanted is the incarnation being reserved. granted holds, for each replica
-	// that has agreed, the incarnation that did.
-	wanted  Incarnation
-	granted incarnations
-	ask     backoff
+	reserving
 	// found is the progress that the disk showed at the start.
 	found progress
 	// When a majority of the others was last seen voting, and working.
@@ -34,13 +30,7 @@ func (n *Node) join() {
 		return
 	}
 	j := &n.joining
-	if j.wanted == 0 {
-		n.wantIncarnation()
-	}
-	grants := n.countGrants()
-	if grants < n.quorum.majority && n.durable.reserved[n.cfg.ID] >= j.wanted && j.ask.ready(n.now, n.patience()) {
-		n.broadcast(n.request())
-	}
+	grants := n.reserve()
 	if grants >= n.quorum.majority {
 		n.incarnation = j.wanted
 	}
@@ -53,30 +43,6 @@ func (n *Node) join() {
 	if n.incarnation != 0 && n.caughtUp && n.lane(n.self()).taken() == 0 && n.host.Room() {
 		n.propose(&Draft{}, Batch{Kind: Join, secret: n.cfg.Rand.Uint64() | 1})
 	}
-}
-
-func (n *Node) request() *reserve {
-	return &reserve{n.joining.wanted, n.joining.found.incarnation, n.trusted}
-}
-
-// countGrants leaves out a grant whose maker has been succeeded: the successor
-// may have lost the disk, and recovered from replicas that had not granted yet.
-func (n *Node) countGrants() (grants int) {
-	for id, granter := range n.joining.granted {
-		if granter != 0 && granter.Count() >= n.reserved[id].Count() {
-			grants++
-		}
-	}
-	return grants
-}
-
-func (n *Node) wantIncarnation() {
-	count := Incarnation(n.reserved[n.cfg.ID].Count()) + 1
-	wanted := count<<32 | Incarnation(uint32(n.cfg.Disk)<<randomBits|n.cfg.Rand.Uint32N(1<<randomBits))
-	n.joining.wanted, n.joining.granted = wanted, incarnations{}
-	n.joining.ask.reset()
-	n.reserved[n.cfg.ID] = wanted
-	n.log.stateChanged = true
 }
 
 func (n *Node) mustVoteFromDisk(grants int) bool {
@@ -103,50 +69,6 @@ func (n *Node) mustVoteFromDisk(grants int) bool {
 	return grants >= needed && (n.now-j.votersAt > wait || n.now-j.workingAt > 10*wait)
 }
 
-func (n *Node) hearReserve(from int, m *reserve) {
-	if !n.trusted {
-		return // it may have forgotten a higher reservation
-	}
-	// An old machine that comes back while its replacement is joining could
-	// otherwise outbid it, and vote from a disk that nothing supersedes.
-	if m.incarnation.Count() > n.reserved[from].Count() && !n.reserved[from].displaces(m) {
-		n.reserved[from] = m.incarnation
-		n.log.stateChanged = true
-	}
-	n.peers[from].awaitsReservations = true
-}
-
-// sendReservations answers with every reservation that is durable here. The
-// asker learns whether it got its own, and gets back those it has forgotten.
-func (n *Node) sendReservations() {
-	for id := range n.peers {
-		if p := &n.peers[id]; p.awaitsReservations && n.durable.reserved[id] == n.reserved[id] {
-			p.awaitsReservations = false
-			n.send(id, &reservations{n.durable.reserved, n.seen[id]})
-		}
-	}
-}
-
-func (n *Node) hearReservations(from int, m *reservations) {
-	if n.member {
-		return
-	}
-	n.checkStale(m.yours)
-	if n.joining.wanted != 0 && n.incarnation == 0 && m.reserved[n.cfg.ID].displaces(n.request()) {
-		n.reached("found that its id had moved to another disk")
-		n.mark()
-	}
-	before := n.reserved
-	n.reserved.merge(m.reserved)
-	n.log.stateChanged = n.log.stateChanged || n.reserved != before
-	switch j, theirs := &n.joining, m.reserved[n.cfg.ID]; {
-	case theirs == j.wanted:
-		j.granted[from] = max(j.granted[from], m.reserved[from])
-	case theirs.Count() >= j.wanted.Count() && n.incarnation == 0:
-		n.wantIncarnation()
-	}
-}
-
 // checkStale marks the disk if a peer remembers it further on than it is.
 func (n *Node) checkStale(remembered progress) {
 	earlierLife := n.incarnation == 0 || remembered.incarnation < n.incarnation
@@ -162,6 +84,7 @@ func (n *Node) mark() {
 	n.trusted, n.voting, n.stale = false, false, true
 	n.log.stateChanged = true
 	n.stepDown()
+	n.giveUpWanted() // a life that the disk has forgotten may have had that name
 }
 
 // admit applies a Join.
@@ -169,8 +92,8 @@ func (n *Node) admit(join *Batch) {
 	id := join.Lane
 	n.joined[id.Replica] = max(n.joined[id.Replica], id.Incarnation)
 	n.reserved.merge(n.joined)
-	if id.Replica == n.cfg.ID && n.incarnation == 0 && id.Incarnation > n.joining.wanted {
-		n.joining.wanted = 0
+	if id.Replica == n.cfg.ID && id.Incarnation > n.joining.wanted {
+		n.giveUpWanted()
 	}
 	if n.identity.Cluster == 0 {
 		// Frames and the status page show the name, so it must not give the

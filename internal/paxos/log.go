@@ -35,10 +35,11 @@ type durability struct {
 	accepted  acceptance
 	reserved  incarnations
 	progress  progress
+	trusted   bool
 }
 
 func (n *Node) written() durability {
-	return durability{n.stream.end(), n.promised, n.acceptedThrough, n.reserved, n.log.progress}
+	return durability{n.stream.end(), n.promised, n.acceptedThrough, n.reserved, n.log.progress, n.trusted}
 }
 
 func (n *Node) record(m message) {

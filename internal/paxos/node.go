@@ -205,7 +205,7 @@ func (n *Node) dispatch(from int, incarnation Incarnation, m message) {
 	case *reserve:
 		n.hearReserve(from, m)
 	case *reservations:
-		n.hearReservations(from, m)
+		n.hearReservations(from, incarnation, m)
 	case *status:
 		n.hearStatus(from, m)
 	}

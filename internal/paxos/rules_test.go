@@ -74,6 +74,44 @@ func TestASupersededGrantIsNotCounted(t *testing.T) {
 	s.require(s.incarnation != 0, "it never took a name")
 }
 
+// Replica 1 grants while it is still asking for its second life. It is wiped,
+// and its successor wins that same count.
+func TestAGrantOfALifeThatLostItsCountIsNotCounted(t *testing.T) {
+	s := starting(t, Founding())
+	s.Tick(0)
+	grant := func(from LaneID, firstReplicasLife Incarnation) {
+		s.hearFrom(from, &reservations{reserved: incarnations{s.joining.wanted, firstReplicasLife, life(1), life(1), life(1)}})
+		s.Tick(0)
+	}
+	grant(LaneID{1, 0}, life(2)+9)
+	grant(LaneID{2, life(1)}, life(2))
+	grant(LaneID{3, life(1)}, life(2))
+	s.require(s.incarnation == 0, "it took a name that only two living replicas know of")
+	grant(LaneID{1, life(2)}, life(2))
+	s.require(s.incarnation != 0, "it never took a name")
+}
+
+// Peers let a marked disk outbid its replacement, and so forget the replacement.
+func TestAMarkIsAnnouncedOnlyOnceItIsDurable(t *testing.T) {
+	s := starting(t, Founding())
+	s.Tick(0)
+	s.sync()
+	onAnotherDisk := life(2) + 1<<randomBits
+	s.Step(0, 1, &Frame{messages: []message{&reservations{reserved: incarnations{onAnotherDisk}}}})
+	s.require(!s.trusted, "it did not see that it had been replaced")
+	s.require(s.request().trusted, "it announced a mark that a power cut could take back")
+	s.sync()
+	s.require(!s.request().trusted, "it never announced the mark")
+}
+
+func TestHearsayDoesNotUndoAGrant(t *testing.T) {
+	s, replacement, old := starting(t, Founding()), life(2), life(2)+1<<randomBits
+	s.Tick(0)
+	s.hear(1, &reserve{incarnation: replacement})
+	s.hear(2, &reservations{reserved: incarnations{1: old}})
+	s.require(s.reserved[1] == replacement, "it would grant one count to both of replica 1's disks")
+}
+
 // Failure 3 of journal entry 02. Ballot 5 adopts and chooses the Join that
 // ballot 3 had placed. What else ballot 3 had proposed then arrives.
 func TestARejoinedReplicaRefusesBallotsBelowItsJoin(t *testing.T) {

@@ -102,7 +102,17 @@ var joiningRules = []mutant{
 	{"a superseded promise counted", scriptOnly, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
 		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
 	{"a superseded grant counted", scriptOnly, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
-		{"paxos/join.go", " && granter.Count() >= n.reserved[id].Count()", " && id >= 0"}}},
+		{"paxos/reserve.go", " && g.by.Count() >= n.reserved[id].Count()", ""}}},
+	{"a grant counted from a life that lost its count", scriptOnly, by("paxos.TestAGrantOfALifeThatLostItsCountIsNotCounted"), []edit{
+		{"paxos/reserve.go", "outdone := !g.named", "outdone := false"}}},
+	{"a replaced disk outbids its replacement", scriptOnly, by("replaced-disk"), []edit{
+		{"paxos/names.go", "return m.trusted && ", "return false && "}}},
+	{"a mark announced before its sync", scriptOnly, by("paxos.TestAMarkIsAnnouncedOnlyOnceItIsDurable"), []edit{
+		{"paxos/reserve.go", "n.durable.trusted}", "n.trusted}"}}},
+	{"a grant undone by hearsay", scriptOnly, by("paxos.TestHearsayDoesNotUndoAGrant"), []edit{
+		{"paxos/reserve.go", "case i.Count() > held.Count():", "case i > held:"}}},
+	{"a count raised before it has spread", scriptOnly, by("stray-and-grant", "stray-and-mark"), []edit{
+		{"paxos/reserve.go", "holders >= n.quorum.majority-1", "holders >= 0"}}},
 	{"a marked disk votes", rare, by("draft-02-marked-disk"), []edit{
 		{"paxos/join.go", "if n.voting || !n.trusted || ", "if n.voting || "}}},
 	{"a stale disk goes unnoticed", rare, by(), []edit{
@@ -160,6 +170,10 @@ var progressRules = []mutant{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
 	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/election.go", " && !n.stuck() &&", " &&"}}},
+	{"a hung coordinator yields only to a majority of others", scriptOnly, by("hung-beside-a-bridge"), []edit{
+		{"paxos/election.go", " && !n.stuck() &&", " && !(n.stuck() && n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority) &&"}}},
+	{"no checkpoint for a stranded replica", scriptOnly, by("stranded"), []edit{
+		{"replica/capture.go", " || n.peerStranded()", ""}}},
 	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
 	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{
