@@ -37,4 +37,8 @@ Porcupine timed out on one seed of 10,000 (9529): thirteen lost writes on one ke
 
 The fuzzers for frames, protocol messages, covers and log replay ran for ten minutes each on one core, 2.5 to 2.9 million inputs each, and found nothing.
 
-**Not tested.** No seed or story strands a replica with a full log on a quiet cluster: removing the help for it survives 1,500 seeds. The simulator never restarts a replaced process, so it does not check the runbook's warning to stop that first.
+**Added later:** seven bugs, all caught only by a script: five in reserving an incarnation (entry 26), a hung coordinator beside a bridge, and no checkpoint for a stranded replica. The last took three stories. A replica that hears only batches stops taking them long before its log is full. One that was merely cut off got its snapshot with the help removed, presumably by asking for the checkpoint itself. It takes one that has not joined yet, with a smaller log than its peers.
+
+The seeds now also start a replaced machine again beside its replacement. In 2,000 of them, a disk was found replaced 28 times and the old machine won the id back 19 times. A disk that nothing has harmed or rivalled must never be found replaced.
+
+**Not mended.** A stranded replica is freed by a checkpoint that the others choose. By our reading, if it is itself needed for their majority, service waits for a fourth replica.
