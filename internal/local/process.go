@@ -172,6 +172,24 @@ func (p *Process) Checkpoint(ctx context.Context) error {
 	return body.Close()
 }
 
+// DiskBytes is the size of a replica's folder, as seen from outside. It counts
+// a file once, even if it is renamed while we look.
+func (p *Process) DiskBytes() (total int64) {
+	entries, _ := os.ReadDir(p.Dir)
+	seen := map[uint64]bool{}
+	for _, entry := range entries {
+		file, err := entry.Info()
+		if err != nil {
+			continue
+		}
+		if inode := file.Sys().(*syscall.Stat_t).Ino; !seen[inode] {
+			seen[inode] = true
+			total += file.Size()
+		}
+	}
+	return total
+}
+
 // LogTail returns the last lines that the process wrote.
 func (p *Process) LogTail(lines int) string {
 	log, err := os.ReadFile(p.LogPath)

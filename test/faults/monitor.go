@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/local"
@@ -40,7 +39,7 @@ type sighting struct {
 // measure goes on while a replica is frozen or cut off, which is when it matters.
 func (m *monitor) measure(ctx context.Context, p *local.Process) {
 	for ; ctx.Err() == nil; time.Sleep(samplePace) {
-		m.sawUsage(p.Name, folderBytes(p.Dir), peakResidentBytes(p.PID()))
+		m.sawUsage(p.Name, p.DiskBytes(), peakResidentBytes(p.PID()))
 	}
 }
 
@@ -82,23 +81,6 @@ func (m *monitor) checkpoints() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return len(m.digests)
-}
-
-// folderBytes counts a file once, even if it is renamed while we look.
-func folderBytes(dir string) (total int64) {
-	entries, _ := os.ReadDir(dir)
-	seen := map[uint64]bool{}
-	for _, entry := range entries {
-		file, err := entry.Info()
-		if err != nil {
-			continue
-		}
-		if inode := file.Sys().(*syscall.Stat_t).Ino; !seen[inode] {
-			seen[inode] = true
-			total += file.Size()
-		}
-	}
-	return total
 }
 
 // peakResidentBytes is the kernel's own high-water mark, so no peak falls between
