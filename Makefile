@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools sim mutants faults compare spec spec-quick clean
+.PHONY: build test lint unit tools sim mutants faults soak compare spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -42,6 +42,12 @@ mutants:
 # disks. Flags go in ARGS: make faults ARGS='-clusters 1 -seed 7 -rounds 1'
 faults:
 	go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long $(ARGS)
+
+# An hour of key churn, checkpoints and faults, in which nothing may grow. It
+# needs Linux and about three cores. Flags go in ARGS: make soak ARGS='-- --seconds 600'
+soak: build
+	rm -rf out/soak
+	go run ./test/soak $(ARGS)
 
 # Redis, etcd and Tallyhouse on one workload; about ten minutes on a quiet machine.
 # Flags go in ARGS: make compare ARGS='-only tally,redis -runs 5'

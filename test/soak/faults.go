@@ -47,6 +47,9 @@ func injectFaults(ctx context.Context, c *local.Cluster) error {
 			return nil
 		case <-ticks:
 		}
+		if err := allAlive(c); err != nil {
+			return err
+		}
 		if err := injectFault(ctx, c, turn); err != nil && ctx.Err() == nil {
 			return err
 		}

@@ -2,7 +2,8 @@
 // replica now and then, and measures every process from outside. It fails if an
 // answer is wrong, a bound is passed, or something that should be level grows.
 //
-// Arguments after "--" go to bench. docs/soak.md has the recorded runs.
+// Arguments after "--" go to bench. It needs Linux, for /proc.
+// docs/soak.md has the recorded runs.
 package main
 
 import (
@@ -33,12 +34,14 @@ var (
 	memoryMiB  = flag.Int("memory", 192, "each replica's --max-memory, in MiB")
 	serveFlags = flag.String("serve", "--threads 2 --checkpoint-every 1MiB", "more flags for the replicas")
 	faultEvery = flag.Duration("fault-every", 30*time.Second, "time between faults; 0 for none")
+	reportOnly = flag.Bool("report", false, "run nothing: judge and plot the run that is in -out")
 )
 
 const (
 	samplesFile = "samples.jsonl"
 	marksFile   = "faults.txt"
 	resultFile  = "bench.gz"
+	plotFile    = "plot.svg"
 )
 
 func inOut(name string) string { return filepath.Join(*out, name) }
@@ -47,15 +50,19 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := run(ctx); err != nil {
+	var err error
+	if !*reportOnly {
+		if _, err := os.Stat(*out); err == nil {
+			log.Fatalf("%s exists: remove it, or choose another -out", *out)
+		}
+		err = run(ctx)
+	}
+	if err = errors.Join(err, report()); err != nil {
 		log.Fatal(err)
 	}
 }
 
 func run(ctx context.Context) error {
-	if _, err := os.Stat(*out); err == nil {
-		return fmt.Errorf("%s exists: remove it, or choose another -out", *out)
-	}
 	cluster, err := local.Start(ctx, local.Config{
 		Binary: *binary, Dir: *out, Replicas: *replicas, Edges: 1,
 		ServeFlags: strings.Fields(fmt.Sprintf("--max-disk %dMiB --max-memory %dMiB %s", *diskMiB, *memoryMiB, *serveFlags)),
@@ -73,7 +80,7 @@ func run(ctx context.Context) error {
 	parts.Go(func() error { return record(ctx, cluster) })
 	parts.Go(func() error { return injectFaults(ctx, cluster) })
 	parts.Go(func() error { defer finish(); return bench(ctx, cluster) })
-	return parts.Wait()
+	return errors.Join(parts.Wait(), allAlive(cluster))
 }
 
 func bench(ctx context.Context, c *local.Cluster) error {
@@ -86,7 +93,17 @@ func bench(ctx context.Context, c *local.Cluster) error {
 	}, flag.Args())...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	if err := cmd.Run(); err != nil {
-		return errors.Join(errors.New("bench failed"), err)
+		return fmt.Errorf("bench: %w", err)
+	}
+	return nil
+}
+
+// allAlive finds a process that has ended by itself.
+func allAlive(c *local.Cluster) error {
+	for _, p := range c.Processes() {
+		if !p.Running() {
+			return fmt.Errorf("%s has ended:\n%s", p.Name, p.LogTail(10))
+		}
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func measure(p *local.Process) sample {
 	s := sample{Process: p.Name}
 	for range looksAtDisk {
 		time.Sleep(time.Second / looksAtDisk)
-		s.DiskMiB = max(s.DiskMiB, float64(folderBytes(p.Dir))/mib)
+		s.DiskMiB = max(s.DiskMiB, float64(p.DiskBytes())/mib)
 	}
 	s.UnixMs = time.Now().UnixMilli()
 
@@ -74,18 +74,6 @@ func measure(p *local.Process) sample {
 	s.Keys, s.Fullness = metric("tallyhouse_keys"), metric("tallyhouse_fullness_ratio")
 	s.CheckpointID, s.Checkpoints = metric("tallyhouse_checkpoint_id"), metric("tallyhouse_checkpoints_total")
 	return s
-}
-
-func folderBytes(dir string) (total int64) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if entry.IsDir() {
-			total += folderBytes(dir + "/" + entry.Name())
-		} else if info, err := entry.Info(); err == nil {
-			total += info.Size()
-		}
-	}
-	return total
 }
 
 func scrape(p *local.Process) []byte {
