@@ -31,5 +31,5 @@ Journal 05 has those in truncation, and 26, 28 and 29 the rest.
 Each change was reviewed by someone who had not made it.
 
 - It expected a cluster with `--strict-start` to recover from two lost disks, which that flag rules out by design.
-- With dozens of commands open on one key during an outage, judging a single seed took minutes. Clients now keep at most seven open on a key. Verdicts are as strict, but outages see fewer conflicts.
+- With dozens of commands open on one key during an outage, judging a single seed took over a minute. Clients now keep at most seven open on a key. Verdicts are as strict, but outages see fewer conflicts.
 - It took a lost command to have run when its first copy was applied. That copy can be refused by an expired session, and a later one run (seed 6035).

@@ -34,6 +34,14 @@ func (n *Node) heard(from int) {
 	p.heardAt, p.everSeen = n.now, true
 }
 
+// Lost says that a peer's connections have closed. It counts as dead until it is
+// heard again, without the usual wait. A false alarm starts no election, since
+// that takes a majority.
+func (n *Node) Lost(id int) {
+	n.peers[id].everSeen = false
+	n.announce()
+}
+
 // alive reports whether a peer has been heard lately. A noisy link gets more
 // time, but only so much that failover stays prompt.
 func (n *Node) alive(id int) bool {

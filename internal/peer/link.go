@@ -53,7 +53,11 @@ func (t *Transport) serve(r *route, socket, conn net.Conn, dialled bool) error {
 	context.AfterFunc(ctx, func() { socket.Close() })
 	l := &link{conn: conn, dialled: dialled, fail: fail, wake: make(chan struct{}, 1)}
 	r.add(l)
-	defer r.remove(l)
+	defer func() {
+		if last := r.remove(l); last && r.class == live && t.config.Lost != nil {
+			t.config.Lost(r.peer)
+		}
+	}()
 	go func() { fail(l.keepReading(ctx, r.peer, t.config.Deliver)) }()
 	fail(l.keepWriting(ctx, r))
 	return context.Cause(ctx)

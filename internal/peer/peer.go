@@ -53,6 +53,9 @@ type Config struct {
 	// Deliver is called concurrently, by each link's reader, and owns the frame.
 	// While it blocks, that link is not read.
 	Deliver func(from int, frame []byte)
+	// Lost, if set, is told when the last live connection to a peer has closed,
+	// which is the first sign that its process has died. It must not block.
+	Lost func(peer int)
 	Log     *slog.Logger
 }
 

@@ -82,11 +82,12 @@ func (r *route) add(l *link) {
 	r.choose()
 }
 
-func (r *route) remove(l *link) {
+func (r *route) remove(l *link) (last bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.links = slices.DeleteFunc(r.links, func(other *link) bool { return other == l })
 	r.choose()
+	return len(r.links) == 0
 }
 
 // choose prefers a link that is not silent, then the one we dialled, then the newest.

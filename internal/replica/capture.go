@@ -53,7 +53,7 @@ type capture struct {
 }
 
 // checkpointEvery is the history after which a checkpoint is due. Half of the
-// room leaves a quarter to write it in, and a quarter for bad luck.
+// room leaves three eighths to write it in, and an eighth for bad luck.
 func (n *Node) checkpointEvery() int64 {
 	every := n.CheckpointBytes
 	if every == 0 {
@@ -156,7 +156,7 @@ func (n *Node) captureDue(c *capture) bool {
 	total := n.Bounds.Machine.Chunks
 	done := float64(c.chunks) / float64(total)
 	from := int64(c.logStart - n.logStart)
-	allowed := max(1, min(n.Bounds.historyBytes()/4, n.Bounds.historyBytes()-from))
+	allowed := max(1, min(n.Bounds.historyBytes()/8*3, n.Bounds.historyBytes()-from))
 	return c.chunks == total ||
 		float64(c.bytes) <= (n.now-c.startedAt).Seconds()*captureBytesPerSecond ||
 		done <= float64(n.uncoveredBytes()-from)/float64(allowed) ||

@@ -29,6 +29,7 @@ type mail struct {
 	commands    call.Pack
 }
 
+// postedFrame has no frame if it stands for the loss of the peer's connections.
 type postedFrame struct {
 	from  int
 	frame *Frame
@@ -56,7 +57,7 @@ func (m *mailbox) ring() {
 // postFrame blocks while the loop is far behind, which pushes back on the peer.
 func (m *mailbox) postFrame(from int, f *Frame, bytes int) {
 	m.mu.Lock()
-	for m.mail.frameBytes > m.maxFrameBytes && !m.closed {
+	for f != nil && m.mail.frameBytes > m.maxFrameBytes && !m.closed {
 		m.emptied.Wait()
 	}
 	if !m.closed {
@@ -121,7 +122,11 @@ func (m *mail) handTo(n *Node) {
 		done()
 	}
 	for _, f := range m.frames {
-		n.Receive(f.from, f.frame)
+		if f.frame == nil {
+			n.Lost(f.from)
+		} else {
+			n.Receive(f.from, f.frame)
+		}
 	}
 	from := 0
 	for _, s := range m.submissions {

@@ -151,6 +151,13 @@ func (n *Node) Receive(from int, f *Frame) {
 	}
 }
 
+// Lost says that a peer's connections have closed.
+func (n *Node) Lost(peer int) {
+	if n.paxos != nil {
+		n.paxos.Lost(peer)
+	}
+}
+
 // background runs disk work off the loop. A failure ends the Node: after a
 // failed sync nobody can know what the disk holds.
 func (n *Node) background(worker Worker, work func() error, done func()) {

@@ -78,6 +78,7 @@ func Start(c Config) (*Server, error) {
 	transport, err := peer.Start(peer.Config{
 		ID: c.ID, Addrs: c.Peers, Listen: c.PeerListen, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS,
 		QueueBytes: settings.Bounds.PeerQueueBytes, Deliver: s.hearPeer, Log: settings.Log,
+		Lost: func(peer int) { s.mailbox.postFrame(peer, nil, 0) },
 	})
 	if err != nil {
 		s.folder.Close()

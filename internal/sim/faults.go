@@ -142,7 +142,17 @@ func (s *storm) restart(m *machine) {
 		return
 	}
 	pick(s.rand, m.kill, m.crash, m.crash)()
+	s.tellLost(m)
 	s.startLater(m)
+}
+
+// tellLost lets some peers see the machine's connections close.
+func (s *storm) tellLost(m *machine) {
+	for _, other := range s.machines {
+		if p := other.process; p != nil && other != m && s.chance(0.5) {
+			s.after(s.delay+s.upTo(s.jitter), func() { p.do(func() { p.node.Lost(m.id) }) })
+		}
+	}
 }
 
 // startLater also sends commands just as the machine's Join is on its way.
