@@ -16,7 +16,7 @@ type Identity struct {
 }
 
 // Cover says which commands a snapshot holds: a frontier, and a few single
-// commands beyond it. At one barrier it is the same on every replica. The zero
+// commands beyond it. At one base it is the same on every replica. The zero
 // Cover is the empty history.
 type Cover struct {
 	Base     uint64
@@ -26,8 +26,8 @@ type Cover struct {
 	parts    []part
 }
 
-// Cover describes the base. The state machine matches it only during
-// Host.Barrier: at other times it has also applied fast commands.
+// Cover describes the base. The state machine matches it only while
+// AtBase: at other times it has also applied fast commands.
 func (n *Node) Cover() Cover {
 	c := Cover{Base: n.base, Identity: n.identity, origin: n.baseOrigin, joined: n.joined}
 	for _, l := range n.lanes {
@@ -50,7 +50,19 @@ func (n *Node) Cover() Cover {
 	return c
 }
 
+// AtBase reports that nothing beyond the base has been applied. That is so at
+// every barrier and after every replay, and otherwise only by chance.
+func (n *Node) AtBase() bool {
+	for _, l := range n.lanes {
+		if slices.ContainsFunc(l.slots, func(s *slot) bool { return s.applied != s.settled }) {
+			return false
+		}
+	}
+	return true
+}
+
 func (n *Node) startFrom(c Cover) {
+	// The era may have begun earlier. Ignoring its older votes is safe.
 	n.base, n.eraStart, n.baseOrigin = c.Base, c.Base, c.origin
 	n.identity, n.joined = c.Identity, c.joined
 	n.reserved.merge(c.joined)

@@ -48,7 +48,9 @@ func (n *Node) StepHistory(from int, h History) (complete bool) {
 			n.receive(from, m)
 		case *chosen:
 			n.hearChosen(m)
-			if n.Learn(); n.base < m.index {
+			for n.Learn() && n.base < m.index {
+			}
+			if n.base < m.index {
 				return false
 			}
 		}

@@ -1,9 +1,14 @@
 package paxos
 
-// Learn hands the Host everything that is now known to be chosen, by either
-// path. It is apart from Flush so that votes and syncs need not wait for it.
-func (n *Node) Learn() {
-	for n.err == nil {
+// learnCommands is about the most that one call of Learn settles. A replica
+// with a backlog must still hear its peers, and see that it is behind.
+const learnCommands = 4096
+
+// Learn hands the Host what is now known to be chosen, by either path, and
+// reports whether there may be more. It is apart from Flush so that votes and
+// syncs need not wait for it.
+func (n *Node) Learn() (more bool) {
+	for until := n.settledCommands + learnCommands; n.err == nil && !more; more = n.settledCommands >= until {
 		c := n.nextChosen()
 		if c == nil || n.supersededBy(c.extension) || !n.holds(c.extension, c.ballot.owner.Replica) {
 			break
@@ -11,6 +16,7 @@ func (n *Node) Learn() {
 		n.settle(c)
 	}
 	n.learnFast()
+	return more
 }
 
 // ripen queues a slot for learnFast once it has enough durable votes.
@@ -100,6 +106,7 @@ func (n *Node) settle(c *chosen) {
 	for _, p := range c.parts {
 		for l := n.lane(p.lane); l.settled < p.through; n.forget(l) {
 			s := l.slots[0]
+			n.settledCommands += s.batch.Len()
 			n.apply(s, firstBits(s.batch.Len()), false)
 			if s.batch.barrier() {
 				barriers = append(barriers, s.batch)

@@ -72,8 +72,9 @@ type Node struct {
 	seen     [MaxReplicas]progress
 
 	// The base: how many extensions are applied, and what they decided.
-	base       uint64
-	baseOrigin ballot
+	base            uint64
+	baseOrigin      ballot
+	settledCommands int
 	// eraStart is the index of the last extension that held a barrier.
 	eraStart uint64
 	identity Identity
@@ -266,7 +267,10 @@ type State struct {
 
 // State describes this Node.
 func (n *Node) State() State {
-	return State{n.incarnation, n.identity, n.base, n.member, n.voting, n.lead != nil, n.caughtUp, n.following != nobody, n.stale, n.elections}
+	// A replica that is seen to serve is taken to have a sound disk again, so
+	// it does not until the clearing of its mark is durable.
+	member := n.member && n.durable.trusted
+	return State{n.incarnation, n.identity, n.base, member, n.voting, n.lead != nil, n.caughtUp, n.following != nobody, n.stale, n.elections}
 }
 
 // Base returns the number of extensions applied.

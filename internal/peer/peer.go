@@ -56,7 +56,7 @@ type Config struct {
 	// Lost, if set, is told when the last live connection to a peer has closed,
 	// which is the first sign that its process has died. It must not block.
 	Lost func(peer int)
-	Log     *slog.Logger
+	Log  *slog.Logger
 }
 
 // Transport is one replica's connections. It is safe for concurrent use.

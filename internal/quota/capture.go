@@ -15,6 +15,7 @@ type capture struct {
 
 	// A hold is saved only if it belonged to its key at the barrier. These are
 	// the sets of that time that have ended since.
+	era            uint64
 	lastGeneration uint64
 	endedHolds     map[uint64]struct{}
 
@@ -27,6 +28,7 @@ func (m *Machine) BeginCapture() {
 	m.capture = capture{
 		serial:         m.capture.serial + 1,
 		clock:          m.clock,
+		era:            m.sessions.era,
 		lastGeneration: m.lastGeneration,
 		endedHolds:     make(map[uint64]struct{}),
 	}
@@ -134,16 +136,20 @@ func (m *Machine) keepSession(s *session) {
 	}
 }
 
-// saveSession needs no floor: at a barrier that equals acked.
 func (m *Machine) saveSession(dst []byte, s *session) []byte {
 	saved := s.saved == m.capture.serial
 	if s.saved = m.capture.serial; saved || m.sessions.ended(s.lastActive, m.capture.clock) {
 		return dst
 	}
-	dst = appendSessionEntry(dst, s)
-	for _, p := range s.unacked() {
+	floor := s.acked // once a barrier has passed, which is where most captures begin
+	if s.era == m.capture.era {
+		floor = s.floor
+	}
+	dst = appendSessionEntry(dst, s, floor)
+	first, _ := s.search(floor + 1)
+	for _, p := range s.pages[first:] {
 		for o := range p.outcomes {
-			if o.number > s.acked {
+			if o.number > floor {
 				dst = appendOutcomeEntry(dst, s, o)
 			}
 		}

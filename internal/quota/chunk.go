@@ -22,7 +22,7 @@ const (
 	EntryWindow                   // Key, Time, Deadline, Amount (used)
 	EntryHold                     // Key, Hold, Deadline, Amount
 	EntryOnce                     // Key (the id), Deadline, Fingerprint, Reply
-	EntrySession                  // Session, Time (last active), Number (acknowledged)
+	EntrySession                  // Session, Time (last active), Number (acknowledged), Floor
 	EntryOutcome                  // Session, Number, Fingerprint, Reply
 	EntryClock                    // Time; only in chunk 0
 )
@@ -50,6 +50,7 @@ type Entry struct {
 	Amount      int64
 	Session     SessionID
 	Number      uint64
+	Floor       uint64
 	Fingerprint uint64
 	Reply       Reply
 }
@@ -59,7 +60,7 @@ const (
 	keyEntryBytes     = 1 + 2 + 8 + 16 + 8
 	holdEntryBytes    = 1 + 2 + 2 + 8 + 9
 	onceEntryBytes    = 1 + 2 + 8 + 8 + 2
-	sessionEntryBytes = 1 + 12 + 8 + 10
+	sessionEntryBytes = 1 + 12 + 8 + 10 + 10
 	outcomeEntryBytes = 1 + 12 + 10 + 8 + 3
 	clockEntryBytes   = 1 + 8
 )
@@ -111,9 +112,10 @@ func appendOnceEntry(dst, id []byte, first remembered) []byte {
 	return appendBytes(le.AppendUint64(dst, first.fingerprint), first.reply)
 }
 
-func appendSessionEntry(dst []byte, s *session) []byte {
+func appendSessionEntry(dst []byte, s *session, floor uint64) []byte {
 	dst = append(append(dst, byte(EntrySession)), s.id[:]...)
-	return binary.AppendUvarint(le.AppendUint64(dst, uint64(s.lastActive)), s.acked)
+	dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(s.lastActive)), s.acked)
+	return binary.AppendUvarint(dst, s.acked-floor)
 }
 
 func appendOutcomeEntry(dst []byte, s *session, o outcome) []byte {
@@ -143,7 +145,8 @@ func (r *reader) entry(e *Entry) bool {
 	case tag == byte(EntrySession):
 		copy(e.Session[:], r.take(uint64(len(e.Session))))
 		e.Time, e.Number = Time(r.uint64()), r.uvarint()
-		return !r.broken && e.Time >= e.Session.Birth() && e.Number < 1<<64-1
+		e.Floor = e.Number - r.uvarint()
+		return !r.broken && e.Floor <= e.Number && e.Time >= e.Session.Birth() && e.Number < 1<<64-1
 	case tag == byte(EntryOutcome):
 		copy(e.Session[:], r.take(uint64(len(e.Session))))
 		e.Number, e.Fingerprint, e.Reply = r.uvarint(), r.uint64(), r.bytes()

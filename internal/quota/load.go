@@ -91,7 +91,7 @@ func (m *Machine) loadSession(chunk int, e *Entry) error {
 		return nil
 	}
 	all.liveBytes -= s.acknowledge(max(s.acked, e.Number))
-	s.lastActive, s.floor = e.Time, s.acked
+	s.lastActive, s.floor = e.Time, e.Floor
 	return nil
 }
 

@@ -112,12 +112,35 @@ func (n *Node) passBarrier(b paxos.Barrier) {
 	n.beginCapture(n.restatedAt)
 }
 
+// compactLog takes a checkpoint between barriers. Without it, restarts and
+// elections that never get a barrier chosen would in the end fill the log with
+// records that nothing can free.
+func (n *Node) compactLog() {
+	grown := int64(n.logEnd-n.restatedAt) >= n.Bounds.LogBytes/8
+	if n.capture != nil || n.transfer != nil || !n.logPressed() || !grown || !n.fits(n.paxos.RestatementBytes()) {
+		return
+	}
+	state := n.paxos.State()
+	switch {
+	case state.Member && state.CaughtUp && state.Led && n.room(): // a barrier is on its way
+	case n.paxos.AtBase():
+		n.reached("took a checkpoint between barriers")
+		n.restatedAt = n.paxos.Restate(true)
+		n.beginCapture(n.restatedAt)
+	case !n.room() && n.now-n.barrierAt > 20*n.Protocol.ElectionTimeout:
+		n.stop(ErrReopen) // a replay applies no fast commands
+	}
+}
+
 func (n *Node) beginCapture(logStart wal.Position) {
 	n.abortCapture()
 	cover := n.paxos.Cover()
 	c := &capture{logStart: logStart, startedAt: n.now}
 	c.manifest = checkpoint.Manifest{ID: cover.Base, Cover: cover.Encode(), Digests: make([]uint64, n.Bounds.Machine.Chunks)}
 	n.capture = c
+	if n.Observer != nil {
+		n.Observer.Capturing(cover.Base)
+	}
 	n.machine.BeginCapture()
 	n.background(SnapshotWorker, func() (err error) {
 		c.writer, err = n.store.Begin(cover.Base)

@@ -79,10 +79,12 @@ type Totals struct {
 
 // Observer follows the history that a Node learns.
 type Observer interface {
-	// Resumed says that the state is now the cover of a barrier.
+	// Resumed says that the state is now that of a checkpoint.
 	Resumed(base uint64)
 	Applied(b *paxos.Batch, commands paxos.Bits, fast bool)
 	Passed(base uint64, barrier paxos.Barrier)
+	// Capturing says that the state is being saved, perhaps between barriers.
+	Capturing(base uint64)
 	// Saved says that a checkpoint is durable.
 	Saved(base, digest uint64)
 }

@@ -22,8 +22,7 @@ func (n *Node) writeLog(evenIfNobodyWaits bool) {
 	if n.durableEnd < n.logEnd || !n.paxos.Urgent() && !evenIfNobodyWaits {
 		return
 	}
-	const sealBytes = 512 // at most, what sealing adds
-	if wal.After(n.logEnd, n.paxos.UnsealedBytes()+sealBytes) > n.log.Limit() {
+	if !n.fits(0) {
 		n.reached("found the log full")
 		return
 	}
@@ -45,6 +44,12 @@ func (n *Node) writeLog(evenIfNobodyWaits bool) {
 		n.Totals.syncs++
 		n.paxos.Synced()
 	})
+}
+
+// fits reports whether the log can take the records gathered so far, and more.
+func (n *Node) fits(moreBytes int) bool {
+	const sealBytes = 512 // at most, what sealing adds
+	return wal.After(n.logEnd, n.paxos.UnsealedBytes()+moreBytes+sealBytes) <= n.log.Limit()
 }
 
 // uncoveredBytes is the history that no durable snapshot covers.

@@ -78,10 +78,13 @@ func (n *Node) Turn() (next time.Duration) {
 func (n *Node) work() (next time.Duration) {
 	// Votes and the sync go first, so that the other replicas and the disk are
 	// busy while this one applies.
+	n.compactLog()
 	n.paxos.Tick(n.now)
 	next = n.proposeQueued()
 	n.flush(false)
-	n.paxos.Learn()
+	if n.paxos.Learn() {
+		next = n.now
+	}
 	n.deliverReplies()
 
 	choresDue := n.now >= n.choresAt

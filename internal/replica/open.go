@@ -123,7 +123,7 @@ func (n *Node) replayLog() error {
 			n.restatedAt = at
 			// The capture that the last life began starts again at the same
 			// barrier: the log may have no room to reach another.
-			if capturing && n.paxos.Base() > n.newest.id {
+			if capturing && at > n.logStart {
 				n.beginCapture(at)
 			}
 		})
@@ -152,7 +152,7 @@ func (n *Node) adopt(identity paxos.Identity) {
 	if identity.Cluster != 0 {
 		n.cluster = identity.Cluster
 	}
-	if !n.seeded {
+	if !n.seeded && identity.Seed != 0 {
 		n.seeded = true
 		n.machine.SetSeed(identity.Seed)
 	}

@@ -31,7 +31,7 @@ var faults = []func(*storm, *machine){
 	(*storm).cutLinks, (*storm).holdLinks, (*storm).slowLinks, (*storm).isolate, (*storm).split,
 	(*storm).pause, (*storm).restart, (*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).stallDisk,
 	(*storm).wipe, (*storm).replace, (*storm).rival, (*storm).corrupt, (*storm).rollBack,
-	(*storm).jumpClock, (*storm).checkpoint,
+	(*storm).crashLoop, (*storm).jumpClock, (*storm).checkpoint,
 	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
 	(*storm).overtake, (*storm).stallSnapshots,
 }
@@ -170,6 +170,22 @@ func (s *storm) blackOut(*machine) {
 		if s.chance(0.9) {
 			s.restart(m)
 		}
+	}
+}
+
+// crashLoop restarts a machine again and again, each time before it can join.
+func (s *storm) crashLoop(m *machine) {
+	if s.chance(0.7) {
+		return // it is costly to simulate
+	}
+	gap := 3*s.diskTime + s.upTo(4*s.delay)
+	for i := range time.Duration(40) {
+		s.after(i*gap, func() {
+			if !s.over && !s.calm && s.mayStop() && s.machines[m.id] == m {
+				m.kill()
+				m.start()
+			}
+		})
 	}
 }
 

@@ -26,7 +26,7 @@ type machine struct {
 	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
 	// those of checkpoints and transfers.
 	diskStalledUntil, snapshotsStalledUntil time.Duration
-	// damaged is set from when its disk is harmed until it has durably rejoined.
+	// damaged is set from when its disk is harmed until it serves again.
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
@@ -58,8 +58,6 @@ type process struct {
 	turnAt time.Duration
 	// queues holds each worker's jobs, of which the first is under way.
 	queues [replica.Workers][]job
-	// syncsAsMember counts the log writes begun and finished since it joined.
-	syncsAsMember int
 	// hangUps tell its clients that it has died.
 	hangUps []func()
 }
@@ -131,7 +129,7 @@ func withoutTime(_ []string, a slog.Attr) slog.Attr {
 }
 
 func (p *process) open() {
-	p.learner, p.syncsAsMember = p.w.oracle.newLearner(p.id), 0
+	p.learner = p.w.oracle.newLearner(p.id)
 	p.settings.Observer = p.learner
 	var err error
 	if p.node, err = replica.Open(p.settings, p); err != nil {
@@ -242,6 +240,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
+	p.damaged = p.damaged && (p.rivalled || !p.node.Ready())
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
@@ -291,16 +290,10 @@ func (p *process) beginJob(worker replica.Worker) {
 	case replica.SnapshotWorker:
 		takes += max(0, p.snapshotsStalledUntil-p.w.now)
 	}
-	member := worker == replica.LogWorker && p.damaged && p.node.Ready()
 	p.w.after(takes, func() {
 		p.do(func() {
 			j := p.queues[worker][0]
 			j.work()
-			if member && !p.disk.Failed() {
-				// The first such write may have been sealed just before it joined.
-				p.syncsAsMember++
-				p.damaged = p.damaged && (p.rivalled || p.syncsAsMember < 2)
-			}
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)
 			}

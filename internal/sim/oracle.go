@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/cstruct"
@@ -25,6 +26,8 @@ type oracle struct {
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
+	// captures holds what a learner had learned when it began each checkpoint.
+	captures map[uint64]learner
 	// learners includes those of dead processes: they may have answered.
 	learners []*learner
 }
@@ -64,7 +67,7 @@ type era struct {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, attempts: map[attempt]bool{},
-		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{},
+		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{}, captures: map[uint64]learner{},
 	}
 }
 
@@ -94,7 +97,15 @@ func (o *oracle) newLearner(id int) *learner {
 }
 
 // Resumed implements replica.Observer.
-func (l *learner) Resumed(base uint64) { l.eraStart = base }
+func (l *learner) Resumed(base uint64) {
+	captured := l.captures[base]
+	l.eraStart, l.learned = captured.eraStart, slices.Clone(captured.learned)
+}
+
+// Capturing implements replica.Observer.
+func (l *learner) Capturing(base uint64) {
+	l.captures[base] = learner{eraStart: l.eraStart, learned: slices.Clone(l.learned)}
+}
 
 // Applied implements replica.Observer.
 func (l *learner) Applied(b *paxos.Batch, commands paxos.Bits, fast bool) {

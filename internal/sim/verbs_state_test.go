@@ -56,6 +56,7 @@ func (b *badMemory) Applied(batch *paxos.Batch, _ paxos.Bits, _ bool) {
 }
 
 func (*badMemory) Resumed(uint64)               {}
+func (*badMemory) Capturing(uint64)             {}
 func (*badMemory) Passed(uint64, paxos.Barrier) {}
 func (*badMemory) Saved(_, _ uint64)            {}
 

@@ -160,6 +160,10 @@ var checkpointRules = []mutant{
 var progressRules = []mutant{
 	{"every fast quorum needs the coordinator", scriptOnly, by("no-coordinator"), []edit{
 		{"paxos/learn.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
+	{"no checkpoint between barriers", scriptOnly, by("TestEndlessRestartsDoNotFillTheLog"), []edit{
+		{"replica/node.go", "\tn.compactLog()\n", ""}}},
+	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
+		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
 	{"no fast path", scriptOnly, by("orders", "delays"), []edit{
 		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "true"}}},
 	{"a wait between campaigns that outlives them", scriptOnly, by("second-election"), []edit{

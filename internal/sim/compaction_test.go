@@ -1,0 +1,28 @@
+package sim
+
+import "testing"
+
+// Every start logs a little, and a replica that is alone gets no barrier chosen.
+func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
+	shape := plainShape(3)
+	shape.logBytes = 32 << 10
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "ask via 1 INCRBY k 2", "wait 50ms", "crash 012")
+		for _, id := range []string{"0", "1", "2"} {
+			for range 500 {
+				s.do("start "+id, "wait 2ms", "crash "+id)
+			}
+		}
+		s.do("start 012", "ask via 2 GET k")
+	})
+}
+
+// Whoever sees a rebuilt replica answer may count on its disk again.
+func TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared(t *testing.T) {
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.do("crash 4", "wipe 4", "start 4", "until named 4", "stall log 4 100ms", "until ready 4")
+		s.do("crash 01234", "start 234", "ask via 4 GET k")
+	})
+}
