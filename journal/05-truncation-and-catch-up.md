@@ -22,6 +22,7 @@ Only the third was built. The log is a ring. A snapshot's slot is overwritten wh
 
 - The index from extensions to log positions is sparse, so for a replica that had just installed the newest snapshot it could point before the oldest file. Every donor said "gone", and no newer snapshot existed. Seed 113 of the simulator's first campaign stalled on it.
 - Work queued behind a failed disk operation ran anyway, and panicked on a writer that had never opened (seed 16).
+- We believed that a reserve at the end of the log was enough to reach the next barrier. But every start and every election logs a little, and seeds 24876 and 52042 restarted replicas until all logs were full with no barrier chosen: a stall that no restart could end. Any finite reserve fails that way. A replica may now save its base between barriers, when it has applied nothing beyond it, which is always so after a replay. A snapshot therefore had to carry each client session's floor, which until then was taken to equal its acknowledgement. That also replaced an earlier mend, in which a replica with a full log asked the coordinator for a checkpoint.
 - The limit on kept values only hurried a capture. With a stalled snapshot disk they could have grown to a copy of the table. Review found it; the replica now stops taking batches.
 - One group of the log can be far larger than a frame may be, after a stalled disk. A cursor now points inside a group.
 

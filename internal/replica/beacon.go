@@ -24,8 +24,6 @@ const evidenceFile = "diverged"
 type beacon struct {
 	wall              quota.Time
 	voting, capturing bool
-	// stranded means that only a newer checkpoint can bring the sender forward.
-	stranded bool
 	// checkpoints are the last two that became durable, newest first.
 	checkpoints []checkpointName
 }
@@ -72,7 +70,6 @@ func (n *Node) sendBeacons() {
 	w.Fixed(uint64(n.env.Wall()))
 	w.Bool(n.paxos.State().Voting)
 	w.Bool(n.capture != nil)
-	w.Bool(n.stranded())
 	w.Int(len(n.saved))
 	for _, c := range n.saved {
 		w.Uint(c.id)
@@ -87,7 +84,7 @@ func (n *Node) sendBeacons() {
 }
 
 func readBeacon(r *wire.Reader) *beacon {
-	b := &beacon{quota.Time(r.Fixed()), r.Bool(), r.Bool(), r.Bool(), make([]checkpointName, r.Below(3))}
+	b := &beacon{quota.Time(r.Fixed()), r.Bool(), r.Bool(), make([]checkpointName, r.Below(3))}
 	for i := range b.checkpoints {
 		b.checkpoints[i] = checkpointName{r.Uint(), r.Fixed()}
 	}
@@ -149,18 +146,6 @@ func (n *Node) newestAmongPeers(except checkpointName) (newest checkpointName) {
 		}
 	}
 	return newest
-}
-
-// stranded reports a full log that neither a capture nor a transfer will free.
-func (n *Node) stranded() bool { return n.capture == nil && n.transfer == nil && !n.room() }
-
-func (n *Node) peerStranded() bool {
-	for id := range n.peers {
-		if p := n.paxos.Peer(id); n.peers[id].stranded && p.Connected && p.Base >= n.newest.id {
-			return true
-		}
-	}
-	return false
 }
 
 // compareDigests stops this replica if a majority agrees on another digest for

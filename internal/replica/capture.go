@@ -82,7 +82,7 @@ func (n *Node) proposeBarriers() {
 		return
 	}
 	idle := n.capture == nil && n.transfer == nil
-	due := state.Coordinator && (n.uncoveredBytes() >= n.checkpointEvery() || n.peerStranded()) && !n.mostPeersCapturing()
+	due := state.Coordinator && n.uncoveredBytes() >= n.checkpointEvery() && !n.mostPeersCapturing()
 	switch {
 	case idle && (due || n.wanted || n.logPressed()):
 		n.paxos.ProposeBarrier(paxos.Checkpoint, n.Stamp())
@@ -108,8 +108,7 @@ func (n *Node) passBarrier(b paxos.Barrier) {
 		n.reached("captured a barrier on its own")
 	}
 	n.wanted = false
-	n.restatedAt = n.paxos.Restate(true)
-	n.beginCapture(n.restatedAt)
+	n.restateAndCapture()
 }
 
 // compactLog takes a checkpoint between barriers. Without it, restarts and
@@ -125,11 +124,15 @@ func (n *Node) compactLog() {
 	case state.Member && state.CaughtUp && state.Led && n.room(): // a barrier is on its way
 	case n.paxos.AtBase():
 		n.reached("took a checkpoint between barriers")
-		n.restatedAt = n.paxos.Restate(true)
-		n.beginCapture(n.restatedAt)
+		n.restateAndCapture()
 	case !n.room() && n.now-n.barrierAt > 20*n.Protocol.ElectionTimeout:
 		n.stop(ErrReopen) // a replay applies no fast commands
 	}
+}
+
+func (n *Node) restateAndCapture() {
+	n.restatedAt = n.paxos.Restate(true)
+	n.beginCapture(n.restatedAt)
 }
 
 func (n *Node) beginCapture(logStart wal.Position) {

@@ -160,7 +160,7 @@ var checkpointRules = []mutant{
 var progressRules = []mutant{
 	{"every fast quorum needs the coordinator", scriptOnly, by("no-coordinator"), []edit{
 		{"paxos/learn.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
-	{"no checkpoint between barriers", scriptOnly, by("TestEndlessRestartsDoNotFillTheLog"), []edit{
+	{"no checkpoint between barriers", scriptOnly, by("TestEndlessRestartsDoNotFillTheLog", "stranded"), []edit{
 		{"replica/node.go", "\tn.compactLog()\n", ""}}},
 	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
 		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
@@ -176,8 +176,6 @@ var progressRules = []mutant{
 		{"paxos/election.go", " && !n.stuck() &&", " &&"}}},
 	{"a hung coordinator yields only to a majority of others", scriptOnly, by("hung-beside-a-bridge"), []edit{
 		{"paxos/election.go", " && !n.stuck() &&", " && !(n.stuck() && n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority) &&"}}},
-	{"no checkpoint for a stranded replica", scriptOnly, by("stranded"), []edit{
-		{"replica/capture.go", " || n.peerStranded()", ""}}},
 	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
 	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{

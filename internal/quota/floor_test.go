@@ -1,0 +1,38 @@
+package quota
+
+import (
+	"slices"
+	"testing"
+)
+
+// Only a barrier may raise a floor. If loading a snapshot did, a number that its
+// client had given up on would run on some replicas and be refused on others.
+func TestASnapshotBetweenBarriersKeepsASessionsFloor(t *testing.T) {
+	const now = Time(1e18)
+	session := NewSessionID(now, 1)
+	run := func(m *Machine, number, acked uint64) (reply string) {
+		incr := Op{Kind: KindIncrBy, Key: []byte("k"), N: 1}.Append(nil)
+		m.Apply([]Command{AppendNumbered(nil, incr, session, number, acked)}, now, func(_ int, r Reply) { reply = r.String() })
+		return reply
+	}
+	config := Config{Chunks: 1}
+	original, restored := NewMachine(config), NewMachine(config)
+	original.SetSeed(1)
+	restored.SetSeed(1)
+	run(original, 1, 0)
+	run(original, 3, 2)
+
+	original.BeginCapture()
+	var chunk []byte
+	for done := false; !done; {
+		chunk, done = original.CaptureStep(chunk)
+	}
+	if err := restored.Load(0, chunk); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range []*Machine{original, restored} {
+		if got := []string{run(m, 2, 0), run(m, 1, 0)}; !slices.Equal(got, []string{"3", "1"}) {
+			t.Errorf("a late number and a repeated one got %q", got)
+		}
+	}
+}
