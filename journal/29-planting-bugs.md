@@ -41,4 +41,4 @@ The fuzzers for frames, protocol messages, covers and log replay ran for ten min
 
 The seeds now also start a replaced machine again beside its replacement. In 2,000 of them, a disk was found replaced 28 times and the old machine won the id back 19 times. A disk that nothing has harmed or rivalled must never be found replaced.
 
-**Not mended.** A stranded replica is freed by a checkpoint that the others choose. By our reading, if it is itself needed for their majority, service waits for a fourth replica.
+**Mended later.** A stranded replica was freed by a checkpoint that the others chose, which could not happen if it was needed for their majority. It now takes one by itself, between barriers (entry 05).

@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // Every start logs a little, and a replica that is alone gets no barrier chosen.
 func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
@@ -10,19 +13,28 @@ func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "ask via 1 INCRBY k 2", "wait 50ms", "crash 012")
 		for _, id := range []string{"0", "1", "2"} {
-			for range 500 {
+			for range 600 {
 				s.do("start "+id, "wait 2ms", "crash "+id)
 			}
 		}
 		s.do("start 012", "ask via 2 GET k")
 	})
+	requireLastLine(t, s, `GET k via 2: "3"`)
 }
 
 // Whoever sees a rebuilt replica answer may count on its disk again.
 func TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared(t *testing.T) {
 	s := newStory(plainShape(5))
 	s.play(t, func() {
-		s.do("crash 4", "wipe 4", "start 4", "until named 4", "stall log 4 100ms", "until ready 4")
+		s.do("crash 4", "wipe 4", "start 4", "until named 4", "stall log 4 1s", "until ready 4")
 		s.do("crash 01234", "start 234", "ask via 4 GET k")
 	})
+	requireLastLine(t, s, "GET k via 4: nil")
+}
+
+func requireLastLine(t *testing.T, s *story, want string) {
+	t.Helper()
+	if got := s.out.String(); !strings.HasSuffix(got, want+"\n") {
+		t.Errorf("the story ends in something other than %s:\n%s", want, got)
+	}
 }
