@@ -13,7 +13,7 @@ func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "ask via 1 INCRBY k 2", "wait 50ms", "crash 012")
 		for _, id := range []string{"0", "1", "2"} {
-			for range 600 {
+			for range 900 {
 				s.do("start "+id, "wait 2ms", "crash "+id)
 			}
 		}
