@@ -19,6 +19,8 @@ type request struct {
 	command quota.Command
 	// ticket is set on the oldest of the requests that were sent as one.
 	ticket *order.Ticket
+	// members, on that same request, lists them all.
+	members []*request
 	// reply is nil until it comes, which may be never.
 	reply              quota.Reply
 	sentAt, answeredAt time.Duration
@@ -78,7 +80,11 @@ func (c *conn) send(args []string, command quota.Command) *request {
 func (c *conn) release() {
 	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
 		tag := t.Tags()[0]
-		c.w.requests[tag].ticket = t
+		leader := c.w.requests[tag]
+		leader.ticket = t
+		for _, tag := range t.Tags() {
+			leader.members = append(leader.members, c.w.requests[tag])
+		}
 		c.w.oracle.submitted[identity(t.Command())] = true
 		if len(t.Tags()) > 1 {
 			for _, tag := range t.Tags() {

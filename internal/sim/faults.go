@@ -279,9 +279,11 @@ func (s *storm) rollBack(m *machine) {
 		processes[id] = other.process
 	}
 	m.diskStalledUntil = s.now + 400*ms
-	// It has voted since the copy, if it has answered a command sent since.
+	// It has voted since the copy, if it has answered a command sent since,
+	// unless its log was stalled all along and the others' votes did the work.
 	voted := slices.ContainsFunc(s.requests, func(r *request) bool {
-		return r.sentAt > s.copiedAt[m.id] && r.ran() && r.conn.direct == m && r.answeredAt < s.now-heartbeat
+		return r.sentAt > s.copiedAt[m.id] && r.ran() && r.conn.direct == m && r.answeredAt < s.now-heartbeat &&
+			r.sentAt <= m.loggedUntil
 	})
 	s.after(300*ms, func() {
 		s.calm, s.loss = false, loss

@@ -37,8 +37,9 @@ func (w *world) judge() {
 			op.Reply, end = respOf(r.reply), r.answeredAt
 		}
 		ops = append(ops, op)
-		if key := r.args[1]; slices.Contains(plainKeys, key) {
-			plain[key] = append(plain[key], porcupine.Operation{Input: r, Output: inDoubt(r), Call: int64(r.sentAt), Return: int64(end)})
+		if key, step := r.args[1], stepOf(r); slices.Contains(plainKeys, key) && step != nil {
+			start := step[len(step)-1].sentAt
+			plain[key] = append(plain[key], porcupine.Operation{Input: step, Output: inDoubt(r), Call: int64(start), Return: int64(end)})
 		}
 	}
 	report := check.History(ops, check.Options{Tolerance: clockTolerance})
@@ -50,6 +51,16 @@ func (w *world) judge() {
 			w.failf("Porcupine's verdict on key %s is %s", key, result)
 		}
 	}
+}
+
+// stepOf returns the requests that take effect as one step with r, if r is the
+// first of them. Lost requests that went as one command ran together and in
+// order, or not at all; taken singly, ten have millions of explanations.
+func stepOf(r *request) []*request {
+	if r.ran() {
+		return []*request{r}
+	}
+	return r.members
 }
 
 // doubts tells which lost requests may have had no effect, although they seem to
@@ -74,9 +85,11 @@ type counter struct {
 var counterModel = (&porcupine.NondeterministicModel{
 	Init: func() []any { return []any{counter{}} },
 	Step: func(state, input, inDoubt any) []any {
-		r := input.(*request)
-		next, reply := state.(counter).after(r.args)
-		switch {
+		step, next, reply := input.([]*request), state.(counter), ""
+		for _, r := range step {
+			next, reply = next.after(r.args)
+		}
+		switch r := step[0]; {
 		case inDoubt.(bool):
 			return []any{next, state}
 		case r.lost() || reply == r.reply.String():

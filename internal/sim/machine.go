@@ -26,6 +26,8 @@ type machine struct {
 	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
 	// those of checkpoints and transfers.
 	diskStalledUntil, snapshotsStalledUntil time.Duration
+	// loggedUntil is when the last log write that has finished was asked for.
+	loggedUntil time.Duration
 	// damaged is set from when its disk is harmed until it serves again.
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
@@ -62,7 +64,10 @@ type process struct {
 	hangUps []func()
 }
 
-type job struct{ work, done func() }
+type job struct {
+	work, done func()
+	askedAt    time.Duration
+}
 
 func (w *world) foundMachine(id int) *machine {
 	m := &machine{w: w, id: id, disk: disk.NewMemory()}
@@ -277,7 +282,7 @@ func (p *process) Each(n int, work func(int) error) error {
 
 // Go implements replica.Env.
 func (p *process) Go(worker replica.Worker, work, done func()) {
-	if p.queues[worker] = append(p.queues[worker], job{work, done}); len(p.queues[worker]) == 1 {
+	if p.queues[worker] = append(p.queues[worker], job{work, done, p.w.now}); len(p.queues[worker]) == 1 {
 		p.beginJob(worker)
 	}
 }
@@ -293,7 +298,9 @@ func (p *process) beginJob(worker replica.Worker) {
 	p.w.after(takes, func() {
 		p.do(func() {
 			j := p.queues[worker][0]
-			j.work()
+			if j.work(); worker == replica.LogWorker {
+				p.loggedUntil = j.askedAt
+			}
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)
 			}
