@@ -42,3 +42,5 @@ The fuzzers for frames, protocol messages, covers and log replay ran for ten min
 The seeds now also start a replaced machine again beside its replacement. In 2,000 of them, a disk was found replaced 28 times and the old machine won the id back 19 times. A disk that nothing has harmed or rivalled must never be found replaced.
 
 **Mended later.** A stranded replica was freed by a checkpoint that the others chose, which could not happen if it was needed for their majority. It now takes one by itself, between barriers (entry 05).
+
+**Two checks were wrong,** each on one seed of a long campaign. Seed 28000 required a rollback to be noticed because the replica had answered since the copy. Its log had been stalled all along and the others' votes had done the work, so the rollback lost nothing. The check now also asks that a log write had finished. On seed 58828 Porcupine timed out on ten lost requests that had gone as one transaction. They are now one step, which is stricter, and the seed takes 0.5 s.
