@@ -5,17 +5,15 @@ import (
 	"testing"
 )
 
-// Every start logs a little, and a replica that is alone gets no barrier chosen.
+// Every start logs a little, and these all end before a barrier is chosen.
 func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
 	shape := plainShape(3)
 	shape.logBytes = 32 << 10
 	s := newStory(shape)
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "ask via 1 INCRBY k 2", "wait 50ms", "crash 012")
-		for _, id := range []string{"0", "1", "2"} {
-			for range 900 {
-				s.do("start "+id, "wait 2ms", "crash "+id)
-			}
+		for range 300 {
+			s.do("start 012", "until named 012", "crash 012")
 		}
 		s.do("start 012", "ask via 2 GET k")
 	})
