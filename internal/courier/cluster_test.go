@@ -32,6 +32,8 @@ type world struct {
 	// Commands on "hot" keys have no outcome before electedAt.
 	electedAt time.Duration
 	hotShare  float64
+	// Commands on "new" keys get OOM.
+	newShare float64
 	// mischief is the chance of each kind of accident, for each pack or command.
 	mischief float64
 
@@ -87,6 +89,8 @@ func (w *world) offer(from, to time.Duration, perSecond int) {
 		key := fmt.Sprint("key", tag)
 		if w.random.Float64() < w.hotShare {
 			key = fmt.Sprint("hot", tag)
+		} else if w.newShare > 0 && w.random.Float64() < w.newShare {
+			key = fmt.Sprint("new", tag)
 		}
 		w.requests = append(w.requests, request{key: key, at: w.now})
 		command := quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)
@@ -229,9 +233,11 @@ func (w *world) decide(i, connection int, commands call.Pack, refuses quota.Code
 }
 
 func (w *world) outcome(command quota.Command, refuses quota.Code) quota.Reply {
-	switch {
+	switch op, _ := command.Op(); {
 	case refuses != 0:
 		return failure(refuses)
+	case bytes.HasPrefix(op.Key, []byte("new")):
+		return failure(quota.CodeOOM)
 	case w.accident():
 		return failure(refusals[w.random.IntN(len(refusals))])
 	case w.accident():

@@ -217,3 +217,22 @@ func TestSlightOverloadIsNoticedToo(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+// OOM is an answer like any other. If it were left out of the rate, the limit
+// would be too low for the traffic, and overload would never end.
+func TestOverloadEndsInAFullStore(t *testing.T) {
+	w := newWorld(t, 1, Config{})
+	w.cost, w.newShare = 80*time.Microsecond, 0.8
+	for i := range w.replicas {
+		w.replicas[i].slowness = 8 * ms
+	}
+	w.offer(0, 7*time.Second, 8_000)
+	w.offer(time.Second, 3*time.Second, 12_000)
+	w.run(10 * time.Second)
+	if during := w.tally(time.Second, 3*time.Second, "key"); during.failed == 0 {
+		t.Errorf("the burst was no overload: %+v", during)
+	}
+	if after := w.tally(5*time.Second, 7*time.Second, "key"); after.missed > 0 {
+		t.Errorf("old keys, two seconds after the burst: %+v", after)
+	}
+}

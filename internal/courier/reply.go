@@ -62,6 +62,8 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		// Another replica would most likely say the same, but that is no
 		// proof: it may have let an earlier copy through.
 		if !cmd.mayRun() {
+			// It took a place in flight, so the limit must allow for it.
+			c.limit.answered++
 			c.finish(cmd, reply)
 			return
 		}
