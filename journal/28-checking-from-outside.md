@@ -47,6 +47,6 @@ The strict start survived because the scenario copied the folder before the part
 - **Two pipelined reads of a key took effect out of order**, on 4 keys in 5.4 million commands. The simulator had found that minutes before ([18](18-holding-back-only-what-shares-a-key.md)).
 - **A strict start outlived its start.** Three sound replicas stalled until a fourth came back. We guessed at a lost grant. In fact one of them had been started with `--strict-start` many scenarios before, and applied it again after installing a snapshot. A fresh cluster for each scenario would never have shown it.
 - **A coordinator with a hung disk kept its place behind a bridge**, and a sound majority on the far side answered nothing. A heap of faults found it, and it now has a scenario of its own.
-- **A rebuilt replica answered before it could be relied on.** A power cut 35 ms after it had joined left it unable to vote, and three running replicas waited for a fourth. It took 130 million commands to meet by chance; a scenario that cuts the power at its first acknowledgement met it in two tries of three.
+- **A rebuilt replica answered before it could be relied on.** A power cut 35 ms after it had joined left it unable to vote, and three running replicas waited for a fourth. It took 130 million commands to meet by chance; a scenario that cuts the power at its first acknowledgement met it in two tries of three. A replica now serves only once its disk says that it may vote, and 40 tries passed.
 
 Power cuts at random moments hardly ever met a checkpoint (2 of 106 on a machine, by samples 20 ms apart), since a snapshot this small is written in a moment. Both suites now wait for `checkpoint_active`, and then strike.
