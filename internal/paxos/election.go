@@ -31,8 +31,8 @@ func (n *Node) eligible() bool {
 	crowdedOut := n.now-n.roomAt > n.cfg.ElectionTimeout &&
 		n.countVoters(func(p *peer) bool { return p.status.room }) >= n.quorum.majority
 	// The others' promises can elect a replica whose own disk has hung, but it
-	// cannot serve them the history that they lack, nor be part
-	// of a majority that could choose anything.
+	// cannot serve them the history that they lack, nor be part of a majority
+	// that could choose anything.
 	return !n.resigned && n.caughtUp && !crowdedOut && !n.stuck() && n.HasMajority()
 }
 

@@ -31,33 +31,6 @@ func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	return f, err
 }
 
-// History parses what AppendHistory gathered, and keeps slices of it.
-func (d *Decoder) History(body []byte) (History, error) {
-	return d.readMessages(wire.NewReader(body))
-}
-
-// History is a stretch of a peer's log.
-type History []message
-
-// StepHistory takes in a peer's history and learns from it. It reports false
-// if it could not use all of it, for want of room or of what went before.
-func (n *Node) StepHistory(from int, h History) (complete bool) {
-	for _, m := range h {
-		switch m := m.(type) {
-		case *Batch:
-			n.receive(from, m)
-		case *chosen:
-			n.hearChosen(m)
-			for n.Learn() && n.base < m.index {
-			}
-			if n.base < m.index {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // Outbox appends to dst the frame that is waiting for a peer, if there is one.
 func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	p := &n.peers[to]

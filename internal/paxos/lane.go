@@ -1,9 +1,6 @@
 package paxos
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // maxLaneBatches caps a lane's unsettled batches, as Config.LaneBytes caps
 // their size.
@@ -179,23 +176,4 @@ func (n *Node) closeLanes() {
 		}
 	}
 	n.lanes = open
-}
-
-// backoff spaces out the attempts to mend something that is missing.
-type backoff struct {
-	due      time.Duration
-	attempts int
-}
-
-func (b *backoff) reset() { *b = backoff{} }
-
-// ready reports whether to try now. The first call only starts the clock,
-// because what is missing is usually on its way.
-func (b *backoff) ready(now, patience time.Duration) bool {
-	if b.attempts > 0 && now < b.due {
-		return false
-	}
-	b.due = now + patience<<min(b.attempts, 4)
-	b.attempts++
-	return b.attempts > 1
 }

@@ -14,8 +14,9 @@ const MaxReplicas = 7
 const nobody = -1
 
 // Incarnation names one life of a replica. The high half counts lives. The low
-// half tells the disk, and is otherwise random, so that two lives do not share
-// a name even if every record of the first is lost. Zero is a life that has no name yet.
+// half says which disk it was on, and is otherwise random, so that two lives do
+// not share a name even if every record of the first is lost. Zero is a life
+// that has no name yet.
 type Incarnation uint64
 
 // Count returns how many lives the replica has begun.

@@ -32,7 +32,7 @@ var votingRules = []mutant{
 			"collided, b.skipped[w][i] = true, true\n}\nif !b.skipped[w][i] { c.uses[m&markModeMask]++ }"},
 		{"paxos/window.go", "for _, m := range b.marks {\n\t\ti :=", "for j, m := range b.marks {\nif b.skipped[w][j] { continue }\ni :="}}},
 	{"a learner that ignores the base", common, by(), []edit{
-		{"paxos/learn.go", "case v.base > n.base:", "case false:"}}},
+		{"paxos/tally.go", "case v.base > n.base:", "case false:"}}},
 	{"a checkpoint that commutes", common, by("checkpoint-race", "TestACheckpointHasOneCoverWheneverItStarts"), []edit{
 		{"paxos/window.go", "w.barriers++", "if b.Kind != Checkpoint { w.barriers++ }"},
 		{"paxos/window.go", "w.barriers--", "if b.Kind != Checkpoint { w.barriers-- }"}}},
@@ -44,18 +44,18 @@ var votingRules = []mutant{
 	{"an old incarnation's stream counted", rare, by("paxos.TestAPlacedJoinVoidsTheOldStream"), []edit{
 		{"paxos/coordinator.go", "if !superseded && ", "if (superseded || true) && "}}},
 	{"votes of different eras counted together", rare, by("paxos.TestVotesOfDifferentErasAreNotAddedUp"), []edit{
-		{"paxos/learn.go", "case v.base < n.eraStart:", "case false:"}}},
+		{"paxos/tally.go", "case v.base < n.eraStart:", "case false:"}}},
 
 	{"votes counted before they are synced", rare, by(), []edit{
-		{"paxos/tally.go", " && v.unsynced[synced].number < v.durable", ""}}},
+		{"paxos/view.go", " && v.unsynced[synced].number < v.durable", ""}}},
 	{"a stream read across a gap", common, by(), []edit{
-		{"paxos/tally.go", "m.first > v.next && m.first == m.start {\n\t\tv.next, v.skippedAt, v.unread = m.start,",
+		{"paxos/view.go", "m.first > v.next && m.first == m.start {\n\t\tv.next, v.skippedAt, v.unread = m.start,",
 			"m.first > v.next {\nv.next, v.skippedAt, v.unread = m.first,"}}},
 	{"a new stream mixed with the old one's votes", rare, by("paxos.TestANewStreamVoidsTheOldOne"), []edit{
-		{"paxos/tally.go", "n.forgetVotesOf(from)\n", "\n"}}},
+		{"paxos/view.go", "n.forgetVotesOf(from)\n", "\n"}}},
 	{"a vote read without its batch", rare, by("draft-04-lost-batch"), []edit{
 		{"paxos/lane.go", "\tvoted [MaxReplicas]uint64\n", "voted [MaxReplicas]uint64\nunheld [MaxReplicas]vote\n"},
-		{"paxos/tally.go", "l.hear(v.position, voter)", "l.hear(v.position, voter)\nl.unheld[voter] = *v"},
+		{"paxos/view.go", "l.hear(v.position, voter)", "l.hear(v.position, voter)\nl.unheld[voter] = *v"},
 		{"paxos/coordinator.go", "\treturn first\n",
 			"var clean counter\nfor _, v := range l.unheld { if v.position == l.taken()+1 { clean.add(v.clean) } }\n" +
 				"if c := clean[n.quorum.first]; !c.empty() { first, l.unheld = append(first, pick{l.taken() + 1, c}), [MaxReplicas]vote{} }\nreturn first\n"},
@@ -169,7 +169,7 @@ var progressRules = []mutant{
 	{"a wait between campaigns that outlives them", scriptOnly, by("second-election"), []edit{
 		{"paxos/election.go", "n.failedCampaigns, n.campaignAfter = n.now, 0, 0", "n.failedCampaigns = n.now, 0"}}},
 	{"a vote on a closed lane blocks its stream", rare, by(), []edit{
-		{"paxos/tally.go", "if l == nil {\n\t\treturn true", "if l == nil {\nreturn false"}}},
+		{"paxos/view.go", "if l == nil {\n\t\treturn true", "if l == nil {\nreturn false"}}},
 	{"a hung disk counted as a voter", scriptOnly, by("hung-disk"), []edit{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
 	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
@@ -177,7 +177,7 @@ var progressRules = []mutant{
 	{"a hung coordinator yields only to a majority of others", scriptOnly, by("hung-beside-a-bridge"), []edit{
 		{"paxos/election.go", " && !n.stuck() &&", " && !(n.stuck() && n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority) &&"}}},
 	{"catching up with the furthest peer", scriptOnly, by("ahead-and-hung"), []edit{
-		{"paxos/peers.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
+		{"paxos/lag.go", "target := n.quorumBase()", "target := n.FurthestBase()"}}},
 	{"a stream trimmed only at its front", scriptOnly, by("stuck-stream"), []edit{
 		{"paxos/stream.go", "len(s.votes) > 4*unsettled+64", "unsettled < 0"}}},
 	{"no room kept for the way to a barrier", scriptOnly, by("draft-09-room-for-the-barrier"), []edit{
