@@ -10,14 +10,23 @@
 // folder, ends it with ErrReopen; the next is opened from the disk like any
 // other. So there is one way to recover, and every start tests it.
 //
+// The Node:
+//
 //	open.go      from a folder to a running Node
 //	node.go      one turn of the loop
-//	intake.go    clients' commands: queues, fairness, overload
+//	port.go      one connection's commands and replies
+//	intake.go    from the ports into batches: fairness and overload
+//	commit.go    group commit, and the room that is left in the log
+//	host.go      what the protocol calls when something is chosen
 //	flight.go    proposed batches, and their replies
-//	logger.go    group commit, and the room that is left
-//	capture.go   barriers and checkpoints
+//	barrier.go   when barriers and checkpoints are due
+//	capture.go   writing a checkpoint while commands go on
 //	history.go   catching up from a peer's log
 //	transfer.go  catching up from peers' snapshots
-//	beacon.go    clocks, digests and cluster names, compared with the peers'
+//	donor.go     the other end of those two
+//	beacon.go    what peers tell each other outside the protocol: it feeds
+//	             clock.go, digest.go and cluster.go
 //	bounds.go    how --max-disk and --max-memory are shared out
+//
+// The shell around it is server.go, service.go, mailbox.go and realenv.go.
 package replica

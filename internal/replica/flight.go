@@ -139,12 +139,3 @@ func (n *Node) giveUpBefore(limit time.Duration) {
 		n.release(f)
 	}
 }
-
-func (t *Totals) observe(latency time.Duration) {
-	bucket := 0
-	for bucket < len(LatencyBoundsMicros) && latency > time.Duration(LatencyBoundsMicros[bucket])*time.Microsecond {
-		bucket++
-	}
-	t.latency[bucket]++
-	t.latencySum += latency
-}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"sort"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
@@ -62,34 +60,6 @@ type catchUp struct {
 	meter   meter
 }
 
-// historyIndex maps bases to log positions from which all later history follows.
-type historyIndex []indexEntry
-
-type indexEntry struct {
-	base uint64
-	from wal.Position
-}
-
-func (x *historyIndex) note(base uint64, from wal.Position) { *x = append(*x, indexEntry{base, from}) }
-
-func (x historyIndex) find(base uint64) (from wal.Position, ok bool) {
-	i := sort.Search(len(x), func(i int) bool { return x[i].base > base })
-	if i == 0 {
-		return 0, false
-	}
-	return x[i-1].from, true
-}
-
-func (n *Node) indexHistory() {
-	from := n.paxos.HistoryStart()
-	if from >= n.index[len(n.index)-1].from+uint64(n.Bounds.PieceBytes/16) {
-		n.index.note(n.paxos.Base(), from)
-	}
-	for len(n.index) > 1 && n.index[0].from+uint64(n.Bounds.LogBytes) < n.logEnd {
-		n.index = n.index[1:]
-	}
-}
-
 // fetchHistory starts to read a peer's log when the base has stopped short of
 // the peer's. Pieces then follow one another until that log ends.
 func (n *Node) fetchHistory() {
@@ -145,72 +115,4 @@ func (n *Node) hearHistory(from int, m *historyPiece) {
 	if !n.paxos.StepHistory(from, m.history) {
 		n.ticket = 0
 	}
-}
-
-func (n *Node) serveHistory(to int, m *historyRequest) {
-	from, ok := m.from, true
-	if from == (cursor{}) {
-		from.group, ok = n.index.find(m.base)
-		// The index is sparse, and may point before the oldest file. What
-		// follows the newest snapshot must always be on offer.
-		if m.base >= n.newest.id {
-			from.group, ok = max(from.group, n.logStart), true
-		}
-	}
-	until, cluster := n.durableEnd, n.cluster
-	n.donate(func() (err error) {
-		var body []byte
-		next := from
-		if ok && from.group < until {
-			body, next, err = n.readHistory(from, until, m.base)
-		}
-		w := appendHeader(make([]byte, 0, len(body)+64), kindHistoryPiece, cluster)
-		w.Uint(m.ticket)
-		w.Bytes(body)
-		next.write(&w)
-		w.Bool(next.group >= until)
-		w.Bool(!ok || err != nil)
-		n.env.Send(to, w, true)
-		if errors.Is(err, wal.ErrGone) {
-			return nil
-		}
-		return err
-	})
-}
-
-// readHistory runs on the DonorWorker.
-func (n *Node) readHistory(from cursor, until wal.Position, base uint64) (body []byte, next cursor, err error) {
-	next, full := from, false
-	_, err = n.log.Read(from.group, until, n.Bounds.PieceBytes, func(group []byte) {
-		if full || next.offset > uint64(len(group)) {
-			return
-		}
-		var left []byte
-		body, left = paxos.AppendHistory(body, group[next.offset:], base, 2*n.Bounds.PieceBytes)
-		if full = len(left) > 0; full {
-			next.offset = uint64(len(group) - len(left))
-		} else {
-			next = cursor{group: wal.After(next.group, len(group))}
-		}
-	})
-	return body, next, err
-}
-
-// donate reads for a peer in the background. A read that fails means that the
-// disk has rotted since it was written. Memory is still right, so the repair
-// is a fresh checkpoint.
-func (n *Node) donate(read func() error) {
-	const maxServing = 256
-	if n.serving >= maxServing {
-		return
-	}
-	n.serving++
-	var err error
-	n.background(DonorWorker, func() error { err = read(); return nil }, func() {
-		n.serving--
-		if err != nil && !n.wanted {
-			n.Log.Error("could not read for a peer; a new checkpoint will replace what is damaged", "cause", err)
-			n.wanted = true
-		}
-	})
 }

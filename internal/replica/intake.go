@@ -26,24 +26,6 @@ var (
 	replyUnknown    = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command may still take effect, at most once")
 )
 
-// Port is one client connection's queue. It may outlive a Node.
-type Port struct {
-	// Deliver receives the replies, as in call.Backend.
-	Deliver func(replies call.Pack)
-
-	// queue[taken:] holds the waiting commands, and arrivals says when they came.
-	queue    call.Pack
-	taken    int
-	arrivals []arrival
-	replies  call.Pack
-}
-
-// arrival describes the commands in a port's queue up to an offset.
-type arrival struct {
-	end          int
-	at, deadline time.Duration
-}
-
 // intake holds the commands that wait for room in the lane.
 type intake struct {
 	// waiting lists the ports that have commands, in the order of their turns.
@@ -71,46 +53,6 @@ func (n *Node) Submit(p *Port, commands call.Pack, patience time.Duration) {
 	}
 	now := n.env.Now()
 	n.enqueue(p, commands, now, now+patience)
-}
-
-func (n *Node) enqueue(p *Port, commands call.Pack, at, deadline time.Duration) {
-	if len(commands) == 0 {
-		return
-	}
-	if len(p.arrivals) == 0 {
-		n.waiting = append(n.waiting, p)
-	}
-	p.compact()
-	p.queue = append(p.queue, commands...)
-	p.arrivals = append(p.arrivals, arrival{len(p.queue), at, deadline})
-	n.queuedBytes += len(commands)
-}
-
-// compact reuses the front of the queue once it is the larger part.
-func (p *Port) compact() {
-	if p.taken <= len(p.queue)/2 {
-		return
-	}
-	p.queue = p.queue[:copy(p.queue, p.queue[p.taken:])]
-	for i := range p.arrivals {
-		p.arrivals[i].end -= p.taken
-	}
-	p.taken = 0
-}
-
-// advance takes bytes of the first arrival off a port's queue.
-func (n *Node) advance(p *Port, bytes int) {
-	p.taken += bytes
-	n.queuedBytes -= bytes
-	switch {
-	case p.taken < p.arrivals[0].end:
-	case len(p.arrivals) > 1:
-		p.arrivals = p.arrivals[1:]
-	case cap(p.queue) > 64*kib: // an idle connection keeps little
-		p.queue, p.taken, p.arrivals = nil, 0, nil
-	default:
-		p.arrivals = p.arrivals[:0]
-	}
 }
 
 // obstacle returns the refusal that every new command gets now, if any.
@@ -246,20 +188,4 @@ func (n *Node) refuse(p *Port, commands call.Pack, refusal quota.Reply) {
 		n.Totals.shed++
 		n.reply(p, tag, refusal)
 	}
-}
-
-func (n *Node) reply(p *Port, tag uint64, r quota.Reply) {
-	if len(p.replies) == 0 {
-		n.answered = append(n.answered, p)
-	}
-	p.replies = p.replies.Append(tag, r)
-}
-
-func (n *Node) deliverReplies() {
-	for _, p := range n.answered {
-		p.Deliver(p.replies)
-		p.replies = p.replies[:0]
-	}
-	clear(n.answered)
-	n.answered = n.answered[:0]
 }

@@ -36,7 +36,7 @@ type Node struct {
 
 	intake
 	flights
-	logger
+	groupCommit
 	checkpointer
 	catchUp
 	beacons
@@ -202,28 +202,3 @@ func (n *Node) Err() error { return n.err }
 
 // Idle reports whether no background work is under way.
 func (n *Node) Idle() bool { return n.busy == 0 }
-
-// host is a Node as the protocol sees it.
-type host Node
-
-func (h *host) Room() bool { return (*Node)(h).room() }
-
-func (h *host) Barrier(b paxos.Barrier) { (*Node)(h).passBarrier(b) }
-
-func (h *host) Apply(b *paxos.Batch, commands paxos.Bits, fast bool) {
-	n := (*Node)(h)
-	if n.Observer != nil {
-		n.Observer.Applied(b, commands, fast)
-	}
-	n.commands = n.commands[:0]
-	for i := range commands.All() {
-		n.commands = append(n.commands, b.Command(i))
-	}
-	n.Totals.applied += uint64(len(n.commands))
-	n.samples.offer(n.commands)
-	if f := n.flightOf(b); f != nil {
-		n.land(f, commands, fast)
-	} else {
-		n.machine.Apply(n.commands, b.Stamp, nil)
-	}
-}

@@ -147,29 +147,6 @@ func (n *Node) replayLog() error {
 	return nil
 }
 
-// adopt takes on what the cluster's first Join decided.
-func (n *Node) adopt(identity paxos.Identity) {
-	if identity.Cluster != 0 {
-		n.cluster = identity.Cluster
-	}
-	if !n.seeded && identity.Seed != 0 {
-		n.seeded = true
-		n.machine.SetSeed(identity.Seed)
-	}
-}
-
-// awaitCluster is all that a blank Node does. It touches the folder only once a
-// majority of the others can refill it, because until then an operator may
-// need whatever is left there.
-func (n *Node) awaitCluster() {
-	cluster, members := n.commonestCluster()
-	if members < n.majority() || n.busy > 0 {
-		return
-	}
-	l := label{id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), cluster: cluster}
-	n.background(SnapshotWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
-}
-
 // retire ends a Node that has been superseded.
 func (n *Node) retire() {
 	n.stop(paxos.ErrSuperseded)

@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // Status describes the Node.
@@ -44,14 +40,6 @@ func (s *Settings) loadingStatus() Status {
 		ID: s.Protocol.ID, Role: RoleCatchingUp, CatchUp: &CatchUp{Stage: "loading"},
 		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxHistoryBytes: s.Bounds.historyBytes(),
 	}
-}
-
-func (t *Totals) fill(s *Status) {
-	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
-	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
-	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.checkpoints
-	s.SyncMicros = uint64(t.syncTime.Microseconds())
-	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
 }
 
 // progress returns nil for a replica that has nothing to catch up on.
@@ -113,48 +101,4 @@ func (n *Node) reportChanges() {
 		n.meter.loggedAt = n.now
 		n.Log.Info("catching up", "stage", c.Stage, "done", c.Done, "total", c.Total, "seconds_left", int(c.SecondsLeft))
 	}
-}
-
-// keySamples remembers the key of one command in every few hundred.
-type keySamples struct {
-	keys       [][]byte
-	next, skip int
-	touches    []quota.Touch
-
-	top   []HotKey
-	topAt time.Duration
-}
-
-func (s *keySamples) offer(commands []quota.Command) {
-	const every, kept = 251, 1024
-	for ; s.skip < len(commands); s.skip += every {
-		if s.touches = commands[s.skip].Touches(s.touches[:0]); len(s.touches) == 0 {
-			continue
-		}
-		if len(s.keys) < kept {
-			s.keys = append(s.keys, nil)
-		}
-		s.keys[s.next] = append(s.keys[s.next][:0], s.touches[len(s.touches)-1].Key...)
-		s.next = (s.next + 1) % kept
-	}
-	s.skip -= len(commands)
-}
-
-func (s *keySamples) hottest(now time.Duration) []HotKey {
-	if now-s.topAt < time.Second {
-		return s.top
-	}
-	counts := map[string]int{}
-	for _, key := range s.keys {
-		counts[string(key)]++
-	}
-	var top []HotKey
-	for key, count := range counts {
-		if count > 2 {
-			top = append(top, HotKey{key, float64(count) / float64(len(s.keys))})
-		}
-	}
-	slices.SortFunc(top, func(a, b HotKey) int { return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Key, b.Key)) })
-	s.top, s.topAt = top[:min(len(top), 10)], now
-	return s.top
 }

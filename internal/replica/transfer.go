@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -232,27 +231,5 @@ func (n *Node) install(t *transfer) {
 		// If this one turns out too old to continue from, the next is unpaced.
 		n.Totals.hurry = true
 		n.stop(ErrReopen)
-	})
-}
-
-func (n *Node) serveChunk(to int, m *chunkRequest) {
-	snapshot, cluster := n.store.Find(m.id), n.cluster
-	n.donate(func() (err error) {
-		var data []byte
-		switch {
-		case snapshot == nil || m.index >= len(snapshot.Digests):
-		case m.index == manifestIndex:
-			data = snapshot.Manifest.Append(nil)
-		default:
-			data, err = snapshot.Packed(m.index)
-		}
-		w := appendHeader(make([]byte, 0, len(data)+64), kindChunkReply, cluster)
-		m.write(&w)
-		w.Bytes(data)
-		n.env.Send(to, w, true)
-		if errors.Is(err, checkpoint.ErrGone) {
-			return nil
-		}
-		return err
 	})
 }

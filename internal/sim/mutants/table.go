@@ -151,7 +151,7 @@ var checkpointRules = []mutant{
 		"TestACrashAtEveryDiskOperationOfAnInstall", "TestACrashAtEveryDiskOperationOfARebuild"), []edit{
 		{"checkpoint/writer.go", "if err := w.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\tc :=", "c :="}}},
 	{"a donor refuses what follows its snapshot", rare, by("replica.TestWhatFollowsTheNewestSnapshotIsAlwaysOnOffer"), []edit{
-		{"replica/history.go", "if m.base >= n.newest.id {", "if false {"}}},
+		{"replica/donor.go", "if m.base >= n.newest.id {", "if false {"}}},
 	{"disk work goes on after a failure", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint"), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
 }
@@ -183,13 +183,13 @@ var progressRules = []mutant{
 	{"no room kept for the way to a barrier", scriptOnly, by("draft-09-room-for-the-barrier"), []edit{
 		{"replica/open.go", "s.Protocol.LaneBytes = s.Bounds.LaneBytes", "s.Protocol.LaneBytes = 1 << 30"},
 		{"replica/bounds.go", "b.LogBytes / 4 * 3", "b.LogBytes"},
-		{"replica/logger.go", " + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)", ""}}},
+		{"replica/commit.go", " + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)", ""}}},
 	{"holds outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
 		{"quota/bound.go", "m.table.Usage(spaceHolds), ", "table.Usage{}, "}}},
 	{"ids outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
 		{"quota/bound.go", "m.table.Usage(spaceOnce)", "table.Usage{}"}}},
 	{"kept values outside the bound", scriptOnly, by("kept-values"), []edit{
-		{"replica/logger.go", " || n.machine.KeptBytes() >= n.Bounds.KeptBytes", ""}}},
+		{"replica/commit.go", " || n.machine.KeptBytes() >= n.Bounds.KeptBytes", ""}}},
 	{"a transfer that never hurries", scriptOnly, by("draft-10-paced-transfer"), []edit{
 		{"replica/transfer.go", " || n.Totals.hurry ||", " ||"}}},
 	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{

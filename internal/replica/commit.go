@@ -6,9 +6,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/wal"
 )
 
-// logger is group commit: one group is written and synced while the next one
-// gathers, so a slower disk only makes the groups larger.
-type logger struct {
+// groupCommit writes and syncs one group of records while the next one gathers,
+// so a slower disk only makes the groups larger.
+type groupCommit struct {
 	// logStart is where the history that the newest snapshot lacks begins.
 	// The log is durable up to durableEnd, and being written up to logEnd.
 	logStart, durableEnd, logEnd wal.Position

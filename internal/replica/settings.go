@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+)
+
+// Settings are what a Node is opened with.
+type Settings struct {
+	// Protocol's LaneBytes is taken from Bounds.
+	Protocol paxos.Config
+	Bounds   Bounds
+	Folder   disk.Folder
+
+	// BatchPace is the least time between two batches that are not full.
+	BatchPace time.Duration
+	// BarrierEvery is the time between routine barriers.
+	BarrierEvery time.Duration
+	// CheckpointBytes is the history between checkpoints. Zero leaves it to the
+	// bound and the size of a snapshot.
+	CheckpointBytes int64
+	// Patience is how long a command may wait to be proposed, unless its sender
+	// says. After GiveUp more without an outcome, its answer is UNKNOWN.
+	Patience, GiveUp time.Duration
+
+	// Totals outlives the Node.
+	Totals *Totals
+	Log    *slog.Logger
+	// Observer, if set, sees everything that the state machine is given.
+	Observer Observer
+}
+
+// Observer follows the history that a Node learns.
+type Observer interface {
+	// Resumed says that the state is now that of a checkpoint.
+	Resumed(base uint64)
+	Applied(b *paxos.Batch, commands paxos.Bits, fast bool)
+	Passed(base uint64, barrier paxos.Barrier)
+	// Capturing says that the state is being saved, perhaps between barriers.
+	Capturing(base uint64)
+	// Saved says that a checkpoint is durable.
+	Saved(base, digest uint64)
+}
+
+func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }
+
+func (s *Settings) majority() int { return s.Protocol.Replicas/2 + 1 }
+
+func (s *Settings) reached(path string) {
+	if s.Protocol.Reached != nil {
+		s.Protocol.Reached(path)
+	}
+}

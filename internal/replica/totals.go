@@ -1,0 +1,32 @@
+package replica
+
+import "time"
+
+// Totals counts what a replica's incarnations have done between them.
+type Totals struct {
+	fast, classic, applied, shed, oom, unknown uint64
+	elections, syncs, checkpoints              uint64
+	latency                                    [len(LatencyBoundsMicros) + 1]uint64
+	latencySum, syncTime                       time.Duration
+	// hurry is set when a paced catch-up was overtaken by truncation.
+	hurry bool
+	// joined is set once any of them has joined.
+	joined bool
+}
+
+func (t *Totals) observe(latency time.Duration) {
+	bucket := 0
+	for bucket < len(LatencyBoundsMicros) && latency > time.Duration(LatencyBoundsMicros[bucket])*time.Microsecond {
+		bucket++
+	}
+	t.latency[bucket]++
+	t.latencySum += latency
+}
+
+func (t *Totals) fill(s *Status) {
+	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
+	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
+	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.checkpoints
+	s.SyncMicros = uint64(t.syncTime.Microseconds())
+	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
+}
