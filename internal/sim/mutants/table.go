@@ -91,7 +91,7 @@ var classicRules = []mutant{
 		{"paxos/extension.go", " && e.previous == n.baseOrigin", ""},
 		{"paxos/accept.go", "e.previous != previous || ", "previous.less(ballot{}) || "},
 		{"paxos/learn.go", " && c.previous == n.baseOrigin", ""},
-		{"paxos/log.go", " && e.previous == n.baseOrigin", ""}}},
+		{"paxos/replay.go", " && e.previous == n.baseOrigin", ""}}},
 	{"forgotten read as never accepted", common, by(), []edit{
 		{"paxos/election.go", "if p.base > n.base {", "if false {"}}},
 	{"a promise counted without its batches", rare, by(), []edit{
@@ -159,7 +159,7 @@ var checkpointRules = []mutant{
 // progressRules cost no right answer, only time or room.
 var progressRules = []mutant{
 	{"every fast quorum needs the coordinator", scriptOnly, by("no-coordinator"), []edit{
-		{"paxos/learn.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
+		{"paxos/tally.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
 	{"no checkpoint between barriers", scriptOnly, by("TestEndlessRestartsDoNotFillTheLog", "stranded"), []edit{
 		{"replica/node.go", "\tn.compactLog()\n", ""}}},
 	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
@@ -212,7 +212,7 @@ var answeringRules = []mutant{
 	{"a checkpoint that forgets ids", rare, by("TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule"), []edit{
 		{"quota/capture.go", "return appendOnceEntry(dst, name, first)", ""}}},
 	{"acknowledging before the sync", common, by(), []edit{
-		{"replica/logger.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
+		{"replica/commit.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
 	{"a log that is never synced", common, by(), []edit{
 		{"wal/write.go", "files.sync(at, end)", "error(nil)"}}},
 	{"a read from local state", common, by(), []edit{
