@@ -22,7 +22,7 @@ type capture struct {
 	scratch []byte
 }
 
-// BeginCapture starts to save the state as it stands, right after a Barrier.
+// BeginCapture starts to save the state as it stands, usually right after a Barrier.
 func (m *Machine) BeginCapture() {
 	m.table.BeginCapture(m.encodeRecord)
 	m.capture = capture{

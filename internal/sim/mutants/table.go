@@ -202,7 +202,7 @@ var answeringRules = []mutant{
 	{"a read that stores its reply", scriptOnly, by("draft-08-repeated-read"), []edit{
 		{"quota/command.go", "if cmd.IsRead() {", "if false {"},
 		{"quota/validate.go", " || numbered && v.mode == ModeRead", ""},
-		{"quota/machine.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
+		{"quota/apply.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
 	{"a write that passes an unanswered read", rare, by("draft-08-resent-read"), []edit{
 		{"order/order.go", "g.OrdersWrites && t.mode == quota.ModeWrite", "g.OrdersWrites"}}},
 	{"an id that conflicts with nothing", rare, by("draft-08-one-id-two-keys"), []edit{
