@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -14,8 +13,6 @@ const (
 
 	// chunks is part of the disk format, and the same in every cluster.
 	chunks = 4096
-	// sessionHorizon is how long a silent client session is remembered.
-	sessionHorizon = 10 * time.Minute
 
 	minDiskBytes   = 16 * mib
 	minMemoryBytes = 160 * mib
@@ -67,7 +64,7 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
-			Chunks: chunks, SessionHorizon: sessionHorizon, OffHeap: true,
+			Chunks: chunks, SessionHorizon: quota.DefaultSessionHorizon, OffHeap: true,
 			MaxMemoryBytes:   free / 100 * 60,
 			MaxSnapshotBytes: slot - checkpoint.Overhead(chunks) - 64*kib,
 		},
