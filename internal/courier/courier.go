@@ -8,7 +8,8 @@
 //   - queue.go: it waits in its port's queue. Ports take turns, and a command
 //     that outwaits its patience is dropped before it costs a replica anything.
 //   - limit.go, send.go: when the in-flight limit and the pace allow, it leaves
-//     in a pack. Each pack goes to one replica, the healthy ones in turn.
+//     in a pack. Each pack goes to one replica, the healthy ones in turn, and
+//     by distance.go the near ones if there are any.
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy

@@ -63,6 +63,7 @@ type link struct {
 	restingAs            Health
 
 	pingAt, pingGap time.Duration
+	distance        distance
 
 	outgoing Send
 	sent     uint64
@@ -89,6 +90,12 @@ func (l *link) health(now time.Duration) Health {
 		return l.restingAs
 	}
 	return Healthy
+}
+
+// betterThan puts health first, and distance second.
+func (l *link) betterThan(other *link, now time.Duration) bool {
+	mine, theirs := l.health(now), other.health(now)
+	return mine < theirs || mine == theirs && other.distance.far && !l.distance.far
 }
 
 // waitingSince is when the oldest copy that could earn a strike was sent.
@@ -137,7 +144,7 @@ func (c *Courier) LinkUp(now time.Duration, replica int, pulse Pulse) {
 	l := &c.links[replica]
 	l.up, l.ready = true, pulse.Ready
 	l.pingAt, l.pingGap = now+firstPing, firstPing
-	l.strikes, l.restUntil = 0, 0
+	l.strikes, l.restUntil, l.distance = 0, 0, distance{}
 	c.Pong(now, replica, pulse)
 }
 
@@ -146,6 +153,8 @@ func (c *Courier) Pong(now time.Duration, replica int, pulse Pulse) {
 	l := &c.links[replica]
 	l.hear(now)
 	c.setReady(now, l, pulse.Ready)
+	l.distance.answered(now)
+	c.compareDistances()
 	if pulse.Ready {
 		// Only a replica in touch with a majority knows the median clock.
 		c.clockAtZero = pulse.Clock.Add(-now)
@@ -175,13 +184,13 @@ func (c *Courier) rest(now time.Duration, l *link, as Health) {
 	l.restUntil = now + c.jitter(min(c.strikeDelay()<<min(l.strikes, 16), longestRest))
 }
 
-// pick returns the healthiest link that is not to be avoided, or nil if that
+// pick returns the best link that is not to be avoided, or nil if that
 // is worse than worst. Equals take turns, which spreads packs over the lanes.
 func (c *Courier) pick(now time.Duration, avoid uint64, worst Health) *link {
 	var best *link
 	for i := range c.links {
 		l := &c.links[(c.turn+i)%len(c.links)]
-		if health := l.health(now); health <= worst && avoid&l.bit() == 0 && (best == nil || health < best.health(now)) {
+		if l.health(now) <= worst && avoid&l.bit() == 0 && (best == nil || l.betterThan(best, now)) {
 			best = l
 		}
 	}
@@ -199,6 +208,7 @@ func (c *Courier) ping(now time.Duration) (next time.Duration) {
 		}
 		if now >= l.pingAt {
 			c.out.Pings = append(c.out.Pings, i)
+			l.distance.pinged(now)
 			l.pingGap = min(2*l.pingGap, Heartbeat)
 			if l.ready && !l.silent {
 				l.pingGap = Heartbeat
