@@ -54,7 +54,9 @@ func (t *Transport) serve(r *route, socket, conn net.Conn, dialled bool) error {
 	l := &link{conn: conn, dialled: dialled, fail: fail, wake: make(chan struct{}, 1)}
 	r.add(l)
 	defer func() {
-		if last := r.remove(l); last && r.class == live && t.config.Lost != nil {
+		// How much silence means death is for the owner to say, who may allow more.
+		hungUp := context.Cause(ctx) != errSilent
+		if last := r.remove(l); last && hungUp && r.class == live && t.config.Lost != nil {
 			t.config.Lost(r.peer)
 		}
 	}()

@@ -54,7 +54,8 @@ type Config struct {
 	// While it blocks, that link is not read.
 	Deliver func(from int, frame []byte)
 	// Lost, if set, is told when the last live connection to a peer has closed,
-	// which is the first sign that its process has died. It must not block.
+	// which is the first sign that its process has died. One that we closed for
+	// its silence does not count. Lost must not block.
 	Lost func(peer int)
 	Log  *slog.Logger
 }

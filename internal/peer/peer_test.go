@@ -269,6 +269,21 @@ func TestRouteLeavesASilentLinkBeforeClosingIt(t *testing.T) {
 	}
 }
 
+func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {
+	t.Parallel()
+	for _, hangsUp := range []bool{true, false} {
+		lost := false
+		a := start(t, Config{Addrs: []string{nowhere, nowhere}, Lost: func(int) { lost = true }})
+		ours, theirs := net.Pipe()
+		if hangsUp {
+			theirs.Close()
+		}
+		if cause := a.serve(a.routes[1][live], ours, ours, true); lost != hangsUp {
+			t.Errorf("the link ended with %q, and lost is %t", cause, lost)
+		}
+	}
+}
+
 func TestMismatchesAreRefusedAndExplainedAtBothEnds(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
