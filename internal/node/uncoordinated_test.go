@@ -17,7 +17,7 @@ func statusOf(t *testing.T, p *local.Process) replica.Status {
 	return status
 }
 
-// withoutCoordinator returns four replicas whose coordinator is dead, and that
+// withoutCoordinator returns four replicas whose coordinator is frozen, and that
 // will not elect another for an hour. They get that timeout by a restart,
 // because founding a cluster itself takes a few timeouts.
 func withoutCoordinator(t *testing.T, prepare func(*local.Process)) []*local.Process {
@@ -33,14 +33,14 @@ func withoutCoordinator(t *testing.T, prepare func(*local.Process)) []*local.Pro
 	}
 
 	// A barrier in flight would conflict with everything until the election, so
-	// the coordinator dies just after one, with the next a second away.
+	// the coordinator stops just after one, with the next a second away.
 	for range 2 { // the first extension may be the end of prepare's
 		base := statusOf(t, coordinator).Base
 		eventually(t, "a barrier has passed everywhere", func() bool {
 			return !slices.ContainsFunc(others, func(p *local.Process) bool { return statusOf(t, p).Base <= base })
 		})
 	}
-	coordinator.Kill()
+	coordinator.Freeze() // a killed one closes its connections, and is replaced at once
 	return others
 }
 
