@@ -26,7 +26,7 @@ type benchFlags struct {
 	config workload.Config
 	output benchOutput
 
-	workload, passwordFile, record         string
+	workload, secretFile, record           string
 	steps                                  []string
 	rate, seconds, keyScale, conflicts, at float64
 	connections                            int
@@ -61,7 +61,7 @@ func (b *benchFlags) declare(f *pflag.FlagSet) {
 	f.SortFlags = false
 	f.StringSliceVar(&c.Addresses, "addrs", []string{"127.0.0.1:7379"}, "RESP `addresses` of edges or replicas")
 	f.StringVar(&c.User, "user", "", "user to log in as")
-	f.StringVar(&b.passwordFile, "password-file", "", "`file` that holds the password")
+	f.StringVar(&b.secretFile, "secret-file", "", "`file` with that user's secret")
 	f.StringVar(&b.workload, "workload", "norrland", "a standard workload's name, or a file")
 	f.Float64Var(&b.rate, "rate", 0, "commands a second in the first phase, over all generators")
 	f.Float64Var(&b.seconds, "seconds", 0, "length of the run")
@@ -120,8 +120,8 @@ func (b *benchFlags) configure(cmd *cobra.Command) (err error) {
 	if cmd.Flags().Changed("conflicts") {
 		err = c.Spec.SetConflicts(b.conflicts)
 	}
-	if err == nil && b.passwordFile != "" {
-		c.Password, err = auth.ReadSecret(b.passwordFile)
+	if err == nil && b.secretFile != "" {
+		c.Password, err = auth.ReadSecret(b.secretFile)
 	}
 	if err == nil && b.record != "" {
 		c.Recorder, err = check.CreateRecord(b.record, b.uncertainty)
@@ -230,7 +230,7 @@ func benchEchoCommand() *cobra.Command {
 			}
 			defer listener.Close()
 			if !insecure && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-				return fmt.Errorf("%s is not a loopback address, and the echo has no passwords: add --insecure", address)
+				return fmt.Errorf("%s is not a loopback address, and the echo has no users: add --insecure", address)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "echoing on", listener.Addr())
 			return workload.ServeEcho(cmd.Context(), listener)

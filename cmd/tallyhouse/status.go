@@ -31,6 +31,8 @@ func statusCommand() *cobra.Command {
 in the order of their ids, as each sees itself. LAG is in extensions. CMD/S and FAST
 are of the replica's own commands in the last five seconds.
 
+With --tls-ca it asks only replicas, since it shows its secret to nobody else.
+
 It fails if no majority is voting. With --wait it fails unless all are.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
