@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
@@ -139,6 +141,24 @@ func TestDialSaysWhatIsWrong(t *testing.T) {
 	nobody := []string{"127.0.0.1:1"}
 	wantError(t, client.ErrUnavailable, context.DeadlineExceeded)(client.Dial(brief, nobody))
 	wantError(t, client.ErrUnavailable)(dial(t, nobody, client.WithoutWaiting()).Debit(ctx, "k", 1))
+}
+
+func TestTLSGoesOverTheCallersDialerAndChecksTheHost(t *testing.T) {
+	cert := authtest.NewCertificate(t)
+	server := serve(resp.Config{TLS: cert.Server})[0]
+	options := []client.Option{
+		client.WithTLS(cert.Client),
+		client.WithDialer(func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, server)
+		}),
+	}
+	want(t, "3 <nil>")(dial(t, []string{"127.0.0.1:1"}, options...).Incr(t.Context(), "k", 3))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := client.Dial(ctx, []string{"127.0.0.2:1"}, options...); err == nil {
+		t.Error("a certificate for another host was accepted")
+	}
 }
 
 func TestConcurrentDebitsGetTheirOwnAnswers(t *testing.T) {
