@@ -24,6 +24,7 @@ So it missed the targets for p99, for the checkpoint ratio and for the miss shar
 | the fault suite | A coordinator whose disk had hung kept the job while it reached two other voters, though those three could accept nothing. | A replica whose disk has taken nothing for 2 s never coordinates. |
 | the fault suite | A rebuilt replica answered before the record that clears its mark was synced. After a power cut it was marked again, and a majority that included it stayed down. | It serves only after that sync. |
 | a run at 1.7 million commands/s | The slowest machine applied seconds of backlog in one turn, and its own clients waited 4 to 5 s. | A turn settles about 4,096 commands at most. |
+| the simulator, seeds 46287 and 58696 | An old machine reserved a higher incarnation and then stopped. Its replacement's grants no longer counted, so a third replica waited for ever to join a cluster that was working. | After 3 s with one grant too few, it votes from its disk. |
 | a model | An old machine starting beside its replacement could take the higher incarnation and vote from its old disk. | Incarnations name their disk (journal 26). |
 
 Journal 05 has those in truncation, and 26, 28 and 29 the rest.

@@ -50,10 +50,11 @@ func (n *Node) mustVoteFromDisk(grants int) bool {
 	if n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority {
 		j.votersAt = n.now
 	}
-	if n.countVoters(func(p *peer) bool { return p.status.follows }) >= n.quorum.majority {
+	// Their work is no help while one grant too few counts.
+	if n.countVoters(func(p *peer) bool { return p.status.follows }) >= n.quorum.majority && grants != n.quorum.majority-1 {
 		j.workingAt = n.now
 	}
-	if n.voting || !n.trusted || n.durable.reserved[n.cfg.ID] < j.wanted {
+	if n.voting || !n.trusted || j.wanted == 0 || n.durable.reserved[n.cfg.ID] < j.wanted {
 		return false
 	}
 	if n.cfg.Replicas == 1 {

@@ -23,7 +23,9 @@ type grant struct {
 // reserve asks for an incarnation, and returns how many peers have granted it.
 func (n *Node) reserve() (grants int) {
 	j := &n.joining
-	if j.wanted == 0 && n.mayCountOn() {
+	// Without room a checkpoint is under way, and a start that keeps failing
+	// must not use up what the next one needs.
+	if j.wanted == 0 && n.mayCountOn() && n.host.Room() {
 		n.wantIncarnation()
 	}
 	grants = n.countGrants()
@@ -87,6 +89,9 @@ func (n *Node) hearReserve(from int, m *reserve) {
 	// An old machine that comes back while its replacement is joining could
 	// otherwise outbid it, and vote from a disk that nothing supersedes.
 	if m.incarnation.Count() > n.reserved[from].Count() && !n.reserved[from].displaces(m) {
+		if !n.host.Room() {
+			return // it asks again
+		}
 		n.reserved[from] = m.incarnation
 		n.log.stateChanged = true
 	}

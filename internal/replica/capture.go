@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// captureBytesPerSecond is the pace of a capture when nothing hurries it.
+	// captureBytesPerSecond is the pace of a capture on an idle replica.
 	captureBytesPerSecond = 32 * mib
 	// maxCapturePieces are on their way to the disk at once.
 	maxCapturePieces = 4
@@ -88,9 +88,11 @@ func (n *Node) captureDue(c *capture) bool {
 	done := float64(c.chunks) / float64(total)
 	from := int64(c.logStart - n.logStart)
 	allowed := max(1, min(n.Bounds.historyBytes()/8*3, n.Bounds.historyBytes()-from))
-	return c.chunks == total ||
-		float64(c.bytes) <= (n.now-c.startedAt).Seconds()*captureBytesPerSecond ||
-		done <= float64(n.uncoveredBytes()-from)/float64(allowed) ||
+	logged := n.uncoveredBytes() - from
+	// Beyond that it goes faster only with the time that commands leave it.
+	spare := (n.now-c.startedAt).Seconds()*captureBytesPerSecond - float64(2*logged)
+	return c.chunks == total || float64(c.bytes) <= spare ||
+		done <= float64(logged)/float64(allowed) ||
 		n.machine.KeptBytes() > n.Bounds.KeptBytes/2
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
@@ -19,6 +20,7 @@ const (
 
 var (
 	replyLoading    = quota.AppendError(nil, quota.CodeLoading, "this replica is catching up")
+	replyBehind     = quota.AppendError(nil, quota.CodeLoading, "this replica has fallen behind the others")
 	replyNoMajority = quota.AppendError(nil, quota.CodeClusterDown, "this replica cannot reach a majority")
 	replyDraining   = quota.AppendError(nil, quota.CodeLoading, "this replica is shutting down")
 	replyOverloaded = quota.AppendError(nil, quota.CodeTryAgain, "this replica is overloaded")
@@ -64,8 +66,10 @@ func (n *Node) obstacle() quota.Reply {
 		return replyLoading
 	}
 	switch state := n.paxos.State(); {
-	case !state.Member || !state.CaughtUp || !n.knowsTime():
+	case !state.Member || !n.knowsTime():
 		return replyLoading
+	case !state.CaughtUp:
+		return replyBehind
 	case n.paxos.HasMajority():
 		n.majorityAt = n.now
 	case n.now-n.majorityAt > 2*n.Protocol.Heartbeat:
@@ -158,11 +162,16 @@ func (n *Node) noRoom(command quota.Command) quota.Reply {
 	return replyOOM
 }
 
-// refuseQueued refuses every waiting command if there is an obstacle.
+// refuseQueued refuses waiting commands if there is an obstacle, and reports that.
 func (n *Node) refuseQueued() bool {
-	refusal := n.obstacle()
+	refusal, before := n.obstacle(), time.Duration(1<<63-1)
+	// At the peak the slowest replica falls behind for moments. It catches up
+	// once it stops proposing, so its commands wait as long as they are willing.
+	if bytes.Equal(refusal, replyBehind) && n.transfer == nil && n.ticket == 0 {
+		before = n.now
+	}
 	if refusal != nil {
-		n.shed(1<<63-1, refusal)
+		n.shed(before, refusal)
 	}
 	return refusal != nil
 }

@@ -36,3 +36,19 @@ func requireLastLine(t *testing.T, s *story, want string) {
 		t.Errorf("the story ends in something other than %s:\n%s", want, got)
 	}
 }
+
+// A start during a checkpoint must log nothing that the next checkpoint has no
+// room for, however often it fails before the snapshot is written.
+func TestRestartsDuringACheckpointLeaveRoomForTheNext(t *testing.T) {
+	shape := plainShape(1)
+	shape.logBytes = 32 << 10
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "stall snapshots 0 1h", "checkpoint 0", "wait 10ms")
+		for range 600 {
+			s.do("restart 0", "wait 2ms")
+		}
+		s.do("stall snapshots 0 0ms", "restart 0", "ask via 0 GET k")
+	})
+	requireLastLine(t, s, `GET k via 0: "1"`)
+}

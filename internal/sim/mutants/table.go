@@ -164,6 +164,8 @@ var progressRules = []mutant{
 		{"replica/node.go", "\tn.compactLog()\n", ""}}},
 	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
 		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
+	{"a start that logs without room", scriptOnly, by("TestRestartsDuringACheckpointLeaveRoomForTheNext"), []edit{
+		{"paxos/reserve.go", "n.mayCountOn() && n.host.Room()", "n.mayCountOn()"}}},
 	{"no fast path", scriptOnly, by("orders", "delays"), []edit{
 		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "true"}}},
 	{"a wait between campaigns that outlives them", scriptOnly, by("second-election"), []edit{
