@@ -12,7 +12,7 @@ import (
 // The plot is a grid of panels, two wide. Sizes are in pixels.
 const (
 	panelWidth, panelHeight = 480, 150
-	areaWidth, areaHeight   = 400, 95
+	areaWidth, areaHeight   = 390, 95
 	headHeight              = 50
 	// pointsPerCurve keeps the file small.
 	pointsPerCurve = 120
