@@ -56,7 +56,9 @@ func (n *Node) holds(e *extension, witness int) bool {
 			return false // from a history that lost
 		}
 		if p.last() > l.taken() {
-			l.named = max(l.named, p.last())
+			if e.index == n.base+1 || !n.behind() {
+				l.named = max(l.named, p.last())
+			}
 			l.hear(p.last(), witness)
 			n.takeEarly(l)
 			all = all && p.last() <= l.taken()
@@ -64,6 +66,11 @@ func (n *Node) holds(e *extension, witness int) bool {
 	}
 	return all
 }
+
+// behind reports that more is known to be chosen than has been applied here.
+// What is not yet chosen is limited by the proposers' caps, but this is not, so
+// a replica that is behind keeps to its own caps except for its next step.
+func (n *Node) behind() bool { return max(n.chosenThrough(), n.FurthestBase()) > n.base }
 
 // beyondBase returns the part of a run of extensions that continues the base.
 // It is empty if the run ends in the base or belongs to a history that lost.

@@ -98,7 +98,7 @@ func (n *Node) readVote(voter int, number uint64, v *vote) bool {
 	}
 	if v.position > l.taken() {
 		l.hear(v.position, voter)
-		if n.lead != nil {
+		if n.lead != nil && !n.behind() {
 			l.named = max(l.named, v.position)
 		}
 		return false

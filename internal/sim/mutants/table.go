@@ -166,6 +166,8 @@ var progressRules = []mutant{
 		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
 	{"a start that logs without room", scriptOnly, by("TestRestartsDuringACheckpointLeaveRoomForTheNext"), []edit{
 		{"paxos/reserve.go", "n.mayCountOn() && n.host.Room()", "n.mayCountOn()"}}},
+	{"a replica that is behind takes all that is named", scriptOnly, by("paxos.TestAnAcceptorThatIsBehindKeepsToItsCaps"), []edit{
+		{"paxos/extension.go", "e.index == n.base+1 || !n.behind()", "true"}}},
 	{"no fast path", scriptOnly, by("orders", "delays"), []edit{
 		{"paxos/stream.go", "!n.member || n.cfg.ClassicOnly", "true"}}},
 	{"a wait between campaigns that outlives them", scriptOnly, by("second-election"), []edit{

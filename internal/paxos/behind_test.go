@@ -1,0 +1,43 @@
+package paxos
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+type roomyHost struct{}
+
+func (roomyHost) Apply(*Batch, Bits, bool) {}
+func (roomyHost) Barrier(Barrier)          {}
+func (roomyHost) Room() bool               { return true }
+
+// An acceptor that hears everything but applies too slowly must not hold all
+// that the others have chosen meanwhile.
+func TestAnAcceptorThatIsBehindKeepsToItsCaps(t *testing.T) {
+	const laneBytes, chosen = 1 << 10, 1000
+	n := New(Config{ID: 2, Replicas: 3, LaneBytes: laneBytes, Heartbeat: time.Second, Rand: rand.New(rand.NewPCG(1, 2))}, Cover{}, roomyHost{})
+	n.Start(0, 0)
+	n.trusted, n.voting = true, true
+
+	lane := LaneID{0, 1 << 32}
+	b, previous := ballot{1, lane}, ballot{}
+	for i := uint64(1); i <= chosen; i++ {
+		var draft Draft
+		header := Batch{Lane: lane, Position: i, Kind: Join}
+		if i > 1 {
+			header.Kind = Commands
+			draft.Add(quota.Op{Kind: quota.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
+		}
+		e := &extension{index: i, origin: b, previous: previous, parts: []part{{lane: lane, through: i}}}
+		previous = b
+		n.Step(0, 0, &Frame{messages: []message{draft.finish(header, &n.decoder), &extend{b, 1, []*extension{e}}, &acceptance{b, i}}})
+		n.Step(0, 1, &Frame{messages: []message{&acceptance{b, i}}})
+		n.Flush()
+	}
+	if l := n.lane(lane); l.slotBytes+l.earlyBytes > 5*laneBytes || len(n.tail) == 0 {
+		t.Errorf("it holds %d bytes of a lane capped at %d, and has accepted %d extensions", l.slotBytes+l.earlyBytes, laneBytes, len(n.tail))
+	}
+}
