@@ -25,6 +25,8 @@ So it missed the targets for p99, for the checkpoint ratio and for the miss shar
 | the fault suite | A rebuilt replica answered before the record that clears its mark was synced. After a power cut it was marked again, and a majority that included it stayed down. | It serves only after that sync. |
 | a run at 1.7 million commands/s | The slowest machine applied seconds of backlog in one turn, and its own clients waited 4 to 5 s. | A turn settles about 4,096 commands at most. |
 | the simulator, seeds 46287 and 58696 | An old machine reserved a higher incarnation and then stopped. Its replacement's grants no longer counted, so a third replica waited for ever to join a cluster that was working. | After 3 s with one grant too few, it votes from its disk. |
+| a benchmark; reading | The same held for `TH.ALL` on skewed keys, with a p99 of 1 s. And in a full store, a transaction's `OOM` went to its commands on old keys too. | Commands on several keys join transactions, and one that gets `OOM` goes again in parts. |
+| a run at 2 million commands/s | A replica that had fallen behind took every batch that any offered extension named, past its lanes' caps. Its memory rose by 2 GB, which would have broken the bound in a full store. | While it is behind, only its next extension may pass the caps. |
 | a model | An old machine starting beside its replacement could take the higher incarnation and vote from its old disk. | Incarnations name their disk (journal 26). |
 
 Journal 05 has those in truncation, and 26, 28 and 29 the rest.

@@ -10,7 +10,7 @@
 // show a new value and then an old one, and of two adds another client may see
 // only the second. So that a hot key does not cost a round trip for each, a run
 // of adds is sent as one add of their sum, and a run of equal reads as one read.
-// Any other run that has to wait goes as one transaction.
+// Other commands that wait for each other go as one transaction.
 //
 // Each key in use has a queue. A command joins the queues of all its keys at
 // once and goes when it is first in all of them, so the oldest command can
@@ -33,9 +33,11 @@ type Gate struct {
 	// The tickets that await nothing but Release, in the order to send them.
 	firstReady, lastReady *Ticket
 
-	spare   *Ticket // a list of those that are done
-	touches []quota.Touch
-	bytes   int // of all tickets
+	spare    *Ticket // a list of those that are done
+	touches  []quota.Touch
+	found    []*queue // of those touches
+	admitted uint64
+	bytes    int // of all tickets
 }
 
 // Admit copies the connection's next command, to come out of Release now or
@@ -44,19 +46,20 @@ func (g *Gate) Admit(tag uint64, cmd quota.Command) (held bool) {
 	g.touches = cmd.Touches(g.touches[:0])
 	defer clear(g.touches) // they point into the caller's buffer
 
-	var t *Ticket
+	g.found = g.found[:0]
 	for i := range g.touches {
-		q := g.queues.get(g.touches[i].Key)
-		if i == 0 {
-			if q.last != nil && g.combine(q.last.ticket, tag, cmd) {
-				return q.last.ticket.ahead > 0
-			}
-			t = g.newTicket(tag, cmd, g.touches[0].Mode, len(g.touches))
-		}
-		t.join(q)
+		g.found = append(g.found, g.queues.get(g.touches[i].Key))
 	}
-	if t == nil {
-		t = g.newTicket(tag, cmd, quota.ModeWrite, 0)
+	if t := youngest(g.found); t != nil && (g.combine(t, tag, cmd) || g.extend(t, tag, cmd)) {
+		return t.ahead > 0
+	}
+	mode := quota.ModeWrite
+	if len(g.touches) > 0 {
+		mode = g.touches[0].Mode
+	}
+	t := g.newTicket(tag, cmd, mode, len(g.touches))
+	for _, q := range g.found {
+		t.join(q)
 	}
 	if t.ahead == 0 {
 		g.pushReady(t)
@@ -83,6 +86,11 @@ func (g *Gate) Done(t *Ticket) {
 	if !t.released {
 		panic("order: Done of a ticket that is not released, or is done")
 	}
+	if t.apart && t.at+1 < len(t.ends) {
+		t.at, t.next, t.released = t.at+1, nil, false
+		g.pushReady(t)
+		return
+	}
 	g.leave(t)
 	g.recycle(t)
 }
@@ -98,9 +106,10 @@ func (g *Gate) pushReady(t *Ticket) {
 
 // leaveIfOrdered lets others follow a write whose turn to be sent is fixed, if
 // the backend keeps them behind it. Reads and adds always stay until they are
-// answered, since the backend may send them a second time.
+// answered, since the backend may send them a second time. So does a transaction
+// of the gate's own, which may have to go again in parts.
 func (g *Gate) leaveIfOrdered(t *Ticket) {
-	if g.OrdersWrites && t.mode == quota.ModeWrite {
+	if g.OrdersWrites && t.mode == quota.ModeWrite && len(t.ends) == 0 {
 		g.leave(t)
 	}
 }

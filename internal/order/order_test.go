@@ -55,18 +55,37 @@ func mustWait(commands []*unanswered, ordersWrites bool) bool {
 	return slices.ContainsFunc(commands[:len(commands)-1], func(earlier *unanswered) bool {
 		sent := earlier.ticket != nil
 		together := sent && earlier.ticket == last.ticket
-		keptInOrder := sent && ordersWrites && earlier.ticket.Command().Mode() == quota.ModeWrite
+		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == quota.ModeWrite && len(earlier.ticket.ends) == 0
 		return shareAKey(earlier.cmd, last.cmd) && !together && !keptInOrder
+	})
+}
+
+// mayWait allows a command also to wait with a later one that must, if a chain
+// of unsent commands that share keys leads from it to that one.
+func mayWait(live []*unanswered, i int, ordersWrites bool) bool {
+	chain := []*unanswered{live[i]}
+	for j := i + 1; j < len(live); j++ {
+		linked := func(u *unanswered) bool { return shareAKey(u.cmd, live[j].cmd) }
+		if live[j].ticket == nil && slices.ContainsFunc(chain, linked) {
+			chain = append(chain, live[j])
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(live), func(u *unanswered) bool { return slices.Contains(chain, u) })
+	return slices.ContainsFunc(chain, func(u *unanswered) bool {
+		before := slices.DeleteFunc(slices.Clone(others), func(o *unanswered) bool { return o.tag > u.tag })
+		return mustWait(append(before, u), ordersWrites)
 	})
 }
 
 // standsFor reports whether running sent is running all of parts.
 func standsFor(sent quota.Command, parts []quota.Command) bool {
-	if sent.Kind() == quota.KindMulti { // its last ops are parts, and its first stands for the others
-		ops := slices.Collect(sent.Ops())
-		shared := len(parts) - len(ops) + 1
-		same := func(op quota.Op, part quota.Command) bool { return bytes.Equal(op.Append(nil), part) }
-		return sent.Validate() == nil && shared > 0 && standsFor(ops[0].Append(nil), parts[:shared]) && slices.EqualFunc(ops[1:], parts[shared:], same)
+	if sent.Kind() == quota.KindMulti { // its last parts are commands, and its first stands for the others
+		shared := len(parts) - int(sent[1]) + 1
+		if shared < 1 || sent.Validate() != nil {
+			return false
+		}
+		first, ok := bytes.CutSuffix(sent[2:], slices.Concat(parts[shared:]...))
+		return ok && standsFor(first, parts[:shared])
 	}
 	whole, _ := sent.Op()
 	if whole.Kind != quota.KindAdd || sent.Kind() != quota.KindAdd {
@@ -126,7 +145,7 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 					send(ticket)
 				}
 				for i, u := range live {
-					if u.ticket == nil && !mustWait(live[:i+1], g.OrdersWrites) {
+					if u.ticket == nil && !mayWait(live, i, g.OrdersWrites) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
@@ -145,11 +164,11 @@ func TestWhatCombines(t *testing.T) {
 	add := func(n int64) quota.Command { return quota.Op{Kind: quota.KindAdd, Key: []byte("a"), N: n}.Append(nil) }
 	both := slices.Concat(quota.AppendGroup(nil, quota.KindMGet, 2), op(quota.KindGet, "a"), op(quota.KindGet, "b"))
 	for want, commands := range map[string][]quota.Command{
-		"[0 1 2]":       {add(1), add(-1), add(0)},
-		"[0 1][2]":      {add(math.MaxInt64 - 1), add(1), add(1)},
-		"[0][1 2]":      {add(math.MinInt64), add(-1), add(1)},
-		"[0][1 2 3]":    {add(1), op(quota.KindGet, "a"), add(1), op(quota.KindDebit, "a")},
-		"[0 1][2][3 4]": {both, both, op(quota.KindDebit, "b"), both, both},
+		"[0 1 2]":      {add(1), add(-1), add(0)},
+		"[0 1][2]":     {add(math.MaxInt64 - 1), add(1), add(1)},
+		"[0][1 2]":     {add(math.MinInt64), add(-1), add(1)},
+		"[0][1 2 3]":   {add(1), op(quota.KindGet, "a"), add(1), op(quota.KindDebit, "a")},
+		"[0 1][2 3 4]": {both, both, op(quota.KindDebit, "b"), both, both},
 	} {
 		var g Gate
 		for tag, cmd := range commands {
@@ -163,6 +182,34 @@ func TestWhatCombines(t *testing.T) {
 		if got != want {
 			t.Errorf("%v went as %s, want %s", commands, got, want)
 		}
+	}
+}
+
+// In a full store, a command on an old key must not share a new key's refusal.
+func TestATransactionThatGetsOOMGoesAgainInParts(t *testing.T) {
+	g := Gate{OrdersWrites: true}
+	commands := []quota.Command{op(quota.KindGet, "old"), op(quota.KindDebit, "old"),
+		slices.Concat(quota.AppendGroup(nil, quota.KindAll, 2), op(quota.KindDebit, "old"), op(quota.KindDebit, "new")),
+		op(quota.KindGet, "old")}
+	for tag, cmd := range commands {
+		g.Admit(uint64(tag), cmd)
+	}
+	var got []string
+	for ticket := g.Release(); ticket != nil; ticket = g.Release() {
+		reply := quota.AppendOK(nil)
+		if bytes.Contains(ticket.Command(), []byte("new")) {
+			reply = quota.AppendError(nil, quota.CodeOOM, "full")
+		}
+		if ticket.Command().Validate() != nil || g.Release() != nil {
+			t.Fatalf("%q is invalid, or not alone in flight", ticket.Command())
+		}
+		for tag, reply := range ticket.Replies(reply) {
+			got = append(got, fmt.Sprint(tag, " ", reply))
+		}
+		g.Done(ticket)
+	}
+	if want := []string{"0 OK", "1 OK", "2 OOM full", "3 OK"}; !slices.Equal(got, want) || g.queues.count != 0 {
+		t.Errorf("got %q with %d queues left, want %q", got, g.queues.count, want)
 	}
 }
 

@@ -13,10 +13,14 @@ type Ticket struct {
 	ahead    int32   // in how many queues it is not first
 	mode     quota.Mode
 	released bool
-	parts    uint8   // of the transaction that the gate has made of it, if any
 	places   []place // one for each distinct key
 	tags     []uint64
 	cmd      quota.Command
+
+	// number orders tickets by arrival, and touches counts its first command's.
+	number  uint64
+	touches int
+	transaction
 
 	// Space for the three slices, which is enough for most commands.
 	onePlace [1]place
@@ -29,12 +33,6 @@ type place struct {
 	queue          *queue
 	ticket, behind *Ticket
 }
-
-// Command is what to send.
-func (t *Ticket) Command() quota.Command { return t.cmd }
-
-// Tags are those of the commands that the reply answers, oldest first.
-func (t *Ticket) Tags() []uint64 { return t.tags }
 
 // Fetch reads what Tags and Done will, and returns nothing of meaning. In a deep
 // pipeline a ticket has left the cache by the time of its reply; fetching those
@@ -67,6 +65,8 @@ func (g *Gate) newTicket(tag uint64, cmd quota.Command, mode quota.Mode, keys in
 		g.bytes += int(unsafe.Sizeof(*t)) + t.sliceBytes()
 	}
 	g.spare, t.next = t.next, nil
+	g.admitted++
+	t.number, t.touches = g.admitted, keys
 	before := t.sliceBytes()
 	t.mode, t.tags, t.cmd = mode, append(t.tags[:0], tag), append(t.cmd[:0], cmd...)
 	if keys > cap(t.places) {
@@ -85,13 +85,14 @@ func (g *Gate) recycle(t *Ticket) {
 		t.useOwnSpace()
 		g.bytes += t.sliceBytes() - before
 	}
-	g.spare, t.next, t.released, t.parts = t, g.spare, false, 0
+	g.spare, t.next, t.released = t, g.spare, false
+	t.transaction = transaction{ends: t.ends[:0]}
 }
 
 func (t *Ticket) useOwnSpace() {
-	t.places, t.tags, t.cmd = t.onePlace[:0], t.oneTag[:0], t.shortCmd[:0]
+	t.places, t.tags, t.cmd, t.ends = t.onePlace[:0], t.oneTag[:0], t.shortCmd[:0], nil
 }
 
 func (t *Ticket) sliceBytes() int {
-	return cap(t.places)*int(unsafe.Sizeof(place{})) + cap(t.tags)*8 + cap(t.cmd)
+	return cap(t.places)*int(unsafe.Sizeof(place{})) + (cap(t.tags)+cap(t.ends))*8 + cap(t.cmd)
 }

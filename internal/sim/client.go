@@ -81,7 +81,7 @@ func (c *conn) release() {
 	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
 		tag := t.Tags()[0]
 		leader := c.w.requests[tag]
-		leader.ticket = t
+		leader.ticket, leader.members = t, nil
 		for _, tag := range t.Tags() {
 			leader.members = append(leader.members, c.w.requests[tag])
 		}
