@@ -77,6 +77,20 @@ func mayWait(live []*unanswered, i int, ordersWrites bool) bool {
 	})
 }
 
+// awaitsAReply reports whether shared keys lead from a command to one in flight.
+// Without it, mayWait would let unsent commands excuse each other for ever.
+func awaitsAReply(live []*unanswered, from *unanswered) bool {
+	linked := []*unanswered{from}
+	for i := 0; i < len(linked); i++ {
+		for _, u := range live {
+			if shareAKey(linked[i].cmd, u.cmd) && !slices.Contains(linked, u) {
+				linked = append(linked, u)
+			}
+		}
+	}
+	return slices.ContainsFunc(linked, func(u *unanswered) bool { return u.ticket != nil })
+}
+
 // standsFor reports whether running sent is running all of parts.
 func standsFor(sent quota.Command, parts []quota.Command) bool {
 	if sent.Kind() == quota.KindMulti { // its last parts are commands, and its first stands for the others
@@ -145,7 +159,7 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 					send(ticket)
 				}
 				for i, u := range live {
-					if u.ticket == nil && !mayWait(live, i, g.OrdersWrites) {
+					if u.ticket == nil && !(mayWait(live, i, g.OrdersWrites) && awaitsAReply(live, u)) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
