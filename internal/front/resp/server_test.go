@@ -45,8 +45,12 @@ func TestRunsOfReadsAndOfAddsGoAsOneAndOneAtATime(t *testing.T) {
 	w.send("GET a", "GET a", "GET b")
 	backend.take(t, "get b")[0].answer(8)
 	sum.answer(sum.op.N)
-	backend.take(t, "get a")[0].answer(2)
-	w.expect("1", "1", "5", "9", "5", "2", "2", "8")
+	second := backend.take(t, "get a")[0]
+	w.send("GET a", "GET b") // a read must not overtake a read
+	backend.take(t, "get b")[0].answer(7)
+	second.answer(2)
+	backend.take(t, "get a")[0].answer(3)
+	w.expect("1", "1", "5", "9", "5", "2", "2", "8", "3", "7")
 }
 
 func TestWritesDoNotWaitForWritesThatTheBackendOrders(t *testing.T) {
