@@ -112,16 +112,17 @@ func TestHedgeDelayFollowsASlowNetwork(t *testing.T) {
 
 func TestThreeTimesThePeakKeepsGoodputAndRecovers(t *testing.T) {
 	t.Parallel()
-	const peak = 8000
-	for _, patience := range []time.Duration{0, 20 * ms} {
-		w := newWorld(t, 1, Config{})
-		w.cost, w.patience = second/peak, patience
-		w.offer(0, 5*second, peak/2)
-		w.offer(second, 4*second, peak*5/2)
-		w.run(6 * second)
-		burst, after := w.tally(2*second, 4*second, ""), w.tally(4100*ms, never, "")
-		if good := burst.offered - burst.missed; good < 2*peak*8/10 || after.missed > 0 || w.extraCopies() > 0.02 {
-			t.Errorf("patience %v: the burst's last two seconds %+v, afterwards %+v, %+v", patience, burst, after, w.stats)
+	for _, peak := range []int{8000, 12_000} {
+		for _, patience := range []time.Duration{0, 20 * ms} {
+			w := newWorld(t, 1, Config{})
+			w.cost, w.patience = second/time.Duration(peak), patience
+			w.offer(0, 5*second, peak/2)
+			w.offer(second, 4*second, peak*5/2)
+			w.run(6 * second)
+			burst, after := w.tally(2*second, 4*second, ""), w.tally(4100*ms, never, "")
+			if good := burst.offered - burst.missed; good < 2*peak*8/10 || after.missed > 0 || w.extraCopies() > 0.02 {
+				t.Errorf("peak %d, patience %v: the burst's last two seconds %+v, afterwards %+v, %+v", peak, patience, burst, after, w.stats)
+			}
 		}
 	}
 }
