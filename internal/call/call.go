@@ -43,6 +43,13 @@ type Port interface {
 	Close()
 }
 
+// Gauge is a Port that wants to know of a backlog that it cannot see.
+type Gauge interface {
+	// Full says that the caller has stopped reading from its client, because
+	// depth commands await their replies. It does not block.
+	Full(depth int)
+}
+
 // Browser answers the questions that read one replica and may lag.
 type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.

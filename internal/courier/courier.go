@@ -102,6 +102,7 @@ type Courier struct {
 	sweptAt   time.Duration
 
 	overload overload
+	census   census
 	limit    limit
 	pace     bucket
 	budget   bucket
@@ -153,6 +154,10 @@ type Effects struct {
 	// Hold is a time before which new commands would only wait for the pace or
 	// the limit, so that the caller need not hurry to submit them.
 	Hold time.Duration
+	// Room is how many more commands are worth submitting. It is Unbounded
+	// except under overload. A caller may refuse the rest itself, and tell
+	// [Courier.TurnedAway].
+	Room int
 }
 
 // Send is a pack of commands for one replica. Its replies go to Receive.
@@ -180,6 +185,7 @@ func (c *Courier) Flush(now time.Duration) *Effects {
 	c.sweep(now)
 	out.Hold = c.dispatch(now)
 	out.Next = min(c.ping(now), c.nextDue(out.Hold))
+	out.Room = c.room()
 	c.collect()
 	return out
 }

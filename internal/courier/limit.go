@@ -14,6 +14,9 @@ const (
 
 	ratePeriod  = 50 * time.Millisecond
 	ratePeriods = 20
+	// overloadMemory is how much of the best rate outlives a period of
+	// overload. Half is forgotten in seven seconds.
+	overloadMemory = 0.995
 )
 
 // limit decides how many commands may be in flight. By Little's law, a
@@ -57,7 +60,13 @@ func (l *limit) endPeriod(now time.Duration, overloaded bool) {
 	// Replies come in bursts, and the best of raw periods would be twice too high.
 	l.rate += (float64(l.answered)/(now-l.periodStart).Seconds() - l.rate) / 3
 	l.rates[l.periods%ratePeriods] = l.rate
-	l.bestRate = slices.Max(l.rates[:])
+	if recent := slices.Max(l.rates[:]); overloaded {
+		// The tight limit holds the rate down whenever a round trip is slow for
+		// another reason. If it followed that rate, both would spiral to the floor.
+		l.bestRate = max(recent, l.bestRate*overloadMemory)
+	} else {
+		l.bestRate = recent
+	}
 	l.answered, l.periodStart = 0, now
 	if l.periods++; l.periods%ratePeriods == 0 && l.tripCount > 0 {
 		l.updateCalm(l.tripSum/time.Duration(l.tripCount), overloaded)

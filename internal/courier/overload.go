@@ -1,6 +1,9 @@
 package courier
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// overloadPatience is all that a command may wait in the queue under overload.
@@ -56,6 +59,31 @@ func (c *Courier) measure(now time.Duration) {
 	}
 	if answered := c.limit.answered; now-c.limit.periodStart >= ratePeriod {
 		c.limit.endPeriod(now, c.overload.on)
-		c.overload.watch(now, c.queued+c.limit.inFlight, answered, c.limit.bestRate)
+		// A busy cluster answers in clumps. The backlog's rise between two would
+		// count for nothing and its fall in full, which would hide any growth.
+		if lull := answered < int(c.limit.rate*ratePeriod.Seconds())*3/4; !lull {
+			c.overload.watch(now, c.queued+c.limit.inFlight, answered, c.limit.bestRate)
+		}
+	}
+}
+
+// Unbounded is the room of a courier that is not overloaded.
+const Unbounded = math.MaxInt
+
+// room lets the queue hold enough to replace all that is in flight. Whatever
+// stood behind that would outwait overloadPatience.
+func (c *Courier) room() int {
+	if !c.overload.on {
+		return Unbounded
+	}
+	return max(0, 2*c.limit.allowed(true)-c.limit.inFlight-c.queued)
+}
+
+// TurnedAway counts commands that the caller has refused for lack of Room.
+func (c *Courier) TurnedAway(now time.Duration, commands int) {
+	if commands > 0 {
+		c.stats.Commands += uint64(commands)
+		c.stats.Shed += uint64(commands)
+		c.overload.dropped(now, false)
 	}
 }

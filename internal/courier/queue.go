@@ -16,6 +16,7 @@ type Port struct {
 	queued     int
 	listed     bool // in Courier.ports
 	closed     bool
+	fullUntil  time.Duration // the end of the last census that counted it
 	replies    call.Pack
 }
 

@@ -66,6 +66,7 @@ type Edge struct {
 var (
 	_ call.Backend = (*Edge)(nil)
 	_ call.Browser = (*Edge)(nil)
+	_ call.Gauge   = (*port)(nil)
 )
 
 // New starts connecting to the replicas, and keeps at it until Close. Commands
@@ -80,6 +81,7 @@ func New(config Config) (*Edge, error) {
 
 	e := &Edge{config: config, start: time.Now(), courier: courier.New(config.Tuning)}
 	e.inbox.wake = make(chan struct{}, 1)
+	e.inbox.room.Store(courier.Unbounded)
 	for i, address := range config.Replicas {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)

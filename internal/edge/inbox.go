@@ -28,6 +28,7 @@ type eventKind uint8
 
 const (
 	portSubmitted eventKind = iota
+	portFull
 	portClosed
 	linkUp
 	linkReplied
@@ -42,6 +43,7 @@ type event struct {
 
 	port     *port
 	patience time.Duration
+	depth    int
 
 	link   *link
 	client *native.Client
@@ -52,6 +54,8 @@ type event struct {
 type mail struct {
 	events []event
 	bytes  call.Pack
+	// Under overload, how many commands were let in and how many were not.
+	admitted, turnedAway int
 }
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
@@ -62,6 +66,7 @@ func (m *mail) reset() {
 	}
 	clear(m.events)
 	m.events, m.bytes = m.events[:0], m.bytes[:0]
+	m.admitted, m.turnedAway = 0, 0
 }
 
 // inbox is where every other goroutine leaves its work for the loop.
@@ -70,7 +75,9 @@ type inbox struct {
 	// hold is the time before which new commands could not leave anyway. Not
 	// waking the loop until then is what makes a busy edge cheap. While it is
 	// not zero, the loop promises to look again.
-	hold     atomic.Int64
+	hold atomic.Int64
+	// room is the courier's, as of the last turn.
+	room     atomic.Int64
 	refusing atomic.Bool
 
 	mu   sync.Mutex
@@ -85,23 +92,44 @@ func (in *inbox) post(ev event, pack call.Pack) {
 	in.signal()
 }
 
-// submit adds commands, or returns the reply that refuses them.
-func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refusal quota.Reply) {
+// submit adds commands. It returns those that it does not, and their reply.
+func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refused call.Pack, refusal quota.Reply) {
 	in.mu.Lock()
 	switch {
 	case in.refusing.Load():
-		refusal = replyDraining
+		refused, refusal = commands, replyDraining
 	case in.mail.size() > maxInboxBytes:
-		refusal = replyBusy
+		refused, refusal = commands, replyBusy
 	default:
-		in.add(ev, commands)
+		refused, refusal = in.excess(commands), replyBusy
+		in.add(ev, commands[:len(commands)-len(refused)])
 	}
 	urgent := len(in.mail.bytes) >= courier.FullPackBytes
 	in.mu.Unlock()
 	if urgent || now >= time.Duration(in.hold.Load()) {
 		in.signal()
 	}
-	return refusal
+	return refused, refusal
+}
+
+// excess returns the end of a pack for which the courier has no room.
+//
+// A storm is mostly commands to refuse. If the one loop did that, its turns
+// would grow longer than a round trip, and the replicas would stand idle. The
+// first command always gets in, so that pipelines cannot shut out lone requests.
+func (in *inbox) excess(commands call.Pack) call.Pack {
+	room := int(in.room.Load())
+	if room == courier.Unbounded {
+		return nil
+	}
+	for more := true; more && len(commands) > 0; more = in.mail.admitted < room {
+		_, _, commands, _ = commands.Next()
+		in.mail.admitted++
+	}
+	for _, _, rest, ok := commands.Next(); ok; _, _, rest, ok = rest.Next() {
+		in.mail.turnedAway++
+	}
+	return commands
 }
 
 func (in *inbox) add(ev event, pack call.Pack) {

@@ -40,10 +40,12 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)
 	}
+	e.courier.TurnedAway(now, m.turnedAway)
 	if last {
 		e.courier.Abandon(now)
 	}
 	out := e.courier.Flush(now)
+	e.inbox.room.Store(int64(out.Room))
 	e.perform(out)
 
 	e.ready.Store(e.courier.Ready())
@@ -65,6 +67,8 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
 	case portSubmitted:
 		e.courier.Submit(now, &ev.port.queue, pack, ev.patience)
+	case portFull:
+		e.courier.Full(now, &ev.port.queue, ev.depth)
 	case portClosed:
 		e.courier.Close(&ev.port.queue)
 	case linkUp:

@@ -28,16 +28,25 @@ func (e *Edge) Open(deliver func(replies call.Pack)) call.Port {
 	return p
 }
 
+// spareReplies keeps a storm of refusals from making garbage.
+var spareReplies = sync.Pool{New: func() any { return new(call.Pack) }}
+
 func (p *port) Submit(commands call.Pack, patience time.Duration) {
-	refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: patience}, commands)
-	if refusal == nil {
+	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: patience}, commands)
+	if len(refused) == 0 {
 		return
 	}
-	var replies call.Pack
-	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
-		replies = replies.Append(tag, refusal)
+	replies := spareReplies.Get().(*call.Pack)
+	defer spareReplies.Put(replies)
+	*replies = (*replies)[:0]
+	for tag, _, rest, ok := refused.Next(); ok; tag, _, rest, ok = rest.Next() {
+		*replies = replies.Append(tag, refusal)
 	}
-	p.answer(replies)
+	p.answer(*replies)
+}
+
+func (p *port) Full(depth int) {
+	p.edge.inbox.post(event{kind: portFull, port: p, depth: depth}, nil)
 }
 
 func (p *port) Close() {

@@ -42,15 +42,28 @@ func (o *output) texts(all ...string) {
 	}
 }
 
-// failure blanks line ends, because errors quote the client's own bytes, which
-// must not be able to pass for a second reply.
 func (o *output) failure(text string) {
-	o.buf = append(o.buf, '-')
-	for _, c := range []byte(text) {
+	start := len(o.buf)
+	o.buf = append(append(o.buf, '-'), text...)
+	o.endLine(start)
+}
+
+// coded allocates nothing, since under overload most replies are errors.
+func (o *output) coded(code quota.Code, text []byte) {
+	start := len(o.buf)
+	o.buf = append(append(o.buf, '-'), code.String()...)
+	o.buf = append(append(o.buf, ' '), text...)
+	o.endLine(start)
+}
+
+// endLine blanks earlier line ends, because errors quote the client's own
+// bytes, which must not be able to pass for a second reply.
+func (o *output) endLine(start int) {
+	line := o.buf[start:]
+	for i, c := range line {
 		if c == '\r' || c == '\n' {
-			c = ' '
+			line[i] = ' '
 		}
-		o.buf = append(o.buf, c)
 	}
 	o.buf = append(o.buf, '\r', '\n')
 }
@@ -113,7 +126,7 @@ func appendReply(dst []byte, reply quota.Reply, resp3 bool) []byte {
 		case quota.TypeNil:
 			o.null()
 		case quota.TypeError:
-			o.failure(value.Code.String() + " " + string(value.Bytes))
+			o.coded(value.Code, value.Bytes)
 		default:
 			o.buf = dst
 			o.failure("UNKNOWN the reply could not be read")

@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
 func (c *conn) readUntilEnd() {
@@ -110,7 +112,7 @@ func (c *conn) consume(n int) bool {
 // runFrames returns what is left of input.
 func (c *conn) runFrames(input []byte) []byte {
 	var commands uint64
-	for len(input) > 0 && c.phase == open && (c.hasRoom() || c.waitUntil(c.hasRoom)) {
+	for len(input) > 0 && c.phase == open && (c.hasRoom() || c.awaitRoom()) {
 		args, size, err := parseFrame(c.args[:0], input, c.frameLimit())
 		c.args = args
 		if err != nil {
@@ -129,6 +131,16 @@ func (c *conn) runFrames(input []byte) []byte {
 	}
 	c.server.count.commands.Add(commands)
 	return input
+}
+
+// awaitRoom leaves the client's further commands in the socket, where they
+// grow old unseen. So the backend is told.
+func (c *conn) awaitRoom() bool {
+	c.dispatchQueued() // which opens the port
+	if gauge, ok := c.port.(call.Gauge); ok && c.pipe.depth() >= c.server.limits.MaxPipeline {
+		gauge.Full(c.pipe.depth())
+	}
+	return c.waitUntil(c.hasRoom)
 }
 
 // frameLimit keeps a stranger from claiming more memory than a login needs.

@@ -1,0 +1,76 @@
+package courier
+
+import "testing"
+
+func TestManyFullPipelinesAreOverloadButALoadersFewAreNot(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		ports, depth int
+		overloaded   bool
+	}{{16, 8192, true}, {4, 8192, false}, {16, 16, false}} {
+		w := newWorld(t, 1, Config{})
+		w.offer(0, 2*second, 10_000)
+		w.every(second, 2*second, 20*ms, func() {
+			for i := range c.ports {
+				w.Full(w.now, &w.ports[i], c.depth)
+			}
+		})
+		var during bool
+		w.at(1500*ms, func() { during = w.overload.on })
+		w.run(4 * second)
+		if during != c.overloaded || w.overload.on {
+			t.Errorf("%+v: overloaded is %v during, and %v after", c, during, w.overload.on)
+		}
+	}
+}
+
+// The round trip grows for a reason that holding back cannot cure.
+func TestSlowRoundTripsDoNotSpiralTheTightLimitDown(t *testing.T) {
+	t.Parallel()
+	const peak = 20_000
+	w := newWorld(t, 1, Config{})
+	w.cost = second / peak
+	w.offer(0, 4*second, 3*peak)
+	w.at(second, func() {
+		for i := range w.replicas {
+			w.replicas[i].slowness = 20 * ms
+		}
+	})
+	w.run(6 * second)
+	if got := w.tally(3*second, 4*second, ""); got.offered-got.failed < peak/3 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestRoomIsBoundedOnlyUnderOverload(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 8000
+	w.offer(second, 3*second, 24_000)
+	var rooms []int
+	w.every(500*ms, 5*second, 2*second, func() { rooms = append(rooms, w.room()) })
+	w.run(6 * second)
+	if rooms[0] != Unbounded || rooms[1] > 8000/20 || rooms[2] != Unbounded {
+		t.Errorf("before, during and after: %v", rooms)
+	}
+}
+
+func TestOverloadIsNoticedWhenRepliesComeInClumps(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 10_000
+	w.offer(0, 4*second, 15_000)
+	for i := range w.replicas {
+		w.every(0, 4*second, 100*ms, func() { w.replicas[i].frozenUntil = w.now + 95*ms })
+	}
+	noticedAt := never
+	w.every(0, 4*second, 10*ms, func() {
+		if w.overload.on {
+			noticedAt = min(noticedAt, w.now)
+		}
+	})
+	w.run(7 * second)
+	if noticedAt > second {
+		t.Errorf("noticed at %v", noticedAt)
+	}
+}

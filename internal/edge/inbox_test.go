@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+func tagsOf(pack call.Pack) (tags []uint64) {
+	for tag, _, rest, ok := pack.Next(); ok; tag, _, rest, ok = rest.Next() {
+		tags = append(tags, tag)
+	}
+	return tags
+}
+
+func TestExcessIsRefusedAtTheDoorButLoneRequestsGetIn(t *testing.T) {
+	var e Edge // no loop runs
+	e.inbox.room.Store(2)
+	var refused []uint64
+	port := e.Open(func(replies call.Pack) {
+		if _, reply, _, _ := replies.Next(); quota.Reply(reply).Code() != quota.CodeTryAgain {
+			t.Errorf("refused with %v", quota.Reply(reply))
+		}
+		refused = append(refused, tagsOf(replies)...)
+	})
+	for _, tags := range [][]uint64{{1, 2, 3, 4}, {5}, {6, 7}} {
+		var pack call.Pack
+		for _, tag := range tags {
+			pack = pack.Append(tag, quota.Op{Kind: quota.KindGet, Key: []byte("k")}.Append(nil))
+		}
+		port.Submit(pack, 0)
+	}
+	var m mail
+	e.inbox.swap(&m)
+	if in := tagsOf(m.bytes); !slices.Equal(in, []uint64{1, 2, 5, 6}) || !slices.Equal(refused, []uint64{3, 4, 7}) || m.turnedAway != 3 {
+		t.Errorf("let in %v, refused %v, counted %d", in, refused, m.turnedAway)
+	}
+}
