@@ -30,3 +30,48 @@ Later in that run the core slowed again, and for four seconds 21 to 57% of reque
 - That the first rule's 78% came from one pack taking the whole limit. Capping packs changed nothing, and was removed.
 - That hedges are harmless at the limit. They take the place of new commands, and turned a bulk loader's steady queue into a growing one. There are none now while the limit binds.
 - That a round trip measured at the limit's floor is a calm one. It can be the tail of a backlog, which made the limit large again.
+
+## A real storm
+
+Five replicas on four cores, four edges, 64 pipelined connections at 100,000/s with 6 s at 1,200,000/s; callers give up after 250 ms and retry twice, at once. (`scripts/scenario overload` does the like with the `burst` workload.) Goodput collapsed, and stayed down after the burst. There were three causes.
+
+1. **The backlog was out of sight.** Once every pipeline was full, the rest stood in sockets, and the edge saw callers that wait for their replies: in one run it refused nothing at all. Now the RESP server tells the edge of a full pipeline. Eight of those, holding 200 ms of work for a quarter of a second, are overload.
+2. **Replies came in clumps.** The backlog's rise between two counted for nothing, and its fall in full. An edge with 85,000 queued was not overloaded. Now lulls are skipped. In the fake cluster that was noticed after 2.6 s, and now within one.
+3. **The tight limit spiralled down.** With a round trip longer than the limit allows for, the rate falls, and the limit followed it. Under overload the best rate now halves in seven seconds at the most.
+
+Also, an edge now refuses the excess before its one loop, and without allocating. We did not measure that alone.
+
+Goodput is thousands of requests a second that got an answer at some attempt, over the burst. The machine has 32 cores and was shared with other work, the replicas' four included, so each run has its load average.
+
+| | load | goodput | worst second | failures end after the burst |
+|---|---|---|---|---|
+| before | 44 | 120 | 87 | 5 s |
+| before | 89 | 88 | 5 | not in 8 s |
+| before | 104 | 25 | 0 | not in 8 s |
+| only the third mended | 53 | 90 | 37 | not in 8 s |
+| the first and third | 53 | 305 | 231 | 1 s |
+| the first and third | 95 | 224 | 34 | 1 s |
+| after | 76 | 396 | 306 | at once |
+| after | 85 | 242 | 161 | 1 s |
+| after | 96 | 174 | 85 | 1 s |
+| after | 107 | 153 | 73 | 1 s, but the median was unsteady before and after |
+| closed-loop peak through the edges | about 50, and 107 | 523, and 389 | | |
+
+With 4,000 connections, the replicas on one core, and 20,000/s with 6 s at 240,000/s:
+
+| | load | goodput | worst second | failures end after the burst |
+|---|---|---|---|---|
+| before | 50 | 27 | 4 | 1 s |
+| before | 88 | 73 | 41 | 1 s |
+| the first and third | 50 | 165 | 68 | at once |
+| after | 92 | 120 | 87 | at once |
+| after | 79 | 104 | 88 | at once |
+| closed-loop peak, 64 pipelines | 78 | 187 | | |
+| closed-loop peak, 4,000 lone connections | about 50 | 30 | | |
+
+**Still missed.** The aim is 80% of the peak, and that is not shown. Against the higher peak the four runs kept 29 to 75%, and against the lower 39 to 101%; the burst was 2.3 to 3.1 times the peak. The median wait in the burst was 130 to 570 ms, retries and a late generator included, so little was answered within 20 ms. A storm on fewer than eight connections to an edge can still hide in sockets, and so can one sent straight to the replicas. Eight bulk loaders with unbounded pipelines on one edge now count as a storm.
+
+**Wrong guesses.**
+
+- That the loop's long turns made the round trip long. In one profile of a burst, with no refusals yet, the loop was 6% of the edge's time, and the connections 87%.
+- That a wider tight limit (five calm round trips) would close the gap. It gave 249 and 316, alternating with the 242 and 396 above, and broke the 20 ms in the fake cluster.
