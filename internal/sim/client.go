@@ -86,10 +86,12 @@ func (c *conn) release() {
 			leader.members = append(leader.members, c.w.requests[tag])
 		}
 		c.w.oracle.submitted[identity(t.Command())] = true
+		// The judge looks for what was last sent for a request. After OOM that is
+		// its own command again, and no longer the transaction.
+		for _, r := range leader.members {
+			r.command = bytes.Clone(t.Command())
+		}
 		if len(t.Tags()) > 1 {
-			for _, tag := range t.Tags() {
-				c.w.requests[tag].command = bytes.Clone(t.Command())
-			}
 			c.w.reached["sent several commands of a connection as one"]++
 		}
 		c.submit(call.Pack(nil).Append(tag, t.Command()))
