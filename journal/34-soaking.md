@@ -16,6 +16,6 @@ Filling the bound with holds, 10% of the commands on old keys failed with `TRYAG
 
 The edge's in-flight limit is its recent rate of answers times a round trip ([entry 21](21-overload.md)). Only outcomes counted as answers. With 80% of the traffic getting `OOM`, the limit was sized for a fifth of what had to pass through it. The loose limit of normal times hid that. Under overload the limit is tight, so the edge shed, which lowered the rate, which lowered the limit, and overload never ended.
 
-The first scripted test passed without the mend: after a burst of one second the remembered best rate was still high enough to recover. With a burst of two seconds, 66% of the commands on old keys were still failing two to four seconds later. With an `OOM` that ends a command counted as an answer, none do (`TestOverloadEndsInAFullStore`).
+The first scripted test passed without the mend, probably because its burst of one second was no longer than the best rate is remembered. With a burst of two seconds, and a steady load nearer to capacity, 66% of the commands on old keys were still failing two to four seconds later. With an `OOM` that ends a command counted as an answer, none do (`TestOverloadEndsInAFullStore`).
 
 All eight fills were then run again, and no command on an old key failed. The machine was also calmer by then, so the scripted test is the evidence for the mend, and those runs are not.
