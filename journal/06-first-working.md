@@ -38,4 +38,4 @@ Each change was reviewed by someone who had not made it.
 - It expected a cluster with `--strict-start` to recover from two lost disks, which that flag rules out by design.
 - With dozens of commands open on one key during an outage, judging a single seed took over a minute. Clients now keep at most seven open on a key. Verdicts are as strict, but outages see fewer conflicts.
 - It took a lost command to have run when its first copy was applied. That copy can be refused by an expired session, and a later one run (seed 6035).
-- When a transaction got `OOM` and went again in parts, it still looked for the transaction, and so left out a lost part that had run. Twenty seeds in 200,000 were judged wrong for it; all pass with the same schedule now that it follows the parts.
+- When a transaction got `OOM` and went again in parts, it still looked for the transaction, and so left out a lost part that had run. Twenty-five seeds in about 240,000 were judged wrong for it. With the same schedules and that mended, 24 pass; on seed 423469 the search gives up, which is not a pass.
