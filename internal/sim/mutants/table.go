@@ -174,8 +174,11 @@ var progressRules = []mutant{
 		{"paxos/election.go", "n.failedCampaigns, n.campaignAfter = n.now, 0, 0", "n.failedCampaigns = n.now, 0"}}},
 	{"a vote on a closed lane blocks its stream", rare, by(), []edit{
 		{"paxos/view.go", "if l == nil {\n\t\treturn true", "if l == nil {\nreturn false"}}},
-	{"a hung disk counted as a voter", scriptOnly, by("hung-disk"), []edit{
+	{"a hung disk counted as a voter", scriptOnly, by("hung-follower-beside-a-bridge"), []edit{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
+	{"a start that waits for a hung disk's grant", scriptOnly, by("hung-disk"), []edit{
+		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"},
+		{"paxos/join.go", " && grants != n.quorum.majority-1", ""}}},
 	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/election.go", " && !n.stuck() &&", " &&"}}},
 	{"a hung coordinator yields only to a majority of others", scriptOnly, by("hung-beside-a-bridge"), []edit{
