@@ -70,6 +70,25 @@ func (n *Node) accept() {
 	n.recordAct(&extend{ballot: o.ballot, extensions: run})
 }
 
+// announceAcceptance tells every learner how much is durably accepted here.
+func (n *Node) announceAcceptance(again bool) {
+	a := n.durable.accepted
+	// What was accepted in doubt may have broken a forgotten promise. The Join
+	// ends the doubt, and brings that promise back.
+	if a.ballot.less(n.promised) || a == n.acceptedSent && !again {
+		return
+	}
+	n.acceptedSent = a
+	n.hearAcceptance(n.sender(), a)
+	n.broadcast(&a)
+}
+
+func (n *Node) hearAcceptance(from sender, a acceptance) {
+	if p := &n.peers[from.id]; !a.less(p.accepted) {
+		p.accepted, p.acceptedInDoubt = a, from.doubted
+	}
+}
+
 // raisePromise makes the acceptor refuse every ballot below b.
 func (n *Node) raisePromise(b ballot) {
 	if n.promised.less(b) {
@@ -81,10 +100,10 @@ func (n *Node) raisePromise(b ballot) {
 
 // chosenThrough returns how much of the offer a majority has durably accepted.
 func (n *Node) chosenThrough() uint64 {
-	lengths := make([]uint64, 0, MaxReplicas)
+	lengths := make([]claim, 0, MaxReplicas)
 	for id := range n.peers {
-		if a := n.peers[id].accepted; a.ballot == n.offer.ballot {
-			lengths = append(lengths, a.length)
+		if p := &n.peers[id]; p.accepted.ballot == n.offer.ballot {
+			lengths = append(lengths, claim{p.accepted.length, p.acceptedInDoubt})
 		}
 	}
 	return reachedBy(n.quorum.majority, lengths)

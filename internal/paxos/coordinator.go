@@ -108,20 +108,11 @@ func (n *Node) countedVoters(voters []int) []int {
 
 // votedThrough returns how far enough replicas have voted for the lane to be placed.
 func (n *Node) votedThrough(l *lane, voters []int) uint64 {
-	positions := make([]uint64, 0, MaxReplicas)
+	positions := make([]claim, 0, MaxReplicas)
 	for _, id := range voters {
-		positions = append(positions, l.voted[id])
+		positions = append(positions, claim{l.voted[id], n.peers[id].view.doubted})
 	}
 	return reachedBy(n.quorum.rest, positions)
-}
-
-// reachedBy returns the highest value that at least count of the values reach.
-func reachedBy(count int, values []uint64) uint64 {
-	if len(values) < count {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)-count]
 }
 
 // maybeChosen picks the lane's unplaced commands that may have been chosen

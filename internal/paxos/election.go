@@ -6,8 +6,8 @@ import "time"
 type campaign struct {
 	ballot   ballot
 	promises [MaxReplicas]*promise
-	// from holds the incarnation that made each promise.
-	from   incarnations
+	// from holds who made each promise.
+	from   [MaxReplicas]sender
 	resend backoff
 }
 
@@ -76,7 +76,7 @@ func (n *Node) findCoordinator() int {
 }
 
 func (n *Node) majorityLeaderless() bool {
-	return 1+n.countVoters(func(p *peer) bool { return !p.status.follows }) >= n.quorum.majority
+	return n.majorityWith(func(p *peer) bool { return !p.status.follows })
 }
 
 // stagger lets eligible replicas with lower ids go first.
@@ -128,16 +128,16 @@ func (n *Node) sendPromises() {
 			e.noteJoins(&m.joined)
 		}
 		if id == n.cfg.ID {
-			n.hearPromise(id, n.incarnation, m)
+			n.hearPromise(n.sender(), m)
 		} else {
 			n.send(id, m)
 		}
 	}
 }
 
-func (n *Node) hearPromise(from int, incarnation Incarnation, m *promise) {
-	if c := n.campaign; c != nil && c.ballot == m.ballot && incarnation >= c.from[from] {
-		c.promises[from], c.from[from] = m, incarnation
+func (n *Node) hearPromise(by sender, m *promise) {
+	if c := n.campaign; c != nil && c.ballot == m.ballot && by.incarnation >= c.from[by.id].incarnation {
+		c.promises[by.id], c.from[by.id] = m, by
 	}
 }
 
@@ -155,12 +155,12 @@ func (n *Node) countPromises() {
 	}
 	var best acceptance
 	var adopted []*extension
-	counted := 0
+	var counted headcount
 	for id, p := range c.promises {
 		if p == nil {
 			continue
 		}
-		if c.from[id] < joined[id] {
+		if c.from[id].incarnation < joined[id] {
 			// Its maker's successor does not know of it, and will not keep it.
 			n.reached("discarded a superseded promise")
 			continue
@@ -174,12 +174,12 @@ func (n *Node) countPromises() {
 		if !n.holdsAll(tail, id) {
 			continue
 		}
-		counted++
+		counted.add(c.from[id].doubted)
 		if a := (acceptance{p.accepted, n.base + uint64(len(tail))}); len(tail) > 0 && best.less(a) {
 			best, adopted = a, tail
 		}
 	}
-	if counted >= n.quorum.majority {
+	if counted.heads >= n.quorum.majority {
 		if len(adopted) > 0 {
 			n.reached("adopted an unchosen tail")
 		}

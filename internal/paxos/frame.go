@@ -11,9 +11,19 @@ import (
 // be lost, repeated or reordered.
 type Frame struct {
 	incarnation Incarnation
+	doubted     bool
 	progress    progress
 	messages    []message
 }
+
+// sender is who said something, and whether it was in doubt at the time.
+type sender struct {
+	id          int
+	incarnation Incarnation
+	doubted     bool
+}
+
+func (n *Node) sender() sender { return sender{n.cfg.ID, n.incarnation, n.inDoubt()} }
 
 // Decoder parses frames. It is apart from Node so that the work for each
 // command, checking it and hashing its keys, can be done on another core.
@@ -26,12 +36,13 @@ type Decoder struct {
 // Frame parses what a Node's Outbox returned, and keeps slices of it.
 func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	r := wire.NewReader(b)
-	f = &Frame{incarnation: Incarnation(r.Uint()), progress: readProgress(r)}
+	f = &Frame{incarnation: Incarnation(r.Uint()), doubted: r.Bool(), progress: readProgress(r)}
 	f.messages, err = d.readMessages(r)
 	return f, err
 }
 
 // Outbox appends to dst the frame that is waiting for a peer, if there is one.
+// Call it after every Flush, before the Node learns any more.
 func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	p := &n.peers[to]
 	if len(p.outbox) == 0 || n.err != nil {
@@ -39,6 +50,7 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	}
 	w := wire.Writer(dst)
 	w.Uint(uint64(n.incarnation))
+	w.Bool(n.inDoubt())
 	n.durable.progress.write(&w)
 	w = append(w, p.outbox...)
 	p.outbox = p.outbox[:0]

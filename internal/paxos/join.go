@@ -70,6 +70,18 @@ func (n *Node) mustVoteFromDisk(grants int) bool {
 	return grants >= needed && (n.now-j.votersAt > wait || n.now-j.workingAt > 10*wait)
 }
 
+// noteProgress remembers how far a peer's disk has got. A new life is logged at
+// once, because a copy of a disk is most often taken between two.
+func (n *Node) noteProgress(from int, p progress) {
+	if !n.seen[from].less(p) {
+		return
+	}
+	if n.seen[from].incarnation < p.incarnation && n.host.Room() {
+		n.log.stateChanged = true
+	}
+	n.seen[from], n.log.seenChanged = p, true
+}
+
 // checkStale marks the disk if a peer remembers it further on than it is.
 func (n *Node) checkStale(remembered progress) {
 	earlierLife := n.incarnation == 0 || remembered.incarnation < n.incarnation

@@ -19,7 +19,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// ExtensionPace is the least time between extensions.
 	ExtensionPace time.Duration
-	// StrictStart makes voting from disk wait for one more replica than it needs.
+	// StrictStart makes a quorum that relies on this disk, before its Join,
+	// need one replica more.
 	StrictStart bool
 	// ClassicOnly withholds every clean vote, to measure what they are worth.
 	ClassicOnly bool
@@ -171,22 +172,21 @@ func (n *Node) Step(now time.Duration, from int, f *Frame) {
 		return
 	}
 	n.heard(from)
-	if n.seen[from].less(f.progress) {
-		n.seen[from], n.log.seenChanged = f.progress, true
-	}
+	n.noteProgress(from, f.progress)
 	for _, m := range f.messages {
-		n.dispatch(from, f.incarnation, m)
+		n.dispatch(sender{from, f.incarnation, f.doubted}, m)
 	}
 }
 
-func (n *Node) dispatch(from int, incarnation Incarnation, m message) {
+func (n *Node) dispatch(by sender, m message) {
+	from := by.id
 	switch m := m.(type) {
 	case *Batch:
 		n.receive(from, m)
 	case *fetchBatches:
 		n.serveBatches(from, m)
 	case *votes:
-		n.hearVotes(from, incarnation, m)
+		n.hearVotes(by, m)
 	case *resendVotes:
 		n.peers[from].votesSent = min(n.peers[from].votesSent, m.from)
 	case *extend:
@@ -194,20 +194,19 @@ func (n *Node) dispatch(from int, incarnation Incarnation, m message) {
 	case *fetchOffer:
 		n.serveOffer(from, m)
 	case *acceptance:
-		if p := &n.peers[from]; p.accepted.less(*m) {
-			p.accepted = *m
-		}
+		n.hearAcceptance(by, *m)
 	case *chosen:
 		n.hearChosen(m)
 	case *prepare:
 		n.hearPrepare(from, m)
 	case *promise:
-		n.hearPromise(from, incarnation, m)
+		n.hearPromise(by, m)
 	case *reserve:
 		n.hearReserve(from, m)
 	case *reservations:
-		n.hearReservations(from, incarnation, m)
+		n.hearReservations(from, by.incarnation, m)
 	case *status:
+		n.peers[from].doubted = by.doubted
 		n.hearStatus(from, m)
 	}
 }
@@ -234,10 +233,7 @@ func (n *Node) Flush() {
 	n.readVotes()
 	n.coordinate()
 	n.accept()
-	if a := n.durable.accepted; a != n.acceptedSent || heartbeat {
-		n.acceptedSent, n.peers[n.cfg.ID].accepted = a, a
-		n.broadcast(&a)
-	}
+	n.announceAcceptance(heartbeat)
 }
 
 // Due returns when Flush next has something to do, if nothing arrives before.

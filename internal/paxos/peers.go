@@ -6,13 +6,15 @@ import "time"
 // what it tells itself: its votes, promises and acceptances.
 type peer struct {
 	status   status
+	doubted  bool
 	heardAt  time.Duration
 	everSeen bool
 	// worstGap is the longest recent silence that turned out to be harmless.
 	worstGap time.Duration
 
-	accepted acceptance
-	view     view
+	accepted        acceptance
+	acceptedInDoubt bool
+	view            view
 
 	// What has been sent to it, and what it is waiting for.
 	outbox                 []byte
@@ -53,10 +55,19 @@ func (n *Node) connected(id int) bool {
 }
 
 // countVoters counts the other connected replicas that vote and pass the test.
-func (n *Node) countVoters(test func(*peer) bool) (count int) {
+func (n *Node) countVoters(test func(*peer) bool) int { return n.voters(test).heads }
+
+// majorityWith reports whether they and this replica make a majority.
+func (n *Node) majorityWith(test func(*peer) bool) bool {
+	count := n.voters(test)
+	count.add(n.inDoubt())
+	return count.heads >= n.quorum.majority
+}
+
+func (n *Node) voters(test func(*peer) bool) (count headcount) {
 	for id := range n.peers {
 		if p := &n.peers[id]; p.status.voting && n.connected(id) && test(p) {
-			count++
+			count.add(p.doubted)
 		}
 	}
 	return count
@@ -65,7 +76,7 @@ func (n *Node) countVoters(test func(*peer) bool) (count int) {
 // HasMajority reports whether this replica votes and is in touch with enough
 // other voters to make a majority.
 func (n *Node) HasMajority() bool {
-	return n.voting && 1+n.countVoters(func(*peer) bool { return true }) >= n.quorum.majority
+	return n.voting && n.majorityWith(func(*peer) bool { return true })
 }
 
 // patience is how long something may be missing before it is asked for.

@@ -77,26 +77,3 @@ func TestFirstBits(t *testing.T) {
 		}
 	}
 }
-
-func TestReachedByAgreesWithTryingEveryValue(t *testing.T) {
-	rng := rand.New(rand.NewPCG(4, 0))
-	for range 1000 {
-		count, values := 1+rng.IntN(4), make([]uint64, rng.IntN(MaxReplicas+1))
-		var reaching [6]int
-		for i := range values {
-			values[i] = rng.Uint64N(6)
-			for v := range values[i] + 1 {
-				reaching[v]++
-			}
-		}
-		var want uint64
-		for v, n := range reaching {
-			if n >= count {
-				want = uint64(v)
-			}
-		}
-		if got := reachedBy(count, values); got != want {
-			t.Fatalf("%d of %v reach %d, not %d", count, values, want, got)
-		}
-	}
-}

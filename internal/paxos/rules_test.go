@@ -188,6 +188,8 @@ func TestARestatementIsAllThatAnAcceptorNeeds(t *testing.T) {
 	s = votingFromDisk(t, s.groups...)
 	s.require(s.promised == ballotOf(2, 3), "it forgot its promise")
 	s.require(len(s.stream.votes) == 1 && s.stream.votes[0].vote == cleanOn(batch, 0), "it forgot a clean vote")
-	s.hear(1)
-	s.require(s.announced() == acceptance{b, 2}, "it does not announce what it had accepted")
+	s.require(s.durable.accepted == acceptance{b, 2}, "it could not announce what it had accepted")
+	s.hear(3, &prepare{ballotOf(2, 3)})
+	promises := told[*promise](s, 3)
+	s.require(len(promises) == 1 && promises[0].accepted == b && len(promises[0].tail) == 2, "its promise leaves that out")
 }

@@ -119,7 +119,7 @@ func (n *Node) offerVotes(heartbeat bool) {
 		n.scratchVotes = m.votes
 		p.votesSent, p.durableSent = limit, n.durable.streamEnd
 		if id == n.cfg.ID {
-			n.hearVotes(id, n.incarnation, m)
+			n.hearVotes(n.sender(), m)
 		} else {
 			n.send(id, m)
 		}

@@ -6,7 +6,8 @@ const maxUnreadVotes = 4 * maxLaneBatches
 // view is what this replica has heard of one acceptor's stream: always a
 // gapless prefix, apart from votes on batches that are settled.
 type view struct {
-	id streamID
+	id      streamID
+	doubted bool
 	// next numbers the next vote to arrive, and durable the first not yet synced.
 	next, durable uint64
 	// skippedAt is a base that holds the batches of all the votes left out.
@@ -30,15 +31,15 @@ type heardVote struct {
 	durable bool
 }
 
-func (n *Node) hearVotes(from int, incarnation Incarnation, m *votes) {
-	v := &n.peers[from].view
-	id := streamID{incarnation, m.member}
+func (n *Node) hearVotes(by sender, m *votes) {
+	from, v := by.id, &n.peers[by.id].view
+	id := streamID{by.incarnation, m.member}
 	if !n.voting || id.less(v.id) {
 		return
 	}
 	if v.id != id {
 		n.forgetVotesOf(from)
-		*v = view{id: id}
+		*v = view{id: id, doubted: by.doubted}
 	}
 	if m.first > v.next && m.first == m.start {
 		v.next, v.skippedAt, v.unread = m.start, m.base, nil

@@ -14,7 +14,7 @@ import (
 const (
 	helloMagic  = "TLYP"
 	helloBytes  = len(helloMagic) + 5 + 4
-	wireVersion = 1
+	wireVersion = 2
 )
 
 var errStranger = errors.New("the other end is not a replica's peer port, or only one of us uses TLS")

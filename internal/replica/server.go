@@ -26,7 +26,7 @@ type Config struct {
 	Dir        string
 
 	MaxDiskBytes, MaxMemoryBytes int64
-	// StrictStart makes voting from disk wait for one more replica than it needs.
+	// StrictStart makes a quorum that relies on this disk need one replica more.
 	StrictStart bool
 	// ElectionTimeout is the least silence before an election. Zero means 100 ms.
 	ElectionTimeout time.Duration

@@ -225,3 +225,29 @@ func (s *storm) stallSnapshots(m *machine) {
 	m.snapshotsStalledUntil = s.now + s.upTo(time.Second)
 	s.checkpoint(m)
 }
+
+// rollBackUnseen lets a bare majority go on alone, then cuts its power and puts
+// one of its disks back a little. Nobody may be left who can tell.
+func (s *storm) rollBackUnseen(m *machine) {
+	harmed := func(other *machine) bool { return other.damaged }
+	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, harmed) {
+		return
+	}
+	others := slices.DeleteFunc(s.rand.Perm(s.replicas), func(id int) bool { return id == m.id })
+	side := append(others[:s.replicas/2], m.id)
+	s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	current, old := m.disk, m.disk.Clone()
+	s.after(s.upTo(200*ms), func() {
+		if s.over || s.calm || m.disk != current || s.machines[m.id] != m || slices.ContainsFunc(s.machines, harmed) {
+			return
+		}
+		s.reach("was rolled back unseen")
+		for _, id := range side {
+			s.machines[id].crash()
+			s.startLater(s.machines[id])
+		}
+		old.Crash(s.rand)
+		m.disk, m.damaged, m.spoiled, s.copies[m.id] = old, true, true, nil
+		s.eachLink(s.mend)
+	})
+}

@@ -10,7 +10,8 @@ import (
 
 // storm strikes a world with faults. It keeps within what the promises cover:
 // a majority's disks stay intact, at most one clock is wild, and a disk is
-// rolled back only while some peer that it must consult knows better.
+// rolled back only while some peer that it must consult knows better, unless
+// starts are strict.
 type storm struct {
 	*world
 	clients *clients
@@ -259,6 +260,10 @@ func (s *storm) corrupt(m *machine) {
 
 // rollBack copies a disk the first time, and puts the copy back the second.
 func (s *storm) rollBack(m *machine) {
+	if s.strictStart && s.chance(0.7) {
+		s.rollBackUnseen(m)
+		return
+	}
 	old := s.copies[m.id]
 	if old == nil {
 		if !m.damaged {

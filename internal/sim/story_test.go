@@ -78,6 +78,7 @@ var settings = map[string]func(s *shape, value string){
 	"checkpoint-every": func(s *shape, v string) { s.checkpointBytes = number(v) },
 	"transfer-pace":    func(s *shape, v string) { s.transferPace = int(number(v)) },
 	"election-timeout": func(s *shape, v string) { s.electionTimeout = duration(v) },
+	"strict-start":     func(s *shape, v string) { s.strictStart = v == "true" },
 	"session-horizon":  func(s *shape, v string) { s.sessionHorizon = duration(v) },
 }
 

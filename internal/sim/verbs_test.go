@@ -30,6 +30,7 @@ var verbs = map[string]verb{
 	"rot":        onMachines(rot),
 	"stall":      (*story).stall,
 	"swap":       (*story).swap,
+	"shelve":     func(s *story, words []string) { s.shelved = s.one(words[0]).disk.Clone() },
 	"shrink":     (*story).shrink,
 
 	"wait":  func(s *story, words []string) { s.runFor(duration(words[0])) },

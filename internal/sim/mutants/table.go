@@ -70,9 +70,9 @@ var classicRules = []mutant{
 	{"an extension chosen by a minority", common, by(), []edit{
 		{"paxos/accept.go", "reachedBy(n.quorum.majority,", "reachedBy(max(1, n.quorum.majority-1),"}}},
 	{"acceptances of different ballots counted together", rare, by(), []edit{
-		{"paxos/accept.go", "a.ballot == n.offer.ballot {", "true {"}}},
+		{"paxos/accept.go", "p.accepted.ballot == n.offer.ballot {", "true {"}}},
 	{"an acceptance sent before its sync", rare, by(), []edit{
-		{"paxos/node.go", "a := n.durable.accepted;", "a := n.acceptedThrough;"}}},
+		{"paxos/accept.go", "a := n.durable.accepted", "a := n.acceptedThrough"}}},
 	{"a promise sent before its sync", scriptOnly, by("paxos.TestAPromiseWaitsForItsSync"), []edit{
 		{"paxos/election.go", " || n.durable.promised != n.promised", ""}}},
 	{"accepting below the promise", rare, by(), []edit{
@@ -82,7 +82,7 @@ var classicRules = []mutant{
 	{"accepting without the batches", rare, by("paxos.TestAnExtensionIsAcceptedOnlyWithItsBatches"), []edit{
 		{"paxos/accept.go", " || !n.holds(e, o.ballot.owner.Replica)", ""}}},
 	{"phase 1 on a minority's promises", rare, by(), []edit{
-		{"paxos/election.go", "counted >= n.quorum.majority", "counted >= max(1, n.quorum.majority-1)"}}},
+		{"paxos/election.go", "counted.heads >= n.quorum.majority", "counted.heads >= max(1, n.quorum.majority-1)"}}},
 	{"phase 1 adopts nothing", common, by(), []edit{
 		{"paxos/election.go", "n.takeLead(c.ballot, adopted)", "n.takeLead(c.ballot, nil)"}}},
 	{"phase 1 adopts the longest tail of any ballot", rare, by("paxos.TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail"), []edit{
@@ -99,8 +99,18 @@ var classicRules = []mutant{
 }
 
 var joiningRules = []mutant{
+	{"a strict start that is never in doubt", rare, by("strict-start"), []edit{
+		{"paxos/doubt.go", "return n.cfg.StrictStart && ", "return false && "}}},
+	{"a doubted promise counted in full", scriptOnly, by("paxos.TestADoubtedPromiseNeedsAFourth"), []edit{
+		{"paxos/election.go", "counted.add(c.from[id].doubted)", "counted.add(false)"}}},
+	{"a doubted acceptance counted in full", scriptOnly, by("paxos.TestADoubtedAcceptanceNeedsAFourth"), []edit{
+		{"paxos/accept.go", "p.accepted.length, p.acceptedInDoubt}", "p.accepted.length, false}"}}},
+	{"a doubted stream counted in full", scriptOnly, by("paxos.TestADoubtedStreamNeedsAFourth"), []edit{
+		{"paxos/coordinator.go", "n.peers[id].view.doubted}", "false}"}}},
+	{"a doubted acceptance repeated after the Join", scriptOnly, by("paxos.TestAnAcceptanceBelowThePromiseIsNotRepeated"), []edit{
+		{"paxos/accept.go", "a.ballot.less(n.promised) || a ==", "a =="}}},
 	{"a superseded promise counted", scriptOnly, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
-		{"paxos/election.go", "if c.from[id] < joined[id] {", "if false {"}}},
+		{"paxos/election.go", "if c.from[id].incarnation < joined[id] {", "if false {"}}},
 	{"a superseded grant counted", scriptOnly, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
 		{"paxos/reserve.go", " && g.by.Count() >= n.reserved[id].Count()", ""}}},
 	{"a grant counted from a life that lost its count", scriptOnly, by("paxos.TestAGrantOfALifeThatLostItsCountIsNotCounted"), []edit{

@@ -1,0 +1,76 @@
+package paxos
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func (s *stage) hearInDoubt(from int, messages ...message) {
+	s.Step(0, from, &Frame{incarnation: life(1), doubted: true, messages: messages})
+	s.hear(4)
+}
+
+func TestReachedByHoldsWhicheverDoubtedClaimIsFalse(t *testing.T) {
+	for range 2000 {
+		claims := make([]claim, rand.IntN(MaxReplicas+1))
+		for i := range claims {
+			claims[i] = claim{rand.Uint64N(6), rand.IntN(3) == 0}
+		}
+		size := 1 + rand.IntN(MaxReplicas)
+		want := plainlyReached(size, claims)
+		for i, c := range claims {
+			if c.doubted {
+				want = min(want, plainlyReached(size, slices.Delete(slices.Clone(claims), i, i+1)))
+			}
+		}
+		if got := reachedBy(size, claims); got != want {
+			t.Fatalf("%d of %v reach %d, not %d", size, claims, want, got)
+		}
+	}
+}
+
+func plainlyReached(size int, claims []claim) (through uint64) {
+	for len(slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return c.through <= through })) >= size {
+		through++
+	}
+	return through
+}
+
+func TestADoubtedPromiseNeedsAFourth(t *testing.T) {
+	s := member(t)
+	b := s.standHigh()
+	s.hear(1, &promise{ballot: b})
+	s.hearInDoubt(2, &promise{ballot: b})
+	s.require(s.lead == nil, "it leads on a promise that may leave out what was chosen")
+	s.hearInDoubt(3, &promise{ballot: b})
+	s.require(s.lead != nil, "it never led")
+}
+
+func TestADoubtedAcceptanceNeedsAFourth(t *testing.T) {
+	s, b := member(t), ballotOf(1, 1)
+	s.hear(1, &extend{b, 1, chain(b, 1)}, &acceptance{b, 1})
+	s.hearInDoubt(2, &acceptance{b, 1})
+	s.require(s.base == 0, "it learned from an acceptor that may have forgotten a higher promise")
+	s.hearInDoubt(3, &acceptance{b, 1})
+	s.require(s.base == 1, "it never learned")
+}
+
+func TestADoubtedStreamNeedsAFourth(t *testing.T) {
+	s, batch := leading(t), debitBy(1)
+	s.hear(1, batch, streamOf(uncleanOn(batch)))
+	s.hearInDoubt(2, streamOf(uncleanOn(batch)))
+	s.require(!s.placed(batch), "it relied on a stream that may have lost a clean vote")
+	s.hearInDoubt(3, streamOf(uncleanOn(batch)))
+	s.require(s.placed(batch), "it never placed the batch")
+}
+
+func TestAnAcceptanceBelowThePromiseIsNotRepeated(t *testing.T) {
+	s, b := member(t), ballotOf(1, 1)
+	s.hear(1, &extend{b, 1, chain(b, 1)})
+	s.require(s.announced() == acceptance{b, 1}, "it never accepted")
+	s.raisePromise(ballotOf(2, 2))
+	s.announce()
+	s.hear(1)
+	s.require(s.announced() == acceptance{}, "it vouches for what it may have accepted in doubt")
+}
