@@ -39,7 +39,7 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
 
 	flags.IntVar(&c.Limits.MaxConnections, "max-connections", 0,
-		fmt.Sprintf("open connections on each port (default: %d on an edge; on a replica, what --max-memory has room for)", node.EdgeConnections))
+		fmt.Sprintf("open connections, on all ports together (default: %d on an edge; on a replica, what --max-memory has room for)", node.EdgeConnections))
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 )
@@ -31,6 +32,8 @@ func (s *server) forAdmins(next http.HandlerFunc) http.Handler {
 			return
 		}
 		s.Log.Info("admin request", "user", user.Name(), "from", r.RemoteAddr, "path", r.URL.Path)
+		// A checkpoint or a backup may take far longer than the server allows a response.
+		http.NewResponseController(w).SetWriteDeadline(time.Time{})
 		next(w, r)
 	})
 }

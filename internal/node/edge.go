@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
@@ -12,9 +11,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
-
-// EdgeConnections is the default limit on each of an edge's ports.
-const EdgeConnections = 65536
 
 // EdgeConfig is what only an edge has.
 type EdgeConfig struct {
@@ -30,12 +26,12 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	if _, _, err := own.credentials(); err != nil {
 		return err
 	}
-	config.Limits.MaxConnections = cmp.Or(config.Limits.MaxConnections, EdgeConnections)
 	n, err := open(config)
 	if err != nil {
 		return err
 	}
 	defer n.close()
+	n.limitEdge()
 
 	e, err := edge.New(edge.Config{
 		Replicas: own.Replicas, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
@@ -83,16 +79,16 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 	if err != nil {
 		return nil, err
 	}
+	listener = n.counted("grpc", listener)
 	server := envoy.New(envoy.Config{
-		Backend:        b.Backend,
-		Rules:          folder,
-		Users:          n.guard.Users,
-		TLS:            n.guard.Certs.Server(),
-		Ready:          b.ready,
-		MaxConnections: n.Limits.MaxConnections,
-		IdleTimeout:    n.Limits.IdleTimeout,
-		Metrics:        n.metrics,
-		Log:            n.Log,
+		Backend:     b.Backend,
+		Rules:       folder,
+		Users:       n.guard.Users,
+		TLS:         n.guard.Certs.Server(),
+		Ready:       b.ready,
+		IdleTimeout: n.Limits.IdleTimeout,
+		Metrics:     n.metrics,
+		Log:         n.Log,
 	})
 	ctx, cancel := context.WithCancel(n.life)
 	stopped := make(chan struct{})

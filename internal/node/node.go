@@ -12,7 +12,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,15 +20,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/front/web"
-	"github.com/tallyhouse/tallyhouse/internal/status"
 )
 
 const (
@@ -67,6 +64,9 @@ type node struct {
 	resp               *resp.Server
 	http               *http.Server
 	metrics            *prometheus.Registry
+	// connections counts those of every door.
+	connections  *limit.Pool
+	requestBytes *limit.Pool
 
 	// life outlasts the request to stop, and ends in close.
 	life context.Context
@@ -113,48 +113,22 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	n.resp = resp.NewServer(resp.Config{
-		Backend: b.Backend,
-		Browser: b.Browser,
-		Users:   n.guard.Users,
-		TLS:     n.guard.Certs.Server(),
-		Info:    b.info,
-		Native:  (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready}).Serve,
-		Version: n.Version,
-		Limits:  n.Limits,
-		Log:     n.Log,
+		Backend:     b.Backend,
+		Browser:     b.Browser,
+		Users:       n.guard.Users,
+		TLS:         n.guard.Certs.Server(),
+		Info:        b.info,
+		Native:      (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready}).Serve,
+		Connections: n.connections,
+		Version:     n.Version,
+		Limits:      n.Limits,
+		Log:         n.Log,
 	})
 	n.collect(func(m admin.Scrape) { scrapeRESP(m, n.resp.Stats()) })
-	n.http = &http.Server{
-		Handler:           n.routes(b),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
-		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
-	}
-	httpPort := netutil.LimitListener(n.httpPort, n.Limits.MaxConnections)
-	if config := n.guard.Certs.Server(); config != nil {
-		httpPort = tls.NewListener(httpPort, config)
-	}
 	n.run("--listen", func() error { return n.resp.Serve(n.respPort) })
-	n.run("--http", func() error { return n.http.Serve(httpPort) })
+	n.serveHTTP(b)
 	n.Log.Info("listening", "resp", n.respPort.Addr().String(), "http", n.httpPort.Addr().String(),
 		"tls", n.guard.Certs.Server() != nil, "users", n.guard.Users != nil, "max_connections", n.Limits.MaxConnections, "version", n.Version)
-}
-
-func (n *node) routes(b backend) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users}))
-	mux.Handle("/", admin.New(n.life, admin.Config{
-		Version:      n.Version,
-		Users:        n.guard.Users,
-		Ready:        b.ready,
-		Replica:      b.replica,
-		ReplicasHTTP: n.ReplicasHTTP,
-		Client:       status.NewClient(n.guard.Certs.Client()),
-		Metrics:      n.metrics,
-		Log:          n.Log,
-	}))
-	return mux
 }
 
 func (n *node) collect(scrape admin.Collector) { n.metrics.MustRegister(scrape) }

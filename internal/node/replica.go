@@ -26,7 +26,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	if err != nil {
 		return err
 	}
-	n.Limits = within(n.Limits, server.FrontBytes())
+	n.limitReplica(server.FrontBytes())
 	n.serve(backend{
 		Backend: server,
 		Browser: server,
@@ -47,14 +47,4 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	patiently(server.Drain)
 	n.shutDoors()
 	return errors.Join(err, server.Close())
-}
-
-// within fits the connections into the replica's memory bound. An operator who
-// sets their number takes that on.
-func within(limits resp.Limits, frontBytes int64) resp.Limits {
-	// The most that a RESP connection holds beside the shared buffers.
-	const connectionBytes = 24 << 10
-	limits.MaxBufferBytes = frontBytes / 4
-	limits.MaxConnections = cmp.Or(limits.MaxConnections, int((frontBytes-limits.MaxBufferBytes)/connectionBytes))
-	return limits
 }

@@ -36,7 +36,7 @@ type Bounds struct {
 	QueueBytes int
 	// PeerQueueBytes caps what is waiting to be sent to one peer.
 	PeerQueueBytes int
-	// FrontBytes is for the front ends' connections.
+	// FrontBytes is for the front ends' connections and requests.
 	FrontBytes int64
 	// PieceBytes is the unit in which history and snapshots move.
 	PieceBytes int
@@ -73,7 +73,7 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 		KeptBytes:      free / 100 * 10,
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
-		FrontBytes:     free / 100 * 8,
+		FrontBytes:     free / 100 * 10,
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 
 		TransferBytesPerSecond: 64 * mib,

@@ -19,7 +19,6 @@ import (
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -52,11 +51,10 @@ type Config struct {
 	TLS     *tls.Config
 	// Ready feeds gRPC health, so that Envoy can pass over an edge that has
 	// lost the cluster.
-	Ready          func() bool
-	MaxConnections int           // zero means no limit
-	IdleTimeout    time.Duration // zero means never
-	Metrics        prometheus.Registerer
-	Log            *slog.Logger
+	Ready       func() bool
+	IdleTimeout time.Duration // zero means never
+	Metrics     prometheus.Registerer
+	Log         *slog.Logger
 }
 
 // Server answers ShouldRateLimit and gRPC's health checks.
@@ -80,9 +78,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := grpc.NewServer(s.options()...)
 	rls.RegisterRateLimitServiceServer(server, s)
 	healthv1.RegisterHealthServer(server, s.health)
-	if s.config.MaxConnections > 0 {
-		listener = netutil.LimitListener(listener, s.config.MaxConnections)
-	}
 	s.reportHealth()
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

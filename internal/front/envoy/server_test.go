@@ -145,17 +145,13 @@ func TestHealthFollowsTheBackend(t *testing.T) {
 	}
 }
 
-func TestAnIdleConnectionMakesRoomForTheNext(t *testing.T) {
-	f := start(t, shopAndBank, Config{MaxConnections: 1, IdleTimeout: 200 * time.Millisecond})
-	addr := f.listen(t)
-	first := dial(t, addr, nil)
-	callAs(first, "", "shop", "user=ann")
-	if got := callAs(dial(t, addr, nil), "", "shop", "user=ann"); !strings.Contains(got, "left=3") {
-		t.Errorf("the second connection got %q", got)
+func TestAnIdleConnectionIsClosed(t *testing.T) {
+	f := start(t, shopAndBank, Config{IdleTimeout: 200 * time.Millisecond})
+	conn := dial(t, f.listen(t), nil)
+	if got := callAs(conn, "", "shop", "user=ann"); !strings.Contains(got, "left=4") {
+		t.Errorf("got %q", got)
 	}
-	if first.GetState() == connectivity.Ready {
-		t.Error("two connections were served at once")
-	}
+	eventually(t, "it is closed", func() bool { return conn.GetState() != connectivity.Ready })
 }
 
 func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 // Config describes a server. Only Backend and Browser are required.
@@ -25,10 +26,12 @@ type Config struct {
 	// Native takes over a connection that has sent TH.NATIVE and been answered
 	// OK. buffered is what the client had sent after that command. The
 	// connection is closed when Native returns.
-	Native  func(conn net.Conn, buffered []byte, user *auth.User) error
-	Version string
-	Log     *slog.Logger
-	Limits  Limits
+	Native func(conn net.Conn, buffered []byte, user *auth.User) error
+	// Connections is for a process whose other ports share Limits.MaxConnections.
+	Connections *limit.Pool
+	Version     string
+	Log         *slog.Logger
+	Limits      Limits
 }
 
 // Field is one line of INFO.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 // Server answers Redis clients. Its methods are safe for concurrent use.
@@ -42,6 +44,9 @@ func NewServer(config Config) *Server {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, limits: config.Limits.withDefaults(), started: time.Now(), conns: map[*conn]struct{}{}}
+	if config.Connections == nil {
+		s.config.Connections = limit.NewPool(s.limits.MaxConnections)
+	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
 	return s
@@ -76,7 +81,7 @@ func (s *Server) admit(socket net.Conn) {
 	switch {
 	case s.draining.Load():
 		socket.Close()
-	case len(s.conns) >= s.limits.MaxConnections:
+	case !s.config.Connections.Take(1):
 		s.count.rejected.Add(1)
 		go reject(socket)
 	default:
@@ -97,6 +102,7 @@ func (s *Server) forget(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
+	s.config.Connections.Return(1)
 }
 
 func (s *Server) connections() []*conn {

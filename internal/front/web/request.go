@@ -2,6 +2,7 @@ package web
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -18,7 +21,9 @@ type arguments map[string]json.RawMessage
 
 func readArguments(r *http.Request) (arguments, error) {
 	body, err := io.ReadAll(r.Body)
-	if err != nil {
+	if errors.Is(err, limit.ErrNoRoom) {
+		return nil, &ask.Error{Code: quota.CodeTryAgain, Text: limit.ErrNoRoom.Error()}
+	} else if err != nil {
 		return nil, badRequest("the body must arrive within %v and be at most %d bytes", bodyTimeout, maxBodyBytes)
 	}
 	var args arguments

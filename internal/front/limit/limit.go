@@ -1,0 +1,40 @@
+// Package limit bounds what clients can make a process hold, whichever port
+// they come through.
+//
+// All ports take their connections from one Pool, so that the process has one
+// number to plan its memory by. The RESP server does that itself, and a
+// Listener does it for the libraries that serve HTTP and gRPC. An HTTP request
+// can be far larger than its connection, so Meter counts its bytes as well.
+//
+// Nothing here waits for room. A client that is refused can go elsewhere.
+package limit
+
+import "sync/atomic"
+
+// Pool is a fixed number of connections, or of bytes. It is safe for concurrent use.
+type Pool struct {
+	size  int64
+	taken atomic.Int64
+}
+
+// NewPool returns a pool of which nothing is taken.
+func NewPool(size int) *Pool { return &Pool{size: int64(size)} }
+
+// Take takes n, or reports false and takes nothing.
+func (p *Pool) Take(n int) bool {
+	for {
+		taken := p.taken.Load()
+		if taken+int64(n) > p.size {
+			return false
+		}
+		if p.taken.CompareAndSwap(taken, taken+int64(n)) {
+			return true
+		}
+	}
+}
+
+// Return gives back what Take took.
+func (p *Pool) Return(n int) { p.taken.Add(-int64(n)) }
+
+// Taken is how much is in use.
+func (p *Pool) Taken() int { return int(p.taken.Load()) }

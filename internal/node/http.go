@@ -1,0 +1,51 @@
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/admin"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/front/web"
+	"github.com/tallyhouse/tallyhouse/internal/status"
+)
+
+func (n *node) serveHTTP(b backend) {
+	n.http = &http.Server{
+		Handler: n.routes(b),
+		// Without these two, a client that stops halfway through a request, or
+		// never reads the response, would keep its place for ever.
+		ReadTimeout:    10 * time.Second,
+		WriteTimeout:   30 * time.Second,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: 32 << 10,
+		ConnState:      limit.EndRequest,
+		ErrorLog:       slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	port := limit.Meter(n.counted("http", n.httpPort, limit.NewPool(spareConnections)), n.requestBytes)
+	if config := n.guard.Certs.Server(); config != nil {
+		port = tls.NewListener(port, config)
+	}
+	n.collect(func(m admin.Scrape) {
+		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Taken()))
+	})
+	n.run("--http", func() error { return n.http.Serve(port) })
+}
+
+func (n *node) routes(b backend) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users}))
+	mux.Handle("/", admin.New(n.life, admin.Config{
+		Version:      n.Version,
+		Users:        n.guard.Users,
+		Ready:        b.ready,
+		Replica:      b.replica,
+		ReplicasHTTP: n.ReplicasHTTP,
+		Client:       status.NewClient(n.guard.Certs.Client()),
+		Metrics:      n.metrics,
+		Log:          n.Log,
+	}))
+	return mux
+}
