@@ -9,7 +9,7 @@
 | `time.Sleep`, as a goroutine for each connection would use | 0.57–0.59, 1.11–1.12 | 0.51, 1.09 |
 | **`ppoll`**, in an event loop for each thread | 0.10–0.11, 0.17–0.20 | 0.06, 0.15 |
 
-**Choice.** Event loops over raw sockets, with epoll or kqueue. They need no locks, and one thread both paces and reads, which suits a generator with one core. The price is that `bench` has no TLS. Only the pacing was built both ways, not the whole generator.
+**Choice.** Event loops over raw sockets, with epoll or kqueue. They need no locks, and one thread both paces and reads, which suits a generator with one core. The price was that `bench` had no TLS. It has since: the handshake blocks, off the loop, and the loop then takes over the socket from beneath `crypto/tls`. Only the pacing was built both ways, not the whole generator.
 
 **Measured** against `bench echo` on loopback, in single runs of 3 s on the same busy machine:
 

@@ -26,7 +26,7 @@ type benchFlags struct {
 	config workload.Config
 	output benchOutput
 
-	workload, secretFile, record           string
+	workload, secretFile, ca, record       string
 	steps                                  []string
 	rate, seconds, keyScale, conflicts, at float64
 	connections                            int
@@ -62,6 +62,7 @@ func (b *benchFlags) declare(f *pflag.FlagSet) {
 	f.StringSliceVar(&c.Addresses, "addrs", []string{"127.0.0.1:7379"}, "RESP `addresses` of edges or replicas")
 	f.StringVar(&c.User, "user", "", "user to log in as")
 	f.StringVar(&b.secretFile, "secret-file", "", "`file` with that user's secret")
+	f.StringVar(&b.ca, "tls-ca", "", "`file` of the authority that signed the servers' certificates; turns TLS on")
 	f.StringVar(&b.workload, "workload", "norrland", "a standard workload's name, or a file")
 	f.Float64Var(&b.rate, "rate", 0, "commands a second in the first phase, over all generators")
 	f.Float64Var(&b.seconds, "seconds", 0, "length of the run")
@@ -120,11 +121,19 @@ func (b *benchFlags) configure(cmd *cobra.Command) (err error) {
 	if cmd.Flags().Changed("conflicts") {
 		err = c.Spec.SetConflicts(b.conflicts)
 	}
-	if err == nil && b.secretFile != "" {
-		c.Password, err = auth.ReadSecret(b.secretFile)
+	if err == nil {
+		err = b.loadCredentials()
 	}
 	if err == nil && b.record != "" {
 		c.Recorder, err = check.CreateRecord(b.record, b.uncertainty)
+	}
+	return err
+}
+
+func (b *benchFlags) loadCredentials() error {
+	certs, err := auth.LoadCerts(auth.CertFiles{CA: b.ca})
+	if b.config.TLS = certs.Gateway(); err == nil && b.secretFile != "" {
+		b.config.Password, err = auth.ReadSecret(b.secretFile)
 	}
 	return err
 }

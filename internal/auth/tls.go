@@ -104,6 +104,15 @@ func (c *Certs) Client() *tls.Config {
 	}
 }
 
+// Gateway is for dialling an edge or a replica as any client would: by its host
+// name. It keeps the authorities of this moment, and is nil if there are none.
+func (c *Certs) Gateway() *tls.Config {
+	if c == nil || c.files.CA == "" {
+		return nil
+	}
+	return &tls.Config{RootCAs: c.loaded.Load().roots}
+}
+
 // Peer is mutual TLS between replicas, for both dialling and accepting: each
 // side must show a replica's certificate from a trusted authority. It is nil
 // unless all three files were given.

@@ -3,8 +3,10 @@ package node_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/local"
 	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/status"
+	"github.com/tallyhouse/tallyhouse/internal/workload"
 )
 
 const (
@@ -121,6 +124,35 @@ func TestEveryDoorIsGuarded(t *testing.T) {
 		if strings.Contains(p.LogTail(1<<20), "long secret") {
 			t.Errorf("%s logged a secret", p.Name)
 		}
+	}
+}
+
+func TestBenchRunsOnASecuredCluster(t *testing.T) {
+	t.Parallel()
+	creds := newCredentials(t)
+	c := localtest.New(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: smallBounds})
+	for _, p := range c.Processes() {
+		creds.equip(t, p)
+	}
+	must(t, c.Start(localtest.Context(t)))
+	bench := func(trusted credentials, secretFile string) ([]byte, error) {
+		return exec.Command(localtest.Binary(t), "bench", "--quiet", "--json", "--addrs", c.Edges[0].Addr, "--watch", c.Replicas[0].Addr,
+			"--key-scale", "0", "--connections", "4", "--depth", "8", "--seconds", "1",
+			"--tls-ca", filepath.Join(trusted.dir, "ca.crt"), "--user", "root", "--secret-file", filepath.Join(creds.dir, secretFile)).CombinedOutput()
+	}
+
+	var report workload.Report
+	if out, err := bench(creds, "root.secret"); err != nil || json.Unmarshal(out, &report) != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if report.Overall.Requests == 0 || report.Audit.Keys == 0 || report.Cluster.PeakDiskBytes == 0 {
+		t.Errorf("it did not send, audit and watch: %+v, %+v, %+v", report.Overall, report.Audit, report.Cluster)
+	}
+	if out, err := bench(creds, "gateway.secret"); err == nil || !strings.Contains(string(out), "WRONGPASS") {
+		t.Errorf("with a wrong secret: %v: %s", err, out)
+	}
+	if out, err := bench(newCredentials(t), "root.secret"); err == nil || !strings.Contains(string(out), "unknown authority") {
+		t.Errorf("trusting another authority: %v: %s", err, out)
 	}
 }
 

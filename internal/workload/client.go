@@ -2,6 +2,8 @@ package workload
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -17,25 +19,44 @@ type Client struct {
 	frame  frame
 }
 
-// Dial connects, and logs in if there is a password.
+// Dial connects over plain TCP, and logs in if there is a password.
 func Dial(ctx context.Context, address, user, password string) (*Client, error) {
+	return (&Config{User: user, Password: password}).open(ctx, address)
+}
+
+func (config *Config) open(ctx context.Context, address string) (*Client, error) {
 	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{conn: conn}
-	if password == "" {
-		return c, nil
+	if config.TLS != nil {
+		err = c.secure(address, config.TLS)
 	}
-	args := slices.DeleteFunc([]string{"AUTH", user, password}, func(s string) bool { return s == "" })
-	if err = c.ask(2*time.Second, args...); err == nil && c.frame.kind == '-' {
-		err = fmt.Errorf("%s: %s", address, c.frame.text)
+	if err == nil && config.Password != "" {
+		err = c.logIn(config.User, config.Password)
 	}
 	if err != nil {
-		c.Close()
-		return nil, err
+		conn.Close()
+		return nil, fmt.Errorf("%s: %w", address, err)
 	}
 	return c, nil
+}
+
+func (c *Client) secure(address string, config *tls.Config) error {
+	t := newTunnel(c.conn, address, config)
+	c.conn = t
+	t.SetDeadline(time.Now().Add(5 * time.Second))
+	return t.Handshake()
+}
+
+func (c *Client) logIn(user, password string) error {
+	args := slices.DeleteFunc([]string{"AUTH", user, password}, func(s string) bool { return s == "" })
+	err := c.ask(2*time.Second, args...)
+	if err == nil && c.frame.kind == '-' {
+		err = errors.New(string(c.frame.text))
+	}
+	return err
 }
 
 // Close ends the connection.

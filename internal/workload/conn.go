@@ -24,6 +24,7 @@ type conn struct {
 	gateway *gateway
 	id      uint64
 	fd      int
+	tunnel  *tunnel // nil without TLS
 	address int
 	// out[written:] is still to be written. in is part of a reply.
 	out     []byte
@@ -33,6 +34,22 @@ type conn struct {
 	// flights await replies. The gateway has given up on the first abandoned.
 	flights   queue[flight]
 	abandoned int
+}
+
+// write never blocks. A broken socket is dealt with when it turns readable.
+func (c *conn) write(p []byte) int {
+	if c.tunnel != nil {
+		return c.tunnel.write(p)
+	}
+	n, _ := unix.Write(c.fd, p)
+	return max(n, 0)
+}
+
+func (c *conn) read(p []byte) (int, error) {
+	if c.tunnel != nil {
+		return c.tunnel.Read(p)
+	}
+	return unix.Read(c.fd, p)
 }
 
 func (w *worker) newConn(g *gateway) *conn {
@@ -62,9 +79,7 @@ func (w *worker) flush() {
 		if c.dirty = false; c.fd < 0 || len(c.out) == 0 {
 			continue
 		}
-		// A broken socket is dealt with when it turns readable.
-		n, _ := unix.Write(c.fd, c.out[c.written:])
-		if c.written += max(n, 0); 2*c.written >= len(c.out) {
+		if c.written += c.write(c.out[c.written:]); 2*c.written >= len(c.out) {
 			c.out, c.written = append(c.out[:0], c.out[c.written:]...), 0
 		}
 		if len(c.out) > 0 {
@@ -74,18 +89,24 @@ func (w *worker) flush() {
 	w.dirty = blocked
 }
 
+// read goes on until TLS has nothing left, since the poller cannot see what it holds.
 func (w *worker) read(c *conn) {
+	for w.readOnce(c) && c.tunnel != nil {
+	}
+}
+
+func (w *worker) readOnce(c *conn) (progress bool) {
 	if len(c.in) > len(w.buffer)/2 {
 		w.drop(c, failedProtocol)
-		return
+		return false
 	}
 	kept := copy(w.buffer, c.in)
-	n, err := unix.Read(c.fd, w.buffer[kept:])
-	if err == unix.EAGAIN || err == unix.EINTR {
-		return
-	} else if n <= 0 {
-		w.drop(c, failedBroken)
-		return
+	n, err := c.read(w.buffer[kept:])
+	if n <= 0 {
+		if err != unix.EAGAIN && err != unix.EINTR {
+			w.drop(c, failedBroken)
+		}
+		return false
 	}
 	w.time = w.now()
 	data := w.buffer[:kept+n]
@@ -94,7 +115,7 @@ func (w *worker) read(c *conn) {
 		if err != nil || c.flights.size == 0 {
 			w.traffic.wrong("bytes that answer no request: %.80q", data)
 			w.drop(c, failedProtocol)
-			return
+			return false
 		} else if size == 0 {
 			break
 		}
@@ -103,6 +124,7 @@ func (w *worker) read(c *conn) {
 	}
 	c.in = append(c.in[:0], data...)
 	w.topUp(c.gateway)
+	return true
 }
 
 // drop closes a connection, and ends what was in flight on it.

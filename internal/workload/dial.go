@@ -16,12 +16,13 @@ type arrival struct {
 	gateway   *gateway
 	connected bool
 	fd        int
+	tunnel    *tunnel // nil without TLS
 	address   int
 }
 
 // dialServing connects to an address, if it is answering commands.
 func (r *run) dialServing(ctx context.Context, address int) (*Client, error) {
-	c, err := Dial(ctx, r.Addresses[address], r.User, r.Password)
+	c, err := r.open(ctx, r.Addresses[address])
 	if err != nil {
 		return nil, err
 	}
@@ -64,15 +65,20 @@ func (r *run) dialAny(ctx context.Context, from int) (arrival, error) {
 // detach takes a socket away from the Go runtime, whose poller would otherwise
 // wake for it too. It stays non-blocking.
 func detach(c *Client, address int) (arrival, error) {
-	defer c.Close()
-	raw, err := c.conn.(syscall.Conn).SyscallConn()
+	a, socket := arrival{address: address}, c.conn
+	if a.tunnel, _ = c.conn.(*tunnel); a.tunnel != nil {
+		socket = a.tunnel.socket.Conn
+	}
+	defer socket.Close()
+	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return arrival{}, err
 	}
-	a := arrival{address: address}
 	controlErr := raw.Control(func(fd uintptr) { a.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	err = errors.Join(err, controlErr)
-	a.connected = err == nil
+	if a.connected = err == nil; a.tunnel != nil {
+		a.tunnel.socket.fd = a.fd
+	}
 	return a, err
 }
 
@@ -120,7 +126,7 @@ func (w *worker) welcome(a arrival) {
 	if g.conn.fd >= 0 {
 		g.conn = w.newConn(g)
 	}
-	g.failures, g.conn.fd, g.conn.address = 0, a.fd, a.address
+	g.failures, g.conn.fd, g.conn.tunnel, g.conn.address = 0, a.fd, a.tunnel, a.address
 	if a.fd >= len(w.byFD) {
 		w.byFD = append(w.byFD, make([]*conn, a.fd+1-len(w.byFD))...)
 	}

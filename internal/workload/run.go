@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type Config struct {
 	Spec           Spec
 	Addresses      []string
 	User, Password string
+	// TLS is nil for plain TCP. Each certificate must name the host in its address.
+	TLS *tls.Config
 	// RunID names the keys. Empty picks fresh ones.
 	RunID string
 	// This is generator Generator of Generators, counting from 0. It takes that

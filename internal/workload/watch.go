@@ -54,7 +54,7 @@ func (r *run) follow(ctx context.Context, address string) (kept []Sample) {
 		last = ctx.Err() != nil
 		s := Sample{UnixMs: r.now() / 1e6, Replica: address}
 		if c == nil {
-			c, _ = Dial(context.WithoutCancel(ctx), address, r.User, r.Password)
+			c, _ = r.open(context.WithoutCancel(ctx), address)
 		}
 		if c != nil {
 			err := c.ask(time.Second, "INFO")
