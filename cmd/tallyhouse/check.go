@@ -50,7 +50,7 @@ explains every reply. A search that gives up is not a pass.`,
 	f := cmd.Flags()
 	f.DurationVar(&options.Tolerance, "tolerance", 50*time.Millisecond, "how far the store's clock may be from the records'; loosens only expiry and limiters")
 	f.DurationVar(&options.Uncertainty, "clock-uncertainty", 0, "how far each record's clock may be from true, beyond what it states")
-	f.IntVar(&options.Patience, "patience", 2_000_000, "steps that a search may take without getting further")
+	f.IntVar(&options.Patience, "patience", check.DefaultPatience, "steps that a search may take without getting further")
 	f.IntVar(&options.Workers, "workers", 0, "shards to judge at once (default: one a core, up to 8)")
 	f.StringVar(&options.TempDir, "temp", "", "`folder` for about 40 bytes a command")
 	f.StringVar(&key, "show", "", "judge nothing, and print the commands on this `key`")

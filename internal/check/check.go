@@ -15,7 +15,8 @@
 // exists, or the search gave up. Only the first is a pass.
 //
 // The model is in entry.go, counter.go, limiter.go and model.go. search.go looks
-// for an order of any commands. It drowns on a hot counter with thousands in
+// for an order of any commands, and reach.go spares it the sets of lost adds and
+// debits that cannot add up. It drowns on a hot counter with thousands in
 // flight, where ledger.go and chain.go read the order off the balances instead,
 // and gaps.go fits in the commands that saw none. rail.go lends that order to
 // the search when the counter is joined to others. record.go and files.go keep
@@ -53,14 +54,17 @@ type Options struct {
 	// loosens expiry, buckets and windows, never the order of commands.
 	Tolerance time.Duration
 	// Patience is how many steps a search may take without getting further.
-	// Zero means two million.
+	// Zero means DefaultPatience.
 	Patience int
 }
+
+// DefaultPatience is about a second of searching in vain.
+const DefaultPatience = 2_000_000
 
 // History judges a history that starts from an empty store. It is
 // deterministic and starts no goroutine.
 func History(ops []Op, options Options) Report {
-	options.Patience = cmp.Or(options.Patience, 2_000_000)
+	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	// The store may round its clock to milliseconds.
 	options.Tolerance += time.Millisecond
 
@@ -89,7 +93,7 @@ func (g *group) judge(report *Report) {
 			return
 		}
 	}
-	switch result, finding := g.search(); result {
+	switch result, finding := g.search(report); result {
 	case impossible:
 		report.violate(finding)
 	case gaveUp:

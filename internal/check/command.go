@@ -96,7 +96,9 @@ type command struct {
 	slots  []int32    // keys, as indexes into the group's
 	after  []*command // what its connection sent just before on its keys
 	index  int
-	pinned bool // see layRails
+	pinned bool     // see layRails
+	twin   *command // if lost, the lost command before it with the same words
+	plain  *posting // see narrow
 }
 
 const never = math.MaxInt64

@@ -1,15 +1,20 @@
 package check
 
 import (
+	"cmp"
 	"errors"
+	flags "flag"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/anishathalye/porcupine"
 )
+
+var seeds = flags.Uint64("seeds", 400, "random histories of each kind to put to the oracles")
 
 // plainStore is a second, naive model of counters, for Porcupine and for making
 // up histories. It has nothing in common with the one under test.
@@ -151,6 +156,28 @@ func spoil(ops []Op, random *rand.Rand) []Op {
 	return ops
 }
 
+// nudge moves the last number of some reply by a little, which lost commands
+// may or may not explain.
+func nudge(ops []Op, random *rand.Rand) []Op {
+	op := &ops[random.IntN(len(ops))]
+	switch r, by := parseReply(op.Reply), 1+random.Int64N(3); {
+	case r.kind == replyInt:
+		op.Reply = Int(r.n + by)
+	case r.kind == replyText && r.text != "OK":
+		op.Reply = Bulk(strconv.FormatInt(numbers(r.text)[0]+by, 10))
+	case r.kind == replyArray:
+		op.Reply = op.Reply[:strings.LastIndex(op.Reply, ":")] + Int(lastNumber(r)+by)
+	}
+	return ops
+}
+
+func lastNumber(r reply) int64 {
+	if r.kind == replyArray {
+		return lastNumber(r.items[len(r.items)-1])
+	}
+	return r.n
+}
+
 func TestAgreesWithPorcupine(t *testing.T) {
 	one, two := []string{"a"}, []string{"a", "b"}
 	for name, r := range map[string]recipe{
@@ -160,19 +187,28 @@ func TestAgreesWithPorcupine(t *testing.T) {
 		"both ways":  {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, start: 2, most: 3},
 		"joined":     {verbs: []string{"TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 12, most: 3},
 		"anything":   {verbs: []string{"TH.ADD", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3},
+
+		"many lost":         {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET"}, keys: one, most: 9, lostShare: 0.45},
+		"many twins":        {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, most: 2, lostShare: 0.4},
+		"huge amounts":      {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT"}, keys: one, most: 1e6, lostShare: 0.45},
+		"many lost, joined": {verbs: []string{"TH.ALL", "TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 20, most: 3, lostShare: 0.4},
+		"any of them lost":  {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3, lostShare: 0.4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r.ops, r.conns, r.overlap, r.lostShare = 12, 4, 4, 0.15
+			t.Parallel()
+			r.ops, r.conns, r.overlap, r.lostShare = 12, 4, 4, cmp.Or(r.lostShare, 0.15)
 			verdicts := map[bool]int{}
-			for seed := range uint64(400) {
-				random := rand.New(rand.NewPCG(seed, 0))
-				ops := spoil(r.history(random), random)
-				want, report := porcupineAccepts(ops), History(ops, Options{})
-				if verdicts[want]++; report.Undecided > 0 || want != (report.Wrong == 0) {
-					t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
+			for seed := range *seeds {
+				for _, change := range []func([]Op, *rand.Rand) []Op{spoil, nudge} {
+					random := rand.New(rand.NewPCG(seed, 0))
+					ops := change(r.history(random), random)
+					want, report := porcupineAccepts(ops), History(ops, Options{})
+					if verdicts[want]++; report.Undecided > 0 || want != (report.Wrong == 0) {
+						t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
+					}
 				}
 			}
-			if verdicts[true] < 40 || verdicts[false] < 40 {
+			if t.Log(verdicts); verdicts[true] < 40 || verdicts[false] < 40 {
 				t.Errorf("too one-sided to mean much: %v", verdicts)
 			}
 		})

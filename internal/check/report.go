@@ -29,6 +29,9 @@ type Report struct {
 	// Unread counts the keys with a blind add that no later reply looked at.
 	// Nothing shows whether those adds were kept.
 	Unread int64 `json:"unread_keys"`
+	// Steps is the most that a search which reached a verdict took without
+	// getting further. It shows how much of Options.Patience was needed.
+	Steps int `json:"steps"`
 	// Wrong and Undecided count groups of keys. The first few are described.
 	Wrong      int64     `json:"wrong"`
 	Undecided  int64     `json:"undecided"`
@@ -64,6 +67,7 @@ func (r *Report) merge(o Report) {
 	r.Rejected += o.Rejected
 	r.Keys += o.Keys
 	r.Unread += o.Unread
+	r.Steps = max(r.Steps, o.Steps)
 	r.Wrong += o.Wrong
 	r.Undecided += o.Undecided
 	r.Violations = append(r.Violations, o.Violations[:min(len(o.Violations), maxFindings-len(r.Violations))]...)

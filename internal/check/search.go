@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -16,7 +17,7 @@ const (
 )
 
 // search looks for an order depth first, as Wing and Gong do, with Lowe's
-// memory of dead ends. Three rules keep it narrow without losing any order:
+// memory of dead ends. Four rules keep it narrow without losing any order:
 //
 //   - Only the command that returned first, the due one, must be placed now.
 //     Commands that share no key with it, even through others, can wait.
@@ -24,6 +25,14 @@ const (
 //     can fit nowhere else.
 //   - Of two ways to reach one state, that which used up a subset of the
 //     other's lost commands can do whatever the other can.
+//   - Lost commands with the same words are twins, and run in the order of their
+//     calls. Any order can be relabelled so, since neither has a reply to fit
+//     and a key's time never goes back. What counts is then how many ran, and
+//     not which.
+//
+// These rules and narrow only leave choices out. Whatever is placed goes through
+// the model, so a mistake in them could fail a right history, but not pass a
+// wrong one.
 type search struct {
 	*group
 	state []entry
@@ -48,6 +57,7 @@ type search struct {
 	incomplete bool
 	// steps counts the work since placed last reached a new high, which is deepest.
 	steps, placed, deepest int
+	mostSteps              int
 	stuck                  Finding
 }
 
@@ -62,17 +72,23 @@ type move struct {
 type choice struct {
 	candidate, outcome int
 	final              bool
+	// plain says that the candidates had been narrowed.
+	plain bool
 }
 
 // lostUse is a list of the lost commands placed, newest first.
 type lostUse struct {
 	command *command
 	earlier *lostUse
+	// undone is set once the search has backed out of it. Until then, it and
+	// all the earlier ones are still placed.
+	undone bool
 }
 
 // search tries short runs of lost commands first: nearly every history needs
 // no more, and the long ones are where the time goes.
-func (g *group) search() (r result, f Finding) {
+func (g *group) search(report *Report) (r result, f Finding) {
+	g.prepareSearch()
 	runs := []int{1, 2, 3, 5, math.MaxInt}
 	if g.rails != nil && !slices.Contains(g.rails, nil) {
 		runs = []int{math.MaxInt} // Rails do the same job better.
@@ -84,12 +100,24 @@ func (g *group) search() (r result, f Finding) {
 		}
 		s := newSearch(g, maxRun)
 		if r, f = s.run(patience), s.stuck; r != gaveUp {
+			report.Steps = max(report.Steps, s.mostSteps)
 			f.Why = "no order explains " + f.Why
 			return r, f
 		}
 	}
 	f.Why = "the search gave up, having got as far as " + f.Why
 	return gaveUp, f
+}
+
+// prepareSearch finds the plain commands and the twins.
+func (g *group) prepareSearch() {
+	latest := map[string]*command{}
+	for _, c := range g.commands {
+		if c.plain = plainPosting(c); c.lost {
+			words := fmt.Sprintf("%q", c.op.Args)
+			c.twin, latest[words] = latest[words], c
+		}
+	}
 }
 
 func newSearch(g *group, maxRun int) *search {
@@ -121,6 +149,7 @@ func newSearch(g *group, maxRun int) *search {
 func (s *search) run(patience int) result {
 	var from choice
 	for s.pending.next != s.pending {
+		s.mostSteps = max(s.mostSteps, s.steps)
 		if s.placed > s.deepest {
 			s.deepest, s.steps, s.stuck = s.placed, 0, Finding{}
 		}
@@ -158,10 +187,13 @@ func (s *search) advance(from choice) bool {
 	if fresh && slices.ContainsFunc(candidates[1:], s.placeForGood) {
 		return true
 	}
+	candidates, plain := s.narrow(candidates)
 	for i := from.candidate; i < len(candidates); i, from.outcome = i+1, 0 {
 		c := candidates[i]
 		if c.pinned {
 			continue // It has been tried for good.
+		} else if c.twin != nil && !s.done[c.twin.index] {
+			continue // Its twin stands for it.
 		} else if c.lost && s.lostRun() >= s.maxRun {
 			s.incomplete = true
 			break
@@ -169,7 +201,7 @@ func (s *search) advance(from choice) bool {
 		before, outcomes := s.try(c, due)
 		for j := from.outcome; j < len(outcomes); j++ {
 			if !c.lost || !outcomes[j].equal(before) {
-				s.place(c, before, outcomes[j], choice{candidate: i, outcome: j + 1})
+				s.place(c, before, outcomes[j], choice{candidate: i, outcome: j + 1, plain: plain})
 				return true
 			}
 		}
@@ -256,7 +288,7 @@ func (s *search) lostRun() int {
 func (s *search) place(c *command, before, after state, next choice) {
 	m := move{command: c, before: before, choice: next}
 	if c.lost {
-		m.run, s.used = s.lostRun()+1, &lostUse{c, s.used}
+		m.run, s.used = s.lostRun()+1, &lostUse{command: c, earlier: s.used}
 	} else {
 		s.placed++
 	}
@@ -271,6 +303,7 @@ func (s *search) retreat() choice {
 	m := s.path[len(s.path)-1]
 	s.path = s.path[:len(s.path)-1]
 	if m.command.lost {
+		s.used.undone = true
 		s.used = s.used.earlier
 	} else {
 		s.placed--
@@ -298,11 +331,11 @@ func (s *search) flip(c *command, entries state) {
 
 func (s *search) isDeadEnd() bool {
 	return slices.ContainsFunc(s.deadEnds[s.hash], func(u *lostUse) bool {
-		for u != nil && s.done[u.command.index] {
+		for u != nil && u.undone && s.done[u.command.index] {
 			u = u.earlier
 			s.steps++
 		}
-		return u == nil
+		return u == nil || !u.undone
 	})
 }
 

@@ -17,6 +17,8 @@ type Result struct {
 	Seeds int
 	// Reached counts how often each rare path was taken.
 	Reached map[string]int
+	// SearchSteps is the most patience that the judge's search needed.
+	SearchSteps int
 	// Failures says which seeds failed, and why.
 	Failures []error
 }
@@ -31,7 +33,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 			w.failf("panic: %v\n%s", p, debug.Stack())
 		}
 		w.reached["requests"] = len(w.requests)
-		if result = (Result{Seeds: 1, Reached: w.reached}); w.err != nil {
+		if result = (Result{Seeds: 1, Reached: w.reached, SearchSteps: w.searchSteps}); w.err != nil {
 			result.Failures = []error{fmt.Errorf("seed %d: %w", seed, w.err)}
 		}
 	}()
@@ -81,6 +83,7 @@ func Campaign(first uint64, count, maxFailures int) Result {
 				r := Run(first+uint64(i), nil)
 				mu.Lock()
 				total.Seeds++
+				total.SearchSteps = max(total.SearchSteps, r.SearchSteps)
 				for path, n := range r.Reached {
 					total.Reached[path] += n
 				}

@@ -43,6 +43,7 @@ func (w *world) judge() {
 		}
 	}
 	report := check.History(ops, check.Options{Tolerance: clockTolerance})
+	w.searchSteps = report.Steps
 	if err := report.Err(); err != nil {
 		w.failf("%w", err)
 	}

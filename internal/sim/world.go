@@ -36,8 +36,10 @@ type world struct {
 	requests []*request
 
 	reached map[string]int
-	trace   io.Writer
-	err     error
+	// searchSteps is the patience that judging the history needed.
+	searchSteps int
+	trace       io.Writer
+	err         error
 }
 
 func newWorld(s shape, rng *rand.Rand, trace io.Writer) *world {
