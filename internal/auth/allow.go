@@ -40,8 +40,10 @@ func (u *User) Allow(cmd quota.Command) error {
 	return u.allowIDs(r, cmd)
 }
 
+var roleFor = [...]Role{quota.AccessRead: Read, quota.AccessSpend: Spend, quota.AccessAdmin: Admin}
+
 func (u *User) allowOp(r *rights, op *quota.Op) error {
-	has, needs := r.over(op.Key), roleFor(op)
+	has, needs := r.over(op.Key), roleFor[op.Access()]
 	switch {
 	case has == none:
 		return u.denied("has no permissions to access the '%s' key", string(op.Key))
@@ -61,20 +63,6 @@ func (u *User) allowIDs(r *rights, cmd quota.Command) error {
 		}
 	}
 	return nil
-}
-
-func roleFor(op *quota.Op) Role {
-	switch op.Access() {
-	case quota.AccessRead:
-		// Even a look at a rate limit is a write, under a limit that the caller names.
-		if op.Kind == quota.KindTake || op.Kind == quota.KindWindow || op.Kind == quota.KindThrottle {
-			return Spend
-		}
-		return Read
-	case quota.AccessSpend:
-		return Spend
-	}
-	return Admin
 }
 
 func (u *User) denied(format string, args ...any) error {

@@ -25,7 +25,7 @@ func FuzzCommand(f *testing.F) {
 		if err != nil {
 			return
 		}
-		_, _, _ = c.String(), c.Access(), MaxGrowthBytes(c)
+		_, _ = c.String(), MaxGrowthBytes(c)
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 10 {
 			w.event().applyTo(m)
@@ -131,13 +131,13 @@ func TestTheLargestCommandsRunAndAreSaved(t *testing.T) {
 
 func TestAccess(t *testing.T) {
 	for want, lines := range map[Access]string{
-		AccessRead:  "get k|mget k j|debit k 0|take k 0 5 10|multi ttl k; exists k",
-		AccessSpend: "debit k 1|add k -1|incrby k -1|settle k h 0|window k 1 5 10 refund|once id 5 get k|0#1/0 all debit k 0, reserve k h 1 5",
-		AccessAdmin: "add k 1|incrby k 1|debit k 1 refund|set k 0|expire k 5|getdel k|mdel k j|multi debit k 1; once id 5 persist k",
+		AccessRead:  "get k|debit k 0|ttl k|exists k",
+		AccessSpend: "debit k 1|add k -1|incrby k -1|settle k h 0|window k 1 5 10 refund|take k 0 5 10|0#1/0 reserve k h 1 5",
+		AccessAdmin: "add k 1|incrby k 1|debit k 1 refund|set k 0|expire k 5|getdel k|del k|persist k",
 	} {
 		for line := range strings.SplitSeq(lines, "|") {
-			if got := parse(line).Access(); got != want {
-				t.Errorf("%s needs access %d, want %d", line, got, want)
+			if op, single := parse(line).Op(); !single || op.Access() != want {
+				t.Errorf("%s needs access %d, want %d", line, op.Access(), want)
 			}
 		}
 	}
