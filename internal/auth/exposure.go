@@ -15,9 +15,9 @@ type Exposure struct {
 }
 
 // CheckClientPort vets an address that serves RESP, HTTP or gRPC. flag names
-// it in the error. An empty address is not listened on, and passes.
+// it in the error.
 func (e Exposure) CheckClientPort(flag, addr string) error {
-	if addr == "" || e.Insecure || e.Users != nil || IsLoopback(addr) {
+	if e.Insecure || e.Users != nil || IsLoopback(addr) {
 		return nil
 	}
 	return fmt.Errorf("%s %s can be reached from other machines: give --users, or --insecure to let anyone there spend and delete budgets", flag, addr)
