@@ -36,8 +36,8 @@ type link struct {
 	// by the loop, under Edge.mu.
 	client *native.Client
 	// problem is why the latest connection failed or ended.
-	problem  atomic.Pointer[error]
-	connects atomic.Uint64
+	problem   atomic.Pointer[error]
+	connected atomic.Bool // at any time so far
 }
 
 // trouble explains a link that is not ready.
@@ -45,7 +45,7 @@ func (l *link) trouble() error {
 	if problem := l.problem.Load(); problem != nil {
 		return *problem
 	}
-	if l.connects.Load() > 0 {
+	if l.connected.Load() {
 		return errNotReady
 	}
 	return errConnecting
@@ -125,7 +125,7 @@ func (e *Edge) dial(ctx context.Context, address string) (net.Conn, error) {
 // listen posts what one connection says, from its start to its end.
 func (e *Edge) listen(ctx context.Context, l *link, client *native.Client, pulse native.Pulse) error {
 	defer context.AfterFunc(ctx, client.Close)()
-	l.connects.Add(1)
+	l.connected.Store(true)
 	l.problem.Store(nil)
 	e.inbox.post(event{kind: linkUp, link: l, client: client, pulse: courier.Pulse(pulse)}, nil)
 	defer e.inbox.post(event{kind: linkDown, link: l}, nil)

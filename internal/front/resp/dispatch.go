@@ -42,7 +42,6 @@ func (c *conn) dispatch(args [][]byte) error {
 		c.advance(finishing)
 		return errHTTP
 	case !c.user.Valid() && (cmd == nil || cmd.flags&beforeAuth == 0):
-		c.server.count.denied.Add(1)
 		return auth.ErrNoCredential
 	case cmd == nil:
 		return errUnknownCommand(args)
@@ -62,7 +61,7 @@ func (c *conn) forward(cmd *command, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if err := c.allow(encoded); err != nil {
+	if err := c.user.Allow(encoded); err != nil {
 		return err
 	}
 	if c.transaction.open {
@@ -70,14 +69,6 @@ func (c *conn) forward(cmd *command, args [][]byte) error {
 	}
 	c.propose(encoded)
 	return nil
-}
-
-func (c *conn) allow(cmd quota.Command) error {
-	err := c.user.Allow(cmd)
-	if err != nil {
-		c.server.count.denied.Add(1)
-	}
-	return err
 }
 
 func (c *conn) propose(cmd quota.Command) {

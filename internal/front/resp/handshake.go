@@ -70,7 +70,6 @@ func (c *conn) helloOptions(args [][]byte) error {
 		}
 	}
 	if !c.user.Valid() {
-		c.server.count.denied.Add(1)
 		return errors.New("NOAUTH HELLO must be called with the client already authenticated, or as HELLO <proto> AUTH <user> <pass>")
 	}
 	c.name = string(name)

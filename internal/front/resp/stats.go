@@ -4,29 +4,27 @@ import "sync/atomic"
 
 // Stats are a server's gauges, and its counts since it started.
 type Stats struct {
-	Connections int   `json:"connections"`
-	BufferBytes int64 `json:"buffer_bytes"`
+	Connections int
+	BufferBytes int64
 
-	Accepted uint64 `json:"accepted"`
+	Accepted uint64
 	// Rejected connections came when there were MaxConnections already.
-	Rejected      uint64 `json:"rejected"`
-	ClosedIdle    uint64 `json:"closed_idle"`
-	ClosedStalled uint64 `json:"closed_stalled"`
+	Rejected      uint64
+	ClosedIdle    uint64
+	ClosedStalled uint64
 
-	Commands uint64 `json:"commands"`
+	Commands uint64
 	// Held commands waited for an earlier one on the same key.
-	Held uint64 `json:"held"`
-	// Refused commands got an error without reaching the backend. Denied ones
-	// are the part of them that lacked a credential or a permission.
-	Refused        uint64 `json:"refused"`
-	Denied         uint64 `json:"denied"`
-	AuthFailures   uint64 `json:"auth_failures"`
-	ProtocolErrors uint64 `json:"protocol_errors"`
+	Held uint64
+	// Refused commands got an error without reaching the backend.
+	Refused        uint64
+	AuthFailures   uint64
+	ProtocolErrors uint64
 }
 
 type counters struct {
 	accepted, rejected, closedIdle, closedStalled atomic.Uint64
-	commands, held, refused, denied               atomic.Uint64
+	commands, held, refused                       atomic.Uint64
 	authFailures, protocolErrors                  atomic.Uint64
 }
 
@@ -45,7 +43,6 @@ func (s *Server) Stats() Stats {
 		Commands:       s.count.commands.Load(),
 		Held:           s.count.held.Load(),
 		Refused:        s.count.refused.Load(),
-		Denied:         s.count.denied.Load(),
 		AuthFailures:   s.count.authFailures.Load(),
 		ProtocolErrors: s.count.protocolErrors.Load(),
 	}
