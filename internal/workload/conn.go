@@ -159,7 +159,7 @@ func (w *worker) patrol() {
 			w.drop(c, failedTimeout)
 		case g.conn != c && c.flights.size == 0:
 			w.drop(c, "")
-		case g.conn == c && c.fd >= 0 && c.address != g.home && w.time-g.settled > homesickAfter && w.time < w.end:
+		case g.conn == c && c.fd >= 0 && c.address != g.home && w.time-g.settled > homesickAfter && w.time < w.stopAt:
 			w.dial(g, g.home, 0)
 		}
 		w.topUp(c.gateway)

@@ -140,7 +140,7 @@ func (w *worker) finish(f *flight, why string) {
 	}
 	wait := w.time - f.due
 	w.traffic.add(int(f.stream), f.due, wait, why)
-	w.recent.add(wait, why == "")
+	w.unpublished.add(wait, why == "")
 }
 
 func (w *worker) record(c *conn, f *flight, reply []byte) {

@@ -22,8 +22,8 @@ type worker struct {
 	fraction float64
 	// time is the clock, as last read. due is when the next request is.
 	time, due int64
-	// end hides the run's, so that it can be brought forward.
-	end int64
+	// stopAt is the run's end, unless it is cancelled sooner.
+	stopAt int64
 
 	poller   *poller
 	gateways []*gateway
@@ -42,8 +42,8 @@ type worker struct {
 	sequels []queue[flight]
 	seen    [][seenKeys]sighting
 	traffic Traffic
-	// recent hides the run's, and is added to it now and then.
-	recent Step
+	// unpublished is added to the run's recent now and then.
+	unpublished Step
 
 	buffer  []byte
 	reply   frame
@@ -68,20 +68,20 @@ func newWorker(r *run, fraction float64) (*worker, error) {
 }
 
 func (w *worker) loop(ctx context.Context) {
-	w.time, w.end, w.traffic.Start = w.now(), w.run.end, w.start
+	w.time, w.stopAt, w.traffic.Start = w.now(), w.end, w.start
 	w.due = w.after(w.begin)
 	patrolEvery, nextPatrol := int64(20*time.Millisecond), w.begin
 	if w.GiveUp > 0 {
 		patrolEvery = min(patrolEvery, int64(w.GiveUp)/4)
 	}
 	var ready []int
-	for w.time < w.end || w.windDown() {
+	for w.time < w.stopAt || w.windDown() {
 		for len(w.arrivals) > 0 {
 			w.welcome(<-w.arrivals)
 		}
 		if w.time >= nextPatrol || ctx.Err() != nil {
 			if nextPatrol = w.time + patrolEvery; ctx.Err() != nil {
-				w.end = min(w.end, w.time)
+				w.stopAt = min(w.stopAt, w.time)
 			}
 			w.source.SetTime(w.time)
 			w.patrol()
@@ -100,12 +100,12 @@ func (w *worker) loop(ctx context.Context) {
 		}
 		w.time = w.now()
 	}
-	w.traffic.End = max(w.end, w.start)
+	w.traffic.End = max(w.stopAt, w.start)
 }
 
 func (w *worker) idleFor(nextPatrol int64) time.Duration {
 	wake := min(nextPatrol, w.time+int64(time.Millisecond)) // for arrivals and blocked sockets
-	if w.Depth == 0 && w.due < w.end {
+	if w.Depth == 0 && w.due < w.stopAt {
 		wake = min(wake, w.release(w.due))
 	}
 	return time.Duration(wake - w.now())
@@ -123,7 +123,7 @@ func (w *worker) release(due int64) int64 {
 // turns, so that each one's requests are as lone as they can be.
 func (w *worker) offer() {
 	// The limit lets replies be read while a backlog is being sent.
-	for n := 0; w.Depth == 0 && w.due < w.end && w.release(w.due) <= w.time && n < 1024; n++ {
+	for n := 0; w.Depth == 0 && w.due < w.stopAt && w.release(w.due) <= w.time && n < 1024; n++ {
 		if w.due >= w.start {
 			w.traffic.Lateness.add(w.time - w.due)
 		}
@@ -141,7 +141,7 @@ func (w *worker) nextGateway() *gateway {
 
 // topUp keeps the closed loop's pipeline full.
 func (w *worker) topUp(g *gateway) {
-	for n := w.Depth - g.conn.flights.size; n > 0 && g.conn.fd >= 0 && w.time < w.end; n-- {
+	for n := w.Depth - g.conn.flights.size; n > 0 && g.conn.fd >= 0 && w.time < w.stopAt; n-- {
 		w.issue(g, w.time)
 	}
 }
@@ -165,20 +165,20 @@ func (w *worker) after(t int64) int64 {
 // and reports whether there is more to wait for.
 func (w *worker) windDown() bool {
 	for i := range w.sequels {
-		for q := &w.sequels[i]; q.size > 0 && w.inFlight < 1000 && w.time < w.end+int64(3*w.Timeout); {
+		for q := &w.sequels[i]; q.size > 0 && w.inFlight < 1000 && w.time < w.stopAt+int64(3*w.Timeout); {
 			f := q.pop()
 			f.due = 0
 			w.launch(w.nextGateway(), &f)
 		}
 	}
-	return w.inFlight > 0 || w.Depth == 0 && w.due < w.end
+	return w.inFlight > 0 || w.Depth == 0 && w.due < w.stopAt
 }
 
 func (w *worker) publish() {
 	w.mu.Lock()
-	w.run.recent.merge(&w.recent)
+	w.recent.merge(&w.unpublished)
 	w.mu.Unlock()
-	w.recent.reset()
+	w.unpublished.reset()
 }
 
 func (w *worker) close() {
