@@ -5,6 +5,9 @@ package disk
 
 import "io"
 
+// SectorBytes is the most that a disk is trusted to write whole or not at all.
+const SectorBytes = 512
+
 // Folder is a flat set of named files. It is safe for concurrent use.
 type Folder interface {
 	// Open opens a file for reading and writing. The error for a missing file

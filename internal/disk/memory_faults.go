@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// SectorBytes is the most that a disk is trusted to write whole or not at all.
-const SectorBytes = 512
-
 // FailAfter makes the ops-th mutating operation from now, counting from 1, and
 // all later ones fail with ErrCrashed and do nothing, until Crash or Kill.
 // Syncs count as mutating.
