@@ -62,14 +62,12 @@ func pool(which int, s setting, seeds int) (sum result) {
 	results := make([]result, seeds)
 	var runs sync.WaitGroup
 	for seed := range results {
-		runs.Add(1)
-		go func() {
-			defer runs.Done()
+		runs.Go(func() {
 			var err error
 			if results[seed], err = simulate(s, uint64(seed), protocols[which].start); err != nil {
 				log.Fatalf("%s, %+v, seed %d: %v", protocols[which].name, s, seed, err)
 			}
-		}()
+		})
 	}
 	runs.Wait()
 	for _, r := range results {
