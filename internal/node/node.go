@@ -6,8 +6,8 @@
 //	--grpc     on an edge, Envoy's rate limit service
 //
 // It owns the order of things. Whatever can be refused (credentials, exposure,
-// ports) is refused before the backend starts, and on the way down the doors
-// stay open until the commands in flight have been answered.
+// ports) is refused before a replica touches its disk, and on the way down the
+// doors stay open until the commands in flight have been answered.
 package node
 
 import (
