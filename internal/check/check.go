@@ -16,10 +16,11 @@
 //
 // The model is in entry.go, counter.go, limiter.go and model.go. search.go looks
 // for an order of any commands, and reach.go spares it the sets of lost adds and
-// debits that cannot add up. It drowns on a hot counter with thousands in
-// flight, where ledger.go and chain.go read the order off the balances instead,
-// and gaps.go fits in the commands that saw none. rail.go lends that order to
-// the search when the counter is joined to others. record.go and files.go keep
+// debits that cannot add up. If it gives up on joined keys, view.go has it look
+// ahead on each key alone. It drowns on a hot counter with thousands in flight,
+// where ledger.go and chain.go read the order off the balances instead, and
+// gaps.go fits in the commands that saw none. rail.go lends that order to the
+// search when the counter is joined to others. record.go and files.go keep
 // histories that do not fit in memory.
 package check
 

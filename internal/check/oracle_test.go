@@ -206,6 +206,9 @@ func TestAgreesWithPorcupine(t *testing.T) {
 					if verdicts[want]++; report.Undecided > 0 || want != (report.Wrong == 0) {
 						t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
 					}
+					if len(r.keys) > 1 && viewsAccept(ops) != want {
+						t.Fatalf("seed %d: Porcupine says %v, and the search with views does not\n%v", seed, want, ops)
+					}
 				}
 			}
 			if t.Log(verdicts); verdicts[true] < 40 || verdicts[false] < 40 {

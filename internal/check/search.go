@@ -30,7 +30,7 @@ const (
 //     and a key's time never goes back. What counts is then how many ran, and
 //     not which.
 //
-// These rules and narrow only leave choices out. Whatever is placed goes through
+// These rules, narrow and the views only leave choices out. Whatever is placed goes through
 // the model, so a mistake in them could fail a right history, but not pass a
 // wrong one.
 type search struct {
@@ -52,6 +52,8 @@ type search struct {
 	used     *lostUse
 	deadEnds map[uint64][]*lostUse
 
+	// views, if any, has a view or nil for each key.
+	views []*view
 	// maxRun limits the lost commands placed in a row.
 	maxRun     int
 	incomplete bool
@@ -80,15 +82,44 @@ type choice struct {
 type lostUse struct {
 	command *command
 	earlier *lostUse
+	// sketch has a bit for each command of the list, though some share one. It
+	// shows at a glance that most lists are not part of another.
+	sketch uint64
 	// undone is set once the search has backed out of it. Until then, it and
 	// all the earlier ones are still placed.
 	undone bool
 }
 
-// search tries short runs of lost commands first: nearly every history needs
-// no more, and the long ones are where the time goes.
-func (g *group) search(report *Report) (r result, f Finding) {
+func (u *lostUse) bits() uint64 {
+	if u == nil {
+		return 0
+	}
+	return u.sketch
+}
+
+// search looks for an order, and if it gives up on several keys, looks again
+// with a view of each. That is too slow to start with, and is trusted only to
+// find an order.
+func (g *group) search(report *Report) (result, Finding) {
 	g.prepareSearch()
+	r, s := g.deepen(false)
+	if r == gaveUp && len(g.keys) > 1 {
+		if second, viewed := g.deepen(true); second == found {
+			r, s = found, viewed
+		}
+	}
+	if r == gaveUp {
+		s.stuck.Why = "the search gave up, having got as far as " + s.stuck.Why
+	} else {
+		s.stuck.Why = "no order explains " + s.stuck.Why
+		report.Steps = max(report.Steps, s.mostSteps)
+	}
+	return r, s.stuck
+}
+
+// deepen tries short runs of lost commands first: nearly every history needs
+// no more, and the long ones are where the time goes.
+func (g *group) deepen(withViews bool) (r result, s *search) {
 	runs := []int{1, 2, 3, 5, math.MaxInt}
 	if g.rails != nil && !slices.Contains(g.rails, nil) {
 		runs = []int{math.MaxInt} // Rails do the same job better.
@@ -98,15 +129,14 @@ func (g *group) search(report *Report) (r result, f Finding) {
 		if maxRun < math.MaxInt {
 			patience /= 4
 		}
-		s := newSearch(g, maxRun)
-		if r, f = s.run(patience), s.stuck; r != gaveUp {
-			report.Steps = max(report.Steps, s.mostSteps)
-			f.Why = "no order explains " + f.Why
-			return r, f
+		if s = newSearch(g, maxRun); withViews {
+			s.views = newViews(g)
+		}
+		if r = s.run(patience); r != gaveUp {
+			break
 		}
 	}
-	f.Why = "the search gave up, having got as far as " + f.Why
-	return gaveUp, f
+	return r, s
 }
 
 // prepareSearch finds the plain commands and the twins.
@@ -156,12 +186,12 @@ func (s *search) run(patience int) result {
 		if s.steps > patience && s.stuck.Why != "" {
 			return gaveUp
 		}
-		if fresh := from == (choice{}); !(fresh && s.isDeadEnd()) {
-			if s.advance(from) {
-				from = choice{}
-				continue
-			}
-			s.noteDeadEnd()
+		if s.descend(from) {
+			from = choice{}
+			continue
+		}
+		if s.stuck.Why == "" {
+			s.stuck = s.explain()
 		}
 		if len(s.path) == 0 && s.incomplete {
 			return gaveUp
@@ -171,6 +201,18 @@ func (s *search) run(patience int) result {
 		from = s.retreat()
 	}
 	return found
+}
+
+// descend is advance with a memory of dead ends.
+func (s *search) descend(from choice) bool {
+	if from == (choice{}) && s.isDeadEnd() {
+		return false
+	}
+	advanced := s.advance(from)
+	if !advanced {
+		s.noteDeadEnd()
+	}
+	return advanced
 }
 
 // advance places one more command, trying the choices from the given one on.
@@ -200,10 +242,14 @@ func (s *search) advance(from choice) bool {
 		}
 		before, outcomes := s.try(c, due)
 		for j := from.outcome; j < len(outcomes); j++ {
-			if !c.lost || !outcomes[j].equal(before) {
-				s.place(c, before, outcomes[j], choice{candidate: i, outcome: j + 1, plain: plain})
+			if c.lost && outcomes[j].equal(before) {
+				continue
+			}
+			s.place(c, before, outcomes[j], choice{candidate: i, outcome: j + 1, plain: plain})
+			if !s.hopeless(c) {
 				return true
 			}
+			s.retreat()
 		}
 	}
 	return false
@@ -288,12 +334,13 @@ func (s *search) lostRun() int {
 func (s *search) place(c *command, before, after state, next choice) {
 	m := move{command: c, before: before, choice: next}
 	if c.lost {
-		m.run, s.used = s.lostRun()+1, &lostUse{command: c, earlier: s.used}
+		m.run, s.used = s.lostRun()+1, &lostUse{command: c, earlier: s.used, sketch: s.used.bits() | 1<<(c.index%64)}
 	} else {
 		s.placed++
 	}
 	s.path = append(s.path, m)
 	s.flip(c, after)
+	s.follow(c, before, after)
 	for _, l := range s.links[c.index] {
 		l.remove()
 	}
@@ -309,6 +356,7 @@ func (s *search) retreat() choice {
 		s.placed--
 	}
 	s.flip(m.command, m.before)
+	s.unfollow(m.command)
 	for _, l := range s.links[m.command.index] {
 		l.restore()
 	}
@@ -331,6 +379,9 @@ func (s *search) flip(c *command, entries state) {
 
 func (s *search) isDeadEnd() bool {
 	return slices.ContainsFunc(s.deadEnds[s.hash], func(u *lostUse) bool {
+		if u.bits()&^s.used.bits() != 0 {
+			return false
+		}
 		for u != nil && u.undone && s.done[u.command.index] {
 			u = u.earlier
 			s.steps++
@@ -344,9 +395,6 @@ func (s *search) noteDeadEnd() {
 		s.deadEnds = map[uint64][]*lostUse{}
 	}
 	s.deadEnds[s.hash] = append(s.deadEnds[s.hash], s.used)
-	if s.stuck.Why == "" {
-		s.stuck = s.explain()
-	}
 }
 
 // explain describes the present dead end: the last few commands placed, the

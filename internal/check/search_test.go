@@ -10,14 +10,18 @@ import (
 	"time"
 )
 
-// The simulator's seed 423469 lost sixteen replies in a row on one counter, and
-// an earlier search gave up on them.
-func TestManyLostAddsAndDebits(t *testing.T) {
-	text, err := os.ReadFile("testdata/seed-423469.txt")
+func storyFile(t *testing.T, name string) []Op {
+	text, err := os.ReadFile("testdata/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ops := story(string(text))
+	return story(string(text))
+}
+
+// The simulator's seed 423469 lost sixteen replies in a row on one counter, and
+// an earlier search gave up on them.
+func TestManyLostAddsAndDebits(t *testing.T) {
+	ops := storyFile(t, "seed-423469.txt")
 	if report := History(ops, Options{}); report.Err() != nil || report.Steps > 10_000 {
 		t.Errorf("after %d steps: %v", report.Steps, report.Err())
 	}
@@ -26,6 +30,32 @@ func TestManyLostAddsAndDebits(t *testing.T) {
 	if report := History(ops, Options{}); !errors.Is(report.Err(), ErrWrong) {
 		t.Errorf("with balances that they cannot all give: %v", report.Err())
 	}
+}
+
+// This is a history of the simulator's, with seven more replies erased. Without
+// views, not even DefaultPatience is enough for it.
+func TestManyLostOnJoinedKeys(t *testing.T) {
+	ops, options := storyFile(t, "joined-keys.txt"), Options{Tolerance: time.Second, Patience: 40_000}
+	if report := History(ops, options); report.Err() != nil {
+		t.Error(report.Err())
+	}
+	ops[len(ops)-2].Reply = Bulk("77")
+	if report := History(ops, options); report.Err() == nil {
+		t.Error("it passed with a wrong last read")
+	}
+}
+
+// viewsAccept goes straight to the second search, which small histories never need.
+func viewsAccept(ops []Op) bool {
+	var report Report
+	for name, commands := range partition(ops, &report) {
+		g := newGroup(name, commands, Options{Patience: DefaultPatience}, &report)
+		g.prepareSearch()
+		if r, _ := g.deepen(true); r != found {
+			return false
+		}
+	}
+	return true
 }
 
 // plainLimiter is a naive bucket or window of 10 in 200 ms, for making up histories.
