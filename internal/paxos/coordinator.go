@@ -16,7 +16,9 @@ type leadership struct {
 	// lastOrigin is the origin of the history's last extension.
 	lastOrigin ballot
 	// joined holds the incarnations whose Joins are placed.
-	joined     incarnations
+	joined incarnations
+	// eraStart is the index of a barrier that no placed Join comes after.
+	eraStart   uint64
 	extendedAt time.Duration
 }
 
@@ -24,7 +26,7 @@ type leadership struct {
 func (n *Node) takeLead(b ballot, tail []*extension) {
 	n.campaign = nil
 	n.elections++
-	n.lead = &leadership{ballot: b, length: n.base, lastOrigin: n.baseOrigin, joined: n.joined}
+	n.lead = &leadership{ballot: b, length: n.base, lastOrigin: n.baseOrigin, joined: n.joined, eraStart: n.eraStart}
 	for _, l := range n.lanes {
 		l.placed = l.settled
 		for _, s := range l.slots {
@@ -127,7 +129,9 @@ func (n *Node) maybeChosen(l *lane, voters []int) (first []pick) {
 		s := l.slot(position)
 		var clean counter
 		for _, id := range voters {
-			clean.add(s.votes[id].clean)
+			if !n.outdated(id, &s.votes[id]) {
+				clean.add(s.votes[id].clean)
+			}
 		}
 		if commands := clean[n.quorum.first].without(s.placed); !commands.empty() {
 			first = append(first, pick{position, commands})
@@ -146,7 +150,10 @@ func (n *Node) place(e *extension) {
 			s.placed = s.placed.or(f.commands)
 		}
 	}
-	e.noteJoins(&n.lead.joined)
+	before := n.lead.joined
+	if e.noteJoins(&n.lead.joined); n.lead.joined != before {
+		n.lead.eraStart = e.index
+	}
 	n.lead.length, n.lead.lastOrigin = e.index, e.origin
 }
 

@@ -24,12 +24,14 @@ type Cover struct {
 	origin   ballot
 	joined   incarnations
 	parts    []part
+	// sinceBarrier counts the extensions after the last barrier.
+	sinceBarrier uint64
 }
 
 // Cover describes the base. The state machine matches it only while
 // AtBase: at other times it has also applied fast commands.
 func (n *Node) Cover() Cover {
-	c := Cover{Base: n.base, Identity: n.identity, origin: n.baseOrigin, joined: n.joined}
+	c := Cover{Base: n.base, Identity: n.identity, origin: n.baseOrigin, joined: n.joined, sinceBarrier: n.base - n.eraStart}
 	for _, l := range n.lanes {
 		p := part{lane: l.id, through: l.settled}
 		for _, s := range l.slots {
@@ -62,8 +64,7 @@ func (n *Node) AtBase() bool {
 }
 
 func (n *Node) startFrom(c Cover) {
-	// The era may have begun earlier. Ignoring its older votes is safe.
-	n.base, n.eraStart, n.baseOrigin = c.Base, c.Base, c.origin
+	n.base, n.eraStart, n.baseOrigin = c.Base, c.Base-c.sinceBarrier, c.origin
 	n.identity, n.joined = c.Identity, c.joined
 	n.reserved.merge(c.joined)
 	for _, p := range c.parts {
@@ -91,6 +92,9 @@ func (c Cover) Encode() []byte {
 	c.origin.write(&w)
 	c.joined.write(&w)
 	writeParts(&w, c.parts)
+	if c.sinceBarrier > 0 {
+		w.Uint(c.sinceBarrier)
+	}
 	return w
 }
 
@@ -100,5 +104,9 @@ func ParseCover(b []byte) (Cover, error) {
 	c := Cover{Base: r.Uint(), Identity: Identity{r.Fixed(), r.Fixed()}, origin: readBallot(r)}
 	c.joined.read(r)
 	c.parts = readParts(r)
+	if len(r.Rest()) > 0 {
+		c.sinceBarrier = r.Uint()
+		r.Require(0 < c.sinceBarrier && c.sinceBarrier <= c.Base)
+	}
 	return c, r.End()
 }

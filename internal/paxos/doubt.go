@@ -11,6 +11,14 @@ import (
 // quorum must still be one without any single member that is in doubt.
 func (n *Node) inDoubt() bool { return n.cfg.StrictStart && !n.member && n.cfg.Replicas > 1 }
 
+// outdated reports a vote that a coordinator must not count as clean. A disk that
+// was rolled back across a Join offers the votes of an earlier life, which the
+// later one was free to contradict. Nothing is lost by leaving them out: what
+// they helped to choose lies before the barrier that ended their era.
+func (n *Node) outdated(voter int, v *heardVote) bool {
+	return n.peers[voter].view.doubted && v.base < n.lead.eraStart
+}
+
 // headcount counts toward a quorum, and leaves out one member that is in doubt.
 type headcount struct {
 	heads   int

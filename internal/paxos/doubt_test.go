@@ -74,3 +74,33 @@ func TestAnAcceptanceBelowThePromiseIsNotRepeated(t *testing.T) {
 	s.hear(1)
 	s.require(s.announced() == acceptance{}, "it vouches for what it may have accepted in doubt")
 }
+
+// Replica 2's disk is from before its last Join, and offers that life's clean
+// vote. Its next life may have helped to choose a command that conflicts.
+func TestADoubtedCleanVoteFromBeforeAJoinIsNotCounted(t *testing.T) {
+	for base, counts := range map[uint64]bool{1: false, 2: true} {
+		s, batch, other, join := leading(t), debitBy(4), debitBy(3), joinOf(LaneID{2, life(2)})
+		s.hear(1, join, streamOf(uncleanOn(join)))
+		s.hear(3, streamOf(uncleanOn(join)))
+		s.require(s.placed(join) && s.lead.length == 2 && s.base == 0, "the Join is not the second extension, or is applied")
+
+		s.hear(1, other, streamOf(uncleanOn(join), uncleanOn(other)))
+		fromDisk := &votes{start: 1, first: 1, votes: []vote{cleanOn(batch, base)}}
+		s.hear(4, batch, streamOf(cleanOn(batch, base)))
+		s.Step(0, 2, &Frame{incarnation: life(3), doubted: true, messages: []message{fromDisk}})
+		s.hear(3, streamOf(uncleanOn(join), uncleanOn(other)))
+		s.require(s.placed(other), "it never extended")
+		if first := !s.lane(batch.Lane).slot(2).placed.empty(); first != counts {
+			t.Fatalf("a doubted clean vote at base %d counts: %v", base, first)
+		}
+	}
+}
+
+// A snapshot may be taken between barriers. Votes from before it then still count.
+func TestACoverKeepsTheStartOfItsEra(t *testing.T) {
+	s, b, join := member(t), ballotOf(1, 1), joinOf(LaneID{4, life(2)})
+	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}})
+	s.hear(1, &chosen{b, &extension{index: 2, origin: b, previous: b}})
+	restarted := New(s.cfg, s.Cover(), s)
+	s.require(restarted.base == 2 && restarted.eraStart == 1, "as coordinator it would ignore votes that may have chosen a command")
+}
