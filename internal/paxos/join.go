@@ -30,6 +30,8 @@ func (n *Node) join() {
 		return
 	}
 	j := &n.joining
+	// A peer's log or snapshot can tell of a replacement before any answer does.
+	n.checkReplaced(n.joined[n.cfg.ID])
 	grants := n.reserve()
 	if grants >= n.quorum.majority {
 		n.incarnation = j.wanted
@@ -90,6 +92,15 @@ func (n *Node) checkStale(remembered progress) {
 	}
 	n.reached("found its disk stale")
 	n.mark()
+}
+
+// checkReplaced marks the disk if a life on another has come since it last voted.
+func (n *Node) checkReplaced(by Incarnation) {
+	own := &reserve{n.diskTag(), n.joining.found.incarnation, n.trusted}
+	if n.incarnation == 0 && by.displaces(own) {
+		n.reached("found its disk replaced")
+		n.mark()
+	}
 }
 
 // mark keeps the disk from voting until a Join has cleared it.

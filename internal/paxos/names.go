@@ -3,6 +3,7 @@ package paxos
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -27,6 +28,10 @@ func (i Incarnation) Count() uint32 { return uint32(i >> 32) }
 const randomBits = 12
 
 func (i Incarnation) disk() uint32 { return uint32(i) >> randomBits }
+
+// void returns a stand-in for i's count that is no life's, and on no disk. It is
+// the highest of that count, so that merging keeps it.
+func (i Incarnation) void() Incarnation { return i | math.MaxUint32 }
 
 // displaces reports whether i shows that the id has moved to another disk since
 // the asker's last voted.

@@ -5,19 +5,24 @@ package paxos
 type reserving struct {
 	// wanted is the incarnation being asked for, or zero between two attempts.
 	wanted  Incarnation
-	granted [MaxReplicas]grant
+	granted [MaxReplicas]signature
 	// shown holds what each peer last had reserved for this replica.
-	shown incarnations
+	shown [MaxReplicas]holding
 	// contested holds, for each replica, a count that two of its lives asked for.
 	contested [MaxReplicas]uint32
 	ask       backoff
 }
 
-// grant is a peer's agreement to wanted. by is the peer's own incarnation, which
-// unless named it is still only asking for.
-type grant struct {
+// signature says which of a peer's lives gave an answer. by is the peer's own
+// incarnation, which unless named it is still only asking for.
+type signature struct {
 	by    Incarnation
 	named bool
+}
+
+type holding struct {
+	count uint32
+	signature
 }
 
 // reserve asks for an incarnation, and returns how many peers have granted it.
@@ -46,8 +51,8 @@ func (n *Node) request() *reserve {
 // never higher than the successor's, which it would make look superseded.
 func (n *Node) mayCountOn() bool {
 	highest, holders := n.reserved[n.cfg.ID].Count(), 0
-	for _, i := range n.joining.shown {
-		if i.Count() >= highest {
+	for id, h := range n.joining.shown {
+		if h.count >= highest && n.stands(id, h.signature) {
 			holders++
 		}
 	}
@@ -57,29 +62,35 @@ func (n *Node) mayCountOn() bool {
 
 func (n *Node) wantIncarnation() {
 	count := Incarnation(n.reserved[n.cfg.ID].Count()) + 1
-	wanted := count<<32 | Incarnation(uint32(n.cfg.Disk)<<randomBits|n.cfg.Rand.Uint32N(1<<randomBits))
+	wanted := count<<32 | n.diskTag() | Incarnation(n.cfg.Rand.Uint32N(1<<randomBits))
 	n.joining.wanted, n.reserved[n.cfg.ID] = wanted, wanted
 	n.joining.ask.reset()
 	n.log.stateChanged = true
 }
 
+func (n *Node) diskTag() Incarnation { return Incarnation(uint32(n.cfg.Disk) << randomBits) }
+
 func (n *Node) giveUpWanted() {
 	if j := &n.joining; n.incarnation == 0 {
-		j.wanted, j.granted = 0, [MaxReplicas]grant{}
+		j.wanted, j.granted = 0, [MaxReplicas]signature{}
 	}
 }
 
-// countGrants leaves out a grant whose maker may have been succeeded: the
-// successor may have lost the disk, and recovered from replicas that had not
-// granted yet. It can have won the very count that the maker was asking for.
 func (n *Node) countGrants() (grants int) {
 	for id, g := range n.joining.granted {
-		outdone := !g.named && g.by.Count() == n.joining.contested[id]
-		if g.by != 0 && g.by.Count() >= n.reserved[id].Count() && !outdone {
+		if n.stands(id, g) {
 			grants++
 		}
 	}
 	return grants
+}
+
+// stands is false of an answer whose maker may have been succeeded: the
+// successor may have lost the disk, and recovered from replicas that had not
+// been asked yet. It can have won the very count that the maker was asking for.
+func (n *Node) stands(id int, g signature) bool {
+	outdone := !g.named && g.by.Count() == n.joining.contested[id]
+	return g.by != 0 && g.by.Count() >= n.reserved[id].Count() && !outdone
 }
 
 func (n *Node) hearReserve(from int, m *reserve) {
@@ -115,13 +126,11 @@ func (n *Node) hearReservations(from int, incarnation Incarnation, m *reservatio
 	}
 	j, theirs := &n.joining, m.reserved[n.cfg.ID]
 	n.checkStale(m.yours)
-	if n.trusted && n.incarnation == 0 && theirs.displaces(n.request()) {
-		n.reached("found its disk replaced")
-		n.mark()
-	}
+	n.checkReplaced(theirs)
 	n.mergeReservations(m.reserved)
-	j.shown[from] = theirs
-	switch g := (grant{m.reserved[from], incarnation == m.reserved[from]}); {
+	g := signature{m.reserved[from], incarnation == m.reserved[from]}
+	j.shown[from] = holding{theirs.Count(), g}
+	switch {
 	case j.wanted == 0:
 	case theirs == j.wanted && g.by.Count() >= j.granted[from].by.Count():
 		j.granted[from] = g
@@ -130,17 +139,20 @@ func (n *Node) hearReservations(from int, incarnation Incarnation, m *reservatio
 	}
 }
 
-// mergeReservations keeps, of two with one count, the one that was granted
-// here: it may be all that shows an old disk to have been replaced. A replica
-// with a name keeps that too, because its grants are signed with it.
+// mergeReservations makes a count void once two lives have asked for it. Either
+// may have won it, with the help of a grant that this replica has forgotten, so
+// the other must neither get it here nor count on from it. A replica with a
+// name keeps that, because its grants are signed with it.
 func (n *Node) mergeReservations(heard incarnations) {
 	for id, i := range heard {
 		switch held := n.reserved[id]; {
 		case id == n.cfg.ID && n.incarnation != 0:
 		case i.Count() > held.Count():
 			n.reserved[id], n.log.stateChanged = i, true
-		case i.Count() == held.Count() && i != held:
+		case i.Count() == held.Count() && i != held && id != n.cfg.ID:
 			n.joining.contested[id] = i.Count()
+			n.reserved[id] = held.void()
+			n.log.stateChanged = n.log.stateChanged || held != held.void()
 		}
 	}
 }

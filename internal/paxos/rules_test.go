@@ -96,20 +96,11 @@ func TestAMarkIsAnnouncedOnlyOnceItIsDurable(t *testing.T) {
 	s := starting(t, Founding())
 	s.Tick(0)
 	s.sync()
-	onAnotherDisk := life(2) + 1<<randomBits
-	s.Step(0, 1, &Frame{messages: []message{&reservations{reserved: incarnations{onAnotherDisk}}}})
+	s.Step(0, 1, &Frame{messages: []message{&reservations{reserved: incarnations{onAnotherDisk(2)}}}})
 	s.require(!s.trusted, "it did not see that it had been replaced")
 	s.require(s.request().trusted, "it announced a mark that a power cut could take back")
 	s.sync()
 	s.require(!s.request().trusted, "it never announced the mark")
-}
-
-func TestHearsayDoesNotUndoAGrant(t *testing.T) {
-	s, replacement, old := starting(t, Founding()), life(2), life(2)+1<<randomBits
-	s.Tick(0)
-	s.hear(1, &reserve{incarnation: replacement})
-	s.hear(2, &reservations{reserved: incarnations{1: old}})
-	s.require(s.reserved[1] == replacement, "it would grant one count to both of replica 1's disks")
 }
 
 // Failure 3 of journal entry 02. Ballot 5 adopts and chooses the Join that

@@ -109,6 +109,10 @@ var joiningRules = []mutant{
 		{"paxos/coordinator.go", "n.peers[id].view.doubted}", "false}"}}},
 	{"a doubted acceptance repeated after the Join", scriptOnly, by("paxos.TestAnAcceptanceBelowThePromiseIsNotRepeated"), []edit{
 		{"paxos/accept.go", "a.ballot.less(n.promised) || a ==", "a =="}}},
+	{"a doubted clean vote counted from before a Join", scriptOnly, by("strict-start-and-clean-vote", "paxos.TestADoubtedCleanVoteFromBeforeAJoinIsNotCounted"), []edit{
+		{"paxos/doubt.go", "&& v.base < n.lead.eraStart", "&& false"}}},
+	{"an era that starts at the snapshot", scriptOnly, by("paxos.TestACoverKeepsTheStartOfItsEra"), []edit{
+		{"paxos/cover.go", "c.Base-c.sinceBarrier", "c.Base"}}},
 	{"a superseded promise counted", scriptOnly, by("paxos.TestASupersededPromiseIsNotCounted"), []edit{
 		{"paxos/election.go", "if c.from[id].incarnation < joined[id] {", "if false {"}}},
 	{"a superseded grant counted", scriptOnly, by("paxos.TestASupersededGrantIsNotCounted"), []edit{
@@ -119,8 +123,17 @@ var joiningRules = []mutant{
 		{"paxos/names.go", "return m.trusted && ", "return false && "}}},
 	{"a mark announced before its sync", scriptOnly, by("paxos.TestAMarkIsAnnouncedOnlyOnceItIsDurable"), []edit{
 		{"paxos/reserve.go", "n.durable.trusted}", "n.trusted}"}}},
-	{"a grant undone by hearsay", scriptOnly, by("paxos.TestHearsayDoesNotUndoAGrant"), []edit{
-		{"paxos/reserve.go", "case i.Count() > held.Count():", "case i > held:"}}},
+	{"a contested count given to the larger", scriptOnly, by("paxos.TestACountThatTwoLivesAskedForIsGrantedToNeither"), []edit{
+		{"paxos/reserve.go", "= held.void()\n\t\t\tn.log", "= max(held, i)\nn.log"}}},
+	{"a contested count given to the first heard", scriptOnly, by("paxos.TestACountThatTwoLivesAskedForIsGrantedToNeither"), []edit{
+		{"paxos/reserve.go", "n.reserved[id] = held.void()", ""}}},
+	{"a replacement's Join that leaves no mark", scriptOnly, by("paxos.TestADiskThatAppliesItsReplacementsJoinIsMarked"), []edit{
+		{"paxos/join.go", "n.checkReplaced(n.joined[n.cfg.ID])", ""}}},
+	{"a replaced disk that votes on hearsay", scriptOnly, by("replaced-disk-and-hearsay"), []edit{
+		{"paxos/reserve.go", "n.reserved[id] = held.void()", ""},
+		{"paxos/join.go", "n.checkReplaced(n.joined[n.cfg.ID])", ""}}},
+	{"a count raised on a superseded word", scriptOnly, by("paxos.TestASupersededHolderDoesNotLetTheCountRise"), []edit{
+		{"paxos/reserve.go", "n.stands(id, h.signature)", "id >= 0"}}},
 	{"a count raised before it has spread", scriptOnly, by("stray-and-grant", "stray-and-mark"), []edit{
 		{"paxos/reserve.go", "holders >= n.quorum.majority-1", "holders >= 0"}}},
 	{"a marked disk votes", rare, by("draft-02-marked-disk"), []edit{
@@ -188,6 +201,8 @@ var progressRules = []mutant{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"}}},
 	{"a start that waits for a hung disk's grant", scriptOnly, by("hung-disk"), []edit{
 		{"paxos/peers.go", "n.voting && !n.stuck()", "n.voting"},
+		{"paxos/join.go", " && grants != n.quorum.majority-1", ""}}},
+	{"a start that waits for ever for its last grant", scriptOnly, by("paxos.TestAStartThatIsOneGrantShortVotesFromItsDisk"), []edit{
 		{"paxos/join.go", " && grants != n.quorum.majority-1", ""}}},
 	{"a hung disk stays coordinator", scriptOnly, by("ahead-and-hung"), []edit{
 		{"paxos/election.go", " && !n.stuck() &&", " &&"}}},
