@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools sim mutants faults soak compare spec spec-quick clean
+.PHONY: build test lint unit tools sim mutants faults faults-long faults-brief faults-threads soak compare spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -37,11 +37,24 @@ sim:
 mutants:
 	go run ./internal/sim/mutants $(ARGS)
 
-# Real clusters under load and faults, judged against docs/promises.md; about a
-# quarter of an hour on ten cores. As root it adds power cuts and slow and full
-# disks. Flags go in ARGS: make faults ARGS='-clusters 1 -seed 7 -rounds 1'
-faults:
-	go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long $(ARGS)
+# Real clusters under load and faults, judged against docs/promises.md; about
+# half an hour on ten cores. As root it adds power cuts and slow and full disks.
+# Flags go in ARGS: make faults-long ARGS='-clusters 1 -seed 7 -rounds 1'
+faults: faults-long faults-brief faults-threads
+
+FAULTS = go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long
+
+faults-long:
+	$(FAULTS) $(ARGS)
+
+# A brief fault ends before timers and periodic writes have tidied up after it.
+faults-brief:
+	$(FAULTS) -hold 200ms -rate 6000 -seed 10000 -rounds 9 -volumes=false $(ARGS)
+	$(FAULTS) -hold 50ms -rate 6000 -seed 20000 -rounds 9 $(ARGS)
+
+# The other rounds hold each process to two threads.
+faults-threads:
+	$(FAULTS) -default-threads -hold 500ms -seed 30000 -rounds 6 $(ARGS)
 
 # An hour of key churn, checkpoints and faults, in which nothing may grow. It
 # needs Linux and about three cores. Flags go in ARGS: make soak ARGS='-- --seconds 600'

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -29,6 +30,9 @@ var (
 	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
 	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
+
+	volumes        = flag.Bool("volumes", true, "give each replica a file system of its own, if that is possible here")
+	defaultThreads = flag.Bool("default-threads", false, "let each process choose its threads, and not hold it to two")
 )
 
 // TestShort plays every scenario that needs no root, once.
@@ -44,7 +48,7 @@ func TestShort(t *testing.T) {
 
 func TestLong(t *testing.T) {
 	if !*long {
-		t.Skip(`it takes a quarter of an hour: run "make faults"`)
+		t.Skip(`it takes many minutes: run "make faults"`)
 	}
 	// An interrupted run must still thaw and unmount its volumes.
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
@@ -74,7 +78,10 @@ func TestLong(t *testing.T) {
 }
 
 func longConfig(t *testing.T) Config {
-	obstacle := CanMount()
+	obstacle := errors.New("-volumes=false")
+	if *volumes {
+		obstacle = CanMount()
+	}
 	scenarios, skipped := Scenarios(obstacle == nil)
 	if obstacle != nil {
 		fmt.Printf("SKIPPED (%v): %s. Crashes are kills, which keep unsynced writes.\n", obstacle, strings.Join(skipped, ", "))
@@ -84,7 +91,10 @@ func longConfig(t *testing.T) Config {
 	if len(scenarios) == 0 {
 		t.Fatalf("no scenario matches %q", *only)
 	}
-	return Config{Binary: binary(t), Scenarios: slices.Repeat(scenarios, *repeat), Rate: *rate, Hold: *hold, Volumes: obstacle == nil}
+	return Config{
+		Binary: binary(t), Scenarios: slices.Repeat(scenarios, *repeat), Rate: *rate, Hold: *hold,
+		Volumes: obstacle == nil, DefaultThreads: *defaultThreads,
+	}
 }
 
 // play keeps the folder of a round that fails.

@@ -29,6 +29,8 @@ type Config struct {
 	Hold time.Duration
 	// Volumes gives each replica a file system of its own: see CanMount.
 	Volumes bool
+	// DefaultThreads lets each process choose its threads, as it does in service.
+	DefaultThreads bool
 }
 
 type round struct {
@@ -84,8 +86,7 @@ func (r *round) found() (err error) {
 	r.cluster, err = local.New(local.Config{
 		Binary: r.Binary, Dir: r.Dir, Replicas: replicas, Edges: 1,
 		ServeFlags: []string{"--max-disk", fmt.Sprint(maxDiskBytes>>20, "MiB"), "--max-memory", fmt.Sprint(maxMemoryBytes>>20, "MiB")},
-		// More threads than a small server has would only spin.
-		Env: []string{"GOMAXPROCS=2"},
+		Env:        r.environment(),
 	})
 	if err != nil {
 		return err
@@ -111,6 +112,14 @@ func (r *round) found() (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, 3*patience)
 	defer cancel()
 	return r.cluster.Start(ctx)
+}
+
+func (r *round) environment() []string {
+	if r.DefaultThreads {
+		return []string{"GOMAXPROCS="} // whatever this process was given
+	}
+	// More threads than a small server has would only spin.
+	return []string{"GOMAXPROCS=2"}
 }
 
 func (r *round) moveToVolume(p *local.Process) error {
