@@ -38,6 +38,10 @@ func appendHeader(dst []byte, length, bodySum uint32) []byte {
 	return binary.LittleEndian.AppendUint32(dst, bodySum)
 }
 
+func appendFrame(dst, body []byte, sum uint32) []byte {
+	return append(appendHeader(dst, uint32(len(body)), sum), body...)
+}
+
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte

@@ -36,7 +36,7 @@ type link struct {
 	wake    chan struct{}
 
 	heard        atomic.Bool // since the last tick
-	delivering   atomic.Bool
+	busy         atomic.Bool // the reader is not waiting for bytes
 	heartbeatDue atomic.Bool
 
 	// These are guarded by the route's mutex.
@@ -72,15 +72,15 @@ func (l *link) keepReading(ctx context.Context, from int, deliver func(int, []by
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		l.delivering.Store(true)
 		deliver(from, frame)
-		l.delivering.Store(false)
 	}
 }
 
 // Read counts any bytes as a sign of life, since one frame can take seconds.
 func (l *link) Read(p []byte) (int, error) {
+	l.busy.Store(false)
 	n, err := l.conn.Read(p)
+	l.busy.Store(true)
 	l.heard.Store(true)
 	return n, err
 }
@@ -123,8 +123,8 @@ func (l *link) wakeWriter() {
 func (l *link) tick() {
 	l.heartbeatDue.Store(true)
 	l.wakeWriter()
-	// While Deliver holds up the reader, the silence is our own doing.
-	if l.heard.Swap(false) || l.delivering.Load() {
+	// While Deliver or a large frame holds up the reader, the silence is our own doing.
+	if l.heard.Swap(false) || l.busy.Load() {
 		l.unheardTicks = 0
 	} else if l.unheardTicks++; l.unheardTicks >= deadTicks {
 		l.fail(errSilent)

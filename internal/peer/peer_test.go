@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -267,6 +268,37 @@ func TestRouteLeavesASilentLinkBeforeClosingIt(t *testing.T) {
 	if closed != 1 {
 		t.Fatal("the silent link stays open")
 	}
+}
+
+func TestAReaderThatIsBusyDoesNotBlameItsPeer(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer theirs.Close()
+	closed := false
+	l := &link{conn: ours, fail: func(error) { closed = true }}
+	go theirs.Write([]byte{1})
+	must(l.Read(make([]byte, 1)))
+	for range 2 * deadTicks {
+		l.tick()
+	}
+	if closed {
+		t.Fatal("a link that nobody was reading was closed for its silence")
+	}
+	go l.Read(make([]byte, 1))
+	eventually(t, "real silence closes it", func() bool { l.tick(); return closed })
+}
+
+func TestALargeFrameIsCopiedWithoutHoldingUpHeartbeats(t *testing.T) {
+	allocated := func() uint64 {
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		return memory.TotalAlloc
+	}
+	r, frame := &route{queueBytes: 1000}, make([]byte, 4<<20)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := allocated()
+	go r.enqueue(frame)
+	eventually(t, "it is copied outside the lock", func() bool { return allocated()-before >= uint64(len(frame)) })
 }
 
 func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {

@@ -36,6 +36,12 @@ type route struct {
 
 func (r *route) enqueue(frame []byte) {
 	sum := checksum(frame)
+	// Every heartbeat waits for this lock, so a frame that is larger than the
+	// queue is copied before it is taken.
+	var alone []byte
+	if frameHeaderBytes+len(frame) > r.queueBytes {
+		alone = appendFrame(nil, frame, sum)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// The old frames go rather than the new: a peer this far behind has to fetch
@@ -44,7 +50,11 @@ func (r *route) enqueue(frame []byte) {
 		r.dropQueue()
 	}
 	wasEmpty := len(r.queue) == 0
-	r.queue = append(appendHeader(r.queue, uint32(len(frame)), sum), frame...)
+	if alone != nil {
+		r.queue = alone
+	} else {
+		r.queue = appendFrame(r.queue, frame, sum)
+	}
 	if wasEmpty && r.current != nil {
 		r.current.wakeWriter()
 	}
