@@ -167,6 +167,18 @@ func TestANewStreamVoidsTheOldOne(t *testing.T) {
 	s.require(s.placed(batch), "it never placed the command")
 }
 
+func TestARestatedAcceptanceIsAnnouncedAgain(t *testing.T) {
+	s, b := member(t), ballotOf(1, 1)
+	s.hear(1, &extend{b, 1, chain(b, 2)})
+	s.groups = nil
+	s.Restate(false)
+	s.sync()
+
+	s = votingFromDisk(t, s.groups...)
+	s.hear(1)
+	s.require(s.announced() == acceptance{b, 2}, "it does not announce what it had accepted")
+}
+
 // After an install the log starts at a restatement, in the middle of an era.
 func TestARestatementIsAllThatAnAcceptorNeeds(t *testing.T) {
 	s, b, batch := member(t), ballotOf(1, 1), debitBy(2)

@@ -45,6 +45,7 @@ var rarePaths = []string{
 	"let a Join overtake a command",
 	"outlived the checkpoint that it was fetching",
 	"resumed a transfer",
+	"was rolled back unseen",
 }
 
 func TestSeeds(t *testing.T) {
