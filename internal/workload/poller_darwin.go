@@ -9,16 +9,24 @@ import (
 // poller waits for sockets to become readable, with a timeout in nanoseconds.
 type poller struct {
 	fd     int
-	events [256]unix.Kevent_t
+	events []unix.Kevent_t // one for each socket, so that a look misses none
 }
 
 func newPoller() (*poller, error) {
 	fd, err := unix.Kqueue()
-	return &poller{fd: fd}, err
+	return &poller{fd: fd, events: make([]unix.Kevent_t, 1)}, err
 }
 
-func (p *poller) add(fd int) error { return p.change(fd, unix.EV_ADD) }
-func (p *poller) remove(fd int)    { p.change(fd, unix.EV_DELETE) }
+func (p *poller) add(fd int) error {
+	p.events = append(p.events, unix.Kevent_t{})
+	return p.change(fd, unix.EV_ADD)
+}
+
+func (p *poller) remove(fd int) {
+	if p.change(fd, unix.EV_DELETE) == nil {
+		p.events = p.events[:len(p.events)-1]
+	}
+}
 
 func (p *poller) change(fd, how int) error {
 	change := make([]unix.Kevent_t, 1)
@@ -30,7 +38,7 @@ func (p *poller) change(fd, how int) error {
 // wait appends the readable sockets. An interrupted wait finds none.
 func (p *poller) wait(ready []int, timeout time.Duration) []int {
 	spec := unix.NsecToTimespec(int64(max(timeout, 0)))
-	n, _ := unix.Kevent(p.fd, nil, p.events[:], &spec)
+	n, _ := unix.Kevent(p.fd, nil, p.events, &spec)
 	for _, event := range p.events[:max(n, 0)] {
 		ready = append(ready, int(event.Ident))
 	}

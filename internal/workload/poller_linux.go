@@ -9,7 +9,7 @@ import (
 // poller waits for sockets to become readable, with a timeout in nanoseconds.
 type poller struct {
 	fd     int
-	events [256]unix.EpollEvent
+	events []unix.EpollEvent // one for each socket, so that a look misses none
 }
 
 func newPoller() (*poller, error) {
@@ -18,11 +18,16 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) add(fd int) error {
+	p.events = append(p.events, unix.EpollEvent{})
 	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
 }
 
 // remove must precede closing: a child between fork and exec shares the socket.
-func (p *poller) remove(fd int) { unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
+func (p *poller) remove(fd int) {
+	if unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) == nil {
+		p.events = p.events[:len(p.events)-1]
+	}
+}
 
 // wait appends the readable sockets. An interrupted wait finds none.
 func (p *poller) wait(ready []int, timeout time.Duration) []int {
@@ -33,7 +38,7 @@ func (p *poller) wait(ready []int, timeout time.Duration) []int {
 			return ready
 		}
 	}
-	n, _ := unix.EpollWait(p.fd, p.events[:], 0)
+	n, _ := unix.EpollWait(p.fd, p.events, 0)
 	for _, event := range p.events[:max(n, 0)] {
 		ready = append(ready, int(event.Fd))
 	}

@@ -39,6 +39,9 @@ func (r *Report) printWaits(line linePrinter) {
 	if l := r.Lateness; l.Requests > 0 {
 		line("generator late", "p50 %.2f ms, p99 %.2f ms, max %.1f ms (part of the waits above)", l.P50Ms, l.P99Ms, l.MaxMs)
 	}
+	if u := r.Unread; u.Requests > 0 {
+		line("replies unread", "up to p50 %.2f ms, p99 %.2f ms, max %.1f ms (the generator's part too)", u.P50Ms, u.P99Ms, u.MaxMs)
+	}
 	for _, s := range r.Conditions {
 		if base := r.Conditions[0]; base.Name == "baseline" && s != base && base.P99Ms > 0 {
 			line(s.Name, "p99 is %.2fx the baseline's", s.P99Ms/base.P99Ms)

@@ -61,8 +61,10 @@ type Report struct {
 	LongestWaitMs  float64 `json:"longest_wait_ms"`
 	LongestGapMs   int64   `json:"longest_gap_ms"`
 	LongestGapAt   float64 `json:"longest_gap_at"`
-	// Lateness is the generator's own part of the waits.
+	// Lateness and Unread are the generator's own parts of the waits: before
+	// it sent a request, and at most before it read a reply.
 	Lateness Summary `json:"generator_lateness"`
+	Unread   Summary `json:"generator_unread"`
 
 	Failures   map[string]int64 `json:"failures,omitempty"`
 	Errors     []string         `json:"errors,omitempty"`
@@ -85,6 +87,7 @@ func (r *Result) Report() *Report {
 	out := &Report{
 		Workload: r.Spec.Name, RunID: r.RunID, Mode: "open loop", Senders: len(r.Senders), Connections: r.Spec.Connections,
 		StartUnixMs: t.Start / 1e6, LongestWaitMs: float64(t.LongestWait) / 1e6, Lateness: (&Step{Waits: t.Lateness}).summary(seconds),
+		Unread:   (&Step{Waits: t.Unread}).summary(seconds),
 		Failures: t.Failures, Errors: t.Errors, Unknown: t.Unknown, Retries: t.Retries, Reconnects: t.Reconnects,
 		Wrong: t.Wrong, Wrongs: t.Wrongs, Audit: r.audit(), Cluster: r.cluster(), Marks: r.marks(), Conditions: r.byCondition(),
 	}

@@ -193,8 +193,8 @@ func (r *run) schedule() error {
 	return nil
 }
 
-// threads allows one for each 40,000 lone requests a second, which is about
-// half of what one can send.
+// threads allows one for each 20,000 lone requests a second. That is a third
+// of what one can do, so it still keeps up when it has to share its core.
 func (r *run) threads() int {
 	peak, most := 0.0, max(runtime.GOMAXPROCS(0)/2, 1)
 	for _, p := range r.Spec.Phases {
@@ -203,7 +203,7 @@ func (r *run) threads() int {
 	if r.Depth > 0 {
 		return cmp.Or(r.Threads, min(4, most))
 	}
-	return cmp.Or(r.Threads, min(1+int(peak/40_000), 8, most))
+	return cmp.Or(r.Threads, min(1+int(peak/20_000), 8, most))
 }
 
 // connect opens this generator's connections, and deals them out to workers.

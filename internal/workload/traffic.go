@@ -64,6 +64,8 @@ type Traffic struct {
 	LongestWait int64 `json:"longest_wait"`
 	// Lateness is how long after their time the generator got to requests.
 	Lateness Histogram `json:"lateness"`
+	// Unread is how long replies may have lain in its sockets, at the most.
+	Unread Histogram `json:"unread"`
 
 	Failures map[string]int64 `json:"failures,omitempty"`
 	Errors   []string         `json:"errors,omitempty"`
@@ -138,6 +140,7 @@ func (t *Traffic) merge(o *Traffic) {
 		t.example([]byte(text))
 	}
 	t.Lateness.merge(&o.Lateness)
+	t.Unread.merge(&o.Unread)
 	t.End, t.LongestWait = max(t.End, o.End), max(t.LongestWait, o.LongestWait)
 	t.Wrongs = append(t.Wrongs, o.Wrongs[:min(len(o.Wrongs), maxExamples-len(t.Wrongs))]...)
 	t.Wrong += o.Wrong

@@ -26,6 +26,8 @@ type worker struct {
 	stopAt int64
 
 	poller   *poller
+	ready    []int
+	lookedAt int64
 	gateways []*gateway
 	turn     int
 	conns    []*conn
@@ -74,7 +76,7 @@ func (w *worker) loop(ctx context.Context) {
 	if w.GiveUp > 0 {
 		patrolEvery = min(patrolEvery, int64(w.GiveUp)/4)
 	}
-	var ready []int
+	w.lookedAt = w.time
 	for w.time < w.stopAt || w.windDown() {
 		for len(w.arrivals) > 0 {
 			w.welcome(<-w.arrivals)
@@ -89,18 +91,33 @@ func (w *worker) loop(ctx context.Context) {
 		}
 		w.offer()
 		w.flush()
-		ready = w.poller.wait(ready[:0], w.idleFor(nextPatrol))
-		for _, fd := range ready {
-			if c := w.byFD[fd]; c != nil {
-				w.read(c)
-			}
-			// Reading many sockets takes long enough to make requests late.
-			w.offer()
-			w.flush()
-		}
+		w.readReplies(w.idleFor(nextPatrol))
 		w.time = w.now()
 	}
 	w.traffic.End = max(w.stopAt, w.start)
+}
+
+// readReplies reads every socket that is ready, or becomes so within timeout.
+//
+// Sending comes first, so a thread that is short of processor time sends
+// punctually and reads late, which looks just like a slow store. Hence the
+// record of how long a reply can have waited: since the look before this one.
+func (w *worker) readReplies(timeout time.Duration) {
+	before := w.now()
+	w.ready = w.poller.wait(w.ready[:0], timeout)
+	after := w.now()
+	since := w.lookedAt + min(after-before, max(0, int64(timeout))) // a reply would have ended that sleep
+	w.lookedAt = after
+	for _, fd := range w.ready {
+		if c := w.byFD[fd]; c != nil {
+			if w.read(c); w.time >= w.start {
+				w.traffic.Unread.add(max(0, w.time-since))
+			}
+		}
+		// Reading many sockets takes long enough to make requests late.
+		w.offer()
+		w.flush()
+	}
 }
 
 func (w *worker) idleFor(nextPatrol int64) time.Duration {
