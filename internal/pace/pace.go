@@ -22,12 +22,13 @@ type Governor struct {
 
 // Rest is called after each turn, and sleeps if the turns come too fast.
 func (g *Governor) Rest(now time.Duration) {
-	if wait := g.charge(now); wait > 0 {
+	if wait := g.Charge(now); wait > 0 {
 		sleep(wait)
 	}
 }
 
-func (g *Governor) charge(now time.Duration) (wait time.Duration) {
+// Charge is Rest for a loop that does its own waiting.
+func (g *Governor) Charge(now time.Duration) (wait time.Duration) {
 	g.earned = max(g.earned, now-burst*g.Interval) + g.Interval
 	return g.earned - now
 }

@@ -10,7 +10,7 @@ func TestAQuietLoopNeverRestsAndABusyOneKeepsThePace(t *testing.T) {
 	now := time.Hour
 	for range 100 {
 		for range burst {
-			if wait := g.charge(now); wait > 0 {
+			if wait := g.Charge(now); wait > 0 {
 				t.Fatalf("a short burst rests for %v", wait)
 			}
 		}
@@ -18,7 +18,7 @@ func TestAQuietLoopNeverRestsAndABusyOneKeepsThePace(t *testing.T) {
 	}
 	start := now
 	for range burst + 1000 {
-		now += max(0, g.charge(now))
+		now += max(0, g.Charge(now))
 	}
 	if took := now - start; took != 1000*g.Interval {
 		t.Fatalf("1000 turns beyond the burst took %v", took)

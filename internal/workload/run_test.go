@@ -48,7 +48,8 @@ func (d *door) Accept() (net.Conn, error) {
 		defer d.mu.Unlock()
 		d.conns = append(d.conns, conn)
 	}
-	return conn, err
+	// Wrapped, or the server would move it to a descriptor that slam does not have.
+	return struct{ net.Conn }{conn}, err
 }
 
 func (d *door) slam() {

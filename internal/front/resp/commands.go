@@ -27,6 +27,7 @@ const (
 	readOnly   commandFlags = 1 << iota
 	beforeAuth              // may be sent without a credential
 	inMulti                 // is answered on the spot even inside a transaction
+	quick                   // is answered without ever waiting, so a desk may run it
 	cellErrors              // its errors start as redis-cell's do
 )
 
@@ -82,16 +83,16 @@ func init() {
 		forwarded("pttl", 2, readOnly, onKey(quota.KindPTTL), "key", "Gives the milliseconds that a key has left."),
 		forwarded("persist", 2, 0, onKey(quota.KindPersist), "key", "Removes a key's expiry."),
 
-		answered("multi", 1, inMulti, (*conn).multi, "", "Starts a transaction."),
-		answered("exec", 1, inMulti, (*conn).exec, "", "Runs the transaction as one command."),
-		answered("discard", 1, inMulti, (*conn).discard, "", "Drops the transaction."),
+		answered("multi", 1, inMulti|quick, (*conn).multi, "", "Starts a transaction."),
+		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
+		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
 		answered("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
 		answered("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
 
 		answered("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
 		answered("auth", -2, beforeAuth, (*conn).auth, "[user] secret", "Proves who the client is."),
 		answered("quit", -1, beforeAuth|inMulti, (*conn).quit, "", "Closes the connection, after every reply."),
-		answered("ping", -1, 0, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
+		answered("ping", -1, quick, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
 		answered("echo", 2, 0, (*conn).echo, "message", "Returns the message."),
 		answered("select", 2, 0, (*conn).selectDB, "index", "Accepts 0, the only database."),
 		answered("client", -2, 0, (*conn).client, "ID|INFO|GETNAME|SETNAME|SETINFO [argument ...]", "Names or describes the connection."),

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // phase is how far a connection is through its life. It only moves forward.
@@ -25,13 +27,14 @@ const (
 // lingerTime is how long a finished connection waits for the client's close.
 const lingerTime = 500 * time.Millisecond
 
-// conn is one client. Its reader goroutine lasts as long as it does, and is
-// the only one to close it; pumps come and go (see write.go).
+// conn is one client. It has one reader goroutine, which alone closes it,
+// except while it is parked (see park.go). Pumps come and go (see write.go).
 type conn struct {
 	server *Server
-	socket net.Conn
 	id     uint64
 	inbox  inbox
+	// desk is set, under mu, while the connection is parked.
+	desk atomic.Pointer[desk]
 
 	// mu guards the rest, and keeps calls to port.Submit apart. It is never
 	// held across anything that can block.
@@ -39,8 +42,12 @@ type conn struct {
 	// changed is signalled when there may be room, or the phase has moved.
 	changed sync.Cond
 	phase   phase
-	port    call.Port
-	pipe    pipeline
+	// socket is closed while parked stands in for it. Neither changes during a
+	// read or a write, so those use them without mu.
+	socket net.Conn
+	parked *poll.Socket
+	port   call.Port
+	pipe   pipeline
 	// delivered and sending are the spare halves of inbox.replies and pipe.out.
 	delivered call.Pack
 	sending   []byte
@@ -50,6 +57,7 @@ type conn struct {
 
 	// Only the reader changes these.
 	in          []byte // read and not yet run
+	smallReads  int    // in a row
 	args        [][]byte
 	translator  translator
 	reply       output // of the command being answered on the spot
@@ -64,15 +72,17 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	}
 	c := &conn{server: s, socket: socket, id: id, user: s.config.Users.Anonymous()}
 	c.changed.L = &c.mu
-	c.inbox.pump = c.pump
+	c.inbox.startPump = c.startPump
 	c.pipe.gate.OrdersWrites = s.config.Backend.OrdersWrites()
 	return c
 }
 
 func (c *conn) serve() {
+	if parked := c.read(); parked {
+		return
+	}
 	defer c.server.forget(c)
 	defer c.socket.Close()
-	c.readUntilEnd()
 	last, buffered := c.finish()
 	if last == finishing {
 		c.linger()
@@ -143,6 +153,7 @@ var longAgo = time.Unix(1, 0)
 // nudge interrupts the reader's wait for input, so that it looks around.
 func (c *conn) nudge() {
 	if c.phase == open {
+		c.unpark()
 		c.socket.SetReadDeadline(longAgo)
 	}
 }
@@ -153,6 +164,7 @@ func (c *conn) abort() {
 		go c.socket.Close() // a TLS close may block
 	}
 	c.advance(aborted)
+	c.unpark()
 	c.socket.SetDeadline(longAgo)
 	c.changed.Broadcast()
 }

@@ -18,9 +18,11 @@
 //
 // # Costs
 //
-// A lone request costs one read and one write, and an idle connection one
-// goroutine and a few hundred bytes of buffers. Buffers grow with use and are
-// reused, so that a command allocates nothing.
+// Waking those goroutines costs more than all the rest of a lone request. So a
+// plain connection that sends little at a time is parked (park.go): it has no
+// goroutine, one desk reads for thousands in rounds (desk.go), and a crew
+// writes their replies (crew.go). A lone request then costs one read and one
+// write. Buffers grow with use and are reused, so a command allocates nothing.
 //
 // # Bounds
 //

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"os"
 	"syscall"
 	"time"
@@ -12,30 +11,43 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
-func (c *conn) readUntilEnd() {
+// read returns at the end of the input, or when a desk has taken over.
+func (c *conn) read() (parked bool) {
 	if secure, ok := c.socket.(*tls.Conn); ok {
 		if err := secure.Handshake(); err != nil {
 			c.server.config.Log.Debug("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
-			return
+			return false
 		}
 	}
 	for c.resume() {
 		var err error
-		if tcp, ok := c.socket.(*net.TCPConn); ok {
-			err = c.readSocket(tcp)
+		if plain, ok := c.socket.(syscall.Conn); ok {
+			err = c.readSocket(plain)
 		} else {
 			err = c.readStream()
 		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return
+		switch {
+		case errors.Is(err, errCalm):
+			if c.park() {
+				return true
+			}
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return false
 		}
 	}
+	return false
 }
 
-// resume prepares to read, at first and after each nudge.
+// errCalm interrupts the reading of a connection that could be parked.
+var errCalm = errors.New("the connection sends little at a time")
+
+// resume prepares to read: at first, after each nudge, and after being parked.
 func (c *conn) resume() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.reading() && len(c.in) > 0 {
+		c.runInput() // what a desk has left
+	}
 	if !c.reading() {
 		return false
 	}
@@ -64,8 +76,8 @@ func (c *conn) readStream() error {
 // socket before it waits, which after a lone request always finds nothing.
 // Here a short read is taken to mean that the socket is empty. That misses a
 // close that came in together with the last bytes; the sweep's nudge finds it.
-func (c *conn) readSocket(tcp *net.TCPConn) error {
-	raw, err := tcp.SyscallConn()
+func (c *conn) readSocket(plain syscall.Conn) error {
+	raw, err := plain.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -85,7 +97,11 @@ func (c *conn) readSocket(tcp *net.TCPConn) error {
 				return true
 			case !c.consume(n):
 				return true
-			case n < len(space):
+			case n == len(space):
+			case c.smallReads >= calmReads && c.user != nil && len(c.server.desks) > 0:
+				failure = errCalm
+				return true
+			default:
 				return false
 			}
 		}
@@ -98,15 +114,26 @@ func (c *conn) readSocket(tcp *net.TCPConn) error {
 func (c *conn) consume(n int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.consumeLocked(n)
+}
+
+func (c *conn) consumeLocked(n int) bool {
 	c.activity.unchecked = true
+	if c.smallReads++; n >= bulkReadBytes {
+		c.smallReads = 0
+	}
 	c.in = c.in[:len(c.in)+n]
-	filled := len(c.in) == cap(c.in)
+	c.runInput()
+	return c.reading()
+}
+
+func (c *conn) runInput() {
+	filled, wasParked := len(c.in) == cap(c.in), c.parked != nil
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
-	if filled && c.phase == open {
+	if unparked := wasParked && c.parked == nil; filled && c.phase == open && !unparked {
 		c.growInput()
 	}
 	c.dispatchQueued()
-	return c.reading()
 }
 
 // runFrames returns what is left of input.
@@ -120,6 +147,10 @@ func (c *conn) runFrames(input []byte) []byte {
 				c.server.count.protocolErrors.Add(1)
 				c.endWith(err)
 			}
+			break
+		}
+		if c.parked != nil && len(args) > 0 && mayWait(args) {
+			c.unpark()
 			break
 		}
 		input = input[size:]
@@ -136,6 +167,10 @@ func (c *conn) runFrames(input []byte) []byte {
 // awaitRoom leaves the client's further commands in the socket, where they
 // grow old unseen. So the backend is told.
 func (c *conn) awaitRoom() bool {
+	if c.parked != nil {
+		c.unpark()
+		return false
+	}
 	c.dispatchQueued() // which opens the port
 	if gauge, ok := c.port.(call.Gauge); ok && c.pipe.depth() >= c.server.limits.MaxPipeline {
 		gauge.Full(c.pipe.depth())

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ type Server struct {
 	// speaking counts the connections that are neither closed nor handed over.
 	speaking sync.WaitGroup
 
+	desks      []*desk
+	closeDesks sync.Once
+	crew       crew
+
 	count counters
 }
 
@@ -48,6 +53,7 @@ func NewServer(config Config) *Server {
 		s.config.Connections = limit.NewPool(s.limits.MaxConnections)
 	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
+	s.desks, s.crew.maxWorkers = openDesks(), runtime.GOMAXPROCS(0)
 	go s.sweepUntilClosed()
 	return s
 }
@@ -135,7 +141,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		c.nudge()
 		c.mu.Unlock()
 	}
-	s.speaking.Wait()
+	s.awaitSilence()
 	return ctx.Err()
 }
 
@@ -148,5 +154,14 @@ func (s *Server) Close() {
 		c.abort()
 		c.mu.Unlock()
 	}
+	s.awaitSilence()
+}
+
+func (s *Server) awaitSilence() {
 	s.speaking.Wait()
+	s.closeDesks.Do(func() {
+		for _, d := range s.desks {
+			d.close()
+		}
+	})
 }

@@ -57,7 +57,11 @@ func (c *conn) sweep(interval time.Duration) {
 		// It has just gone quiet. The reader trims its buffers, and tries one
 		// more read in case the client has closed.
 		a.unchecked = false
-		c.nudge()
+		if c.parked != nil {
+			c.trim() // its desk sees a close by itself
+		} else {
+			c.nudge()
+		}
 	}
 }
 

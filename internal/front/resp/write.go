@@ -17,8 +17,8 @@ type inbox struct {
 	mu      sync.Mutex
 	replies call.Pack
 	// due means that a pump has been started and has not yet taken replies.
-	due  bool
-	pump func()
+	due       bool
+	startPump func()
 }
 
 // deliver also serves, with no replies, to get output written.
@@ -29,7 +29,7 @@ func (i *inbox) deliver(replies call.Pack) {
 	i.due = true
 	i.mu.Unlock()
 	if start {
-		go i.pump()
+		i.startPump()
 	}
 }
 
@@ -41,18 +41,32 @@ func (i *inbox) take(spare call.Pack) call.Pack {
 	return replies
 }
 
+func (c *conn) startPump() {
+	if c.desk.Load() != nil {
+		c.server.crew.post(c)
+	} else {
+		go c.pump()
+	}
+}
+
 // pump moves replies from the inbox to the socket. While one pump is stuck in
 // a write, later ones keep the pipeline moving and leave their output to it.
 func (c *conn) pump() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.pumpLocked()
+}
+
+func (c *conn) pumpLocked() {
 	if c.phase > switching {
 		return
 	}
 	c.delivered = c.inbox.take(c.delivered)
 	c.pipe.completeAll(c.delivered)
 	c.submit()
-	if !c.writing {
+	if c.parked != nil {
+		c.writeParked()
+	} else if !c.writing {
 		c.changed.Broadcast()
 		c.writeOutput()
 	}
