@@ -41,7 +41,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
 	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
 	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "history between checkpoints (default: chosen from --max-disk)")
-	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default 100ms)")
+	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
 	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")
 	shared.declare(flags)
 

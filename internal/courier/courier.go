@@ -14,6 +14,7 @@
 //     The state machine runs each number once, so copies are harmless.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
 //     goes to one of those, under a budget.
+//   - trial.go: such a replica gets only spare copies until it is prompt again.
 //   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
 //     if no copy can have run or still run. Otherwise the courier keeps trying
 //     until its deadline, and then says UNKNOWN.

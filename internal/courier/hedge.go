@@ -40,6 +40,12 @@ func (c *Courier) hedgeDelay() time.Duration {
 	return max(c.config.MinHedgeDelay, strike+min(strike*3/2, longestGrace))
 }
 
+// pingPatience is how long a replica that has a strike may ignore its ping. The
+// answer needs no disk and no other replica, so it is due long before a command's.
+func (c *Courier) pingPatience(l *link) time.Duration {
+	return max(c.config.MinHedgeDelay/4, 2*l.distance.trip)
+}
+
 // hedge judges replicas, not commands: only the copies at a replica that has
 // fallen behind are candidates.
 func (c *Courier) hedge(now time.Duration) {
@@ -71,6 +77,7 @@ func (c *Courier) strike(now time.Duration, l *link) {
 	}
 	l.evacuated = false
 	c.rest(now, l, Slow)
+	l.beginTrial()
 }
 
 // hedgeLate sends elsewhere the copies that earned a link its strike, for as
@@ -127,7 +134,7 @@ func (c *Courier) evacuate(now time.Duration, l *link) {
 	}
 	// The wait starts only now. After a stall of the whole cluster one replica
 	// is the first to be heard, and must not be given the backlog of all five.
-	if l.evacuateAt = min(l.evacuateAt, now+c.hedgeDelay()); now < l.evacuateAt {
+	if l.evacuateAt = min(l.evacuateAt, now+c.pingPatience(l)); now < l.evacuateAt {
 		return
 	}
 	l.evacuated = true

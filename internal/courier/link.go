@@ -59,6 +59,7 @@ type link struct {
 	struckAt, evacuateAt time.Duration
 	struckBefore         uint64 // answers to earlier copies are not timely
 	silent, evacuated    bool   // since struckAt
+	onTrial              bool
 	restUntil            time.Duration
 	restingAs            Health
 
@@ -88,6 +89,8 @@ func (l *link) health(now time.Duration) Health {
 		return Silent
 	case now < l.restUntil:
 		return l.restingAs
+	case l.onTrial:
+		return Slow
 	}
 	return Healthy
 }
@@ -135,6 +138,9 @@ func (c *Courier) setReady(now time.Duration, l *link, ready bool) {
 	if l.ready && !ready {
 		l.pingAt, l.pingGap = now+firstPing, firstPing
 	}
+	if ready && !l.ready {
+		l.beginTrial()
+	}
 	l.ready = ready
 }
 
@@ -145,6 +151,7 @@ func (c *Courier) LinkUp(now time.Duration, replica int, pulse Pulse) {
 	l.up, l.ready = true, pulse.Ready
 	l.pingAt, l.pingGap = now+firstPing, firstPing
 	l.strikes, l.restUntil, l.distance = 0, 0, distance{}
+	l.beginTrial()
 	c.Pong(now, replica, pulse)
 }
 

@@ -91,7 +91,7 @@ func (c *Courier) advance(now time.Duration, l *link, tag uint64) {
 	answered := l.copies.at(tag)
 	l.answeredAt = now
 	if tag >= l.struckBefore {
-		l.strikes = 0
+		l.strikes, l.onTrial = 0, false
 	}
 	// Only winners are timed, and each counts for little: the backlog of a
 	// replica that has just thawed says nothing about how long to wait.

@@ -51,7 +51,7 @@ func (c *Courier) packInterval() time.Duration {
 func (c *Courier) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
 	overdueAt := now + c.overdueAfter(1)
-	for ; most > 0 && len(l.outgoing.Commands) < full; most-- {
+	for first := true; most > 0 && len(l.outgoing.Commands) < full; most, first = most-1, false {
 		cmd := c.nextQueued(now)
 		if cmd == nil {
 			return
@@ -63,6 +63,9 @@ func (c *Courier) fill(now time.Duration, l *link, most int) {
 		c.budget.earn(budgetShare)
 		c.appendCopy(now, cmd, l)
 		cmd.retryAt = overdueAt
+		if first {
+			c.tryOut(now, cmd)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ type Stats struct {
 
 	// Copies after a command's first, by reason. Hedges and Retries spend the budget.
 	Hedges   uint64 // its replica was slow
+	Trials   uint64 // another replica was on trial
 	Reroutes uint64 // its replica refused it, or was lost
 	Retries  uint64 // it stayed without an outcome for long
 	Strikes  uint64 // times that a replica was found slow

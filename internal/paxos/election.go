@@ -68,7 +68,7 @@ func (n *Node) findCoordinator() int {
 	}
 	best, highest := nobody, n.promised
 	for id := range n.peers {
-		if b := n.peers[id].status.leads.ballot; b.round > 0 && n.connected(id) && !b.less(highest) {
+		if b := n.peers[id].status.leads.ballot; b.round > 0 && n.connected(id) && !n.silent(id) && !b.less(highest) {
 			best, highest = id, b
 		}
 	}
@@ -79,10 +79,10 @@ func (n *Node) majorityLeaderless() bool {
 	return n.majorityWith(func(p *peer) bool { return !p.status.follows })
 }
 
-// stagger lets eligible replicas with lower ids go first.
+// stagger lets replicas with lower ids go first, if they are about to stand.
 func (n *Node) stagger() (wait time.Duration) {
 	for id := range n.cfg.ID {
-		if n.connected(id) && n.peers[id].status.eligible {
+		if s := &n.peers[id].status; n.connected(id) && s.eligible && !s.follows {
 			wait += n.cfg.ElectionTimeout / 2
 		}
 	}

@@ -17,6 +17,8 @@ type Config struct {
 	Heartbeat time.Duration
 	// ElectionTimeout is the least silence after which a peer counts as dead.
 	ElectionTimeout time.Duration
+	// LeastSilence is the same for a coordinator that commands are waiting for.
+	LeastSilence time.Duration
 	// ExtensionPace is the least time between extensions.
 	ExtensionPace time.Duration
 	// StrictStart makes a quorum that relies on this disk, before its Join,
@@ -104,6 +106,7 @@ type Node struct {
 	following                   int
 	resigned                    bool
 	leaderlessAt, campaignAfter time.Duration
+	vigil                       vigil
 	failedCampaigns             int
 	elections                   uint64
 
@@ -149,6 +152,7 @@ func (n *Node) Start(now time.Duration, logEnd uint64) {
 // measured from some fixed moment.
 func (n *Node) Tick(now time.Duration) {
 	n.now = now
+	n.listen()
 	if n.err != nil {
 		return
 	}

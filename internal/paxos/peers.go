@@ -11,6 +11,8 @@ type peer struct {
 	everSeen bool
 	// worstGap is the longest recent silence that turned out to be harmless.
 	worstGap time.Duration
+	// quietFrom is when it was last heard, by the vigil's clock.
+	quietFrom time.Duration
 
 	accepted        acceptance
 	acceptedInDoubt bool
@@ -31,6 +33,7 @@ func (n *Node) heard(from int) {
 		p.worstGap = max(p.worstGap, gap)
 	}
 	p.heardAt, p.everSeen = n.now, true
+	n.endSilence(p)
 }
 
 // Lost says that a peer's connections have closed. It counts as dead until it is
@@ -105,6 +108,7 @@ func (n *Node) heartbeat() {
 		}
 		n.peers[id].worstGap -= n.peers[id].worstGap / 512
 	}
+	n.vigil.usual -= n.vigil.usual / 256
 	for id := range n.peers {
 		s.yours = n.seen[id]
 		n.send(id, &s)

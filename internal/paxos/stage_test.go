@@ -34,7 +34,8 @@ func founded() (c Cover) {
 func starting(t *testing.T, groups ...[]byte) *stage {
 	s := &stage{t: t, groups: groups}
 	s.Node = New(Config{
-		Replicas: 5, LaneBytes: 1 << 20, Heartbeat: time.Second, ElectionTimeout: time.Hour, Rand: rand.New(rand.NewPCG(1, 1)),
+		Replicas: 5, LaneBytes: 1 << 20, Heartbeat: time.Second, ElectionTimeout: time.Hour, LeastSilence: time.Hour,
+		Rand: rand.New(rand.NewPCG(1, 1)),
 	}, founded(), s)
 	for _, group := range groups {
 		if err := s.Replay(0, group, func(bool) {}); err != nil {

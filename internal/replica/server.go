@@ -28,7 +28,8 @@ type Config struct {
 	MaxDiskBytes, MaxMemoryBytes int64
 	// StrictStart makes a quorum that relies on this disk need one replica more.
 	StrictStart bool
-	// ElectionTimeout is the least silence before an election. Zero means 100 ms.
+	// ElectionTimeout is the least silence before an election. Zero means 8 ms
+	// while commands are waiting, and otherwise 100 ms.
 	ElectionTimeout time.Duration
 	// CheckpointBytes is the history between checkpoints. Zero is automatic.
 	CheckpointBytes int64
@@ -106,8 +107,8 @@ func (c Config) settings() (Settings, error) {
 		Protocol: paxos.Config{
 			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ClassicOnly: c.ClassicOnly,
 			Heartbeat: 10 * time.Millisecond, ElectionTimeout: cmp.Or(c.ElectionTimeout, 100*time.Millisecond),
-			ExtensionPace: 200 * time.Microsecond,
-			WindowSeed:    rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			LeastSilence: cmp.Or(c.ElectionTimeout, 8*time.Millisecond), ExtensionPace: 200 * time.Microsecond,
+			WindowSeed: rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
 		Bounds: bounds, BatchPace: 300 * time.Microsecond, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes,
 		Patience: time.Second, GiveUp: 3 * time.Second,

@@ -96,7 +96,7 @@ func (m *machine) start() {
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas, Heartbeat: heartbeat, ElectionTimeout: w.electionTimeout,
-			ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: m.reach,
+			LeastSilence: cmp.Or(w.leastSilence, w.electionTimeout/12), ExtensionPace: w.pace, StrictStart: w.strictStart, Reached: m.reach,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
 		Bounds: m.bounds(), Folder: m.disk,

@@ -26,6 +26,7 @@ type shape struct {
 	pace, barrierEvery        time.Duration
 	electionTimeout           time.Duration
 	sessionHorizon            time.Duration
+	leastSilence              time.Duration
 	strictStart               bool
 }
 

@@ -77,7 +77,7 @@ var settings = map[string]func(s *shape, value string){
 	"kept":             func(s *shape, v string) { s.keptBytes = number(v) },
 	"checkpoint-every": func(s *shape, v string) { s.checkpointBytes = number(v) },
 	"transfer-pace":    func(s *shape, v string) { s.transferPace = int(number(v)) },
-	"election-timeout": func(s *shape, v string) { s.electionTimeout = duration(v) },
+	"election-timeout": func(s *shape, v string) { s.electionTimeout, s.leastSilence = duration(v), duration(v) },
 	"strict-start":     func(s *shape, v string) { s.strictStart = v == "true" },
 	"session-horizon":  func(s *shape, v string) { s.sessionHorizon = duration(v) },
 }

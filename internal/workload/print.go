@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 )
 
@@ -46,6 +47,9 @@ func (r *Report) printWaits(line linePrinter) {
 		if base := r.Conditions[0]; base.Name == "baseline" && s != base && base.P99Ms > 0 {
 			line(s.Name, "p99 is %.2fx the baseline's", s.P99Ms/base.P99Ms)
 		}
+	}
+	for _, a := range r.Aftermaths {
+		line("after "+strings.ReplaceAll(a.Label, "%", "%%"), "missed in the next second: %v", a.Missed)
 	}
 	for _, why := range slices.Sorted(maps.Keys(r.Failures)) {
 		line("failed", "%d: %s", r.Failures[why], why)

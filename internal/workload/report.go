@@ -76,6 +76,7 @@ type Report struct {
 	Audit      Audit            `json:"audit"`
 	Cluster    *Cluster         `json:"cluster,omitempty"`
 	Marks      []Mark           `json:"marks,omitempty"`
+	Aftermaths []Aftermath      `json:"aftermaths,omitempty"`
 	// Timeline has an entry for each second. The Result has one for each tenth.
 	Timeline []Summary `json:"timeline"`
 }
@@ -101,6 +102,7 @@ func (r *Result) Report() *Report {
 	}
 	out.Overall, out.Timeline = all.summary(seconds).named("all"), t.slices(10)
 	out.WorstMissShare, out.WorstAt = t.worstMissShare()
+	out.Aftermaths = t.aftermaths(out.Marks)
 	gapMs, atMs := t.longestGap()
 	out.LongestGapMs, out.LongestGapAt = gapMs, float64(atMs)/1000
 	return out
