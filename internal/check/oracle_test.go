@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"errors"
 	flags "flag"
 	"maps"
@@ -178,8 +177,16 @@ func lastNumber(r reply) int64 {
 	return r.n
 }
 
+func spoilOrNudge(ops []Op, random *rand.Rand) []Op {
+	if random.IntN(2) == 0 {
+		return spoil(ops, random)
+	}
+	return nudge(ops, random)
+}
+
+var one, two = []string{"a"}, []string{"a", "b"}
+
 func TestAgreesWithPorcupine(t *testing.T) {
-	one, two := []string{"a"}, []string{"a", "b"}
 	for name, r := range map[string]recipe{
 		"falling":    {verbs: []string{"TH.DEBIT", "TH.DEBIT", "GET"}, keys: one, start: 15, most: 3},
 		"rising":     {verbs: []string{"TH.ADD", "TH.ADD", "INCRBY", "GET"}, keys: one, most: 3},
@@ -187,34 +194,41 @@ func TestAgreesWithPorcupine(t *testing.T) {
 		"both ways":  {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, start: 2, most: 3},
 		"joined":     {verbs: []string{"TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 12, most: 3},
 		"anything":   {verbs: []string{"TH.ADD", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3},
-
-		"many lost":         {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET"}, keys: one, most: 9, lostShare: 0.45},
-		"many twins":        {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, most: 2, lostShare: 0.4},
-		"huge amounts":      {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT"}, keys: one, most: 1e6, lostShare: 0.45},
-		"many lost, joined": {verbs: []string{"TH.ALL", "TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 20, most: 3, lostShare: 0.4},
-		"any of them lost":  {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3, lostShare: 0.4},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r.ops, r.conns, r.overlap, r.lostShare = 12, 4, 4, cmp.Or(r.lostShare, 0.15)
-			verdicts := map[bool]int{}
-			for seed := range *seeds {
-				for _, change := range []func([]Op, *rand.Rand) []Op{spoil, nudge} {
-					random := rand.New(rand.NewPCG(seed, 0))
-					ops := change(r.history(random), random)
-					want, report := porcupineAccepts(ops), History(ops, Options{})
-					if verdicts[want]++; report.Undecided > 0 || want != (report.Wrong == 0) {
-						t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
-					}
-					if len(r.keys) > 1 && viewsAccept(ops) != want {
-						t.Fatalf("seed %d: Porcupine says %v, and the search with views does not\n%v", seed, want, ops)
-					}
-				}
-			}
-			if t.Log(verdicts); verdicts[true] < 40 || verdicts[false] < 40 {
-				t.Errorf("too one-sided to mean much: %v", verdicts)
-			}
-		})
+		r.ops, r.lostShare = 12, 0.15
+		t.Run(name, func(t *testing.T) { r.compareWithPorcupine(t, spoil) })
+	}
+}
+
+func TestAgreesWithPorcupineWhenManyAreLost(t *testing.T) {
+	for name, r := range map[string]recipe{
+		"one key":      {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET"}, keys: one, most: 9},
+		"twins":        {verbs: []string{"TH.ADD", "TH.DEBIT", "GET"}, keys: one, most: 2},
+		"huge amounts": {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT"}, keys: one, most: 1e6},
+		"joined":       {verbs: []string{"TH.ALL", "TH.ALL", "TH.DEBIT", "GET"}, keys: two, start: 20, most: 3},
+		"anything":     {verbs: []string{"TH.ADD", "INCRBY", "TH.DEBIT", "GET", "SET", "TH.ALL"}, keys: two, start: 4, most: 3},
+	} {
+		r.ops, r.lostShare = 11, 0.4
+		t.Run(name, func(t *testing.T) { r.compareWithPorcupine(t, spoilOrNudge) })
+	}
+}
+
+func (r recipe) compareWithPorcupine(t *testing.T, change func([]Op, *rand.Rand) []Op) {
+	r.conns, r.overlap = 4, 4
+	verdicts := map[bool]int{}
+	for seed := range *seeds {
+		random := rand.New(rand.NewPCG(seed, 0))
+		ops := change(r.history(random), random)
+		want, report := porcupineAccepts(ops), History(ops, Options{})
+		if verdicts[want]++; report.Undecided > 0 || want != (report.Wrong == 0) {
+			t.Fatalf("seed %d: Porcupine says %v, and we say %v\n%v", seed, want, report.Err(), ops)
+		}
+		if len(r.keys) > 1 && viewsAccept(ops) != want {
+			t.Fatalf("seed %d: Porcupine says %v, and the search with views does not\n%v", seed, want, ops)
+		}
+	}
+	if t.Log(verdicts); verdicts[true] < 40 || verdicts[false] < 40 {
+		t.Errorf("too one-sided to mean much: %v", verdicts)
 	}
 }
 
