@@ -104,6 +104,7 @@ type Courier struct {
 
 	overload overload
 	census   census
+	demand   demand
 	limit    limit
 	pace     bucket
 	budget   bucket

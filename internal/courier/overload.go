@@ -59,6 +59,7 @@ func (c *Courier) measure(now time.Duration) {
 	}
 	if answered := c.limit.answered; now-c.limit.periodStart >= ratePeriod {
 		c.limit.endPeriod(now, c.overload.on)
+		c.reconsider(now)
 		// A busy cluster answers in clumps. The backlog's rise between two would
 		// count for nothing and its fall in full, which would hide any growth.
 		if lull := answered < int(c.limit.rate*ratePeriod.Seconds())*3/4; !lull {

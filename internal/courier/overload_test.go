@@ -1,6 +1,9 @@
 package courier
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestManyFullPipelinesAreOverloadButALoadersFewAreNot(t *testing.T) {
 	t.Parallel()
@@ -72,5 +75,26 @@ func TestOverloadIsNoticedWhenRepliesComeInClumps(t *testing.T) {
 	w.run(7 * second)
 	if noticedAt > second {
 		t.Errorf("noticed at %v", noticedAt)
+	}
+}
+
+// The cluster is far away or its machines are busy, and has room for the usual
+// load. The tight limit has not, and its own refusals must not keep it in force.
+func TestOverloadEndsWithItsCauseWhenRoundTripsAreSlow(t *testing.T) {
+	t.Parallel()
+	const peak = 8000
+	for _, burst := range []time.Duration{500 * ms, 3 * second} {
+		w := newWorld(t, 1, Config{})
+		w.cost = second / peak
+		for i := range w.replicas {
+			w.replicas[i].slowness = 30 * ms
+		}
+		end := second + burst
+		w.offer(0, end+4*second, peak*2/3)
+		w.offer(second, end, 2*peak)
+		w.run(end + 6*second)
+		if during, after := w.tally(second, end, ""), w.tally(end+second, never, ""); during.failed == 0 || after.failed > 0 {
+			t.Errorf("a burst of %v: during it %+v, from a second after it %+v", burst, during, after)
+		}
 	}
 }
