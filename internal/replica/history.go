@@ -55,6 +55,8 @@ type catchUp struct {
 	ticket  uint64
 	donor   int
 	askedAt time.Duration
+	// pieceTime is how long the last piece took, or was waited for in vain.
+	pieceTime time.Duration
 	// lacking has a bit for each donor that has said gone.
 	lacking uint
 	meter   meter
@@ -67,8 +69,11 @@ func (n *Node) fetchHistory() {
 	if base != n.stalledBase || base >= n.paxos.FurthestBase() {
 		n.stalledBase, n.stalledAt, n.lacking = base, n.now, 0
 	}
-	if n.ticket != 0 && (n.now-n.askedAt > 2*n.Protocol.ElectionTimeout || !n.paxos.Peer(n.donor).Connected) {
+	if n.ticket != 0 && !n.paxos.Peer(n.donor).Connected {
 		n.ticket = 0
+	}
+	if patience := n.piecePatience(); n.ticket != 0 && n.now-n.askedAt > patience {
+		n.ticket, n.pieceTime = 0, patience
 	}
 	if n.ticket != 0 || n.transfer != nil || n.now-n.stalledAt < n.Protocol.Heartbeat/2 {
 		return
@@ -90,6 +95,13 @@ func (n *Node) fetchHistory() {
 	n.beginTransfer()
 }
 
+// piecePatience follows the donors' pace. A piece that we have given up on is
+// thrown away, so with a fixed patience a thin link or a busy machine could
+// keep every one from counting.
+func (n *Node) piecePatience() time.Duration {
+	return 2 * min(max(n.pieceTime, n.Protocol.ElectionTimeout), 16*n.Protocol.ElectionTimeout)
+}
+
 func (n *Node) askForHistory(from cursor) {
 	n.ticket, n.askedAt = n.rand().Uint64()|1, n.now
 	w := appendHeader(n.frame[:0], kindHistoryRequest, n.cluster)
@@ -103,7 +115,7 @@ func (n *Node) hearHistory(from int, m *historyPiece) {
 	if m.ticket != n.ticket || from != n.donor {
 		return
 	}
-	n.ticket, n.stalledAt = 0, n.now
+	n.ticket, n.stalledAt, n.pieceTime = 0, n.now, n.now-n.askedAt
 	if m.gone {
 		n.lacking |= 1 << from
 		return
