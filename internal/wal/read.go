@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -113,6 +114,11 @@ func (s *scanner) findMark(from Position) (at Position, found bool, err error) {
 		p, err := s.peek(at, headerBytes)
 		if err != nil {
 			return 0, false, err
+		}
+		// Most of a young log has never been written.
+		if bytes.Count(p, []byte{0}) == len(p) {
+			at += Position(len(p) - len(p)%headerBytes)
+			continue
 		}
 		for ; len(p) >= headerBytes; p, at = p[headerBytes:], at+headerBytes {
 			if header(p).mark() == s.secret.mark(at) {
