@@ -35,6 +35,7 @@ type intake struct {
 	queuedBytes int
 	// answered lists the ports that have replies to deliver.
 	answered []*Port
+	spares   spares
 
 	draft      paxos.Draft
 	proposedAt time.Duration

@@ -33,6 +33,9 @@ func (n *Node) enqueue(p *Port, commands call.Pack, at, deadline time.Duration) 
 		n.waiting = append(n.waiting, p)
 	}
 	p.compact()
+	if p.queue == nil && len(commands) > portKeptBytes {
+		p.queue = n.spares.borrow()
+	}
 	p.queue = append(p.queue, commands...)
 	p.arrivals = append(p.arrivals, arrival{len(p.queue), at, deadline})
 	n.queuedBytes += len(commands)
@@ -58,10 +61,8 @@ func (n *Node) advance(p *Port, bytes int) {
 	case p.taken < p.arrivals[0].end:
 	case len(p.arrivals) > 1:
 		p.arrivals = p.arrivals[1:]
-	case cap(p.queue) > 64*kib: // an idle connection keeps little
-		p.queue, p.taken, p.arrivals = nil, 0, nil
 	default:
-		p.arrivals = p.arrivals[:0]
+		p.queue, p.taken, p.arrivals = n.spares.empty(p.queue, n.Bounds.QueueBytes), 0, p.arrivals[:0]
 	}
 }
 
@@ -69,13 +70,16 @@ func (n *Node) reply(p *Port, tag uint64, r quota.Reply) {
 	if len(p.replies) == 0 {
 		n.answered = append(n.answered, p)
 	}
+	if p.replies == nil {
+		p.replies = n.spares.borrow()
+	}
 	p.replies = p.replies.Append(tag, r)
 }
 
 func (n *Node) deliverReplies() {
 	for _, p := range n.answered {
 		p.Deliver(p.replies)
-		p.replies = p.replies[:0]
+		p.replies = n.spares.empty(p.replies, n.Bounds.QueueBytes)
 	}
 	clear(n.answered)
 	n.answered = n.answered[:0]
