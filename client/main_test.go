@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
@@ -23,7 +24,7 @@ func serve(config resp.Config) (addresses []string) {
 		config.Backend = store
 	}
 	config.Browser = store
-	config.Native = (&native.Server{Backend: config.Backend, Browser: store, Ready: func() bool { return true }}).Serve
+	config.Native = (&native.Server{Backend: config.Backend, Browser: store, Ready: func() bool { return true }, Buffers: limit.NewPool(256 << 20)}).Serve
 	go resp.NewServer(config).Serve(listener)
 	return []string{listener.Addr().String()}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	// them. Without it a replica's view has only what its peers tell it.
 	ReplicasHTTP []string
 	Client       status.Client
+	// Buffers pays for pages until they have been read.
+	Buffers *limit.Pool
 	// Metrics is served, with the process's and the replica's figures added.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
@@ -55,7 +58,8 @@ type Config struct {
 
 type server struct {
 	Config
-	recorder *status.Recorder // nil on an edge
+	recorder   *status.Recorder // nil on an edge
+	sparePages *limit.Pool
 }
 
 //go:embed page
@@ -63,13 +67,14 @@ var files embed.FS
 
 // New returns the handler. It records the replica's samples until ctx ends.
 func New(ctx context.Context, config Config) http.Handler {
-	s, mux := &server{Config: config}, http.NewServeMux()
+	s, mux := &server{Config: config, sparePages: limit.NewPool(sparePageBytes)}, http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 
-	mux.Handle("GET /", s.forUsers(servePage))
-	mux.Handle("GET /status", s.forUsers(s.serveView))
-	mux.Handle("GET /metrics", s.forUsers(ignoreUser(s.metrics())))
+	mux.Handle("GET /", s.forUsers(s.inTurn(1, servePage)))
+	// A view may wait for a frozen replica, and several people may be looking.
+	mux.Handle("GET /status", s.forUsers(s.inTurn(4, s.serveView)))
+	mux.Handle("GET /metrics", s.forUsers(s.inTurn(1, ignoreUser(s.metrics()))))
 
 	mux.Handle("GET /debug/pprof/", s.forAdmins(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
@@ -78,7 +83,7 @@ func New(ctx context.Context, config Config) http.Handler {
 	if s.Replica != nil {
 		s.recorder = status.NewRecorder(s.Replica.Status, s.Version)
 		go s.recorder.Run(ctx)
-		mux.Handle("GET /status/self", s.forUsers(s.serveReport))
+		mux.Handle("GET /status/self", s.forUsers(s.inTurn(1, s.serveReport)))
 		mux.Handle("POST /admin/checkpoint", s.forAdmins(s.serveCheckpoint))
 		mux.Handle("POST /admin/backup", s.forAdmins(s.serveBackup))
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
 )
@@ -56,6 +57,7 @@ func newVoter(id int, hotKeys ...string) *fakeReplica {
 
 func listen(t *testing.T, config Config) (addr string) {
 	config.Log, config.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+	config.Buffers = limit.NewPool(0) // pages must be served even so
 	config.Ready = func() bool { return config.Replica == nil || config.Replica.Status().Ready }
 	server := httptest.NewServer(New(t.Context(), config))
 	t.Cleanup(server.Close)

@@ -86,6 +86,7 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 		Users:       n.guard.Users,
 		TLS:         n.guard.Certs.Server(),
 		Ready:       b.ready,
+		Buffers:     n.buffers,
 		IdleTimeout: n.Limits.IdleTimeout,
 		Metrics:     n.metrics,
 		Log:         n.Log,

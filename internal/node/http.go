@@ -44,6 +44,7 @@ func (n *node) routes(b backend) http.Handler {
 		Replica:      b.replica,
 		ReplicasHTTP: n.ReplicasHTTP,
 		Client:       status.NewClient(n.guard.Certs.Client()),
+		Buffers:      n.buffers,
 		Metrics:      n.metrics,
 		Log:          n.Log,
 	}))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	// process still answers its probes, and can say that it is full.
 	spareConnections = 16
 
-	// connectionBytes is the most that a RESP connection holds beside the shared
-	// buffers, and an HTTP connection beside its request.
+	// connectionBytes is the most that a RESP or native connection holds beside
+	// the shared buffers, and an HTTP connection beside its request.
 	connectionBytes = 24 << 10
 	// requestGrowth is how much larger a request can be once it is parsed, if it
 	// is made of thousands of tiny headers or fields.
@@ -29,7 +30,7 @@ const (
 func (n *node) limitEdge() { n.setLimits(EdgeConnections, edgeRequestBytes) }
 
 // limitReplica shares out the front ends' part of the memory bound: a fifth for
-// RESP buffers, a fifth for HTTP requests, and the rest for connections. An
+// buffers, a fifth for HTTP requests, and the rest for connections. An
 // operator who sets their number takes that part on.
 func (n *node) limitReplica(frontBytes int64) {
 	fifth := frontBytes / 5
@@ -40,6 +41,7 @@ func (n *node) limitReplica(frontBytes int64) {
 func (n *node) setLimits(defaultConnections, requestBytes int) {
 	n.Limits.MaxConnections = cmp.Or(n.Limits.MaxConnections, defaultConnections)
 	n.connections, n.requestBytes = limit.NewPool(n.Limits.MaxConnections), limit.NewPool(requestBytes)
+	n.buffers = limit.NewPool(int(cmp.Or(n.Limits.MaxBufferBytes, resp.DefaultLimits.MaxBufferBytes)))
 }
 
 // counted puts a port's connections under the process's limit.

@@ -8,7 +8,7 @@ import (
 
 func scrapeRESP(m admin.Scrape, s resp.Stats) {
 	m.Gauge("connections", "Open connections on --listen.", float64(s.Connections))
-	m.Gauge("connection_buffer_bytes", "Memory held by those connections.", float64(s.BufferBytes))
+	m.Gauge("connection_buffer_bytes", "Memory held for connections on every port, apart from HTTP requests.", float64(s.BufferBytes))
 	m.Counter("connections_accepted_total", "Connections accepted.", s.Accepted)
 
 	const dropped = "Connections that this process ended or turned away."

@@ -64,9 +64,9 @@ type node struct {
 	resp               *resp.Server
 	http               *http.Server
 	metrics            *prometheus.Registry
-	// connections counts those of every door.
-	connections  *limit.Pool
-	requestBytes *limit.Pool
+	// connections and buffers count those of every door.
+	connections, buffers *limit.Pool
+	requestBytes         *limit.Pool
 
 	// life outlasts the request to stop, and ends in close.
 	life context.Context
@@ -118,8 +118,9 @@ func (n *node) serve(b backend) {
 		Users:       n.guard.Users,
 		TLS:         n.guard.Certs.Server(),
 		Info:        b.info,
-		Native:      (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready}).Serve,
+		Native:      (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready, Buffers: n.buffers}).Serve,
 		Connections: n.connections,
+		Buffers:     n.buffers,
 		Version:     n.Version,
 		Limits:      n.Limits,
 		Log:         n.Log,

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -34,6 +36,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
 	f.backend = &faulty{calltest.New(calltest.Options{Now: now}), map[string]quota.Code{}}
 	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
+	config.Buffers = cmp.Or(config.Buffers, limit.NewPool(256<<20))
 	f.server = New(config)
 	return f
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 const (
@@ -43,7 +44,7 @@ const (
 	pollInterval     = 250 * time.Millisecond // of the rules and of readiness
 )
 
-// Config describes a Server. Only Backend and Rules are required.
+// Config describes a Server. Only Backend, Rules and Buffers are required.
 type Config struct {
 	Backend call.Backend
 	Rules   *rules.Folder
@@ -51,7 +52,9 @@ type Config struct {
 	TLS     *tls.Config
 	// Ready feeds gRPC health, so that Envoy can pass over an edge that has
 	// lost the cluster.
-	Ready       func() bool
+	Ready func() bool
+	// Buffers pays for the calls in progress: see memory.go.
+	Buffers     *limit.Pool
 	IdleTimeout time.Duration // zero means never
 	Metrics     prometheus.Registerer
 	Log         *slog.Logger
@@ -80,7 +83,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	healthv1.RegisterHealthServer(server, s.health)
 	s.reportHealth()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(meter{listener, s.config.Buffers}) }()
 	defer s.drain(server)
 
 	for polls := time.Tick(pollInterval); ; {
@@ -101,6 +104,8 @@ func (s *Server) options() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.MaxConcurrentStreams(maxCallsAtOnce),
+		grpc.InTapHandle(beginCall),
+		grpc.UnaryInterceptor(holdCall),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
 			MaxConnectionIdle: s.config.IdleTimeout,

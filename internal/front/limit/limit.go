@@ -5,6 +5,8 @@
 // number to plan its memory by. The RESP server does that itself, and a
 // Listener does it for the libraries that serve HTTP and gRPC. An HTTP request
 // can be far larger than its connection, so Meter counts its bytes as well.
+// The buffers of RESP, the native protocol, gRPC and the operator's pages share
+// one more Pool, of bytes.
 //
 // Nothing here waits for room. A client that is refused can go elsewhere.
 package limit
@@ -32,6 +34,13 @@ func (p *Pool) Take(n int) bool {
 		}
 	}
 }
+
+// Overdraw takes n even if that is more than is left, for memory that is in use
+// already. It may be negative.
+func (p *Pool) Overdraw(n int) { p.taken.Add(int64(n)) }
+
+// Free is how much is left. It is negative if the pool is overdrawn.
+func (p *Pool) Free() int { return int(p.size - p.taken.Load()) }
 
 // Return gives back what Take took.
 func (p *Pool) Return(n int) { p.taken.Add(-int64(n)) }

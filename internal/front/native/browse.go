@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	maxScanCount  = 1000
 	maxBrowsers   = 16 // at once, on one connection
 	browseTimeout = 10 * time.Second
+	// scanKeyBytes allows for a key twice: as it is found, and in the page.
+	scanKeyBytes = 2 * quota.MaxKeyBytes
 )
 
 // browsed is the answer to a scan or a count.
@@ -86,30 +89,35 @@ func (c *Client) receiveBrowsed(k kind, payload []byte) error {
 
 // browse answers a scan or a count in the background, so that commands behind
 // it on the connection do not wait.
-func (c *serverConn) browse(k kind, payload []byte) error {
+func (c *serverConn) browse(k kind) error {
 	var id, cursor, count uint64
 	arguments := []*uint64{&id}
 	if k == kindScan {
 		arguments = append(arguments, &cursor, &count)
 	}
-	if _, err := readNumbers(payload, arguments...); err != nil {
+	if err := c.in.numbers(arguments...); err != nil {
 		return err
 	}
-	if c.browsers.Add(1) > maxBrowsers {
-		c.browsers.Add(-1)
-		c.out.send(kindFailed, []byte("too many scans at once"), id)
+	// The count is only a hint, so a narrow window gives short pages.
+	room := c.window.beginScan(int(min(max(count, 1), maxScanCount)) * scanKeyBytes)
+	if c.browsers.Add(1) > maxBrowsers || room < scanKeyBytes {
+		c.answerScan(id, room, browsed{err: errors.New("too many scans and commands at once")})
 		return nil
 	}
-	c.background.Go(func() {
-		answer := c.look(k, cursor, int(min(max(count, 1), maxScanCount)))
-		c.browsers.Add(-1)
-		if answer.err != nil {
-			c.out.send(kindFailed, []byte(answer.err.Error()), id)
-		} else {
-			c.out.send(kindBrowsed, answer.keys, id, answer.number)
-		}
-	})
+	c.background.Go(func() { c.answerScan(id, room, c.look(k, cursor, room/scanKeyBytes)) })
 	return nil
+}
+
+func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
+	c.browsers.Add(-1)
+	if !c.window.endScan(room, len(answer.keys)) {
+		answer.err = errors.New("no memory for the keys")
+	}
+	if answer.err != nil {
+		c.out.send(kindFailed, []byte(answer.err.Error()), id)
+	} else {
+		c.out.send(kindBrowsed, answer.keys, id, answer.number)
+	}
 }
 
 func (c *serverConn) look(k kind, cursor uint64, count int) browsed {

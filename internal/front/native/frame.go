@@ -21,6 +21,8 @@
 // Hello comes first. The client names the newest version that it speaks, and
 // the server the one that they will use. A frame that breaks these rules gets
 // a goodbye and ends the connection; a bad command gets only an error reply.
+//
+// A server reads no further ahead of its replies than it has memory for: see window.go.
 package native
 
 import (
@@ -56,7 +58,7 @@ const (
 
 const (
 	headerBytes = 5
-	// maxPayloadBytes is what a peer can make us buffer for one frame.
+	// maxPayloadBytes is what a server can make a client buffer for one frame.
 	maxPayloadBytes = 4 << 20
 	// Packs are cut into frames of about this size, so that the receiver can
 	// start on the first commands while the rest are on their way.
@@ -114,7 +116,15 @@ func readNumbers(payload []byte, numbers ...*uint64) (tail []byte, err error) {
 	return payload, nil
 }
 
-// frameReader reads frames into a buffer that it reuses.
+func readHeader(header []byte) (k kind, payloadBytes int, err error) {
+	size := binary.LittleEndian.Uint32(header)
+	if size > maxPayloadBytes {
+		return 0, 0, fmt.Errorf("%w: %d bytes, and the most is %d", errMalformed, size, maxPayloadBytes)
+	}
+	return kind(header[4]), int(size), nil
+}
+
+// frameReader reads a server's frames into a buffer that it reuses.
 type frameReader struct {
 	from    *bufio.Reader
 	header  [headerBytes]byte
@@ -130,9 +140,9 @@ func (r *frameReader) next() (kind, []byte, error) {
 	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return 0, nil, err
 	}
-	size := int(binary.LittleEndian.Uint32(r.header[:]))
-	if uint(size) > maxPayloadBytes {
-		return 0, nil, fmt.Errorf("%w: %d bytes, and the most is %d", errMalformed, uint(size), maxPayloadBytes)
+	k, size, err := readHeader(r.header[:])
+	if err != nil {
+		return 0, nil, err
 	}
 	if cap(r.payload) > 2*packFrameBytes {
 		r.payload = nil
@@ -146,5 +156,5 @@ func (r *frameReader) next() (kind, []byte, error) {
 			return 0, nil, err
 		}
 	}
-	return kind(r.header[4]), r.payload, nil
+	return k, r.payload, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -54,11 +55,11 @@ func mirrored(command []byte, patience time.Duration) quota.Reply {
 	return quota.AppendBulk(nil, fmt.Appendf(nil, "%s%v", command, patience))
 }
 
-var server = &Server{Backend: mirror{}, Browser: mirror{}, Ready: func() bool { return true }}
+var server = &Server{Backend: mirror{}, Browser: mirror{}, Ready: func() bool { return true }, Buffers: limit.NewPool(256 << 20)}
 
 // serve returns the client's end of a connection that is past TH.NATIVE, and
 // what Serve returns.
-func serve(t *testing.T, user *auth.User) (net.Conn, <-chan error) {
+func serve(t *testing.T, server *Server, user *auth.User) (net.Conn, <-chan error) {
 	near, far := net.Pipe()
 	t.Cleanup(func() { near.Close() })
 	served := make(chan error, 1)
@@ -88,8 +89,8 @@ type listener struct {
 	ended   chan error
 }
 
-func connect(t *testing.T, user *auth.User) listener {
-	conn, _ := serve(t, user)
+func connect(t *testing.T, server *Server, user *auth.User) listener {
+	conn, _ := serve(t, server, user)
 	client, pulse, err := Open(t.Context(), afterRESP{conn, strings.NewReader("+OK\r\n")}, "", "")
 	if err != nil || !pulse.Ready || !pulse.Clock.Equal(clock) {
 		t.Fatalf("handshake: %+v, %v", pulse, err)
@@ -129,7 +130,7 @@ func TestPackLargerThanAFrameCrossesWhole(t *testing.T) {
 	for i := range maxPayloadBytes/500 + 1 {
 		commands = append(commands, get(fmt.Sprintf("%0500d", i)))
 	}
-	for i, reply := range connect(t, everyone).exchange(7*time.Millisecond, commands...) {
+	for i, reply := range connect(t, server, everyone).exchange(7*time.Millisecond, commands...) {
 		if !bytes.Equal(reply, mirrored(commands[i], 7*time.Millisecond)) {
 			t.Fatalf("command %d got %v", i, reply)
 		}
@@ -137,7 +138,7 @@ func TestPackLargerThanAFrameCrossesWhole(t *testing.T) {
 }
 
 func TestPingIsAnswered(t *testing.T) {
-	l := connect(t, everyone)
+	l := connect(t, server, everyone)
 	l.Ping()
 	if pulse := <-l.pulses; !pulse.Ready || !pulse.Clock.Equal(clock) {
 		t.Errorf("got %+v", pulse)
@@ -158,7 +159,7 @@ func TestEveryCommandAndKeyIsVetted(t *testing.T) {
 		t.Fatal(err)
 	}
 	ann, _ := users.Authenticate("ann", "first-secret-of-ann")
-	l := connect(t, ann)
+	l := connect(t, server, ann)
 
 	del := quota.Op{Kind: quota.KindDel, Key: []byte("a:1")}.Append(nil)
 	replies := l.exchange(0, get("a:1"), get("b:1"), get(""), nil, del, quota.AppendNumbered(nil, del, quota.SessionID{}, 1, 0))
@@ -182,7 +183,7 @@ func TestEveryCommandAndKeyIsVetted(t *testing.T) {
 }
 
 func TestBrowsingReportsFailures(t *testing.T) {
-	l := connect(t, everyone)
+	l := connect(t, server, everyone)
 	if _, err := l.Keys(t.Context()); err == nil || err.Error() != "cannot count" {
 		t.Errorf("got %v", err)
 	}
@@ -201,7 +202,7 @@ func TestBrokenRulesGetAGoodbye(t *testing.T) {
 		"torn pack":    appendFrame(hello, kindCommands, []byte{1, 9, 1}, 0),
 		"huge frame":   append(hello, 0xff, 0xff, 0xff, 0xff, byte(kindCommands)),
 	} {
-		conn, served := serve(t, everyone)
+		conn, served := serve(t, server, everyone)
 		conn.Write(input)
 		var last kind
 		for frames := newFrameReader(conn); ; {
@@ -218,31 +219,10 @@ func TestBrokenRulesGetAGoodbye(t *testing.T) {
 }
 
 func TestNewerClientIsOfferedOurVersion(t *testing.T) {
-	conn, _ := serve(t, everyone)
+	conn, _ := serve(t, server, everyone)
 	conn.Write(appendFrame(nil, kindHello, []byte("more to come"), Version+1))
 	if k, payload, err := newFrameReader(conn).next(); err != nil || k != kindHello || payload[0] != Version {
 		t.Errorf("got frame %d, %x, %v", k, payload, err)
-	}
-}
-
-func TestClientThatNeverReadsIsDropped(t *testing.T) {
-	conn, served := serve(t, everyone)
-	conn.Write(appendFrame(nil, kindHello, nil, Version))
-	var pack call.Pack
-	for range 100 {
-		pack = pack.Append(0, get(strings.Repeat("k", 500)))
-	}
-	frame := appendFrame(nil, kindCommands, pack, 0)
-	for sent := 0; ; sent += len(frame) {
-		if _, err := conn.Write(frame); err != nil {
-			break
-		}
-		if sent > 3*maxOutboxBytes {
-			t.Fatalf("the server took %d bytes, and holds their replies", sent)
-		}
-	}
-	if err := <-served; !errors.Is(err, errSlowPeer) {
-		t.Errorf("Serve returned %v", err)
 	}
 }
 

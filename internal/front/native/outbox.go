@@ -3,14 +3,17 @@ package native
 import (
 	"errors"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
 const (
-	// A peer is dropped if it lets this much pile up, or takes no write for this long.
+	// A peer is dropped if it lets this much pile up, or takes no write for this
+	// long. Only a client can get so far ahead, for a server has a window.
 	maxOutboxBytes = 16 << 20
 	writeTimeout   = 10 * time.Second
 	// farewellTimeout is how long closing may wait for the last frames to leave.
@@ -25,6 +28,11 @@ type outbox struct {
 	conn net.Conn
 	wake chan struct{}
 	done chan struct{}
+	// moved is signalled when unsent falls.
+	moved  chan struct{}
+	unsent atomic.Int64
+	// keptBytes is the largest buffer that is used again.
+	keptBytes atomic.Int64
 
 	mu      sync.Mutex
 	waiting []byte
@@ -33,7 +41,8 @@ type outbox struct {
 }
 
 func newOutbox(conn net.Conn) *outbox {
-	o := &outbox{conn: conn, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	o := &outbox{conn: conn, wake: make(chan struct{}, 1), moved: make(chan struct{}, 1), done: make(chan struct{})}
+	o.keptBytes.Store(4 * packFrameBytes)
 	go o.run()
 	return o
 }
@@ -49,9 +58,11 @@ func (o *outbox) send(k kind, tail []byte, numbers ...uint64) {
 		// block, for TLS would try to say goodbye.
 		o.conn.SetDeadline(time.Unix(0, 1))
 	default:
+		before := len(o.waiting)
 		o.waiting = appendFrame(o.waiting, k, tail, numbers...)
+		o.unsent.Add(int64(len(o.waiting) - before))
 	}
-	o.signal()
+	signal(o.wake)
 }
 
 func (o *outbox) sendPack(k kind, pack call.Pack, numbers ...uint64) {
@@ -62,9 +73,9 @@ func (o *outbox) sendPack(k kind, pack call.Pack, numbers ...uint64) {
 	}
 }
 
-func (o *outbox) signal() {
+func signal(c chan<- struct{}) {
 	select {
-	case o.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -75,9 +86,6 @@ func (o *outbox) run() {
 	var writing []byte
 	for ended := false; !ended; {
 		<-o.wake
-		if cap(writing) > 4*packFrameBytes {
-			writing = nil
-		}
 		o.mu.Lock()
 		writing, o.waiting, ended = o.waiting, writing[:0], o.ended
 		o.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -86,8 +94,16 @@ func (o *outbox) run() {
 			continue
 		}
 		if _, err := o.conn.Write(writing); err != nil {
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				err = errSlowPeer
+			}
 			o.end(err)
 			return
+		}
+		o.unsent.Add(-int64(len(writing)))
+		signal(o.moved)
+		if int64(cap(writing)) > o.keptBytes.Load() {
+			writing = nil
 		}
 	}
 }
@@ -98,7 +114,7 @@ func (o *outbox) end(err error) {
 	if !o.ended {
 		o.ended, o.err = true, err
 	}
-	o.signal()
+	signal(o.wake)
 }
 
 // close sends what is waiting, if that is quick, and closes the connection.

@@ -13,15 +13,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
-const (
-	// Clients ping every second, so one that is silent this long is gone.
-	idleTimeout = time.Minute
-	// maxPatience bounds how long a client can make a backend keep its commands.
-	maxPatience = 10 * time.Second
-)
+// Clients ping every second, so one that is silent this long is gone.
+const idleTimeout = time.Minute
 
 var errRevoked = errors.New("the credential is no longer accepted")
 
@@ -31,17 +27,23 @@ type Server struct {
 	Browser call.Browser
 	// Ready reports whether the backend would take commands now. It must be quick.
 	Ready func() bool
+	// Buffers pays for what connections hold beyond a few kilobytes each.
+	Buffers *limit.Pool
 }
 
 // serverConn is the serving end of one connection.
 type serverConn struct {
 	*Server
 	user   *auth.User
-	frames *frameReader
+	in     input
 	out    *outbox
+	window *window
 	port   call.Port
 
-	accepted, refusals call.Pack // scratch
+	// Of the frame being read.
+	patience time.Duration
+	refusals call.Pack
+	refusal  []byte // scratch
 
 	ctx        context.Context
 	background sync.WaitGroup
@@ -54,13 +56,19 @@ type serverConn struct {
 func (s *Server) Serve(conn net.Conn, buffered []byte, user *auth.User) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &serverConn{Server: s, user: user, ctx: ctx, out: newOutbox(conn)}
-	c.frames = newFrameReader(io.MultiReader(bytes.NewReader(buffered), conn))
-	c.port = s.Backend.Open(func(replies call.Pack) { c.out.sendPack(kindReplies, replies) })
+	c.in.from = io.MultiReader(bytes.NewReader(buffered), conn)
+	c.in.resize(leastWindowBytes)
+	c.window = newWindow(s.Buffers, c.out)
+	defer c.window.close()
+	c.port = s.Backend.Open(c.window.deliver)
 
 	conn.SetReadDeadline(time.Now().Add(handshakeTimeout))
 	err := c.greet()
 	for err == nil {
-		conn.SetReadDeadline(time.Now().Add(idleTimeout))
+		now := time.Now()
+		c.window.review(now)
+		c.in.resize(c.window.bytes())
+		conn.SetReadDeadline(now.Add(idleTimeout))
 		err = c.receive()
 	}
 
@@ -79,12 +87,12 @@ func (s *Server) Serve(conn net.Conn, buffered []byte, user *auth.User) error {
 }
 
 func (c *serverConn) greet() error {
-	k, payload, err := c.frames.next()
+	k, err := c.in.nextFrame()
 	if err != nil {
 		return err
 	}
 	var version uint64
-	if _, err := readNumbers(payload, &version); err != nil || k != kindHello {
+	if k != kindHello || c.in.numbers(&version) != nil {
 		return fmt.Errorf("%w: the first must be a hello", errMalformed)
 	}
 	if version < Version {
@@ -103,7 +111,7 @@ func (c *serverConn) pulse() (ready, micros uint64) {
 }
 
 func (c *serverConn) receive() error {
-	k, payload, err := c.frames.next()
+	k, err := c.in.nextFrame()
 	if err != nil {
 		return err
 	}
@@ -111,56 +119,18 @@ func (c *serverConn) receive() error {
 	if !c.user.Valid() {
 		return errRevoked
 	}
+	if !c.window.awaitOutput() {
+		return net.ErrClosed
+	}
 	switch k {
 	case kindCommands:
-		return c.submit(payload)
+		return c.receiveCommands()
 	case kindPing:
 		ready, micros := c.pulse()
 		c.out.send(kindPulse, nil, ready, micros)
 		return nil
 	case kindScan, kindCount:
-		return c.browse(k, payload)
+		return c.browse(k)
 	}
 	return fmt.Errorf("%w: unknown kind %d", errMalformed, k)
-}
-
-// submit passes on the commands that are valid and allowed, and refuses the rest.
-func (c *serverConn) submit(payload []byte) error {
-	var micros uint64
-	commands, err := readNumbers(payload, &micros)
-	if err != nil || !wellFormed(commands) {
-		return errMalformed
-	}
-	c.accepted, c.refusals = c.accepted[:0], c.refusals[:0]
-	for tag, command, rest, ok := call.Pack(commands).Next(); ok; tag, command, rest, ok = rest.Next() {
-		if refusal := c.vet(command); refusal != nil {
-			c.refusals = c.refusals.Append(tag, refusal)
-		} else {
-			c.accepted = c.accepted.Append(tag, command)
-		}
-		if len(c.refusals) >= packFrameBytes {
-			c.out.sendPack(kindReplies, c.refusals)
-			c.refusals = c.refusals[:0]
-		}
-	}
-	c.out.sendPack(kindReplies, c.refusals)
-	if len(c.accepted) > 0 {
-		c.port.Submit(c.accepted, time.Duration(min(micros, uint64(maxPatience.Microseconds())))*time.Microsecond)
-	}
-	return nil
-}
-
-// vet returns the reply that refuses a command, or nil.
-func (c *serverConn) vet(command quota.Command) quota.Reply {
-	if err := command.Validate(); err != nil {
-		return quota.AppendError(nil, quota.CodeErr, err.Error())
-	}
-	err := c.user.Allow(command)
-	if err == nil {
-		return nil
-	}
-	if denied, ok := errors.AsType[*auth.Denied](err); ok {
-		return quota.AppendError(nil, denied.Code, denied.Reason)
-	}
-	return quota.AppendError(nil, quota.CodeNoPerm, err.Error())
 }

@@ -29,9 +29,11 @@ type Config struct {
 	Native func(conn net.Conn, buffered []byte, user *auth.User) error
 	// Connections is for a process whose other ports share Limits.MaxConnections.
 	Connections *limit.Pool
-	Version     string
-	Log         *slog.Logger
-	Limits      Limits
+	// Buffers does the same for Limits.MaxBufferBytes.
+	Buffers *limit.Pool
+	Version string
+	Log     *slog.Logger
+	Limits  Limits
 }
 
 // Field is one line of INFO.

@@ -52,7 +52,7 @@ type conn struct {
 	delivered call.Pack
 	sending   []byte
 	writing   bool
-	charge    int // this connection's part of Server.bufferBytes
+	charge    int // this connection's part of Config.Buffers
 	activity  activity
 
 	// Only the reader changes these.

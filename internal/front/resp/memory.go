@@ -39,7 +39,7 @@ func (c *conn) hasRoom() bool {
 
 func (c *conn) starved() bool {
 	c.account()
-	return c.charge > allowanceBytes && c.server.bufferBytes.Load() > c.server.limits.MaxBufferBytes
+	return c.charge > allowanceBytes && c.server.config.Buffers.Free() < 0
 }
 
 // account brings the server's total up to date. Buffers are reused, so in a
@@ -50,7 +50,7 @@ func (c *conn) account() {
 		cap(c.in) + cap(c.args)*int(unsafe.Sizeof([]byte{})) +
 		cap(c.translator.out) + cap(c.reply.buf) + cap(c.transaction.parts)
 	if now != c.charge {
-		c.server.bufferBytes.Add(int64(now - c.charge))
+		c.server.config.Buffers.Overdraw(now - c.charge)
 		c.charge = now
 	}
 }

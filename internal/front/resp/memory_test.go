@@ -2,11 +2,14 @@ package resp
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
 )
 
 // flood sends commands with large replies, and never reads, until it is cut off.
@@ -83,4 +86,13 @@ func TestAQuietConnectionGivesItsBuffersBack(t *testing.T) {
 	w.expect(slices.Repeat([]string{"OK"}, 5000)...)
 	eventually(t, "it is trimmed", func() bool { return s.Stats().BufferBytes == firstInputBytes })
 	w.play("GET k → OK")
+}
+
+func TestAPageOfKeysNeedsMemory(t *testing.T) {
+	_, addr := start(t, Config{Backend: calltest.New(calltest.Options{}), Limits: Limits{MaxBufferBytes: 1}})
+	w := dial(t, addr)
+	for i := range 100 {
+		w.play(fmt.Sprintf("TH.ADD %0500d 1 → OK", i))
+	}
+	w.play("SCAN 0 COUNT 1000 → -" + errNoMemory.Error())
 }

@@ -35,6 +35,9 @@ func (c *conn) scan(args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if !c.mayList(keys) {
+		return errNoMemory
+	}
 	c.reply.array(2)
 	c.reply.text(strconv.FormatUint(cursor, 10))
 	c.reply.array(len(keys))
@@ -42,6 +45,15 @@ func (c *conn) scan(args [][]byte) error {
 		c.reply.bulk(key)
 	}
 	return nil
+}
+
+// mayList keeps a command of a few bytes from taking megabytes that are not there.
+func (c *conn) mayList(keys [][]byte) bool {
+	size := 0
+	for _, key := range keys {
+		size += len(key)
+	}
+	return size <= max(allowanceBytes, c.server.config.Buffers.Free())
 }
 
 func scanOptions(args [][]byte) (pattern []byte, count int, err error) {

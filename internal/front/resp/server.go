@@ -22,8 +22,6 @@ type Server struct {
 	limits  Limits
 	started time.Time
 
-	// bufferBytes is the sum of every connection's charge.
-	bufferBytes atomic.Int64
 	// draining is set once, under mu. No connection is added after it.
 	draining atomic.Bool
 	// closed ends with the server, and cancels its SCANs and its sweep.
@@ -51,6 +49,9 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, limits: config.Limits.withDefaults(), started: time.Now(), conns: map[*conn]struct{}{}}
 	if config.Connections == nil {
 		s.config.Connections = limit.NewPool(s.limits.MaxConnections)
+	}
+	if config.Buffers == nil {
+		s.config.Buffers = limit.NewPool(int(s.limits.MaxBufferBytes))
 	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	s.desks, s.crew.maxWorkers = openDesks(), runtime.GOMAXPROCS(0)

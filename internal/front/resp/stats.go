@@ -35,7 +35,7 @@ func (s *Server) Stats() Stats {
 	s.mu.Unlock()
 	return Stats{
 		Connections:    connections,
-		BufferBytes:    s.bufferBytes.Load(),
+		BufferBytes:    int64(s.config.Buffers.Taken()),
 		Accepted:       s.count.accepted.Load(),
 		Rejected:       s.count.rejected.Load(),
 		ClosedIdle:     s.count.closedIdle.Load(),

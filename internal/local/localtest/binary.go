@@ -18,6 +18,25 @@ import (
 // detector if the test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if hasRaceDetector() {
+		return built(t, buildWithRace)
+	}
+	return PlainBinary(t)
+}
+
+// PlainBinary never has the race detector, which multiplies a process's memory.
+func PlainBinary(t testing.TB) string {
+	t.Helper()
+	return built(t, buildPlain)
+}
+
+var (
+	buildWithRace = sync.OnceValues(func() (string, error) { return build(true) })
+	buildPlain    = sync.OnceValues(func() (string, error) { return build(false) })
+)
+
+func built(t testing.TB, build func() (string, error)) string {
+	t.Helper()
 	path, err := build()
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +46,7 @@ func Binary(t testing.TB) string {
 
 // build leaves the executable in bin/, where the tests of all packages share
 // it: the first to take the lock links it, and the rest find it up to date.
-var build = sync.OnceValues(func() (string, error) {
+func build(race bool) (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -35,20 +54,20 @@ var build = sync.OnceValues(func() (string, error) {
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
 	dependOnSources(root)
 
-	path := filepath.Join(root, "bin", fmt.Sprint("tallyhouse-test-race-", hasRaceDetector()))
+	path := filepath.Join(root, "bin", fmt.Sprint("tallyhouse-test-race-", race))
 	unlock, err := lock(path + ".lock")
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
 
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector()), "-buildvcs=false", "-o", path, "./cmd/tallyhouse")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", path, "./cmd/tallyhouse")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tallyhouse: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}
 
 func hasRaceDetector() bool {
 	info, ok := debug.ReadBuildInfo()

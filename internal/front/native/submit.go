@@ -1,0 +1,152 @@
+package native
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// maxPatience bounds how long a client can make a backend keep its commands.
+	maxPatience = 10 * time.Second
+	// refusalBytes of refusals are sent together.
+	refusalBytes = leastWindowBytes / 4
+)
+
+var replyHuge = quota.AppendError(nil, quota.CodeErr, "the command is too long")
+
+// receiveCommands works through a frame, a buffer at a time.
+func (c *serverConn) receiveCommands() error {
+	var micros uint64
+	err := c.in.numbers(&micros)
+	c.patience = time.Duration(min(micros, uint64(maxPatience.Microseconds()))) * time.Microsecond
+	for err == nil && c.in.left > 0 {
+		err = c.receivePiece()
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendRefusals()
+}
+
+func (c *serverConn) receivePiece() error {
+	c.in.resize(c.window.bytes())
+	piece, err := c.in.peek()
+	if err != nil {
+		return err
+	}
+	rest, err := c.submit(piece)
+	switch {
+	case err != nil:
+		return err
+	case len(rest) == len(piece):
+		return c.meetLongCommand(piece)
+	}
+	return c.in.skip(len(piece) - len(rest))
+}
+
+// meetLongCommand takes the start of a command that overflows the buffer. It
+// makes the window wide enough, or else refuses the command unread.
+func (c *serverConn) meetLongCommand(start []byte) error {
+	var tag, size uint64
+	body, err := readNumbers(start, &tag, &size)
+	head := len(start) - len(body)
+	if err != nil || size > uint64(c.in.left-head) {
+		return errMalformed
+	}
+	refusal := replyNoRoom
+	if size > mostInputBytes-maxItemHeadBytes {
+		refusal = replyHuge
+	} else if c.window.await(shortReplyBytes+int(size), c.tellFull) > 0 {
+		return nil
+	}
+	if err := c.refuse(tag, refusal); err != nil {
+		return err
+	}
+	return c.in.skip(head + int(size))
+}
+
+// submit passes on the commands that are valid, allowed and have room, and
+// refuses the others. It returns what follows the last whole one.
+func (c *serverConn) submit(commands call.Pack) (rest call.Pack, err error) {
+	for err == nil {
+		tag, command, after, ok := commands.Next()
+		if !ok {
+			break
+		}
+		if refusal := c.vet(command); refusal != nil {
+			commands, err = after, c.refuse(tag, refusal)
+		} else if free := c.window.await(cost(command), c.tellFull); free == 0 {
+			commands, err = after, c.refuse(tag, replyNoRoom)
+		} else {
+			commands = c.submitRun(commands, free)
+		}
+	}
+	return commands, err
+}
+
+// submitRun passes on a command that has been vetted, with as many after it as
+// are sound and fit. That is normally the whole frame, and copies nothing.
+func (c *serverConn) submitRun(commands call.Pack, free int) (rest call.Pack) {
+	_, first, rest, _ := commands.Next()
+	count, total := 1, cost(first)
+	for {
+		_, command, after, ok := rest.Next()
+		if !ok || total+cost(command) > free || c.vet(command) != nil {
+			break
+		}
+		count, total, rest = count+1, total+cost(command), after
+	}
+	c.window.reserve(count, total)
+	c.port.Submit(commands[:len(commands)-len(rest)], c.patience)
+	return rest
+}
+
+// tellFull lets an edge know that commands grow old in the socket, unseen. One
+// client's small window says nothing about the load.
+func (c *serverConn) tellFull(due int) {
+	if gauge, ok := c.port.(call.Gauge); ok && c.window.bytes() == mostWindowBytes {
+		gauge.Full(due)
+	}
+}
+
+// vet returns the reply that refuses a command, or nil. It is valid until the
+// next call, so that a flood of refusals makes little garbage.
+func (c *serverConn) vet(command quota.Command) quota.Reply {
+	code, err := quota.CodeErr, command.Validate()
+	if err == nil {
+		code, err = quota.CodeNoPerm, c.user.Allow(command)
+	}
+	if err == nil {
+		return nil
+	}
+	if denied, ok := errors.AsType[*auth.Denied](err); ok {
+		c.refusal = quota.AppendError(c.refusal[:0], denied.Code, denied.Reason)
+	} else {
+		c.refusal = quota.AppendError(c.refusal[:0], code, err.Error())
+	}
+	return c.refusal
+}
+
+func (c *serverConn) refuse(tag uint64, refusal quota.Reply) error {
+	if c.refusals = c.refusals.Append(tag, refusal); len(c.refusals) < refusalBytes {
+		return nil
+	}
+	return c.sendRefusals()
+}
+
+func (c *serverConn) sendRefusals() error {
+	if len(c.refusals) == 0 {
+		return nil
+	}
+	if !c.window.awaitOutput() {
+		return net.ErrClosed
+	}
+	c.out.sendPack(kindReplies, c.refusals)
+	c.refusals = c.refusals[:0]
+	return nil
+}

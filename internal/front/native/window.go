@@ -1,0 +1,217 @@
+package native
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// Every connection has the least window, however short memory is.
+	leastWindowBytes = 4 << 10
+	mostWindowBytes  = 4 << 20
+	// windowOverhead turns a window into memory: there is the input as well,
+	// and buffers are larger than what they hold.
+	windowOverhead = 3
+	// A window grows to at most this fraction of what the others leave, so
+	// that the first few clients cannot take everything.
+	windowShare = 8
+	reviewEvery = time.Second
+
+	// shortReplyBytes is set aside for each command, beside its own length.
+	shortReplyBytes = 64
+	// stuckAfter ends a wait for replies. Commands that need a coordinator can
+	// take seconds, and must not hold up the pings behind them.
+	stuckAfter = 100 * time.Millisecond
+)
+
+var (
+	replyNoRoom  = quota.AppendError(nil, quota.CodeTryAgain, "too much is unanswered on this connection")
+	replyTooLong = quota.AppendError(nil, quota.CodeUnknown, "no memory for the reply")
+)
+
+// window bounds what the server holds for one connection: the commands that
+// are unanswered, and the frames that are unsent. When it is full the server
+// stops reading, so a client that takes no replies gets no more made.
+//
+// It doubles as it fills, paid for from a pool that all connections share, and
+// shrinks when it is not used. Nobody can take it away. So what others hoard
+// may keep it from growing, but never slows a busy connection or ends one.
+type window struct {
+	pool *limit.Pool
+	out  *outbox
+
+	mu   sync.Mutex
+	size int
+	// due counts the unanswered commands, and reserved is their cost.
+	due, reserved int
+	// scanning is the cost of the scans under way.
+	scanning int
+	// stuck means that we have waited for a reply in vain.
+	stuck bool
+	// peak is the most that was wanted since reviewedAt.
+	peak       int
+	reviewedAt time.Time
+}
+
+func newWindow(pool *limit.Pool, out *outbox) *window {
+	w := &window{pool: pool, out: out, reviewedAt: time.Now()}
+	w.setSize(leastWindowBytes)
+	return w
+}
+
+// cost allows for a command and its reply. Few replies are longer than that,
+// and see deliver for those.
+func cost(command []byte) int { return shortReplyBytes + len(command) }
+
+// await returns how many bytes are free, once that is at least need. It returns
+// 0 if they will not be soon. onWait is told how many replies it waits for.
+func (w *window) await(need int, onWait func(due int)) (free int) {
+	for w.awaitOutput() {
+		w.mu.Lock()
+		fits := w.makeRoom(need)
+		free, due, hopeless := w.size-w.used(), w.due, w.stuck || need > w.size
+		w.mu.Unlock()
+		if fits {
+			return max(free, need)
+		} else if hopeless {
+			break
+		}
+		onWait(due)
+		select {
+		case <-w.out.moved:
+		case <-w.out.done:
+			return 0
+		case <-time.After(stuckAfter):
+			w.mu.Lock()
+			w.stuck = w.due > 0 && w.due == due
+			w.mu.Unlock()
+		}
+	}
+	return 0
+}
+
+// awaitOutput waits for the client to take most of what it has been sent, and
+// reports false if it never will. Whatever the reader says on the spot, it says
+// after this.
+func (w *window) awaitOutput() bool {
+	for w.out.unsent.Load() > int64(w.bytes()/2) {
+		select {
+		case <-w.out.moved:
+		case <-w.out.done:
+			return false
+		}
+	}
+	return true
+}
+
+func (w *window) bytes() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.size
+}
+
+// reserve notes commands that are about to be submitted.
+func (w *window) reserve(commands, cost int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.due, w.reserved = w.due+commands, w.reserved+cost
+	w.peak = max(w.peak, w.used())
+}
+
+// deliver sends replies, in the room that their commands leave. We do not
+// remember each one's cost, so they leave the average.
+func (w *window) deliver(replies call.Pack) {
+	count := 0
+	for _, _, rest, ok := replies.Next(); ok; _, _, rest, ok = rest.Next() {
+		count++
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	left := int(int64(w.reserved) * int64(count) / int64(max(w.due, 1)))
+	w.due, w.reserved, w.stuck = w.due-count, w.reserved-left, false
+	if len(replies) > left && !w.makeRoom(len(replies)) {
+		replies = shorten(replies)
+	}
+	w.out.sendPack(kindReplies, replies)
+}
+
+// shorten gives up the long replies. A client that numbers its commands asks
+// again, and gets the same outcome from this replica or another.
+func shorten(replies call.Pack) (short call.Pack) {
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if len(reply) > shortReplyBytes {
+			reply = replyTooLong
+		}
+		short = short.Append(tag, reply)
+	}
+	return short
+}
+
+// beginScan reserves up to want bytes, and returns how many.
+func (w *window) beginScan(want int) (got int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.makeRoom(2 * want)
+	got = min(want, max(w.size-w.used(), 0)/2)
+	w.scanning += got
+	return got
+}
+
+// endScan gives back what beginScan reserved, and reports whether the page fits.
+func (w *window) endScan(got, pageBytes int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.scanning -= got
+	return pageBytes <= got || w.makeRoom(pageBytes)
+}
+
+// review gives back what has not been wanted lately.
+func (w *window) review(now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if now.Sub(w.reviewedAt) < reviewEvery {
+		return
+	}
+	if w.size > leastWindowBytes && max(w.peak, w.used()) < w.size/4 {
+		w.pool.Return(w.size / 2 * windowOverhead)
+		w.setSize(w.size / 2)
+	}
+	w.peak, w.reviewedAt = 0, now
+}
+
+// close gives back everything. A late reply finds a window that cannot grow.
+func (w *window) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pool.Return(w.paid())
+	w.pool = limit.NewPool(0)
+	w.setSize(leastWindowBytes)
+}
+
+// The methods below need mu.
+
+func (w *window) used() int { return w.reserved + w.scanning + int(w.out.unsent.Load()) }
+func (w *window) paid() int { return (w.size - leastWindowBytes) * windowOverhead }
+
+func (w *window) setSize(size int) {
+	w.size = size
+	w.out.keptBytes.Store(int64(size))
+}
+
+// makeRoom grows the window until need fits, and reports whether it does.
+func (w *window) makeRoom(need int) bool {
+	need += w.used()
+	w.peak = max(w.peak, need)
+	for need > w.size {
+		most := min(mostWindowBytes, (w.pool.Free()+w.paid())/windowShare)
+		if 2*w.size > most || !w.pool.Take(w.size*windowOverhead) {
+			return false
+		}
+		w.setSize(2 * w.size)
+	}
+	return true
+}

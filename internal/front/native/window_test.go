@@ -1,0 +1,214 @@
+package native
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// These tests run on a simulated clock, so their seconds cost nothing.
+
+func serverWith(backend call.Backend, poolBytes int) *Server {
+	return &Server{Backend: backend, Browser: mirror{}, Ready: server.Ready, Buffers: limit.NewPool(poolBytes)}
+}
+
+// slow answers each command after a delay, always with the same reply.
+type slow struct {
+	mirror
+	delay time.Duration
+	reply quota.Reply
+}
+
+func (s slow) Open(deliver func(call.Pack)) call.Port { s.deliver = deliver; return s }
+
+func (s slow) Submit(commands call.Pack, _ time.Duration) {
+	var replies call.Pack
+	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
+		replies = replies.Append(tag, s.reply)
+	}
+	time.AfterFunc(s.delay, func() { s.deliver(replies) })
+}
+
+var fine = quota.AppendBulk(nil, []byte("fine"))
+
+func gets(n int) (commands []quota.Command) {
+	for i := range n {
+		commands = append(commands, get(fmt.Sprintf("%030d", i)))
+	}
+	return commands
+}
+
+// longCommand is ten times the least window.
+func longCommand() quota.Command {
+	return append(quota.AppendGroup(nil, quota.KindMulti, 80), bytes.Repeat(get(strings.Repeat("k", 500)), 80)...)
+}
+
+// hoard repeats a frame and reads nothing. It returns how much the server took.
+func hoard(t *testing.T, s *Server, frame []byte) (sent int, served <-chan error) {
+	conn, served := serve(t, s, everyone)
+	conn.Write(appendFrame(nil, kindHello, nil, Version))
+	conn.SetWriteDeadline(time.Now().Add(time.Millisecond))
+	for sent < 64<<20 {
+		n, err := conn.Write(frame)
+		if sent += n; errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		} else if err != nil {
+			t.Fatalf("after %d bytes: %v", sent, err)
+		}
+	}
+	return sent, served
+}
+
+func framed(commands ...quota.Command) []byte {
+	var pack call.Pack
+	for _, command := range commands {
+		pack = pack.Append(0, command)
+	}
+	return appendFrame(nil, kindCommands, pack, 0)
+}
+
+func TestClientThatNeverReadsIsNotReadAndThenDropped(t *testing.T) {
+	for name, frame := range map[string][]byte{
+		"commands": framed(gets(1000)...),
+		"refusals": framed(make([]quota.Command, 1000)...),
+		"pings":    appendFrame(nil, kindPing, nil),
+		"scans":    appendFrame(nil, kindScan, nil, 1, 0, 1),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := serverWith(mirror{}, 1<<20)
+			sent, served := hoard(t, s, frame)
+			if sent > 256<<10 {
+				t.Errorf("%s: the server took %d bytes, and holds their replies", name, sent)
+			}
+			if err := <-served; !errors.Is(err, errSlowPeer) || s.Buffers.Taken() != 0 {
+				t.Errorf("%s: Serve returned %v, and kept %d bytes", name, err, s.Buffers.Taken())
+			}
+		})
+	}
+}
+
+// timed checks that every command is served, and returns how long that took.
+func (l listener) timed(t *testing.T, commands []quota.Command) time.Duration {
+	start := time.Now()
+	for _, reply := range l.exchange(0, commands...) {
+		if !bytes.Equal(reply, fine) {
+			t.Fatalf("got %v", reply)
+		}
+	}
+	return time.Since(start)
+}
+
+func TestHoardersNeitherSlowABusyClientNorShutOutANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := serverWith(slow{delay: time.Millisecond, reply: fine}, 4<<20)
+		busy, burst := connect(t, s, everyone), gets(2000)
+		if took := busy.timed(t, burst); took != time.Millisecond {
+			t.Errorf("with memory to spare, a burst took %v", took)
+		}
+		for range 40 {
+			hoard(t, s, framed(burst...))
+		}
+		if s.Buffers.Free() < 0 {
+			t.Errorf("the pool is overdrawn by %d", -s.Buffers.Free())
+		}
+		s.Buffers.Overdraw(4 << 20) // as RESP clients may
+
+		if took := busy.timed(t, burst); took != time.Millisecond {
+			t.Errorf("beside hoarders, the burst took %v", took)
+		}
+		connect(t, s, everyone).timed(t, burst)
+		time.Sleep(2 * writeTimeout) // which ends the hoarders
+	})
+}
+
+func TestAQuietClientGivesItsWindowBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := serverWith(slow{delay: time.Millisecond, reply: fine}, 4<<20)
+		l := connect(t, s, everyone)
+		l.timed(t, gets(2000))
+		busy := s.Buffers.Taken()
+		for range 10 {
+			time.Sleep(time.Second)
+			l.Ping()
+			<-l.pulses
+		}
+		if busy == 0 || s.Buffers.Taken() != 0 {
+			t.Errorf("it had %d bytes when busy, and has %d now", busy, s.Buffers.Taken())
+		}
+	})
+}
+
+func TestStuckCommandsDoNotHoldUpPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := connect(t, serverWith(slow{delay: 3 * time.Second, reply: fine}, 0), everyone), time.Now()
+		l.conn.Write(appendFrame(framed(gets(1000)...), kindPing, nil))
+		<-l.pulses
+		if _, reply, _, _ := (<-l.replies).Next(); time.Since(start) != stuckAfter || !bytes.Equal(reply, replyNoRoom) {
+			t.Errorf("the pulse came after %v, behind %v", time.Since(start), quota.Reply(reply))
+		}
+	})
+}
+
+func TestWhatIsLongNeedsMemory(t *testing.T) {
+	long := quota.AppendBulk(nil, make([]byte, 10*leastWindowBytes))
+	for _, c := range []struct {
+		command     quota.Command
+		reply, lack quota.Reply
+	}{{longCommand(), fine, replyNoRoom}, {get("k"), long, replyTooLong}} {
+		for poolBytes, want := range map[int]quota.Reply{0: c.lack, 4 << 20: c.reply} {
+			synctest.Test(t, func(t *testing.T) {
+				l := connect(t, serverWith(slow{reply: c.reply}, poolBytes), everyone)
+				// The refusal of the last shows that the server has kept its place.
+				got := l.exchange(0, c.command, c.command, nil)
+				if !bytes.Equal(got[0], want) || !bytes.Equal(got[1], want) || got[2].Code() != quota.CodeErr {
+					t.Errorf("with %d bytes to spare, got %.80v; want %.80v", poolBytes, got, want)
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkExchange is the cost of both ends, for a command in a pack of 200.
+func BenchmarkExchange(b *testing.B) {
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer port.Close()
+	go func() {
+		conn, _ := port.Accept()
+		serverWith(echo{}, 256<<20).Serve(conn, nil, everyone)
+	}()
+	conn, _ := net.Dial("tcp", port.Addr().String())
+	client, _, err := Open(b.Context(), afterRESP{conn, strings.NewReader("+OK\r\n")}, "", "")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer client.Close()
+	pack, inFlight := call.Pack(framed(gets(200)...)[headerBytes+1:]), make(chan struct{}, 16)
+	bytesBack := 0
+	go client.Listen(time.Minute, func(replies call.Pack) {
+		for bytesBack += len(replies); bytesBack >= len(pack); bytesBack -= len(pack) {
+			<-inFlight
+		}
+	}, nil)
+	for i := 0; i < b.N; i += 200 {
+		inFlight <- struct{}{}
+		client.Send(pack, 0)
+	}
+}
+
+type echo struct{ mirror }
+
+func (echo) Open(deliver func(call.Pack)) call.Port       { return echo{mirror{deliver}} }
+func (e echo) Submit(commands call.Pack, _ time.Duration) { e.deliver(commands) }
