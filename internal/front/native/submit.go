@@ -21,6 +21,8 @@ var replyHuge = quota.AppendError(nil, quota.CodeErr, "the command is too long")
 
 // receiveCommands works through a frame, a buffer at a time.
 func (c *serverConn) receiveCommands() error {
+	// A frame that is read and submitted whole costs half as much CPU.
+	c.window.widen(4 * min(c.in.left, packFrameBytes))
 	var micros uint64
 	err := c.in.numbers(&micros)
 	c.patience = time.Duration(min(micros, uint64(maxPatience.Microseconds()))) * time.Microsecond

@@ -114,6 +114,13 @@ func (w *window) bytes() int {
 	return w.size
 }
 
+// widen makes the window at least this wide, if the pool allows.
+func (w *window) widen(size int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.makeRoom(size - w.used())
+}
+
 // reserve notes commands that are about to be submitted.
 func (w *window) reserve(commands, cost int) {
 	w.mu.Lock()
