@@ -258,6 +258,8 @@ type State struct {
 	Base        uint64
 	// Member means that it has applied its Join, and may serve clients.
 	Member, Voting, Coordinator, CaughtUp bool
+	// FromDisk means that it votes before its Join.
+	FromDisk bool
 	// Led means that it is the coordinator, or in touch with one.
 	Led bool
 	// Stale means that its disk turned out to have been rolled back.
@@ -270,7 +272,12 @@ func (n *Node) State() State {
 	// A replica that is seen to serve is taken to have a sound disk again, so
 	// it does not until the clearing of its mark is durable.
 	member := n.member && n.durable.trusted
-	return State{n.incarnation, n.identity, n.base, member, n.voting, n.lead != nil, n.caughtUp, n.following != nobody, n.stale, n.elections}
+	return State{
+		Incarnation: n.incarnation, Identity: n.identity, Base: n.base,
+		Member: member, Voting: n.voting, FromDisk: n.voting && !n.member,
+		Coordinator: n.lead != nil, CaughtUp: n.caughtUp, Led: n.following != nobody,
+		Stale: n.stale, Elections: n.elections,
+	}
 }
 
 // Base returns the number of extensions applied.

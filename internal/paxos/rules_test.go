@@ -167,6 +167,15 @@ func TestANewStreamVoidsTheOldOne(t *testing.T) {
 	s.require(s.placed(batch), "it never placed the command")
 }
 
+// Operators are told of a vote from disk, and an empty disk must never cast one.
+func TestAJoinThatIsNotYetDurableIsNoVoteFromDisk(t *testing.T) {
+	s := starting(t)
+	s.incarnation = life(2)
+	s.becomeMember()
+	s.require(!s.State().Member && !s.State().FromDisk, "it serves too soon, or says that it votes from an empty disk")
+	s.require(votingFromDisk(t, Founding()).State().FromDisk, "it does not say that it votes from its disk")
+}
+
 func TestARestatedAcceptanceIsAnnouncedAgain(t *testing.T) {
 	s, b := member(t), ballotOf(1, 1)
 	s.hear(1, &extend{b, 1, chain(b, 2)})

@@ -85,7 +85,7 @@ func (n *Node) reportChanges() {
 	if is.Stale && !was.Stale {
 		n.Log.Error("the folder is older than the other replicas remember it; it will not vote until it has rejoined")
 	}
-	if is.Voting && !is.Member && !was.Voting {
+	if is.FromDisk && !was.FromDisk {
 		n.Log.Info("too few other replicas are voting; voting from disk")
 	}
 	if is.Member && !was.Member {
