@@ -117,14 +117,17 @@ func (g *Gate) leaveIfOrdered(t *Ticket) {
 // leave takes a ticket from the front of all its queues.
 func (g *Gate) leave(t *Ticket) {
 	for i := range t.places {
-		p := &t.places[i]
-		if p.behind == nil {
-			g.queues.remove(p.queue)
-		} else if p.behind.ahead--; p.behind.ahead == 0 {
-			g.pushReady(p.behind)
-		}
+		g.vacate(&t.places[i])
 	}
 	t.places = t.places[:0]
+}
+
+func (g *Gate) vacate(p *place) {
+	if p.behind == nil {
+		g.queues.remove(p.queue)
+	} else if p.behind.ahead--; p.behind.ahead == 0 {
+		g.pushReady(p.behind)
+	}
 }
 
 // Bytes is the gate's memory. Tickets and queues are reused, so it is that of

@@ -45,6 +45,7 @@ type unanswered struct {
 	tag    uint64
 	cmd    quota.Command
 	ticket *Ticket // once it is sent
+	stub   *Stub   // if that was swapped; ticket is then only a name
 }
 
 func shareAKey(a, b quota.Command) bool { return quota.Conflicts(a.Strict(), b) }
@@ -136,6 +137,13 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 				t.Fatalf("%v was sent for %v", ticket.Command(), parts)
 			}
 			combined[parts[0].Kind()] += len(parts) - 1
+			if !rapid.Bool().Draw(t, "swap") {
+				return
+			}
+			if stub, ok := g.Swap(ticket); ok {
+				u := live[slices.IndexFunc(live, func(u *unanswered) bool { return u.ticket == ticket })]
+				u.ticket, u.stub = new(Ticket), &stub
+			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"admit": func(t *rapid.T) {
@@ -149,9 +157,13 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 			},
 			"answer": func(t *rapid.T) {
 				if i := rapid.IntRange(0, len(live)).Draw(t, "which"); i < len(live) && live[i].ticket != nil {
-					ticket := live[i].ticket
+					ticket, stub := live[i].ticket, live[i].stub
 					live = slices.DeleteFunc(live, func(u *unanswered) bool { return u.ticket == ticket })
-					g.Done(ticket)
+					if stub != nil {
+						g.Redeem(*stub)
+					} else {
+						g.Done(ticket)
+					}
 				}
 			},
 			"release": func(t *rapid.T) {

@@ -11,6 +11,7 @@ type queue struct {
 	hash uint64
 	next *queue // in its bucket, or in the list of the spare
 	last *place
+	stub place // the first place, once its ticket has been swapped
 }
 
 // queueTable finds the queue of a key. Nearly every command adds a queue and

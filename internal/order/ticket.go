@@ -31,18 +31,8 @@ type Ticket struct {
 // place is a ticket's place in one queue.
 type place struct {
 	queue          *queue
-	ticket, behind *Ticket
-}
-
-// Fetch reads what Tags and Done will, and returns nothing of meaning. In a deep
-// pipeline a ticket has left the cache by the time of its reply; fetching those
-// of many replies first lets the misses overlap.
-func (t *Ticket) Fetch() uint64 {
-	sum := t.tags[0]
-	for i := range t.places {
-		sum += t.places[i].queue.hash
-	}
-	return sum
+	ticket, behind *Ticket // the first is nil for a Stub
+	number         uint64  // the ticket's
 }
 
 func (t *Ticket) join(q *queue) {
@@ -53,7 +43,7 @@ func (t *Ticket) join(q *queue) {
 		q.last.behind = t
 		t.ahead++
 	}
-	t.places = append(t.places, place{queue: q, ticket: t})
+	t.places = append(t.places, place{queue: q, ticket: t, number: t.number})
 	q.last = &t.places[len(t.places)-1]
 }
 

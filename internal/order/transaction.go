@@ -28,10 +28,12 @@ type transaction struct {
 }
 
 // youngest returns the last ticket to arrive among those that cmd would wait for.
+// It is nil if there is none, or only its stub.
 func youngest(queues []*queue) (t *Ticket) {
+	var number uint64
 	for _, q := range queues {
-		if q.last != nil && (t == nil || q.last.ticket.number > t.number) {
-			t = q.last.ticket
+		if q.last != nil && q.last.number > number {
+			t, number = q.last.ticket, q.last.number
 		}
 	}
 	return t

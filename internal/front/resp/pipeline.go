@@ -30,12 +30,14 @@ type pipeline struct {
 }
 
 type slot struct {
-	// ticket is set on the oldest of the commands that were sent as one.
+	// The oldest of the commands that were sent as one has a ticket or a stub,
+	// for as long as it awaits the backend's reply.
 	ticket *order.Ticket
+	stub   order.Stub
 	// data is the reply while it waits its turn.
-	data     []byte
-	size     int32
-	answered bool
+	data             []byte
+	size             int32
+	awaits, answered bool
 	// resp3 is as of the command, since a HELLO behind it may already have run.
 	resp3 bool
 }
@@ -55,8 +57,12 @@ func (p *pipeline) takeReady() call.Pack {
 	p.ready = p.ready[:0]
 	for t := p.gate.Release(); t != nil; t = p.gate.Release() {
 		tag := t.Tags()[0]
-		p.slot(tag).ticket = t
 		p.ready = p.ready.Append(tag, t.Command())
+		stub, swapped := p.gate.Swap(t)
+		s := p.slot(tag)
+		if s.stub, s.awaits = stub, true; !swapped {
+			s.ticket = t
+		}
 	}
 	return p.ready
 }
@@ -75,9 +81,7 @@ func (p *pipeline) addAnswered(reply []byte) {
 // completeAll takes a pack of the backend's replies.
 func (p *pipeline) completeAll(replies call.Pack) {
 	for tag, _, rest, ok := replies.Next(); ok && p.depth() > 0; tag, _, rest, ok = rest.Next() {
-		if t := p.slot(tag).ticket; t != nil {
-			p.fetched += t.Fetch()
-		}
+		p.fetched += p.slot(tag).stub.Fetch()
 	}
 	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 		p.complete(tag, quota.Reply(reply))
@@ -86,11 +90,16 @@ func (p *pipeline) completeAll(replies call.Pack) {
 
 // complete takes the backend's reply to a command.
 func (p *pipeline) complete(tag uint64, reply quota.Reply) {
-	if tag < p.head || tag >= p.tail || p.slot(tag).ticket == nil {
+	if tag < p.head || tag >= p.tail || !p.slot(tag).awaits {
 		panic(fmt.Sprintf("resp: a second or stray reply to tag %d; the pipeline is [%d, %d)", tag, p.head, p.tail))
 	}
-	t := p.slot(tag).ticket
-	p.slot(tag).ticket = nil
+	s := p.slot(tag)
+	t := s.ticket
+	if s.ticket, s.awaits = nil, false; t == nil {
+		p.gate.Redeem(s.stub)
+		p.answer(tag, reply)
+		return
+	}
 	for tag, reply := range t.Replies(reply) {
 		p.answer(tag, reply)
 	}
