@@ -82,6 +82,6 @@ func (m *Machine) store(c *cell) {
 		}
 		m.removedKeys++
 	}
-	tag, size := c.layout()
+	tag, size := c.tableLayout()
 	c.encode(m.table.Put(c.key, size), tag)
 }

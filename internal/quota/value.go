@@ -59,7 +59,26 @@ const (
 	holdSetBytes    = 8 + 4
 )
 
+// A packed counter has a balance of up to 137 billion either way, and expires
+// before the year 2109. Its word holds the balance and the top of the expiry.
+const (
+	tagPacked         = tagKindMask // no kind has this number; only in the table
+	packedBalanceBits = 38
+	packedExpiryBits  = 42
+	packedValueBytes  = plainValueBytes + 2
+)
+
 var le = binary.LittleEndian
+
+// packs reports whether the value is a counter whose balance and expiry fit in
+// ten bytes together, and that has nothing else. The six bytes saved keep such a
+// counter within 48 bytes of its key, like a plain one.
+func (v *value) packs() bool {
+	const spareBits = 64 - packedBalanceBits
+	balance := int64(v.balance.lo)
+	return v.expiresMs != 0 && uint64(v.expiresMs) < 1<<packedExpiryBits && v.holds.root == 0 &&
+		v.kind == EntryCounter && v.balance.fits() && balance<<spareBits>>spareBits == balance
+}
 
 // isPlainCounter reports whether an encoded value is a counter that time cannot change.
 func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
@@ -71,6 +90,14 @@ func decodePlainCounter(b []byte) (last Time, balance int64) {
 func encodePlainCounter(b []byte, last Time, balance int64) {
 	le.PutUint64(b[1:], uint64(last))
 	le.PutUint64(b[9:], uint64(balance))
+}
+
+// tableLayout is layout, or the packed form where that will do.
+func (v *value) tableLayout() (tag byte, size int) {
+	if v.packs() {
+		return tagPacked, packedValueBytes
+	}
+	return v.layout()
 }
 
 func (v *value) layout() (tag byte, size int) {
@@ -90,13 +117,18 @@ func (v *value) layout() (tag byte, size int) {
 	return tag, size
 }
 
-// encode fills b, whose tag and size come from layout.
+// encode fills b, whose tag and size come from tableLayout.
 func (v *value) encode(b []byte, tag byte) {
 	b[0] = tag
 	le.PutUint64(b[1:], uint64(v.last))
 	if v.kind == EntryBucket || v.kind == EntryWindow {
 		le.PutUint64(b[9:], uint64(v.amount))
 		le.PutUint64(b[17:], uint64(v.ends))
+		return
+	}
+	if tag == tagPacked {
+		le.PutUint64(b[9:], v.balance.lo<<(64-packedBalanceBits)|uint64(v.expiresMs)>>16)
+		le.PutUint16(b[17:], uint16(v.expiresMs))
 		return
 	}
 	le.PutUint64(b[9:], v.balance.lo)
@@ -126,6 +158,11 @@ func (v *value) decode(b []byte) {
 	b = b[plainValueBytes:]
 	if v.kind == EntryBucket || v.kind == EntryWindow {
 		v.amount, v.ends = word, Time(le.Uint64(b))
+		return
+	}
+	if tag == tagPacked {
+		v.kind, v.balance = EntryCounter, wide(word>>(64-packedBalanceBits))
+		v.expiresMs = (word<<16 | int64(le.Uint16(b))) & (1<<packedExpiryBits - 1)
 		return
 	}
 	v.balance = wide(word)
