@@ -7,6 +7,7 @@ const pipelineDepth = table.PrefetchKeys
 
 // job is a command, taken apart.
 type job struct {
+	index    int    // among those given to Apply
 	body     reader // after the numbering
 	mode     Mode
 	numbered bool
@@ -23,20 +24,35 @@ type job struct {
 // than all the rest. So commands go in groups whose misses overlap.
 func (m *Machine) Apply(cmds []Command, stamp Time, reply func(i int, r Reply)) {
 	m.stamp = min(stamp, latestStamp)
-	for first := 0; first < len(cmds); first += pipelineDepth {
-		jobs := m.jobs[:min(pipelineDepth, len(cmds)-first)]
-		for i := range jobs {
-			m.prepare(&jobs[i], &m.keys[i], cmds[first+i])
-		}
+	for next := 0; next < len(cmds); {
+		var jobs []job
+		jobs, next = m.prepareGroup(cmds, next, reply != nil)
 		m.table.Prefetch(m.keys[:len(jobs)])
 		for i := range jobs {
 			m.out = m.out[:0]
 			m.run(&jobs[i])
 			if reply != nil {
-				reply(first+i, m.out)
+				reply(jobs[i].index, m.out)
 			}
 		}
 	}
+}
+
+// prepareGroup takes apart commands from the given one on, and says where it
+// stopped. A read changes nothing, so only the replica that answers it runs it.
+func (m *Machine) prepareGroup(cmds []Command, from int, answering bool) (jobs []job, next int) {
+	count := 0
+	for next = from; next < len(cmds) && count < pipelineDepth; next++ {
+		if ahead := next + pipelineDepth; ahead < len(cmds) {
+			table.PrefetchBytes(cmds[ahead]) // they were last read on another core
+		}
+		j := &m.jobs[count]
+		if m.prepare(j, &m.keys[count], cmds[next]); answering || j.mode != ModeRead {
+			j.index = next
+			count++
+		}
+	}
+	return m.jobs[:count], next
 }
 
 func (m *Machine) prepare(j *job, key *table.Key, c Command) {
@@ -44,12 +60,24 @@ func (m *Machine) prepare(j *job, key *table.Key, c Command) {
 	if j.numbered = c.Kind() == KindNumbered; j.numbered {
 		j.body.numbering(&j.number)
 	}
-	if j.mode = j.body.mode(); c.IsStrict() {
+	if kind, name, n := common(j.body.rest()); kind != 0 {
+		j.op = Op{}
+		j.op.Kind, j.op.Key, j.op.N = kind, name, n
+		j.single, j.mode = true, shapes[kind].mode
+		m.table.Hash(key, spaceKeys, name)
+	} else {
+		m.prepareUncommon(j)
+	}
+	if c.IsStrict() {
 		j.mode = ModeWrite
 	}
+}
+
+func (m *Machine) prepareUncommon(j *job) {
+	j.mode = j.body.mode()
 	if j.single = j.body.kind().IsOp(); j.single {
 		start := j.body.at
-		m.nextOp(&j.body, &j.op, key)
+		m.nextOp(&j.body, &j.op, j.key)
 		j.body.at = start
 	}
 }

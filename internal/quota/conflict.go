@@ -26,6 +26,9 @@ type Touch struct {
 // Touches appends what the command uses. All touches of one command have the
 // same mode. A key that the command names twice is listed twice.
 func (c Command) Touches(dst []Touch) []Touch {
+	if kind, key, _ := common(c); kind != 0 {
+		return append(dst, Touch{Key: key, Mode: shapes[kind].mode})
+	}
 	r := c.body()
 	mode := r.mode()
 	if c.IsStrict() {

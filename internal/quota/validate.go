@@ -35,12 +35,18 @@ var (
 // Validate accepts exactly the byte strings that a Machine can apply. The
 // error's text is for the client, to follow the prefix ERR.
 func (c Command) Validate() error {
+	if kind, _, _ := common(c); kind != 0 {
+		return nil
+	}
 	var v validator
 	return v.validate(c)
 }
 
 // ValidTouches is Validate and then Touches, in one pass over a single op.
 func (c Command) ValidTouches(dst []Touch) ([]Touch, error) {
+	if kind, key, _ := common(c); kind != 0 {
+		return append(dst, Touch{Key: key, Mode: shapes[kind].mode}), nil
+	}
 	var v validator
 	if err := v.validate(c); err != nil {
 		return dst, err

@@ -23,11 +23,18 @@ func (t *Table) Prefetch(keys []Key) {
 		}
 	}
 	for i := range keys {
-		if s := t.likelySlot(segments[i], keys[i].position.tag()); s != 0 {
-			t.prefetch(s.offset(), headerBytes+len(keys[i].Name)+typicalValueBytes)
+		k := &keys[i]
+		if k.likely = t.likelySlot(segments[i], k.position.tag()); k.likely != 0 {
+			k.likelyAt = t.version
+			t.prefetch(k.likely.offset(), headerBytes+len(k.Name)+typicalValueBytes)
+		} else {
+			k.likelyAt = 0
 		}
 	}
 }
+
+// PrefetchBytes asks for the start of b, which must not be empty.
+func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(&b[0]), unsafe.Pointer(&b[0])) }
 
 // likelySlot is the first slot with the tag, or zero.
 func (t *Table) likelySlot(segment offset, tag uint32) slot {

@@ -98,11 +98,15 @@ type Key struct {
 	version uint64 // of the table, when the two below were true
 	slot    slot   // zero if the key is absent
 	value   []byte
+
+	// likely is the slot that Prefetch found, when the version was likelyAt.
+	likely   slot
+	likelyAt uint64
 }
 
 // Hash readies k for name, which must not point into the table if k is to be changed.
 func (t *Table) Hash(k *Key, space Space, name []byte) {
-	k.Name, k.space, k.version = name, space, 0
+	k.Name, k.space, k.version, k.likelyAt = name, space, 0, 0
 	k.position = t.position(space, name)
 }
 
@@ -194,20 +198,26 @@ func (t *Table) locate(k *Key) bool {
 
 func (t *Table) search(k *Key) {
 	k.version, k.slot = t.version, 0
+	if k.likelyAt == t.version && t.foundIn(k.likely, k) {
+		return
+	}
 	segment, tag := t.segmentOffset(k.position), k.position.tag()
 	if segment == 0 {
 		return
 	}
 	for i := home(tag); ; i = following(i) {
-		s := t.slotIn(segment, i)
-		if s == 0 {
+		if s := t.slotIn(segment, i); s == 0 || s.tag() == tag && t.foundIn(s, k) {
 			return
 		}
-		if s.tag() == tag {
-			if r := t.record(s.offset()); r.space() == k.space && bytes.Equal(r.name(), k.Name) {
-				k.slot, k.value = s, r.value()
-				return
-			}
-		}
 	}
+}
+
+// foundIn reports whether a slot in use is the key's, and if so tells the key.
+func (t *Table) foundIn(s slot, k *Key) bool {
+	r := t.record(s.offset())
+	if r.space() != k.space || !bytes.Equal(r.name(), k.Name) {
+		return false
+	}
+	k.slot, k.value = s, r.value()
+	return true
 }
