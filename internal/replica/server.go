@@ -170,8 +170,10 @@ func (s *Server) serve(node *Node) error {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	governor := pace.Governor{Interval: 250 * time.Microsecond}
+	var stride pace.Stride
 	var mail mail
 	for {
+		began := s.env.Now()
 		s.mailbox.collect(&mail)
 		s.mu.Lock()
 		s.node = node
@@ -193,6 +195,9 @@ func (s *Server) serve(node *Node) error {
 		}
 		s.mu.Unlock()
 
+		if next > s.env.Now() { // a backlog does not wait
+			stride.Rest(began, s.env.Now(), node.Totals.applied)
+		}
 		governor.Rest(s.env.Now())
 		if wait := next - s.env.Now(); wait > 0 {
 			alarm.Reset(wait)
