@@ -40,6 +40,7 @@ type Node struct {
 	checkpointer
 	catchUp
 	beacons
+	brake brake
 
 	frame    []byte
 	commands []quota.Command
@@ -82,7 +83,7 @@ func (n *Node) work() (next time.Duration) {
 	n.paxos.Tick(n.now)
 	next = n.proposeQueued()
 	n.flush(false)
-	if n.paxos.Learn() {
+	if n.learn() {
 		next = n.now
 	}
 	n.deliverReplies()
@@ -122,6 +123,7 @@ func (n *Node) chores() {
 		n.choresAt = n.now
 	}
 	n.sendBeacons()
+	n.adjustBrake()
 	n.expireFlights()
 	n.prepareSpare()
 	n.reportChanges()
