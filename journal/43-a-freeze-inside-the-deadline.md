@@ -35,3 +35,5 @@ Those were the last three runs of six. In the first three the host kept the mach
 ## Tried and left
 
 Turning a replica's loop every 120 or 50 µs and not every 250 took the median from 5.0 and 5.3 ms to 4.7 and 4.6, or 4.5, and did nothing for p99 (10.5 in both runs, against 10.2 to 11.8).
+
+Where the time goes, traced in one run on 14 shared cores (medians): 0.18 ms for a frame between replicas, 0.30 for a sync, 1.8 from proposing a batch to its first answer, 2.2 to its last, and 4.7 as the client sees it. So the classic path costs 0.45 ms more than whichever is first, and **a three-delay classic path** could save one frame of that, a twenty-fifth of the wait. We did not build it. A third of a replica's processor time is Go's scheduler waking threads; a loop that polls its peers' sockets itself is the next thing to try.
