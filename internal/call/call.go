@@ -43,11 +43,16 @@ type Port interface {
 	Close()
 }
 
-// Gauge is a Port that wants to know of a backlog that it cannot see.
+// Gauge is a Port that deals with overload together with its caller. None of
+// its methods blocks.
 type Gauge interface {
 	// Full says that the caller has stopped reading from its client, because
-	// depth commands await their replies. It does not block.
+	// depth commands await their replies.
 	Full(depth int)
+	// Room is how many commands are worth submitting now, and at least one. The
+	// caller may answer the rest TRYAGAIN itself, and then calls Refused.
+	Room() int
+	Refused(commands int)
 }
 
 // Browser answers the questions that read one replica and may lag.

@@ -132,6 +132,23 @@ func (in *inbox) excess(commands call.Pack) call.Pack {
 	return commands
 }
 
+// roomLeft is how many commands excess would let in.
+func (in *inbox) roomLeft() int {
+	room := int(in.room.Load())
+	if room == courier.Unbounded {
+		return room
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return max(1, room-in.mail.admitted)
+}
+
+func (in *inbox) countRefused(commands int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.mail.turnedAway += commands
+}
+
 func (in *inbox) add(ev event, pack call.Pack) {
 	ev.start = len(in.mail.bytes)
 	in.mail.bytes = append(in.mail.bytes, pack...)

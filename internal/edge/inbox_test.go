@@ -38,3 +38,19 @@ func TestExcessIsRefusedAtTheDoorButLoneRequestsGetIn(t *testing.T) {
 		t.Errorf("let in %v, refused %v, counted %d", in, refused, m.turnedAway)
 	}
 }
+
+func TestACallerMayRefuseTheExcessItself(t *testing.T) {
+	var e Edge
+	e.inbox.room.Store(3)
+	port := e.Open(func(call.Pack) { t.Error("refused, though there was room") })
+	gauge := port.(call.Gauge)
+	var rooms []int
+	for tag := range uint64(4) {
+		rooms = append(rooms, gauge.Room())
+		port.Submit(call.Pack{}.Append(tag, quota.Op{Kind: quota.KindGet, Key: []byte("k")}.Append(nil)), 0)
+	}
+	gauge.Refused(7)
+	if !slices.Equal(rooms, []int{3, 2, 1, 1}) || e.inbox.mail.turnedAway != 7 {
+		t.Errorf("rooms %v, counted %d", rooms, e.inbox.mail.turnedAway)
+	}
+}

@@ -49,6 +49,10 @@ func (p *port) Full(depth int) {
 	p.edge.inbox.post(event{kind: portFull, port: p, depth: depth}, nil)
 }
 
+func (p *port) Room() int { return p.edge.inbox.roomLeft() }
+
+func (p *port) Refused(commands int) { p.edge.inbox.countRefused(commands) }
+
 func (p *port) Close() {
 	if !p.closed.Swap(true) {
 		p.edge.inbox.post(event{kind: portClosed, port: p}, nil)

@@ -57,7 +57,9 @@ type conn struct {
 
 	// Only the reader changes these.
 	in          []byte // read and not yet run
-	smallReads  int    // in a row
+	ration      ration
+	hasTurn     bool
+	smallReads  int // in a row
 	args        [][]byte
 	translator  translator
 	reply       output // of the command being answered on the spot
@@ -136,6 +138,7 @@ func (c *conn) idle() bool { return c.pipe.depth() == 0 && len(c.pipe.out) == 0 
 func (c *conn) waitUntil(done func() bool) bool {
 	c.dispatchQueued()
 	for c.phase != aborted && !done() {
+		c.endTurn()
 		c.changed.Wait()
 	}
 	return c.phase != aborted

@@ -29,5 +29,6 @@
 // A connection with too much unanswered or unwritten is not read until it has
 // room again, which pushes back on that client alone (memory.go). A periodic
 // sweep takes buffers back from quiet connections and closes those that are
-// stuck (sweep.go).
+// stuck (sweep.go). Under overload, what the backend has no room for is refused
+// as soon as it is parsed (shed.go), and readers leave it a thread (turn.go).
 package resp

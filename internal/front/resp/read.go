@@ -112,6 +112,10 @@ func (c *conn) readSocket(plain syscall.Conn) error {
 // consume runs the commands that n more bytes complete. It returns false if
 // nothing more should be read; otherwise it leaves space to read into.
 func (c *conn) consume(n int) bool {
+	if n >= bulkReadBytes {
+		c.takeTurn()
+		defer c.endTurn()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.consumeLocked(n)
@@ -129,7 +133,9 @@ func (c *conn) consumeLocked(n int) bool {
 
 func (c *conn) runInput() {
 	filled, wasParked := len(c.in) == cap(c.in), c.parked != nil
+	c.drawRation()
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
+	c.reportShed()
 	if unparked := wasParked && c.parked == nil; filled && c.phase == open && !unparked {
 		c.growInput()
 	}

@@ -36,6 +36,7 @@ type Server struct {
 
 	desks      []*desk
 	closeDesks sync.Once
+	turns      chan struct{}
 	crew       crew
 
 	count counters
@@ -54,6 +55,7 @@ func NewServer(config Config) *Server {
 		s.config.Buffers = limit.NewPool(int(s.limits.MaxBufferBytes))
 	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
+	s.turns = newTurns()
 	s.desks, s.crew.maxWorkers = openDesks(), runtime.GOMAXPROCS(0)
 	go s.sweepUntilClosed()
 	return s

@@ -80,6 +80,8 @@ func (g gauged) Open(func(call.Pack)) call.Port { return g }
 func (gauged) Submit(call.Pack, time.Duration)  {}
 func (gauged) Close()                           {}
 func (g gauged) Full(depth int)                 { g <- depth }
+func (gauged) Room() int                        { return 1 << 30 }
+func (gauged) Refused(int)                      {}
 
 func TestTheBackendIsToldOfAFullPipeline(t *testing.T) {
 	told := make(gauged, 1)

@@ -1,0 +1,92 @@
+package resp
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// crowded is an overloaded backend, with room for one command of each read.
+type crowded struct {
+	constant
+	refused atomic.Int64
+}
+
+type crowdedPort struct {
+	call.Port
+	*crowded
+}
+
+func (c *crowded) Open(deliver func(call.Pack)) call.Port {
+	return crowdedPort{c.constant.Open(deliver), c}
+}
+
+func (crowdedPort) Full(int)               {}
+func (crowdedPort) Room() int              { return 1 }
+func (p crowdedPort) Refused(commands int) { p.refused.Add(int64(commands)) }
+
+func TestWhatABackendHasNoRoomForIsRefusedInItsPlace(t *testing.T) {
+	backend := &crowded{constant: constant(quota.AppendInt(nil, 7))}
+	_, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.play("INCR opens-the-port → 7")
+	w.play(`
+		INCR a → 7
+		INCR b → -TRYAGAIN …
+		PING   → PONG
+		MULTI  → OK
+		INCR c → QUEUED
+		INCR d → QUEUED
+		EXEC   → [7 7]
+		INCR e → -TRYAGAIN …`)
+	w.play("INCR f → 7")
+	if n := backend.refused.Load(); n != 2 {
+		t.Errorf("the backend heard of %d refusals", n)
+	}
+}
+
+func TestAReaderThatWaitsGivesUpItsTurn(t *testing.T) {
+	padding := "ECHO " + strings.Repeat("x", 2*bulkReadBytes)
+	for name, commands := range map[string][]string{
+		"for room":   {"GET a", "GET b", "GET c"},
+		"for a scan": {"DBSIZE"},
+		"for info":   {"INFO"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			browser := &slowBrowser{release: make(chan struct{})}
+			defer close(browser.release)
+			backend := &manual{}
+			s, addr := start(t, Config{
+				Backend: backend, Browser: browser, Limits: Limits{MaxPipeline: 2},
+				Info: func() []Field { browser.Keys(t.Context()); return nil },
+			})
+			w := dial(t, addr)
+			w.play("ECHO " + strings.Repeat("x", 8*bulkReadBytes) + " → …") // the buffer grows
+			w.send(append([]string{padding}, commands...)...)
+			eventually(t, "the reader waits", func() bool { return browser.asked.Load() || backend.count() == 2 })
+			eventually(t, "its turn is free", func() bool { return len(s.turns) == 0 })
+		})
+	}
+}
+
+type slowBrowser struct {
+	constant
+	asked   atomic.Bool
+	release chan struct{}
+}
+
+func (b *slowBrowser) Keys(context.Context) (int64, error) {
+	b.asked.Store(true)
+	<-b.release
+	return 0, nil
+}
+
+func (m *manual) count() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.received)
+}
