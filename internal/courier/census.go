@@ -28,6 +28,6 @@ func (c *Courier) Full(now time.Duration, port *Port, depth int) {
 		s.depth += depth
 	}
 	if s.ports >= stormPorts && s.depth > int(c.limit.bestRate*runawayGrowth.Seconds()) {
-		c.overload.dropped(now, false)
+		c.overload.dropped(now, depth, false)
 	}
 }

@@ -10,6 +10,8 @@
 //   - limit.go, send.go: when the in-flight limit and the pace allow, it leaves
 //     in a pack. Each pack goes to one replica, the healthy ones in turn, and
 //     by distance.go the near ones if there are any.
+//   - overload.go, surge.go, census.go: when more comes than the cluster can
+//     take, the limit is tight, and what cannot leave at once is refused.
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
@@ -103,6 +105,7 @@ type Courier struct {
 	sweptAt   time.Duration
 
 	overload overload
+	surge    surge
 	census   census
 	demand   demand
 	limit    limit

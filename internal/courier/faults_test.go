@@ -181,7 +181,7 @@ func TestLimitRecoversWhenTheClusterStaysSlow(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, Config{})
 	w.at(second, func() {
-		w.overload.dropped(w.now, true)
+		w.overload.dropped(w.now, 1, true)
 		for i := range w.replicas {
 			w.replicas[i].slowness = 60 * ms
 		}

@@ -9,8 +9,10 @@ const (
 	// Normally the limit is loose: a passing stall should be worked off at
 	// full speed. Under overload it is tight, since all that waits inside the
 	// cluster delays commands that can no longer be shed.
+	// A request may need two round trips, if it follows another on its key, and
+	// both must fit in a gateway's 20 ms. That costs a sixth or so of the peak.
 	looseFloor, looseQueueing = 1024, 100 * time.Millisecond
-	tightFloor, tightQueueing = 32, 6 * time.Millisecond
+	tightFloor, tightTrip     = 32, 7 * time.Millisecond
 
 	ratePeriod  = 50 * time.Millisecond
 	ratePeriods = 20
@@ -37,6 +39,8 @@ type limit struct {
 	bestRate    float64
 
 	calm      time.Duration // the round trip without overload
+	lately    time.Duration // the round trip, smoothed
+	measured  bool          // calm is no longer just a guess
 	tripSum   time.Duration
 	tripCount int
 	reached   bool // the limit has held commands back since calm was last updated
@@ -44,16 +48,23 @@ type limit struct {
 }
 
 func (l *limit) allowed(overloaded bool) int {
-	floor, queueing := looseFloor, looseQueueing
-	if overloaded {
-		floor, queueing = tightFloor, tightQueueing
+	if !overloaded {
+		return max(looseFloor, l.answersIn(2*l.calm+looseQueueing))
 	}
-	return max(floor, int(l.bestRate*(2*l.calm+queueing).Seconds()))
+	// Round trips of over twice the aim are slow for some other reason, and
+	// holding back so hard would only lose answers.
+	return max(tightFloor, l.answersIn(min(max(l.aim(), l.lately/2), 2*l.aim())))
 }
+
+// aim is the round trip that is wanted under overload.
+func (l *limit) aim() time.Duration { return max(tightTrip, l.calm*3/2+time.Millisecond) }
+
+func (l *limit) answersIn(d time.Duration) int { return int(l.bestRate * d.Seconds()) }
 
 func (l *limit) observe(roundTrip time.Duration) {
 	l.tripSum += roundTrip
 	l.tripCount++
+	l.lately += (roundTrip - l.lately) / 16
 }
 
 func (l *limit) endPeriod(now time.Duration, overloaded bool) {
@@ -76,12 +87,13 @@ func (l *limit) endPeriod(now time.Duration, overloaded bool) {
 
 func (l *limit) updateCalm(mean time.Duration, overloaded bool) {
 	wasAtFloor := l.atFloor
-	l.atFloor = overloaded && l.inFlight <= tightFloor && l.allowed(true) == tightFloor
+	l.atFloor = overloaded && l.inFlight <= 2*tightFloor && l.answersIn(l.aim()) <= tightFloor
 	switch {
 	case !overloaded && (!l.reached || l.allowed(false) == looseFloor):
 		// A round trip that the limit itself decided must not raise the limit.
 		// Other ones do so slowly, lest the onset of overload be taken for calm.
 		l.calm = min(mean, l.calm+l.calm/4+time.Millisecond)
+		l.measured = l.measured || l.calm == mean
 	case wasAtFloor && l.atFloor:
 		// The cluster is this slow with next to nothing of ours in it, so
 		// holding back cannot help: the old figure no longer applies.

@@ -98,3 +98,64 @@ func TestOverloadEndsWithItsCauseWhenRoundTripsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeIsShedBeforeItsBacklogGrowsOld(t *testing.T) {
+	t.Parallel()
+	const peak = 20_000
+	w := newWorld(t, 1, Config{})
+	w.cost = second / peak
+	w.offer(0, 3*second, peak/2)
+	w.offer(1500*ms, 2500*ms, peak*5/2)
+	w.run(4 * second)
+	onset, rest := w.tally(1500*ms, 1650*ms, ""), w.tally(1650*ms, 2500*ms, "")
+	if good := rest.offered - rest.missed; onset.longest > 120*ms || good < peak*85/100*8/10 {
+		t.Errorf("the first 150 ms %+v, the rest %+v", onset, rest)
+	}
+}
+
+func TestWhatOnlyLooksLikeASurgeIsWaitedOut(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(w *world){
+		"a clump": func(w *world) { w.offer(1500*ms, 1540*ms, 100_000) },
+		"a stall": func(w *world) {
+			for i := range w.replicas {
+				w.freeze(i, 1500*ms, 1900*ms)
+			}
+		},
+		"a slow spell": func(w *world) {
+			w.at(1500*ms, func() { w.cost = second / 4000 })
+			w.at(1750*ms, func() { w.cost = second / 25_000 })
+		},
+		"a start far from the replicas": func(w *world) {
+			w.cost = 0
+			for i := range w.replicas {
+				w.replicas[i].slowness = 30 * ms
+			}
+			w.offer(0, 300*ms, 70_000)
+		},
+	} {
+		w := newWorld(t, 1, Config{})
+		w.cost = second / 25_000
+		w.offer(0, 2*second, 10_000)
+		disturb(w)
+		w.run(4 * second)
+		if got := w.tally(0, never, ""); got.failed > 0 {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestHiccupsDoNotKeepOverloadGoing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, Config{})
+	w.cost = second / 20_000
+	w.offer(0, 4*second, 14_000)
+	w.offer(1500*ms, 2*second, 40_000)
+	for i := range w.replicas {
+		w.every(0, 4*second, 200*ms, func() { w.replicas[i].frozenUntil = w.now + 10*ms })
+	}
+	w.run(5 * second)
+	if during, after := w.tally(1500*ms, 2*second, ""), w.tally(2600*ms, never, ""); during.failed == 0 || after.failed > 0 {
+		t.Errorf("during %+v, after %+v", during, after)
+	}
+}

@@ -38,8 +38,9 @@ func (c *Courier) Submit(now time.Duration, port *Port, commands call.Pack, pati
 	}
 	for tag, body, rest, ok := commands.Next(); ok; tag, body, rest, ok = rest.Next() {
 		c.stats.Commands++
+		c.surge.arrived++
 		if !c.hasRoom(port) {
-			c.overload.dropped(now, true)
+			c.overload.dropped(now, 1, true)
 			c.stats.Shed++
 			c.answer(port, tag, replyOverloaded)
 			continue
@@ -110,7 +111,7 @@ func (c *Courier) nextQueued(now time.Duration) *command {
 
 func (c *Courier) outwaited(now time.Duration, cmd *command) bool {
 	return now > cmd.patientUntil ||
-		c.overload.on && now-cmd.arrivedAt > overloadPatience ||
+		c.overload.on && now-cmd.arrivedAt > overloadPatience+c.packInterval() ||
 		// An outage that has outlasted one command's patience will likely
 		// outlast the next's, and the caller has better things to do than wait.
 		now-c.readyAt > c.config.Patience && !c.Ready()
@@ -124,7 +125,7 @@ func (c *Courier) drop(now time.Duration, cmd *command) {
 		return
 	}
 	if c.limit.inFlight >= c.limit.allowed(c.overload.on)/2 {
-		c.overload.dropped(now, now-cmd.arrivedAt > c.config.Patience)
+		c.overload.dropped(now, 1, now-cmd.arrivedAt > c.config.Patience)
 	}
 	c.finish(cmd, replyOverloaded)
 }

@@ -45,7 +45,7 @@ func isOutcome(code quota.Code) bool {
 // settle decides what the reply to one copy means for its command.
 func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota.Code, reply []byte) {
 	if isOutcome(code) {
-		c.limit.answered++
+		c.countAnswer()
 		if cmd.session != nil {
 			cmd.session.activeAt = c.Clock(cmd.sentAt)
 		}
@@ -63,7 +63,7 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		// proof: it may have let an earlier copy through.
 		if !cmd.mayRun() {
 			// It took a place in flight, so the limit must allow for it.
-			c.limit.answered++
+			c.countAnswer()
 			c.finish(cmd, reply)
 			return
 		}
@@ -72,6 +72,12 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		cmd.doubtful = true
 	}
 	c.reroute(now, cmd, from)
+}
+
+func (c *Courier) countAnswer() {
+	c.limit.answered++
+	c.surge.answered++
+	c.overload.answered++
 }
 
 // learn takes from a reply what it says about the replica.
