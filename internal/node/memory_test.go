@@ -64,6 +64,7 @@ func hoard(t *testing.T, addr string, connections int, hello string, request []b
 		})
 	}
 	hoarders.Wait()
+	time.Sleep(time.Second) // for the server to work through its sockets
 }
 
 const (
