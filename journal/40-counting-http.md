@@ -14,4 +14,4 @@
 
 **Choice.** All ports share one count, so RESP keeps the default that it had; the front ends' share of the memory went from 8% to 10% to pay for requests. The price of sharing is that RESP clients could lock out the probes, and get a healthy replica killed. So HTTP has 16 connections more.
 
-**Still not counted:** gRPC calls in progress, which only an edge serves, and an edge has no memory bound; the responses of the operator's pages; and the frames of the native protocol, of which a logged-in client that does not read can make a replica hold 16 MiB and more on each connection.
+**Still not counted:** gRPC calls in progress, which only an edge serves, and an edge has no memory bound; the responses of the operator's pages; and the frames of the native protocol, of which a logged-in client that does not read can make a replica hold 16 MiB and more on each connection. [Entry 42](42-a-window-for-each-connection.md) counts them.
