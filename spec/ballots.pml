@@ -29,6 +29,13 @@
 #ifndef IN_TURN
 #define IN_TURN 0
 #endif
+/*
+ * With ROLLBACK the last restart is strict, and finds an old copy of its disk.
+ * The copy is made at any moment, and the process that it was taken from runs on.
+ */
+#ifndef ROLLBACK
+#define ROLLBACK 0
+#endif
 
 #define RECOVER_PIECEWISE	1
 #define TAKE_PART_OF_BALLOT	2
@@ -44,6 +51,9 @@
 #define MARKED_DISK_VOTES	12
 #define ADOPT_UNLINKED		13
 #define APPLY_KEEPS_TAIL	14
+#define DOUBTED_PROMISE_COUNTED	15
+#define DOUBTED_ACCEPT_COUNTED	16
+#define DOUBTED_ACCEPT_REPEATED	17
 
 /* Processes: every replica's first, then one for each restart. */
 #define PROCESSES	(N + RESTARTS)
@@ -81,11 +91,20 @@ byte newest;			/* the highest ballot begun */
 int chosen;
 byte chosenIn[LENGTH + 1];	/* the lowest ballot that chose each, which binds appliers least */
 
+/* The process on the old copy is in doubt until its JOIN. */
+#define COPY (PROCESSES - 1)
+#define inDoubt(p) (doubt && (p) == COPY)
+bool doubt;
+byte acceptedInDoubt;	/* the length that it accepted last, if that was in doubt */
+
 /* Working values, zero between steps. */
 byte p, b, n, quorum, newJoins;
 hidden int i, j, k, v, h, count, best, shown;
 
 #define inQuorum(p) (quorum >> (p) & 1)
+
+/* A quorum with the process in doubt needs one member more. */
+#define needed (MAJORITY + (doubt && inQuorum(COPY) && !weak(DOUBTED_PROMISE_COUNTED)))
 
 /* Ballot b's coordinator adds an extension, with those of newJoins still due. */
 inline append() {
@@ -141,7 +160,7 @@ inline elect() {
 	countPromises();
 	adopt();
 	if
-	:: count == MAJORITY && size(h) < LENGTH ->
+	:: count == needed && size(h) < LENGTH ->
 		printf("ballot %d: processes %o (octal bits) promise, %d extensions adopted\n", b, quorum, size(h));
 		proposal[b] = h;
 		append();
@@ -151,6 +170,7 @@ inline elect() {
 			process[i].promised = (inQuorum(i) || IN_TURN -> b : process[i].promised);
 			process[i].told = (IN_TURN -> 0 : process[i].told)
 		}
+		acceptedInDoubt = (IN_TURN -> 0 : acceptedInDoubt);
 		whole[b - 1] = (IN_TURN -> 0 : whole[b - 1])
 	:: else
 	fi
@@ -194,10 +214,26 @@ inline accept() {
 		process[p].promised = b;
 		process[p].accepted = b;
 		process[p].history = prefix(process[p].history, k) | beyond(h, k);
-		tell(b, n);
+		/* A majority and one more has a majority without it, so its word adds nothing. */
+		acceptedInDoubt = (inDoubt(p) -> n : acceptedInDoubt);
+		tell(b, (inDoubt(p) && !weak(DOUBTED_ACCEPT_COUNTED) -> 0 : n));
 		learn()
 	:: else
 	fi
+}
+
+/* After its JOIN a process repeats its last acceptance, unless that is below its promise. */
+inline endDoubt() {
+	b = process[p].accepted;
+	if
+	:: acceptedInDoubt > 0 && (b >= process[p].promised || weak(DOUBTED_ACCEPT_REPEATED)) ->
+		printf("process %d repeats that it accepted %d extensions in ballot %d\n", p, acceptedInDoubt, b);
+		tell(b, acceptedInDoubt);
+		learn()
+	:: else
+	fi;
+	doubt = false;
+	acceptedInDoubt = 0
 }
 
 /* Process p applies the next chosen extension. */
@@ -217,6 +253,7 @@ inline apply() {
 	process[p].accepted = (weak(APPLY_RAISES_ACCEPTED) && v > process[p].accepted -> v : process[p].accepted);
 	process[p].voting = process[p].voting || joins(at(chosen, k)) & ownJoin(p);
 	if
+	:: inDoubt(p) && joins(at(chosen, k)) & ownJoin(p) -> endDoubt()
 	:: weak(ACCEPTED_CLAIMS_BASE) && process[p].accepted > 0 ->
 		b = process[p].accepted;
 		tell(b, k);
@@ -244,6 +281,17 @@ inline takeOverDisk() {
 	process[n].base = LENGTH
 }
 
+inline startOnCopy() {
+	n = previous(p);
+	printf("process %d votes from a copy of the disk of process %d\n", p, n);
+	process[p].voting = true;
+	process[p].promised = process[n].promised;
+	process[p].accepted = process[n].accepted;
+	process[p].base = process[n].base;
+	process[p].history = process[n].history;
+	doubt = true
+}
+
 /* Replicas that never restart are alike, so one order of them stands for all. */
 #define sortKey(p) (process[p].told << 9 | process[p].promised << 6 | process[p].accepted << 3 | process[p].base)
 inline finishStep() {
@@ -264,7 +312,7 @@ inline chooseJoins() { choose(newJoins, 0, (1 << RESTARTS) - 1) }
 
 inline chooseQuorum() {
 	do
-	:: p < PROCESSES && ones(quorum) < MAJORITY ->
+	:: p < PROCESSES && ones(quorum) < MAJORITY + doubt ->
 		if
 		:: process[p].voting && process[p].promised < b -> quorum = quorum | 1 << p
 		:: skip
@@ -291,7 +339,7 @@ end:	do
 		b = newest + 1;
 		chooseQuorum();
 		if
-		:: ones(quorum) == MAJORITY ->
+		:: ones(quorum) == needed ->
 			choose(n, 0, size(chosen));
 			chooseJoins();
 			d_step { elect(); skip }
@@ -319,7 +367,10 @@ end:	do
 		if
 		:: mayApply(p) -> d_step { apply(); skip }
 		:: p >= N && !process[p].voting && process[p].base == 0 && process[previous(p)].voting ->
-			d_step { takeOverDisk() }
+			if
+			:: ROLLBACK && p == COPY -> d_step { startOnCopy() }
+			:: else -> d_step { takeOverDisk() }
+			fi
 		:: else
 		fi;
 		d_step { finishStep() }

@@ -31,6 +31,21 @@
 #ifndef REREAD
 #define REREAD 1
 #endif
+/*
+ * With ROLLBACK the last restart may resume any earlier stream of its replica. To
+ * keep that small, of two restarts the first only joins and the last never does.
+ */
+#ifndef ROLLBACK
+#define ROLLBACK 0
+#endif
+/*
+ * With STRICT a stream from disk is in doubt. A quorum with one member more is
+ * still one without the stream that was rolled back, so that counts for nothing
+ * toward REST here, and the others count in full.
+ */
+#ifndef STRICT
+#define STRICT ROLLBACK
+#endif
 
 #define FAST_QUORUM_SMALLER	1
 #define FIRST_ON_FEWER		2
@@ -47,6 +62,8 @@
 #define UNSYNCED_VOTE_LEARNED	13
 #define UNSETTLED_VOTE_SKIPPED	14
 #define OLD_DISK_VOTES		15
+#define DOUBTED_STREAM_COUNTED	16
+#define OUTDATED_CLEAN_COUNTED	17
 
 #define SPARE (N >= 5)	/* replicas that a fast quorum can do without */
 #define FAST  (N - SPARE - weak(FAST_QUORUM_SMALLER))
@@ -70,6 +87,10 @@
 #define restartOf(s)	(((s) - N) / 2)
 #define fromDisk(s)	((s) >= N && ((s) - N) % 2 == 0)
 #define afterJoin(s)	((s) >= N && ((s) - N) % 2 == 1)
+#define inDoubt(s)	(STRICT && fromDisk(s))
+#define mayBeOld(s)	(weak(OLD_DISK_VOTES) || ROLLBACK && restartOf(s) == RESTARTS - 1)
+#define mayResume(s)	(fromDisk(s) && (!ROLLBACK || mayBeOld(s)))
+#define isProposed(c)	(!ROLLBACK || c != joinOf(1))
 #define owner(s)	((s) < N -> (s) : restarter(restartOf(s)))
 
 /* A stream is packed four bits a vote, so that streams can be sorted. */
@@ -84,6 +105,7 @@ byte endsAt[STREAMS];		/* the extension whose JOIN supersedes it, or 0 */
 byte watchedBase[STREAMS];	/* 1 + the base of a durable clean vote for WATCHED, or 0 */
 bool begun[STREAMS];
 bool unsynced[STREAMS];		/* its further votes reach the coordinator but no disk */
+byte outdated[STREAMS];		/* a bit for each clean vote from before the last barrier */
 
 byte length;			/* extensions so far */
 byte leftAt[COMMANDS];		/* the extension that placed it or closed its lane, or 0 */
@@ -127,6 +149,7 @@ inline vote() {
 	:: mayVote && isCounted(s) ->
 		printf("stream %d votes on %d at base %d; clean: %d\n", s, c, base, v);
 		votes[s] = votes[s] | (v << 3 | (c + 1)) << (4 * next);
+		outdated[s] = outdated[s] | (STRICT && mayRestart(owner(s)) && v && barriers >> (base + 1) != 0) << c;
 		watchedBase[s] = (c == WATCHED && v && isDurable(s) -> 1 + base : watchedBase[s])
 	:: else
 	fi
@@ -140,16 +163,17 @@ inline vote() {
 inline resume() {
 	k = owner(c) == owner(s) && begun[c];
 	for (i : c + 1 .. s - 1) {
-		k = k && (owner(i) != owner(s) || watchedBase[i] == 0 || weak(OLD_DISK_VOTES))
+		k = k && (owner(i) != owner(s) || watchedBase[i] == 0 || mayBeOld(s))
 	}
 	if
 	:: k ->
 		printf("stream %d resumes stream %d from disk\n", s, c);
 		begun[s] = true;
 		votes[s] = (weak(WIPED_STREAM_COUNTED) -> 0 : votes[c]);
+		outdated[s] = outdated[c];
 		cleanFrom[s] = (weak(CLEAN_BEFORE_JOIN) -> cleanFrom[c] : 0);
 		for (i : 0 .. s - 1) {
-			unsynced[i] = unsynced[i] || (owner(i) == owner(s) && (i <= c || !weak(OLD_DISK_VOTES)))
+			unsynced[i] = unsynced[i] || (owner(i) == owner(s) && (!mayBeOld(s) || i <= c && !ROLLBACK))
 		}
 	:: else
 	fi
@@ -159,8 +183,10 @@ inline resume() {
 inline tally() {
 	for (i : (weak(UNSETTLED_VOTE_SKIPPED) && heard > 1) .. (isCounted(s) -> heard : 0) - 1) {
 		v = voteAt(s, i);
-		voted[command(v)] = voted[command(v)] | 1 << owner(s);
-		votedClean[command(v)] = votedClean[command(v)] | isClean(v) << owner(s)
+		k = !(ROLLBACK && inDoubt(s)) || weak(DOUBTED_STREAM_COUNTED);
+		voted[command(v)] = voted[command(v)] | k << owner(s);
+		k = isClean(v) && !(inDoubt(s) && outdated[s] >> command(v) & 1 && !weak(OUTDATED_CLEAN_COUNTED));
+		votedClean[command(v)] = votedClean[command(v)] | k << owner(s)
 	}
 	heard = 0;
 	s++
@@ -212,21 +238,25 @@ inline applyJoins() {
 inline forget() {
 	for (i : 0 .. STREAMS - 1) {
 		kept = 0;
+		outdated[i] = (barriers >> length & 1 && STRICT && mayRestart(owner(i)) -> 255 : outdated[i]);
+		count = 0;
 		for (j : 1 .. COMMANDS) {
 			v = voteAt(i, COMMANDS - j);
 			if
 			:: v == 0
-			:: v != 0 && leftAt[command(v)] == 0 -> kept = kept << 4 | v
+			:: v != 0 && leftAt[command(v)] == 0 -> kept = kept << 4 | v; count = count | isClean(v) << command(v)
 			:: v != 0 && leftAt[command(v)] != 0 ->
 				k = (command(v) == WATCHED -> NEVER : (holdsBack(v) -> leftAt[command(v)] : 0));
 				cleanFrom[i] = max(cleanFrom[i], k)
 			fi
 		}
 		votes[i] = kept;
+		outdated[i] = outdated[i] & count;
 		if
 		:: !isCounted(i) && (RESTARTERS == RESTARTS || begun[STREAMS - 1]) ->
 			cleanFrom[i] = (votes[i] != 0 || cleanFrom[i] >= endsAt[i] || unsynced[i] && !isDurable(i) -> NEVER : cleanFrom[i]);
 			votes[i] = 0;
+			outdated[i] = 0;
 			begun[i] = begun[i] && !fromDisk(i);
 			cleanFrom[i] = (fromDisk(i) -> 0 : cleanFrom[i])
 		:: else
@@ -270,7 +300,7 @@ inline sortReplicas() {
 
 inline startAfresh() {
 	for (i : 0 .. STREAMS - 1) {
-		votes[i] = 0; cleanFrom[i] = 0; endsAt[i] = 0; watchedBase[i] = 0;
+		votes[i] = 0; cleanFrom[i] = 0; endsAt[i] = 0; watchedBase[i] = 0; outdated[i] = 0;
 		begun[i] = i < N; unsynced[i] = false
 	}
 	for (i : 0 .. COMMANDS - 1) {
@@ -293,13 +323,13 @@ inline someoneVotes() {
 	choose(s, 0, STREAMS - 1);
 	choose(c, 0, COMMANDS - 1);
 	if
-	:: begun[s] && leftAt[c] == 0 ->
+	:: begun[s] && leftAt[c] == 0 && isProposed(c) ->
 		if
 		:: length > 0 -> base = length
 		:: wantClean = true; choose(base, (c == WATCHED -> 0 : length), length)
 		fi;
 		d_step { vote(); finishStep() }
-	:: fromDisk(s) && !begun[s] && isCounted(s) && c == 0 ->
+	:: mayResume(s) && !begun[s] && isCounted(s) && c == 0 ->
 		choose(c, 0, s - 1);
 		d_step { resume(); finishStep() }
 	:: else -> s = 0; c = 0
