@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -42,9 +43,16 @@ func (n *Node) join() {
 		n.voteOnBacklog()
 		n.announce()
 	}
-	if n.incarnation != 0 && n.caughtUp && n.lane(n.self()).taken() == 0 && n.host.Room() {
+	if n.incarnation != 0 && n.caughtUp && n.anyoneVotes() && n.lane(n.self()).taken() == 0 && n.host.Room() {
 		n.propose(&Draft{}, Batch{Kind: Join, secret: n.cfg.Rand.Uint64() | 1})
 	}
+}
+
+// anyoneVotes holds back a Join that nobody could choose yet. It would stay in
+// every log until a later one was chosen, and a cluster that kept failing to
+// start would fill its logs with them.
+func (n *Node) anyoneVotes() bool {
+	return n.voting || slices.ContainsFunc(n.peers, func(p peer) bool { return p.status.voting })
 }
 
 func (n *Node) mustVoteFromDisk(grants int) bool {

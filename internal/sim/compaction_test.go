@@ -20,6 +20,22 @@ func TestEndlessRestartsDoNotFillTheLog(t *testing.T) {
 	requireLastLine(t, s, `GET k via 2: "3"`)
 }
 
+// These starts last long enough to spread a Join, which no checkpoint can free
+// until a later one is chosen.
+func TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins(t *testing.T) {
+	shape := plainShape(3)
+	shape.logBytes = 32 << 10
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "wait 50ms", "crash 012")
+		for range 200 {
+			s.do("start 012", "wait 50ms", "crash 012")
+		}
+		s.do("start 012", "ask via 2 GET k")
+	})
+	requireLastLine(t, s, `GET k via 2: "1"`)
+}
+
 // Whoever sees a rebuilt replica answer may count on its disk again.
 func TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared(t *testing.T) {
 	s := newStory(plainShape(5))

@@ -131,6 +131,7 @@ var joiningRules = []mutant{
 		{"paxos/join.go", "n.checkReplaced(n.joined[n.cfg.ID])", ""}}},
 	{"a replaced disk that votes on hearsay", scriptOnly, by("replaced-disk-and-hearsay"), []edit{
 		{"paxos/reserve.go", "n.reserved[id] = held.void()", ""},
+		{"paxos/join.go", "n.reserved.merge(n.joined)", ""}, // which saves the day if the new disk's tag is the larger
 		{"paxos/join.go", "n.checkReplaced(n.joined[n.cfg.ID])", ""}}},
 	{"a count raised on a superseded word", scriptOnly, by("paxos.TestASupersededHolderDoesNotLetTheCountRise"), []edit{
 		{"paxos/reserve.go", "n.stands(id, h.signature)", "id >= 0"}}},
@@ -187,6 +188,8 @@ var progressRules = []mutant{
 		{"replica/node.go", "\tn.compactLog()\n", ""}}},
 	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
 		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
+	{"a Join proposed while nobody votes", scriptOnly, by("TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins"), []edit{
+		{"paxos/join.go", "n.anyoneVotes() && ", ""}}},
 	{"a start that logs without room", scriptOnly, by("TestRestartsDuringACheckpointLeaveRoomForTheNext"), []edit{
 		{"paxos/reserve.go", "n.mayCountOn() && n.host.Room()", "n.mayCountOn()"}}},
 	{"a replica that is behind takes all that is named", scriptOnly, by("paxos.TestAnAcceptorThatIsBehindKeepsToItsCaps"), []edit{
