@@ -41,3 +41,31 @@ func TestAnAcceptorThatIsBehindKeepsToItsCaps(t *testing.T) {
 		t.Errorf("it holds %d bytes of a lane capped at %d, and has accepted %d extensions", l.slotBytes+l.earlyBytes, laneBytes, len(n.tail))
 	}
 }
+
+func TestAReplicaWithABacklogTakesLittleBeyondIt(t *testing.T) {
+	const laneBytes, batches = 16 << 10, 100
+	n := New(Config{ID: 2, Replicas: 3, LaneBytes: laneBytes, Heartbeat: time.Second, Rand: rand.New(rand.NewPCG(1, 2))}, Cover{}, roomyHost{})
+	n.Start(0, 0)
+	n.trusted, n.voting = true, true
+	lane := LaneID{0, 1 << 32}
+	b := ballot{1, lane}
+	e := &extension{index: 1, origin: b, parts: []part{{lane: lane, through: 1}}}
+	n.Step(0, 0, &Frame{messages: []message{&extend{b, 1, []*extension{e}}, &acceptance{b, 1}}})
+	n.Step(0, 1, &Frame{messages: []message{&acceptance{b, 1}}})
+	for position := uint64(1); position <= batches; position++ {
+		var draft Draft
+		header := Batch{Lane: lane, Position: position, Kind: Join}
+		if position > 1 {
+			header.Kind = Commands
+			draft.Add(quota.Op{Kind: quota.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
+		}
+		n.Step(0, 0, &Frame{messages: []message{draft.finish(header, &n.decoder)}})
+	}
+	if n.Flush(); n.lane(lane).slotBytes > laneBytes/8 {
+		t.Errorf("with a backlog it took %d batches", n.lane(lane).taken())
+	}
+	n.Learn()
+	if n.Flush(); n.lane(lane).taken() != batches {
+		t.Errorf("without one it took %d batches, want %d", n.lane(lane).taken(), batches)
+	}
+}

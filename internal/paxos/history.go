@@ -43,10 +43,10 @@ func (n *Node) StepHistory(from int, h History) (complete bool) {
 	for _, m := range h {
 		switch m := m.(type) {
 		case *Batch:
-			n.receive(from, m)
+			n.receive(from, m, true)
 		case *chosen:
 			n.hearChosen(m)
-			for n.Learn() && n.base < m.index {
+			for n.learnClassic() && n.base < m.index {
 			}
 			if n.base < m.index {
 				return false

@@ -6,6 +6,10 @@ import "slices"
 // their size.
 const maxLaneBatches = 8192
 
+// backlogShare is one part in how many of a lane's cap a replica takes while it
+// has chosen extensions to apply. By default that is over 10,000 commands.
+const backlogShare = 16
+
 // lane is what a replica holds of one proposer's batches. Positions up to
 // settled are in the base and forgotten. Those that follow are taken strictly
 // in order: logged, voted on, and kept in slots.
@@ -86,15 +90,15 @@ func (n *Node) lane(id LaneID) *lane {
 	return l
 }
 
-// receive handles a batch from any source.
-func (n *Node) receive(from int, b *Batch) {
+// receive handles a batch from any source. soon says that it is about to be settled.
+func (n *Node) receive(from int, b *Batch, soon bool) {
 	l := n.lane(b.Lane)
 	if l == nil || b.Position <= l.taken() {
 		return
 	}
 	l.hear(b.Position, from)
 	next := b.Position == l.taken()+1
-	if next && n.mayTake(l) {
+	if next && n.mayTake(l, soon) {
 		n.take(l, b)
 		n.takeEarly(l)
 		return
@@ -113,15 +117,20 @@ func (n *Node) receive(from int, b *Batch) {
 
 // mayTake allows twice the proposer's own cap, because the proposer's base may
 // be ahead of this replica's.
-func (n *Node) mayTake(l *lane) bool {
+//
+// A replica with a backlog takes little beyond what it is about to settle. Its
+// votes would come too late, and with a second of traffic in its window and its
+// tallies it would be slower than its peers, just when it has to be faster.
+func (n *Node) mayTake(l *lane, soon bool) bool {
 	underCap := l.slotBytes < 2*n.cfg.LaneBytes && len(l.slots) < 2*maxLaneBatches
-	return (underCap || l.taken() < l.named) && n.host.Room()
+	tooFarAhead := !soon && l.slotBytes >= n.cfg.LaneBytes/backlogShare && n.chosenThrough() > n.base
+	return (underCap && !tooFarAhead || l.taken() < l.named) && n.host.Room()
 }
 
 func (n *Node) takeEarly(l *lane) {
 	for len(l.early) > 0 {
 		b := l.early[l.taken()+1]
-		if b == nil || !n.mayTake(l) {
+		if b == nil || !n.mayTake(l, false) {
 			return
 		}
 		n.take(l, b)

@@ -8,6 +8,12 @@ const learnCommands = 4096
 // reports whether there may be more. It is apart from Flush so that votes and
 // syncs need not wait for it.
 func (n *Node) Learn() (more bool) {
+	more = n.learnClassic()
+	n.learnFast()
+	return more
+}
+
+func (n *Node) learnClassic() (more bool) {
 	for until := n.settledCommands + learnCommands; n.err == nil && !more; more = n.settledCommands >= until {
 		c := n.nextChosen()
 		if c == nil || n.supersededBy(c.extension) || !n.holds(c.extension, c.ballot.owner.Replica) {
@@ -15,7 +21,6 @@ func (n *Node) Learn() (more bool) {
 		}
 		n.settle(c)
 	}
-	n.learnFast()
 	return more
 }
 

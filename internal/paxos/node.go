@@ -186,7 +186,7 @@ func (n *Node) dispatch(by sender, m message) {
 	from := by.id
 	switch m := m.(type) {
 	case *Batch:
-		n.receive(from, m)
+		n.receive(from, m, false)
 	case *fetchBatches:
 		n.serveBatches(from, m)
 	case *votes:
