@@ -37,6 +37,8 @@ func (n *Node) serveHistory(to int, m *historyRequest) {
 		if m.base >= n.newest.id {
 			from.group, ok = max(from.group, n.logStart), true
 		}
+	} else if later, _ := n.index.find(m.base); later > from.group {
+		from = cursor{group: later} // live traffic has taken the reader past its place
 	}
 	until, cluster := n.durableEnd, n.cluster
 	n.donate(func() (err error) {
