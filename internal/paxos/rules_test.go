@@ -176,6 +176,14 @@ func TestAJoinThatIsNotYetDurableIsNoVoteFromDisk(t *testing.T) {
 	s.require(votingFromDisk(t, Founding()).State().FromDisk, "it does not say that it votes from its disk")
 }
 
+func TestNothingIsAcceptedBelowThePromise(t *testing.T) {
+	s, low, high := member(t), ballotOf(1, 1), ballotOf(2, 3)
+	s.hear(3, &prepare{high})
+	s.require(len(told[*promise](s, 3)) == 1, "it never promised")
+	s.hear(1, &extend{low, 1, chain(low, 1)})
+	s.require(len(s.tail) == 0 && s.durable.accepted == acceptance{}, "it broke its promise")
+}
+
 func TestARestatedAcceptanceIsAnnouncedAgain(t *testing.T) {
 	s, b := member(t), ballotOf(1, 1)
 	s.hear(1, &extend{b, 1, chain(b, 2)})

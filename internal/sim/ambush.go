@@ -233,11 +233,12 @@ func (s *storm) rollBackUnseen(m *machine) {
 	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, harmed) {
 		return
 	}
-	others := slices.DeleteFunc(s.rand.Perm(s.replicas), func(id int) bool { return id == m.id })
-	side := append(others[:s.replicas/2], m.id)
-	s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	side := s.bareMajorityWith(m)
+	apart := func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) }
+	s.cutAlso(apart)
 	current, old := m.disk, m.disk.Clone()
-	s.after(s.upTo(200*ms), func() {
+	s.collide(m)
+	s.after(s.upTo(pick(s.rand, 30*ms, 200*ms)), func() {
 		if s.over || s.calm || m.disk != current || s.machines[m.id] != m || slices.ContainsFunc(s.machines, harmed) {
 			return
 		}
@@ -248,6 +249,27 @@ func (s *storm) rollBackUnseen(m *machine) {
 		}
 		old.Crash(s.rand)
 		m.disk, m.damaged, m.spoiled, s.copies[m.id] = old, true, true, nil
-		s.eachLink(s.mend)
+		if s.eachLink(s.mend); s.chance(0.7) {
+			// The others of its side can grant it a name, and cannot vote. Nothing
+			// else strikes until the old disk has had time to be tempted.
+			s.cutAlso(func(from, to int) bool { return apart(from, to) && from != m.id && to != m.id })
+			s.calm = true
+			s.after(time.Second, func() { s.calm = false; s.eachLink(s.mend) })
+		}
 	})
+}
+
+// bareMajorityWith includes the coordinator, so that it needs no election to go on.
+func (s *storm) bareMajorityWith(m *machine) []int {
+	side := []int{m.id}
+	candidates := s.rand.Perm(s.replicas)
+	if c := s.coordinator(); c != nil {
+		candidates = slices.Insert(candidates, 0, c.id)
+	}
+	for _, id := range candidates {
+		if len(side) <= s.replicas/2 && !slices.Contains(side, id) {
+			side = append(side, id)
+		}
+	}
+	return side
 }

@@ -17,31 +17,41 @@ import (
 // play then requires that all rejoin and lose nothing, and that no disk was
 // found damaged.
 func crashEverywhere(t *testing.T, victims string, least int, begin func(*story) (done func() bool)) {
-	shape := plainShape(3)
-	shape.logBytes, shape.diskTime = 16<<10, 500*us
-	for operation, crashed := 1, true; crashed; operation++ {
-		s := newStory(shape)
-		s.play(t, func() {
-			done := begin(s)
-			s.rand = rand.New(rand.NewPCG(uint64(operation), 0)) // for what survives
-			for _, m := range s.some(victims) {
-				m.disk.FailAfter(operation)
-			}
-			lostPower := func() bool { return s.reached["lost power in the middle of disk work"] > 0 }
-			if !s.waitFor(func() bool { return lostPower() || done() }) {
-				s.failf("at operation %d, the work never ended:%s", operation, s.describe())
-			}
-			crashed = lostPower()
-			for _, m := range s.some(victims) {
-				m.crash()
-			}
-		})
-		if !crashed {
-			if t.Logf("crashed at each of %d operations", operation-1); operation <= least {
-				t.Errorf("the work cannot have been done in so few")
-			}
+	operation := 1
+	for ; crashAt(t, operation, 0, victims, begin); operation++ {
+		for luck := uint64(1); luck < lucks; luck++ {
+			crashAt(t, operation, luck, victims, begin)
 		}
 	}
+	if t.Logf("crashed at each of %d operations", operation-1); operation <= least {
+		t.Errorf("the work cannot have been done in so few")
+	}
+}
+
+// lucks is how often each cut is tried. Which unsynced writes survive it is a
+// matter of chance, and most outcomes hide a missing sync.
+const lucks = 8
+
+func crashAt(t *testing.T, operation int, luck uint64, victims string, begin func(*story) (done func() bool)) (crashed bool) {
+	shape := plainShape(3)
+	shape.logBytes, shape.diskTime = 16<<10, 500*us
+	s := newStory(shape)
+	s.play(t, func() {
+		done := begin(s)
+		s.rand = rand.New(rand.NewPCG(uint64(operation), luck))
+		for _, m := range s.some(victims) {
+			m.disk.FailAfter(operation)
+		}
+		lostPower := func() bool { return s.reached["lost power in the middle of disk work"] > 0 }
+		if !s.waitFor(func() bool { return lostPower() || done() }) {
+			s.failf("at operation %d, the work never ended:%s", operation, s.describe())
+		}
+		crashed = lostPower()
+		for _, m := range s.some(victims) {
+			m.crash()
+		}
+	})
+	return crashed
 }
 
 // All replicas crash, so that none can make up for what another has lost.

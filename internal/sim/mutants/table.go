@@ -76,6 +76,9 @@ var classicRules = []mutant{
 	{"a promise sent before its sync", scriptOnly, by("paxos.TestAPromiseWaitsForItsSync"), []edit{
 		{"paxos/election.go", " || n.durable.promised != n.promised", ""}}},
 	{"accepting below the promise", rare, by(), []edit{
+		{"paxos/accept.go", "!n.voting || o.ballot.less(n.promised)", "!n.voting"},
+		{"paxos/accept.go", "a.ballot.less(n.promised) || a ==", "a =="}}},
+	{"accepting below the promise in silence", scriptOnly, by("paxos.TestNothingIsAcceptedBelowThePromise"), []edit{
 		{"paxos/accept.go", "!n.voting || o.ballot.less(n.promised)", "!n.voting"}}},
 	{"accepting before the history is whole", scriptOnly, by("paxos.TestANewBallotsHistoryIsAcceptedWhole"), []edit{
 		{"paxos/accept.go", " || length < o.whole", ""}}},
