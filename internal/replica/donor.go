@@ -13,7 +13,7 @@ import (
 // disk has rotted since it was written. Memory is still right, so the repair
 // is a fresh checkpoint.
 func (n *Node) donate(read func() error) {
-	const maxServing = 256
+	const maxServing = 2 * maxAskedChunks
 	if n.serving >= maxServing {
 		return
 	}

@@ -14,6 +14,10 @@ import (
 // manifestIndex stands for the manifest in a chunkRequest.
 const manifestIndex = -1
 
+// maxAskedChunks binds when chunks are tiny. A transfer then takes chunks /
+// maxAskedChunks round trips, and must end before its checkpoint is overwritten.
+const maxAskedChunks = 256
+
 type chunkRequest struct {
 	id    uint64
 	index int
@@ -89,7 +93,7 @@ func (n *Node) advanceTransfer() {
 		}
 		return lost
 	})
-	window := min(max(8*n.Bounds.PieceBytes/t.chunkBytes, 2), 64)
+	window := min(max(8*n.Bounds.PieceBytes/t.chunkBytes, 2), maxAskedChunks)
 	for len(t.missing) > 0 && len(t.asked)+t.storing < window && n.transferDue(t) {
 		if !n.nextDonor(t) {
 			// Donors pin nothing. The next attempt starts on a younger

@@ -177,6 +177,8 @@ var checkpointRules = []mutant{
 	{"a snapshot that counts before its chunks are synced", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint",
 		"TestACrashAtEveryDiskOperationOfAnInstall", "TestACrashAtEveryDiskOperationOfARebuild"), []edit{
 		{"checkpoint/writer.go", "if err := w.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\tc :=", "c :="}}},
+	{"a transfer that asks for few chunks at once", scriptOnly, by("small-snapshot"), []edit{
+		{"replica/transfer.go", "maxAskedChunks = 256", "maxAskedChunks = 64"}}},
 	{"a donor refuses what follows its snapshot", rare, by("replica.TestWhatFollowsTheNewestSnapshotIsAlwaysOnOffer"), []edit{
 		{"replica/donor.go", "if m.base >= n.newest.id {", "if false {"}}},
 	{"disk work goes on after a failure", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint"), []edit{
