@@ -29,11 +29,11 @@ Asking for three clean votes when one is in doubt fails the other way: after a p
 
 ## A hang
 
-Seed 3119655 restarted seven replicas about a hundred times, too quickly for any to vote. Each start was named and spread its Join, which no checkpoint can free until a later one is chosen. The 32 KiB logs filled for good. This was a limit that we had documented, at millions of starts for a default log, but there was no need to reach it so: a Join is now proposed only once somebody votes. The limit remains for starts that fail while somebody does.
+Seed 3119655 restarted its seven replicas about a hundred times in all, too quickly for any to vote. Each start was named and spread its Join, which no checkpoint can free until a later one is chosen. The 32 KiB logs filled for good. This was a limit that we had documented, at millions of starts for a default log, but there was no need to reach it so: a Join is now proposed only once somebody votes. The limit remains for starts that fail while somebody does.
 
 ## What held
 
-Doubt in promises, acceptances and `rest`; not repeating an acceptance below the promise; three grants for a strict start. Each breaks when weakened. After the first four mends, 10,000 seeds were run with two starts in three strict, more rivals and wipes, and four sound replicas required to answer. They rolled back 2,187 disks unseen, and none failed.
+Doubt in promises, acceptances and `rest`; not repeating an acceptance below the promise; three grants for a strict start. Each breaks when weakened. After the first four mends, 10,000 seeds were run with two in three strict, more rivals and wipes, and four sound replicas required to answer. They rolled back 2,187 disks unseen, and none failed.
 
 ## What failed
 
