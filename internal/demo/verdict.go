@@ -32,7 +32,9 @@ func (d *demo) judge(ctx context.Context, r *workload.Report) error {
 	if err == nil {
 		err = verdict.Err()
 	}
-	history := d.finding(err, "history", "linearizable: one order of %s commands fits all replies", status.Commas(verdict.Commands))
+	// On a small machine the edge sheds the loader's commands many times over.
+	ran := verdict.Commands - verdict.Rejected
+	history := d.finding(err, "history", "linearizable: one order of %s commands fits all replies", status.Commas(ran))
 
 	if err := errors.Join(books, replicas, history); err != nil {
 		return err
