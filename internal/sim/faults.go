@@ -42,6 +42,11 @@ func (s *storm) rage(d time.Duration) {
 	for range 1 + s.rand.IntN(8) {
 		drawn = append(drawn, pick(s.rand, faults...))
 	}
+	// Only a strict start promises to survive this one. It is drawn apart from
+	// rollBack, which takes two strikes and would hardly ever get both.
+	if s.strictStart && s.chance(0.2) {
+		drawn = append(drawn, (*storm).rollBackUnseen)
+	}
 	gap := pick(s.rand, 20*ms, 60*ms, 200*ms)
 	s.copies, s.wildClock = make([]*disk.Memory, s.replicas), s.rand.IntN(s.replicas)
 	for end := s.now + d; s.now < end || s.calm; s.runFor(s.upTo(gap)) {
@@ -260,10 +265,6 @@ func (s *storm) corrupt(m *machine) {
 
 // rollBack copies a disk the first time, and puts the copy back the second.
 func (s *storm) rollBack(m *machine) {
-	if s.strictStart && s.chance(0.7) {
-		s.rollBackUnseen(m)
-		return
-	}
 	old := s.copies[m.id]
 	if old == nil {
 		if !m.damaged {
