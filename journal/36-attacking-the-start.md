@@ -44,4 +44,4 @@ Doubt in promises, acceptances and `rest`; not repeating an acceptance below the
 
 ## Still open
 
-A disk that is rolled back unseen across a start draws that start's name again once in 4,096 times, and doubt does not cover that. A strict replica that has just installed a snapshot reserves with two grants, and a rollback of one granter together with a wipe of that replica is not modelled.
+A disk that was rolled back unseen across a start could draw that start's name again, once in 4,096 times. A strict start now hears from three others before it draws; without the flag, the chance remains if no peer remembers that start voting. A strict replica that has just installed a snapshot reserves with two grants, and a rollback of one granter together with a wipe of that replica is not modelled.

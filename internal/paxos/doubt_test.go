@@ -104,3 +104,18 @@ func TestACoverKeepsTheStartOfItsEra(t *testing.T) {
 	restarted := New(s.cfg, s.Cover(), s)
 	s.require(restarted.base == 2 && restarted.eraStart == 1, "as coordinator it would ignore votes that may have chosen a command")
 }
+
+func TestAStrictStartAsksBeforeItDrawsAName(t *testing.T) {
+	s := starting(t, Founding())
+	s.cfg.StrictStart = true
+	answer := func(from int, forgotten Incarnation) {
+		s.hear(from, &reservations{reserved: incarnations{forgotten, life(1), life(1), life(1), life(1)}})
+		s.Tick(0)
+	}
+	answer(1, life(1))
+	answer(2, life(1))
+	s.require(s.joining.wanted == 0, "it drew a name that a forgotten life may have had")
+	answer(3, life(2))
+	answer(1, life(2))
+	s.require(s.joining.wanted.Count() == 3, "it did not count on from that life")
+}

@@ -1,5 +1,7 @@
 package paxos
 
+import "math/bits"
+
 // reserving is a starting replica's search for an incarnation that is higher
 // than all those of its earlier lives.
 type reserving struct {
@@ -8,6 +10,8 @@ type reserving struct {
 	granted [MaxReplicas]signature
 	// shown holds what each peer last had reserved for this replica.
 	shown [MaxReplicas]holding
+	// answered has a bit for each peer that has shown that.
+	answered uint8
 	// contested holds, for each replica, a count that two of its lives asked for.
 	contested [MaxReplicas]uint32
 	ask       backoff
@@ -30,7 +34,7 @@ func (n *Node) reserve() (grants int) {
 	j := &n.joining
 	// Without room a checkpoint is under way, and a start that keeps failing
 	// must not use up what the next one needs.
-	if j.wanted == 0 && n.mayCountOn() && n.host.Room() {
+	if j.wanted == 0 && n.knowsItsPast() && n.mayCountOn() && n.host.Room() {
 		n.wantIncarnation()
 	}
 	grants = n.countGrants()
@@ -44,6 +48,12 @@ func (n *Node) reserve() (grants int) {
 // known. Peers believe a mark only once a restart could not undo it.
 func (n *Node) request() *reserve {
 	return &reserve{n.reserved[n.cfg.ID], n.joining.found.incarnation, n.durable.trusted}
+}
+
+// knowsItsPast is false while a disk in doubt may have forgotten a life. It could
+// draw that life's name again, and would take the old grants for new ones.
+func (n *Node) knowsItsPast() bool {
+	return !n.inDoubt() || bits.OnesCount8(n.joining.answered) >= n.quorum.majority
 }
 
 // mayCountOn reports that the highest count known has reached so many peers
@@ -129,7 +139,7 @@ func (n *Node) hearReservations(from int, incarnation Incarnation, m *reservatio
 	n.checkReplaced(theirs)
 	n.mergeReservations(m.reserved)
 	g := signature{m.reserved[from], incarnation == m.reserved[from]}
-	j.shown[from] = holding{theirs.Count(), g}
+	j.shown[from], j.answered = holding{theirs.Count(), g}, j.answered|1<<from
 	switch {
 	case j.wanted == 0:
 	case theirs == j.wanted && g.by.Count() >= j.granted[from].by.Count():

@@ -104,6 +104,8 @@ var classicRules = []mutant{
 var joiningRules = []mutant{
 	{"a strict start that is never in doubt", rare, by("strict-start"), []edit{
 		{"paxos/doubt.go", "return n.cfg.StrictStart && ", "return false && "}}},
+	{"a strict start that draws a name before asking", scriptOnly, by("paxos.TestAStrictStartAsksBeforeItDrawsAName"), []edit{
+		{"paxos/reserve.go", " && n.knowsItsPast()", ""}}},
 	{"a doubted promise counted in full", scriptOnly, by("paxos.TestADoubtedPromiseNeedsAFourth"), []edit{
 		{"paxos/election.go", "counted.add(c.from[id].doubted)", "counted.add(false)"}}},
 	{"a doubted acceptance counted in full", scriptOnly, by("paxos.TestADoubtedAcceptanceNeedsAFourth"), []edit{
