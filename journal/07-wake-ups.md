@@ -27,7 +27,7 @@
 
 **Wrong guesses.** We expected pacing the loop to save processor time. By itself it saved none, and it was the thread limit that did; pacing paid in the tail. We expected that writing from the loop would pay, since it saves a wake-up for each frame; it did not (`experiments/direct-write`). And once we took a run with a p99 of 48 ms for a regression, until alternating it with its predecessor on one machine gave 11.0 against 9.7: the host had been busy.
 
-**The worst wrong guess was the choice itself.** All those runs used 64 pipelined connections. With 8,000 connections of lone requests, which is how gateways really arrive, four threads gave a p99 of 41 and 70 ms and missed 4 to 5%; eight gave 4.6 and 5.8 ms and missed next to nothing. We did not trace why. Go looks at the network only when a thread is idle, or every 10 ms, which would fit. The default is now eight. We had tuned on the traffic that was cheap to generate.
+**The worst wrong guess was the choice itself.** All those runs used 64 pipelined connections. With 8,000 connections of lone requests, which is how gateways really arrive, four threads gave a p99 of 41 and 70 ms and missed 4 to 5%; eight gave 4.6 and 5.8 ms and missed next to nothing. We did not trace why. Go looks at the network only when a thread is idle, or every 10 ms, which would fit. The default is now eight. We had tuned on the traffic that was cheap to generate. ([Entry 38](38-where-lone-requests-waited.md) traced it later.)
 
 **Not built: a second thread for applying.** At the peak, applying is over half of the loop. But proposing asks the state machine for room, and barriers and captures need it too, so without locks only the votes could overlap with it. We estimated a fifth more at the peak, and more wake-ups at every other rate. That is an estimate, not a measurement. Several apply loops over parts of the table is the way to a much higher peak.
 

@@ -44,8 +44,8 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
 	// Go wakes an idle thread for every goroutine that becomes ready, so more
-	// threads than the work needs cost processor time. Too few cost far more:
-	// with four, thousands of lone connections wait tens of milliseconds.
+	// threads than the work needs cost processor time. Too few cost far more: Go
+	// looks at the network only when a thread has nothing to do.
 	flags.IntVar(&n.threads, "threads", min(runtime.GOMAXPROCS(0), 8), "threads that run at once; raise it for much TLS or gRPC")
 	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")

@@ -10,7 +10,7 @@ const (
 	// full speed. Under overload it is tight, since all that waits inside the
 	// cluster delays commands that can no longer be shed.
 	// A request may need two round trips, if it follows another on its key, and
-	// both must fit in a gateway's 20 ms. That costs a sixth or so of the peak.
+	// both must fit in a gateway's 20 ms. That costs about a fifth of the peak.
 	looseFloor, looseQueueing = 1024, 100 * time.Millisecond
 	tightFloor, tightTrip     = 32, 7 * time.Millisecond
 
