@@ -64,7 +64,6 @@ func (n *Node) launch(f *flight, b *paxos.Batch) {
 	n.ownLane, n.newestFlight = b.Lane, b.Position
 	n.inFlight[b.Position] = f
 	n.unlanded += b.Len()
-	n.Totals.proposed += uint64(b.Len())
 	n.growthBytes += f.growthBytes
 }
 

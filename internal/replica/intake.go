@@ -100,7 +100,7 @@ func (n *Node) proposeQueued() (next time.Duration) {
 		if due := n.proposedAt + n.BatchPace; n.now < due && n.queuedBytes < fullBatchBytes {
 			return due
 		}
-		if !n.mayFly() || n.braked() || !n.paxos.CanPropose() || n.uncoveredBytes() >= n.Bounds.historyBytes() {
+		if !n.mayFly() || !n.paxos.CanPropose() || n.uncoveredBytes() >= n.Bounds.historyBytes() {
 			n.shed(n.now, replyOverloaded)
 			break
 		}

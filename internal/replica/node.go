@@ -40,7 +40,6 @@ type Node struct {
 	checkpointer
 	catchUp
 	beacons
-	brake brake
 
 	frame    []byte
 	commands []quota.Command
@@ -83,7 +82,7 @@ func (n *Node) work() (next time.Duration) {
 	n.paxos.Tick(n.now)
 	next = n.proposeQueued()
 	n.flush(false)
-	if n.learn() {
+	if n.paxos.Learn() {
 		next = n.now
 	}
 	n.deliverReplies()
@@ -123,7 +122,6 @@ func (n *Node) chores() {
 		n.choresAt = n.now
 	}
 	n.sendBeacons()
-	n.adjustBrake()
 	n.expireFlights()
 	n.prepareSpare()
 	n.reportChanges()

@@ -5,7 +5,7 @@ import "time"
 // Totals counts what a replica's incarnations have done between them.
 type Totals struct {
 	fast, classic, applied, shed, oom, unknown uint64
-	proposed, elections, syncs, checkpoints    uint64
+	elections, syncs, checkpoints              uint64
 	latency                                    [len(LatencyBoundsMicros) + 1]uint64
 	latencySum, syncTime                       time.Duration
 	// hurry is set when a paced catch-up was overtaken by truncation.
