@@ -60,4 +60,4 @@ This is wall time on a busy machine, and single groups still took up to 10 ms. I
 
 ## Left as it was
 - **Loading** still takes a lock, at 170 ns a key. Only a quarter of that is decoding and hashing, which could move outside, and the goroutine that touches new memory is busy for as long as the load lasts. Both would have to be spread over cores to gain much.
-- **A counter with an expiry** can still take 54 bytes beyond its key, just after its part of the index has split.
+- **A counter with an expiry** can still take 54 bytes beyond its key, just after its part of the index has split. Entry 41 mends that.
