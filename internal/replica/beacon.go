@@ -13,20 +13,40 @@ type beacon struct {
 	voting, capturing bool
 	// checkpoints are the last two that became durable, newest first.
 	checkpoints []checkpointName
+	// sent names this beacon. echo names the receiver's last to reach the
+	// sender, whose clock then showed echoWall.
+	sent, echo sending
+	echoWall   quota.Time
 }
+
+// sending is a time on one Node's steady clock. node is drawn at random, so that
+// an echo meant for an earlier process is ignored.
+type sending struct {
+	node uint64
+	at   time.Duration
+}
+
+func (s sending) write(w *wire.Writer) {
+	w.Fixed(s.node)
+	w.Fixed(uint64(s.at))
+}
+
+func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Duration(r.Fixed())} }
 
 type checkpointName struct{ id, digest uint64 }
 
 type peerBeacon struct {
 	beacon
-	cluster uint64
-	heardAt time.Duration
-	clock   peerClock
+	cluster   uint64
+	heardAt   time.Duration
+	heardWall quota.Time
+	clock     peerClock
 }
 
 type beacons struct {
-	peers    []peerBeacon
-	beaconAt time.Duration
+	peers      []peerBeacon
+	beaconAt   time.Duration
+	beaconName uint64
 	// saved are the checkpoints in this replica's beacon, and stateDigest the
 	// newest one's.
 	saved       []checkpointName
@@ -52,19 +72,26 @@ func (n *Node) sendBeacons() {
 		w.Uint(c.id)
 		w.Fixed(c.digest)
 	}
+	if n.beaconName == 0 {
+		n.beaconName = n.rand().Uint64() | 1
+	}
+	sending{n.beaconName, n.env.Now()}.write(&w)
 	for to := range n.peers {
-		if to != n.Protocol.ID {
-			n.env.Send(to, w, false)
+		if p, frame := &n.peers[to], w; to != n.Protocol.ID {
+			p.sent.write(&frame)
+			frame.Fixed(uint64(p.heardWall))
+			n.env.Send(to, frame, false)
 		}
 	}
 	n.compareDigests()
 }
 
 func readBeacon(r *wire.Reader) *beacon {
-	b := &beacon{quota.Time(r.Fixed()), r.Bool(), r.Bool(), make([]checkpointName, r.Below(3))}
+	b := &beacon{wall: quota.Time(r.Fixed()), voting: r.Bool(), capturing: r.Bool(), checkpoints: make([]checkpointName, r.Below(3))}
 	for i := range b.checkpoints {
 		b.checkpoints[i] = checkpointName{r.Uint(), r.Fixed()}
 	}
+	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), quota.Time(r.Fixed())
 	return b
 }
 
@@ -76,9 +103,19 @@ func (n *Node) hearBeacon(from int, cluster uint64, b *beacon) {
 		}
 		*b = beacon{voting: b.voting}
 	} else {
-		p.clock.sample(b.wall, n.now)
+		n.readClock(p, b)
 	}
-	p.beacon, p.cluster, p.heardAt = *b, cluster, n.now
+	p.beacon, p.cluster, p.heardAt, p.heardWall = *b, cluster, n.now, n.env.Wall()
+}
+
+func (n *Node) readClock(p *peerBeacon, b *beacon) {
+	p.clock.showedBefore(b.wall, n.now)
+	if b.echo.node != 0 && b.echo.node == n.beaconName {
+		p.clock.showedAfter(b.echoWall, b.echo.at, n.now)
+	}
+	if b.sent.node != p.sent.node {
+		n.beaconAt = 0 // it cannot serve until it has an echo
+	}
 }
 
 func (n *Node) countPeers(test func(*peerBeacon) bool) (count int) {

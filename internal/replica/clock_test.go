@@ -25,7 +25,8 @@ func withClocks(own time.Duration, peers ...time.Duration) (*Node, *clockEnv) {
 	env := &clockEnv{skew: own}
 	n := newNode(Settings{Protocol: paxos.Config{Replicas: 5}}, env)
 	for i, skew := range peers {
-		n.peers[1+i].clock.sample(noon+quota.Time(skew), 0)
+		n.peers[1+i].clock.showedBefore(noon+quota.Time(skew), 0)
+		n.peers[1+i].clock.showedAfter(noon+quota.Time(skew), 0, 0)
 	}
 	return n, env
 }
@@ -61,9 +62,9 @@ func TestAPeersClockIsReadThroughDelaysAndJumps(t *testing.T) {
 	read := func(skew, d time.Duration) time.Duration {
 		for i := range d / (30 * time.Millisecond) {
 			now += 30 * time.Millisecond
-			c.sample(noon+quota.Time(now+skew-i%5*20*time.Millisecond), now)
+			c.showedBefore(noon+quota.Time(now+skew-i%5*20*time.Millisecond), now)
 		}
-		return time.Duration(c.offset - noon)
+		return time.Duration(c.least.value - noon)
 	}
 	for _, step := range []struct {
 		what           string
@@ -76,6 +77,27 @@ func TestAPeersClockIsReadThroughDelaysAndJumps(t *testing.T) {
 	} {
 		if got := read(step.skew, step.in); got != step.want {
 			t.Errorf("%s: read as %v, want %v", step.what, got, step.want)
+		}
+	}
+}
+
+// A replica that has just started reads its first beacons behind a backlog.
+func TestLateBeaconsDoNotHoldAGoodClockBack(t *testing.T) {
+	const out, back = time.Millisecond, 80 * time.Millisecond
+	for own, want := range map[time.Duration]time.Duration{0: 0, time.Hour: out, -time.Hour: -back} {
+		n, env := withClocks(own)
+		n.beaconName, env.now, n.now = 7, out+back, out+back
+		hearThree := func(echo sending) {
+			for peer := 1; peer <= 3; peer++ {
+				n.hearBeacon(peer, 0, &beacon{wall: noon + quota.Time(out), echo: echo, echoWall: noon + quota.Time(out)})
+			}
+		}
+		if hearThree(sending{node: 5}); n.knowsTime() {
+			t.Fatal("it took an echo of an earlier process for its own")
+		}
+		hearThree(sending{node: 7})
+		if got := time.Duration(n.Stamp()-noon) - env.now; got != want || !n.knowsTime() {
+			t.Errorf("with its clock out by %v, the stamp is out by %v, want %v", own, got, want)
 		}
 	}
 }

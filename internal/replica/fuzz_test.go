@@ -19,6 +19,9 @@ func sampleFrames() [][]byte {
 	beacon.Fixed(1 << 60)
 	beacon = append(beacon, 1, 0, 1, 42)
 	beacon.Fixed(0xd16e57)
+	sending{3, 1000}.write(&beacon)
+	sending{5, 900}.write(&beacon)
+	beacon.Fixed(1 << 60)
 
 	piece := appendHeader(nil, kindHistoryPiece, 7)
 	piece.Uint(9)

@@ -270,5 +270,7 @@ var answeringRules = []mutant{
 	{"a barrier moves the agreed clock back", rare, by("draft-05-join-and-clock"), []edit{
 		{"quota/machine.go", "max(m.clock, min(stamp, latestStamp))", "min(stamp, latestStamp)"}}},
 	{"stamps from one clock", common, by(), []edit{
-		{"replica/clock.go", "return clocks[(len(clocks)-1)/2]", "return n.env.Wall()"}}},
+		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return own"}}},
+	{"stamps as late as the beacons", scriptOnly, by("replica.TestLateBeaconsDoNotHoldAGoodClockBack"), []edit{
+		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return median(least)"}}},
 }
