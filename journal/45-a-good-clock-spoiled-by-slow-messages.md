@@ -14,6 +14,8 @@ A stamp was the median of the replicas' clocks, each read from one-way beacons. 
 | Serve only once the error is provably small | Never, across an ocean. |
 | **Bracket each clock by round trips** | A beacon echoes the last one heard, with the time of hearing. That bounds the peer's clock from above as well. |
 
-The stamp is now the replica's own clock, moved as little as puts it between the median of the lower bounds and that of the upper. Delay only widens the bracket, so a good clock stays exact. A wild one is put right to within one message's delay, as before. The price is 40 bytes in a beacon and one round trip before a replica serves.
+The stamp is now the replica's own clock, moved as little as puts it between the median of the lower bounds and that of the upper. Delay only widens the bracket, so a good clock stays exact. A wild one is put right to within one message's delay. That error used to be only backward, and can now be forward, which the agreed clock never takes back. The rest of the price is 40 bytes in a beacon and one round trip before a replica serves.
+
+**Checked from outside** afterwards, with the links between replicas delayed by 80 ms: the old code dated replies up to 84 ms early, and the new under 1 ms, through 17 restarts.
 
 **Wrong guess.** We had thought of the median as a defence with no cost, and tested it only against wrong clocks.
