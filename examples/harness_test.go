@@ -44,11 +44,26 @@ type example struct {
 	addr string
 }
 
+// The examples' ports lie below those that the kernel hands out, and below the
+// local clusters'. Any other could be given to a second listener before the
+// example has started.
+const firstPort, portCount = 10_000, 2000
+
+var portsTaken atomic.Int64
+
 func newExample(t *testing.T) example {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return example{t, listener.Addr().String()}
+	for range portCount {
+		// Two runs of these tests at once begin far apart.
+		next := (int64(os.Getpid())*101 + portsTaken.Add(1)) % portCount
+		addr := net.JoinHostPort("127.0.0.1", strconv.FormatInt(firstPort+next, 10))
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			return example{t, addr}
+		}
+		conn.Close()
+	}
+	t.Fatal("no port is free")
+	return example{}
 }
 
 func port(addr string) string { return addr[strings.LastIndex(addr, ":")+1:] }
