@@ -57,13 +57,19 @@ func crashAt(t *testing.T, operation int, luck uint64, victims string, begin fun
 // All replicas crash, so that none can make up for what another has lost.
 func TestACrashAtEveryDiskOperationOfACheckpoint(t *testing.T) {
 	t.Parallel()
-	crashEverywhere(t, "*", 10, func(s *story) func() bool {
-		// Two earlier checkpoints, so that this one overwrites a slot.
-		s.do("repeat 8 via 1 TH.ADD key# 1", "checkpoint 0", "wait 20ms", "checkpoint 0", "wait 20ms")
-		before := s.reached["saved a checkpoint"]
-		s.do("checkpoint 0", "load via 1")
-		return func() bool { return s.reached["saved a checkpoint"] >= before+s.replicas }
-	})
+	checkpointThen := func(lines ...string) func(*story) func() bool {
+		return func(s *story) func() bool {
+			// Two earlier checkpoints, so that this one overwrites a slot.
+			s.do("repeat 8 via 1 TH.ADD key# 1", "checkpoint 0", "wait 20ms", "checkpoint 0", "wait 20ms")
+			before := s.reached["saved a checkpoint"]
+			s.do("checkpoint 0")
+			s.do(lines...)
+			return func() bool { return s.reached["saved a checkpoint"] >= before+s.replicas }
+		}
+	}
+	crashEverywhere(t, "*", 10, checkpointThen("load via 1"))
+	// And with the later work already queued behind whatever fails.
+	crashEverywhere(t, "*", 10, checkpointThen("stall snapshots * 20ms", "wait 15ms"))
 }
 
 // The replica is needed for the majority, and votes from its disk.
