@@ -19,3 +19,5 @@ The stamp is now the replica's own clock, moved as little as puts it between the
 **Checked from outside** afterwards, with the links between replicas delayed by 80 ms: the old code dated replies up to 84 ms early, and the new under 1 ms, through 17 restarts.
 
 **Wrong guess.** We had thought of the median as a defence with no cost, and tested it only against wrong clocks.
+
+**The first tests missed two planted bugs,** as did 300 seeds: an echo with too early a time, and an upper bound that is never renewed. They made up their beacons, so the sender's half never ran, and they set no clock after an echo. Now three replicas exchange real frames over slow links, and both bugs are in the table that `make mutants` plants.

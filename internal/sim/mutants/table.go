@@ -273,4 +273,8 @@ var answeringRules = []mutant{
 		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return own"}}},
 	{"stamps as late as the beacons", scriptOnly, by("replica.TestLateBeaconsDoNotHoldAGoodClockBack"), []edit{
 		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return median(least)"}}},
+	{"an echo with too early a time", scriptOnly, by("replica.TestEchoesKeepGoodClocksExactAndWildOnesWithinADelay"), []edit{
+		{"replica/beacon.go", "uint64(p.heardWall)", "uint64(p.wall)"}}},
+	{"an upper bound that is never renewed", scriptOnly, by("replica.TestBothBoundsFollowClocksThatAreSet"), []edit{
+		{"replica/clock.go", "quota.Time(sentAt)-wall, now)", "quota.Time(sentAt)-wall, 0)"}}},
 }
