@@ -12,9 +12,11 @@ import (
 //
 //	magic (4) | version | cluster size | from | to | class | checksum (4)
 const (
-	helloMagic  = "TLYP"
-	helloBytes  = len(helloMagic) + 5 + 4
-	wireVersion = 2
+	helloMagic = "TLYP"
+	helloBytes = len(helloMagic) + 5 + 4
+	// wireVersion covers what the frames carry as well: raise it with any change
+	// to a message between replicas.
+	wireVersion = 3
 )
 
 var errStranger = errors.New("the other end is not a replica's peer port, or only one of us uses TLS")

@@ -343,6 +343,7 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	for greeting, want := range map[string]string{
 		"GET / HTTP/1.1\r\n\r\n":                                 "not a replica's peer port",
 		string(hello{wireVersion + 1, 2, 1, 0, live}.encode()):   fmt.Sprint("wire version ", wireVersion+1),
+		string(hello{2, 2, 1, 0, live}.encode()):                 "wire version 2", // whose beacons may lack the echo
 		string(hello{wireVersion, 2, 0, 0, live}.encode()):       "its own id",
 		string(hello{wireVersion, 2, 9, 0, live}.encode()):       "its own id",
 		string(hello{wireVersion, 2, 1, 0, classCount}.encode()): "unknown class",

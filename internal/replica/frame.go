@@ -5,7 +5,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
-// A frame between replicas is a kind, the sender's cluster, and a body.
+// A frame between replicas is a kind, the sender's cluster, and a body. Any
+// change to one needs a new wire version in package peer.
 const (
 	kindProtocol = iota + 1
 	kindBeacon
