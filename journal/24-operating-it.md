@@ -49,4 +49,4 @@ six network namespaces with TLS and users. It had a stand-in for `systemctl`, sm
 `--wait`, and the upgrade installed the same binary. Through three replacements and the upgrade, one
 client behind the edge counted 1,679 times with no error and no gap.
 
-**A miscount in the demo's verdict.** On two cores it claimed 1.5 million commands for a run of 360,000, because it counted the loader's refused tries. It now counts those that ran. No test covers that number.
+**A miscount in the demo's verdict.** On two cores it claimed 1.5 million commands for a run of 360,000, because it counted the loader's refused tries. It now counts those that ran. `TestTheVerdictCountsOnlyCommandsThatRan` keeps it so.

@@ -1,9 +1,11 @@
 package demo
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/check"
 	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
 )
 
@@ -22,5 +24,25 @@ func TestTheDemoPasses(t *testing.T) {
 	}
 	if !strings.Contains(text, "down") {
 		t.Error("the display never showed a replica down")
+	}
+}
+
+func TestTheVerdictCountsOnlyCommandsThatRan(t *testing.T) {
+	var out strings.Builder
+	d := &demo{Config: Config{Out: &out}, screen: newScreen(&out, false), record: filepath.Join(t.TempDir(), "history")}
+	recorder, err := check.CreateRecord(d.record, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var block check.Block
+	for i, reply := range []string{"-TRYAGAIN busy\r\n", "-LOADING wait\r\n", "+OK\r\n", "-TRYAGAIN busy\r\n", "+OK\r\n"} {
+		block.AddOp(check.Op{Args: []string{"SET", "k", "1"}, Reply: reply, Call: int64(2 * i), Return: int64(2*i + 1)})
+	}
+	recorder.Write(&block)
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.judgeHistory(t.Context()); err != nil || !strings.Contains(out.String(), " of 2 commands ") {
+		t.Errorf("two of five tries ran, and it says %q, %v", out.String(), err)
 	}
 }
