@@ -8,32 +8,35 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-type roomyHost struct{}
+func newThirdVoter(laneBytes int) *Node {
+	n := New(Config{ID: 2, Replicas: 3, LaneBytes: laneBytes, Heartbeat: time.Second, Rand: rand.New(rand.NewPCG(1, 2))}, Cover{}, idleHost{})
+	n.Start(0, 0)
+	n.trusted, n.voting = true, true
+	return n
+}
 
-func (roomyHost) Apply(*Batch, Bits, bool) {}
-func (roomyHost) Barrier(Barrier)          {}
-func (roomyHost) Room() bool               { return true }
+// batchAt returns a lane's Join for its first position, and then one add each.
+func batchAt(n *Node, lane LaneID, position uint64) *Batch {
+	var draft Draft
+	header := Batch{Lane: lane, Position: position, Kind: Join}
+	if position > 1 {
+		header.Kind = Commands
+		draft.Add(quota.Op{Kind: quota.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
+	}
+	return draft.finish(header, &n.decoder)
+}
 
 // An acceptor that hears everything but applies too slowly must not hold all
 // that the others have chosen meanwhile.
 func TestAnAcceptorThatIsBehindKeepsToItsCaps(t *testing.T) {
 	const laneBytes, chosen = 1 << 10, 1000
-	n := New(Config{ID: 2, Replicas: 3, LaneBytes: laneBytes, Heartbeat: time.Second, Rand: rand.New(rand.NewPCG(1, 2))}, Cover{}, roomyHost{})
-	n.Start(0, 0)
-	n.trusted, n.voting = true, true
-
+	n := newThirdVoter(laneBytes)
 	lane := LaneID{0, 1 << 32}
 	b, previous := ballot{1, lane}, ballot{}
 	for i := uint64(1); i <= chosen; i++ {
-		var draft Draft
-		header := Batch{Lane: lane, Position: i, Kind: Join}
-		if i > 1 {
-			header.Kind = Commands
-			draft.Add(quota.Op{Kind: quota.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
-		}
 		e := &extension{index: i, origin: b, previous: previous, parts: []part{{lane: lane, through: i}}}
 		previous = b
-		n.Step(0, 0, &Frame{messages: []message{draft.finish(header, &n.decoder), &extend{b, 1, []*extension{e}}, &acceptance{b, i}}})
+		n.Step(0, 0, &Frame{messages: []message{batchAt(n, lane, i), &extend{b, 1, []*extension{e}}, &acceptance{b, i}}})
 		n.Step(0, 1, &Frame{messages: []message{&acceptance{b, i}}})
 		n.Flush()
 	}
@@ -44,22 +47,14 @@ func TestAnAcceptorThatIsBehindKeepsToItsCaps(t *testing.T) {
 
 func TestAReplicaWithABacklogTakesLittleBeyondIt(t *testing.T) {
 	const laneBytes, batches = 16 << 10, 100
-	n := New(Config{ID: 2, Replicas: 3, LaneBytes: laneBytes, Heartbeat: time.Second, Rand: rand.New(rand.NewPCG(1, 2))}, Cover{}, roomyHost{})
-	n.Start(0, 0)
-	n.trusted, n.voting = true, true
+	n := newThirdVoter(laneBytes)
 	lane := LaneID{0, 1 << 32}
 	b := ballot{1, lane}
 	e := &extension{index: 1, origin: b, parts: []part{{lane: lane, through: 1}}}
 	n.Step(0, 0, &Frame{messages: []message{&extend{b, 1, []*extension{e}}, &acceptance{b, 1}}})
 	n.Step(0, 1, &Frame{messages: []message{&acceptance{b, 1}}})
 	for position := uint64(1); position <= batches; position++ {
-		var draft Draft
-		header := Batch{Lane: lane, Position: position, Kind: Join}
-		if position > 1 {
-			header.Kind = Commands
-			draft.Add(quota.Op{Kind: quota.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
-		}
-		n.Step(0, 0, &Frame{messages: []message{draft.finish(header, &n.decoder)}})
+		n.Step(0, 0, &Frame{messages: []message{batchAt(n, lane, position)}})
 	}
 	if n.Flush(); n.lane(lane).slotBytes > laneBytes/8 {
 		t.Errorf("with a backlog it took %d batches", n.lane(lane).taken())
