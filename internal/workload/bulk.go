@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/check"
@@ -15,6 +16,8 @@ const (
 	sweepTimeout     = 15 * time.Second
 	// sweepPatience outlasts a restart of the whole cluster.
 	sweepPatience = 90 * time.Second
+	// The pause between two tries of a batch.
+	shortestPause, longestPause = 50 * time.Millisecond, 800 * time.Millisecond
 )
 
 // sweep is one command for every key of some streams.
@@ -112,7 +115,9 @@ func (w *sweeper) finish(ctx context.Context, p *plan, batch keyRange) (tally Ta
 	for i := batch.from; i < batch.to; i++ {
 		todo = append(todo, uint32(i))
 	}
-	for deadline := time.Now().Add(sweepPatience); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+	var pause time.Duration
+	for deadline := time.Now().Add(sweepPatience); ctx.Err() == nil; {
+		tried := len(todo)
 		if w.client == nil {
 			if w.client, _, err = w.run.dialFirst(ctx, w.address); err != nil && tally.Keys == 0 && w.run.connections.Load() == 0 {
 				return tally, err // Nothing has ever answered, so the addresses are wrong.
@@ -126,8 +131,22 @@ func (w *sweeper) finish(ctx context.Context, p *plan, batch keyRange) (tally Ta
 		if w.hangUp(); time.Now().After(deadline) {
 			return tally, err
 		}
+		pause = nextPause(pause, tried, len(todo))
+		select {
+		case <-time.After(pause + rand.N(pause/2)): // so that the connections do not return together
+		case <-ctx.Done():
+		}
 	}
 	return tally, ctx.Err()
+}
+
+// nextPause doubles while most of each try is refused, since refusing is work
+// for a store that already has too much.
+func nextPause(last time.Duration, tried, left int) time.Duration {
+	if left <= tried/2 {
+		return shortestPause
+	}
+	return min(max(2*last, shortestPause), longestPause)
 }
 
 // attempt returns the keys to try again and why. An error with none is final.

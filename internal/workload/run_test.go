@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
 	"github.com/tallyhouse/tallyhouse/internal/check"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/workload"
 	"github.com/tallyhouse/tallyhouse/workloads"
 )
@@ -190,6 +191,51 @@ func TestAStallCountsAgainstAllThatFellDue(t *testing.T) {
 		if report.WorstMissShare < 0.2 || report.LongestGapMs < 200 || (report.Retries > 0) != (giveUp > 0) {
 			t.Errorf("giving up after %v: missed %v, gap %d ms, %d retries", giveUp, report.WorstMissShare, report.LongestGapMs, report.Retries)
 		}
+	}
+}
+
+// shedder refuses every SET for a while after the first, and counts those.
+type shedder struct {
+	call.Backend
+	until   func() time.Time
+	refused *atomic.Int64
+}
+
+type sheddingPort struct {
+	call.Port
+	shedder shedder
+	deliver func(call.Pack)
+}
+
+func (s shedder) Open(deliver func(call.Pack)) call.Port {
+	return sheddingPort{s.Backend.Open(deliver), s, deliver}
+}
+
+func (p sheddingPort) Submit(commands call.Pack, patience time.Duration) {
+	tag, command, _, _ := commands.Next()
+	for op := range quota.Command(command).Ops() {
+		if op.Kind == quota.KindSet && time.Now().Before(p.shedder.until()) {
+			p.shedder.refused.Add(1)
+			p.deliver(call.Pack(nil).Append(tag, quota.AppendError(nil, quota.CodeTryAgain, "busy")))
+			return
+		}
+	}
+	p.Port.Submit(commands, patience)
+}
+
+func TestTheLoaderBacksOffWhileItIsRefused(t *testing.T) {
+	t.Parallel()
+	until := sync.OnceValue(func() time.Time { return time.Now().Add(1500 * time.Millisecond) })
+	store := shedder{calltest.New(calltest.Options{}), until, new(atomic.Int64)}
+	c := small("conflicts", openDoor(t, store))
+	c.Steps, c.Spec.Streams = workload.StepLoad, c.Spec.Streams[:1]
+	c.Spec.Streams[0].Keys = 1
+	if _, err := workload.Run(t.Context(), c); err != nil {
+		t.Fatal(err)
+	}
+	// A slow machine only makes the tries fewer.
+	if n := store.refused.Load(); n < 1 || n > 5 {
+		t.Errorf("it tried %d times in a second and a half", n)
 	}
 }
 
