@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/call"
@@ -113,18 +115,23 @@ func http2Frame(kind, flags byte, stream int, payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(frame, uint32(stream)), payload...)
 }
 
-// unfinishedCall promises a request of 192 KiB, and sends 60 KiB of it.
-func unfinishedCall(stream int) []byte {
-	const kindData, kindHeaders, endHeaders = 0, 1, 4
+const kindData, kindHeaders, endStream, endHeaders = 0, 1, 1, 4
+
+func callHeaders(stream int, metadata ...[2]string) []byte {
 	var headers []byte
-	for _, h := range [][2]string{
+	for _, h := range append([][2]string{
 		{":method", "POST"}, {":scheme", "http"}, {":authority", "x"},
 		{":path", rls.RateLimitService_ShouldRateLimit_FullMethodName}, {"content-type", "application/grpc"},
-	} {
+	}, metadata...) {
 		headers = fmt.Appendf(headers, "\x00%c%s%c%s", len(h[0]), h[0], len(h[1]), h[1])
 	}
+	return http2Frame(kindHeaders, endHeaders, stream, headers)
+}
+
+// unfinishedCall promises a request of 192 KiB, and sends 60 KiB of it.
+func unfinishedCall(stream int) []byte {
 	return slices.Concat(
-		http2Frame(kindHeaders, endHeaders, stream, headers),
+		callHeaders(stream),
 		http2Frame(kindData, 0, stream, []byte{0, 0, 3, 0, 0}),
 		bytes.Repeat(http2Frame(kindData, 0, stream, make([]byte, 15<<10)), 4))
 }
@@ -138,6 +145,31 @@ func TestUnfinishedGRPCCallsStayInsideTheBuffers(t *testing.T) {
 		go io.Copy(io.Discard, conn)
 		for call := range 4000 {
 			if _, err := conn.Write(unfinishedCall(2*call + 1)); err != nil {
+				break
+			}
+		}
+	}
+	checkPeak(t, edge, 300)
+}
+
+// wholeCall has 12 KB of metadata, which gRPC keeps until it has sent the response.
+func wholeCall(t *testing.T, stream int) []byte {
+	request, err := proto.Marshal(&rls.RateLimitRequest{Domain: "shop", Descriptors: []*common.RateLimitDescriptor{{}}})
+	must(t, err)
+	padding := slices.Repeat([][2]string{{"padding", strings.Repeat("x", 120)}}, 100)
+	message := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
+	return append(callHeaders(stream, padding...), http2Frame(kindData, endStream, stream, message)...)
+}
+
+func TestUnreadGRPCResponsesStayInsideTheBuffers(t *testing.T) {
+	t.Parallel()
+	const kindSettings, shutWindows = 4, "\x00\x04\x00\x00\x00\x00"
+	edge := startSmall(t, local.Config{Replicas: 1, Edges: 1, Rules: "../../examples/envoy/rules"}).Edges[0]
+	for range 12 {
+		conn := say(t, edge.GRPC, helloGRPC+string(http2Frame(kindSettings, 0, 0, []byte(shutWindows))))
+		go io.Copy(io.Discard, conn)
+		for call := range 4000 {
+			if _, err := conn.Write(wholeCall(t, 2*call+1)); err != nil {
 				break
 			}
 		}

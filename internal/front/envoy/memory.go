@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -19,9 +20,9 @@ import (
 )
 
 const (
-	// callBytes is for a call's goroutine, stream and metadata.
+	// callBytes is for a call's goroutine and stream.
 	callBytes = 16 << 10
-	// partBytes is for a descriptor or an entry once it is decoded.
+	// partBytes is for a descriptor, an entry or a header once it is decoded.
 	partBytes = 128
 	// arrivalGrowth allows for a request to be copied and decoded.
 	arrivalGrowth = 4
@@ -60,7 +61,10 @@ type meteredConn struct {
 	// been read before it began. The oldest is first.
 	arriving list.List
 	inCalls  int
-	charged  int
+	// These pay for calls that have ended: see unsent.go.
+	inResponses, inErrors int
+	backedUp, closed      bool
+	charged               int
 }
 
 // address is how a call finds its connection, through gRPC and TLS.
@@ -93,8 +97,15 @@ func (c *meteredConn) arrivingBytes() int {
 	return int(min(c.read-oldest.Value.(int64), int64(c.arriving.Len())*maxRequestBytes))
 }
 
+func (c *meteredConn) change(counts func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	counts()
+	c.account()
+}
+
 func (c *meteredConn) account() {
-	now := c.inCalls + arrivalGrowth*c.arrivingBytes()
+	now := c.inCalls + c.unsentBytes() + arrivalGrowth*c.arrivingBytes()
 	c.pool.Overdraw(now - c.charged)
 	c.charged = now
 }
@@ -103,6 +114,7 @@ func (c *meteredConn) account() {
 type meteredCall struct {
 	conn    *meteredConn
 	place   *list.Element // in conn.arriving
+	least   int           // for the call without its request
 	bytes   int
 	unwatch func() bool
 }
@@ -112,8 +124,8 @@ type callKey struct{}
 // beginCall runs when a call's headers arrive, before gRPC spends more on it.
 func beginCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
-	call := &meteredCall{conn: client.LocalAddr.(address).conn}
-	size := callBytes
+	call := &meteredCall{conn: client.LocalAddr.(address).conn, least: callBytes + metadataBytes(info.Header)}
+	size := call.least
 	// A watch lasts for ever, and we do not see its request end.
 	watch := info.FullMethodName == healthv1.Health_Watch_FullMethodName
 	if watch {
@@ -122,7 +134,7 @@ func beginCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if !call.resize(size, !watch) {
 		return nil, errNoMemory
 	}
-	call.unwatch = context.AfterFunc(ctx, call.end)
+	call.unwatch = context.AfterFunc(ctx, call.fail)
 	return context.WithValue(ctx, callKey{}, call), nil
 }
 
@@ -131,13 +143,28 @@ func beginCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 func holdCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(callKey{}).(*meteredCall)
 	if !call.unwatch() {
-		call = &meteredCall{conn: call.conn} // that one has ended
+		call = &meteredCall{conn: call.conn, least: call.least} // that one has ended
 	}
-	defer call.end()
-	if !call.resize(callBytes+decodedBytes(request), false) {
+	if !call.resize(call.least+decodedBytes(request), false) {
+		call.fail()
 		return nil, errNoMemory
 	}
-	return handle(ctx, request)
+	message, err := handle(ctx, request)
+	if err != nil {
+		call.fail()
+		return nil, err
+	}
+	call.end()
+	return response{message.(proto.Message), responseBuffers{call.conn, call.least}}, nil
+}
+
+func metadataBytes(headers metadata.MD) (size int) {
+	for name, values := range headers {
+		for _, value := range values {
+			size += partBytes + arrivalGrowth*(len(name)+len(value))
+		}
+	}
+	return size
 }
 
 func decodedBytes(request any) int {
@@ -159,7 +186,7 @@ func (m *meteredCall) resize(bytes int, arriving bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	ordinary := !arriving && more < callBytes
-	if !ordinary && c.inCalls+more > allowedCallBytes && c.pool.Free() < more {
+	if !ordinary && c.inCalls+c.unsentBytes()+more > allowedCallBytes && c.pool.Free() < more {
 		return false
 	}
 	c.inCalls, m.bytes = c.inCalls+more, bytes

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -53,7 +54,7 @@ type Config struct {
 	// Ready feeds gRPC health, so that Envoy can pass over an edge that has
 	// lost the cluster.
 	Ready func() bool
-	// Buffers pays for the calls in progress: see memory.go.
+	// Buffers pays for the calls in progress: see memory.go and unsent.go.
 	Buffers     *limit.Pool
 	IdleTimeout time.Duration // zero means never
 	Metrics     prometheus.Registerer
@@ -106,6 +107,8 @@ func (s *Server) options() []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxCallsAtOnce),
 		grpc.InTapHandle(beginCall),
 		grpc.UnaryInterceptor(holdCall),
+		grpc.ForceServerCodecV2(meteredCodec{encoding.GetCodecV2("proto")}),
+		grpc.WriteBufferSize(writeBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{
 			MaxConnectionIdle: s.config.IdleTimeout,
@@ -115,7 +118,9 @@ func (s *Server) options() []grpc.ServerOption {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.config.TLS)))
+		secure := s.config.TLS.Clone()
+		secure.DynamicRecordSizingDisabled = true // the meter goes by the size of each write
+		options = append(options, grpc.Creds(credentials.NewTLS(secure)))
 	}
 	return options
 }
