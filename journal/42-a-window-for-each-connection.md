@@ -30,7 +30,24 @@ gRPC buffers a request before we see its size. Charging each call its worst case
 
 A page is made in turn, into a buffer, and charged while it is sent. With a frozen replica each view takes 0.8 s, so `/status` then serves only five a second.
 
-**Still not counted:** gRPC responses that a client does not read, a gRPC request in the moment of decoding, and the backups and profiles that admins ask for.
+## Unread responses, backups and profiles
+
+These were left uncounted at first. Peak resident memory in MiB, one run each. The replica had `--max-memory 160MiB` and 300,000 keys, and took 82 with as many connections asking for `/healthz`.
+
+| clients | before | after |
+|---|---|---|
+| 12 gRPC, 4,000 calls each with 12 KB of metadata, and no window for the responses (an edge) | **1,250** | 199 |
+| 350 ask for a backup, and read nothing | 113 | 87 |
+| 350 ask for all the stacks, and read nothing | 111 | 110 |
+| 1 asks for a trace under load, and reads nothing for 20 s | 102 | 97 |
+
+So only gRPC broke a bound. But each backup holds a chunk, which grows with the store, and nothing limited a trace. Backups and profiles now take turns, which did not lower the peak for profiles.
+
+gRPC does not say when a response has gone. It does free the buffer, so ours come from a pool that gives the charge back then. An error has no buffer, and stays charged until the socket has taken all that was queued. In five alternating runs a call took 17.4 to 21.0 µs before and 17.3 to 20.1 after; an earlier pair, not alternated, gave 25 and 33.
+
+**Wrong guesses.** Charging each unsent response as an ordinary call left the peak at 637: metadata had never been counted at its size. And stopping a trace does not free it from a stalled reader, since the runtime waits for the write and traces meanwhile. The write has to fail.
+
+**Still not counted:** a gRPC request in the moment of decoding, and the one backup, the profiles and the three seconds of trace that may be in progress.
 
 ## A slow test, and a catch-up that never ended
 

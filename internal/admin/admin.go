@@ -76,16 +76,16 @@ func New(ctx context.Context, config Config) http.Handler {
 	mux.Handle("GET /status", s.forUsers(s.inTurn(4, s.serveView)))
 	mux.Handle("GET /metrics", s.forUsers(s.inTurn(1, ignoreUser(s.metrics()))))
 
-	mux.Handle("GET /debug/pprof/", s.forAdmins(pprof.Index))
-	mux.Handle("GET /debug/pprof/profile", s.forAdmins(pprof.Profile))
-	mux.Handle("GET /debug/pprof/trace", s.forAdmins(pprof.Trace))
+	mux.Handle("GET /debug/pprof/", s.forAdmins(oneAtATime(pprof.Index)))
+	mux.Handle("GET /debug/pprof/profile", s.forAdmins(oneAtATime(pprof.Profile)))
+	mux.Handle("GET /debug/pprof/trace", s.forAdmins(serveTrace)) // the runtime allows only one
 
 	if s.Replica != nil {
 		s.recorder = status.NewRecorder(s.Replica.Status, s.Version)
 		go s.recorder.Run(ctx)
 		mux.Handle("GET /status/self", s.forUsers(s.inTurn(1, s.serveReport)))
 		mux.Handle("POST /admin/checkpoint", s.forAdmins(s.serveCheckpoint))
-		mux.Handle("POST /admin/backup", s.forAdmins(s.serveBackup))
+		mux.Handle("POST /admin/backup", s.forAdmins(oneAtATime(s.serveBackup)))
 	}
 	// A browser that has shown an admin's credential for the status page would
 	// show it again for a form on any other site.

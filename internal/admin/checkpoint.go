@@ -1,13 +1,6 @@
 package admin
 
-import (
-	"net/http"
-	"time"
-)
-
-// stallPatience ends a backup whose reader has stopped, because the snapshot
-// that it holds open takes room inside the disk bound.
-const stallPatience = 30 * time.Second
+import "net/http"
 
 func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 	if err := s.Replica.Checkpoint(r.Context()); err != nil {
@@ -21,7 +14,6 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 func (s *server) serveBackup(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	stream := &backupStream{w: w}
-	defer http.NewResponseController(w).SetWriteDeadline(time.Time{})
 
 	err := s.Replica.Backup(r.Context(), stream)
 	switch {
@@ -43,7 +35,6 @@ type backupStream struct {
 }
 
 func (b *backupStream) Write(p []byte) (int, error) {
-	http.NewResponseController(b.w).SetWriteDeadline(time.Now().Add(stallPatience))
 	n, err := b.w.Write(p)
 	b.begun, b.sent = true, b.sent+int64(n)
 	return n, err

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"time"
+)
+
+const (
+	// stallPatience ends a download whose reader has stopped. It is keeping the
+	// others waiting, and a backup's snapshot takes room inside the disk bound.
+	stallPatience = 30 * time.Second
+	// traceLag is how far a trace's reader may fall behind. The runtime cannot
+	// slow a trace down, and keeps all that has not been read.
+	traceLag = 3 * time.Second
+)
+
+// oneAtATime bounds the memory of a backup or a profile, which is too large to
+// be made first and charged afterwards as a page is. The other requests wait.
+func oneAtATime(serve http.HandlerFunc) http.HandlerFunc {
+	turn := make(chan struct{}, 1)
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case turn <- struct{}{}:
+		case <-r.Context().Done():
+			return
+		}
+		defer func() { <-turn }()
+		serve(download{w}, r)
+	}
+}
+
+// download gives each write its own deadline.
+type download struct{ http.ResponseWriter }
+
+func (d download) Write(p []byte) (int, error) {
+	http.NewResponseController(d.ResponseWriter).SetWriteDeadline(time.Now().Add(stallPatience))
+	return d.ResponseWriter.Write(p)
+}
+
+// serveTrace ends the trace early if its reader does not keep up, by failing a
+// write. Stopping it would not do: that waits for the write, and traces meanwhile.
+func serveTrace(w http.ResponseWriter, r *http.Request) {
+	pprof.Trace(&traceStream{ResponseWriter: w}, r)
+}
+
+type traceStream struct {
+	http.ResponseWriter
+	// lag grows during writes, and shrinks between them.
+	lag   time.Duration
+	wrote time.Time
+}
+
+func (t *traceStream) Write(p []byte) (int, error) {
+	began := time.Now()
+	t.lag = max(0, t.lag-began.Sub(t.wrote))
+	http.NewResponseController(t.ResponseWriter).SetWriteDeadline(began.Add(traceLag - t.lag))
+	n, err := t.ResponseWriter.Write(p)
+	t.wrote = time.Now()
+	t.lag += t.wrote.Sub(began)
+	return n, err
+}
