@@ -57,3 +57,5 @@ The edge's failover test once took 51 s of its 90. With the race detector, on co
 - **Every start searched the unwritten log** for a later group, header by header. That was about 40 ms of CPU, but a start cost a second with the race detector. Zeros are now passed over in bulk.
 
 Side by side, at load averages of 100 to 225, the old code ran out of time in three runs of three, and the new in one of three. In that one no replica stood still; it ended in the last restart. What remains is the machine: the test waits for 36 rounds one after another at each of 19 points, and replays a growing log seven times. The test is unchanged.
+
+**Timed again,** on two cores of its own, it took 31 and 36 s with the race detector and 11 without. Of the 31, the 19 waits for rounds took 23. Each took 1.0 to 1.4 s, with or without a replica down or frozen, so none of that is failover. A round is three commands, and took about 33 ms, because seven processes keep both cores busy. A replica's profile is flat, and over half of it is the detector. The seven restarts took 0.4 to 1.4 s each, growing with the log. Waiting for all 18 workers at once would be far quicker, but would put far fewer commands under each fault, so the test is still unchanged.
