@@ -45,7 +45,7 @@ func (w *worker) issue(g *gateway, due int64) {
 
 func (w *worker) takeSequel(f *flight) bool {
 	for i := range w.sequels {
-		if q := &w.sequels[i]; q.size > 0 && q.at(0).due <= w.time {
+		if q := &w.sequels[i]; q.size > 0 && q.first().due <= w.time {
 			*f = q.pop()
 			return true
 		}

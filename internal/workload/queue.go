@@ -24,3 +24,33 @@ func (q *queue[T]) pop() T {
 	q.head, q.size = (q.head+1)&(len(q.ring)-1), q.size-1
 	return first
 }
+
+// longQueue never moves what it holds. Doubling a queue of a million open holds
+// stops its worker for 30 ms, which would be charged to the store.
+type longQueue[T any] struct {
+	blocks queue[[]T]
+	size   int
+}
+
+const blockItems = 512
+
+func (q *longQueue[T]) first() *T { return &(*q.blocks.at(0))[0] }
+
+func (q *longQueue[T]) push(item T) {
+	if n := q.blocks.size; n == 0 || len(*q.blocks.at(n - 1)) == cap(*q.blocks.at(n - 1)) {
+		*q.blocks.push() = make([]T, 0, blockItems)
+	}
+	last := q.blocks.at(q.blocks.size - 1)
+	*last = append(*last, item)
+	q.size++
+}
+
+func (q *longQueue[T]) pop() T {
+	item, block := *q.first(), q.blocks.at(0)
+	if *block = (*block)[1:]; cap(*block) == 0 {
+		*block = nil
+		q.blocks.pop()
+	}
+	q.size--
+	return item
+}

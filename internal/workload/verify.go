@@ -77,9 +77,9 @@ func (w *worker) verifyDebit(p *plan, f *flight, granted, balance int64) bool {
 		w.books(f, 0).MayFall += n
 		settle := flight{Request: f.Request, due: w.time + p.HoldMs*1e6, expect: f.sent + p.ttlMs()*1e6 - holdMargin}
 		settle.Op, settle.held, settle.Amount = Settle, f.Amount, int32(f.id%uint64(n+1))
-		*w.sequels[f.stream].push() = settle
+		w.sequels[f.stream].push(settle)
 	case f.Op == Once && f.id%repeatOnceEvery == 0 && p.HoldMs == 0 && w.time-f.due < p.ttlMs()*1e6/4:
-		*w.sequels[f.stream].push() = flight{Request: f.Request, due: w.time, repeat: true, expect: 2*balance + granted}
+		w.sequels[f.stream].push(flight{Request: f.Request, due: w.time, repeat: true, expect: 2*balance + granted})
 		fallthrough
 	default:
 		w.books(f, 0).Moved -= granted * n

@@ -41,7 +41,7 @@ type worker struct {
 	arrivals    chan arrival
 
 	// sequels are the settlements and repeats that each stream owes, by due time.
-	sequels []queue[flight]
+	sequels []longQueue[flight]
 	seen    [][seenKeys]sighting
 	traffic Traffic
 	// unpublished is added to the run's recent now and then.
@@ -60,7 +60,7 @@ func newWorker(r *run, fraction float64) (*worker, error) {
 	streams := len(r.Spec.Streams)
 	w := &worker{
 		run: r, source: NewSource(r.Spec, r.RunID), fraction: fraction, buffer: make([]byte, 256<<10),
-		arrivals: make(chan arrival, 1024), sequels: make([]queue[flight], streams), seen: make([][seenKeys]sighting, streams),
+		arrivals: make(chan arrival, 1024), sequels: make([]longQueue[flight], streams), seen: make([][seenKeys]sighting, streams),
 	}
 	w.traffic.Streams = make([]StreamTraffic, streams)
 	w.dialContext, w.stopDialing = context.WithCancel(context.Background())
