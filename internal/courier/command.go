@@ -12,7 +12,8 @@ const (
 	commandOverhead = 200
 	// Buffers are reused, unless that would let one rare burst pin them.
 	largestRecycled = 4 << 10
-	largestBody     = 256
+	// A longer body is reused only while all such take less than a longShare of MaxBytes.
+	shortBody, longShare = 256, 4
 )
 
 // command is an unanswered command. Answered ones are kept for reuse.
@@ -64,9 +65,14 @@ func (c *Courier) newCommand(body []byte) *command {
 		cmd = new(command)
 	}
 	c.spare, cmd.next = cmd.next, nil
-	cmd.body = append(cmd.body, body...)
+	c.setBody(cmd, append(cmd.body, body...))
 	c.hold(cmd, +1)
 	return cmd
+}
+
+func (c *Courier) setBody(cmd *command, body []byte) {
+	c.longBytes += max(0, cap(body)-shortBody) - max(0, cap(cmd.body)-shortBody)
+	cmd.body = body
 }
 
 func (c *Courier) hold(cmd *command, sign int) {
@@ -81,8 +87,8 @@ func (c *Courier) finish(cmd *command, reply []byte) {
 		cmd.session.acknowledge(cmd.number)
 	}
 	c.hold(cmd, -1)
-	if cap(cmd.body) > largestBody {
-		cmd.body = nil
+	if cap(cmd.body) > shortBody && c.longBytes > c.config.MaxBytes/longShare {
+		c.setBody(cmd, nil)
 	}
 	*cmd = command{body: cmd.body[:0], life: cmd.life + 1, next: c.spare}
 	c.spare = cmd

@@ -97,12 +97,14 @@ type Courier struct {
 	config Config
 	random *rand.Rand
 
-	ports     ring[*Port] // those with commands queued, in turn
-	queued    int
-	flying    []ref // sent commands; some are answered already
-	heldBytes int   // of every unanswered command
-	spare     *command
-	sweptAt   time.Duration
+	ports       ring[*Port] // those with commands queued, in turn
+	queued      int
+	queuedBytes int
+	flying      []ref // sent commands; some are answered already
+	heldBytes   int   // of every unanswered command
+	spare       *command
+	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
+	sweptAt     time.Duration
 
 	overload overload
 	surge    surge

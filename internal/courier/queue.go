@@ -50,6 +50,7 @@ func (c *Courier) Submit(now time.Duration, port *Port, commands call.Pack, pati
 		cmd.arrivedAt, cmd.patientUntil = now, now+min(patience, c.config.Deadline)
 		port.push(cmd)
 		c.queued++
+		c.queuedBytes += len(body)
 		c.list(port)
 	}
 }
@@ -83,6 +84,7 @@ func (c *Courier) dequeue(port *Port) *command {
 	port.head, cmd.next = cmd.next, nil
 	port.queued--
 	c.queued--
+	c.queuedBytes -= len(cmd.body)
 	return cmd
 }
 

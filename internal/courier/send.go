@@ -31,13 +31,20 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 			return now + sweepEvery
 		}
 		most := min(c.queued, allowed-c.limit.inFlight)
-		if most < fullPackCommands && !c.pace.take(now) {
+		if !c.makeFullPack(most) && !c.pace.take(now) {
 			break
 		}
 		c.fill(now, l, most)
 		c.turn = l.replica + 1
 	}
 	return c.pace.readyAt()
+}
+
+// makeFullPack reports whether that many of the queued commands need not wait
+// for the pace. Bytes count too: few long commands fit in a pack, and the pace
+// alone would not carry them away as fast as they come.
+func (c *Courier) makeFullPack(commands int) bool {
+	return commands >= fullPackCommands || commands*(c.queuedBytes/c.queued) >= FullPackBytes
 }
 
 // packInterval follows the round trip. A replica that is sent more packets than

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,35 @@ func TestThePaceFollowsTheRoundTrip(t *testing.T) {
 		if packs := int(s.stats.Packs - before); packs < want*9/10 || packs > want*11/10 {
 			t.Errorf("%d packs in 100 ms with a round trip of %v, want about %d", packs, trip, want)
 		}
+	}
+}
+
+func TestLongCommandsDoNotQueueBehindThePace(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	var commands call.Pack
+	for tag := range uint64(fullPackCommands - 1) {
+		commands = commands.Append(tag, get(strings.Repeat("k", 512)))
+	}
+	s.Submit(0, &s.port, commands, 0)
+	s.Flush(0)
+	if left := s.queued * 512; left >= FullPackBytes {
+		t.Errorf("%d commands wait, which is more than a full pack", s.queued)
+	}
+}
+
+func TestLongBodiesAreReusedWithinABound(t *testing.T) {
+	c := New(Config{Replicas: 1, MaxBytes: 1 << 20})
+	var port Port
+	for range 1000 {
+		c.Submit(0, &port, call.Pack(nil).Append(0, get(strings.Repeat("k", 700))), 0)
+	}
+	c.Close(&port)
+	kept := 0
+	for cmd := c.spare; cmd != nil; cmd = cmd.next {
+		kept += max(0, cap(cmd.body)-shortBody)
+	}
+	if bound := c.config.MaxBytes / longShare; kept < bound/2 || kept > bound {
+		t.Errorf("spare commands keep %d bytes, with a bound of %d", kept, bound)
 	}
 }
 
