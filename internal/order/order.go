@@ -3,14 +3,15 @@
 //
 // A backend may run the commands that it holds in any order. Waiting for each
 // reply before sending the next command would restore the order, at the price
-// of a round trip each. A Gate holds a command back only while an earlier one
+// of a round trip each. A Gate holds a command back while an earlier one
 // of the same connection is unanswered on one of its keys.
 //
 // That goes even for commands that commute. Two reads in flight together may
 // show a new value and then an old one, and of two adds another client may see
 // only the second. So that a hot key does not cost a round trip for each, a run
 // of adds is sent as one add of their sum, and a run of equal reads as one read.
-// Other commands that wait for each other go as one transaction.
+// Other commands that wait for each other go as one transaction, and so do
+// those that follow a waiting write (convoy.go).
 //
 // Each key in use has a queue. A command joins the queues of all its keys at
 // once and goes when it is first in all of them, so the oldest command can
@@ -33,6 +34,7 @@ type Gate struct {
 	// The tickets that await nothing but Release, in the order to send them.
 	firstReady, lastReady *Ticket
 
+	newest   *Ticket // the last to be made; it may be done
 	spare    *Ticket // a list of those that are done
 	touches  []quota.Touch
 	found    []*queue // of those touches
@@ -41,7 +43,7 @@ type Gate struct {
 }
 
 // Admit copies the connection's next command, to come out of Release now or
-// later. It reports whether the command is behind another on one of its keys.
+// later. It reports whether the command has to wait.
 func (g *Gate) Admit(tag uint64, cmd quota.Command) (held bool) {
 	g.touches = cmd.Touches(g.touches[:0])
 	defer clear(g.touches) // they point into the caller's buffer
@@ -50,8 +52,14 @@ func (g *Gate) Admit(tag uint64, cmd quota.Command) (held bool) {
 	for i := range g.touches {
 		g.found = append(g.found, g.queues.get(g.touches[i].Key))
 	}
-	if t := youngest(g.found); t != nil && (g.combine(t, tag, cmd) || g.extend(t, tag, cmd)) {
-		return t.ahead > 0
+	blocker := youngest(g.found)
+	if blocker != nil && g.combine(blocker, tag, cmd) {
+		return blocker.ahead > 0
+	}
+	for _, t := range [...]*Ticket{g.convoy(), blocker} {
+		if t != nil && g.extend(t, tag, cmd) {
+			return true
+		}
 	}
 	mode := quota.ModeWrite
 	if len(g.touches) > 0 {

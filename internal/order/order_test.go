@@ -122,6 +122,12 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 	combined := map[quota.Kind]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		g := Gate{OrdersWrites: rapid.Bool().Draw(t, "ordersWrites")}
+		// In convoy a command may wait for a stranger, but not for ever.
+		convoys := !g.OrdersWrites && rapid.Bool().Draw(t, "convoys")
+		if !convoys && !g.OrdersWrites {
+			deepen(&g)
+		}
+		idleQueues := g.queues.count
 		var live []*unanswered
 		var tags uint64
 		send := func(ticket *Ticket) {
@@ -171,11 +177,12 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 					send(ticket)
 				}
 				for i, u := range live {
-					if u.ticket == nil && !(mayWait(live, i, g.OrdersWrites) && awaitsAReply(live, u)) {
+					excused := convoys && slices.ContainsFunc(live, func(u *unanswered) bool { return u.ticket != nil })
+					if u.ticket == nil && !excused && !(mayWait(live, i, g.OrdersWrites) && awaitsAReply(live, u)) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
-				if len(live) == 0 && g.queues.count > 0 {
+				if len(live) == 0 && g.queues.count > idleQueues {
 					t.Fatalf("%d queues outlive their commands", g.queues.count)
 				}
 			},

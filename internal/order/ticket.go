@@ -56,6 +56,7 @@ func (g *Gate) newTicket(tag uint64, cmd quota.Command, mode quota.Mode, keys in
 	}
 	g.spare, t.next = t.next, nil
 	g.admitted++
+	g.newest = t
 	t.number, t.touches = g.admitted, keys
 	before := t.sliceBytes()
 	t.mode, t.tags, t.cmd = mode, append(t.tags[:0], tag), append(t.cmd[:0], cmd...)

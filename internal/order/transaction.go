@@ -41,7 +41,7 @@ func youngest(queues []*queue) (t *Ticket) {
 
 // extend makes cmd the last part of t's transaction, if it can. That is only for
 // a ticket that has to wait anyway, since a transaction commutes with nothing.
-// t is the youngest in cmd's queues, so it still waits only for older tickets.
+// Nothing in cmd's queues is younger than t, so it still waits only for older tickets.
 func (g *Gate) extend(t *Ticket, tag uint64, cmd quota.Command) bool {
 	keys := max(t.keys, t.touches) + len(g.found)
 	nested := cmd.Kind() == quota.KindMulti || len(t.ends) == 0 && t.cmd.Kind() == quota.KindMulti

@@ -14,21 +14,32 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
-func TestOnlyCommandsThatShareAKeyWaitAndRepliesKeepTheirOrder(t *testing.T) {
+func TestCommandsThatShareAKeyWaitAndRepliesKeepTheirOrder(t *testing.T) {
 	backend := &manual{}
 	s, addr := start(t, Config{Backend: backend})
 	w := dial(t, addr)
-	w.send("TH.DEBIT a 1", "GET a", "PING", "TTL a", "TH.ADD a 1", "TH.DEBIT b 1")
+	w.send("TH.DEBIT a 1", "GET a", "PING", "TH.DEBIT b 1", "TTL a", "TH.ADD a 1")
 
 	first := backend.take(t, "th.debit a", "th.debit b")
 	first[1].answer(5)
 	first[0].answer(1)
 	w.expect("1")
 	backend.take(t, "get a+ttl a+th.add a")[0].answer(2)
-	w.expect("2", "PONG", "3", "4", "5")
+	w.expect("2", "PONG", "5", "3", "4")
 	if stats := s.Stats(); stats.Held != 3 || stats.Commands != 6 {
 		t.Errorf("%+v", stats)
 	}
+}
+
+func TestWhatFollowsAWaitingWriteGoesWithIt(t *testing.T) {
+	backend := &manual{}
+	_, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.send("TH.DEBIT a 1", "TH.DEBIT a 1", "GET b", "TH.ADD c 1")
+
+	backend.take(t, "th.debit a")[0].answer(1)
+	backend.take(t, "th.debit a+get b+th.add c")[0].answer(2)
+	w.expect("1", "2", "3", "4")
 }
 
 // If two reads of a key were in flight together, the later one could be

@@ -14,7 +14,7 @@ type Stats struct {
 	ClosedStalled uint64
 
 	Commands uint64
-	// Held commands waited for an earlier one on the same key.
+	// Held commands waited for an earlier one of their connection.
 	Held uint64
 	// Refused commands got an error without reaching the backend.
 	Refused        uint64

@@ -1,0 +1,81 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// deepen puts so many commands in flight that the gate makes no convoys.
+func deepen(g *Gate) {
+	for i := range convoyKeys + 1 {
+		g.Admit(0, op(quota.KindGet, fmt.Sprint("deep", i)))
+		g.Release()
+	}
+}
+
+func releaseAll(g *Gate) (sent []*Ticket) {
+	for t := g.Release(); t != nil; t = g.Release() {
+		sent = append(sent, t)
+	}
+	return sent
+}
+
+func TestOnlyAWaitingWriteStartsAConvoy(t *testing.T) {
+	for _, c := range []struct {
+		waiting      quota.Kind
+		ordersWrites bool
+		deep, convoy bool
+	}{
+		{waiting: quota.KindDebit, convoy: true},
+		{waiting: quota.KindAdd},
+		{waiting: quota.KindGet},
+		{waiting: quota.KindDebit, ordersWrites: true},
+		{waiting: quota.KindDebit, deep: true},
+	} {
+		g := Gate{OrdersWrites: c.ordersWrites}
+		if c.deep {
+			deepen(&g)
+		}
+		g.Admit(0, op(quota.KindGet, "hot"))
+		g.Release()
+		if !g.Admit(1, op(c.waiting, "hot")) {
+			t.Fatalf("%+v: the second command did not wait", c)
+		}
+		if held := g.Admit(2, op(quota.KindAdd, "cold")); held != c.convoy || (g.Release() == nil) != c.convoy {
+			t.Errorf("%+v: the cold command's held is %t", c, held)
+		}
+	}
+}
+
+// longestWait sends one TH.ALL on skewed keys at each tick, and returns how many
+// ticks the slowest took.
+func longestWait(g *Gate, roundTrip int) (longest int) {
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 2000)
+	answeredAt := map[int][]*Ticket{}
+	for now := range 5000 {
+		for _, t := range answeredAt[now] {
+			longest = max(longest, now-int(t.Tags()[0]))
+			g.Done(t)
+		}
+		cmd := quota.AppendGroup(nil, quota.KindAll, 3)
+		for range 3 {
+			cmd = append(cmd, op(quota.KindDebit, fmt.Sprint(zipf.Uint64()))...)
+		}
+		g.Admit(uint64(now), cmd)
+		answeredAt[now+roundTrip] = releaseAll(g)
+	}
+	return longest
+}
+
+func TestSkewedWritesWaitTwoRoundTripsAtMost(t *testing.T) {
+	const roundTrip = 15
+	var convoys, chains Gate
+	deepen(&chains)
+	with, without := longestWait(&convoys, roundTrip), longestWait(&chains, roundTrip)
+	if with > 2*roundTrip || without < 4*roundTrip {
+		t.Errorf("with a round trip of %d, the longest wait was %d in convoy and %d without", roundTrip, with, without)
+	}
+}
