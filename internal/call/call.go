@@ -88,3 +88,11 @@ func (p Pack) Next() (tag uint64, item []byte, rest Pack, ok bool) {
 	end := n + m + int(size)
 	return tag, p[n+m : end : end], p[end:], true
 }
+
+// Count returns the number of items.
+func (p Pack) Count() (n int) {
+	for _, _, rest, ok := p.Next(); ok; _, _, rest, ok = rest.Next() {
+		n++
+	}
+	return n
+}

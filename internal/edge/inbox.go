@@ -126,9 +126,7 @@ func (in *inbox) excess(commands call.Pack) call.Pack {
 		_, _, commands, _ = commands.Next()
 		in.mail.admitted++
 	}
-	for _, _, rest, ok := commands.Next(); ok; _, _, rest, ok = rest.Next() {
-		in.mail.turnedAway++
-	}
+	in.mail.turnedAway += commands.Count()
 	return commands
 }
 

@@ -85,7 +85,7 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 		w := &f.waiters[n.indexes[i]]
 		if r.IsAgain() {
 			n.reached("sent a command again as a write")
-			n.enqueue(w.port, call.Pack(nil).Append(w.tag, n.commands[i].Strict()), w.arrivedAt, n.now+n.Patience)
+			n.enqueue(w.port, call.Pack(nil).Append(w.tag, n.commands[i].Strict()), arrival{at: w.arrivedAt, deadline: n.now + n.Patience})
 		} else {
 			n.reply(w.port, w.tag, r)
 			n.Totals.observe(n.now - w.arrivedAt)

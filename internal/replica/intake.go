@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
@@ -36,6 +37,7 @@ type intake struct {
 	// answered lists the ports that have replies to deliver.
 	answered []*Port
 	spares   spares
+	storm    storm
 
 	draft      paxos.Draft
 	proposedAt time.Duration
@@ -45,9 +47,6 @@ type intake struct {
 
 // Submit queues valid commands, as in call.Port.
 func (n *Node) Submit(p *Port, commands call.Pack, patience time.Duration) {
-	if patience == 0 {
-		patience = n.Patience
-	}
 	// Past half the limit, only ports with less than their share may add more.
 	half, queued := n.Bounds.QueueBytes/2, len(p.queue)-p.taken
 	if n.queuedBytes > 2*half || n.queuedBytes > half && queued > half/len(n.waiting) {
@@ -55,7 +54,7 @@ func (n *Node) Submit(p *Port, commands call.Pack, patience time.Duration) {
 		return
 	}
 	now := n.env.Now()
-	n.enqueue(p, commands, now, now+patience)
+	n.enqueue(p, commands, arrival{at: now, deadline: now + cmp.Or(patience, n.Patience), direct: patience == 0})
 }
 
 // obstacle returns the refusal that every new command gets now, if any.
@@ -93,6 +92,7 @@ func (n *Node) Drain() {
 // proposeQueued sends the batches that are due, and returns when the next is.
 func (n *Node) proposeQueued() (next time.Duration) {
 	never := n.now + time.Hour
+	n.watchQueue()
 	if n.refuseQueued() {
 		return never
 	}
@@ -179,9 +179,14 @@ func (n *Node) refuseQueued() bool {
 
 // shed refuses the waiting commands whose deadline is before the given time.
 func (n *Node) shed(before time.Duration, refusal quota.Reply) {
+	n.shedIf(refusal, func(a arrival) bool { return a.deadline < before })
+}
+
+// shedIf refuses commands from the front of each port's queue.
+func (n *Node) shedIf(refusal quota.Reply, tooOld func(arrival) bool) {
 	still := n.waiting[:0]
 	for _, p := range n.waiting {
-		for len(p.arrivals) > 0 && p.arrivals[0].deadline < before {
+		for len(p.arrivals) > 0 && tooOld(p.arrivals[0]) {
 			late := p.queue[p.taken:p.arrivals[0].end]
 			n.refuse(p, late, refusal)
 			n.advance(p, len(late))

@@ -23,9 +23,11 @@ type Port struct {
 type arrival struct {
 	end          int
 	at, deadline time.Duration
+	// direct means that the sender named no patience, so it is no edge.
+	direct bool
 }
 
-func (n *Node) enqueue(p *Port, commands call.Pack, at, deadline time.Duration) {
+func (n *Node) enqueue(p *Port, commands call.Pack, a arrival) {
 	if len(commands) == 0 {
 		return
 	}
@@ -37,7 +39,8 @@ func (n *Node) enqueue(p *Port, commands call.Pack, at, deadline time.Duration) 
 		p.queue = n.spares.borrow()
 	}
 	p.queue = append(p.queue, commands...)
-	p.arrivals = append(p.arrivals, arrival{len(p.queue), at, deadline})
+	a.end = len(p.queue)
+	p.arrivals = append(p.arrivals, a)
 	n.queuedBytes += len(commands)
 }
 

@@ -58,6 +58,11 @@ type Server struct {
 	node     *Node
 	draining bool
 
+	// room is the Node's Allowance, less what has been submitted since its last turn, and
+	// turnedAway is what front ends have refused since then.
+	room       atomic.Int64
+	turnedAway atomic.Uint64
+
 	ready   atomic.Bool
 	closing atomic.Bool
 	done    chan struct{}
@@ -94,6 +99,7 @@ func Start(c Config) (*Server, error) {
 	debug.SetGCPercent(400)
 	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_history_bytes", b.historyBytes())
+	s.room.Store(unlimited)
 	go s.run()
 	return s, nil
 }
@@ -186,6 +192,8 @@ func (s *Server) serve(node *Node) error {
 		mail.handTo(node)
 		next := node.Turn()
 		s.ready.Store(node.Ready())
+		s.room.Store(node.Allowance())
+		node.TurnedAway(s.turnedAway.Swap(0))
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil

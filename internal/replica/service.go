@@ -16,7 +16,7 @@ var ErrLoading = errors.New("this replica is catching up")
 
 // Open implements call.Backend.
 func (s *Server) Open(deliver func(call.Pack)) call.Port {
-	p := &serverPort{mailbox: s.mailbox}
+	p := &serverPort{server: s}
 	p.port.Deliver = func(replies call.Pack) {
 		if !p.closed.Load() {
 			deliver(replies)
@@ -29,14 +29,26 @@ func (s *Server) Open(deliver func(call.Pack)) call.Port {
 func (s *Server) OrdersWrites() bool { return true }
 
 type serverPort struct {
-	mailbox *mailbox
-	port    Port
-	closed  atomic.Bool
+	server *Server
+	port   Port
+	closed atomic.Bool
 }
 
 func (p *serverPort) Submit(commands call.Pack, patience time.Duration) {
-	p.mailbox.postCommands(&p.port, commands, patience)
+	if room := &p.server.room; room.Load() != unlimited {
+		room.Add(-int64(commands.Count()))
+	}
+	p.server.mailbox.postCommands(&p.port, commands, patience)
 }
+
+// Full implements call.Gauge. The replica's own queue already tells it as much.
+func (p *serverPort) Full(int) {}
+
+// Room implements call.Gauge.
+func (p *serverPort) Room() int { return int(max(1, p.server.room.Load())) }
+
+// Refused implements call.Gauge.
+func (p *serverPort) Refused(commands int) { p.server.turnedAway.Add(uint64(commands)) }
 
 func (p *serverPort) Close() { p.closed.Store(true) }
 

@@ -16,7 +16,7 @@ func TestIdlePortsDoNotKeepTheirBursts(t *testing.T) {
 	ports := make([]Port, 100)
 	for i := range ports {
 		ports[i].Deliver = func(call.Pack) {}
-		n.enqueue(&ports[i], burst, 0, 0)
+		n.enqueue(&ports[i], burst, arrival{})
 	}
 	n.shed(1, replyOverloaded)
 	n.deliverReplies()

@@ -23,6 +23,8 @@ func (t *Totals) observe(latency time.Duration) {
 	t.latencySum += latency
 }
 
+func (t *Totals) answered() uint64 { return t.fast + t.classic }
+
 func (t *Totals) fill(s *Status) {
 	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
 	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown

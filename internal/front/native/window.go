@@ -132,10 +132,7 @@ func (w *window) reserve(commands, cost int) {
 // deliver sends replies, in the room that their commands leave. We do not
 // remember each one's cost, so they leave the average.
 func (w *window) deliver(replies call.Pack) {
-	count := 0
-	for _, _, rest, ok := replies.Next(); ok; _, _, rest, ok = rest.Next() {
-		count++
-	}
+	count := replies.Count()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	left := int(int64(w.reserved) * int64(count) / int64(max(w.due, 1)))
