@@ -19,7 +19,7 @@ type request struct {
 	command quota.Command
 	// ticket is set on the oldest of the requests that were sent as one.
 	ticket *order.Ticket
-	// members, on that same request, lists them all.
+	// members, on each of them, lists them all.
 	members []*request
 	// reply is nil until it comes, which may be never.
 	reply              quota.Reply
@@ -89,7 +89,7 @@ func (c *conn) release() {
 		// The judge looks for what was last sent for a request. After OOM that is
 		// its own command again, and no longer the transaction.
 		for _, r := range leader.members {
-			r.command = bytes.Clone(t.Command())
+			r.command, r.members = bytes.Clone(t.Command()), leader.members
 		}
 		if len(t.Tags()) > 1 {
 			c.w.reached["sent several commands of a connection as one"]++

@@ -38,7 +38,10 @@ func (w *world) judge() {
 		}
 		ops = append(ops, op)
 		if key, step := r.args[1], stepOf(r); slices.Contains(plainKeys, key) && step != nil {
-			start := step[len(step)-1].sentAt
+			start := r.sentAt
+			if r.lost() {
+				start = r.members[len(r.members)-1].sentAt
+			}
 			plain[key] = append(plain[key], porcupine.Operation{Input: step, Output: inDoubt(r), Call: int64(start), Return: int64(end)})
 		}
 	}
@@ -54,14 +57,18 @@ func (w *world) judge() {
 	}
 }
 
-// stepOf returns the requests that take effect as one step with r, if r is the
-// first of them. Lost requests that went as one command ran together and in
-// order, or not at all; taken singly, ten have millions of explanations.
+// stepOf returns the requests that take effect on r's key as one step with r, if r
+// is the first of them. Lost requests that went as one command ran together and
+// in order, or not at all; taken singly, ten have millions of explanations.
 func stepOf(r *request) []*request {
 	if r.ran() {
 		return []*request{r}
 	}
-	return r.members
+	step := slices.DeleteFunc(slices.Clone(r.members), func(m *request) bool { return m.args[1] != r.args[1] })
+	if len(step) == 0 || step[0] != r {
+		return nil
+	}
+	return step
 }
 
 // doubts tells which lost requests may have had no effect, although they seem to
