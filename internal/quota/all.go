@@ -48,7 +48,6 @@ func (m *Machine) openChecks(all *checks, r *reader) {
 		}
 		distinct = max(distinct, all.cellOf[i]+1)
 	}
-	m.table.Prefetch(all.keys[:min(distinct, table.PrefetchKeys)])
 	for i := range distinct {
 		all.cells = append(all.cells, cell{})
 		m.openForWrite(&all.cells[i], &all.keys[i])

@@ -28,6 +28,7 @@ func (m *Machine) Apply(cmds []Command, stamp Time, reply func(i int, r Reply)) 
 		var jobs []job
 		jobs, next = m.prepareGroup(cmds, next, reply != nil)
 		m.table.Prefetch(m.keys[:len(jobs)])
+		m.fetchHints()
 		for i := range jobs {
 			m.out = m.out[:0]
 			m.run(&jobs[i])
@@ -50,6 +51,11 @@ func (m *Machine) prepareGroup(cmds []Command, from int, answering bool) (jobs [
 		if m.prepare(j, &m.keys[count], cmds[next]); answering || j.mode != ModeRead {
 			j.index = next
 			count++
+			if j.single {
+				m.hintAtHold(&j.op)
+			} else {
+				m.hintAt(j.body)
+			}
 		}
 	}
 	return m.jobs[:count], next

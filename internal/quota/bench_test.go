@@ -173,3 +173,17 @@ func BenchmarkCaptureAndLoad(b *testing.B) {
 	b.ReportMetric(float64(bytes)/keys, "snapshot-B/key")
 	b.ReportMetric(float64(m.table.ResidentBytes())/keys, "memory-B/key")
 }
+
+// BenchmarkGroups runs commands of three debits each.
+func BenchmarkGroups(b *testing.B) {
+	for _, kind := range []Kind{KindAll, KindMulti} {
+		all := commands(func(dst []byte, _ int) Command {
+			dst = AppendGroup(dst, kind, 3)
+			for range 3 {
+				dst = Op{Kind: KindDebit, Key: benchKey(rand.IntN(*benchKeys)), N: 1}.Append(dst)
+			}
+			return dst
+		})
+		b.Run(kind.String(), func(b *testing.B) { applyAll(b, filled(), all) })
+	}
+}

@@ -52,6 +52,7 @@ type Machine struct {
 	jobs     [pipelineDepth]job
 	keys     [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
 	partKey  table.Key
+	hints    hints
 	checks   *checks
 	holdName []byte
 }

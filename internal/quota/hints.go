@@ -1,0 +1,50 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/table"
+
+// hints gathers the records that a group of jobs will look up besides their own
+// keys: those of holds, of TH.ONCE ids, and of a group's parts. Each would
+// otherwise miss the cache twice on its own. They change nothing but the speed.
+type hints struct {
+	keys  [table.PrefetchKeys]table.Key
+	count int
+}
+
+// hintAt reads through a command that is not one plain op.
+func (m *Machine) hintAt(r reader) {
+	for !r.done() {
+		switch kind := r.kind(); {
+		case kind == KindOnce:
+			id, _ := r.once()
+			m.table.Hash(m.nextHint(), spaceOnce, id)
+		case kind.IsGroup():
+			r.group()
+		default:
+			var op Op
+			m.nextOp(&r, &op, m.nextHint())
+			m.hintAtHold(&op)
+		}
+	}
+}
+
+func (m *Machine) hintAtHold(op *Op) {
+	if len(op.Hold) > 0 {
+		*m.nextHint() = m.holdKey(op.Key, op.Hold) // only its hash and its length are used
+	}
+}
+
+func (m *Machine) nextHint() *table.Key {
+	h := &m.hints
+	if h.count == len(h.keys) {
+		m.fetchHints()
+	}
+	h.count++
+	return &h.keys[h.count-1]
+}
+
+func (m *Machine) fetchHints() {
+	if h := &m.hints; h.count > 0 {
+		m.table.Prefetch(h.keys[:h.count])
+		h.count = 0
+	}
+}
