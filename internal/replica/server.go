@@ -113,10 +113,10 @@ func (c Config) settings() (Settings, error) {
 		Protocol: paxos.Config{
 			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ClassicOnly: c.ClassicOnly,
 			Heartbeat: 10 * time.Millisecond, ElectionTimeout: cmp.Or(c.ElectionTimeout, 100*time.Millisecond),
-			LeastSilence: cmp.Or(c.ElectionTimeout, 8*time.Millisecond), ExtensionPace: 120 * time.Microsecond,
+			LeastSilence: cmp.Or(c.ElectionTimeout, 8*time.Millisecond), ExtensionPace: 200 * time.Microsecond,
 			WindowSeed: rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
-		Bounds: bounds, BatchPace: 200 * time.Microsecond, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes,
+		Bounds: bounds, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes,
 		Patience: time.Second, GiveUp: 3 * time.Second,
 		Totals: &Totals{}, Log: cmp.Or(c.Log, slog.Default()),
 	}, err
@@ -175,9 +175,12 @@ func (s *Server) open() (node *Node, err error) {
 func (s *Server) serve(node *Node) error {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
-	governor := pace.Governor{Interval: 120 * time.Microsecond}
-	var stride pace.Stride
-	var mail mail
+	var (
+		governor pace.Governor
+		tempo    pace.Tempo
+		stride   pace.Stride
+		mail     mail
+	)
 	for {
 		began := s.env.Now()
 		s.mailbox.collect(&mail)
@@ -189,6 +192,8 @@ func (s *Server) serve(node *Node) error {
 		if s.draining {
 			node.Drain()
 		}
+		governor.Interval = tempo.Interval(began, node.Totals.answered(), node.Totals.latencySum)
+		node.BatchPace = governor.Interval * 6 / 5
 		mail.handTo(node)
 		next := node.Turn()
 		s.ready.Store(node.Ready())

@@ -16,7 +16,8 @@ type Settings struct {
 	Bounds   Bounds
 	Folder   disk.Folder
 
-	// BatchPace is the least time between two batches that are not full.
+	// BatchPace is the least time between two batches that are not full. A
+	// Server changes it as it goes.
 	BatchPace time.Duration
 	// BarrierEvery is the time between routine barriers.
 	BarrierEvery time.Duration
