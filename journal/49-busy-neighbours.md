@@ -21,9 +21,9 @@ norrland through edges at 300,000 commands/s, a twentieth of the keys, runs of 4
 
 **Not built: a loop that serves its own sockets.** It had been our best idea for busy hosts, since a third of a replica's time goes to waking threads. But an edge on one thread has no such wake-ups, and did no better beside neighbours. Replicas on one thread saved a quarter of their time on eight cores, and were slower. And the waste shrinks when cores are short: the same load took 65 processor-seconds on idle cores and 28 beside neighbours. That is an argument from stand-ins, and not a measurement of the design.
 
-**The loop now turns every 120 µs**, with batches 200 µs apart and extensions 120. [Entry 43](43-a-freeze-inside-the-deadline.md) saw no gain in p99 from that, on a noisier machine.
+**A quicker loop.** We tried a turn every 120 µs, with batches 200 µs apart and extensions 120. [Entry 43](43-a-freeze-inside-the-deadline.md) saw no gain in p99 from that, on a noisier machine.
 
-| p50; p99, ms | 250, 300 and 200 µs | **120, 200 and 120** |
+| p50; p99, ms | 250, 300 and 200 µs | 120, 200 and 120 |
 |---|---|---|
 | 200,000 lone requests a second | 3.0; 4.5 | 2.5; 3.9 |
 | the replicas' processor-seconds for it | 57 | 62 |
@@ -31,3 +31,5 @@ norrland through edges at 300,000 commands/s, a twentieth of the keys, runs of 4
 | peak, millions a second | 2.46 | 2.52 |
 
 With next to no pace at all (10, 100 and 50 µs) the pipelined median was 2.4 ms against 3.1, but that one run's p99 was 8.2.
+
+**Choosing that was a mistake**, made on loopback. [On separate machines](../docs/scale.md#quicker-turns-at-92a817a) it sent 14% more packets, gained nothing, and missed more in four pairs of five. So the interval is now a twelfth of the time that the replica's answers have lately taken, between 120 and 250 µs (`pace/tempo.go`), and batches follow it. On loopback that kept the gain: medians of 2.62 and 2.62 ms, against 3.01 and 3.07 at the old pace and 2.56 and 2.69 at the quick one. Where answers take 3 ms it is the old pace by construction, but it has not been timed on separate machines.
