@@ -46,6 +46,8 @@ type unanswered struct {
 	cmd    quota.Command
 	ticket *Ticket // once it is sent
 	stub   *Stub   // if that was swapped; ticket is then only a name
+	// When it came, one of its keys was in use, or a write may have been waiting.
+	behindKey, behindWrite bool
 }
 
 func shareAKey(a, b quota.Command) bool { return quota.Conflicts(a.Strict(), b) }
@@ -92,6 +94,25 @@ func awaitsAReply(live []*unanswered, from *unanswered) bool {
 	return slices.ContainsFunc(linked, func(u *unanswered) bool { return u.ticket != nil })
 }
 
+// aWriteWaits reports whether a write, or a transaction of the gate's own, may be waiting.
+func aWriteWaits(live []*unanswered) bool {
+	return slices.ContainsFunc(live, func(u *unanswered) bool {
+		mixes := func(o *unanswered) bool {
+			oneRead := u.cmd.IsRead() && bytes.Equal(u.cmd, o.cmd)
+			return o != u && o.ticket == nil && shareAKey(u.cmd, o.cmd) && !oneRead
+		}
+		return u.ticket == nil && u.behindKey && (u.cmd.Mode() == quota.ModeWrite || slices.ContainsFunc(live, mixes))
+	})
+}
+
+// inConvoy allows a command to wait for strangers while something follows a
+// waiting write, unless it came with nothing to wait for. Nothing waits for ever.
+func inConvoy(live []*unanswered, u *unanswered) bool {
+	follows := func(o *unanswered) bool { return o.ticket == nil && o.behindWrite }
+	sent := func(o *unanswered) bool { return o.ticket != nil }
+	return (u.behindKey || u.behindWrite) && slices.ContainsFunc(live, follows) && slices.ContainsFunc(live, sent)
+}
+
 // standsFor reports whether running sent is running all of parts.
 func standsFor(sent quota.Command, parts []quota.Command) bool {
 	if sent.Kind() == quota.KindMulti { // its last parts are commands, and its first stands for the others
@@ -122,7 +143,6 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 	combined := map[quota.Kind]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		g := Gate{OrdersWrites: rapid.Bool().Draw(t, "ordersWrites")}
-		// In convoy a command may wait for a stranger, but not for ever.
 		convoys := !g.OrdersWrites && rapid.Bool().Draw(t, "convoys")
 		if !convoys && !g.OrdersWrites {
 			deepen(&g)
@@ -158,7 +178,9 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 					cmd = rapid.SampledFrom(live).Draw(t, "of").cmd
 				}
 				tags++
-				live = append(live, &unanswered{tag: tags, cmd: cmd})
+				u := &unanswered{tag: tags, cmd: cmd, behindWrite: convoys && aWriteWaits(live)}
+				u.behindKey = slices.ContainsFunc(live, func(o *unanswered) bool { return shareAKey(o.cmd, cmd) })
+				live = append(live, u)
 				g.Admit(tags, cmd)
 			},
 			"answer": func(t *rapid.T) {
@@ -177,8 +199,7 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 					send(ticket)
 				}
 				for i, u := range live {
-					excused := convoys && slices.ContainsFunc(live, func(u *unanswered) bool { return u.ticket != nil })
-					if u.ticket == nil && !excused && !(mayWait(live, i, g.OrdersWrites) && awaitsAReply(live, u)) {
+					if u.ticket == nil && !inConvoy(live, u) && !(mayWait(live, i, g.OrdersWrites) && awaitsAReply(live, u)) {
 						t.Fatalf("held for nothing: %v", u.cmd)
 					}
 				}
