@@ -14,7 +14,7 @@ The set-up: five replicas on two cores, with a closed-loop peak of 580,000 a sec
 | the same; ends when under half are refused (`experiments/storms`) | 0 to 21 | late for all of 8 s | 0 to 10 | late |
 | **ends under one refusal for eight answers; a queue may stand in clumps** | 28 to 293; 29 to 229 | normal in 1 s; 2 s | 0 to 15; 0 to 8 | normal in 8 s; 2 s |
 
-**Choice.** The last, in `replica/storm.go`. A queue must be a megabyte long, from four connections, and 100 ms old, so a few bulk loaders are never refused. It must stand while batches are being proposed, so a stall is waited out. Edges' commands are left to the edges.
+**Choice.** The last, in `replica/storm.go`. A queue must be a megabyte long, from four connections, and 100 ms old, so three bulk loaders alone are never refused. (With long keys and any fourth client, [they are](../docs/promises.md#checks-by-hand).) It must stand while batches are being proposed, so a stall is waited out. Edges' commands are left to the edges.
 
 **Wrong guesses.**
 
