@@ -14,12 +14,17 @@ The set-up: five replicas on two cores, with a closed-loop peak of 580,000 a sec
 | the same; ends when under half are refused (`experiments/storms`) | 0 to 21 | late for all of 8 s | 0 to 10 | late |
 | **ends under one refusal for eight answers; a queue may stand in clumps** | 28 to 293; 29 to 229 | normal in 1 s; 2 s | 0 to 15; 0 to 8 | normal in 8 s; 2 s |
 
-**Choice.** The last, in `replica/storm.go`. A queue must be a megabyte long, from four connections, and 100 ms old, so three bulk loaders alone are never refused. (With long keys and any fourth client, [they are](../docs/promises.md#checks-by-hand).) It must stand while batches are being proposed, so a stall is waited out. Edges' commands are left to the edges.
+**Choice.** The last, in `replica/storm.go`. A queue must be a megabyte long, from four connections, and 100 ms old, so three bulk loaders are not refused. It must stand while batches are being proposed, so a stall is waited out. Edges' commands are left to the edges.
 
 **Wrong guesses.**
 
 - That refusing in the loop would do. By then a command has been parsed, translated and queued for its key, and that was most of the time.
 - That ending a storm early would shorten the recovery. Each end let a flood in.
 - That one replica in a storm means all are. In some runs the fifth never noticed, because its queue dipped at every clump of answers. It then spent seconds on callers that had left, and slowed the other four.
+
+**The check from outside found two holes** in that, at 8385491. We had tried only the default bounds.
+
+- With 256 or 512 MiB of memory no storm ever began. The pipelines ran out of buffers first and were cut to 16 commands, so the backlog stood in the sockets and the queue stayed short. Front ends now report such pipelines, and eight of them count as a standing queue. In a storm they submit nothing, since refusals would wait behind what they did submit. The check's script then saw the last refusal 2.1 s after the burst with 512 MiB, and 9.7 s after it with 256 (one run each).
+- Any light client counted toward the four connections, so three loaders with long keys were refused beside it. Now only connections with an old command count.
 
 **Still missed.** Goodput during a burst is far under 80% of the peak, and at 2.7 times it is nil: with two retries that is eight attempts for each that could be served, and refusing them takes the same two cores. One recovery in four took over 5 s. Only edges, on cores of their own, protect the replicas' time. Lone requests were already too much for two cores at 150,000 a second, so a storm of those is untried.

@@ -55,6 +55,14 @@ type Gauge interface {
 	Refused(commands int)
 }
 
+// Watcher is a Gauge that also wants to know when its caller is short of memory.
+type Watcher interface {
+	Gauge
+	// Starved is Full for a pipeline that memory keeps short. While the Room is
+	// less than math.MaxInt, such a caller should submit nothing.
+	Starved()
+}
+
 // Browser answers the questions that read one replica and may lag.
 type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.

@@ -27,6 +27,7 @@ type mail struct {
 	// The submissions' commands lie end to end.
 	submissions []submission
 	commands    call.Pack
+	starved     []*Port
 }
 
 // postedFrame has no frame if it stands for the loss of the peer's connections.
@@ -88,6 +89,15 @@ func (m *mailbox) postCommands(p *Port, commands call.Pack, patience time.Durati
 	m.ring()
 }
 
+// postStarved does not ring, since the port's commands will.
+func (m *mailbox) postStarved(p *Port) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closed {
+		m.mail.starved = append(m.mail.starved, p)
+	}
+}
+
 // collect swaps what has gathered for the caller's used mail.
 func (m *mailbox) collect(into *mail) {
 	into.reset()
@@ -114,7 +124,8 @@ func (m *mail) reset() {
 	clear(m.finished)
 	clear(m.frames)
 	clear(m.submissions)
-	*m = mail{finished: m.finished[:0], frames: m.frames[:0], submissions: m.submissions[:0], commands: m.commands[:0]}
+	clear(m.starved)
+	*m = mail{finished: m.finished[:0], frames: m.frames[:0], submissions: m.submissions[:0], commands: m.commands[:0], starved: m.starved[:0]}
 }
 
 func (m *mail) handTo(n *Node) {
@@ -127,6 +138,9 @@ func (m *mail) handTo(n *Node) {
 		} else {
 			n.Receive(f.from, f.frame)
 		}
+	}
+	for _, p := range m.starved {
+		n.Starved(p)
 	}
 	from := 0
 	for _, s := range m.submissions {

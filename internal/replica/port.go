@@ -17,6 +17,8 @@ type Port struct {
 	taken    int
 	arrivals []arrival
 	replies  call.Pack
+	// countedFrom is that of the storm, when it last counted this port.
+	countedFrom time.Duration
 }
 
 // arrival describes the commands in a port's queue up to an offset.

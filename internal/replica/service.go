@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -29,23 +30,36 @@ func (s *Server) Open(deliver func(call.Pack)) call.Port {
 func (s *Server) OrdersWrites() bool { return true }
 
 type serverPort struct {
-	server *Server
-	port   Port
-	closed atomic.Bool
+	server          *Server
+	port            Port
+	closed, starved atomic.Bool
 }
 
 func (p *serverPort) Submit(commands call.Pack, patience time.Duration) {
 	if room := &p.server.room; room.Load() != unlimited {
 		room.Add(-int64(commands.Count()))
 	}
+	p.starved.Store(false)
 	p.server.mailbox.postCommands(&p.port, commands, patience)
 }
 
 // Full implements call.Gauge. The replica's own queue already tells it as much.
 func (p *serverPort) Full(int) {}
 
+// Starved implements call.Watcher. It is heard at most once between two submissions.
+func (p *serverPort) Starved() {
+	if !p.starved.Swap(true) {
+		p.server.mailbox.postStarved(&p.port)
+	}
+}
+
 // Room implements call.Gauge.
-func (p *serverPort) Room() int { return int(max(1, p.server.room.Load())) }
+func (p *serverPort) Room() int {
+	if room := p.server.room.Load(); room != unlimited {
+		return int(max(1, room))
+	}
+	return math.MaxInt
+}
 
 // Refused implements call.Gauge.
 func (p *serverPort) Refused(commands int) { p.server.turnedAway.Add(uint64(commands)) }

@@ -2,14 +2,15 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
 const (
 	// A queue stands if it is this long, this old, and from this many ports.
-	// That is more than a few bulk loaders keep, and they must not be refused.
+	// That is more than three bulk loaders keep, and they must not be refused.
 	standingBytes, standingWait, standingPorts = 1 * mib, 100 * time.Millisecond, 4
+	// With little memory it stands in the sockets instead, of this many ports.
+	starvedPorts = 8
 	// A storm begins when a queue has stood for a spell. It ends after a spell with
 	// under one refusal for each fewRefusals answers, since every hiccup makes a few.
 	stormSpell, fewRefusals = 250 * time.Millisecond, 8
@@ -31,6 +32,22 @@ type storm struct {
 	// The latest spell of a storm began at this time, with these totals.
 	spellAt        time.Duration
 	shed, answered uint64
+	// starved counts the ports that have been Starved since countedFrom.
+	starved     int
+	countedFrom time.Duration
+}
+
+// Starved says that a port's front end leaves commands in the socket, for lack
+// of memory to keep them in.
+func (n *Node) Starved(p *Port) {
+	s := &n.storm
+	if n.now-s.countedFrom > stormSpell {
+		s.starved, s.countedFrom = 0, n.now
+	}
+	if p.countedFrom != s.countedFrom {
+		p.countedFrom = s.countedFrom
+		s.starved++
+	}
 }
 
 // watchQueue begins and ends a storm, and during one refuses what has waited.
@@ -60,13 +77,21 @@ func (n *Node) beginSpell(on bool) {
 // queueStands is false while nothing is being proposed: a queue behind an
 // election or a stalled disk drains quickly afterwards, and is worth waiting in.
 func (n *Node) queueStands() bool {
-	if n.queuedBytes < standingBytes || len(n.waiting) < standingPorts || n.now-n.proposedAt > standingWait {
+	switch s := &n.storm; {
+	case n.now-n.proposedAt > standingWait:
+		return false
+	case s.starved >= starvedPorts && n.now-s.countedFrom <= stormSpell:
+		return true
+	case n.queuedBytes < standingBytes:
 		return false
 	}
-	// One old command is enough, since a light port is served at every round.
-	return slices.ContainsFunc(n.waiting, func(p *Port) bool {
-		return p.arrivals[0].direct && n.now-p.arrivals[0].at >= standingWait
-	})
+	old := 0
+	for _, p := range n.waiting {
+		if a := p.arrivals[0]; a.direct && n.now-a.at >= standingWait {
+			old++
+		}
+	}
+	return old >= standingPorts
 }
 
 // unlimited is the Allowance outside a storm.

@@ -70,6 +70,39 @@ func TestAStandingQueueIsShedUntilTheStormHasPassed(t *testing.T) {
 	}
 }
 
+func TestABacklogInTheSocketsIsAStormToo(t *testing.T) {
+	for ports, want := range map[int]bool{starvedPorts - 1: false, starvedPorts: true} {
+		c, began := newCrowd(ports, 16), false
+		for range 100 {
+			for i := range c.ports {
+				c.Starved(&c.ports[i])
+			}
+			c.run(10*time.Millisecond, true)
+			began = began || c.Allowance() != unlimited
+		}
+		if began != want {
+			t.Errorf("with %d starved ports, a storm began: %t", ports, began)
+		}
+	}
+}
+
+func TestLightClientsDoNotMakeLoadersAStorm(t *testing.T) {
+	c := newCrowd(3, 16384)
+	light := make([]Port, 8)
+	for i := range light {
+		light[i].Deliver = func(call.Pack) {}
+		c.enqueue(&light[i], call.Pack(nil).Append(0, nil), arrival{direct: true})
+	}
+	for range 100 {
+		for i := range light {
+			light[i].arrivals[0].at = c.now // it was served, and has asked again
+		}
+		if c.run(10*time.Millisecond, true); c.Allowance() != unlimited {
+			t.Fatal("a storm began")
+		}
+	}
+}
+
 func TestWhatOnlyLooksLikeAStormIsWaitedOut(t *testing.T) {
 	stall, edges := newCrowd(8, 8192), newCrowd(8, 8192)
 	stall.stalled, edges.edges = true, true

@@ -181,6 +181,9 @@ func (c *conn) awaitRoom() bool {
 	if gauge, ok := c.port.(call.Gauge); ok && c.pipe.depth() >= c.server.limits.MaxPipeline {
 		gauge.Full(c.pipe.depth())
 	}
+	if watcher, ok := c.port.(call.Watcher); ok && c.starved() {
+		watcher.Starved()
+	}
 	return c.waitUntil(c.hasRoom)
 }
 

@@ -23,6 +23,11 @@ func (c *conn) drawRation() {
 	if gauge, ok := c.port.(call.Gauge); ok {
 		c.ration.room = gauge.Room()
 	}
+	// Refusals wait behind any command that is let in, and a starved pipeline
+	// holds too few to empty its socket.
+	if _, ok := c.port.(call.Watcher); ok && c.ration.room < math.MaxInt && c.starved() {
+		c.ration.room = 0
+	}
 }
 
 // shed refuses the next command if the ration is used up, and reports that.

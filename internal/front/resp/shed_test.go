@@ -2,6 +2,8 @@ package resp
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -46,6 +48,54 @@ func TestWhatABackendHasNoRoomForIsRefusedInItsPlace(t *testing.T) {
 	w.play("INCR f → 7")
 	if n := backend.refused.Load(); n != 2 {
 		t.Errorf("the backend heard of %d refusals", n)
+	}
+}
+
+// watched is a backend that answers only when told to, and hears of starvation.
+type watched struct {
+	manual
+	starved, overloaded atomic.Bool
+}
+
+type watchedPort struct {
+	call.Port
+	*watched
+}
+
+func (b *watched) Open(deliver func(call.Pack)) call.Port {
+	return watchedPort{b.manual.Open(deliver), b}
+}
+
+func (watchedPort) Full(int)    {}
+func (watchedPort) Refused(int) {}
+func (p watchedPort) Starved()  { p.starved.Store(true) }
+
+func (p watchedPort) Room() int {
+	if p.overloaded.Load() {
+		return 1000
+	}
+	return math.MaxInt
+}
+
+func TestAStarvedPipelineSaysSoAndSubmitsNothingUnderOverload(t *testing.T) {
+	backend := &watched{}
+	s, addr := start(t, Config{Backend: backend, Limits: Limits{MaxBufferBytes: 1}})
+	var commands []string
+	for i := range 300 {
+		commands = append(commands, fmt.Sprint("GET k", i))
+	}
+	dial(t, addr).send(commands...)
+	eventually(t, "the backend hears of it", backend.starved.Load)
+
+	c := s.connections()[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.drawRation(); c.ration.room != math.MaxInt {
+		t.Errorf("without overload the ration is %d", c.ration.room)
+	}
+	backend.overloaded.Store(true)
+	if c.drawRation(); c.ration.room != 0 {
+		t.Errorf("under overload the ration is %d", c.ration.room)
 	}
 }
 
