@@ -33,6 +33,6 @@
 | `all-skewed` | 25.6, 19.5, 19.5; 5.9, 1.4, 1.5% | 26.1, 23.6, 18.4; 6.1, 2.7, 0.78% |
 | `holds` | 24.6, 22.0, 18.9; 6.2, 2.6, 1.3% | 28.2, 23.6, 20.0; 9.6, 3.4, 1.8% |
 
-`all-skewed` is the same within the noise, and `holds` a little worse in all three pairs. Before the hints, at 92a817a and on a busier host, `holds` had been worse by more: 99.7, 28 and 57% against 96, 21 and 20%. Our reading is that convoys cost the loop about what the hints saved; we did not time them apart. What is left in the profile is the table's and the holds' trees' cache misses, and the capture's walk, at a seventh of the loop's time. **Moving the capture off the loop is what we would try next.**
+`all-skewed` is the same within the noise, and `holds` a little worse in all three pairs. Before the hints, at 92a817a and on a busier host, `holds` had been worse by more: 99.7, 28 and 57% against 96, 21 and 20%. We do not know which change costs that, since we did not time them apart, and the newer code always ran second. What is left in the profile is the table's and the holds' trees' cache misses, and the capture's walk, at a seventh of the loop's time. **Moving the capture off the loop is what we would try next.**
 
 **Wrong guesses.** That the log's volume or the checkpoints' writes made long keys slow: a sync took 0.8 ms. And that the misses on the Intel machine could be tuned away. Those that we traced there were the one disk stalling all five logs at once, or the generator.
