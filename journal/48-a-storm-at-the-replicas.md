@@ -27,4 +27,4 @@ The set-up: five replicas on two cores, with a closed-loop peak of 580,000 a sec
 - With 256 or 512 MiB of memory no storm ever began. The pipelines ran out of buffers first and were cut to 16 commands, so the backlog stood in the sockets and the queue stayed short. Front ends now report such pipelines, and eight of them count as a standing queue. In a storm they submit nothing, since refusals would wait behind what they did submit. The check's script then saw the last refusal 2.1 s after the burst with 512 MiB, and 9.7 s after it with 256 (one run each).
 - Any light client counted toward the four connections, so three loaders with long keys were refused beside it. Now only connections with an old command count.
 
-**Still missed.** Goodput during a burst is far under 80% of the peak, and at 2.7 times it is nil: with two retries that is eight attempts for each that could be served, and refusing them takes the same two cores. One recovery in four took over 5 s. Only edges, on cores of their own, protect the replicas' time. Lone requests were already too much for two cores at 150,000 a second, so a storm of those is untried.
+**Still missed.** Goodput during a burst is far under 80% of the peak, and at 2.7 times it is nil: with two retries that is eight attempts for each that could be served, and refusing them takes the same two cores. One recovery in four took over 5 s, and when other work shared the two cores, the check saw none while the ordinary load lasted. Only edges, on cores of their own, protect the replicas' time. Lone requests were already too much for two cores at 150,000 a second, so a storm of those is untried.
