@@ -29,7 +29,9 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the contents and the size durable.
+	// Sync makes the contents and the size durable. If it fails, what was written
+	// may stay readable, even by the next process, and yet never reach the disk.
+	// A later Sync then succeeds. Only writing the bytes again makes them durable.
 	Sync() error
 	Size() (int64, error)
 	Truncate(size int64) error

@@ -198,3 +198,30 @@ func TestReadCheckedNoticesAnyFlippedBit(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedSyncIsNotMadeGoodByTheNext(t *testing.T) {
+	m := NewMemory()
+	m.AbandonOnFailedSync()
+	file := must(m.Create("f"))
+	check(m.Sync())
+	must(file.WriteAt([]byte("lost, lost"), 0))
+	m.FailAfter(1)
+	if file.Sync() == nil {
+		t.Fatal("the sync did not fail")
+	}
+	m.Kill()
+
+	file = must(m.Open("f"))
+	must(file.WriteAt([]byte("kept"), 6))
+	check(file.Sync())
+	expect := func(want string) {
+		t.Helper()
+		got := make([]byte, len(want))
+		if check(ReadFull(must(m.Open("f")), got, 0)); string(got) != want {
+			t.Errorf("read %q, want %q", got, want)
+		}
+	}
+	expect("lost, kept")
+	m.Crash(seeded(1))
+	expect("\x00\x00\x00\x00\x00\x00kept")
+}

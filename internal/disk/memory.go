@@ -22,6 +22,7 @@ type Memory struct {
 	life      int // handles of an earlier life are dead
 	fuse      int // mutating operations up to the first that fails; 0 if unlit
 	failed    bool
+	abandons  bool // see AbandonOnFailedSync
 	bytes     int64
 	peakBytes int64
 }

@@ -15,6 +15,15 @@ func (m *Memory) FailAfter(ops int) {
 	m.fuse = max(ops, 1)
 }
 
+// AbandonOnFailedSync makes a file's Sync that fails do what it may on Linux: the
+// unsynced writes stay readable, and no later Sync makes them durable. Without it,
+// a failure is as if the process had died just before the call.
+func (m *Memory) AbandonOnFailedSync() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.abandons = true
+}
+
 // Failed reports whether an operation has failed because of FailAfter.
 func (m *Memory) Failed() bool {
 	m.mu.Lock()
@@ -69,7 +78,8 @@ func (m *Memory) Crash(rng *rand.Rand) {
 }
 
 func (n *inode) crash(survives func() bool) {
-	n.settle(survives, func(p []byte, offset int) {
+	n.settle(survives, func(c change, p []byte) {
+		offset := c.offset
 		if survives() { // A new size can reach the disk without the data.
 			n.persist(nil, offset+len(p))
 		}
@@ -122,7 +132,7 @@ func (m *Memory) Clone() *Memory {
 		return copies[n]
 	}
 	clone := NewMemory()
-	clone.bytes, clone.peakBytes = m.bytes, m.peakBytes
+	clone.bytes, clone.peakBytes, clone.abandons = m.bytes, m.peakBytes, m.abandons
 	for name, node := range m.visible {
 		clone.visible[name] = copyOf(node)
 	}

@@ -17,6 +17,9 @@ type inode struct {
 type change struct {
 	offset, length int
 	truncate       bool
+	// abandoned is set by a failed sync. Linux then marks the pages clean, so
+	// they can still be read, and no later sync writes them.
+	abandoned bool
 }
 
 func (n *inode) write(p []byte, offset int) {
@@ -32,17 +35,33 @@ func (n *inode) truncate(size int) {
 
 // settle takes the unsynced changes in order, and has write make each durable
 // as far as it likes. Truncations last if survives says so.
-func (n *inode) settle(survives func() bool, write func(p []byte, offset int)) {
+func (n *inode) settle(survives func() bool, write func(c change, p []byte)) {
 	data := n.written
 	for _, c := range n.changes {
 		if !c.truncate {
-			write(data[:c.length], c.offset)
+			write(c, data[:c.length])
 			data = data[c.length:]
 		} else if survives() {
 			n.durable = resize(n.durable, c.offset)
 		}
 	}
 	n.changes, n.written = n.changes[:0], n.written[:0]
+}
+
+func (n *inode) sync() {
+	n.settle(func() bool { return true }, func(c change, p []byte) {
+		if c.abandoned {
+			n.persist(nil, c.offset+c.length)
+		} else {
+			n.persist(p, c.offset)
+		}
+	})
+}
+
+func (n *inode) abandonWrites() {
+	for i := range n.changes {
+		n.changes[i].abandoned = true
+	}
 }
 
 func (n *inode) persist(p []byte, offset int) { n.durable = overwrite(n.durable, p, offset) }
@@ -107,7 +126,19 @@ func (f *memoryFile) Truncate(size int64) error {
 }
 
 func (f *memoryFile) Sync() error {
-	return f.mutate(func() { f.node.settle(func() bool { return true }, f.node.persist) })
+	f.folder.mu.Lock()
+	defer f.folder.mu.Unlock()
+	if err := f.usable(); err != nil {
+		return err
+	}
+	if err := f.folder.mutate(); err != nil {
+		if f.folder.abandons {
+			f.node.abandonWrites()
+		}
+		return err
+	}
+	f.node.sync()
+	return nil
 }
 
 func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {

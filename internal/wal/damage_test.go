@@ -166,3 +166,23 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+// The group is readable after the restart, so the replica acts on it. It must
+// then survive a power cut, although the kernel has forgotten that it is unwritten.
+func TestAGroupReplayedAfterAFailedSyncIsDurable(t *testing.T) {
+	m := newModel(1, Options{FileBytes: 8 * pageBytes, MaxBytes: 16 * pageBytes})
+	check(m.open())
+	check(m.write(noise(m.rng, 100)))
+	m.disk.FailAfter(2) // The write passes, and its sync fails.
+	if m.write(noise(m.rng, 3*pageBytes)) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	m.disk.Kill()
+	if check(m.open()); len(m.entries) != 2 {
+		t.Fatalf("replayed %d groups, want both", len(m.entries))
+	}
+	m.disk.Crash(m.rng)
+	if err := m.open(); err != nil {
+		t.Fatal(err)
+	}
+}

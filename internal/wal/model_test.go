@@ -65,7 +65,9 @@ type model struct {
 }
 
 func newModel(seed int, o Options) *model {
-	return &model{rng: seeded(seed), disk: disk.NewMemory(), options: o}
+	m := &model{rng: seeded(seed), disk: disk.NewMemory(), options: o}
+	m.disk.AbandonOnFailedSync()
+	return m
 }
 
 // open requires all that was promised, and nothing else but the write in doubt.

@@ -34,10 +34,14 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 		return 0, err
 	}
 	s := scanner{files: l.ring, secret: l.secret, limit: l.ring.end(), aheadBytes: readAheadBytes}
+	last := from // where the last group starts
 	for end = from; ; {
 		group, err := s.group(end)
 		if isNoGroup(err) {
 			if err := s.checkEnd(end, err); err != nil {
+				return 0, err
+			}
+			if err := s.rewrite(last, end); err != nil {
 				return 0, err
 			}
 			return end, l.resume(from, end)
@@ -48,7 +52,7 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 		if err != nil {
 			return 0, err
 		}
-		end = After(end, len(group))
+		last, end = end, After(end, len(group))
 	}
 }
 
@@ -82,6 +86,20 @@ func (s *scanner) checkEnd(end Position, reason error) error {
 		return fmt.Errorf("the log has %v at position %d, but was durable up to %d: %w", reason, end, later, ErrDamaged)
 	}
 	return err
+}
+
+// rewrite writes the last group again, if there is one. Its sync may have failed,
+// and then no other sync will write it (see disk.File). Earlier groups are safe,
+// since the log takes no write after a failure.
+func (s *scanner) rewrite(last, end Position) error {
+	if last == end {
+		return nil
+	}
+	group, err := s.group(last)
+	if err != nil { // The kernel has dropped those pages since we read them.
+		return fmt.Errorf("reading the group at position %d again: %w", last, err)
+	}
+	return s.files.write(appendGroup(nil, s.secret, last, group), last)
 }
 
 // resume makes end the end of the log, whatever happens next.
