@@ -58,7 +58,7 @@ func (c *check) status() *descriptorStatus {
 	}
 	s.LimitRemaining = c.remaining()
 	if c.Rule.Algorithm != rules.Budget {
-		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{RequestsPerUnit: c.Rule.Limit, Unit: units[c.Rule.Period]}
+		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{Name: c.Rule.Name, RequestsPerUnit: c.Rule.Limit, Unit: units[c.Rule.Period]}
 		s.DurationUntilReset = durationpb.New(c.verdict.Wait())
 	}
 	return s
@@ -111,8 +111,10 @@ func (c *check) tighter(other *check) bool {
 // Envoy can route to whichever service still has quota. Earlier descriptors win.
 func dynamicMetadata(checks []*check) *structpb.Struct {
 	var merged *structpb.Struct
+	exhausted := exhaustedAlternatives(checks)
 	for _, c := range checks {
-		if c.limited() && c.Rule.Metadata != nil && c.err == nil && (!c.over || c.Rule.Shadow) {
+		hadRoom := c.limited() && c.err == nil && !c.refuses() && !exhausted[c.alternative]
+		if hadRoom && c.Rule.Metadata != nil {
 			merged = merge(merged, c.Rule.Metadata)
 		}
 	}
@@ -138,7 +140,7 @@ func merge(into, from *structpb.Struct) *structpb.Struct {
 	return into
 }
 
-// firstError ignores shadow rules, which must never change an answer.
+// firstError ignores shadow rules, which must never fail a call.
 func firstError(checks []*check) error {
 	for _, c := range checks {
 		if c.err != nil && !c.Rule.Shadow {

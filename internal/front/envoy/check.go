@@ -19,6 +19,7 @@ type check struct {
 	rules.Match // Rule is nil if none applies
 	hits        int64
 	refund      bool
+	alternative alternative // in quota mode only
 
 	// The outcome, once the check has been charged.
 	verdict ask.Verdict
@@ -42,6 +43,9 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, 
 			return nil, err
 		}
 		checks[i] = &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+		if checks[i].inQuotaMode() {
+			checks[i].alternative = findAlternative(descriptor, match.Key)
+		}
 	}
 	dropReplaced(checks)
 	return checks, nil
@@ -132,21 +136,60 @@ func (c *check) record(reply quota.Reply) {
 	c.over = c.err == nil && !c.refund && !hadRoom
 }
 
+// refuses reports whether the check, taken alone, is against the request.
+func (c *check) refuses() bool { return c.binding() && c.over }
+
 // refused reports whether the outcomes so far refuse the request. Rules in
-// quota mode are alternatives: they refuse it only when all are exhausted.
+// quota mode offer alternatives: they refuse it only when all are exhausted. A
+// rule that cannot refuse, as in shadow mode, still offers one.
 func refused(checks []*check) bool {
-	quotas, exhausted := 0, 0
+	exhausted := exhaustedAlternatives(checks)
+	anyLeft := false
 	for _, c := range checks {
 		switch {
-		case !c.binding():
-		case c.Rule.Quota:
-			quotas++
-			if c.over {
-				exhausted++
-			}
-		case c.over:
+		case c.inQuotaMode():
+			anyLeft = anyLeft || !exhausted[c.alternative]
+		case c.refuses():
 			return true
 		}
 	}
-	return quotas > 0 && exhausted == quotas
+	return len(exhausted) > 0 && !anyLeft
+}
+
+func (c *check) inQuotaMode() bool { return c.limited() && c.Rule.Quota }
+
+// An alternative is one way to serve a request. Several rules in quota mode may
+// limit the same one, such as a tenant's share of a model and the model's total.
+type alternative struct {
+	backend, model string
+	key            string // of a limit whose descriptor names neither
+}
+
+// findAlternative reads the two entries that envoyproxy/ratelimit gives this meaning.
+func findAlternative(descriptor *common.RateLimitDescriptor, key []byte) (a alternative) {
+	for _, entry := range descriptor.Entries {
+		switch entry.Key {
+		case "backend_name":
+			a.backend = entry.Value
+		case "model_name_override":
+			a.model = entry.Value
+		}
+	}
+	if a == (alternative{}) {
+		a.key = string(key)
+	}
+	return a
+}
+
+// exhaustedAlternatives returns those of which any limit is used up, or nil.
+func exhaustedAlternatives(checks []*check) (exhausted map[alternative]bool) {
+	for _, c := range checks {
+		if c.inQuotaMode() && c.refuses() {
+			if exhausted == nil {
+				exhausted = map[alternative]bool{}
+			}
+			exhausted[c.alternative] = true
+		}
+	}
+	return exhausted
 }

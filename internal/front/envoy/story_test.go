@@ -103,6 +103,9 @@ func describe(response *rls.RateLimitResponse, err error) string {
 		text += fmt.Sprintf("\n  %v left=%d", s.Code, s.LimitRemaining)
 		if limit := s.CurrentLimit; limit != nil {
 			text += fmt.Sprintf(" of %d/%v reset=%v", limit.RequestsPerUnit, limit.Unit, s.DurationUntilReset.AsDuration())
+			if limit.Name != "" {
+				text += " name=" + limit.Name
+			}
 		}
 	}
 	for _, header := range response.ResponseHeadersToAdd {
