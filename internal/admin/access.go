@@ -9,10 +9,6 @@ import (
 
 type userHandler func(http.ResponseWriter, *http.Request, *auth.User)
 
-func ignoreUser(h http.Handler) userHandler {
-	return func(w http.ResponseWriter, r *http.Request, _ *auth.User) { h.ServeHTTP(w, r) }
-}
-
 func (s *server) forUsers(next userHandler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		user, err := s.Users.AuthenticateHeader(r.Header.Get("Authorization"))

@@ -53,7 +53,9 @@ type Config struct {
 	Buffers *limit.Pool
 	// Metrics is served, with the process's and the replica's figures added.
 	Metrics *prometheus.Registry
-	Log     *slog.Logger
+	// MetricsFor, if set, gives further metrics that depend on who asks.
+	MetricsFor func(*auth.User) prometheus.Gatherer
+	Log        *slog.Logger
 }
 
 type server struct {
@@ -74,7 +76,7 @@ func New(ctx context.Context, config Config) http.Handler {
 	mux.Handle("GET /", s.forUsers(s.inTurn(1, servePage)))
 	// A view may wait for a frozen replica, and several people may be looking.
 	mux.Handle("GET /status", s.forUsers(s.inTurn(4, s.serveView)))
-	mux.Handle("GET /metrics", s.forUsers(s.inTurn(1, ignoreUser(s.metrics()))))
+	mux.Handle("GET /metrics", s.forUsers(s.inTurn(1, s.metrics())))
 
 	mux.Handle("GET /debug/pprof/", s.forAdmins(oneAtATime(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", s.forAdmins(oneAtATime(pprof.Profile)))

@@ -4,19 +4,27 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
-func (s *server) metrics() http.Handler {
+func (s *server) metrics() userHandler {
 	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.Metrics.MustRegister(Collector(s.scrapeProcess))
 	if s.Replica != nil {
 		s.Metrics.MustRegister(Collector(func(m Scrape) { scrapeReplica(m, s.Replica.Status()) }))
 	}
-	return promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{})
+	return func(w http.ResponseWriter, r *http.Request, user *auth.User) {
+		visible := prometheus.Gatherers{s.Metrics}
+		if s.MetricsFor != nil {
+			visible = append(visible, s.MetricsFor(user))
+		}
+		promhttp.HandlerFor(visible, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	}
 }
 
 func (s *server) scrapeProcess(m Scrape) {

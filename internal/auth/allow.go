@@ -53,13 +53,11 @@ func (u *User) allowOp(r *rights, op *quota.Op) error {
 	return nil
 }
 
-// allowIDs treats TH.ONCE ids as keys. Ids are shared by the whole cluster, so
-// a user who could name any id could learn of another tenant's, or take it first.
 func (u *User) allowIDs(r *rights, cmd quota.Command) error {
 	var space [8]quota.Touch
 	for _, touch := range cmd.Touches(space[:0]) {
-		if touch.Once && r.over(touch.Key) < Spend {
-			return u.denied("has no permissions to use the id '%s': it must start with a prefix under which the user may spend", string(touch.Key))
+		if touch.Once && !r.mayUseID(touch.Key) {
+			return u.denied("has no permissions to use the id '%s': it must start with a prefix under which the user may spend, or belong to a user who may spend nowhere else", string(touch.Key))
 		}
 	}
 	return nil

@@ -22,12 +22,12 @@ const minSecretBytes = 16
 
 // userSpec is one user as the operator writes it.
 type userSpec struct {
-	Name         string   `yaml:"name"`
-	Role         string   `yaml:"role"`
-	Prefixes     []string `yaml:"prefixes"`
-	Owns         []string `yaml:"owns"`
-	SecretFile   string   `yaml:"secret_file"`
-	SecretSHA256 []string `yaml:"secret_sha256"`
+	Name         string    `yaml:"name"`
+	Role         string    `yaml:"role"`
+	Prefixes     yaml.Node `yaml:"prefixes"` // a slice could not tell empty from left out
+	Owns         []string  `yaml:"owns"`
+	SecretFile   string    `yaml:"secret_file"`
+	SecretSHA256 []string  `yaml:"secret_sha256"`
 }
 
 // entry is a userSpec that has been checked.
@@ -35,6 +35,9 @@ type entry struct {
 	name    string
 	rights  *rights
 	secrets []digest
+	// unscoped is set if the user has every key only because prefixes was left
+	// out, and is no admin.
+	unscoped bool
 }
 
 var (
@@ -94,11 +97,15 @@ func (s userSpec) check(dir string) (entry, error) {
 	if !ok {
 		return entry{}, errors.New("role must be read, spend or admin")
 	}
-	if s.Prefixes == nil {
-		s.Prefixes = []string{""}
+	var prefixes []string
+	leftOut := s.Prefixes.IsZero()
+	if leftOut {
+		prefixes = []string{""}
+	} else if s.Prefixes.Decode(&prefixes) != nil {
+		return entry{}, errors.New("prefixes must be a list of strings")
 	}
 	secrets, err := s.digests(dir)
-	return entry{s.Name, &rights{role: role, prefixes: s.Prefixes, owns: s.Owns}, secrets}, err
+	return entry{s.Name, &rights{role: role, prefixes: prefixes, owns: s.Owns}, secrets, leftOut && role != Admin}, err
 }
 
 func (s userSpec) digests(dir string) ([]digest, error) {

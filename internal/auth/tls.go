@@ -76,6 +76,9 @@ func (c *Certs) Reload() error {
 	return nil
 }
 
+// Warning is empty: a certificate either loads or does not.
+func (c *Certs) Warning() string { return "" }
+
 // Server is for the ports that clients use. Clients prove themselves with a
 // secret, not a certificate. It is nil if there is no certificate to show.
 func (c *Certs) Server() *tls.Config {

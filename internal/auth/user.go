@@ -32,6 +32,8 @@ type rights struct {
 	// owns are prefixes under which the user is an admin whatever its role:
 	// a gateway's own usage counters, which it raises and expires.
 	owns []string
+	// others has the rights of every user in the same file, by name.
+	others map[string]*rights
 }
 
 // everyone is the user of a process that asks for no credentials.
@@ -61,19 +63,6 @@ func (u *User) IsAdmin() bool { return u.current().over(nil) == Admin }
 // Sees reports whether the user may know of the key. Whatever lists keys, as
 // SCAN does, leaves out the others.
 func (u *User) Sees(key []byte) bool { return u.current().over(key) >= Read }
-
-// ScopeID turns a caller's own idempotency key into a TH.ONCE id that the
-// user is allowed, by putting the user's first prefix before it.
-func (u *User) ScopeID(id string) string {
-	r := u.current()
-	switch {
-	case len(r.prefixes) > 0:
-		return r.prefixes[0] + id
-	case len(r.owns) > 0:
-		return r.owns[0] + id
-	}
-	return id
-}
 
 // over returns the role held over one key.
 func (r *rights) over(key []byte) Role {

@@ -38,7 +38,9 @@ var (
 type Users struct {
 	path     string
 	accounts atomic.Pointer[map[string]account]
+
 	reload   sync.Mutex
+	unscoped []string // guarded by reload
 }
 
 // An account has a login for each of its secrets, so that withdrawing one
@@ -79,6 +81,14 @@ func (u *Users) Reload() error {
 		return err
 	}
 	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
+	everyones := make(map[string]*rights, len(entries))
+	u.unscoped = nil
+	for _, e := range entries {
+		everyones[e.name], e.rights.others = e.rights, everyones
+		if e.unscoped {
+			u.unscoped = append(u.unscoped, e.name)
+		}
+	}
 	for _, e := range entries {
 		for _, secret := range e.secrets {
 			if after[e.name].find(secret) != nil {
@@ -101,6 +111,19 @@ func (u *Users) Reload() error {
 		}
 	}
 	return nil
+}
+
+// Warning describes what is lawful in the file but probably a mistake, or is empty.
+func (u *Users) Warning() string {
+	if u == nil {
+		return ""
+	}
+	u.reload.Lock()
+	defer u.reload.Unlock()
+	if len(u.unscoped) == 0 {
+		return ""
+	}
+	return `users without prefixes have every key; if that is meant, write prefixes: [""] for ` + strings.Join(u.unscoped, ", ")
 }
 
 // find compares digests in constant time, so that timing tells nothing of a

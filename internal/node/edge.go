@@ -91,6 +91,7 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 		Metrics:     n.metrics,
 		Log:         n.Log,
 	})
+	n.metricsFor = server.MetricsFor
 	ctx, cancel := context.WithCancel(n.life)
 	stopped := make(chan struct{})
 	n.run("--grpc", func() error {

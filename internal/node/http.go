@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/web"
 	"github.com/tallyhouse/tallyhouse/internal/status"
@@ -46,7 +47,11 @@ func (n *node) routes(b backend) http.Handler {
 		Client:       status.NewClient(n.guard.Certs.Client()),
 		Buffers:      n.buffers,
 		Metrics:      n.metrics,
+		MetricsFor:   n.metricsFor,
 		Log:          n.Log,
 	}))
+	if n.guard.Users == nil && n.guard.Certs.Server() == nil && auth.IsLoopback(n.HTTP) {
+		return web.LocalHostsOnly(mux)
+	}
 	return mux
 }

@@ -64,6 +64,7 @@ type node struct {
 	resp               *resp.Server
 	http               *http.Server
 	metrics            *prometheus.Registry
+	metricsFor         func(*auth.User) prometheus.Gatherer // nil without gRPC
 	// connections and buffers count those of every door.
 	connections, buffers *limit.Pool
 	requestBytes         *limit.Pool

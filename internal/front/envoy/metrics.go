@@ -1,12 +1,17 @@
 package envoy
 
 import (
+	"slices"
 	"sync"
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/grpc/status"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 )
 
 // The public chooses the values in a detailed label, so only this many, this
@@ -20,19 +25,22 @@ type metrics struct {
 	calls        *prometheus.CounterVec
 	checks       *prometheus.CounterVec
 	rulesRefused prometheus.Gauge
+	// private has checks, whose labels name a tenant's rules and customers.
+	private *prometheus.Registry
 
 	mu      sync.Mutex
 	details map[string]bool
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
-	factory := promauto.With(registry)
+	factory, private := promauto.With(registry), prometheus.NewRegistry()
 	return &metrics{
+		private: private,
 		calls: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_calls_total",
 			Help: "Calls from Envoy, by answer: OK, OVER_LIMIT or a gRPC error code.",
 		}, []string{"answer"}),
-		checks: factory.NewCounterVec(prometheus.CounterOpts{
+		checks: promauto.With(private).NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_checks_total",
 			Help: "Descriptors that matched a rule, by outcome: within, over, shadow_over, refund or error.",
 		}, []string{"domain", "rule", "outcome"}),
@@ -42,6 +50,21 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}),
 		details: map[string]bool{},
 	}
+}
+
+// MetricsFor gives the series of the domains whose keys the user may all read.
+// They are not in Config.Metrics, which every user sees.
+func (s *Server) MetricsFor(user *auth.User) prometheus.Gatherer {
+	visible := func(label *dto.LabelPair) bool {
+		return label.GetName() == "domain" && user.Sees(rules.KeyPrefix(label.GetValue()))
+	}
+	return prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err := s.metrics.private.Gather()
+		for _, family := range families {
+			family.Metric = slices.DeleteFunc(family.Metric, func(m *dto.Metric) bool { return !slices.ContainsFunc(m.Label, visible) })
+		}
+		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return len(family.Metric) == 0 }), err
+	})
 }
 
 func (m *metrics) countCall(response *rls.RateLimitResponse, err error) {

@@ -42,6 +42,9 @@ func (a api) judge(r *http.Request, op quota.Op) (ask.Verdict, error) {
 	if err != nil {
 		return ask.Verdict{}, err
 	}
+	if fromAnotherSite(r.Header) && !fromProxy(r.Header) {
+		return ask.Verdict{}, &ask.Error{Code: quota.CodeNoPerm, Text: "a web page may not ask the gate; a proxy must send X-Forwarded-For"}
+	}
 	reply, err := a.run(r, user, op.Append(nil))
 	if err != nil {
 		return ask.Verdict{}, err

@@ -241,7 +241,7 @@ paths:
         "200": {$ref: "#/components/responses/Gate"}
         "429": {$ref: "#/components/responses/Gate"}
         "403":
-          description: Refused under refuse_with=403, or the key is not the user's.
+          description: Refused under refuse_with=403, or the key is not the user's, or a web page sent the request and no proxy passed it on.
           content:
             application/json:
               schema:

@@ -116,7 +116,5 @@ func onceHead(header http.Header, user *auth.User) (head quota.Command, err erro
 			return nil, err
 		}
 	}
-	// With the name in it, two users who pick the same key do not meet.
-	id := user.ScopeID("http:" + user.Name() + ":" + keys[0])
-	return quota.AppendOnce(nil, []byte(id), ttlMs), nil
+	return quota.AppendOnce(nil, []byte(user.PersonalID(keys[0])), ttlMs), nil
 }

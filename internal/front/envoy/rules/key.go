@@ -40,6 +40,9 @@ func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	return shorten(key)
 }
 
+// KeyPrefix returns what every key of a domain starts with.
+func KeyPrefix(domain string) []byte { return append(appendEscaped(nil, domain), ':') }
+
 func appendEscaped(key []byte, text string) []byte {
 	const digits = "0123456789ABCDEF"
 	for i := range len(text) {
