@@ -79,17 +79,18 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 	if err != nil {
 		return nil, err
 	}
-	listener = n.counted("grpc", listener)
+	listener = n.counted("grpc", listener, false)
 	server := envoy.New(envoy.Config{
-		Backend:     b.Backend,
-		Rules:       folder,
-		Users:       n.guard.Users,
-		TLS:         n.guard.Certs.Server(),
-		Ready:       b.ready,
-		Buffers:     n.buffers,
-		IdleTimeout: n.Limits.IdleTimeout,
-		Metrics:     n.metrics,
-		Log:         n.Log,
+		Backend:          b.Backend,
+		Rules:            folder,
+		Users:            n.guard.Users,
+		TLS:              n.guard.Certs.Server(),
+		Ready:            b.ready,
+		Buffers:          n.buffers,
+		StrangersBuffers: n.strangersBuffers,
+		IdleTimeout:      n.Limits.IdleTimeout,
+		Metrics:          n.metrics,
+		Log:              n.Log,
 	})
 	n.metricsFor = server.MetricsFor
 	ctx, cancel := context.WithCancel(n.life)

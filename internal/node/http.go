@@ -15,7 +15,7 @@ import (
 
 func (n *node) serveHTTP(b backend) {
 	n.http = &http.Server{
-		Handler: n.routes(b),
+		Handler: n.trustUsers(n.routes(b)),
 		// Without these two, a client that stops halfway through a request, or
 		// never reads the response, would keep its place for ever.
 		ReadTimeout:    10 * time.Second,
@@ -23,16 +23,28 @@ func (n *node) serveHTTP(b backend) {
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: 32 << 10,
 		ConnState:      limit.EndRequest,
+		ConnContext:    limit.WithConn,
 		ErrorLog:       slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
-	port := limit.Meter(n.counted("http", n.httpPort, limit.NewPool(spareConnections)), n.requestBytes)
+	port := limit.Meter(n.counted("http", n.httpPort, true), n.requestBytes)
 	if config := n.guard.Certs.Server(); config != nil {
 		port = tls.NewListener(port, config)
 	}
 	n.collect(func(m admin.Scrape) {
-		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Taken()))
+		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
 	})
 	n.run("--http", func() error { return n.http.Serve(port) })
+}
+
+// trustUsers saves a connection from eviction at its first request with a good
+// credential. Without users, any request will do whose headers are whole.
+func (n *node) trustUsers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := n.guard.Users.AuthenticateHeader(web.Credential(r)); err == nil {
+			limit.TrustRequest(r)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (n *node) routes(b backend) http.Handler {

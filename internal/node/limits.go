@@ -2,11 +2,14 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"net"
+	"syscall"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 const (
@@ -14,9 +17,14 @@ const (
 	EdgeConnections  = 65536
 	edgeRequestBytes = 16 << 20
 
-	// spareConnections are for HTTP once the limit is reached, so that a full
-	// process still answers its probes, and can say that it is full.
-	spareConnections = 16
+	// These are beyond what users may take, so that a full process still answers
+	// its probes, and can say that it is full.
+	spareConnections  = 16
+	spareRequestBytes = 64 << 10
+
+	// ownFiles is for what is not a client's connection: the log, snapshots, and
+	// the peer port with its strangers.
+	ownFiles = 512
 
 	// connectionBytes is the most that a RESP or native connection holds beside
 	// the shared buffers, and an HTTP connection beside its request.
@@ -35,18 +43,49 @@ func (n *node) limitEdge() { n.setLimits(EdgeConnections, edgeRequestBytes) }
 func (n *node) limitReplica(frontBytes int64) {
 	fifth := frontBytes / 5
 	n.Limits.MaxBufferBytes = fifth
-	n.setLimits(int(3*fifth/connectionBytes)-spareConnections, int(fifth/requestGrowth))
+	const spareBytes = spareConnections*connectionBytes + spareRequestBytes*requestGrowth
+	n.setLimits(int((3*fifth-spareBytes)/connectionBytes), int(fifth/requestGrowth))
 }
 
 func (n *node) setLimits(defaultConnections, requestBytes int) {
-	n.Limits.MaxConnections = cmp.Or(n.Limits.MaxConnections, defaultConnections)
-	n.connections, n.requestBytes = limit.NewPool(n.Limits.MaxConnections), limit.NewPool(requestBytes)
-	n.buffers = limit.NewPool(int(cmp.Or(n.Limits.MaxBufferBytes, resp.DefaultLimits.MaxBufferBytes)))
+	n.Limits.MaxConnections = n.fitOpenFiles(cmp.Or(n.Limits.MaxConnections, defaultConnections))
+	n.connections = lobby.NewRoom(n.Limits.MaxConnections, spareConnections)
+	n.requestBytes = lobby.NewRoom(requestBytes, spareRequestBytes)
+
+	bufferBytes, strangersBytes := int(cmp.Or(n.Limits.MaxBufferBytes, resp.DefaultLimits.MaxBufferBytes)), 0
+	if n.guard.Users != nil {
+		strangersBytes = bufferBytes / 8
+	}
+	n.buffers, n.strangersBuffers = limit.NewPool(bufferBytes-strangersBytes), lobby.NewRoom(0, strangersBytes)
+
+	n.collect(func(m admin.Scrape) {
+		const evicted = "Connections that had shown no credential, and were closed to make room."
+		connections := n.connections.Stats()
+		m.Gauge("unauthenticated_connections", "Open connections that have shown no credential.", float64(connections.ByStrangers))
+		m.Counter("connections_evicted_total", evicted, connections.Evictions, "short_of", "connections")
+		m.Counter("connections_evicted_total", evicted, n.requestBytes.Stats().Evictions+n.strangersBuffers.Stats().Evictions, "short_of", "memory")
+	})
+}
+
+// fitOpenFiles makes the limit on connections come before the system's on open
+// files. That one would stop every port from accepting, and evict nobody.
+func (n *node) fitOpenFiles(connections int) int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return connections
+	}
+	allowed := int(min(files.Cur, math.MaxInt32))
+	room := max(allowed-ownFiles, allowed/2)
+	if connections > room {
+		n.Log.Warn("the limit on open files lowers the limit on connections; raise it with ulimit -n",
+			"open_files", allowed, "wanted", connections, "max_connections", room)
+	}
+	return min(connections, room)
 }
 
 // counted puts a port's connections under the process's limit.
-func (n *node) counted(name string, port net.Listener, spare ...*limit.Pool) net.Listener {
-	listener := limit.NewListener(port, append([]*limit.Pool{n.connections}, spare...)...)
+func (n *node) counted(name string, port net.Listener, servesProbes bool) net.Listener {
+	listener := &limit.Listener{Listener: port, Places: n.connections, ServesProbes: servesProbes}
 	n.collect(func(m admin.Scrape) {
 		open, refused := listener.Stats()
 		m.Gauge(name+"_connections", "Open connections on --"+name+".", float64(open))

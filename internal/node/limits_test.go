@@ -60,13 +60,14 @@ func TestAllPortsShareTheConnectionLimit(t *testing.T) {
 	if greetedByGRPC(say(t, edge.GRPC, helloGRPC)) {
 		t.Error("a third, on gRPC, was served")
 	}
-	probes := 0
-	for probes < 100 && firstLine(say(t, edge.HTTP, probe)) != "" {
-		probes++
+	for i := range 100 {
+		if got := firstLine(say(t, edge.HTTP, probe)); got != "HTTP/1.1 200 OK" {
+			t.Fatalf("probe %d of a full process got %q", i, got)
+		}
 	}
-	if probes != 16 {
-		t.Errorf("a full process took %d more HTTP connections, want 16", probes)
-	}
+	eventually(t, "only the 16 spare places are kept", func() bool {
+		return strings.Contains(httpAs(t, edge, "", "GET /metrics"), "\ntallyhouse_http_connections 17\n")
+	})
 	web.Close()
 	eventually(t, "RESP gets the place that HTTP left", func() bool { return ping() == "+PONG" })
 	if greetedByGRPC(say(t, edge.GRPC, helloGRPC)) {

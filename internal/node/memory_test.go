@@ -118,10 +118,14 @@ func http2Frame(kind, flags byte, stream int, payload []byte) []byte {
 const kindData, kindHeaders, endStream, endHeaders = 0, 1, 1, 4
 
 func callHeaders(stream int, metadata ...[2]string) []byte {
+	return headersFor(rls.RateLimitService_ShouldRateLimit_FullMethodName, stream, metadata...)
+}
+
+func headersFor(method string, stream int, metadata ...[2]string) []byte {
 	var headers []byte
 	for _, h := range append([][2]string{
 		{":method", "POST"}, {":scheme", "http"}, {":authority", "x"},
-		{":path", rls.RateLimitService_ShouldRateLimit_FullMethodName}, {"content-type", "application/grpc"},
+		{":path", method}, {"content-type", "application/grpc"},
 	}, metadata...) {
 		headers = fmt.Appendf(headers, "\x00%c%s%c%s", len(h[0]), h[0], len(h[1]), h[1])
 	}

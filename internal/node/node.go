@@ -27,6 +27,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 const (
@@ -65,9 +66,9 @@ type node struct {
 	http               *http.Server
 	metrics            *prometheus.Registry
 	metricsFor         func(*auth.User) prometheus.Gatherer // nil without gRPC
-	// connections and buffers count those of every door.
-	connections, buffers *limit.Pool
-	requestBytes         *limit.Pool
+	// These count what every door holds.
+	connections, requestBytes, strangersBuffers *lobby.Room
+	buffers                                     *limit.Pool
 
 	// life outlasts the request to stop, and ends in close.
 	life context.Context
@@ -114,17 +115,18 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	n.resp = resp.NewServer(resp.Config{
-		Backend:     b.Backend,
-		Browser:     b.Browser,
-		Users:       n.guard.Users,
-		TLS:         n.guard.Certs.Server(),
-		Info:        b.info,
-		Native:      (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready, Buffers: n.buffers}).Serve,
-		Connections: n.connections,
-		Buffers:     n.buffers,
-		Version:     n.Version,
-		Limits:      n.Limits,
-		Log:         n.Log,
+		Backend:          b.Backend,
+		Browser:          b.Browser,
+		Users:            n.guard.Users,
+		TLS:              n.guard.Certs.Server(),
+		Info:             b.info,
+		Native:           (&native.Server{Backend: b.Backend, Browser: b.Browser, Ready: b.ready, Buffers: n.buffers}).Serve,
+		Connections:      n.connections,
+		Buffers:          n.buffers,
+		StrangersBuffers: n.strangersBuffers,
+		Version:          n.Version,
+		Limits:           n.Limits,
+		Log:              n.Log,
 	})
 	n.collect(func(m admin.Scrape) { scrapeRESP(m, n.resp.Stats()) })
 	n.run("--listen", func() error { return n.resp.Serve(n.respPort) })

@@ -3,8 +3,11 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 const (
@@ -15,8 +18,10 @@ const (
 	connectTimeout   = time.Second
 	lookupTimeout    = 5 * time.Second
 	handshakeTimeout = 2 * time.Second
-	// maxHandshakes bounds what strangers can make us hold.
-	maxHandshakes = 64
+	// These bound what strangers can make us hold. One more handshake evicts
+	// another, so they cannot keep a peer waiting.
+	maxHandshakes     = 256
+	maxHandshakeBytes = 32 << 10
 )
 
 func (t *Transport) keepDialling(r *route) {
@@ -85,7 +90,7 @@ func (t *Transport) greet(socket net.Conn, r *route) (net.Conn, error) {
 }
 
 func (t *Transport) keepAccepting() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := lobby.NewRoom(0, maxHandshakes)
 	for {
 		socket, err := t.listener.Accept()
 		if err != nil { // Out of file descriptors, or closed.
@@ -95,10 +100,11 @@ func (t *Transport) keepAccepting() {
 			}
 			continue
 		}
-		handshakes <- struct{}{}
+		place := handshakes.Claim(socket.RemoteAddr(), func() { socket.Close() })
+		place.Hold(1) // A newcomer always gets one.
 		t.running.Go(func() {
 			r, conn, err := t.answer(socket)
-			<-handshakes
+			place.Close()
 			if err != nil {
 				socket.Close()
 				host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
@@ -117,7 +123,9 @@ func (t *Transport) answer(socket net.Conn) (*route, net.Conn, error) {
 	defer t.limitHandshake(socket)()
 	conn := socket
 	if t.config.ServerTLS != nil {
-		conn = tls.Server(socket, t.config.ServerTLS)
+		rationed := &rationedConn{Conn: socket, left: maxHandshakeBytes}
+		defer func() { rationed.lifted = true }()
+		conn = tls.Server(rationed, t.config.ServerTLS)
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
@@ -142,4 +150,24 @@ func (t *Transport) limitHandshake(socket net.Conn) (lift func()) {
 		stop()
 		socket.SetDeadline(time.Time{})
 	}
+}
+
+// rationedConn limits what is read in a TLS handshake, in which a stranger could
+// otherwise make us keep 256 KiB of certificates.
+type rationedConn struct {
+	net.Conn
+	left   int
+	lifted bool
+}
+
+func (c *rationedConn) Read(p []byte) (int, error) {
+	if c.lifted {
+		return c.Conn.Read(p)
+	}
+	if c.left == 0 {
+		return 0, errors.New("the handshake is too long")
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
+	return n, err
 }

@@ -438,3 +438,41 @@ func BenchmarkStream(b *testing.B) {
 		})
 	}
 }
+
+// Only the newcomer can dial here, as when it has come back at a new address. It
+// used to wait in line behind each silent socket's timeout, and give up first.
+func TestSilentSocketsDoNotKeepAPeerOut(t *testing.T) {
+	t.Parallel()
+	secure := replicaTLS(t)
+	listener, addr := listen()
+	start(t, Config{Addrs: []string{addr, nowhere}, Listener: listener, ServerTLS: secure, ClientTLS: secure})
+	for range 1000 {
+		conn := must(net.Dial("tcp", addr))
+		go func() {
+			for err := error(nil); err == nil; conn, err = net.Dial("tcp", addr) {
+				conn.Read(make([]byte, 1))
+				conn.Close()
+				select {
+				case <-t.Context().Done():
+					return
+				case <-time.After(100 * time.Millisecond):
+				}
+			}
+		}()
+	}
+	b := start(t, Config{ID: 1, Addrs: []string{addr, nowhere}, ServerTLS: secure, ClientTLS: secure})
+	eventually(t, "the peer gets in", func() bool { return b.Stats(0).Connected })
+}
+
+func TestAnEndlessHandshakeIsCutShort(t *testing.T) {
+	t.Parallel()
+	secure := replicaTLS(t)
+	listener, addr := listen()
+	a := start(t, Config{Addrs: []string{addr, nowhere}, Listener: listener, ServerTLS: secure, ClientTLS: secure})
+	conn := must(net.Dial("tcp", addr))
+	defer conn.Close()
+	// Records of 16 KiB, which begin a ClientHello of 65,535 bytes.
+	record := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, 16<<10-4)...)
+	conn.Write(bytes.Repeat(record, 3))
+	eventually(t, "it is refused for its length", func() bool { return a.logged("too long") > 0 })
+}

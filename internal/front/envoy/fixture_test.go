@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call/calltest"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -37,6 +38,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 	f.backend = &faulty{calltest.New(calltest.Options{Now: now}), map[string]quota.Code{}}
 	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
 	config.Buffers = cmp.Or(config.Buffers, limit.NewPool(256<<20))
+	config.StrangersBuffers = lobby.NewRoom(0, 32<<20)
 	f.server = New(config)
 	return f
 }

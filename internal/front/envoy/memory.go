@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"strings"
 	"sync"
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
@@ -39,7 +40,7 @@ var errNoMemory = status.Error(codes.ResourceExhausted, "short of memory; nothin
 // any code of ours sees it or its size, so the bytes are counted at the socket.
 type meter struct {
 	net.Listener
-	pool *limit.Pool
+	config *Config
 }
 
 func (m meter) Accept() (net.Conn, error) {
@@ -47,7 +48,13 @@ func (m meter) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &meteredConn{Conn: conn, pool: m.pool}, nil
+	metered := &meteredConn{Conn: conn, pool: m.config.Buffers}
+	if m.config.Users == nil {
+		limit.Trust(conn)
+	} else {
+		metered.stranger = limit.NewStranger(m.config.StrangersBuffers, conn)
+	}
+	return metered, nil
 }
 
 type meteredConn struct {
@@ -55,6 +62,8 @@ type meteredConn struct {
 	pool *limit.Pool
 
 	mu sync.Mutex
+	// stranger pays in place of pool, until a call has shown a credential.
+	stranger *limit.Stranger
 	// The bytes read so far, and those before the latest read.
 	read, readBefore int64
 	// arriving has, for each call whose request is not yet whole, how much had
@@ -106,8 +115,28 @@ func (c *meteredConn) change(counts func()) {
 
 func (c *meteredConn) account() {
 	now := c.inCalls + c.unsentBytes() + arrivalGrowth*c.arrivingBytes()
-	c.pool.Overdraw(now - c.charged)
-	c.charged = now
+	if c.stranger == nil {
+		c.pool.Overdraw(now - c.charged)
+		c.charged = now
+	} else if !c.stranger.Pay(now, c.read) {
+		c.Conn.Close()
+	}
+}
+
+func (c *meteredConn) isStranger() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stranger != nil
+}
+
+func (c *meteredConn) welcome() {
+	limit.Trust(c.Conn)
+	c.change(func() {
+		if c.stranger != nil {
+			c.stranger.Leave()
+			c.stranger = nil
+		}
+	})
 }
 
 // meteredCall is one call's part of its connection's charge.
@@ -121,10 +150,25 @@ type meteredCall struct {
 
 type callKey struct{}
 
-// beginCall runs when a call's headers arrive, before gRPC spends more on it.
-func beginCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+// screenCall runs when a call's headers arrive, before gRPC spends more on it. A
+// stranger may only ask about our health.
+func (s *Server) screenCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	client, _ := peer.FromContext(ctx)
-	call := &meteredCall{conn: client.LocalAddr.(address).conn, least: callBytes + metadataBytes(info.Header)}
+	conn := client.LocalAddr.(address).conn
+	if conn.isStranger() {
+		if _, err := s.authenticate(info.Header.Get("authorization")); err == nil {
+			conn.welcome()
+		} else if !strings.HasPrefix(info.FullMethodName, "/"+healthv1.Health_ServiceDesc.ServiceName+"/") {
+			refusal := status.Error(codes.Unauthenticated, err.Error())
+			s.metrics.countCall(nil, refusal)
+			return nil, refusal
+		}
+	}
+	return beginCall(ctx, conn, info)
+}
+
+func beginCall(ctx context.Context, conn *meteredConn, info *tap.Info) (context.Context, error) {
+	call := &meteredCall{conn: conn, least: callBytes + metadataBytes(info.Header)}
 	size := call.least
 	// A watch lasts for ever, and we do not see its request end.
 	watch := info.FullMethodName == healthv1.Health_Watch_FullMethodName

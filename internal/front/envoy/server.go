@@ -33,6 +33,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 const (
@@ -55,10 +56,13 @@ type Config struct {
 	// lost the cluster.
 	Ready func() bool
 	// Buffers pays for the calls in progress: see memory.go and unsent.go.
-	Buffers     *limit.Pool
-	IdleTimeout time.Duration // zero means never
-	Metrics     prometheus.Registerer
-	Log         *slog.Logger
+	Buffers *limit.Pool
+	// StrangersBuffers takes its place until a connection has shown a credential.
+	// It is required with Users.
+	StrangersBuffers *lobby.Room
+	IdleTimeout      time.Duration // zero means never
+	Metrics          prometheus.Registerer
+	Log              *slog.Logger
 }
 
 // Server answers ShouldRateLimit and gRPC's health checks.
@@ -84,7 +88,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	healthv1.RegisterHealthServer(server, s.health)
 	s.reportHealth()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(meter{listener, s.config.Buffers}) }()
+	go func() { failed <- server.Serve(meter{listener, &s.config}) }()
 	defer s.drain(server)
 
 	for polls := time.Tick(pollInterval); ; {
@@ -105,7 +109,7 @@ func (s *Server) options() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.MaxConcurrentStreams(maxCallsAtOnce),
-		grpc.InTapHandle(beginCall),
+		grpc.InTapHandle(s.screenCall),
 		grpc.UnaryInterceptor(holdCall),
 		grpc.ForceServerCodecV2(meteredCodec{encoding.GetCodecV2("proto")}),
 		grpc.WriteBufferSize(writeBytes),
@@ -162,7 +166,7 @@ func (s *Server) ShouldRateLimit(ctx context.Context, request *rls.RateLimitRequ
 }
 
 func (s *Server) decide(ctx context.Context, request *rls.RateLimitRequest) (*rls.RateLimitResponse, error) {
-	user, err := s.authenticate(ctx)
+	user, err := s.authenticate(metadata.ValueFromIncomingContext(ctx, "authorization"))
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
@@ -180,10 +184,10 @@ func (s *Server) decide(ctx context.Context, request *rls.RateLimitRequest) (*rl
 	return answer(domain, checks)
 }
 
-func (s *Server) authenticate(ctx context.Context) (*auth.User, error) {
+func (s *Server) authenticate(authorization []string) (*auth.User, error) {
 	var credential string
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		credential = values[0]
+	if len(authorization) > 0 {
+		credential = authorization[0]
 	}
 	return s.config.Users.AuthenticateHeader(credential)
 }

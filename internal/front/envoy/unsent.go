@@ -85,7 +85,11 @@ func (m *meteredCall) fail() {
 
 // Close gives back what was never sent, since gRPC does not free all of it.
 func (c *meteredConn) Close() error {
-	c.change(func() { c.closed = true })
+	c.change(func() {
+		if c.closed = true; c.stranger != nil {
+			c.stranger.Leave()
+		}
+	})
 	return c.Conn.Close()
 }
 

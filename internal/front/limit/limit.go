@@ -1,19 +1,19 @@
 // Package limit bounds what clients can make a process hold, whichever port
 // they come through.
 //
-// All ports take their connections from one Pool, so that the process has one
+// All ports take their connections from one lobby.Room, so that the process has one
 // number to plan its memory by. The RESP server does that itself, and a
 // Listener does it for the libraries that serve HTTP and gRPC. An HTTP request
 // can be far larger than its connection, so Meter counts its bytes as well.
 // The buffers of RESP, the native protocol, gRPC and the operator's pages share
-// one more Pool, of bytes.
+// one Pool of bytes, which a Stranger does not touch.
 //
 // Nothing here waits for room. A client that is refused can go elsewhere.
 package limit
 
 import "sync/atomic"
 
-// Pool is a fixed number of connections, or of bytes. It is safe for concurrent use.
+// Pool is a fixed number of bytes. It is safe for concurrent use.
 type Pool struct {
 	size  int64
 	taken atomic.Int64

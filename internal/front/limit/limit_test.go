@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -22,12 +24,12 @@ func eventually(t *testing.T, what string, done func() bool) {
 func TestEachRequestGivesItsBytesBack(t *testing.T) {
 	for name, start := range map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS} {
 		t.Run(name, func(t *testing.T) {
-			connections, bytes, ends := NewPool(1), NewPool(16<<10), make(chan error, 1)
+			connections, bytes, ends := lobby.NewRoom(1, 0), lobby.NewRoom(16<<10, 0), make(chan error, 1)
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				_, err := io.ReadAll(r.Body)
 				ends <- err
 			}))
-			server.Listener, server.Config.ConnState = Meter(NewListener(server.Listener, connections), bytes), EndRequest
+			server.Listener, server.Config.ConnState = Meter(&Listener{Listener: server.Listener, Places: connections}, bytes), EndRequest
 			start(server)
 			defer server.Close()
 			post := func(size int) error {
@@ -41,12 +43,12 @@ func TestEachRequestGivesItsBytesBack(t *testing.T) {
 				if err := post(10 << 10); err != nil {
 					t.Fatalf("a request that fits: %v", err)
 				}
-				eventually(t, "its bytes came back", func() bool { return bytes.Taken() == 0 })
+				eventually(t, "its bytes came back", func() bool { return bytes.Stats().Held == 0 })
 			}
 			if err := post(20 << 10); !errors.Is(err, ErrNoRoom) {
 				t.Errorf("a request that does not fit: %v", err)
 			}
-			eventually(t, "the connection ended", func() bool { return bytes.Taken() == 0 && connections.Taken() == 0 })
+			eventually(t, "the connection ended", func() bool { return bytes.Stats().Held == 0 && connections.Stats().Held == 0 })
 		})
 	}
 }

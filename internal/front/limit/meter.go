@@ -1,37 +1,58 @@
 package limit
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 // ErrNoRoom ends a request whose bytes did not fit beside those of the others.
 var ErrNoRoom = errors.New("too many large requests at once")
 
-// Meter takes from the pool every byte that a connection reads, until its
-// request has been answered. It goes beneath TLS, and needs EndRequest as the
-// ConnState of a server that speaks HTTP/1.
+// Meter holds in the room every byte that a connection reads, until its request
+// has been answered. It goes beneath TLS, and needs EndRequest as the ConnState
+// and WithConn as the ConnContext of a server that speaks HTTP/1.
 //
 // Counting here, and not in a handler, covers the headers too, which net/http
 // reads before anyone has shown a credential.
-func Meter(inner net.Listener, bytes *Pool) net.Listener { return meter{inner, bytes} }
+func Meter(inner net.Listener, bytes *lobby.Room) net.Listener { return meter{inner, bytes} }
 
 // EndRequest gives back a connection's bytes when it falls idle.
 func EndRequest(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		beneathTLS(conn).release()
+	}
+}
+
+type connKey struct{}
+
+// WithConn lets TrustRequest find a request's connection.
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, beneathTLS(conn))
+}
+
+// TrustRequest is Trust for the connection of a request, and for its bytes.
+func TrustRequest(r *http.Request) {
+	conn := r.Context().Value(connKey{}).(*meteredConn)
+	conn.bytes.Trust()
+	Trust(conn.Conn)
+}
+
+func beneathTLS(conn net.Conn) *meteredConn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	if state == http.StateIdle {
-		conn.(*meteredConn).release()
-	}
+	return conn.(*meteredConn)
 }
 
 type meter struct {
 	net.Listener
-	bytes *Pool
+	bytes *lobby.Room
 }
 
 func (m meter) Accept() (net.Conn, error) {
@@ -39,12 +60,12 @@ func (m meter) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &meteredConn{Conn: conn, bytes: m.bytes}, nil
+	return &meteredConn{Conn: conn, bytes: m.bytes.Claim(conn.RemoteAddr(), func() { conn.Close() })}, nil
 }
 
 type meteredConn struct {
 	net.Conn
-	bytes *Pool
+	bytes *lobby.Claim
 
 	mu    sync.Mutex
 	taken int
@@ -67,8 +88,8 @@ func (c *meteredConn) take(n int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.failure != nil:
-	case c.bytes.Take(n):
+	case c.failure != nil || n == 0:
+	case c.bytes.Hold(c.taken + n):
 		c.taken += n
 	default:
 		// As a fault of the network, so that net/http does not blame the request.
@@ -80,14 +101,11 @@ func (c *meteredConn) take(n int) error {
 func (c *meteredConn) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.bytes.Return(c.taken)
 	c.taken = 0
+	c.bytes.Hold(0)
 }
 
 func (c *meteredConn) Close() error {
-	c.mu.Lock()
-	c.failure = net.ErrClosed // or a read under way would take what nobody returns
-	c.mu.Unlock()
-	c.release()
+	c.bytes.Close()
 	return c.Conn.Close()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 // Config describes a server. Only Backend and Browser are required.
@@ -28,12 +29,14 @@ type Config struct {
 	// connection is closed when Native returns.
 	Native func(conn net.Conn, buffered []byte, user *auth.User) error
 	// Connections is for a process whose other ports share Limits.MaxConnections.
-	Connections *limit.Pool
+	Connections *lobby.Room
 	// Buffers does the same for Limits.MaxBufferBytes.
 	Buffers *limit.Pool
-	Version string
-	Log     *slog.Logger
-	Limits  Limits
+	// StrangersBuffers takes the place of Buffers until a connection logs in.
+	StrangersBuffers *lobby.Room
+	Version          string
+	Log              *slog.Logger
+	Limits           Limits
 }
 
 // Field is one line of INFO.

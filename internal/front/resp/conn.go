@@ -10,6 +10,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
@@ -32,6 +34,7 @@ const lingerTime = 500 * time.Millisecond
 type conn struct {
 	server *Server
 	id     uint64
+	place  *lobby.Claim
 	inbox  inbox
 	// desk is set, under mu, while the connection is parked.
 	desk atomic.Pointer[desk]
@@ -66,13 +69,19 @@ type conn struct {
 	transaction transaction
 	user        *auth.User
 	name        string
+	// stranger is nil once user is set.
+	stranger       *limit.Stranger
+	handshakeBytes int64
 }
 
-func newConn(s *Server, socket net.Conn, id uint64) *conn {
-	if s.config.TLS != nil {
-		socket = tls.Server(socket, s.config.TLS)
+func newConn(s *Server, socket net.Conn, place *lobby.Claim, id uint64) *conn {
+	c := &conn{server: s, socket: socket, id: id, place: place, user: s.config.Users.Anonymous()}
+	if c.user == nil {
+		c.stranger = limit.NewStranger(s.config.StrangersBuffers, socket)
 	}
-	c := &conn{server: s, socket: socket, id: id, user: s.config.Users.Anonymous()}
+	if s.config.TLS != nil {
+		c.socket = tls.Server(handshakeMeter{socket, c}, s.config.TLS)
+	}
 	c.changed.L = &c.mu
 	c.inbox.startPump = c.startPump
 	c.pipe.gate.OrdersWrites = s.config.Backend.OrdersWrites()

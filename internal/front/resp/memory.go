@@ -30,7 +30,7 @@ var errNoMemory = errors.New("TRYAGAIN the server is short of memory for large c
 // hasRoom reports whether the connection may take on another command.
 func (c *conn) hasRoom() bool {
 	p := &c.pipe
-	// A stranger is always kept short, or it could use up the budget with errors.
+	// A stranger is always kept short, or it could pile up errors.
 	if c.starved() || c.user == nil {
 		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing
 	}
@@ -49,7 +49,11 @@ func (c *conn) account() {
 	now := c.pipe.memory() + 2*cap(c.delivered) + cap(c.sending) +
 		cap(c.in) + cap(c.args)*int(unsafe.Sizeof([]byte{})) +
 		cap(c.translator.out) + cap(c.reply.buf) + cap(c.transaction.parts)
-	if now != c.charge {
+	if c.stranger != nil {
+		if !c.stranger.Pay(now, c.handshakeBytes) {
+			c.abort()
+		}
+	} else if now != c.charge {
 		c.server.config.Buffers.Overdraw(now - c.charge)
 		c.charge = now
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
 // Server answers Redis clients. Its methods are safe for concurrent use.
@@ -49,10 +50,13 @@ func NewServer(config Config) *Server {
 	}
 	s := &Server{config: config, limits: config.Limits.withDefaults(), started: time.Now(), conns: map[*conn]struct{}{}}
 	if config.Connections == nil {
-		s.config.Connections = limit.NewPool(s.limits.MaxConnections)
+		s.config.Connections = lobby.NewRoom(s.limits.MaxConnections, 0)
 	}
 	if config.Buffers == nil {
 		s.config.Buffers = limit.NewPool(int(s.limits.MaxBufferBytes))
+	}
+	if config.StrangersBuffers == nil {
+		s.config.StrangersBuffers = lobby.NewRoom(0, int(s.limits.MaxBufferBytes))
 	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	s.turns = newTurns()
@@ -85,25 +89,37 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) admit(socket net.Conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.draining.Load():
-		socket.Close()
-	case !s.config.Connections.Take(1):
+	place := s.config.Connections.Claim(socket.RemoteAddr(), func() { socket.Close() })
+	if !s.takePlace(place) {
+		place.Close()
 		s.count.rejected.Add(1)
 		go reject(socket)
-	default:
-		c := newConn(s, socket, s.count.accepted.Add(1))
-		s.conns[c] = struct{}{}
-		s.speaking.Add(1)
-		go c.serve()
+		return
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.draining.Load() {
+		place.Close()
+		socket.Close()
+		return
+	}
+	c := newConn(s, socket, place, s.count.accepted.Add(1))
+	s.conns[c] = struct{}{}
+	s.speaking.Add(1)
+	go c.serve()
+}
+
+// takePlace leaves the spare places to probes. Without users, nobody is a stranger.
+func (s *Server) takePlace(place *lobby.Claim) bool {
+	if s.config.Connections.Stats().Full || !place.Hold(1) {
+		return false
+	}
+	return s.config.Users != nil || place.Trust()
 }
 
 func reject(socket net.Conn) {
 	socket.SetDeadline(time.Now().Add(lingerTime))
-	io.WriteString(socket, "-ERR max number of clients reached\r\n")
+	io.WriteString(socket, "-"+errTooManyClients.Error()+"\r\n")
 	socket.Close()
 }
 
@@ -111,7 +127,10 @@ func (s *Server) forget(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
-	s.config.Connections.Return(1)
+	c.place.Close()
+	if c.stranger != nil {
+		c.stranger.Leave()
+	}
 }
 
 func (s *Server) connections() []*conn {

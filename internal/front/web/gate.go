@@ -36,9 +36,14 @@ func (a api) gate(w http.ResponseWriter, r *http.Request) {
 	respond(w, status, object{"granted": verdict.Granted})
 }
 
+// Credential returns what a request shows to the gate. Authorization is often
+// taken by the credential of the proxy's own client.
+func Credential(r *http.Request) string {
+	return cmp.Or(r.Header.Get("Tallyhouse-Authorization"), r.Header.Get("Authorization"))
+}
+
 func (a api) judge(r *http.Request, op quota.Op) (ask.Verdict, error) {
-	// Authorization is often taken by the credential of the proxy's own client.
-	user, err := a.authenticate(cmp.Or(r.Header.Get("Tallyhouse-Authorization"), r.Header.Get("Authorization")))
+	user, err := a.authenticate(Credential(r))
 	if err != nil {
 		return ask.Verdict{}, err
 	}
