@@ -31,6 +31,7 @@ type script struct {
 	*testing.T
 	*Courier
 	now     time.Duration
+	leap    time.Duration // of the cluster's time
 	port    Port
 	frozen  map[int]bool
 	wire    []wired // sent, and not yet taken
@@ -75,7 +76,7 @@ func (s *script) flush() (next time.Duration) {
 	}
 	for _, replica := range out.Pings {
 		if !s.frozen[replica] {
-			s.Pong(s.now, replica, Pulse{Clock: epoch.Add(s.now), Ready: true})
+			s.Pong(s.now, replica, Pulse{Clock: epoch.Add(s.now + s.leap), Ready: true})
 		}
 	}
 	return out.Next

@@ -82,6 +82,10 @@ func (c *Courier) tendSessions(now time.Duration) {
 // will run from now on. It comes only after a long pause or a leap of the clock.
 func (c *Courier) sessionExpired(now time.Duration, cmd *command, from *link, reply []byte) {
 	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool { return s == cmd.session })
+	if cmd.session != nil {
+		// The next session would be refused too, if it were dated by the old time.
+		from.pingAt = min(from.pingAt, now)
+	}
 	switch {
 	case cmd.open > 0:
 		// That copy may have run in time, and its reply be on the way.

@@ -119,3 +119,22 @@ func TestStuckCommandDoesNotHoldUpOthers(t *testing.T) {
 		t.Errorf("sessions fully acknowledged: %v", acked)
 	}
 }
+
+func TestARefusedSessionAsksForTheTime(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.wait(3*Heartbeat + Heartbeat/10) // just after a ping
+	tag := s.submit(add("k"))
+	s.leap = time.Hour
+	for start := s.now; s.answers[tag] == nil; {
+		w := s.waitForOne()
+		if s.now-start > Heartbeat/10 {
+			t.Fatalf("%v after the cluster's time leapt, sessions are still dated before it", s.now-start)
+		}
+		if int64(w.numbering().Session.Birth()) < epoch.Add(s.leap).UnixNano() {
+			s.reply(w, failure(quota.CodeSessionExpired))
+		} else {
+			s.reply(w, ok)
+		}
+	}
+	s.wantAnswer(tag, 0)
+}

@@ -3,13 +3,14 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
 // beacon is what replicas compare, outside the protocol.
 type beacon struct {
-	wall              quota.Time
+	time              clock.Reading
 	voting, capturing bool
 	// checkpoints are the last two that became durable, newest first.
 	checkpoints []checkpointName
@@ -40,11 +41,11 @@ type peerBeacon struct {
 	cluster   uint64
 	heardAt   time.Duration
 	heardWall quota.Time
-	clock     peerClock
 }
 
 type beacons struct {
 	peers      []peerBeacon
+	clock      clock.Clock
 	beaconAt   time.Duration
 	beaconName uint64
 	// saved are the checkpoints in this replica's beacon, and stateDigest the
@@ -58,13 +59,17 @@ func (n *Node) publish(name checkpointName, stateDigest uint64) {
 	n.stateDigest, n.beaconAt = stateDigest, 0
 }
 
+func (n *Node) beaconEvery() time.Duration { return 3 * n.Protocol.Heartbeat }
+
 func (n *Node) sendBeacons() {
 	if n.now < n.beaconAt {
 		return
 	}
-	n.beaconAt = n.now + 3*n.Protocol.Heartbeat
+	n.beaconAt = n.now + n.beaconEvery()
 	w := appendHeader(n.frame[:0], kindBeacon, n.cluster)
-	w.Fixed(uint64(n.env.Wall()))
+	reading := n.clock.Advance(n.agreedTime(), n.env.Wall(), n.env.Now())
+	w.Fixed(uint64(reading.Wall))
+	w.Fixed(uint64(reading.Floor))
 	w.Bool(n.paxos.State().Voting)
 	w.Bool(n.capture != nil)
 	w.Int(len(n.saved))
@@ -87,7 +92,8 @@ func (n *Node) sendBeacons() {
 }
 
 func readBeacon(r *wire.Reader) *beacon {
-	b := &beacon{wall: quota.Time(r.Fixed()), voting: r.Bool(), capturing: r.Bool(), checkpoints: make([]checkpointName, r.Below(3))}
+	reading := clock.Reading{Wall: quota.Time(r.Fixed()), Floor: quota.Time(r.Fixed())}
+	b := &beacon{time: reading, voting: r.Bool(), capturing: r.Bool(), checkpoints: make([]checkpointName, r.Below(3))}
 	for i := range b.checkpoints {
 		b.checkpoints[i] = checkpointName{r.Uint(), r.Fixed()}
 	}
@@ -103,19 +109,9 @@ func (n *Node) hearBeacon(from int, cluster uint64, b *beacon) {
 		}
 		*b = beacon{voting: b.voting}
 	} else {
-		n.readClock(p, b)
+		n.readClock(from, b)
 	}
 	p.beacon, p.cluster, p.heardAt, p.heardWall = *b, cluster, n.now, n.env.Wall()
-}
-
-func (n *Node) readClock(p *peerBeacon, b *beacon) {
-	p.clock.showedBefore(b.wall, n.now)
-	if b.echo.node != 0 && b.echo.node == n.beaconName {
-		p.clock.showedAfter(b.echoWall, b.echo.at, n.now)
-	}
-	if b.sent.node != p.sent.node {
-		n.beaconAt = 0 // it cannot serve until it has an echo
-	}
 }
 
 func (n *Node) countPeers(test func(*peerBeacon) bool) (count int) {

@@ -90,6 +90,19 @@ func TestBothBoundsFollowClocksThatAreSet(t *testing.T) {
 	net.settle(0, 0, 0)
 	net.settle(h, h, h)
 	net.wantStampsOutBy(h, h, h)
-	net.settle(h, 0, 0)
-	net.wantStampsOutBy(beaconDelay, 0, 0)
+	net.settle(3*h, 2*h, 2*h)
+	net.wantStampsOutBy(2*h+beaconDelay, 2*h, 2*h)
+}
+
+func TestBeaconsCarryTimeOnWhenClocksAreSetBack(t *testing.T) {
+	const h = time.Hour
+	net := newBeaconNet(t)
+	net.settle(h, h, h)
+	net.settle(0, 0, 0)
+	net.settle(0, 0, 0)
+	for id, n := range net.nodes {
+		if lost := h - (time.Duration(n.Stamp()-noon) - n.now); lost < 0 || lost > 3*beaconDelay {
+			t.Errorf("replica %d's time has lost %v in six seconds", id, lost)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
@@ -51,6 +52,7 @@ type Node struct {
 func newNode(s Settings, env Env) *Node {
 	n := &Node{Settings: s, env: env, now: env.Now()}
 	n.peers = make([]peerBeacon, s.Protocol.Replicas)
+	n.clock = clock.New(s.Protocol.Replicas, n.beaconEvery())
 	n.inFlight = map[uint64]*flight{}
 	return n
 }

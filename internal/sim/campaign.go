@@ -55,6 +55,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.healMajority()
 	w.healAll()
 	w.finish()
+	if w.err == nil && w.chance(clockTrialShare) {
+		w.tryClocks()
+	}
 	return result
 }
 

@@ -22,6 +22,7 @@ var everydayPaths = []string{
 	"applied a second copy of a numbered command",
 	"asked for a stream again",
 	"closed a lane that had unplaced batches",
+	"corrected clocks that had jumped forward",
 	"filled a gap in a lane",
 	"found its disk damaged",
 	"installed a snapshot",
@@ -33,6 +34,8 @@ var everydayPaths = []string{
 	"saved a checkpoint",
 	"saw itself superseded",
 	"sent a command again as a write",
+	"set a majority's clocks back",
+	"set a minority's clocks back",
 	"voted from disk",
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -27,6 +28,7 @@ type edgeLink struct {
 
 func (w *world) newEdge() *edge {
 	config := courier.Config{Replicas: w.replicas, Patience: 200 * ms, Deadline: time.Second, SessionLife: pick(w.rand, 100*ms, time.Hour)}
+	config.SessionLife = cmp.Or(w.sessionLife, config.SessionLife)
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	e := &edge{w: w, courier: courier.New(config), links: make([]*edgeLink, w.replicas), loss: pick(w.rand, 0, 0.05, 0.3)}
 	e.reconnect()

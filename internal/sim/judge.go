@@ -45,7 +45,7 @@ func (w *world) judge() {
 			plain[key] = append(plain[key], porcupine.Operation{Input: step, Output: inDoubt(r), Call: int64(start), Return: int64(end)})
 		}
 	}
-	report := check.History(ops, check.Options{Tolerance: clockTolerance})
+	report := check.History(ops, check.Options{Tolerance: clockTolerance + w.clockError})
 	w.searchSteps = report.Steps
 	if err := report.Err(); err != nil {
 		w.failf("%w", err)

@@ -151,7 +151,7 @@ func (o *oracle) firstApplied(c *command) {
 // checkStamp requires that no wild clock has had its way. The judge cannot see
 // that, since the commands' lifetimes are shorter than its tolerance.
 func (o *oracle) checkStamp(stamp quota.Time) {
-	if at := time.Duration(stamp - epoch); at < -clockTolerance || at > o.w.now+clockTolerance {
+	if at := time.Duration(stamp - epoch); at < -clockTolerance || at > o.w.now+o.w.leap+clockTolerance {
 		o.w.failf("a batch is stamped %v", at)
 	}
 }

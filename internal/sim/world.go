@@ -34,6 +34,11 @@ type world struct {
 	links    [][]link
 	oracle   *oracle
 	requests []*request
+	// leap is how far clocks may have taken the cluster's time ahead, and
+	// clockError how far from true time either way. Only clocks.go sets them.
+	leap, clockError time.Duration
+	// sessionLife, if set, is that of every edge.
+	sessionLife time.Duration
 
 	reached map[string]int
 	// searchSteps is the patience that judging the history needed.

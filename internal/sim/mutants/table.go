@@ -270,11 +270,33 @@ var answeringRules = []mutant{
 	{"a barrier moves the agreed clock back", rare, by("draft-05-join-and-clock"), []edit{
 		{"quota/machine.go", "max(m.clock, min(stamp, latestStamp))", "min(stamp, latestStamp)"}}},
 	{"stamps from one clock", common, by(), []edit{
-		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return own"}}},
+		{"clock/clock.go", "least, min(wall, most))", "wall+0*least*most)"}}},
 	{"stamps as late as the beacons", scriptOnly, by("replica.TestLateBeaconsDoNotHoldAGoodClockBack"), []edit{
-		{"replica/clock.go", "return max(median(least), min(own, median(most)))", "return median(least)"}}},
+		{"clock/clock.go", "least, min(wall, most))", "least+0*most)"}}},
 	{"an echo with too early a time", scriptOnly, by("replica.TestEchoesKeepGoodClocksExactAndWildOnesWithinADelay"), []edit{
-		{"replica/beacon.go", "uint64(p.heardWall)", "uint64(p.wall)"}}},
+		{"replica/beacon.go", "uint64(p.heardWall)", "uint64(p.time.Wall)"}}},
 	{"an upper bound that is never renewed", scriptOnly, by("replica.TestBothBoundsFollowClocksThatAreSet"), []edit{
-		{"replica/clock.go", "quota.Time(sentAt)-wall, now)", "quota.Time(sentAt)-wall, 0)"}}},
+		{"clock/median.go", "quota.Time(sentAt)-wall, now)", "quota.Time(sentAt)-wall, 0)"}}},
+	{"a lower bound that is never renewed", scriptOnly, by("clock.TestAPeersClockIsReadThroughDelaysAndJumps"), []edit{
+		{"clock/median.go", "wall-quota.Time(now), now)", "wall-quota.Time(now), 0)"}}},
+	{"stamps that fall behind the agreed clock", common, by("clock.TestTimeRunsOnWhenClocksGoBack"), []edit{
+		{"clock/clock.go", "max(agreed, c.medianFloor(now), ", "max("}}},
+	{"time that stands at the agreed clock", common, by("clock.TestTimeRunsOnWhenClocksGoBack"), []edit{
+		{"clock/clock.go", "max(agreed, c.medianFloor(now), ", "max(agreed, "}}},
+	{"a floor that a restart forgets", common, by("clock.TestTimeRunsOnFromTheAgreedClockAfterARestart"), []edit{
+		{"clock/clock.go", "reached := agreed", "var reached quota.Time"}}},
+	{"a floor that only barriers raise", scriptOnly, by("clock.TestAJumpBetweenTwoBarriersIsNotTakenBack"), []edit{
+		{"clock/clock.go", "reached = max(reached, least)", "_ = least"}}},
+	{"a floor raised by a minority's clocks", scriptOnly, by("clock.TestWildClocksThatStartAloneRaiseNoFloor"), []edit{
+		{"clock/clock.go", "if c.Known() {", "if true {"}}},
+	{"a floor that the clocks never catch", scriptOnly, by("clock.TestTheMachinesClocksCatchUp"), []edit{
+		{"clock/floor.go", "elapsed-elapsed/slowness", "elapsed"}}},
+	{"time from one floor", scriptOnly, by("clock.TestOneRacingMachineDoesNotHurryTime"), []edit{
+		{"clock/floor.go", "return median(floors)", "return floors[0]"}}},
+	{"silent peers' floors run on", scriptOnly, by("clock.TestOneRacingMachineDoesNotHurryTime"), []edit{
+		{"clock/floor.go", "min(now, p.floor.since+c.readEvery)", "now"}}},
+	{"a floor that strays without limit", scriptOnly, by("clock.TestMachinesThatRaceInTurnDoNotAddUp"), []edit{
+		{"clock/clock.go", "min(c.floor.at(now), c.Stamp(agreed, wall, now)+quota.Time(floorSpread))", "c.floor.at(now)"}}},
+	{"an edge that keeps the old time after a leap", scriptOnly, by("courier.TestARefusedSessionAsksForTheTime"), []edit{
+		{"courier/session.go", "from.pingAt = min(from.pingAt, now)", ""}}},
 }

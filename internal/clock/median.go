@@ -1,0 +1,57 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// bracket bounds a peer's calendar, as offsets from this machine's steady one,
+// so it keeps running while the peer is silent. Delays only widen the bracket.
+type bracket struct {
+	// least comes from what the peer's clock showed before we heard of it, and
+	// most, negated, from what it showed after it had heard from us.
+	least, most highWater
+}
+
+func (b *bracket) showedBefore(wall quota.Time, now time.Duration) {
+	b.least.sample(wall-quota.Time(now), now)
+}
+
+func (b *bracket) showedAfter(wall quota.Time, sentAt, now time.Duration) {
+	b.most.sample(quota.Time(sentAt)-wall, now)
+}
+
+func (b *bracket) known() bool { return b.least.known && b.most.known }
+
+// highWater is the highest of the recent samples. next is the highest since
+// since, and takes over after a second, which is how a clock that was set is
+// believed in the end.
+type highWater struct {
+	known       bool
+	value, next quota.Time
+	since       time.Duration
+	count       int
+}
+
+func (h *highWater) sample(value quota.Time, now time.Duration) {
+	if !h.known {
+		*h = highWater{known: true, value: value, next: value, since: now}
+	}
+	h.value, h.next = max(h.value, value), max(h.next, value)
+	if h.count++; now-h.since > time.Second && h.count > 8 {
+		h.value, h.next, h.since, h.count = h.next, value, now, 0
+	}
+}
+
+// medianWall bounds the median of the machines' calendars.
+func (c *Clock) medianWall(own quota.Time, now time.Duration) (least, most quota.Time) {
+	lower := append(make([]quota.Time, 0, mostReplicas), own)
+	upper := append(make([]quota.Time, 0, mostReplicas), own)
+	for id := range c.peers {
+		if b := &c.peers[id].wall; b.known() {
+			lower, upper = append(lower, quota.Time(now)+b.least.value), append(upper, quota.Time(now)-b.most.value)
+		}
+	}
+	return median(lower), median(upper)
+}

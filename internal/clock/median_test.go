@@ -1,0 +1,71 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const noon = quota.Time(1_800_000_000 * time.Second)
+
+// havingRead returns the first Clock of five, which has read peers' clocks that
+// are out by so much.
+func havingRead(peers ...time.Duration) *Clock {
+	c := New(5, readEvery)
+	for i, skew := range peers {
+		c.Heard(1+i, Reading{Wall: noon + quota.Time(skew)}, 0)
+		c.Echoed(1+i, noon+quota.Time(skew), 0, 0)
+	}
+	return &c
+}
+
+func TestStampsFollowTheMedianClock(t *testing.T) {
+	const h, ms = time.Hour, time.Millisecond
+	for name, c := range map[string]struct {
+		own   time.Duration
+		peers []time.Duration
+		want  time.Duration
+	}{
+		"own clock ahead":                {h, []time.Duration{1 * ms, 2 * ms, 3 * ms, 4 * ms}, 3 * ms},
+		"own clock behind":               {-h, []time.Duration{1 * ms, 2 * ms, 3 * ms, 4 * ms}, 2 * ms},
+		"two peers ahead":                {0, []time.Duration{h, h, ms, 2 * ms}, 2 * ms},
+		"one wild among a bare three":    {0, []time.Duration{h, ms}, ms},
+		"the earlier of two middle ones": {0, []time.Duration{ms, h, h}, ms},
+	} {
+		const now = time.Minute // the readings keep running while the peers are silent
+		clock := havingRead(c.peers...)
+		if got := time.Duration(clock.Stamp(0, noon+quota.Time(now+c.own), now)-noon) - now; got != c.want || !clock.Known() {
+			t.Errorf("%s: the stamp is out by %v, want %v; knows the time: %v", name, got, c.want, clock.Known())
+		}
+	}
+	if havingRead(0).Known() {
+		t.Error("two clocks of five passed for a majority")
+	}
+}
+
+func TestAPeersClockIsReadThroughDelaysAndJumps(t *testing.T) {
+	var c bracket
+	var now time.Duration
+	// read takes beacons for a while, of which all but every fifth are late.
+	read := func(skew, d time.Duration) time.Duration {
+		for i := range d / (30 * time.Millisecond) {
+			now += 30 * time.Millisecond
+			c.showedBefore(noon+quota.Time(now+skew-i%5*20*time.Millisecond), now)
+		}
+		return time.Duration(c.least.value - noon)
+	}
+	for _, step := range []struct {
+		what           string
+		skew, in, want time.Duration
+	}{
+		{"late beacons", 0, 5 * time.Second, 0},
+		{"a jump forward, at once", time.Hour, 30 * time.Millisecond, time.Hour},
+		{"a jump back, which at first looks like delay", -time.Hour, 300 * time.Millisecond, time.Hour},
+		{"a jump back, in the end", -time.Hour, 2100 * time.Millisecond, -time.Hour},
+	} {
+		if got := read(step.skew, step.in); got != step.want {
+			t.Errorf("%s: read as %v, want %v", step.what, got, step.want)
+		}
+	}
+}
