@@ -28,6 +28,8 @@ func (u *User) Allow(cmd quota.Command) error {
 		return &Denied{quota.CodeNoAuth, "Authentication required."}
 	case r.over(nil) == Admin:
 		return nil
+	case !r.mayNumberFor(cmd.Owner()):
+		return u.denied("has no permissions to use this client session: it belongs to a user who is unknown here, or who has other rights")
 	}
 	if op, single := cmd.Op(); single {
 		return u.allowOp(r, &op)

@@ -1,6 +1,10 @@
 package auth
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
 
 // Role is what a user may do to a key. Each role includes the ones before it.
 type Role uint8
@@ -34,6 +38,9 @@ type rights struct {
 	owns []string
 	// others has the rights of every user in the same file, by name.
 	others map[string]*rights
+	// owner marks the user's client sessions, and owners has everybody's rights by that.
+	owner  quota.Owner
+	owners map[quota.Owner][]*rights
 }
 
 // everyone is the user of a process that asks for no credentials.

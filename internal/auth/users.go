@@ -20,6 +20,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // DefaultName is the user meant by a secret that comes without a name.
@@ -82,9 +84,12 @@ func (u *Users) Reload() error {
 	}
 	before, after := *u.accounts.Load(), make(map[string]account, len(entries))
 	everyones := make(map[string]*rights, len(entries))
+	owners := make(map[quota.Owner][]*rights, len(entries))
 	u.unscoped = nil
 	for _, e := range entries {
 		everyones[e.name], e.rights.others = e.rights, everyones
+		e.rights.owner, e.rights.owners = quota.OwnerOf(e.name), owners
+		owners[e.rights.owner] = append(owners[e.rights.owner], e.rights)
 		if e.unscoped {
 			u.unscoped = append(u.unscoped, e.name)
 		}

@@ -36,6 +36,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // Config tunes a courier. Only Replicas and Seed are required.
@@ -119,6 +120,7 @@ type Courier struct {
 	turn    int           // the link that wins a tie
 	readyAt time.Duration // when a link was last seen ready
 
+	owner       quota.Owner
 	sessions    []*session // those that take new commands
 	clockAtZero time.Time  // the cluster's time when now was 0
 	scratch     []byte
@@ -136,6 +138,7 @@ func New(config Config) *Courier {
 	config = config.withDefaults()
 	c := &Courier{
 		config: config,
+		owner:  quota.OwnerOf(""),
 		random: rand.New(rand.NewChaCha8(config.Seed)),
 		pace:   fullBucket(paceBurst, config.Pace),
 		budget: fullBucket(budgetMost, budgetRefillEvery),

@@ -28,7 +28,9 @@ func (c *Courier) Receive(now time.Duration, replica int, replies call.Pack) {
 		sent := l.copies.at(tag)
 		sent.open = false
 		code := quota.Reply(reply).Code()
-		c.learn(now, l, tag, code)
+		if !quota.Reply(reply).IsCrowded() {
+			c.learn(now, l, tag, code)
+		}
 		if sent.live() {
 			sent.command.open--
 			c.settle(now, sent.command, l, code, reply)
@@ -50,6 +52,10 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 			cmd.session.activeAt = c.Clock(cmd.sentAt)
 		}
 		c.finish(cmd, reply)
+		return
+	}
+	if quota.Reply(reply).IsCrowded() {
+		c.crowded(now, cmd, from, reply)
 		return
 	}
 	switch code {

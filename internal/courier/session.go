@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func (c *Courier) sessionWithRoom(now time.Duration) *session {
 	// The birth is in the cluster's time: a gateway's own clock could make a
 	// session that is already past the horizon, or that never reaches it.
 	born := c.Clock(now)
-	s := &session{id: quota.NewSessionID(quota.Time(born.UnixNano()), c.random.Uint64()), activeAt: born}
+	s := &session{id: c.owner.NewSessionID(quota.Time(born.UnixNano()), c.random.Uint64()), activeAt: born}
 	c.sessions = append(c.sessions, s)
 	c.stats.Sessions++
 	return s
@@ -76,6 +77,32 @@ func (c *Courier) tendSessions(now time.Duration) {
 		first := c.sessions[0]
 		c.sessions = append(slices.Delete(c.sessions, 0, 1), first)
 	}
+}
+
+// SetUser names the user that the links log in as, whose share of the replicas'
+// room the courier's sessions take. Those of another user are not used again.
+func (c *Courier) SetUser(name string) {
+	if owner := quota.OwnerOf(name); owner != c.owner {
+		c.owner, c.sessions = owner, nil
+	}
+}
+
+// crowded handles a refusal for what the command's sessions hold in the replicas.
+func (c *Courier) crowded(now time.Duration, cmd *command, from *link, reply []byte) {
+	cmd.refusal = bytes.Clone(reply)
+	switch {
+	case cmd.mayRun():
+	case cmd.session == nil:
+		// Its owner will retry. Here it would hold a place that other users need.
+		c.countAnswer()
+		c.finish(cmd, reply)
+		return
+	default:
+		// Its old number would hold back the acknowledgements that make room.
+		cmd.session.acknowledge(cmd.number)
+		c.number(now, cmd)
+	}
+	c.reroute(now, cmd, from)
 }
 
 // sessionExpired handles a reply which says that no copy under this number

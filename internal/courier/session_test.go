@@ -138,3 +138,58 @@ func TestARefusedSessionAsksForTheTime(t *testing.T) {
 	}
 	s.wantAnswer(tag, 0)
 }
+
+// crowdedReply gets the real refusal, from a machine with no room for sessions.
+func crowdedReply(t *testing.T) quota.Reply {
+	m := quota.NewMachine(quota.Config{Chunks: 1, MaxSnapshotBytes: 16 << 10})
+	for i := range uint64(100) {
+		a, c := m.NewAdmission(1), quota.AppendNumbered(nil, add("k"), quota.NewSessionID(1e18, i), 1, 0)
+		a.Begin(new(quota.Claim), 1e18)
+		if refusal := a.Admit(c).Refusal; refusal.IsCrowded() {
+			return refusal
+		}
+		m.Apply([]quota.Command{c}, 1e18, nil)
+	}
+	t.Fatal("no session was refused")
+	return nil
+}
+
+func TestAnotherUsersFullShareIsNotTheEdgesProblem(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	tag := s.submit(quota.AppendNumbered(nil, add("k"), quota.NewSessionID(1e18, 7), 9, 3))
+	w := s.takeOne()
+	s.reply(w, crowdedReply(t))
+	s.wantAnswer(tag, quota.CodeTryAgain)
+	if health := s.Stats(s.now).Links[w.replica].Health; health >= Shedding {
+		t.Errorf("the replica is taken to be %v", health)
+	}
+}
+
+func TestARefusedNumberDoesNotHoldBackAcknowledgements(t *testing.T) {
+	s := newScript(t, Config{Replicas: 3})
+	s.submit(add("k"))
+	first := s.takeOne()
+	s.reply(first, crowdedReply(t))
+	second := s.takeOne()
+	if n := second.numbering(); n.Acked != first.numbering().Number {
+		t.Errorf("after the refusal it is sent as %+v", n)
+	}
+	s.LinkDown(s.now, second.replica)
+	s.flush()
+	s.reply(s.takeOne(), crowdedReply(t))
+	if n := s.waitForOne().numbering(); n != second.numbering() {
+		t.Errorf("a command that may have run as %+v is sent as %+v", second.numbering(), n)
+	}
+}
+
+func TestSessionsBelongToTheUser(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	for _, user := range []string{"edge", "renamed"} {
+		s.SetUser(user)
+		s.submit(add("k"))
+		w := s.takeOne()
+		if s.reply(w, ok); w.command.Owner() != quota.OwnerOf(user) {
+			t.Errorf("%v is not in a session of %s", w.command, user)
+		}
+	}
+}

@@ -73,6 +73,7 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 		e.courier.Close(&ev.port.queue)
 	case linkUp:
 		ev.link.client = ev.client
+		e.courier.SetUser(ev.client.User())
 		e.courier.LinkUp(now, ev.link.replica, ev.pulse)
 	case linkReplied:
 		e.courier.Receive(now, ev.link.replica, pack)

@@ -1,150 +1,204 @@
 package quota
 
-import "github.com/tallyhouse/tallyhouse/internal/table"
+import (
+	"bytes"
 
-// Admit reports whether a proposer may take the command: false if it would
-// need new room, and there is none.
-func (m *Machine) Admit(c Command) bool {
-	if c.Kind() == KindNumbered && !m.admitNumber(c) {
-		return false
-	}
-	return m.Fullness() < 1 || !m.needsRoom(c)
+	"github.com/tallyhouse/tallyhouse/internal/table"
+)
+
+// The replies with which an Admission refuses. Such a command has not run.
+var (
+	replyFull     = AppendError(nil, CodeOOM, "the configured bound has no room for anything new")
+	replyTooLarge = AppendError(nil, CodeOOM, "the command is too large for the configured bound; split it, or raise the bound")
+	replyCrowded  = AppendError(nil, CodeTryAgain, "this user's client sessions have overloaded their share of the bound")
+)
+
+// IsCrowded reports that a command was refused for what its own user's sessions
+// hold. That says nothing about the replica that refused it.
+func (r Reply) IsCrowded() bool { return bytes.Equal(r, replyCrowded) }
+
+// Admission keeps one proposer's commands inside the bounds. The machine itself
+// never refuses for lack of room: that would depend on other keys, and so on the
+// order of commands that are meant to commute.
+//
+// It cannot know what a command will meet, since other commands and barriers may
+// come first. So it counts the most that each could add in any state, from now
+// until it has been applied, and allows each proposer an equal part of that.
+type Admission struct {
+	m         *Machine
+	proposers int64
+	// What one proposer's commands in flight may add, and what they could.
+	recordsLimit, sessionsLimit Footprint
+	records, sessions           Footprint
+	// The last, by owner; and how many of those commands fall on each page.
+	byOwner map[Owner]Footprint
+	byPage  map[pageID]int
+
+	// Of the batch being filled.
+	claim   *Claim
+	stamp   Time
+	refused need // the least that there is no room for
+	run     openRun
+	acked   Numbering // the last acknowledgement that was proposed on its own
 }
 
-// Greedy reports whether Admit refuses the command because its session holds
-// too many unacknowledged replies. That is overload, and passes by itself.
-func (m *Machine) Greedy(c Command) bool {
-	n, _, numbered := c.Numbering()
-	return numbered && m.sessions.byID[n.Session] != nil && !m.admitNumber(c)
+// Claim is the room that is set aside for one batch. The zero value is empty.
+type Claim struct {
+	records Footprint
+	runs    []run
 }
 
-// admitNumber turns away new sessions and greedy ones first, and then all. But
-// acknowledgements ride on commands, so one that acknowledges everything before
-// it must get through, if it stores no more than it frees or than one ordinary reply.
-func (m *Machine) admitNumber(c Command) bool {
-	fullness := m.config.share(m.sessions.footprint()) * sessionsShare
-	if fullness < 0.75 { // the rest of their memory is for spare logs
-		return true
-	}
-	n, inner, _ := c.Numbering()
-	s := m.sessions.byID[n.Session]
-	if s == nil {
-		return false
-	}
-	greedy := m.config.share(Footprint{s.liveBytes, s.liveBytes})*sessionsShare > 1.0/16
-	if fullness < 1 && !greedy {
-		return true
-	}
-	return n.Acked+1 == n.Number && (inner.Kind().IsOp() || int64(maxReplyBytes(inner)) <= s.liveBytes)
+// Decision says what to do with a command. If both fields are nil it must wait
+// until a Claim is released.
+type Decision struct {
+	// Propose is to be added to the batch.
+	Propose Command
+	// Refusal, if set, is the client's reply. Nobody then waits for Propose.
+	Refusal Reply
 }
 
-func (m *Machine) needsRoom(c Command) bool {
+// NewAdmission returns the admission of one among that many proposers.
+func (m *Machine) NewAdmission(proposers int) *Admission {
+	n := int64(proposers)
+	return &Admission{
+		m: m, proposers: n,
+		recordsLimit: m.limits.inFlight.over(n), sessionsLimit: m.limits.sessions.over(4 * n),
+		byOwner: map[Owner]Footprint{}, byPage: map[pageID]int{},
+	}
+}
+
+// Begin starts a batch, which must be proposed with that stamp. Nothing may be
+// applied between Begin and End.
+func (a *Admission) Begin(claim *Claim, stamp Time) {
+	a.claim, a.stamp, a.acked = claim, stamp, Numbering{}
+	switch records, limits := a.m.recordsFootprint(), &a.m.limits; {
+	case records.below(limits.records):
+		a.refused = needEnd
+	case records.below(limits.renewals):
+		a.refused = needNew
+	default:
+		a.refused = needRenewal
+	}
+}
+
+// End finishes the batch.
+func (a *Admission) End() {
+	a.closeRun()
+	a.claim = nil
+}
+
+// Release empties a claim, once all its commands have been applied. To give up
+// waiting for them is not enough.
+func (a *Admission) Release(claim *Claim) {
+	a.records = a.records.minus(claim.records)
+	for i := range claim.runs {
+		a.releaseRun(&claim.runs[i])
+	}
+	*claim = Claim{runs: claim.runs[:0]}
+}
+
+// Admit decides on the batch's next command, which must be valid.
+func (a *Admission) Admit(c Command) Decision {
+	var n Numbering // not from Command.Numbering, whose copy stalls the processor
+	r, numbered := reader{data: c}, c.Kind() == KindNumbered
+	if numbered {
+		r.numbering(&n)
+	}
+	inner := Command(r.rest())
+	if r.isRead() {
+		return Decision{Propose: inner} // without a number, so that it stores nothing
+	}
+	growth := recordsGrowth(inner)
+	fits := a.records.plus(growth).within(a.recordsLimit)
+	if !fits || a.refused != needEnd {
+		if refusal := a.lacksRoom(inner, growth); refusal != nil {
+			return Decision{Refusal: refusal}
+		}
+		// A command that is too large ever to fit has all its records. It goes alone.
+		if !fits && a.records != (Footprint{}) {
+			return Decision{}
+		}
+	}
+	if numbered {
+		if d, admitted := a.admitNumber(&n, inner); !admitted {
+			return d
+		}
+	}
+	a.records, a.claim.records = a.records.plus(growth), a.claim.records.plus(growth)
+	return Decision{Propose: c}
+}
+
+func (a *Admission) lacksRoom(c Command, growth Footprint) (refusal Reply) {
+	tooLarge := !growth.within(a.recordsLimit)
+	if !tooLarge && a.refused == needEnd {
+		return nil
+	}
+	switch need := a.m.need(c, a.stamp); {
+	case need >= a.refused:
+		return replyFull
+	case need > needNothing && tooLarge:
+		return replyTooLarge
+	}
+	return nil
+}
+
+// need says how a command could make the records larger than they are now.
+type need uint8
+
+const (
+	// needNothing: at worst it brings back a record that is removed meanwhile.
+	needNothing need = iota
+	// needRenewal: it brings back a record that has ended, which other replicas may
+	// have swept and replaced. Or it repeats an id, and so runs only if that ends
+	// before it is applied. A full store takes these up to a second limit, so that
+	// it goes on serving what it has, and no timing can make it grow without end.
+	needRenewal
+	needNew
+	needEnd
+)
+
+func (m *Machine) need(c Command, stamp Time) (most need) {
 	var key table.Key
-	for r := c.body(); !r.done(); {
+	for r := c.body(); !r.done() && most < needNew; {
 		switch kind := r.kind(); {
 		case kind == KindOnce:
 			id, _ := r.once()
 			m.table.Hash(&key, spaceOnce, id)
-			if decodeRemembered(m.table.Get(&key)).deadline <= max(m.clock, m.stamp) {
-				return true
+			first := decodeRemembered(m.table.Get(&key))
+			if first.deadline <= max(m.clock, stamp) || first.fingerprint != m.fingerprint(r.onceBody()) {
+				return needNew
 			}
-			r.onceBody() // a repeat runs nothing
+			most = needRenewal
 		case kind.IsGroup():
 			r.group()
 		default:
 			var op Op
-			if m.nextOp(&r, &op, &key); op.mayCreate() && !m.hasRecords(&op, &key) {
-				return true
+			if m.nextOp(&r, &op, &key); op.mayCreate() {
+				most = max(most, m.needOf(&op, &key))
 			}
 		}
 	}
-	return false
+	return most
 }
 
-// hasRecords looks for the key even if it finds the hold, whose record may outlive its key's.
-func (m *Machine) hasRecords(op *Op, key *table.Key) bool {
+// needOf looks for the key even if it finds the hold, whose record may outlive its key's.
+func (m *Machine) needOf(op *Op, key *table.Key) need {
+	b := m.table.Get(key)
+	if b == nil {
+		return needNew
+	}
+	var v value
+	v.decode(b)
+	live := v.deadline() > m.clock
 	if op.Kind == KindReserve {
-		if hold := m.holdKey(op.Key, op.Hold); m.table.Get(&hold) == nil {
-			return false
+		holdKey := m.holdKey(op.Key, op.Hold)
+		if b = m.table.Get(&holdKey); b == nil {
+			return needNew
 		}
+		live = v.owns(decodeHold(b), m.clock)
 	}
-	return m.table.Get(key) != nil
-}
-
-// mayCreate reports whether the op can make a record where there was none.
-func (op *Op) mayCreate() bool {
-	switch op.Kind {
-	case KindAdd, KindIncrBy, KindSetNX, KindReserve:
-		return true
-	case KindSet:
-		return !op.Flags.any(FlagXX)
-	case KindTake, KindWindow, KindThrottle:
-		return op.spent() > 0
-	case KindDebit:
-		return op.N > 0 && op.Flags != 0
+	if live {
+		return needNothing
 	}
-	return false
-}
-
-// MaxGrowthBytes bounds what a command can add to either part of the Footprint.
-func MaxGrowthBytes(c Command) int {
-	r := c.body()
-	if r.mode() == ModeRead {
-		return 0
-	}
-	growth := len(c) + keyMemoryBytes
-	if kind := r.kind(); !kind.IsOp() || kind == KindReserve {
-		growth = compoundGrowthBytes(c)
-	}
-	if c.Kind() == KindNumbered {
-		growth += sessionMemoryBytes + pageBytes + pageLogBytes + 2*maxReplyBytes(r.rest())
-	}
-	return growth
-}
-
-func compoundGrowthBytes(c Command) int {
-	growth, ids := 2*len(c), 0 // a hold repeats its key's name
-	for r := c.body(); !r.done(); {
-		switch kind := r.kind(); {
-		case kind == KindOnce:
-			r.once()
-			ids++
-		case kind.IsGroup():
-			r.group()
-		default:
-			var op Op
-			if r.op(&op); op.mayCreate() {
-				growth += keyMemoryBytes
-			}
-			if op.Kind == KindReserve {
-				growth += holdMemoryBytes + int(nodeBytes)
-			}
-		}
-	}
-	if ids > 0 {
-		growth += ids*onceMemoryBytes + maxReplyBytes(c)
-	}
-	return growth
-}
-
-func maxReplyBytes(c Command) int {
-	r := c.body()
-	if r.kind().IsOp() {
-		return opReplyBytes
-	}
-	bytes := 0
-	for !r.done() {
-		var op Op
-		switch kind := r.kind(); {
-		case kind == KindOnce:
-			r.once()
-		case kind.IsGroup():
-			r.group()
-			bytes += groupReplyBytes
-		default:
-			r.op(&op)
-			bytes += opReplyBytes
-		}
-	}
-	return bytes
+	return needRenewal
 }

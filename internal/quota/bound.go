@@ -1,25 +1,43 @@
 package quota
 
 import (
-	"math"
+	"cmp"
 
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
-// The machine never refuses for lack of room: a refusal that depends on other
-// keys would not commute. The proposer asks Admit instead, and each bound is
-// shared out in sixteenths:
+// limits shares out each bound, in thirty-seconds:
 //
-//	14  keys, holds and TH.ONCE ids
-//	 1  client sessions, so that a new client can use old keys in a full store
-//	 1  commands that were admitted and are not yet applied
+//	29  keys, holds and TH.ONCE ids
+//	 1  what they can pass that by: half for renewals, half for commands in flight
+//	 2  client sessions, so that a new client can use old keys in a full store
 //
-// A key counts as the largest that its value could become, so that commands on
-// existing keys never need room.
-const (
-	recordsShare  = 14.0 / 16
-	sessionsShare = 16 // one part in this many
-)
+// Under a small bound the last two get more, to have room for the largest commands.
+// An [Admission] enforces all of them. A key counts as the largest that its value
+// could become, so that commands on existing keys never need room.
+type limits struct {
+	// New records are refused from the first on, and renewals from the second.
+	records, renewals Footprint
+	inFlight          Footprint
+	// sessions leaves out the memory of their spare logs.
+	sessions       Footprint
+	spareLogsBytes int64
+}
+
+func (c Config) limits() limits {
+	const unbounded, leastPartBytes = 1 << 50, 1 << 20
+	bound := Footprint{cmp.Or(c.MaxMemoryBytes, unbounded), cmp.Or(c.MaxSnapshotBytes, unbounded)}
+	part := func(oneIn int64) Footprint {
+		of := func(bytes int64) int64 { return max(bytes/oneIn, min(bytes/8, leastPartBytes)) }
+		return Footprint{of(bound.MemoryBytes), of(bound.SnapshotBytes)}
+	}
+	margin, sessions := part(32), part(16)
+	records, spare := bound.minus(margin).minus(sessions), sessions.MemoryBytes/8
+	return limits{
+		records: records, renewals: records.plus(margin.over(2)), inFlight: margin.over(2),
+		sessions: sessions.minus(Footprint{MemoryBytes: spare}), spareLogsBytes: spare,
+	}
+}
 
 // The most memory that a record takes beyond its name, and its reply if it has one.
 const (
@@ -40,11 +58,29 @@ const (
 // Footprint is an upper bound on what some state takes.
 type Footprint struct{ MemoryBytes, SnapshotBytes int64 }
 
-// Footprint bounds the machine's memory, apart from KeptBytes, and the size of its chunks together.
-func (m *Machine) Footprint() Footprint {
-	records, sessions := m.recordsFootprint(), m.sessions.footprint()
-	return Footprint{records.MemoryBytes + sessions.MemoryBytes, records.SnapshotBytes + sessions.SnapshotBytes}
+func (f Footprint) plus(g Footprint) Footprint {
+	return Footprint{f.MemoryBytes + g.MemoryBytes, f.SnapshotBytes + g.SnapshotBytes}
 }
+
+func (f Footprint) minus(g Footprint) Footprint { return f.plus(g.times(-1)) }
+
+func (f Footprint) times(n int64) Footprint { return Footprint{f.MemoryBytes * n, f.SnapshotBytes * n} }
+
+func (f Footprint) over(n int64) Footprint { return Footprint{f.MemoryBytes / n, f.SnapshotBytes / n} }
+
+func (f Footprint) within(limit Footprint) bool {
+	return f.MemoryBytes <= limit.MemoryBytes && f.SnapshotBytes <= limit.SnapshotBytes
+}
+
+func (f Footprint) below(limit Footprint) bool { return f.plus(Footprint{1, 1}).within(limit) }
+
+// partOf is the larger part that f takes of either limit.
+func (f Footprint) partOf(limit Footprint) float64 {
+	return max(float64(f.MemoryBytes)/float64(limit.MemoryBytes), float64(f.SnapshotBytes)/float64(limit.SnapshotBytes))
+}
+
+// Footprint bounds the machine's memory, apart from KeptBytes, and the size of its chunks together.
+func (m *Machine) Footprint() Footprint { return m.recordsFootprint().plus(m.sessions.Footprint) }
 
 func (c Config) fixedFootprint() Footprint {
 	return Footprint{c.table().FixedBytes(), int64(c.Chunks) + clockEntryBytes}
@@ -61,39 +97,11 @@ func (m *Machine) recordsFootprint() Footprint {
 	return f
 }
 
-// footprint counts one ordinary reply more for each session: see admitNumber.
-func (all *sessions) footprint() Footprint {
-	n := int64(len(all.byID))
-	return Footprint{
-		MemoryBytes:   n*sessionMemoryBytes + all.pagesBytes,
-		SnapshotBytes: n*int64(sessionEntryBytes+outcomeEntryBytes+opReplyBytes) + all.liveBytes,
-	}
-}
-
-// share is the larger part that f takes of either bound.
-func (c *Config) share(f Footprint) (share float64) {
-	if c.MaxMemoryBytes > 0 {
-		share = float64(f.MemoryBytes) / float64(c.MaxMemoryBytes)
-	}
-	if c.MaxSnapshotBytes > 0 {
-		share = max(share, float64(f.SnapshotBytes)/float64(c.MaxSnapshotBytes))
-	}
-	return share
-}
-
-// Fullness is zero when the machine is empty, and one when Admit refuses new keys.
-func (m *Machine) Fullness() float64 { return m.config.share(m.recordsFootprint()) / recordsShare }
+// Fullness is next to zero when the machine is empty, and one when new keys are refused.
+func (m *Machine) Fullness() float64 { return m.recordsFootprint().partOf(m.limits.records) }
 
 // Capacity is how many counters fit, with keys of the given length.
 func (c Config) Capacity(keyBytes int) int64 {
-	fit := func(bound, fixed int64, each int) int64 {
-		if bound <= 0 {
-			return math.MaxInt64
-		}
-		return max(int64(float64(bound)*recordsShare)-fixed, 0) / int64(keyBytes+each)
-	}
-	fixed := c.fixedFootprint()
-	return min(
-		fit(c.MaxMemoryBytes, fixed.MemoryBytes, keyMemoryBytes),
-		fit(c.MaxSnapshotBytes, fixed.SnapshotBytes, keyEntryBytes))
+	room, each := c.limits().records.minus(c.fixedFootprint()), named(keyMemoryBytes, keyEntryBytes, keyBytes)
+	return max(min(room.MemoryBytes/each.MemoryBytes, room.SnapshotBytes/each.SnapshotBytes), 0)
 }

@@ -15,6 +15,14 @@ func snapshotBytes(m *Machine) (bytes int64) {
 	return bytes
 }
 
+func maxGrowth(c Command) Footprint {
+	_, inner, numbered := c.Numbering()
+	if !numbered {
+		return recordsGrowth(c)
+	}
+	return recordsGrowth(inner).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
+}
+
 func TestEstimatesAreUpperBounds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds / 50) {
@@ -29,17 +37,15 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 				m.Sweep()
 				continue
 			}
-			m.stamp = e.stamp
-			needsRoom, records := m.needsRoom(e.command), m.recordsFootprint()
+			need, records := m.need(e.command, e.stamp), m.recordsFootprint()
 			reply := e.applyTo(m)
-			after, most := m.Footprint(), int64(MaxGrowthBytes(e.command))
-			if after.MemoryBytes > before.MemoryBytes+most || after.SnapshotBytes > before.SnapshotBytes+most {
-				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %d", seed, e.command, before, after, most)
+			if after, most := m.Footprint(), maxGrowth(e.command); !after.within(before.plus(most)) {
+				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %+v", seed, e.command, before, after, most)
 			}
-			if !needsRoom && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
+			if need != needNew && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
 				t.Fatalf("seed %d: %v took room that it was said not to need", seed, e.command)
 			}
-			if reply.Code() != CodeSessionExpired && len(reply) > maxReplyBytes(e.command) {
+			if reply.Code() != CodeSessionExpired && len(reply) > maxReplyBytes(e.command.unnumbered()) {
 				t.Fatalf("seed %d: %v has a reply of %d bytes", seed, e.command, len(reply))
 			}
 		}
@@ -52,7 +58,7 @@ var smallConfig = Config{Chunks: 4, MaxMemoryBytes: 1 << 20, MaxSnapshotBytes: 2
 func fill(m *Machine) (keys int) {
 	for ; ; keys++ {
 		c := Op{Kind: KindAdd, Key: benchKey(keys), N: 1}.Append(nil)
-		if !m.Admit(c) {
+		if !admits(m, c) {
 			return keys
 		}
 		apply(m, c, epoch)
@@ -71,7 +77,7 @@ func TestAFullMachineServesItsKeys(t *testing.T) {
 		"add new 1": false, "take new 1 5 10": false, "debit new 1 force": false, "reserve OLD h 1 10": false,
 		"once id 10 debit OLD 1": false, "all debit OLD 1, window new 1 5 10": false, "0#1/0 multi get OLD; incrby new 1": false,
 	} {
-		if got := m.Admit(parse(strings.ReplaceAll(line, "OLD", old))); got != want {
+		if got := admits(m, parse(strings.ReplaceAll(line, "OLD", old))); got != want {
 			t.Errorf("Admit(%s) = %v", line, got)
 		}
 	}
@@ -86,34 +92,6 @@ func TestAFullMachineServesItsKeys(t *testing.T) {
 	m.Barrier(at(1001))
 	if sweepAll(m); m.Keys() != 0 || fill(m) != keys {
 		t.Errorf("the room of expired keys did not come back")
-	}
-}
-
-func TestSessionsHaveTheirOwnBound(t *testing.T) {
-	m := NewMachine(smallConfig)
-	add := func(session int, number, acked uint64) bool {
-		c := AppendNumbered(nil, parse("add k 1"), NewSessionID(epoch, uint64(session)), number, acked)
-		return m.Admit(c) && apply(m, c, epoch).String() == "OK"
-	}
-	const modest, greedy, late = 1, 2, 3
-	add(modest, 1, 0)
-	number := uint64(1)
-	for add(greedy, number, 0) {
-		number++
-	}
-	if bytes := snapshotBytes(m); bytes > smallConfig.MaxSnapshotBytes/16 {
-		t.Errorf("sessions take %d bytes", bytes)
-	}
-	for session, want := range map[uint64]bool{greedy: true, modest: false, late: false} {
-		if got := m.Greedy(AppendNumbered(nil, parse("add k 1"), NewSessionID(epoch, session), number, 0)); got != want {
-			t.Errorf("Greedy(session %d) = %v", session, got)
-		}
-	}
-	if add(late, 1, 0) || !add(modest, 2, 0) {
-		t.Error("with little room, a modest session should go on and a new one wait")
-	}
-	if !add(greedy, number, number-1) || !add(late, 1, 0) {
-		t.Error("acknowledging everything should be admitted, and make room")
 	}
 }
 

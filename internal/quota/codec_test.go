@@ -25,13 +25,13 @@ func FuzzCommand(f *testing.F) {
 		if err != nil {
 			return
 		}
-		_, _ = c.String(), MaxGrowthBytes(c)
+		_, _ = c.String(), maxGrowth(c)
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 10 {
 			w.event().applyTo(m)
 		}
 		before := digests(t, snapshot(m))
-		m.needsRoom(c)
+		m.need(c, epoch)
 		if reply := apply(m, c, Time(stamp)); !reply.Valid() || reply.IsAgain() && c.Mode() == ModeWrite {
 			t.Fatalf("%v replied %v", c, reply)
 		}

@@ -51,23 +51,6 @@ func AppendOnce(dst, id []byte, ttlMs int64) Command {
 	return binary.AppendVarint(appendBytes(append(dst, byte(KindOnce)), id), ttlMs)
 }
 
-// SessionID names a client session: its birth time, then six random bytes.
-type SessionID [12]byte
-
-// NewSessionID makes an id from the time and the low 48 bits of random.
-func NewSessionID(birth Time, random uint64) SessionID {
-	var id SessionID
-	ms := uint64(birth / millisecond)
-	binary.BigEndian.PutUint64(id[:8], ms<<16|random>>32&0xffff)
-	binary.BigEndian.PutUint32(id[8:], uint32(random))
-	return id
-}
-
-// Birth is when the session began, to the millisecond.
-func (id SessionID) Birth() Time {
-	return Time(0).plusMs(int64(binary.BigEndian.Uint64(id[:8]) >> 16))
-}
-
 // MaxNumberingBytes is the most that AppendNumbered adds to a command.
 // MaxCommandBytes includes it: a command without a number must leave room.
 const MaxNumberingBytes = 1 + len(SessionID{}) + binary.MaxVarintLen64 + 3
@@ -82,9 +65,13 @@ func AppendNumbered(dst []byte, cmd Command, session SessionID, number, acked ui
 	if cmd.IsRead() {
 		return append(dst, cmd...)
 	}
-	dst = append(append(dst, byte(KindNumbered)|cmd[0]&strictBit), session[:]...)
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, number), number-acked)
+	dst = appendNumbering(dst, cmd[0]&strictBit, session, number, acked)
 	return append(append(dst, cmd[0]&^strictBit), cmd[1:]...)
+}
+
+func appendNumbering(dst []byte, strict byte, session SessionID, number, acked uint64) []byte {
+	dst = append(append(dst, byte(KindNumbered)|strict), session[:]...)
+	return binary.AppendUvarint(binary.AppendUvarint(dst, number), number-acked)
 }
 
 // Numbering is what AppendNumbered puts before a command.

@@ -63,10 +63,35 @@ func (c Command) Mode() Mode {
 	return r.mode()
 }
 
-// IsRead reports whether the command is a read, or the Strict copy of one.
+// IsRead reports whether the command is a read, the Strict copy of one, or a
+// transaction of nothing else. The last two conflict as writes.
 func (c Command) IsRead() bool {
 	r := c.body()
+	return r.isRead()
+}
+
+func (r *reader) isRead() bool {
+	if r.kind() == KindMulti {
+		return r.onlyReads()
+	}
 	return r.mode() == ModeRead
+}
+
+func (r *reader) onlyReads() bool {
+	for !r.done() {
+		switch kind := r.kind(); {
+		case kind == KindOnce:
+			return false
+		case kind.IsGroup():
+			r.group()
+		default:
+			var op Op
+			if r.op(&op); shapes[kind].mode != ModeRead && (kind != KindDebit || op.N != 0) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // mode is that of the command that comes next, which must be the last.

@@ -90,7 +90,7 @@ func (m *Machine) loadSession(chunk int, e *Entry) error {
 		all.record(s, all.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
 		return nil
 	}
-	all.liveBytes -= s.acknowledge(max(s.acked, e.Number))
+	all.acknowledge(s, e.Number)
 	s.lastActive, s.floor = e.Time, e.Floor
 	return nil
 }

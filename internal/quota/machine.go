@@ -12,7 +12,7 @@ import (
 type Config struct {
 	// Chunks is a power of two, the same on every replica.
 	Chunks int
-	// The bounds that Admit defends. Zero means none.
+	// The bounds that an Admission defends. Zero means none.
 	MaxMemoryBytes, MaxSnapshotBytes int64
 	// SessionHorizon is how long an idle client session lasts. It must be the
 	// same on every replica. Zero means DefaultSessionHorizon.
@@ -33,6 +33,7 @@ func (c Config) table() table.Config {
 type Machine struct {
 	config   Config
 	fixed    Footprint // the config's
+	limits   limits
 	seed     uint64
 	table    *table.Table
 	clock    Time // the agreed clock: the highest stamp of any barrier
@@ -65,6 +66,7 @@ func NewMachine(config Config) *Machine {
 	return &Machine{
 		config:   config,
 		fixed:    config.fixedFootprint(),
+		limits:   config.limits(),
 		table:    table.New(config.table()),
 		sessions: newSessions(config),
 	}
@@ -88,6 +90,7 @@ func (m *Machine) Clock() Time { return m.clock }
 func (m *Machine) Barrier(stamp Time) {
 	m.clock = max(m.clock, min(stamp, latestStamp))
 	m.sessions.era++
+	m.sessions.freeableBytes = 0
 }
 
 // latestStamp, in the year 2160, leaves room to add a century to any time.

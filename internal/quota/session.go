@@ -18,16 +18,19 @@ type session struct {
 	floor      uint64 // acked, as of the last barrier; no number up to it runs
 	pages      []page // by index
 
-	era       uint64 // in which floor was last raised
-	saved     uint64 // the last capture that has no more need of this session
-	chunk     int
-	liveBytes int64 // what its numbers beyond acked take in a chunk
+	era   uint64 // in which floor was last raised
+	saved uint64 // the last capture that has no more need of this session
+	chunk int
+	owner *Footprint // of all its owner's sessions
+	// What its outcomes take in a chunk: those beyond acked, and those that wait for a barrier.
+	liveBytes, ackedBytes int64
 }
 
 // page holds the outcomes of a run of numbers.
 type page struct {
 	index     uint64 // number / pageNumbers
 	seen      uint16 // a bit for each number that is in the log
+	count     uint16 // of the outcomes that were added
 	liveBytes int32
 	log       []byte
 }
@@ -35,6 +38,8 @@ type page struct {
 const (
 	pageNumbers  = 16
 	pageLogBytes = 448 // sixteen ordinary outcomes
+	// outcomeLogBytes is the most that an outcome takes in a log beyond its reply.
+	outcomeLogBytes = 1 + 8 + 3
 )
 
 // outcome is one entry of a page's log.
@@ -50,7 +55,15 @@ type outcome struct {
 
 func (o outcome) chunkBytes() int32 { return int32(outcomeEntryBytes + len(o.reply)) }
 
+// withSlack is how much a full log grows for an outcome of that size. Unlike
+// append's growth it does not depend on the log, so admission can count it.
+func withSlack(bytes int) int { return bytes + min(3*bytes, pageLogBytes) }
+
 func (p *page) add(o outcome) {
+	if size := outcomeLogBytes + len(o.reply); len(p.log)+size > cap(p.log) {
+		p.log = append(make([]byte, 0, len(p.log)+withSlack(size)), p.log...)
+	}
+	p.count++
 	p.seen |= 1 << (o.number % pageNumbers)
 	p.log = appendBytes(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), o.reply)
 }
@@ -76,6 +89,11 @@ func (p *page) find(number, fingerprint uint64) Reply {
 	return nil
 }
 
+func (s *session) hasRun(number, fingerprint uint64) bool {
+	i, found := s.search(number)
+	return found && s.pages[i].find(number, fingerprint) != nil
+}
+
 // search finds where the number's page is, or belongs.
 func (s *session) search(number uint64) (i int, found bool) {
 	index := number / pageNumbers
@@ -99,7 +117,7 @@ func (s *session) unacked() []page {
 	return s.pages[i:]
 }
 
-// acknowledge raises acked, and returns how many live bytes that frees.
+// acknowledge raises acked, and returns how many bytes are no longer live.
 func (s *session) acknowledge(acked uint64) (freed int64) {
 	pages := s.unacked()
 	s.acked = acked

@@ -8,6 +8,11 @@ import (
 
 // sessions is every client session.
 type sessions struct {
+	Footprint // of all of them
+	byOwner   map[Owner]*Footprint
+	// freeableBytes have been acknowledged since the last barrier.
+	freeableBytes int64
+
 	horizon Time
 	era     uint64 // counts the barriers that this machine has applied
 	byID    map[SessionID]*session
@@ -16,22 +21,28 @@ type sessions struct {
 
 	spareLogs    [][]byte
 	maxSpareLogs int
-
-	pagesBytes int64 // memory of all pages in use
-	liveBytes  int64 // the sum of the sessions' own
 }
 
+// What a session takes without pages, and a page without outcomes.
+var (
+	emptySession = Footprint{sessionMemoryBytes, sessionEntryBytes}
+	emptyPage    = Footprint{MemoryBytes: pageBytes + pageLogBytes}
+)
+
 func newSessions(config Config) sessions {
-	maxSpareLogs := int64(1 << 17) // two million numbers between barriers
-	if config.MaxMemoryBytes > 0 {
-		maxSpareLogs = min(maxSpareLogs, config.MaxMemoryBytes/sessionsShare/4/pageLogBytes)
-	}
+	const mostSpareLogs = 1 << 17 // two million numbers between barriers
 	return sessions{
+		byOwner:      make(map[Owner]*Footprint),
 		horizon:      Time(config.SessionHorizon),
 		byID:         make(map[SessionID]*session),
 		byChunk:      make([][]*session, config.Chunks),
-		maxSpareLogs: int(maxSpareLogs),
+		maxSpareLogs: int(min(mostSpareLogs, config.limits().spareLogsBytes/pageLogBytes)),
 	}
+}
+
+// grow counts a change in what a session takes, which may be negative.
+func (all *sessions) grow(s *session, by Footprint) {
+	all.Footprint, *s.owner = all.plus(by), s.owner.plus(by)
 }
 
 const (
@@ -48,8 +59,10 @@ func (m *Machine) runNumbered(j *job) {
 		return
 	}
 	s.lastActive = max(s.lastActive, m.stamp, m.clock)
-	if j.number.Acked > s.acked {
-		m.sessions.liveBytes -= s.acknowledge(j.number.Acked)
+	m.sessions.acknowledge(s, j.number.Acked)
+	if !j.single && string(j.body.rest()) == doNothing {
+		m.change(j)
+		return
 	}
 	number, fingerprint := j.number.Number, m.fingerprint(j.body.rest())
 	p := m.sessions.page(s, number)
@@ -101,6 +114,11 @@ func (m *Machine) newSession(id SessionID) *session {
 	m.table.Hash(&key, spaceSessions, s.id[:])
 	s.chunk = key.Chunk()
 	all.byID[id], all.byChunk[s.chunk] = s, append(all.byChunk[s.chunk], s)
+	if s.owner = all.byOwner[id.Owner()]; s.owner == nil {
+		s.owner = new(Footprint)
+		all.byOwner[id.Owner()] = s.owner
+	}
+	all.grow(s, emptySession)
 	return s
 }
 
@@ -111,6 +129,35 @@ func (m *Machine) refreshSession(s *session) {
 	if all := &m.sessions; s.era != all.era {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))
+		all.trimFirstPage(s)
+		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
+		s.ackedBytes = 0
+	}
+}
+
+// trimFirstPage frees the long replies that the floor has passed in a page that stays.
+func (all *sessions) trimFirstPage(s *session) {
+	if len(s.pages) == 0 || cap(s.pages[0].log) <= pageLogBytes || s.ackedBytes == 0 {
+		return
+	}
+	old := s.pages[0]
+	// An outcome is shorter in a log than in a chunk, so this is large enough.
+	kept := page{index: old.index, liveBytes: old.liveBytes, log: make([]byte, 0, min(max(int(old.liveBytes), pageLogBytes), cap(old.log)))}
+	for o := range old.outcomes {
+		if o.number > s.floor {
+			kept.add(o)
+		}
+	}
+	s.pages[0] = kept
+	all.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
+}
+
+// acknowledge frees nothing yet: until a barrier, a copy must still find its reply.
+func (all *sessions) acknowledge(s *session, acked uint64) {
+	if acked > s.acked {
+		bytes := s.acknowledge(acked)
+		s.ackedBytes += bytes
+		all.freeableBytes += bytes
 	}
 }
 
@@ -119,7 +166,10 @@ func (all *sessions) removeSession(chunk, i int) {
 	list := all.byChunk[chunk]
 	s, last := list[i], len(list)-1
 	all.dropPages(s, len(s.pages))
-	all.liveBytes -= s.liveBytes
+	all.grow(s, emptySession.plus(Footprint{SnapshotBytes: s.liveBytes + s.ackedBytes}).times(-1))
+	if *s.owner == (Footprint{}) {
+		delete(all.byOwner, s.id.Owner())
+	}
 	delete(all.byID, s.id)
 	list[i], list[last] = list[last], nil
 	all.byChunk[chunk], all.recent = list[:last], nil
@@ -130,7 +180,7 @@ func (all *sessions) page(s *session, number uint64) *page {
 	i, found := s.search(number)
 	if !found {
 		s.pages = slices.Insert(s.pages, i, page{index: number / pageNumbers, log: all.newLog()})
-		all.pagesBytes += pageBytes + pageLogBytes
+		all.grow(s, emptyPage)
 	}
 	return &s.pages[i]
 }
@@ -151,18 +201,21 @@ func (all *sessions) newLog() []byte {
 func (all *sessions) record(s *session, p *page, o outcome) {
 	before := cap(p.log)
 	p.add(o)
-	all.pagesBytes += int64(cap(p.log) - before)
+	bytes := o.chunkBytes()
+	all.grow(s, Footprint{int64(cap(p.log) - before), int64(bytes)})
 	if o.number > s.acked {
-		p.liveBytes += o.chunkBytes()
-		s.liveBytes += int64(o.chunkBytes())
-		all.liveBytes += int64(o.chunkBytes())
+		p.liveBytes += bytes
+		s.liveBytes += int64(bytes)
+	} else {
+		s.ackedBytes += int64(bytes)
+		all.freeableBytes += int64(bytes)
 	}
 }
 
 // dropPages frees a session's first n pages.
 func (all *sessions) dropPages(s *session, n int) {
 	for _, p := range s.pages[:n] {
-		all.pagesBytes -= pageBytes + int64(cap(p.log))
+		all.grow(s, Footprint{MemoryBytes: -pageBytes - int64(cap(p.log))})
 		if cap(p.log) == pageLogBytes && len(all.spareLogs) < all.maxSpareLogs {
 			all.spareLogs = append(all.spareLogs, p.log[:0])
 		}

@@ -58,7 +58,7 @@ func (n *Node) proposeBarriers() {
 	switch {
 	case idle && (due || n.wanted || n.logPressed()):
 		n.paxos.ProposeBarrier(paxos.Checkpoint, n.Stamp())
-	case state.Coordinator && (n.now-n.barrierAt >= n.BarrierEvery || int64(n.logEnd-n.barrierLog) >= n.Bounds.LogBytes/16):
+	case state.Coordinator && (n.now-n.barrierAt >= n.BarrierEvery || int64(n.logEnd-n.barrierLog) >= n.Bounds.LogBytes/16 || n.machine.WantsBarrier()):
 		n.paxos.ProposeBarrier(paxos.Routine, n.Stamp())
 	}
 }

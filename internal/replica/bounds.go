@@ -84,9 +84,3 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 // for what frees it again: every lane's unsettled batches, the way to the next
 // barrier, and the restatement there.
 func (b Bounds) historyBytes() int64 { return b.LogBytes / 4 * 3 }
-
-// growthBytes is how much one lane's commands in flight may add to the keys.
-// The machine calls itself full with room to spare for every lane's.
-func (b Bounds) growthBytes(replicas int) int {
-	return int(min(b.Machine.MaxMemoryBytes, b.Machine.MaxSnapshotBytes)) / 16 / replicas
-}

@@ -31,13 +31,12 @@ func claimsAbout(b Bounds, replicas int64) map[string]bool {
 	memory := programBytes + b.Machine.MaxMemoryBytes + b.KeptBytes + b.FrontBytes +
 		int64(b.QueueBytes) + replicas*int64(b.PeerQueueBytes) + 2*unsettled
 	return map[string]bool{
-		"two snapshots and the log fit on the disk":              2*snapshot+b.LogBytes < b.DiskBytes,
-		"the parts fit in memory":                                memory <= b.MemoryBytes,
-		"the reserve holds all lanes, logged and then restated":  2*unsettled <= b.LogBytes-b.historyBytes(),
-		"the log is many files of whole pages":                   b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,
-		"what all lanes have in flight fits in the keys' margin": replicas*int64(b.growthBytes(int(replicas))) <= min(b.Machine.MaxMemoryBytes, b.Machine.MaxSnapshotBytes)/16,
-		"there is room for keys":                                 b.Machine.Capacity(32) > 10_000,
-		"a piece of a transfer fits in a peer's queue":           b.PieceBytes <= b.PeerQueueBytes,
+		"two snapshots and the log fit on the disk":             2*snapshot+b.LogBytes < b.DiskBytes,
+		"the parts fit in memory":                               memory <= b.MemoryBytes,
+		"the reserve holds all lanes, logged and then restated": 2*unsettled <= b.LogBytes-b.historyBytes(),
+		"the log is many files of whole pages":                  b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,
+		"there is room for keys":                                b.Machine.Capacity(32) > 10_000,
+		"a piece of a transfer fits in a peer's queue":          b.PieceBytes <= b.PeerQueueBytes,
 	}
 }
 

@@ -14,15 +14,17 @@ import (
 // they would hold up commuting ones whenever there is no coordinator.
 const maxUnlanded = 16384
 
-// flight is a proposed batch whose clients are waiting.
+// flight is a proposed batch of which some commands are not yet applied.
 type flight struct {
 	batch      *paxos.Batch
-	waiters    []waiter // by command; the port is nil once it is answered
-	unanswered int
+	waiters    []waiter // by command; the port is nil if nobody waits
+	unapplied  int
 	landing    bool
 	proposedAt time.Duration
-	// growthBytes is the most that its commands can add to the keys.
-	growthBytes int
+	// givenUp says that its clients were told UNKNOWN. The commands may still be
+	// applied, so it keeps its claim.
+	givenUp bool
+	claim   quota.Claim
 }
 
 type waiter struct {
@@ -33,21 +35,17 @@ type waiter struct {
 
 type flights struct {
 	// inFlight is by position in this replica's lane, of which oldest is the
-	// first that may be present and newest the last.
+	// first that may still be awaited and newest the last.
 	inFlight                   map[uint64]*flight
 	ownLane                    paxos.LaneID
 	oldestFlight, newestFlight uint64
-	unlanded, growthBytes      int
+	unlanded, awaitedFlights   int
 	spareFlights               []*flight
 	indexes                    []int
 }
 
-func (n *Node) mayFly() bool {
-	return n.unlanded < maxUnlanded && n.growthBytes < n.Bounds.growthBytes(n.Protocol.Replicas)
-}
-
 // Waiting reports whether any proposed command is unanswered.
-func (n *Node) Waiting() bool { return len(n.inFlight) > 0 }
+func (n *Node) Waiting() bool { return n.awaitedFlights > 0 }
 
 func (n *Node) newFlight() *flight {
 	last := len(n.spareFlights) - 1
@@ -60,11 +58,11 @@ func (n *Node) newFlight() *flight {
 }
 
 func (n *Node) launch(f *flight, b *paxos.Batch) {
-	f.batch, f.unanswered, f.proposedAt = b, b.Len(), n.now
+	f.batch, f.unapplied, f.proposedAt = b, b.Len(), n.now
 	n.ownLane, n.newestFlight = b.Lane, b.Position
 	n.inFlight[b.Position] = f
 	n.unlanded += b.Len()
-	n.growthBytes += f.growthBytes
+	n.awaitedFlights++
 }
 
 func (n *Node) flightOf(b *paxos.Batch) *flight {
@@ -83,10 +81,12 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 	}
 	n.machine.Apply(n.commands, f.batch.Stamp, func(i int, r quota.Reply) {
 		w := &f.waiters[n.indexes[i]]
-		if r.IsAgain() {
+		switch {
+		case w.port == nil:
+		case r.IsAgain():
 			n.reached("sent a command again as a write")
 			n.enqueue(w.port, call.Pack(nil).Append(w.tag, n.commands[i].Strict()), arrival{at: w.arrivedAt, deadline: n.now + n.Patience})
-		} else {
+		default:
 			n.reply(w.port, w.tag, r)
 			n.Totals.observe(n.now - w.arrivedAt)
 		}
@@ -97,22 +97,30 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 	} else {
 		n.Totals.classic += uint64(len(n.commands))
 	}
-	if !f.landing {
-		f.landing = true
-		n.unlanded -= len(f.waiters)
-	}
-	if f.unanswered -= len(n.commands); f.unanswered == 0 {
+	n.beginLanding(f)
+	if f.unapplied -= len(n.commands); f.unapplied == 0 {
 		n.release(f)
 	}
 }
 
-func (n *Node) release(f *flight) {
+func (n *Node) beginLanding(f *flight) {
 	if !f.landing {
+		f.landing = true
 		n.unlanded -= len(f.waiters)
 	}
-	n.growthBytes -= f.growthBytes
+}
+
+func (n *Node) release(f *flight) {
+	if !f.givenUp {
+		n.awaitedFlights--
+	}
+	n.admission.Release(&f.claim)
 	delete(n.inFlight, f.batch.Position)
-	if *f = (flight{waiters: f.waiters[:0]}); len(n.spareFlights) < 256 {
+	n.recycle(f)
+}
+
+func (n *Node) recycle(f *flight) {
+	if *f = (flight{waiters: f.waiters[:0], claim: f.claim}); len(n.spareFlights) < 256 {
 		n.spareFlights = append(n.spareFlights, f)
 	}
 }
@@ -136,6 +144,9 @@ func (n *Node) giveUpBefore(limit time.Duration) {
 				n.reply(w.port, w.tag, replyUnknown)
 			}
 		}
-		n.release(f)
+		clear(f.waiters)
+		n.beginLanding(f)
+		f.givenUp = true
+		n.awaitedFlights--
 	}
 }

@@ -25,7 +25,6 @@ var (
 	replyNoMajority = quota.AppendError(nil, quota.CodeClusterDown, "this replica cannot reach a majority")
 	replyDraining   = quota.AppendError(nil, quota.CodeLoading, "this replica is shutting down")
 	replyOverloaded = quota.AppendError(nil, quota.CodeTryAgain, "this replica is overloaded")
-	replyOOM        = quota.AppendError(nil, quota.CodeOOM, "the configured bound has no room for anything new")
 	replyUnknown    = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command may still take effect, at most once")
 )
 
@@ -39,6 +38,7 @@ type intake struct {
 	spares   spares
 	storm    storm
 
+	admission  *quota.Admission
 	draft      paxos.Draft
 	proposedAt time.Duration
 	majorityAt time.Duration
@@ -100,67 +100,80 @@ func (n *Node) proposeQueued() (next time.Duration) {
 		if due := n.proposedAt + n.BatchPace; n.now < due && n.queuedBytes < fullBatchBytes {
 			return due
 		}
-		if !n.mayFly() || !n.paxos.CanPropose() || n.uncoveredBytes() >= n.Bounds.historyBytes() {
+		mayPropose := n.unlanded < maxUnlanded && n.paxos.CanPropose() && n.uncoveredBytes() < n.Bounds.historyBytes()
+		if mayPropose {
+			mayPropose = n.proposeBatch()
+		}
+		if !mayPropose {
 			n.shed(n.now, replyOverloaded)
 			break
 		}
-		n.proposeBatch()
 	}
 	return never
 }
 
-// proposeBatch fills one batch from the waiting ports in turn.
-func (n *Node) proposeBatch() {
-	f := n.newFlight()
-	for len(n.waiting) > 0 && !n.draftFull(f) {
+// proposeBatch fills one batch from the waiting ports in turn. It reports false
+// if the next command must wait for those in flight.
+func (n *Node) proposeBatch() (more bool) {
+	f, stamp := n.newFlight(), n.Stamp()
+	n.admission.Begin(&f.claim, stamp)
+	for more = true; more && len(n.waiting) > 0 && !n.draftFull(); {
+		// A port that must wait keeps its turn, or small commands would starve a large one.
 		p := n.waiting[0]
-		n.waiting = n.waiting[1:]
-		for i := 0; i < turnCommands && len(p.arrivals) > 0 && !n.draftFull(f); i++ {
-			n.draftNext(p, f)
-		}
-		if len(p.arrivals) > 0 {
-			n.waiting = append(n.waiting, p)
+		if more = n.draftTurn(p, f) > 0; more {
+			if n.waiting = n.waiting[1:]; len(p.arrivals) > 0 {
+				n.waiting = append(n.waiting, p)
+			}
 		}
 	}
-	if n.draft.Len() > 0 {
-		n.proposedAt = n.now
-		n.launch(f, n.paxos.Propose(&n.draft, n.Stamp()))
+	n.admission.End()
+	if n.draft.Len() == 0 {
+		n.recycle(f)
+		return more
 	}
+	n.proposedAt = n.now
+	n.launch(f, n.paxos.Propose(&n.draft, stamp))
+	return more
 }
 
-func (n *Node) draftFull(f *flight) bool {
-	return n.draft.Len() == paxos.MaxBatchCommands ||
-		n.draft.Bytes() >= min(maxBatchBytes, n.Bounds.LaneBytes/4) ||
-		f.growthBytes > 0 && n.growthBytes+f.growthBytes >= n.Bounds.growthBytes(n.Protocol.Replicas)
+func (n *Node) draftFull() bool {
+	return n.draft.Len() == paxos.MaxBatchCommands || n.draft.Bytes() >= min(maxBatchBytes, n.Bounds.LaneBytes/4)
 }
 
-func (n *Node) draftNext(p *Port, f *flight) {
-	a := p.arrivals[0]
-	tag, command, rest, _ := p.queue[p.taken:a.end].Next()
-	switch {
-	case n.now > a.deadline:
+// draftTurn drafts or refuses some of a port's commands, and returns how many.
+func (n *Node) draftTurn(p *Port, f *flight) (taken int) {
+	for ; taken < turnCommands && len(p.arrivals) > 0 && !n.draftFull(); taken++ {
+		a := p.arrivals[0]
+		tag, command, rest, _ := p.queue[p.taken:a.end].Next()
+		d := quota.Decision{Refusal: replyOverloaded}
+		if n.now <= a.deadline {
+			d = n.admission.Admit(command)
+		}
+		w := waiter{p, tag, a.at}
+		switch {
+		case d.Refusal != nil:
+			n.countRefusal(d.Refusal)
+			n.reply(p, tag, d.Refusal)
+			w.port = nil
+		case d.Propose == nil:
+			return taken
+		}
+		if d.Propose != nil {
+			n.draft.Add(d.Propose)
+			f.waiters = append(f.waiters, w)
+		}
+		n.advance(p, a.end-p.taken-len(rest))
+	}
+	return taken
+}
+
+func (n *Node) countRefusal(refusal quota.Reply) {
+	switch refusal.Code() {
+	case quota.CodeOOM:
+		n.Totals.oom++
+	case quota.CodeTryAgain:
 		n.Totals.shed++
-		n.reply(p, tag, replyOverloaded)
-	case !n.machine.Admit(command):
-		// Refused here because a refusal inside the state machine would depend
-		// on the order of commands that are meant to commute.
-		n.reply(p, tag, n.noRoom(command))
-	default:
-		n.draft.Add(command)
-		f.waiters = append(f.waiters, waiter{p, tag, a.at})
-		f.growthBytes += quota.MaxGrowthBytes(command)
 	}
-	n.advance(p, a.end-p.taken-len(rest))
-}
-
-// noRoom keeps OOM, which nobody retries, for a lack of room that will last.
-func (n *Node) noRoom(command quota.Command) quota.Reply {
-	if n.machine.Greedy(command) {
-		n.Totals.shed++
-		return replyOverloaded
-	}
-	n.Totals.oom++
-	return replyOOM
 }
 
 // refuseQueued refuses waiting commands if there is an obstacle, and reports that.

@@ -70,6 +70,7 @@ func (n *Node) recover() error {
 		return err
 	}
 	n.machine = quota.NewMachine(n.Bounds.Machine)
+	n.admission = n.machine.NewAdmission(n.Protocol.Replicas)
 	cover, err := n.loadSnapshot()
 	if err != nil {
 		return err

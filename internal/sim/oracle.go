@@ -133,6 +133,10 @@ func (l *learner) Applied(b *paxos.Batch, commands paxos.Bits, fast bool) {
 }
 
 func (o *oracle) firstApplied(c *command) {
+	if c.IsAcknowledgement() {
+		o.w.reached["passed on a refused command's acknowledgement"]++
+		return
+	}
 	id := identity(c.Command)
 	if !o.submitted[id] {
 		o.w.failf("%v was learned, and nobody had proposed it", c)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
@@ -29,6 +30,7 @@ func (e *RefusedError) Error() string { return e.Text }
 // Client is the calling end of a connection. One goroutine runs Listen; the
 // other methods are safe for concurrent use.
 type Client struct {
+	user   string
 	conn   net.Conn
 	frames *frameReader
 	out    *outbox
@@ -41,6 +43,7 @@ type Client struct {
 // Open shakes hands on a new connection to a RESP port, which it then owns.
 // An empty password skips AUTH.
 func Open(ctx context.Context, conn net.Conn, user, password string) (*Client, Pulse, error) {
+	user = cmp.Or(user, auth.DefaultName)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	frames := newFrameReader(conn)
@@ -50,12 +53,12 @@ func Open(ctx context.Context, conn net.Conn, user, password string) (*Client, P
 		return nil, Pulse{}, err
 	}
 	conn.SetDeadline(time.Time{})
-	return &Client{conn: conn, frames: frames, out: newOutbox(conn), questions: map[uint64]chan<- browsed{}}, pulse, nil
+	return &Client{user: user, conn: conn, frames: frames, out: newOutbox(conn), questions: map[uint64]chan<- browsed{}}, pulse, nil
 }
 
 func shakeHands(conn net.Conn, frames *frameReader, user, password string) (Pulse, error) {
 	if password != "" {
-		if err := askRESP(conn, frames.from, "AUTH", cmp.Or(user, "default"), password); err != nil {
+		if err := askRESP(conn, frames.from, "AUTH", user, password); err != nil {
 			return Pulse{}, err
 		}
 	}
@@ -108,6 +111,9 @@ func readPulse(payload []byte) (Pulse, error) {
 	_, err := readNumbers(payload, &ready, &micros)
 	return Pulse{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1}, err
 }
+
+// User is the name that the client logged in under.
+func (c *Client) User() string { return c.user }
 
 // Send copies commands and returns at once. If the connection is broken they
 // are lost, which Listen reports.

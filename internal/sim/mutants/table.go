@@ -230,6 +230,22 @@ var progressRules = []mutant{
 		{"quota/bound.go", "m.table.Usage(spaceHolds), ", "table.Usage{}, "}}},
 	{"ids outside the bound", scriptOnly, by("draft-09-holds-and-ids"), []edit{
 		{"quota/bound.go", "m.table.Usage(spaceOnce)", "table.Usage{}"}}},
+	{"a claim that ends when its clients give up", scriptOnly, by("given-up-claim"), []edit{
+		{"replica/flight.go", "f.givenUp = true", "f.givenUp = true\nn.admission.Release(&f.claim)"}}},
+	{"a repeated id that needs no room", scriptOnly, by("quota.TestAnIDThatEndsInFlightCannotPassTheBound"), []edit{
+		{"quota/admit.go", "most = needRenewal", ""}}},
+	{"an id judged by an old stamp", scriptOnly, by("quota.TestAnIDThatEndsInFlightCannotPassTheBound"), []edit{
+		{"quota/admit.go", "max(m.clock, stamp)", "max(m.clock, m.stamp)"}}},
+	{"one share of sessions for everybody", scriptOnly, by("quota.TestHostileOwnersLeaveRoomForOthers"), []edit{
+		{"quota/share.go", "r.used.plus(*stored)", "r.used.plus(all.Footprint)"}}},
+	{"a proposer that forgets the others' sessions", scriptOnly, by("quota.TestHostileOwnersLeaveRoomForOthers"), []edit{
+		{"quota/admit.go", "proposers: n,", "proposers: 1,"}}},
+	{"a number reused without limit", scriptOnly, by("quota.TestHostileOwnersLeaveRoomForOthers"), []edit{
+		{"quota/share.go", "r.outcomes+r.commands < maxPageOutcomes && ", ""}}},
+	{"a refusal that drops its acknowledgement", scriptOnly, by("quota.TestAnOwnerThatFilledItsShareCanEmptyIt"), []edit{
+		{"quota/share.go", "Propose: a.acknowledgement(n), ", ""}}},
+	{"a new number for a command that may have run", scriptOnly, by("courier.TestARefusedNumberDoesNotHoldBackAcknowledgements"), []edit{
+		{"courier/session.go", "\tcase cmd.mayRun():\n", ""}}},
 	{"kept values outside the bound", scriptOnly, by("kept-values"), []edit{
 		{"replica/commit.go", " || n.machine.KeptBytes() >= n.Bounds.KeptBytes", ""}}},
 	{"a transfer that never hurries", scriptOnly, by("draft-10-paced-transfer"), []edit{
@@ -243,6 +259,7 @@ var answeringRules = []mutant{
 		{"replica/beacon.go", "\tn.compareDigests()\n", ""}}},
 	{"a read that stores its reply", scriptOnly, by("draft-08-repeated-read"), []edit{
 		{"quota/command.go", "if cmd.IsRead() {", "if false {"},
+		{"quota/admit.go", "Decision{Propose: inner}", "Decision{Propose: c}"},
 		{"quota/validate.go", " || numbered && v.mode == ModeRead", ""},
 		{"quota/apply.go", "case j.mode == ModeRead:", "case j.mode == ModeRead && !j.numbered:"}}},
 	{"a write that passes an unanswered read", rare, by("draft-08-resent-read"), []edit{
@@ -258,11 +275,11 @@ var answeringRules = []mutant{
 	{"a log that is never synced", common, by(), []edit{
 		{"wal/write.go", "files.sync(at, end)", "error(nil)"}}},
 	{"a read from local state", common, by(), []edit{
-		{"replica/intake.go", "case !n.machine.Admit(command):",
-			"case quota.Command(command).Mode() == quota.ModeRead:\n" +
+		{"replica/intake.go", "case d.Refusal != nil:",
+			"case quota.Command(command).Mode() == quota.ModeRead:\nd.Propose = nil\n" +
 				"n.machine.Apply([]quota.Command{command}, n.Stamp(), func(_ int, r quota.Reply) {\n" +
 				"if r.IsAgain() { r = replyOverloaded }\nn.reply(p, tag, r)\n})\n" +
-				"case !n.machine.Admit(command):"}}},
+				"case d.Refusal != nil:"}}},
 	{"a skipped retry record", common, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "m.sessions.record(s, p, outcome{number, fingerprint, m.out})", ""}}},
 	{"a late copy reopens an ended session", rare, by("draft-08-ended-session"), []edit{

@@ -1,0 +1,52 @@
+package auth
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+func TestASessionIsForItsOwnerAndThoseWithAllItsRights(t *testing.T) {
+	const secret = "one secret for everybody"
+	text, path := "users:\n", filepath.Join(t.TempDir(), "users.yaml")
+	for name, rights := range map[string]string{
+		"root":   "role: admin",
+		"edge":   "role: spend, prefixes: ['a:', 'b:']",
+		"a":      "role: spend, prefixes: ['a:']",
+		"b":      "role: spend, prefixes: ['b:']",
+		"reader": "role: read, prefixes: ['a:']",
+		"keeper": "role: spend, prefixes: ['a:'], owns: ['a:usage:']",
+	} {
+		text += fmt.Sprintf("- {name: %s, %s, secret_sha256: ['%x']}\n", name, rights, sha256.Sum256([]byte(secret)))
+	}
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	users, err := LoadUsers(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	everybody := []string{"root", "edge", "a", "b", "reader", "keeper", "stranger"}
+	for name, allowed := range map[string][]string{
+		"root": everybody, "edge": {"edge", "a", "b"}, "a": {"a"}, "keeper": {"keeper", "a"},
+	} {
+		user, _ := users.Authenticate(name, secret)
+		may := func(owner quota.Owner) bool {
+			debit := quota.Op{Kind: quota.KindDebit, Key: []byte("a:k"), N: 1}.Append(nil)
+			return user.Allow(quota.AppendNumbered(nil, debit, owner.NewSessionID(1e18, 7), 1, 0)) == nil
+		}
+		for _, owner := range everybody {
+			if got := may(quota.OwnerOf(owner)); got != slices.Contains(allowed, owner) {
+				t.Errorf("%s in a session of %s: allowed is %v", name, owner, got)
+			}
+		}
+		if !may(quota.Nobody) {
+			t.Errorf("%s may not use a session without an owner", name)
+		}
+	}
+}

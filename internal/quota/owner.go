@@ -1,0 +1,74 @@
+package quota
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// SessionID names a client session. From its highest bit down, it holds:
+//
+//	 1  set
+//	43  its birth, in milliseconds
+//	20  its owner
+//	32  random
+//
+// The session of Nobody has 48 bits of birth instead, and then 48 random ones.
+type SessionID [12]byte
+
+// Owner stands for the user whose share of the bound a session takes. The client
+// puts it in the id, and every front end on the way checks it and changes nothing:
+// all copies of a command must carry the same id, whichever way they go.
+type Owner uint32
+
+// Nobody owns the sessions of clients that name no user. They have one share between them.
+const Nobody Owner = 0
+
+const (
+	ownerBits = 20
+	ownerMask = 1<<ownerBits - 1
+	ownedBit  = 1 << 63
+)
+
+// OwnerOf hashes a user's name. Two names with one hash have one share.
+func OwnerOf(user string) Owner { return Owner(1 + xxh3.HashString(user)%ownerMask) }
+
+// NewSessionID makes the id of a session of Nobody.
+func NewSessionID(birth Time, random uint64) SessionID { return Nobody.NewSessionID(birth, random) }
+
+// NewSessionID makes an id from the time and the low bits of random.
+func (o Owner) NewSessionID(birth Time, random uint64) (id SessionID) {
+	ms := uint64(birth / millisecond)
+	head := ownedBit | ms<<ownerBits | uint64(o)
+	if o == Nobody {
+		head = ms<<16 | random>>32&0xffff
+	}
+	binary.BigEndian.PutUint64(id[:8], head)
+	binary.BigEndian.PutUint32(id[8:], uint32(random))
+	return id
+}
+
+// Birth is when the session began, to the millisecond.
+func (id SessionID) Birth() Time {
+	head := binary.BigEndian.Uint64(id[:8])
+	if head&ownedBit == 0 {
+		return Time(0).plusMs(int64(head >> 16))
+	}
+	return Time(0).plusMs(int64(head &^ ownedBit >> ownerBits))
+}
+
+// Owner is whose share the session takes.
+func (id SessionID) Owner() Owner {
+	if head := binary.BigEndian.Uint64(id[:8]); head&ownedBit != 0 {
+		return Owner(head & ownerMask)
+	}
+	return Nobody
+}
+
+// Owner is that of a valid command's session, or Nobody if it has none.
+func (c Command) Owner() Owner {
+	if c.Kind() != KindNumbered {
+		return Nobody
+	}
+	return SessionID(c[1:]).Owner()
+}

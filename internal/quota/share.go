@@ -1,0 +1,157 @@
+package quota
+
+// How client sessions share their part of the bound.
+//
+// An owner's sessions may hold no more than is left free afterwards. So one owner
+// gets half, a second half of the rest, and there is room for a newcomer whoever
+// came before, without any replica having to know how many users there are.
+//
+// Inside an owner's share, long replies and new sessions are refused first. An
+// edge's clients all use the edge's share, and this keeps its short commands going.
+
+const (
+	// An owner's use is weighed in these units: singly for the shortest reply,
+	// rising to double for one of heavyReplyBytes, and for a new session.
+	unitWeight      = 16
+	heavyReplyBytes = 8 << 10
+
+	// maxPageOutcomes limits what a client can pile up by giving one number to many
+	// commands, since a page is searched from end to end. It counts copies in flight too.
+	maxPageOutcomes = 4 * pageNumbers
+)
+
+type pageID struct {
+	session SessionID
+	index   uint64
+}
+
+// run is some admitted commands that follow each other and fall on one page.
+type run struct {
+	page     pageID
+	commands int
+	growth   Footprint
+}
+
+// openRun is the latest run, with what was looked up when it began.
+type openRun struct {
+	run
+	open    bool
+	session *session  // nil if there is none yet
+	entry   Footprint // what its first command adds besides its outcome
+	// The page's outcomes and the owner's use, with what is in flight outside this run.
+	outcomes int
+	used     Footprint
+}
+
+// admitNumber claims room for a command's outcome, or says what to do instead.
+func (a *Admission) admitNumber(n *Numbering, inner Command) (instead Decision, admitted bool) {
+	r := &a.run
+	if index := n.Number / pageNumbers; !r.open || r.page.index != index || r.page.session != n.Session {
+		a.closeRun()
+		a.openRun(pageID{n.Session, index})
+	}
+	replyBytes := maxReplyBytes(inner)
+	growth, weight := outcomeGrowth(replyBytes), unitWeight+min(unitWeight*replyBytes/heavyReplyBytes, unitWeight)
+	if r.commands == 0 {
+		growth = growth.plus(r.entry)
+	}
+	if r.session == nil {
+		weight = 2 * unitWeight
+	}
+	// Every other proposer may be doing the same, unseen.
+	all, adds := a.m.limits.sessions, growth.times(a.proposers)
+	used := r.used.plus(r.growth.times(a.proposers))
+	free := all.minus(a.m.sessions.Footprint).minus(a.sessions.times(a.proposers))
+	switch {
+	case !adds.times(2).within(all):
+		return Decision{Refusal: replyTooLarge}, false
+	case !a.sessions.plus(growth).within(a.sessionsLimit) && a.sessions != (Footprint{}):
+		return Decision{}, false
+	case r.outcomes+r.commands < maxPageOutcomes && used.times(int64(weight)).over(unitWeight).plus(adds).within(free.minus(adds)):
+		r.commands++
+		r.growth, a.sessions = r.growth.plus(growth), a.sessions.plus(growth)
+		return Decision{}, true
+	case r.session != nil && r.session.hasRun(n.Number, a.m.fingerprint(inner)):
+		return Decision{}, true // a copy, which adds nothing
+	}
+	return Decision{Propose: a.acknowledgement(n), Refusal: replyCrowded}, false
+}
+
+// acknowledgement returns a command that only passes on what a refused one
+// acknowledges, or nil if that is no news. Acknowledgements ride on commands, so
+// without it an owner that has filled its share could never empty it.
+func (a *Admission) acknowledgement(n *Numbering) Command {
+	s, last := a.run.session, &a.acked
+	if s == nil || n.Acked <= s.acked || n.Session == last.Session && n.Acked <= last.Acked {
+		return nil
+	}
+	*last = *n
+	return append(appendNumbering(nil, 0, n.Session, n.Acked+1, n.Acked), doNothing...)
+}
+
+// doNothing is an empty transaction. Under a number it leaves no outcome.
+const doNothing = string(rune(KindMulti)) + "\x00"
+
+// IsAcknowledgement reports whether an Admission made the command, in place of a refused one.
+func (c Command) IsAcknowledgement() bool {
+	return c.Kind() == KindNumbered && string(c.unnumbered()) == doNothing
+}
+
+func (a *Admission) openRun(page pageID) {
+	all, owner, r := &a.m.sessions, page.session.Owner(), &a.run
+	*r = openRun{run: run{page: page}, open: true, session: all.byID[page.session], entry: emptyPage, outcomes: a.byPage[page]}
+	if s := r.session; s == nil {
+		r.entry = r.entry.plus(emptySession)
+	} else {
+		a.m.refreshSession(s) // frees what the last barrier allows
+		if i, found := s.search(page.index * pageNumbers); found {
+			r.entry, r.outcomes = Footprint{}, r.outcomes+int(s.pages[i].count)
+		}
+	}
+	r.used = a.byOwner[owner].times(a.proposers)
+	if stored := all.byOwner[owner]; stored != nil {
+		r.used = r.used.plus(*stored)
+	}
+}
+
+func (a *Admission) closeRun() {
+	if r := &a.run; r.open && r.commands > 0 {
+		owner := r.page.session.Owner()
+		a.byOwner[owner] = a.byOwner[owner].plus(r.growth)
+		a.byPage[r.page] += r.commands
+		a.claim.runs = append(a.claim.runs, r.run)
+	}
+	a.run = openRun{}
+}
+
+func (a *Admission) releaseRun(r *run) {
+	owner := r.page.session.Owner()
+	a.sessions = a.sessions.minus(r.growth)
+	if left := a.byOwner[owner].minus(r.growth); left == (Footprint{}) {
+		delete(a.byOwner, owner)
+	} else {
+		a.byOwner[owner] = left
+	}
+	if left := a.byPage[r.page] - r.commands; left == 0 {
+		delete(a.byPage, r.page)
+	} else {
+		a.byPage[r.page] = left
+	}
+}
+
+// RefusesNewSessions reports whether, with that many proposers, even a user who
+// has no session yet could not start one for a single op.
+func (m *Machine) RefusesNewSessions(proposers int) bool {
+	adds := emptySession.plus(emptyPage).plus(outcomeGrowth(opReplyBytes)).times(int64(proposers))
+	return !m.sessions.plus(adds.times(2)).within(m.limits.sessions)
+}
+
+// SessionsFullness is how much of their part of the bound all client sessions take.
+// One user can bring it to a half.
+func (m *Machine) SessionsFullness() float64 { return m.sessions.partOf(m.limits.sessions) }
+
+// WantsBarrier reports that many replies have been acknowledged, and are kept
+// only because no barrier has passed since.
+func (m *Machine) WantsBarrier() bool {
+	return m.sessions.freeableBytes > min(m.limits.sessions.MemoryBytes, m.limits.sessions.SnapshotBytes)/8
+}
