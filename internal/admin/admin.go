@@ -1,7 +1,7 @@
 // Package admin serves the operator's side of the --http port.
 //
 //	anyone      GET  /healthz            the process is alive
-//	            GET  /readyz             it can answer commands
+//	            GET  /readyz             ordinary writes succeed; if not, why
 //	any user    GET  /                   the status page
 //	            GET  /status             the cluster, as a status.View
 //	            GET  /status/self        this replica, as a status.Report
@@ -27,6 +27,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
 )
@@ -42,7 +43,8 @@ type Replica interface {
 type Config struct {
 	Version string
 	Users   *auth.Users
-	Ready   func() bool
+	// NotReady says why ordinary writes cannot succeed now.
+	NotReady func() health.Reason
 	// Replica is nil on an edge.
 	Replica Replica
 	// ReplicasHTTP lists the replicas' HTTP addresses by id, and Client reaches
@@ -95,8 +97,8 @@ func New(ctx context.Context, config Config) http.Handler {
 }
 
 func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if !s.Ready() {
-		http.Error(w, "not ready: catching up, stopping, or out of touch with a majority", http.StatusServiceUnavailable)
+	if reason := s.NotReady(); reason != health.None {
+		http.Error(w, "not ready: "+reason.Explain(), http.StatusServiceUnavailable)
 		return
 	}
 	io.WriteString(w, "ready\n")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
 )
@@ -55,10 +56,14 @@ func newVoter(id int, hotKeys ...string) *fakeReplica {
 	return f
 }
 
+func alwaysReady() health.Reason { return health.None }
+
 func listen(t *testing.T, config Config) (addr string) {
 	config.Log, config.Metrics = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
 	config.Buffers = limit.NewPool(0) // pages must be served even so
-	config.Ready = func() bool { return config.Replica == nil || config.Replica.Status().Ready }
+	if config.NotReady = alwaysReady; config.Replica != nil {
+		config.NotReady = func() health.Reason { return config.Replica.Status().NotReady }
+	}
 	server := httptest.NewServer(New(t.Context(), config))
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
@@ -117,11 +122,11 @@ func TestWhoMayAskWhat(t *testing.T) {
 }
 
 func TestAReplicaThatCatchesUpIsAliveButNotReady(t *testing.T) {
-	addr := listen(t, Config{Replica: &fakeReplica{}})
+	addr := listen(t, Config{Replica: &fakeReplica{status: replica.Status{NotReady: health.Behind}}})
 	alive, _ := ask(t, addr, "GET /healthz", nil)
-	ready, _ := ask(t, addr, "GET /readyz", nil)
-	if alive != http.StatusOK || ready != http.StatusServiceUnavailable {
-		t.Errorf("healthz %d, readyz %d", alive, ready)
+	ready, why := ask(t, addr, "GET /readyz", nil)
+	if alive != http.StatusOK || ready != http.StatusServiceUnavailable || !strings.HasPrefix(why, "not ready: behind: ") {
+		t.Errorf("healthz %d, readyz %d: %s", alive, ready, why)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 func handlerOfAVoter(t *testing.T) http.Handler {
 	voter := newVoter(0)
 	voter.backupBytes = 1000
-	return New(t.Context(), Config{Replica: voter, Ready: func() bool { return true }, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	return New(t.Context(), Config{Replica: voter, NotReady: alwaysReady, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 }
 
 // stalled is a client that calls begin at each write, and takes nothing until it

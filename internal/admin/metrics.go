@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
@@ -28,12 +29,16 @@ func (s *server) metrics() userHandler {
 }
 
 func (s *server) scrapeProcess(m Scrape) {
-	kind := "edge"
+	kind, reasons := "edge", health.EdgeReasons
 	if s.Replica != nil {
-		kind = "replica"
+		kind, reasons = "replica", health.ReplicaReasons
 	}
 	m.Gauge("build_info", "Always 1; the labels say what this process is.", 1, "version", s.Version, "kind", kind)
-	m.Flag("ready", "Whether this process can answer commands.", s.Ready())
+	notReady := s.NotReady()
+	m.Flag("ready", "Whether ordinary writes can succeed through this process.", notReady == health.None)
+	for _, reason := range reasons {
+		m.Flag("not_ready", "Whether this is why they cannot.", reason == notReady, "reason", string(reason))
+	}
 }
 
 func scrapeReplica(m Scrape, s replica.Status) {
@@ -53,6 +58,7 @@ func scrapeProtocol(m Scrape, s replica.Status) {
 	m.Flag("coordinator", "Whether this replica is the coordinator.", s.Coordinator)
 	m.Gauge("incarnation", "This replica's incarnation; it rises with each start and each installed snapshot.", float64(s.Incarnation))
 	m.Gauge("base_extensions", "Extensions applied here.", float64(s.Base))
+	m.Gauge("clock_offset_seconds", "How far the cluster's time is ahead of this machine's clock.", s.ClockOffsetSeconds)
 	m.Counter("elections_total", "Elections that this replica stood in.", s.Elections)
 	m.Counter("syncs_total", "Syncs of the log.", s.Syncs)
 	m.Seconds("sync_seconds_total", "Time that those syncs took.", s.SyncMicros)
@@ -80,6 +86,7 @@ func scrapeCommands(m Scrape, s replica.Status) {
 func scrapeBounds(m Scrape, s replica.Status) {
 	m.Gauge("keys", "Keys stored.", float64(s.Keys))
 	m.Gauge("fullness_ratio", "Share of the room for keys that is taken. At 1, new keys get OOM.", s.Fullness)
+	m.Flag("refusing", "Whether this replica, ready or not, has no room for more of these.", s.RefusesNewKeys(), "what", "new_keys")
 	m.Gauge("disk_bytes", "Size of all files.", float64(s.DiskBytes))
 	m.Gauge("max_disk_bytes", "The bound on all files.", float64(s.MaxDiskBytes))
 	m.Gauge("history_bytes", "Log that no durable snapshot covers.", float64(s.HistoryBytes))

@@ -18,6 +18,7 @@ func TestPageInChromium(t *testing.T) {
 	first := newVoter(0, "<img src=x>")
 	first.status.Coordinator, first.status.CheckpointActive = true, true
 	first.status.Keys, first.status.MaxHistoryBytes = 20_000_000, 1<<30
+	first.status.ClockOffsetSeconds = 3600
 	behind := &fakeReplica{status: replica.Status{ID: 3, CatchUp: &replica.CatchUp{Stage: "snapshot", Done: 1, Total: 4, SecondsLeft: 30}}}
 
 	users := testUsers(t)
@@ -37,6 +38,7 @@ func TestPageInChromium(t *testing.T) {
 		"answered":        `id="in-time">99.5%<`,
 		"coordinator":     `Replica 0</a><span class="state">coordinator<`,
 		"catch-up":        `snapshot</span><span>25%, 30 s left<`,
+		"note":            `<small>its clock is 1h0m0s behind the cluster.s time<`,
 		"dead replica":    `Replica 4</a><span class="state">down<`,
 		"checkpoint mark": `id="latency-chart"[^>]*><rect class="band"`,
 		"rate line":       `<path class="line blue" d="M[0-9.]+,[0-9.]+L`,

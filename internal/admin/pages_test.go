@@ -38,7 +38,7 @@ func TestPagesAreMadeInTurnAndUnreadOnesAreBounded(t *testing.T) {
 			<-finish
 			m.Gauge("long", "A long page.", 1, "label", strings.Repeat("x", 200<<10))
 		}))
-		handler := New(t.Context(), Config{Ready: func() bool { return true }, Buffers: pool, Metrics: metrics, Log: slog.Default()})
+		handler := New(t.Context(), Config{NotReady: alwaysReady, Buffers: pool, Metrics: metrics, Log: slog.Default()})
 		scrape := func(w http.ResponseWriter) { handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil)) }
 
 		for range requests {

@@ -20,6 +20,7 @@
 //   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
 //     if no copy can have run or still run. Otherwise the courier keeps trying
 //     until its deadline, and then says UNKNOWN.
+//   - ready.go: if writes do nothing but fail, the courier says that it is not ready.
 //
 // The courier does not order commands, not even those of one port: a copy may
 // overtake anything. A caller that needs two commands in order waits for the
@@ -119,6 +120,8 @@ type Courier struct {
 	links   []link
 	turn    int           // the link that wins a tie
 	readyAt time.Duration // when a link was last seen ready
+
+	failures failures
 
 	owner       quota.Owner
 	sessions    []*session // those that take new commands

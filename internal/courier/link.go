@@ -130,6 +130,8 @@ func (l *link) hear(now time.Duration) {
 func (c *Courier) noteReady(now time.Duration) {
 	if c.Ready() {
 		c.readyAt = now
+	} else {
+		c.failures = failures{} // they must not outlast the outage that explains them
 	}
 }
 

@@ -50,6 +50,7 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		c.countAnswer()
 		if cmd.session != nil {
 			cmd.session.activeAt = c.Clock(cmd.sentAt)
+			c.failures = failures{}
 		}
 		c.finish(cmd, reply)
 		return

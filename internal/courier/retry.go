@@ -26,12 +26,12 @@ func (c *Courier) reroute(now time.Duration, cmd *command, from *link) {
 		return
 	}
 	if !cmd.mayRun() && cmd.refusal != nil && now > cmd.patientUntil {
-		c.giveUp(cmd)
+		c.giveUp(now, cmd)
 	} else if target := c.pick(now, cmd.asked, Slow); target != nil {
 		c.stats.Reroutes++
 		c.send(now, cmd, target)
 	} else if !cmd.mayRun() && c.overload.on {
-		c.giveUp(cmd)
+		c.giveUp(now, cmd)
 	} else {
 		cmd.retryAt = now + c.jitter(min(firstBackoff<<min(cmd.sends, 16), longestBackoff))
 	}
@@ -66,7 +66,7 @@ func (c *Courier) review(now time.Duration, cmd *command) {
 	case cmd.port.closed && now >= cmd.retryAt:
 		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
 	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
-		c.giveUp(cmd)
+		c.giveUp(now, cmd)
 	case now >= cmd.retryAt:
 		c.retry(now, cmd)
 	}
@@ -86,7 +86,10 @@ func (c *Courier) retry(now time.Duration, cmd *command) {
 
 // giveUp answers a command that has no outcome, with the truth about whether
 // it may have one.
-func (c *Courier) giveUp(cmd *command) {
+func (c *Courier) giveUp(now time.Duration, cmd *command) {
+	if cmd.session != nil {
+		c.failures.add(now, whyFailed(cmd))
+	}
 	if cmd.mayRun() {
 		c.stats.Unknown++
 		c.finish(cmd, replyUnknown)
@@ -109,7 +112,7 @@ func (c *Courier) Abandon(now time.Duration) {
 	}
 	for _, r := range c.flying {
 		if r.live() {
-			c.giveUp(r.command)
+			c.giveUp(now, r.command)
 		}
 	}
 	for cmd := c.nextQueued(now); cmd != nil; cmd = c.nextQueued(now) {

@@ -117,7 +117,7 @@ func (c *Courier) sessionExpired(now time.Duration, cmd *command, from *link, re
 	case cmd.open > 0:
 		// That copy may have run in time, and its reply be on the way.
 	case cmd.doubtful:
-		c.giveUp(cmd)
+		c.giveUp(now, cmd)
 	case cmd.session == nil:
 		c.finish(cmd, reply) // for its owner to deal with
 	default:

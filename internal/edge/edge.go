@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 )
 
 // Config says where the replicas are. Only Replicas is required.
@@ -57,6 +58,7 @@ type Edge struct {
 
 	// What the loop last saw, for questions that must not wait for it.
 	ready       atomic.Bool
+	notReady    atomic.Value // a health.Reason
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 
 	stop    context.CancelFunc
@@ -80,6 +82,7 @@ func New(config Config) (*Edge, error) {
 	rand.Read(config.Tuning.Seed[:])
 
 	e := &Edge{config: config, start: time.Now(), courier: courier.New(config.Tuning)}
+	e.notReady.Store(health.NoReplica)
 	e.inbox.wake = make(chan struct{}, 1)
 	e.inbox.room.Store(courier.Unbounded)
 	for i, address := range config.Replicas {
@@ -105,6 +108,14 @@ func (e *Edge) OrdersWrites() bool { return false }
 
 // Ready reports whether some replica can serve, and the edge is not draining.
 func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }
+
+// NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
+func (e *Edge) NotReady() health.Reason {
+	if e.inbox.refusing.Load() {
+		return health.Stopping
+	}
+	return e.notReady.Load().(health.Reason)
+}
 
 // WaitReady returns once a replica can serve. It gives up when ctx ends, or
 // when every replica has refused the handshake, and says what each one did.

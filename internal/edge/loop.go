@@ -48,6 +48,9 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	e.inbox.room.Store(int64(out.Room))
 	e.perform(out)
 
+	if reason := e.courier.NotReady(now); reason != e.notReady.Load() {
+		e.notReady.Store(reason)
+	}
 	e.ready.Store(e.courier.Ready())
 	if clock := e.courier.Clock(0); !clock.IsZero() {
 		e.clockOffset.Store(clock.UnixNano())

@@ -1,11 +1,14 @@
 package edge
 
-import "github.com/tallyhouse/tallyhouse/internal/courier"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/courier"
+	"github.com/tallyhouse/tallyhouse/internal/health"
+)
 
 // Stats is an edge's view of itself, for INFO and the metrics.
 type Stats struct {
 	courier.Stats
-	Ready    bool
+	NotReady health.Reason
 	Replicas []ReplicaStats
 }
 
@@ -24,7 +27,7 @@ type ReplicaStats struct {
 // Stats returns the figures as of now.
 func (e *Edge) Stats() Stats {
 	e.mu.Lock()
-	stats := Stats{Stats: e.courier.Stats(e.now()), Ready: e.Ready()}
+	stats := Stats{Stats: e.courier.Stats(e.now()), NotReady: e.NotReady()}
 	e.mu.Unlock()
 	for i, l := range e.links {
 		seen := stats.Links[i]

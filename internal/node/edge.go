@@ -42,10 +42,10 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	defer e.Close()
 	n.collect(func(m admin.Scrape) { scrapeEdge(m, e.Stats()) })
 	b := backend{
-		Backend: e,
-		Browser: e,
-		ready:   func() bool { return ctx.Err() == nil && e.Ready() },
-		info:    func() []resp.Field { return edgeInfo(e.Stats()) },
+		Backend:  e,
+		Browser:  e,
+		notReady: untilDone(ctx, e.NotReady),
+		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
 	stopGRPC, err := n.serveGRPC(b, own.GRPC, own.Rules)
 	if err != nil {

@@ -53,7 +53,7 @@ func (n *node) routes(b backend) http.Handler {
 	mux.Handle("/", admin.New(n.life, admin.Config{
 		Version:      n.Version,
 		Users:        n.guard.Users,
-		Ready:        b.ready,
+		NotReady:     b.notReady,
 		Replica:      b.replica,
 		ReplicasHTTP: n.ReplicasHTTP,
 		Client:       status.NewClient(n.guard.Certs.Client()),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/edge"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
@@ -13,6 +14,8 @@ func replicaInfo(s replica.Status) []resp.Field {
 		field("role", s.Role),
 		field("coordinator", s.Coordinator),
 		field("ready", s.Ready),
+		field("not_ready_reason", s.NotReady),
+		field("clock_offset_seconds", s.ClockOffsetSeconds),
 		field("replica_id", s.ID),
 		field("incarnation", s.Incarnation),
 		field("base", s.Base),
@@ -42,7 +45,8 @@ func replicaInfo(s replica.Status) []resp.Field {
 func edgeInfo(s edge.Stats) []resp.Field {
 	fields := []resp.Field{
 		field("role", "edge"),
-		field("ready", s.Ready),
+		field("ready", s.NotReady == health.None),
+		field("not_ready_reason", s.NotReady),
 		field("commands", s.Commands),
 		field("commands_shed", s.Shed),
 		field("commands_unknown", s.Unknown),

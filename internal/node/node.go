@@ -27,6 +27,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/lobby"
 )
 
@@ -53,9 +54,21 @@ type Config struct {
 type backend struct {
 	call.Backend
 	call.Browser
-	ready   func() bool
-	info    func() []resp.Field
-	replica admin.Replica // nil on an edge
+	notReady func() health.Reason
+	info     func() []resp.Field
+	replica  admin.Replica // nil on an edge
+}
+
+func (b backend) ready() bool { return b.notReady() == health.None }
+
+// untilDone says Stopping from the moment that ctx ends, before any draining begins.
+func untilDone(ctx context.Context, notReady func() health.Reason) func() health.Reason {
+	return func() health.Reason {
+		if ctx.Err() != nil {
+			return health.Stopping
+		}
+		return notReady()
+	}
 }
 
 type node struct {

@@ -28,11 +28,11 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	}
 	n.limitReplica(server.FrontBytes())
 	n.serve(backend{
-		Backend: server,
-		Browser: server,
-		replica: server,
-		ready:   func() bool { return ctx.Err() == nil && server.Ready() },
-		info:    func() []resp.Field { return replicaInfo(server.Status()) },
+		Backend:  server,
+		Browser:  server,
+		replica:  server,
+		notReady: untilDone(ctx, server.NotReady),
+		info:     func() []resp.Field { return replicaInfo(server.Status()) },
 	})
 
 	select {

@@ -16,6 +16,7 @@
 //	node.go      one turn of the loop
 //	port.go      one connection's commands and replies
 //	intake.go    from the ports into batches: fairness and overload
+//	ready.go     why writes cannot succeed, when they cannot
 //	commit.go    group commit, and the room that is left in the log
 //	host.go      what the protocol calls when something is chosen
 //	flight.go    proposed batches, and their replies

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -41,7 +41,7 @@ type intake struct {
 	admission  *quota.Admission
 	draft      paxos.Draft
 	proposedAt time.Duration
-	majorityAt time.Duration
+	vitals     vitals
 	draining   bool
 }
 
@@ -57,30 +57,6 @@ func (n *Node) Submit(p *Port, commands call.Pack, patience time.Duration) {
 	n.enqueue(p, commands, arrival{at: now, deadline: now + cmp.Or(patience, n.Patience), direct: patience == 0})
 }
 
-// obstacle returns the refusal that every new command gets now, if any.
-func (n *Node) obstacle() quota.Reply {
-	if n.draining {
-		return replyDraining
-	}
-	if n.err != nil || n.paxos == nil {
-		return replyLoading
-	}
-	switch state := n.paxos.State(); {
-	case !state.Member || !n.knowsTime():
-		return replyLoading
-	case !state.CaughtUp:
-		return replyBehind
-	case n.paxos.HasMajority():
-		n.majorityAt = n.now
-	case n.now-n.majorityAt > 2*n.Protocol.Heartbeat:
-		return replyNoMajority
-	}
-	return nil
-}
-
-// Ready reports whether the Node would propose a new command.
-func (n *Node) Ready() bool { return n.obstacle() == nil }
-
 // Drain refuses new commands, and hands coordination to another replica.
 func (n *Node) Drain() {
 	n.draining = true
@@ -92,6 +68,7 @@ func (n *Node) Drain() {
 // proposeQueued sends the batches that are due, and returns when the next is.
 func (n *Node) proposeQueued() (next time.Duration) {
 	never := n.now + time.Hour
+	n.watchVitals()
 	n.watchQueue()
 	if n.refuseQueued() {
 		return never
@@ -100,17 +77,24 @@ func (n *Node) proposeQueued() (next time.Duration) {
 		if due := n.proposedAt + n.BatchPace; n.now < due && n.queuedBytes < fullBatchBytes {
 			return due
 		}
-		mayPropose := n.unlanded < maxUnlanded && n.paxos.CanPropose() && n.uncoveredBytes() < n.Bounds.historyBytes()
-		if mayPropose {
-			mayPropose = n.proposeBatch()
+		more := n.mayPropose()
+		if more {
+			more = n.proposeBatch()
 		}
-		if !mayPropose {
+		if !more {
 			n.shed(n.now, replyOverloaded)
 			break
 		}
 	}
 	return never
 }
+
+// mayPropose reports whether there is room for another batch.
+func (n *Node) mayPropose() bool {
+	return n.unlanded < maxUnlanded && n.paxos.CanPropose() && !n.logFull()
+}
+
+func (n *Node) logFull() bool { return n.uncoveredBytes() >= n.Bounds.historyBytes() }
 
 // proposeBatch fills one batch from the waiting ports in turn. It reports false
 // if the next command must wait for those in flight.
@@ -178,16 +162,16 @@ func (n *Node) countRefusal(refusal quota.Reply) {
 
 // refuseQueued refuses waiting commands if there is an obstacle, and reports that.
 func (n *Node) refuseQueued() bool {
-	refusal, before := n.obstacle(), time.Duration(1<<63-1)
+	obstacle, before := n.obstacle(), time.Duration(1<<63-1)
 	// At the peak the slowest replica falls behind for moments. It catches up
 	// once it stops proposing, so its commands wait as long as they are willing.
-	if bytes.Equal(refusal, replyBehind) && n.transfer == nil && n.ticket == 0 {
+	if obstacle == health.Behind && n.transfer == nil && n.ticket == 0 {
 		before = n.now
 	}
-	if refusal != nil {
-		n.shed(before, refusal)
+	if obstacle != health.None {
+		n.shed(before, refusals[obstacle])
 	}
-	return refusal != nil
+	return obstacle != health.None
 }
 
 // shed refuses the waiting commands whose deadline is before the given time.

@@ -3,12 +3,15 @@ package replica
 import (
 	"fmt"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
 )
 
 // Status describes the Node.
 func (n *Node) Status() Status {
 	s := n.Settings.loadingStatus()
 	n.Totals.fill(&s)
+	s.NotReady = n.NotReady()
 	if n.paxos == nil {
 		s.CatchUp.Stage = "joining"
 		return s
@@ -19,6 +22,7 @@ func (n *Node) Status() Status {
 	}
 	s.Incarnation, s.Coordinator, s.Base = state.Incarnation.Count(), state.Coordinator, state.Base
 	s.Ready, s.Keys, s.Fullness = n.Ready(), n.machine.Keys(), n.machine.Fullness()
+	s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
 	if s.CatchUp = n.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter
 	}
@@ -37,7 +41,7 @@ func (n *Node) Status() Status {
 
 func (s *Settings) loadingStatus() Status {
 	return Status{
-		ID: s.Protocol.ID, Role: RoleCatchingUp, CatchUp: &CatchUp{Stage: "loading"},
+		ID: s.Protocol.ID, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &CatchUp{Stage: "loading"},
 		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxHistoryBytes: s.Bounds.historyBytes(),
 	}
 }
@@ -95,10 +99,21 @@ func (n *Node) reportChanges() {
 	if is.Coordinator != was.Coordinator {
 		n.Log.Info("coordination changed hands", "coordinator", is.Coordinator)
 	}
+	n.reportStall()
 	if c := n.progress(); c == nil {
 		n.meter = meter{loggedAt: n.now}
 	} else if n.now-n.meter.loggedAt > 2*time.Second {
 		n.meter.loggedAt = n.now
 		n.Log.Info("catching up", "stage", c.Stage, "done", c.Done, "total", c.Total, "seconds_left", int(c.SecondsLeft))
+	}
+}
+
+func (n *Node) reportStall() {
+	was, is := n.vitals.reported, n.NotReady()
+	n.vitals.reported = is
+	if is.Stalled() && is != was {
+		n.Log.Error("writes are not getting through", "reason", is.Explain())
+	} else if was.Stalled() && is == health.None {
+		n.Log.Info("writes are getting through again")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/pace"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
@@ -63,10 +64,11 @@ type Server struct {
 	room       atomic.Int64
 	turnedAway atomic.Uint64
 
-	ready   atomic.Bool
-	closing atomic.Bool
-	done    chan struct{}
-	err     error
+	// notReady holds the Node's health.Reason as of its last turn.
+	notReady atomic.Value
+	closing  atomic.Bool
+	done     chan struct{}
+	err      error
 }
 
 // Start returns at once. Until the folder is loaded, commands get LOADING.
@@ -100,6 +102,7 @@ func Start(c Config) (*Server, error) {
 	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_history_bytes", b.historyBytes())
 	s.room.Store(unlimited)
+	s.notReady.Store(health.Loading)
 	go s.run()
 	return s, nil
 }
@@ -145,7 +148,7 @@ func (s *Server) run() {
 	if err != errClosed {
 		s.err = err
 	}
-	s.ready.Store(false)
+	s.notReady.Store(health.Stopping)
 	s.mailbox.close()
 	s.env.close()
 	s.folder.Close()
@@ -196,7 +199,7 @@ func (s *Server) serve(node *Node) error {
 		node.BatchPace = governor.Interval * 6 / 5
 		mail.handTo(node)
 		next := node.Turn()
-		s.ready.Store(node.Ready())
+		s.publishReadiness(node.NotReady())
 		s.room.Store(node.Allowance())
 		node.TurnedAway(s.turnedAway.Swap(0))
 		if node.Err() != nil && node.Idle() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -112,8 +113,16 @@ func (s *Server) Now() time.Time {
 	return time.Unix(0, int64(now))
 }
 
-// Ready reports whether the replica would propose a new command.
-func (s *Server) Ready() bool { return s.ready.Load() }
+// NotReady returns why an ordinary write cannot succeed here now, or health.None.
+// It does not wait for the loop.
+func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Reason) }
+
+// publishReadiness stores only a change, since storing allocates.
+func (s *Server) publishReadiness(reason health.Reason) {
+	if reason != s.NotReady() {
+		s.notReady.Store(reason)
+	}
+}
 
 // Status describes the replica.
 func (s *Server) Status() Status {

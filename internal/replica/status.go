@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/tallyhouse/tallyhouse/internal/health"
+
 // The values of Status.Role.
 const (
 	RoleVoter      = "voter"
@@ -14,8 +16,11 @@ type Status struct {
 	Incarnation uint32 `json:"incarnation"`
 	Role        string `json:"role"`
 	Coordinator bool   `json:"coordinator"`
-	// Ready means a voter that is in touch with a majority.
-	Ready bool `json:"ready"`
+	// Ready means that an ordinary write would succeed. If not, NotReady says why.
+	Ready    bool          `json:"ready"`
+	NotReady health.Reason `json:"not_ready,omitempty"`
+	// ClockOffsetSeconds is how far the cluster's time is ahead of this machine's clock.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 	// Base counts the extensions applied here.
 	Base uint64 `json:"base"`
 	Keys int64  `json:"keys"`
@@ -57,6 +62,10 @@ type Status struct {
 	Peers   []PeerStatus `json:"peers"`
 	HotKeys []HotKey     `json:"hot_keys,omitempty"`
 }
+
+// RefusesNewKeys reports whether the room for keys is all taken. The replica is
+// still ready, since it serves the keys that it has.
+func (s Status) RefusesNewKeys() bool { return s.Fullness >= 1 }
 
 // LatencyBoundsMicros are the upper bounds of Status.Latency's buckets.
 var LatencyBoundsMicros = [...]int64{250, 500, 1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000}

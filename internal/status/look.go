@@ -28,13 +28,13 @@ func (c Client) Look(ctx context.Context, addrs []string) (view View, err error)
 	return view, nil
 }
 
-// AwaitHealthy looks until every replica votes. If ctx ends first, it returns
+// AwaitHealthy looks until every replica votes, full or not. If ctx ends first, it returns
 // an error with the last view that it completed.
 func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) {
 	view, err := c.Look(ctx, addrs)
 	// Peers may still vouch for a replica that has only just stopped.
-	silent := func(m Member) bool { return m.Error != "" }
-	for view.Health != Healthy || slices.ContainsFunc(view.Replicas, silent) {
+	missing := func(m Member) bool { return !m.Voting() || m.Error != "" }
+	for len(view.Replicas) == 0 || slices.ContainsFunc(view.Replicas, missing) {
 		select {
 		case <-ctx.Done():
 			return view, errors.Join(fmt.Errorf("not every replica votes: %w", ctx.Err()), err)

@@ -12,7 +12,7 @@ import (
 )
 
 // WriteTable prints the view for people: a line for each replica, then what
-// needs saying about those that are not voting, then the summary.
+// needs saying about any of them, then the summary.
 func (v View) WriteTable(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tSTATE\tLAG\tKEYS\tFULL\tCMD/S\tFAST\tCHECKPOINT\tHISTORY\tDISK\tMEMORY")
@@ -21,8 +21,10 @@ func (v View) WriteTable(w io.Writer) error {
 	}
 	fmt.Fprintln(table)
 	for _, m := range v.Replicas {
-		if note := m.note(); note != "" {
-			fmt.Fprintf(table, "replica %d: %s\n", m.ID, note)
+		for _, note := range append([]string{m.absence()}, m.Notes...) {
+			if note != "" {
+				fmt.Fprintf(table, "replica %d: %s\n", m.ID, note)
+			}
 		}
 	}
 	fmt.Fprintf(table, "%s: %s\n", v.Health, v.Summary)
@@ -69,7 +71,8 @@ func (r *Report) Checkpoint() string {
 	return text
 }
 
-func (m Member) note() string {
+// absence says why a replica is missing or not yet voting, if it is.
+func (m Member) absence() string {
 	if m.Report != nil && m.Report.CatchUp != nil {
 		return "catching up, " + Progress(*m.Report.CatchUp)
 	}

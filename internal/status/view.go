@@ -28,7 +28,9 @@ const (
 	CatchingUp  = "catching up"
 	// Isolated is a voter that is not in touch with a majority.
 	Isolated = "isolated"
-	Down     = "down"
+	// Stalled is a voter that is in touch, and yet gets no write through.
+	Stalled = "stalled"
+	Down    = "down"
 )
 
 // The values of View.Health.
@@ -50,6 +52,8 @@ type Member struct {
 	Report *Report `json:"report,omitempty"`
 	// Error says why HTTP gave no report.
 	Error string `json:"error,omitempty"`
+	// Notes say what is amiss in the Report, a sentence for each thing.
+	Notes []string `json:"notes,omitempty"`
 
 	base uint64
 }
@@ -85,12 +89,17 @@ func Combine(answers []Answer) View {
 	}
 	for _, a := range answers {
 		if r := a.Report; r != nil {
-			members[r.ID] = Member{ID: r.ID, State: stateOf(r.Status), HTTP: a.HTTP, Report: r, base: r.Base}
+			members[r.ID] = Member{ID: r.ID, State: stateOf(r.Status), HTTP: a.HTTP, Report: r, Notes: notes(r.Status), base: r.Base}
 			addHearsay(members, r.Peers)
 		}
 	}
 	setLags(members)
 	health, summary := judge(members)
+	if refused := refusals(members); refused != "" {
+		if summary += refused; health == Healthy {
+			health = Degraded
+		}
+	}
 	return View{health, summary, members, replica.LatencyBoundsMicros[:]}
 }
 
@@ -111,6 +120,8 @@ func stateOf(s replica.Status) string {
 	switch {
 	case s.Role != replica.RoleVoter:
 		return CatchingUp
+	case s.NotReady.Stalled():
+		return Stalled
 	case !s.Ready:
 		return Isolated
 	case s.Coordinator:
@@ -153,13 +164,18 @@ func setLags(members []Member) {
 func (m Member) Voting() bool { return m.State == Voter || m.State == Coordinator }
 
 func judge(members []Member) (health, summary string) {
-	voting, size := 0, len(members)
+	voting, stalled, size := 0, 0, len(members)
 	for _, m := range members {
 		if m.Voting() {
 			voting++
+		} else if m.State == Stalled {
+			stalled++
 		}
 	}
 	count, majority := fmt.Sprintf("%d of %d replicas voting", voting, size), size/2+1
+	if stalled > 0 {
+		count += fmt.Sprintf(", %d stalled", stalled)
+	}
 	switch {
 	case voting < majority:
 		return Unavailable, fmt.Sprintf("%s; nothing is answered without %d", count, majority)

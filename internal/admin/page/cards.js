@@ -36,7 +36,7 @@ function checkpointLine(report) {
   return element("small", "", ...newest, report.checkpoint_active ? " · writing" : "");
 }
 
-function details({ report, state, lag, error }) {
+function details({ report, state, lag, error, notes = [] }) {
   if (!report) {
     const heard = state === "down" ? "No other replica hears from it." : `As its peers see it: ${count(lag)} behind.`;
     return [element("small", "", heard), element("small", "", error ?? "")];
@@ -47,6 +47,7 @@ function details({ report, state, lag, error }) {
     boundMeter("disk", report.disk_bytes, report.max_disk_bytes),
     boundMeter("memory", report.resident_bytes, report.max_memory_bytes),
     checkpointLine(report),
+    ...notes.map(note => element("small", "", note)),
   ];
 }
 

@@ -1,0 +1,70 @@
+// Package health names the reasons for which a process cannot take ordinary
+// writes. /readyz, INFO, the status command and the metrics all use these names.
+package health
+
+import "time"
+
+// Patience is how long writes must have been failing before a process says so.
+// An election, a slow sync or a burst passes sooner, and taking every process out
+// of its load balancer for one would make it worse.
+const Patience = 5 * time.Second
+
+// Reason is why a process is not ready.
+type Reason string
+
+// None is the Reason of a process that is ready.
+const None Reason = ""
+
+// For these a replica refuses commands at once. Stopping is an edge's too.
+const (
+	Stopping   Reason = "stopping"
+	Loading    Reason = "loading"
+	Joining    Reason = "joining"
+	Behind     Reason = "behind"
+	NoMajority Reason = "no_majority"
+)
+
+// With these a replica is stalled: it takes commands, but none has got through
+// for Patience. That much is observed; which of them it is, is a diagnosis.
+const (
+	DiskStalled   Reason = "disk_stalled"
+	NoCoordinator Reason = "no_coordinator"
+	LogFull       Reason = "log_full"
+	NoProgress    Reason = "no_progress"
+)
+
+// These are an edge's.
+const (
+	NoReplica       Reason = "no_replica"
+	SessionsRefused Reason = "sessions_refused"
+	WritesFailing   Reason = "writes_failing"
+)
+
+// The reasons that each kind of process can give.
+var (
+	ReplicaReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing}
+)
+
+var explanations = map[Reason]string{
+	Stopping:        "it is shutting down",
+	Loading:         "it is reading its folder",
+	Joining:         "it has not joined the others since it started",
+	Behind:          "it is catching up with the others",
+	NoMajority:      "it cannot reach a majority",
+	DiskStalled:     "a write to its log does not finish",
+	NoCoordinator:   "no replica coordinates",
+	LogFull:         "its log is full until a checkpoint is saved",
+	NoProgress:      "nothing that it proposes is chosen; look at the other replicas",
+	NoReplica:       "no replica is connected and ready",
+	SessionsRefused: "the replicas refuse its client sessions",
+	WritesFailing:   "replicas say that they are ready, but its writes all fail",
+}
+
+// Explain gives the name, and what it means.
+func (r Reason) Explain() string { return string(r) + ": " + explanations[r] }
+
+// Stalled reports whether this is the reason of a replica that is stalled.
+func (r Reason) Stalled() bool {
+	return r == DiskStalled || r == NoCoordinator || r == LogFull || r == NoProgress
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// overdue is how long a disk or a coordinator must have been silent to be
+// blamed for a stall.
+const overdue = health.Patience / 2
+
+// refusals holds the reply to a new command under each obstacle.
+var refusals = map[health.Reason]quota.Reply{
+	health.Stopping:   replyDraining,
+	health.Loading:    replyLoading,
+	health.Joining:    replyLoading,
+	health.Behind:     replyBehind,
+	health.NoMajority: replyNoMajority,
+}
+
+// vitals is when this replica last saw each sign of a cluster that works.
+type vitals struct {
+	majorityAt time.Duration
+	// workedAt is when a write last got through, or would have.
+	workedAt time.Duration
+	// syncedAt is when the log last finished a write, or had none to finish.
+	syncedAt time.Duration
+	// The totals at the last look.
+	answered, syncs uint64
+	// reported is the reason that the log last heard of.
+	reported health.Reason
+}
+
+// watchVitals runs in every turn.
+func (n *Node) watchVitals() {
+	v := &n.vitals
+	if n.paxos.HasMajority() {
+		v.majorityAt = n.now
+	}
+	if n.Totals.syncs != v.syncs || n.durableEnd == n.logEnd {
+		v.syncedAt = n.now
+	}
+	// An obstacle is a reason of its own, and a stall is counted from its end.
+	if n.Totals.answered() != v.answered || n.idleAndAble() || n.obstacle() != health.None {
+		v.workedAt = n.now
+	}
+	v.answered, v.syncs = n.Totals.answered(), n.Totals.syncs
+}
+
+// idleAndAble lets the routine barriers stand in for writes when there are none,
+// so that a replica whose clients have left can still tell how it is.
+func (n *Node) idleAndAble() bool {
+	return !n.Waiting() && n.now-n.barrierAt < 2*n.BarrierEvery && n.mayPropose()
+}
+
+// obstacle returns why every new command is refused now, if it is.
+func (n *Node) obstacle() health.Reason {
+	switch {
+	case n.draining:
+		return health.Stopping
+	case n.err != nil:
+		return health.Loading
+	case n.paxos == nil:
+		return health.Joining
+	}
+	switch state := n.paxos.State(); {
+	case !state.Member || !n.knowsTime():
+		return health.Joining
+	case !state.CaughtUp:
+		return health.Behind
+	case !n.paxos.HasMajority() && n.now-n.vitals.majorityAt > 2*n.Protocol.Heartbeat:
+		return health.NoMajority
+	}
+	return health.None
+}
+
+// NotReady returns why an ordinary write cannot succeed here now, or health.None.
+func (n *Node) NotReady() health.Reason {
+	switch obstacle := n.obstacle(); {
+	case obstacle != health.None:
+		return obstacle
+	case n.now-n.vitals.workedAt < health.Patience:
+		return health.None
+	case n.now-n.vitals.syncedAt > overdue:
+		return health.DiskStalled
+	case !n.hearsCoordinator():
+		return health.NoCoordinator
+	case n.logFull() || !n.room():
+		return health.LogFull
+	}
+	return health.NoProgress
+}
+
+// hearsCoordinator does not go by the election timeout, which may have been set too long.
+func (n *Node) hearsCoordinator() bool {
+	for id := range n.peers {
+		if id != n.Protocol.ID && n.paxos.Peer(id).Coordinator && n.now-n.peers[id].heardAt < overdue {
+			return true
+		}
+	}
+	return n.paxos.State().Coordinator
+}
+
+// Ready reports whether the Node would propose a new command, and expects it to succeed.
+func (n *Node) Ready() bool { return n.NotReady() == health.None }

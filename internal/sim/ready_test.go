@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
+)
+
+func beatingShape() shape {
+	s := plainShape(5)
+	s.barrierEvery, s.logBytes = time.Second, 64<<10
+	return s
+}
+
+// loadFor sends a read to each machine every gap. Unlike writes that
+// time out, reads leave the judge nothing to search.
+func (s *story) loadFor(d, gap time.Duration, machines ...*machine) {
+	for end := s.now + d; s.now < end && s.err == nil; s.runFor(gap) {
+		for _, m := range machines {
+			read := get("k")
+			s.dial(m).send(read.args, read.command)
+		}
+	}
+}
+
+func (s *story) wantNotReady(reason health.Reason, machines ...*machine) {
+	for _, m := range machines {
+		if status := m.process.node.Status(); status.NotReady != reason || status.Ready != (reason == health.None) {
+			s.failf("replica %d gives the reason %q, want %q:%s", m.id, status.NotReady, reason, s.describe())
+		}
+	}
+}
+
+func TestReplicasThatGetNoWriteThroughSayWhy(t *testing.T) {
+	const long = 3 * health.Patience
+	for name, c := range map[string]struct {
+		fault string
+		busy  bool
+		want  map[health.Reason]string
+	}{
+		"a majority's disks hang": {"stall log 234 15s", true, map[health.Reason]string{health.DiskStalled: "234"}},
+		"with nobody asking":      {"stall log * 15s", false, map[health.Reason]string{health.DiskStalled: "*"}},
+		"no checkpoint finishes":  {"stall snapshots * 15s", true, map[health.Reason]string{health.LogFull: "*"}},
+		"a minority is cut off":   {"partition 012 34", true, map[health.Reason]string{health.None: "012", health.NoMajority: "34"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(beatingShape())
+			s.play(t, func() {
+				if s.do(c.fault); c.busy {
+					s.loadFor(long-time.Second, 20*ms, s.machines...)
+				} else {
+					s.runFor(long - time.Second)
+				}
+				for reason, ids := range c.want {
+					s.wantNotReady(reason, s.some(ids)...)
+				}
+				if c.want[health.None] == "" && slices.ContainsFunc(s.machines, (*machine).ready) {
+					s.failf("a replica says that it is ready:%s", s.describe())
+				}
+				// Nobody sends commands to a replica that is not ready.
+				s.do("mend * <> *", "wait 1s", "until ready *")
+			})
+		})
+	}
+}
+
+func TestReplicasStayReadyThroughWhatPasses(t *testing.T) {
+	for name, plot := range map[string]func(*story){
+		"idleness":      func(s *story) { s.runFor(3 * health.Patience) },
+		"a brief stall": func(s *story) { s.do("stall log * 2s"); s.loadFor(health.Patience, 20*ms, s.machines...) },
+		"overload": func(s *story) {
+			s.eachLink(func(from, to int) { s.links[from][to].slow = 20 * ms })
+			s.loadFor(health.Patience*3/2, ms, s.machines[1])
+			if s.machines[1].process.node.Status().CommandsShed == 0 {
+				s.failf("the load was no overload")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(beatingShape())
+			s.play(t, func() {
+				watching := true
+				var watch func()
+				watch = func() {
+					if watching {
+						s.wantNotReady(health.None, s.machines...)
+						s.after(10*ms, watch)
+					}
+				}
+				watch()
+				plot(s)
+				watching = false
+			})
+		})
+	}
+}
