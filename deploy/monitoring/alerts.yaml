@@ -39,6 +39,22 @@ groups:
           summary: "{{ $labels.instance }} is down, cut off or still catching up."
           runbook: docs/runbook.md#replace-a-machine
 
+      - alert: TallyhouseWritesStalled
+        expr: tallyhouse_not_ready{reason=~"disk_stalled|log_full|no_coordinator|no_progress|sessions_refused|writes_failing"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No write gets through {{ $labels.instance }}: {{ $labels.reason }}."
+          runbook: docs/runbook.md#a-process-is-not-ready
+
+      - alert: TallyhouseClockIsOff
+        expr: abs(tallyhouse_clock_offset_seconds) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the cluster's time."
+          runbook: docs/runbook.md#a-clock-is-wrong
+
       - alert: TallyhouseMissingDeadlines
         expr: tallyhouse:miss_share:rate1m > 0.001
         for: 5m

@@ -42,3 +42,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="TallyhouseMissingDeadlines"}', value: 1}
           - {labels: '{alertname="TallyhouseRefusingNewKeys"}', value: 1}
+
+  - name: a stall and a wrong clock, beside a catch-up and a clock that is nearly right
+    interval: 15s
+    input_series:
+      - {series: 'tallyhouse_not_ready{instance="a", reason="log_full"}', values: 0x40 1x39}
+      - {series: 'tallyhouse_not_ready{instance="b", reason="behind"}', values: 1x80}
+      - {series: 'tallyhouse_clock_offset_seconds{instance="a"}', values: 0x40 -3600x39}
+      - {series: 'tallyhouse_clock_offset_seconds{instance="b"}', values: 0.05x80}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseWritesStalled"}', value: 1}
+          - {labels: '{alertname="TallyhouseClockIsOff"}', value: 1}

@@ -24,8 +24,8 @@ const (
 	NoMajority Reason = "no_majority"
 )
 
-// With these a replica is stalled: it takes commands, but none has got through
-// for Patience. That much is observed; which of them it is, is a diagnosis.
+// With these a replica is stalled: it has joined, but no command gets through.
+// That much is observed; which of them it is, is a diagnosis.
 const (
 	DiskStalled   Reason = "disk_stalled"
 	NoCoordinator Reason = "no_coordinator"
@@ -51,7 +51,7 @@ var explanations = map[Reason]string{
 	Loading:         "it is reading its folder",
 	Joining:         "it has not joined the others since it started",
 	Behind:          "it is catching up with the others",
-	NoMajority:      "it cannot reach a majority",
+	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	DiskStalled:     "a write to its log does not finish",
 	NoCoordinator:   "no replica coordinates",
 	LogFull:         "its log is full until a checkpoint is saved",

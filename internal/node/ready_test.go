@@ -49,7 +49,7 @@ func TestAReplicaWithoutACoordinatorSaysSo(t *testing.T) {
 	p := withoutCoordinator(t, func(*local.Process) {})[0]
 	eventuallySays(t, p, "503 Service Unavailable: not ready: no_coordinator", "\nready:0", "not_ready_reason:no_coordinator",
 		`tallyhouse_not_ready{reason="no_coordinator"} 1`, `tallyhouse_not_ready{reason="log_full"} 0`,
-		": not ready: no_coordinator: no replica coordinates\n", "1 stalled")
+		": not ready: no_coordinator: no replica coordinates\n", "4 stalled")
 }
 
 func TestAnEdgeWithoutReplicasSaysSo(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // overdue is how long a disk or a coordinator must have been silent to be
 // blamed for a stall.
-const overdue = health.Patience / 2
+const overdue = time.Second
 
 // refusals holds the reply to a new command under each obstacle.
 var refusals = map[health.Reason]quota.Reply{
@@ -78,17 +78,26 @@ func (n *Node) obstacle() health.Reason {
 
 // NotReady returns why an ordinary write cannot succeed here now, or health.None.
 func (n *Node) NotReady() health.Reason {
-	switch obstacle := n.obstacle(); {
-	case obstacle != health.None:
+	obstacle := n.obstacle()
+	switch obstacle {
+	case health.Stopping, health.Loading, health.Joining:
 		return obstacle
-	case n.now-n.vitals.workedAt < health.Patience:
-		return health.None
+	case health.None:
+		if n.now-n.vitals.workedAt < health.Patience {
+			return health.None
+		}
+	}
+	// Trouble with the disk is named first, since it also costs a cluster its
+	// majority and its coordinator, and leaves replicas behind.
+	switch {
 	case n.now-n.vitals.syncedAt > overdue:
 		return health.DiskStalled
-	case !n.hearsCoordinator():
-		return health.NoCoordinator
 	case n.logFull() || !n.room():
 		return health.LogFull
+	case obstacle != health.None:
+		return obstacle
+	case !n.hearsCoordinator():
+		return health.NoCoordinator
 	}
 	return health.NoProgress
 }

@@ -11,6 +11,8 @@ import (
 func beatingShape() shape {
 	s := plainShape(5)
 	s.barrierEvery, s.logBytes = time.Second, 64<<10
+	// Peers give up on a disk after twenty of these, and then refuse commands at once.
+	s.electionTimeout = 200 * ms
 	return s
 }
 
@@ -38,11 +40,12 @@ func TestReplicasThatGetNoWriteThroughSayWhy(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault string
 		busy  bool
-		want  map[health.Reason]string
+		// want is nil if it is left to chance whose log fills first.
+		want map[health.Reason]string
 	}{
 		"a majority's disks hang": {"stall log 234 15s", true, map[health.Reason]string{health.DiskStalled: "234"}},
 		"with nobody asking":      {"stall log * 15s", false, map[health.Reason]string{health.DiskStalled: "*"}},
-		"no checkpoint finishes":  {"stall snapshots * 15s", true, map[health.Reason]string{health.LogFull: "*"}},
+		"no checkpoint finishes":  {"stall snapshots * 15s", true, nil},
 		"a minority is cut off":   {"partition 012 34", true, map[health.Reason]string{health.None: "012", health.NoMajority: "34"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,6 +58,10 @@ func TestReplicasThatGetNoWriteThroughSayWhy(t *testing.T) {
 				}
 				for reason, ids := range c.want {
 					s.wantNotReady(reason, s.some(ids)...)
+				}
+				logFull := func(m *machine) bool { return m.process.node.NotReady() == health.LogFull }
+				if c.want == nil && !slices.ContainsFunc(s.machines, logFull) {
+					s.failf("no replica says that its log is full:%s", s.describe())
 				}
 				if c.want[health.None] == "" && slices.ContainsFunc(s.machines, (*machine).ready) {
 					s.failf("a replica says that it is ready:%s", s.describe())
@@ -71,7 +78,7 @@ func TestReplicasStayReadyThroughWhatPasses(t *testing.T) {
 		"idleness":      func(s *story) { s.runFor(3 * health.Patience) },
 		"a brief stall": func(s *story) { s.do("stall log * 2s"); s.loadFor(health.Patience, 20*ms, s.machines...) },
 		"overload": func(s *story) {
-			s.eachLink(func(from, to int) { s.links[from][to].slow = 20 * ms })
+			s.eachLink(func(from, to int) { s.links[from][to].slow = 60 * ms })
 			s.loadFor(health.Patience*3/2, ms, s.machines[1])
 			if s.machines[1].process.node.Status().CommandsShed == 0 {
 				s.failf("the load was no overload")
@@ -95,4 +102,19 @@ func TestReplicasStayReadyThroughWhatPasses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The coordinator is frozen, and the others would wait an hour before they replaced it.
+func TestReplicasWithoutACoordinatorSaySo(t *testing.T) {
+	s := newStory(beatingShape())
+	s.play(t, func() {
+		s.electionTimeout = time.Hour
+		for _, id := range []string{"1", "2", "3", "4"} {
+			s.do("restart "+id, "until ready "+id)
+		}
+		s.do("pause 0")
+		s.loadFor(3*health.Patience, 20*ms, s.machines[1])
+		s.wantNotReady(health.NoCoordinator, s.some("1234")...)
+		s.do("resume 0", "until ready *")
+	})
 }

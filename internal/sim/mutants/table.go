@@ -314,6 +314,12 @@ var answeringRules = []mutant{
 		{"clock/floor.go", "min(now, p.floor.since+c.readEvery)", "now"}}},
 	{"a floor that strays without limit", scriptOnly, by("clock.TestMachinesThatRaceInTurnDoNotAddUp"), []edit{
 		{"clock/clock.go", "min(c.floor.at(now), c.Stamp(agreed, wall, now)+quota.Time(floorSpread))", "c.floor.at(now)"}}},
+	{"a stalled replica that says it is ready", scriptOnly, by("TestReplicasWithoutACoordinatorSaySo"), []edit{
+		{"replica/ready.go", "n.now-n.vitals.workedAt < health.Patience", "true"}}},
+	{"an idle replica that says it is stalled", scriptOnly, by("TestReplicasStayReadyThroughWhatPasses"), []edit{
+		{"replica/ready.go", " || n.idleAndAble()", ""}}},
+	{"a busy replica that says it is stalled", scriptOnly, by("TestReplicasStayReadyThroughWhatPasses"), []edit{
+		{"replica/ready.go", "n.Totals.answered() != v.answered || ", ""}}},
 	{"an edge that keeps the old time after a leap", scriptOnly, by("courier.TestARefusedSessionAsksForTheTime"), []edit{
 		{"courier/session.go", "from.pingAt = min(from.pingAt, now)", ""}}},
 }
