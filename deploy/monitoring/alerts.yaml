@@ -70,6 +70,14 @@ groups:
           summary: The bound is full, and new keys get OOM.
           runbook: docs/runbook.md#the-bound-is-full
 
+      - alert: TallyhouseRefusingNewSessions
+        expr: max(tallyhouse_refusing{what="new_sessions"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: There is no room for client sessions, so new edges and Go clients cannot write.
+          runbook: docs/runbook.md#a-process-is-not-ready
+
       - alert: TallyhouseNearlyFull
         expr: max(tallyhouse_fullness_ratio) > 0.85
         for: 10m

@@ -86,7 +86,10 @@ func scrapeCommands(m Scrape, s replica.Status) {
 func scrapeBounds(m Scrape, s replica.Status) {
 	m.Gauge("keys", "Keys stored.", float64(s.Keys))
 	m.Gauge("fullness_ratio", "Share of the room for keys that is taken. At 1, new keys get OOM.", s.Fullness)
-	m.Flag("refusing", "Whether this replica, ready or not, has no room for more of these.", s.RefusesNewKeys(), "what", "new_keys")
+	m.Gauge("sessions_fullness_ratio", "Share of the room for client sessions that is taken. One user may take half.", s.SessionsFullness)
+	const refusing = "Whether this replica, ready or not, has no room for more of these."
+	m.Flag("refusing", refusing, s.RefusesNewKeys(), "what", "new_keys")
+	m.Flag("refusing", refusing, s.RefusesNewSessions, "what", "new_sessions")
 	m.Gauge("disk_bytes", "Size of all files.", float64(s.DiskBytes))
 	m.Gauge("max_disk_bytes", "The bound on all files.", float64(s.MaxDiskBytes))
 	m.Gauge("history_bytes", "Log that no durable snapshot covers.", float64(s.HistoryBytes))

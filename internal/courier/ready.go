@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // failures is a run of writes that failed, with no success between them. Only
@@ -30,7 +31,7 @@ func (f *failures) over(now time.Duration) bool {
 }
 
 func whyFailed(cmd *command) health.Reason {
-	if bytes.Equal(cmd.refusal, replyNoSession) {
+	if bytes.Equal(cmd.refusal, replyNoSession) || quota.Reply(cmd.refusal).IsCrowded() {
 		return health.SessionsRefused
 	}
 	return health.WritesFailing

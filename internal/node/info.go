@@ -21,6 +21,8 @@ func replicaInfo(s replica.Status) []resp.Field {
 		field("base", s.Base),
 		field("keys", s.Keys),
 		field("fullness", s.Fullness),
+		field("sessions_fullness", s.SessionsFullness),
+		field("refuses_new_sessions", s.RefusesNewSessions),
 		field("commands_fast", s.CommandsFast),
 		field("commands_classic", s.CommandsClassic),
 		field("commands_applied", s.CommandsApplied),

@@ -22,6 +22,7 @@ func (n *Node) Status() Status {
 	}
 	s.Incarnation, s.Coordinator, s.Base = state.Incarnation.Count(), state.Coordinator, state.Base
 	s.Ready, s.Keys, s.Fullness = n.Ready(), n.machine.Keys(), n.machine.Fullness()
+	s.SessionsFullness, s.RefusesNewSessions = n.machine.SessionsFullness(), n.machine.RefusesNewSessions(n.Protocol.Replicas)
 	s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
 	if s.CatchUp = n.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter

@@ -57,6 +57,10 @@ type Status struct {
 	MaxMemoryBytes  int64 `json:"max_memory_bytes"`
 	// Fullness is the share of the room for keys that is taken. At 1, new keys get OOM.
 	Fullness float64 `json:"fullness"`
+	// SessionsFullness is the same for client sessions, of which one user may take half.
+	SessionsFullness float64 `json:"sessions_fullness"`
+	// RefusesNewSessions means that no user can start one. Running edges go on.
+	RefusesNewSessions bool `json:"refuses_new_sessions"`
 
 	CatchUp *CatchUp     `json:"catch_up,omitempty"`
 	Peers   []PeerStatus `json:"peers"`

@@ -35,5 +35,8 @@ func refusals(members []Member) (text string) {
 	if anywhere(replica.Status.RefusesNewKeys) {
 		text += "; the store is full, so new keys are refused"
 	}
+	if anywhere(func(s replica.Status) bool { return s.RefusesNewSessions }) {
+		text += "; there is no room for client sessions, so new edges and Go clients cannot write"
+	}
 	return text
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
@@ -55,6 +56,23 @@ func TestHealth(t *testing.T) {
 	} {
 		if v := Combine(answers); v.Health != want || len(v.Replicas) != 3 {
 			t.Errorf("got %s (%s), want %s of 3", v.Health, v.Summary, want)
+		}
+	}
+}
+
+func TestAClusterThatRefusesWritesIsNotHealthy(t *testing.T) {
+	for want, harm := range map[string]func(*Report){
+		"degraded: 1 of 1 replicas voting; the store is full":           func(r *Report) { r.Fullness = 1 },
+		"degraded: 1 of 1 replicas voting; there is no room for client": func(r *Report) { r.RefusesNewSessions = true },
+		"not ready: log_full: its log is full until a checkpoint is saved\nunavailable: 0 of 1 replicas voting, 1 stalled": func(r *Report) {
+			r.Ready, r.NotReady = false, health.LogFull
+		},
+	} {
+		report := voter(0, 5)
+		harm(report)
+		var got strings.Builder
+		if Combine([]Answer{{Report: report}}).WriteTable(&got); !strings.Contains(got.String(), want) {
+			t.Errorf("got\n%s\nwant %s", &got, want)
 		}
 	}
 }
