@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhouse/tallyhouse/internal/node"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/settings"
 )
@@ -26,6 +30,9 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 			if err := self.check(); err != nil {
 				return err
 			}
+			if min(own.MaxIDLife, own.MaxHoldLife) < time.Millisecond {
+				return errors.New("--max-id-life and --max-hold-life must be at least 1ms")
+			}
 			config, err := shared.resolve()
 			if err != nil {
 				return err
@@ -40,6 +47,8 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers)")
 	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
 	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
+	flags.DurationVar(&own.MaxIDLife, "max-id-life", quota.DefaultMaxIDLife, "longest ttl of a TH.ONCE id or an HTTP idempotency key")
+	flags.DurationVar(&own.MaxHoldLife, "max-hold-life", quota.DefaultMaxHoldLife, "longest ttl of a hold")
 	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "history between checkpoints (default: chosen from --max-disk)")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
 	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")

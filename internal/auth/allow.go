@@ -42,6 +42,15 @@ func (u *User) Allow(cmd quota.Command) error {
 	return u.allowIDs(r, cmd)
 }
 
+// AllowListing is Allow for listing the TH.ONCE ids or the holds under a prefix.
+// Whoever knows their names can use them, so it is for admins.
+func (u *User) AllowListing(prefix []byte) error {
+	if u.current().over(prefix) < Admin {
+		return u.denied("has no permissions to list ids or holds under '%s': that needs the admin role there", string(prefix))
+	}
+	return nil
+}
+
 var roleFor = [...]Role{quota.AccessRead: Read, quota.AccessSpend: Spend, quota.AccessAdmin: Admin}
 
 func (u *User) allowOp(r *rights, op *quota.Op) error {

@@ -10,6 +10,8 @@ import (
 	"context"
 	"encoding/binary"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // Backend answers commands.
@@ -67,6 +69,8 @@ type Watcher interface {
 type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.
 	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
+	// List is Scan for TH.ONCE ids or holds, as in quota.Machine.
+	List(ctx context.Context, l quota.Listing) (next uint64, items [][]byte, err error)
 	// Keys counts the stored keys.
 	Keys(ctx context.Context) (int64, error)
 	// Now is the cluster's estimate of the time.

@@ -28,6 +28,9 @@ func (c *Courier) Receive(now time.Duration, replica int, replies call.Pack) {
 		sent := l.copies.at(tag)
 		sent.open = false
 		code := quota.Reply(reply).Code()
+		if quota.Reply(reply).IsTooLongLived() {
+			code = quota.CodeNoPerm // one replica's rule, which another may not have yet
+		}
 		if !quota.Reply(reply).IsCrowded() {
 			c.learn(now, l, tag, code)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 var errNoReplica = errors.New("no replica is ready")
@@ -18,6 +19,15 @@ func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64,
 		return 0, nil, err
 	}
 	return client.Scan(ctx, cursor, count)
+}
+
+// List is Scan for TH.ONCE ids or holds.
+func (e *Edge) List(ctx context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
+	client, err := e.browsed()
+	if err != nil {
+		return 0, nil, err
+	}
+	return client.List(ctx, l)
 }
 
 // Keys counts the keys of one replica.

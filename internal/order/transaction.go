@@ -103,15 +103,15 @@ func (t *Ticket) Tags() []uint64 {
 // Replies splits the backend's reply into one for each tag, oldest first. Range
 // over it once, before Done.
 //
-// It gives none if a transaction got OOM, which only some of its parts may
-// deserve. Release then returns the ticket again for each part in turn.
+// It gives none if a transaction got OOM or was refused for a ttl, which only some of
+// its parts may deserve. Release then returns the ticket again for each part in turn.
 func (t *Ticket) Replies(reply quota.Reply) iter.Seq2[uint64, quota.Reply] {
 	return func(yield func(uint64, quota.Reply) bool) { t.split(reply, yield) }
 }
 
 func (t *Ticket) split(reply quota.Reply, yield func(uint64, quota.Reply) bool) {
 	tags, whole := t.Tags(), len(t.ends) > 0 && !t.apart
-	if whole && reply.Code() == quota.CodeOOM {
+	if whole && (reply.Code() == quota.CodeOOM || reply.IsTooLongLived()) {
 		t.apart, t.at = true, -1
 		return
 	}

@@ -108,6 +108,11 @@ func (a *Admission) Admit(c Command) Decision {
 	if r.isRead() {
 		return Decision{Propose: inner} // without a number, so that it stores nothing
 	}
+	if kind := inner.Kind(); !kind.IsOp() || kind == KindReserve {
+		if refusal := a.m.config.checkLives(inner); refusal != nil {
+			return Decision{Refusal: refusal}
+		}
+	}
 	growth := recordsGrowth(inner)
 	fits := a.records.plus(growth).within(a.recordsLimit)
 	if !fits || a.refused != needEnd {

@@ -149,6 +149,10 @@ func (m *Machine) nextOp(r *reader, op *Op, key *table.Key) {
 }
 
 func (m *Machine) writeOp(op *Op, key *table.Key) {
+	if op.Kind == KindForget {
+		m.forget(op.Key)
+		return
+	}
 	var c cell
 	m.openForWrite(&c, key)
 	m.execute(op, &c)

@@ -16,23 +16,35 @@ func (m *Machine) Sessions() int { return len(m.sessions.byID) }
 // since its work is bounded. Zero starts and ends. Cursors follow the hash
 // order, so one from any replica is good on any other.
 func (m *Machine) Scan(cursor uint64, count int) (next uint64, keys [][]byte) {
-	const maxRecords, maxSegments = 2048, 1024
-	visited, now := 0, max(m.clock, m.stamp)
-	visit := func(space table.Space, name, b []byte) {
-		if visited++; space != spaceKeys {
-			return
+	now := max(m.clock, m.stamp)
+	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed bool) {
+		if space != spaceKeys {
+			return false
 		}
 		var v value
-		if v.decode(b); v.kind != EntryNothing && v.deadline() > now {
+		v.decode(b)
+		if listed = v.kind != EntryNothing && v.deadline() > now; listed {
 			keys = append(keys, bytes.Clone(name))
 		}
+		return listed
+	})
+	return next, keys
+}
+
+// walk shows records to visit until it has listed about count, or seen enough for one call.
+func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, name, b []byte) (listed bool)) (next uint64) {
+	const maxRecords, maxSegments = 2048, 1024
+	position, visited, listed := table.Position(cursor), 0, 0
+	each := func(space table.Space, name, b []byte) {
+		if visited++; visit(space, name, b) {
+			listed++
+		}
 	}
-	position := table.Position(cursor)
 	for range maxSegments {
-		position = m.table.Walk(position, visit)
-		if position == 0 || len(keys) >= max(count, 1) || visited >= maxRecords {
+		position = m.table.Walk(position, each)
+		if position == 0 || listed >= max(count, 1) || visited >= maxRecords {
 			break
 		}
 	}
-	return uint64(position), keys
+	return uint64(position)
 }

@@ -34,9 +34,9 @@ func (c Command) Touches(dst []Touch) []Touch {
 	if c.IsStrict() {
 		mode = ModeWrite
 	}
-	if r.kind().IsOp() {
+	if kind := r.kind(); kind.IsOp() {
 		r.at++
-		return append(dst, Touch{Key: r.bytes(), Mode: mode})
+		return append(dst, Touch{Key: r.bytes(), Mode: mode, Once: kind == KindForget})
 	}
 	for !r.done() {
 		switch kind := r.kind(); {
@@ -48,7 +48,7 @@ func (c Command) Touches(dst []Touch) []Touch {
 		default:
 			var op Op
 			r.op(&op)
-			dst = append(dst, Touch{Key: op.Key, Mode: mode})
+			dst = append(dst, Touch{Key: op.Key, Mode: mode, Once: kind == KindForget})
 		}
 	}
 	return dst

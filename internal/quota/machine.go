@@ -17,6 +17,8 @@ type Config struct {
 	// SessionHorizon is how long an idle client session lasts. It must be the
 	// same on every replica. Zero means DefaultSessionHorizon.
 	SessionHorizon time.Duration
+	// MaxIDLife and MaxHoldLife are the longest ttl that an Admission takes. Zero means any.
+	MaxIDLife, MaxHoldLife time.Duration
 	// OffHeap keeps the keys in mapped memory. Use it for all but tiny machines.
 	OffHeap bool
 }

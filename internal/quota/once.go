@@ -49,6 +49,14 @@ func (m *Machine) once(r *reader) {
 	}
 }
 
+// forget runs TH.FORGET.
+func (m *Machine) forget(id []byte) {
+	var key table.Key
+	m.table.Hash(&key, spaceOnce, id)
+	m.out = AppendInt(m.out, oneIf(decodeRemembered(m.table.Get(&key)).deadline > max(m.stamp, m.clock)))
+	m.table.Delete(&key)
+}
+
 // onceBody passes over what TH.ONCE may wrap, an op or a group of ops, and returns it.
 func (r *reader) onceBody() []byte {
 	start, parts := r.at, 1

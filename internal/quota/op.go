@@ -26,6 +26,7 @@ const (
 	KindTTL                      // TTL
 	KindPTTL                     // PTTL
 	KindPersist                  // PERSIST
+	KindForget                   // TH.FORGET; its Key is a TH.ONCE id
 	opKindsEnd
 )
 
@@ -121,6 +122,7 @@ var shapes = [kindMask + 1]struct {
 	KindTTL:      {"ttl", 0, 0, ModeRead, AccessRead},
 	KindPTTL:     {"pttl", 0, 0, ModeRead, AccessRead},
 	KindPersist:  {"persist", 0, 0, ModeWrite, AccessAdmin},
+	KindForget:   {"th.forget", 0, 0, ModeWrite, AccessAdmin},
 	KindAll:      {name: "th.all"},
 	KindMGet:     {name: "mget"},
 	KindMSet:     {name: "mset"},

@@ -54,7 +54,7 @@ func (c Command) ValidTouches(dst []Touch) ([]Touch, error) {
 	if !v.single {
 		return c.Touches(dst), nil
 	}
-	return append(dst, Touch{Key: v.last.Key, Mode: v.mode}), nil
+	return append(dst, Touch{Key: v.last.Key, Mode: v.mode, Once: v.last.Kind == KindForget}), nil
 }
 
 type validator struct {

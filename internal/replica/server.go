@@ -27,6 +27,8 @@ type Config struct {
 	Dir        string
 
 	MaxDiskBytes, MaxMemoryBytes int64
+	// The longest ttl of a TH.ONCE id and of a hold. Zero means any.
+	MaxIDLife, MaxHoldLife time.Duration
 	// StrictStart makes a quorum that relies on this disk need one replica more.
 	StrictStart bool
 	// ElectionTimeout is the least silence before an election. Zero means 8 ms
@@ -112,6 +114,7 @@ func (c Config) settings() (Settings, error) {
 		return Settings{}, err
 	}
 	bounds, err := planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+	bounds.Machine.MaxIDLife, bounds.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
 	return Settings{
 		Protocol: paxos.Config{
 			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ClassicOnly: c.ClassicOnly,

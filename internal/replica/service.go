@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -93,11 +94,20 @@ func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
 	}
 }
 
+// mostAtOnce limits a page of Scan or List, since commands wait meanwhile.
+const mostAtOnce = 1000
+
 // Scan implements call.Browser.
 func (s *Server) Scan(_ context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	const mostAtOnce = 1000 // commands wait meanwhile
 	err = s.look(func(n *Node) { next, keys = n.machine.Scan(cursor, min(count, mostAtOnce)) })
 	return next, keys, err
+}
+
+// List implements call.Browser.
+func (s *Server) List(_ context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
+	l.Count = min(l.Count, mostAtOnce)
+	err = s.look(func(n *Node) { next, items = n.machine.List(l, n.Stamp()) })
+	return next, items, err
 }
 
 // Keys implements call.Browser.

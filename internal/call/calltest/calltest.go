@@ -68,6 +68,13 @@ func (b *Backend) Scan(_ context.Context, cursor uint64, count int) (uint64, [][
 	return next, keys, nil
 }
 
+func (b *Backend) List(_ context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next, items = b.machine.List(l, quota.Time(b.Now().UnixNano()))
+	return next, items, nil
+}
+
 func (b *Backend) Keys(context.Context) (int64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

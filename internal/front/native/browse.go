@@ -28,20 +28,32 @@ type browsed struct {
 
 // Scan returns about count of the server's keys, from the cursor on.
 func (c *Client) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	answer := c.ask(ctx, kindScan, cursor, uint64(max(count, 1)))
-	for _, key, rest, ok := answer.keys.Next(); ok; _, key, rest, ok = rest.Next() {
-		keys = append(keys, key)
+	return c.ask(ctx, kindScan, nil, cursor, uint64(max(count, 1))).page()
+}
+
+// List is Scan for TH.ONCE ids or holds.
+func (c *Client) List(ctx context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
+	k := kindListIDs
+	if l.Holds {
+		k = kindListHolds
 	}
-	return answer.number, keys, answer.err
+	return c.ask(ctx, k, l.Prefix, l.Cursor, uint64(max(l.Count, 1))).page()
+}
+
+func (b browsed) page() (next uint64, items [][]byte, err error) {
+	for _, item, rest, ok := b.keys.Next(); ok; _, item, rest, ok = rest.Next() {
+		items = append(items, item)
+	}
+	return b.number, items, b.err
 }
 
 // Keys counts the server's keys.
 func (c *Client) Keys(ctx context.Context) (int64, error) {
-	answer := c.ask(ctx, kindCount)
+	answer := c.ask(ctx, kindCount, nil)
 	return int64(answer.number), answer.err
 }
 
-func (c *Client) ask(ctx context.Context, k kind, arguments ...uint64) browsed {
+func (c *Client) ask(ctx context.Context, k kind, tail []byte, arguments ...uint64) browsed {
 	answer := make(chan browsed, 1)
 	c.mu.Lock()
 	c.lastID++
@@ -50,7 +62,7 @@ func (c *Client) ask(ctx context.Context, k kind, arguments ...uint64) browsed {
 	c.mu.Unlock()
 	defer c.takeQuestion(id)
 
-	c.out.send(k, nil, append([]uint64{id}, arguments...)...)
+	c.out.send(k, tail, append([]uint64{id}, arguments...)...)
 	select {
 	case a := <-answer:
 		return a
@@ -87,24 +99,33 @@ func (c *Client) receiveBrowsed(k kind, payload []byte) error {
 	return nil
 }
 
-// browse answers a scan or a count in the background, so that commands behind
+// browse answers a scan, a listing or a count in the background, so that commands behind
 // it on the connection do not wait.
 func (c *serverConn) browse(k kind) error {
 	var id, cursor, count uint64
 	arguments := []*uint64{&id}
-	if k == kindScan {
+	if k != kindCount {
 		arguments = append(arguments, &cursor, &count)
 	}
 	if err := c.in.numbers(arguments...); err != nil {
 		return err
 	}
+	prefix, err := c.in.peek()
+	if err != nil {
+		return err
+	}
+	if c.in.left > quota.MaxKeyBytes {
+		return errMalformed
+	}
+	l := quota.Listing{Holds: k == kindListHolds, Prefix: bytes.Clone(prefix), Cursor: cursor}
 	// The count is only a hint, so a narrow window gives short pages.
 	room := c.window.beginScan(int(min(max(count, 1), maxScanCount)) * scanKeyBytes)
 	if c.browsers.Add(1) > maxBrowsers || room < scanKeyBytes {
 		c.answerScan(id, room, browsed{err: errors.New("too many scans and commands at once")})
 		return nil
 	}
-	c.background.Go(func() { c.answerScan(id, room, c.look(k, cursor, room/scanKeyBytes)) })
+	l.Count = room / scanKeyBytes
+	c.background.Go(func() { c.answerScan(id, room, c.look(k, l)) })
 	return nil
 }
 
@@ -120,19 +141,34 @@ func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
 	}
 }
 
-func (c *serverConn) look(k kind, cursor uint64, count int) browsed {
+func (c *serverConn) look(k kind, l quota.Listing) browsed {
 	ctx, cancel := context.WithTimeout(c.ctx, browseTimeout)
 	defer cancel()
 	if k == kindCount {
 		n, err := c.Browser.Keys(ctx)
 		return browsed{number: uint64(n), err: err}
 	}
-	next, keys, err := c.Browser.Scan(ctx, cursor, count)
+	if k != kindScan {
+		return c.list(ctx, l)
+	}
+	next, keys, err := c.Browser.Scan(ctx, l.Cursor, l.Count)
 	answer := browsed{number: next, err: err}
 	for _, key := range keys {
 		if c.user.Sees(key) {
 			answer.keys = answer.keys.Append(0, key)
 		}
+	}
+	return answer
+}
+
+func (c *serverConn) list(ctx context.Context, l quota.Listing) browsed {
+	if err := c.user.AllowListing(l.Prefix); err != nil {
+		return browsed{err: err}
+	}
+	next, items, err := c.Browser.List(ctx, l)
+	answer := browsed{number: next, err: err}
+	for _, item := range items {
+		answer.keys = answer.keys.Append(0, item)
 	}
 	return answer
 }

@@ -15,6 +15,8 @@
 //	ping                                   pulse     ready (0 or 1), cluster time in µs
 //	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
 //	count     id                           browsed   id, number of keys
+//	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
+//	holds     the same
 //	                                       failed    id, text
 //	                                       goodbye   text
 //
@@ -54,6 +56,8 @@ const (
 	kindCount
 	kindBrowsed
 	kindFailed
+	kindListIDs
+	kindListHolds
 )
 
 const (

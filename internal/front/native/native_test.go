@@ -30,11 +30,12 @@ var (
 // panics on an invalid one, as a real backend might.
 type mirror struct{ deliver func(call.Pack) }
 
-func (mirror) Open(deliver func(call.Pack)) call.Port { return mirror{deliver} }
-func (mirror) OrdersWrites() bool                     { return false }
-func (mirror) Close()                                 {}
-func (mirror) Now() time.Time                         { return clock }
-func (mirror) Keys(context.Context) (int64, error)    { return 0, errors.New("cannot count") }
+func (mirror) Open(deliver func(call.Pack)) call.Port                        { return mirror{deliver} }
+func (mirror) OrdersWrites() bool                                            { return false }
+func (mirror) Close()                                                        {}
+func (mirror) Now() time.Time                                                { return clock }
+func (mirror) List(context.Context, quota.Listing) (uint64, [][]byte, error) { return 0, nil, nil }
+func (mirror) Keys(context.Context) (int64, error)                           { return 0, errors.New("cannot count") }
 
 func (mirror) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
 	return cursor + uint64(count), [][]byte{[]byte("a:1"), []byte("b:1")}, nil

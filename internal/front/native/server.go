@@ -129,7 +129,7 @@ func (c *serverConn) receive() error {
 		ready, micros := c.pulse()
 		c.out.send(kindPulse, nil, ready, micros)
 		return nil
-	case kindScan, kindCount:
+	case kindScan, kindCount, kindListIDs, kindListHolds:
 		return c.browse(k)
 	}
 	return fmt.Errorf("%w: unknown kind %d", errMalformed, k)

@@ -37,6 +37,9 @@ const tour = `
 	TH.ALL DEBIT @b 1 WINDOW @w 3 5 3150000000000 → [0 [1 60] [0 2 …]]
 	TH.ONCE @id 3600000 TH.DEBIT @b 5 → [1 55]
 	TH.ONCE @id 3600000 TH.DEBIT @b 5 → [1 55]
+	TH.LIST IDS @i 0 COUNT 1000     → [[0-9]… […]]
+	TH.FORGET @id                   → 1
+	TH.PURGE HOLDS @b 0             → [[0-9]… 0]
 	CL.THROTTLE @c 15 30 60         → [0 16 15 -1 2]
 	GET @t                          → WRONGTYPE …
 	TH.DEBIT @b -1                  → ERR …

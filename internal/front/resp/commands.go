@@ -57,6 +57,7 @@ func init() {
 		forwarded("th.settle", 4, 0, (*translator).settle, "key hold actual", "Closes a hold and charges the actual amount."),
 		forwarded("th.all", -4, 0, (*translator).all, "check [check ...]", "Charges every DEBIT, TAKE, WINDOW and RESERVE check, or none."),
 		forwarded("th.once", -4, 0, (*translator).once, "id ttl_ms command [argument ...]", "Runs a command once for each id."),
+		forwarded("th.forget", 2, 0, onKey(quota.KindForget), "id", "Forgets an id of TH.ONCE."),
 		forwarded("cl.throttle", -5, cellErrors, (*translator).throttle, "key max_burst count period [quantity]", "Applies a rate limit as redis-cell does."),
 
 		forwarded("get", 2, readOnly, onKey(quota.KindGet), "key", "Reads a counter."),
@@ -87,6 +88,8 @@ func init() {
 		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
 		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
 		answered("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
+		answered("th.list", -4, readOnly, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n]", "Lists ids or holds from one replica, which may lag."),
+		answered("th.purge", 4, 0, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
 		answered("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
 
 		answered("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),

@@ -173,9 +173,10 @@ func (c constant) Open(deliver func(call.Pack)) call.Port {
 	})
 }
 
-func (constant) Scan(context.Context, uint64, int) (uint64, [][]byte, error) { return 0, nil, nil }
-func (constant) Keys(context.Context) (int64, error)                         { return 0, errors.New("catching up") }
-func (constant) Now() time.Time                                              { return time.Unix(1700000000, 5000) }
+func (constant) Scan(context.Context, uint64, int) (uint64, [][]byte, error)   { return 0, nil, nil }
+func (constant) List(context.Context, quota.Listing) (uint64, [][]byte, error) { return 0, nil, nil }
+func (constant) Keys(context.Context) (int64, error)                           { return 0, errors.New("catching up") }
+func (constant) Now() time.Time                                                { return time.Unix(1700000000, 5000) }
 
 type portFunc func(call.Pack)
 

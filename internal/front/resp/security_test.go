@@ -77,6 +77,7 @@ var (
 	managing = []string{
 		"TH.ADD K 1", "INCR K", "INCRBY K 1", "DECRBY K -1", "SET K 1000", "SET K 1 NX", "SETNX K 1", "SETEX K 1 1", "PSETEX K 1 1",
 		"MSET usage:x 1 K 1", "GETDEL K", "DEL K", "UNLINK usage:x K", "EXPIRE K 1", "PEXPIRE K -1", "EXPIREAT K 1", "PEXPIREAT K 1", "PERSIST K",
+		"TH.FORGET K",
 	}
 )
 

@@ -280,7 +280,7 @@ components:
     IdempotencyTTL:
       name: Idempotency-TTL-Ms
       in: header
-      description: How long the key is remembered. The default is one hour.
+      description: How long the key is remembered. The default is one hour, and the most is the replicas' --max-id-life.
       schema: {$ref: "#/components/schemas/Milliseconds"}
 
   responses:

@@ -1,0 +1,129 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// purgeCount ids or holds are listed and removed together.
+	purgeCount = 256
+	// TH.PURGE starts no page after purgeTime, so that it answers before clients time out.
+	purgeTime = time.Second
+)
+
+// listing reads "IDS|HOLDS prefix cursor [COUNT n]", and checks the user's rights.
+func (c *conn) listing(args [][]byte) (quota.Listing, error) {
+	t := translator{args: args}
+	l := quota.Listing{Holds: t.word("HOLDS"), Count: 10}
+	if !l.Holds && !t.word("IDS") {
+		t.fail(errSyntax)
+	}
+	l.Prefix = append(l.Prefix, t.bytes()...)
+	var err error
+	if l.Cursor, err = strconv.ParseUint(string(t.bytes()), 10, 64); err != nil {
+		t.fail(errors.New("ERR invalid cursor"))
+	}
+	if t.word("COUNT") {
+		l.Count = int(min(t.int(), maxScanCount))
+	}
+	if l.Count < 1 || len(t.args) > 0 {
+		t.fail(errSyntax)
+	}
+	if len(l.Prefix) > quota.MaxKeyBytes {
+		t.fail(fmt.Errorf("ERR a prefix is at most %d bytes long", quota.MaxKeyBytes))
+	}
+	if t.err != nil {
+		return l, t.err
+	}
+	return l, c.user.AllowListing(l.Prefix)
+}
+
+func (c *conn) listPage(l quota.Listing) (next uint64, items [][]byte, err error) {
+	err = c.browse(func(ctx context.Context) (err error) {
+		next, items, err = c.server.config.Browser.List(ctx, l)
+		return err
+	})
+	switch cause := errors.Unwrap(err); {
+	case cause != nil && strings.HasPrefix(cause.Error(), quota.CodeNoPerm.String()):
+		err = cause // a replica refused the edge's own user, and would again
+	case err == nil && !c.mayList(items):
+		err = errNoMemory
+	}
+	return next, items, err
+}
+
+// list answers TH.LIST.
+func (c *conn) list(args [][]byte) error {
+	l, err := c.listing(args)
+	if err != nil {
+		return err
+	}
+	next, items, err := c.listPage(l)
+	if err != nil {
+		return err
+	}
+	c.reply.array(2)
+	c.reply.text(strconv.FormatUint(next, 10))
+	c.reply.array(len(items))
+	for _, item := range items {
+		c.reply.buf = appendReply(c.reply.buf, item, c.reply.resp3)
+	}
+	return nil
+}
+
+// purge answers TH.PURGE. It lists on one replica and removes with ordinary
+// commands, so it conflicts only with what uses those very ids and keys.
+func (c *conn) purge(args [][]byte) error {
+	l, err := c.listing(args)
+	if err != nil {
+		return err
+	}
+	l.Count = purgeCount
+	var removed int64
+	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < purgeTime {
+		next, items, err := c.listPage(l)
+		if err != nil {
+			return err
+		}
+		count, err := c.remove(l, items)
+		if err != nil {
+			return err
+		}
+		l.Cursor, removed = next, removed+count
+	}
+	c.reply.array(2)
+	c.reply.text(strconv.FormatUint(l.Cursor, 10))
+	c.reply.integer(removed)
+	return nil
+}
+
+// remove returns how many of the items were still there.
+func (c *conn) remove(l quota.Listing, items [][]byte) (removed int64, err error) {
+	removals := make([]quota.Command, len(items))
+	for i, item := range items {
+		removals[i] = l.Removal(item)
+	}
+	var replies []quota.Reply
+	user := c.user
+	c.unlocked(func() { replies, err = ask.Run(c.server.closed, c.server.config.Backend, user, removals...) })
+	for _, reply := range replies {
+		// ERR is a balance that would overflow. That hold stays, and must not stop the rest.
+		if code := reply.Code(); code != 0 && code != quota.CodeErr && code != quota.CodeWrongType {
+			return 0, ask.Failure(reply)
+		}
+		if l.Holds {
+			_, reply, _ = reply.CutArray()
+		}
+		found, _, _ := reply.CutInt()
+		removed += found
+	}
+	return removed, err
+}
