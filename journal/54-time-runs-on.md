@@ -21,7 +21,7 @@ A stamp was the median of the machines' clocks, and the agreed clock never moves
 - **A silent peer's floor stops.** With two of five down, a racing replica would otherwise run three floors by its own clock.
 - **A floor stays within a second of the stamp.** Otherwise machines that raced in different weeks would in the end be a majority.
 
-A peer's calendar is read as the highest sample of the last second or two. A floor cannot be: extrapolated at the full rate from the best old sample, it would give back at each barrier the 1% that it had lost. It is the last value heard, so while floors rule, a stamp is late by a message's delay.
+A peer's calendar is read as the highest sample of the last second or two. A floor cannot be: extrapolated at the full rate from the best old sample, it would give back at each barrier the 1% that it had lost. It is the last value heard, so while floors rule, a stamp is late by a message's delay. At first that meant the last to arrive, and seed 3749 showed a repeated beacon taking a replica's time back by 66 ms. Now a lower value is believed only after a second.
 
 ## A jump forward, seen from an edge
 

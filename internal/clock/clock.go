@@ -49,7 +49,11 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
-	p.floor = floor{r.Floor, now}
+	// A floor that has gone back looks like a message that was overtaken or
+	// repeated, until it has stayed back for longer than any message takes.
+	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
+		p.floor = floor{r.Floor, now}
+	}
 }
 
 // Echoed takes what a peer's calendar showed when it got the message that this

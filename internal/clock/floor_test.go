@@ -180,3 +180,20 @@ func TestMachinesThatRaceInTurnDoNotAddUp(t *testing.T) {
 		c.wantLead(0, 200*ms)
 	}
 }
+
+func TestAFloorIsBelievedToGoBackOnlyWhenItStaysBack(t *testing.T) {
+	c := havingRead(0, 0)
+	hear := func(floor, now time.Duration) time.Duration {
+		for peer := 1; peer <= 2; peer++ {
+			c.Heard(peer, Reading{noon, noon + quota.Time(floor)}, now)
+		}
+		return time.Duration(c.Stamp(0, noon, now) - noon)
+	}
+	hear(h, 0)
+	if got := hear(h-readEvery, 0); got != h {
+		t.Errorf("a late reading took the time back by %v", h-got)
+	}
+	if got := hear(h/2, 2*s); got != h/2 {
+		t.Errorf("after two seconds the time is %v, want %v", got, h/2)
+	}
+}

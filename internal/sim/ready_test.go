@@ -77,6 +77,10 @@ func TestReplicasStayReadyThroughWhatPasses(t *testing.T) {
 	for name, plot := range map[string]func(*story){
 		"idleness":      func(s *story) { s.runFor(3 * health.Patience) },
 		"a brief stall": func(s *story) { s.do("stall log * 2s"); s.loadFor(health.Patience, 20*ms, s.machines...) },
+		"a command always in flight": func(s *story) {
+			s.eachLink(func(from, to int) { s.links[from][to].slow = 10 * ms })
+			s.loadFor(health.Patience*3/2, 10*ms, s.machines[1])
+		},
 		"overload": func(s *story) {
 			s.eachLink(func(from, to int) { s.links[from][to].slow = 60 * ms })
 			s.loadFor(health.Patience*3/2, ms, s.machines[1])

@@ -314,6 +314,8 @@ var answeringRules = []mutant{
 		{"clock/floor.go", "return median(floors)", "return floors[0]"}}},
 	{"silent peers' floors run on", scriptOnly, by("clock.TestOneRacingMachineDoesNotHurryTime"), []edit{
 		{"clock/floor.go", "min(now, p.floor.since+c.readEvery)", "now"}}},
+	{"a late reading takes a floor back", scriptOnly, by("clock.TestAFloorIsBelievedToGoBackOnlyWhenItStaysBack"), []edit{
+		{"clock/clock.go", "r.Floor > p.floor.time || ", "true || "}}},
 	{"a floor that strays without limit", scriptOnly, by("clock.TestMachinesThatRaceInTurnDoNotAddUp"), []edit{
 		{"clock/clock.go", "min(c.floor.at(now), c.Stamp(agreed, wall, now)+quota.Time(floorSpread))", "c.floor.at(now)"}}},
 	{"a stalled replica that says it is ready", scriptOnly, by("TestReplicasWithoutACoordinatorSaySo"), []edit{
