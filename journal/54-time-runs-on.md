@@ -33,6 +33,8 @@ Two tests with real processes fail at e883ede, where the window never resets. On
 
 **A wrong test.** At first that cluster's edges were drawn like the others, half of which leave a session after 100 ms of idleness while the horizon is an hour. Seed 615 failed with `OOM`: nine such sessions had filled the simulator's 2 KiB of room for them. With no clock set at all, 15 of 1,200 seeds failed in the same way. Its edges now keep a session for half the horizon, as in production. The room is as small as it was and `OOM` still fails a seed, so clocks that made edges churn through sessions would be caught.
 
+**And again,** once each user had a share of that room. In 4 of 6,000 such clusters the checking edge was refused, because the load's edges were the same user and held its 1 KiB with two to six sessions. One of the four failed with no clock set; in the other three a jump had made each edge begin a second session, as it must. The checking edges are now users of their own, any refusal still fails a seed, and the old one writes before the clocks are set, which it had not done. 8,000 such clusters then passed.
+
 ## Left as it is
 
 Time stands while the cluster is down or has no majority, if the clocks are behind. Nobody can tell how long that was.

@@ -39,7 +39,9 @@ func (w *world) tryClocks() {
 func (w *world) setClocksBack() {
 	// Time cannot be asked to run on before any has been agreed, as a checkpoint does.
 	w.healAll()
-	through := w.newEdge()
+	// It has a session from before the clocks are set.
+	through := w.newWitness("old")
+	w.insistThrough(through, incrBy(plainKeys[1], int64(len(w.requests)+1)))
 	clients := newClients(w)
 	s := &storm{world: w, clients: clients, copies: make([]*disk.Memory, w.replicas)}
 
@@ -57,7 +59,7 @@ func (w *world) setClocksBack() {
 	}
 	w.clockError = max(w.leap, -back)
 	s.setClocks(wrong, back)
-	s.over, clients.stopped, w.loss, through.loss = true, true, 0, 0
+	s.over, clients.stopped, w.loss = true, true, 0
 	w.healAll()
 
 	w.requireTimeToRun(w.keepSome(), through)
@@ -100,8 +102,7 @@ func (w *world) keepSome() []*machine {
 func (w *world) requireTimeToRun(machines []*machine, old *edge) {
 	const life, tolerance = 500 * ms, 50 * ms
 	w.runFor(clocksReadAnew)
-	fresh := w.newEdge()
-	fresh.loss = 0
+	fresh := w.newWitness("new")
 	for _, m := range machines {
 		key := "t" + strconv.Itoa(m.id)
 		w.insistThrough(old, incrBy(plainKeys[1], int64(len(w.requests)+1)))
@@ -127,6 +128,15 @@ func (w *world) requireTimeToRun(machines []*machine, old *edge) {
 			w.failf("at replica %d, a key has outlived twice its time", m.id)
 		}
 	}
+}
+
+// newWitness returns an edge whose writes must succeed. It is a user of its own,
+// since here a few sessions of the other edges may be all of their user's share.
+func (w *world) newWitness(user string) *edge {
+	e := w.newEdge()
+	e.loss = 0
+	e.courier.SetUser(user)
+	return e
 }
 
 // insistThrough allows an edge a few tries, since its session may have ended.
