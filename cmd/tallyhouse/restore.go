@@ -1,13 +1,13 @@
 package main
 
 import (
-	"bufio"
-	"io"
+	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/backup"
 )
 
 func init() { root.AddCommand(restoreCommand()) }
@@ -16,6 +16,7 @@ func restoreCommand() *cobra.Command {
 	var (
 		self   identityFlags
 		asJSON bool
+		rewind time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
@@ -27,31 +28,21 @@ with the same FILE. The new cluster may be of another size, and is a stranger to
 			if err := self.check(); err != nil {
 				return err
 			}
-			summary, err := verifyFile(args[0])
+			file, err := os.Open(args[0])
 			if err != nil {
 				return err
 			}
-			if err := restoreFile(args[0], self); err != nil {
-				return err
+			defer file.Close()
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Rewind: rewind}
+			summary, err := target.From(file, chunkProgress("restoring"))
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return printSummary(asJSON, self.dir, summary)
 		},
 	}
 	self.declare(cmd)
+	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward; the same on every replica")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
-}
-
-func restoreFile(path string, self identityFlags) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	watched := io.TeeReader(file, newBar("restoring", info.Size()))
-	return replica.Restore(self.dir, self.id, len(self.peers), bufio.NewReaderSize(watched, 1<<20))
 }

@@ -1,7 +1,11 @@
+//go:build ignore
+
 // Capture compares three ways of saving the table while it changes: keeping old
 // values by entry (the one we use), keeping them by page, and stopping the world.
 //
 //	go run ./experiments/capture -keys 20000000
+//
+// It runs on commit e883ede, whose table could be captured.
 //
 // One thread serves a batch of updates every millisecond, and between batches
 // does its share of the capture. Work is timed on that thread's CPU clock and

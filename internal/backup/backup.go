@@ -1,4 +1,4 @@
-// Package backup fetches, verifies and exports backups.
+// Package backup fetches, verifies, exports and restores backups.
 //
 // A backup is one checkpoint: the state after a barrier, which every replica
 // agrees on. So it is consistent across keys, holds whatever was acknowledged
@@ -14,14 +14,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 // Summary describes a backup that was read to its end and found whole.
@@ -47,38 +48,55 @@ type Progress func(done, total int)
 // those that were sent; the digests, computed afresh from the entries, show
 // that they are the state that the replicas compared.
 func Verify(r io.Reader, progress Progress) (Summary, error) {
-	return read(r, progress, func(quota.Entry) error { return nil })
+	_, summary, err := read(r, progress, func(*quota.Entry) error { return nil })
+	return summary, err
 }
 
-func read(r io.Reader, progress Progress, each func(quota.Entry) error) (s Summary, err error) {
-	var digests []uint64
-	onManifest := func(m checkpoint.Manifest) error {
-		s.CheckpointID, digests = m.ID, m.Digests
-		s.Digest = fmt.Sprintf("%016x", replica.StateDigest(m))
+// read shows each entry of a backup, all keys before the holds unless it is of format 1.
+func read(source io.Reader, progress Progress, each func(*quota.Entry) error) (cut checkpoint.Cut, s Summary, err error) {
+	r := bufio.NewReaderSize(source, 1<<20)
+	magic := make([]byte, len(checkpoint.BackupMagic))
+	if _, err := io.ReadFull(r, magic); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return cut, s, err
+	}
+	counting := func(e *quota.Entry) error {
+		s.count(e)
+		return each(e)
+	}
+	var digest uint64
+	switch line := string(magic); {
+	case line == checkpoint.BackupMagic:
+		cut, digest, err = readChunks(r, progress, counting)
+	case line == format1Magic:
+		cut, digest, err = readFormat1(r, progress, counting)
+	case strings.HasPrefix(line, "tallyhouse backup "):
+		err = fmt.Errorf("%q: %w", line, disk.ErrVersion)
+	default:
+		err = fmt.Errorf("this is not a Tallyhouse backup: %w", checkpoint.ErrDamaged)
+	}
+	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
+	return cut, s, err
+}
+
+func readChunks(r io.Reader, progress Progress, each func(*quota.Entry) error) (cut checkpoint.Cut, digest uint64, err error) {
+	done, total := 0, 0
+	digest, err = checkpoint.ReadBackup(r, func(c checkpoint.Cut, chunks int) error {
+		cut, total = c, chunks
 		return nil
-	}
-	onChunk := func(index int, chunk []byte) error {
-		if digest, err := quota.ChunkDigest(chunk); err != nil || digest != digests[index] {
-			return errors.Join(fmt.Errorf("chunk %d does not match its digest", index), err)
-		}
-		defer progress(index+1, len(digests))
-		return quota.ReadChunk(chunk, func(e quota.Entry) error {
-			s.count(e)
-			return each(e)
-		})
-	}
-	err = checkpoint.ReadStream(bufio.NewReaderSize(r, 1<<20), onManifest, onChunk)
-	return s, err
+	}, func(entries []byte) error {
+		done++
+		defer progress(done, total)
+		return quota.ReadEntries(entries, each)
+	})
+	return cut, digest, err
 }
 
-func (s *Summary) count(e quota.Entry) {
+func (s *Summary) count(e *quota.Entry) {
 	switch e.Kind {
 	case quota.EntryCounter, quota.EntryBucket, quota.EntryWindow:
 		s.Keys++
 	case quota.EntryHold:
 		s.Holds++
-	case quota.EntryClock:
-		s.Taken = utc(e.Time)
 	}
 }
 
@@ -94,37 +112,24 @@ func Save(ctx context.Context, client status.Client, addr, path string, progress
 	return store(body, path, progress)
 }
 
-// Salvage stores the newest checkpoint in a stopped replica's folder at path.
-// It is for a cluster that has lost its majority for good, and so can take no
-// new one. The history after the checkpoint is not in it.
-func Salvage(dir, path string, progress Progress) (Summary, error) {
-	if _, err := os.Stat(dir); err != nil { // opening would create it
-		return Summary{}, err
-	}
-	folder, err := disk.OpenOS(dir)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer folder.Close()
-	snapshots, err := checkpoint.Open(folder)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer snapshots.Close()
-	newest := snapshots.Newest()
-	if newest == nil {
-		return Summary{}, fmt.Errorf("%s holds no checkpoint", dir)
-	}
-
-	r, w := io.Pipe()
-	var writing sync.WaitGroup
-	writing.Go(func() {
-		_, err := newest.WriteTo(w)
-		w.CloseWithError(err)
+// Salvage stores the saved state of a stopped replica's folder at path. It is for
+// a cluster that has lost its majority for good, and so can take no checkpoint.
+// The history after that state, which under load is a few seconds, is not in it.
+func Salvage(dir, path string, progress Progress) (summary Summary, err error) {
+	err = replica.Inspect(dir, func(saved *checkpoint.Store) error {
+		v := saved.View()
+		if v.Head.ID == 0 || v.Hollow {
+			return fmt.Errorf("%s holds no checkpoint", dir)
+		}
+		r, w := io.Pipe()
+		var writing sync.WaitGroup
+		writing.Go(func() { w.CloseWithError(saved.Backup(w, v.Head.ID)) })
+		defer writing.Wait()
+		defer r.Close()
+		summary, err = store(r, path, progress)
+		return err
 	})
-	defer writing.Wait()
-	defer r.Close()
-	return store(r, path, progress)
+	return summary, err
 }
 
 // store replaces path only with a backup that is verified and durable.

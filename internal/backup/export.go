@@ -46,19 +46,43 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	if !x.JSON {
 		write = csvLines(out)
 	}
-	summary, err := read(backup, progress, func(e quota.Entry) error {
-		if r, ok := rowOf(e); ok && bytes.HasPrefix(e.Key, []byte(x.Prefix)) {
+	writeEntry := func(e *quota.Entry) error {
+		if r, ok := rowOf(e); ok {
 			return write(r)
 		}
 		return nil
+	}
+	// A counter with holds waits for them, since its entry leaves them in its balance.
+	waiting := map[string]*quota.Entry{}
+	_, summary, err := read(backup, progress, func(e *quota.Entry) error {
+		switch counter := waiting[string(e.Key)]; {
+		case !bytes.HasPrefix(e.Key, []byte(x.Prefix)):
+			return nil
+		case e.Kind == quota.EntryCounter && e.Generation != 0:
+			kept := *e
+			kept.Key = bytes.Clone(e.Key)
+			waiting[string(e.Key)] = &kept
+			return nil
+		case e.Kind == quota.EntryHold && counter != nil:
+			if e.Deadline <= counter.Time {
+				return nil // it has come back already
+			}
+			counter.Balance = counter.Balance.Plus(-e.Amount)
+		}
+		return writeEntry(e)
 	})
+	for _, counter := range waiting {
+		if err == nil {
+			err = writeEntry(counter)
+		}
+	}
 	if err != nil {
 		return summary, err
 	}
 	return summary, out.Flush()
 }
 
-func rowOf(e quota.Entry) (r row, ok bool) {
+func rowOf(e *quota.Entry) (r row, ok bool) {
 	const milliseconds = "2006-01-02T15:04:05.000Z"
 	r = row{Key: string(e.Key), Kind: e.Kind.String(), Hold: string(e.Hold)}
 	switch e.Kind {

@@ -11,12 +11,10 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/backup"
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/local"
 	"github.com/tallyhouse/tallyhouse/internal/local/localtest"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/status"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 func unwatched(done, total int) {}
@@ -80,19 +78,11 @@ a:bucket,bucket,,,SOON
 // stream is a backup of one empty chunk, with checksums that are all right,
 // and with its digest off by the given amount.
 func stream(t *testing.T, digestError uint64) []byte {
-	chunk := []byte{1}
-	digest, err := quota.ChunkDigest(chunk)
-	must(t, err)
-	store, err := checkpoint.Open(disk.NewMemory())
-	must(t, err)
-	writer, err := store.Begin(1)
-	must(t, err)
-	must(t, writer.Add(0, digest+digestError, chunk))
-	snapshot, err := writer.Commit(checkpoint.Manifest{ID: 1, Digests: []uint64{digest + digestError}}, 0)
-	must(t, err)
 	var out bytes.Buffer
-	_, err = snapshot.WriteTo(&out)
+	writer, err := checkpoint.BeginBackup(&out, checkpoint.Cut{ID: 1}, 1)
 	must(t, err)
+	must(t, writer.Add(nil))
+	must(t, writer.End(writer.Digest()+digestError))
 	return out.Bytes()
 }
 

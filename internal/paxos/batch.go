@@ -13,7 +13,9 @@ const (
 	Commands BatchKind = iota
 	// Routine is a barrier that only advances the agreed clock.
 	Routine
-	// Checkpoint is a barrier at which every replica should save its state.
+	// Delta is a barrier at which every replica should save what has changed.
+	Delta
+	// Checkpoint is a Delta up to which they should also merge what they have saved.
 	Checkpoint
 	// Join is the barrier that opens a lane and closes its owner's earlier ones.
 	Join

@@ -45,7 +45,7 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 		p := readProgress(r)
 		return &p
 	case kindRestatement:
-		return &restatement{r.Uint(), r.Bool()}
+		return &restatement{r.Uint()}
 	}
 	r.Require(false)
 	return nil
@@ -132,6 +132,7 @@ func (s *status) write(w *wire.Writer) {
 	w.Bool(s.eligible)
 	w.Bool(s.room)
 	w.Bool(s.follows)
+	w.Bool(s.fetching)
 	w.Byte(s.hears)
 	w.Uint(s.base)
 	s.promised.write(w)
@@ -146,7 +147,7 @@ func (s *status) write(w *wire.Writer) {
 
 func readStatus(r *wire.Reader) *status {
 	s := &status{
-		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), hears: r.Byte(),
+		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), fetching: r.Bool(), hears: r.Byte(),
 		base: r.Uint(), promised: readBallot(r), leads: acceptance{readBallot(r), r.Uint()},
 		yours: readProgress(r), taken: make([]lanePosition, r.Count(3)),
 	}
@@ -176,5 +177,4 @@ func readAcceptorState(r *wire.Reader) *acceptorState {
 
 func (m *restatement) write(w *wire.Writer) {
 	w.Uint(m.base)
-	w.Bool(m.checkpoint)
 }

@@ -54,7 +54,7 @@ func everyMessage() []message {
 		&streamDiscarded{},
 		&acceptorState{true, b1, lives, [MaxReplicas]progress{1: far, 6: {1, 2}}},
 		&far,
-		&restatement{27, true},
+		&restatement{27},
 	}
 }
 
@@ -109,10 +109,10 @@ func TestReplayRefusesAnExtensionThatDoesNotFit(t *testing.T) {
 		"picking from settled one": {index: 2, origin: b, previous: b, parts: []part{{join.Lane, 1, []pick{{1, Bits{1}}}}}},
 	} {
 		n := newTestNode(0, Cover{})
-		if err := n.Replay(0, append(Founding(), encode(join, first)...), func(bool) {}); err != nil {
+		if err := n.Replay(0, append(Founding(), encode(join, first)...), func() {}); err != nil {
 			t.Fatal(err)
 		}
-		if n.Replay(1, encode(&chosen{b, e}), func(bool) {}) == nil {
+		if n.Replay(1, encode(&chosen{b, e}), func() {}) == nil {
 			t.Errorf("an extension %s was replayed", name)
 		}
 	}

@@ -58,9 +58,15 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 }
 
 func (n *Node) send(to int, m message) {
-	if to != n.cfg.ID {
+	if to != n.cfg.ID && !(n.peers[to].status.fetching && isLiveTraffic(m)) {
 		appendMessage((*wire.Writer)(&n.peers[to].outbox), m)
 	}
+}
+
+// isLiveTraffic reports the messages whose number follows the load.
+func isLiveTraffic(m message) bool {
+	k := m.kind()
+	return k == kindBatch || k == kindVotes || k == kindExtend || k == kindAcceptance
 }
 
 func (n *Node) broadcast(m message) {

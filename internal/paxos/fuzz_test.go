@@ -57,12 +57,12 @@ func FuzzReplay(f *testing.F) {
 		requireFrugal(t, log, func() {
 			AppendHistory(nil, log, 1, len(log))
 			n := newTestNode(0, Cover{})
-			if n.Replay(0, log, func(bool) {}) == nil {
+			if n.Replay(0, log, func() {}) == nil {
 				n.Start(0, uint64(len(log)))
 				n.Tick(0)
 				n.Flush()
 				n.Learn()
-				n.Restate(false)
+				n.Restate()
 			}
 		})
 	})

@@ -32,6 +32,7 @@ type idleHost struct{}
 func (idleHost) Apply(*Batch, Bits, bool) {}
 func (idleHost) Barrier(Barrier)          {}
 func (idleHost) Room() bool               { return true }
+func (idleHost) MayApply(bool) bool       { return true }
 
 func newTestNode(id int, cover Cover) *Node {
 	return New(Config{
@@ -52,7 +53,7 @@ func record(t testing.TB) (r recording) {
 	var nodes [3]*Node
 	for id := range nodes {
 		nodes[id] = newTestNode(id, Cover{})
-		if err := nodes[id].Replay(0, Founding(), func(bool) {}); err != nil {
+		if err := nodes[id].Replay(0, Founding(), func() {}); err != nil {
 			t.Fatal(err)
 		}
 		nodes[id].Start(0, 0)

@@ -16,7 +16,7 @@ func (n *Node) Learn() (more bool) {
 func (n *Node) learnClassic() (more bool) {
 	for until := n.settledCommands + learnCommands; n.err == nil && !more; more = n.settledCommands >= until {
 		c := n.nextChosen()
-		if c == nil || n.supersededBy(c.extension) || !n.holds(c.extension, c.ballot.owner.Replica) {
+		if c == nil || !n.host.MayApply(false) || n.supersededBy(c.extension) || !n.holds(c.extension, c.ballot.owner.Replica) {
 			break
 		}
 		n.settle(c)
@@ -88,12 +88,13 @@ func (n *Node) settle(c *chosen) {
 
 // passBarrier ends an era. The barriers of one extension act as one.
 func (n *Node) passBarrier(batches []*Batch) {
-	var barrier Barrier
+	barrier := Barrier{Kind: Routine}
 	for _, b := range batches {
 		barrier.Stamp = max(barrier.Stamp, b.Stamp)
-		barrier.Checkpoint = barrier.Checkpoint || b.Kind == Checkpoint
 		if b.Kind == Join {
 			n.admit(b)
+		} else {
+			barrier.Kind = max(barrier.Kind, b.Kind)
 		}
 	}
 	for _, l := range n.lanes {

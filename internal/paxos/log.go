@@ -91,11 +91,10 @@ func (n *Node) Synced() { n.durable, n.log.syncing = n.sealed, false }
 
 // Restate records again everything beyond the base that this replica must not
 // forget, and returns the log position of that. With a snapshot of this base or
-// a later one, the log before that position is no longer needed. checkpoint
-// says that such a snapshot is being captured here.
-func (n *Node) Restate(checkpoint bool) (at uint64) {
+// a later one, the log before that position is no longer needed.
+func (n *Node) Restate() (at uint64) {
 	n.log.restated = true
-	n.record(&restatement{n.base, checkpoint})
+	n.record(&restatement{n.base})
 	n.recordState()
 	n.record(&n.log.progress)
 	for _, l := range n.lanes {

@@ -97,6 +97,8 @@ type status struct {
 	voting, eligible, room bool
 	// follows means that the sender is in touch with a coordinator.
 	follows bool
+	// fetching means that the sender is too far behind to use live traffic.
+	fetching bool
 	// hears has a bit for each replica that the sender has heard lately.
 	hears    byte
 	base     uint64
@@ -125,8 +127,7 @@ type acceptorState struct {
 
 // restatement opens the records that Restate writes.
 type restatement struct {
-	base       uint64
-	checkpoint bool
+	base uint64
 }
 
 func (*Batch) kind() kind           { return kindBatch }

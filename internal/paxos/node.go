@@ -44,12 +44,16 @@ type Host interface {
 	Barrier(Barrier)
 	// Room reports whether the log can take another batch.
 	Room() bool
+	// MayApply reports whether the state machine can take more commands that were
+	// chosen by that path. Those that it cannot take yet wait, and none is lost.
+	MayApply(fast bool) bool
 }
 
 // Barrier is a point that every replica passes in the same state.
 type Barrier struct {
-	Stamp      quota.Time
-	Checkpoint bool
+	Stamp quota.Time
+	// Kind is Routine, Delta or Checkpoint.
+	Kind BatchKind
 }
 
 // Node is one incarnation of a replica: proposer, acceptor and learner, and
@@ -111,6 +115,7 @@ type Node struct {
 	elections                   uint64
 
 	peers       []peer
+	fetching    bool
 	heartbeatAt time.Duration
 	// When the log last had room, and when it last also had nothing to sync.
 	roomAt, loggingAt time.Duration
@@ -144,7 +149,7 @@ func (n *Node) Start(now time.Duration, logEnd uint64) {
 	n.joining = joining{found: n.log.progress, votersAt: now, workingAt: now}
 	n.durable = n.written()
 	if !n.log.restated {
-		n.Restate(false)
+		n.Restate()
 	}
 }
 
@@ -282,6 +287,16 @@ func (n *Node) State() State {
 
 // Base returns the number of extensions applied.
 func (n *Node) Base() uint64 { return n.base }
+
+// Settled returns the last position of this replica's own lane that is in the base.
+func (n *Node) Settled() uint64 {
+	for _, l := range n.lanes {
+		if l.id == n.self() {
+			return l.settled
+		}
+	}
+	return 0
+}
 
 func (n *Node) self() LaneID { return LaneID{n.cfg.ID, n.incarnation} }
 

@@ -88,13 +88,22 @@ func (n *Node) patience() time.Duration { return n.cfg.Heartbeat / 2 }
 // announce brings the next heartbeat forward.
 func (n *Node) announce() { n.heartbeatAt = 0 }
 
+// Fetching says whether this replica is so far behind that batches, votes and
+// extensions would be of no use to it. Peers then leave its link to the catch-up.
+func (n *Node) Fetching(on bool) {
+	if on != n.fetching {
+		n.fetching = on
+		n.announce()
+	}
+}
+
 // heartbeat tells every peer this replica's state. It repeats whatever a lost
 // message would have said, or shows the receiver what to ask for.
 func (n *Node) heartbeat() {
 	n.heartbeatAt = n.now + n.cfg.Heartbeat
 	s := status{
 		voting: n.voting && !n.stuck(), eligible: n.eligible(), follows: n.following != nobody, room: n.host.Room(),
-		base: n.base, promised: n.promised,
+		fetching: n.fetching, base: n.base, promised: n.promised,
 	}
 	if n.lead != nil {
 		s.leads = acceptance{n.lead.ballot, n.lead.length}

@@ -20,7 +20,7 @@ func (n *Node) Propose(d *Draft, stamp quota.Time) *Batch {
 	return n.propose(d, Batch{Kind: Commands, Stamp: stamp})
 }
 
-// ProposeBarrier proposes a Routine or Checkpoint barrier, unless one of this
+// ProposeBarrier proposes a barrier other than a Join, unless one of this
 // replica's is still unsettled. It ignores the lane's cap, because a barrier is
 // what frees room.
 func (n *Node) ProposeBarrier(kind BatchKind, stamp quota.Time) bool {

@@ -7,9 +7,8 @@ import (
 )
 
 // Replay takes in the log's group at a position, and keeps slices of it. It
-// calls restated at each restatement, with whether a checkpoint was being
-// captured of the state as it now is.
-func (n *Node) Replay(at uint64, group []byte, restated func(checkpoint bool)) error {
+// calls restated at each restatement.
+func (n *Node) Replay(at uint64, group []byte, restated func()) error {
 	records, err := n.decoder.readMessages(wire.NewReader(group))
 	if err != nil {
 		return err
@@ -23,7 +22,7 @@ func (n *Node) Replay(at uint64, group []byte, restated func(checkpoint bool)) e
 			n.log.restated = true
 			n.discardStream()
 			n.tail = nil
-			restated(r.checkpoint && r.base == n.base)
+			restated()
 		} else if n.log.restated { // what precedes the first restatement is in the snapshot
 			if err := n.replay(m); err != nil {
 				return err

@@ -188,7 +188,7 @@ func TestARestatedAcceptanceIsAnnouncedAgain(t *testing.T) {
 	s, b := member(t), ballotOf(1, 1)
 	s.hear(1, &extend{b, 1, chain(b, 2)})
 	s.groups = nil
-	s.Restate(false)
+	s.Restate()
 	s.sync()
 
 	s = votingFromDisk(t, s.groups...)
@@ -202,7 +202,7 @@ func TestARestatementIsAllThatAnAcceptorNeeds(t *testing.T) {
 	s.hear(1, batch, &extend{b, 1, chain(b, 2)})
 	s.hear(3, &prepare{ballotOf(2, 3)})
 	s.groups = nil
-	s.Restate(false)
+	s.Restate()
 	s.sync()
 
 	s = votingFromDisk(t, s.groups...)

@@ -38,7 +38,7 @@ func starting(t *testing.T, groups ...[]byte) *stage {
 		Rand: rand.New(rand.NewPCG(1, 1)),
 	}, founded(), s)
 	for _, group := range groups {
-		if err := s.Replay(0, group, func(bool) {}); err != nil {
+		if err := s.Replay(0, group, func() {}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -59,8 +59,9 @@ func votingFromDisk(t *testing.T, groups ...[]byte) *stage {
 	return s
 }
 
-func (s *stage) Room() bool      { return true }
-func (s *stage) Barrier(Barrier) {}
+func (s *stage) Room() bool         { return true }
+func (s *stage) MayApply(bool) bool { return true }
+func (s *stage) Barrier(Barrier)    {}
 func (s *stage) Apply(_ *Batch, commands Bits, _ bool) {
 	for range commands.All() {
 		s.applied++

@@ -18,7 +18,7 @@ func (n *Node) ripen(s *slot) {
 func (n *Node) learnFast() {
 	waiting := n.ripe[:0]
 	for _, s := range n.ripe {
-		if s.queued = !s.gone && n.tally(s); s.queued {
+		if s.queued = !s.gone && (!n.host.MayApply(true) || n.tally(s)); s.queued {
 			waiting = append(waiting, s)
 		}
 	}

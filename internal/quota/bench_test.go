@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 )
 
 var benchKeys = flag.Int("keys", 1_000_000, "keys in the benchmarks' machine")
 
 const benchBatch = 256
 
-var benchConfig = Config{Chunks: 4096, OffHeap: true}
+var benchConfig = Config{Chunks: 1024, OffHeap: true}
 
 func benchKey(i int) []byte { return fmt.Appendf(nil, "budget:%017d", i) }
 
@@ -57,6 +56,9 @@ func applyAll(b *testing.B, m *Machine, all []Command) {
 	b.ResetTimer()
 	for i := 0; i < b.N; i += benchBatch {
 		m.Apply(all[i%len(all):][:benchBatch], epoch+Time(i), nil)
+		if m.ChangedBytes() > 32<<20 {
+			m.Recycle(m.TakeChanges())
+		}
 	}
 }
 
@@ -137,40 +139,15 @@ func BenchmarkSweepStep(b *testing.B) {
 	}
 }
 
-// BenchmarkCapture is the part of a checkpoint that holds up commands.
-func BenchmarkCapture(b *testing.B) {
+func BenchmarkLoad(b *testing.B) {
 	m := filled()
-	var piece []byte
+	saved := snapshot(m)
 	for b.Loop() {
-		for m.BeginCapture(); m.table.Capturing(); {
-			piece, _ = m.CaptureStep(piece[:0])
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(m.Keys()), "ns/key")
-}
-
-func BenchmarkCaptureAndLoad(b *testing.B) {
-	m := filled()
-	var capturing, loading time.Duration
-	var bytes int
-	for b.Loop() {
-		start := time.Now()
-		chunks := snapshot(m)
-		capturing, start, bytes = time.Since(start), time.Now(), 0
-		loaded := NewMachine(benchConfig)
-		for i, chunk := range chunks {
-			if err := loaded.Load(i, chunk); err != nil {
-				b.Fatal(err)
-			}
-			bytes += len(chunk)
-		}
-		loading = time.Since(start)
-		loaded.Close()
+		restore(b, benchConfig, saved).Close()
 	}
 	keys := float64(m.Keys())
-	b.ReportMetric(float64(capturing)/keys, "capture-ns/key")
-	b.ReportMetric(float64(loading)/keys, "load-ns/key")
-	b.ReportMetric(float64(bytes)/keys, "snapshot-B/key")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/keys, "ns/key")
+	b.ReportMetric(float64(size(saved.chunks))/keys, "saved-B/key")
 	b.ReportMetric(float64(m.table.ResidentBytes())/keys, "memory-B/key")
 }
 

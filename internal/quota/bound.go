@@ -42,10 +42,10 @@ func (c Config) limits() limits {
 // The most memory that a record takes beyond its name, and its reply if it has one.
 const (
 	keyMemoryBytes  = table.SmallRecordOverheadBytes + maxValueBytes + table.IndexBytesPerRecord
-	holdMemoryBytes = table.LargeRecordOverheadBytes + holdBytes + holdSetBytes + table.IndexBytesPerRecord
+	holdMemoryBytes = table.LargeRecordOverheadBytes + holdBytes + holdSetBytes + table.IndexBytesPerRecord + sieveBytesPerHoldSet
 	onceMemoryBytes = table.LargeRecordOverheadBytes + rememberedBytes + table.IndexBytesPerRecord
 
-	sessionMemoryBytes = 192
+	sessionMemoryBytes = 224 + sieveBytesPerSession
 )
 
 // The longest replies.
@@ -79,11 +79,11 @@ func (f Footprint) partOf(limit Footprint) float64 {
 	return max(float64(f.MemoryBytes)/float64(limit.MemoryBytes), float64(f.SnapshotBytes)/float64(limit.SnapshotBytes))
 }
 
-// Footprint bounds the machine's memory, apart from KeptBytes, and the size of its chunks together.
+// Footprint bounds the machine's memory, apart from its Changes, and the size of its chunks together.
 func (m *Machine) Footprint() Footprint { return m.recordsFootprint().plus(m.sessions.Footprint) }
 
 func (c Config) fixedFootprint() Footprint {
-	return Footprint{c.table().FixedBytes(), int64(c.Chunks) + clockEntryBytes}
+	return Footprint{c.table().FixedBytes(), 0}
 }
 
 func (m *Machine) recordsFootprint() Footprint {

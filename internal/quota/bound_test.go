@@ -8,20 +8,7 @@ import (
 	"testing"
 )
 
-func snapshotBytes(m *Machine) (bytes int64) {
-	for _, chunk := range snapshot(m) {
-		bytes += int64(len(chunk))
-	}
-	return bytes
-}
-
-func maxGrowth(c Command) Footprint {
-	_, inner, numbered := c.Numbering()
-	if !numbered {
-		return recordsGrowth(c)
-	}
-	return recordsGrowth(inner).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
-}
+func snapshotBytes(m *Machine) int64 { return size(snapshot(m).chunks) }
 
 func TestEstimatesAreUpperBounds(t *testing.T) {
 	t.Parallel()
@@ -101,8 +88,13 @@ func TestScanAndConcurrentLoad(t *testing.T) {
 	apply(source, parse(fmt.Sprintf("multi reserve %s h 1 50; del %s; once id 9 get k", benchKey(1), benchKey(0))), epoch)
 	m := NewMachine(Config{Chunks: smallConfig.Chunks, OffHeap: true})
 	defer m.Close()
+	saved := snapshot(source)
+	m.Resume(saved.at)
 	var loaders sync.WaitGroup
-	for i, chunk := range snapshot(source) {
+	for i, chunk := range saved.chunks {
+		if i == smallConfig.Chunks {
+			loaders.Wait()
+		}
 		loaders.Go(func() {
 			if err := m.Load(i, chunk); err != nil {
 				t.Error(err)
@@ -126,13 +118,14 @@ func TestScanAndConcurrentLoad(t *testing.T) {
 func TestLoadRefusesAnotherClustersChunks(t *testing.T) {
 	source, m := NewMachine(smallConfig), NewMachine(smallConfig)
 	fill(source)
-	if m.SetSeed(7); m.Load(0, snapshot(source)[0]) == nil {
+	if m.SetSeed(7); m.Load(0, snapshot(source).chunks[0]) == nil {
 		t.Error("a chunk hashed with another seed was loaded")
 	}
 }
 
 func TestApplyDoesNotAllocate(t *testing.T) {
-	m := NewMachine(Config{Chunks: 1})
+	m := NewMachine(Config{Chunks: 1, OffHeap: true}) // for its large blocks of changes
+	defer m.Close()
 	var batch []Command
 	for line := range strings.SplitSeq("add k 5|get k|debit k 1|take b 1 5 10|window w 1 5 10|reserve k h 1 9|settle k h 1|"+
 		"all debit k 1, take b 1 5 10|mget k b|once id 1 incrby k 1|multi incrby j 1; expire j 5|0#1/0 add k 1", "|") {
@@ -147,4 +140,12 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 	}); allocations != 0 {
 		t.Errorf("%v allocations a batch", allocations)
 	}
+}
+
+func maxGrowth(c Command) Footprint {
+	_, inner, numbered := c.Numbering()
+	if !numbered {
+		return recordsGrowth(c)
+	}
+	return recordsGrowth(inner).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
 }

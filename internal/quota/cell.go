@@ -39,9 +39,6 @@ func (m *Machine) look(c *cell, key *table.Key) (steady bool) {
 // clock is forgotten altogether, as if it had been swept.
 func (m *Machine) open(c *cell, key *table.Key) {
 	m.fetch(c, key)
-	if c.holds.root != 0 {
-		m.table.Keep(key) // its saved form depends on its holds, which change first
-	}
 	if c.deadline() <= m.clock {
 		m.clear(c)
 		c.last = 0
@@ -71,7 +68,16 @@ func (m *Machine) clear(c *cell) {
 // become makes the cell one of the given kind, which it is already unless it is empty.
 func (c *cell) become(kind EntryKind) { c.kind, c.last = kind, c.now }
 
+// store ends a command's work on a cell.
 func (m *Machine) store(c *cell) {
+	if c.exists() || m.table.Get(c.key) != nil || c.last > m.clock {
+		m.changedKey(c.key, &c.value)
+	}
+	m.put(c)
+}
+
+// put is store for what a checkpoint need not hear of.
+func (m *Machine) put(c *cell) {
 	if c.wasRemoved {
 		m.removedKeys--
 	}

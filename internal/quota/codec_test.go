@@ -54,16 +54,20 @@ func FuzzChunk(f *testing.F) {
 		for range 20 {
 			w.event().applyTo(m)
 		}
-		f.Add(snapshot(m)[0], seed)
+		s := snapshot(m)
+		f.Add(s.chunks[0], s.chunks[1], int64(s.at.Clock), seed)
 	}
-	f.Fuzz(func(t *testing.T, chunk []byte, seed uint64) {
-		_, malformed := ChunkDigest(chunk)
-		w, m := newWorld(seed), NewMachine(config)
-		if m.Load(0, chunk) != nil {
-			return
+	f.Fuzz(func(t *testing.T, owners, dependents []byte, clock int64, seed uint64) {
+		chunks := [][]byte{owners, dependents}
+		for i, chunk := range chunks {
+			if ReadEntries(chunk, func(*Entry) error { return nil }) != nil {
+				return
+			}
+			chunks[i] = distinct(chunk)
 		}
-		if malformed != nil {
-			t.Fatalf("loaded a chunk that has no digest: %v", malformed)
+		w, m, s := newWorld(seed), NewMachine(config), sift(Moment{Clock: min(max(Time(clock), 0), latestStamp)}, chunks)
+		if m.Resume(s.at); m.Load(0, s.chunks[0]) != nil || m.Load(1, s.chunks[1]) != nil || m.Loaded() != nil {
+			return
 		}
 		for range 40 {
 			w.event().applyTo(m)
@@ -71,6 +75,18 @@ func FuzzChunk(f *testing.F) {
 		}
 		snapshot(m)
 	})
+}
+
+// distinct keeps the first entry of each name, as a fold does.
+func distinct(entries []byte) (kept []byte) {
+	for seen := map[string]bool{}; len(entries) > 0; {
+		name, _, rest := CutEntry(entries)
+		if !seen[string(name)] {
+			seen[string(name)], kept = true, append(kept, entries[:len(entries)-len(rest)]...)
+		}
+		entries = rest
+	}
+	return kept
 }
 
 func FuzzReply(f *testing.F) {

@@ -191,6 +191,14 @@ func (t *deadlineTrees) sumUpTo(id nodeID, at Time) (lapsed Int128) {
 	return lapsed
 }
 
+// latest is the last deadline in a tree, or zero.
+func (t *deadlineTrees) latest(id nodeID) (last Time) {
+	for ; id != 0; id = t.node(id).right {
+		last = t.node(id).deadline
+	}
+	return last
+}
+
 // earliest is the first deadline in a tree.
 func (t *deadlineTrees) earliest(id nodeID) Time {
 	first := never

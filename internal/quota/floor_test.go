@@ -16,20 +16,11 @@ func TestASnapshotBetweenBarriersKeepsASessionsFloor(t *testing.T) {
 		return reply
 	}
 	config := Config{Chunks: 1}
-	original, restored := NewMachine(config), NewMachine(config)
-	original.SetSeed(1)
-	restored.SetSeed(1)
+	original := NewMachine(config)
 	run(original, 1, 0)
 	run(original, 3, 2)
 
-	original.BeginCapture()
-	var chunk []byte
-	for done := false; !done; {
-		chunk, done = original.CaptureStep(chunk)
-	}
-	if err := restored.Load(0, chunk); err != nil {
-		t.Fatal(err)
-	}
+	restored := restore(t, config, stateOf(original))
 	for _, m := range []*Machine{original, restored} {
 		if got := []string{run(m, 2, 0), run(m, 1, 0)}; !slices.Equal(got, []string{"3", "1"}) {
 			t.Errorf("a late number and a repeated one got %q", got)

@@ -16,38 +16,59 @@ func apply(m *Machine, c Command, stamp Time) (reply Reply) {
 	return reply
 }
 
-// snapshot captures the machine at its agreed clock, in one go.
-func snapshot(m *Machine) [][]byte {
-	m.Barrier(0)
-	m.BeginCapture()
-	chunks := make([][]byte, m.config.Chunks)
-	var chunk []byte
-	for i := range chunks {
-		for done := false; !done; {
-			chunk, done = m.CaptureStep(chunk)
-		}
-		chunks[i], chunk = slices.Clone(chunk), chunk[:0]
-	}
-	return chunks
+// state is a canonical state, by chunk.
+type state struct {
+	at     Moment
+	chunks [][]byte
 }
 
-func digests(t testing.TB, chunks [][]byte) []uint64 {
+// sift passes each chunk's entries through a sieve.
+func sift(at Moment, chunks [][]byte) state {
+	s, sieve := state{at, make([][]byte, len(chunks))}, SieveForState(at)
+	for i, rest := range chunks {
+		for len(rest) > 0 {
+			var name, value []byte
+			name, value, rest = CutEntry(rest)
+			s.chunks[i] = sieve.Append(s.chunks[i], name, value)
+		}
+	}
+	return s
+}
+
+// stateOf reads the machine's memory, as it stands.
+func stateOf(m *Machine) state {
+	chunks := make([][]byte, m.config.SavedChunks())
+	for i := range chunks {
+		for copier, done := m.Copy(i), false; !done; {
+			chunks[i], done = copier.Step(chunks[i])
+		}
+	}
+	return sift(m.Moment(), chunks)
+}
+
+// snapshot is stateOf after a barrier that leaves the agreed clock where it is.
+func snapshot(m *Machine) state {
+	m.Barrier(0)
+	return stateOf(m)
+}
+
+func digests(t testing.TB, s state) []uint64 {
 	t.Helper()
-	all := make([]uint64, len(chunks))
-	for i, chunk := range chunks {
-		var err error
-		if all[i], err = ChunkDigest(chunk); err != nil {
+	all := []uint64{uint64(s.at.Clock)}
+	for i, chunk := range s.chunks {
+		if err := ReadEntries(chunk, func(*Entry) error { return nil }); err != nil {
 			t.Fatalf("chunk %d: %v", i, err)
 		}
+		all = append(all, Digest(chunk))
 	}
 	return all
 }
 
-// entries lists what a snapshot holds, for messages.
-func entries(chunks [][]byte) (lines []string) {
-	for _, chunk := range chunks {
-		_ = ReadChunk(chunk, func(e Entry) error {
-			lines = append(lines, fmt.Sprintf("\n%+v", e))
+// entries lists what a state holds, for messages.
+func entries(s state) (lines []string) {
+	for _, chunk := range s.chunks {
+		_ = ReadEntries(chunk, func(e *Entry) error {
+			lines = append(lines, fmt.Sprintf("\n%+v", *e))
 			return nil
 		})
 	}
@@ -55,13 +76,17 @@ func entries(chunks [][]byte) (lines []string) {
 	return lines
 }
 
-func restore(t testing.TB, config Config, chunks [][]byte) *Machine {
+func restore(t testing.TB, config Config, s state) *Machine {
 	t.Helper()
 	m := NewMachine(config)
-	for i, chunk := range slices.Backward(chunks) {
+	m.Resume(s.at)
+	for i, chunk := range s.chunks {
 		if err := m.Load(i, chunk); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if err := m.Loaded(); err != nil {
+		t.Fatal(err)
 	}
 	return m
 }

@@ -9,7 +9,8 @@ import "github.com/tallyhouse/tallyhouse/internal/table"
 // are dropped in one cheap step; their records are left for the sweeper.
 type holdSet struct {
 	// generation is on the records of the holds that belong to this set. It is
-	// this replica's own numbering, and never reaches a chunk.
+	// the nanosecond after the set's first hold was opened, so it is the same on
+	// every replica.
 	generation uint64
 	root       nodeID // the amounts by deadline; zero if there are no holds
 }
@@ -80,17 +81,13 @@ func (m *Machine) isOpen(op *Op, c *cell) bool {
 
 // openHold remembers an amount that has just been debited.
 func (m *Machine) openHold(op *Op, c *cell) {
-	key := m.holdKey(op.Key, op.Hold)
-	m.addHold(&key, c, c.now.plusMs(op.TTLMs), op.N)
-}
-
-func (m *Machine) addHold(key *table.Key, c *cell, deadline Time, amount int64) {
 	if c.holds.root == 0 {
-		m.lastGeneration++
-		c.holds.generation = m.lastGeneration
+		c.holds.generation = uint64(c.now) + 1
 	}
-	m.putHold(key, hold{deadline, amount, c.holds.generation})
-	c.holds.root = m.deadlines.add(c.holds.root, deadline, amount)
+	key, h := m.holdKey(op.Key, op.Hold), hold{c.now.plusMs(op.TTLMs), op.N, c.holds.generation}
+	m.putHold(&key, h)
+	m.changedHold(&key, h)
+	c.holds.root = m.deadlines.add(c.holds.root, h.deadline, h.amount)
 }
 
 func (m *Machine) settle(op *Op, c *cell) {
@@ -105,7 +102,7 @@ func (m *Machine) settle(op *Op, c *cell) {
 		return
 	}
 	if open {
-		m.table.Delete(&key)
+		m.remove(spaceHolds, &key)
 		c.balance = balance
 		m.shrinkHolds(c, m.deadlines.remove(c.holds.root, h.deadline, h.amount))
 	}
@@ -128,9 +125,11 @@ func (m *Machine) lookAtHolds(c *cell) (steady bool) {
 	return m.deadlines.sumUpTo(c.holds.root, c.now) == lapsed
 }
 
-// dropHolds forgets all holds, and gives nothing back.
+// dropHolds forgets all holds, and gives nothing back. Their records stay for a
+// while, so the key's time moves on far enough that no later set gets their generation.
 func (m *Machine) dropHolds(c *cell) {
 	if c.holds.root != 0 {
+		c.last = max(c.last, Time(c.holds.generation))
 		m.deadlines.free(c.holds.root)
 		m.shrinkHolds(c, 0)
 	}
@@ -139,7 +138,6 @@ func (m *Machine) dropHolds(c *cell) {
 // shrinkHolds installs what is left of a set's tree.
 func (m *Machine) shrinkHolds(c *cell, root nodeID) {
 	if c.holds.root = root; root == 0 {
-		m.noteEndedHolds(&c.value)
 		m.deadlines.treeEnded()
 		c.holds = holdSet{}
 	}

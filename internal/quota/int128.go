@@ -63,3 +63,9 @@ func (x Int128) AppendDecimal(dst []byte) []byte {
 }
 
 func (x Int128) String() string { return string(x.AppendDecimal(nil)) }
+
+// Plus returns x + n.
+func (x Int128) Plus(n int64) Int128 { return x.plus(wide(n)) }
+
+// Int128From returns hi * 2^64 + lo.
+func Int128From(hi int64, lo uint64) Int128 { return Int128{hi, lo} }

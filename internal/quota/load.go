@@ -7,136 +7,125 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
-// loader is the state of filling an empty machine from a snapshot.
+// loader is the state of filling an empty machine from a saved state.
 type loader struct {
+	// The lock covers all of the machine that Table.Fill does not.
 	sync.Mutex
-	loaded []bool
-	chunks int      // how many are loaded
-	holds  [][]byte // for each chunk, the entries of its holds
+	spareBatches []*table.Batch
+	// bareSets counts the counters that say that they have holds, and have been given none yet.
+	bareSets int
 }
 
-// Load adds one chunk of a snapshot to a machine that has applied nothing.
-// Chunks may come in any order and from several goroutines; the machine is
-// ready once all are in. After an error it is fit only for Close.
-func (m *Machine) Load(index int, chunk []byte) error {
-	l := &m.loader
+// Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
+func (m *Machine) Resume(at Moment) { m.clock, m.sessions.era = at.Clock, at.Era }
+
+// Load adds one chunk of a saved state, which has been through a Sieve at the
+// machine's moment and names nothing twice. The first half of the chunks must be
+// in before the second begins. Within a half they may come in any order, and
+// from several goroutines. After an error the machine is fit only for Close.
+func (m *Machine) Load(chunk int, entries []byte) (err error) {
+	if chunk < m.config.Chunks {
+		err = m.loadOwners(chunk, entries)
+	} else {
+		m.loader.Lock()
+		defer m.loader.Unlock()
+		err = ReadEntries(entries, func(e *Entry) error { return m.loadDependent(chunk, e) })
+	}
+	if err != nil {
+		return fmt.Errorf("chunk %d: %w", chunk, err)
+	}
+	return nil
+}
+
+// Loaded checks that the chunks made a whole.
+func (m *Machine) Loaded() error {
+	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
+		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
+	}
+	return nil
+}
+
+func errMisplaced(e *Entry) error {
+	return fmt.Errorf("%v %q belongs in another chunk, so the state is not this cluster's", e.Kind, e.Key)
+}
+
+func (m *Machine) loadOwners(chunk int, entries []byte) error {
+	l, batch := &m.loader, new(table.Batch)
+	l.Lock()
+	if last := len(l.spareBatches) - 1; last >= 0 {
+		batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]
+	}
+	l.Unlock()
+
+	var key table.Key
+	var sessions []Entry
+	removed, sets := 0, 0
+	err := ReadEntries(entries, func(e *Entry) error {
+		switch e.Kind {
+		case EntryHold, EntryOutcome:
+			return errMisplaced(e)
+		case EntrySession:
+			sessions = append(sessions, *e)
+			m.table.Hash(&key, spaceSessions, e.Session[:])
+		case EntryOnce:
+			m.table.Hash(&key, spaceOnce, e.Key)
+			remembered{e.Deadline, e.Fingerprint, e.Reply}.encode(batch.Add(&key, rememberedBytes+len(e.Reply)))
+		default:
+			m.table.Hash(&key, spaceKeys, e.Key)
+			v := e.keyValue()
+			tag, size := v.tableLayout()
+			v.encode(batch.Add(&key, size), tag)
+			removed, sets = removed+int(oneIf(e.Kind == EntryNothing)), sets+int(oneIf(e.Generation != 0))
+		}
+		if key.Chunk() != chunk {
+			return errMisplaced(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.table.Fill(chunk, batch)
+
 	l.Lock()
 	defer l.Unlock()
-	if l.loaded == nil {
-		l.loaded, l.holds = make([]bool, m.config.Chunks), make([][]byte, m.config.Chunks)
-	}
-	if index < 0 || index >= len(l.loaded) || l.loaded[index] {
-		return fmt.Errorf("chunk %d is not one of the %d, or came twice", index, len(l.loaded))
-	}
-	if err := scanChunk(chunk, func(e *Entry, _ []byte) error { return m.loadEntry(index, e) }); err != nil {
-		return fmt.Errorf("chunk %d: %w", index, err)
-	}
-	l.loaded[index] = true
-	if l.chunks++; l.chunks == len(l.loaded) {
-		return m.attachHolds()
+	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
+	for _, e := range sessions {
+		s := m.newSession(e.Session)
+		s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
 	}
 	return nil
 }
 
-func (m *Machine) loadEntry(chunk int, e *Entry) error {
-	var key table.Key
-	switch e.Kind {
-	case EntryClock:
-		m.clock = e.Time
-		return nil
-	case EntrySession, EntryOutcome:
-		return m.loadSession(chunk, e)
-	case EntryHold:
-		key = m.holdKey(e.Key, e.Hold)
-	case EntryOnce:
-		m.table.Hash(&key, spaceOnce, e.Key)
-	default:
-		m.table.Hash(&key, spaceKeys, e.Key)
+// loadDependent leaves out a hold or an outcome that its owner is done with.
+func (m *Machine) loadDependent(chunk int, e *Entry) error {
+	if e.Kind != EntryHold && e.Kind != EntryOutcome || m.ChunkOf(e) != chunk {
+		return errMisplaced(e)
 	}
-	if key.Chunk() != chunk {
-		return fmt.Errorf("%v %q belongs in chunk %d, so the snapshot is not this cluster's", e.Kind, e.Key, key.Chunk())
-	}
-	if m.table.Get(&key) != nil {
-		return fmt.Errorf("%v %q comes twice", e.Kind, e.Key)
-	}
-	m.loadRecord(&key, e)
-	return nil
-}
-
-func (m *Machine) loadRecord(key *table.Key, e *Entry) {
-	switch e.Kind {
-	case EntryHold:
-		holds := &m.loader.holds[key.Chunk()]
-		*holds = appendHoldEntry(*holds, key.Name, hold{deadline: e.Deadline, amount: e.Amount})
-	case EntryOnce:
-		m.putRemembered(key, remembered{e.Deadline, e.Fingerprint, e.Reply})
-	default:
-		m.store(&cell{key: key, value: value{
-			kind: e.Kind, last: e.Time, balance: e.Balance, expiresMs: e.ExpiresMs, ends: e.Deadline, amount: e.Amount,
-		}})
-	}
-}
-
-func (m *Machine) loadSession(chunk int, e *Entry) error {
-	all := &m.sessions
-	s := all.find(e.Session)
-	if s == nil {
-		s = m.newSession(e.Session)
-	}
-	if s.chunk != chunk {
-		return fmt.Errorf("session %x belongs in chunk %d, so the snapshot is not this cluster's", e.Session, s.chunk)
-	}
-	if e.Kind == EntryOutcome {
-		all.record(s, all.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
-		return nil
-	}
-	all.acknowledge(s, e.Number)
-	s.lastActive, s.floor = e.Time, e.Floor
-	return nil
-}
-
-// attachHolds loads the holds. They wait for the last chunk, since a hold and
-// its key are seldom in the same one. Open holds go first, to start the sets
-// that the lapsed ones belong to.
-func (m *Machine) attachHolds() error {
-	holds := m.loader.holds
-	m.loader.holds = nil
-	var lapsed []Entry
-	for _, encoded := range holds {
-		var e Entry
-		for r := (reader{data: encoded}); !r.done() && r.entry(&e); {
-			open, err := m.attachHold(&e)
-			if err != nil {
-				return err
-			}
-			if !open {
-				lapsed = append(lapsed, e)
-			}
-		}
-	}
-	for _, e := range lapsed {
-		key := m.holdKey(e.Key, e.Hold)
-		if m.table.Get(&key) == nil {
-			m.putHold(&key, hold{e.Deadline, e.Amount, m.owner(key.Name).holds.generation})
-		}
+	if e.Kind == EntryHold {
+		m.loadHold(e)
+	} else if s := m.sessions.find(e.Session); s != nil && e.Number > s.floor {
+		m.sessions.record(s, m.sessions.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
 	}
 	return nil
 }
 
-// attachHold adds a hold to its counter, unless the balance has it back already.
-// Such a hold still needs its record, so that this replica goes on to save the
-// same entries as the one that made the snapshot.
-func (m *Machine) attachHold(e *Entry) (open bool, err error) {
+// loadHold takes an open hold off its counter's balance again.
+func (m *Machine) loadHold(e *Entry) {
 	var c cell
 	m.table.Hash(&m.partKey, spaceKeys, e.Key)
 	m.fetch(&c, &m.partKey)
+	h := hold{e.Deadline, e.Amount, e.Generation}
+	if !c.owns(h, m.clock) {
+		return
+	}
 	key := m.holdKey(e.Key, e.Hold)
-	if c.kind != EntryCounter || m.table.Get(&key) != nil {
-		return false, fmt.Errorf("hold %q on %q comes twice, or has no counter", e.Hold, e.Key)
+	if m.putHold(&key, h); h.deadline <= c.last {
+		return // it has lapsed by its key's own time, though not yet by the agreed clock
 	}
-	if open = e.Deadline > c.last; open {
-		m.addHold(&key, &c, e.Deadline, e.Amount)
-		m.store(&c)
+	if c.holds.root == 0 {
+		m.loader.bareSets--
 	}
-	return open, nil
+	c.holds.root, c.balance = m.deadlines.add(c.holds.root, h.deadline, h.amount), c.balance.minus(wide(h.amount))
+	m.put(&c)
 }

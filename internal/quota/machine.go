@@ -10,7 +10,8 @@ import (
 
 // Config shapes a Machine.
 type Config struct {
-	// Chunks is a power of two, the same on every replica.
+	// Chunks is a power of two up to 2^15, the same on every replica. A saved
+	// state has twice as many: see SavedChunks.
 	Chunks int
 	// The bounds that an Admission defends. Zero means none.
 	MaxMemoryBytes, MaxSnapshotBytes int64
@@ -42,12 +43,11 @@ type Machine struct {
 	sessions sessions
 
 	// Derived, and different from replica to replica.
-	deadlines      deadlineTrees
-	lastGeneration uint64
-	removedKeys    int64 // records of EntryNothing
-	capture        capture
-	sweeper        sweeper
-	loader         loader
+	deadlines   deadlineTrees
+	removedKeys int64 // records of EntryNothing
+	changes     changeLog
+	sweeper     sweeper
+	loader      loader
 
 	// Scratch space for the command in hand.
 	stamp    Time
@@ -71,6 +71,7 @@ func NewMachine(config Config) *Machine {
 		limits:   config.limits(),
 		table:    table.New(config.table()),
 		sessions: newSessions(config),
+		changes:  newChangeLog(config),
 	}
 }
 

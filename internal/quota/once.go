@@ -22,7 +22,10 @@ func decodeRemembered(b []byte) remembered {
 }
 
 func (m *Machine) putRemembered(key *table.Key, first remembered) {
-	b := m.table.Put(key, rememberedBytes+len(first.reply))
+	first.encode(m.table.Put(key, rememberedBytes+len(first.reply)))
+}
+
+func (first remembered) encode(b []byte) {
 	le.PutUint64(b, uint64(first.deadline))
 	le.PutUint64(b[8:], first.fingerprint)
 	copy(b[rememberedBytes:], first.reply)
@@ -41,7 +44,9 @@ func (m *Machine) once(r *reader) {
 	case first.deadline <= now:
 		start := len(m.out)
 		m.write(&command)
-		m.putRemembered(&key, remembered{now.plusMs(ttlMs), fingerprint, m.out[start:]})
+		first = remembered{now.plusMs(ttlMs), fingerprint, m.out[start:]}
+		m.putRemembered(&key, first)
+		m.changedOnce(&key, first)
 	case first.fingerprint == fingerprint:
 		m.out = append(m.out, first.reply...)
 	default:
@@ -54,7 +59,7 @@ func (m *Machine) forget(id []byte) {
 	var key table.Key
 	m.table.Hash(&key, spaceOnce, id)
 	m.out = AppendInt(m.out, oneIf(decodeRemembered(m.table.Get(&key)).deadline > max(m.stamp, m.clock)))
-	m.table.Delete(&key)
+	m.remove(spaceOnce, &key)
 }
 
 // onceBody passes over what TH.ONCE may wrap, an op or a group of ops, and returns it.

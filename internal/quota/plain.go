@@ -30,5 +30,6 @@ func (m *Machine) changePlainCounter(j *job) (done bool) {
 		last = max(m.stamp, m.clock, last)
 	}
 	encodePlainCounter(m.table.Put(j.key, plainValueBytes), last, balance)
+	m.changedPlainCounter(j.key, last, balance)
 	return true
 }

@@ -3,89 +3,114 @@ package quota
 import (
 	"bytes"
 	"flag"
+	"maps"
 	"slices"
 	"testing"
 )
 
 var seeds = flag.Int("seeds", 12_000, "how many random cases the property tests try")
 
-// busyReplica sweeps, captures lazily, gives up, and restarts from its snapshots, all at random.
+// busyReplica sweeps, cuts, merges, and restarts from what it has saved, all at
+// random. Its disk is a map for each chunk, which it knows only from the Changes.
 type busyReplica struct {
 	*Machine
-	t      *testing.T
-	w      *world
-	wanted [][]byte // what the capture in progress must find; nil if there is none
-	chunks [][]byte
-	chunk  []byte
-	since  []event // its barrier
+	t     *testing.T
+	w     *world
+	disk  []map[string][]byte
+	at    Moment
+	since []event // the last cut
 
-	restarts, kept int
+	restarts int
 }
 
-func (r *busyReplica) begin(wanted [][]byte) {
-	r.BeginCapture()
-	r.wanted, r.chunks, r.chunk, r.since = wanted, nil, nil, nil
+func newBusyReplica(t *testing.T, w *world) *busyReplica {
+	r := &busyReplica{Machine: NewMachine(worldConfig), t: t, w: w}
+	for range worldConfig.SavedChunks() {
+		r.disk = append(r.disk, map[string][]byte{})
+	}
+	return r
 }
 
-func (r *busyReplica) doChores() {
-	for r.w.IntN(3) == 0 {
-		r.Sweep()
-	}
-	switch chance := r.w.IntN(100); {
-	case r.wanted == nil:
-	case chance == 0:
-		r.AbortCapture()
-		r.wanted = nil
-	case chance < 25:
-		r.kept += int(oneIf(r.KeptBytes() > 0))
-		var done bool
-		if r.chunk, done = r.CaptureStep(r.chunk); done {
-			r.chunks, r.chunk = append(r.chunks, r.chunk), nil
-		}
-		if len(r.chunks) == len(r.wanted) {
-			r.finish()
+func (r *busyReplica) cut() {
+	r.at, r.since = r.Moment(), nil
+	changes := r.TakeChanges()
+	acknowledged, sieve := changes.Acknowledged(r.at), SieveForChanges(r.at)
+	for _, block := range changes.Blocks {
+		for len(block) > 0 {
+			chunk, name, value, rest := CutChange(block)
+			if block = rest; !acknowledged.Has(name) {
+				r.disk[chunk][string(name)] = sieve.Append(nil, name, value)
+			}
 		}
 	}
+	r.Recycle(changes)
 }
 
-func (r *busyReplica) finish() {
-	if !slices.Equal(digests(r.t, r.chunks), digests(r.t, r.wanted)) {
-		r.t.Fatalf("captured %v\nbut the state at the barrier was %v", entries(r.chunks), entries(r.wanted))
-	}
-	if r.wanted = nil; r.KeptBytes() != 0 {
-		r.t.Fatalf("%d bytes are still kept after the capture", r.KeptBytes())
-	}
-	if r.w.IntN(3) == 0 {
-		r.restarts++
-		r.Machine = restore(r.t, worldConfig, r.chunks)
-		for _, e := range r.since {
-			e.applyTo(r.Machine)
+// read passes the disk through a sieve, and may leave it as that leaves it.
+func (r *busyReplica) read(sieve *Sieve, merge bool) state {
+	s := state{r.at, make([][]byte, len(r.disk))}
+	for chunk, saved := range r.disk {
+		for _, key := range slices.Sorted(maps.Keys(saved)) {
+			name, value, _ := CutEntry(saved[key])
+			left := sieve.Append(nil, name, value)
+			if s.chunks[chunk] = append(s.chunks[chunk], left...); merge && left == nil {
+				delete(saved, key)
+			} else if merge {
+				saved[key] = left
+			}
 		}
+	}
+	return s
+}
+
+func (r *busyReplica) restart() {
+	r.restarts++
+	r.Machine = restore(r.t, worldConfig, r.read(SieveForChunks(r.at), false))
+	for _, e := range r.since {
+		e.applyTo(r.Machine)
 	}
 }
 
 func TestCleanupIsInvisible(t *testing.T) {
 	t.Parallel()
-	restarts, kept := 0, 0
+	restarts := 0
 	for seed := range uint64(*seeds / 40) {
 		w := newWorld(seed)
-		still, busy := NewMachine(worldConfig), &busyReplica{Machine: NewMachine(worldConfig), t: t, w: w}
+		still, busy := NewMachine(worldConfig), newBusyReplica(t, w)
 		for range 400 {
-			e := w.event()
+			e, before := w.event(), busy.ChangedBytes()
 			if want, got := e.applyTo(still), e.applyTo(busy.Machine); !bytes.Equal(want, got) {
 				t.Fatalf("seed %d: %v gave %v, and %v on a replica that never cleans up", seed, e.command, got, want)
 			}
-			if busy.since = append(busy.since, e); e.command == nil && busy.wanted == nil {
-				busy.begin(snapshot(still))
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command)) {
+				t.Fatalf("seed %d: %v made %d bytes of changes", seed, e.command, added)
 			}
-			busy.doChores()
+			if busy.since = append(busy.since, e); e.command == nil && w.IntN(2) == 0 || w.IntN(40) == 0 {
+				busy.cut()
+				want, got := stateOf(still), busy.read(SieveForState(busy.at), w.IntN(3) == 0)
+				if !slices.Equal(digests(t, got), digests(t, want)) {
+					t.Fatalf("seed %d: saved %v\nbut the state at the cut was %v", seed, entries(got), entries(want))
+				}
+				half := worldConfig.Chunks
+				if most := busy.SavedBytes(); size(got.chunks[:half]) > most.Owners || size(got.chunks[half:]) > most.Dependents {
+					t.Fatalf("seed %d: %v takes more than %+v", seed, entries(got), most)
+				}
+			}
+			for w.IntN(3) == 0 {
+				busy.Sweep()
+			}
+			if w.IntN(30) == 0 {
+				busy.restart()
+			}
 		}
-		restarts, kept = restarts+busy.restarts, kept+busy.kept
+		restarts += busy.restarts
 	}
-	if restarts == 0 || kept == 0 {
-		t.Errorf("%d restarts, and %d steps with old values kept", restarts, kept)
+	if restarts == 0 {
+		t.Error("there was no restart")
 	}
 }
+
+func size(chunks [][]byte) int64 { return int64(len(slices.Concat(chunks...))) }
 
 func TestSweepingReclaimsEverything(t *testing.T) {
 	for seed := range uint64(100) {

@@ -18,10 +18,10 @@ type session struct {
 	floor      uint64 // acked, as of the last barrier; no number up to it runs
 	pages      []page // by index
 
-	era   uint64 // in which floor was last raised
-	saved uint64 // the last capture that has no more need of this session
-	chunk int
-	owner *Footprint // of all its owner's sessions
+	era     uint64 // in which floor was last raised
+	changed sessionChange
+	chunk   int
+	owner   *Footprint // of all its owner's sessions
 	// What its outcomes take in a chunk: those beyond acked, and those that wait for a barrier.
 	liveBytes, ackedBytes int64
 }

@@ -14,7 +14,7 @@ type sessions struct {
 	freeableBytes int64
 
 	horizon Time
-	era     uint64 // counts the barriers that this machine has applied
+	era     uint64 // counts the barriers
 	byID    map[SessionID]*session
 	byChunk [][]*session
 	recent  *session // commands come in runs from one client
@@ -60,6 +60,7 @@ func (m *Machine) runNumbered(j *job) {
 	}
 	s.lastActive = max(s.lastActive, m.stamp, m.clock)
 	m.sessions.acknowledge(s, j.number.Acked)
+	m.changedSession(s)
 	if !j.single && string(j.body.rest()) == doNothing {
 		m.change(j)
 		return
@@ -71,7 +72,9 @@ func (m *Machine) runNumbered(j *job) {
 		return
 	}
 	m.change(j)
-	m.sessions.record(s, p, outcome{number, fingerprint, m.out})
+	o := outcome{number, fingerprint, m.out}
+	m.sessions.record(s, p, o)
+	m.changedOutcome(s, o)
 }
 
 // openSession returns the session, ready to be changed, or why the number is refused.
@@ -109,7 +112,7 @@ func (all *sessions) find(id SessionID) *session {
 
 func (m *Machine) newSession(id SessionID) *session {
 	all := &m.sessions
-	s := &session{id: id, lastActive: id.Birth(), era: all.era, saved: m.capture.serial}
+	s := &session{id: id, lastActive: id.Birth(), era: all.era}
 	var key table.Key
 	m.table.Hash(&key, spaceSessions, s.id[:])
 	s.chunk = key.Chunk()
@@ -125,7 +128,6 @@ func (m *Machine) newSession(id SessionID) *session {
 // refreshSession must precede any change. It does what the barriers since the
 // last change have left undone.
 func (m *Machine) refreshSession(s *session) {
-	m.keepSession(s)
 	if all := &m.sessions; s.era != all.era {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))

@@ -3,7 +3,7 @@ package quota
 import "github.com/tallyhouse/tallyhouse/internal/table"
 
 // sweeper goes round the table and the sessions, and reclaims what ended by
-// the agreed clock. Commands and captures already treat that as absent, so
+// the agreed clock. Commands and checkpoints already treat that as absent, so
 // nobody can tell how far it has come.
 type sweeper struct {
 	position table.Position
@@ -89,7 +89,7 @@ func (m *Machine) reclaim(space table.Space, name []byte) {
 	if m.open(&c, key); c.holds.root != 0 {
 		m.lapseHolds(&c, m.clock)
 	}
-	m.store(&c)
+	m.put(&c)
 }
 
 func (m *Machine) sweepSessions() {

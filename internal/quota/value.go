@@ -12,6 +12,7 @@ const (
 	spaceHolds
 	spaceOnce
 	spaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
+	spaceOutcomes // only in the names of entries
 )
 
 // value is what a key holds.
@@ -51,8 +52,8 @@ const (
 	tagKindMask = 0x0f
 	tagWide     = 0x10 // the balance needs 128 bits
 	tagExpires  = 0x20
-	tagHolds    = 0x40 // only in the table
-	tagTime     = 0x80 // only in chunks, which leave out a time that no longer matters
+	tagHolds    = 0x40
+	tagTime     = 0x80 // only in entries, which leave out a time that no longer matters
 
 	plainValueBytes = 1 + 8 + 8
 	maxValueBytes   = plainValueBytes + 8 + 8 // leaving out holdSetBytes, which holds pay for
@@ -76,7 +77,7 @@ var le = binary.LittleEndian
 func (v *value) packs() bool {
 	const spareBits = 64 - packedBalanceBits
 	balance := int64(v.balance.lo)
-	return v.expiresMs != 0 && uint64(v.expiresMs) < 1<<packedExpiryBits && v.holds.root == 0 &&
+	return v.expiresMs != 0 && uint64(v.expiresMs) < 1<<packedExpiryBits && v.holds.generation == 0 &&
 		v.kind == EntryCounter && v.balance.fits() && balance<<spareBits>>spareBits == balance
 }
 
@@ -111,7 +112,7 @@ func (v *value) layout() (tag byte, size int) {
 	if v.expiresMs != 0 {
 		tag, size = tag|tagExpires, size+8
 	}
-	if v.holds.root != 0 {
+	if v.holds.generation != 0 {
 		tag, size = tag|tagHolds, size+holdSetBytes
 	}
 	return tag, size

@@ -4,19 +4,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
 )
 
-// minCheckpointBytes keeps a small store from checkpointing all the time.
-const minCheckpointBytes = 512 * mib
-
-// checkpointer decides when barriers and checkpoints are due.
-type checkpointer struct {
-	capture *capture
-	// newest is the durable checkpoint, and snapshotBytes its size.
-	newest        checkpointName
-	snapshotBytes int64
-
+// barriers decides when a barrier is due, and when the state is cut.
+type barriers struct {
 	// When and where in the log the last barrier was passed.
 	barrierAt  time.Duration
 	barrierLog wal.Position
@@ -24,18 +17,13 @@ type checkpointer struct {
 	wanted bool
 }
 
-// checkpointEvery is the history after which a checkpoint is due. Half of the
-// room leaves three eighths to write it in, and an eighth for bad luck.
-func (n *Node) checkpointEvery() int64 {
-	every := n.CheckpointBytes
-	if every == 0 {
-		every = max(minCheckpointBytes, 2*n.snapshotBytes)
-	}
-	return min(every, n.Bounds.historyBytes()/2)
-}
-
-// logPressed reports that this replica cannot wait for the others to want a checkpoint.
+// logPressed reports that the log is short of room.
 func (n *Node) logPressed() bool { return n.uncoveredBytes() >= n.Bounds.historyBytes()/10*7 }
+
+// pressed reports that this replica cannot wait for the others to want a cut.
+func (n *Node) pressed() bool {
+	return n.keeper.Pressed() || !n.keeper.Saving() && (n.logPressed() || n.peerAwaitsCut())
+}
 
 // WantCheckpoint asks for a checkpoint, and returns a number that its id will exceed.
 func (n *Node) WantCheckpoint() (after uint64) {
@@ -43,29 +31,40 @@ func (n *Node) WantCheckpoint() (after uint64) {
 	if n.paxos == nil {
 		return 0
 	}
+	n.keeper.Await(n.paxos.Base())
 	return n.paxos.Base()
+}
+
+// orderly reports that a barrier which is proposed now will soon be passed.
+func (n *Node) orderly() bool {
+	state := n.paxos.State()
+	return state.Member && state.CaughtUp && state.Led && n.knowsTime() && n.transfer == nil
 }
 
 // proposeBarriers leaves the routine ones to the coordinator, so that none
 // hangs in the windows while there is no coordinator to place it.
 func (n *Node) proposeBarriers() {
-	state := n.paxos.State()
-	if !state.Member || !state.CaughtUp || !state.Led || !n.knowsTime() {
+	if !n.orderly() {
 		return
 	}
-	idle := n.capture == nil && n.transfer == nil
-	due := state.Coordinator && n.uncoveredBytes() >= n.checkpointEvery() && !n.mostPeersCapturing()
+	due, routine := checkpoint.NeedNothing, false
+	if n.paxos.State().Coordinator {
+		due = n.keeper.Due()
+		routine = n.now-n.barrierAt >= n.BarrierEvery || int64(n.logEnd-n.barrierLog) >= n.Bounds.LogBytes/16 || n.machine.WantsBarrier()
+	}
 	switch {
-	case idle && (due || n.wanted || n.logPressed()):
+	case due == checkpoint.NeedCheckpoint || n.wanted && !n.keeper.Saving() || n.keeper.Unverified():
 		n.paxos.ProposeBarrier(paxos.Checkpoint, n.Stamp())
-	case state.Coordinator && (n.now-n.barrierAt >= n.BarrierEvery || int64(n.logEnd-n.barrierLog) >= n.Bounds.LogBytes/16 || n.machine.WantsBarrier()):
+	case due == checkpoint.NeedDelta:
+		n.paxos.ProposeBarrier(paxos.Delta, n.Stamp())
+	case routine || n.pressed():
 		n.paxos.ProposeBarrier(paxos.Routine, n.Stamp())
 	}
 }
 
 // passBarrier runs while the machine's state is exactly the barrier's cover.
-// That is so at every barrier, so a replica that is short of room may capture
-// one that the others do not.
+// That is so at every barrier, so a replica that is pressed may cut at one where
+// the others do not.
 func (n *Node) passBarrier(b paxos.Barrier) {
 	n.adopt(n.paxos.State().Identity)
 	n.machine.Barrier(b.Stamp)
@@ -73,31 +72,93 @@ func (n *Node) passBarrier(b paxos.Barrier) {
 	if n.Observer != nil {
 		n.Observer.Passed(n.paxos.Base(), b)
 	}
-	if n.replaying || n.capture != nil || n.transfer != nil || !b.Checkpoint && !n.logPressed() {
+	if n.hollow() || !n.keeper.MayCut() || b.Kind == paxos.Routine && (n.replaying || !n.pressed()) {
 		return
 	}
-	if !b.Checkpoint {
-		n.reached("captured a barrier on its own")
+	if b.Kind == paxos.Routine {
+		n.reached("cut at a barrier on its own")
 	}
-	n.wanted = false
-	n.restateAndCapture()
+	n.wanted = n.wanted && b.Kind != paxos.Checkpoint
+	// One restatement always has room. A second might take what the log keeps for the next barrier.
+	if !n.replaying && (!n.keeper.Saving() || n.room()) {
+		n.restatedAt = n.paxos.Restate()
+	}
+	n.cut(b.Kind == paxos.Checkpoint)
 }
 
-// compactLog takes a checkpoint between barriers. Without it, restarts and
-// elections that never get a barrier chosen would in the end fill the log with
-// records that nothing can free.
-func (n *Node) compactLog() {
-	grown := int64(n.logEnd-n.restatedAt) >= n.Bounds.LogBytes/8
-	if n.capture != nil || n.transfer != nil || !n.logPressed() || !grown || !n.fits(n.paxos.RestatementBytes()) {
+// cut saves the state, which must be exactly that of the base.
+func (n *Node) cut(isCheckpoint bool) {
+	cover, logStart := n.paxos.Cover(), n.restatedAt
+	if n.replaying {
+		logStart = n.logStart // what is being replayed may not be durable yet
+	}
+	if n.Observer != nil {
+		n.Observer.Cutting(cover.Base)
+	}
+	n.keeper.Cut(cover.Base, cover.Encode(), isCheckpoint, logStart, n.logEnd)
+}
+
+// cutBetweenBarriers is for a replica that is pressed while no barrier is on its
+// way. Without it, restarts and elections that never get one chosen would in the
+// end fill the log with records that nothing can free.
+func (n *Node) cutBetweenBarriers() {
+	if n.transfer != nil || n.hollow() || !n.pressed() || n.orderly() && n.room() && !n.keeper.Full() {
 		return
 	}
-	state := n.paxos.State()
+	restate := int64(n.logEnd-n.restatedAt) >= n.Bounds.LogBytes/8 && n.fits(n.paxos.RestatementBytes())
 	switch {
-	case state.Member && state.CaughtUp && state.Led && n.room(): // a barrier is on its way
+	case !restate && !n.keeper.Pressed() && !n.peerAwaitsCut(): // it would free nothing
 	case n.paxos.AtBase():
-		n.reached("took a checkpoint between barriers")
-		n.restateAndCapture()
-	case !n.room() && n.now-n.barrierAt > 20*n.Protocol.ElectionTimeout:
+		if n.reached("cut between barriers"); restate {
+			n.restatedAt = n.paxos.Restate()
+		}
+		n.cut(false)
+	case restate && !n.room() && n.now-n.barrierAt > 20*n.Protocol.ElectionTimeout:
 		n.stop(ErrReopen) // a replay applies no fast commands
+	}
+}
+
+// mayApply keeps the changes inside their memory. When they are full and none are
+// being saved, only settling what was applied fast leads to a point where they can be.
+func (n *Node) mayApply(fast bool) bool {
+	if n.transfer != nil || n.hollow() {
+		return false
+	}
+	return !n.keeper.Full() || !fast && !n.keeper.Saving() && !n.paxos.AtBase()
+}
+
+func (n *Node) newKeeper() *checkpoint.Keeper {
+	b := &n.Bounds
+	return checkpoint.NewKeeper(checkpoint.Config{
+		ChangesBytes: b.ChangesBytes, DeltaHistoryBytes: min(b.historyBytes()/4, 64*mib),
+		CheckpointBytes: n.CheckpointBytes, LeastCheckpointBytes: min(b.DiskBytes/8, 512*mib),
+		BytesPerSecond: b.CleanupBytesPerSecond, ScrubPeriod: n.ScrubPeriod,
+		Go:    func(work func() error, done func()) { n.background(StateWorker, work, done) },
+		Saved: n.noteSaved, Reached: n.reached, Log: n.Log, Totals: &n.Totals.keeper,
+	}, n.store, n.machine, n.now)
+}
+
+// keepState moves the saving on, and ends the Node if that has met trouble.
+func (n *Node) keepState() {
+	if n.transfer != nil || n.hollow() {
+		return
+	}
+	n.keeper.Advance(n.now, checkpoint.LogState{End: n.logEnd, Durable: n.durableEnd}, n.logPressed())
+	if trouble := n.keeper.Trouble(); trouble != nil {
+		n.rebuild(trouble)
+	}
+}
+
+// noteSaved is truncation, once the replay is over.
+func (n *Node) noteSaved(v *checkpoint.View) {
+	n.logStart, n.offer, n.beaconAt = v.LogStart, v.Offer(), 0
+	if !n.replaying {
+		n.releaseLog()
+	}
+	if v.Merged.ID != 0 && (len(n.merged) == 0 || n.merged[0] != v.Merged) {
+		n.merged = append([]checkpoint.Name{v.Merged}, n.merged[:min(len(n.merged), 1)]...)
+		if n.Observer != nil {
+			n.Observer.Saved(v.Merged.ID, v.Merged.Digest)
+		}
 	}
 }

@@ -3,17 +3,20 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
 // beacon is what replicas compare, outside the protocol.
 type beacon struct {
-	time              clock.Reading
-	voting, capturing bool
-	// checkpoints are the last two that became durable, newest first.
-	checkpoints []checkpointName
+	time           clock.Reading
+	voting, hollow bool
+	offer          catchup.Offer
+	// checkpoints are the last two that were merged, newest first.
+	checkpoints []checkpoint.Name
 	// sent names this beacon. echo names the receiver's last to reach the
 	// sender, whose clock then showed echoWall.
 	sent, echo sending
@@ -34,8 +37,6 @@ func (s sending) write(w *wire.Writer) {
 
 func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Duration(r.Fixed())} }
 
-type checkpointName struct{ id, digest uint64 }
-
 type peerBeacon struct {
 	beacon
 	cluster   uint64
@@ -48,15 +49,8 @@ type beacons struct {
 	clock      clock.Clock
 	beaconAt   time.Duration
 	beaconName uint64
-	// saved are the checkpoints in this replica's beacon, and stateDigest the
-	// newest one's.
-	saved       []checkpointName
-	stateDigest uint64
-}
-
-func (n *Node) publish(name checkpointName, stateDigest uint64) {
-	n.saved = append([]checkpointName{name}, n.saved[:min(len(n.saved), 1)]...)
-	n.stateDigest, n.beaconAt = stateDigest, 0
+	// merged are the checkpoints in this replica's beacon.
+	merged []checkpoint.Name
 }
 
 func (n *Node) beaconEvery() time.Duration { return 3 * n.Protocol.Heartbeat }
@@ -71,11 +65,12 @@ func (n *Node) sendBeacons() {
 	w.Fixed(uint64(reading.Wall))
 	w.Fixed(uint64(reading.Floor))
 	w.Bool(n.paxos.State().Voting)
-	w.Bool(n.capture != nil)
-	w.Int(len(n.saved))
-	for _, c := range n.saved {
-		w.Uint(c.id)
-		w.Fixed(c.digest)
+	w.Bool(n.hollow())
+	n.ownOffer().Write(&w)
+	w.Int(len(n.merged))
+	for _, c := range n.merged {
+		w.Uint(c.ID)
+		w.Fixed(c.Digest)
 	}
 	if n.beaconName == 0 {
 		n.beaconName = n.rand().Uint64() | 1
@@ -93,9 +88,9 @@ func (n *Node) sendBeacons() {
 
 func readBeacon(r *wire.Reader) *beacon {
 	reading := clock.Reading{Wall: quota.Time(r.Fixed()), Floor: quota.Time(r.Fixed())}
-	b := &beacon{time: reading, voting: r.Bool(), capturing: r.Bool(), checkpoints: make([]checkpointName, r.Below(3))}
+	b := &beacon{time: reading, voting: r.Bool(), hollow: r.Bool(), offer: catchup.ReadOffer(r), checkpoints: make([]checkpoint.Name, r.Below(3))}
 	for i := range b.checkpoints {
-		b.checkpoints[i] = checkpointName{r.Uint(), r.Fixed()}
+		b.checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
 	}
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), quota.Time(r.Fixed())
 	return b
@@ -121,18 +116,4 @@ func (n *Node) countPeers(test func(*peerBeacon) bool) (count int) {
 		}
 	}
 	return count
-}
-
-func (n *Node) mostPeersCapturing() bool {
-	return n.countPeers(func(p *peerBeacon) bool { return p.capturing }) >= n.majority()
-}
-
-// newestAmongPeers returns the newest checkpoint on offer, other than except.
-func (n *Node) newestAmongPeers(except checkpointName) (newest checkpointName) {
-	for id := range n.peers {
-		if c := n.peers[id].checkpoints; len(c) > 0 && c[0].id > newest.id && c[0] != except && n.paxos.Peer(id).Connected {
-			newest = c[0]
-		}
-	}
-	return newest
 }

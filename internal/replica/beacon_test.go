@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 const beaconDelay = 80 * time.Millisecond
@@ -40,8 +42,10 @@ func newBeaconNet(t *testing.T) *beaconNet {
 	for id := range 3 {
 		config := paxos.Config{ID: id, Replicas: 3, Heartbeat: 10 * time.Millisecond, Rand: rand.New(rand.NewPCG(uint64(id), 0))}
 		clock := &clockEnv{}
-		n := newNode(Settings{Protocol: config}, beaconEnv{clock, net, id})
+		n := newNode(Settings{Protocol: config, Totals: &Totals{}}, beaconEnv{clock, net, id})
 		n.paxos = paxos.New(config, paxos.Cover{}, nil)
+		n.store, _ = checkpoint.Open(disk.NewMemory(), checkpoint.Options{Chunks: 2})
+		n.keeper = n.newKeeper()
 		net.nodes, net.clocks = append(net.nodes, n), append(net.clocks, clock)
 	}
 	return net

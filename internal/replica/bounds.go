@@ -3,16 +3,16 @@ package replica
 import (
 	"fmt"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 const (
 	kib = 1 << 10
 	mib = 1 << 20
 
-	// chunks is part of the disk format, and the same in every cluster.
-	chunks = 4096
+	// Chunks is part of the disk format, and the same in every cluster.
+	Chunks = 1024
 
 	minDiskBytes   = 16 * mib
 	minMemoryBytes = 160 * mib
@@ -24,61 +24,83 @@ const (
 // used, so that their sum holds at the peak.
 type Bounds struct {
 	DiskBytes, MemoryBytes int64
-	// Machine limits the keys, both in memory and as one snapshot.
+	// Machine limits the keys, both in memory and on disk.
 	Machine quota.Config
+	// StateBytes is the saved state. What the keys do not use of it holds deltas.
+	StateBytes int64
 	// LogBytes is the ring of log files, each of LogFileBytes.
 	LogBytes, LogFileBytes int64
 	// LaneBytes caps one lane's unsettled batches.
 	LaneBytes int
-	// KeptBytes caps the old values that a capture holds on to.
-	KeptBytes int64
+	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
+	ChangesBytes int64
 	// QueueBytes caps the commands waiting to be proposed.
 	QueueBytes int
 	// PeerQueueBytes caps what is waiting to be sent to one peer.
 	PeerQueueBytes int
 	// FrontBytes is for the front ends' connections and requests.
 	FrontBytes int64
-	// PieceBytes is the unit in which history and snapshots move.
+	// PieceBytes is the unit in which history and saved state move between peers.
 	PieceBytes int
-	// TransferBytesPerSecond is the pace of a transfer, summed over its donors.
-	TransferBytesPerSecond int
+	// CleanupBytesPerSecond is the least pace of writing deltas and of merging.
+	CleanupBytesPerSecond int64
 }
 
-// planBounds gives 36% of the disk to each of two snapshots and the rest to the
-// log, and 60% of the memory to the keys. 4 GiB of each then holds 20 million
-// keys of 32 bytes.
+// planBounds gives an eighth of the disk to the log, and the rest to the saved
+// state, of which the keys may fill 60% of the disk. They may fill three quarters
+// of the memory. Small bounds leave the keys less. 4 GiB of each holds 22 million
+// keys of 64 bytes.
 func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 	if diskBytes < minDiskBytes {
-		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold two snapshots and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
+		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold the keys and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
 	}
 	if memoryBytes < minMemoryBytes {
 		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, minMemoryBytes/mib)
 	}
-	const smallFilesBytes = 256 * kib // the label and the evidence
-	slot := diskBytes / 100 * 36
-	log := diskBytes - 2*slot - smallFilesBytes
+	smallFiles := max(diskBytes/1024, 640*kib) // the catalog and its draft, the label and the evidence
+	log := min(max(diskBytes/8, 256*mib), diskBytes/100*28)
+	state := diskBytes - log - smallFiles
 	free := memoryBytes - programBytes
-	lane := min(log/20, free/80) / int64(replicas)
+	// Buffers have least sizes, so they take more of a small memory.
+	buffers := max(free/4, min(free/100*40, 512*mib))
+	lane := min(log/20, buffers/32) / int64(replicas)
 	// The transport can hold four times its limit for each peer.
-	peerQueue := min(max(free/40/int64(replicas), mib), 32*mib)
+	peerQueue := min(max(buffers/20/int64(replicas), mib), 32*mib)
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
-			Chunks: chunks, SessionHorizon: quota.DefaultSessionHorizon, OffHeap: true,
-			MaxMemoryBytes:   free / 100 * 60,
-			MaxSnapshotBytes: slot - checkpoint.Overhead(chunks) - 64*kib,
+			Chunks: Chunks, SessionHorizon: quota.DefaultSessionHorizon, OffHeap: true,
+			MaxMemoryBytes: free - buffers, MaxSnapshotBytes: state - diskBytes/100*27,
 		},
-		LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
+		StateBytes: state, LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
 		LaneBytes:      int(min(lane, 32*mib)),
-		KeptBytes:      free / 100 * 10,
+		ChangesBytes:   min(buffers/8, diskBytes/10, 512*mib),
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
-		FrontBytes:     free / 100 * 10,
+		FrontBytes:     min(free/10, buffers/3),
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 
-		TransferBytesPerSecond: 64 * mib,
+		CleanupBytesPerSecond: 32 * mib,
 	}, nil
 }
+
+func (b Bounds) storeOptions(seed uint64) checkpoint.Options {
+	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, Seed: seed}
+}
+
+// hold fails if a bound has been lowered beneath what a machine holds already.
+func (b Bounds) hold(m *quota.Machine) error {
+	switch size, limit := m.Footprint(), b.Machine; {
+	case size.SnapshotBytes > limit.MaxSnapshotBytes:
+		return fmt.Errorf("the keys may take %d bytes on disk, and --max-disk leaves room for %d: raise it", size.SnapshotBytes, limit.MaxSnapshotBytes)
+	case size.MemoryBytes > limit.MaxMemoryBytes:
+		return fmt.Errorf("the keys may take %d bytes of memory, and --max-memory leaves room for %d: raise it", size.MemoryBytes, limit.MaxMemoryBytes)
+	}
+	return nil
+}
+
+// laneChangeBytes is one lane's part of what the changes can run over by.
+func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
 
 // historyBytes is how much of the log new commands may fill. The rest is kept
 // for what frees it again: every lane's unsettled batches, the way to the next

@@ -3,8 +3,6 @@ package replica
 import (
 	"strings"
 	"testing"
-
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 )
 
 func TestThePartsFitInsideTheBounds(t *testing.T) {
@@ -26,12 +24,13 @@ func TestThePartsFitInsideTheBounds(t *testing.T) {
 }
 
 func claimsAbout(b Bounds, replicas int64) map[string]bool {
-	snapshot := b.Machine.MaxSnapshotBytes + checkpoint.Overhead(b.Machine.Chunks)
+	keysAndMerge := b.Machine.MaxSnapshotBytes + b.storeOptions(0).MergeBytes()
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
-	memory := programBytes + b.Machine.MaxMemoryBytes + b.KeptBytes + b.FrontBytes +
+	memory := programBytes + b.Machine.MaxMemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes +
 		int64(b.QueueBytes) + replicas*int64(b.PeerQueueBytes) + 2*unsettled
 	return map[string]bool{
-		"two snapshots and the log fit on the disk":             2*snapshot+b.LogBytes < b.DiskBytes,
+		"the state and the log fit on the disk":                 b.StateBytes+b.LogBytes < b.DiskBytes,
+		"the largest delta fits beside the most keys":           keysAndMerge+b.ChangesBytes/2*3 < b.StateBytes,
 		"the parts fit in memory":                               memory <= b.MemoryBytes,
 		"the reserve holds all lanes, logged and then restated": 2*unsettled <= b.LogBytes-b.historyBytes(),
 		"the log is many files of whole pages":                  b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,
@@ -40,9 +39,9 @@ func claimsAbout(b Bounds, replicas int64) map[string]bool {
 	}
 }
 
-func TestFourGiBHoldTwentyMillionKeys(t *testing.T) {
+func TestFourGiBHoldTwentyTwoMillionLongKeys(t *testing.T) {
 	b, err := planBounds(4<<30, 4<<30, 5)
-	if keys := b.Machine.Capacity(32); err != nil || keys < 20_000_000 {
+	if keys := b.Machine.Capacity(64); err != nil || keys < 22_000_000 {
 		t.Errorf("room for %d keys, %v", keys, err)
 	}
 }

@@ -39,7 +39,7 @@ func (n *Node) awaitCluster() {
 		return
 	}
 	l := label{id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), cluster: cluster}
-	n.background(SnapshotWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
+	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }
 
 // commonestCluster returns the cluster in which most peers are voting.

@@ -9,7 +9,7 @@ import (
 // groupCommit writes and syncs one group of records while the next one gathers,
 // so a slower disk only makes the groups larger.
 type groupCommit struct {
-	// logStart is where the history that the newest snapshot lacks begins.
+	// logStart is where the history that the saved state lacks begins.
 	// The log is durable up to durableEnd, and being written up to logEnd.
 	logStart, durableEnd, logEnd wal.Position
 	// restatedAt is the position of the last restatement.
@@ -52,7 +52,7 @@ func (n *Node) fits(moreBytes int) bool {
 	return wal.After(n.logEnd, n.paxos.UnsealedBytes()+moreBytes+sealBytes) <= n.log.Limit()
 }
 
-// uncoveredBytes is the history that no durable snapshot covers.
+// uncoveredBytes is the history that is not in the saved state.
 func (n *Node) uncoveredBytes() int64 {
 	return int64(n.logEnd-n.logStart) + int64(n.paxos.UnsealedBytes())
 }
@@ -66,10 +66,9 @@ func (n *Node) room() bool {
 	if unsealed > 4*n.Protocol.Replicas*n.Bounds.LaneBytes {
 		return false // the disk has stalled
 	}
-	// While a capture is about to free the log, the reserve is left alone: it
-	// is needed afterwards, to reach the next barrier.
-	// Nor may the old values that it keeps outgrow their share of the memory.
-	if n.capture != nil && (n.uncoveredBytes() >= n.Bounds.historyBytes() || n.machine.KeptBytes() >= n.Bounds.KeptBytes) {
+	// While a delta is about to free the log, the reserve is left alone: it is
+	// needed afterwards, to reach the next barrier.
+	if n.hollow() || n.keeper.Saving() && (n.uncoveredBytes() >= n.Bounds.historyBytes() || n.keeper.Full()) {
 		return false
 	}
 	needed := unsealed + n.paxos.RestatementBytes() + int(n.Bounds.LogBytes/32)
@@ -81,8 +80,10 @@ func (n *Node) room() bool {
 // life that the bound allows.
 func (n *Node) releaseLog() {
 	n.log.Release(n.logStart)
-	n.log.Keep(4 * n.checkpointEvery())
+	n.log.Keep(n.keptLogBytes())
 }
+
+func (n *Node) keptLogBytes() int64 { return min(4*n.keeper.CheckpointEvery(), n.Bounds.LogBytes) }
 
 // prepareSpare keeps written files ahead of the log, because syncing a file
 // that grows takes several times longer.

@@ -1,37 +1,29 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
-	"github.com/tallyhouse/tallyhouse/internal/wire"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
-// evidenceFile holds the manifest of a checkpoint that differed from the others'.
+// evidenceFile describes a checkpoint that differed from the others'.
 const evidenceFile = "diverged"
-
-// StateDigest sums up a checkpoint's keys and nothing else, so it is the same
-// in a cluster that was restored from it.
-func StateDigest(m checkpoint.Manifest) uint64 {
-	var w wire.Writer
-	for _, digest := range m.Digests {
-		w.Fixed(digest)
-	}
-	return xxh3.Hash(w)
-}
 
 // compareDigests stops this replica if a majority agrees on another digest for
 // its newest checkpoint.
 func (n *Node) compareDigests() {
+	if len(n.merged) == 0 {
+		return
+	}
+	ours := n.merged[0]
 	for id := range n.peers {
 		for _, theirs := range n.peers[id].checkpoints {
-			if theirs.id == n.newest.id && theirs != n.newest &&
+			if theirs.ID == ours.ID && theirs != ours &&
 				n.countPeers(func(p *peerBeacon) bool { return slices.Contains(p.checkpoints, theirs) }) >= n.majority() {
-				n.diverged(theirs)
+				n.diverged(ours, theirs)
 				return
 			}
 		}
@@ -40,17 +32,30 @@ func (n *Node) compareDigests() {
 
 // diverged keeps the evidence and gives the folder up, so that the next
 // incarnation rebuilds it from the others.
-func (n *Node) diverged(theirs checkpointName) {
+func (n *Node) diverged(ours, theirs checkpoint.Name) {
 	n.reached("diverged")
 	n.Log.Error("THIS REPLICA'S STATE DIFFERS FROM THE MAJORITY'S: it stops answering and rebuilds. Suspect its memory, or a bug",
-		"checkpoint", theirs.id, "ours", fmt.Sprintf("%016x", n.newest.digest), "theirs", fmt.Sprintf("%016x", theirs.digest),
+		"checkpoint", theirs.ID, "ours", fmt.Sprintf("%016x", ours.Digest), "theirs", fmt.Sprintf("%016x", theirs.Digest),
 		"evidence", evidenceFile)
-	evidence := n.store.Newest().Manifest.Append(nil)
+	evidence := fmt.Appendf(nil, "checkpoint %d\ndigest %016x\nchunks %016x\n", ours.ID, ours.Digest, n.keeper.Digests())
 	n.stop(ErrReopen)
-	n.background(SnapshotWorker, func() error {
+	n.background(StateWorker, func() error {
 		if err := disk.WriteAtomic(n.Folder, evidenceFile, evidence); err != nil {
 			return err
 		}
 		return removeLabel(n.Folder)
 	}, nil)
+}
+
+// rebuild ends a Node that cannot trust its memory or its disk. The next one
+// loads the disk again, and if that is damaged, is filled from the others.
+func (n *Node) rebuild(cause error) {
+	if n.err != nil {
+		return
+	}
+	if n.Totals.keeper.Repairs++; errors.Is(cause, checkpoint.ErrMemoryDiffers) {
+		n.reached("found its memory changed")
+	}
+	n.Log.Error("this replica stops answering, and opens its folder again", "cause", cause)
+	n.stop(ErrReopen)
 }

@@ -20,11 +20,8 @@
 //	commit.go    group commit, and the room that is left in the log
 //	host.go      what the protocol calls when something is chosen
 //	flight.go    proposed batches, and their replies
-//	barrier.go   when barriers and checkpoints are due
-//	capture.go   writing a checkpoint while commands go on
-//	history.go   catching up from a peer's log
-//	transfer.go  catching up from peers' snapshots
-//	donor.go     the other end of those two
+//	barrier.go   when barriers are due, and the state is cut for package checkpoint
+//	catchup.go   connects package catchup to the peers and the disk
 //	beacon.go    what peers tell each other outside the protocol: it feeds
 //	             clock.go, digest.go and cluster.go
 //	bounds.go    how --max-disk and --max-memory are shared out

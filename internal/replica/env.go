@@ -31,7 +31,7 @@ type Worker int
 const (
 	LogWorker Worker = iota
 	SpareWorker
-	SnapshotWorker
+	StateWorker
 	DonorWorker
 	Workers
 )

@@ -42,6 +42,30 @@ type flights struct {
 	unlanded, awaitedFlights   int
 	spareFlights               []*flight
 	indexes                    []int
+	unsettled                  unsettledChanges
+}
+
+// unsettledChanges counts what this replica's unsettled batches may add to the
+// changes of a replica that has yet to apply them. A tiny command can change a large value.
+type unsettledChanges struct {
+	batches           []batchChanges
+	bytes, draftBytes int
+}
+
+type batchChanges struct {
+	position uint64
+	bytes    int
+}
+
+func (u *unsettledChanges) settle(through uint64) {
+	for ; len(u.batches) > 0 && u.batches[0].position <= through; u.batches = u.batches[1:] {
+		u.bytes -= u.batches[0].bytes
+	}
+}
+
+// mayChange reports whether the lane is within its part of what the changes may run over by.
+func (n *Node) mayChange() bool {
+	return n.unsettled.bytes < n.Bounds.laneChangeBytes(n.Protocol.Replicas)/4*3
 }
 
 // Waiting reports whether any proposed command is unanswered.
@@ -63,6 +87,8 @@ func (n *Node) launch(f *flight, b *paxos.Batch) {
 	n.inFlight[b.Position] = f
 	n.unlanded += b.Len()
 	n.awaitedFlights++
+	u := &n.unsettled
+	u.batches, u.bytes, u.draftBytes = append(u.batches, batchChanges{b.Position, u.draftBytes}), u.bytes+u.draftBytes, 0
 }
 
 func (n *Node) flightOf(b *paxos.Batch) *flight {

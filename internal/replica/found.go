@@ -1,13 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"math/rand/v2"
+	"os"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 // Init formats a founding replica's folder. It refuses one that is in use.
@@ -15,16 +16,43 @@ func Init(dir string, id, replicas int) error {
 	return found(dir, id, replicas, func(disk.Folder) error { return nil })
 }
 
-// Restore formats a founding replica's folder with the state in a backup. Run
-// for every replica with the same backup, it founds a new cluster.
-func Restore(dir string, id, replicas int, backup io.Reader) error {
+// Restore formats a founding replica's folder with a state, which fill puts in
+// its store. Run for every replica with the same state, it founds a new cluster.
+func Restore(dir string, id, replicas int, fill func(*checkpoint.Store) error) error {
 	return found(dir, id, replicas, func(folder disk.Folder) error {
-		err := unpackBackup(folder, backup)
+		err := withStore(folder, fill)
 		if err != nil {
 			_ = checkpoint.Erase(folder) // so that the next attempt finds it empty
 		}
 		return err
 	})
+}
+
+// Inspect shows the saved state in a stopped replica's folder.
+func Inspect(dir string, look func(*checkpoint.Store) error) error {
+	if _, err := os.Stat(dir); err != nil { // opening would create it
+		return err
+	}
+	folder, err := disk.OpenOS(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	// A label that is lost or damaged says nothing against the state.
+	if _, err := readLabel(folder); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return withStore(folder, look)
+}
+
+// withStore knows no --max-disk. It takes small segments, which suit any.
+func withStore(folder disk.Folder, use func(*checkpoint.Store) error) error {
+	store, err := checkpoint.Open(folder, checkpoint.Options{Chunks: 2 * Chunks, Bytes: minDiskBytes})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(store)
 }
 
 func found(dir string, id, replicas int, fill func(disk.Folder) error) error {
@@ -49,33 +77,4 @@ func found(dir string, id, replicas int, fill func(disk.Folder) error) error {
 		return err
 	}
 	return Found(folder, id, replicas, rand.Uint64(), 64*kib)
-}
-
-func unpackBackup(folder disk.Folder, backup io.Reader) error {
-	store, err := checkpoint.Open(folder)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	var manifest checkpoint.Manifest
-	var writer *checkpoint.Writer
-	err = checkpoint.ReadStream(backup, func(m checkpoint.Manifest) error {
-		cover, err := paxos.ParseCover(m.Cover)
-		if err != nil || len(m.Digests) != chunks {
-			return fmt.Errorf("the backup is not in format %d", formatVersion)
-		}
-		manifest, manifest.Cover = m, cover.Refounded().Encode()
-		writer, err = store.Begin(m.ID)
-		return err
-	}, func(index int, chunk []byte) error {
-		if err := verifyChunk(manifest, index, chunk); err != nil {
-			return err
-		}
-		return writer.Add(index, manifest.Digests[index], chunk)
-	})
-	if err != nil {
-		return err
-	}
-	_, err = writer.Commit(manifest, 0)
-	return err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -12,8 +13,8 @@ const (
 	kindBeacon
 	kindHistoryRequest
 	kindHistoryPiece
-	kindChunkRequest
-	kindChunkReply
+	kindParcelRequest
+	kindParcelPiece
 )
 
 // Frame is a parsed frame.
@@ -29,6 +30,15 @@ func appendHeader(dst []byte, kind byte, cluster uint64) wire.Writer {
 	return w
 }
 
+// message is a frame's body.
+type message interface{ Write(*wire.Writer) }
+
+func (n *Node) send(to int, kind byte, m message) {
+	w := appendHeader(n.frame[:0], kind, n.cluster)
+	m.Write(&w)
+	n.env.Send(to, w, false)
+}
+
 // ParseFrame keeps slices of data. It needs no Node, so it can run on the
 // goroutine that read the frame.
 func ParseFrame(data []byte, decoder *paxos.Decoder) (f *Frame, err error) {
@@ -41,16 +51,15 @@ func ParseFrame(data []byte, decoder *paxos.Decoder) (f *Frame, err error) {
 	case kindBeacon:
 		f.body = readBeacon(r)
 	case kindHistoryRequest:
-		f.body = &historyRequest{r.Uint(), r.Uint(), readCursor(r)}
+		f.body = catchup.ReadHistoryRequest(r)
 	case kindHistoryPiece:
-		m := &historyPiece{ticket: r.Uint()}
-		m.history, err = decoder.History(r.Bytes())
-		m.next, m.last, m.gone = readCursor(r), r.Bool(), r.Bool()
+		m := &historyPiece{HistoryPiece: catchup.ReadHistoryPiece(r)}
+		m.history, err = decoder.History(m.Records)
 		f.body = m
-	case kindChunkRequest:
-		f.body = &chunkRequest{r.Uint(), r.Below(chunks+1) - 1}
-	case kindChunkReply:
-		f.body = &chunkReply{chunkRequest{r.Uint(), r.Below(chunks+1) - 1}, r.Bytes()}
+	case kindParcelRequest:
+		f.body = catchup.ReadParcelRequest(r)
+	case kindParcelPiece:
+		f.body = catchup.ReadParcelPiece(r)
 	default:
 		r.Require(false)
 	}

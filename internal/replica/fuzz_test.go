@@ -18,7 +18,7 @@ func sampleFrames() [][]byte {
 	beacon := appendHeader(nil, kindBeacon, 7)
 	beacon.Fixed(1 << 60)
 	beacon.Fixed(1 << 60)
-	beacon = append(beacon, 1, 0, 1, 42)
+	beacon = append(beacon, 1, 0, 9, 3, 5, 7, 1, 42)
 	beacon.Fixed(0xd16e57)
 	sending{3, 1000}.write(&beacon)
 	sending{5, 900}.write(&beacon)
@@ -31,8 +31,8 @@ func sampleFrames() [][]byte {
 	return [][]byte{
 		protocol, beacon, append(piece, 100, 5, 1, 0),
 		append(appendHeader(nil, kindHistoryRequest, 7), 9, 10, 11, 12),
-		append(appendHeader(nil, kindChunkRequest, 7), 42, 3),
-		append(appendHeader(nil, kindChunkReply, 7), 42, 0, 2, 'h', 'i'),
+		append(appendHeader(nil, kindParcelRequest, 7), 42, 3, 4, 10, 20, 0),
+		append(appendHeader(nil, kindParcelPiece, 7), 42, 0, 9, 2, 'h', 'i'),
 	}
 }
 
@@ -46,16 +46,13 @@ func FuzzParseFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		frame, err := ParseFrame(data, &paxos.Decoder{})
+		_, err := ParseFrame(data, &paxos.Decoder{})
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
 			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
 		}
 		if err != nil {
 			return
-		}
-		if m, ok := frame.body.(*chunkRequest); ok && (m.index < manifestIndex || m.index >= chunks) {
-			t.Fatalf("a request for chunk %d was accepted", m.index)
 		}
 		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), &paxos.Decoder{}); err == nil {
 			t.Fatal("a frame was accepted with a byte too many")

@@ -91,7 +91,7 @@ func (n *Node) proposeQueued() (next time.Duration) {
 
 // mayPropose reports whether there is room for another batch.
 func (n *Node) mayPropose() bool {
-	return n.unlanded < maxUnlanded && n.paxos.CanPropose() && !n.logFull()
+	return n.unlanded < maxUnlanded && n.paxos.CanPropose() && !n.logFull() && n.mayChange()
 }
 
 func (n *Node) logFull() bool { return n.uncoveredBytes() >= n.Bounds.historyBytes() }
@@ -121,7 +121,8 @@ func (n *Node) proposeBatch() (more bool) {
 }
 
 func (n *Node) draftFull() bool {
-	return n.draft.Len() == paxos.MaxBatchCommands || n.draft.Bytes() >= min(maxBatchBytes, n.Bounds.LaneBytes/4)
+	return n.draft.Len() == paxos.MaxBatchCommands || n.draft.Bytes() >= min(maxBatchBytes, n.Bounds.LaneBytes/4) ||
+		n.unsettled.draftBytes >= n.Bounds.laneChangeBytes(n.Protocol.Replicas)/4
 }
 
 // draftTurn drafts or refuses some of a port's commands, and returns how many.
@@ -144,6 +145,7 @@ func (n *Node) draftTurn(p *Port, f *flight) (taken int) {
 		}
 		if d.Propose != nil {
 			n.draft.Add(d.Propose)
+			n.unsettled.draftBytes += quota.MaxChangeBytes(d.Propose)
 			f.waiters = append(f.waiters, w)
 		}
 		n.advance(p, a.end-p.taken-len(rest))
@@ -165,7 +167,7 @@ func (n *Node) refuseQueued() bool {
 	obstacle, before := n.obstacle(), time.Duration(1<<63-1)
 	// At the peak the slowest replica falls behind for moments. It catches up
 	// once it stops proposing, so its commands wait as long as they are willing.
-	if obstacle == health.Behind && n.transfer == nil && n.ticket == 0 {
+	if obstacle == health.Behind && n.transfer == nil && !n.history.Reading() {
 		before = n.now
 	}
 	if obstacle != health.None {

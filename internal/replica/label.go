@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -15,7 +15,7 @@ import (
 const (
 	labelFile = "label"
 	// formatVersion covers the log's records, the cover and the chunks.
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // label says whose folder this is. It is written last when a folder is
@@ -50,7 +50,8 @@ func readLabel(folder disk.Folder) (label, error) {
 	}
 	r := wire.NewReader(data)
 	if version := r.Uint(); version != formatVersion {
-		return label{}, fmt.Errorf("the folder is in format %d, and this program reads format %d", version, formatVersion)
+		return label{}, fmt.Errorf("the folder is in format %d, and this program reads format %d; it has not been touched. "+
+			"Take a backup with the release that wrote it, and restore that into empty folders with this one", version, formatVersion)
 	}
 	l := label{r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed(), r.Bool()}
 	return l, r.End()

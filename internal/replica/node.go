@@ -6,10 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
 )
 
@@ -28,17 +29,18 @@ type Node struct {
 	// cluster is the cluster's name, or zero until it is known.
 	cluster uint64
 
-	// paxos is nil in a blank Node, and so are the next three.
+	// paxos is nil in a blank Node, and so are the next four.
 	paxos             *paxos.Node
 	machine           *quota.Machine
 	log               *wal.Log
 	store             *checkpoint.Store
+	keeper            *checkpoint.Keeper
 	seeded, replaying bool
 
 	intake
 	flights
 	groupCommit
-	checkpointer
+	barriers
 	catchUp
 	beacons
 
@@ -53,6 +55,7 @@ func newNode(s Settings, env Env) *Node {
 	n := &Node{Settings: s, env: env, now: env.Now()}
 	n.peers = make([]peerBeacon, s.Protocol.Replicas)
 	n.clock = clock.New(s.Protocol.Replicas, n.beaconEvery())
+	n.history = catchup.NewHistory(n.catchUpConfig())
 	n.inFlight = map[uint64]*flight{}
 	return n
 }
@@ -80,13 +83,14 @@ func (n *Node) Turn() (next time.Duration) {
 func (n *Node) work() (next time.Duration) {
 	// Votes and the sync go first, so that the other replicas and the disk are
 	// busy while this one applies.
-	n.compactLog()
+	n.cutBetweenBarriers()
 	n.paxos.Tick(n.now)
 	next = n.proposeQueued()
 	n.flush(false)
 	if n.paxos.Learn() {
 		next = n.now
 	}
+	n.unsettled.settle(n.paxos.Settled())
 	n.deliverReplies()
 
 	choresDue := n.now >= n.choresAt
@@ -94,12 +98,9 @@ func (n *Node) work() (next time.Duration) {
 		n.chores()
 	}
 	n.proposeBarriers()
-	n.fetchHistory()
-	n.advanceTransfer()
+	n.catchUpOnPeers()
 	n.flush(choresDue)
-	if n.paceCapture() {
-		next = n.now
-	}
+	n.keepState()
 	if errors.Is(n.paxos.Err(), paxos.ErrSuperseded) {
 		n.retire()
 	}
@@ -145,14 +146,14 @@ func (n *Node) Receive(from int, f *Frame) {
 	switch m := f.body.(type) {
 	case *paxos.Frame:
 		n.paxos.Step(n.now, from, m)
-	case *historyRequest:
+	case *catchup.HistoryRequest:
 		n.serveHistory(from, m)
 	case *historyPiece:
 		n.hearHistory(from, m)
-	case *chunkRequest:
-		n.serveChunk(from, m)
-	case *chunkReply:
-		n.hearChunk(from, m)
+	case *catchup.ParcelRequest:
+		n.serveParcel(from, m)
+	case *catchup.ParcelPiece:
+		n.hearParcel(from, m)
 	}
 }
 
@@ -160,6 +161,10 @@ func (n *Node) Receive(from int, f *Frame) {
 func (n *Node) Lost(peer int) {
 	if n.paxos != nil {
 		n.paxos.Lost(peer)
+	}
+	n.history.Stop(peer)
+	if n.peers[peer].offer = (catchup.Offer{}); n.transfer != nil {
+		n.transfer.Lost(peer)
 	}
 }
 
@@ -176,7 +181,7 @@ func (n *Node) background(worker Worker, work func() error, done func()) {
 		}
 	}
 	n.busy++
-	if n.replaying {
+	if n.replaying { // there is no loop yet
 		if n.err == nil {
 			err = work()
 		}

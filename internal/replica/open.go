@@ -2,23 +2,24 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wal"
 )
 
 // errDamaged covers what passes its checksums and still makes no sense.
 var errDamaged = errors.New("the folder is damaged")
 
-// Open loads the newest snapshot and replays the log. It blocks while it does.
+// Open loads the saved state and replays the log. It blocks while it does.
 // An empty or damaged folder gives a blank Node, which waits for the cluster.
 func Open(s Settings, env Env) (*Node, error) {
 	s.Protocol.LaneBytes = s.Bounds.LaneBytes
@@ -30,7 +31,7 @@ func Open(s Settings, env Env) (*Node, error) {
 		return n, nil
 	}
 	n.Close()
-	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, wal.ErrDamaged, checkpoint.ErrDamaged},
+	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, checkpoint.ErrBeyondRepair},
 		func(kind error) bool { return errors.Is(err, kind) })
 	switch {
 	case !damaged && !errors.Is(err, fs.ErrNotExist):
@@ -63,7 +64,7 @@ func (n *Node) recover() error {
 		return fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
 	}
 	n.cluster, n.Protocol.Disk = l.cluster, l.salt
-	if n.store, err = checkpoint.Open(n.Folder); err != nil {
+	if n.store, err = checkpoint.Open(n.Folder, n.Bounds.storeOptions(l.salt)); err != nil {
 		return err
 	}
 	if n.log, err = wal.Open(n.Folder, wal.Options{FileBytes: n.Bounds.LogFileBytes, MaxBytes: n.Bounds.LogBytes, Salt: l.salt}); err != nil {
@@ -71,72 +72,49 @@ func (n *Node) recover() error {
 	}
 	n.machine = quota.NewMachine(n.Bounds.Machine)
 	n.admission = n.machine.NewAdmission(n.Protocol.Replicas)
-	cover, err := n.loadSnapshot()
+	cover, err := n.loadState()
 	if err != nil {
 		return err
 	}
 	if n.Observer != nil {
 		n.Observer.Resumed(cover.Base)
 	}
+	n.keeper, n.receiver, n.donor = n.newKeeper(), n.store.NewReader(), catchup.NewDonor(n.catchUpConfig(), n.log, n.store)
+	n.replaying = true
+	n.noteSaved(n.store.View())
 	n.paxos = paxos.New(n.Protocol, cover, (*host)(n))
 	return n.replayLog()
 }
 
-func (n *Node) loadSnapshot() (paxos.Cover, error) {
-	snapshot := n.store.Newest()
-	if snapshot == nil {
-		return paxos.Cover{}, nil
+func (n *Node) loadState() (cover paxos.Cover, err error) {
+	v := n.store.View()
+	if v.Head.ID == 0 {
+		return cover, nil
 	}
-	cover, err := paxos.ParseCover(snapshot.Cover)
-	if err != nil || len(snapshot.Digests) != n.Bounds.Machine.Chunks {
-		return cover, fmt.Errorf("%w: the manifest of checkpoint %d", errDamaged, snapshot.ID)
+	if cover, err = paxos.ParseCover(v.Head.Cover); err != nil {
+		return cover, fmt.Errorf("%w: the cover of cut %d", errDamaged, v.Head.ID)
 	}
-	if snapshot.RawBytes > n.Bounds.Machine.MaxSnapshotBytes {
-		return cover, fmt.Errorf("the keys take %d bytes on disk, and --max-disk leaves room for %d: raise it",
-			snapshot.RawBytes, n.Bounds.Machine.MaxSnapshotBytes)
+	if n.adopt(cover.Identity); v.Hollow {
+		n.machine.Resume(v.Head.Moment)
+		return cover, nil
 	}
-	n.adopt(cover.Identity)
-	n.noteCheckpoint(snapshot)
-	buffers := sync.Pool{New: func() any { return new([]byte) }}
-	return cover, n.env.Each(len(snapshot.Digests), func(index int) error {
-		packed, err := snapshot.Packed(index)
-		if err != nil {
-			return err
-		}
-		chunk := buffers.Get().(*[]byte)
-		defer buffers.Put(chunk)
-		if *chunk, err = checkpoint.Unpack((*chunk)[:0], packed); err == nil {
-			err = n.machine.Load(index, *chunk)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: chunk %d of checkpoint %d: %v", errDamaged, index, snapshot.ID, err)
-		}
-		return nil
-	})
+	return cover, n.store.Load(n.machine, n.env.Each)
 }
 
 func (n *Node) replayLog() error {
-	n.replaying = true
-	n.index.note(n.paxos.Base(), n.logStart)
+	n.index.Note(n.paxos.Base(), n.logStart, 0)
+	n.restatedAt = n.logStart
 	end, err := n.log.Replay(n.logStart, func(at wal.Position, group []byte) error {
 		n.logEnd, n.durableEnd = at, wal.After(at, len(group))
-		err := n.paxos.Replay(at, bytes.Clone(group), func(capturing bool) {
-			n.restatedAt = at
-			// The capture that the last life began starts again at the same
-			// barrier: the log may have no room to reach another.
-			if capturing && at > n.logStart {
-				n.beginCapture(at)
-			}
-		})
-		if err != nil {
+		if err := n.paxos.Replay(at, bytes.Clone(group), func() { n.restatedAt = at }); err != nil {
 			return fmt.Errorf("%w: %v", errDamaged, err)
 		}
 		n.indexHistory()
-		for n.capture != nil && n.machine.KeptBytes() > n.Bounds.KeptBytes/2 && n.err == nil {
-			n.advanceCapture()
-		}
-		return n.err
+		return n.saveDuringReplay()
 	})
+	if err == nil {
+		err = n.Bounds.hold(n.machine)
+	}
 	if err != nil {
 		return err
 	}
@@ -144,15 +122,33 @@ func (n *Node) replayLog() error {
 	n.logEnd, n.durableEnd = end, end
 	n.now = n.env.Now()
 	n.releaseLog()
+	// A cut that the last life had begun frees its part of the log after all: there
+	// may be no room to reach another.
+	if n.restatedAt > n.logStart && !n.hollow() {
+		n.cut(false)
+	}
 	n.paxos.Start(n.now, end)
 	return nil
+}
+
+// saveDuringReplay keeps the changes inside their memory, however long the log is.
+func (n *Node) saveDuringReplay() error {
+	if n.keeper.Pressed() {
+		n.reached("cut during a replay")
+		n.cut(false)
+	}
+	for n.keeper.Saving() && n.keeper.Full() && n.err == nil {
+		n.keeper.Advance(n.now, checkpoint.LogState{End: n.logEnd, Durable: n.durableEnd}, true)
+		n.err = cmp.Or(n.err, n.keeper.Trouble())
+	}
+	return n.err
 }
 
 // retire ends a Node that has been superseded.
 func (n *Node) retire() {
 	n.stop(paxos.ErrSuperseded)
 	l := label{id: n.Protocol.ID, replicas: n.Protocol.Replicas, cluster: n.cluster, retired: true}
-	n.background(SnapshotWorker, func() error { return l.write(n.Folder) }, nil)
+	n.background(StateWorker, func() error { return l.write(n.Folder) }, nil)
 }
 
 // Close frees a Node that is Idle.

@@ -66,9 +66,9 @@ func (n *Node) obstacle() health.Reason {
 		return health.Joining
 	}
 	switch state := n.paxos.State(); {
-	case !state.Member || !n.knowsTime():
+	case !state.Member || !n.knowsTime() || n.hollow():
 		return health.Joining
-	case !state.CaughtUp:
+	case !state.CaughtUp || n.transfer != nil:
 		return health.Behind
 	case !n.paxos.HasMajority() && n.now-n.vitals.majorityAt > 2*n.Protocol.Heartbeat:
 		return health.NoMajority

@@ -58,7 +58,7 @@ func (e *realEnv) Go(worker Worker, work, done func()) { e.workers[worker] <- jo
 
 func (e *realEnv) Each(n int, work func(int) error) error {
 	var g errgroup.Group
-	g.SetLimit(min(runtime.GOMAXPROCS(0), 4))
+	g.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	for i := range n {
 		g.Go(func() error { return work(i) })
 	}

@@ -27,10 +27,7 @@ func (n *Node) Status() Status {
 	if s.CatchUp = n.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter
 	}
-	if s.CheckpointID, s.CheckpointActive = n.newest.id, n.capture != nil; n.newest.id != 0 {
-		s.CheckpointDigest = fmt.Sprintf("%016x", n.stateDigest)
-	}
-	s.DiskBytes, s.HistoryBytes = n.log.Bytes()+n.store.Bytes(), n.uncoveredBytes()
+	n.describeStorage(&s)
 	for id := range n.peers {
 		if p := n.paxos.Peer(id); id != s.ID {
 			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting, p.Coordinator, p.Base})
@@ -38,6 +35,16 @@ func (n *Node) Status() Status {
 	}
 	s.HotKeys = n.samples.hottest(n.now)
 	return s
+}
+
+func (n *Node) describeStorage(s *Status) {
+	if merged := n.store.View().Merged; merged.ID != 0 {
+		s.CheckpointID, s.CheckpointDigest = merged.ID, fmt.Sprintf("%016x", merged.Digest)
+	}
+	k := n.keeper.Status()
+	s.CheckpointActive, s.MergeBacklogBytes, s.MergeBacklog, s.ChangesBytes = k.Active, k.BacklogBytes, k.BacklogShare, k.ChangesBytes
+	s.ScrubAgeSeconds, s.ScrubPeriodSeconds = k.ScrubAge.Seconds(), n.ScrubPeriod.Seconds()
+	s.DiskBytes, s.HistoryBytes, s.StateWrittenBytes = n.log.Bytes()+n.store.DiskBytes(), n.uncoveredBytes(), n.store.WrittenBytes()
 }
 
 func (s *Settings) loadingStatus() Status {
@@ -52,7 +59,10 @@ func (n *Node) progress() *CatchUp {
 	var c CatchUp
 	switch state := n.paxos.State(); {
 	case n.transfer != nil:
-		c = CatchUp{Stage: "snapshot", Done: uint64(n.transfer.stored), Total: uint64(n.Bounds.Machine.Chunks)}
+		done, total := n.transfer.Progress()
+		c = CatchUp{Stage: "snapshot", Done: uint64(done), Total: uint64(total)}
+	case n.hollow():
+		c = CatchUp{Stage: "snapshot"}
 	case !state.CaughtUp:
 		c = CatchUp{Stage: "history", Done: state.Base, Total: n.paxos.FurthestBase()}
 	case !state.Member:
@@ -94,7 +104,7 @@ func (n *Node) reportChanges() {
 		n.Log.Info("too few other replicas are voting; voting from disk")
 	}
 	if is.Member && !was.Member {
-		n.Totals.hurry, n.Totals.joined = false, true
+		n.Totals.joined = true
 		n.Log.Info("joined", "incarnation", is.Incarnation.Count(), "keys", n.machine.Keys())
 	}
 	if is.Coordinator != was.Coordinator {

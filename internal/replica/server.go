@@ -36,6 +36,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// CheckpointBytes is the history between checkpoints. Zero is automatic.
 	CheckpointBytes int64
+	// ScrubPeriod is how often all keys are checked, in memory and on disk. Zero means DefaultScrubPeriod.
+	ScrubPeriod time.Duration
 	// ClassicOnly turns the fast path off, to measure it.
 	ClassicOnly bool
 	// ClockOffsetFile names a file holding a duration, such as -2h, that is
@@ -45,6 +47,9 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	Log                  *slog.Logger
 }
+
+// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
+const DefaultScrubPeriod = 6 * time.Hour
 
 var errClosed = errors.New("the replica is closed")
 
@@ -99,7 +104,7 @@ func Start(c Config) (*Server, error) {
 	// The keys live outside Go's heap, which gets what is left. The heap is
 	// small, so letting it grow well beyond its live size makes collections rare.
 	b := settings.Bounds
-	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - b.KeptBytes - programBytes/2)
+	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - programBytes/2)
 	debug.SetGCPercent(400)
 	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_history_bytes", b.historyBytes())
@@ -122,7 +127,7 @@ func (c Config) settings() (Settings, error) {
 			LeastSilence: cmp.Or(c.ElectionTimeout, 8*time.Millisecond), ExtensionPace: 200 * time.Microsecond,
 			WindowSeed: rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
-		Bounds: bounds, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes,
+		Bounds: bounds, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, DefaultScrubPeriod),
 		Patience: time.Second, GiveUp: 3 * time.Second,
 		Totals: &Totals{}, Log: cmp.Or(c.Log, slog.Default()),
 	}, err

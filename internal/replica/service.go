@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -72,7 +72,7 @@ func (p *serverPort) Close() { p.closed.Store(true) }
 func (s *Server) look(f func(*Node)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.node == nil || s.node.paxos == nil {
+	if s.node == nil || s.node.paxos == nil || s.node.hollow() {
 		return ErrLoading
 	}
 	f(s.node)
@@ -147,25 +147,25 @@ func (s *Server) Status() Status {
 // FrontBytes is the memory that the front ends may use for their connections.
 func (s *Server) FrontBytes() int64 { return s.settings.Bounds.FrontBytes }
 
-// Checkpoint asks every replica for a checkpoint, and waits until it is durable here.
+// Checkpoint asks every replica for a checkpoint, and waits until it is merged here.
 func (s *Server) Checkpoint(ctx context.Context) error {
 	var after uint64
 	if err := s.look(func(n *Node) { after = n.WantCheckpoint() }); err != nil {
 		return err
 	}
-	return s.await(ctx, func(n *Node) bool { return n.newest.id > after })
+	return s.await(ctx, func(n *Node) bool { return n.store.View().Merged.ID > after })
 }
 
 // Backup takes a checkpoint and streams it. It pins nothing, so it fails if the
-// reader is slower than two more checkpoints.
+// reader is so slow that the merge to the next checkpoint overtakes it.
 func (s *Server) Backup(ctx context.Context, w io.Writer) error {
-	var snapshot *checkpoint.Snapshot
+	var store *checkpoint.Store
 	err := s.Checkpoint(ctx)
 	if err == nil {
-		err = s.look(func(n *Node) { snapshot = n.store.Newest() })
+		err = s.look(func(n *Node) { store = n.store })
 	}
 	if err == nil {
-		_, err = snapshot.WriteTo(w)
+		err = store.Backup(w, store.View().Merged.ID)
 	}
 	return err
 }

@@ -22,8 +22,10 @@ type Settings struct {
 	// BarrierEvery is the time between routine barriers.
 	BarrierEvery time.Duration
 	// CheckpointBytes is the history between checkpoints. Zero leaves it to the
-	// bound and the size of a snapshot.
+	// bound and the size of the state.
 	CheckpointBytes int64
+	// ScrubPeriod is how often all keys are checked, in memory and on disk.
+	ScrubPeriod time.Duration
 	// Patience is how long a command may wait to be proposed, unless its sender
 	// says. After GiveUp more without an outcome, its answer is UNKNOWN.
 	Patience, GiveUp time.Duration
@@ -37,13 +39,13 @@ type Settings struct {
 
 // Observer follows the history that a Node learns.
 type Observer interface {
-	// Resumed says that the state is now that of a checkpoint.
+	// Resumed says that the state is now that of a cut.
 	Resumed(base uint64)
 	Applied(b *paxos.Batch, commands paxos.Bits, fast bool)
 	Passed(base uint64, barrier paxos.Barrier)
-	// Capturing says that the state is being saved, perhaps between barriers.
-	Capturing(base uint64)
-	// Saved says that a checkpoint is durable.
+	// Cutting says that the state is being saved, perhaps between barriers.
+	Cutting(base uint64)
+	// Saved says that a checkpoint has been merged.
 	Saved(base, digest uint64)
 }
 

@@ -43,15 +43,31 @@ type Status struct {
 	Latency          [len(LatencyBoundsMicros) + 1]uint64 `json:"latency"`
 	LatencySumMicros uint64                               `json:"latency_sum_micros"`
 
-	// The newest checkpoint that is durable here.
+	// The newest checkpoint that has been merged here.
 	CheckpointID     uint64 `json:"checkpoint_id"`
 	CheckpointDigest string `json:"checkpoint_digest"`
 	CheckpointActive bool   `json:"checkpoint_active"`
 	Checkpoints      uint64 `json:"checkpoints"`
+	Deltas           uint64 `json:"deltas"`
+	// MergeBacklogBytes is the deltas that are not merged yet, and MergeBacklog
+	// the share of their room that they take. At 1, commands wait for the merge.
+	MergeBacklogBytes int64   `json:"merge_backlog_bytes"`
+	MergeBacklog      float64 `json:"merge_backlog"`
+	// ChangesBytes is the memory of the changes that are not saved yet.
+	ChangesBytes int64 `json:"changes_bytes"`
+	// StateWrittenBytes is what deltas and merges have written since the folder was opened.
+	StateWrittenBytes int64 `json:"state_written_bytes"`
+	// FetchedBytes is what catch-ups have received of peers' states.
+	FetchedBytes uint64 `json:"fetched_bytes"`
+	// ScrubAgeSeconds is the time since all keys had last been checked, which should
+	// happen every ScrubPeriodSeconds. Repairs counts what was found damaged.
+	ScrubAgeSeconds    float64 `json:"scrub_age_seconds"`
+	ScrubPeriodSeconds float64 `json:"scrub_period_seconds"`
+	Repairs            uint64  `json:"repairs"`
 
 	DiskBytes    int64 `json:"disk_bytes"`
 	MaxDiskBytes int64 `json:"max_disk_bytes"`
-	// HistoryBytes is the part of the log that no durable snapshot covers.
+	// HistoryBytes is the part of the log that is not in the saved state.
 	HistoryBytes    int64 `json:"history_bytes"`
 	MaxHistoryBytes int64 `json:"max_history_bytes"`
 	MaxMemoryBytes  int64 `json:"max_memory_bytes"`

@@ -1,15 +1,18 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+)
 
 // Totals counts what a replica's incarnations have done between them.
 type Totals struct {
 	fast, classic, applied, shed, oom, unknown uint64
-	elections, syncs, checkpoints              uint64
+	elections, syncs, fetchedBytes             uint64
 	latency                                    [len(LatencyBoundsMicros) + 1]uint64
 	latencySum, syncTime                       time.Duration
-	// hurry is set when a paced catch-up was overtaken by truncation.
-	hurry bool
+	keeper                                     checkpoint.Totals
 	// joined is set once any of them has joined.
 	joined bool
 }
@@ -28,7 +31,8 @@ func (t *Totals) answered() uint64 { return t.fast + t.classic }
 func (t *Totals) fill(s *Status) {
 	s.CommandsFast, s.CommandsClassic, s.CommandsApplied = t.fast, t.classic, t.applied
 	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
-	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.checkpoints
+	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.keeper.Merges
+	s.Deltas, s.Repairs, s.FetchedBytes = t.keeper.Deltas, t.keeper.Repairs, t.fetchedBytes
 	s.SyncMicros = uint64(t.syncTime.Microseconds())
 	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
 }

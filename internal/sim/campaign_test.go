@@ -46,7 +46,9 @@ var rarePaths = []string{
 	"found its disk replaced",
 	"found its disk stale",
 	"let a Join overtake a command",
-	"outlived the checkpoint that it was fetching",
+	"asked for the changes to a chunk",
+	"cut during a replay",
+	"merged without the others",
 	"resumed a transfer",
 	"was rolled back unseen",
 }

@@ -100,7 +100,7 @@ func (m *machine) start() {
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
 		Bounds: m.bounds(), Folder: m.disk,
-		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes,
+		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Patience: 100 * ms, GiveUp: 400 * ms,
 		Totals: &replica.Totals{}, Log: slog.New(slog.DiscardHandler),
 	}
@@ -116,6 +116,9 @@ func (m *machine) start() {
 func (m *machine) reach(path string) {
 	if path == "voted from disk" && m.forgetful {
 		m.w.failf("replica %d voted from a disk that had been wiped", m.id)
+	}
+	if (path == "found its memory changed" || path == "repaired its disk from memory") && !m.spoiled {
+		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
 	if m.process != nil {
@@ -292,7 +295,7 @@ func (p *process) beginJob(worker replica.Worker) {
 	switch worker {
 	case replica.LogWorker:
 		takes += max(0, p.diskStalledUntil-p.w.now)
-	case replica.SnapshotWorker:
+	case replica.StateWorker:
 		takes += max(0, p.snapshotsStalledUntil-p.w.now)
 	}
 	p.w.after(takes, func() {

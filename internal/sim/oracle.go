@@ -102,8 +102,8 @@ func (l *learner) Resumed(base uint64) {
 	l.eraStart, l.learned = captured.eraStart, slices.Clone(captured.learned)
 }
 
-// Capturing implements replica.Observer.
-func (l *learner) Capturing(base uint64) {
+// Cutting implements replica.Observer.
+func (l *learner) Cutting(base uint64) {
 	l.captures[base] = learner{eraStart: l.eraStart, learned: slices.Clone(l.learned)}
 }
 

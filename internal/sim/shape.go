@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
@@ -21,8 +20,9 @@ type shape struct {
 	reorder bool
 
 	logBytes, checkpointBytes int64
-	keptBytes                 int64
-	chunks, transferPace      int
+	changesBytes, cleanupPace int64
+	chunks                    int
+	scrubPeriod               time.Duration
 	pace, barrierEvery        time.Duration
 	electionTimeout           time.Duration
 	sessionHorizon            time.Duration
@@ -36,7 +36,8 @@ const heartbeat = 20 * ms
 // plainShape has a fixed delay, instant disks, and no accidents.
 func plainShape(replicas int) shape {
 	return shape{
-		replicas: replicas, delay: ms, logBytes: 1 << 20, keptBytes: 1 << 20, chunks: 4, transferPace: 64 << 20,
+		replicas: replicas, delay: ms, logBytes: 1 << 20, changesBytes: 1 << 20, chunks: 4, cleanupPace: 64 << 20,
+		scrubPeriod:  time.Hour,
 		barrierEvery: time.Hour, electionTimeout: 3 * heartbeat, sessionHorizon: time.Hour,
 	}
 }
@@ -52,27 +53,28 @@ func randomShape(r *rand.Rand) shape {
 		reorder:         r.IntN(4) == 0,
 		logBytes:        pick[int64](r, 32<<10, 64<<10, 256<<10),
 		checkpointBytes: pick[int64](r, 1<<10, 4<<10, 0),
-		keptBytes:       pick[int64](r, 256, 1<<20),
+		changesBytes:    pick[int64](r, 4<<10, 16<<10, 1<<20, 1<<20),
 		chunks:          pick(r, 1, 4, 8),
-		transferPace:    pick(r, 1<<10, 64<<20),
+		cleanupPace:     pick[int64](r, 1<<10, 64<<20),
 		pace:            pick(r, 0, 300*us),
 		barrierEvery:    pick(r, 30*ms, 200*ms, time.Second),
 		electionTimeout: 3 * heartbeat,
 		sessionHorizon:  pick(r, 300*ms, time.Hour, time.Hour),
 		strictStart:     r.IntN(16) == 0,
+		scrubPeriod:     pick(r, 300*ms, time.Hour),
 	}
 }
 
 // bounds has production's proportions at a tiny size.
 func (s shape) bounds() replica.Bounds {
-	const snapshotBytes, smallFilesBytes = 32 << 10, 1 << 10
+	const snapshotBytes, stateBytes, smallFilesBytes = 32 << 10, 52 << 10, 12 << 10
 	return replica.Bounds{
-		DiskBytes: s.logBytes + 2*(snapshotBytes+checkpoint.Overhead(s.chunks)) + smallFilesBytes,
+		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{
 			Chunks: s.chunks, MaxMemoryBytes: 1 << 30, MaxSnapshotBytes: snapshotBytes, SessionHorizon: s.sessionHorizon,
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
 		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32,
-		KeptBytes: s.keptBytes, QueueBytes: 4 << 10, TransferBytesPerSecond: s.transferPace,
+		ChangesBytes: s.changesBytes, QueueBytes: 4 << 10, CleanupBytesPerSecond: s.cleanupPace,
 	}
 }

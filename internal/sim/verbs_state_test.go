@@ -4,38 +4,39 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/tallyhouse/tallyhouse/internal/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
-// newestOn opens the newest snapshot on a copy of a machine's disk, if it has one.
-func newestOn(m *machine) *checkpoint.Snapshot { return must(checkpoint.Open(m.disk.Clone())).Newest() }
+// storeOn opens the saved state on a copy of a machine's disk.
+func storeOn(m *machine) *checkpoint.Store {
+	b := m.bounds()
+	return must(checkpoint.Open(m.disk.Clone(), checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes}))
+}
 
-// valueIn reads a key from a snapshot, by way of a state machine of its own.
-func (s *story) valueIn(snapshot *checkpoint.Snapshot, key string) (value string) {
+// valueIn reads a key from a saved state, by way of a state machine of its own.
+func (s *story) valueIn(store *checkpoint.Store, key string) (value string) {
 	machine := quota.NewMachine(s.bounds().Machine)
 	defer machine.Close()
-	machine.SetSeed(must(paxos.ParseCover(snapshot.Cover)).Identity.Seed)
-	for i := range snapshot.Digests {
-		must(0, machine.Load(i, must(checkpoint.Unpack(nil, must(snapshot.Packed(i))))))
-	}
+	machine.SetSeed(must(paxos.ParseCover(store.View().Head.Cover)).Identity.Seed)
+	must(0, store.Load(machine, s.machines[0].process.Each))
 	machine.Apply([]quota.Command{get(key).command}, epoch, func(_ int, r quota.Reply) { value = r.String() })
 	return value
 }
 
-// saved prints a key as each replica's newest checkpoint has it. Their covers
-// must be the same, byte for byte.
+// saved prints a key as each replica's newest cut has it. Their covers must be
+// the same, byte for byte.
 func (s *story) saved(words []string) {
 	s.runFor(heartbeat)
-	first := newestOn(s.machines[0])
+	first := storeOn(s.machines[0])
 	s.report(func(m *machine) string {
-		snapshot := newestOn(m)
-		if !bytes.Equal(snapshot.Cover, first.Cover) {
+		store := storeOn(m)
+		if !bytes.Equal(store.View().Head.Cover, first.View().Head.Cover) {
 			return "another cover"
 		}
-		return fmt.Sprintf("the checkpoint has %s = %s", words[0], s.valueIn(snapshot, words[0]))
+		return fmt.Sprintf("the checkpoint has %s = %s", words[0], s.valueIn(store, words[0]))
 	})
 }
 
@@ -56,19 +57,20 @@ func (b *badMemory) Applied(batch *paxos.Batch, _ paxos.Bits, _ bool) {
 }
 
 func (*badMemory) Resumed(uint64)               {}
-func (*badMemory) Capturing(uint64)             {}
+func (*badMemory) Cutting(uint64)               {}
 func (*badMemory) Passed(uint64, paxos.Barrier) {}
 func (*badMemory) Saved(_, _ uint64)            {}
 
-// evidence says who has kept the manifest of a checkpoint that differed.
+// evidence says who has kept the digests of a checkpoint that differed.
 func (s *story) evidence([]string) {
 	s.report(func(m *machine) string {
 		data, err := disk.ReadChecked(m.disk, "diverged")
 		if err != nil {
 			return "no evidence"
 		}
-		manifest := must(checkpoint.ParseManifest(data))
-		return fmt.Sprint("evidence; its digest differs: ", manifest.Digest() != s.oracle.digests[manifest.ID])
+		var id, digest uint64
+		must(fmt.Sscanf(string(data), "checkpoint %d\ndigest %x", &id, &digest))
+		return fmt.Sprint("evidence; its digest differs: ", digest != s.oracle.digests[id])
 	})
 }
 

@@ -113,11 +113,11 @@ func askForCheckpoint(m *machine) {
 	p.do(func() { p.node.WantCheckpoint() })
 }
 
-// rot overwrites the snapshot files under a running replica.
+// rot overwrites the saved state under a running replica.
 func rot(m *machine) {
 	m.spoiled = true
 	for _, name := range must(m.disk.List()) {
-		if strings.HasPrefix(name, "snapshot") {
+		if strings.HasPrefix(name, "state-") {
 			f := must(m.disk.Open(name))
 			must(f.WriteAt(make([]byte, must(f.Size())), 0))
 		}

@@ -14,6 +14,9 @@ const (
 	offsetBits = 64 - tagBits
 )
 
+// ChunkStart is the first position in a chunk.
+func ChunkStart(chunk int) Position { return Position(chunk) << tagBits }
+
 func (p Position) chunk() int  { return int(p >> tagBits) }
 func (p Position) tag() uint32 { return uint32(p & (1<<tagBits - 1)) }
 
@@ -131,7 +134,7 @@ func (t *Table) register(at offset) {
 	if d.entries == nil {
 		d.entries, d.shift = make([]offset, 1), tagBits
 	}
-	if tagBits-head.depth < d.shift {
+	for tagBits-head.depth < d.shift {
 		doubled := make([]offset, 2*len(d.entries))
 		for i := range doubled {
 			doubled[i] = d.entries[i/2]

@@ -4,26 +4,21 @@ import "encoding/binary"
 
 // record is the memory from a record's start onward: a header, the name, the value.
 //
-// The header is 48 bits: the name's length, the value's length, the space, and
-// the epoch of the last capture that has no more need of this record.
+// The header is 32 bits: the name's length, the value's length, and the space.
 type record []byte
 
 const (
-	headerBytes = 6
+	headerBytes = 4
 
 	nameBits  = 11
 	valueBits = 12
 	spaceBits = 2
-	epochBits = 23
 
 	spaceShift = nameBits + valueBits
-	epochShift = spaceShift + spaceBits
-	epochMask  = 1<<epochBits - 1
 )
 
-func (r record) init(space Space, name []byte, valueBytes int, epoch uint32) {
+func (r record) init(space Space, name []byte, valueBytes int) {
 	binary.LittleEndian.PutUint32(r, uint32(len(name))|uint32(valueBytes)<<nameBits|uint32(space)<<spaceShift)
-	r.setEpoch(epoch)
 	copy(r[headerBytes:], name)
 }
 
@@ -34,16 +29,6 @@ func (r record) valueBytes() int {
 func (r record) bytes() int { return headerBytes + r.nameBytes() + r.valueBytes() }
 func (r record) space() Space {
 	return Space(binary.LittleEndian.Uint32(r) >> spaceShift & (1<<spaceBits - 1))
-}
-
-// The epoch fills the top of the header's last four bytes.
-const epochShiftInWord = epochShift - 16
-
-func (r record) epoch() uint32 { return binary.LittleEndian.Uint32(r[2:]) >> epochShiftInWord }
-
-func (r record) setEpoch(epoch uint32) {
-	others := binary.LittleEndian.Uint32(r[2:]) & (1<<epochShiftInWord - 1)
-	binary.LittleEndian.PutUint32(r[2:], others|epoch<<epochShiftInWord)
 }
 
 func (r record) name() []byte {

@@ -5,7 +5,7 @@ const IndexBytesPerRecord = 20
 
 // Overheads of a record beyond its name and value, without the index.
 const (
-	SmallRecordOverheadBytes = headerBytes + fineStep - 1 // if both together are at most 570 bytes
+	SmallRecordOverheadBytes = headerBytes + fineStep - 1 // if both together are at most 572 bytes
 	LargeRecordOverheadBytes = headerBytes + coarseStep - 1
 )
 

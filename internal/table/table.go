@@ -1,5 +1,4 @@
-// Package table keeps byte strings in memory, by the hundred million, and can
-// save them as they stood at one instant while they go on changing.
+// Package table keeps byte strings in memory, by the hundred million.
 //
 // Nothing here takes longer as the table grows, and the garbage collector has
 // nothing to look at:
@@ -10,8 +9,7 @@
 //     Small records of neighbouring chunks lie together (zone.go).
 //   - The index is split by hash into chunks, and each chunk into segments of
 //     about 4 KiB that split and merge one at a time (index.go).
-//   - A capture visits the chunks in order. Whatever would change a record that
-//     it has not reached first keeps that record's old form (capture.go).
+//   - An empty table can be filled from several goroutines, a chunk each (fill.go).
 //
 // A Table is for one goroutine. Bytes that it returns are valid until it next changes.
 package table
@@ -57,7 +55,7 @@ type Table struct {
 	// version counts the changes that may move a record or a slot.
 	version uint64
 	usage   [Spaces]Usage
-	capture capture
+	filling filling
 }
 
 // Usage is what one space holds.
@@ -133,23 +131,26 @@ func (t *Table) Get(k *Key) []byte {
 // Put makes room for a value of the given size, which the caller must fill.
 func (t *Table) Put(k *Key, size int) []byte {
 	if t.locate(k) {
-		t.keep(k)
 		if len(k.value) == size {
 			return k.value
 		}
 		t.Delete(k)
 	}
-	if len(k.Name) > MaxNameBytes || len(k.Name)+size > MaxEntryBytes {
-		panic(fmt.Sprintf("table: a name of %d bytes with a value of %d is too large", len(k.Name), size))
-	}
 	t.version++
-	class := classOf(headerBytes + len(k.Name) + size)
+	class := recordClass(k.Name, size)
 	at := t.push(t.slabs.of(class, k.Chunk()), classBytes(class))
 	t.insert(k.position, at)
 	r := t.record(at)
-	r.init(k.space, k.Name, size, t.capture.epoch)
+	r.init(k.space, k.Name, size)
 	t.count(r, 1)
 	return r.value()
+}
+
+func recordClass(name []byte, valueBytes int) int {
+	if len(name) > MaxNameBytes || len(name)+valueBytes > MaxEntryBytes {
+		panic(fmt.Sprintf("table: a name of %d bytes with a value of %d is too large", len(name), valueBytes))
+	}
+	return classOf(headerBytes + len(name) + valueBytes)
 }
 
 // Delete removes the key, if it is there.
@@ -157,7 +158,6 @@ func (t *Table) Delete(k *Key) {
 	if !t.locate(k) {
 		return
 	}
-	t.keep(k)
 	t.version++
 	hole := k.slot.offset()
 	class := classOf(t.record(hole).bytes())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"sync"
 	"testing"
 )
 
@@ -117,54 +118,33 @@ func TestAWalkShowsWhatStaysExactlyOnce(t *testing.T) {
 	}
 }
 
-func encodePlainly(dst []byte, space Space, name, value []byte) []byte {
-	dst = binary.BigEndian.AppendUint16(append(dst, byte(space), byte(len(name))), uint16(len(value)))
-	return append(append(dst, name...), value...)
-}
-
-// captureChunk steps through one chunk, and checks that its records belong there.
-func (p *pair) captureChunk(index int, into plain, between func()) {
-	var chunk []byte
-	for done := false; !done; between() {
-		chunk, done = p.CaptureStep(chunk)
-	}
-	for len(chunk) > 0 {
-		space, nameEnd := Space(chunk[0]), 4+int(chunk[1])
-		end := nameEnd + int(binary.BigEndian.Uint16(chunk[2:]))
-		if p.position(space, chunk[4:nameEnd]).chunk() != index {
-			p.t.Fatalf("%s is in chunk %d", chunk[4:nameEnd], index)
+func TestAFilledTableIsLikeOneThatGrew(t *testing.T) {
+	for _, config := range []Config{{Chunks: 4}, {Chunks: 8, OffHeap: true}} {
+		grown, filled := newPair(t, config), newPair(t, config)
+		for range 30_000 {
+			grown.change(40_000, 1)
 		}
-		p.collect(into)(space, chunk[4:nameEnd], chunk[nameEnd:end])
-		chunk = chunk[end:]
-	}
-}
-
-func TestACaptureHoldsTheTableAsItBegan(t *testing.T) {
-	const chunks = 4
-	p := newPair(t, Config{Chunks: chunks})
-	p.capture.epoch = epochMask - 3 // the epoch wraps on the way
-	for round, putChance := range []float64{1, 0.9, 0.02, 0.9, 0.5, 0.5, 0.1, 0.9} {
-		churn := func() {
-			for range 1500 {
-				p.change(16_000, putChance)
-			}
+		batches := make([]Batch, config.Chunks)
+		for name, value := range grown.plain {
+			var k Key
+			filled.Hash(&k, Space(name[0]-'0'), []byte(name[1:]))
+			copy(batches[k.Chunk()].Add(&k, len(value)), value)
 		}
-		want, got := maps.Clone(p.plain), plain{}
-		p.BeginCapture(encodePlainly)
-		churn()
-		if round == 4 {
-			p.captureChunk(0, got, churn)
-			p.AbortCapture()
-			continue
+		var fillers sync.WaitGroup
+		for chunk := range batches {
+			fillers.Go(func() { filled.Fill(chunk, &batches[chunk]) })
 		}
-		if round > 0 && p.KeptBytes() == 0 {
-			t.Error("nothing was kept")
+		fillers.Wait()
+		if filled.usage != grown.usage || filled.IndexBytes() > grown.IndexBytes() {
+			t.Errorf("it holds %v with an index of %d bytes, and the other %v with %d",
+				filled.usage, filled.IndexBytes(), grown.usage, grown.IndexBytes())
 		}
-		for index := range chunks {
-			p.captureChunk(index, got, churn)
+		filled.plain = grown.plain
+		for range 60_000 {
+			filled.change(40_000, 0.3)
 		}
-		if !maps.Equal(got, want) || p.Capturing() {
-			t.Fatalf("round %d: captured %d records, which differ from the %d at the start", round, len(got), len(want))
+		if !maps.Equal(filled.walkAll(func() {}), filled.plain) {
+			t.Error("its records differ")
 		}
 	}
 }

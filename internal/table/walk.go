@@ -28,7 +28,7 @@ type gathered [splitAt + 1]offset
 func (t *Table) gather(from Position, space *gathered) (records []offset, next Position) {
 	s := t.segmentAt(from)
 	if s == nil {
-		return nil, Position(from.chunk()+1) << tagBits
+		return nil, ChunkStart(from.chunk() + 1)
 	}
 	// Whether a slot is in use is a coin toss, so this is written to need no
 	// branch: every slot is copied, and only those in use are counted.

@@ -14,13 +14,14 @@ const (
 // of a huge page can take over ten milliseconds in a virtual machine, and no
 // command should wait for that. It changes no byte, so it cannot be observed.
 type warmer struct {
+	memory []byte
 	wanted atomic.Int64
 	wake   chan struct{}
 	done   chan struct{}
 }
 
 func startWarmer(memory []byte) *warmer {
-	w := &warmer{wake: make(chan struct{}, 1), done: make(chan struct{})}
+	w := &warmer{memory: memory, wake: make(chan struct{}, 1), done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
 		var warm int64
@@ -32,6 +33,12 @@ func startWarmer(memory []byte) *warmer {
 	}()
 	w.keepAheadOf(0)
 	return w
+}
+
+func (w *warmer) touchAt(offset int64) {
+	if offset < int64(len(w.memory)) {
+		touch(w.memory[offset:])
+	}
 }
 
 // touch prefers to leave the work to a system call. A goroutine in a page fault

@@ -171,18 +171,18 @@ var checkpointRules = []mutant{
 	{"a restatement without the votes", scriptOnly, by("paxos.TestARestatementIsAllThatAnAcceptorNeeds"), []edit{
 		{"paxos/log.go", "; !v.slot.gone {", "; false {"}}},
 	{"a checkpoint committed before its restatement", rare, by(), []edit{
-		{"replica/capture.go", "c.committing || n.durableEnd <= c.logStart", "c.committing"}}},
+		{"storage/checkpoint/keeper.go", " && log.Durable > k.waiting[0].logStart", ""}}},
 	{"an install committed before its restatement", scriptOnly, by("install-and-slow-log"), []edit{
-		{"replica/transfer.go", "t.committing || n.durableEnd <= t.logStart", "t.committing"}}},
+		{"replica/catchup.go", "if n.durableEnd <= logStart {", "if false {"}}},
 	{"the log released before the snapshot is durable", rare, by(), []edit{
-		{"replica/capture.go", "n.beginCapture(n.restatedAt)", "n.beginCapture(n.restatedAt)\nn.log.Release(min(n.restatedAt, n.durableEnd))"}}},
+		{"replica/barrier.go", "logStart, n.logEnd)", "logStart, n.logEnd)\nn.log.Release(min(logStart, n.durableEnd))"}}},
 	{"a snapshot that counts before its chunks are synced", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint",
 		"TestACrashAtEveryDiskOperationOfAnInstall", "TestACrashAtEveryDiskOperationOfARebuild"), []edit{
-		{"checkpoint/writer.go", "if err := w.file.Sync(); err != nil {\n\t\treturn err\n\t}\n\tc :=", "c :="}}},
+		{"storage/checkpoint/store.go", "return s.file.Sync()", "return nil"}}},
 	{"a transfer that asks for few chunks at once", scriptOnly, by("small-snapshot"), []edit{
-		{"replica/transfer.go", "maxAskedChunks = 256", "maxAskedChunks = 64"}}},
-	{"a donor refuses what follows its snapshot", rare, by("replica.TestWhatFollowsTheNewestSnapshotIsAlwaysOnOffer"), []edit{
-		{"replica/donor.go", "if m.base >= n.newest.id {", "if false {"}}},
+		{"catchup/transfer.go", "first+len(t.received)/8", "first+8"}}},
+	{"a donor refuses what follows its snapshot", rare, by("catchup.TestWhatFollowsTheNewestCutIsAlwaysOnOffer"), []edit{
+		{"catchup/donor.go", "case m.Base >= head:", "case false:"}}},
 	{"disk work goes on after a failure", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint"), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
 }
@@ -192,7 +192,7 @@ var progressRules = []mutant{
 	{"every fast quorum needs the coordinator", scriptOnly, by("no-coordinator"), []edit{
 		{"paxos/tally.go", "\tvar clean counter\n", "if n.following == nobody || !s.votes[n.following].durable { return true }\nvar clean counter\n"}}},
 	{"no checkpoint between barriers", scriptOnly, by("TestEndlessRestartsDoNotFillTheLog", "stranded"), []edit{
-		{"replica/node.go", "\tn.compactLog()\n", ""}}},
+		{"replica/node.go", "\tn.cutBetweenBarriers()\n", ""}}},
 	{"serving before the mark is durably cleared", scriptOnly, by("TestARebuiltReplicaAnswersOnlyOnceItsMarkIsDurablyCleared"), []edit{
 		{"paxos/node.go", "n.member && n.durable.trusted", "n.member"}}},
 	{"a Join proposed while nobody votes", scriptOnly, by("TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins"), []edit{
@@ -246,12 +246,13 @@ var progressRules = []mutant{
 		{"quota/share.go", "Propose: a.acknowledgement(n), ", ""}}},
 	{"a new number for a command that may have run", scriptOnly, by("courier.TestARefusedNumberDoesNotHoldBackAcknowledgements"), []edit{
 		{"courier/session.go", "\tcase cmd.mayRun():\n", ""}}},
-	{"kept values outside the bound", scriptOnly, by("kept-values"), []edit{
-		{"replica/commit.go", " || n.machine.KeptBytes() >= n.Bounds.KeptBytes", ""}}},
-	{"a transfer that never hurries", scriptOnly, by("draft-10-paced-transfer"), []edit{
-		{"replica/transfer.go", " || n.Totals.hurry ||", " ||"}}},
+	{"changes outside the bound", scriptOnly, by("kept-values"), []edit{
+		{"storage/checkpoint/keeper.go", "k.machine.ChangedBytes()+k.waitingBytes >= k.ChangesBytes", "false"}}},
+	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("draft-10-paced-transfer"), []edit{
+		{"catchup/transfer.go", "t.target = best.Head", "t.target = oldest"}}},
 	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{
-		{"replica/transfer.go", "n.newestAmongPeers(n.failed)", "n.newestAmongPeers(checkpointName{})"}}},
+		{"catchup/transfer.go", "f.refused, f.refusedAt = f.Until, now", ""},
+		{"replica/catchup.go", "n.keeper.Suspect(damage)", "_ = damage"}}},
 }
 
 var answeringRules = []mutant{
@@ -269,9 +270,9 @@ var answeringRules = []mutant{
 	{"forgetting an id conflicts with the key of that name", scriptOnly, by("quota.TestForgettingConflictsWithItsID"), []edit{
 		{"quota/conflict.go", "Key: r.bytes(), Mode: mode, Once: kind == KindForget}", "Key: r.bytes(), Mode: mode}"}}},
 	{"a checkpoint that forgets holds", rare, by("TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule"), []edit{
-		{"quota/capture.go", "return appendHoldEntry(dst, name, h)", ""}}},
+		{"quota/hold.go", "m.changedHold(&key, h)", ""}}},
 	{"a checkpoint that forgets ids", rare, by("TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule"), []edit{
-		{"quota/capture.go", "return appendOnceEntry(dst, name, first)", ""}}},
+		{"quota/once.go", "m.changedOnce(&key, first)", ""}}},
 	{"acknowledging before the sync", common, by(), []edit{
 		{"replica/commit.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
 	{"a log that is never synced", common, by(), []edit{
@@ -283,7 +284,7 @@ var answeringRules = []mutant{
 				"if r.IsAgain() { r = replyOverloaded }\nn.reply(p, tag, r)\n})\n" +
 				"case d.Refusal != nil:"}}},
 	{"a skipped retry record", common, by("draft-08-ended-session"), []edit{
-		{"quota/sessions.go", "m.sessions.record(s, p, outcome{number, fingerprint, m.out})", ""}}},
+		{"quota/sessions.go", "m.sessions.record(s, p, o)", ""}}},
 	{"a late copy reopens an ended session", rare, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "s == nil && all.ended(birth, m.clock), ", ""}}},
 	{"a barrier moves the agreed clock back", rare, by("draft-05-join-and-clock"), []edit{

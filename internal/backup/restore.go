@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+)
+
+// Restore says where a backup goes. Run for every replica with the same backup
+// and the same Rewind, it founds a new cluster.
+type Restore struct {
+	Dir          string
+	ID, Replicas int
+	// Rewind moves every time in the backup back, after the cluster's clock has
+	// jumped forward. Whatever had a minute to live still has. Client sessions are dropped.
+	Rewind time.Duration
+}
+
+// From formats the folder with the state in a backup, which it holds in memory meanwhile.
+func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
+	var s restored
+	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
+		if r.Rewind == 0 || rewind(e, r.Rewind) {
+			s.add(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return summary, err
+	}
+	cover, err := paxos.ParseCover(cut.Cover)
+	if err != nil {
+		return summary, fmt.Errorf("the backup's cover: %w", err)
+	}
+	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
+	if cut.Clock -= quota.Time(r.Rewind); r.Rewind < 0 || cut.Clock < 0 || r.Rewind%time.Millisecond != 0 {
+		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970",
+			summary.Taken.Format(time.RFC3339), r.Rewind)
+	}
+	chunks, err := s.chunks(cover.Identity.Seed, &cut.Size)
+	if err != nil {
+		return summary, err
+	}
+	return summary, replica.Restore(r.Dir, r.ID, r.Replicas, func(store *checkpoint.Store) error {
+		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
+	})
+}
+
+// firstGeneration is older than any that a machine would give a set of holds.
+const firstGeneration = 1
+
+func rewind(e *quota.Entry, by time.Duration) (kept bool) {
+	back := func(t quota.Time) quota.Time { return max(t-quota.Time(by), 0) }
+	if e.Time, e.Deadline = back(e.Time), back(e.Deadline); e.ExpiresMs != 0 {
+		e.ExpiresMs = max(e.ExpiresMs-by.Milliseconds(), 1)
+	}
+	e.Generation = min(e.Generation, firstGeneration)
+	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome
+}
+
+// restored gathers a backup's entries.
+type restored struct {
+	blocks [][]byte
+	// format1Holds are by key. Their counters have yet to be told of them.
+	format1Holds map[string][]quota.Entry
+}
+
+func (s *restored) add(e *quota.Entry) {
+	const blockBytes = 1 << 20
+	if e.Kind == quota.EntryHold && e.Generation == 0 {
+		if s.format1Holds == nil {
+			s.format1Holds = map[string][]quota.Entry{}
+		}
+		s.format1Holds[string(e.Key)] = append(s.format1Holds[string(e.Key)], quota.Entry{Deadline: e.Deadline, Amount: e.Amount})
+	}
+	if e.Kind == quota.EntryHold {
+		e.Generation = cmp.Or(e.Generation, firstGeneration)
+	}
+	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1]) >= blockBytes {
+		s.blocks = append(s.blocks, nil)
+	}
+	s.blocks[len(s.blocks)-1] = e.Append(s.blocks[len(s.blocks)-1])
+}
+
+// chunks sorts the entries into the chunks that a machine with that seed expects them in.
+func (s *restored) chunks(seed uint64, size *quota.SavedBytes) (chunks [][]byte, err error) {
+	config := quota.Config{Chunks: replica.Chunks}
+	machine := quota.NewMachine(config)
+	defer machine.Close()
+	machine.SetSeed(seed)
+	chunks = make([][]byte, config.SavedChunks())
+	for i := 0; i < len(s.blocks) && err == nil; i++ {
+		err = quota.ReadEntries(s.blocks[i], func(e *quota.Entry) error {
+			s.attachFormat1Holds(e)
+			chunk := machine.ChunkOf(e)
+			chunks[chunk] = e.Append(chunks[chunk])
+			return nil
+		})
+		s.blocks[i] = nil
+	}
+	*size = quota.SavedBytes{}
+	for chunk := range config.Chunks {
+		size.Owners, size.Dependents = size.Owners+int64(len(chunks[chunk])), size.Dependents+int64(len(chunks[config.Chunks+chunk]))
+	}
+	return chunks, err
+}
+
+func (s *restored) attachFormat1Holds(e *quota.Entry) {
+	if e.Kind != quota.EntryCounter {
+		return
+	}
+	for _, hold := range s.format1Holds[string(e.Key)] {
+		if hold.Deadline > e.Time { // otherwise it has come back already
+			e.Generation, e.Deadline, e.Balance = firstGeneration, max(e.Deadline, hold.Deadline), e.Balance.Plus(hold.Amount)
+		}
+	}
+}

@@ -1,0 +1,6 @@
+//go:build nocleanup
+
+package quota
+
+// SavesChanges is explained in saving.go.
+const SavesChanges = false

@@ -1,0 +1,168 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/table"
+)
+
+// Moment is all that an entry's meaning depends on, besides other entries.
+type Moment struct {
+	// Clock is the agreed clock, and Era counts the barriers.
+	Clock Time
+	Era   uint64
+}
+
+// Moment is where the machine stands.
+func (m *Machine) Moment() Moment { return Moment{m.clock, m.sessions.era} }
+
+// Sieve brings entries to a later moment: it drops those that have ended by
+// then, and puts the rest in the one form that they have there. It needs no
+// machine, and is for one goroutine.
+type Sieve struct {
+	at           Moment
+	keepRemovals bool
+	// owners is nil unless the sieve sees every chunk, in order.
+	owners *owners
+	entry  Entry
+}
+
+// SieveForChanges is for entries that will be laid over older ones. What has
+// ended becomes a removal, so that the older entry does not show through.
+func SieveForChanges(at Moment) *Sieve { return &Sieve{at: at, keepRemovals: true} }
+
+// SieveForChunks is for chunks of a state, in any order. It cannot tell that a
+// hold's key or an outcome's session is done with it; Load can.
+func SieveForChunks(at Moment) *Sieve { return &Sieve{at: at} }
+
+// SieveForState is for all chunks of a state, in order. What passes is canonical:
+// the same set of entries on every replica, whatever files it came from.
+func SieveForState(at Moment) *Sieve {
+	return &Sieve{at: at, owners: &owners{floors: map[SessionID]uint64{}}}
+}
+
+// owners is what the first half of the chunks says about the second.
+type owners struct {
+	// holdSets has a hash of each counter that has holds, with its generation.
+	holdSets []uint64
+	sorted   bool
+	floors   map[SessionID]uint64
+}
+
+// The most memory that a Sieve takes for each owner.
+const sieveBytesPerHoldSet, sieveBytesPerSession = 16, 48
+
+func (o *owners) owns(hold *Entry) bool {
+	if !o.sorted {
+		slices.Sort(o.holdSets)
+		o.sorted = true
+	}
+	_, found := slices.BinarySearch(o.holdSets, xxh3.HashSeed(hold.Key, hold.Generation))
+	return found
+}
+
+// Append appends what is left of an entry.
+func (s *Sieve) Append(dst, name, value []byte) []byte {
+	switch {
+	case len(value) == 0:
+	case table.Space(name[0]) == spaceKeys && s.unchanged(value):
+		return append(append(appendBytes(dst, name), byte(len(value))), value...)
+	case s.entry.decode(name, value) && s.keeps(&s.entry):
+		if s.entry.Kind == EntryHold { // spares building its name again
+			return appendBytes(appendBytes(dst, name), value)
+		}
+		return s.entry.Append(dst)
+	}
+	if s.keepRemovals {
+		dst = append(appendBytes(dst, name), 0)
+	}
+	return dst
+}
+
+// unchanged is a short cut for the commonest values of keys.
+func (s *Sieve) unchanged(value []byte) bool {
+	kind := EntryKind(value[0])
+	return kind == EntryCounter || (kind == EntryBucket || kind == EntryWindow) && len(value) > 8 && Time(le.Uint64(value[1:])) > s.at.Clock
+}
+
+// keeps brings the entry to the sieve's moment, and reports whether it still exists there.
+func (s *Sieve) keeps(e *Entry) bool {
+	if !e.bringTo(s.at) {
+		return false
+	}
+	switch o := s.owners; {
+	case o == nil:
+	case e.Kind == EntryCounter && e.Generation != 0:
+		o.holdSets = append(o.holdSets, xxh3.HashSeed(e.Key, e.Generation))
+	case e.Kind == EntrySession:
+		o.floors[e.Session] = e.Floor
+	case e.Kind == EntryHold:
+		return o.owns(e)
+	case e.Kind == EntryOutcome:
+		floor, open := o.floors[e.Session]
+		return open && e.Number > floor
+	}
+	return true
+}
+
+func (e *Entry) bringTo(at Moment) (exists bool) {
+	switch e.Kind {
+	case EntryOutcome:
+		return true
+	case EntrySession:
+		if e.Era != at.Era { // a barrier has passed since its last command
+			e.Floor = e.Number
+		}
+		fallthrough
+	case EntryHold, EntryOnce:
+		return e.Deadline > at.Clock
+	}
+	if v := e.keyValue(); v.deadline() <= at.Clock {
+		return false
+	}
+	if e.Time <= at.Clock {
+		e.Time = 0
+	}
+	if e.Kind == EntryCounter && e.Deadline <= at.Clock { // all its holds have lapsed
+		e.Generation, e.Deadline = 0, 0
+	}
+	return true
+}
+
+// Acknowledged tells which of some Changes are outcomes that no client can ask
+// for any more. That is nearly all of them, and they need not be saved.
+type Acknowledged struct {
+	floors map[SessionID]uint64
+	// Commands come in runs from one client.
+	recent      SessionID
+	recentFloor uint64
+}
+
+// Acknowledged reads the sessions among the changes, as they stand at a moment.
+func (c *Changes) Acknowledged(at Moment) *Acknowledged {
+	a := &Acknowledged{floors: map[SessionID]uint64{}}
+	var e Entry
+	for _, block := range c.sessions {
+		for len(block) > 0 {
+			var name, value []byte
+			_, name, value, block = CutChange(block)
+			e.decode(name, value)
+			e.bringTo(at)
+			a.floors[e.Session] = e.Floor
+		}
+	}
+	return a
+}
+
+// Has reports whether the named entry is such an outcome.
+func (a *Acknowledged) Has(name []byte) bool {
+	if table.Space(name[0]) != spaceOutcomes {
+		return false
+	}
+	if id := SessionID(name[1:]); id != a.recent {
+		a.recent, a.recentFloor = id, a.floors[id]
+	}
+	return le.Uint64(name[1+len(SessionID{}):]) <= a.recentFloor
+}

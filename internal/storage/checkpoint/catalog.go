@@ -1,0 +1,251 @@
+package checkpoint
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// Name identifies a checkpoint that has been merged.
+type Name struct{ ID, Digest uint64 }
+
+// View is the catalog at one moment. It never changes.
+type View struct {
+	// Head is the newest cut, and LogStart where to replay the log from there.
+	Head     Cut
+	LogStart uint64
+	// Merged is the newest checkpoint whose merge has ended here, or zero.
+	Merged Name
+	// Hollow means that the state at Head has been given up, to make room for
+	// the one that is being fetched.
+	Hollow bool
+	// Fetched means that the state came from peers, and has not been merged since.
+	Fetched bool
+
+	// current holds the state at Head, and deltas that it no longer needs.
+	// incoming is nil unless a newer state is being fetched, and may share segments with it.
+	current, incoming layers
+	chunks            int
+	usage
+}
+
+// layers is segments in the order of their cuts. Of those with one cut, the base is last.
+type layers []*segment
+
+func (list layers) with(s *segment) layers {
+	list = append(slices.Clone(list), s)
+	slices.SortStableFunc(list, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(a.cut.ID, b.cut.ID), cmp.Compare(b.since, a.since))
+	})
+	return list
+}
+
+func (list layers) without(unwanted func(*segment) bool) layers {
+	return slices.DeleteFunc(slices.Clone(list), unwanted)
+}
+
+// between appends, newest first, the segments that take a chunk from one cut to
+// exactly another. They may overlap: a name that a segment lacks had one value
+// over all of its span.
+func (list layers) between(dst layers, chunk int, since, until uint64) (found layers, ok bool) {
+	need := until
+	for _, s := range slices.Backward(list) {
+		if need <= since || s.cut.ID < need {
+			break
+		}
+		if s.cut.ID <= until && s.since < need && s.has(chunk) && (since == 0 || !s.isBase()) {
+			dst, need = append(dst, s), s.since
+		}
+	}
+	return dst, need <= since
+}
+
+// reached returns the newest cut at which each chunk can be read.
+func (list layers) reached(chunks int) []uint64 {
+	at := make([]uint64, chunks)
+	for _, s := range list {
+		for chunk := s.first; chunk < s.end; chunk++ {
+			if s.since <= at[chunk] {
+				at[chunk] = s.cut.ID
+			}
+		}
+	}
+	return at
+}
+
+// needed marks the segments that it takes to read each chunk at the newest cut that it has reached.
+func (list layers) needed(chunks int) map[*segment]bool {
+	needed := make(map[*segment]bool, len(list))
+	need := list.reached(chunks)
+	newest := slices.Clone(need)
+	for _, s := range slices.Backward(list) {
+		for chunk := s.first; chunk < s.end; chunk++ {
+			if s.since < need[chunk] && need[chunk] <= s.cut.ID && s.cut.ID <= newest[chunk] {
+				needed[s], need[chunk] = true, s.since
+			}
+		}
+	}
+	return needed
+}
+
+func (list layers) cut(id uint64) (cut Cut, found bool) {
+	for _, s := range list {
+		if s.cut.ID == id {
+			return s.cut, true
+		}
+	}
+	return cut, false
+}
+
+// usage sums up the segments that the state at Head needs.
+type usage struct {
+	// The disk that they take. Bases are counted by half, as in quota.SavedBytes.
+	bases      quota.SavedBytes
+	baseBytes  int64
+	deltaBytes int64
+	// deltas counts those that are not empty, and newestBase is a cut.
+	deltas     int
+	newestBase uint64
+	// largest bounds the state at any cut that a merge could go to.
+	largest quota.SavedBytes
+	// end is past their last byte. Beyond the bound, it means that the bound was lowered.
+	end int64
+	// spares are deltas that are kept only for peers, oldest first.
+	spares layers
+}
+
+// tidy drops the segments that nobody needs, and sums up the rest. Spare deltas
+// are worth keeping while they are smaller than the state, which a peer could fetch instead.
+func (v *View) tidy(o Options) {
+	needed := v.current.needed(v.chunks)
+	spareBytes := max(v.Head.Size.Owners+v.Head.Size.Dependents, o.Bytes/16)
+	v.usage = usage{largest: v.Head.Size}
+	for _, s := range slices.Backward(v.current) {
+		if needed[s] {
+			v.usage.add(s, v.chunks)
+		} else if !s.isBase() && s.extents.end() <= o.Bytes {
+			if spareBytes -= s.extents.bytes(); spareBytes >= 0 && len(v.spares) < o.maxDeltas() {
+				needed[s], v.spares = true, append(v.spares, s)
+			}
+		}
+	}
+	slices.Reverse(v.spares)
+	v.current = v.current.without(func(s *segment) bool { return !needed[s] })
+	needed = v.incoming.needed(v.chunks)
+	if v.incoming = v.incoming.without(func(s *segment) bool { return !needed[s] }); len(v.incoming) == 0 {
+		v.incoming = nil
+	}
+}
+
+func (u *usage) add(s *segment, chunks int) {
+	u.largest, u.end = larger(u.largest, s.cut.Size), max(u.end, s.extents.end())
+	if !s.isBase() {
+		u.deltaBytes, u.deltas = u.deltaBytes+s.extents.bytes(), u.deltas+min(len(s.sections), 1)
+		return
+	}
+	var owners int64
+	for _, each := range s.sections {
+		if int(each.chunk) < chunks/2 {
+			owners = int64(each.end)
+		}
+	}
+	u.bases.Owners, u.bases.Dependents = u.bases.Owners+owners, u.bases.Dependents+s.dataBytes()-owners
+	u.baseBytes, u.newestBase = u.baseBytes+s.extents.bytes(), max(u.newestBase, s.cut.ID)
+}
+
+func (u *usage) isSpare(s *segment) bool { return slices.Contains(u.spares, s) }
+
+func larger(a, b quota.SavedBytes) quota.SavedBytes {
+	return quota.SavedBytes{Owners: max(a.Owners, b.Owners), Dependents: max(a.Dependents, b.Dependents)}
+}
+
+// segments lists each segment once.
+func (v *View) segments() layers {
+	all, listed := slices.Clone(v.current), make(map[*segment]bool, len(v.current))
+	for _, s := range v.current {
+		listed[s] = true
+	}
+	return append(all, v.incoming.without(func(s *segment) bool { return listed[s] })...)
+}
+
+const formatVersion = 2
+
+func (v *View) encode() []byte {
+	var w wire.Writer
+	w.Int(formatVersion)
+	w.Int(v.chunks)
+	v.Head.write(&w)
+	w.Uint(v.LogStart)
+	w.Uint(v.Merged.ID)
+	w.Fixed(v.Merged.Digest)
+	w.Bool(v.Hollow)
+	w.Bool(v.Fetched)
+	all, incoming := v.segments(), make(map[*segment]bool, len(v.incoming))
+	for _, s := range v.incoming {
+		incoming[s] = true
+	}
+	w.Int(len(all))
+	for i, s := range all {
+		w.Bool(i < len(v.current))
+		w.Bool(incoming[s])
+		sameCut := i > 0 && all[i-1].cut.ID == s.cut.ID
+		w.Bool(sameCut)
+		if s.span.write(&w); !sameCut {
+			s.cut.write(&w)
+		}
+		w.Uint(uint64(s.dataBytes()))
+		w.Uint(uint64(s.indexBytes))
+		w.Fixed(s.indexSum)
+		w.Int(len(s.extents))
+		for _, e := range s.extents {
+			w.Uint(uint64(e.offset))
+			w.Uint(uint64(e.bytes))
+		}
+	}
+	return w
+}
+
+// decodeView reads a catalog, and from the state file the indexes that it names.
+func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
+	r := wire.NewReader(data)
+	if r.Uint() != formatVersion {
+		return nil, fmt.Errorf("%s: %w", catalogName, disk.ErrVersion)
+	}
+	r.Require(r.Uint() == uint64(chunks))
+	v := &View{chunks: chunks, Head: readCut(r), LogStart: r.Uint(), Merged: Name{r.Uint(), r.Fixed()}, Hollow: r.Bool(), Fetched: r.Bool()}
+	var cut Cut
+	for range r.Count(16) {
+		current, incoming, sameCut, s := r.Bool(), r.Bool(), r.Bool(), &segment{span: readSpan(r, chunks)}
+		if !sameCut {
+			cut = readCut(r)
+		}
+		s.cut = cut
+		dataBytes := readSize(r)
+		s.indexBytes, s.indexSum = int64(r.Below(32*chunks)), r.Fixed()
+		for range r.Count(2) {
+			s.extents = append(s.extents, extent{readSize(r), readSize(r)})
+		}
+		if r.Err() != nil {
+			break
+		}
+		sections, err := s.readIndex(file, dataBytes)
+		if err != nil {
+			return nil, err
+		}
+		s.setSections(sections)
+		if current {
+			v.current = append(v.current, s)
+		}
+		if incoming {
+			v.incoming = v.incoming.with(s)
+		}
+	}
+	if r.End() != nil {
+		return nil, fmt.Errorf("%s is malformed: %w", catalogName, ErrDamaged)
+	}
+	return v, nil
+}

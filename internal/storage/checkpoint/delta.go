@@ -1,0 +1,121 @@
+package checkpoint
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/table"
+)
+
+// syncBytes is how much a step that is not in a hurry leaves for one sync, and so
+// the most that a sync of the log finds queued ahead of it. See journal entry 15.
+const syncBytes = 64 << 10
+
+// delta turns the changes before a cut into a segment, in two passes. The first
+// lists each chunk's changes, and the second keeps the last of each name.
+type delta struct {
+	cut      Cut
+	logStart uint64
+	changes  *quota.Changes
+
+	// The rest belongs to the worker.
+	acknowledged *quota.Acknowledged
+	block, chunk int
+	writer       *segmentWriter
+	// doneBytes counts the changes once for each pass.
+	doneBytes int64
+	committed bool
+}
+
+func (d *delta) totalBytes() int64 { return 2 * d.changes.Bytes() }
+
+// deltaSpace is the memory that one delta after another works in.
+type deltaSpace struct {
+	// places says where each chunk's changes are, oldest first: a block, then an offset.
+	places [][]uint32
+	fold   fold
+}
+
+// step does about so many bytes of the work, and commits the delta at its end.
+func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
+	if d.writer == nil {
+		d.begin(s, space)
+	}
+	until := d.doneBytes + bytes
+	for ; d.block < len(d.changes.Blocks) && d.doneBytes < until; d.block++ {
+		d.list(space.places)
+	}
+	for sieve := quota.SieveForChanges(d.cut.Moment); d.chunk < s.Chunks && d.doneBytes < until; d.chunk++ {
+		d.writer.add(d.chunk, d.gather(space, sieve))
+	}
+	if d.chunk < s.Chunks {
+		return d.writer.flush(syncBytes)
+	}
+	d.committed = true
+	return s.commitSegment(d.writer, d.enter)
+}
+
+func (d *delta) begin(s *Store, space *deltaSpace) {
+	d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
+	d.acknowledged = d.changes.Acknowledged(d.cut.Moment)
+	if space.places == nil {
+		space.places, space.fold.seen.seed = make([][]uint32, s.Chunks), s.Seed
+	}
+}
+
+func (d *delta) list(places [][]uint32) {
+	block := d.changes.Blocks[d.block]
+	for rest := block; len(rest) > 0; {
+		chunk, name, _, after := quota.CutChange(rest)
+		if d.acknowledged.Has(name) {
+			d.doneBytes += int64(len(rest) - len(after))
+		} else {
+			places[chunk] = append(places[chunk], uint32(d.block*quota.MaxChangeOffset+len(block)-len(rest)))
+		}
+		rest = after
+	}
+	d.doneBytes += int64(len(block))
+}
+
+// gather folds the next chunk's changes, which lie all over the buffer.
+func (d *delta) gather(space *deltaSpace, sieve *quota.Sieve) []byte {
+	const lookahead, usualPlaces = 12, 4096
+	places := space.places[d.chunk]
+	change := func(i int) []byte {
+		return d.changes.Blocks[places[i]/quota.MaxChangeOffset][places[i]%quota.MaxChangeOffset:]
+	}
+	space.fold.begin(sieve, min(len(places), usualPlaces))
+	for i := len(places) - 1; i >= 0; i-- {
+		if i >= lookahead {
+			table.PrefetchBytes(change(i - lookahead))
+		}
+		at := change(i)
+		_, name, value, rest := quota.CutChange(at)
+		space.fold.add(name, value)
+		d.doneBytes += int64(len(at) - len(rest))
+	}
+	if space.places[d.chunk] = places[:0]; cap(places) > usualPlaces {
+		space.places[d.chunk] = nil // a hot key's, which may move on to every chunk in turn
+	}
+	return space.fold.entries
+}
+
+// enter makes the delta's cut the head.
+func (d *delta) enter(v *View, s *segment) {
+	v.LogStart = d.logStart
+	if d.cut.ID == v.Head.ID {
+		return // only the log has moved on
+	}
+	v.Head = d.cut
+	if last := len(v.current) - 1; last >= 0 && len(s.sections) == 0 && v.current[last].isIdle(v.chunks) {
+		s.since, v.current = v.current[last].since, v.current[:last]
+	}
+	v.current = v.current.with(s)
+	if last := len(v.incoming) - 1; last >= 0 && v.incoming[last].cut.ID <= v.Head.ID {
+		v.incoming = nil // the replica has caught up some other way
+	}
+}
+
+// isIdle reports a delta in which no chunk at all changed. The next can stand in
+// for it, so that a cluster without writes gathers none.
+func (s *segment) isIdle(chunks int) bool {
+	return len(s.sections) == 0 && s.end-s.first == chunks && !s.isBase() && !s.cut.Checkpoint
+}

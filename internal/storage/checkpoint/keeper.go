@@ -1,0 +1,372 @@
+package checkpoint
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// ErrBeyondRepair means that the saved state is damaged, and cannot be written again from memory.
+var ErrBeyondRepair = errors.New("the saved state is damaged beyond repair")
+
+// Config is what a Keeper works with.
+type Config struct {
+	// ChangesBytes is the memory for changes that are not saved yet. Commands
+	// stop being applied there.
+	ChangesBytes int64
+	// DeltaHistoryBytes is the most history between two cuts.
+	DeltaHistoryBytes int64
+	// CheckpointBytes is the history between two checkpoints. Zero means twice
+	// the state, so that merging costs the same for each command however many keys
+	// there are, but at least LeastCheckpointBytes.
+	CheckpointBytes, LeastCheckpointBytes int64
+	// BytesPerSecond is the least pace of the work. It goes faster only to keep up with the traffic.
+	BytesPerSecond int64
+	// ScrubPeriod is how long the scrub takes to go round.
+	ScrubPeriod time.Duration
+
+	// Go runs work on another goroutine, and then done on the loop. An error
+	// from work must end the replica.
+	Go func(work func() error, done func())
+	// Saved is called when the store has a new head, or a merge has ended.
+	Saved   func(*View)
+	Reached func(path string)
+	Log     *slog.Logger
+	Totals  *Totals
+}
+
+// Totals counts what a replica's Keepers have done between them.
+type Totals struct {
+	Deltas, Merges, Repairs uint64
+}
+
+// LogState is how far the replica's log is written, and how far it is durable.
+type LogState struct{ End, Durable uint64 }
+
+// Keeper saves a machine's changes in a store. It belongs to the replica's loop,
+// on which it only does arithmetic, and now and then copies a few hundred records.
+type Keeper struct {
+	Config
+	store   *Store
+	machine *quota.Machine
+	now     time.Duration
+	log     LogState
+
+	// waiting holds the cuts that are not saved yet, oldest first.
+	waiting      []*waitingDelta
+	waitingBytes int64
+	// The last cut, and where the log ended at it and at the last checkpoint.
+	lastCut                uint64
+	cutAtLog, mergeFromLog uint64
+
+	merge     *merge
+	mergePace pace
+	// awaited is a cut that somebody waits to see merged.
+	awaited uint64
+	// digests are those of the chunks, from the last merge.
+	digests []uint64
+	scrub   scrub
+
+	// busy means that the worker has a step, and with it what follows.
+	busy   bool
+	reader *Reader
+	space  deltaSpace
+
+	trouble error
+}
+
+type waitingDelta struct {
+	delta
+	pace pace
+}
+
+// pace is where things stood when a delta or a merge began.
+type pace struct {
+	at       time.Duration
+	log      uint64
+	pressure float64
+}
+
+// NewKeeper returns a Keeper for a machine that is in the state of the store's head.
+func NewKeeper(config Config, store *Store, machine *quota.Machine, now time.Duration) *Keeper {
+	v := store.View()
+	k := &Keeper{Config: config, store: store, machine: machine, now: now, reader: store.NewReader()}
+	k.lastCut, k.cutAtLog, k.mergeFromLog = v.Head.ID, v.LogStart, v.LogStart
+	// Loading has just read everything.
+	k.scrub = scrub{dueAt: now + k.ScrubPeriod/16, endedAt: now}
+	return k
+}
+
+// Need is a reason to save.
+type Need int
+
+// Each Need includes those before it.
+const (
+	NeedNothing Need = iota
+	NeedDelta
+	NeedCheckpoint
+)
+
+// Due is what all replicas should do at the next barrier, by this one's measure.
+func (k *Keeper) Due() Need {
+	v := k.store.View()
+	history := max(k.sinceLog(k.mergeFromLog), v.deltaBytes)
+	large := history >= k.CheckpointEvery() && (v.deltas > 0 || k.machine.ChangedBytes() > 0)
+	switch {
+	case len(k.waiting) > 0:
+		return NeedNothing
+	case !k.merging() && (large || k.pressure() >= 0.5 || v.deltas >= k.store.maxDeltas()):
+		return NeedCheckpoint
+	case k.machine.ChangedBytes() >= k.ChangesBytes/3 || k.sinceLog(k.cutAtLog) >= k.DeltaHistoryBytes:
+		return NeedDelta
+	}
+	return NeedNothing
+}
+
+// Pressed reports that this replica cannot wait for a cut that the others take too.
+func (k *Keeper) Pressed() bool {
+	return len(k.waiting) == 0 && (k.machine.ChangedBytes() >= k.ChangesBytes/2 || k.scrub.wantsCut())
+}
+
+// Full reports that the changes have used up their memory.
+func (k *Keeper) Full() bool { return k.machine.ChangedBytes()+k.waitingBytes >= k.ChangesBytes }
+
+// Saving reports whether some cut is not saved yet.
+func (k *Keeper) Saving() bool { return len(k.waiting) > 0 }
+
+// Unverified reports a state that came from peers, and whose digest no merge is about to compare with theirs.
+func (k *Keeper) Unverified() bool { return k.store.View().Fetched && !k.Saving() && !k.merging() }
+
+// CheckpointEvery is the history after which a checkpoint is due.
+func (k *Keeper) CheckpointEvery() int64 {
+	size := k.store.View().Head.Size
+	return cmp.Or(k.CheckpointBytes, max(2*(size.Owners+size.Dependents), k.LeastCheckpointBytes))
+}
+
+func (k *Keeper) sinceLog(position uint64) int64 { return max(int64(k.log.End-position), 0) }
+
+// pressure is the share of their room that the deltas take.
+func (k *Keeper) pressure() float64 {
+	v := k.store.View()
+	return float64(v.deltaBytes) / float64(max(k.store.deltaRoom(v, v.Head.Size), 1))
+}
+
+// MayCut is false while a slow disk has left several cuts waiting. A later one
+// then takes in the changes.
+func (k *Keeper) MayCut() bool { return len(k.waiting) < 4 }
+
+// Cut takes the machine's changes, which must be exactly those of the cover.
+// They are saved once the log is durable beyond logStart, and then free it up to there.
+func (k *Keeper) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd uint64) {
+	cut := Cut{ID: id, Cover: cover, Moment: k.machine.Moment(), Size: k.machine.SavedBytes(), Checkpoint: checkpoint}
+	d := &waitingDelta{delta{cut: cut, logStart: logStart, changes: k.machine.TakeChanges()}, pace{at: k.now, log: logEnd}}
+	k.waiting, k.waitingBytes = append(k.waiting, d), k.waitingBytes+d.changes.Bytes()
+	if k.lastCut, k.cutAtLog = id, logEnd; checkpoint {
+		k.mergeFromLog = logEnd
+	}
+	if s := &k.scrub; s.wantsCut() {
+		s.copying, s.checking = nil, s.copying
+		s.checking.until = id
+	}
+}
+
+// Await hurries the merges until one has passed the given cut.
+func (k *Keeper) Await(cut uint64) { k.awaited = cut + 1 }
+
+// Suspend ends the merge and the scrub's copy, so that the store can receive
+// parcels. It reports false while a step or a cut has yet to be waited for.
+func (k *Keeper) Suspend() bool {
+	if k.busy || k.Saving() {
+		return false
+	}
+	k.merge, k.scrub.copying, k.scrub.checking = nil, nil, nil
+	return true
+}
+
+// Trouble returns ErrMemoryDiffers or ErrBeyondRepair, if the scrub or a merge has met one.
+func (k *Keeper) Trouble() error { return k.trouble }
+
+// Advance gives the worker its next step, if one is due. hurry means that the
+// log is short of room, or that the replica has nothing else to do.
+func (k *Keeper) Advance(now time.Duration, log LogState, hurry bool) {
+	k.now, k.log = now, log
+	k.advanceScrub()
+	if k.busy || k.trouble != nil {
+		return
+	}
+	if c := k.scrub.checking; c != nil && (len(k.waiting) == 0 || k.waiting[0].cut.ID > c.until) {
+		k.check(c)
+		return
+	}
+	blocked := k.Saving() && !k.fits(k.waiting[0])
+	if k.Saving() && !blocked && log.Durable > k.waiting[0].logStart && k.advanceDelta(k.waiting[0], hurry) {
+		return
+	}
+	k.advanceMerge(blocked)
+}
+
+// fits reports whether the disk has room for a delta, or no merge could make any.
+func (k *Keeper) fits(d *waitingDelta) bool {
+	v := k.store.View()
+	bytes := d.changes.Bytes() + d.changes.Bytes()/8 + k.store.blockBytes() // with its index
+	return d.writer != nil || v.deltas == 0 || v.deltaBytes+bytes <= k.store.deltaRoom(v, d.cut.Size)
+}
+
+// stepBytes returns how much of some work to do now, if it should be so far done
+// by now. Steps are short and evenly spread, so that commands never wait long for
+// a core or for the disk. They grow only when the work is behind.
+func (k *Keeper) stepBytes(p pace, share float64, doneBytes, totalBytes int64) int64 {
+	const least, most = 256 << 10, 4 << 20
+	due := max(int64(share*float64(totalBytes)), int64((k.now-p.at).Seconds()*float64(k.BytesPerSecond)))
+	if share < 1 && due < doneBytes {
+		return 0
+	}
+	return min(max(due-doneBytes, min(least, k.ChangesBytes/16)), most, k.ChangesBytes/4)
+}
+
+// advanceDelta aims to be done when the next cut is three quarters due.
+func (k *Keeper) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
+	next := max(float64(k.machine.ChangedBytes())/float64(k.ChangesBytes/3), float64(k.sinceLog(d.pace.log))/float64(k.DeltaHistoryBytes))
+	if hurry || len(k.waiting) > 1 || k.Full() || k.awaited > k.store.View().Merged.ID {
+		next = 1
+	}
+	bytes := k.stepBytes(d.pace, next/0.75, d.doneBytes, d.totalBytes())
+	if bytes == 0 {
+		return false
+	}
+	k.work(func() error { return d.step(k.store, &k.space, bytes) }, func(error) {
+		if d.committed {
+			k.waiting, k.waitingBytes = slices.Delete(k.waiting, 0, 1), k.waitingBytes-d.changes.Bytes()
+			k.machine.Recycle(d.changes)
+			k.Totals.Deltas++
+			k.Saved(k.store.View())
+		}
+	})
+	return true
+}
+
+// merging reports whether a merge is under way, or has a checkpoint to go to.
+func (k *Keeper) merging() bool {
+	_, agreed := k.store.View().nextCheckpoint()
+	return k.merge != nil || agreed
+}
+
+// nextCheckpoint returns the newest checkpoint that a merge could go to.
+func (v *View) nextCheckpoint() (cut Cut, found bool) {
+	for _, s := range slices.Backward(v.current) {
+		if s.cut.ID <= v.Merged.ID || s.cut.ID < v.newestBase {
+			break
+		}
+		if s.cut.Checkpoint {
+			return s.cut, true
+		}
+	}
+	return cut, false
+}
+
+func (k *Keeper) beginMerge(blocked bool) {
+	v := k.store.View()
+	cut, agreed := v.nextCheckpoint()
+	alone := blocked || k.pressure() >= 0.6 || v.deltas >= 2*k.store.maxDeltas() || v.end > k.store.Bytes
+	switch {
+	case k.scrub.hurryFor > 0 && !blocked: // it would only meet the damage again
+		return
+	case !agreed && alone && v.Head.ID != 0:
+		k.Reached("merged without the others")
+		cut = v.Head
+	case !agreed:
+		return
+	}
+	k.merge, k.mergePace = newMerge(v, cut), pace{k.now, k.log.End, k.pressure()}
+}
+
+// advanceMerge aims to be done when the next checkpoint is three quarters due, and
+// before the deltas that come meanwhile have filled their room.
+func (k *Keeper) advanceMerge(blocked bool) {
+	if k.merge == nil {
+		if k.beginMerge(blocked); k.merge == nil {
+			return
+		}
+	}
+	m, p := k.merge, k.mergePace
+	share := max(float64(k.sinceLog(p.log))/float64(k.CheckpointEvery())/0.75, (k.pressure()-p.pressure)/max(0.9-p.pressure, 0.01))
+	if next, _ := k.store.View().nextCheckpoint(); blocked || next.ID > m.cut.ID || k.awaited > k.store.View().Merged.ID {
+		share = 1
+	}
+	bytes := k.stepBytes(p, share, m.doneBytes, m.totalBytes)
+	if bytes == 0 {
+		return
+	}
+	k.work(func() error {
+		err := m.step(k.reader, bytes)
+		if err != nil {
+			k.store.abandon(m.writer)
+		}
+		return err
+	}, func(err error) { k.merged(m, blocked, err) })
+}
+
+func (k *Keeper) merged(m *merge, blocked bool, err error) {
+	var damage *Damage
+	switch {
+	case errors.As(err, &damage) && blocked: // a repair needs a cut, which needs a merge
+		k.trouble = errors.Join(ErrBeyondRepair, err)
+	case damage != nil:
+		k.Suspect(damage)
+	case err != nil: // a repair has put a base beyond the merge's cut
+	case !m.committed:
+		return
+	default:
+		k.digests = m.digests
+		k.Totals.Merges++
+		k.Saved(k.store.View())
+	}
+	k.merge = nil
+}
+
+// work gives the worker a step. What it could not read is for done to deal with,
+// and only what it could not write ends the replica.
+func (k *Keeper) work(step func() error, done func(unreadable error)) {
+	var unreadable error
+	k.busy = true
+	k.Go(func() error {
+		err := step()
+		if _, damaged := errors.AsType[*Damage](err); damaged ||
+			errors.Is(err, ErrGone) || errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {
+			unreadable, err = err, nil
+		}
+		return err
+	}, func() {
+		k.busy = false
+		done(unreadable)
+	})
+}
+
+// Status describes a Keeper.
+type Status struct {
+	// Active means that a merge is under way, or that its cut is being saved.
+	Active bool
+	// BacklogBytes is the deltas that are not merged, and BacklogShare what they take of their room.
+	BacklogBytes int64
+	BacklogShare float64
+	// ChangesBytes is the memory that unsaved changes take.
+	ChangesBytes int64
+	// ScrubAge is the time since all of the state had last been checked.
+	ScrubAge time.Duration
+}
+
+// Status describes the Keeper.
+func (k *Keeper) Status() Status {
+	return Status{
+		Active:       k.merging() || slices.ContainsFunc(k.waiting, func(d *waitingDelta) bool { return d.cut.Checkpoint }),
+		BacklogBytes: k.store.View().deltaBytes, BacklogShare: k.pressure(),
+		ChangesBytes: k.machine.ChangedBytes() + k.waitingBytes, ScrubAge: k.now - k.scrub.endedAt,
+	}
+}
+
+// Digests returns each chunk's digest from the last merge, as evidence of where two replicas differ.
+func (k *Keeper) Digests() []uint64 { return k.digests }

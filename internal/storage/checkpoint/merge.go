@@ -1,0 +1,84 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// merge folds every chunk's deltas up to one cut into its base. It commits as it
+// goes, so each old base is free as soon as the new one is durable.
+type merge struct {
+	cut        Cut
+	totalBytes int64
+
+	// The rest belongs to the worker.
+	sieve     *quota.Sieve
+	writer    *segmentWriter
+	digests   []uint64 // of the chunks that are done
+	doneBytes int64
+	committed bool
+}
+
+func newMerge(v *View, cut Cut) *merge {
+	m := &merge{cut: cut, sieve: quota.SieveForState(cut.Moment)}
+	for _, s := range v.current {
+		if s.cut.ID <= cut.ID && !v.isSpare(s) {
+			m.totalBytes += s.rawBytes
+		}
+	}
+	return m
+}
+
+// step folds about so many bytes.
+func (m *merge) step(r *Reader, bytes int64) error {
+	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
+		chunk := len(m.digests)
+		entries, err := r.Read(chunk, m.cut.ID, m.sieve)
+		if err != nil {
+			return err
+		}
+		m.doneBytes += r.found.rawBytes(chunk)
+		if err := m.add(r.store, entries); err != nil {
+			return err
+		}
+	}
+	if m.writer == nil {
+		return nil
+	}
+	return m.writer.flush(syncBytes)
+}
+
+// add takes the next chunk.
+func (m *merge) add(s *Store, entries []byte) error {
+	chunk := len(m.digests)
+	if m.writer == nil {
+		m.writer = s.newWriter(span{first: chunk, cut: m.cut})
+	}
+	m.writer.add(chunk, entries)
+	m.digests = append(m.digests, quota.Digest(entries))
+	if m.committed = len(m.digests) == s.Chunks; !m.committed && m.writer.bytes() < s.segmentBytes() {
+		return nil
+	}
+	full := m.writer
+	m.writer = nil
+	return s.commitSegment(full, m.enter)
+}
+
+func (m *merge) enter(v *View, base *segment) {
+	if v.current = v.current.with(base); m.committed {
+		var sum uint64
+		for _, digest := range m.digests {
+			sum += digest
+		}
+		v.Merged, v.Fetched = Name{m.cut.ID, StateDigest(sum, m.cut.Clock)}, false
+	}
+}
+
+// StateDigest stands for a whole state, given the quota.Digest of all its entries.
+// It leaves the cover out, so it is the same in a cluster that was restored from it.
+func StateDigest(entries uint64, clock quota.Time) uint64 {
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, entries), uint64(clock))
+}

@@ -1,0 +1,54 @@
+package checkpoint
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/minio/minlz"
+)
+
+// Entries are packed the same way on disk, between peers and in a backup: a
+// byte that names the encoding, and then the payload.
+const (
+	encodingRaw   = 0
+	encodingMinLZ = 1
+)
+
+const (
+	// maxRatio bounds what a few hostile bytes can make Unpack allocate. Entries
+	// that would shrink by more are stored raw.
+	maxRatio = 256
+	// Below minCompressBytes there is little to gain. It also keeps the
+	// simulator's files the same on processors whose encoders differ.
+	minCompressBytes = 1024
+)
+
+func appendPacked(dst, entries []byte) []byte {
+	if len(entries) >= minCompressBytes && len(entries) <= minlz.MaxBlockSize {
+		dst = slices.Grow(dst, 1+minlz.MaxEncodedLen(len(entries)))
+		small, err := minlz.Encode(dst[len(dst)+1:cap(dst)], entries, minlz.LevelFastest)
+		if err == nil && len(small) <= len(entries)-len(entries)/8 && len(entries) <= maxRatio*len(small) {
+			return append(append(dst, encodingMinLZ), small...)
+		}
+	}
+	return append(append(dst, encodingRaw), entries...)
+}
+
+// Unpack returns the entries in packed. They are either a part of it, or in buffer, which may grow.
+func Unpack(buffer *[]byte, packed []byte) (entries []byte, err error) {
+	if len(packed) == 0 || packed[0] > encodingMinLZ {
+		return nil, fmt.Errorf("a chunk has an unknown encoding: %w", ErrDamaged)
+	}
+	payload := packed[1:]
+	if packed[0] == encodingRaw {
+		return payload, nil
+	}
+	bytes, err := minlz.DecodedLen(payload)
+	if err == nil && bytes <= maxRatio*len(payload) {
+		if entries, err = minlz.AppendDecoded(slices.Grow((*buffer)[:0], bytes), payload); err == nil {
+			*buffer = entries
+			return entries, nil
+		}
+	}
+	return nil, fmt.Errorf("a chunk does not decompress: %w", ErrDamaged)
+}

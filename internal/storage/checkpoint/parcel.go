@@ -1,0 +1,236 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// A parcel is a segment on its way to a peer:
+//
+//	checksum of the rest (8) | span | cut | for each chunk, its packed entries or nothing
+
+// Offer says what parcels a store can make.
+type Offer struct {
+	// Head is the newest cut, or zero if there is none.
+	Head uint64
+	// A chunk at ChangesFrom or later can be brought to Head by its changes
+	// alone. Those before FadingBefore are in the older half of what is kept.
+	ChangesFrom, FadingBefore uint64
+}
+
+// Offer describes the store to peers.
+func (v *View) Offer() Offer {
+	if v.Hollow {
+		return Offer{}
+	}
+	deltas := v.current.without((*segment).isBase)
+	o := Offer{v.Head.ID, v.Head.ID, v.Head.ID}
+	for i, s := range slices.Backward(deltas) {
+		if s.cut.ID >= o.ChangesFrom {
+			o.ChangesFrom = min(o.ChangesFrom, s.since)
+		}
+		if i >= len(deltas)/2 {
+			o.FadingBefore = o.ChangesFrom
+		}
+	}
+	return o
+}
+
+// Want asks for a parcel that brings the chunks from First up to End from one cut
+// to another. Since is zero for chunks that the asker lacks.
+type Want struct {
+	First, End   int
+	Since, Until uint64
+}
+
+// Parcel folds the first of the wanted chunks, and more until it has about so many
+// bytes. It sends their changes if it still has them, and otherwise the whole of them.
+func (r *Reader) Parcel(want Want, bytes int) (parcel []byte, err error) {
+	list := r.store.View().current
+	cut, found := list.cut(want.Until)
+	if !found || want.First >= want.End || want.End > r.store.Chunks || want.Since >= want.Until {
+		return nil, ErrGone
+	}
+	of, sieve := span{want.First, want.First, want.Since, cut}, quota.SieveForChanges(cut.Moment)
+	if _, ok := list.between(nil, of.first, of.since, cut.ID); !ok || of.isBase() {
+		of.since, sieve = 0, quota.SieveForChunks(cut.Moment)
+	}
+	var body wire.Writer
+	var packed []byte
+	for ; of.end < want.End && len(body) < bytes; of.end++ {
+		if packed, err = r.pack(packed[:0], list, of.end, of.since, cut.ID, sieve); err != nil {
+			break
+		}
+		body.Bytes(packed)
+	}
+	if of.end == of.first {
+		return nil, err
+	}
+	w := make(wire.Writer, 8, 256+len(body))
+	of.write(&w)
+	cut.write(&w)
+	w = append(w, body...)
+	binary.LittleEndian.PutUint64(w, xxh3.Hash(w[8:]))
+	return w, nil
+}
+
+// pack appends a chunk in its packed form, or nothing if it has no entries. A
+// single layer needs no folding.
+func (r *Reader) pack(dst []byte, list layers, chunk int, since, until uint64, sieve *quota.Sieve) ([]byte, error) {
+	if found, ok := list.between(r.found[:0], chunk, since, until); ok && len(found) == 1 {
+		packed, err := found[0].readPacked(r.store.file, chunk, &r.packed)
+		if err != nil {
+			return dst, r.explain(err, found[0], chunk)
+		}
+		return append(dst, packed...), nil
+	}
+	entries, err := r.read(list, chunk, since, until, sieve, nil)
+	if err != nil || len(entries) == 0 {
+		return dst, err
+	}
+	return appendPacked(dst, entries), nil
+}
+
+// Received returns the cut that each chunk of the state being fetched has
+// reached, or zero. Before the first parcel, that state is the replica's own.
+func (v *View) Received() []uint64 { return v.fetching().reached(v.chunks) }
+
+// Fetching reports whether some parcels have been received.
+func (v *View) Fetching() bool { return v.incoming != nil }
+
+func (v *View) fetching() layers {
+	if v.incoming != nil {
+		return v.incoming
+	}
+	return v.current
+}
+
+// ErrParcel reports a parcel that no peer could have made.
+var ErrParcel = errors.New("a malformed parcel")
+
+// Receive durably adds a parcel to the state that is being fetched, unless
+// another has overtaken it. No delta or merge may be under way, or go on afterwards.
+//
+// The replica's own state stays beside the new one while there is room for both.
+// Then it is given up, and the store is Hollow until Install.
+func (r *Reader) Receive(parcel []byte) error {
+	s := r.store
+	s.writing = nil
+	w, err := r.unwrap(parcel)
+	if err != nil {
+		return err
+	}
+	defer s.abandon(w)
+	if err := r.makeRoom(w.bytes()); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(s.View().Received()[w.first:w.end], func(at uint64) bool { return at < w.since || at >= w.cut.ID }) {
+		return nil
+	}
+	return s.commitSegment(w, func(v *View, received *segment) { v.incoming = v.fetching().with(received) })
+}
+
+func (r *Reader) unwrap(parcel []byte) (*segmentWriter, error) {
+	in := wire.NewReader(parcel)
+	in.Require(in.Fixed() == xxh3.Hash(in.Rest()))
+	w := r.store.newWriter(readSpan(in, r.store.Chunks))
+	w.cut, w.incoming = readCut(in), true
+	in.Require(w.since < w.cut.ID)
+	for chunk := w.first; chunk < w.end; chunk++ {
+		if packed := in.Bytes(); len(packed) > 0 {
+			entries, err := Unpack(&r.unpacked, packed)
+			in.Require(err == nil && quota.ReadEntries(entries, func(*quota.Entry) error { return nil }) == nil)
+			w.addPacked(chunk, packed, len(entries))
+		}
+	}
+	if in.End() != nil {
+		return nil, ErrParcel
+	}
+	return w, nil
+}
+
+// makeRoom gives up the replica's own state if it must, and with it whatever was
+// fetched as changes to that. If that is not enough, it folds what it has fetched.
+func (r *Reader) makeRoom(bytes int64) error {
+	s := r.store
+	if s.fitsIncoming(bytes) {
+		return nil
+	}
+	if v := s.View(); !v.Hollow && v.Head.ID != 0 {
+		err := s.commit(func(v *View) {
+			v.incoming = v.incoming.without(func(s *segment) bool { return slices.Contains(v.current, s) })
+			v.current, v.Hollow = nil, true
+		})
+		if err != nil || s.fitsIncoming(bytes) {
+			return err
+		}
+	}
+	if err := r.foldIncoming(); err != nil || s.fitsIncoming(bytes) {
+		return err
+	}
+	return fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes)
+}
+
+func (s *Store) fitsIncoming(bytes int64) bool {
+	v := s.View()
+	for _, each := range v.segments() {
+		if !v.isSpare(each) || slices.Contains(v.incoming, each) {
+			bytes += each.extents.bytes()
+		}
+	}
+	return bytes+s.blockBytes()+s.MergeBytes() <= s.Bytes
+}
+
+// foldIncoming gives each chunk that has been fetched a new base, at the cut that it has reached.
+func (r *Reader) foldIncoming() error {
+	s := r.store
+	reached := s.View().Received()
+	var w *segmentWriter
+	for chunk, at := range reached {
+		if at == 0 {
+			continue
+		}
+		list := s.View().incoming
+		cut, _ := list.cut(at)
+		entries, err := r.read(list, chunk, 0, at, quota.SieveForChunks(cut.Moment), nil)
+		if err != nil {
+			return err
+		}
+		if w == nil {
+			w = s.newWriter(span{first: chunk, cut: cut})
+			w.incoming = true
+		}
+		if w.add(chunk, entries); w.end == len(reached) || reached[w.end] != at || w.bytes() >= s.segmentBytes() {
+			if err := s.commitSegment(w, func(v *View, base *segment) { v.incoming = v.incoming.with(base) }); err != nil {
+				return err
+			}
+			w = nil
+		}
+	}
+	return nil
+}
+
+// ForgetAfter drops what has been fetched of cuts later than the given one.
+func (s *Store) ForgetAfter(cut uint64) error {
+	return s.commit(func(v *View) { v.incoming = v.incoming.without(func(s *segment) bool { return s.cut.ID > cut }) })
+}
+
+// Install makes the fetched state the store's own. All its chunks must be at one cut.
+func (s *Store) Install(logStart uint64) error {
+	return s.commit(func(v *View) {
+		reached := v.Received()
+		if slices.Min(reached) != slices.Max(reached) || v.incoming == nil {
+			panic(fmt.Sprintf("checkpoint: installing chunks at cuts from %d to %d", slices.Min(reached), slices.Max(reached)))
+		}
+		head, _ := v.incoming.cut(reached[0])
+		current := v.incoming.without(func(s *segment) bool { return s.cut.ID > head.ID })
+		*v = View{chunks: v.chunks, Head: head, LogStart: logStart, Fetched: true, current: current}
+	})
+}

@@ -1,0 +1,187 @@
+package checkpoint
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// ErrMemoryDiffers means that a chunk in memory is not what the disk says that it
+// should be. The disk has checksums and memory has none, so load it again.
+var ErrMemoryDiffers = errors.New("the keys in memory differ from those on disk")
+
+// scrub goes round all chunks. Deltas never look at a key that is not written, so
+// without it a cold key could rot unseen, in memory or on disk, until it was needed.
+//
+// It copies a few chunks out of memory while commands go on, and waits for the
+// next cut. The copy with the deltas since its start laid over it is then exactly
+// the state at that cut. If the disk cannot be read, that replaces it.
+type scrub struct {
+	next  int
+	dueAt time.Duration
+	// hurryFor counts the chunks that are still to be checked without pauses, because damage was found.
+	hurryFor int
+	// copying has yet to meet a cut, and checking has met one and awaits its delta.
+	copying, checking *memoryCopy
+	// The round began with checked at zero. The one before ended at endedAt.
+	checked int
+	endedAt time.Duration
+}
+
+type memoryCopy struct {
+	first  int
+	chunks [][]byte
+	bytes  int64
+	// copier is nil once the copy is complete.
+	copier       *quota.Copier
+	since, until uint64
+}
+
+func (s *scrub) wantsCut() bool { return s.copying != nil && s.copying.copier == nil }
+
+// copyStep takes one step of at most a few hundred records, on the loop.
+func (k *Keeper) copyStep() {
+	c := k.scrub.copying
+	last := len(c.chunks) - 1
+	var done bool
+	if c.chunks[last], done = c.copier.Step(c.chunks[last]); !done {
+		return
+	}
+	c.bytes += int64(len(c.chunks[last]))
+	next := c.first + len(c.chunks)
+	if next == k.store.Chunks || c.bytes >= min(k.ChangesBytes/64, k.store.segmentBytes()) || len(c.chunks) > k.store.Chunks/16 {
+		c.copier = nil
+	} else {
+		c.copier, c.chunks = k.machine.Copy(next), append(c.chunks, nil)
+	}
+}
+
+func (k *Keeper) advanceScrub() {
+	const hurriedSteps = 8
+	s := &k.scrub
+	if s.copying == nil && s.checking == nil && k.lastCut != 0 && k.now >= s.dueAt && quota.SavesChanges {
+		s.copying = &memoryCopy{first: s.next, chunks: [][]byte{nil}, copier: k.machine.Copy(s.next), since: k.lastCut}
+	}
+	for i := 0; s.copying != nil && s.copying.copier != nil && (i == 0 || s.hurryFor > 0 && i < hurriedSteps); i++ {
+		k.copyStep()
+	}
+}
+
+// Suspect starts a round of the scrub without pauses, at a chunk that could not be read.
+func (k *Keeper) Suspect(d *Damage) {
+	if s := &k.scrub; s.hurryFor == 0 {
+		k.Log.Error("the saved state is damaged; it will be written again from memory", "cause", d)
+		*s = scrub{next: d.Chunk, hurryFor: k.store.Chunks, endedAt: s.endedAt}
+	}
+}
+
+func (k *Keeper) check(c *memoryCopy) {
+	var repairs int
+	k.work(func() (err error) {
+		repairs, err = k.reader.check(c)
+		return err
+	}, func(err error) {
+		s := &k.scrub
+		if s.checking != c {
+			return // a new round has begun
+		}
+		if s.checking = nil; errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {
+			k.trouble = err
+		}
+		if err != nil {
+			return // the deltas since the copy are gone or damaged, so copy again
+		}
+		if k.Totals.Repairs += uint64(repairs); repairs > 0 && s.hurryFor == 0 {
+			k.Log.Error("the saved state was damaged, and has been written again from memory", "chunk", c.first)
+			s.hurryFor = k.store.Chunks
+		}
+		if repairs > 0 {
+			k.Reached("repaired its disk from memory")
+		}
+		k.passed(len(c.chunks))
+	})
+}
+
+func (k *Keeper) passed(chunks int) {
+	s, all := &k.scrub, k.store.Chunks
+	s.next, s.hurryFor = (s.next+chunks)%all, max(s.hurryFor-chunks, 0)
+	if s.hurryFor == 0 {
+		s.dueAt = k.now + k.ScrubPeriod/time.Duration(all)*time.Duration(chunks)
+	}
+	if s.checked += chunks; s.checked >= all {
+		s.checked, s.endedAt = 0, k.now
+		k.Reached("scrubbed every chunk")
+	}
+}
+
+// check compares a copy with the disk, whose head is the cut that the copy met.
+func (r *Reader) check(c *memoryCopy) (repairs int, err error) {
+	s := r.store
+	if repairs, err = r.checkSegments(c.first, c.first+len(c.chunks)); err != nil {
+		return repairs, err
+	}
+	v, damaged := s.View(), 0
+	sieve := quota.SieveForChunks(v.Head.Moment)
+	for i, copied := range c.chunks {
+		exact, err := r.read(v.current, c.first+i, c.since, c.until, sieve, copied)
+		if err != nil {
+			return repairs, err
+		}
+		c.chunks[i] = slices.Clone(exact)
+		// A merge that has passed the copy's start may have dropped holds that were open then.
+		saved, err := r.Read(c.first+i, c.until, sieve)
+		if err != nil {
+			damaged++
+		} else if !quota.Agree(c.chunks[i], saved) && r.found[len(r.found)-1].cut.ID <= c.since {
+			return repairs, ErrMemoryDiffers
+		}
+	}
+	if damaged == 0 {
+		return repairs, nil
+	}
+	w := s.newWriter(span{first: c.first, cut: v.Head})
+	for i, entries := range c.chunks {
+		w.add(c.first+i, entries)
+	}
+	return repairs + damaged, s.commitSegment(w, func(v *View, base *segment) { v.current = v.current.with(base) })
+}
+
+// checkSegments sees to what the state at the head does not read: the file's name,
+// the indexes, which are in memory too, and the deltas that are kept for peers.
+// The catalog has just been written.
+func (r *Reader) checkSegments(first, end int) (repairs int, err error) {
+	s := r.store
+	named, err := s.folder.Open(dataName)
+	if err != nil {
+		return 0, errors.Join(ErrBeyondRepair, err)
+	}
+	named.Close()
+	v := s.View()
+	for _, each := range v.current {
+		if each.first < first || each.first >= end {
+			continue
+		}
+		if _, err := each.readIndex(s.file, each.dataBytes()); err != nil {
+			if err := s.write(each.extents, each.encodeIndex(), each.dataBytes()); err != nil {
+				return repairs, err
+			}
+			repairs++
+		}
+	}
+	rotten := v.spares.without(func(spare *segment) bool {
+		for chunk := first; chunk < end; chunk++ {
+			if _, err := spare.readPacked(s.file, chunk, &r.packed); err != nil {
+				return false
+			}
+		}
+		return true
+	})
+	if len(rotten) == 0 {
+		return repairs, nil
+	}
+	return repairs + len(rotten), s.commit(func(v *View) {
+		v.current = v.current.without(func(s *segment) bool { return slices.Contains(rotten, s) })
+	})
+}

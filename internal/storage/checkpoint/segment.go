@@ -1,0 +1,217 @@
+package checkpoint
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// Cut is a point in the history at which the state was saved.
+type Cut struct {
+	// ID rises with the history, and names the same state on every replica.
+	// Zero is the empty history.
+	ID uint64
+	// Cover says which commands lie before the cut. It is opaque here.
+	Cover []byte
+	quota.Moment
+	Size quota.SavedBytes
+	// Checkpoint means that the replicas agreed to merge up to here.
+	Checkpoint bool
+}
+
+func (c *Cut) write(w *wire.Writer) {
+	w.Uint(c.ID)
+	w.Bytes(c.Cover)
+	w.Fixed(uint64(c.Clock))
+	w.Uint(c.Era)
+	w.Uint(uint64(c.Size.Owners))
+	w.Uint(uint64(c.Size.Dependents))
+	w.Bool(c.Checkpoint)
+}
+
+func readCut(r *wire.Reader) Cut {
+	return Cut{
+		ID: r.Uint(), Cover: slices.Clone(r.Bytes()), Moment: quota.Moment{Clock: quota.Time(r.Fixed()), Era: r.Uint()},
+		Size: quota.SavedBytes{Owners: readSize(r), Dependents: readSize(r)}, Checkpoint: r.Bool(),
+	}
+}
+
+func readSize(r *wire.Reader) int64 { return int64(r.Below(math.MaxInt64 / 4)) }
+
+// span says what a segment holds: for the chunks from first up to end, the entry
+// at the cut of every name that changed since an earlier one. If that is the
+// empty history, the segment is a base.
+type span struct {
+	first, end int
+	since      uint64
+	cut        Cut
+}
+
+func (s *span) has(chunk int) bool { return s.first <= chunk && chunk < s.end }
+
+func (s *span) isBase() bool { return s.since == 0 }
+
+// write leaves the cut out, since many spans share one.
+func (s *span) write(w *wire.Writer) {
+	w.Int(s.first)
+	w.Int(s.end)
+	w.Uint(s.since)
+}
+
+func readSpan(r *wire.Reader, chunks int) span {
+	s := span{first: r.Below(chunks), end: r.Below(chunks + 1), since: r.Uint()}
+	r.Require(s.first < s.end)
+	return s
+}
+
+// segment is a section for each chunk that has entries, and then an index of
+// them. Once committed it never changes.
+type segment struct {
+	span
+	extents  extents
+	sections []section
+	rawBytes int64 // of all their entries
+	// The catalog vouches for the index, and the index for the sections.
+	indexBytes int64
+	indexSum   uint64
+}
+
+type section struct {
+	chunk int32
+	// end is where its packed entries end in the segment, and the next begin.
+	end, rawBytes, sum uint32
+}
+
+func checksum(packed []byte) uint32 { return uint32(xxh3.Hash(packed)) }
+
+func (s *segment) setSections(sections []section) {
+	s.sections = sections
+	for _, each := range sections {
+		s.rawBytes += int64(each.rawBytes)
+	}
+}
+
+func (s *segment) dataBytes() int64 {
+	if len(s.sections) == 0 {
+		return 0
+	}
+	return int64(s.sections[len(s.sections)-1].end)
+}
+
+// section returns the chunk's section and where it starts. It is empty if there is none.
+func (s *segment) section(chunk int) (found section, start uint32) {
+	i, ok := slices.BinarySearchFunc(s.sections, chunk, func(s section, chunk int) int { return cmp.Compare(int(s.chunk), chunk) })
+	if !ok {
+		return section{}, 0
+	}
+	if i > 0 {
+		start = s.sections[i-1].end
+	}
+	return s.sections[i], start
+}
+
+// readPacked reads and verifies a chunk's section into buffer, which may grow.
+func (s *segment) readPacked(file disk.File, chunk int, buffer *[]byte) (packed []byte, err error) {
+	found, start := s.section(chunk)
+	if found.end == 0 {
+		return nil, nil
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(found.end-start))
+	packed = (*buffer)[:found.end-start]
+	if err = s.extents.read(file, packed, int64(start)); err == nil && checksum(packed) != found.sum {
+		err = fmt.Errorf("its part of cut %d fails its checksum: %w", s.cut.ID, ErrDamaged)
+	}
+	return packed, err
+}
+
+func (s *segment) encodeIndex() []byte {
+	var w wire.Writer
+	previous := section{chunk: int32(s.first)}
+	for _, each := range s.sections {
+		w.Int(int(each.chunk - previous.chunk))
+		w.Uint(uint64(each.end - previous.end))
+		w.Uint(uint64(each.rawBytes))
+		w.Uint(uint64(each.sum))
+		previous = each
+	}
+	return w
+}
+
+func (s *segment) readIndex(file disk.File, dataBytes int64) (sections []section, err error) {
+	data := make([]byte, s.indexBytes)
+	if err := s.extents.read(file, data, dataBytes); err != nil {
+		return nil, err
+	}
+	if xxh3.Hash(data) != s.indexSum {
+		return nil, fmt.Errorf("the index of cut %d fails its checksum: %w", s.cut.ID, ErrDamaged)
+	}
+	previous := section{chunk: int32(s.first)}
+	for r := wire.NewReader(data); len(r.Rest()) > 0; sections = append(sections, previous) {
+		previous = section{previous.chunk + int32(r.Uint()), previous.end + uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint())}
+	}
+	return sections, nil
+}
+
+// segmentWriter fills free blocks with a segment. Until a catalog names it, a
+// crash leaves them free.
+type segmentWriter struct {
+	store *Store
+	segment
+	// incoming means that it is for the state that is being fetched.
+	incoming bool
+	// buffer holds the bytes that follow written.
+	buffer  []byte
+	written int64
+}
+
+func (w *segmentWriter) bytes() int64 { return w.written + int64(len(w.buffer)) }
+
+// add appends a chunk's entries. Chunks come in order.
+func (w *segmentWriter) add(chunk int, entries []byte) {
+	if w.end = chunk + 1; len(entries) > 0 {
+		start := len(w.buffer)
+		w.buffer = appendPacked(w.buffer, entries)
+		w.sections = append(w.sections, section{int32(chunk), uint32(w.bytes()), uint32(len(entries)), checksum(w.buffer[start:])})
+	}
+}
+
+func (w *segmentWriter) addPacked(chunk int, packed []byte, rawBytes int) {
+	w.buffer = append(w.buffer, packed...)
+	w.sections = append(w.sections, section{int32(chunk), uint32(w.bytes()), uint32(rawBytes), checksum(packed)})
+}
+
+// flush makes the buffer durable once it has the given size.
+func (w *segmentWriter) flush(atBytes int) error {
+	if len(w.buffer) < max(atBytes, 1) {
+		return nil
+	}
+	for room := w.extents.bytes(); room < w.bytes(); {
+		block, err := w.store.takeBlock()
+		if err != nil {
+			return err
+		}
+		w.extents, room = w.extents.with(block), room+block.bytes
+	}
+	if err := w.store.write(w.extents, w.buffer, w.written); err != nil {
+		return err
+	}
+	w.written, w.buffer = w.bytes(), w.buffer[:0]
+	return nil
+}
+
+// finish makes the whole segment durable.
+func (w *segmentWriter) finish() (*segment, error) {
+	index := w.encodeIndex()
+	w.indexBytes, w.indexSum, w.buffer = int64(len(index)), xxh3.Hash(index), append(w.buffer, index...)
+	err := w.flush(0)
+	finished := w.segment
+	finished.setSections(w.sections)
+	return &finished, err
+}

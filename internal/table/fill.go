@@ -1,0 +1,126 @@
+package table
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Batch gathers the records of one chunk for Fill. It can be used again afterwards.
+type Batch struct {
+	records []batchRecord
+	bytes   []byte // the records, end to end
+	slots   []slot
+}
+
+type batchRecord struct {
+	end, class int32
+	tag        uint32
+	at         offset
+}
+
+// Add makes room for a value of the given size, which the caller must fill at
+// once. No key may be added twice.
+func (b *Batch) Add(k *Key, size int) []byte {
+	class, start := recordClass(k.Name, size), len(b.bytes)
+	b.bytes = append(b.bytes, make([]byte, headerBytes+len(k.Name)+size)...)
+	b.records = append(b.records, batchRecord{end: int32(len(b.bytes)), class: int32(class), tag: k.position.tag()})
+	r := record(b.bytes[start:])
+	r.init(k.space, k.Name, size)
+	return r.value()
+}
+
+// filling is what the calls of Fill share.
+type filling struct {
+	sync.Mutex
+	// touched is how much of the arena some caller has had the kernel back.
+	touched atomic.Int64
+}
+
+// Fill moves a batch into a chunk that is empty. Calls for different chunks may
+// overlap with each other and with Hash, and with nothing else.
+//
+// The callers take turns only to be given memory. Page faults, copying and
+// indexing, which take most of the time, go on in parallel.
+func (t *Table) Fill(chunk int, b *Batch) {
+	if len(b.records) == 0 {
+		return
+	}
+	t.touchAhead(len(b.bytes) + len(b.records)*IndexBytesPerRecord/2)
+	b.slots = b.slots[:0]
+	for i, r := range b.records {
+		b.slots = append(b.slots, newSlot(r.tag, offset(i)*fineStep)) // the place is not known yet
+	}
+	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, nil})
+
+	t.filling.Lock()
+	t.allocate(chunk, b, groups)
+	memory := t.memory
+	if t.warmer != nil {
+		t.filling.Unlock()
+	} else {
+		defer t.filling.Unlock() // on the heap, the next caller may move all memory
+	}
+
+	start := int32(0)
+	for _, r := range b.records {
+		copy(memory[r.at:], b.bytes[start:r.end])
+		start = r.end
+	}
+	for _, g := range groups {
+		for _, s := range g.slots {
+			g.segment.add(newSlot(s.tag(), b.records[s.offset()/fineStep].at))
+		}
+	}
+	b.records, b.bytes = b.records[:0], b.bytes[:0]
+}
+
+func (t *Table) touchAhead(bytes int) {
+	if t.warmer == nil {
+		return
+	}
+	end := t.filling.touched.Add(int64(bytes))
+	for at := (end - int64(bytes) + hugePageBytes - 1) &^ (hugePageBytes - 1); at < end; at += hugePageBytes {
+		t.warmer.touchAt(at + 2*warmAheadBytes)
+	}
+}
+
+// slotGroup is the slots that will share a segment.
+type slotGroup struct {
+	head    segmentHead
+	slots   []slot
+	segment *segment
+}
+
+// groupSlots halves a group by the next bit of its tags until each part fits a segment.
+func groupSlots(groups []slotGroup, g slotGroup) []slotGroup {
+	if len(g.slots) <= splitAt || g.head.depth == tagBits {
+		return append(groups, g)
+	}
+	half := segmentHead{first: g.head.first, depth: g.head.depth + 1}
+	bit, lower := tagBits-half.depth, 0
+	for i, s := range g.slots {
+		g.slots[i], g.slots[lower] = g.slots[lower], s
+		lower += int(^s.tag() >> bit & 1)
+	}
+	groups = groupSlots(groups, slotGroup{head: half, slots: g.slots[:lower]})
+	half.first += half.span()
+	return groupSlots(groups, slotGroup{head: half, slots: g.slots[lower:]})
+}
+
+// allocate finds a place for each record, and an empty segment for each group.
+func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
+	t.version++
+	start := int32(0)
+	for i := range b.records {
+		r := &b.records[i]
+		r.at = t.push(t.slabs.of(int(r.class), chunk), classBytes(int(r.class)))
+		t.count(record(b.bytes[start:]), 1)
+		start = r.end
+	}
+	for _, g := range groups {
+		t.newSegment(g.head.first, g.head.depth)
+	}
+	for i := range groups {
+		groups[i].segment = t.segmentAt(groups[i].head.first)
+	}
+}
