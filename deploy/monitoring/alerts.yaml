@@ -94,6 +94,29 @@ groups:
           summary: "{{ $labels.instance }} writes history faster than its checkpoints free it."
           runbook: docs/runbook.md#the-bound-is-full
 
+      - alert: TallyhouseMergesFallBehind
+        expr: tallyhouse_merge_backlog_ratio > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} writes deltas faster than it merges them."
+          runbook: docs/runbook.md#the-bound-is-full
+
+      - alert: TallyhouseScrubIsLate
+        expr: tallyhouse_scrub_age_seconds > 3 * tallyhouse_scrub_period_seconds
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not checked all its keys for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-disk-is-rotting
+
+      - alert: TallyhouseRepairedDamage
+        expr: increase(tallyhouse_repairs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its folder or its memory, and repaired it."
+          runbook: docs/runbook.md#a-disk-is-rotting
+
       - alert: TallyhouseRestarting
         expr: changes(tallyhouse_incarnation[30m]) > 3
         labels: {severity: ticket}

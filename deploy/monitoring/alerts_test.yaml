@@ -59,3 +59,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="TallyhouseWritesStalled"}', value: 1}
           - {labels: '{alertname="TallyhouseClockIsOff"}', value: 1}
+
+  - name: one replica's merge, scrub and disk fail, while another's are only busy
+    interval: 1m
+    input_series:
+      - {series: 'tallyhouse_merge_backlog_ratio{instance="a"}', values: 0.5x10 0.95x30}
+      - {series: 'tallyhouse_merge_backlog_ratio{instance="b"}', values: 0.8x40}
+      - {series: 'tallyhouse_scrub_age_seconds{instance="a"}', values: 10200+60x40}
+      - {series: 'tallyhouse_scrub_age_seconds{instance="b"}', values: 3600+60x40}
+      - {series: 'tallyhouse_scrub_period_seconds{instance="a"}', values: 3600x40}
+      - {series: 'tallyhouse_scrub_period_seconds{instance="b"}', values: 3600x40}
+      - {series: 'tallyhouse_repairs_total{instance="a"}', values: 0x10 1x30}
+      - {series: 'tallyhouse_repairs_total{instance="b"}', values: 2x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseMergesFallBehind"}', value: 1}
+          - {labels: '{alertname="TallyhouseScrubIsLate"}', value: 1}
+          - {labels: '{alertname="TallyhouseRepairedDamage"}', value: 1}

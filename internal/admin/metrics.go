@@ -45,6 +45,7 @@ func scrapeReplica(m Scrape, s replica.Status) {
 	scrapeProtocol(m, s)
 	scrapeCommands(m, s)
 	scrapeBounds(m, s)
+	scrapeSavedState(m, s)
 
 	var progress replica.CatchUp
 	if s.CatchUp != nil {
@@ -92,11 +93,22 @@ func scrapeBounds(m Scrape, s replica.Status) {
 	m.Flag("refusing", refusing, s.RefusesNewSessions, "what", "new_sessions")
 	m.Gauge("disk_bytes", "Size of all files.", float64(s.DiskBytes))
 	m.Gauge("max_disk_bytes", "The bound on all files.", float64(s.MaxDiskBytes))
-	m.Gauge("history_bytes", "Log that no durable snapshot covers.", float64(s.HistoryBytes))
+	m.Gauge("history_bytes", "Log whose changes are not yet in the saved state.", float64(s.HistoryBytes))
 	m.Gauge("max_history_bytes", "The history at which commands get TRYAGAIN.", float64(s.MaxHistoryBytes))
 	m.Gauge("max_memory_bytes", "The bound on process_resident_memory_bytes.", float64(s.MaxMemoryBytes))
+}
 
-	m.Counter("checkpoints_total", "Snapshots written here.", s.Checkpoints)
-	m.Gauge("checkpoint_id", "The newest checkpoint that is durable here.", float64(s.CheckpointID))
-	m.Flag("checkpoint_active", "Whether a snapshot is being written.", s.CheckpointActive)
+func scrapeSavedState(m Scrape, s replica.Status) {
+	m.Gauge("changes_bytes", "Memory taken by changes that are not yet saved in a delta.", float64(s.ChangesBytes))
+	m.Counter("deltas_total", "Deltas written here.", s.Deltas)
+	m.Gauge("merge_backlog_bytes", "Deltas that are not yet merged into the base.", float64(s.MergeBacklogBytes))
+	m.Gauge("merge_backlog_ratio", "Share of their room that those deltas take. At 1, commands wait for the merge.", s.MergeBacklog)
+	m.Counter("checkpoints_total", "Merges that have ended here.", s.Checkpoints)
+	m.Gauge("checkpoint_id", "The newest checkpoint that has been merged here.", float64(s.CheckpointID))
+	m.Flag("checkpoint_active", "Whether a merge is under way.", s.CheckpointActive)
+	m.Counter("state_written_bytes_total", "Bytes written for deltas, merges and catch-ups. The log is not counted.", uint64(s.StateWrittenBytes))
+	m.Counter("state_fetched_bytes_total", "Bytes of the peers' states that catch-ups have received.", s.FetchedBytes)
+	m.Gauge("scrub_age_seconds", "Time since the scrub last finished checking every key, in memory and on disk.", s.ScrubAgeSeconds)
+	m.Gauge("scrub_period_seconds", "How often it should.", s.ScrubPeriodSeconds)
+	m.Counter("repairs_total", "Damaged parts of the folder that were found and written again.", s.Repairs)
 }

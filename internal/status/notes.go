@@ -24,6 +24,9 @@ func notes(s replica.Status) (notes []string) {
 	case offset < -notableOffset:
 		notes = append(notes, fmt.Sprintf("its clock is %v ahead of the cluster's time", -offset.Round(time.Second)))
 	}
+	if s.Repairs > 0 {
+		notes = append(notes, fmt.Sprintf("damaged parts of its folder that it has written again: %d", s.Repairs))
+	}
 	return notes
 }
 

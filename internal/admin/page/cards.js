@@ -33,7 +33,11 @@ function checkpointLine(report) {
   const newest = report.checkpoint_id
     ? [`checkpoint ${report.checkpoint_id} · `, element("code", "", report.checkpoint_digest.slice(0, 8))]
     : ["no checkpoint yet"];
-  return element("small", "", ...newest, report.checkpoint_active ? " · writing" : "");
+  return element("small", "", ...newest, report.checkpoint_active ? " · merging" : "");
+}
+
+function backlogMeter({ merge_backlog, merge_backlog_bytes }) {
+  return meter("to merge", bytes(merge_backlog_bytes), merge_backlog, merge_backlog >= 0.9 ? "amber" : "");
 }
 
 function details({ report, state, lag, error, notes = [] }) {
@@ -46,7 +50,9 @@ function details({ report, state, lag, error, notes = [] }) {
     report.catch_up ? catchUpMeter(report.catch_up) : roomMeter(report),
     boundMeter("disk", report.disk_bytes, report.max_disk_bytes),
     boundMeter("memory", report.resident_bytes, report.max_memory_bytes),
+    backlogMeter(report),
     checkpointLine(report),
+    element("small", "", `all keys checked ${duration(report.scrub_age_seconds)} ago`),
     ...notes.map(note => element("small", "", note)),
   ];
 }
