@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 const (

@@ -18,11 +18,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/status"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Summary describes a backup that was read to its end and found whole.

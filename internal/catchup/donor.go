@@ -6,7 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // parcelPieces is the size of a parcel. The receiver syncs its disk a few times

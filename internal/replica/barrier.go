@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // barriers decides when a barrier is due, and when the state is cut.

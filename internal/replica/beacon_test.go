@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 const beaconDelay = 80 * time.Millisecond

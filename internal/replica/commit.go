@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // groupCommit writes and syncs one group of records while the next one gathers,

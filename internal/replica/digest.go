@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // evidenceFile describes a checkpoint that differed from the others'.

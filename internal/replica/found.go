@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Init formats a founding replica's folder. It refuses one that is in use.

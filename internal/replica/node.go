@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // ErrReopen ends a Node whose folder has changed under it. Open another.

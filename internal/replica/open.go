@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/wal"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // errDamaged covers what passes its checksums and still makes no sense.

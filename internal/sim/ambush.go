@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // The faults in this file need timing that luck seldom supplies. Each was added

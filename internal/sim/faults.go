@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // storm strikes a world with faults. It keeps within what the promises cover:

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // machine is a disk, a clock, and at times a replica's process.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 type verb func(s *story, words []string)

@@ -276,7 +276,7 @@ var answeringRules = []mutant{
 	{"acknowledging before the sync", common, by(), []edit{
 		{"replica/commit.go", "n.indexHistory()", "n.indexHistory()\nn.paxos.Synced()"}}},
 	{"a log that is never synced", common, by(), []edit{
-		{"wal/write.go", "files.sync(at, end)", "error(nil)"}}},
+		{"storage/wal/write.go", "files.sync(at, end)", "error(nil)"}}},
 	{"a read from local state", common, by(), []edit{
 		{"replica/intake.go", "case d.Refusal != nil:",
 			"case quota.Command(command).Mode() == quota.ModeRead:\nd.Propose = nil\n" +

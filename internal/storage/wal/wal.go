@@ -33,7 +33,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Position is an offset in the stream. The first group is at 0.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 func must[T any](value T, err error) T {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // The secret file holds the log's format version and its secret. It is written

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Harms yields copies of m, each harmed in one way, and a description: every bit

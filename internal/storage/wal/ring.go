@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 const (

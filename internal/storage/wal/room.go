@@ -1,6 +1,6 @@
 package wal
 
-import "github.com/tallyhouse/tallyhouse/internal/disk"
+import "github.com/tallyhouse/tallyhouse/internal/storage/disk"
 
 const (
 	// spareFiles is how far ahead of the writer Prepare tries to stay.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/disk"
-	"github.com/tallyhouse/tallyhouse/internal/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
 // usedLog has been round its ring, and holds a released file, groups that span
