@@ -114,11 +114,16 @@ func Start(c Config) (*Server, error) {
 	return s, nil
 }
 
+// Bounds says how a replica with this configuration shares out its disk and memory.
+func (c Config) Bounds() (Bounds, error) {
+	return planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+}
+
 func (c Config) settings() (Settings, error) {
 	if err := checkMembership(c.ID, len(c.Peers)); err != nil {
 		return Settings{}, err
 	}
-	bounds, err := planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+	bounds, err := c.Bounds()
 	bounds.Machine.MaxIDLife, bounds.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
 	return Settings{
 		Protocol: paxos.Config{
