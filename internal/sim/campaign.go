@@ -24,9 +24,13 @@ type Result struct {
 }
 
 // Run simulates one seed, and narrates it to trace if that is not nil.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(randomShape(rng), rng, trace)
+	return w.run(seed, w.weatherStorm)
+}
+
+func (w *world) run(seed uint64, acts func()) (result Result) {
 	w.tracef("%+v", w.shape)
 	defer func() {
 		if p := recover(); p != nil {
@@ -37,6 +41,12 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 			result.Failures = []error{fmt.Errorf("seed %d: %w", seed, w.err)}
 		}
 	}()
+	acts()
+	return result
+}
+
+func (w *world) weatherStorm() {
+	rng := w.rand
 	for _, m := range w.machines {
 		m.skew = w.upTo(4*ms) - 2*ms
 		m.start()
@@ -58,7 +68,6 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	if w.err == nil && w.chance(clockTrialShare) {
 		w.tryClocks()
 	}
-	return result
 }
 
 // finish makes the checks that need the whole run.
@@ -73,9 +82,9 @@ func (w *world) finish() {
 	}
 }
 
-// Campaign runs count seeds from first on, on every core. It gives up after
-// maxFailures.
-func Campaign(first uint64, count, maxFailures int) Result {
+// Campaign runs count seeds from first on, on every core, with Run or RunHostile.
+// It gives up after maxFailures.
+func Campaign(run func(seed uint64, trace io.Writer) Result, first uint64, count, maxFailures int) Result {
 	total := Result{Reached: map[string]int{}}
 	var next atomic.Int64
 	var mu sync.Mutex
@@ -83,7 +92,7 @@ func Campaign(first uint64, count, maxFailures int) Result {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(count); i = next.Add(1) - 1 {
-				r := Run(first+uint64(i), nil)
+				r := run(first+uint64(i), nil)
 				mu.Lock()
 				total.Seeds++
 				total.SearchSteps = max(total.SearchSteps, r.SearchSteps)
@@ -108,10 +117,12 @@ type clients struct {
 	conns   []*conn
 	edges   []*edge
 	stopped bool
+	// command draws the next one.
+	command func() spoken
 }
 
 func newClients(w *world) *clients {
-	c := &clients{world: w, conns: make([]*conn, 8)}
+	c := &clients{world: w, conns: make([]*conn, 8), command: w.randomCommand}
 	for range pick(w.rand, 0, 0, 1, 2) {
 		c.edges = append(c.edges, w.newEdge())
 	}
@@ -129,7 +140,7 @@ func newClients(w *world) *clients {
 func (c *clients) burst() {
 	for range 1 + c.rand.IntN(5) {
 		c.after(c.upTo(2*c.delay+c.jitter), func() {
-			if conn, s := c.conn(), c.randomCommand(); conn != nil && !c.stopped && !c.crowded(s) {
+			if conn, s := c.conn(), c.command(); conn != nil && !c.stopped && !c.crowded(s) {
 				conn.send(s.args, s.command)
 			}
 		})

@@ -60,7 +60,7 @@ func TestSeeds(t *testing.T) {
 	} else if os.Getenv("CI") == "true" {
 		seeds, paths = 3000, append(paths, rarePaths...)
 	}
-	result := Campaign(*firstSeed, seeds, 1)
+	result := Campaign(Run, *firstSeed, seeds, 1)
 	for _, err := range result.Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/sim/simulate -trace -seed N", err)
 	}

@@ -71,7 +71,7 @@ type job struct {
 
 func (w *world) foundMachine(id int) *machine {
 	m := &machine{w: w, id: id, disk: disk.NewMemory()}
-	if err := replica.Found(m.disk, id, w.replicas, w.rand.Uint64(), w.bounds().LogFileBytes); err != nil {
+	if err := replica.Found(m.disk, id, w.replicas, w.rand.Uint64(), m.bounds().LogFileBytes); err != nil {
 		w.failf("formatting replica %d: %w", id, err)
 	}
 	return m
@@ -79,6 +79,9 @@ func (w *world) foundMachine(id int) *machine {
 
 func (m *machine) bounds() replica.Bounds {
 	s := m.w.shape
+	if s.maxDiskBytes > 0 {
+		return s.realBounds()
+	}
 	s.logBytes = cmp.Or(m.logBytes, s.logBytes)
 	return s.bounds()
 }

@@ -28,6 +28,9 @@ type shape struct {
 	sessionHorizon            time.Duration
 	leastSilence              time.Duration
 	strictStart               bool
+
+	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above.
+	maxDiskBytes int64
 }
 
 // heartbeat is the same in every run: only its ratio to the other times matters.

@@ -19,15 +19,22 @@ func main() {
 	seeds := flag.Int("seeds", 1, "how many seeds to run")
 	failures := flag.Int("failures", 1, "stop after this many failures")
 	trace := flag.Bool("trace", false, "narrate the first seed, and run no other")
+	hostile := flag.Bool("hostile", false, "run the seeds with hostile clients, thin links, changing bounds and failing syncs")
 	flag.Parse()
 	debug.SetGCPercent(1000) // the live heap is tiny
+
+	run := sim.Run
+	if *hostile {
+		run = sim.RunHostile
+		debug.SetGCPercent(100) // and these hold full stores
+	}
 
 	start := time.Now()
 	var result sim.Result
 	if *trace {
-		result = sim.Run(*seed, os.Stdout)
+		result = run(*seed, os.Stdout)
 	} else {
-		result = sim.Campaign(*seed, *seeds, *failures)
+		result = sim.Campaign(run, *seed, *seeds, *failures)
 	}
 	for _, path := range slices.Sorted(maps.Keys(result.Reached)) {
 		fmt.Printf("%12d  %s\n", result.Reached[path], path)
