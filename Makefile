@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build test lint unit tools sim mutants faults faults-long faults-brief faults-threads soak compare spec spec-quick clean
+.PHONY: build test lint unit tools sim sim-hostile mutants faults faults-long faults-brief faults-threads faults-hostile soak compare spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -22,6 +22,7 @@ lint:
 unit: tools
 	@scripts/test ./...
 	go test ./internal/sim # its long tests leave the race detector out
+	go test ./test/faults -run 'TestHostile|TestClocksGoBack' # and so do these
 
 # Envoy, and the Redis clients that the examples use, into .tools.
 tools:
@@ -32,6 +33,11 @@ tools:
 sim:
 	go run ./internal/sim/simulate -seeds 10000 $(ARGS)
 
+# 1,200 more with hostile clients, thin links, changing bounds and failing syncs.
+# Most hold a full store of real size, and take two seconds of processor time each.
+sim-hostile:
+	go run ./internal/sim/simulate -hostile -seeds 1200 $(ARGS)
+
 # Plants each bug of internal/sim/mutants/table.go, and requires it to be caught.
 # Flags go in ARGS: make mutants ARGS='-only quorum'
 mutants:
@@ -40,7 +46,7 @@ mutants:
 # Real clusters under load and faults, judged against docs/promises.md; about
 # half an hour on ten cores. As root it adds power cuts and slow and full disks.
 # Flags go in ARGS: make faults-long ARGS='-clusters 1 -seed 7 -rounds 1'
-faults: faults-long faults-brief faults-threads
+faults: faults-long faults-brief faults-threads faults-hostile
 
 FAULTS = go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long
 
@@ -55,6 +61,13 @@ faults-brief:
 # The other rounds hold each process to two threads.
 faults-threads:
 	$(FAULTS) -default-threads -hold 500ms -seed 30000 -rounds 6 $(ARGS)
+
+# Hostile clients in a full store, among all the other faults; one such client under
+# the default bounds; and clocks that go back. Failing syncs need strace.
+faults-hostile:
+	$(FAULTS) -kind mixed -hold 500ms -rate 6000 -seed 40000 -rounds 6 $(ARGS)
+	$(FAULTS) -kind roomy -rate 6000 -seed 50000 -rounds 1 -volumes=false $(ARGS)
+	$(FAULTS) -kind clocks -repeat 2 -rate 6000 -seed 60000 -rounds 6 $(ARGS)
 
 # An hour of key churn, checkpoints and faults, in which nothing may grow. It
 # needs Linux and about three cores. Flags go in ARGS: make soak ARGS='-- --seconds 600'

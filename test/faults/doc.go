@@ -16,6 +16,11 @@
 //     process against its bound (monitor.go).
 //   - No process may panic, or end unless it was told to.
 //
+// A Hostile round (scenarios_hostile.go) has users, and plays its scenarios in a
+// full store. Two users send what package hostile makes (siege.go), and a fifth
+// judge asks whether a polite tenant is still served (tenant.go). Its load also has
+// EXPIRE, DEL and MULTI (errands.go).
+//
 // The seed fixes the scenarios and their victims, but not the scheduling of real
 // processes. A failed round therefore keeps its folder: events.log tells what was
 // done when, beside each process's log and the records.

@@ -24,7 +24,7 @@ func (r *round) cast() []int {
 // coordinatorFirst reports whether any of them says that it is the coordinator.
 func (r *round) coordinatorFirst(order []int) bool {
 	i := slices.IndexFunc(order, func(id int) bool {
-		return !r.now.paused.has(id) && info(r.ctx, r.processes[id].Addr)["coordinator"] == "1"
+		return !r.now.paused.has(id) && r.admin.info(r.ctx, r.processes[id].Addr)["coordinator"] == "1"
 	})
 	if i >= 0 {
 		order[0], order[i] = order[i], order[0]

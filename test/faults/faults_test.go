@@ -29,6 +29,7 @@ var (
 	rate     = flag.Float64("rate", 50_000, "commands a second to each cluster")
 	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
 	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
+	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy or clocks")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
 
 	volumes        = flag.Bool("volumes", true, "give each replica a file system of its own, if that is possible here")
@@ -86,6 +87,7 @@ func longConfig(t *testing.T) Config {
 	if obstacle != nil {
 		fmt.Printf("SKIPPED (%v): %s. Crashes are kills, which keep unsynced writes.\n", obstacle, strings.Join(skipped, ", "))
 	}
+	scenarios = ofKind(t, scenarios)
 	wanted := regexp.MustCompile(*only)
 	scenarios = slices.DeleteFunc(scenarios, func(s Scenario) bool { return !wanted.MatchString(s.Name) })
 	if len(scenarios) == 0 {
@@ -94,7 +96,31 @@ func longConfig(t *testing.T) Config {
 	return Config{
 		Binary: binary(t), Scenarios: slices.Repeat(scenarios, *repeat), Rate: *rate, Hold: *hold,
 		Volumes: obstacle == nil, DefaultThreads: *defaultThreads,
+		Hostile: *kind != "faults", Timeless: *kind == "clocks",
 	}
+}
+
+func ofKind(t *testing.T, faults []Scenario) []Scenario {
+	switch *kind {
+	case "faults":
+		return faults
+	case "clocks":
+		return ClockScenarios()
+	case "roomy":
+		return RoomyScenarios()
+	case "hostile":
+		faults = nil
+	case "mixed":
+		// It fills the store with the same keys as the hostile scenarios, and deletes them all.
+		faults = slices.DeleteFunc(faults, func(s Scenario) bool { return s.Name == "flood of keys" })
+	default:
+		t.Fatalf("there is no -kind %q", *kind)
+	}
+	hostile, skipped := HostileScenarios()
+	if len(skipped) > 0 {
+		fmt.Printf("SKIPPED: %s.\n", strings.Join(skipped, ", "))
+	}
+	return append(faults, hostile...)
 }
 
 // play keeps the folder of a round that fails.

@@ -59,7 +59,7 @@ func (r *round) floodWith(address string, batch int, name string, args ...string
 }
 
 func (r *round) refusals(address string, request []byte) (refusals []string) {
-	client, err := workload.Dial(r.ctx, address, "", "")
+	client, err := r.admin.dial(r.ctx, address)
 	if err != nil {
 		return []string{err.Error()}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,12 +38,16 @@ func newLoad(r *round) (*load, error) {
 	for i := range spec.Streams {
 		suitToFaults(&spec.Streams[i])
 	}
+	if r.Timeless {
+		spec.Streams = slices.DeleteFunc(spec.Streams, dependsOnTime)
+	}
 	addresses := r.cluster.Addrs()
 	for range replicas {
 		addresses = append(addresses, r.processes[edge].Addr)
 	}
 	return &load{dir: r.Dir, config: workload.Config{
 		Spec: spec, Addresses: addresses, RunID: "faults", Stay: true, Threads: 1, Tick: time.Millisecond, Backlog: 64,
+		User: r.tenant.name, Password: r.tenant.secret,
 	}}, nil
 }
 
@@ -59,6 +64,8 @@ func suitToFaults(s *workload.Stream) {
 		s.Keys, s.Zipf = 4000, 0
 	}
 }
+
+func dependsOnTime(s workload.Stream) bool { return s.TTLMs > 0 || s.PeriodMs > 0 }
 
 // record runs something that writes a record of the given name.
 func (l *load) record(name string, write func(*check.Recorder) error) error {

@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -23,12 +25,24 @@ const samplePace = 25 * time.Millisecond
 // monitor watches the replicas' digests, folders and memory.
 type monitor struct {
 	broken func(format string, args ...any)
+	admin  user
 
 	mu sync.Mutex
 	// digests holds the first that was seen for each checkpoint.
 	digests                        map[string]*sighting
 	compared                       int
 	peakDiskBytes, peakMemoryBytes int64
+	// raised holds, by name, the bounds of replicas that have more than the least.
+	raised map[string]bounds
+}
+
+// bounds are a replica's --max-disk and --max-memory.
+type bounds struct{ diskBytes, memoryBytes int64 }
+
+var leastBounds = bounds{maxDiskBytes, maxMemoryBytes}
+
+func (b bounds) flags() []string {
+	return []string{"--max-disk", fmt.Sprint(b.diskBytes>>20, "MiB"), "--max-memory", fmt.Sprint(b.memoryBytes>>20, "MiB")}
 }
 
 type sighting struct {
@@ -39,8 +53,34 @@ type sighting struct {
 // measure goes on while a replica is frozen or cut off, which is when it matters.
 func (m *monitor) measure(ctx context.Context, p *local.Process) {
 	for ; ctx.Err() == nil; time.Sleep(samplePace) {
-		m.sawUsage(p.Name, p.DiskBytes(), peakResidentBytes(p.PID()))
+		m.sample(p)
 	}
+}
+
+// sample holds a replica to the bounds that were in force before and after it looked.
+func (m *monitor) sample(p *local.Process) {
+	allowed := m.allowed(p.Name)
+	diskBytes, memoryBytes := p.DiskBytes(), peakResidentBytes(p.PID())
+	switch {
+	case allowed != m.allowed(p.Name):
+	case allowed == leastBounds:
+		m.sawUsage(p.Name, diskBytes, memoryBytes)
+	case diskBytes > allowed.diskBytes || memoryBytes > allowed.memoryBytes:
+		m.broken("a replica stays within raised bounds: %s has %d bytes of files and has had %d of memory, of %+v", p.Name, diskBytes, memoryBytes, allowed)
+		m.allow(p.Name, bounds{math.MaxInt64, math.MaxInt64}) // once is enough
+	}
+}
+
+func (m *monitor) allowed(name string) bounds {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return cmp.Or(m.raised[name], leastBounds)
+}
+
+func (m *monitor) allow(name string, b bounds) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.raised[name] = b
 }
 
 func (m *monitor) sawUsage(name string, diskBytes, memoryBytes int64) {
@@ -57,7 +97,7 @@ func (m *monitor) sawUsage(name string, diskBytes, memoryBytes int64) {
 
 func (m *monitor) compare(ctx context.Context, id int, p *local.Process) {
 	for ; ctx.Err() == nil; time.Sleep(4 * samplePace) {
-		if fields := info(ctx, p.Addr); fields["checkpoint_digest"] != "" {
+		if fields := m.admin.info(ctx, p.Addr); fields["checkpoint_digest"] != "" {
 			m.sawDigest(id, fields["checkpoint_id"], fields["checkpoint_digest"])
 		}
 	}
@@ -94,8 +134,8 @@ func peakResidentBytes(pid int) int64 {
 }
 
 // info is empty if the replica does not answer promptly.
-func info(ctx context.Context, address string) map[string]string {
-	client, err := workload.Dial(ctx, address, "", "")
+func (u user) info(ctx context.Context, address string) map[string]string {
+	client, err := u.dial(ctx, address)
 	if err != nil {
 		return nil
 	}

@@ -23,6 +23,8 @@ type network struct {
 	// starved replicas get their bytes slowly.
 	starved set
 	open    map[*connection]bool
+	// lines holds the way into each replica: see line.go.
+	lines [replicas]line
 }
 
 type connection struct {
@@ -74,6 +76,8 @@ func (n *network) serve(listener net.Listener, from, to int, address string) {
 func (n *network) carry(c *connection, source, sink net.Conn, from, to int) {
 	defer n.change(func() { n.drop(c) })
 	buffer := make([]byte, 32<<10)
+	out := &lineWriter{line: &n.lines[to], sink: sink}
+	defer out.close()
 	for {
 		size, err := source.Read(buffer)
 		if n.awaitPassage(c, from, to) {
@@ -82,7 +86,7 @@ func (n *network) carry(c *connection, source, sink net.Conn, from, to int) {
 		if err != nil {
 			return
 		}
-		if _, err := sink.Write(buffer[:size]); err != nil {
+		if err := out.write(buffer[:size]); err != nil {
 			return
 		}
 	}

@@ -80,6 +80,6 @@ func (r *round) expectRunning() {
 
 func (r *round) describeReplicas() {
 	for _, p := range r.cluster.Replicas {
-		r.note("%s says %v", p.Name, info(r.ctx, p.Addr))
+		r.note("%s says %v", p.Name, r.admin.info(r.ctx, p.Addr))
 	}
 }

@@ -31,6 +31,12 @@ type Config struct {
 	Volumes bool
 	// DefaultThreads lets each process choose its threads, as it does in service.
 	DefaultThreads bool
+	// Hostile gives the cluster users, of whom two mean harm, and adds EXPIRE, DEL
+	// and MULTI to the load. All of scenarios_hostile.go needs it.
+	Hostile bool
+	// Timeless leaves out of the load all that the checker would judge by our own
+	// clock. ClockScenarios need it.
+	Timeless bool
 }
 
 type round struct {
@@ -47,6 +53,11 @@ type round struct {
 	load      *load
 	witnesses witnesses
 	monitor   monitor
+	// The suite itself is the admin, and the load is the tenant's. Both are
+	// nobody unless the round is Hostile.
+	admin, tenant user
+	// ballast counts the batches of keys that are there only to fill the store.
+	ballast int
 
 	now situation
 	// mayExit have a disk that fails, and hung one that does not return.
@@ -64,7 +75,10 @@ type round struct {
 // round could not be set up or judged.
 func Run(ctx context.Context, config Config) (*Tally, error) {
 	r := &round{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), tally: NewTally(), scenario: "start"}
-	r.monitor = monitor{broken: r.broken, digests: map[string]*sighting{}}
+	if r.Hostile {
+		r.admin, r.tenant = adminUser, tenantUser
+	}
+	r.monitor = monitor{broken: r.broken, admin: r.admin, digests: map[string]*sighting{}, raised: map[string]bounds{}}
 	events, err := os.Create(filepath.Join(r.Dir, "events.log"))
 	if err != nil {
 		return r.tally, err
@@ -85,13 +99,16 @@ func Run(ctx context.Context, config Config) (*Tally, error) {
 func (r *round) found() (err error) {
 	r.cluster, err = local.New(local.Config{
 		Binary: r.Binary, Dir: r.Dir, Replicas: replicas, Edges: 1,
-		ServeFlags: []string{"--max-disk", fmt.Sprint(maxDiskBytes>>20, "MiB"), "--max-memory", fmt.Sprint(maxMemoryBytes>>20, "MiB")},
+		ServeFlags: leastBounds.flags(),
 		Env:        r.environment(),
 	})
 	if err != nil {
 		return err
 	}
 	r.processes = r.cluster.Processes()
+	if err := r.requireUsers(); err != nil {
+		return err
+	}
 	var peers []string
 	for _, p := range r.cluster.Replicas {
 		peers = append(peers, p.Peer)
@@ -146,6 +163,7 @@ func (r *round) playWatched(recorder *check.Recorder) error {
 		w := &r.witnesses[id]
 		w.writer.address, w.writer.commands = p.Addr, witnessWrites
 		w.reader.address, w.reader.commands = p.Addr, witnessReads
+		w.writer.user, w.reader.user = r.tenant, r.tenant
 		watchers.Go(func() { w.writer.run(ctx, recorder) })
 		watchers.Go(func() { w.reader.run(ctx, recorder) })
 		if id != edge {
@@ -156,6 +174,10 @@ func (r *round) playWatched(recorder *check.Recorder) error {
 	r.observeFor(0)
 	if err := r.load.step(r.ctx, "load", workload.StepLoad); err != nil {
 		return err
+	}
+	if r.Hostile {
+		r.settleIn()
+		defer r.startErrands(recorder)()
 	}
 	return r.playUnderLoad()
 }

@@ -90,7 +90,7 @@ func crashDuringCheckpoint(r *round) {
 	victims := r.some(replicas)
 	address := r.processes[victims.ids()[0]].Addr
 	for deadline := time.Now().Add(3 * r.Hold); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
-		if info(r.ctx, address)["checkpoint_active"] == "1" {
+		if r.admin.info(r.ctx, address)["checkpoint_active"] == "1" {
 			r.tally.Reached["a crash during a checkpoint"]++
 			break
 		}

@@ -71,7 +71,7 @@ func interruptCatchUp(r *round, coordinator bool) {
 	if coordinator && r.coordinatorFirst(others) {
 		victim = "the coordinator"
 	}
-	if info(r.ctx, r.processes[c[0]].Addr)["role"] == "catching_up" {
+	if r.admin.info(r.ctx, r.processes[c[0]].Addr)["role"] == "catching_up" {
 		r.tally.Reached[victim+" died during a catch-up"]++
 	}
 	r.kill(setOf(others[0]))

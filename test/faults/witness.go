@@ -27,6 +27,7 @@ var (
 // moments of its restart.
 type witness struct {
 	address  string
+	user     user
 	commands [][]string
 	// When the latest try was sent of which some, and all, commands succeeded.
 	someAnswered, allAnswered atomic.Int64
@@ -36,7 +37,7 @@ type witness struct {
 func (w *witness) run(ctx context.Context, recorder *check.Recorder) {
 	defer recorder.Write(&w.block)
 	for ; ctx.Err() == nil; time.Sleep(witnessPace / 2) {
-		client, err := workload.Dial(ctx, w.address, "", "")
+		client, err := w.user.dial(ctx, w.address)
 		if err != nil {
 			continue
 		}

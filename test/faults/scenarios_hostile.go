@@ -1,0 +1,177 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/hostile"
+)
+
+// HostileScenarios lists those that can be played here, and names the others. Each
+// is played in a full store, and ends with the tenant being served everywhere.
+func HostileScenarios() (playable []Scenario, skipped []string) {
+	for _, attack := range hostile.Attacks {
+		playable = append(playable, Scenario{attack.Name, inFullStore(func(r *round) { besiege(r, attack) })})
+	}
+	playable = append(playable,
+		Scenario{"slow links", inFullStore(slowLinks)},
+	)
+	if err := canFailSyncs(); err != nil {
+		return playable, []string{fmt.Sprintf("failing syncs (%v)", err)}
+	}
+	return append(playable, Scenario{"failing syncs", inFullStore(failingSyncs)}), nil
+}
+
+// RoomyScenarios give the replicas their default bounds, under which one client can
+// store far more than any frame or chunk may hold. The bounds stay raised, so these
+// need a round of their own.
+func RoomyScenarios() (scenarios []Scenario) {
+	for _, attack := range hostile.Attacks {
+		if attack.Commands > 0 && !attack.Fills {
+			scenarios = append(scenarios, Scenario{attack.Name + ", from one client", func(r *round) { besiegeAlone(r, attack) }})
+		}
+	}
+	return scenarios
+}
+
+// ClockScenarios put most of the clocks wrong, so they need a Timeless round.
+func ClockScenarios() []Scenario {
+	return []Scenario{
+		{"clocks go back", inFullStore(clocksGoBack)},
+		{"clocks go back in a power cut", inFullStore(clocksGoBackWhileDown)},
+		{"clocks are corrected", inFullStore(clocksAreCorrected)},
+	}
+}
+
+func (r *round) shapeLine(id, bytesPerSecond int, delay time.Duration) {
+	r.network.lines[id].shape(bytesPerSecond, delay)
+	r.undo = append(r.undo, func() { r.network.lines[id].shape(0, 0) })
+}
+
+// slowLinks puts a few replicas, or all, far away. One of them then needs a snapshot.
+func slowLinks(r *round) {
+	far, delay := r.some(replicas), 10*time.Millisecond+r.upTo(50*time.Millisecond)
+	r.fault("slow links", fmt.Sprint(far, " by ", delay))
+	for _, id := range far.ids() {
+		r.shapeLine(id, 0, delay)
+	}
+	r.observe()
+	victim := setOf(far.ids()[0])
+	r.wipe(victim)
+	r.start(victim)
+	r.now.doubtful = 0
+	r.expectTenantServed()
+}
+
+// restartWith changes the bounds of one replica at a time, or of all in a crash.
+// The monitor then holds them to what is allowed.
+func (r *round) restartWith(b, allowed bounds) {
+	groups := []set{allReplicas}
+	if r.oneIn(2) {
+		groups = nil
+		for _, id := range r.cast() {
+			groups = append(groups, setOf(id))
+		}
+	}
+	for _, group := range groups {
+		r.crash(group)
+		for _, id := range group.ids() {
+			p := r.processes[id]
+			copy(p.Flags[slices.Index(p.Flags, "--max-disk"):], b.flags())
+			r.monitor.allow(p.Name, allowed)
+		}
+		r.start(group)
+		r.observeFor(0)
+	}
+}
+
+// failingSyncs takes the syncs from one of a bare majority. Nothing may then be
+// acknowledged. It comes back with what it never synced, and later loses power.
+func failingSyncs(r *round) {
+	c := threeAlone(r)
+	r.observeFor(0)
+	victim := setOf(c[0])
+	r.fault("failing syncs", c[0])
+	r.mayExit |= victim
+	stop, err := failSyncs(r.processes[c[0]].PID())
+	if r.must(err); err != nil {
+		return
+	}
+	defer stop()
+	r.now.barred |= victim
+	r.observeFor(r.Hold)
+	if !r.await(func() bool { return !r.processes[c[0]].Running() }) {
+		r.broken("a replica that cannot sync exits: %d runs on", c[0])
+	}
+	r.end(victim)
+	r.start(victim)
+	r.now.barred, r.mayExit = 0, 0
+	r.observe()
+	r.crash(setOf(c[:majority]...))
+}
+
+var clockSteps = []time.Duration{3 * time.Second, time.Hour, 400 * 24 * time.Hour}
+
+// stepClocks sets a majority of the clocks, or more, wrong by the same amount.
+func (r *round) stepClocks(sign time.Duration) (wrong set) {
+	wrong = setOf(r.cast()[:majority+r.random.IntN(replicas-majority+1)]...)
+	offset := sign * clockSteps[r.random.IntN(len(clockSteps))]
+	r.fault("most clocks jump", fmt.Sprint(wrong, " to ", offset))
+	r.setClocks(wrong, offset)
+	r.undo = append(r.undo, func() { r.setClocks(wrong, 0) })
+	return wrong
+}
+
+func (r *round) setClocks(who set, offset time.Duration) {
+	for _, id := range who.ids() {
+		r.setClock(id, offset)
+	}
+}
+
+// clockSettles is long enough for replicas to notice a jump and to agree on a time.
+const clockSettles = 1500 * time.Millisecond
+
+func clocksGoBack(r *round) {
+	r.stepClocks(-1)
+	r.observeFor(clockSettles)
+	r.expectTimePasses()
+}
+
+// clocksGoBackWhileDown leaves no process that remembers the right time.
+func clocksGoBackWhileDown(r *round) {
+	r.crash(allReplicas)
+	r.start(r.stepClocks(-1))
+	r.observeFor(clockSettles)
+	r.start(allReplicas)
+	r.expectTimePasses()
+}
+
+// clocksAreCorrected goes back too: from a jump forward that the cluster has followed.
+func clocksAreCorrected(r *round) {
+	wrong := r.stepClocks(+1)
+	r.observeFor(clockSettles)
+	r.note("the clocks are corrected")
+	r.setClocks(wrong, 0)
+	r.observeFor(clockSettles)
+	r.expectTimePasses()
+}
+
+// expectTimePasses requires writes through a new edge, and windows that end.
+func (r *round) expectTimePasses() {
+	r.kill(setOf(edge))
+	r.start(setOf(edge))
+	r.expectTenantServed()
+	r.makeRoom(spareBatches)
+	grants, last := 0, ""
+	take := [][]string{{"TH.WINDOW", fmt.Sprint("tenant:window:", r.random.Uint64()), "1", "1", "50"}}
+	if !r.await(func() bool {
+		if last = r.ask(r.processes[edge], take)[0]; strings.HasPrefix(last, "*4\r\n:1\r\n") {
+			grants++
+		}
+		return grants == 3
+	}) {
+		r.broken("windows end whatever the clocks say: one of 50 ms granted %d in %v, and then said %q", grants, patience, last)
+	}
+}
