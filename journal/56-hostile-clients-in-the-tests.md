@@ -45,7 +45,7 @@ Three planted bugs were caught too: an `EXPIRE` that sets nothing, a `DEL` that 
 ## What they found that nobody had listed
 
 - **A snapshot whose sync failed was trusted by the next process**, as the log had been. That process could read it, and the next power cut left the folder damaged. It took 10 simulated seeds of 1,500.
-- **A transfer stalled for good with no thin link at all**, when the donors' disks took up to 5 ms for a read. With 256 chunks asked for, every one came after its timeout and was thrown away. It took 2 of 120 attack seeds.
+- **A transfer stalled for good with no thin link at all**, when the donors' disks took up to 5 ms for a read. With 256 chunks asked for, every one came after its timeout and was thrown away. It took 5 of 480 attack seeds.
 
 ## Wrong guesses
 

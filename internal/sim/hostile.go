@@ -37,6 +37,8 @@ func listOrdeals() (all []ordeal) {
 		all = append(all, ordeal{name: attack.Name, play: func(s *storm) { s.besiege(attack) }})
 	}
 	return append(all,
+		ordeal{name: "thin links", play: (*storm).catchUpThinly},
+		ordeal{name: "failing syncs", tiny: true, play: (*storm).failSyncs},
 		ordeal{name: "ordinary faults", tiny: true, play: func(s *storm) { s.rage(500 * ms) }},
 	)
 }
@@ -142,5 +144,51 @@ func (w *world) requireNoOOM() {
 		if r.ran() && slices.Contains([]string{"PEXPIRE", "DEL", "EXEC"}, r.args[0]) {
 			w.reached["judged "+r.args[0]]++
 		}
+	}
+}
+
+// failSyncs has disks fail as Linux's may: the process exits, and the next one
+// reads bytes that will never be durable. Then the power goes.
+func (s *storm) failSyncs() {
+	s.syncsFail = true
+	for _, m := range s.machines {
+		m.disk.AbandonOnFailedSync()
+	}
+	for range 12 {
+		s.clients.burst()
+		s.runFor(s.upTo(3*s.delay + s.jitter + s.diskTime))
+		s.reached["faults"]++
+		pick(s.rand, (*storm).failDisk, (*storm).failDisk, (*storm).failDisk, (*storm).blackOut)(s, s.victim())
+		s.runFor(s.upTo(100 * ms))
+	}
+	s.blackOut(nil)
+	s.over = true
+}
+
+// saveCheckpoint returns once every replica has saved one that was not begun yet.
+func (w *world) saveCheckpoint() {
+	var after uint64
+	for _, m := range w.machines {
+		if m.process != nil {
+			after = max(after, m.process.node.Status().Base)
+		}
+	}
+	if !w.runUntil(recoveryLimit, func() bool {
+		var behind *process
+		for _, m := range w.machines {
+			if !m.ready() || m.process.node.Status().CheckpointActive {
+				return false
+			}
+			if m.process.node.Status().CheckpointID <= after {
+				behind = m.process
+			}
+		}
+		if behind != nil {
+			behind.do(func() { behind.node.WantCheckpoint() })
+			w.runFor(heartbeat)
+		}
+		return behind == nil
+	}) {
+		w.failf("not every replica saves a checkpoint:%s", w.describe())
 	}
 }

@@ -38,6 +38,10 @@ func pathsOf(o ordeal) []string {
 	switch o.name {
 	case "ordinary faults":
 		return []string{"judged PEXPIRE", "judged DEL", "judged EXEC"}
+	case "failing syncs":
+		return []string{"exited after its disk failed"}
+	case "thin links":
+		return []string{"installed a snapshot", "caught up over a thin link"}
 	}
 	return []string{"ran a hostile command", "was full after an attack", "installed a snapshot"}
 }

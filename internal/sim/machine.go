@@ -160,6 +160,10 @@ func (p *process) exit(err error) {
 		p.kill()
 		p.disk = disk.NewMemory() // as the error tells the operator to
 		p.w.after(p.w.upTo(50*ms), p.start)
+	case p.disk.Failed() && p.w.syncsFail:
+		p.w.reach("exited after its disk failed")
+		p.kill()
+		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed():
 		p.w.reach("lost power in the middle of disk work")
 		p.crash()
@@ -274,7 +278,7 @@ func (p *process) Now() time.Duration { return p.w.now }
 func (p *process) Wall() quota.Time { return epoch + quota.Time(p.w.now+p.skew) }
 
 // Send implements replica.Env.
-func (p *process) Send(to int, frame []byte, _ bool) { p.w.send(p.id, to, frame) }
+func (p *process) Send(to int, frame []byte, bulk bool) { p.w.transmit(p.id, to, frame, bulk) }
 
 // Each implements replica.Env.
 func (p *process) Each(n int, work func(int) error) error {

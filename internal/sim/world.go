@@ -40,6 +40,10 @@ type world struct {
 	// sessionLife, if set, is that of every edge.
 	sessionLife time.Duration
 
+	// Only hostile runs set these. With syncsFail, a disk that fails does not lose its power.
+	thin      *thinWay
+	syncsFail bool
+
 	reached map[string]int
 	// searchSteps is the patience that judging the history needed.
 	searchSteps int

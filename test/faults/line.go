@@ -24,6 +24,13 @@ func (l *line) shape(bytesPerSecond int, delay time.Duration) {
 	l.bytesPerSecond, l.delay, l.carriedBytes = bytesPerSecond, delay, 0
 }
 
+// carried counts from the last call of shape.
+func (l *line) carried() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.carriedBytes
+}
+
 // book says how long so many bytes wait for their turn, and how long they then travel.
 func (l *line) book(size int) (wait, delay time.Duration) {
 	l.mu.Lock()

@@ -16,6 +16,7 @@ func HostileScenarios() (playable []Scenario, skipped []string) {
 		playable = append(playable, Scenario{attack.Name, inFullStore(func(r *round) { besiege(r, attack) })})
 	}
 	playable = append(playable,
+		Scenario{"thin link", inFullStore(thinLink)},
 		Scenario{"slow links", inFullStore(slowLinks)},
 	)
 	if err := canFailSyncs(); err != nil {
@@ -48,6 +49,31 @@ func ClockScenarios() []Scenario {
 func (r *round) shapeLine(id, bytesPerSecond int, delay time.Duration) {
 	r.network.lines[id].shape(bytesPerSecond, delay)
 	r.undo = append(r.undo, func() { r.network.lines[id].shape(0, 0) })
+}
+
+// thinLink has an empty replica catch up over a line that carries the load with
+// only a little to spare. It may take three times what the spare part would need.
+func thinLink(r *round) {
+	const spareBytesPerSecond, snapshotBytes = 512 << 10, maxDiskBytes / 3
+	id := r.cast()[0]
+	r.checkpoint()
+	r.shapeLine(id, 0, 0)
+	began := time.Now()
+	r.observeFor(500 * time.Millisecond)
+	loadBytesPerSecond := int(float64(r.network.lines[id].carried()) / time.Since(began).Seconds())
+
+	r.wipe(setOf(id))
+	r.fault("thin link", fmt.Sprint(id, ", with a load of ", loadBytesPerSecond, " bytes a second"))
+	r.shapeLine(id, loadBytesPerSecond+spareBytesPerSecond, 5*time.Millisecond)
+	began = time.Now()
+	r.start(setOf(id))
+	for limit := patience + 3*snapshotBytes/spareBytesPerSecond*time.Second; r.going() && !r.witnesses.serving(began).has(id); r.observeFor(0) {
+		if time.Since(began) > limit {
+			r.describeReplicas()
+			r.broken("an empty disk catches up: %d has not after %v, in which its link carried %d bytes", id, limit, r.network.lines[id].carried())
+		}
+	}
+	r.note("it took %v, and %d bytes", time.Since(began), r.network.lines[id].carried())
 }
 
 // slowLinks puts a few replicas, or all, far away. One of them then needs a snapshot.

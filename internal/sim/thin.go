@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+)
+
+// thinWay is the way into one replica id, when that carries only so many bytes a
+// second. Live frames pass bulk ones, as they do on connections of their own.
+type thinWay struct {
+	id             int
+	bytesPerSecond int
+	delay          time.Duration
+	// Each is when the last frame of that kind will have got through.
+	liveUntil, bulkUntil time.Duration
+	bulkBytes            int
+}
+
+// transmit is send, by way of whatever limits a frame's size and speed.
+func (w *world) transmit(from, to int, frame []byte, bulk bool) {
+	if w.maxDiskBytes > 0 && len(frame) > mostFrameBytes {
+		w.failf("replica %d sent a frame of %d bytes", from, len(frame))
+	}
+	t := w.thin
+	if t == nil || t.id != to {
+		w.send(from, to, frame)
+		return
+	}
+	until, takes := &t.liveUntil, time.Duration(len(frame))*time.Second/time.Duration(t.bytesPerSecond)
+	if bulk {
+		until, t.bulkBytes = &t.bulkUntil, t.bulkBytes+len(frame)
+	} else {
+		t.bulkUntil += takes
+	}
+	*until = max(*until, w.now) + takes
+	frame, addressee := bytes.Clone(frame), w.machines[to].process
+	w.after(*until+t.delay-w.now, func() {
+		if w.machines[to].process == addressee {
+			w.send(from, to, frame)
+		}
+	})
+}
+
+// mostFrameBytes is all that a replica with the least bounds queues for a peer.
+const mostFrameBytes = 1 << 20
+
+// catchUpThinly rebuilds a full store behind a thin link, which may be slow too,
+// while the others may go on taking checkpoints. That may take three times as long
+// as the link needs for one snapshot, and the link may carry two.
+func (s *storm) catchUpThinly() {
+	const snapshotBytes = leastDiskBytes / 3
+	s.newBallast().fill()
+	s.saveCheckpoint()
+	m := pick(s.rand, s.machines...)
+	s.wipe(m)
+	s.over = true
+	s.thin = &thinWay{id: m.id, bytesPerSecond: pick(s.rand, 512<<10, 2<<20), delay: pick(s.rand, 0, 10*ms, 100*ms)}
+	s.tracef("thin %+v", *s.thin)
+	s.loss = 0
+	m.start()
+
+	needs := snapshotBytes * time.Second / time.Duration(s.thin.bytesPerSecond)
+	deadline, busy := s.now+3*needs+2*time.Second, s.chance(0.5)
+	for !s.runUntil(needs/2, m.ready) && s.err == nil && s.now < deadline {
+		if busy {
+			s.checkpoint(s.machines[(m.id+1)%s.replicas])
+		}
+	}
+	if !m.ready() || s.thin.bulkBytes > 2*snapshotBytes {
+		s.failf("replica %d was sent %d bytes, where its link carries a snapshot in %v:%s", m.id, s.thin.bulkBytes, needs, s.describe())
+	}
+	s.requireAnswers([]*machine{m})
+	s.reach("caught up over a thin link")
+}
