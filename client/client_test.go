@@ -95,8 +95,10 @@ type mute struct{ call.Backend }
 
 func (m mute) Open(func(call.Pack)) call.Port { return m }
 func (mute) OrdersWrites() bool               { return false }
-func (mute) Submit(call.Pack, time.Duration)  {}
-func (mute) Close()                           {}
+func (mute) Credit(call.Terms) call.Credit    { return call.Unlimited }
+
+func (mute) Submit(call.Pack, call.Terms) {}
+func (mute) Close()                       {}
 
 // cancelling is mute, and ends a context once the command has arrived.
 type cancelling struct {
@@ -104,8 +106,8 @@ type cancelling struct {
 	cancel func()
 }
 
-func (c cancelling) Open(func(call.Pack)) call.Port  { return c }
-func (c cancelling) Submit(call.Pack, time.Duration) { c.cancel() }
+func (c cancelling) Open(func(call.Pack)) call.Port { return c }
+func (c cancelling) Submit(call.Pack, call.Terms)   { c.cancel() }
 
 func TestOnlyAnUnansweredWriteIsUnknown(t *testing.T) {
 	c := dial(t, serve(resp.Config{Backend: mute{}}), client.WithTimeout(300*time.Millisecond))

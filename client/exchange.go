@@ -73,7 +73,7 @@ func (c *connection) run(ctx context.Context, x *exchange) error {
 		patience = max(time.Until(deadline), time.Microsecond)
 	}
 	x.pack = x.pack[:0].Append(0, x.command)
-	x.port.Submit(x.pack, patience)
+	x.port.Submit(x.pack, call.Terms{Patience: patience})
 
 	select {
 	case <-x.answered:

@@ -105,7 +105,9 @@ func (b *batcher) OrdersWrites() bool                     { return false }
 func (b *batcher) Open(deliver func(call.Pack)) call.Port { return port{b, deliver} }
 func (port) Close()                                       {}
 
-func (p port) Submit(commands call.Pack, _ time.Duration) {
+func (port) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (p port) Submit(commands call.Pack, _ call.Terms) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {

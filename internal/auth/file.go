@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -28,6 +30,7 @@ type userSpec struct {
 	Owns         []string  `yaml:"owns"`
 	SecretFile   string    `yaml:"secret_file"`
 	SecretSHA256 []string  `yaml:"secret_sha256"`
+	Deadline     string    `yaml:"deadline"`
 }
 
 // entry is a userSpec that has been checked.
@@ -81,7 +84,7 @@ func decodeUsers(text []byte) ([]userSpec, error) {
 		if where == "" {
 			where = "line 1"
 		}
-		return nil, fmt.Errorf("%s: want `users:`, a list with the fields name, role, prefixes, owns, secret_file and secret_sha256", where)
+		return nil, fmt.Errorf("%s: want `users:`, a list with the fields name, role, prefixes, owns, deadline, secret_file and secret_sha256", where)
 	}
 	if len(file.Users) == 0 {
 		return nil, errors.New("no users are listed")
@@ -104,8 +107,12 @@ func (s userSpec) check(dir string) (entry, error) {
 	} else if s.Prefixes.Decode(&prefixes) != nil {
 		return entry{}, errors.New("prefixes must be a list of strings")
 	}
+	deadline, err := time.ParseDuration(cmp.Or(s.Deadline, "0"))
+	if err != nil || deadline < 0 {
+		return entry{}, errors.New("deadline must be a duration, such as 20ms")
+	}
 	secrets, err := s.digests(dir)
-	return entry{s.Name, &rights{role: role, prefixes: prefixes, owns: s.Owns}, secrets, leftOut && role != Admin}, err
+	return entry{s.Name, &rights{role: role, prefixes: prefixes, owns: s.Owns, deadline: deadline}, secrets, leftOut && role != Admin}, err
 }
 
 func (s userSpec) digests(dir string) ([]digest, error) {

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -36,6 +37,8 @@ type rights struct {
 	// owns are prefixes under which the user is an admin whatever its role:
 	// a gateway's own usage counters, which it raises and expires.
 	owns []string
+	// deadline is how long the user's callers wait, or zero.
+	deadline time.Duration
 	// others has the rights of every user in the same file, by name.
 	others map[string]*rights
 	// owner marks the user's client sessions, and owners has everybody's rights by that.
@@ -59,6 +62,10 @@ func (u *User) current() *rights {
 
 // Name is safe to log.
 func (u *User) Name() string { return u.name }
+
+// Deadline is how long the user's callers wait for a reply, unless a request
+// or a connection says otherwise. It is zero if the users file names none.
+func (u *User) Deadline() time.Duration { return u.current().deadline }
 
 // Valid reports whether the credential that the user showed is still accepted.
 func (u *User) Valid() bool { return u.current().role != none }

@@ -9,6 +9,7 @@ package call
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -37,13 +38,44 @@ type Backend interface {
 type Port interface {
 	// Submit copies the commands, which must be valid, and returns without
 	// waiting for them. Each gets exactly one reply under its tag. A command
-	// that cannot be proposed within patience is dropped with TRYAGAIN; zero
-	// asks for the backend's default. Calls on one port must not overlap.
-	Submit(commands Pack, patience time.Duration)
+	// that cannot be answered in time is refused with TRYAGAIN, and does not
+	// run. Calls on one port must not overlap.
+	Submit(commands Pack, terms Terms)
 
-	// Close abandons the replies that are still due. Their commands may run.
+	// Credit says how much is worth submitting now on these terms. It lets a
+	// caller refuse commands before it has spent anything on them. Asking is
+	// optional, and never blocks.
+	Credit(terms Terms) Credit
+
+	// Close abandons the replies that are still due. Commands that have been
+	// sent on may run, and those that are still queued do not.
 	Close()
 }
+
+// Terms say whose commands these are, and how long their caller waits.
+type Terms struct {
+	// User is the unit of fairness above the port.
+	User string
+	// Patience is how long the caller waits for a reply. Zero means that it has
+	// not said, and asks for the backend's default.
+	Patience time.Duration
+	// Age is how much of that has passed, as in a socket's buffer.
+	Age time.Duration
+	// Refused counts the commands that the caller has refused for lack of Credit
+	// since it last submitted. To report them it may submit an empty pack.
+	Refused int
+}
+
+// Credit is a backend's advice to the caller of one port.
+type Credit struct {
+	// Commands is how many more are worth submitting. The rest would be refused.
+	Commands int
+	// Pause asks a caller that is owed replies to read no more until some come.
+	Pause bool
+}
+
+// Unlimited is the Credit of a backend that keeps up.
+var Unlimited = Credit{Commands: math.MaxInt}
 
 // Gauge is a Port that deals with overload together with its caller. None of
 // its methods blocks.

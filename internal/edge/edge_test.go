@@ -126,7 +126,7 @@ func newCaller(e *Edge) caller {
 }
 
 func (c caller) send(key string) {
-	c.port.Submit(call.Pack(nil).Append(0, quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)), 0)
+	c.port.Submit(call.Pack(nil).Append(0, quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)), call.Terms{})
 }
 
 func (c caller) incr(key string) string {
@@ -298,7 +298,7 @@ func BenchmarkManyPorts(b *testing.B) {
 			port := e.Open(func(call.Pack) { answered <- struct{}{} })
 			pack := call.Pack(nil).Append(0, quota.Op{Kind: quota.KindAdd, Key: fmt.Append(nil, "key", i), N: 1}.Append(nil))
 			for left.Add(-1) >= 0 {
-				port.Submit(pack, 0)
+				port.Submit(pack, call.Terms{})
 				<-answered
 			}
 		})

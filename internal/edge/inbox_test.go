@@ -30,7 +30,7 @@ func TestExcessIsRefusedAtTheDoorButLoneRequestsGetIn(t *testing.T) {
 		for _, tag := range tags {
 			pack = pack.Append(tag, quota.Op{Kind: quota.KindGet, Key: []byte("k")}.Append(nil))
 		}
-		port.Submit(pack, 0)
+		port.Submit(pack, call.Terms{})
 	}
 	var m mail
 	e.inbox.swap(&m)
@@ -47,7 +47,7 @@ func TestACallerMayRefuseTheExcessItself(t *testing.T) {
 	var rooms []int
 	for tag := range uint64(4) {
 		rooms = append(rooms, gauge.Room())
-		port.Submit(call.Pack{}.Append(tag, quota.Op{Kind: quota.KindGet, Key: []byte("k")}.Append(nil)), 0)
+		port.Submit(call.Pack{}.Append(tag, quota.Op{Kind: quota.KindGet, Key: []byte("k")}.Append(nil)), call.Terms{})
 	}
 	gauge.Refused(7)
 	if !slices.Equal(rooms, []int{3, 2, 1, 1}) || e.inbox.mail.turnedAway != 7 {

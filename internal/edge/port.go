@@ -3,7 +3,6 @@ package edge
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
@@ -31,8 +30,10 @@ func (e *Edge) Open(deliver func(replies call.Pack)) call.Port {
 // spareReplies keeps a storm of refusals from making garbage.
 var spareReplies = sync.Pool{New: func() any { return new(call.Pack) }}
 
-func (p *port) Submit(commands call.Pack, patience time.Duration) {
-	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: patience}, commands)
+func (*port) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (p *port) Submit(commands call.Pack, terms call.Terms) {
+	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: terms.Patience}, commands)
 	if len(refused) == 0 {
 		return
 	}

@@ -37,12 +37,14 @@ type serverPort struct {
 	closed, starved atomic.Bool
 }
 
-func (p *serverPort) Submit(commands call.Pack, patience time.Duration) {
+func (*serverPort) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (p *serverPort) Submit(commands call.Pack, terms call.Terms) {
 	if room := &p.server.room; room.Load() != unlimited {
 		room.Add(-int64(commands.Count()))
 	}
 	p.starved.Store(false)
-	p.server.mailbox.postCommands(&p.port, commands, patience)
+	p.server.mailbox.postCommands(&p.port, commands, terms.Patience)
 }
 
 // Full implements call.Gauge. The replica's own queue already tells it as much.

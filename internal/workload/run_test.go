@@ -77,9 +77,9 @@ func (m meddler) Open(deliver func(call.Pack)) call.Port {
 	return meddledPort{m.Backend.Open(deliver), m.hook}
 }
 
-func (p meddledPort) Submit(commands call.Pack, patience time.Duration) {
+func (p meddledPort) Submit(commands call.Pack, terms call.Terms) {
 	p.hook(commands)
-	p.Port.Submit(commands, patience)
+	p.Port.Submit(commands, terms)
 }
 
 func small(name string, doors ...*door) workload.Config {
@@ -130,7 +130,7 @@ func TestOneDoubleChargeIsCaught(t *testing.T) {
 	var submissions atomic.Int64
 	c := small("conflicts", openDoor(t, meddler{store, func(commands call.Pack) {
 		if tag, first, _, _ := commands.Next(); submissions.Add(1) == 60 {
-			twin.Submit(call.Pack(nil).Append(tag, first), 0)
+			twin.Submit(call.Pack(nil).Append(tag, first), call.Terms{})
 		}
 	}}))
 	c.Spec.Phases[0] = workload.Phase{Seconds: 1, Rate: 1000}
@@ -211,7 +211,7 @@ func (s shedder) Open(deliver func(call.Pack)) call.Port {
 	return sheddingPort{s.Backend.Open(deliver), s, deliver}
 }
 
-func (p sheddingPort) Submit(commands call.Pack, patience time.Duration) {
+func (p sheddingPort) Submit(commands call.Pack, terms call.Terms) {
 	tag, command, _, _ := commands.Next()
 	for op := range quota.Command(command).Ops() {
 		if op.Kind == quota.KindSet && time.Now().Before(p.shedder.until()) {
@@ -220,7 +220,7 @@ func (p sheddingPort) Submit(commands call.Pack, patience time.Duration) {
 			return
 		}
 	}
-	p.Port.Submit(commands, patience)
+	p.Port.Submit(commands, terms)
 }
 
 func TestTheLoaderBacksOffWhileItIsRefused(t *testing.T) {

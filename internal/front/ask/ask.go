@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
@@ -60,13 +61,22 @@ func Run(ctx context.Context, backend call.Backend, user *auth.User, commands ..
 		}
 	})
 	defer port.Close()
-	port.Submit(pack, 0)
+	port.Submit(pack, Terms(ctx, user))
 	select {
 	case <-done:
 		return replies, nil
 	case <-ctx.Done():
 		return nil, &Error{quota.CodeUnknown, "the caller stopped waiting; the command may still take effect"}
 	}
+}
+
+// Terms returns those of a request: the context's deadline, or else the user's.
+func Terms(ctx context.Context, user *auth.User) call.Terms {
+	terms := call.Terms{User: user.Name(), Patience: user.Deadline()}
+	if deadline, ok := ctx.Deadline(); ok {
+		terms.Patience = max(time.Until(deadline), time.Nanosecond)
+	}
+	return terms
 }
 
 // Failure returns the *Error that a reply is, or nil.

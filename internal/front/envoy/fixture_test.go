@@ -66,7 +66,7 @@ func (b *faulty) Open(deliver func(call.Pack)) call.Port {
 	return faultyPort{b.Backend.Open(deliver), b, deliver}
 }
 
-func (p faultyPort) Submit(commands call.Pack, patience time.Duration) {
+func (p faultyPort) Submit(commands call.Pack, terms call.Terms) {
 	var sound call.Pack
 	for tag, command, rest, ok := commands.Next(); ok; tag, command, rest, ok = rest.Next() {
 		var code quota.Code
@@ -79,5 +79,5 @@ func (p faultyPort) Submit(commands call.Pack, patience time.Duration) {
 			p.deliver(call.Pack(nil).Append(tag, quota.AppendError(nil, code, "broken")))
 		}
 	}
-	p.Port.Submit(sound, patience)
+	p.Port.Submit(sound, terms)
 }

@@ -41,13 +41,15 @@ func (mirror) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byt
 	return cursor + uint64(count), [][]byte{[]byte("a:1"), []byte("b:1")}, nil
 }
 
-func (m mirror) Submit(commands call.Pack, patience time.Duration) {
+func (mirror) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (m mirror) Submit(commands call.Pack, terms call.Terms) {
 	var replies call.Pack
 	for tag, command, rest, ok := commands.Next(); ok; tag, command, rest, ok = rest.Next() {
 		if err := quota.Command(command).Validate(); err != nil {
 			panic(err)
 		}
-		replies = replies.Append(tag, mirrored(command, patience))
+		replies = replies.Append(tag, mirrored(command, terms.Patience))
 	}
 	m.deliver(replies)
 }

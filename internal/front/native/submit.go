@@ -104,7 +104,7 @@ func (c *serverConn) submitRun(commands call.Pack, free int) (rest call.Pack) {
 		count, total, rest = count+1, total+cost(command), after
 	}
 	c.window.reserve(count, total)
-	c.port.Submit(commands[:len(commands)-len(rest)], c.patience)
+	c.port.Submit(commands[:len(commands)-len(rest)], call.Terms{User: c.user.Name(), Patience: c.patience})
 	return rest
 }
 

@@ -31,7 +31,7 @@ type slow struct {
 
 func (s slow) Open(deliver func(call.Pack)) call.Port { s.deliver = deliver; return s }
 
-func (s slow) Submit(commands call.Pack, _ time.Duration) {
+func (s slow) Submit(commands call.Pack, _ call.Terms) {
 	var replies call.Pack
 	for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
 		replies = replies.Append(tag, s.reply)
@@ -210,5 +210,5 @@ func BenchmarkExchange(b *testing.B) {
 
 type echo struct{ mirror }
 
-func (echo) Open(deliver func(call.Pack)) call.Port       { return echo{mirror{deliver}} }
-func (e echo) Submit(commands call.Pack, _ time.Duration) { e.deliver(commands) }
+func (echo) Open(deliver func(call.Pack)) call.Port    { return echo{mirror{deliver}} }
+func (e echo) Submit(commands call.Pack, _ call.Terms) { e.deliver(commands) }

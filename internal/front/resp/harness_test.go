@@ -180,8 +180,10 @@ func (constant) Now() time.Time                                                {
 
 type portFunc func(call.Pack)
 
-func (f portFunc) Submit(commands call.Pack, _ time.Duration) { f(commands) }
-func (portFunc) Close()                                       {}
+func (portFunc) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (f portFunc) Submit(commands call.Pack, _ call.Terms) { f(commands) }
+func (portFunc) Close()                                    {}
 
 // manual is a backend whose commands the test answers by hand.
 type manual struct {

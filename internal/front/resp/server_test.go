@@ -88,11 +88,13 @@ type gauged chan int
 
 func (gauged) OrdersWrites() bool               { return false }
 func (g gauged) Open(func(call.Pack)) call.Port { return g }
-func (gauged) Submit(call.Pack, time.Duration)  {}
-func (gauged) Close()                           {}
-func (g gauged) Full(depth int)                 { g <- depth }
-func (gauged) Room() int                        { return 1 << 30 }
-func (gauged) Refused(int)                      {}
+func (gauged) Credit(call.Terms) call.Credit    { return call.Unlimited }
+
+func (gauged) Submit(call.Pack, call.Terms) {}
+func (gauged) Close()                       {}
+func (g gauged) Full(depth int)             { g <- depth }
+func (gauged) Room() int                    { return 1 << 30 }
+func (gauged) Refused(int)                  {}
 
 func TestTheBackendIsToldOfAFullPipeline(t *testing.T) {
 	told := make(gauged, 1)

@@ -112,5 +112,5 @@ func (c *conn) submit() {
 	if c.port == nil {
 		c.port = c.server.config.Backend.Open(c.inbox.deliver)
 	}
-	c.port.Submit(commands, 0)
+	c.port.Submit(commands, call.Terms{})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/getkin/kin-openapi/openapi3filter"
 
@@ -168,8 +167,10 @@ type failing struct {
 func (b failing) Open(deliver func(call.Pack)) call.Port {
 	return failing{code: b.code, deliver: deliver}
 }
-func (b failing) Close() {}
-func (b failing) Submit(call.Pack, time.Duration) {
+func (b failing) Close()                      {}
+func (failing) Credit(call.Terms) call.Credit { return call.Unlimited }
+
+func (b failing) Submit(call.Pack, call.Terms) {
 	b.deliver(call.Pack(nil).Append(0, quota.AppendError(nil, b.code, "planted")))
 }
 
