@@ -21,7 +21,7 @@ lint:
 
 unit: tools
 	@scripts/test ./...
-	go test ./internal/sim # its long tests leave the race detector out
+	go test ./internal/sim ./internal/storage/checkpoint # their long tests leave the race detector out
 	go test ./test/faults -run 'TestHostile|TestClocksGoBack' # and so do these
 
 # Envoy, and the Redis clients that the examples use, into .tools.

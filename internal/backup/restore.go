@@ -38,6 +38,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, fmt.Errorf("the backup's cover: %w", err)
 	}
+	if cover.Base != cut.ID || cut.ID == 0 {
+		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
+	}
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
 	if cut.Clock -= quota.Time(r.Rewind); r.Rewind < 0 || cut.Clock < 0 || r.Rewind%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970",

@@ -11,6 +11,7 @@
 //   - A chunk at one cut is brought to a later one by its changes alone, from any
 //     donor. That is done in time, before donors drop those changes.
 //   - When no chunk is missing, all are brought to one cut, and the log takes over.
+//   - If a donor that was ahead dies, the others are asked to cut, so that its chunks stay of use.
 //   - A piece that comes late is still used.
 //
 // The changes over some time are smaller than the commands that made them, and

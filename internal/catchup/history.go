@@ -68,6 +68,9 @@ type Config struct {
 	Ticket func() uint64
 }
 
+// LongestSilence is the most that a replica which is still fetching usually leaves between two requests.
+func (c Config) LongestSilence() time.Duration { return 2 * longestWait * c.Patience }
+
 // History reads peers' logs. It starts when the replica's base has stopped short
 // of a peer's. Pieces then follow one another until that log ends.
 type History struct {

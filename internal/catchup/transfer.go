@@ -87,6 +87,10 @@ type Transfer struct {
 	// target is the cut that all chunks are being brought to, once none is missing.
 	target  uint64
 	fetches []fetch // by donor
+	// awaited is a cut that some chunks have reached and no donor has, or zero.
+	// That has been so since awaitedAt.
+	awaited   uint64
+	awaitedAt time.Duration
 }
 
 // fetch is the parcel that one donor is sending.
@@ -102,9 +106,10 @@ type fetch struct {
 	// refused is the last cut that the donor could not serve, at refusedAt.
 	refused   uint64
 	refusedAt time.Duration
-	// renewing means that the parcel only keeps chunks from fading. renewed means
-	// that the last one did, and had room for all that was asked.
-	renewing, renewed bool
+	// renewing means that the parcel only keeps chunks from fading. Such parcels follow
+	// one another until no chunk is before renewBefore.
+	renewing    bool
+	renewBefore uint64
 }
 
 // claims reports whether other donors should leave the chunk alone. An overdue
@@ -135,12 +140,15 @@ func (t *Transfer) Storing() bool {
 	return slices.ContainsFunc(t.fetches, func(f fetch) bool { return f.storing })
 }
 
+// Awaited returns a cut that donors should be asked to reach, or zero.
+func (t *Transfer) Awaited() uint64 { return t.awaited }
+
 // Outcome is what the owner of a Transfer must do next, besides sending its requests.
 type Outcome struct {
 	// Install is the cut that all chunks have reached, if they are ready.
 	Install uint64
 	// ForgetAfter, if not zero, is the newest cut on offer. Some chunks are
-	// beyond it, from a donor that is gone, and must go back.
+	// beyond it, from a donor that is gone. No other has followed in time, so they must go back.
 	ForgetAfter uint64
 }
 
@@ -149,12 +157,19 @@ type Outcome struct {
 func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, send func(donor int, request *ParcelRequest)) Outcome {
 	best := t.best(now, offers)
 	oldest, newest := slices.Min(t.received), slices.Max(t.received)
+	if newest <= best.Head {
+		t.awaited = 0
+	} else if t.awaited == 0 {
+		t.awaited, t.awaitedAt = newest, now
+	}
 	switch {
 	case best.Head == 0: // all that can be done is to ask again
 	case oldest == 0 || oldest < best.ChangesFrom:
 		t.target = 0
-	case newest > best.Head && !t.Storing():
+	case t.awaited != 0 && now-t.awaitedAt > longestWait*t.Patience && !t.Storing():
 		return Outcome{ForgetAfter: best.Head}
+	case t.awaited != 0:
+		t.target = best.Head
 	case oldest == newest && oldest >= max(best.HistoryFrom, leastCut) && !t.Storing():
 		return Outcome{Install: oldest}
 	case t.target <= oldest || t.target < newest || !t.anyoneServes(now, offers):
@@ -219,20 +234,22 @@ func (t *Transfer) choose(now time.Duration, f *fetch, offer Offer, changesFrom 
 		return false
 	}
 	want := func(useful func(at uint64) bool) bool {
-		f.Want = t.firstRun(until, useful)
+		f.Want = t.firstRun(offer, until, useful)
 		return f.First < f.End
 	}
 	missing := func(at uint64) bool { return at == 0 || at < changesFrom }
-	fading := func(at uint64) bool { return !missing(at) && at >= offer.ChangesFrom && at < offer.FadingBefore }
+	fading := func(at uint64) bool { return !missing(at) && at >= offer.ChangesFrom && at < f.renewBefore }
 	if t.target != 0 {
 		// Only when all donors that have a chunk's changes lack the target is it sent whole.
 		f.renewing = false
 		return want(func(at uint64) bool { return at >= offer.ChangesFrom }) || t.idle() && want(func(uint64) bool { return true })
 	}
-	// When cuts follow each other quickly, something is always fading. Unless that
-	// is more than a parcel holds, it takes turns with what is missing.
-	f.renewing = !f.renewed && want(fading)
-	f.renewed = false
+	// When cuts follow each other quickly, something is always fading. So a round of
+	// renewals takes turns with a parcel of what is missing.
+	if !f.renewing {
+		f.renewBefore = offer.FadingBefore
+	}
+	f.renewing = want(fading)
 	return f.renewing || want(missing)
 }
 
@@ -241,8 +258,10 @@ func (t *Transfer) idle() bool {
 }
 
 // firstRun finds chunks that are at one cut, and that nobody is sending. It
-// leaves enough for the other donors.
-func (t *Transfer) firstRun(until uint64, useful func(at uint64) bool) checkpoint.Want {
+// leaves enough for the other donors. Fading chunks have no time for a round trip
+// each, so they go together, with all the changes since the oldest.
+func (t *Transfer) firstRun(offer Offer, until uint64, useful func(at uint64) bool) checkpoint.Want {
+	fading := func(at uint64) bool { return at != 0 && offer.ChangesFrom <= at && at < min(offer.FadingBefore, until) }
 	free := func(chunk int) bool {
 		for i := range t.fetches {
 			if t.fetches[i].claims(chunk) {
@@ -256,8 +275,8 @@ func (t *Transfer) firstRun(until uint64, useful func(at uint64) bool) checkpoin
 			continue
 		}
 		end, limit := first+1, min(first+len(t.received)/8, len(t.received))
-		for end < limit && t.received[end] == at && free(end) {
-			end++
+		for end < limit && (t.received[end] == at || fading(at) && fading(t.received[end])) && free(end) {
+			at, end = min(at, t.received[end]), end+1
 		}
 		return checkpoint.Want{First: first, End: end, Since: at, Until: until}
 	}
@@ -290,7 +309,7 @@ func (t *Transfer) Hear(now time.Duration, donor int, piece *ParcelPiece) (next 
 // Stored says that a donor's parcel has been dealt with, and what the store has now.
 func (t *Transfer) Stored(donor int, received []uint64) {
 	f := &t.fetches[donor]
-	f.Ticket, f.storing, f.renewed = 0, false, f.renewing && received[f.End-1] > f.Since
+	f.Ticket, f.storing = 0, false
 	t.received = received
 }
 

@@ -12,9 +12,10 @@ import (
 
 // beacon is what replicas compare, outside the protocol.
 type beacon struct {
-	time           clock.Reading
-	voting, hollow bool
-	offer          catchup.Offer
+	time       clock.Reading
+	voting     bool
+	awaitedCut uint64
+	offer      catchup.Offer
 	// checkpoints are the last two that were merged, newest first.
 	checkpoints []checkpoint.Name
 	// sent names this beacon. echo names the receiver's last to reach the
@@ -65,7 +66,7 @@ func (n *Node) sendBeacons() {
 	w.Fixed(uint64(reading.Wall))
 	w.Fixed(uint64(reading.Floor))
 	w.Bool(n.paxos.State().Voting)
-	w.Bool(n.hollow())
+	w.Uint(n.awaitedCut())
 	n.ownOffer().Write(&w)
 	w.Int(len(n.merged))
 	for _, c := range n.merged {
@@ -88,7 +89,7 @@ func (n *Node) sendBeacons() {
 
 func readBeacon(r *wire.Reader) *beacon {
 	reading := clock.Reading{Wall: quota.Time(r.Fixed()), Floor: quota.Time(r.Fixed())}
-	b := &beacon{time: reading, voting: r.Bool(), hollow: r.Bool(), offer: catchup.ReadOffer(r), checkpoints: make([]checkpoint.Name, r.Below(3))}
+	b := &beacon{time: reading, voting: r.Bool(), awaitedCut: r.Uint(), offer: catchup.ReadOffer(r), checkpoints: make([]checkpoint.Name, r.Below(3))}
 	for i := range b.checkpoints {
 		b.checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
 	}

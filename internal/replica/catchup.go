@@ -193,10 +193,22 @@ func (n *Node) install(cut uint64) {
 	})
 }
 
-// peerAwaitsCut reports a peer that has no state, and finds none on offer that is new enough.
+// awaitedCut is the least cut that some peer must offer before this replica can
+// go on, or zero. Idle peers would otherwise have no reason to make one.
+func (n *Node) awaitedCut() uint64 {
+	switch {
+	case n.transfer != nil:
+		return n.transfer.Awaited()
+	case n.hollow():
+		return n.leastCut()
+	}
+	return 0
+}
+
+// peerAwaitsCut reports a peer for which a cut here and now would do, and the last one does not.
 func (n *Node) peerAwaitsCut() bool {
 	for id := range n.peers {
-		if p := n.paxos.Peer(id); n.peers[id].hollow && p.Connected && n.offer.Head < p.Base && p.Base <= n.paxos.Base() {
+		if cut := n.peers[id].awaitedCut; n.offer.Head < cut && cut <= n.paxos.Base() && n.paxos.Peer(id).Connected {
 			return true
 		}
 	}
@@ -232,9 +244,8 @@ func (n *Node) donate(to int, kind byte, read func() (message, error)) {
 		n.serving--
 		if damage, ok := errors.AsType[*checkpoint.Damage](rot); ok {
 			n.keeper.Suspect(damage)
-		} else if rot != nil && !n.wanted {
-			n.Log.Error("could not read the log for a peer; a new checkpoint will replace what is damaged", "cause", rot)
-			n.wanted = true
+		} else if rot != nil {
+			n.replaceLog(rot)
 		}
 	})
 }
@@ -251,6 +262,7 @@ func (n *Node) serveHistory(to int, m *catchup.HistoryRequest) {
 }
 
 func (n *Node) serveParcel(to int, m *catchup.ParcelRequest) {
+	n.keeper.RestScrub(n.now + n.catchUpConfig().LongestSilence())
 	n.donate(to, kindParcelPiece, func() (message, error) { return n.donor.Parcel(to, m) })
 }
 

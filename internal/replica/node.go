@@ -42,6 +42,7 @@ type Node struct {
 	groupCommit
 	barriers
 	catchUp
+	folderScrub
 	beacons
 
 	frame    []byte
@@ -127,6 +128,7 @@ func (n *Node) chores() {
 	n.sendBeacons()
 	n.expireFlights()
 	n.prepareSpare()
+	n.scrubFolder()
 	n.reportChanges()
 }
 

@@ -64,6 +64,7 @@ func (n *Node) recover() error {
 		return fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
 	}
 	n.cluster, n.Protocol.Disk = l.cluster, l.salt
+	n.label, n.scrubAt = l, n.now+n.ScrubPeriod
 	if n.store, err = checkpoint.Open(n.Folder, n.Bounds.storeOptions(l.salt)); err != nil {
 		return err
 	}

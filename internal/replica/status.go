@@ -53,8 +53,9 @@ type Status struct {
 	// the share of their room that they take. At 1, commands wait for the merge.
 	MergeBacklogBytes int64   `json:"merge_backlog_bytes"`
 	MergeBacklog      float64 `json:"merge_backlog"`
-	// ChangesBytes is the memory of the changes that are not saved yet.
-	ChangesBytes int64 `json:"changes_bytes"`
+	// ChangesBytes is the memory of the changes that are not saved yet, and PeakChangesBytes the most that it has been.
+	ChangesBytes     int64 `json:"changes_bytes"`
+	PeakChangesBytes int64 `json:"peak_changes_bytes"`
 	// StateWrittenBytes is what deltas and merges have written since the folder was opened.
 	StateWrittenBytes int64 `json:"state_written_bytes"`
 	// FetchedBytes is what catch-ups have received of peers' states.

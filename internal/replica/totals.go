@@ -33,6 +33,7 @@ func (t *Totals) fill(s *Status) {
 	s.CommandsShed, s.CommandsOOM, s.CommandsUnknown = t.shed, t.oom, t.unknown
 	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.keeper.Merges
 	s.Deltas, s.Repairs, s.FetchedBytes = t.keeper.Deltas, t.keeper.Repairs, t.fetchedBytes
+	s.PeakChangesBytes = t.keeper.PeakChangesBytes
 	s.SyncMicros = uint64(t.syncTime.Microseconds())
 	s.Latency, s.LatencySumMicros = t.latency, uint64(t.latencySum.Microseconds())
 }

@@ -249,7 +249,7 @@ var progressRules = []mutant{
 	{"changes outside the bound", scriptOnly, by("kept-values"), []edit{
 		{"storage/checkpoint/keeper.go", "k.machine.ChangedBytes()+k.waitingBytes >= k.ChangesBytes", "false"}}},
 	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("draft-10-paced-transfer"), []edit{
-		{"catchup/transfer.go", "t.target = best.Head", "t.target = oldest"}}},
+		{"catchup/transfer.go", "offers):\n\t\tt.target = best.Head", "offers):\nt.target = oldest"}}},
 	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{
 		{"catchup/transfer.go", "f.refused, f.refusedAt = f.Until, now", ""},
 		{"replica/catchup.go", "n.keeper.Suspect(damage)", "_ = damage"}}},

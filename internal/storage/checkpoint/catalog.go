@@ -107,9 +107,11 @@ type usage struct {
 	bases      quota.SavedBytes
 	baseBytes  int64
 	deltaBytes int64
-	// deltas counts those that are not empty, and newestBase is a cut.
-	deltas     int
-	newestBase uint64
+	// deltas counts those that are not empty.
+	deltas int
+	// No merge can go to a cut before mergeFloor: some chunk's base is past it, or
+	// some chunk came from a peer and never stopped there.
+	mergeFloor uint64
 	// largest bounds the state at any cut that a merge could go to.
 	largest quota.SavedBytes
 	// end is past their last byte. Beyond the bound, it means that the bound was lowered.
@@ -143,6 +145,9 @@ func (v *View) tidy(o Options) {
 
 func (u *usage) add(s *segment, chunks int) {
 	u.largest, u.end = larger(u.largest, s.cut.Size), max(u.end, s.extents.end())
+	if s.isBase() || s.end-s.first < chunks {
+		u.mergeFloor = max(u.mergeFloor, s.cut.ID)
+	}
 	if !s.isBase() {
 		u.deltaBytes, u.deltas = u.deltaBytes+s.extents.bytes(), u.deltas+min(len(s.sections), 1)
 		return
@@ -154,7 +159,7 @@ func (u *usage) add(s *segment, chunks int) {
 		}
 	}
 	u.bases.Owners, u.bases.Dependents = u.bases.Owners+owners, u.bases.Dependents+s.dataBytes()-owners
-	u.baseBytes, u.newestBase = u.baseBytes+s.extents.bytes(), max(u.newestBase, s.cut.ID)
+	u.baseBytes += s.extents.bytes()
 }
 
 func (u *usage) isSpare(s *segment) bool { return slices.Contains(u.spares, s) }

@@ -45,6 +45,9 @@ func (f *fold) addLayer(entries []byte, oldest bool) error {
 	return nil
 }
 
+// typicalEntryBytes is for guessing how large a nameSet must be.
+const typicalEntryBytes = 40
+
 // nameSet is a hash table with linear probing and no pointers, which is emptied
 // and filled again thousands of times a second.
 type nameSet struct {
@@ -133,7 +136,6 @@ func (r *Reader) read(list layers, chunk int, since, until uint64, sieve *quota.
 	if r.found, ok = list.between(r.found[:0], chunk, since, until); !ok {
 		return nil, ErrGone
 	}
-	const typicalEntryBytes = 40
 	hiding := r.found[:len(r.found)-min(len(r.found), 1)]
 	r.fold.begin(sieve, int(hiding.rawBytes(chunk)/typicalEntryBytes))
 	for i, s := range r.found {

@@ -42,6 +42,8 @@ type Config struct {
 // Totals counts what a replica's Keepers have done between them.
 type Totals struct {
 	Deltas, Merges, Repairs uint64
+	// PeakChangesBytes is the most memory that unsaved changes have taken.
+	PeakChangesBytes int64
 }
 
 // LogState is how far the replica's log is written, and how far it is durable.
@@ -152,7 +154,7 @@ func (k *Keeper) sinceLog(position uint64) int64 { return max(int64(k.log.End-po
 // pressure is the share of their room that the deltas take.
 func (k *Keeper) pressure() float64 {
 	v := k.store.View()
-	return float64(v.deltaBytes) / float64(max(k.store.deltaRoom(v, v.Head.Size), 1))
+	return float64(v.deltaBytes) / float64(max(k.store.deltaRoom(&v.usage, v.Head.Size), 1))
 }
 
 // MayCut is false while a slow disk has left several cuts waiting. A later one
@@ -183,6 +185,9 @@ func (k *Keeper) Suspend() bool {
 	if k.busy || k.Saving() {
 		return false
 	}
+	if k.merge != nil {
+		k.store.abandon(k.merge.writer)
+	}
 	k.merge, k.scrub.copying, k.scrub.checking = nil, nil, nil
 	return true
 }
@@ -194,6 +199,7 @@ func (k *Keeper) Trouble() error { return k.trouble }
 // log is short of room, or that the replica has nothing else to do.
 func (k *Keeper) Advance(now time.Duration, log LogState, hurry bool) {
 	k.now, k.log = now, log
+	k.Totals.PeakChangesBytes = max(k.Totals.PeakChangesBytes, k.machine.ChangedBytes()+k.waitingBytes)
 	k.advanceScrub()
 	if k.busy || k.trouble != nil {
 		return
@@ -211,9 +217,8 @@ func (k *Keeper) Advance(now time.Duration, log LogState, hurry bool) {
 
 // fits reports whether the disk has room for a delta, or no merge could make any.
 func (k *Keeper) fits(d *waitingDelta) bool {
-	v := k.store.View()
-	bytes := d.changes.Bytes() + d.changes.Bytes()/8 + k.store.blockBytes() // with its index
-	return d.writer != nil || v.deltas == 0 || v.deltaBytes+bytes <= k.store.deltaRoom(v, d.cut.Size)
+	bytes := d.changes.Bytes() + d.changes.Bytes()/8 // with its index
+	return d.writer != nil || k.store.mayAdd(&k.store.View().usage, bytes, d.cut.Size)
 }
 
 // stepBytes returns how much of some work to do now, if it should be so far done
@@ -258,7 +263,7 @@ func (k *Keeper) merging() bool {
 // nextCheckpoint returns the newest checkpoint that a merge could go to.
 func (v *View) nextCheckpoint() (cut Cut, found bool) {
 	for _, s := range slices.Backward(v.current) {
-		if s.cut.ID <= v.Merged.ID || s.cut.ID < v.newestBase {
+		if s.cut.ID <= v.Merged.ID || s.cut.ID < v.mergeFloor {
 			break
 		}
 		if s.cut.Checkpoint {

@@ -52,6 +52,7 @@ type Want struct {
 
 // Parcel folds the first of the wanted chunks, and more until it has about so many
 // bytes. It sends their changes if it still has them, and otherwise the whole of them.
+// A parcel is no larger than a merge's segments, for which the receiver keeps room.
 func (r *Reader) Parcel(want Want, bytes int) (parcel []byte, err error) {
 	list := r.store.View().current
 	cut, found := list.cut(want.Until)
@@ -64,7 +65,7 @@ func (r *Reader) Parcel(want Want, bytes int) (parcel []byte, err error) {
 	}
 	var body wire.Writer
 	var packed []byte
-	for ; of.end < want.End && len(body) < bytes; of.end++ {
+	for ; of.end < want.End && len(body) < min(bytes, int(r.store.segmentBytes())); of.end++ {
 		if packed, err = r.pack(packed[:0], list, of.end, of.since, cut.ID, sieve); err != nil {
 			break
 		}
@@ -122,19 +123,20 @@ var ErrParcel = errors.New("a malformed parcel")
 // Then it is given up, and the store is Hollow until Install.
 func (r *Reader) Receive(parcel []byte) error {
 	s := r.store
-	s.writing = nil
 	w, err := r.unwrap(parcel)
-	if err != nil {
-		return err
-	}
 	defer s.abandon(w)
-	if err := r.makeRoom(w.bytes()); err != nil {
+	if err != nil || !s.View().awaits(w.span) {
 		return err
 	}
-	if slices.ContainsFunc(s.View().Received()[w.first:w.end], func(at uint64) bool { return at < w.since || at >= w.cut.ID }) {
-		return nil
+	if err := r.makeRoom(w); err != nil || !s.View().awaits(w.span) {
+		return err
 	}
 	return s.commitSegment(w, func(v *View, received *segment) { v.incoming = v.fetching().with(received) })
+}
+
+// awaits reports whether a segment would take each of its chunks further.
+func (v *View) awaits(of span) bool {
+	return !slices.ContainsFunc(v.Received()[of.first:of.end], func(at uint64) bool { return at < of.since || at >= of.cut.ID })
 }
 
 func (r *Reader) unwrap(parcel []byte) (*segmentWriter, error) {
@@ -146,37 +148,62 @@ func (r *Reader) unwrap(parcel []byte) (*segmentWriter, error) {
 	for chunk := w.first; chunk < w.end; chunk++ {
 		if packed := in.Bytes(); len(packed) > 0 {
 			entries, err := Unpack(&r.unpacked, packed)
-			in.Require(err == nil && quota.ReadEntries(entries, func(*quota.Entry) error { return nil }) == nil)
+			in.Require(err == nil && r.wellFormed(entries))
 			w.addPacked(chunk, packed, len(entries))
 		}
 	}
 	if in.End() != nil {
-		return nil, ErrParcel
+		return w, ErrParcel
 	}
 	return w, nil
 }
 
-// makeRoom gives up the replica's own state if it must, and with it whatever was
-// fetched as changes to that. If that is not enough, it folds what it has fetched.
-func (r *Reader) makeRoom(bytes int64) error {
-	s := r.store
-	if s.fitsIncoming(bytes) {
-		return nil
+// wellFormed checks what folding and loading take on trust.
+func (r *Reader) wellFormed(entries []byte) bool {
+	if quota.ReadEntries(entries, func(*quota.Entry) error { return nil }) != nil {
+		return false
 	}
-	if v := s.View(); !v.Hollow && v.Head.ID != 0 {
+	seen := &r.fold.seen
+	for seen.reset(len(entries) / typicalEntryBytes); len(entries) > 0; {
+		var name []byte
+		if name, _, entries = quota.CutEntry(entries); seen.has(name, true) {
+			return false
+		}
+	}
+	return true
+}
+
+// makeRoom keeps the state that is being fetched within the rules of the replica's
+// own, so that it can be merged once it is installed. It folds what has been
+// fetched. If it must, it gives up the replica's own state, and with it whatever
+// was fetched as changes to that.
+func (r *Reader) makeRoom(w *segmentWriter) error {
+	s := r.store
+	roomy := func() bool { return s.fitsIncoming(w.bytes()) && s.staysMergeable(w) }
+	if !s.staysMergeable(w) {
+		if err := r.foldIncoming(); err != nil {
+			return err
+		}
+	}
+	if !roomy() && s.View().hasState() {
 		err := s.commit(func(v *View) {
 			v.incoming = v.incoming.without(func(s *segment) bool { return slices.Contains(v.current, s) })
 			v.current, v.Hollow = nil, true
 		})
-		if err != nil || s.fitsIncoming(bytes) {
+		if err != nil {
 			return err
 		}
 	}
-	if err := r.foldIncoming(); err != nil || s.fitsIncoming(bytes) {
+	if roomy() {
+		return nil
+	}
+	if err := r.foldIncoming(); err != nil || roomy() {
 		return err
 	}
 	return fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes)
 }
+
+func (v *View) hasState() bool { return v.Head.ID != 0 && !v.Hollow }
 
 func (s *Store) fitsIncoming(bytes int64) bool {
 	v := s.View()
@@ -188,16 +215,29 @@ func (s *Store) fitsIncoming(bytes int64) bool {
 	return bytes+s.blockBytes()+s.MergeBytes() <= s.Bytes
 }
 
-// foldIncoming gives each chunk that has been fetched a new base, at the cut that it has reached.
+func (s *Store) staysMergeable(w *segmentWriter) bool {
+	if w.isBase() {
+		return true
+	}
+	var u usage
+	for each := range s.View().fetching().needed(s.Chunks) {
+		u.add(each, s.Chunks)
+	}
+	return s.mayAdd(&u, w.bytes(), w.cut.Size)
+}
+
+// foldIncoming gives each chunk that has been fetched a new base, at the cut that it
+// has reached. It stops early if the replica's own state is in the way.
 func (r *Reader) foldIncoming() error {
 	s := r.store
 	reached := s.View().Received()
 	var w *segmentWriter
+	defer func() { s.abandon(w) }()
 	for chunk, at := range reached {
 		if at == 0 {
 			continue
 		}
-		list := s.View().incoming
+		list := s.View().fetching()
 		cut, _ := list.cut(at)
 		entries, err := r.read(list, chunk, 0, at, quota.SieveForChunks(cut.Moment), nil)
 		if err != nil {
@@ -208,7 +248,10 @@ func (r *Reader) foldIncoming() error {
 			w.incoming = true
 		}
 		if w.add(chunk, entries); w.end == len(reached) || reached[w.end] != at || w.bytes() >= s.segmentBytes() {
-			if err := s.commitSegment(w, func(v *View, base *segment) { v.incoming = v.incoming.with(base) }); err != nil {
+			if s.View().hasState() && !s.fitsIncoming(w.bytes()) {
+				return nil
+			}
+			if err := s.commitSegment(w, func(v *View, base *segment) { v.incoming = v.fetching().with(base) }); err != nil {
 				return err
 			}
 			w = nil

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,9 +20,11 @@ var ErrMemoryDiffers = errors.New("the keys in memory differ from those on disk"
 // next cut. The copy with the deltas since its start laid over it is then exactly
 // the state at that cut. If the disk cannot be read, that replaces it.
 type scrub struct {
-	next  int
-	dueAt time.Duration
-	// hurryFor counts the chunks that are still to be checked without pauses, because damage was found.
+	next             int
+	dueAt, restUntil time.Duration
+	// hurryFor counts the chunks that are still to be written again without pauses, because
+	// damage was found. That is all of them: a base is freed only once all its chunks are
+	// replaced, so replacing some here and there would in the end take a second copy.
 	hurryFor int
 	// copying has yet to meet a cut, and checking has met one and awaits its delta.
 	copying, checking *memoryCopy
@@ -61,13 +64,18 @@ func (k *Keeper) copyStep() {
 func (k *Keeper) advanceScrub() {
 	const hurriedSteps = 8
 	s := &k.scrub
-	if s.copying == nil && s.checking == nil && k.lastCut != 0 && k.now >= s.dueAt && quota.SavesChanges {
+	if s.copying == nil && s.checking == nil && k.now >= s.dueAt && (k.now >= s.restUntil || s.hurryFor > 0) && quota.SavesChanges {
 		s.copying = &memoryCopy{first: s.next, chunks: [][]byte{nil}, copier: k.machine.Copy(s.next), since: k.lastCut}
 	}
 	for i := 0; s.copying != nil && s.copying.copier != nil && (i == 0 || s.hurryFor > 0 && i < hurriedSteps); i++ {
 		k.copyStep()
 	}
 }
+
+// RestScrub puts the scrub off, unless it is repairing. A donor does so for a peer
+// that is fetching. Only so many deltas are kept, however small, and the scrub's
+// cuts would crowd out those that the peer still needs.
+func (k *Keeper) RestScrub(until time.Duration) { k.scrub.restUntil = until }
 
 // Suspect starts a round of the scrub without pauses, at a chunk that could not be read.
 func (k *Keeper) Suspect(d *Damage) {
@@ -79,8 +87,9 @@ func (k *Keeper) Suspect(d *Damage) {
 
 func (k *Keeper) check(c *memoryCopy) {
 	var repairs int
+	rewrite := k.scrub.hurryFor > 0
 	k.work(func() (err error) {
-		repairs, err = k.reader.check(c)
+		repairs, err = k.reader.check(c, rewrite)
 		return err
 	}, func(err error) {
 		s := &k.scrub
@@ -117,7 +126,8 @@ func (k *Keeper) passed(chunks int) {
 }
 
 // check compares a copy with the disk, whose head is the cut that the copy met.
-func (r *Reader) check(c *memoryCopy) (repairs int, err error) {
+// It writes the copy if the disk is damaged, or if it is told to.
+func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 	s := r.store
 	if repairs, err = r.checkSegments(c.first, c.first+len(c.chunks)); err != nil {
 		return repairs, err
@@ -134,16 +144,20 @@ func (r *Reader) check(c *memoryCopy) (repairs int, err error) {
 		saved, err := r.Read(c.first+i, c.until, sieve)
 		if err != nil {
 			damaged++
-		} else if !quota.Agree(c.chunks[i], saved) && r.found[len(r.found)-1].cut.ID <= c.since {
+		} else if !quota.Agree(c.chunks[i], saved) && (len(r.found) == 0 || r.found[len(r.found)-1].cut.ID <= c.since) {
 			return repairs, ErrMemoryDiffers
 		}
 	}
-	if damaged == 0 {
+	if damaged == 0 && !rewrite {
 		return repairs, nil
 	}
 	w := s.newWriter(span{first: c.first, cut: v.Head})
 	for i, entries := range c.chunks {
 		w.add(c.first+i, entries)
+	}
+	if !s.mayAdd(&v.usage, w.bytes(), v.Head.Size) {
+		s.abandon(w)
+		return repairs, fmt.Errorf("%w: there is no room to write it again", ErrBeyondRepair)
 	}
 	return repairs + damaged, s.commitSegment(w, func(v *View, base *segment) { v.current = v.current.with(base) })
 }

@@ -73,7 +73,7 @@ type freeSpace struct {
 
 // spaceAround returns what is not among the used extents, which it sorts.
 func spaceAround(used extents) (free freeSpace) {
-	slices.SortFunc(used, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(used, byOffset)
 	for _, e := range used {
 		if e.offset > free.end {
 			free.gaps = append(free.gaps, extent{free.end, e.offset - free.end})
@@ -82,6 +82,15 @@ func spaceAround(used extents) (free freeSpace) {
 	}
 	return free
 }
+
+// with returns the free space once some extents are given back.
+func (f *freeSpace) with(freed extents) freeSpace {
+	gaps := slices.Concat(f.gaps, freed)
+	slices.SortFunc(gaps, byOffset)
+	return freeSpace{gaps, f.end}
+}
+
+func byOffset(a, b extent) int { return cmp.Compare(a.offset, b.offset) }
 
 // next is the block that take would return.
 func (f *freeSpace) next(blockBytes int64) extent {

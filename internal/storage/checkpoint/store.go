@@ -136,10 +136,16 @@ func (s *Store) WrittenBytes() int64 { return s.writtenBytes.Load() }
 
 // deltaRoom is what the bound leaves for deltas that are not merged. A merge
 // frees them only at its end, so room is kept for all that it may add to the base.
-func (s *Store) deltaRoom(v *View, size quota.SavedBytes) int64 {
-	size = larger(size, v.largest)
-	growth := max(size.Owners-v.bases.Owners, 0) + max(size.Dependents-v.bases.Dependents, 0)
-	return s.Bytes - s.MergeBytes() - v.baseBytes - growth
+func (s *Store) deltaRoom(u *usage, size quota.SavedBytes) int64 {
+	size = larger(size, u.largest)
+	growth := max(size.Owners-u.bases.Owners, 0) + max(size.Dependents-u.bases.Dependents, 0)
+	return s.Bytes - s.MergeBytes() - u.baseBytes - growth
+}
+
+// mayAdd reports whether a merge would still have its room after so many more bytes,
+// or no merge could make any.
+func (s *Store) mayAdd(u *usage, bytes int64, size quota.SavedBytes) bool {
+	return u.deltas == 0 || u.deltaBytes+bytes+s.blockBytes() <= s.deltaRoom(u, size)
 }
 
 // commit makes a changed catalog durable. Only then is the space of what it
@@ -199,12 +205,19 @@ func (s *Store) commitSegment(w *segmentWriter, change func(*View, *segment)) er
 	if err != nil {
 		return err
 	}
-	s.abandon(w)
+	s.endWriting(w)
+	w.extents = nil // they are the catalog's now
 	return s.commit(func(v *View) { change(v, finished) })
 }
 
-// abandon frees a writer's blocks at the next commit, unless that names them.
+// abandon frees the blocks of a writer that will not be committed.
 func (s *Store) abandon(w *segmentWriter) {
+	if s.endWriting(w); w != nil && len(w.extents) > 0 {
+		s.free = s.free.with(w.extents)
+	}
+}
+
+func (s *Store) endWriting(w *segmentWriter) {
 	s.writing = slices.DeleteFunc(s.writing, func(other *segmentWriter) bool { return other == w })
 }
 

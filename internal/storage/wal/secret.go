@@ -62,6 +62,9 @@ func (l *Log) saveSecret() error {
 		return nil
 	}
 	l.hasSecretFile = true
-	data := binary.LittleEndian.AppendUint64([]byte{formatVersion}, uint64(l.secret))
-	return disk.WriteAtomic(l.folder, secretName, data)
+	return disk.WriteAtomic(l.folder, secretName, l.secret.encode())
+}
+
+func (s secret) encode() []byte {
+	return binary.LittleEndian.AppendUint64([]byte{formatVersion}, uint64(s))
 }

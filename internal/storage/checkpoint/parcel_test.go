@@ -1,0 +1,124 @@
+package checkpoint
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
+)
+
+// Some chunks stopped at a checkpoint on their way, and others went past it. No
+// merge can go there, and trying would keep the replica from any other.
+func TestAFetchedStateIsNotMergedToACutThatSomeChunksSkipped(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, 100)
+	donor, n := newNode(t, h).follow(h.last()), newNode(t, h)
+	n.fetch(donor, donor.applied)
+	h.churn(2, 100)
+	donor.apply()
+	donor.cut(true)
+	n.fetchOne(donor, donor.applied)
+	n.fetch(donor.follow(h.last()), donor.applied)
+	n.install()
+	n = n.reopened()
+	n.stepWhile(n.keeper.merging)
+	if n.verify(); !n.keeper.Unverified() {
+		t.Error("it does not ask for a checkpoint at which to compare its state")
+	}
+}
+
+// A merge frees deltas only at its end, so it needs room for all that they add.
+func TestAFetchedStateHasRoomForItsMerge(t *testing.T) {
+	t.Parallel()
+	for _, withOwnState := range []bool{false, true} {
+		h := newHistory(1).fill(0, 30)
+		donor, n := newNode(t, h).merge(1), newNode(t, h)
+		if withOwnState {
+			n.merge(1)
+		}
+		for keys := 30; keys < fullKeys; keys += 90 {
+			n.fetch(donor.follow(h.fill(keys, min(keys+90, fullKeys)).last()), donor.applied)
+			installed := mustOpen(t, h, n.disk.Clone())
+			installed.install()
+			installed = installed.reopened()
+			installed.keeper.beginMerge(true)
+			installed.stepWhile(installed.keeper.merging)
+			installed.verify()
+		}
+	}
+}
+
+func TestAParcelIsNoLargerThanASegment(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, fullKeys)
+	donor := newNode(t, h).merge(h.last())
+	parcel, err := donor.NewReader().Parcel(Want{End: options.Chunks, Until: h.last()}, 1<<20)
+	if check(t, err); int64(len(parcel)) > options.MergeBytes()/2 {
+		t.Errorf("a parcel of %d bytes, and room for a merge of %d", len(parcel), options.MergeBytes())
+	}
+}
+
+func TestAStateThatCannotFitIsRefused(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, fullKeys)
+	donor, n := newNode(t, h).merge(h.last()), newNode(t, h)
+	n.Bytes /= 2
+	if n.fetch(donor, h.last()); n.err == nil {
+		t.Error("it fitted")
+	}
+}
+
+// sealed gives any bytes a parcel's checksum.
+func sealed(body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(nil, xxh3.Hash(body)), body...)
+}
+
+// Loading takes it on trust that no name comes twice, and would never end.
+func TestAParcelThatRepeatsANameIsRefused(t *testing.T) {
+	t.Parallel()
+	entry := (&quota.Entry{Kind: quota.EntryCounter, Key: []byte("k")}).Append(nil)
+	for copies, want := range map[int]error{1: nil, 2: ErrParcel} {
+		var w wire.Writer
+		of := span{end: 1, cut: Cut{ID: 1}}
+		of.write(&w)
+		of.cut.write(&w)
+		w.Bytes(appendPacked(nil, bytes.Repeat(entry, copies)))
+		if err := newNode(t, newHistory(1)).NewReader().Receive(sealed(w)); err != want {
+			t.Errorf("%d copies: %v", copies, err)
+		}
+	}
+}
+
+func FuzzParcel(f *testing.F) {
+	h := newHistory(1).churn(3, 60)
+	donor, before := newNode(f, h).follow(3), newNode(f, h).follow(1)
+	before.fetch(donor, 2)
+	for _, want := range []Want{{0, 8, 0, 3}, {0, 64, 2, 3}, {60, 64, 1, 3}} {
+		parcel, err := donor.NewReader().Parcel(want, 1<<20)
+		check(f, err)
+		f.Add(parcel[8:], want.First, want.End, want.Since, want.Until)
+	}
+	f.Fuzz(func(t *testing.T, body []byte, first, end int, since, until uint64) {
+		if _, err := donor.NewReader().Parcel(Want{max(first, 0), end, since, until}, 1<<20); err != nil && err != ErrGone {
+			t.Fatal(err)
+		}
+		n := mustOpen(t, h, before.disk.Clone())
+		if n.NewReader().Receive(sealed(body)) != nil {
+			return
+		}
+		// Whatever was taken in can be folded, and then loads or counts as damage.
+		check(t, n.NewReader().foldIncoming())
+		if at := n.View().Received(); slices.Min(at) == slices.Max(at) && n.View().Fetching() {
+			n.install()
+		}
+		if _, err := open(t, h, n.disk); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package checkpoint
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Every base loses a chunk, and keeps others.
+func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, fullKeys)
+	n := newNode(t, h)
+	n.keeper.ChangesBytes = 1 << 10 // so that the scrub goes chunk by chunk
+	n.merge(h.last())
+	n.stepWhile(func() bool { return n.View().deltas > 0 })
+	for _, s := range n.View().current {
+		if s.isBase() && s.first < n.Chunks/2 {
+			n.rot(s.first)
+		}
+	}
+	n.scrub()
+	n.verify()
+	n.reopened().verify()
+}
+
+func TestRotInAnyBlockIsRepaired(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, 100)
+	before := newNode(t, h).merge(h.last()).follow(h.churn(2, 100).last())
+	for _, s := range before.View().current {
+		for _, at := range []int64{0, s.dataBytes() - 1, s.dataBytes()} { // the last is in the index
+			if len(s.sections) == 0 {
+				continue
+			}
+			n := mustOpen(t, h, before.disk.Clone())
+			check(t, s.extents.write(n.file, []byte{0xa5}, at))
+			if n.scrub(); n.keeper.Totals.Repairs == 0 {
+				t.Errorf("byte %d of the segment for chunk %d at cut %d rotted unseen", at, s.first, s.cut.ID)
+			}
+			n.verify()
+			n.reopened().verify()
+		}
+	}
+}
+
+func TestAMergeThatMeetsRotHasItRepaired(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, 100)
+	n := newNode(t, h).merge(h.last())
+	n.rot(5)
+	h.churn(2, 100)
+	n.apply()
+	n.cut(true)
+	n.stepWhile(func() bool {
+		if n.keeper.Pressed() {
+			n.cut(false)
+		}
+		return n.keeper.Totals.Repairs == 0 || n.keeper.scrub.hurryFor > 0
+	})
+	if n.merge(h.last()); n.View().Merged != newNode(t, h).merge(h.last()).View().Merged {
+		t.Error("the repaired state has another digest")
+	}
+}
+
+func TestMemoryThatDiffersIsNeverWrittenToDisk(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, 100)
+	n := newNode(t, h).merge(h.last())
+	n.machine.Apply([]quota.Command{quota.Op{Kind: quota.KindAdd, Key: keyName(7), N: 1}.Append(nil)}, epoch, nil)
+	n.machine.TakeChanges() // as if no command had done it
+	if n.scrub(); !errors.Is(n.keeper.Trouble(), ErrMemoryDiffers) {
+		t.Errorf("the scrub found %v", n.keeper.Trouble())
+	}
+	n.reopened().verify()
+}
+
+func TestAStoreThatHasNeverCutIsScrubbed(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, newHistory(1).churn(1, 30))
+	n.apply()
+	n.scrub()
+	n.verify()
+}

@@ -1,0 +1,79 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+)
+
+// Findings is what a Scrub found that a log can outlive.
+type Findings struct {
+	// SecretRewritten means that the secret's file was damaged, and is whole again.
+	SecretRewritten bool
+	// DamagedGroup, if set, describes a group that Replay would stop at. It does
+	// no harm once it has been released.
+	DamagedGroup error
+}
+
+// Scrub checks all that the next Open and Replay will depend on. An error that
+// matches ErrDamaged means that a file is missing or has the wrong size.
+func (l *Log) Scrub() (found Findings, err error) {
+	l.mu.Lock()
+	from, end := l.released, l.end
+	l.mu.Unlock()
+	if end == 0 {
+		return found, nil // the secret's file is still the writer's to make
+	}
+	if err := l.checkNames(); err != nil {
+		return found, err
+	}
+	if data, err := disk.ReadChecked(l.folder, secretName); err != nil || string(data) != string(l.secret.encode()) {
+		if err := disk.WriteAtomic(l.folder, secretName, l.secret.encode()); err != nil {
+			return found, err
+		}
+		found.SecretRewritten = true
+	}
+	found.DamagedGroup = l.checkGroups(from, end)
+	return found, nil
+}
+
+func (l *Log) checkNames() error {
+	l.growing.Lock()
+	defer l.growing.Unlock()
+	files, _ := l.view()
+	for _, f := range files {
+		name := fileName(f.start)
+		named, err := l.folder.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s is missing: %w", name, ErrDamaged)
+		} else if err != nil {
+			return err
+		}
+		size, err := named.Size()
+		if named.Close(); err != nil {
+			return err
+		}
+		if size != f.bytes() {
+			return fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
+		}
+	}
+	return nil
+}
+
+func (l *Log) checkGroups(from, end Position) error {
+	files, _ := l.view()
+	s := scanner{files: files, secret: l.secret, limit: end, aheadBytes: readAheadBytes}
+	for at := from; at >= files.start() && at < end; {
+		group, err := s.group(at)
+		if err != nil {
+			if err = l.explain(err, at, false); errors.Is(err, ErrGone) {
+				return nil // it was released meanwhile
+			}
+			return err
+		}
+		at = After(at, len(group))
+	}
+	return nil
+}
