@@ -99,7 +99,7 @@ var opsByName = map[string]Op{
 	"reserve": Reserve, "all": All, "once": Once, "incr": Incr, "set": Set,
 }
 
-const maxAllKeys = 4
+const maxAllKeys = 16
 
 // ParseSpec reads a workload file.
 func ParseSpec(data []byte) (Spec, error) {
