@@ -155,8 +155,11 @@ func (n *Node) hearParcel(from int, m *catchup.ParcelPiece) {
 		return
 	}
 	var received []uint64
+	var folded bool
 	n.background(StateWorker, func() error {
+		before := n.receiver.Folded
 		err := n.receiver.Receive(parcel)
+		folded = n.receiver.Folded > before
 		if _, damaged := errors.AsType[*checkpoint.Damage](err); damaged {
 			err = n.store.ForgetAfter(0)
 		}
@@ -165,7 +168,9 @@ func (n *Node) hearParcel(from int, m *catchup.ParcelPiece) {
 		}
 		return err
 	}, func() {
-		n.reached("stored a parcel")
+		if n.reached("stored a parcel"); folded {
+			n.reached("folded what it had fetched")
+		}
 		t.Stored(from, received)
 		if n.offer = n.store.View().Offer(); n.hollow() {
 			n.reached("gave up its only copy")

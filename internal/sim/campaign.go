@@ -68,6 +68,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(clockTrialShare) {
 		w.tryClocks()
 	}
+	if w.err == nil && w.chance(crowdedTrialShare) {
+		w.tryCrowded()
+	}
 }
 
 // finish makes the checks that need the whole run.

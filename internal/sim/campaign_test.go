@@ -49,6 +49,10 @@ var rarePaths = []string{
 	"asked for the changes to a chunk",
 	"cut during a replay",
 	"merged without the others",
+	"gave up its only copy",
+	"made a delta wait for a merge",
+	"repaired its disk from memory",
+	"scrubbed every chunk",
 	"resumed a transfer",
 	"was rolled back unseen",
 }

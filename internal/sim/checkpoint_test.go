@@ -51,21 +51,32 @@ var schedules = map[string]schedule{
 	"a restart from each checkpoint": func(*rand.Rand) []string {
 		return []string{"checkpoint 0", "wait 10ms", "restart 4", "until ready 4"}
 	},
+	"merges that lag on one replica": func(rng *rand.Rand) []string {
+		return pick(rng, []string{"checkpoint 0"}, []string{"stall snapshots 4 700ms", "checkpoint 0"}, []string{"restart 4", "until ready 4"})
+	},
+	"rot, and its repair": func(rng *rand.Rand) []string {
+		return pick(rng, nil, []string{"checkpoint 0"}, []string{"rot 4", "checkpoint 0"})
+	},
 	"a wipe now and then": func(rng *rand.Rand) []string {
 		return pick(rng, nil, []string{"checkpoint 0"}, []string{"wipe 4", "start 4", "until ready 4"})
 	},
 }
 
 // Cleanup is invisible: a checkpoint moves the agreed clock, sweeps, prunes and
-// truncates, and no client can tell.
+// truncates, and no client can tell. Within each run, the replicas cut at
+// different barriers, and the oracle compares their digests at every checkpoint.
 func TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule(t *testing.T) {
 	t.Parallel()
-	want := repliesUnder(t, func(*rand.Rand) []string { return nil })
+	want := repliesUnder(t, plainShape(5), func(*rand.Rand) []string { return nil })
+	restless := plainShape(5)
+	restless.scrubPeriod, restless.barrierEvery, restless.cleanupPace = 500*ms, 70*ms, 1
 	for name, schedule := range schedules {
-		for i, got := range repliesUnder(t, schedule) {
-			if got != want[i] {
-				t.Errorf("with %s, %s; with no checkpoint, %s", name, got, want[i])
-				break
+		for _, shape := range []shape{plainShape(5), restless} {
+			for i, got := range repliesUnder(t, shape, schedule) {
+				if got != want[i] {
+					t.Errorf("with %s, %s; with no checkpoint, %s", name, got, want[i])
+					break
+				}
 			}
 		}
 	}
@@ -73,10 +84,10 @@ func TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule(t *testing.T) {
 
 // repliesUnder sends one history through replica 4, a command at each step of
 // time. Lifetimes end between two steps, so a few milliseconds change nothing.
-func repliesUnder(t *testing.T, before schedule) (replies []string) {
+func repliesUnder(t *testing.T, shape shape, before schedule) (replies []string) {
 	const step = 300 * ms
 	history, accidents := rand.New(rand.NewPCG(7, 0)), rand.New(rand.NewPCG(8, 0))
-	s := newStory(plainShape(5))
+	s := newStory(shape)
 	s.play(t, func() {
 		for i, start := 1, s.now; i <= 40; i++ {
 			s.runFor(start + time.Duration(i)*step - s.now)

@@ -139,13 +139,17 @@ func (w *world) newWitness(user string) *edge {
 	return e
 }
 
-// insistThrough allows an edge a few tries, since its session may have ended.
+// insistThrough allows an edge a few tries, since its session may have ended. It
+// allows no refusal for lack of room, which would mean that the edge churns through sessions.
 func (w *world) insistThrough(e *edge, s spoken) {
 	var r *request
 	for range 3 {
 		r = e.dial().send(s.args, s.command)
 		if w.runUntil(recoveryLimit, func() bool { return r.reply != nil }); r.ran() {
 			return
+		}
+		if r.reply.Code() == quota.CodeOOM || r.reply.IsCrowded() {
+			break
 		}
 	}
 	w.failf("%v through an edge gets %v:%s", s.args, r.reply, w.describe())

@@ -11,6 +11,8 @@
 // with the plain histories of package cstruct (oracle.go), and at the end what
 // the clients saw must be linearizable (judge.go).
 //
+// A few seeds end with a cluster whose store is full (crowded.go).
+//
 // With -hostile, a seed has another first act (hostile.go). Most fill a store of
 // real size, and then meet hostile clients (siege.go), a thin link (thin.go) or a
 // change of the bounds.

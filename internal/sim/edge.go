@@ -113,6 +113,9 @@ func (e *edge) flush() {
 	effects := e.courier.Flush(w.now)
 	for _, s := range effects.Sends {
 		l, commands, patience := e.links[s.Replica], call.Pack(bytes.Clone(s.Commands)), s.Patience
+		for _, command, rest, ok := commands.Next(); ok; _, command, rest, ok = rest.Next() {
+			w.oracle.noteSent(command)
+		}
 		// Now and then a pack is so late that it meets a later session.
 		delay := w.delay + w.upTo(w.jitter)
 		if w.chance(e.loss / 4) {

@@ -37,7 +37,9 @@ var faults = []func(*storm, *machine){
 	(*storm).overtake, (*storm).stallSnapshots,
 }
 
-func (s *storm) rage(d time.Duration) {
+func (s *storm) rage(d time.Duration) { s.rageWith(faults, d) }
+
+func (s *storm) rageWith(faults []func(*storm, *machine), d time.Duration) {
 	var drawn []func(*storm, *machine)
 	for range 1 + s.rand.IntN(8) {
 		drawn = append(drawn, pick(s.rand, faults...))

@@ -32,6 +32,8 @@ type machine struct {
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
+	// rotten means that it was harmed while it served, so that serving shows nothing.
+	rotten bool
 	// forgetful is set from a start on an empty disk until it has a name again.
 	forgetful bool
 	// staleUnnoticed is set from a rollback that peers can prove until it says so.
@@ -93,7 +95,7 @@ func (m *machine) start() {
 	w := m.w
 	w.tracef("start %d", m.id)
 	if m.disk.Bytes() == 0 {
-		m.spoiled, m.forgetful = false, true
+		m.spoiled, m.rotten, m.forgetful = false, false, true
 	}
 	p := &process{machine: m}
 	p.settings = replica.Settings{
@@ -120,7 +122,7 @@ func (m *machine) reach(path string) {
 	if path == "voted from disk" && m.forgetful {
 		m.w.failf("replica %d voted from a disk that had been wiped", m.id)
 	}
-	if (path == "found its memory changed" || path == "repaired its disk from memory") && !m.spoiled {
+	if (path == "found its memory changed" || strings.HasPrefix(path, "repaired")) && !m.spoiled {
 		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
@@ -182,11 +184,32 @@ func (m *machine) kill() {
 		for _, hangUp := range p.hangUps {
 			m.w.after(m.w.delay, hangUp)
 		}
+		p.checkChanges()
 	}
 	if peak, bound := m.disk.PeakBytes(), m.bounds().DiskBytes; peak > bound {
 		m.w.failf("replica %d used %d bytes of disk, and its bound is %d", m.id, peak, bound)
 	}
 	m.disk.Kill()
+}
+
+// checkChanges holds them to their memory, and the half that they may run over
+// by. With bounds so tiny, one more command in each lane is not negligible.
+func (p *process) checkChanges() {
+	const commandBytes = 100
+	if bound := p.settings.Bounds.ChangesBytes; p.node != nil {
+		if peak := p.node.Status().PeakChangesBytes; peak > bound+bound/2+int64(p.w.replicas)*commandBytes {
+			p.w.failf("replica %d kept %d bytes of changes, and their bound is %d", p.id, peak, bound)
+		}
+	}
+}
+
+// checkStateFile does not let it borrow what the log and the small files leave unused.
+func (p *process) checkStateFile() {
+	if file, err := p.disk.Open("state-segments"); err == nil && p.w.maxDiskBytes == 0 {
+		if size, _ := file.Size(); size > p.settings.Bounds.StateBytes {
+			p.w.failf("replica %d has a state file of %d bytes, and its bound is %d", p.id, size, p.settings.Bounds.StateBytes)
+		}
+	}
 }
 
 // crash cuts the power.
@@ -255,7 +278,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
-	p.damaged = p.damaged && (p.rivalled || !p.node.Ready())
+	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
@@ -310,6 +333,8 @@ func (p *process) beginJob(worker replica.Worker) {
 			j := p.queues[worker][0]
 			if j.work(); worker == replica.LogWorker {
 				p.loggedUntil = j.askedAt
+			} else if worker == replica.StateWorker {
+				p.checkStateFile()
 			}
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)

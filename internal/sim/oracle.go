@@ -19,10 +19,11 @@ type oracle struct {
 	// when its last attempt was first applied, both by identity. A copy with
 	// the same number is no new attempt: it is answered from the record, or
 	// refused like the first. One in a new session follows only a refusal.
-	submitted map[string]bool
-	appliedAt map[string]time.Duration
-	attempts  map[attempt]bool
-	commands  map[place]*command
+	submitted    map[string]bool
+	appliedAt    map[string]time.Duration
+	attempts     map[attempt]bool
+	acknowledged map[acknowledgement]bool
+	commands     map[place]*command
 	// eras is by the base at which each begins.
 	eras    map[uint64]*era
 	digests map[uint64]uint64
@@ -68,6 +69,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, attempts: map[attempt]bool{},
 		commands: map[place]*command{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{}, captures: map[uint64]learner{},
+		acknowledged: map[acknowledgement]bool{},
 	}
 }
 
@@ -134,7 +136,7 @@ func (l *learner) Applied(b *paxos.Batch, commands paxos.Bits, fast bool) {
 
 func (o *oracle) firstApplied(c *command) {
 	if c.IsAcknowledgement() {
-		o.w.reached["passed on a refused command's acknowledgement"]++
+		o.checkAcknowledgement(c)
 		return
 	}
 	id := identity(c.Command)
@@ -150,6 +152,28 @@ func (o *oracle) firstApplied(c *command) {
 		o.attempts[a] = true
 	}
 	o.appliedAt[id] = o.w.now
+}
+
+// acknowledgement says that a client has had the replies up to a number.
+type acknowledgement struct {
+	session quota.SessionID
+	acked   uint64
+}
+
+// noteSent keeps the acknowledgement that a client has put on a command.
+func (o *oracle) noteSent(c quota.Command) {
+	if n, _, numbered := c.Numbering(); numbered {
+		o.acknowledged[acknowledgement{n.Session, n.Acked}] = true
+	}
+}
+
+// checkAcknowledgement lets a replica make up a command, but not what it says: one
+// that acknowledged too much would throw away a reply that a retry still needs.
+func (o *oracle) checkAcknowledgement(c *command) {
+	o.w.reached["passed on a refused command's acknowledgement"]++
+	if n, _, _ := c.Numbering(); !o.acknowledged[acknowledgement{n.Session, n.Acked}] {
+		o.w.failf("%v was learned, and no client had acknowledged that", c)
+	}
 }
 
 // checkStamp requires that no wild clock has had its way. The judge cannot see

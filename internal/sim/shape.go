@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -19,6 +20,8 @@ type shape struct {
 	// across a reconnection.
 	reorder bool
 
+	// keysBytes and stateBytes, if set, are in place of the usual sizes.
+	keysBytes, stateBytes     int64
 	logBytes, checkpointBytes int64
 	changesBytes, cleanupPace int64
 	chunks                    int
@@ -70,7 +73,8 @@ func randomShape(r *rand.Rand) shape {
 
 // bounds has production's proportions at a tiny size.
 func (s shape) bounds() replica.Bounds {
-	const snapshotBytes, stateBytes, smallFilesBytes = 32 << 10, 52 << 10, 12 << 10
+	snapshotBytes, stateBytes := cmp.Or(s.keysBytes, 32<<10), cmp.Or(s.stateBytes, 52<<10)
+	smallFilesBytes := stateBytes / 52 * 12
 	return replica.Bounds{
 		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{

@@ -110,6 +110,7 @@ func (w *world) submitRaw(m *machine, commands []quota.Command, done func([]quot
 	for i, command := range commands {
 		if command.Validate() == nil {
 			w.oracle.submitted[identity(command)] = true
+			w.oracle.noteSent(command)
 			pack = pack.Append(uint64(i), command)
 		}
 	}

@@ -17,6 +17,7 @@ var verbs = map[string]verb{
 	"hold":      onLinks(func(s *story, from, to int) { s.links[from][to].held = true }),
 	"slow":      onLinks(func(s *story, from, to int) { s.links[from][to].slow = 5 * ms }),
 	"mend":      onLinks(func(s *story, from, to int) { s.mend(from, to) }),
+	"lag":       (*story).lag,
 	"partition": (*story).partition,
 
 	"crash":      onMachines((*machine).crash),
@@ -32,6 +33,7 @@ var verbs = map[string]verb{
 	"swap":       (*story).swap,
 	"shelve":     func(s *story, words []string) { s.shelved = s.one(words[0]).disk.Clone() },
 	"shrink":     (*story).shrink,
+	"changes":    func(s *story, words []string) { s.changesBytes = number(words[0]) },
 
 	"wait":  func(s *story, words []string) { s.runFor(duration(words[0])) },
 	"until": (*story).until,
@@ -65,6 +67,11 @@ func onLinks(act func(s *story, from, to int)) verb {
 			}
 		})
 	}
+}
+
+// lag reads "4 <> * 50ms".
+func (s *story) lag(words []string) {
+	onLinks(func(s *story, from, to int) { s.links[from][to].slow = duration(words[3]) })(s, words)
 }
 
 func (s *story) partition(sides []string) {

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, progressRules, answeringRules)
+var mutants = slices.Concat(votingRules, classicRules, joiningRules, checkpointRules, savingRules, progressRules, answeringRules)
 
 // How many seeds a bug gets. Each is over ten times what any needed when last
 // measured, since a change to the code deals the seeds anew. A trial ends at
@@ -248,7 +248,7 @@ var progressRules = []mutant{
 		{"courier/session.go", "\tcase cmd.mayRun():\n", ""}}},
 	{"changes outside the bound", scriptOnly, by("kept-values"), []edit{
 		{"storage/checkpoint/keeper.go", "k.machine.ChangedBytes()+k.waitingBytes >= k.ChangesBytes", "false"}}},
-	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("draft-10-paced-transfer"), []edit{
+	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("slow-transfer"), []edit{
 		{"catchup/transfer.go", "offers):\n\t\tt.target = best.Head", "offers):\nt.target = oldest"}}},
 	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{
 		{"catchup/transfer.go", "f.refused, f.refusedAt = f.Until, now", ""},

@@ -118,6 +118,8 @@ type Reader struct {
 	fold             fold
 	found            layers
 	packed, unpacked []byte
+	// Folded counts the bases that Receive has written to make room.
+	Folded int
 }
 
 // NewReader returns a Reader with buffers of its own.

@@ -212,6 +212,9 @@ func (k *Keeper) Advance(now time.Duration, log LogState, hurry bool) {
 	if k.Saving() && !blocked && log.Durable > k.waiting[0].logStart && k.advanceDelta(k.waiting[0], hurry) {
 		return
 	}
+	if blocked {
+		k.Reached("made a delta wait for a merge")
+	}
 	k.advanceMerge(blocked)
 }
 

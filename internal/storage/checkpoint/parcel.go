@@ -54,14 +54,14 @@ type Want struct {
 // bytes. It sends their changes if it still has them, and otherwise the whole of them.
 // A parcel is no larger than a merge's segments, for which the receiver keeps room.
 func (r *Reader) Parcel(want Want, bytes int) (parcel []byte, err error) {
-	list := r.store.View().current
-	cut, found := list.cut(want.Until)
-	if !found || want.First >= want.End || want.End > r.store.Chunks || want.Since >= want.Until {
+	v := r.store.View()
+	of, ok := v.spanFor(want)
+	if !ok {
 		return nil, ErrGone
 	}
-	of, sieve := span{want.First, want.First, want.Since, cut}, quota.SieveForChanges(cut.Moment)
-	if _, ok := list.between(nil, of.first, of.since, cut.ID); !ok || of.isBase() {
-		of.since, sieve = 0, quota.SieveForChunks(cut.Moment)
+	list, cut, sieve := v.current, of.cut, quota.SieveForChanges(of.cut.Moment)
+	if of.isBase() {
+		sieve = quota.SieveForChunks(cut.Moment)
 	}
 	var body wire.Writer
 	var packed []byte
@@ -80,6 +80,23 @@ func (r *Reader) Parcel(want Want, bytes int) (parcel []byte, err error) {
 	w = append(w, body...)
 	binary.LittleEndian.PutUint64(w, xxh3.Hash(w[8:]))
 	return w, nil
+}
+
+// spanFor begins the parcel that comes nearest to what is wanted. An offer is old by
+// the time that it is taken up, so a cut that has gone is replaced by the newest.
+func (v *View) spanFor(want Want) (of span, ok bool) {
+	if want.First >= want.End || want.End > v.chunks || want.Since >= want.Until || want.Until > v.Head.ID {
+		return of, false
+	}
+	for _, since := range []uint64{want.Since, 0} {
+		for _, until := range []uint64{want.Until, v.Head.ID} {
+			if _, ok := v.current.between(nil, want.First, since, until); ok {
+				cut, _ := v.current.cut(until)
+				return span{want.First, want.First, since, cut}, true
+			}
+		}
+	}
+	return of, false
 }
 
 // pack appends a chunk in its packed form, or nothing if it has no entries. A
@@ -254,7 +271,7 @@ func (r *Reader) foldIncoming() error {
 			if err := s.commitSegment(w, func(v *View, base *segment) { v.incoming = v.fetching().with(base) }); err != nil {
 				return err
 			}
-			w = nil
+			w, r.Folded = nil, r.Folded+1
 		}
 	}
 	return nil

@@ -122,3 +122,24 @@ func FuzzParcel(f *testing.F) {
 		}
 	})
 }
+
+func TestAParcelOverAGapIsIgnored(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).churn(3, 100)
+	donor, n := newNode(t, h).follow(3), newNode(t, h).follow(1)
+	n.receive(donor, Want{End: 8, Since: 2, Until: 3})
+	if n.verify(); n.View().Fetching() {
+		t.Error("it was taken in")
+	}
+}
+
+// An offer is old by the time that it is taken up.
+func TestACutThatHasGoneIsReplacedByTheNewest(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).churn(3, 100)
+	donor, n := newNode(t, h).follow(1).merge(3), newNode(t, h)
+	n.receive(donor, Want{End: 8, Until: 2})
+	if n.verify(); n.View().Received()[0] != 3 {
+		t.Errorf("the first chunk is at cut %d", n.View().Received()[0])
+	}
+}

@@ -1,0 +1,237 @@
+package catchup
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+)
+
+const (
+	tick       = time.Millisecond
+	chunks     = 256
+	chunkBytes = 1000
+	pieceBytes = 4000
+)
+
+func testConfig() Config {
+	var tickets uint64
+	return Config{Replicas: 3, PieceBytes: pieceBytes, Stall: 10 * tick, Patience: 50 * tick, Ticket: func() uint64 { tickets++; return tickets }}
+}
+
+// scene is a Transfer, three donors that are only numbers, and the one link from them.
+type scene struct {
+	*Transfer
+	t    *testing.T
+	rand *rand.Rand
+	now  time.Duration
+	// Donors cut so often, each cut changes so much of each chunk, and they keep so many.
+	cutEvery    time.Duration
+	changeBytes int
+	keptCuts    uint64
+	heads       [3]uint64
+	dead        [3]bool
+
+	bytesPerTick int
+	loss         float64
+	freeAt       time.Duration
+	events       map[time.Duration][]func()
+	parcels      [3]scenicParcel
+
+	disk                   []uint64
+	wholeChunks, forgotten int
+}
+
+type scenicParcel struct {
+	ticket uint64
+	checkpoint.Want
+	bytes int
+}
+
+func newScene(t *testing.T, seed uint64) *scene {
+	s := &scene{
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}, disk: make([]uint64, chunks),
+		cutEvery: time.Hour, keptCuts: 20, heads: [3]uint64{100, 100, 100}, bytesPerTick: 100,
+	}
+	s.Transfer = NewTransfer(testConfig(), slices.Clone(s.disk))
+	return s
+}
+
+func (s *scene) offers() (offers []Offer) {
+	for donor, head := range s.heads {
+		offer := Offer{checkpoint.Offer{Head: head, ChangesFrom: head - s.keptCuts, FadingBefore: head - s.keptCuts/2}, head - s.keptCuts/4}
+		if s.dead[donor] {
+			offer = Offer{}
+		}
+		offers = append(offers, offer)
+	}
+	return offers
+}
+
+// run returns the cut that was installed, or zero if the condition held first or time ran out.
+func (s *scene) run(limit time.Duration, stop func() bool) uint64 {
+	for end := s.now + limit; s.now < end && !stop(); {
+		if s.now += tick; s.now%s.cutEvery == 0 {
+			for donor := range s.heads {
+				s.heads[donor]++
+			}
+		}
+		for _, event := range s.events[s.now] {
+			event()
+		}
+		switch next := s.Advance(s.now, s.offers(), 1, s.serve); {
+		case next.Install != 0:
+			if slices.Min(s.disk) != next.Install || slices.Max(s.disk) != next.Install {
+				s.t.Fatalf("cut %d was installed from chunks at %v", next.Install, s.disk)
+			}
+			return next.Install
+		case next.ForgetAfter != 0:
+			for chunk, at := range s.disk {
+				if at > next.ForgetAfter {
+					s.disk[chunk], s.forgotten = 0, s.forgotten+1
+				}
+			}
+			s.Transfer = NewTransfer(s.Config, slices.Clone(s.disk))
+		}
+	}
+	return 0
+}
+
+func never() bool { return false }
+
+func (s *scene) serve(donor int, request *ParcelRequest) {
+	p := &s.parcels[donor]
+	if p.ticket != request.Ticket && request.Offset == 0 {
+		*p = s.make(donor, request)
+	}
+	piece, made := &ParcelPiece{Ticket: request.Ticket, Offset: request.Offset}, *p
+	if p.ticket == request.Ticket {
+		piece.TotalBytes, piece.Data = p.bytes, make([]byte, min(p.bytes-request.Offset, pieceBytes))
+	}
+	if s.rand.Float64() < s.loss {
+		return
+	}
+	s.freeAt = max(s.freeAt, s.now) + tick*time.Duration(1+len(piece.Data)/s.bytesPerTick)
+	s.events[s.freeAt] = append(s.events[s.freeAt], func() {
+		if s.dead[donor] {
+			return
+		}
+		if next, parcel := s.Hear(s.now, donor, piece); next != nil {
+			s.serve(donor, next)
+		} else if parcel != nil {
+			s.store(made.Want)
+			s.Stored(donor, slices.Clone(s.disk))
+		}
+	})
+}
+
+func (s *scene) make(donor int, request *ParcelRequest) scenicParcel {
+	p, each := scenicParcel{ticket: request.Ticket, Want: request.Want}, chunkBytes
+	offer := s.offers()[donor]
+	if p.Until > offer.Head || p.Until < offer.ChangesFrom {
+		return p
+	}
+	if p.Since < offer.ChangesFrom {
+		p.Since = 0
+	} else {
+		each = min(1+s.changeBytes*int(p.Until-p.Since), chunkBytes)
+	}
+	p.End = min(p.End, p.First+parcelPieces*pieceBytes/4/each)
+	p.bytes = (p.End - p.First) * each
+	return p
+}
+
+func (s *scene) store(w checkpoint.Want) {
+	if w.Since == 0 {
+		s.wholeChunks += w.End - w.First
+	}
+	if !slices.ContainsFunc(s.disk[w.First:w.End], func(at uint64) bool { return at < w.Since || at >= w.Until }) {
+		for chunk := w.First; chunk < w.End; chunk++ {
+			s.disk[chunk] = w.Until
+		}
+	}
+}
+
+// The changes take half of the link, and donors keep them for less than half as long as the transfer lasts.
+func TestATransferOutlivesItsDonorsChanges(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newScene(t, seed)
+		s.cutEvery, s.changeBytes, s.loss = 100*tick, 20, float64(seed%2)/50
+		if s.run(time.Minute, never) == 0 || s.wholeChunks > chunks*13/10 {
+			t.Errorf("seed %d: after %v it has fetched %d whole chunks of %d, and is at %v", seed, s.now, s.wholeChunks, chunks, s.disk)
+		}
+	}
+}
+
+func TestAReplicaThatWasBrieflyAwayFetchesOnlyChanges(t *testing.T) {
+	s := newScene(t, 0)
+	s.disk = slices.Repeat([]uint64{85}, chunks)
+	s.Transfer = NewTransfer(s.Config, slices.Clone(s.disk))
+	if cut := s.run(time.Minute, never); cut != 100 || s.wholeChunks != 0 {
+		t.Errorf("it installed cut %d, with %d whole chunks", cut, s.wholeChunks)
+	}
+}
+
+// Each piece takes forty times the least patience.
+func TestALatePieceIsStillUsed(t *testing.T) {
+	s := newScene(t, 0)
+	s.bytesPerTick, s.dead = 2, [3]bool{false, true, true}
+	if s.run(time.Hour/2, never) == 0 || s.wholeChunks != chunks {
+		t.Errorf("after %v it has fetched %d whole chunks of %d", s.now, s.wholeChunks, chunks)
+	}
+}
+
+// loseADonorThatIsAhead runs until the transfer misses the donor's cut.
+func loseADonorThatIsAhead(t *testing.T) *scene {
+	s := newScene(t, 0)
+	s.heads[0]++
+	s.run(time.Minute, func() bool { done, _ := s.Progress(); return done > chunks-chunks/8 })
+	s.dead[0] = true
+	s.Lost(0)
+	if s.run(time.Minute, func() bool { return s.Awaited() != 0 }); s.Awaited() != 101 {
+		t.Fatalf("it awaits cut %d", s.Awaited())
+	}
+	return s
+}
+
+func TestADeadDonorsChunksAreKeptIfAnotherFollows(t *testing.T) {
+	s := loseADonorThatIsAhead(t)
+	s.run(10*s.Patience, never)
+	s.heads[1] += 2
+	if cut := s.run(time.Minute, never); cut != 102 || s.wholeChunks != chunks {
+		t.Errorf("it installed cut %d, and fetched %d whole chunks of %d", cut, s.wholeChunks, chunks)
+	}
+}
+
+func TestChunksThatNoDonorCanFollowAreForgottenInTheEnd(t *testing.T) {
+	s := loseADonorThatIsAhead(t)
+	if cut := s.run(time.Minute, never); cut != 100 || s.forgotten == 0 {
+		t.Errorf("it installed cut %d, and forgot %d chunks", cut, s.forgotten)
+	}
+}
+
+// Whatever offers and pieces say, a transfer asks only for chunks that exist.
+func FuzzTransfer(f *testing.F) {
+	f.Add([]byte{9, 1, 5, 7, 0, 3, 3, 200, 2, 9, 9, 1, 0, 1, 4, 4})
+	f.Fuzz(func(t *testing.T, script []byte) {
+		received, offers := make([]uint64, 16), make([]Offer, 3)
+		transfer, now := NewTransfer(testConfig(), received), time.Duration(0)
+		for ; len(script) >= 8; script = script[8:] {
+			n := func(i int) uint64 { return uint64(script[i]) }
+			donor := int(script[4]) % 3
+			offers[donor], now = Offer{checkpoint.Offer{Head: n(0), ChangesFrom: n(1), FadingBefore: n(2)}, n(3)}, now+time.Duration(n(7))*tick
+			transfer.Advance(now, offers, 1, func(_ int, r *ParcelRequest) {
+				if r.First >= r.End || r.End > len(received) || r.Since >= r.Until {
+					t.Fatalf("it asks for %+v", r)
+				}
+			})
+			asked := transfer.fetches[donor].ParcelRequest
+			if _, parcel := transfer.Hear(now, donor, &ParcelPiece{asked.Ticket, asked.Offset, int(n(5)), make([]byte, n(6))}); parcel != nil {
+				received[asked.First] = asked.Until
+				transfer.Stored(donor, received)
+			}
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// crowdedTrialShare of the seeds end with another cluster, whose store is full of
+// keys that do not compress, and that are written again and again. Only there do
+// deltas wait for room, and must a replica give up its state to fetch a newer one.
+const crowdedTrialShare = 0.02
+
+const (
+	crowdKeyBytes  = 200
+	crowdBatchKeys = 4
+	// crowdBatches of keys nearly fill a crowded store.
+	crowdBatches = 150
+)
+
+// crowd gives a shape production's proportions between keys, changes and disk, at
+// the least size at which blocks and chunks are small beside them.
+func (s shape) crowd() shape {
+	s.keysBytes, s.stateBytes, s.changesBytes = 200<<10, 256<<10, 16<<10
+	s.logBytes, s.chunks, s.checkpointBytes, s.barrierEvery = 128<<10, 128, 0, 30*ms
+	s.cleanupPace = max(s.cleanupPace, 64<<10) // a merge that nobody hurries then takes seconds, as with the usual keys
+	return s
+}
+
+// crowdFaults strike a crowded cluster.
+var crowdFaults = []func(*storm, *machine){
+	(*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).wipe, (*storm).stallSnapshots,
+	(*storm).slowLinks, (*storm).isolate, (*storm).checkpoint, (*storm).rot,
+}
+
+// tryCrowded lets replicas of a crowded cluster fall behind and return amid
+// faults, and reports as this one.
+func (w *world) tryCrowded() {
+	s := randomShape(w.rand).crowd()
+	s.replicas, s.strictStart, s.loss = pick(w.rand, 3, 3, 5), false, min(s.loss, 0.01)
+	trial := newWorld(s, w.rand, w.trace)
+	trial.reached = w.reached
+	trial.tracef("a new cluster, whose store is crowded: %+v", trial.shape)
+	if trial.returnToACrowd(); trial.err != nil {
+		w.failf("in the crowded cluster, %w", trial.err)
+	}
+}
+
+func (w *world) returnToACrowd() {
+	w.heal(w.machines)
+	w.requireAnswers(w.machines)
+	c := w.newCrowd()
+	clients := newClients(w)
+	s := &storm{world: w, clients: clients}
+	c.churn(pick(w.rand, 2*ms, 5*ms))
+
+	absent := w.rand.Perm(w.replicas)[:1+w.rand.IntN(w.replicas/2)]
+	for _, id := range absent {
+		w.machines[id].crash()
+	}
+	w.runFor(w.upTo(2 * time.Second))
+	for _, id := range absent {
+		w.machines[id].start()
+		if w.chance(0.5) {
+			w.eachLink(func(from, to int) { w.links[from][id].slow = 10 * ms })
+		}
+	}
+	s.rageWith(crowdFaults, time.Second)
+	clients.stopped, c.stopped = true, true
+	w.healMajority()
+	w.healAll()
+	w.finish()
+}
+
+// crowd is the keys that fill a crowded store. Nobody reads them: the digests and the scrub check them.
+type crowd struct {
+	*world
+	stopped bool
+}
+
+func (w *world) newCrowd() *crowd {
+	c := &crowd{world: w}
+	for batch := 0; batch < crowdBatches && w.err == nil; batch++ {
+		w.runRaw(c.command(batch))
+	}
+	return c
+}
+
+func (c *crowd) command(batch int) quota.Command {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(batch))
+	noise, key := rand.NewChaCha8(seed), make([]byte, crowdKeyBytes)
+	command := quota.AppendGroup(nil, quota.KindMSet, crowdBatchKeys)
+	for range crowdBatchKeys {
+		noise.Read(key)
+		command = quota.Op{Kind: quota.KindSet, Key: key, N: c.rand.Int64N(1 << 20)}.Append(command)
+	}
+	return command
+}
+
+// churn writes a batch again and again, until it is stopped.
+func (c *crowd) churn(gap time.Duration) {
+	if m := pick(c.rand, c.machines...); m.ready() {
+		c.submitRaw(m, []quota.Command{c.command(c.rand.IntN(crowdBatches))}, func([]quota.Reply) {})
+	}
+	if !c.stopped {
+		c.after(gap, func() { c.churn(gap) })
+	}
+}
+
+// rot flips a bit under a running replica. A start may find that before the scrub
+// does, so the disk counts as damaged from now on.
+func (s *storm) rot(m *machine) {
+	if s.mayDamage(m) {
+		s.tracef("rot %d", m.id)
+		m.disk.Corrupt(s.rand)
+		m.damaged, m.spoiled, m.rotten = true, true, true
+	}
+}
