@@ -1,5 +1,5 @@
-// Package ask runs commands for the front ends that work one request at a
-// time, HTTP and gRPC. It is their only way to the backend, so no handler can
+// Package ask runs commands for the front ends whose requests stand alone,
+// HTTP and gRPC. It is their only way to the backend, so no handler can
 // forget to validate a command or to check its user's rights.
 package ask
 

@@ -1,15 +1,15 @@
 package envoy
 
 import (
-	"context"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/auth"
-	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
+
+// opBytes is room for what an ordinary command holds beside its key.
+const opBytes = 24
 
 // round is one trip to the backend.
 type round struct {
@@ -17,33 +17,40 @@ type round struct {
 	together []*check // one TH.ALL
 }
 
-// charge fills in the checks' outcomes. An error means that nothing was charged.
-func charge(ctx context.Context, backend call.Backend, user *auth.User, checks []*check) error {
+// charge fills in the checks' outcomes, and then calls done, perhaps before it
+// returns. An error means that the user may not make the call.
+func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)) {
 	all := plan(checks)
 	if len(all.together) == 0 || !slices.ContainsFunc(all.apart, (*check).binding) {
-		return all.run(ctx, backend, user)
+		all.run(line, caller, done)
+		return
 	}
 
 	// Something outside the TH.ALL can refuse the request, so it goes first.
-	if err := ask.Vet(user, all.commands()...); err != nil {
-		return err
+	if err := ask.Vet(caller.User, all.commands()...); err != nil {
+		done(err)
+		return
 	}
-	if err := (round{apart: all.apart}).run(ctx, backend, user); err != nil {
-		return err
-	}
-	if refused(checks) || firstError(checks) != nil {
-		for _, c := range all.together {
-			if c.waitsForOthers() {
-				c.hits = 0
+	round{apart: all.apart}.run(line, caller, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		if refused(checks) || firstError(checks) != nil {
+			for _, c := range all.together {
+				if c.waitsForOthers() {
+					c.hits = 0
+				}
 			}
 		}
-	}
-	return round{together: all.together}.run(ctx, backend, user)
+		round{together: all.together}.run(line, caller, done)
+	})
 }
 
 // plan uses a TH.ALL only if some check must know the others' verdicts.
 func plan(checks []*check) (r round) {
 	allOrNothing := slices.ContainsFunc(checks, (*check).waitsForOthers)
+	r.apart = make([]*check, 0, len(checks))
 	for _, c := range checks {
 		switch {
 		case allOrNothing && c.fitsInAll():
@@ -67,7 +74,7 @@ func (c *check) waitsForOthers() bool {
 func (r round) commands() []quota.Command {
 	commands := make([]quota.Command, 0, len(r.apart)+1)
 	for _, c := range r.apart {
-		commands = append(commands, c.op().Append(nil))
+		commands = append(commands, c.op().Append(make([]byte, 0, len(c.Key)+opBytes)))
 	}
 	if len(r.together) == 0 {
 		return commands
@@ -79,16 +86,21 @@ func (r round) commands() []quota.Command {
 	return append(commands, all)
 }
 
-func (r round) run(ctx context.Context, backend call.Backend, user *auth.User) error {
-	replies, err := ask.Run(ctx, backend, user, r.commands()...)
-	if err != nil {
-		return err
-	}
+func (r round) run(line *ask.Line, caller ask.Caller, done func(error)) {
+	line.Ask(caller, r.commands(), func(replies []quota.Reply, err error) {
+		if err == nil {
+			r.record(replies)
+		}
+		done(err)
+	})
+}
+
+func (r round) record(replies []quota.Reply) {
 	for i, c := range r.apart {
 		c.record(replies[i])
 	}
 	if len(r.together) == 0 {
-		return nil
+		return
 	}
 	_, parts, err := ask.ReadAll(replies[len(r.apart)], len(r.together))
 	for i, c := range r.together {
@@ -96,5 +108,4 @@ func (r round) run(ctx context.Context, backend call.Backend, user *auth.User) e
 			c.record(parts[i])
 		}
 	}
-	return nil
 }

@@ -35,7 +35,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 		t.Fatal(err)
 	}
 	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
-	f.backend = &faulty{calltest.New(calltest.Options{Now: now}), map[string]quota.Code{}}
+	f.backend = &faulty{Backend: calltest.New(calltest.Options{Now: now}), broken: map[string]quota.Code{}}
 	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
 	config.Buffers = cmp.Or(config.Buffers, limit.NewPool(256<<20))
 	config.StrangersBuffers = lobby.NewRoom(0, 32<<20)
@@ -54,6 +54,8 @@ func (f *fixture) writeRules(t testing.TB, text string) {
 type faulty struct {
 	*calltest.Backend
 	broken map[string]quota.Code
+	// observe, if set, sees the terms of each submission.
+	observe func(call.Terms)
 }
 
 type faultyPort struct {
@@ -67,6 +69,9 @@ func (b *faulty) Open(deliver func(call.Pack)) call.Port {
 }
 
 func (p faultyPort) Submit(commands call.Pack, terms call.Terms) {
+	if p.backend.observe != nil {
+		p.backend.observe(terms)
+	}
 	var sound call.Pack
 	for tag, command, rest, ok := commands.Next(); ok; tag, command, rest, ok = rest.Next() {
 		var code quota.Code

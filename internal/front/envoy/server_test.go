@@ -1,10 +1,12 @@
 package envoy
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
@@ -19,8 +22,16 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rpc"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
+
+const callBytes, maxRequestBytes = rpc.CallBytes, rpc.MaxRequestBytes
 
 const shopAndBank = `
 domain: shop
@@ -145,6 +156,64 @@ func TestHealthFollowsTheBackend(t *testing.T) {
 	}
 }
 
+func TestAWatchHearsOfChangesAndIsChargedUntilItEnds(t *testing.T) {
+	var ready atomic.Bool
+	pool := limit.NewPool(1 << 20)
+	f := start(t, shopAndBank, Config{Ready: ready.Load, Buffers: pool})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	watch, err := healthv1.NewHealthClient(dial(t, f.listen(t), nil)).Watch(ctx, &healthv1.HealthCheckRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"NOT_SERVING", "SERVING", "NOT_SERVING"} {
+		ready.Store(want == "SERVING")
+		if response, err := watch.Recv(); response.GetStatus().String() != want {
+			t.Fatalf("got %v, %v, want %s", response, err, want)
+		}
+	}
+	if pool.Taken() < callBytes {
+		t.Errorf("it is charged %d bytes", pool.Taken())
+	}
+	cancel()
+	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
+}
+
+func TestARevokedSecretStopsWorkingOnAnOpenConnection(t *testing.T) {
+	path := authtest.UsersFile(t)
+	users, err := auth.LoadUsers(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn := dial(t, start(t, shopAndBank, Config{Users: users}).listen(t), nil)
+	if got := callAs(conn, authtest.Bearer("gateway"), "shop", "user=ann"); !strings.HasPrefix(got, "OK") {
+		t.Fatalf("got %q", got)
+	}
+	text, _ := os.ReadFile(path)
+	os.WriteFile(path, bytes.ReplaceAll(text, []byte("gateway"), []byte("another")), 0o600)
+	if err := users.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	if got := callAs(conn, authtest.Bearer("gateway"), "shop", "user=ann"); got != "error Unauthenticated" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestACallsUserAndDeadlineReachTheBackend(t *testing.T) {
+	f := start(t, shopAndBank, Config{Users: authtest.Users(t)})
+	seen := make(chan call.Terms, 1)
+	f.backend.observe = func(terms call.Terms) { seen <- terms }
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	ctx = metadata.AppendToOutgoingContext(ctx, "authorization", authtest.Bearer("twin"))
+	if _, err := rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil)).ShouldRateLimit(ctx, makeRequest("shop", "user=ann")); err != nil {
+		t.Fatal(err)
+	}
+	if terms := <-seen; terms.User != "twin" || terms.Patience.Round(10*time.Minute) != time.Hour || terms.Age > time.Minute {
+		t.Errorf("got %+v", terms)
+	}
+}
+
 func TestAnIdleConnectionIsClosed(t *testing.T) {
 	f := start(t, shopAndBank, Config{IdleTimeout: 200 * time.Millisecond})
 	conn := dial(t, f.listen(t), nil)
@@ -156,19 +225,24 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 
 func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {
 	f := start(t, shopAndBank, Config{})
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	for left := 4; left >= 0; left-- {
-		if got := describe(f.server.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))); !strings.Contains(got, fmt.Sprint("left=", left)) {
-			t.Fatalf("got %q, want %d left", got, left)
-		}
+	c := dialRaw(t, f)
+	c.read()
+	for i := range 4 {
+		c.call(i, shouldRateLimit, "shop")
+		c.frames.WriteRSTStream(uint32(2*i+1), http2.ErrCodeCancel)
 	}
+	hits := quota.Op{Kind: quota.KindWindow, Key: []byte("shop:user=ann#w60000"), Limit: 5, PeriodMs: 60_000}.Append(nil)
+	eventually(t, "all four are charged", func() bool {
+		verdict, _ := ask.ReadVerdict(f.backend.Do(hits))
+		return verdict.Left == 1
+	})
 }
 
 func TestDetailedMetricsAreBounded(t *testing.T) {
 	f := start(t, shopAndBank, Config{})
+	conn := dial(t, f.listen(t), nil)
 	for i := range maxDetails + 7 {
-		f.server.ShouldRateLimit(t.Context(), makeRequest("shop", fmt.Sprint("user=", i)))
+		callAs(conn, "", "shop", fmt.Sprint("user=", i))
 	}
 	checks := f.server.metrics.checks
 	if series := testutil.CollectAndCount(checks); series != maxDetails+1 {
@@ -185,19 +259,11 @@ func TestDetailedMetricsAreBounded(t *testing.T) {
 func BenchmarkCall(b *testing.B) {
 	f := start(b, shopAndBank, Config{})
 	request := makeRequest("shop", "user=ann")
-	b.Run("handler", func(b *testing.B) {
-		b.ReportAllocs()
-		for b.Loop() {
-			f.server.ShouldRateLimit(b.Context(), request)
-		}
-	})
 	client := rls.NewRateLimitServiceClient(dial(b, f.listen(b), nil))
-	b.Run("grpc", func(b *testing.B) {
-		b.SetParallelism(64)
-		b.RunParallel(func(pb *testing.PB) {
-			for pb.Next() {
-				client.ShouldRateLimit(b.Context(), request)
-			}
-		})
+	b.SetParallelism(64)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			client.ShouldRateLimit(b.Context(), request)
+		}
 	})
 }

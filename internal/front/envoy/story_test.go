@@ -29,18 +29,20 @@ import (
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f *fixture
+		var client rls.RateLimitServiceClient
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var word string
 			var n int
 			switch d.Cmd {
 			case "rules":
 				f = start(t, d.Input, Config{})
+				client = rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
 			case "call":
 				request := makeRequest("shop", strings.Split(d.Input, "\n")...)
 				d.MaybeScanArgs(t, "domain", &request.Domain)
 				d.MaybeScanArgs(t, "hits", &n)
 				request.HitsAddend = uint32(n)
-				return describe(f.server.ShouldRateLimit(t.Context(), request))
+				return describe(client.ShouldRateLimit(t.Context(), request))
 			case "add":
 				d.ScanArgs(t, "n", &n)
 				f.backend.Do(quota.Op{Kind: quota.KindAdd, Key: []byte(d.Input), N: int64(n)}.Append(nil))

@@ -1,0 +1,139 @@
+package ask
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+const (
+	// A tag is a request's number, and then this many bits for a command's place in it.
+	placeBits = 16
+	// keptBytes is how much buffer outlives a burst.
+	keptBytes = 8 << 10
+)
+
+// Caller says whose request it is, and how long they wait.
+type Caller struct {
+	User    *auth.User
+	Arrived time.Time
+	// Patience counts from Arrived. Zero asks for the user's, or else the backend's.
+	Patience time.Duration
+}
+
+// Line is Run for a connection that carries many requests at once. They share a
+// port and its packs, and none needs a goroutine to wait for it. They run in no
+// particular order. A Line is safe for concurrent use.
+type Line struct {
+	port call.Port
+
+	mu       sync.Mutex
+	requests map[uint64]*request
+	last     uint64
+	// unsent has commands of one caller, which the next Flush submits.
+	unsent call.Pack
+	caller Caller
+
+	// Replies have a lock of their own, because they can come from inside Submit.
+	delivering sync.Mutex
+	delivered  call.Pack
+}
+
+type request struct {
+	replies []quota.Reply
+	due     int
+	done    func([]quota.Reply, error)
+}
+
+// NewLine calls wake, which must not block, when there is work for Collect.
+func NewLine(backend call.Backend, wake func()) *Line {
+	l := &Line{requests: map[uint64]*request{}}
+	l.port = backend.Open(func(replies call.Pack) {
+		l.delivering.Lock()
+		l.delivered = append(l.delivered, replies...)
+		l.delivering.Unlock()
+		wake()
+	})
+	return l
+}
+
+// Ask vets the commands and queues them, until Flush at the latest. Collect calls
+// done with what Run would return. If there is nothing to run, Ask calls it itself.
+func (l *Line) Ask(caller Caller, commands []quota.Command, done func([]quota.Reply, error)) {
+	if len(commands) > 1<<placeBits {
+		done(nil, &Error{quota.CodeErr, "too many commands in one request"})
+		return
+	}
+	if err := Vet(caller.User, commands...); err != nil || len(commands) == 0 {
+		done(nil, err)
+		return
+	}
+	r := &request{make([]quota.Reply, len(commands)), len(commands), done}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if caller != l.caller {
+		l.submit()
+		l.caller = caller
+	}
+	l.last++
+	l.requests[l.last] = r
+	for place, command := range commands {
+		l.unsent = l.unsent.Append(l.last<<placeBits|uint64(place), command)
+	}
+}
+
+// Flush submits what has been asked.
+func (l *Line) Flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.submit()
+}
+
+func (l *Line) submit() {
+	if len(l.unsent) == 0 {
+		return
+	}
+	user := l.caller.User
+	l.port.Submit(l.unsent, call.Terms{
+		User: user.Name(), Patience: cmp.Or(l.caller.Patience, user.Deadline()), Age: time.Since(l.caller.Arrived),
+	})
+	if l.unsent = l.unsent[:0]; cap(l.unsent) > keptBytes {
+		l.unsent = nil
+	}
+}
+
+// Collect finishes the requests that have all their replies, and submits
+// whatever those ask for in turn.
+func (l *Line) Collect() {
+	l.delivering.Lock()
+	delivered := l.delivered
+	l.delivered = nil // the replies point into it
+	l.delivering.Unlock()
+	if len(delivered) == 0 {
+		return
+	}
+
+	var room [64]*request
+	finished := room[:0]
+	l.mu.Lock()
+	for tag, reply, rest, ok := delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		r := l.requests[tag>>placeBits]
+		r.replies[tag&(1<<placeBits-1)] = reply
+		if r.due--; r.due == 0 {
+			delete(l.requests, tag>>placeBits)
+			finished = append(finished, r)
+		}
+	}
+	l.mu.Unlock()
+	for _, r := range finished {
+		r.done(r.replies, nil)
+	}
+	l.Flush()
+}
+
+// Close abandons the requests that have not finished. It must be the last call.
+func (l *Line) Close() { l.port.Close() }

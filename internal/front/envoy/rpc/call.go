@@ -1,0 +1,218 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// A message follows a byte that says whether it is compressed, and its length.
+const prefixBytes = 5
+
+var (
+	errLargeRequest  = status.Errorf(codes.ResourceExhausted, "a request may have %d bytes", MaxRequestBytes)
+	errCompressed    = status.Error(codes.Unimplemented, "compression is not offered")
+	errNotOneMessage = status.Error(codes.Internal, "a call must have exactly one request")
+)
+
+// stage says who is to act on a call. It only moves forward.
+type stage uint8
+
+const (
+	receiving stage = iota // the client, by sending the rest of its request
+	handling               // the handler, by ending it
+	sending                // the client, by letting the rest of the response through
+	ended
+)
+
+// Call is one request and its answer. Its methods may be called from any
+// goroutine, and do not block.
+type Call struct {
+	Method  string
+	Arrived time.Time
+	// Timeout is how long after Arrived the client stops waiting. Zero means never.
+	Timeout time.Duration
+	// Value is for the handler, to carry something from Screen to Handle.
+	Value any
+
+	conn   *Conn
+	stream uint32
+
+	stage      stage
+	inputEnded bool
+	cancelled  bool // by the client, so nothing more is sent
+	responding bool // our first headers are sent
+	// partial is a request that came in several frames, and unsent the part of a
+	// response that flow control holds back.
+	partial, unsent []byte
+	// credit is what the client has added to the call's first window, less what we have sent.
+	credit int64
+	// charge is the call's part of its connection's account.
+	charge int
+}
+
+// Reply ends the call with a response, which it copies.
+func (call *Call) Reply(message []byte) {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.stage == handling {
+		call.stage = sending
+		call.send(message)
+	}
+}
+
+// Fail ends the call with an error from grpc/status.
+func (call *Call) Fail(err error) {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.stage == handling {
+		call.fail(err)
+	}
+}
+
+// Send adds a message to a stream of responses, and leaves the call open. It
+// reports false, and sends nothing, while the client is behind with its reading.
+func (call *Call) Send(message []byte) bool {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.stage != handling || len(call.unsent) > 0 || c.out.full() {
+		return false
+	}
+	call.send(message)
+	return true
+}
+
+// Abandoned reports whether nobody waits for the call any more. It must still be ended.
+func (call *Call) Abandoned() bool {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return call.cancelled || c.phase == closed
+}
+
+// receive takes a frame's data, and returns the request once it is whole.
+func (call *Call) receive(data []byte, last bool) (request []byte, whole bool) {
+	call.inputEnded = last
+	if call.partial != nil || !last {
+		before := cap(call.partial)
+		call.partial = append(call.partial, data...)
+		data = call.partial
+		if !call.grow(growth * (cap(data) - before)) {
+			call.fail(ErrNoMemory)
+			return nil, false
+		}
+	}
+	if err := checkMessage(data, last); err != nil {
+		call.fail(err)
+		return nil, false
+	}
+	if !last {
+		return nil, false
+	}
+	call.shrink(growth * cap(call.partial))
+	call.stage, call.partial = handling, nil
+	return data[prefixBytes:], true
+}
+
+// checkMessage judges the start of a request, or all of it.
+func checkMessage(data []byte, whole bool) error {
+	if len(data) < prefixBytes {
+		if whole {
+			return errNotOneMessage
+		}
+		return nil
+	}
+	promised, got := int64(binary.BigEndian.Uint32(data[1:])), int64(len(data)-prefixBytes)
+	switch {
+	case data[0] != 0:
+		return errCompressed
+	case promised > MaxRequestBytes:
+		return errLargeRequest
+	case got > promised, whole && got < promised:
+		return errNotOneMessage
+	}
+	return nil
+}
+
+func (call *Call) send(message []byte) {
+	out := &call.conn.out
+	if call.silenced() {
+		if call.stage == sending {
+			call.end()
+		}
+		return
+	}
+	if !call.responding {
+		call.responding = true
+		out.writeHeaders(call.stream, responseHeaders, false)
+	}
+	out.scratch = append(append(out.scratch[:0], call.unsent...), 0)
+	out.scratch = append(binary.BigEndian.AppendUint32(out.scratch, uint32(len(message))), message...)
+	call.unsent = out.scratch
+	if call.push(); len(call.unsent) > 0 {
+		call.unsent = slices.Clone(call.unsent)
+		call.overdraw(len(call.unsent))
+		out.stalled[call] = struct{}{}
+	}
+	if cap(out.scratch) > keptScratchBytes {
+		out.scratch = nil
+	}
+	call.conn.Wake()
+}
+
+// push sends as much as flow control allows.
+func (call *Call) push() {
+	out := &call.conn.out
+	for len(call.unsent) > 0 {
+		n := min(int64(len(call.unsent)), maxFrameBytes, out.window, out.firstWindow+call.credit)
+		if n <= 0 {
+			return
+		}
+		out.frames.WriteData(call.stream, false, call.unsent[:n])
+		call.unsent, out.window, call.credit = call.unsent[n:], out.window-n, call.credit-n
+	}
+	call.unsent = nil
+	delete(out.stalled, call)
+	if call.stage == sending {
+		out.writeHeaders(call.stream, okTrailers, true)
+		call.end()
+	}
+}
+
+func (call *Call) fail(err error) {
+	if out := &call.conn.out; !call.silenced() {
+		out.writeHeaders(call.stream, errorTrailers(err, call.responding), true)
+		if !call.inputEnded {
+			out.frames.WriteRSTStream(call.stream, http2.ErrCodeNo) // spares the client the rest
+		}
+	}
+	call.end()
+}
+
+// cancel handles the client's reset.
+func (call *Call) cancel() {
+	call.cancelled, call.unsent = true, nil
+	delete(call.conn.out.stalled, call)
+	if call.stage != handling {
+		call.end()
+	}
+}
+
+func (call *Call) silenced() bool { return call.cancelled || call.conn.phase == closed }
+
+// end forgets the call. Its charge stays until the next write is done.
+func (call *Call) end() {
+	c := call.conn
+	call.stage, call.partial, call.unsent = ended, nil, nil
+	delete(c.calls, call.stream)
+	delete(c.out.stalled, call)
+	c.out.charges += call.charge
+	c.Wake()
+}

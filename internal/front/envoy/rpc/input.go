@@ -1,0 +1,307 @@
+package rpc
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// These three are HTTP/2's defaults.
+	maxFrameBytes    = 16 << 10
+	headerTableBytes = 4096
+	defaultWindow    = 65535
+
+	// receiveWindow is for the connection and for each call. It never holds a
+	// client back, because we take data as it comes and limit it by other means.
+	receiveWindow = 4 * MaxRequestBytes
+
+	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
+	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
+)
+
+var (
+	errNotGRPC      = status.Error(codes.InvalidArgument, "a call must be a POST of application/grpc")
+	errLargeHeaders = status.Error(codes.ResourceExhausted, "the headers are too large")
+	errBadTimeout   = status.Error(codes.InvalidArgument, "grpc-timeout is malformed")
+	errExpired      = status.Error(codes.DeadlineExceeded, "the deadline had passed; nothing was charged")
+)
+
+// input is the state of the goroutine that reads.
+type input struct {
+	conn    *Conn
+	stream  io.Reader
+	handler Handler
+	decoder *hpack.Decoder
+	headers headers
+	// arrived is when the latest bytes were read.
+	arrived time.Time
+	// unreturned is the part of the connection's window that we have yet to give back.
+	unreturned uint32
+}
+
+// headers is what matters of a block of headers, which may span frames.
+type headers struct {
+	stream    uint32
+	endsInput bool
+	// The block's size as it was sent, and as HTTP/2 counts it once decoded.
+	wireBytes, listBytes int
+
+	verb, path, contentType, timeout, authorization string
+}
+
+func newInput(c *Conn, stream io.Reader, handler Handler) *input {
+	in := &input{conn: c, stream: stream, handler: handler}
+	in.decoder = hpack.NewDecoder(headerTableBytes, in.headers.add)
+	in.decoder.SetMaxStringLength(maxHeaderBytes)
+	return in
+}
+
+// Read is called when all that was read before has been handled.
+func (in *input) Read(p []byte) (int, error) {
+	in.handler.Flush()
+	n, err := in.stream.Read(p)
+	in.arrived = time.Now()
+	c := in.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heard, c.pinged = in.arrived, false
+	return n, err
+}
+
+// readLoop returns an http2.ConnectionError if the client broke the protocol.
+func (in *input) readLoop() error {
+	frames := http2.NewFramer(nil, bufio.NewReaderSize(in, maxFrameBytes))
+	frames.SetMaxReadFrameSize(maxFrameBytes)
+	frames.SetReuseFrames()
+	for {
+		if !in.conn.mayRead() {
+			if in.handler.Flush(); !in.conn.awaitRoom() {
+				return io.ErrClosedPipe
+			}
+		}
+		frame, err := frames.ReadFrame()
+		if err == nil {
+			err = in.handle(frame)
+		}
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, http2.ErrFrameTooLarge) {
+			return http2.ConnectionError(http2.ErrCodeFrameSize)
+		}
+		// No sound client causes a stream's error, so it may as well be the connection's.
+		if broken, ok := errors.AsType[http2.StreamError](err); ok {
+			return http2.ConnectionError(broken.Code)
+		}
+		return err
+	}
+}
+
+func (in *input) handle(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		in.headers = headers{stream: f.StreamID, endsInput: f.StreamEnded()}
+		return in.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.ContinuationFrame: // the Framer has checked that it follows its headers
+		return in.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.DataFrame:
+		return in.readData(f)
+	}
+	return in.conn.control(frame)
+}
+
+func (in *input) readHeaders(fragment []byte, last bool) error {
+	const frameHeaderBytes = 9 // so that empty frames count too
+	if in.headers.wireBytes += frameHeaderBytes + len(fragment); in.headers.wireBytes > 2*maxHeaderBytes {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	_, err := in.decoder.Write(fragment)
+	if err == nil && last {
+		err = in.decoder.Close()
+	}
+	if err != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	if !last {
+		return nil
+	}
+	return in.begin(&in.headers)
+}
+
+func (h *headers) add(field hpack.HeaderField) {
+	h.listBytes += int(field.Size())
+	switch field.Name {
+	case ":method":
+		h.verb = field.Value
+	case ":path":
+		h.path = field.Value
+	case "content-type":
+		h.contentType = field.Value
+	case "grpc-timeout":
+		h.timeout = field.Value
+	case "authorization":
+		if h.authorization == "" {
+			h.authorization = field.Value
+		}
+	}
+}
+
+// begin starts a call, or refuses it.
+func (in *input) begin(h *headers) error {
+	call := &Call{Method: h.path, Arrived: in.arrived, conn: in.conn, stream: h.stream, inputEnded: h.endsInput}
+	refusal := h.check(call)
+	if refusal == nil {
+		refusal = in.handler.Screen(call, h.authorization)
+	}
+	if refusal == nil && h.endsInput {
+		refusal = errNotOneMessage
+	}
+
+	c := in.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h.stream%2 == 0 || h.stream <= c.lastStream {
+		return errProtocol
+	}
+	c.lastStream, c.busy = h.stream, in.arrived
+	if len(c.calls) >= maxCalls || c.phase >= draining {
+		c.out.frames.WriteRSTStream(h.stream, http2.ErrCodeRefusedStream)
+		c.Wake()
+		return nil
+	}
+	c.calls[h.stream] = call
+	if !call.grow(CallBytes + len(h.path)) {
+		refusal = ErrNoMemory
+	}
+	if refusal != nil {
+		call.fail(refusal)
+	}
+	return nil
+}
+
+// check also sets the call's timeout.
+func (h *headers) check(call *Call) error {
+	subtype, isGRPC := strings.CutPrefix(h.contentType, "application/grpc")
+	switch {
+	case h.listBytes > maxHeaderBytes:
+		return errLargeHeaders
+	case h.verb != "POST" || !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
+		return errNotGRPC
+	case h.timeout == "":
+		return nil
+	}
+	var ok bool
+	if call.Timeout, ok = parseTimeout(h.timeout); !ok {
+		return errBadTimeout
+	} else if call.Timeout == 0 {
+		return errExpired
+	}
+	return nil
+}
+
+// parseTimeout reads up to eight digits and a unit.
+func parseTimeout(text string) (time.Duration, bool) {
+	const longest = 365 * 24 * time.Hour // so that no sum overflows
+	units := [...]time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
+	digits, unit := text[:len(text)-1], strings.IndexByte("HMSmun", text[len(text)-1])
+	count, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil || unit < 0 || len(digits) > 8 {
+		return 0, false
+	}
+	return min(time.Duration(count), longest/units[unit]) * units[unit], true
+}
+
+func (in *input) readData(f *http2.DataFrame) error {
+	c := in.conn
+	c.mu.Lock()
+	if in.unreturned += f.Length; in.unreturned > receiveWindow/4 {
+		c.out.frames.WriteWindowUpdate(0, in.unreturned)
+		in.unreturned = 0
+		c.Wake()
+	}
+	var request []byte
+	var whole bool
+	call, err := c.find(f.StreamID)
+	if call != nil && call.inputEnded {
+		err = http2.ConnectionError(http2.ErrCodeStreamClosed)
+	} else if call != nil {
+		request, whole = call.receive(f.Data(), f.StreamEnded())
+	}
+	c.mu.Unlock()
+	if whole {
+		in.handler.Handle(call, request)
+	}
+	return err
+}
+
+// find returns nil for a call that has ended, whose frames may still be on their way.
+func (c *Conn) find(stream uint32) (*Call, error) {
+	if stream > c.lastStream {
+		return nil, errProtocol
+	}
+	return c.calls[stream], nil
+}
+
+// control handles the frames that carry no part of a request.
+func (c *Conn) control(frame http2.Frame) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch f := frame.(type) {
+	case *http2.RSTStreamFrame:
+		call, err := c.find(f.StreamID)
+		if call != nil {
+			call.cancel()
+		}
+		return err
+	case *http2.WindowUpdateFrame:
+		return c.widen(f.StreamID, int64(f.Increment))
+	case *http2.SettingsFrame:
+		if f.IsAck() {
+			return nil
+		}
+		if err := f.ForeachSetting(c.out.apply); err != nil {
+			return err
+		}
+		c.out.frames.WriteSettingsAck()
+		c.Wake()
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.out.frames.WritePing(true, f.Data)
+			c.Wake()
+		} else if f.Data == farewellPing {
+			c.drain()
+		}
+	case *http2.PushPromiseFrame:
+		return errProtocol
+	}
+	return nil
+}
+
+// widen lets us send more on a call, or on the connection if stream is zero.
+func (c *Conn) widen(stream uint32, bytes int64) error {
+	window := &c.out.window
+	if stream != 0 {
+		call, err := c.find(stream)
+		if call == nil {
+			return err
+		}
+		window = &call.credit
+	}
+	if *window += bytes; *window > math.MaxInt32 {
+		return errFlowControl
+	}
+	if len(c.out.stalled) > 0 {
+		c.Wake()
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package rpc
+
+import (
+	"net"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+)
+
+const (
+	// CallBytes pays for an ordinary call: its request, the handler's work on it,
+	// and its response.
+	CallBytes = 16 << 10
+	// allowedBytes is what a connection's calls may have when the pool is used up.
+	allowedBytes = 32 * CallBytes
+	// growth allows for the garbage that a growing buffer leaves.
+	growth = 4
+)
+
+// ErrNoMemory refuses a call for which there is no room.
+var ErrNoMemory = status.Error(codes.ResourceExhausted, "short of memory; nothing was charged")
+
+// account is what a connection holds, and who pays. The connection's lock guards it.
+type account struct {
+	pool *limit.Pool
+	// stranger pays in place of pool, until the connection is trusted.
+	stranger *limit.Stranger
+	read     int64
+	// inCalls includes the calls that have ended, until their last frames are written.
+	inCalls, inWrite int
+	// taken is what the pool has been told.
+	taken    int
+	released bool
+}
+
+func (a *account) init(s *Server, socket net.Conn) {
+	if a.pool = s.Buffers; s.StrangersBuffers == nil {
+		limit.Trust(socket)
+	} else {
+		a.stranger = limit.NewStranger(s.StrangersBuffers, socket)
+	}
+}
+
+// Trust says that the connection has shown a credential.
+func (c *Conn) Trust() {
+	limit.Trust(c.socket)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.account.stranger != nil {
+		c.account.stranger.Leave()
+		c.account.stranger = nil
+	}
+	c.settle()
+}
+
+// settle brings the payer up to date.
+func (c *Conn) settle() {
+	a := &c.account
+	switch held := a.inCalls + a.inWrite + growth*c.out.pendingBytes(); {
+	case a.released:
+	case a.stranger == nil:
+		if held != a.taken {
+			a.pool.Overdraw(held - a.taken)
+			a.taken = held
+		}
+	case !a.stranger.Pay(held, a.read):
+		c.hangUp()
+	}
+}
+
+// release gives back everything, once both goroutines have ended.
+func (c *Conn) release() {
+	c.socket.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.phase, c.account.released = closed, true
+	clear(c.calls)
+	clear(c.out.stalled)
+	if c.account.pool.Return(c.account.taken); c.account.stranger != nil {
+		c.account.stranger.Leave()
+	}
+}
+
+// Hold adds to the call's charge what its handler keeps beyond an ordinary call's
+// needs. It reports false if there is no room.
+func (call *Call) Hold(bytes int) bool {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return call.stage == handling && call.grow(bytes)
+}
+
+func (call *Call) grow(bytes int) bool {
+	a := &call.conn.account
+	if bytes > 0 && a.stranger == nil && a.inCalls+bytes > allowedBytes && a.pool.Free() < bytes {
+		return false
+	}
+	call.overdraw(bytes)
+	return true
+}
+
+func (call *Call) shrink(bytes int) { call.overdraw(-bytes) }
+
+// overdraw charges for memory that is in use already.
+func (call *Call) overdraw(bytes int) {
+	if bytes != 0 {
+		call.charge += bytes
+		call.conn.account.inCalls += bytes
+		call.conn.settle()
+	}
+}
+
+// meteredSocket makes a stranger pay for what TLS and HPACK may keep of its bytes.
+type meteredSocket struct {
+	net.Conn
+	conn *Conn
+}
+
+func (m meteredSocket) Read(p []byte) (int, error) {
+	n, err := m.Conn.Read(p)
+	c := m.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.account.stranger != nil {
+		c.account.read += int64(n)
+		c.settle()
+	}
+	return n, err
+}

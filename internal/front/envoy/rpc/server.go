@@ -1,0 +1,146 @@
+// Package rpc is a gRPC server for calls that have one small request.
+//
+// It exists because grpc-go spends far more on a call than the call's work
+// costs: a goroutine, a timer, several contexts and a queue for every frame
+// (journal 63). Here a connection has two goroutines, however many calls it
+// carries. One reads frames and hands whole requests to a Handler (input.go).
+// The other writes whatever has gathered (output.go). Frames are parsed and
+// written by golang.org/x/net/http2.
+//
+// What a client can make us hold is limited in four ways:
+//
+//   - A call is charged to a shared pool from its headers until its last frame is
+//     written, and is refused if there is no room (memory.go).
+//   - A connection has at most maxCalls. One that the client resets counts until
+//     its handler has finished with it, so resetting gains nothing.
+//   - Frames, headers and requests have a largest size.
+//   - A client that does not read is not read from, so it cannot pile up our
+//     answers to its pings, its settings or its refused calls.
+//
+// There is no compression, and a client cannot send a stream of messages.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/lobby"
+)
+
+const (
+	// MaxRequestBytes allows for values that are headers, of which Envoy takes 60 KiB.
+	MaxRequestBytes = 256 << 10
+	maxHeaderBytes  = 16 << 10
+	maxCalls        = 4096
+
+	handshakeTimeout = 10 * time.Second
+	// A silent client is pinged, and dropped if it stays silent.
+	pingAfter = time.Minute
+	dropAfter = pingAfter + 20*time.Second
+	// farewellTimeout is how long a client gets to take our last frames.
+	farewellTimeout = time.Second
+	drainTimeout    = 5 * time.Second
+	sweepInterval   = time.Second
+	acceptPause     = 50 * time.Millisecond
+)
+
+// Handler serves one connection. None of its methods may block.
+type Handler interface {
+	// Screen sees a call's headers. An error refuses the call.
+	Screen(call *Call, authorization string) error
+	// Handle gets the request of a call that passed, and must not keep its bytes.
+	// The call must be ended with Reply or Fail, now or later.
+	Handle(call *Call, request []byte)
+	// Flush says that no more requests are at hand. It runs on the same
+	// goroutine as Screen and Handle.
+	Flush()
+	// Collect runs on the connection's other goroutine, after Conn.Wake and
+	// before a write.
+	Collect()
+	// Close comes last. The calls that have not ended are gone.
+	Close()
+}
+
+// Server serves a listener. Its fields must not change once it is in use.
+type Server struct {
+	NewHandler func(*Conn) Handler
+	TLS        *tls.Config
+	// Buffers pays for the calls in progress.
+	Buffers *limit.Pool
+	// StrangersBuffers, if set, takes its place until Conn.Trust.
+	StrangersBuffers *lobby.Room
+	// IdleTimeout ends a connection that has had no call for so long. Zero means never.
+	IdleTimeout time.Duration
+
+	mu    sync.Mutex
+	conns map[*Conn]struct{}
+}
+
+// Serve runs until ctx ends or the listener fails. Then it gives the calls in
+// progress a little time to finish.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
+	s.conns = map[*Conn]struct{}{}
+	var serving sync.WaitGroup
+	failed := make(chan error, 1)
+	go func() { failed <- s.accept(listener, &serving) }()
+
+	for sweeps := time.Tick(sweepInterval); err == nil && ctx.Err() == nil; {
+		select {
+		case now := <-sweeps:
+			s.each(func(c *Conn) { c.checkSilence(now, s.IdleTimeout) })
+		case err = <-failed:
+		case <-ctx.Done():
+		}
+	}
+	if listener.Close(); err == nil {
+		<-failed
+	}
+	s.each((*Conn).warn)
+	force := time.AfterFunc(drainTimeout, func() { s.each((*Conn).hangUp) })
+	defer force.Stop()
+	serving.Wait()
+	return err
+}
+
+func (s *Server) accept(listener net.Listener, serving *sync.WaitGroup) error {
+	secure := s.TLS.Clone()
+	if secure != nil {
+		secure.NextProtos = []string{"h2"}
+	}
+	for {
+		socket, err := listener.Accept()
+		if _, fromKernel := errors.AsType[syscall.Errno](err); fromKernel {
+			time.Sleep(acceptPause) // it is short of files or memory, which passes
+			continue
+		} else if err != nil {
+			return err
+		}
+		c := newConn(s, socket)
+		s.mu.Lock()
+		s.conns[c] = struct{}{}
+		s.mu.Unlock()
+		serving.Go(func() {
+			c.serve(secure, s.NewHandler)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.conns, c)
+		})
+	}
+}
+
+// each visits every connection, under its lock.
+func (s *Server) each(visit func(*Conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		c.mu.Lock()
+		visit(c)
+		c.mu.Unlock()
+	}
+}
