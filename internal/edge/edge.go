@@ -2,12 +2,12 @@
 // replicas, through a [courier.Courier] and one connection to each. Front ends
 // on top of it make the edge process, and typed calls make the Go client.
 //
-// One goroutine, the loop, owns the courier. Ports and connections never wait
-// for it: they append to its inbox, which it takes whole. So the busier the
-// edge, the more it does for each wake-up and each lock.
+// The courier takes its turns on a poll.Loop, between the reading and the writing
+// of the connections. Nobody waits for it: ports and links append to its inbox,
+// which it takes whole.
 //
-//	ports ───────▶ inbox ──▶ loop ──▶ a writer for each replica
-//	connections ──▶             └───▶ the ports' deliver functions
+//	ports ──▶ inbox ──▶ turn ──▶ the links to the replicas
+//	links ──▶             └────▶ the ports' deliver functions
 package edge
 
 import (
@@ -26,12 +26,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // Config says where the replicas are. Only Replicas is required.
 type Config struct {
 	// Replicas are the --listen addresses of the replicas, or of other edges.
 	Replicas []string
+	// Loop is shared with the front ends. Without one, the edge starts its own.
+	Loop *poll.Loop
 	// Credentials is asked at every connection, so that secrets can rotate.
 	// Nil, or an empty password, shows none.
 	Credentials func() (user, password string, err error)
@@ -83,7 +86,6 @@ func New(config Config) (*Edge, error) {
 
 	e := &Edge{config: config, start: time.Now(), courier: courier.New(config.Tuning)}
 	e.notReady.Store(health.NoReplica)
-	e.inbox.wake = make(chan struct{}, 1)
 	e.inbox.room.Store(courier.Unbounded)
 	for i, address := range config.Replicas {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -94,7 +96,10 @@ func New(config Config) (*Edge, error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
-	e.running.Go(func() { e.loop(ctx) })
+	if e.inbox.loop = config.Loop; config.Loop == nil {
+		e.inbox.loop = poll.StartGuest()
+	}
+	e.running.Go(func() { e.drive(ctx) })
 	for _, l := range e.links {
 		e.running.Go(func() { e.keepConnected(ctx, l) })
 	}
@@ -120,7 +125,7 @@ func (e *Edge) NotReady() health.Reason {
 // WaitReady returns once a replica can serve. It gives up when ctx ends, or
 // when every replica has refused the handshake, and says what each one did.
 func (e *Edge) WaitReady(ctx context.Context) error {
-	err := poll(ctx, func() bool { return e.ready.Load() || e.refusedByAll() })
+	err := await(ctx, func() bool { return e.ready.Load() || e.refusedByAll() })
 	if e.ready.Load() {
 		return nil
 	}
@@ -135,7 +140,7 @@ func (e *Edge) WaitReady(ctx context.Context) error {
 // submitted have been answered, or when ctx ends.
 func (e *Edge) Drain(ctx context.Context) error {
 	e.inbox.refuse()
-	return poll(ctx, func() bool {
+	return await(ctx, func() bool {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		return e.courier.Idle() && e.inbox.empty()
@@ -148,10 +153,13 @@ func (e *Edge) Close() {
 	e.inbox.refuse()
 	e.stop()
 	e.running.Wait()
+	if e.config.Loop == nil {
+		e.inbox.loop.Close()
+	}
 }
 
-// poll serves waits that are rare, so that the loop need not know of them.
-func poll(ctx context.Context, done func() bool) error {
+// await serves waits that are rare, so that the loop need not know of them.
+func await(ctx context.Context, done func() bool) error {
 	for pause := time.Millisecond; !done(); pause = min(2*pause, 16*time.Millisecond) {
 		select {
 		case <-ctx.Done():

@@ -154,14 +154,14 @@ func countUnder(t *testing.T, e *Edge, disturb func(progress func())) {
 	}
 	disturb(func() {
 		goal := answered.Load() + 300
-		poll(t.Context(), func() bool { return answered.Load() >= goal || t.Failed() })
+		await(t.Context(), func() bool { return answered.Load() >= goal || t.Failed() })
 	})
 	stop.Store(true)
 	callers.Wait()
 }
 
 func waitUntilUsable(t *testing.T, e *Edge) {
-	poll(t.Context(), func() bool {
+	await(t.Context(), func() bool {
 		return !slices.ContainsFunc(e.Stats().Replicas, func(r ReplicaStats) bool { return !r.Usable })
 	})
 }
@@ -236,7 +236,7 @@ func TestCloseAnswersWhatIsDue(t *testing.T) {
 	w.deafen(addresses[0])
 	c := newCaller(e)
 	c.send("k")
-	poll(t.Context(), func() bool { return e.Stats().Packs > 0 })
+	await(t.Context(), func() bool { return e.Stats().Packs > 0 })
 	e.Close()
 	if got := <-c.replies; got.Code() != quota.CodeUnknown {
 		t.Errorf("got %v", got)
@@ -279,7 +279,7 @@ func TestTLSChecksTheReplica(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 	stranger := start(t, Config{Replicas: addresses, TLS: theirs.Client()})
-	poll(t.Context(), func() bool { return stranger.Ready() || stranger.Stats().Replicas[0].Problem != "" })
+	await(t.Context(), func() bool { return stranger.Ready() || stranger.Stats().Replicas[0].Problem != "" })
 	if problem := stranger.Stats().Replicas[0].Problem; !strings.Contains(problem, "certificate") {
 		t.Errorf("with another authority, the problem is %q", problem)
 	}

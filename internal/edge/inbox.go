@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -71,10 +72,9 @@ func (m *mail) reset() {
 
 // inbox is where every other goroutine leaves its work for the loop.
 type inbox struct {
-	wake chan struct{}
-	// hold is the time before which new commands could not leave anyway. Not
-	// waking the loop until then is what makes a busy edge cheap. While it is
-	// not zero, the loop promises to look again.
+	loop *poll.Loop
+	// hold is the time before which new commands could not leave anyway. While it
+	// is not zero, the loop promises to look again.
 	hold atomic.Int64
 	// room is the courier's, as of the last turn.
 	room     atomic.Int64
@@ -89,7 +89,7 @@ func (in *inbox) post(ev event, pack call.Pack) {
 	in.mu.Lock()
 	in.add(ev, pack)
 	in.mu.Unlock()
-	in.signal()
+	in.loop.Wake()
 }
 
 // submit adds commands. It returns those that it does not, and their reply.
@@ -107,7 +107,7 @@ func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refuse
 	urgent := len(in.mail.bytes) >= courier.FullPackBytes
 	in.mu.Unlock()
 	if urgent || now >= time.Duration(in.hold.Load()) {
-		in.signal()
+		in.loop.Wake()
 	}
 	return refused, refusal
 }
@@ -152,13 +152,6 @@ func (in *inbox) add(ev event, pack call.Pack) {
 	in.mail.bytes = append(in.mail.bytes, pack...)
 	ev.end = len(in.mail.bytes)
 	in.mail.events = append(in.mail.events, ev)
-}
-
-func (in *inbox) signal() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
 }
 
 // swap trades the loop's finished mail for all that has gathered.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -17,6 +18,7 @@ func tagsOf(pack call.Pack) (tags []uint64) {
 
 func TestExcessIsRefusedAtTheDoorButLoneRequestsGetIn(t *testing.T) {
 	var e Edge // no loop runs
+	e.inbox.loop = new(poll.Loop)
 	e.inbox.room.Store(2)
 	var refused []uint64
 	port := e.Open(func(replies call.Pack) {
@@ -41,6 +43,7 @@ func TestExcessIsRefusedAtTheDoorButLoneRequestsGetIn(t *testing.T) {
 
 func TestACallerMayRefuseTheExcessItself(t *testing.T) {
 	var e Edge
+	e.inbox.loop = new(poll.Loop)
 	e.inbox.room.Store(3)
 	port := e.Open(func(call.Pack) { t.Error("refused, though there was room") })
 	gauge := port.(call.Gauge)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 const (
@@ -65,11 +68,7 @@ func (e *Edge) keepConnected(ctx context.Context, l *link) {
 	log := e.config.Log.With("replica", l.address)
 	for pause := firstRedial; ; pause = min(2*pause, longestRedial) {
 		began := time.Now()
-		client, pulse, err := e.connect(ctx, l.address)
-		if err == nil {
-			log.Info("connected to replica")
-			err = e.listen(ctx, l, client, pulse)
-		}
+		err := e.connect(ctx, l, log)
 		if ctx.Err() != nil {
 			return
 		}
@@ -88,38 +87,61 @@ func (e *Edge) keepConnected(ctx context.Context, l *link) {
 	}
 }
 
-func (e *Edge) connect(ctx context.Context, address string) (*native.Client, native.Pulse, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+// connect returns why a connection could not be made, or has ended.
+func (e *Edge) connect(ctx context.Context, l *link, log *slog.Logger) (err error) {
+	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	var user, password string
 	if e.config.Credentials != nil {
-		var err error
 		if user, password, err = e.config.Credentials(); err != nil {
-			return nil, native.Pulse{}, err
+			return err
 		}
 	}
-	conn, err := e.dial(ctx, address)
+	socket, err := e.dial(dialling, l.address)
 	if err != nil {
-		return nil, native.Pulse{}, err
+		return err
 	}
-	return native.Open(ctx, conn, user, password)
+	conn := e.inbox.loop.Adopt(socket)
+	conn.Run(func() {
+		var client *native.Client
+		var pulse native.Pulse
+		conn.Prefer()
+		conn.Aside(func() {
+			if err = e.secure(dialling, conn, l.address); err == nil {
+				client, pulse, err = native.Open(dialling, conn, user, password)
+			}
+			if err == nil {
+				log.Info("connected to replica")
+			}
+		})
+		if err == nil {
+			err = e.listen(ctx, l, client, pulse)
+		}
+	})
+	return err
 }
 
 func (e *Edge) dial(ctx context.Context, address string) (net.Conn, error) {
-	dial := e.config.Dial
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
+	if e.config.Dial != nil {
+		return e.config.Dial(ctx, "tcp", address)
 	}
-	conn, err := dial(ctx, "tcp", address)
-	if err != nil || e.config.TLS == nil {
-		return conn, err
-	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) error {
 	config := e.config.TLS
+	if config == nil {
+		return nil
+	}
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	return tls.Client(conn, config), nil
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := conn.Secure(func(beneath net.Conn) *tls.Conn { return tls.Client(beneath, config) }); err != nil {
+		return fmt.Errorf("no handshake (do both ends agree on TLS?): %w", err)
+	}
+	return nil
 }
 
 // listen posts what one connection says, from its start to its end.

@@ -7,26 +7,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 )
 
-// loop drives the courier until ctx ends.
-//
-// Its timer is only a backstop. In an idle process Go's timers are up to a
-// millisecond late, which is several times the pace; so a pack that is due
-// normally leaves when the next command or reply wakes the loop.
-func (e *Edge) loop(ctx context.Context) {
+// drive has the loop run the courier until ctx ends.
+func (e *Edge) drive(ctx context.Context) {
 	var m mail
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	defer context.AfterFunc(ctx, e.inbox.signal)()
-	for ctx.Err() == nil {
-		if next := e.turn(&m, false); next > e.now() {
-			timer.Reset(next - e.now())
-			select {
-			case <-e.inbox.wake:
-			case <-timer.C:
-			}
-		}
-	}
-	e.turn(&m, true)
+	defer context.AfterFunc(ctx, e.inbox.loop.Wake)()
+	e.inbox.loop.Drive(func() (time.Duration, bool) {
+		last := ctx.Err() != nil
+		return e.turn(&m, last) - e.now(), !last
+	})
 	e.ready.Store(false)
 }
 

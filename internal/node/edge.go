@@ -34,7 +34,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	n.limitEdge()
 
 	e, err := edge.New(edge.Config{
-		Replicas: own.Replicas, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
+		Replicas: own.Replicas, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
 	})
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/lobby"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 const (
@@ -75,6 +76,7 @@ type node struct {
 	Config
 	guard              auth.Exposure
 	respPort, httpPort net.Listener
+	loop               *poll.Loop
 	resp               *resp.Server
 	http               *http.Server
 	metrics            *prometheus.Registry
@@ -106,6 +108,7 @@ func open(config Config) (_ *node, err error) {
 		n.respPort.Close()
 		return nil, err
 	}
+	n.loop = poll.Start()
 	n.life, n.end = context.WithCancel(context.Background())
 	go auth.Watch(n.life, n.Log, reloadEvery, n.guard.Users, n.guard.Certs)
 	return n, nil
@@ -130,6 +133,7 @@ func (n *node) serve(b backend) {
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,
+		Loop:             n.loop,
 		Users:            n.guard.Users,
 		TLS:              n.guard.Certs.Server(),
 		Info:             b.info,
@@ -178,6 +182,7 @@ func (n *node) close() {
 	}
 	n.respPort.Close()
 	n.httpPort.Close()
+	n.loop.Close()
 }
 
 func patiently(step func(context.Context)) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lobby"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 const (
@@ -32,13 +33,11 @@ func (t *Transport) keepDialling(r *route) {
 		// logged when the link was lost.
 		if socket, err := t.connect(addr); err != nil {
 			log.Debug("cannot reach peer", "error", err)
-		} else if conn, err := t.greet(socket, r); err != nil {
-			socket.Close()
+		} else if ended, err := t.call(socket, r); err != nil {
 			t.refused("handshake with peer failed", addr, err)
 		} else {
-			log.Debug("connected to peer")
-			if err := t.serve(r, socket, conn, true); t.ctx.Err() == nil && r.class == live {
-				log.Info("lost the connection to a peer", "error", err)
+			if t.ctx.Err() == nil && r.class == live {
+				log.Info("lost the connection to a peer", "error", ended)
 			}
 			backoff = minBackoff
 		}
@@ -67,26 +66,38 @@ func (t *Transport) connect(addr string) (socket net.Conn, err error) {
 	return socket, err
 }
 
+// call returns why a link ended, or else why it never began.
+func (t *Transport) call(socket net.Conn, r *route) (ended, err error) {
+	conn := t.config.Loop.Adopt(socket)
+	conn.Run(func() {
+		if err = t.greet(conn, r); err == nil {
+			ended = t.serve(r, conn, true)
+		}
+	})
+	return ended, err
+}
+
 // greet is the dialler's half of the handshake.
-func (t *Transport) greet(socket net.Conn, r *route) (net.Conn, error) {
-	defer t.limitHandshake(socket)()
-	conn := socket
+func (t *Transport) greet(conn *poll.Conn, r *route) error {
+	defer t.limitHandshake(conn)()
 	if config := t.config.ClientTLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
 			config.ServerName, _, _ = net.SplitHostPort(t.config.Addrs[r.peer])
 		}
-		conn = tls.Client(socket, config)
+		if err := conn.Secure(func(beneath net.Conn) *tls.Conn { return tls.Client(beneath, config) }); err != nil {
+			return err
+		}
 	}
 	ours := t.hello(r.peer, r.class)
 	if _, err := conn.Write(ours.encode()); err != nil {
-		return nil, err
+		return err
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return conn, ours.check(theirs)
+	return ours.check(theirs)
 }
 
 func (t *Transport) keepAccepting() {
@@ -100,45 +111,58 @@ func (t *Transport) keepAccepting() {
 			}
 			continue
 		}
-		place := handshakes.Claim(socket.RemoteAddr(), func() { socket.Close() })
+		conn := t.config.Loop.Adopt(socket)
+		place := handshakes.Claim(conn.RemoteAddr(), func() { conn.Close() })
 		place.Hold(1) // A newcomer always gets one.
-		t.running.Go(func() {
-			r, conn, err := t.answer(socket)
-			place.Close()
-			if err != nil {
-				socket.Close()
-				host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-				t.refused("refused a connection on the peer port", host, err)
-				return
-			}
-			err = t.serve(r, socket, conn, false)
-			t.config.Log.Debug("a peer's connection ended", "peer", r.peer, "class", r.class.String(), "error", err)
-		})
+		t.running.Go(func() { t.welcome(conn, place) })
 	}
+}
+
+// welcome serves a connection that somebody else dialled.
+func (t *Transport) welcome(conn *poll.Conn, place *lobby.Claim) {
+	var r *route
+	var err error
+	conn.Run(func() {
+		r, err = t.answer(conn)
+		if place.Close(); err == nil {
+			err = t.serve(r, conn, false)
+		}
+	})
+	if r == nil {
+		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		t.refused("refused a connection on the peer port", host, err)
+		return
+	}
+	t.config.Log.Debug("a peer's connection ended", "peer", r.peer, "class", r.class.String(), "error", err)
 }
 
 // answer is the listener's half of the handshake. It replies even to a hello
 // that it refuses, so that both ends can log what is wrong.
-func (t *Transport) answer(socket net.Conn) (*route, net.Conn, error) {
-	defer t.limitHandshake(socket)()
-	conn := socket
-	if t.config.ServerTLS != nil {
-		rationed := &rationedConn{Conn: socket, left: maxHandshakeBytes}
+func (t *Transport) answer(conn *poll.Conn) (*route, error) {
+	defer t.limitHandshake(conn)()
+	if config := t.config.ServerTLS; config != nil {
+		rationed := &rationedConn{left: maxHandshakeBytes}
 		defer func() { rationed.lifted = true }()
-		conn = tls.Server(rationed, t.config.ServerTLS)
+		err := conn.Secure(func(beneath net.Conn) *tls.Conn {
+			rationed.Conn = beneath
+			return tls.Server(rationed, config)
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	ours := t.hello(int(theirs.from), theirs.class)
 	if _, err := conn.Write(ours.encode()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := ours.check(theirs); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return t.routes[theirs.from][theirs.class], conn, nil
+	return t.routes[theirs.from][theirs.class], nil
 }
 
 // limitHandshake makes I/O on socket fail after handshakeTimeout or on Close,

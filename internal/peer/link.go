@@ -4,9 +4,10 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // Silence is counted in ticks rather than read off a clock, so that a process
@@ -17,41 +18,33 @@ const (
 	deadTicks    = 12 // after which the link is closed
 )
 
-const (
-	readBufferBytes = 128 << 10
-	// maxIdleBufferBytes keeps one burst from holding memory for good.
-	maxIdleBufferBytes = 4 << 20
-)
+const readBufferBytes = 128 << 10
 
 var (
 	errSilent   = errors.New("nothing heard for over a second")
 	errReplaced = errors.New("replaced by a newer connection")
 )
 
-// A link is one connection, past its handshake, with a reader and a writer.
+// A link is one connection, past its handshake.
 type link struct {
-	conn    net.Conn
+	conn    *poll.Conn
 	dialled bool // by us
 	fail    context.CancelCauseFunc
-	wake    chan struct{}
 
-	heard        atomic.Bool // since the last tick
-	busy         atomic.Bool // the reader is not waiting for bytes
-	heartbeatDue atomic.Bool
+	heard atomic.Bool // since the last tick
+	busy  atomic.Bool // the reader is not waiting for bytes
 
-	// These are guarded by the route's mutex.
-	unheardTicks int
-	writing      bool
+	unheardTicks int // guarded by the route's mutex
 }
 
-// serve carries a route's frames over conn until it fails, and returns why. conn
-// is socket, or TLS on top of it.
-func (t *Transport) serve(r *route, socket, conn net.Conn, dialled bool) error {
+// serve carries a route's frames over conn until it fails, and returns why.
+func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool) error {
 	ctx, fail := context.WithCancelCause(t.ctx)
-	defer socket.Close()
-	// Closing the socket is what ends a read or write that is stuck.
-	context.AfterFunc(ctx, func() { socket.Close() })
-	l := &link{conn: conn, dialled: dialled, fail: fail, wake: make(chan struct{}, 1)}
+	defer conn.Close()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	l := &link{conn: conn, dialled: dialled, fail: fail}
+	conn.Prefer()
+	conn.OnWake(r.flush)
 	r.add(l)
 	defer func() {
 		// How much silence means death is for the owner to say, who may allow more.
@@ -60,8 +53,7 @@ func (t *Transport) serve(r *route, socket, conn net.Conn, dialled bool) error {
 			t.config.Lost(r.peer)
 		}
 	}()
-	go func() { fail(l.keepReading(ctx, r.peer, t.config.Deliver)) }()
-	fail(l.keepWriting(ctx, r))
+	fail(l.keepReading(ctx, r.peer, t.config.Deliver))
 	return context.Cause(ctx)
 }
 
@@ -85,44 +77,7 @@ func (l *link) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (l *link) keepWriting(ctx context.Context, r *route) (err error) {
-	var buffer []byte
-	for err == nil {
-		buffer = r.take(l, buffer[:0])
-		if due := l.heartbeatDue.Swap(false); due && len(buffer) == 0 {
-			buffer = append(buffer, heartbeat...)
-		}
-		if len(buffer) > 0 {
-			_, err = l.conn.Write(buffer)
-		} else {
-			err = l.sleep(ctx)
-		}
-		if cap(buffer) > maxIdleBufferBytes {
-			buffer = nil
-		}
-	}
-	return err
-}
-
-func (l *link) sleep(ctx context.Context) error {
-	select {
-	case <-l.wake:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (l *link) wakeWriter() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (l *link) tick() {
-	l.heartbeatDue.Store(true)
-	l.wakeWriter()
 	// While Deliver or a large frame holds up the reader, the silence is our own doing.
 	if l.heard.Swap(false) || l.busy.Load() {
 		l.unheardTicks = 0

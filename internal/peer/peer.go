@@ -28,6 +28,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 const (
@@ -50,8 +52,10 @@ type Config struct {
 	// QueueBytes bounds what waits on each route, 16 MiB by default. As much again
 	// may be in the middle of a write. A larger frame may wait alone.
 	QueueBytes int
+	// Loop reads the links. Without one, each has a goroutine of its own.
+	Loop *poll.Loop
 	// Deliver is called concurrently, by each link's reader, and owns the frame.
-	// While it blocks, that link is not read.
+	// While it blocks, that link is not read. On a Loop it must not.
 	Deliver func(from int, frame []byte)
 	// Lost, if set, is told when the last live connection to a peer has closed,
 	// which is the first sign that its process has died. One that we closed for
@@ -69,7 +73,7 @@ type Transport struct {
 
 	ctx     context.Context
 	cancel  context.CancelFunc
-	running sync.WaitGroup // all goroutines but readers, which Deliver may hold up
+	running sync.WaitGroup
 }
 
 // Start listens, and dials the other replicas in the background.
@@ -147,7 +151,7 @@ func (t *Transport) allRoutes(yield func(*route) bool) {
 	}
 }
 
-// Send queues a copy of frame for another replica. It never blocks.
+// Send writes a frame to another replica, or queues a copy. It never blocks.
 func (t *Transport) Send(to int, frame []byte) { t.send(to, live, frame) }
 
 // SendBulk is Send on a connection of its own, for large frames that can wait.
@@ -158,6 +162,7 @@ func (t *Transport) send(to int, c class, frame []byte) {
 		panic(fmt.Sprintf("peer: replica %d sends %d bytes to replica %d", t.config.ID, len(frame), to))
 	}
 	t.routes[to][c].enqueue(frame)
+	t.routes[to][c].flush()
 }
 
 // Stats describes the routes to one peer.
@@ -178,8 +183,7 @@ func (t *Transport) Stats(peer int) (s Stats) {
 	return s
 }
 
-// Close gives queued frames a moment to leave, and closes everything. It does
-// not wait for calls of Deliver that are under way.
+// Close gives queued frames a moment to leave, and closes everything.
 func (t *Transport) Close() error {
 	deadline := time.Now().Add(flushTimeout)
 	for r := range t.allRoutes {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -54,8 +55,9 @@ type node struct {
 
 func start(t testing.TB, c Config) *node {
 	n := &node{frames: map[int][][]byte{}}
-	if c.Deliver == nil {
-		c.Deliver = n.deliver
+	if c.Deliver == nil { // any other may block
+		c.Deliver, c.Loop = n.deliver, poll.Start()
+		t.Cleanup(c.Loop.Close)
 	}
 	if c.Listener == nil {
 		c.Listen = "127.0.0.1:0"
@@ -252,9 +254,15 @@ func TestBlackHoledLinkIsDialledAgain(t *testing.T) {
 	}
 }
 
+func unread(t *testing.T) *poll.Conn {
+	near, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	return poll.Plain(near)
+}
+
 func TestRouteLeavesASilentLinkBeforeClosingIt(t *testing.T) {
 	closed := 0
-	ours, theirs := &link{dialled: true, fail: func(error) { closed++ }}, &link{}
+	ours, theirs := &link{conn: unread(t), dialled: true, fail: func(error) { closed++ }}, &link{conn: unread(t)}
 	var r route
 	r.add(ours)
 	r.add(theirs)
@@ -274,7 +282,7 @@ func TestAReaderThatIsBusyDoesNotBlameItsPeer(t *testing.T) {
 	ours, theirs := net.Pipe()
 	defer theirs.Close()
 	closed := false
-	l := &link{conn: ours, fail: func(error) { closed = true }}
+	l := &link{conn: poll.Plain(ours), fail: func(error) { closed = true }}
 	go theirs.Write([]byte{1})
 	must(l.Read(make([]byte, 1)))
 	for range 2 * deadTicks {
@@ -310,7 +318,7 @@ func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {
 		if hangsUp {
 			theirs.Close()
 		}
-		if cause := a.serve(a.routes[1][live], ours, ours, true); lost != hangsUp {
+		if cause := a.serve(a.routes[1][live], poll.Plain(ours), true); lost != hangsUp {
 			t.Errorf("the link ended with %q, and lost is %t", cause, lost)
 		}
 	}

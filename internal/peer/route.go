@@ -19,6 +19,13 @@ func (c class) String() string { return [...]string{"live", "bulk"}[c] }
 // maxLinks leaves room for a peer's new links beside old ones not yet found dead.
 const maxLinks = 4
 
+const (
+	// promptBytes are written by whoever sends them. More is worth another thread.
+	promptBytes = 32 << 10
+	// maxIdleBufferBytes keeps one burst from holding memory for good.
+	maxIdleBufferBytes = 4 << 20
+)
+
 // A route is the queue of one class to one peer, and the links that can carry it.
 type route struct {
 	peer       int
@@ -27,6 +34,8 @@ type route struct {
 
 	mu            sync.Mutex
 	queue         []byte  // whole frames, as on the wire
+	spare         []byte  // the queue's other half
+	writer        *link   // of the write under way
 	links         []*link // oldest first
 	current       *link   // the one that takes the queue; nil if there is none
 	unlinkedTicks int
@@ -49,14 +58,10 @@ func (r *route) enqueue(frame []byte) {
 	if len(r.queue)+frameHeaderBytes+len(frame) > r.queueBytes {
 		r.dropQueue()
 	}
-	wasEmpty := len(r.queue) == 0
 	if alone != nil {
 		r.queue = alone
 	} else {
 		r.queue = appendFrame(r.queue, frame, sum)
-	}
-	if wasEmpty && r.current != nil {
-		r.current.wakeWriter()
 	}
 }
 
@@ -65,19 +70,34 @@ func (r *route) dropQueue() {
 	r.queue = r.queue[:0]
 }
 
-// take swaps the whole queue for the link's empty buffer, so that all frames
-// queued during one write leave in the next. Only the current link gets any.
-func (r *route) take(l *link, empty []byte) []byte {
+// flush writes the queue, unless the current link is still busy with earlier frames.
+func (r *route) flush() {
+	if l, frames := r.take(); len(frames) > promptBytes {
+		go r.write(l, frames)
+	} else if l != nil {
+		r.write(l, frames)
+	}
+}
+
+func (r *route) take() (l *link, frames []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l.writing = l == r.current && len(r.queue) > 0
-	if !l.writing {
-		return empty
+	if r.current == nil || r.writer != nil || len(r.queue) == 0 || r.current.conn.Unsent() > 0 {
+		return nil, nil
 	}
-	frames := r.queue
-	r.queue = empty
+	r.writer, frames, r.queue, r.spare = r.current, r.queue, r.spare, nil
 	r.sentBytes += int64(len(frames))
-	return frames
+	return r.writer, frames
+}
+
+func (r *route) write(l *link, frames []byte) {
+	l.conn.Write(frames) // a failure ends the link's reader
+	r.mu.Lock()
+	if r.writer = nil; cap(frames) <= maxIdleBufferBytes {
+		r.spare = frames[:0]
+	}
+	r.mu.Unlock()
+	r.flush()
 }
 
 func (r *route) add(l *link) {
@@ -109,7 +129,7 @@ func (r *route) choose() {
 		}
 	}
 	if best != r.current && best != nil {
-		best.wakeWriter()
+		best.conn.Wake()
 	}
 	r.current = best
 }
@@ -118,7 +138,9 @@ func (r *route) tick() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, l := range r.links {
-		l.tick()
+		if l.tick(); l != r.writer && l.conn.Unsent() == 0 {
+			l.conn.Write(heartbeat)
+		}
 	}
 	r.choose()
 	if r.current != nil {
@@ -129,14 +151,14 @@ func (r *route) tick() {
 	// hold memory, and then delay the news.
 	if r.unlinkedTicks++; r.unlinkedTicks >= deadTicks {
 		r.dropQueue()
-		r.queue = nil
+		r.queue, r.spare = nil, nil
 	}
 }
 
 func (r *route) flushing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current != nil && (len(r.queue) > 0 || r.current.writing)
+	return r.current != nil && (len(r.queue) > 0 || r.writer != nil || r.current.conn.Unsent() > 0)
 }
 
 func (r *route) addTo(s *Stats) {

@@ -1,12 +1,24 @@
-// Package poll lets one goroutine serve thousands of sockets.
+// Package poll runs a process's request path on one thread: it reads the
+// sockets, lets the backend take a turn, writes, and sleeps in one place.
 //
-// Go's own poller wakes a thread for each packet, which for a lone request
-// costs more than reading, running and answering it. A socket that is taken
-// from Go with [Detach] wakes nobody while its [Poller] is working or resting,
-// so the busier the poller is, the more it finds at each look.
+//	┌─▶ sleep ──▶ connections read ──▶ the backend's turn ──▶ connections write ──▶ rest ─┐
+//	└─────────────────────────────────────────────────────────────────────────────────────┘
 //
-// Only Linux has a Poller. Elsewhere [New] fails, and sockets stay with Go.
+// Waking a thread costs more than twenty commands do, and on a busy host it can
+// take milliseconds. Go's own poller wakes one for each packet, and a channel
+// wakes another at each hand-off. A [Loop] wakes none.
+//
+// A [Conn] is still served by ordinary code that calls Read and waits, TLS
+// included. That code runs as a coroutine: where it would block, it returns to
+// the loop. Write never blocks.
+//
+// There is one batching rule. A busy loop goes round once in each pace, on
+// average, and takes whatever has gathered. A quiet one never rests, so a lone
+// request loses nothing.
+//
+// When more is ready than one thread should do in a round, the loop leaves it
+// to a crew of other threads, and goes on with the backend.
+//
+// All this needs Linux and a TCP socket. Any other connection has the same
+// methods, and goroutines of its own.
 package poll
-
-// MaxReady is the most sockets that one look finds.
-const MaxReady = 128

@@ -5,83 +5,72 @@ import (
 	"errors"
 	"net"
 	"os"
-	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Socket is a TCP connection that Go does not watch. It never blocks: what
-// cannot be done at once fails with EAGAIN. It is not safe for concurrent use.
-type Socket struct {
-	fd            int
-	local, remote net.Addr
+// socket makes its system calls without telling Go's scheduler. They cannot
+// block, and telling would wake the thread that watches over calls that do.
+type socket struct {
+	fd int
+	// control is where the kernel says when it received the latest bytes.
+	control struct {
+		header unix.Cmsghdr
+		stamp  unix.Timespec
+	}
 }
 
-// Detach closes conn, and returns the same connection as a Socket. If it
-// fails, conn is as it was. Nothing else may be using conn.
-//
-// Closing is the only way to make Go forget a descriptor, hence the copy.
-func Detach(conn net.Conn) (*Socket, error) {
-	var plain syscall.Conn
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		plain = conn
-	case *fileConn:
-		plain = conn
-	default: // a wrapper would be bypassed
-		return nil, errors.ErrUnsupported
+func duplicate(conn net.Conn) (fd int, err error) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok { // a wrapper would be bypassed
+		return 0, errors.ErrUnsupported
 	}
-	raw, err := plain.SyscallConn()
+	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	s := &Socket{local: conn.LocalAddr(), remote: conn.RemoteAddr()}
 	var failure error
-	err = raw.Control(func(fd uintptr) { s.fd, failure = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 3) })
-	if err = cmp.Or(err, failure); err != nil {
-		return nil, err
-	}
-	conn.Close()
-	return s, nil
+	err = raw.Control(func(original uintptr) {
+		unix.SetsockoptInt(int(original), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		fd, failure = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 3)
+	})
+	return fd, cmp.Or(err, failure)
 }
 
-// Attach gives the connection back to Go, and ends the Socket. It needs no new
-// descriptor, so a process that has run out of them keeps its connections.
-func (s *Socket) Attach() net.Conn {
-	return &fileConn{os.NewFile(uintptr(s.fd), "tcp"), s.local, s.remote}
-}
-
-// Read returns 0 and no error at the end of the input.
-func (s *Socket) Read(p []byte) (int, error) { return s.transfer(unix.SYS_READ, p) }
-
-// Write returns how much of p the kernel had room for.
-func (s *Socket) Write(p []byte) (int, error) { return s.transfer(unix.SYS_WRITE, p) }
-
-// transfer does not tell Go's scheduler of the call. It cannot block, and
-// telling would wake the thread that watches over calls that do.
-func (s *Socket) transfer(call uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+func (s *socket) receive(p []byte) (int, error) {
+	vector := unix.Iovec{Base: &p[0]}
+	vector.SetLen(len(p))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s.control))}
+	message.SetControllen(int(unsafe.Sizeof(s.control)))
+	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&message)), 0)
 	if errno != 0 {
 		return 0, errno
+	}
+	if message.Controllen == 0 {
+		s.control.stamp = unix.Timespec{}
 	}
 	return int(n), nil
 }
 
-type fileConn struct {
-	*os.File
-	local, remote net.Addr
-}
-
-func (c *fileConn) LocalAddr() net.Addr  { return c.local }
-func (c *fileConn) RemoteAddr() net.Addr { return c.remote }
-
-func (c *fileConn) CloseWrite() error {
-	raw, err := c.SyscallConn()
-	if err != nil {
-		return err
+func (s *socket) age() time.Duration {
+	if s.control.stamp.Sec == 0 {
+		return 0
 	}
-	var failure error
-	err = raw.Control(func(fd uintptr) { failure = unix.Shutdown(int(fd), unix.SHUT_WR) })
-	return cmp.Or(err, failure)
+	return max(0, time.Duration(time.Now().UnixNano()-s.control.stamp.Nano()))
 }
+
+// send returns how much of p the kernel had room for.
+func (s *socket) send(p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN:
+		return 0, nil
+	}
+	return 0, os.NewSyscallError("write", errno)
+}
+
+func (s *socket) closeWrite() error { return unix.Shutdown(s.fd, unix.SHUT_WR) }

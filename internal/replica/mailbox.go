@@ -5,25 +5,23 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// mailbox is how every other goroutine reaches the loop. The loop takes all
+// mailbox is how connections and workers reach the Node. Each turn takes all
 // that has gathered in one swap, so the busier it is, the less each item costs.
 type mailbox struct {
-	bell          chan struct{}
-	maxFrameBytes int
+	loop *poll.Loop
 
-	mu      sync.Mutex
-	emptied sync.Cond
-	mail    mail
-	closed  bool
+	mu     sync.Mutex
+	mail   mail
+	closed bool
 }
 
 type mail struct {
-	finished   []func()
-	frames     []postedFrame
-	frameBytes int
+	finished []func()
+	frames   []postedFrame
 	// The submissions' commands lie end to end.
 	submissions []submission
 	commands    call.Pack
@@ -42,38 +40,22 @@ type submission struct {
 	patience time.Duration
 }
 
-func newMailbox(maxFrameBytes int) *mailbox {
-	m := &mailbox{bell: make(chan struct{}, 1), maxFrameBytes: maxFrameBytes}
-	m.emptied.L = &m.mu
-	return m
-}
-
-func (m *mailbox) ring() {
-	select {
-	case m.bell <- struct{}{}:
-	default:
-	}
-}
-
-// postFrame blocks while the loop is far behind, which pushes back on the peer.
-func (m *mailbox) postFrame(from int, f *Frame, bytes int) {
+// postFrame needs no limit of its own: the loop reads only so much of a link
+// between two turns.
+func (m *mailbox) postFrame(from int, f *Frame) {
 	m.mu.Lock()
-	for f != nil && m.mail.frameBytes > m.maxFrameBytes && !m.closed {
-		m.emptied.Wait()
-	}
 	if !m.closed {
 		m.mail.frames = append(m.mail.frames, postedFrame{from, f})
-		m.mail.frameBytes += bytes
 	}
 	m.mu.Unlock()
-	m.ring()
+	m.loop.Wake()
 }
 
 func (m *mailbox) postFinished(done func()) {
 	m.mu.Lock()
 	m.mail.finished = append(m.mail.finished, done)
 	m.mu.Unlock()
-	m.ring()
+	m.loop.Wake()
 }
 
 // postCommands needs no limit of its own: front ends limit what each
@@ -86,10 +68,10 @@ func (m *mailbox) postCommands(p *Port, commands call.Pack, patience time.Durati
 		m.discard()
 	}
 	m.mu.Unlock()
-	m.ring()
+	m.loop.Wake()
 }
 
-// postStarved does not ring, since the port's commands will.
+// postStarved does not wake the loop, since the port's commands will.
 func (m *mailbox) postStarved(p *Port) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -104,7 +86,6 @@ func (m *mailbox) collect(into *mail) {
 	m.mu.Lock()
 	*into, m.mail = m.mail, *into
 	m.mu.Unlock()
-	m.emptied.Broadcast()
 }
 
 func (m *mailbox) close() {
@@ -112,7 +93,6 @@ func (m *mailbox) close() {
 	m.closed = true
 	m.discard()
 	m.mu.Unlock()
-	m.emptied.Broadcast()
 }
 
 func (m *mailbox) discard() {

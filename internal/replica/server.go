@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/health"
-	"github.com/tallyhouse/tallyhouse/internal/pace"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
@@ -44,6 +44,8 @@ type Config struct {
 	// added to this replica's clock. It lets tests move a clock without root.
 	ClockOffsetFile string
 
+	// Loop is shared with the front ends.
+	Loop                 *poll.Loop
 	ServerTLS, ClientTLS *tls.Config
 	Log                  *slog.Logger
 }
@@ -84,7 +86,7 @@ func Start(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{settings: settings, mailbox: newMailbox(settings.Bounds.PeerQueueBytes), done: make(chan struct{})}
+	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
 	s.decoders.New = func() any { return &paxos.Decoder{Seed: settings.Protocol.WindowSeed} }
 	if s.folder, err = disk.OpenOS(c.Dir); err != nil {
 		return nil, err
@@ -92,8 +94,8 @@ func Start(c Config) (*Server, error) {
 	s.settings.Folder = s.folder
 	transport, err := peer.Start(peer.Config{
 		ID: c.ID, Addrs: c.Peers, Listen: c.PeerListen, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS,
-		QueueBytes: settings.Bounds.PeerQueueBytes, Deliver: s.hearPeer, Log: settings.Log,
-		Lost: func(peer int) { s.mailbox.postFrame(peer, nil, 0) },
+		QueueBytes: settings.Bounds.PeerQueueBytes, Loop: c.Loop, Deliver: s.hearPeer, Log: settings.Log,
+		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) },
 	})
 	if err != nil {
 		s.folder.Close()
@@ -138,7 +140,7 @@ func (c Config) settings() (Settings, error) {
 	}, err
 }
 
-// hearPeer runs on the goroutine that read the frame.
+// hearPeer runs where the frame was read: on the loop, unless the link is busy.
 func (s *Server) hearPeer(from int, data []byte) {
 	decoder := s.decoders.Get().(*paxos.Decoder)
 	frame, err := ParseFrame(data, decoder)
@@ -147,15 +149,17 @@ func (s *Server) hearPeer(from int, data []byte) {
 		s.settings.Log.Warn("dropped a frame", "peer", from, "cause", err)
 		return
 	}
-	s.mailbox.postFrame(from, frame, len(data))
+	s.mailbox.postFrame(from, frame)
 }
 
 func (s *Server) run() {
 	err := ErrReopen
 	for err == ErrReopen {
 		var node *Node
-		if node, err = s.open(); err == nil {
-			err = s.serve(node)
+		if s.meanwhile(func() { node, err = Open(s.settings, s.env) }); err == nil {
+			s.serve(node)
+			s.meanwhile(node.Close)
+			err = node.Err()
 		}
 	}
 	if err != errClosed {
@@ -168,39 +172,33 @@ func (s *Server) run() {
 	close(s.done)
 }
 
-// open loads the folder, and meanwhile refuses commands and drops frames.
-func (s *Server) open() (node *Node, err error) {
-	opened := make(chan struct{})
+// meanwhile refuses commands and drops frames while there is no Node to take them.
+func (s *Server) meanwhile(work func()) {
+	var finished atomic.Bool
 	go func() {
-		defer close(opened)
-		node, err = Open(s.settings, s.env)
+		work()
+		finished.Store(true)
+		s.mailbox.loop.Wake()
 	}()
 	var mail mail
-	for {
-		select {
-		case <-opened:
-			return node, err
-		case <-s.mailbox.bell:
-			s.mailbox.collect(&mail)
-			mail.refuseCommands(replyLoading)
+	s.mailbox.loop.Drive(func() (time.Duration, bool) {
+		if finished.Load() {
+			return 0, false
 		}
-	}
+		s.mailbox.collect(&mail)
+		mail.refuseCommands(replyLoading)
+		return time.Hour, true
+	})
 }
 
-// serve is the loop. Everything that touches the Node happens in it, or under mu.
-func (s *Server) serve(node *Node) error {
-	alarm := time.NewTimer(0)
-	defer alarm.Stop()
-	var (
-		governor pace.Governor
-		tempo    pace.Tempo
-		stride   pace.Stride
-		mail     mail
-	)
-	for {
-		began := s.env.Now()
+// serve returns when the Node has ended. Everything that touches it happens in
+// these turns, or under mu.
+func (s *Server) serve(node *Node) {
+	var mail mail
+	s.mailbox.loop.Drive(func() (time.Duration, bool) {
 		s.mailbox.collect(&mail)
 		s.mu.Lock()
+		defer s.mu.Unlock()
 		s.node = node
 		if s.closing.Load() {
 			node.stop(errClosed)
@@ -208,8 +206,6 @@ func (s *Server) serve(node *Node) error {
 		if s.draining {
 			node.Drain()
 		}
-		governor.Interval = tempo.Interval(began, node.Totals.answered(), node.Totals.latencySum)
-		node.BatchPace = governor.Interval * 6 / 5
 		mail.handTo(node)
 		next := node.Turn()
 		s.publishReadiness(node.NotReady())
@@ -218,30 +214,16 @@ func (s *Server) serve(node *Node) error {
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil
-			s.mu.Unlock()
-			node.Close()
-			return node.Err()
+			return 0, false
 		}
-		s.mu.Unlock()
-
-		if next > s.env.Now() { // a backlog does not wait
-			stride.Rest(began, s.env.Now(), node.Totals.applied)
-		}
-		governor.Rest(s.env.Now())
-		if wait := next - s.env.Now(); wait > 0 {
-			alarm.Reset(wait)
-			select {
-			case <-s.mailbox.bell:
-			case <-alarm.C:
-			}
-		}
-	}
+		return next - s.env.Now(), true
+	})
 }
 
 // Close stops the replica. Commands that are still unanswered get UNKNOWN.
 func (s *Server) Close() error {
 	s.closing.Store(true)
-	s.mailbox.ring()
+	s.mailbox.loop.Wake()
 	<-s.done
 	return s.err
 }

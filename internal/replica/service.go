@@ -178,7 +178,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.mu.Lock()
 	s.draining = true
 	s.mu.Unlock()
-	s.mailbox.ring()
+	s.mailbox.loop.Wake()
 	ctx, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
 	defer cancel()
 	_ = s.await(ctx, (*Node).drained) // it stops either way

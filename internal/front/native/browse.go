@@ -68,7 +68,7 @@ func (c *Client) ask(ctx context.Context, k kind, tail []byte, arguments ...uint
 		return a
 	case <-ctx.Done():
 		return browsed{err: ctx.Err()}
-	case <-c.out.done:
+	case <-c.ended:
 		return browsed{err: errors.New("the connection to the replica was lost")}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // Pulse is what a server says of itself.
@@ -27,13 +27,15 @@ type RefusedError struct{ Text string }
 
 func (e *RefusedError) Error() string { return e.Text }
 
-// Client is the calling end of a connection. One goroutine runs Listen; the
+// Client is the calling end of a connection. Whoever opened it runs Listen; the
 // other methods are safe for concurrent use.
 type Client struct {
 	user   string
-	conn   net.Conn
+	conn   *poll.Conn
 	frames *frameReader
 	out    *outbox
+	// ended is closed when Listen returns.
+	ended chan struct{}
 
 	mu        sync.Mutex
 	questions map[uint64]chan<- browsed
@@ -42,7 +44,8 @@ type Client struct {
 
 // Open shakes hands on a new connection to a RESP port, which it then owns.
 // An empty password skips AUTH.
-func Open(ctx context.Context, conn net.Conn, user, password string) (*Client, Pulse, error) {
+func Open(ctx context.Context, socket net.Conn, user, password string) (*Client, Pulse, error) {
+	conn := poll.Plain(socket)
 	user = cmp.Or(user, auth.DefaultName)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -53,7 +56,7 @@ func Open(ctx context.Context, conn net.Conn, user, password string) (*Client, P
 		return nil, Pulse{}, err
 	}
 	conn.SetDeadline(time.Time{})
-	return &Client{user: user, conn: conn, frames: frames, out: newOutbox(conn), questions: map[uint64]chan<- browsed{}}, pulse, nil
+	return &Client{user: user, conn: conn, frames: frames, out: newOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pulse, nil
 }
 
 func shakeHands(conn net.Conn, frames *frameReader, user, password string) (Pulse, error) {
@@ -137,10 +140,8 @@ func (c *Client) Listen(silence time.Duration, onReplies func(call.Pack), onPuls
 		err = c.receive(onReplies, onPulse)
 	}
 	c.conn.Close()
-	if errors.Is(c.out.close(), errSlowPeer) {
-		return errSlowPeer
-	}
-	return err
+	close(c.ended)
+	return c.out.close(err)
 }
 
 func (c *Client) receive(onReplies func(call.Pack), onPulse func(Pulse)) error {

@@ -19,6 +19,8 @@ type recording struct {
 
 func (r *recording) Read(b []byte) (int, error)     { return r.says.Read(b) }
 func (r *recording) Write(b []byte) (int, error)    { return r.heard.Write(b) }
+func (*recording) LocalAddr() net.Addr              { return nil }
+func (*recording) RemoteAddr() net.Addr             { return nil }
 func (*recording) Close() error                     { return nil }
 func (*recording) SetDeadline(time.Time) error      { return nil }
 func (*recording) SetReadDeadline(time.Time) error  { return nil }

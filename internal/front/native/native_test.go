@@ -79,7 +79,10 @@ type afterRESP struct {
 func (c afterRESP) Read(b []byte) (int, error) { return io.MultiReader(c.ok, c.Conn).Read(b) }
 
 func (c afterRESP) Write(b []byte) (int, error) {
-	if bytes.HasSuffix(b, []byte("TH.NATIVE\r\n")) {
+	if _, after, found := bytes.Cut(b, []byte("TH.NATIVE\r\n")); found {
+		if len(after) > 0 {
+			c.Conn.Write(after)
+		}
 		return len(b), nil
 	}
 	return c.Conn.Write(b)

@@ -2,67 +2,58 @@ package native
 
 import (
 	"errors"
-	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
-const (
-	// A peer is dropped if it lets this much pile up, or takes no write for this
-	// long. Only a client can get so far ahead, for a server has a window.
-	maxOutboxBytes = 16 << 20
-	writeTimeout   = 10 * time.Second
-	// farewellTimeout is how long closing may wait for the last frames to leave.
-	farewellTimeout = time.Second
-)
+// A peer is dropped if it lets this much pile up. Only a client can get so far
+// ahead, for a server has a window.
+const maxOutboxBytes = 16 << 20
 
 var errSlowPeer = errors.New("the peer does not read fast enough")
 
-// outbox lets any goroutine send frames without waiting for the network.
-// Frames that gather during one write leave together in the next.
+// outbox lets any goroutine send frames without a system call. Those that gather
+// during a backend's turn leave together after it.
 type outbox struct {
-	conn net.Conn
-	wake chan struct{}
-	done chan struct{}
-	// moved is signalled when unsent falls.
-	moved  chan struct{}
-	unsent atomic.Int64
+	conn *poll.Conn
+	// gathered is what has not been given to conn yet.
+	gathered atomic.Int64
 	// keptBytes is the largest buffer that is used again.
 	keptBytes atomic.Int64
+	tooSlow   atomic.Bool
 
 	mu      sync.Mutex
 	waiting []byte
-	ended   bool
-	err     error
+
+	flushing sync.Mutex
+	spare    []byte
 }
 
-func newOutbox(conn net.Conn) *outbox {
-	o := &outbox{conn: conn, wake: make(chan struct{}, 1), moved: make(chan struct{}, 1), done: make(chan struct{})}
+func newOutbox(conn *poll.Conn) *outbox {
+	o := &outbox{conn: conn}
 	o.keptBytes.Store(4 * packFrameBytes)
-	go o.run()
+	conn.OnWake(o.flush)
 	return o
 }
 
+func (o *outbox) unsent() int { return int(o.gathered.Load()) + o.conn.Unsent() }
+
 func (o *outbox) send(k kind, tail []byte, numbers ...uint64) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	switch {
-	case o.ended:
-	case len(o.waiting) > maxOutboxBytes:
-		o.ended, o.err, o.waiting = true, errSlowPeer, nil
-		// Ends the write that is stuck, and the read beside it. Close could
-		// block, for TLS would try to say goodbye.
-		o.conn.SetDeadline(time.Unix(0, 1))
-	default:
-		before := len(o.waiting)
-		o.waiting = appendFrame(o.waiting, k, tail, numbers...)
-		o.unsent.Add(int64(len(o.waiting) - before))
+	if o.unsent() > maxOutboxBytes {
+		o.dropPeer()
 	}
-	signal(o.wake)
+	if o.conn.Closed() {
+		return
+	}
+	o.mu.Lock()
+	before := len(o.waiting)
+	o.waiting = appendFrame(o.waiting, k, tail, numbers...)
+	o.gathered.Add(int64(len(o.waiting) - before))
+	o.mu.Unlock()
+	o.conn.Wake()
 }
 
 func (o *outbox) sendPack(k kind, pack call.Pack, numbers ...uint64) {
@@ -73,58 +64,34 @@ func (o *outbox) sendPack(k kind, pack call.Pack, numbers ...uint64) {
 	}
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-func (o *outbox) run() {
-	defer close(o.done)
-	defer o.conn.Close()
-	var writing []byte
-	for ended := false; !ended; {
-		<-o.wake
-		o.mu.Lock()
-		writing, o.waiting, ended = o.waiting, writing[:0], o.ended
-		o.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		o.mu.Unlock()
-		if len(writing) == 0 {
-			continue
-		}
-		if _, err := o.conn.Write(writing); err != nil {
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				err = errSlowPeer
-			}
-			o.end(err)
-			return
-		}
-		o.unsent.Add(-int64(len(writing)))
-		signal(o.moved)
-		if int64(cap(writing)) > o.keptBytes.Load() {
-			writing = nil
-		}
-	}
-}
-
-func (o *outbox) end(err error) {
+func (o *outbox) flush() {
+	o.flushing.Lock()
+	defer o.flushing.Unlock()
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	if !o.ended {
-		o.ended, o.err = true, err
+	o.spare, o.waiting = o.waiting, o.spare[:0]
+	o.mu.Unlock()
+	if len(o.spare) == 0 {
+		return
 	}
-	signal(o.wake)
+	o.conn.Write(o.spare) // a failure closes the connection
+	o.gathered.Add(int64(-len(o.spare)))
+	if int64(cap(o.spare)) > o.keptBytes.Load() {
+		o.spare = nil
+	}
 }
 
-// close sends what is waiting, if that is quick, and closes the connection.
-// It returns what had already gone wrong with sending, if anything.
-func (o *outbox) close() error {
-	o.end(nil)
-	impatient := time.AfterFunc(farewellTimeout, func() { o.conn.Close() })
-	defer impatient.Stop()
-	<-o.done
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.err
+func (o *outbox) dropPeer() {
+	o.tooSlow.Store(true)
+	o.conn.Close()
+}
+
+// close sends what is waiting, if that is quick, and closes the connection. It
+// returns cause, unless the real one was a peer that did not read.
+func (o *outbox) close(cause error) error {
+	o.flush()
+	o.conn.Finish()
+	if o.tooSlow.Load() {
+		return errSlowPeer
+	}
+	return cause
 }

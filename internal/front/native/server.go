@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // Clients ping every second, so one that is silent this long is gone.
@@ -53,7 +54,8 @@ type serverConn struct {
 // Serve takes over a connection whose TH.NATIVE has just been answered, with
 // whatever was read from it beyond that command. It returns when the
 // connection ends, having closed it. An orderly end is not an error.
-func (s *Server) Serve(conn net.Conn, buffered []byte, user *auth.User) error {
+func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error {
+	conn := poll.Plain(socket)
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &serverConn{Server: s, user: user, ctx: ctx, out: newOutbox(conn)}
 	c.in.from = io.MultiReader(bytes.NewReader(buffered), conn)
@@ -74,16 +76,13 @@ func (s *Server) Serve(conn net.Conn, buffered []byte, user *auth.User) error {
 
 	c.port.Close()
 	cancel()
-	c.background.Wait()
+	conn.Aside(c.background.Wait)
 	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) {
 		err = nil
 	} else {
 		c.out.send(kindGoodbye, []byte(err.Error()))
 	}
-	if errors.Is(c.out.close(), errSlowPeer) {
-		return errSlowPeer
-	}
-	return err
+	return c.out.close(err)
 }
 
 func (c *serverConn) greet() error {

@@ -26,6 +26,8 @@ const (
 	// stuckAfter ends a wait for replies. Commands that need a coordinator can
 	// take seconds, and must not hold up the pings behind them.
 	stuckAfter = 100 * time.Millisecond
+	// writeTimeout drops a client that does not take its replies.
+	writeTimeout = 10 * time.Second
 )
 
 var (
@@ -70,7 +72,8 @@ func cost(command []byte) int { return shortReplyBytes + len(command) }
 // await returns how many bytes are free, once that is at least need. It returns
 // 0 if they will not be soon. onWait is told how many replies it waits for.
 func (w *window) await(need int, onWait func(due int)) (free int) {
-	for w.awaitOutput() {
+	var until time.Time
+	for waitedFor := -1; w.awaitOutput(); {
 		w.mu.Lock()
 		fits := w.makeRoom(need)
 		free, due, hopeless := w.size-w.used(), w.due, w.stuck || need > w.size
@@ -80,12 +83,11 @@ func (w *window) await(need int, onWait func(due int)) (free int) {
 		} else if hopeless {
 			break
 		}
-		onWait(due)
-		select {
-		case <-w.out.moved:
-		case <-w.out.done:
-			return 0
-		case <-time.After(stuckAfter):
+		if due != waitedFor || time.Now().After(until) {
+			waitedFor, until = due, time.Now().Add(stuckAfter)
+			onWait(due)
+		}
+		if !w.out.conn.Wait(until) {
 			w.mu.Lock()
 			w.stuck = w.due > 0 && w.due == due
 			w.mu.Unlock()
@@ -98,14 +100,16 @@ func (w *window) await(need int, onWait func(due int)) (free int) {
 // reports false if it never will. Whatever the reader says on the spot, it says
 // after this.
 func (w *window) awaitOutput() bool {
-	for w.out.unsent.Load() > int64(w.bytes()/2) {
-		select {
-		case <-w.out.moved:
-		case <-w.out.done:
-			return false
+	var until time.Time
+	for !w.out.conn.Closed() && w.out.unsent() > w.bytes()/2 {
+		if until.IsZero() {
+			until = time.Now().Add(writeTimeout)
+		}
+		if !w.out.conn.Wait(until) && !w.out.conn.Closed() {
+			w.out.dropPeer()
 		}
 	}
-	return true
+	return !w.out.conn.Closed()
 }
 
 func (w *window) bytes() int {
@@ -198,7 +202,7 @@ func (w *window) close() {
 
 // The methods below need mu.
 
-func (w *window) used() int { return w.reserved + w.scanning + int(w.out.unsent.Load()) }
+func (w *window) used() int { return w.reserved + w.scanning + w.out.unsent() }
 func (w *window) paid() int { return (w.size - leastWindowBytes) * windowOverhead }
 
 func (w *window) setSize(size int) {

@@ -27,7 +27,7 @@ const (
 	readOnly   commandFlags = 1 << iota
 	beforeAuth              // may be sent without a credential
 	inMulti                 // is answered on the spot even inside a transaction
-	quick                   // is answered without ever waiting, so a desk may run it
+	quick                   // is answered at once, so it need not leave the loop
 	cellErrors              // its errors start as redis-cell's do
 )
 

@@ -11,12 +11,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/lobby"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // Config describes a server. Only Backend and Browser are required.
 type Config struct {
 	Backend call.Backend
 	Browser call.Browser
+	// Loop serves the connections. Without one, each has goroutines of its own.
+	Loop *poll.Loop
 	// Users is nil if no credentials are asked for.
 	Users *auth.Users
 	// TLS, if set, is required of every connection.
@@ -26,7 +29,7 @@ type Config struct {
 	Info func() []Field
 	// Native takes over a connection that has sent TH.NATIVE and been answered
 	// OK. buffered is what the client had sent after that command. The
-	// connection is closed when Native returns.
+	// connection is a poll.Conn, and is closed when Native returns.
 	Native func(conn net.Conn, buffered []byte, user *auth.User) error
 	// Connections is for a process whose other ports share Limits.MaxConnections.
 	Connections *lobby.Room

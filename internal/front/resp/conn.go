@@ -1,11 +1,8 @@
 package resp
 
 import (
-	"crypto/tls"
 	"io"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
@@ -29,40 +26,29 @@ const (
 // lingerTime is how long a finished connection waits for the client's close.
 const lingerTime = 500 * time.Millisecond
 
-// conn is one client. It has one reader goroutine, which alone closes it,
-// except while it is parked (see park.go). Pumps come and go (see write.go).
+// conn is one client. Its reader is the socket's server, and its pump is what
+// the socket runs when it is woken (see write.go).
 type conn struct {
 	server *Server
 	id     uint64
 	place  *lobby.Claim
+	socket *poll.Conn
 	inbox  inbox
-	// desk is set, under mu, while the connection is parked.
-	desk atomic.Pointer[desk]
 
 	// mu guards the rest, and keeps calls to port.Submit apart. It is never
-	// held across anything that can block.
-	mu sync.Mutex
-	// changed is signalled when there may be room, or the phase has moved.
-	changed sync.Cond
-	phase   phase
-	// socket is closed while parked stands in for it. Neither changes during a
-	// read or a write, so those use them without mu.
-	socket net.Conn
-	parked *poll.Socket
-	port   call.Port
-	pipe   pipeline
-	// delivered and sending are the spare halves of inbox.replies and pipe.out.
+	// held across anything that can wait.
+	mu    sync.Mutex
+	phase phase
+	port  call.Port
+	pipe  pipeline
+	// delivered is the spare half of inbox.replies.
 	delivered call.Pack
-	sending   []byte
-	writing   bool
 	charge    int // this connection's part of Config.Buffers
 	activity  activity
 
 	// Only the reader changes these.
 	in          []byte // read and not yet run
 	ration      ration
-	hasTurn     bool
-	smallReads  int // in a row
 	args        [][]byte
 	translator  translator
 	reply       output // of the command being answered on the spot
@@ -74,26 +60,20 @@ type conn struct {
 	handshakeBytes int64
 }
 
-func newConn(s *Server, socket net.Conn, place *lobby.Claim, id uint64) *conn {
+func newConn(s *Server, socket *poll.Conn, place *lobby.Claim, id uint64) *conn {
 	c := &conn{server: s, socket: socket, id: id, place: place, user: s.config.Users.Anonymous()}
 	if c.user == nil {
 		c.stranger = limit.NewStranger(s.config.StrangersBuffers, socket)
 	}
-	if s.config.TLS != nil {
-		c.socket = tls.Server(handshakeMeter{socket, c}, s.config.TLS)
-	}
-	c.changed.L = &c.mu
-	c.inbox.startPump = c.startPump
+	c.inbox.socket = socket
 	c.pipe.gate.OrdersWrites = s.config.Backend.OrdersWrites()
 	return c
 }
 
 func (c *conn) serve() {
-	if parked := c.read(); parked {
-		return
-	}
 	defer c.server.forget(c)
-	defer c.socket.Close()
+	c.socket.OnWake(c.pump)
+	c.read()
 	last, buffered := c.finish()
 	if last == finishing {
 		c.linger()
@@ -130,7 +110,7 @@ func (c *conn) finish() (last phase, buffered []byte) {
 // resets it, which can destroy replies that the client has not read yet.
 func (c *conn) linger() {
 	c.socket.SetDeadline(time.Now().Add(lingerTime))
-	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if c.socket.CloseWrite() == nil {
 		io.Copy(io.Discard, c.socket)
 	}
 }
@@ -140,20 +120,24 @@ func (c *conn) linger() {
 func (c *conn) advance(to phase) { c.phase = max(c.phase, to) }
 
 // idle reports that every command read so far is answered, and written.
-func (c *conn) idle() bool { return c.pipe.depth() == 0 && len(c.pipe.out) == 0 && !c.writing }
+func (c *conn) idle() bool { return c.pipe.depth() == 0 && len(c.pipe.out) == 0 && !c.writing() }
+
+// writing reports that the client has not yet taken all that was written.
+func (c *conn) writing() bool { return c.socket.Unsent() > 0 }
 
 // waitUntil sets everything that is queued in motion, and waits. It returns
 // false if the connection was aborted.
 func (c *conn) waitUntil(done func() bool) bool {
 	c.dispatchQueued()
 	for c.phase != aborted && !done() {
-		c.endTurn()
-		c.changed.Wait()
+		if c.unlocked(func() { c.socket.Wait(time.Time{}) }); c.socket.Closed() {
+			c.abort()
+		}
 	}
 	return c.phase != aborted
 }
 
-// unlocked runs something that may block.
+// unlocked runs something that may wait.
 func (c *conn) unlocked(f func()) {
 	c.mu.Unlock()
 	defer c.mu.Lock()
@@ -165,18 +149,12 @@ var longAgo = time.Unix(1, 0)
 // nudge interrupts the reader's wait for input, so that it looks around.
 func (c *conn) nudge() {
 	if c.phase == open {
-		c.unpark()
 		c.socket.SetReadDeadline(longAgo)
 	}
 }
 
 // abort interrupts whatever the connection is waiting for, for good.
 func (c *conn) abort() {
-	if c.phase == handedOver {
-		go c.socket.Close() // a TLS close may block
-	}
 	c.advance(aborted)
-	c.unpark()
-	c.socket.SetDeadline(longAgo)
-	c.changed.Broadcast()
+	c.socket.Close()
 }

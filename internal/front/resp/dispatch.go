@@ -51,8 +51,23 @@ func (c *conn) dispatch(args [][]byte) error {
 		return c.forward(cmd, args[1:])
 	case c.transaction.open && cmd.flags&inMulti == 0:
 		return errNotInMulti
+	case cmd.flags&quick == 0:
+		return c.answerAside(cmd, args[1:])
 	}
 	return cmd.answer(c, args[1:])
+}
+
+// answerAside leaves the loop, which other clients are waiting for.
+func (c *conn) answerAside(cmd *command, args [][]byte) (err error) {
+	c.dispatchQueued()
+	c.unlocked(func() {
+		c.socket.Aside(func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			err = cmd.answer(c, args)
+		})
+	})
+	return err
 }
 
 // forward sends a command on its way to the backend.

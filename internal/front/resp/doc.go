@@ -3,7 +3,7 @@
 //
 // # The life of a command
 //
-// A connection's goroutine reads what has arrived (read.go) and splits it into
+// A connection's reader takes what has arrived (read.go) and splits it into
 // arguments (parse.go). Each command is looked up (commands.go) and either
 // answered on the spot, or translated to a quota.Command (translate.go), which
 // is validated and checked against the user's rights (dispatch.go). It then
@@ -12,17 +12,16 @@
 // All that one read made ready goes to the backend in one pack.
 //
 // The backend delivers replies in any order, from a goroutine that serves
-// everyone and must not be delayed. So delivery only copies them and starts a
-// short-lived goroutine (write.go), which puts them in their slots, submits
-// what they unblocked, and writes every reply whose turn has come.
+// everyone and must not be delayed. So delivery only copies them and wakes the
+// connection (write.go), which puts them in their slots, submits what they
+// unblocked, and writes every reply whose turn has come.
 //
 // # Costs
 //
-// Waking those goroutines costs more than all the rest of a lone request. So a
-// plain connection that sends little at a time is parked (park.go): it has no
-// goroutine, one desk reads for thousands in rounds (desk.go), and a crew
-// writes their replies (crew.go). A lone request then costs one read and one
-// write. Buffers grow with use and are reused, so a command allocates nothing.
+// Connections are served on a poll.Loop, which they share with the backend. So a
+// lone request costs one read and one write, and wakes no thread. The few
+// commands that can take long step aside. Buffers grow with use and are reused,
+// so a command allocates nothing.
 //
 // # Bounds
 //
@@ -30,5 +29,5 @@
 // room again, which pushes back on that client alone (memory.go). A periodic
 // sweep takes buffers back from quiet connections and closes those that are
 // stuck (sweep.go). Under overload, what the backend has no room for is refused
-// as soon as it is parsed (shed.go), and readers leave it a thread (turn.go).
+// as soon as it is parsed (shed.go).
 package resp

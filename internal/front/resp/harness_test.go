@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -44,6 +45,8 @@ func start(t testing.TB, config Config) (s *Server, addr string) {
 	if browser, ok := config.Backend.(call.Browser); ok {
 		config.Browser = browser
 	}
+	config.Loop = poll.Start()
+	t.Cleanup(config.Loop.Close)
 	s = NewServer(config)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	served := make(chan error)

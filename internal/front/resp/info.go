@@ -17,7 +17,6 @@ func field(name string, value any) Field { return Field{name, fmt.Sprint(value)}
 
 func (c *conn) info(args [][]byte) error {
 	var sections []section
-	c.endTurn()
 	c.unlocked(func() { sections = c.server.sections() })
 	asked := func(name string) bool {
 		return slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, strings.ToUpper(name)) })

@@ -32,9 +32,9 @@ func (c *conn) hasRoom() bool {
 	p := &c.pipe
 	// A stranger is always kept short, or it could pile up errors.
 	if c.starved() || c.user == nil {
-		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing
+		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing()
 	}
-	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out) < maxOutputBytes
+	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out)+c.socket.Unsent() < maxOutputBytes
 }
 
 func (c *conn) starved() bool {
@@ -46,7 +46,7 @@ func (c *conn) starved() bool {
 // steady state this writes nothing that other connections read.
 func (c *conn) account() {
 	// The inbox and delivered swap places, so they are about the same size.
-	now := c.pipe.memory() + 2*cap(c.delivered) + cap(c.sending) +
+	now := c.pipe.memory() + 2*cap(c.delivered) + c.socket.Unsent() +
 		cap(c.in) + cap(c.args)*int(unsafe.Sizeof([]byte{})) +
 		cap(c.translator.out) + cap(c.reply.buf) + cap(c.transaction.parts)
 	if c.stranger != nil {
@@ -94,7 +94,7 @@ func (c *conn) trim() {
 
 func (c *conn) trimPipeline() {
 	c.pipe.reset()
-	c.delivered, c.sending = nil, nil
+	c.delivered = nil
 	c.inbox.take(nil)
 	c.account()
 }
@@ -103,4 +103,6 @@ func (c *conn) trimPipeline() {
 func (c *conn) release() {
 	c.in, c.args, c.translator, c.reply, c.transaction = nil, nil, translator{}, output{}, transaction{}
 	c.trimPipeline()
+	c.server.config.Buffers.Overdraw(-c.charge) // what a broken socket left unsent
+	c.charge = 0
 }

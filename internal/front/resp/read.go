@@ -3,51 +3,35 @@ package resp
 import (
 	"crypto/tls"
 	"errors"
-	"io"
+	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
-// read returns at the end of the input, or when a desk has taken over.
-func (c *conn) read() (parked bool) {
-	if secure, ok := c.socket.(*tls.Conn); ok {
-		if err := secure.Handshake(); err != nil {
-			c.server.config.Log.Debug("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
-			return false
-		}
+// read returns at the end of the input.
+func (c *conn) read() {
+	if err := c.secure(); err != nil {
+		c.server.config.Log.Debug("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
+		return
 	}
-	for c.resume() {
-		var err error
-		if plain, ok := c.socket.(syscall.Conn); ok {
-			err = c.readSocket(plain)
-		} else {
-			err = c.readStream()
-		}
-		switch {
-		case errors.Is(err, errCalm):
-			if c.park() {
-				return true
-			}
-		case !errors.Is(err, os.ErrDeadlineExceeded):
-			return false
-		}
+	for c.resume() && errors.Is(c.readUntilNudged(), os.ErrDeadlineExceeded) {
 	}
-	return false
 }
 
-// errCalm interrupts the reading of a connection that could be parked.
-var errCalm = errors.New("the connection sends little at a time")
+func (c *conn) secure() error {
+	config := c.server.config.TLS
+	if config == nil {
+		return nil
+	}
+	return c.socket.Secure(func(beneath net.Conn) *tls.Conn { return tls.Server(handshakeMeter{beneath, c}, config) })
+}
 
-// resume prepares to read: at first, after each nudge, and after being parked.
+// resume prepares to read: at first, and after each nudge.
 func (c *conn) resume() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.reading() && len(c.in) > 0 {
-		c.runInput() // what a desk has left
-	}
 	if !c.reading() {
 		return false
 	}
@@ -58,11 +42,9 @@ func (c *conn) resume() bool {
 
 func (c *conn) reading() bool { return c.phase == open && !c.server.draining.Load() }
 
-func (c *conn) space() []byte { return c.in[len(c.in):cap(c.in)] }
-
-func (c *conn) readStream() error {
+func (c *conn) readUntilNudged() error {
 	for {
-		n, err := c.socket.Read(c.space())
+		n, err := c.socket.Read(c.in[len(c.in):cap(c.in)])
 		if n > 0 && !c.consume(n) {
 			return nil
 		}
@@ -72,74 +54,22 @@ func (c *conn) readStream() error {
 	}
 }
 
-// readSocket is readStream with half the system calls. Conn.Read tries the
-// socket before it waits, which after a lone request always finds nothing.
-// Here a short read is taken to mean that the socket is empty. That misses a
-// close that came in together with the last bytes; the sweep's nudge finds it.
-func (c *conn) readSocket(plain syscall.Conn) error {
-	raw, err := plain.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var failure error
-	err = raw.Read(func(fd uintptr) (stop bool) {
-		for {
-			space := c.space()
-			switch n, err := syscall.Read(int(fd), space); {
-			case err == syscall.EINTR:
-			case err == syscall.EAGAIN:
-				return false
-			case err != nil:
-				failure = err
-				return true
-			case n == 0:
-				failure = io.EOF
-				return true
-			case !c.consume(n):
-				return true
-			case n == len(space):
-			case c.smallReads >= calmReads && c.user != nil && len(c.server.desks) > 0:
-				failure = errCalm
-				return true
-			default:
-				return false
-			}
-		}
-	})
-	return errors.Join(err, failure)
-}
-
 // consume runs the commands that n more bytes complete. It returns false if
 // nothing more should be read; otherwise it leaves space to read into.
 func (c *conn) consume(n int) bool {
-	if n >= bulkReadBytes {
-		c.takeTurn()
-		defer c.endTurn()
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.consumeLocked(n)
-}
-
-func (c *conn) consumeLocked(n int) bool {
-	c.activity.unchecked = true
-	if c.smallReads++; n >= bulkReadBytes {
-		c.smallReads = 0
-	}
+	c.activity.untrimmed = true
 	c.in = c.in[:len(c.in)+n]
-	c.runInput()
-	return c.reading()
-}
-
-func (c *conn) runInput() {
-	filled, wasParked := len(c.in) == cap(c.in), c.parked != nil
+	filled := len(c.in) == cap(c.in)
 	c.drawRation()
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
 	c.reportShed()
-	if unparked := wasParked && c.parked == nil; filled && c.phase == open && !unparked {
+	if filled && c.phase == open {
 		c.growInput()
 	}
 	c.dispatchQueued()
+	return c.reading()
 }
 
 // runFrames returns what is left of input.
@@ -153,10 +83,6 @@ func (c *conn) runFrames(input []byte) []byte {
 				c.server.count.protocolErrors.Add(1)
 				c.endWith(err)
 			}
-			break
-		}
-		if c.parked != nil && len(args) > 0 && mayWait(args) {
-			c.unpark()
 			break
 		}
 		input = input[size:]
@@ -173,10 +99,6 @@ func (c *conn) runFrames(input []byte) []byte {
 // awaitRoom leaves the client's further commands in the socket, where they
 // grow old unseen. So the backend is told.
 func (c *conn) awaitRoom() bool {
-	if c.parked != nil {
-		c.unpark()
-		return false
-	}
 	c.dispatchQueued() // which opens the port
 	if gauge, ok := c.port.(call.Gauge); ok && c.pipe.depth() >= c.server.limits.MaxPipeline {
 		gauge.Full(c.pipe.depth())

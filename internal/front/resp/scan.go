@@ -96,7 +96,6 @@ func (c *conn) browse(ask func(context.Context) error) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(c.server.closed, browseTimeout)
 	defer cancel()
-	c.endTurn()
 	if c.unlocked(func() { err = ask(ctx) }); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot read the keys now: %w", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,11 +34,6 @@ type Server struct {
 	// speaking counts the connections that are neither closed nor handed over.
 	speaking sync.WaitGroup
 
-	desks      []*desk
-	closeDesks sync.Once
-	turns      chan struct{}
-	crew       crew
-
 	count counters
 }
 
@@ -59,8 +53,6 @@ func NewServer(config Config) *Server {
 		s.config.StrangersBuffers = lobby.NewRoom(0, int(s.limits.MaxBufferBytes))
 	}
 	s.closed, s.cancel = context.WithCancel(context.Background())
-	s.turns = newTurns()
-	s.desks, s.crew.maxWorkers = openDesks(), runtime.GOMAXPROCS(0)
 	go s.sweepUntilClosed()
 	return s
 }
@@ -88,25 +80,26 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) admit(socket net.Conn) {
+func (s *Server) admit(accepted net.Conn) {
+	socket := s.config.Loop.Adopt(accepted)
 	place := s.config.Connections.Claim(socket.RemoteAddr(), func() { socket.Close() })
 	if !s.takePlace(place) {
 		place.Close()
 		s.count.rejected.Add(1)
-		go reject(socket)
+		socket.Go(func() { io.WriteString(socket, "-"+errTooManyClients.Error()+"\r\n") })
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.draining.Load() {
 		place.Close()
-		socket.Close()
+		socket.Go(func() {})
 		return
 	}
 	c := newConn(s, socket, place, s.count.accepted.Add(1))
 	s.conns[c] = struct{}{}
 	s.speaking.Add(1)
-	go c.serve()
+	socket.Go(c.serve)
 }
 
 // takePlace leaves the spare places to probes. Without users, nobody is a stranger.
@@ -115,12 +108,6 @@ func (s *Server) takePlace(place *lobby.Claim) bool {
 		return false
 	}
 	return s.config.Users != nil || place.Trust()
-}
-
-func reject(socket net.Conn) {
-	socket.SetDeadline(time.Now().Add(lingerTime))
-	io.WriteString(socket, "-"+errTooManyClients.Error()+"\r\n")
-	socket.Close()
 }
 
 func (s *Server) forget(c *conn) {
@@ -163,7 +150,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		c.nudge()
 		c.mu.Unlock()
 	}
-	s.awaitSilence()
+	s.speaking.Wait()
 	return ctx.Err()
 }
 
@@ -176,14 +163,5 @@ func (s *Server) Close() {
 		c.abort()
 		c.mu.Unlock()
 	}
-	s.awaitSilence()
-}
-
-func (s *Server) awaitSilence() {
 	s.speaking.Wait()
-	s.closeDesks.Do(func() {
-		for _, d := range s.desks {
-			d.close()
-		}
-	})
 }

@@ -1,10 +1,8 @@
 package resp
 
 import (
-	"context"
 	"fmt"
 	"math"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -97,46 +95,4 @@ func TestAStarvedPipelineSaysSoAndSubmitsNothingUnderOverload(t *testing.T) {
 	if c.drawRation(); c.ration.room != 0 {
 		t.Errorf("under overload the ration is %d", c.ration.room)
 	}
-}
-
-func TestAReaderThatWaitsGivesUpItsTurn(t *testing.T) {
-	padding := "ECHO " + strings.Repeat("x", 2*bulkReadBytes)
-	for name, commands := range map[string][]string{
-		"for room":   {"GET a", "GET b", "GET c"},
-		"for a scan": {"DBSIZE"},
-		"for info":   {"INFO"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			browser := &slowBrowser{release: make(chan struct{})}
-			defer close(browser.release)
-			backend := &manual{}
-			s, addr := start(t, Config{
-				Backend: backend, Browser: browser, Limits: Limits{MaxPipeline: 2},
-				Info: func() []Field { browser.Keys(t.Context()); return nil },
-			})
-			w := dial(t, addr)
-			w.play("ECHO " + strings.Repeat("x", 8*bulkReadBytes) + " → …") // the buffer grows
-			w.send(append([]string{padding}, commands...)...)
-			eventually(t, "the reader waits", func() bool { return browser.asked.Load() || backend.count() == 2 })
-			eventually(t, "its turn is free", func() bool { return len(s.turns) == 0 })
-		})
-	}
-}
-
-type slowBrowser struct {
-	constant
-	asked   atomic.Bool
-	release chan struct{}
-}
-
-func (b *slowBrowser) Keys(context.Context) (int64, error) {
-	b.asked.Store(true)
-	<-b.release
-	return 0, nil
-}
-
-func (m *manual) count() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return len(m.received)
 }

@@ -2,13 +2,18 @@ package resp
 
 import "time"
 
+// leastProgressBytes tells a client that reads slowly from one that has stopped.
+const leastProgressBytes = 256 << 10
+
 // activity is what the sweep knows of a connection. One timer for the server
 // keeps clocks and deadlines off the path of a command.
 type activity struct {
-	// ran is set by each command, and unchecked by each read.
-	ran, unchecked bool
-	// The time since the start, since the last command, and in the current write.
+	// ran is set by each command, and untrimmed by each read.
+	ran, untrimmed bool
+	// The time since the start, since the last command, and since the client took its replies.
 	age, quietFor, blockedFor time.Duration
+	// sent is the socket's count when blockedFor was last zero.
+	sent int64
 }
 
 func (s *Server) sweepUntilClosed() {
@@ -42,7 +47,10 @@ func (c *conn) sweep(interval time.Duration) {
 	if a.ran || !c.idle() {
 		a.ran, a.quietFor = false, 0
 	}
-	if c.writing {
+	if sent := c.socket.Sent(); !c.writing() || sent-a.sent >= leastProgressBytes {
+		a.blockedFor, a.sent = 0, sent
+	}
+	if c.writing() {
 		a.blockedFor += interval
 	}
 	switch {
@@ -53,15 +61,9 @@ func (c *conn) sweep(interval time.Duration) {
 	case idleTimeout > 0 && a.quietFor > idleTimeout:
 		c.server.count.closedIdle.Add(1)
 		c.abort()
-	case a.quietFor > 0 && a.unchecked:
-		// It has just gone quiet. The reader trims its buffers, and tries one
-		// more read in case the client has closed.
-		a.unchecked = false
-		if c.parked != nil {
-			c.trim() // its desk sees a close by itself
-		} else {
-			c.nudge()
-		}
+	case a.quietFor > 0 && a.untrimmed:
+		a.untrimmed = false // it has just gone quiet, and the reader trims its buffers
+		c.nudge()
 	}
 }
 
@@ -71,7 +73,7 @@ func (c *conn) stalled(interval time.Duration) bool {
 	if c.starved() {
 		// Others need the memory. What a quiet connection still has, after it
 		// was trimmed, is half a command or half a transaction.
-		return c.writing && a.blockedFor > interval || a.quietFor > 2*interval
+		return a.blockedFor > interval || a.quietFor > 2*interval
 	}
-	return c.writing && a.blockedFor > patience || c.user == nil && a.age > patience
+	return a.blockedFor > patience || c.user == nil && a.age > patience
 }

@@ -1,0 +1,197 @@
+package poll
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// farewell is how long Finish waits.
+const farewell = time.Second
+
+// Conn is a connection with one server: the function given to Go or Run. Only
+// that may call Read, Wait, Aside, Age, Finish and the methods that set things up, and
+// it must not block in any other way. Anyone may call the rest.
+type Conn struct {
+	link
+	local, remote net.Addr
+	// secure is nil without TLS.
+	secure atomic.Pointer[tls.Conn]
+	onWake atomic.Pointer[func()]
+	closed atomic.Bool
+
+	// writing guards the queue, which holds what the socket has had no room for.
+	writing      sync.Mutex
+	queue        queue
+	unsent, sent atomic.Int64
+}
+
+// link is what differs between a connection on a loop and a plain one.
+type link interface {
+	start(server func())
+	read([]byte) (int, error)
+	// write needs Conn.writing.
+	write([]byte) error
+	wait(until time.Time)
+	wake()
+	aside(func())
+	prefer()
+	age() time.Duration
+	setReadDeadline(time.Time)
+	closeWrite() error
+	// interrupt follows the setting of Conn.closed.
+	interrupt()
+}
+
+func newConn(socket net.Conn) *Conn {
+	return &Conn{local: socket.LocalAddr(), remote: socket.RemoteAddr()}
+}
+
+// Go starts the connection's server. Finish follows its return.
+func (c *Conn) Go(server func()) { c.serve(server, func() {}) }
+
+// Run is Go, and waits for the end.
+func (c *Conn) Run(server func()) {
+	done := make(chan struct{})
+	c.serve(server, func() { close(done) })
+	<-done
+}
+
+func (c *Conn) serve(server, done func()) {
+	c.start(func() {
+		defer done()
+		server()
+		c.Finish()
+	})
+}
+
+// Finish gives what has been written a moment to leave, and closes the connection.
+func (c *Conn) Finish() {
+	if secure := c.secure.Load(); secure != nil {
+		secure.CloseWrite()
+	}
+	for until := time.Now().Add(farewell); c.Unsent() > 0 && c.Wait(until); {
+	}
+	c.Close()
+}
+
+// Secure puts TLS on the connection, and shakes hands aside. wrap is given the
+// bytes beneath.
+func (c *Conn) Secure(wrap func(beneath net.Conn) *tls.Conn) (err error) {
+	secure := wrap(beneath{c})
+	c.Aside(func() { err = secure.Handshake() })
+	c.secure.Store(secure)
+	return err
+}
+
+// Prefer marks a link between our own processes. It never queues behind
+// clients, and reads a limited amount in each round.
+func (c *Conn) Prefer() { c.prefer() }
+
+// OnWake sets what runs after a Wake, and when unsent output has moved. It runs
+// while the server waits, or beside it, and must not block.
+func (c *Conn) OnWake(f func()) { c.onWake.Store(&f) }
+
+// Wake has the OnWake function run soon, and ends a Wait.
+func (c *Conn) Wake() { c.wake() }
+
+func (c *Conn) woken() {
+	if f := c.onWake.Load(); f != nil {
+		(*f)()
+	}
+}
+
+// Wait returns after a Wake or when output has moved, and now and then for no
+// reason. It reports false if the connection is closed, or until has passed
+// and is not zero.
+func (c *Conn) Wait(until time.Time) bool {
+	if !c.closed.Load() {
+		c.wait(until)
+	}
+	return !c.closed.Load() && (until.IsZero() || time.Now().Before(until))
+}
+
+// Aside runs f off the loop, so that it may block or take long.
+func (c *Conn) Aside(f func()) { c.aside(f) }
+
+// Age is how long ago the kernel received the bytes that were last read. It is
+// zero if the system does not say.
+func (c *Conn) Age() time.Duration { return c.age() }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if secure := c.secure.Load(); secure != nil {
+		return secure.Read(p)
+	}
+	return c.read(p)
+}
+
+// Write keeps what the socket has no room for, so the caller must watch Unsent.
+// A failure closes the connection.
+func (c *Conn) Write(p []byte) (int, error) {
+	if secure := c.secure.Load(); secure != nil {
+		return secure.Write(p)
+	}
+	return beneath{c}.Write(p)
+}
+
+// Unsent is how many written bytes the socket has not taken yet.
+func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
+
+// Sent is how many it has.
+func (c *Conn) Sent() int64 { return c.sent.Load() }
+
+func (c *Conn) countSent(n int) {
+	c.unsent.Add(int64(-n))
+	c.sent.Add(int64(n))
+}
+
+// CloseWrite tells the other end that nothing follows. Nothing may be unsent.
+func (c *Conn) CloseWrite() error {
+	if secure := c.secure.Load(); secure != nil {
+		return secure.CloseWrite()
+	}
+	return c.closeWrite()
+}
+
+// Close drops what is unsent, and fails whatever the server is waiting for.
+func (c *Conn) Close() error {
+	if !c.closed.Swap(true) {
+		c.interrupt()
+	}
+	return nil
+}
+
+// Closed reports whether Close was called, or the connection has broken.
+func (c *Conn) Closed() bool { return c.closed.Load() }
+
+func (c *Conn) LocalAddr() net.Addr  { return c.local }
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
+
+func (c *Conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+func (c *Conn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *Conn) SetReadDeadline(t time.Time) error {
+	c.setReadDeadline(t)
+	return nil
+}
+
+// beneath is a Conn without its TLS.
+type beneath struct{ *Conn }
+
+func (b beneath) Read(p []byte) (int, error) { return b.read(p) }
+
+func (b beneath) Write(p []byte) (int, error) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	b.unsent.Add(int64(len(p)))
+	if err := b.write(p); err != nil {
+		b.Close()
+		return 0, err
+	}
+	return len(p), nil
+}

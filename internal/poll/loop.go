@@ -1,0 +1,151 @@
+package poll
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Pace is the mean time between the rounds of a busy replica or edge.
+	Pace = 150 * time.Microsecond
+	// idleSleep is how long a loop with no backend sleeps at a time.
+	idleSleep = time.Hour
+)
+
+var epoch = time.Now()
+
+func now() time.Duration { return time.Since(epoch) }
+
+// Turn is a backend's part of a round. It must not block. It returns how soon it
+// wants another even without a [Loop.Wake], or false if it has ended.
+type Turn func() (wait time.Duration, more bool)
+
+// Loop serves connections and one backend. Its methods are safe for concurrent use.
+type Loop struct {
+	system  system
+	backend atomic.Pointer[backend]
+	// wanted means that the backend has work. sleeping means that the loop will
+	// not notice that, or anything else, unless its bell is rung.
+	wanted, sleeping atomic.Bool
+	stopping         atomic.Bool
+	stopped          chan struct{}
+}
+
+type backend struct {
+	turn  Turn
+	ended chan struct{}
+}
+
+// system is the part of a loop that depends on the operating system.
+type system interface {
+	adopt(net.Conn) *Conn
+	// look finds the connections that have something to do, and reports whether there are any.
+	look() bool
+	// serve runs them.
+	serve()
+	// sleep returns early if there is something to look at, or after a ring. rest does not.
+	sleep(time.Duration)
+	rest(time.Duration)
+	ring()
+	// hangUp closes the connections and waits for them. release follows the last round.
+	hangUp()
+	release()
+}
+
+// Start returns a running loop, which has a thread of its own if the system allows.
+func Start() *Loop {
+	l := &Loop{stopped: make(chan struct{})}
+	l.system = newSystem(l)
+	go l.run(governor{pace: Pace})
+	return l
+}
+
+// StartGuest returns a loop for use inside somebody else's program. It holds no
+// thread and never rests, and its connections are [Plain].
+func StartGuest() *Loop {
+	l := &Loop{system: newPortable(), stopped: make(chan struct{})}
+	go l.run(governor{})
+	return l
+}
+
+// Adopt takes over a socket, which must not be used again, even to close it.
+// The caller must go on to [Conn.Go] or [Conn.Run]. A nil loop returns a [Plain] one.
+func (l *Loop) Adopt(socket net.Conn) *Conn {
+	if l == nil {
+		return Plain(socket)
+	}
+	return l.system.adopt(socket)
+}
+
+// Drive has the loop call turn, and returns when that has ended. A loop drives
+// one backend at a time.
+func (l *Loop) Drive(turn Turn) {
+	b := &backend{turn, make(chan struct{})}
+	l.backend.Store(b)
+	l.Wake()
+	<-b.ended
+}
+
+// Wake asks for a turn. It costs next to nothing unless the loop is asleep.
+func (l *Loop) Wake() {
+	l.wanted.Store(true)
+	l.rouse()
+}
+
+func (l *Loop) rouse() {
+	if l.sleeping.Load() && l.sleeping.Swap(false) {
+		l.system.ring()
+	}
+}
+
+// Close ends the connections that are left. The backend must have ended.
+func (l *Loop) Close() {
+	l.system.hangUp()
+	l.stopping.Store(true)
+	l.Wake()
+	<-l.stopped
+}
+
+func (l *Loop) run(g governor) {
+	defer close(l.stopped)
+	defer l.system.release()
+	for due := now() + idleSleep; !l.stopping.Load(); {
+		l.await(due)
+		l.system.serve()
+		if l.wanted.Swap(false) || now() >= due {
+			wait := l.turn()
+			due = now() + min(wait, idleSleep)
+			l.system.serve()
+		}
+		if rest := g.charge(now()); rest > 0 {
+			l.system.rest(rest)
+		}
+	}
+}
+
+// await returns when there is something to do.
+func (l *Loop) await(due time.Duration) {
+	// Whoever leaves work after the look finds sleeping set, and rings.
+	l.sleeping.Store(true)
+	busy := l.system.look() || l.wanted.Load()
+	if wait := due - now(); !busy && wait > 0 {
+		l.system.sleep(wait)
+		l.sleeping.Store(false)
+		l.system.look()
+	}
+	l.sleeping.Store(false)
+}
+
+func (l *Loop) turn() (wait time.Duration) {
+	b := l.backend.Load()
+	if b == nil {
+		return idleSleep
+	}
+	wait, more := b.turn()
+	if !more {
+		l.backend.Store(nil)
+		close(b.ended)
+	}
+	return wait
+}

@@ -1,0 +1,134 @@
+package poll
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// Plain returns a connection that is on no loop. Its server is a goroutine like
+// any other, and another is started to write. What is a Conn already stays as it is.
+func Plain(socket net.Conn) *Conn {
+	if c, ok := socket.(*Conn); ok {
+		return c
+	}
+	c := newConn(socket)
+	c.link = &plain{conn: c, socket: socket, stirred: make(chan struct{}, 1)}
+	return c
+}
+
+type plain struct {
+	conn    *Conn
+	socket  net.Conn
+	waking  atomic.Bool
+	stirred chan struct{}
+}
+
+func (p *plain) start(server func())         { go server() }
+func (p *plain) aside(f func())              { f() }
+func (p *plain) prefer()                     {}
+func (p *plain) age() time.Duration          { return 0 }
+func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
+
+func (p *plain) read(b []byte) (int, error) {
+	n, err := p.socket.Read(b)
+	if err != nil && p.conn.closed.Load() {
+		err = net.ErrClosed
+	}
+	return n, err
+}
+
+func (p *plain) write(b []byte) error {
+	if len(p.conn.queue) == 0 && len(b) > 0 {
+		go p.keepWriting()
+	}
+	p.conn.queue.push(b)
+	return nil
+}
+
+// keepWriting runs for as long as the queue is not empty.
+func (p *plain) keepWriting() {
+	c := p.conn
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	for len(c.queue) > 0 {
+		chunk := c.queue[0]
+		c.writing.Unlock()
+		n, err := p.socket.Write(chunk)
+		c.writing.Lock()
+		if err != nil {
+			c.Close()
+			return
+		}
+		c.queue.drop(n)
+		c.countSent(n)
+		p.wake()
+	}
+}
+
+func (p *plain) wait(until time.Time) {
+	var expired <-chan time.Time
+	if !until.IsZero() {
+		expired = time.After(time.Until(until))
+	}
+	select {
+	case <-p.stirred:
+	case <-expired:
+	}
+}
+
+func (p *plain) wake() {
+	if p.conn.onWake.Load() == nil {
+		signal(p.stirred)
+	} else if !p.waking.Swap(true) {
+		go func() {
+			p.waking.Store(false)
+			p.conn.woken()
+			signal(p.stirred)
+		}()
+	}
+}
+
+func (p *plain) closeWrite() error {
+	if half, ok := p.socket.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+func (p *plain) interrupt() {
+	p.socket.Close()
+	signal(p.stirred)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// portable is a system whose connections are all plain.
+type portable struct {
+	bell  chan struct{}
+	alarm *time.Timer
+}
+
+func newPortable() system { return portable{make(chan struct{}, 1), time.NewTimer(idleSleep)} }
+
+func (portable) adopt(socket net.Conn) *Conn { return Plain(socket) }
+func (portable) look() bool                  { return false }
+func (portable) serve()                      {}
+func (portable) rest(d time.Duration)        { time.Sleep(d) }
+func (p portable) ring()                     { signal(p.bell) }
+func (portable) hangUp()                     {}
+func (p portable) release()                  { p.alarm.Stop() }
+
+func (p portable) sleep(d time.Duration) {
+	p.alarm.Reset(d)
+	select {
+	case <-p.bell:
+	case <-p.alarm.C:
+	}
+}

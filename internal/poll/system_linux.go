@@ -1,0 +1,169 @@
+package poll
+
+import (
+	"cmp"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// epoll is the system on Linux. Its sockets are edge-triggered.
+type epoll struct {
+	loop     *Loop
+	fd, bell int
+	events   [256]unix.EpollEvent
+	crew     crew
+	serving  []*task // the spare half of due
+	alive    sync.WaitGroup
+
+	mu      sync.Mutex
+	tasks   map[int32]*task // by descriptor
+	due     []*task
+	closing bool
+}
+
+func newSystem(l *Loop) system {
+	fd, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	bell, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	e := &epoll{loop: l, fd: fd, bell: bell, tasks: map[int32]*task{}}
+	if cmp.Or(err1, err2, e.watch(bell, unix.EPOLLIN)) != nil {
+		e.release()
+		return newPortable()
+	}
+	// One thread is the loop's, and one is for the disk and everything else.
+	e.crew.maxWorkers = max(1, runtime.GOMAXPROCS(0)-2)
+	return e
+}
+
+func (e *epoll) watch(fd int, events uint32) error {
+	return unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(fd)})
+}
+
+// adopt copies the descriptor, since closing is the only way to make Go forget one.
+func (e *epoll) adopt(conn net.Conn) *Conn {
+	fd, err := duplicate(conn)
+	if err != nil {
+		return Plain(conn)
+	}
+	t := newTask(e, newConn(conn), fd)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.closing || e.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
+		unix.Close(fd)
+		return Plain(conn)
+	}
+	conn.Close()
+	e.tasks[int32(fd)] = t
+	e.alive.Add(1)
+	return t.conn
+}
+
+func (e *epoll) forget(t *task) {
+	e.mu.Lock()
+	delete(e.tasks, int32(t.fd))
+	e.mu.Unlock()
+	unix.EpollCtl(e.fd, unix.EPOLL_CTL_DEL, t.fd, nil) // a child process may have a copy for a moment
+	t.conn.writing.Lock()
+	t.conn.queue = nil
+	unix.Close(t.fd)
+	t.conn.writing.Unlock()
+	e.alive.Done()
+}
+
+func (e *epoll) enqueue(t *task) {
+	e.mu.Lock()
+	e.due = append(e.due, t)
+	e.mu.Unlock()
+	e.loop.rouse()
+}
+
+func (e *epoll) look() bool {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events)), uintptr(len(e.events)), 0, 0, 0)
+	if errno != 0 {
+		n = 0
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, event := range e.events[:n] {
+		if t := e.tasks[event.Fd]; t != nil && t.notice(event.Events) && t.claim() {
+			e.due = append(e.due, t)
+		}
+	}
+	return n > 0 || len(e.due) > 0
+}
+
+// serve runs the connections on the loop if together they are light. Otherwise
+// the loop is what the process is short of, and keeps only the light links.
+func (e *epoll) serve() {
+	e.mu.Lock()
+	tasks := e.due
+	e.due = e.serving[:0]
+	e.mu.Unlock()
+	total := 0
+	for _, t := range tasks {
+		total += t.weight
+	}
+	own := tasks[:0]
+	for _, t := range tasks {
+		switch preferred := t.preferred.Load(); {
+		case t.isAside || preferred && t.weight > loopBytes:
+			go t.runAlone()
+		case preferred || total <= loopBytes:
+			own = append(own, t)
+		default:
+			e.crew.post(t)
+		}
+	}
+	for _, t := range own {
+		if t.run(loopBytes) {
+			e.enqueue(t)
+		}
+	}
+	clear(tasks)
+	e.serving = tasks
+}
+
+// sleep and rest go to the kernel, because Go's timers can be a millisecond late.
+func (e *epoll) sleep(d time.Duration) {
+	timeout := unix.NsecToTimespec(int64(d))
+	unix.Ppoll([]unix.PollFd{{Fd: int32(e.fd), Events: unix.POLLIN}}, &timeout, nil)
+}
+
+func (e *epoll) rest(d time.Duration) {
+	timeout := unix.NsecToTimespec(int64(d))
+	unix.Nanosleep(&timeout, nil)
+}
+
+// ring is never answered by a read: each write is an edge, and the count has 64 bits.
+func (e *epoll) ring() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	one := uint64(1)
+	unix.RawSyscall(unix.SYS_WRITE, uintptr(e.bell), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+}
+
+func (e *epoll) hangUp() {
+	e.mu.Lock()
+	e.closing = true
+	var conns []*Conn
+	for _, t := range e.tasks {
+		conns = append(conns, t.conn)
+	}
+	e.mu.Unlock()
+	for _, c := range conns {
+		c.Close()
+	}
+	e.alive.Wait()
+}
+
+func (e *epoll) release() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	unix.Close(e.fd)
+	unix.Close(e.bell)
+	e.bell = -1
+}

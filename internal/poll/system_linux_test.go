@@ -1,0 +1,53 @@
+package poll
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+func TestAgeCountsTheTimeInTheSocket(t *testing.T) {
+	l := Start()
+	defer l.Close()
+	const lain = 30 * time.Millisecond
+	// The kernel begins to note the time a moment after it is first asked to.
+	for until := time.Now().Add(patience); time.Now().Before(until); {
+		c, client := connect(t, l)
+		client.Write([]byte{1})
+		time.Sleep(lain)
+		var age time.Duration
+		if c.Run(func() { c.Read(make([]byte, 1)); age = c.Age() }); age >= lain/2 && age < patience {
+			return
+		}
+	}
+	t.Fatal("bytes that lay in the socket never had an age")
+}
+
+func TestWhatAClientSentBeforeItsResetIsNotRead(t *testing.T) {
+	l := Start()
+	defer l.Close()
+	c, client := connect(t, l)
+	client.Write([]byte("abandoned"))
+	client.SetLinger(0)
+	client.Close()
+	for until := time.Now().Add(patience); !c.Closed() && time.Now().Before(until); {
+		time.Sleep(time.Millisecond)
+	}
+	var read []byte
+	if c.Run(func() { read, _ = io.ReadAll(c) }); len(read) > 0 {
+		t.Errorf("read %q", read)
+	}
+}
+
+func TestClosingTheLoopEndsItsConnections(t *testing.T) {
+	l := Start()
+	c, client := connect(t, l)
+	echo(c)
+	l.Close()
+	if _, err := client.Read(make([]byte, 1)); err != io.EOF {
+		t.Error(err)
+	}
+	if left := len(l.system.(*epoll).tasks); left > 0 {
+		t.Errorf("%d connections are left", left)
+	}
+}

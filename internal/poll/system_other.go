@@ -1,0 +1,5 @@
+//go:build !linux
+
+package poll
+
+func newSystem(*Loop) system { return newPortable() }

@@ -1,0 +1,266 @@
+package poll
+
+import (
+	"io"
+	"iter"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Work is weighed in bytes read.
+const (
+	// visitBytes is the weight of a connection's system calls.
+	visitBytes = 512
+	// loopBytes is what the loop does itself in a round: about a pace's worth.
+	loopBytes = 16 << 10
+	// A connection gives way after this much, on the crew or on a goroutine of its own.
+	crewBytes, aloneBytes = 64 << 10, 1 << 20
+)
+
+const (
+	idle    int32 = iota
+	claimed       // queued, or to be run again
+	running
+)
+
+// task is a connection on a loop. Its server is a coroutine, which is resumed
+// by the loop, by the crew or by a goroutine of its own, one at a time.
+type task struct {
+	socket
+	conn   *Conn
+	system *epoll
+	state  atomic.Int32
+
+	// readable is false once the socket is known to be empty. ended stays set.
+	readable, ended atomic.Bool
+	// woken is for the OnWake function, and stirred for a server that is in Read.
+	woken, stirred atomic.Bool
+	preferred      atomic.Bool
+
+	// These belong to whoever runs the task.
+	resume                      func() (struct{}, bool)
+	yield                       func(struct{}) bool
+	isAside, isAlone, isReading bool
+	// taken is what this run has read, of allowed. weight is the guess for the next.
+	taken, allowed, weight int
+
+	// deadline is zero if there is none. The alarm may be set for an earlier one.
+	deadline atomic.Int64
+	alarmMu  sync.Mutex
+	alarm    *time.Timer
+	alarmAt  time.Duration
+}
+
+func newTask(e *epoll, c *Conn, fd int) *task {
+	t := &task{socket: socket{fd: fd}, conn: c, system: e, weight: visitBytes}
+	t.state.Store(claimed) // until start
+	c.link = t
+	return t
+}
+
+func (t *task) start(server func()) {
+	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+		t.yield = yield
+		server()
+	})
+	t.system.enqueue(t)
+}
+
+// notice takes epoll's events, and reports whether the task should run.
+func (t *task) notice(events uint32) bool {
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		t.ended.Store(true)
+	}
+	if events&unix.EPOLLERR != 0 && !t.preferred.Load() {
+		t.conn.closed.Store(true) // nobody is left to answer, so what is unread must not run
+	}
+	if events&^unix.EPOLLOUT == 0 {
+		return t.conn.Unsent() > 0
+	}
+	t.readable.Store(true)
+	t.stirred.Store(true)
+	return true
+}
+
+// claim reports whether the caller is the one to queue the task.
+func (t *task) claim() bool { return t.state.Swap(claimed) == idle }
+
+func (t *task) wake() {
+	t.woken.Store(true)
+	if t.claim() {
+		t.system.enqueue(t)
+	}
+}
+
+func (t *task) interrupt() {
+	t.stirred.Store(true)
+	if t.claim() {
+		t.system.enqueue(t)
+	}
+}
+
+// run reports whether the caller must queue the task again.
+func (t *task) run(allowed int) (again bool) {
+	t.state.Store(running)
+	if moved := t.flush(); t.woken.Swap(false) || moved {
+		t.conn.woken()
+	}
+	if t.stirred.Swap(false) || !t.isReading {
+		t.taken, t.allowed, t.isAlone = 0, allowed, allowed == aloneBytes
+		if _, alive := t.resume(); !alive {
+			t.setReadDeadline(time.Time{})
+			t.system.forget(t)
+			return false // and it is never idle again
+		}
+		if t.taken > 0 {
+			t.weight = visitBytes + t.taken
+		}
+	}
+	return !t.state.CompareAndSwap(running, idle)
+}
+
+func (t *task) runAlone() {
+	if t.run(aloneBytes) {
+		t.system.enqueue(t)
+	}
+}
+
+// giveWay goes to the back of the queue, where the task is weighed afresh.
+func (t *task) giveWay() {
+	t.claim()
+	t.yield(struct{}{})
+}
+
+func (t *task) aside(f func()) {
+	if !t.isAside {
+		t.isAside = true
+		defer func() { t.isAside = false }()
+	}
+	if !t.isAlone {
+		t.giveWay()
+	}
+	f()
+}
+
+func (t *task) prefer() { t.preferred.Store(true) }
+
+func (t *task) wait(until time.Time) {
+	if !until.IsZero() {
+		defer time.AfterFunc(time.Until(until), t.interrupt).Stop()
+	}
+	t.yield(struct{}{})
+}
+
+func (t *task) read(p []byte) (int, error) {
+	for len(p) > 0 {
+		if t.conn.closed.Load() {
+			return 0, net.ErrClosed
+		}
+		if deadline := t.deadline.Load(); deadline != 0 && now() >= time.Duration(deadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		if !t.readable.Swap(false) && !t.ended.Load() {
+			t.isReading = true
+			t.yield(struct{}{})
+			t.isReading = false
+			continue
+		}
+		switch n, err := t.receive(p); {
+		case err == unix.EAGAIN:
+			t.ended.Store(false) // the event was for the descriptor's last owner
+		case err != nil:
+			return 0, os.NewSyscallError("read", err)
+		case n == 0:
+			return 0, io.EOF
+		default:
+			t.took(n, n == len(p))
+			return n, nil
+		}
+	}
+	return 0, nil
+}
+
+// took follows a read. One that is short has emptied the socket. A client that
+// is back from an Aside gives up its goroutine here.
+func (t *task) took(n int, full bool) {
+	if full {
+		t.readable.Store(true)
+	}
+	if t.taken += n; t.taken > t.allowed || t.isAlone && !t.isAside && !t.preferred.Load() {
+		t.giveWay()
+		t.taken = n
+	}
+}
+
+func (t *task) write(p []byte) error {
+	if len(t.conn.queue) == 0 {
+		n, err := t.send(p)
+		if err != nil {
+			return err
+		}
+		t.conn.countSent(n)
+		p = p[n:]
+	}
+	t.conn.queue.push(p)
+	return nil
+}
+
+// flush reports whether the socket took any of the queue.
+func (t *task) flush() (moved bool) {
+	c := t.conn
+	if c.Unsent() == 0 {
+		return false
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	for len(c.queue) > 0 && !c.closed.Load() {
+		n, err := t.send(c.queue[0])
+		if err != nil {
+			c.Close()
+		}
+		if n == 0 {
+			break
+		}
+		c.queue.drop(n)
+		c.countSent(n)
+		moved = true
+	}
+	return moved
+}
+
+// setReadDeadline is cheap for a deadline that only moves later.
+func (t *task) setReadDeadline(deadline time.Time) {
+	var at time.Duration
+	if !deadline.IsZero() {
+		at = max(1, now()+time.Until(deadline))
+	}
+	t.alarmMu.Lock()
+	defer t.alarmMu.Unlock()
+	t.deadline.Store(int64(at))
+	switch {
+	case at == 0 && t.alarm != nil:
+		t.alarm.Stop()
+		t.alarm = nil
+	case at != 0 && t.alarm == nil:
+		t.alarm, t.alarmAt = time.AfterFunc(at-now(), t.ringAlarm), at
+	case at != 0 && (at < t.alarmAt || t.alarmAt == 0):
+		t.alarm.Reset(at - now())
+		t.alarmAt = at
+	}
+}
+
+func (t *task) ringAlarm() {
+	t.alarmMu.Lock()
+	defer t.alarmMu.Unlock()
+	if t.alarmAt = time.Duration(t.deadline.Load()); t.alarmAt > now() {
+		t.alarm.Reset(t.alarmAt - now())
+		return
+	}
+	t.alarmAt = 0
+	t.interrupt()
+}
