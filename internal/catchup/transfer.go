@@ -178,7 +178,9 @@ func (t *Transfer) Advance(now time.Duration, offers []Offer, leastCut uint64, s
 	for donor, offer := range offers {
 		f := &t.fetches[donor]
 		switch {
-		case f.storing || offer.Head == 0:
+		case f.storing:
+		case offer.Head == 0:
+			t.Lost(donor) // or its chunks would stay claimed for ever
 		case f.Ticket == 0 && t.choose(now, f, offer, best.ChangesFrom):
 			f.Ticket, f.Offset, f.parcel, f.askedAt, f.firstAskedAt = t.Ticket(), 0, f.parcel[:0], now, now
 			send(donor, &f.ParcelRequest)

@@ -235,3 +235,12 @@ func FuzzTransfer(f *testing.F) {
 		}
 	})
 }
+
+// Its disk is wiped, say, and its connections stay open.
+func TestADonorThatWithdrawsItsOfferGivesUpItsChunks(t *testing.T) {
+	s := newScene(t, 0)
+	s.run(tick, never)
+	if s.dead[0] = true; s.run(time.Minute, never) == 0 {
+		t.Errorf("it is stuck at %v", s.disk)
+	}
+}

@@ -67,6 +67,8 @@ var savingRules = []mutant{
 		{"catchup/transfer.go", "case oldest == newest && oldest >=", "case oldest >="}}},
 	{"a transfer that waits for ever for a dead donor's cut", scriptOnly, by("catchup.TestChunksThatNoDonorCanFollowAreForgottenInTheEnd"), []edit{
 		{"catchup/transfer.go", "now-t.awaitedAt > longestWait*t.Patience", "false"}}},
+	{"a transfer that waits for a donor with nothing to offer", scriptOnly, by("catchup.TestADonorThatWithdrawsItsOfferGivesUpItsChunks"), []edit{
+		{"catchup/transfer.go", "t.Lost(donor) //", "//"}}},
 	{"a transfer that throws late pieces away", scriptOnly, by("catchup.TestALatePieceIsStillUsed"), []edit{
 		{"catchup/transfer.go", "f.Ticket == 0 || f.storing {", "f.Ticket == 0 || f.storing || f.askedAt != f.firstAskedAt {"}}},
 	{"an acknowledgement of one reply too many", scriptOnly, by("TestHostileSeeds"), []edit{

@@ -183,7 +183,7 @@ var checkpointRules = []mutant{
 		{"catchup/transfer.go", "first+len(t.received)/8", "first+8"}}},
 	{"a donor refuses what follows its snapshot", rare, by("catchup.TestWhatFollowsTheNewestCutIsAlwaysOnOffer"), []edit{
 		{"catchup/donor.go", "case m.Base >= head:", "case false:"}}},
-	{"disk work goes on after a failure", rare, by("TestACrashAtEveryDiskOperationOfACheckpoint"), []edit{
+	{"disk work goes on after a failure", scriptOnly, by("replica.TestNoDiskWorkFollowsAFailure"), []edit{
 		{"replica/node.go", "if !n.diskFailed.Load() {", "if true {"}}},
 }
 
