@@ -48,7 +48,7 @@ holds every command that was acknowledged before this one began. It needs an adm
 	flags := cmd.Flags()
 	flags.StringVar(&addr, "http", "127.0.0.1:8380", "a replica's --http `address`")
 	flags.BoolVar(&verify, "verify", false, "only verify FILE, which exists already")
-	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the last checkpoint in this stopped replica's `folder`")
+	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest saved state in this stopped replica's `folder`")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)
 	cmd.MarkFlagsMutuallyExclusive("verify", "salvage")
