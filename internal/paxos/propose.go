@@ -31,6 +31,9 @@ func (n *Node) ProposeBarrier(kind BatchKind, stamp quota.Time) bool {
 	return true
 }
 
+// OwnBarrier returns the position in this replica's lane of the last barrier that it proposed.
+func (n *Node) OwnBarrier() uint64 { return n.ownBarrier }
+
 // propose sends a batch before it is durable here. That is safe because a lane
 // dies with its process, so no position is ever filled twice.
 func (n *Node) propose(d *Draft, header Batch) *Batch {

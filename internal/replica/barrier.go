@@ -35,6 +35,38 @@ func (n *Node) WantCheckpoint() (after uint64) {
 	return n.paxos.Base()
 }
 
+// CheckpointRequest waits for a checkpoint that holds every command which was
+// acknowledged, by any replica, before the first call of Done.
+//
+// A replica that is behind may yet pass checkpoints that are older than that. So it
+// first proposes a barrier of its own, and asks only once that is in its base.
+type CheckpointRequest struct {
+	node         *Node
+	fence, after uint64
+}
+
+// Done takes the request further, and reports whether the checkpoint is merged.
+// It starts again if it is given another Node.
+func (r *CheckpointRequest) Done(n *Node) bool {
+	if r.node != n {
+		*r = CheckpointRequest{node: n}
+	}
+	switch {
+	case n.paxos == nil || n.err != nil:
+	case r.fence == 0:
+		if n.orderly() && n.paxos.ProposeBarrier(paxos.Routine, n.Stamp()) {
+			r.fence = n.paxos.OwnBarrier()
+		}
+	case r.after == 0:
+		if n.paxos.Settled() >= r.fence {
+			r.after = n.WantCheckpoint()
+		}
+	default:
+		return n.store.View().Merged.ID > r.after
+	}
+	return false
+}
+
 // orderly reports that a barrier which is proposed now will soon be passed.
 func (n *Node) orderly() bool {
 	state := n.paxos.State()

@@ -151,11 +151,7 @@ func (s *Server) FrontBytes() int64 { return s.settings.Bounds.FrontBytes }
 
 // Checkpoint asks every replica for a checkpoint, and waits until it is merged here.
 func (s *Server) Checkpoint(ctx context.Context) error {
-	var after uint64
-	if err := s.look(func(n *Node) { after = n.WantCheckpoint() }); err != nil {
-		return err
-	}
-	return s.await(ctx, func(n *Node) bool { return n.store.View().Merged.ID > after })
+	return s.await(ctx, new(CheckpointRequest).Done)
 }
 
 // Backup takes a checkpoint and streams it. It pins nothing, so it fails if the

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
@@ -305,6 +306,28 @@ func TestAThinLinkOutlastsAQuickScrub(t *testing.T) {
 		const stateBytes = crowdBatches * crowdBatchKeys * crowdKeyBytes
 		if !s.runUntil(10*time.Second, m.ready) || m.status().FetchedBytes > stateBytes*13/10 {
 			s.failf("it has fetched %d bytes for a state of %d:%s", m.status().FetchedBytes, stateBytes, s.describe())
+		}
+	})
+}
+
+// The replica is cut off when it is asked, and then reads a checkpoint that the others took earlier.
+func TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("partition 01 2", "ask via 0 INCRBY k 1", "checkpoint 0", "wait 50ms", "ask via 0 INCRBY k 1", "stall log 2 100ms")
+		m, request := s.machines[2], new(replica.CheckpointRequest)
+		request.Done(m.process.node)
+		s.do("mend * > *")
+		if !s.waitFor(func() bool { return request.Done(m.process.node) }) {
+			s.failf("no checkpoint was merged:%s", s.describe())
+		}
+		var backup bytes.Buffer
+		store := storeOn(m)
+		must(0, store.Backup(&backup, store.View().Merged.ID))
+		want := (&quota.Entry{Kind: quota.EntryCounter, Key: []byte("k"), Balance: quota.Int128{}.Plus(2)}).Append(nil)
+		if !bytes.Contains(backup.Bytes(), want) {
+			s.failf("the backup lacks the second write")
 		}
 	})
 }

@@ -14,7 +14,7 @@ var savingRules = []mutant{
 		{"replica/open.go", "return n.saveDuringReplay()", "return nil"}}},
 	{"a delta that waits for a barrier whatever its size", scriptOnly, by("TestChangesStayInsideTheirMemory"), []edit{
 		{"replica/barrier.go", "return !n.keeper.Full() || !fast", "return true || !fast"}}},
-	{"a merge by the head's clock", common, by("storage/checkpoint.TestAnyScheduleAgreesWithTheModel"), []edit{
+	{"a merge by the head's clock", common, by(), []edit{
 		{"storage/checkpoint/merge.go", "quota.SieveForState(cut.Moment)", "quota.SieveForState(v.Head.Moment)"}}},
 	{"a merge that keeps dropped holds", scriptOnly, by("quota.TestCleanupIsInvisible"), []edit{
 		{"quota/sieve.go", "return o.owns(e)", "return true"}}},
@@ -27,7 +27,7 @@ var savingRules = []mutant{
 	{"a merge that keeps its blocks when suspended", scriptOnly, by("storage/checkpoint.TestSuspendedMergesGiveTheirRoomBack"), []edit{
 		{"storage/checkpoint/keeper.go", "k.store.abandon(k.merge.writer)", ""}}},
 	{"a scrub that trusts memory", scriptOnly, by("TestTheScrubFindsAFlippedBitInAColdKey", "storage/checkpoint.TestMemoryThatDiffersIsNeverWrittenToDisk"), []edit{
-		{"storage/checkpoint/scrub.go", "!quota.Agree(c.chunks[i], saved)", "false"}}},
+		{"storage/checkpoint/scrub.go", "!quota.Agree(c.chunks[i], saved)", "saved == nil && false"}}},
 	{"a scrub that repairs from a copy that commands have overtaken", common, by("TestTheScrubRepairsUnderLoad"), []edit{
 		{"storage/checkpoint/scrub.go", "c.first+i, c.since, c.until", "c.first+i, c.until, c.until"}}},
 	{"a scrub that repairs into a second copy", scriptOnly, by("storage/checkpoint.TestScatteredRotIsRepairedInsideTheBound"), []edit{
@@ -42,7 +42,7 @@ var savingRules = []mutant{
 		{"storage/checkpoint/scrub.go", "k.scrub.restUntil = until", ""}}},
 	{"a parcel only of the cut that was offered", scriptOnly, by("storage/checkpoint.TestACutThatHasGoneIsReplacedByTheNewest"), []edit{
 		{"storage/checkpoint/parcel.go", "[]uint64{want.Until, v.Head.ID}", "[]uint64{want.Until}"}}},
-	{"a transfer that never asks for changes", scriptOnly, by("draft-10-paced-transfer"), []edit{
+	{"a transfer that never asks for changes", scriptOnly, by("draft-10-paced-transfer", "slow-transfer"), []edit{
 		{"catchup/transfer.go", "Since: at, Until: until}", "Until: until}"}}},
 	{"a parcel laid over a gap", scriptOnly, by("storage/checkpoint.TestAParcelOverAGapIsIgnored"), []edit{
 		{"storage/checkpoint/parcel.go", "at < of.since || at >= of.cut.ID", "at >= of.cut.ID"},
@@ -71,6 +71,8 @@ var savingRules = []mutant{
 		{"catchup/transfer.go", "t.Lost(donor) //", "//"}}},
 	{"a transfer that throws late pieces away", scriptOnly, by("catchup.TestALatePieceIsStillUsed"), []edit{
 		{"catchup/transfer.go", "f.Ticket == 0 || f.storing {", "f.Ticket == 0 || f.storing || f.askedAt != f.firstAskedAt {"}}},
+	{"a backup of whichever checkpoint comes next", scriptOnly, by("TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged"), []edit{
+		{"replica/barrier.go", "*r = CheckpointRequest{node: n}", "*r = CheckpointRequest{n, 1, n.WantCheckpoint()}"}}},
 	{"an acknowledgement of one reply too many", scriptOnly, by("TestHostileSeeds"), []edit{
 		{"quota/share.go", "n.Acked+1, n.Acked)", "n.Acked+2, n.Acked+1)"}}},
 }

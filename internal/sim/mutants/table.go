@@ -248,7 +248,7 @@ var progressRules = []mutant{
 		{"courier/session.go", "\tcase cmd.mayRun():\n", ""}}},
 	{"changes outside the bound", scriptOnly, by("kept-values"), []edit{
 		{"storage/checkpoint/keeper.go", "k.machine.ChangedBytes()+k.waitingBytes >= k.ChangesBytes", "false"}}},
-	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("slow-transfer"), []edit{
+	{"a transfer that leaves its chunks at old cuts", scriptOnly, by("catchup.TestATransferOutlivesItsDonorsChanges"), []edit{
 		{"catchup/transfer.go", "offers):\n\t\tt.target = best.Head", "offers):\nt.target = oldest"}}},
 	{"a rotten checkpoint tried for ever", scriptOnly, by("rotten-donor"), []edit{
 		{"catchup/transfer.go", "f.refused, f.refusedAt = f.Until, now", ""},

@@ -49,13 +49,15 @@ type counter struct {
 // history has a few commands and then a barrier each second. The nth barrier is cut n.
 type history struct {
 	*rand.Rand
+	// scale multiplies the size of its stores and their number of chunks.
+	scale    int
 	commands [][]quota.Command
 	states   []model
 	counts   map[uint64][]int
 }
 
 func newHistory(seed uint64) *history {
-	return &history{Rand: rand.New(rand.NewPCG(seed, 0)), commands: [][]quota.Command{nil}, states: []model{{}}, counts: map[uint64][]int{}}
+	return &history{Rand: rand.New(rand.NewPCG(seed, 0)), scale: 1, commands: [][]quota.Command{nil}, states: []model{{}}, counts: map[uint64][]int{}}
 }
 
 func (h *history) last() uint64 { return uint64(len(h.states) - 1) }
@@ -105,7 +107,8 @@ func (h *history) fill(first, end int) *history {
 
 func (h *history) churn(cuts, keys int) *history {
 	for range cuts {
-		h.write(h.Perm(keys)[:min(keys, 30)]...)
+		some := h.Perm(keys)[:min(keys, 28)]
+		h.write(append(some, some[:2]...)...)
 	}
 	return h
 }
@@ -139,8 +142,9 @@ func mustOpen(t testing.TB, h *history, folder *disk.Memory) *node {
 }
 
 func open(t testing.TB, h *history, folder *disk.Memory) (n *node, err error) {
-	n = &node{t: t, history: h, disk: folder, machine: quota.NewMachine(machineConfig), reached: map[string]int{}}
-	if n.Store, err = Open(folder, options); err != nil {
+	config := quota.Config{Chunks: h.scale * machineConfig.Chunks}
+	n = &node{t: t, history: h, disk: folder, machine: quota.NewMachine(config), reached: map[string]int{}}
+	if n.Store, err = Open(folder, Options{Chunks: config.SavedChunks(), Bytes: int64(h.scale) * options.Bytes}); err != nil {
 		return nil, err
 	}
 	if n.View().hasState() {
@@ -174,7 +178,7 @@ func (n *node) reopened() *node {
 }
 
 func (n *node) requireBound() {
-	const catalogBytes = 6 << 10
+	catalogBytes := n.Bytes / 10
 	if file, catalog := n.fileBytes.Load(), n.catalogBytes.Load(); file > n.Bytes || catalog > catalogBytes {
 		n.t.Fatalf("the state file has %d of %d bytes, and the catalog %d of %d", file, n.Bytes, catalog, catalogBytes)
 	}

@@ -42,8 +42,13 @@ func TestAFetchedStateHasRoomForItsMerge(t *testing.T) {
 		if withOwnState {
 			n.merge(1)
 		}
-		for keys := 30; keys < fullKeys; keys += 90 {
-			n.fetch(donor.follow(h.fill(keys, min(keys+90, fullKeys)).last()), donor.applied)
+		for keys := 30; keys < 2*fullKeys; keys += 30 {
+			if keys < fullKeys {
+				h.fill(keys, keys+30)
+			} else {
+				h.churn(1, fullKeys)
+			}
+			n.fetch(donor.follow(h.last()), donor.applied)
 			installed := mustOpen(t, h, n.disk.Clone())
 			installed.install()
 			installed = installed.reopened()

@@ -7,17 +7,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// Every base loses a chunk, and keeps others.
+// Every base loses most of its chunks, and keeps one.
 func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 	t.Parallel()
-	h := newHistory(1).fill(0, fullKeys)
-	n := newNode(t, h)
-	n.keeper.ChangesBytes = 1 << 10 // so that the scrub goes chunk by chunk
-	n.merge(h.last())
-	n.stepWhile(func() bool { return n.View().deltas > 0 })
+	h := newHistory(1)
+	h.scale = 4
+	n := newNode(t, h.fill(0, h.scale*fullKeys)).merge(h.last())
 	for _, s := range n.View().current {
-		if s.isBase() && s.first < n.Chunks/2 {
-			n.rot(s.first)
+		for chunk := s.first; s.isBase() && chunk < min(s.end-1, n.Chunks/2); chunk++ {
+			n.rot(chunk)
 		}
 	}
 	n.scrub()
