@@ -15,7 +15,7 @@ import (
 const (
 	labelFile = "label"
 	// formatVersion covers the log's records, the cover and the chunks.
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // label says whose folder this is. It is written last when a folder is

@@ -16,9 +16,11 @@ package table
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 
+	"github.com/dchest/siphash"
 	"github.com/zeebo/xxh3"
 )
 
@@ -108,8 +110,13 @@ func (t *Table) Hash(k *Key, space Space, name []byte) {
 	k.position = t.position(space, name)
 }
 
+// position must not give the seed away, since clients see positions as cursors.
+// XXH3 alone can be run backwards, and whoever has its seed can make any number
+// of names collide. SipHash cannot, and is only given eight bytes to work on.
 func (t *Table) position(space Space, name []byte) Position {
-	return Position(xxh3.HashSeed(name, t.seed+uint64(space)) >> (t.shift & 63))
+	var short [8]byte
+	binary.LittleEndian.PutUint64(short[:], xxh3.HashSeed(name, t.seed+uint64(space)))
+	return Position(siphash.Hash(t.seed, ^t.seed, short[:]) >> (t.shift & 63))
 }
 
 // Chunk is the chunk that the key belongs to.
