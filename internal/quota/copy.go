@@ -34,7 +34,10 @@ func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 	const stepPages = 256
 	for pages := 0; pages < stepPages && c.sessionChunk < m.config.Chunks; c.sessionChunk++ {
 		for _, s := range m.sessions.byChunk[c.sessionChunk] {
-			dst, pages = c.appendOutcomes(dst, s), pages+1+len(s.pages)
+			dst, pages = c.appendOutcomes(dst, s, s.pages), pages+1+len(s.pages)
+			if s.late != nil {
+				dst, pages = c.appendOutcomes(dst, s, s.late.pages), pages+len(s.late.pages)
+			}
 		}
 	}
 	return dst, c.sessionChunk == m.config.Chunks
@@ -61,8 +64,8 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 	return dst
 }
 
-func (c *Copier) appendOutcomes(dst []byte, s *session) []byte {
-	for _, p := range s.pages {
+func (c *Copier) appendOutcomes(dst []byte, s *session, pages []page) []byte {
+	for _, p := range pages {
 		for o := range p.outcomes {
 			if o.number > s.floor && c.m.outcomeChunk(&s.id, o.number, o.fingerprint) == c.chunk {
 				dst = appendOutcomeEntry(dst, &s.id, o)

@@ -17,6 +17,7 @@ type session struct {
 	acked      uint64
 	floor      uint64 // acked, as of the last barrier; no number up to it runs
 	pages      []page // by index
+	late       *latePages
 
 	era     uint64 // in which floor was last raised
 	changed sessionChange
@@ -24,6 +25,14 @@ type session struct {
 	owner   *Footprint // of all its owner's sessions
 	// What its outcomes take in a chunk: those beyond acked, and those that wait for a barrier.
 	liveBytes, ackedBytes int64
+}
+
+// latePages began when all their numbers were acknowledged already, and last
+// until the next barrier. They are not sorted in among the others, where a client
+// that counts down would move all of those with each command.
+type latePages struct {
+	pages   []page
+	byIndex map[uint64]int
 }
 
 // page holds the outcomes of a run of numbers.
@@ -90,8 +99,21 @@ func (p *page) find(number, fingerprint uint64) Reply {
 }
 
 func (s *session) hasRun(number, fingerprint uint64) bool {
-	i, found := s.search(number)
-	return found && s.pages[i].find(number, fingerprint) != nil
+	p := s.pageOf(number)
+	return p != nil && p.find(number, fingerprint) != nil
+}
+
+// pageOf returns nil if the number has no page yet.
+func (s *session) pageOf(number uint64) *page {
+	if i, found := s.search(number); found {
+		return &s.pages[i]
+	}
+	if s.late != nil {
+		if i, found := s.late.byIndex[number/pageNumbers]; found {
+			return &s.late.pages[i]
+		}
+	}
+	return nil
 }
 
 // search finds where the number's page is, or belongs.

@@ -131,6 +131,7 @@ func (m *Machine) refreshSession(s *session) {
 	if all := &m.sessions; s.era != all.era {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))
+		all.dropLatePages(s)
 		all.trimFirstPage(s)
 		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
 		s.ackedBytes = 0
@@ -168,6 +169,7 @@ func (all *sessions) removeSession(chunk, i int) {
 	list := all.byChunk[chunk]
 	s, last := list[i], len(list)-1
 	all.dropPages(s, len(s.pages))
+	all.dropLatePages(s)
 	all.grow(s, emptySession.plus(Footprint{SnapshotBytes: s.liveBytes + s.ackedBytes}).times(-1))
 	if *s.owner == (Footprint{}) {
 		delete(all.byOwner, s.id.Owner())
@@ -179,12 +181,33 @@ func (all *sessions) removeSession(chunk, i int) {
 
 // page returns the number's page, making it if need be.
 func (all *sessions) page(s *session, number uint64) *page {
-	i, found := s.search(number)
-	if !found {
-		s.pages = slices.Insert(s.pages, i, page{index: number / pageNumbers, log: all.newLog()})
-		all.grow(s, emptyPage)
+	if p := s.pageOf(number); p != nil {
+		return p
 	}
-	return &s.pages[i]
+	all.grow(s, emptyPage)
+	index := number / pageNumbers
+	if index >= s.acked/pageNumbers { // so MaxUnacked limits the pages that must move
+		i, _ := s.search(number)
+		s.pages = slices.Insert(s.pages, i, page{index: index, log: all.newLog()})
+		return &s.pages[i]
+	}
+	// A late page starts without a log. What is counted for that pays for the map.
+	if s.late == nil {
+		s.late = &latePages{byIndex: map[uint64]int{}}
+	}
+	i := len(s.late.pages)
+	s.late.pages, s.late.byIndex[index] = append(s.late.pages, page{index: index}), i
+	return &s.late.pages[i]
+}
+
+func (all *sessions) dropLatePages(s *session) {
+	if s.late == nil {
+		return
+	}
+	for _, p := range s.late.pages {
+		all.grow(s, Footprint{MemoryBytes: -emptyPage.MemoryBytes - int64(cap(p.log))})
+	}
+	s.late = nil
 }
 
 // pageBytes is a page in a slice that may be half empty.

@@ -104,8 +104,8 @@ func (a *Admission) openRun(page pageID) {
 		r.entry = r.entry.plus(emptySession)
 	} else {
 		a.m.refreshSession(s) // frees what the last barrier allows
-		if i, found := s.search(page.index * pageNumbers); found {
-			r.entry, r.outcomes = Footprint{}, r.outcomes+int(s.pages[i].count)
+		if p := s.pageOf(page.index * pageNumbers); p != nil {
+			r.entry, r.outcomes = Footprint{}, r.outcomes+int(p.count)
 		}
 	}
 	r.used = a.byOwner[owner].times(a.proposers)
