@@ -38,6 +38,7 @@ func listOrdeals() (all []ordeal) {
 	}
 	return append(all,
 		ordeal{name: "thin links", play: (*storm).catchUpThinly},
+		ordeal{name: "bounds raised and lowered", play: (*storm).changeBounds},
 		ordeal{name: "failing syncs", tiny: true, play: (*storm).failSyncs},
 		ordeal{name: "ordinary faults", tiny: true, play: func(s *storm) { s.rage(500 * ms) }},
 	)
@@ -163,6 +164,57 @@ func (s *storm) failSyncs() {
 	}
 	s.blackOut(nil)
 	s.over = true
+}
+
+// changeBounds raises --max-disk, uses the room, gives it back and lowers the bound
+// again. A folder has two checkpoints' time in which to shrink.
+func (s *storm) changeBounds() {
+	b := s.newBallast()
+	b.fill()
+	s.restartWith(pick[int64](s.rand, 16, 64) * leastDiskBytes)
+	if b.add(spareBatches) {
+		s.failf("a raised bound has no room for new keys")
+	}
+	b.remove(3 * spareBatches)
+	b.churn(pick(s.rand, leastDiskBytes/4, leastDiskBytes))
+	s.saveCheckpoint()
+
+	if s.chance(0.3) {
+		s.restartWith(2 * leastDiskBytes)
+		s.saveCheckpoint()
+	}
+	s.restartWith(leastDiskBytes)
+	s.saveCheckpoint()
+	s.saveCheckpoint()
+	var measure func()
+	measure = func() {
+		for _, m := range s.machines {
+			if bytes := m.disk.Bytes(); bytes > leastDiskBytes {
+				s.failf("replica %d has %d bytes of files, after its bound was lowered to %d", m.id, bytes, leastDiskBytes)
+			}
+		}
+		s.after(ms, measure)
+	}
+	measure()
+	b.fill()
+	b.churn(leastDiskBytes / 4)
+	s.reach("lowered its bounds")
+	s.over = true
+}
+
+// restartWith changes the bound of one replica at a time, or of all in a power cut.
+func (s *storm) restartWith(maxDiskBytes int64) {
+	s.tracef("--max-disk becomes %d", maxDiskBytes)
+	s.formerDiskBytes, s.maxDiskBytes = max(s.formerDiskBytes, s.maxDiskBytes), maxDiskBytes
+	for group := range slices.Chunk(s.machines, pick(s.rand, 1, s.replicas)) {
+		for _, m := range group {
+			m.crash()
+			s.tellLost(m)
+		}
+		s.runFor(s.upTo(20 * ms))
+		s.heal(group)
+		s.requireAnswers(group)
+	}
 }
 
 // saveCheckpoint returns once every replica has saved one that was not begun yet.

@@ -42,6 +42,8 @@ func pathsOf(o ordeal) []string {
 		return []string{"exited after its disk failed"}
 	case "thin links":
 		return []string{"installed a snapshot", "caught up over a thin link"}
+	case "bounds raised and lowered":
+		return []string{"lowered its bounds"}
 	}
 	return []string{"ran a hostile command", "was full after an attack", "installed a snapshot"}
 }

@@ -186,7 +186,7 @@ func (m *machine) kill() {
 		}
 		p.checkChanges()
 	}
-	if peak, bound := m.disk.PeakBytes(), m.bounds().DiskBytes; peak > bound {
+	if peak, bound := m.disk.PeakBytes(), max(m.bounds().DiskBytes, m.w.formerDiskBytes); peak > bound {
 		m.w.failf("replica %d used %d bytes of disk, and its bound is %d", m.id, peak, bound)
 	}
 	m.disk.Kill()

@@ -222,6 +222,13 @@ func (b *ballast) remove(batches int) {
 	}
 }
 
+// churn puts about so many bytes through the log, and adds no key.
+func (b *ballast) churn(bytes int) {
+	for range bytes / batchKeys / quota.MaxKeyBytes {
+		b.delete(b.batches)
+	}
+}
+
 func (b *ballast) delete(batch int) {
 	if b.runRaw(b.command(quota.KindMDel, quota.KindDel, batch)) {
 		b.failf("DEL got OOM")

@@ -40,9 +40,11 @@ type world struct {
 	// sessionLife, if set, is that of every edge.
 	sessionLife time.Duration
 
-	// Only hostile runs set these. With syncsFail, a disk that fails does not lose its power.
-	thin      *thinWay
-	syncsFail bool
+	// Only hostile runs set these. formerDiskBytes is the highest bound that has
+	// been replaced. With syncsFail, a disk that fails does not lose its power.
+	thin            *thinWay
+	formerDiskBytes int64
+	syncsFail       bool
 
 	reached map[string]int
 	// searchSteps is the patience that judging the history needed.

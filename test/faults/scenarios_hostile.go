@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/hostile"
+	"github.com/tallyhouse/tallyhouse/internal/local"
 )
 
 // HostileScenarios lists those that can be played here, and names the others. Each
@@ -18,6 +19,7 @@ func HostileScenarios() (playable []Scenario, skipped []string) {
 	playable = append(playable,
 		Scenario{"thin link", inFullStore(thinLink)},
 		Scenario{"slow links", inFullStore(slowLinks)},
+		Scenario{"bounds raised and lowered", inFullStore(changeBounds)},
 	)
 	if err := canFailSyncs(); err != nil {
 		return playable, []string{fmt.Sprintf("failing syncs (%v)", err)}
@@ -91,6 +93,36 @@ func slowLinks(r *round) {
 	r.expectTenantServed()
 }
 
+// changeBounds raises the bounds, uses the room, gives it back and lowers them
+// again. A folder has two checkpoints' time in which to shrink.
+func changeBounds(r *round) {
+	raised := bounds{64 * maxDiskBytes, 2 * maxMemoryBytes}
+	r.fault("raised bounds", raised)
+	r.restartWith(raised, raised)
+	for batch := r.ballast; batch < r.ballast+spareBatches && r.going(); batch++ {
+		if r.floodWith(r.processes[r.random.IntN(replicas)].Addr, batch, "SET", "1") {
+			r.broken("a raised bound has room for new keys: SET got OOM")
+		}
+	}
+	r.ballast += spareBatches
+	r.makeRoom(3 * spareBatches)
+	r.writeHistory(2 * maxDiskBytes)
+	r.checkpoint()
+
+	r.fault("lowered bounds", leastBounds)
+	r.restartWith(leastBounds, bounds{raised.diskBytes, maxMemoryBytes})
+	r.checkpoint()
+	r.checkpoint()
+	for _, p := range r.cluster.Replicas {
+		if !r.await(func() bool { return p.DiskBytes() <= maxDiskBytes }) {
+			r.broken("files stay within a lowered --max-disk: %s still has %d bytes", p.Name, p.DiskBytes())
+		}
+		r.monitor.allow(p.Name, leastBounds)
+	}
+	r.fillStore()
+	r.writeHistory(maxDiskBytes / 2)
+}
+
 // restartWith changes the bounds of one replica at a time, or of all in a crash.
 // The monitor then holds them to what is allowed.
 func (r *round) restartWith(b, allowed bounds) {
@@ -111,6 +143,17 @@ func (r *round) restartWith(b, allowed bounds) {
 		r.start(group)
 		r.observeFor(0)
 	}
+}
+
+// writeHistory puts about so many bytes through the log, and adds no key.
+func (r *round) writeHistory(bytes int) {
+	const commandBytes = floodBatch * floodKeyBytes
+	deletion := append([]string{"DEL"}, floodKeys(floodBatches+1)...)
+	r.together(allReplicas, func(_ int, p *local.Process) {
+		for range bytes / commandBytes / replicas {
+			r.insist(p, [][]string{deletion})
+		}
+	})
 }
 
 // failingSyncs takes the syncs from one of a bare majority. Nothing may then be
