@@ -17,8 +17,10 @@ type barriers struct {
 	wanted bool
 }
 
-// logPressed reports that the log is short of room.
-func (n *Node) logPressed() bool { return n.uncoveredBytes() >= n.Bounds.historyBytes()/10*7 }
+// logPressed reports that the log is short of room, or beyond a bound that has been lowered.
+func (n *Node) logPressed() bool {
+	return n.uncoveredBytes() >= n.Bounds.historyBytes()/10*7 || n.log.Bytes() > n.Bounds.LogBytes
+}
 
 // pressed reports that this replica cannot wait for the others to want a cut.
 func (n *Node) pressed() bool {

@@ -68,6 +68,9 @@ func (n *Node) recover() error {
 	if n.store, err = checkpoint.Open(n.Folder, n.Bounds.storeOptions(l.salt)); err != nil {
 		return err
 	}
+	if err := n.store.Trim(); err != nil {
+		return err
+	}
 	if n.log, err = wal.Open(n.Folder, wal.Options{FileBytes: n.Bounds.LogFileBytes, MaxBytes: n.Bounds.LogBytes, Salt: l.salt}); err != nil {
 		return err
 	}

@@ -119,6 +119,15 @@ func (s *Store) load() error {
 	return nil
 }
 
+// Trim gives up at once what lies beyond a bound that has been lowered, and is
+// not needed. What is needed has to wait for a merge, which a Keeper begins.
+func (s *Store) Trim() error {
+	if s.fileBytes.Load() <= s.Bytes {
+		return nil
+	}
+	return s.commit(func(*View) {})
+}
+
 // Close closes the state file. There is nothing to flush.
 func (s *Store) Close() error { return s.file.Close() }
 

@@ -227,3 +227,39 @@ func TestOptionsMayChangeBetweenRuns(t *testing.T) {
 		}
 	}
 }
+
+// One old file is larger than the whole new ring, and most of the last is unwritten.
+func TestALoweredBoundHoldsOnceWhatWasWrittenIsReleased(t *testing.T) {
+	large := Options{FileBytes: 16 * 1024, MaxBytes: 64 * 1024}
+	for seed := range 20 {
+		for ops, failed := 1, true; failed; ops++ {
+			m := newModel(seed, large)
+			check(m.open())
+			check(m.write(noise(m.rng, m.rng.IntN(30_000))))
+			for m.log.WantsPrepare() {
+				check(m.log.Prepare())
+			}
+			formerBytes := m.disk.Bytes()
+			m.options, m.rng = small, seeded(1000*seed+ops)
+			m.disk.Kill()
+			m.disk.FailAfter(ops)
+			m.live(t, 0)
+			failed = m.disk.Failed()
+			m.die()
+			check(m.open())
+
+			written := len(m.entries)
+			if check(m.write(noise(m.rng, 2*int(small.FileBytes)))); len(m.entries) == written {
+				t.Fatalf("seed %d, operation %d: there is no room to write", seed, ops)
+			}
+			m.disk.Crash(m.rng)
+			check(m.open())
+			for m.release(len(m.entries)); m.log.WantsPrepare(); {
+				check(m.log.Prepare())
+			}
+			if m.disk.Bytes() > small.MaxBytes+secretFileBytes || m.disk.PeakBytes() > formerBytes {
+				t.Fatalf("seed %d, operation %d: %d bytes, after a peak of %d", seed, ops, m.disk.Bytes(), m.disk.PeakBytes())
+			}
+		}
+	}
+}

@@ -20,6 +20,9 @@ func (l *Log) Replay(from Position, each func(at Position, group []byte) error) 
 	case len(l.ring) > 0: // Files were prepared, and nothing was written.
 		err = l.checkFiles(0)
 	}
+	if err == nil {
+		err = l.trim(end)
+	}
 	if err != nil {
 		return 0, err
 	}

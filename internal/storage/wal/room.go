@@ -1,6 +1,10 @@
 package wal
 
-import "github.com/tallyhouse/tallyhouse/internal/storage/disk"
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+)
 
 const (
 	// spareFiles is how far ahead of the writer Prepare tries to stay.
@@ -32,10 +36,19 @@ func (l *Log) Keep(bytes int64) {
 func (l *Log) Limit() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	needed := l.ring.from(l.reusableBefore())
-	room := max(0, l.maxBytes-int64(needed.end()-needed.start()))
 	// The seal after the last group needs a place too.
-	return l.ring.end() + Position(room-room%l.fileBytes) - headerBytes
+	return l.ring.end() + Position(l.filesLeft()*l.fileBytes) - headerBytes
+}
+
+// filesLeft is how many files may be added to those that are needed. One that is
+// left from a higher bound counts as one of the present size. Otherwise it could
+// take all the room, and the log needs some to reach the point that releases it.
+func (l *Log) filesLeft() int64 {
+	room := l.maxBytes
+	for _, f := range l.ring.from(l.reusableBefore()) {
+		room -= min(f.bytes(), l.fileBytes)
+	}
+	return max(room, 0) / l.fileBytes
 }
 
 func (l *Log) reusableBefore() Position { return min(l.released, l.end) }
@@ -61,7 +74,7 @@ func (l *Log) stepToward(at Position) step {
 		return stepRemove
 	case at < l.ring.end():
 		return stepNone
-	case l.draftBytes > 0, fits && (!reusable || l.bytes < l.keepBytes):
+	case l.draftBytes > 0, reusable && fits && l.bytes < l.keepBytes, !reusable && l.filesLeft() > 0:
 		return stepFill
 	case !reusable:
 		return stepNone
@@ -189,14 +202,41 @@ func (l *Log) dropOldest() file {
 	return oldest
 }
 
-func (l *Log) removeOldest() error {
-	oldest := l.dropOldest()
-	oldest.Close()
-	if err := l.folder.Remove(fileName(oldest.start)); err != nil {
+func (l *Log) removeOldest() error { return l.remove(l.dropOldest()) }
+
+func (l *Log) remove(f file) error {
+	f.Close()
+	if err := l.folder.Remove(fileName(f.start)); err != nil {
 		return err
 	}
 	l.mu.Lock()
-	l.bytes -= oldest.bytes()
+	l.bytes -= f.bytes()
 	l.mu.Unlock()
 	return l.folder.Sync()
+}
+
+// trim gives up the unwritten part of files that are left from a higher bound,
+// or else they would stay until the log had been written through them. It goes
+// from the back, so that a crash leaves no gap. Nobody else may use the log yet.
+func (l *Log) trim(end Position) error {
+	oversized := func(f file) bool { return f.bytes() > l.fileBytes }
+	for slices.ContainsFunc(l.ring.from(end), oversized) {
+		last := &l.ring[len(l.ring)-1]
+		if last.start <= end {
+			return l.shorten(last, end-end%disk.SectorBytes+disk.SectorBytes)
+		}
+		l.ring = l.ring[:len(l.ring)-1]
+		if err := l.remove(*last); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) shorten(f *file, end Position) error {
+	l.bytes, f.end = l.bytes-int64(f.end-end), end
+	if err := f.Truncate(f.bytes()); err != nil {
+		return err
+	}
+	return f.Sync()
 }

@@ -53,7 +53,8 @@ type Options struct {
 	// FileBytes is the size of new files. It is rounded down to whole sectors.
 	FileBytes int64
 	// MaxBytes bounds the ring at its peak, spare files included. It must hold
-	// two files. Beside the ring there is one file of 18 bytes.
+	// two files. Beside the ring there is one file of 18 bytes. If it is lowered,
+	// it holds once the files that were written before have been released.
 	MaxBytes int64
 	// Salt becomes the secret of a new log, and should be random. A log that
 	// exists keeps its own.
