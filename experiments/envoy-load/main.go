@@ -91,6 +91,7 @@ func run() error {
 	all.Wait()
 
 	report(callers, edgeCPU, ownCPU)
+	reportErrors(edge)
 	return audit(callers)
 }
 
@@ -152,6 +153,17 @@ func report(callers []*caller, edgeCPU, ownCPU time.Duration) {
 	fmt.Printf("%.0f calls/s, p50 %.1f ms, p99 %.1f ms, %.2f%% missed 20 ms, %d failed; CPU a call: edge %.1f µs, generator %.1f µs\n",
 		float64(calls)/length.Seconds(), waits[calls/2].Seconds()*1e3, waits[calls*99/100].Seconds()*1e3,
 		100-100*float64(inTime)/float64(calls+failed), failed, each(edgeCPU), each(ownCPU))
+}
+
+// reportErrors prints the edge's own counts of the calls that it failed.
+func reportErrors(edge *local.Process) {
+	metrics := must(edge.Client.Do(context.Background(), http.MethodGet, edge.HTTP, "/metrics"))
+	defer metrics.Close()
+	for line := range strings.Lines(string(must(io.ReadAll(metrics)))) {
+		if strings.HasPrefix(line, "tallyhouse_envoy_calls_total") && !strings.Contains(line, `"O`) { // OK or OVER_LIMIT
+			fmt.Print(line)
+		}
+	}
 }
 
 func cpu(pid int) time.Duration {
