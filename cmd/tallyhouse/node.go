@@ -43,9 +43,7 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
-	// Go wakes an idle thread for every goroutine that becomes ready, so more
-	// threads than the work needs cost processor time. Too few cost far more: Go
-	// looks at the network only when a thread has nothing to do.
+	// One thread is the loop and one syncs. The rest work only when those are not enough.
 	flags.IntVar(&n.threads, "threads", min(runtime.GOMAXPROCS(0), 8), "threads that run at once; raise it for much TLS or gRPC")
 	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")
