@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -217,7 +218,9 @@ func (r *Reader) makeRoom(w *segmentWriter) error {
 	if err := r.foldIncoming(); err != nil || roomy() {
 		return err
 	}
-	return fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes)
+	// Chunks of different cuts can be larger than any one state, so the next start begins afresh.
+	return cmp.Or(s.ForgetAfter(0),
+		fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes))
 }
 
 func (v *View) hasState() bool { return v.Head.ID != 0 && !v.Hollow }

@@ -74,8 +74,8 @@ func TestAStateThatCannotFitIsRefused(t *testing.T) {
 	h := newHistory(1).fill(0, fullKeys)
 	donor, n := newNode(t, h).merge(h.last()), newNode(t, h)
 	n.Bytes /= 2
-	if n.fetch(donor, h.last()); n.err == nil {
-		t.Error("it fitted")
+	if n.fetch(donor, h.last()); n.err == nil || n.View().Fetching() {
+		t.Error("it fitted, or the next start will be stuck with the same parcels")
 	}
 }
 
