@@ -315,7 +315,7 @@ func TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged(t *testing.T) 
 	t.Parallel()
 	s := newStory(plainShape(3))
 	s.play(t, func() {
-		s.do("partition 01 2", "ask via 0 INCRBY k 1", "checkpoint 0", "wait 50ms", "ask via 0 INCRBY k 1")
+		s.do("partition 01 2", "ask via 0 INCRBY k 1", "checkpoint 0", "wait 500ms", "ask via 0 INCRBY k 1")
 		m, request := s.machines[2], new(replica.CheckpointRequest)
 		request.Done(m.process.node)
 		s.do("mend * > *", "lag 2 <> * 10ms")

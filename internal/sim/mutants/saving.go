@@ -69,6 +69,10 @@ var savingRules = []mutant{
 		{"catchup/transfer.go", "now-t.awaitedAt > longestWait*t.Patience", "false"}}},
 	{"a transfer that waits for a donor with nothing to offer", scriptOnly, by("catchup.TestADonorThatWithdrawsItsOfferGivesUpItsChunks"), []edit{
 		{"catchup/transfer.go", "t.Lost(donor) //", "//"}}},
+	{"a transfer that folds a rotten state for ever", scriptOnly, by("storage/checkpoint.TestRotInTheOwnStateDoesNotStopATransfer"), []edit{
+		{"storage/checkpoint/parcel.go", " && !errors.As(err, new(*Damage))", ""}}},
+	{"a scrub whose repairs fill the catalog", scriptOnly, by("storage/checkpoint.TestScatteredRotIsRepairedInsideTheBound"), []edit{
+		{"storage/checkpoint/scrub.go", "enough *= 8", ""}}},
 	{"a transfer that throws late pieces away", scriptOnly, by("catchup.TestALatePieceIsStillUsed"), []edit{
 		{"catchup/transfer.go", "f.Ticket == 0 || f.storing {", "f.Ticket == 0 || f.storing || f.askedAt != f.firstAskedAt {"}}},
 	{"a backup of whichever checkpoint comes next", scriptOnly, by("TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged"), []edit{

@@ -199,7 +199,8 @@ func (r *Reader) makeRoom(w *segmentWriter) error {
 	s := r.store
 	roomy := func() bool { return s.fitsIncoming(w.bytes()) && s.staysMergeable(w) }
 	if !s.staysMergeable(w) {
-		if err := r.foldIncoming(); err != nil {
+		// Damage may be in the replica's own state, and then goes with it.
+		if err := r.foldIncoming(); err != nil && !errors.As(err, new(*Damage)) {
 			return err
 		}
 	}

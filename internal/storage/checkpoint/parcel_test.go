@@ -148,3 +148,17 @@ func TestACutThatHasGoneIsReplacedByTheNewest(t *testing.T) {
 		t.Errorf("the first chunk is at cut %d", n.View().Received()[0])
 	}
 }
+
+// Nothing repairs it while the transfer lasts, so folding it again would fail for ever.
+func TestRotInTheOwnStateDoesNotStopATransfer(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, fullKeys)
+	n := newNode(t, h).merge(h.last())
+	donor := mustOpen(t, h, n.disk.Clone())
+	n.rot(0)
+	for !n.View().Hollow && n.err == nil {
+		n.fetch(donor.follow(h.churn(1, fullKeys).last()), donor.applied)
+	}
+	n.install()
+	n.verify()
+}

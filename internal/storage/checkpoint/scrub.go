@@ -54,7 +54,11 @@ func (k *Keeper) copyStep() {
 	}
 	c.bytes += int64(len(c.chunks[last]))
 	next := c.first + len(c.chunks)
-	if next == k.store.Chunks || c.bytes >= min(k.ChangesBytes/64, k.store.segmentBytes()) || len(c.chunks) > k.store.Chunks/16 {
+	enough := k.ChangesBytes / 64
+	if k.scrub.hurryFor > 0 {
+		enough *= 8 // each copy then adds a base and a cut to the catalog
+	}
+	if next == k.store.Chunks || c.bytes >= min(enough, k.store.segmentBytes()) || len(c.chunks) > k.store.Chunks/16 {
 		c.copier = nil
 	} else {
 		c.copier, c.chunks = k.machine.Copy(next), append(c.chunks, nil)

@@ -20,6 +20,9 @@ func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 	}
 	n.scrub()
 	n.verify()
+	if segments := len(n.View().current); segments > n.Chunks {
+		t.Errorf("the repair has left %d segments in the catalog", segments)
+	}
 	n.reopened().verify()
 }
 
