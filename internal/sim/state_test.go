@@ -310,15 +310,13 @@ func TestAThinLinkOutlastsAQuickScrub(t *testing.T) {
 	})
 }
 
-// The replica is cut off when it is asked, and then reads a checkpoint that the others took earlier.
+// The replica has just started when it is asked, and then reads a checkpoint that the others took earlier.
 func TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged(t *testing.T) {
 	t.Parallel()
 	s := newStory(plainShape(3))
 	s.play(t, func() {
-		s.do("partition 01 2", "ask via 0 INCRBY k 1", "checkpoint 0", "wait 500ms", "ask via 0 INCRBY k 1")
+		s.do("crash 2", "ask via 0 INCRBY k 1", "checkpoint 0", "wait 50ms", "ask via 0 INCRBY k 1", "start 2")
 		m, request := s.machines[2], new(replica.CheckpointRequest)
-		request.Done(m.process.node)
-		s.do("mend * > *", "lag 2 <> * 10ms")
 		if !s.waitFor(func() bool { return request.Done(m.process.node) }) {
 			s.failf("no checkpoint was merged:%s", s.describe())
 		}
