@@ -1,26 +1,15 @@
 package quota
 
-import (
-	"fmt"
-	"unsafe"
-)
+import "fmt"
 
 // deadlineTrees holds, for each counter with holds, a treap of the amounts by
 // deadline. Every node knows its subtree's sum, so that a million holds can
 // lapse together in as few steps as one. Nodes hold no pointers, and the trees
 // are derived from the holds' records: they are never saved or compared.
 type deadlineTrees struct {
-	seed   uint64
-	blocks []*[blockNodes]node
-	issued nodeID
-	trees  int
-	// freed is a stack of whole subtrees, which are taken apart as their nodes
-	// are needed. That makes freeing a tree one step.
-	freed nodeID
+	seed uint64
+	nodePool
 }
-
-// nodeID is zero for no node.
-type nodeID uint32
 
 type node struct {
 	deadline    Time
@@ -29,46 +18,6 @@ type node struct {
 	left, right nodeID
 	holds       uint32
 	nextFreed   nodeID
-}
-
-const (
-	blockNodes = 256
-	nodeBytes  = int64(unsafe.Sizeof(node{}))
-)
-
-func (t *deadlineTrees) node(id nodeID) *node { return &t.blocks[id/blockNodes][id%blockNodes] }
-
-func (t *deadlineTrees) bytes() int64 { return int64(t.issued) * nodeBytes }
-
-func (t *deadlineTrees) newNode(n node) nodeID {
-	id := t.freed
-	if id != 0 {
-		old := *t.node(id)
-		t.freed = old.nextFreed
-		t.free(old.left)
-		t.free(old.right)
-	} else {
-		t.issued++
-		if id = t.issued; int(id/blockNodes) == len(t.blocks) {
-			t.blocks = append(t.blocks, new([blockNodes]node))
-		}
-	}
-	*t.node(id) = n
-	return id
-}
-
-func (t *deadlineTrees) free(root nodeID) {
-	if root != 0 {
-		t.node(root).nextFreed, t.freed = t.freed, root
-	}
-}
-
-// treeEnded gives back the memory of a burst of holds, once none is left.
-func (t *deadlineTrees) treeEnded() {
-	if t.trees--; t.trees == 0 {
-		clear(t.blocks[1:])
-		t.blocks, t.issued, t.freed = t.blocks[:1], 0, 0
-	}
 }
 
 // priority is a hash, so that no choice of deadlines can unbalance a tree.
@@ -87,9 +36,6 @@ func (t *deadlineTrees) sum(id nodeID) Int128 {
 
 // add puts one hold in a tree, which may be empty, and returns the new root.
 func (t *deadlineTrees) add(root nodeID, deadline Time, amount int64) nodeID {
-	if root == 0 {
-		t.trees++
-	}
 	return t.insert(root, deadline, wide(amount))
 }
 

@@ -138,7 +138,6 @@ func (m *Machine) dropHolds(c *cell) {
 // shrinkHolds installs what is left of a set's tree.
 func (m *Machine) shrinkHolds(c *cell, root nodeID) {
 	if c.holds.root = root; root == 0 {
-		m.deadlines.treeEnded()
 		c.holds = holdSet{}
 	}
 }

@@ -65,7 +65,7 @@ func NewMachine(config Config) *Machine {
 	if config.SessionHorizon <= 0 {
 		config.SessionHorizon = DefaultSessionHorizon
 	}
-	return &Machine{
+	m := &Machine{
 		config:   config,
 		fixed:    config.fixedFootprint(),
 		limits:   config.limits(),
@@ -73,6 +73,8 @@ func NewMachine(config Config) *Machine {
 		sessions: newSessions(config),
 		changes:  newChangeLog(config),
 	}
+	m.deadlines.table = m.table
+	return m
 }
 
 // Close frees the machine's memory.

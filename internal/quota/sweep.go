@@ -35,7 +35,8 @@ func (m *Machine) Sweep() (more bool) {
 	for i := 0; i < sweepReclaims && !s.found.done(); i++ {
 		m.reclaim(table.Space(s.found.byte()), s.found.bytes())
 	}
-	return s.hurry || !s.found.done()
+	m.deadlines.reclaimNodes(sweepRecords)
+	return s.hurry || !s.found.done() || m.deadlines.dropped != 0
 }
 
 // findGarbage walks in hash order, so that what it sees is a fair sample of the whole.

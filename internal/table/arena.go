@@ -115,6 +115,10 @@ func (a *arena) pop(s *slab, itemBytes int) {
 	}
 	first := s.last
 	s.last = a.link(first)
+	a.freePage(first)
+}
+
+func (a *arena) freePage(first offset) {
 	a.setLink(first, a.free)
 	a.free = first
 }

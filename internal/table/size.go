@@ -10,13 +10,13 @@ const (
 )
 
 // FixedBytes is the most memory that a table takes apart from its records: a
-// segment for each chunk, a started page for each slab, and what is warmed
-// ahead. On the heap it is zero, so that a simulator's tiny bounds have meaning.
+// segment for each chunk, a started page for each slab, a started loan, and what is
+// warmed ahead. On the heap it is zero, so that a simulator's tiny bounds have meaning.
 func (c Config) FixedBytes() int64 {
 	if !c.OffHeap {
 		return 0
 	}
-	return int64(c.Chunks*segmentBytes) + int64(c.zones()*zonedClasses+classes-zonedClasses+1)*offHeapPageBytes + warmAheadBytes
+	return int64(c.Chunks*segmentBytes) + int64(c.zones()*zonedClasses+classes-zonedClasses+2)*offHeapPageBytes + warmAheadBytes
 }
 
 // IndexBytes is the memory of the index beyond one segment for each chunk.

@@ -58,6 +58,8 @@ type Table struct {
 	version uint64
 	usage   [Spaces]Usage
 	filling filling
+	// spareLoan saves an allocation on the heap.
+	spareLoan Loan
 }
 
 // Usage is what one space holds.

@@ -1,0 +1,46 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+)
+
+// floodHolds opens holds that each end at a time of their own, until the machine is full.
+func floodHolds(m *Machine) {
+	for i := 0; ; i++ {
+		c := parse(fmt.Sprintf("reserve flood h%d 0 %d", i, 1000+i))
+		if !admits(m, c) {
+			return
+		}
+		apply(m, c, epoch)
+	}
+}
+
+func TestTheRoomOfAFloodOfHoldsComesBack(t *testing.T) {
+	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 16 << 20})
+	apply(m, parse("multi set polite 5; reserve polite h 1 999999; set flood 5"), epoch)
+	floodHolds(m)
+	apply(m, parse("del flood"), epoch)
+	m.Barrier(at(1))
+	for range 2000 {
+		m.Sweep()
+	}
+	if m.Fullness() > 0.01 {
+		t.Errorf("with one hold left the fullness is %.2f", m.Fullness())
+	}
+	if reply := apply(m, parse("settle polite h 0"), at(1)).String(); reply != "[1 5]" {
+		t.Errorf("settling that hold gives %s", reply)
+	}
+}
+
+// The table never gives memory back, so holds must use what keys have left.
+func TestHoldsReuseTheMemoryOfKeys(t *testing.T) {
+	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 64 << 20, OffHeap: true})
+	defer m.Close()
+	apply(m, parse("set flood 5"), epoch)
+	floodHolds(m)
+	records := m.table.Usage(spaceHolds)
+	if least := records.NameBytes + records.ValueBytes + records.Records*nodeBytes; m.table.ResidentBytes() < least {
+		t.Errorf("the holds take %d bytes, and only %d are in the table's pages", least, m.table.ResidentBytes())
+	}
+}
