@@ -12,8 +12,8 @@ import (
 const farewell = time.Second
 
 // Conn is a connection with one server: the function given to Go or Run. Only
-// that may call Read, Wait, Aside, Age, Finish and the methods that set things up, and
-// it must not block in any other way. Anyone may call the rest.
+// that may call Read, Wait, Aside, Overdue, GiveWay, Age, Finish and the methods
+// that set things up, and it must not block in any other way. Anyone may call the rest.
 type Conn struct {
 	link
 	local, remote net.Addr
@@ -37,6 +37,8 @@ type link interface {
 	wait(until time.Time)
 	wake()
 	aside(func())
+	overdue() bool
+	stepBack()
 	prefer()
 	age() time.Duration
 	setReadDeadline(time.Time)
@@ -113,8 +115,16 @@ func (c *Conn) Wait(until time.Time) bool {
 	return !c.closed.Load() && (until.IsZero() || time.Now().Before(until))
 }
 
-// Aside runs f off the loop, so that it may block or take long.
+// Aside runs f off the loop, so that it may block. Any number of connections may
+// be aside at once, so those that compute there must take turns.
 func (c *Conn) Aside(f func()) { c.aside(f) }
+
+// Overdue reports that others have waited long enough for this thread. The loop
+// goes by bytes read, so a server whose bytes can be costly must ask now and then.
+func (c *Conn) Overdue() bool { return c.overdue() }
+
+// GiveWay lets the others run, and goes on off the loop.
+func (c *Conn) GiveWay() { c.stepBack() }
 
 // Age is how long ago the kernel received the bytes that were last read. It is
 // zero if the system does not say.

@@ -29,7 +29,7 @@ func (c *crew) post(t *task) {
 func (c *crew) work() {
 	for t := c.take(); t != nil; t = c.take() {
 		heavy := t.weight > loopBytes
-		if again := t.run(crewBytes); again && (t.isAside || t.preferred.Load()) {
+		if again := t.run(crewBytes, now()); again && (t.isAside || t.preferred.Load()) {
 			t.system.enqueue(t)
 		} else if again {
 			c.post(t)

@@ -81,13 +81,15 @@ func (e *epoll) enqueue(t *task) {
 	e.loop.rouse()
 }
 
+// look holds the lock while it asks, or a descriptor could get a new owner
+// meanwhile, who would be closed for the last one's reset.
 func (e *epoll) look() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events)), uintptr(len(e.events)), 0, 0, 0)
 	if errno != 0 {
 		n = 0
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
 	for _, event := range e.events[:n] {
 		if t := e.tasks[event.Fd]; t != nil && t.notice(event.Events) && t.claim() {
 			e.due = append(e.due, t)
@@ -118,8 +120,9 @@ func (e *epoll) serve() {
 			e.crew.post(t)
 		}
 	}
+	began := now()
 	for _, t := range own {
-		if t.run(loopBytes) {
+		if t.run(loopBytes, began) {
 			e.enqueue(t)
 		}
 	}

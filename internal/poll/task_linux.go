@@ -22,6 +22,10 @@ const (
 	crewBytes, aloneBytes = 64 << 10, 1 << 20
 )
 
+// slice is how long the loop's connections together, or one elsewhere, may run
+// before they are overdue. Ordinary commands give way for their bytes first.
+const slice = 500 * time.Microsecond
+
 const (
 	idle    int32 = iota
 	claimed       // queued, or to be run again
@@ -48,6 +52,7 @@ type task struct {
 	isAside, isAlone, isReading bool
 	// taken is what this run has read, of allowed. weight is the guess for the next.
 	taken, allowed, weight int
+	overdueAt              time.Duration
 
 	// deadline is zero if there is none. The alarm may be set for an earlier one.
 	deadline atomic.Int64
@@ -105,13 +110,13 @@ func (t *task) interrupt() {
 }
 
 // run reports whether the caller must queue the task again.
-func (t *task) run(allowed int) (again bool) {
+func (t *task) run(allowed int, began time.Duration) (again bool) {
 	t.state.Store(running)
 	if moved := t.flush(); t.woken.Swap(false) || moved {
 		t.conn.woken()
 	}
 	if t.stirred.Swap(false) || !t.isReading {
-		t.taken, t.allowed, t.isAlone = 0, allowed, allowed == aloneBytes
+		t.taken, t.allowed, t.isAlone, t.overdueAt = 0, allowed, allowed == aloneBytes, began+slice
 		if _, alive := t.resume(); !alive {
 			t.setReadDeadline(time.Time{})
 			t.system.forget(t)
@@ -125,7 +130,7 @@ func (t *task) run(allowed int) (again bool) {
 }
 
 func (t *task) runAlone() {
-	if t.run(aloneBytes) {
+	if t.run(aloneBytes, now()) {
 		t.system.enqueue(t)
 	}
 }
@@ -134,6 +139,13 @@ func (t *task) runAlone() {
 func (t *task) giveWay() {
 	t.claim()
 	t.yield(struct{}{})
+}
+
+func (t *task) overdue() bool { return now() > t.overdueAt }
+
+func (t *task) stepBack() {
+	t.taken = max(t.taken, loopBytes) // too heavy for the loop
+	t.giveWay()
 }
 
 func (t *task) aside(f func()) {
@@ -172,7 +184,7 @@ func (t *task) read(p []byte) (int, error) {
 		}
 		switch n, err := t.receive(p); {
 		case err == unix.EAGAIN:
-			t.ended.Store(false) // the event was for the descriptor's last owner
+			t.ended.Store(false) // or it would spin
 		case err != nil:
 			return 0, os.NewSyscallError("read", err)
 		case n == 0:

@@ -67,6 +67,8 @@ type Server struct {
 	mu       sync.Mutex
 	node     *Node
 	draining bool
+	// browsing is held by the one scan that may wait for mu.
+	browsing chan struct{}
 
 	// room is the Node's Allowance, less what has been submitted since its last turn, and
 	// turnedAway is what front ends have refused since then.
@@ -87,6 +89,7 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
+	s.browsing = make(chan struct{}, 1)
 	s.decoders.New = func() any { return &paxos.Decoder{Seed: settings.Protocol.WindowSeed} }
 	if s.folder, err = disk.OpenOS(c.Dir); err != nil {
 		return nil, err

@@ -99,22 +99,34 @@ func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
 // mostAtOnce limits a page of Scan or List, since commands wait meanwhile.
 const mostAtOnce = 1000
 
+// browse is look for clients, of whom there may be thousands. They queue apart,
+// so that the loop waits for one of them and not for all.
+func (s *Server) browse(ctx context.Context, f func(*Node)) error {
+	select {
+	case s.browsing <- struct{}{}:
+		defer func() { <-s.browsing }()
+		return s.look(f)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // Scan implements call.Browser.
-func (s *Server) Scan(_ context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	err = s.look(func(n *Node) { next, keys = n.machine.Scan(cursor, min(count, mostAtOnce)) })
+func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
+	err = s.browse(ctx, func(n *Node) { next, keys = n.machine.Scan(cursor, min(count, mostAtOnce)) })
 	return next, keys, err
 }
 
 // List implements call.Browser.
-func (s *Server) List(_ context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
+func (s *Server) List(ctx context.Context, l quota.Listing) (next uint64, items [][]byte, err error) {
 	l.Count = min(l.Count, mostAtOnce)
-	err = s.look(func(n *Node) { next, items = n.machine.List(l, n.Stamp()) })
+	err = s.browse(ctx, func(n *Node) { next, items = n.machine.List(l, n.Stamp()) })
 	return next, items, err
 }
 
 // Keys implements call.Browser.
-func (s *Server) Keys(context.Context) (keys int64, err error) {
-	err = s.look(func(n *Node) { keys = n.machine.Keys() })
+func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
+	err = s.browse(ctx, func(n *Node) { keys = n.machine.Keys() })
 	return keys, err
 }
 

@@ -72,6 +72,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 		c.in.resize(c.window.bytes())
 		conn.SetReadDeadline(now.Add(idleTimeout))
 		err = c.receive()
+		c.takeTurns()
 	}
 
 	c.port.Close()
@@ -83,6 +84,13 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 		c.out.send(kindGoodbye, []byte(err.Error()))
 	}
 	return c.out.close(err)
+}
+
+// takeTurns is for pings and refusals, which cost more than their bytes suggest.
+func (c *serverConn) takeTurns() {
+	if c.out.conn.Overdue() {
+		c.out.conn.GiveWay()
+	}
 }
 
 func (c *serverConn) greet() error {

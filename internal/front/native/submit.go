@@ -150,5 +150,6 @@ func (c *serverConn) sendRefusals() error {
 	}
 	c.out.sendPack(kindReplies, c.refusals)
 	c.refusals = c.refusals[:0]
+	c.takeTurns()
 	return nil
 }

@@ -28,6 +28,7 @@ const (
 	beforeAuth              // may be sent without a credential
 	inMulti                 // is answered on the spot even inside a transaction
 	quick                   // is answered at once, so it need not leave the loop
+	browses                 // waits for the Browser
 	cellErrors              // its errors start as redis-cell's do
 )
 
@@ -87,10 +88,10 @@ func init() {
 		answered("multi", 1, inMulti|quick, (*conn).multi, "", "Starts a transaction."),
 		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
 		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
-		answered("scan", -2, readOnly, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
-		answered("th.list", -4, readOnly, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n]", "Lists ids or holds from one replica, which may lag."),
-		answered("th.purge", 4, 0, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
-		answered("dbsize", 1, readOnly, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
+		answered("scan", -2, readOnly|browses, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
+		answered("th.list", -4, readOnly|browses, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n]", "Lists ids or holds from one replica, which may lag."),
+		answered("th.purge", 4, browses, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
+		answered("dbsize", 1, readOnly|browses, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
 
 		answered("hello", -1, beforeAuth, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
 		answered("auth", -2, beforeAuth, (*conn).auth, "[user] secret", "Proves who the client is."),

@@ -1,8 +1,10 @@
 package resp
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -57,11 +59,30 @@ func (c *conn) dispatch(args [][]byte) error {
 	return cmd.answer(c, args[1:])
 }
 
-// answerAside leaves the loop, which other clients are waiting for.
+// answerAside leaves the loop, which other clients are waiting for. One connection
+// at a time may work there, or a few hundred would leave the loop no core.
 func (c *conn) answerAside(cmd *command, args [][]byte) (err error) {
+	turn := c.server.answering
+	if cmd.flags&browses != 0 {
+		turn = c.server.browsing
+		// A pipeline that writes and then lists sees what it would unpipelined.
+		if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
+			return errors.New("ERR the connection is closed")
+		}
+	}
 	c.dispatchQueued()
 	c.unlocked(func() {
 		c.socket.Aside(func() {
+			select {
+			case turn <- struct{}{}:
+				defer func() { <-turn }()
+			case <-time.After(browseTimeout):
+				err = errors.New("TRYAGAIN too many commands of this kind are waiting")
+				return
+			}
+			if c.socket.Closed() {
+				return
+			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			err = cmd.answer(c, args)

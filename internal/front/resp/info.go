@@ -1,11 +1,14 @@
 package resp
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 type section struct {
@@ -77,6 +80,9 @@ func (s *Server) sections() []section {
 func (c *conn) config(args [][]byte) error {
 	if !is(args[0], "GET") || len(args) < 2 {
 		return errSubcommand("CONFIG", args[0], "only GET pattern")
+	}
+	if len(bytes.Join(args[1:], []byte(" "))) > quota.MaxKeyBytes {
+		return fmt.Errorf("ERR the patterns are at most %d bytes long", quota.MaxKeyBytes)
 	}
 	settings := []Field{
 		field("save", ""),

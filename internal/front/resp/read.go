@@ -60,6 +60,9 @@ func (c *conn) consume(n int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.activity.untrimmed = true
+	if len(c.in) > smallFrameBytes { // it is parsed again, however little has arrived
+		c.giveWay()
+	}
 	c.in = c.in[:len(c.in)+n]
 	filled := len(c.in) == cap(c.in)
 	c.drawRation()
@@ -70,6 +73,14 @@ func (c *conn) consume(n int) bool {
 	}
 	c.dispatchQueued()
 	return c.reading()
+}
+
+// commandsPerLook keeps the clock off the path of most commands.
+const commandsPerLook = 32
+
+func (c *conn) giveWay() {
+	c.dispatchQueued()
+	c.unlocked(c.socket.GiveWay)
 }
 
 // runFrames returns what is left of input.
@@ -89,7 +100,9 @@ func (c *conn) runFrames(input []byte) []byte {
 		if len(args) > 0 {
 			commands++
 			c.activity.ran = true
-			c.run(args)
+			if c.run(args); commands%commandsPerLook == 0 && c.socket.Overdue() {
+				c.giveWay()
+			}
 		}
 	}
 	c.server.count.commands.Add(commands)

@@ -88,12 +88,8 @@ func (c *conn) dbsize([][]byte) error {
 	return err
 }
 
-// browse asks the Browser once the connection's earlier commands are answered,
-// so that a pipeline that writes and then lists sees what it would unpipelined.
+// browse asks the Browser, for a command with the flag browses.
 func (c *conn) browse(ask func(context.Context) error) (err error) {
-	if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
-		return errors.New("ERR the connection is closed")
-	}
 	ctx, cancel := context.WithTimeout(c.server.closed, browseTimeout)
 	defer cancel()
 	if c.unlocked(func() { err = ask(ctx) }); err != nil {

@@ -34,6 +34,10 @@ type Server struct {
 	// speaking counts the connections that are neither closed nor handed over.
 	speaking sync.WaitGroup
 
+	// The turns of answerAside. Those who browse wait for the backend in theirs,
+	// so they have their own, and hold up no login.
+	answering, browsing chan struct{}
+
 	count counters
 }
 
@@ -52,6 +56,7 @@ func NewServer(config Config) *Server {
 	if config.StrangersBuffers == nil {
 		s.config.StrangersBuffers = lobby.NewRoom(0, int(s.limits.MaxBufferBytes))
 	}
+	s.answering, s.browsing = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
 	return s

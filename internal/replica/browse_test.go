@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/poll"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// The loop takes its lock in turn with whoever else waits for it, so it would
+// wait for every one of a thousand scans.
+func TestOnlyOneScanWaitsForTheLoopsLock(t *testing.T) {
+	loop := poll.Start()
+	defer loop.Close()
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: t.TempDir(), MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, Loop: loop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	ended := make(chan error, 3)
+	go func() { _, _, err := s.Scan(ctx, 0, 1); ended <- err }()
+	go func() { _, _, err := s.List(ctx, quota.Listing{}); ended <- err }()
+	go func() { _, err := s.Keys(ctx); ended <- err }()
+	for range 2 {
+		select {
+		case err := <-ended:
+			if !errors.Is(err, context.DeadlineExceeded) {
+				t.Error(err)
+			}
+		case <-time.After(10 * time.Second):
+			t.Fatal("more than one waits for the lock")
+		}
+	}
+}
