@@ -131,10 +131,15 @@ func (c *Conn) GiveWay() { c.stepBack() }
 func (c *Conn) Age() time.Duration { return c.age() }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	if secure := c.secure.Load(); secure != nil {
-		return secure.Read(p)
+	secure := c.secure.Load()
+	if secure == nil {
+		return c.read(p)
 	}
-	return c.read(p)
+	n, err := secure.Read(p)
+	if c.overdue() { // a record of a few bytes can ask for new keys
+		c.stepBack()
+	}
+	return n, err
 }
 
 // Write keeps what the socket has no room for, so the caller must watch Unsent.

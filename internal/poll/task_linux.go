@@ -141,7 +141,7 @@ func (t *task) giveWay() {
 	t.yield(struct{}{})
 }
 
-func (t *task) overdue() bool { return now() > t.overdueAt }
+func (t *task) overdue() bool { return now() > t.overdueAt && !t.preferred.Load() }
 
 func (t *task) stepBack() {
 	t.taken = max(t.taken, loopBytes) // too heavy for the loop

@@ -58,9 +58,9 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	conn := poll.Plain(socket)
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &serverConn{Server: s, user: user, ctx: ctx, out: newOutbox(conn)}
-	c.in.from = io.MultiReader(bytes.NewReader(buffered), conn)
-	c.in.resize(leastWindowBytes)
 	c.window = newWindow(s.Buffers, c.out)
+	c.in.from = io.MultiReader(bytes.NewReader(buffered), c.window)
+	c.in.resize(leastWindowBytes)
 	defer c.window.close()
 	c.port = s.Backend.Open(c.window.deliver)
 

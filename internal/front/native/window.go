@@ -1,6 +1,7 @@
 package native
 
 import (
+	"net"
 	"sync"
 	"time"
 
@@ -110,6 +111,15 @@ func (w *window) awaitOutput() bool {
 		}
 	}
 	return !w.out.conn.Closed()
+}
+
+// Read reads the connection once there is room for output, since TLS may answer
+// what it reads by itself.
+func (w *window) Read(p []byte) (int, error) {
+	if !w.awaitOutput() {
+		return 0, net.ErrClosed
+	}
+	return w.out.conn.Read(p)
 }
 
 func (w *window) bytes() int {
