@@ -75,6 +75,7 @@ func (b *benchFlags) declare(f *pflag.FlagSet) {
 	f.DurationVar(&c.Tick, "tick", 0, "write only this often, as a batching client does")
 	f.DurationVar(&c.Timeout, "timeout", 10*time.Second, "drop a connection that owes a reply for this long")
 	f.DurationVar(&c.GiveUp, "give-up", 0, "stop waiting for a request after this long")
+	f.BoolVar(&c.Declare, "declare", false, "tell the store of --give-up, with TH.DEADLINE")
 	f.IntVar(&c.Retries, "retries", 0, "times to resend what was shed, lost or given up")
 	f.BoolVar(&c.Stay, "stay", false, "never move a connection to another address")
 	f.IntVar(&c.Backlog, "backlog", 0, "fail a request unsent if its connection owes this many replies")

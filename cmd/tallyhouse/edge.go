@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/node"
 )
@@ -37,6 +38,7 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
 	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", courier.DefaultMinHedgeDelay, "the least `time` that a replica gets before its commands also go to another")
 	flags.DurationVar(&own.Tuning.Pace, "pace", courier.DefaultPace, "the least mean `time` between packs of commands; slow answers stretch it, up to 8 times")
+	flags.DurationVar(&own.Tuning.Patience, "deadline", admit.DefaultDeadline, deadlineUsage)
 	shared.declare(flags)
 	cmd.MarkFlagsRequiredTogether("grpc", "rules")
 	cmd.MarkFlagRequired("replicas")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/node"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
@@ -13,6 +14,8 @@ import (
 )
 
 func init() { root.AddCommand(serveCommand()) }
+
+const deadlineUsage = "how long a caller that names no deadline is taken to wait"
 
 func serveCommand() *cobra.Command {
 	var (
@@ -52,6 +55,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.Var((*settings.Size)(&own.CheckpointBytes), "checkpoint-every", "history between checkpoints (default: twice the saved state)")
 	flags.DurationVar(&own.ScrubPeriod, "scrub-every", replica.DefaultScrubPeriod, "how often all keys are checked, in memory and on disk")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
+	flags.DurationVar(&own.Deadline, "deadline", admit.DefaultDeadline, deadlineUsage)
 	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")
 	shared.declare(flags)
 

@@ -77,26 +77,6 @@ type Credit struct {
 // Unlimited is the Credit of a backend that keeps up.
 var Unlimited = Credit{Commands: math.MaxInt}
 
-// Gauge is a Port that deals with overload together with its caller. None of
-// its methods blocks.
-type Gauge interface {
-	// Full says that the caller has stopped reading from its client, because
-	// depth commands await their replies.
-	Full(depth int)
-	// Room is how many commands are worth submitting now, and at least one. The
-	// caller may answer the rest TRYAGAIN itself, and then calls Refused.
-	Room() int
-	Refused(commands int)
-}
-
-// Watcher is a Gauge that also wants to know when its caller is short of memory.
-type Watcher interface {
-	Gauge
-	// Starved is Full for a pipeline that memory keeps short. While the Room is
-	// less than math.MaxInt, such a caller should submit nothing.
-	Starved()
-}
-
 // Browser answers the questions that read one replica and may lag.
 type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.

@@ -94,7 +94,7 @@ func (w *world) offer(from, to time.Duration, perSecond int) {
 		}
 		w.requests = append(w.requests, request{key: key, at: w.now})
 		command := quota.Op{Kind: quota.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)
-		w.Submit(w.now, &w.ports[tag%len(w.ports)], call.Pack(nil).Append(uint64(tag), command), w.patience)
+		w.Submit(w.now, &w.ports[tag%len(w.ports)], call.Pack(nil).Append(uint64(tag), command), call.Terms{Patience: w.patience})
 		w.flush()
 	})
 }
@@ -142,8 +142,8 @@ func (w *world) run(until time.Duration) {
 			w.Fatalf("%s, offered at %v, was answered %v, and its counter is %s", r.key, r.at, r.reply, runs)
 		}
 	}
-	if !w.Idle() || w.limit.inFlight != 0 || w.queued != 0 {
-		w.Fatalf("left over: %d bytes, %d in flight, %d queued", w.heldBytes, w.limit.inFlight, w.queued)
+	if !w.Idle() || w.queue.InFlight() != 0 || w.queue.Len() != 0 {
+		w.Fatalf("left over: %d bytes, %d in flight, %d queued", w.heldBytes, w.queue.InFlight(), w.queue.Len())
 	}
 }
 
@@ -277,7 +277,7 @@ func (w *world) tally(from, to time.Duration, prefix string) (t tally) {
 
 // extraCopies is the share of copies beyond one for each command.
 func (w *world) extraCopies() float64 {
-	return float64(w.stats.Hedges+w.stats.Reroutes+w.stats.Retries) / float64(w.stats.Commands)
+	return float64(w.stats.Hedges+w.stats.Reroutes+w.stats.Retries) / float64(w.queue.Offered())
 }
 
 type appointment struct {

@@ -10,21 +10,19 @@ const (
 
 	// commandOverhead is roughly what a command costs besides its bytes.
 	commandOverhead = 200
-	// Buffers are reused, unless that would let one rare burst pin them.
-	largestRecycled = 4 << 10
 	// A longer body is reused only while all such take less than a longShare of MaxBytes.
 	shortBody, longShare = 256, 4
 )
 
-// command is an unanswered command. Answered ones are kept for reuse.
+// command is a command that has left the queue and is unanswered. Answered ones are kept for reuse.
 type command struct {
 	body []byte
 	port *Port
 	tag  uint64
-	next *command // in its port's queue, or among the spares
+	next *command // among the spares
 	life uint64   // counts reuses
 
-	arrivedAt, patientUntil time.Duration
+	patientUntil time.Duration
 
 	attempts
 }
@@ -38,7 +36,7 @@ type attempts struct {
 	sends    int
 	last     *link  // where the latest copy went
 	asked    uint64 // the links that were given a copy
-	inFlight bool   // it counts toward the limit
+	inFlight bool   // it counts against the credit
 
 	// A copy can have run, or still run, if it is open (no reply yet) or ended
 	// in doubt (its link broke, or its replica said UNKNOWN).
@@ -81,7 +79,7 @@ func (c *Courier) hold(cmd *command, sign int) {
 
 // finish gives a command its one answer, and forgets it.
 func (c *Courier) finish(cmd *command, reply []byte) {
-	c.answer(cmd.port, cmd.tag, reply)
+	c.queue.Reply(cmd.port, cmd.tag, reply)
 	c.land(cmd)
 	if cmd.session != nil {
 		cmd.session.acknowledge(cmd.number)
@@ -94,24 +92,10 @@ func (c *Courier) finish(cmd *command, reply []byte) {
 	c.spare = cmd
 }
 
-// land stops counting a command toward the limit.
+// land stops counting a command against the credit.
 func (c *Courier) land(cmd *command) {
 	if cmd.inFlight {
 		cmd.inFlight = false
-		c.limit.inFlight--
+		c.queue.Fly(-1)
 	}
-}
-
-func (c *Courier) answer(port *Port, tag uint64, reply []byte) {
-	if len(port.replies) == 0 {
-		c.answered = append(c.answered, port)
-	}
-	port.replies = port.replies.Append(tag, reply)
-}
-
-func recycle(buffer []byte) []byte {
-	if cap(buffer) > largestRecycled && len(buffer) < cap(buffer)/8 {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -5,13 +5,11 @@
 //
 // A command passes through these stages, one to a file:
 //
-//   - queue.go: it waits in its port's queue. Ports take turns, and a command
-//     that outwaits its patience is dropped before it costs a replica anything.
-//   - limit.go, send.go: when the in-flight limit and the pace allow, it leaves
-//     in a pack. Each pack goes to one replica, the healthy ones in turn, and
-//     by distance.go the near ones if there are any.
-//   - overload.go, surge.go, census.go: when more comes than the cluster can
-//     take, the limit is tight, and what cannot leave at once is refused.
+//   - queue.go: it waits in an [admit.Queue], which refuses it, before it costs
+//     a replica anything, if it cannot be answered in time.
+//   - send.go: when credit and the pace allow, it leaves in a pack. Each pack
+//     goes to one replica, the healthy ones in turn, and by distance.go the near
+//     ones if there are any.
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
@@ -36,6 +34,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -73,7 +72,7 @@ const (
 )
 
 func (c Config) withDefaults() Config {
-	c.Patience = positiveOr(c.Patience, time.Second)
+	c.Patience = positiveOr(c.Patience, admit.DefaultDeadline)
 	c.Deadline = min(positiveOr(c.Deadline, 5*time.Second), longestDeadline)
 	c.MinHedgeDelay = min(max(positiveOr(c.MinHedgeDelay, DefaultMinHedgeDelay), time.Millisecond), longestDeadline)
 	c.Pace = positiveOr(c.Pace, DefaultPace)
@@ -99,23 +98,16 @@ type Courier struct {
 	config Config
 	random *rand.Rand
 
-	ports       ring[*Port] // those with commands queued, in turn
-	queued      int
-	queuedBytes int
-	flying      []ref // sent commands; some are answered already
-	heldBytes   int   // of every unanswered command
-	spare       *command
-	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
-	sweptAt     time.Duration
+	queue     *admit.Queue
+	flying    []ref // sent commands; some are answered already
+	heldBytes int   // of those that are not
+	spare     *command
+	longBytes int // the capacity of all bodies beyond shortBody, spare or not
+	sweptAt   time.Duration
 
-	overload overload
-	surge    surge
-	census   census
-	demand   demand
-	limit    limit
-	pace     bucket
-	budget   bucket
-	trip     roundTrip
+	pace   bucket
+	budget bucket
+	trip   roundTrip
 
 	links   []link
 	turn    int           // the link that wins a tie
@@ -128,9 +120,8 @@ type Courier struct {
 	clockAtZero time.Time  // the cluster's time when now was 0
 	scratch     []byte
 
-	answered []*Port // those with replies to hand over
-	out      Effects
-	stats    Stats
+	out   Effects
+	stats Stats
 }
 
 // New returns a courier whose links are all down.
@@ -146,7 +137,7 @@ func New(config Config) *Courier {
 		pace:   fullBucket(paceBurst, config.Pace),
 		budget: fullBucket(budgetMost, budgetRefillEvery),
 		trip:   roundTrip{mean: config.MinHedgeDelay / 5},
-		limit:  limit{calm: config.MinHedgeDelay / 2},
+		queue:  admit.New(admit.Config{Deadline: config.Patience, Bytes: config.MaxBytes / 2, Turn: 1, Credit: startingCredit}),
 		links:  make([]link, config.Replicas),
 	}
 	for i := range c.links {
@@ -165,12 +156,8 @@ type Effects struct {
 	// Next is when to call Flush again, if no input comes first.
 	Next time.Duration
 	// Hold is a time before which new commands would only wait for the pace or
-	// the limit, so that the caller need not hurry to submit them.
+	// for credit, so that the caller need not hurry to submit them.
 	Hold time.Duration
-	// Room is how many more commands are worth submitting. It is Unbounded
-	// except under overload. A caller may refuse the rest itself, and tell
-	// [Courier.TurnedAway].
-	Room int
 }
 
 // Send is a pack of commands for one replica. Its replies go to Receive.
@@ -193,12 +180,11 @@ func (c *Courier) Flush(now time.Duration) *Effects {
 	out := &c.out
 	out.Sends, out.Pings, out.Answers = out.Sends[:0], out.Pings[:0], out.Answers[:0]
 
-	c.measure(now)
+	c.tendQueue(now)
 	c.hedge(now)
 	c.sweep(now)
 	out.Hold = c.dispatch(now)
 	out.Next = min(c.ping(now), c.nextDue(out.Hold))
-	out.Room = c.room()
 	c.collect()
 	return out
 }
@@ -206,10 +192,10 @@ func (c *Courier) Flush(now time.Duration) *Effects {
 // nextDue is when something other than a ping next needs attention.
 func (c *Courier) nextDue(hold time.Duration) time.Duration {
 	next := never
-	if c.heldBytes > 0 {
+	if !c.Idle() {
 		next = c.sweptAt + sweepEvery
 	}
-	if c.queued > 0 {
+	if c.queue.Len() > 0 {
 		next = min(next, hold)
 	}
 	for i := range c.links {
@@ -230,14 +216,9 @@ func (c *Courier) collect() {
 			outgoing.reset()
 		}
 	}
-	for _, port := range c.answered {
-		if !port.closed {
-			c.out.Answers = append(c.out.Answers, Answer{port, port.replies})
-		}
-		port.replies = recycle(port.replies)
-	}
-	clear(c.answered)
-	c.answered = c.answered[:0]
+	c.queue.Deliver(func(port *Port, replies call.Pack) {
+		c.out.Answers = append(c.out.Answers, Answer{port, replies})
+	})
 }
 
 // Ready reports whether some replica is connected and says that it can serve.
@@ -251,7 +232,7 @@ func (c *Courier) Ready() bool {
 }
 
 // Idle reports whether every command submitted has been answered.
-func (c *Courier) Idle() bool { return c.heldBytes == 0 }
+func (c *Courier) Idle() bool { return c.heldBytes == 0 && c.queue.Len() == 0 }
 
 // Clock is the cluster's time, or zero if no replica has been ready yet.
 func (c *Courier) Clock(now time.Duration) time.Time {

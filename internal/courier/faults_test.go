@@ -181,11 +181,12 @@ func TestLimitRecoversWhenTheClusterStaysSlow(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, Config{})
 	w.at(second, func() {
-		w.overload.dropped(w.now, 1, true)
 		for i := range w.replicas {
 			w.replicas[i].slowness = 60 * ms
 		}
 	})
+	w.cost = second / 6000
+	w.offer(700*ms, 1100*ms, 16_000)
 	w.offer(0, 10*second, 4000)
 	w.run(11 * second)
 	if during, after := w.tally(second, 3*second, ""), w.tally(8*second, never, ""); during.failed == 0 || after.failed > 0 {

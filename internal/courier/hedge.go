@@ -104,7 +104,7 @@ func (c *Courier) hedgeLate(now time.Duration, l *link) {
 
 // saturated reports that a hedge would only take the place of a new command.
 func (c *Courier) saturated() bool {
-	return c.overload.on || c.queued > c.limit.allowed(false)-c.limit.inFlight
+	return c.queue.Overloaded() || c.queue.Len()+c.queue.InFlight() > max(c.queue.Limit(), startingCredit)
 }
 
 // stalling names the links that are well on the way to a strike themselves.

@@ -14,7 +14,7 @@ func (s *script) burst(n int) []wired {
 		s.lastTag++
 		commands = commands.Append(s.lastTag, add("k"))
 	}
-	s.Submit(s.now, &s.port, commands, 0)
+	s.Submit(s.now, &s.port, commands, call.Terms{})
 	s.flush()
 	return s.take()
 }

@@ -209,7 +209,7 @@ func (c *Courier) pick(now time.Duration, avoid uint64, worst Health) *link {
 // ping asks for the pings that are due, and returns when the next one is.
 func (c *Courier) ping(now time.Duration) (next time.Duration) {
 	next = never
-	stranded := c.queued > 0 && !c.Ready()
+	stranded := c.queue.Len() > 0 && !c.Ready()
 	for i := range c.links {
 		l := &c.links[i]
 		if !l.up {

@@ -5,28 +5,6 @@ import (
 	"time"
 )
 
-func TestManyFullPipelinesAreOverloadButALoadersFewAreNot(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		ports, depth int
-		overloaded   bool
-	}{{16, 8192, true}, {4, 8192, false}, {16, 16, false}} {
-		w := newWorld(t, 1, Config{})
-		w.offer(0, 2*second, 10_000)
-		w.every(second, 2*second, 20*ms, func() {
-			for i := range c.ports {
-				w.Full(w.now, &w.ports[i], c.depth)
-			}
-		})
-		var during bool
-		w.at(1500*ms, func() { during = w.overload.on })
-		w.run(4 * second)
-		if during != c.overloaded || w.overload.on {
-			t.Errorf("%+v: overloaded is %v during, and %v after", c, during, w.overload.on)
-		}
-	}
-}
-
 // The round trip grows for a reason that holding back cannot cure.
 func TestSlowRoundTripsDoNotSpiralTheTightLimitDown(t *testing.T) {
 	t.Parallel()
@@ -45,19 +23,6 @@ func TestSlowRoundTripsDoNotSpiralTheTightLimitDown(t *testing.T) {
 	}
 }
 
-func TestRoomIsBoundedOnlyUnderOverload(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, Config{})
-	w.cost = second / 8000
-	w.offer(second, 3*second, 24_000)
-	var rooms []int
-	w.every(500*ms, 5*second, 2*second, func() { rooms = append(rooms, w.room()) })
-	w.run(6 * second)
-	if rooms[0] != Unbounded || rooms[1] > 8000/20 || rooms[2] != Unbounded {
-		t.Errorf("before, during and after: %v", rooms)
-	}
-}
-
 func TestOverloadIsNoticedWhenRepliesComeInClumps(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, Config{})
@@ -68,7 +33,7 @@ func TestOverloadIsNoticedWhenRepliesComeInClumps(t *testing.T) {
 	}
 	noticedAt := never
 	w.every(0, 4*second, 10*ms, func() {
-		if w.overload.on {
+		if w.queue.Overloaded() {
 			noticedAt = min(noticedAt, w.now)
 		}
 	})

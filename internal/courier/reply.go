@@ -10,11 +10,10 @@ import (
 
 // The replies that the courier makes itself.
 var (
-	replyOverloaded = quota.AppendError(nil, quota.CodeTryAgain, "overloaded; the command did not run")
-	replyNoAnswer   = quota.AppendError(nil, quota.CodeTryAgain, "no replica answered the read in time")
-	replyNoSession  = quota.AppendError(nil, quota.CodeTryAgain, "the client session expired; the command did not run")
-	replyNoReplica  = quota.AppendError(nil, quota.CodeClusterDown, "no replica is ready; the command did not run")
-	replyUnknown    = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command takes effect at most once")
+	replyNoAnswer  = quota.AppendError(nil, quota.CodeTryAgain, "no replica answered the read in time")
+	replyNoSession = quota.AppendError(nil, quota.CodeTryAgain, "the client session expired; the command did not run")
+	replyNoReplica = quota.AppendError(nil, quota.CodeClusterDown, "no replica is ready; the command did not run")
+	replyUnknown   = quota.AppendError(nil, quota.CodeUnknown, "no outcome in time; the command takes effect at most once")
 )
 
 // Receive takes a replica's replies.
@@ -50,7 +49,7 @@ func isOutcome(code quota.Code) bool {
 // settle decides what the reply to one copy means for its command.
 func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota.Code, reply []byte) {
 	if isOutcome(code) {
-		c.countAnswer()
+		c.queue.Served(1)
 		if cmd.session != nil {
 			cmd.session.activeAt = c.Clock(cmd.sentAt)
 			c.failures = failures{}
@@ -72,8 +71,8 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		// Another replica would most likely say the same, but that is no
 		// proof: it may have let an earlier copy through.
 		if !cmd.mayRun() {
-			// It took a place in flight, so the limit must allow for it.
-			c.countAnswer()
+			// It took a place in flight, so the credit must allow for it.
+			c.queue.Served(1)
 			c.finish(cmd, reply)
 			return
 		}
@@ -82,12 +81,6 @@ func (c *Courier) settle(now time.Duration, cmd *command, from *link, code quota
 		cmd.doubtful = true
 	}
 	c.reroute(now, cmd, from)
-}
-
-func (c *Courier) countAnswer() {
-	c.limit.answered++
-	c.surge.answered++
-	c.overload.answered++
 }
 
 // learn takes from a reply what it says about the replica.
@@ -113,7 +106,7 @@ func (c *Courier) advance(now time.Duration, l *link, tag uint64) {
 	// replica that has just thawed says nothing about how long to wait.
 	if answered.live() {
 		c.trip.observe(min(now-answered.sentAt, 2*c.strikeDelay()))
-		c.limit.observe(now - answered.sentAt)
+		c.queue.Timed(now - answered.sentAt)
 	}
 	for l.front = max(l.front, l.copies.first); l.front < l.copies.end; l.front++ {
 		sent := l.copies.at(l.front)

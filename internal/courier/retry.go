@@ -1,9 +1,13 @@
 package courier
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/admit"
+)
 
 const (
-	sweepEvery = 5 * time.Millisecond
+	sweepEvery = admit.SweepEvery
 
 	// A copy at a working replica is most likely waiting for an election, which
 	// a second copy would have to wait for too. So it is left alone this long.
@@ -30,7 +34,7 @@ func (c *Courier) reroute(now time.Duration, cmd *command, from *link) {
 	} else if target := c.pick(now, cmd.asked, Slow); target != nil {
 		c.stats.Reroutes++
 		c.send(now, cmd, target)
-	} else if !cmd.mayRun() && c.overload.on {
+	} else if !cmd.mayRun() && c.queue.Overloaded() {
 		c.giveUp(now, cmd)
 	} else {
 		cmd.retryAt = now + c.jitter(min(firstBackoff<<min(cmd.sends, 16), longestBackoff))
@@ -45,9 +49,6 @@ func (c *Courier) sweep(now time.Duration) {
 	}
 	c.sweptAt = now
 	c.tendSessions(now)
-	for range c.ports.len() {
-		c.list(c.nextPort(now))
-	}
 	unanswered := c.flying[:0]
 	for _, r := range c.flying {
 		if r.live() {
@@ -63,7 +64,7 @@ func (c *Courier) sweep(now time.Duration) {
 func (c *Courier) review(now time.Duration, cmd *command) {
 	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
 	switch {
-	case cmd.port.closed && now >= cmd.retryAt:
+	case cmd.port.Closed() && now >= cmd.retryAt:
 		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
 	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
 		c.giveUp(now, cmd)
@@ -115,7 +116,5 @@ func (c *Courier) Abandon(now time.Duration) {
 			c.giveUp(now, r.command)
 		}
 	}
-	for cmd := c.nextQueued(now); cmd != nil; cmd = c.nextQueued(now) {
-		c.drop(now, cmd)
-	}
+	c.queue.RefuseAll(replyNoReplica)
 }

@@ -96,7 +96,7 @@ func (s *script) wait(d time.Duration) {
 
 func (s *script) submit(command quota.Command) uint64 {
 	s.lastTag++
-	s.Submit(s.now, &s.port, call.Pack(nil).Append(s.lastTag, command), 0)
+	s.Submit(s.now, &s.port, call.Pack(nil).Append(s.lastTag, command), call.Terms{})
 	s.flush()
 	return s.lastTag
 }

@@ -15,22 +15,19 @@ const (
 	fullPackCommands = 512
 )
 
-// dispatch sends queued commands, as the limit and the pace allow. It returns
+// dispatch sends queued commands, as credit and the pace allow. It returns
 // the time before which it could send no more.
 //
 // A pack goes whole to one replica. Dealing its commands out to all five would
 // spread the load no better over a millisecond, for five times the packets.
 func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
-	allowed := c.limit.allowed(c.overload.on)
 	c.pace.refillEvery = c.packInterval()
-	for c.queued > 0 {
-		l := c.pick(now, 0, Silent)
-		if l == nil || c.limit.inFlight >= allowed {
-			c.limit.reached = c.limit.reached || l != nil
+	for c.queue.Len() > 0 {
+		l, most := c.pick(now, 0, Silent), c.credit()
+		if l == nil || most == 0 {
 			// Only news from a replica can end this wait.
 			return now + sweepEvery
 		}
-		most := min(c.queued, allowed-c.limit.inFlight)
 		if !c.makeFullPack(most) && !c.pace.take(now) {
 			break
 		}
@@ -44,7 +41,7 @@ func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
 // for the pace. Bytes count too: few long commands fit in a pack, and the pace
 // alone would not carry them away as fast as they come.
 func (c *Courier) makeFullPack(commands int) bool {
-	return commands >= fullPackCommands || commands*(c.queuedBytes/c.queued) >= FullPackBytes
+	return commands >= fullPackCommands || commands*(c.queue.Bytes()/c.queue.Len()) >= FullPackBytes
 }
 
 // packInterval follows the round trip. A replica that is sent more packets than
@@ -65,7 +62,7 @@ func (c *Courier) fill(now time.Duration, l *link, most int) {
 		}
 		c.number(now, cmd)
 		cmd.sentAt, cmd.giveUpAt, cmd.inFlight = now, now+c.config.Deadline, true
-		c.limit.inFlight++
+		c.queue.Fly(+1)
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
 		c.appendCopy(now, cmd, l)

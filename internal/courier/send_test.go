@@ -13,16 +13,16 @@ func TestHeavyPortDoesNotDelayALightOne(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1, MaxBytes: 4 << 20})
 	var heavy Port
 	var flood call.Pack
-	for tag := range uint64(50_000) {
+	for tag := range uint64(200_000) {
 		flood = flood.Append(1000+tag, get("heavy"))
 	}
-	s.Submit(0, &heavy, flood, 0)
+	s.Submit(0, &heavy, flood, call.Terms{})
 	light := s.submit(get("light"))
 	s.wantNoAnswer(light)
 	if op, _ := s.wire[1].command.Op(); string(op.Key) != "light" {
 		t.Errorf("the second command sent is %v", s.wire[1].command)
 	}
-	if s.heldBytes > 4<<20 || len(s.answers) == 0 {
+	if s.heldBytes+s.queue.Bytes() > 4<<20 || len(s.answers) == 0 {
 		t.Errorf("%d bytes are held, and %d commands were refused", s.heldBytes, len(s.answers))
 	}
 }
@@ -31,9 +31,9 @@ func TestCommandsThatNobodyWaitsForAreNotSent(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	s.LinkDown(0, 0)
 	var leaver Port
-	s.Submit(0, &leaver, call.Pack(nil).Append(100, add("abandoned")), 0)
-	s.Submit(0, &s.port, call.Pack(nil).Append(101, add("impatient")), 2*ms)
-	s.Close(&leaver)
+	s.Submit(0, &leaver, call.Pack(nil).Append(100, add("abandoned")), call.Terms{})
+	s.Submit(0, &s.port, call.Pack(nil).Append(101, add("impatient")), call.Terms{Patience: 2 * ms})
+	s.Close(0, &leaver)
 	s.now = 3 * ms
 	s.LinkUp(s.now, 0, Pulse{Clock: epoch, Ready: true})
 	s.wait(time.Second)
@@ -72,10 +72,10 @@ func TestLongCommandsDoNotQueueBehindThePace(t *testing.T) {
 	for tag := range uint64(fullPackCommands - 1) {
 		commands = commands.Append(tag, get(strings.Repeat("k", 512)))
 	}
-	s.Submit(0, &s.port, commands, 0)
+	s.Submit(0, &s.port, commands, call.Terms{})
 	s.Flush(0)
-	if left := s.queued * 512; left >= FullPackBytes {
-		t.Errorf("%d commands wait, which is more than a full pack", s.queued)
+	if left := s.queue.Len() * 512; left >= FullPackBytes {
+		t.Errorf("%d commands wait, which is more than a full pack", s.queue.Len())
 	}
 }
 
@@ -83,9 +83,11 @@ func TestLongBodiesAreReusedWithinABound(t *testing.T) {
 	c := New(Config{Replicas: 1, MaxBytes: 1 << 20})
 	var port Port
 	for range 1000 {
-		c.Submit(0, &port, call.Pack(nil).Append(0, get(strings.Repeat("k", 700))), 0)
+		c.Submit(0, &port, call.Pack(nil).Append(0, get(strings.Repeat("k", 700))), call.Terms{})
 	}
-	c.Close(&port)
+	c.LinkUp(0, 0, Pulse{Clock: epoch, Ready: true})
+	c.Flush(0)
+	c.Abandon(0)
 	kept := 0
 	for cmd := c.spare; cmd != nil; cmd = cmd.next {
 		kept += max(0, cap(cmd.body)-shortBody)
@@ -97,7 +99,7 @@ func TestLongBodiesAreReusedWithinABound(t *testing.T) {
 
 // echo submits a pack, and answers whatever that sends.
 func echo(c *Courier, now time.Duration, port *Port, commands call.Pack, replies *call.Pack) {
-	c.Submit(now, port, commands, 0)
+	c.Submit(now, port, commands, call.Terms{})
 	send := c.Flush(now).Sends[0]
 	*replies = (*replies)[:0]
 	for tag, _, rest, more := send.Commands.Next(); more; tag, _, rest, more = rest.Next() {

@@ -35,8 +35,9 @@ type LinkStats struct {
 // Stats returns the figures as of now.
 func (c *Courier) Stats(now time.Duration) Stats {
 	stats := c.stats
-	stats.Queued, stats.InFlight = c.queued, c.limit.inFlight
-	stats.Limit, stats.Overloaded = c.limit.allowed(c.overload.on), c.overload.on
+	stats.Commands, stats.Shed = c.queue.Offered(), stats.Shed+c.queue.Refused()
+	stats.Queued, stats.InFlight = c.queue.Len(), c.queue.InFlight()
+	stats.Limit, stats.Overloaded = c.queue.Limit(), c.queue.Overloaded()
 	stats.RoundTrip = c.trip.mean
 	for i := range c.links {
 		stats.Links = append(stats.Links, LinkStats{c.links[i].health(now), c.links[i].sent})

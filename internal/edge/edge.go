@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -54,6 +55,7 @@ type Edge struct {
 	start  time.Time
 	links  []*link
 	inbox  inbox
+	advice admit.Advice
 
 	// mu lets others look at the courier between turns of the loop.
 	mu      sync.Mutex
@@ -71,7 +73,6 @@ type Edge struct {
 var (
 	_ call.Backend = (*Edge)(nil)
 	_ call.Browser = (*Edge)(nil)
-	_ call.Gauge   = (*port)(nil)
 )
 
 // New starts connecting to the replicas, and keeps at it until Close. Commands
@@ -86,7 +87,6 @@ func New(config Config) (*Edge, error) {
 
 	e := &Edge{config: config, start: time.Now(), courier: courier.New(config.Tuning)}
 	e.notReady.Store(health.NoReplica)
-	e.inbox.room.Store(courier.Unbounded)
 	for i, address := range config.Replicas {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/courier"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
@@ -20,16 +21,12 @@ const (
 	keptInboxBytes = 4 << 20
 )
 
-var (
-	replyDraining = quota.AppendError(nil, quota.CodeLoading, "shutting down; the command did not run")
-	replyBusy     = quota.AppendError(nil, quota.CodeTryAgain, "overloaded; the command did not run")
-)
+var replyDraining = quota.AppendError(nil, quota.CodeLoading, "shutting down; the command did not run")
 
 type eventKind uint8
 
 const (
 	portSubmitted eventKind = iota
-	portFull
 	portClosed
 	linkUp
 	linkReplied
@@ -42,9 +39,8 @@ type event struct {
 	kind       eventKind
 	start, end int // of its pack, in the mail's bytes
 
-	port     *port
-	patience time.Duration
-	depth    int
+	port  *port
+	terms call.Terms
 
 	link   *link
 	client *native.Client
@@ -55,8 +51,6 @@ type event struct {
 type mail struct {
 	events []event
 	bytes  call.Pack
-	// Under overload, how many commands were let in and how many were not.
-	admitted, turnedAway int
 }
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
@@ -67,7 +61,6 @@ func (m *mail) reset() {
 	}
 	clear(m.events)
 	m.events, m.bytes = m.events[:0], m.bytes[:0]
-	m.admitted, m.turnedAway = 0, 0
 }
 
 // inbox is where every other goroutine leaves its work for the loop.
@@ -75,9 +68,7 @@ type inbox struct {
 	loop *poll.Loop
 	// hold is the time before which new commands could not leave anyway. While it
 	// is not zero, the loop promises to look again.
-	hold atomic.Int64
-	// room is the courier's, as of the last turn.
-	room     atomic.Int64
+	hold     atomic.Int64
 	refusing atomic.Bool
 
 	mu   sync.Mutex
@@ -99,10 +90,9 @@ func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refuse
 	case in.refusing.Load():
 		refused, refusal = commands, replyDraining
 	case in.mail.size() > maxInboxBytes:
-		refused, refusal = commands, replyBusy
+		refused, refusal = commands, admit.Overloaded
 	default:
-		refused, refusal = in.excess(commands), replyBusy
-		in.add(ev, commands[:len(commands)-len(refused)])
+		in.add(ev, commands)
 	}
 	urgent := len(in.mail.bytes) >= courier.FullPackBytes
 	in.mu.Unlock()
@@ -110,41 +100,6 @@ func (in *inbox) submit(now time.Duration, ev event, commands call.Pack) (refuse
 		in.loop.Wake()
 	}
 	return refused, refusal
-}
-
-// excess returns the end of a pack for which the courier has no room.
-//
-// A storm is mostly commands to refuse. If the one loop did that, its turns
-// would grow longer than a round trip, and the replicas would stand idle. The
-// first command always gets in, so that pipelines cannot shut out lone requests.
-func (in *inbox) excess(commands call.Pack) call.Pack {
-	room := int(in.room.Load())
-	if room == courier.Unbounded {
-		return nil
-	}
-	for more := true; more && len(commands) > 0; more = in.mail.admitted < room {
-		_, _, commands, _ = commands.Next()
-		in.mail.admitted++
-	}
-	in.mail.turnedAway += commands.Count()
-	return commands
-}
-
-// roomLeft is how many commands excess would let in.
-func (in *inbox) roomLeft() int {
-	room := int(in.room.Load())
-	if room == courier.Unbounded {
-		return room
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return max(1, room-in.mail.admitted)
-}
-
-func (in *inbox) countRefused(commands int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.mail.turnedAway += commands
 }
 
 func (in *inbox) add(ev event, pack call.Pack) {

@@ -28,12 +28,11 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)
 	}
-	e.courier.TurnedAway(now, m.turnedAway)
 	if last {
 		e.courier.Abandon(now)
 	}
 	out := e.courier.Flush(now)
-	e.inbox.room.Store(int64(out.Room))
+	e.courier.Publish(&e.advice)
 	e.perform(out)
 
 	if reason := e.courier.NotReady(now); reason != e.notReady.Load() {
@@ -57,11 +56,9 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
 	case portSubmitted:
-		e.courier.Submit(now, &ev.port.queue, pack, ev.patience)
-	case portFull:
-		e.courier.Full(now, &ev.port.queue, ev.depth)
+		e.courier.Submit(now, &ev.port.queue, pack, ev.terms)
 	case portClosed:
-		e.courier.Close(&ev.port.queue)
+		e.courier.Close(now, &ev.port.queue)
 	case linkUp:
 		ev.link.client = ev.client
 		e.courier.SetUser(ev.client.User())

@@ -30,10 +30,9 @@ func (e *Edge) Open(deliver func(replies call.Pack)) call.Port {
 // spareReplies keeps a storm of refusals from making garbage.
 var spareReplies = sync.Pool{New: func() any { return new(call.Pack) }}
 
-func (*port) Credit(call.Terms) call.Credit { return call.Unlimited }
-
 func (p *port) Submit(commands call.Pack, terms call.Terms) {
-	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, patience: terms.Patience}, commands)
+	p.edge.advice.Spend(&p.queue, commands)
+	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: portSubmitted, port: p, terms: terms}, commands)
 	if len(refused) == 0 {
 		return
 	}
@@ -46,13 +45,7 @@ func (p *port) Submit(commands call.Pack, terms call.Terms) {
 	p.answer(*replies)
 }
 
-func (p *port) Full(depth int) {
-	p.edge.inbox.post(event{kind: portFull, port: p, depth: depth}, nil)
-}
-
-func (p *port) Room() int { return p.edge.inbox.roomLeft() }
-
-func (p *port) Refused(commands int) { p.edge.inbox.countRefused(commands) }
+func (p *port) Credit(terms call.Terms) call.Credit { return p.edge.advice.Credit(&p.queue, terms) }
 
 func (p *port) Close() {
 	if !p.closed.Swap(true) {

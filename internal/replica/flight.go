@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -28,7 +29,7 @@ type flight struct {
 }
 
 type waiter struct {
-	port      *Port
+	port      *admit.Source
 	tag       uint64
 	arrivedAt time.Duration
 }
@@ -39,7 +40,7 @@ type flights struct {
 	inFlight                   map[uint64]*flight
 	ownLane                    paxos.LaneID
 	oldestFlight, newestFlight uint64
-	unlanded, awaitedFlights   int
+	awaitedFlights             int
 	spareFlights               []*flight
 	indexes                    []int
 	unsettled                  unsettledChanges
@@ -85,7 +86,7 @@ func (n *Node) launch(f *flight, b *paxos.Batch) {
 	f.batch, f.unapplied, f.proposedAt = b, b.Len(), n.now
 	n.ownLane, n.newestFlight = b.Lane, b.Position
 	n.inFlight[b.Position] = f
-	n.unlanded += b.Len()
+	n.queue.Fly(b.Len())
 	n.awaitedFlights++
 	u := &n.unsettled
 	u.batches, u.bytes, u.draftBytes = append(u.batches, batchChanges{b.Position, u.draftBytes}), u.bytes+u.draftBytes, 0
@@ -111,9 +112,9 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 		case w.port == nil:
 		case r.IsAgain():
 			n.reached("sent a command again as a write")
-			n.enqueue(w.port, call.Pack(nil).Append(w.tag, n.commands[i].Strict()), arrival{at: w.arrivedAt, deadline: n.now + n.Patience})
+			n.queue.Resubmit(n.now, w.port, call.Pack(nil).Append(w.tag, n.commands[i].Strict()))
 		default:
-			n.reply(w.port, w.tag, r)
+			n.queue.Reply(w.port, w.tag, r)
 			n.Totals.observe(n.now - w.arrivedAt)
 		}
 		w.port = nil
@@ -122,6 +123,9 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 		n.Totals.fast += uint64(len(n.commands))
 	} else {
 		n.Totals.classic += uint64(len(n.commands))
+	}
+	if n.queue.Served(len(n.commands)); !f.landing {
+		n.queue.Timed(n.now - f.proposedAt)
 	}
 	n.beginLanding(f)
 	if f.unapplied -= len(n.commands); f.unapplied == 0 {
@@ -132,7 +136,7 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 func (n *Node) beginLanding(f *flight) {
 	if !f.landing {
 		f.landing = true
-		n.unlanded -= len(f.waiters)
+		n.queue.Fly(-len(f.waiters))
 	}
 }
 
@@ -167,7 +171,7 @@ func (n *Node) giveUpBefore(limit time.Duration) {
 		for _, w := range f.waiters {
 			if w.port != nil {
 				n.Totals.unknown++
-				n.reply(w.port, w.tag, replyUnknown)
+				n.queue.Reply(w.port, w.tag, replyUnknown)
 			}
 		}
 		clear(f.waiters)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"sync"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
@@ -25,7 +24,7 @@ type mail struct {
 	// The submissions' commands lie end to end.
 	submissions []submission
 	commands    call.Pack
-	starved     []*Port
+	closed      []*Port
 }
 
 // postedFrame has no frame if it stands for the loss of the peer's connections.
@@ -35,9 +34,9 @@ type postedFrame struct {
 }
 
 type submission struct {
-	port     *Port
-	end      int
-	patience time.Duration
+	port  *Port
+	end   int
+	terms call.Terms
 }
 
 // postFrame needs no limit of its own: the loop reads only so much of a link
@@ -60,10 +59,10 @@ func (m *mailbox) postFinished(done func()) {
 
 // postCommands needs no limit of its own: front ends limit what each
 // connection has unanswered.
-func (m *mailbox) postCommands(p *Port, commands call.Pack, patience time.Duration) {
+func (m *mailbox) postCommands(p *Port, commands call.Pack, terms call.Terms) {
 	m.mu.Lock()
 	m.mail.commands = append(m.mail.commands, commands...)
-	m.mail.submissions = append(m.mail.submissions, submission{p, len(m.mail.commands), patience})
+	m.mail.submissions = append(m.mail.submissions, submission{p, len(m.mail.commands), terms})
 	if m.closed {
 		m.discard()
 	}
@@ -71,12 +70,12 @@ func (m *mailbox) postCommands(p *Port, commands call.Pack, patience time.Durati
 	m.loop.Wake()
 }
 
-// postStarved does not wake the loop, since the port's commands will.
-func (m *mailbox) postStarved(p *Port) {
+// postClosed does not wake the loop, since nobody waits for it.
+func (m *mailbox) postClosed(p *Port) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.closed {
-		m.mail.starved = append(m.mail.starved, p)
+		m.mail.closed = append(m.mail.closed, p)
 	}
 }
 
@@ -104,8 +103,8 @@ func (m *mail) reset() {
 	clear(m.finished)
 	clear(m.frames)
 	clear(m.submissions)
-	clear(m.starved)
-	*m = mail{finished: m.finished[:0], frames: m.frames[:0], submissions: m.submissions[:0], commands: m.commands[:0], starved: m.starved[:0]}
+	clear(m.closed)
+	*m = mail{finished: m.finished[:0], frames: m.frames[:0], submissions: m.submissions[:0], commands: m.commands[:0], closed: m.closed[:0]}
 }
 
 func (m *mail) handTo(n *Node) {
@@ -119,13 +118,13 @@ func (m *mail) handTo(n *Node) {
 			n.Receive(f.from, f.frame)
 		}
 	}
-	for _, p := range m.starved {
-		n.Starved(p)
-	}
 	from := 0
 	for _, s := range m.submissions {
-		n.Submit(s.port, m.commands[from:s.end], s.patience)
+		n.Submit(s.port, m.commands[from:s.end], s.terms)
 		from = s.end
+	}
+	for _, p := range m.closed {
+		n.ClosePort(p)
 	}
 }
 

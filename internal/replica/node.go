@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
@@ -57,6 +58,7 @@ func newNode(s Settings, env Env) *Node {
 	n.peers = make([]peerBeacon, s.Protocol.Replicas)
 	n.clock = clock.New(s.Protocol.Replicas, n.beaconEvery())
 	n.history = catchup.NewHistory(n.catchUpConfig())
+	n.queue = admit.New(admit.Config{Deadline: s.Patience, Bytes: s.Bounds.QueueBytes, Turn: turnCommands, Credit: maxUnlanded})
 	n.inFlight = map[uint64]*flight{}
 	return n
 }
@@ -70,9 +72,9 @@ func (n *Node) Turn() (next time.Duration) {
 	switch {
 	case n.err != nil:
 		n.abandonFlights()
-		n.refuseQueued()
+		n.tendQueue(n.obstacle())
 	case n.paxos == nil:
-		n.refuseQueued()
+		n.tendQueue(n.obstacle())
 		n.awaitCluster()
 	default:
 		next = min(next, n.work())

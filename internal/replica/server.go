@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
@@ -34,6 +35,8 @@ type Config struct {
 	// ElectionTimeout is the least silence before an election. Zero means 8 ms
 	// while commands are waiting, and otherwise 100 ms.
 	ElectionTimeout time.Duration
+	// Deadline is how long a caller that names none is taken to wait. Zero means a second.
+	Deadline time.Duration
 	// CheckpointBytes is the history between checkpoints. Zero is automatic.
 	CheckpointBytes int64
 	// ScrubPeriod is how often all keys are checked, in memory and on disk. Zero means DefaultScrubPeriod.
@@ -70,10 +73,8 @@ type Server struct {
 	// browsing is held by the one scan that may wait for mu.
 	browsing chan struct{}
 
-	// room is the Node's Allowance, less what has been submitted since its last turn, and
-	// turnedAway is what front ends have refused since then.
-	room       atomic.Int64
-	turnedAway atomic.Uint64
+	// advice is the Node's, as of its last turn.
+	advice admit.Advice
 
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value
@@ -113,7 +114,6 @@ func Start(c Config) (*Server, error) {
 	debug.SetGCPercent(400)
 	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_history_bytes", b.historyBytes())
-	s.room.Store(unlimited)
 	s.notReady.Store(health.Loading)
 	go s.run()
 	return s, nil
@@ -138,7 +138,7 @@ func (c Config) settings() (Settings, error) {
 			WindowSeed: rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
 		Bounds: bounds, BarrierEvery: time.Second, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, DefaultScrubPeriod),
-		Patience: time.Second, GiveUp: 3 * time.Second,
+		Patience: cmp.Or(max(c.Deadline, 0), admit.DefaultDeadline), GiveUp: 3 * time.Second,
 		Totals: &Totals{}, Log: cmp.Or(c.Log, slog.Default()),
 	}, err
 }
@@ -212,8 +212,7 @@ func (s *Server) serve(node *Node) {
 		mail.handTo(node)
 		next := node.Turn()
 		s.publishReadiness(node.NotReady())
-		s.room.Store(node.Allowance())
-		node.TurnedAway(s.turnedAway.Swap(0))
+		node.Publish(&s.advice)
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits
 			s.node = nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -32,43 +31,25 @@ func (s *Server) Open(deliver func(call.Pack)) call.Port {
 func (s *Server) OrdersWrites() bool { return true }
 
 type serverPort struct {
-	server          *Server
-	port            Port
-	closed, starved atomic.Bool
+	server *Server
+	port   Port
+	closed atomic.Bool
 }
-
-func (*serverPort) Credit(call.Terms) call.Credit { return call.Unlimited }
 
 func (p *serverPort) Submit(commands call.Pack, terms call.Terms) {
-	if room := &p.server.room; room.Load() != unlimited {
-		room.Add(-int64(commands.Count()))
-	}
-	p.starved.Store(false)
-	p.server.mailbox.postCommands(&p.port, commands, terms.Patience)
+	p.server.advice.Spend(&p.port.source, commands)
+	p.server.mailbox.postCommands(&p.port, commands, terms)
 }
 
-// Full implements call.Gauge. The replica's own queue already tells it as much.
-func (p *serverPort) Full(int) {}
-
-// Starved implements call.Watcher. It is heard at most once between two submissions.
-func (p *serverPort) Starved() {
-	if !p.starved.Swap(true) {
-		p.server.mailbox.postStarved(&p.port)
-	}
+func (p *serverPort) Credit(terms call.Terms) call.Credit {
+	return p.server.advice.Credit(&p.port.source, terms)
 }
 
-// Room implements call.Gauge.
-func (p *serverPort) Room() int {
-	if room := p.server.room.Load(); room != unlimited {
-		return int(max(1, room))
+func (p *serverPort) Close() {
+	if !p.closed.Swap(true) {
+		p.server.mailbox.postClosed(&p.port)
 	}
-	return math.MaxInt
 }
-
-// Refused implements call.Gauge.
-func (p *serverPort) Refused(commands int) { p.server.turnedAway.Add(uint64(commands)) }
-
-func (p *serverPort) Close() { p.closed.Store(true) }
 
 // look runs f between two turns, if a Node with keys is running.
 func (s *Server) look(f func(*Node)) error {

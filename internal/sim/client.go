@@ -61,7 +61,7 @@ func (w *world) dial(m *machine) *conn {
 		replies = bytes.Clone(replies)
 		w.after(0, func() { c.hear(replies) })
 	}}
-	c.submit = func(commands call.Pack) { p.do(func() { p.node.Submit(port, commands, 0) }) }
+	c.submit = func(commands call.Pack) { p.do(func() { p.node.Submit(port, commands, call.Terms{}) }) }
 	p.hangUps = append(p.hangUps, func() { c.broken = true })
 	return c
 }

@@ -88,7 +88,7 @@ func (e *edge) dial() *conn {
 	c := &conn{w: e.w, number: e.w.scheduled}
 	port := &courier.Port{Owner: c}
 	c.submit = func(commands call.Pack) {
-		e.courier.Submit(e.w.now, port, commands, 0)
+		e.courier.Submit(e.w.now, port, commands, call.Terms{})
 		e.wake(0)
 	}
 	return c
@@ -121,7 +121,9 @@ func (e *edge) flush() {
 		if w.chance(e.loss / 4) {
 			delay += w.upTo(600 * ms)
 		}
-		w.after(delay, func() { l.process.do(func() { l.process.node.Submit(&l.port, commands, patience) }) })
+		w.after(delay, func() {
+			l.process.do(func() { l.process.node.Submit(&l.port, commands, call.Terms{Patience: patience}) })
+		})
 	}
 	for _, id := range effects.Pings {
 		l := e.links[id]

@@ -135,7 +135,7 @@ func (w *world) submitRaw(m *machine, commands []quota.Command, done func([]quot
 		}
 	}}
 	p.hangUps = append(p.hangUps, finish)
-	p.do(func() { p.node.Submit(port, pack, 0) })
+	p.do(func() { p.node.Submit(port, pack, call.Terms{}) })
 }
 
 // runRaw sends a command that is safe to repeat until it has run or got OOM.

@@ -57,7 +57,7 @@ func (s *story) sendCopy(words []string) {
 		_, reply, _, _ := replies.Next()
 		r.reply, r.answeredAt = bytes.Clone(reply), s.now
 	}}
-	p.do(func() { p.node.Submit(port, call.Pack(nil).Append(0, r.command), 0) })
+	p.do(func() { p.node.Submit(port, call.Pack(nil).Append(0, r.command), call.Terms{}) })
 	s.named[words[0]] = r
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -59,17 +60,25 @@ func (r *run) dialAny(ctx context.Context, from int) (arrival, error) {
 	if err != nil {
 		return arrival{}, err
 	}
-	return detach(c, address)
+	return r.detach(c, address)
 }
 
-// detach takes a socket away from the Go runtime, whose poller would otherwise
-// wake for it too. It stays non-blocking.
-func detach(c *Client, address int) (arrival, error) {
+// detach readies a connection for traffic, and takes its socket away
+// from the Go runtime, whose poller would otherwise wake for it too. It stays non-blocking.
+func (r *run) detach(c *Client, address int) (arrival, error) {
 	a, socket := arrival{address: address}, c.conn
 	if a.tunnel, _ = c.conn.(*tunnel); a.tunnel != nil {
 		socket = a.tunnel.socket.Conn
 	}
 	defer socket.Close()
+	if r.Declare && r.GiveUp > 0 {
+		ms := strconv.FormatInt(max(r.GiveUp.Milliseconds(), 1), 10)
+		if err := c.ask(2*time.Second, "TH.DEADLINE", ms); err != nil {
+			return arrival{}, err
+		} else if c.frame.kind == '-' {
+			return arrival{}, fmt.Errorf("TH.DEADLINE: %s", c.frame.text)
+		}
+	}
 	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return arrival{}, err
@@ -92,7 +101,7 @@ func (w *worker) dial(g *gateway, address int, delay time.Duration) {
 		time.Sleep(delay)
 		var a arrival
 		if c, err := w.dialServing(w.dialContext, address); err == nil {
-			a, _ = detach(c, address)
+			a, _ = w.detach(c, address)
 		}
 		a.gateway, a.address = g, address
 		w.arrivals <- a

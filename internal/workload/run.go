@@ -45,6 +45,8 @@ type Config struct {
 	Timeout time.Duration
 	// GiveUp, if set, is when a gateway stops waiting for one request.
 	GiveUp time.Duration
+	// Declare tells the store of GiveUp, on each connection that sends traffic.
+	Declare bool
 	// Retries is how often a gateway sends again what was shed, lost or given up.
 	Retries int
 	// Stay keeps each connection at its first address, whatever happens there.

@@ -33,7 +33,7 @@ func TestATunnelLosesNothingWhenItsSocketIsFull(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	a, err := detach(client, 0)
+	a, err := new(run).detach(client, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

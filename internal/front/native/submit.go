@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"time"
@@ -63,7 +64,7 @@ func (c *serverConn) meetLongCommand(start []byte) error {
 	refusal := replyNoRoom
 	if size > mostInputBytes-maxItemHeadBytes {
 		refusal = replyHuge
-	} else if c.window.await(shortReplyBytes+int(size), c.tellFull) > 0 {
+	} else if c.window.await(shortReplyBytes+int(size)) > 0 {
 		return nil
 	}
 	if err := c.refuse(tag, refusal); err != nil {
@@ -82,7 +83,7 @@ func (c *serverConn) submit(commands call.Pack) (rest call.Pack, err error) {
 		}
 		if refusal := c.vet(command); refusal != nil {
 			commands, err = after, c.refuse(tag, refusal)
-		} else if free := c.window.await(cost(command), c.tellFull); free == 0 {
+		} else if free := c.window.await(cost(command)); free == 0 {
 			commands, err = after, c.refuse(tag, replyNoRoom)
 		} else {
 			commands = c.submitRun(commands, free)
@@ -104,16 +105,8 @@ func (c *serverConn) submitRun(commands call.Pack, free int) (rest call.Pack) {
 		count, total, rest = count+1, total+cost(command), after
 	}
 	c.window.reserve(count, total)
-	c.port.Submit(commands[:len(commands)-len(rest)], call.Terms{User: c.user.Name(), Patience: c.patience})
+	c.port.Submit(commands[:len(commands)-len(rest)], call.Terms{User: c.user.Name(), Patience: cmp.Or(c.patience, c.user.Deadline()), Age: c.out.conn.Age()})
 	return rest
-}
-
-// tellFull lets an edge know that commands grow old in the socket, unseen. One
-// client's small window says nothing about the load.
-func (c *serverConn) tellFull(due int) {
-	if gauge, ok := c.port.(call.Gauge); ok && c.window.bytes() == mostWindowBytes {
-		gauge.Full(due)
-	}
 }
 
 // vet returns the reply that refuses a command, or nil. It is valid until the

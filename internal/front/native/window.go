@@ -71,8 +71,8 @@ func newWindow(pool *limit.Pool, out *outbox) *window {
 func cost(command []byte) int { return shortReplyBytes + len(command) }
 
 // await returns how many bytes are free, once that is at least need. It returns
-// 0 if they will not be soon. onWait is told how many replies it waits for.
-func (w *window) await(need int, onWait func(due int)) (free int) {
+// 0 if they will not be soon.
+func (w *window) await(need int) (free int) {
 	var until time.Time
 	for waitedFor := -1; w.awaitOutput(); {
 		w.mu.Lock()
@@ -86,7 +86,6 @@ func (w *window) await(need int, onWait func(due int)) (free int) {
 		}
 		if due != waitedFor || time.Now().After(until) {
 			waitedFor, until = due, time.Now().Add(stuckAfter)
-			onWait(due)
 		}
 		if !w.out.conn.Wait(until) {
 			w.mu.Lock()

@@ -20,6 +20,7 @@ const tour = `
 	PING                            → PONG
 	ECHO hello                      → hello
 	AUTH unchecked                  → OK
+	TH.DEADLINE 0                   → OK
 	SELECT 0                        → OK
 	CLIENT SETNAME tour             → OK
 	HELLO                           → …tallyhouse…

@@ -104,6 +104,7 @@ func init() {
 		answered("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
 		answered("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
 		answered("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
+		answered("th.deadline", 2, 0, (*conn).setDeadline, "ms", "Says how long this connection's callers wait for a reply."),
 		answered("th.native", 1, 0, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
 	}
 	for _, cmd := range commands {

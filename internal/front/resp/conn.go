@@ -48,7 +48,7 @@ type conn struct {
 
 	// Only the reader changes these.
 	in          []byte // read and not yet run
-	ration      ration
+	admission   admission
 	args        [][]byte
 	translator  translator
 	reply       output // of the command being answered on the spot

@@ -111,7 +111,7 @@ func (c *conn) forward(cmd *command, args [][]byte) error {
 }
 
 func (c *conn) propose(cmd quota.Command) {
-	if held := c.pipe.add(cmd, c.reply.resp3); held {
+	if held := c.pipe.add(cmd, c.reply.resp3, c.admission.arrivedAt); held {
 		c.server.count.held.Add(1)
 	}
 }

@@ -34,7 +34,7 @@ func (c *conn) hasRoom() bool {
 	if c.starved() || c.user == nil {
 		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing()
 	}
-	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out)+c.socket.Unsent() < maxOutputBytes
+	return !c.paused() && p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && len(p.out)+c.socket.Unsent() < maxOutputBytes
 }
 
 func (c *conn) starved() bool {

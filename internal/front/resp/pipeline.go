@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
@@ -11,6 +12,9 @@ import (
 
 // keptSlotBytes is the largest buffer that a slot keeps for its next command.
 const keptSlotBytes = 256
+
+// sameArrival is how far apart commands may have come, and still share a deadline.
+const sameArrival = 2 * time.Millisecond
 
 // pipeline turns commands that are answered in any order into replies in the
 // order asked. A command's tag is its place in that order. It does no I/O: the
@@ -24,7 +28,9 @@ type pipeline struct {
 	liveBytes, keptBytes int
 
 	ready call.Pack
-	out   []byte
+	// released has left the gate, and goes first in the next pack.
+	released *order.Ticket
+	out      []byte
 
 	fetched uint64 // stored only so that the compiler keeps the reads
 }
@@ -36,6 +42,7 @@ type slot struct {
 	stub   order.Stub
 	// data is the reply while it waits its turn.
 	data             []byte
+	arrivedAt        time.Duration
 	size             int32
 	awaits, answered bool
 	// resp3 is as of the command, since a HELLO behind it may already have run.
@@ -46,17 +53,28 @@ func (p *pipeline) depth() int            { return int(p.tail - p.head) }
 func (p *pipeline) slot(tag uint64) *slot { return &p.slots[tag&uint64(len(p.slots)-1)] }
 
 // add queues a command for the backend, and reports whether it has to wait.
-func (p *pipeline) add(cmd quota.Command, resp3 bool) (held bool) {
+func (p *pipeline) add(cmd quota.Command, resp3 bool, arrivedAt time.Duration) (held bool) {
 	tag, s := p.push(len(cmd))
-	s.resp3 = resp3
+	s.resp3, s.arrivedAt = resp3, arrivedAt
 	return p.gate.Admit(tag, cmd)
 }
 
-// takeReady returns the commands that may go now. They last until the next call.
-func (p *pipeline) takeReady() call.Pack {
+// takeReady returns commands that may go now and arrived at about the same time,
+// and the earliest such time. They last until the next call.
+func (p *pipeline) takeReady() (commands call.Pack, arrivedAt time.Duration) {
 	p.ready = p.ready[:0]
-	for t := p.gate.Release(); t != nil; t = p.gate.Release() {
+	if p.released == nil {
+		p.released = p.gate.Release()
+	}
+	for ; p.released != nil; p.released = p.gate.Release() {
+		t := p.released
 		tag := t.Tags()[0]
+		switch at := p.slot(tag).arrivedAt; {
+		case len(p.ready) == 0:
+			arrivedAt = at
+		case (at - arrivedAt).Abs() > sameArrival:
+			return p.ready, arrivedAt
+		}
 		p.ready = p.ready.Append(tag, t.Command())
 		stub, swapped := p.gate.Swap(t)
 		s := p.slot(tag)
@@ -64,7 +82,7 @@ func (p *pipeline) takeReady() call.Pack {
 			s.ticket = t
 		}
 	}
-	return p.ready
+	return p.ready, arrivedAt
 }
 
 // addAnswered queues a reply that needed no backend.

@@ -6,8 +6,6 @@ import (
 	"net"
 	"os"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
 // read returns at the end of the input.
@@ -65,9 +63,9 @@ func (c *conn) consume(n int) bool {
 	}
 	c.in = c.in[:len(c.in)+n]
 	filled := len(c.in) == cap(c.in)
-	c.drawRation()
+	c.admission.arrivedAt = sinceStart() - c.socket.Age()
+	c.drawCredit()
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
-	c.reportShed()
 	if filled && c.phase == open {
 		c.growInput()
 	}
@@ -109,17 +107,9 @@ func (c *conn) runFrames(input []byte) []byte {
 	return input
 }
 
-// awaitRoom leaves the client's further commands in the socket, where they
-// grow old unseen. So the backend is told.
+// awaitRoom leaves the client's further commands in the socket meanwhile.
 func (c *conn) awaitRoom() bool {
-	c.dispatchQueued() // which opens the port
-	if gauge, ok := c.port.(call.Gauge); ok && c.pipe.depth() >= c.server.limits.MaxPipeline {
-		gauge.Full(c.pipe.depth())
-	}
-	if watcher, ok := c.port.(call.Watcher); ok && c.starved() {
-		watcher.Starved()
-	}
-	return c.waitUntil(c.hasRoom)
+	return c.waitUntil(func() bool { c.drawCredit(); return c.hasRoom() })
 }
 
 // frameLimit keeps a stranger from claiming more memory than a login needs.

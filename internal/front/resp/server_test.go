@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
-	"github.com/tallyhouse/tallyhouse/internal/call"
 )
 
 func TestCommandsThatShareAKeyWaitAndRepliesKeepTheirOrder(t *testing.T) {
@@ -81,29 +80,6 @@ func TestAPipelineBeyondTheLimitWaitsInTheSocket(t *testing.T) {
 	backend.take(t, "get a", "get b")[0].answer(1)
 	backend.take(t, "get c")
 	w.expect("1")
-}
-
-// gauged is a backend that never answers, and passes on what it is told.
-type gauged chan int
-
-func (gauged) OrdersWrites() bool               { return false }
-func (g gauged) Open(func(call.Pack)) call.Port { return g }
-func (gauged) Credit(call.Terms) call.Credit    { return call.Unlimited }
-
-func (gauged) Submit(call.Pack, call.Terms) {}
-func (gauged) Close()                       {}
-func (g gauged) Full(depth int)             { g <- depth }
-func (gauged) Room() int                    { return 1 << 30 }
-func (gauged) Refused(int)                  {}
-
-func TestTheBackendIsToldOfAFullPipeline(t *testing.T) {
-	told := make(gauged, 1)
-	_, addr := start(t, Config{Backend: told, Limits: Limits{MaxPipeline: 2}})
-	dial(t, addr).send("GET a", "GET b", "GET c")
-	eventually(t, "the backend is told", func() bool { return len(told) > 0 })
-	if depth := <-told; depth != 2 {
-		t.Errorf("depth %d", depth)
-	}
 }
 
 func TestCommandsMayArriveAByteAtATime(t *testing.T) {

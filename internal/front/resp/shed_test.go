@@ -1,37 +1,60 @@
 package resp
 
 import (
-	"fmt"
-	"math"
-	"sync/atomic"
+	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// crowded is an overloaded backend, with room for one command of each read.
-type crowded struct {
-	constant
-	refused atomic.Int64
+// metered gives a backend's ports a fixed credit, and records what they are told.
+type metered struct {
+	call.Backend
+	credit call.Credit
+
+	mu      sync.Mutex
+	last    call.Terms
+	refused int
+	closed  bool
 }
 
-type crowdedPort struct {
+type meteredPort struct {
 	call.Port
-	*crowded
+	*metered
 }
 
-func (c *crowded) Open(deliver func(call.Pack)) call.Port {
-	return crowdedPort{c.constant.Open(deliver), c}
+func (m *metered) Open(deliver func(call.Pack)) call.Port {
+	return meteredPort{m.Backend.Open(deliver), m}
 }
 
-func (crowdedPort) Full(int)               {}
-func (crowdedPort) Room() int              { return 1 }
-func (p crowdedPort) Refused(commands int) { p.refused.Add(int64(commands)) }
+func (p meteredPort) Credit(call.Terms) call.Credit { return p.credit }
 
-func TestWhatABackendHasNoRoomForIsRefusedInItsPlace(t *testing.T) {
-	backend := &crowded{constant: constant(quota.AppendInt(nil, 7))}
-	_, addr := start(t, Config{Backend: backend})
+func (p meteredPort) Submit(commands call.Pack, terms call.Terms) {
+	p.mu.Lock()
+	p.last, p.refused = terms, p.refused+terms.Refused
+	p.mu.Unlock()
+	p.Port.Submit(commands, terms)
+}
+
+func (p meteredPort) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+}
+
+func (m *metered) seen() (last call.Terms, refused int, closed bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.last, m.refused, m.closed
+}
+
+func TestWhatIsBeyondTheCreditIsRefusedInItsPlace(t *testing.T) {
+	seven := constant(quota.AppendInt(nil, 7))
+	backend := &metered{Backend: seven, credit: call.Credit{Commands: 1}}
+	_, addr := start(t, Config{Backend: backend, Browser: seven})
 	w := dial(t, addr)
 	w.play("INCR opens-the-port → 7")
 	w.play(`
@@ -44,55 +67,80 @@ func TestWhatABackendHasNoRoomForIsRefusedInItsPlace(t *testing.T) {
 		EXEC   → [7 7]
 		INCR e → -TRYAGAIN …`)
 	w.play("INCR f → 7")
-	if n := backend.refused.Load(); n != 2 {
-		t.Errorf("the backend heard of %d refusals", n)
+	if _, refused, _ := backend.seen(); refused != 2 {
+		t.Errorf("the backend heard of %d refusals", refused)
 	}
 }
 
-// watched is a backend that answers only when told to, and hears of starvation.
-type watched struct {
-	manual
-	starved, overloaded atomic.Bool
-}
-
-type watchedPort struct {
-	call.Port
-	*watched
-}
-
-func (b *watched) Open(deliver func(call.Pack)) call.Port {
-	return watchedPort{b.manual.Open(deliver), b}
-}
-
-func (watchedPort) Full(int)    {}
-func (watchedPort) Refused(int) {}
-func (p watchedPort) Starved()  { p.starved.Store(true) }
-
-func (p watchedPort) Room() int {
-	if p.overloaded.Load() {
-		return 1000
+func TestAConnectionNamesItsDeadline(t *testing.T) {
+	seven := constant(quota.AppendInt(nil, 7))
+	backend := &metered{Backend: seven, credit: call.Unlimited}
+	_, addr := start(t, Config{Backend: backend, Browser: seven})
+	w := dial(t, addr)
+	for _, step := range []struct {
+		script string
+		want   time.Duration
+	}{
+		{"INCR a → 7", 0},
+		{"TH.DEADLINE 20 → OK\nINCR a → 7", 20 * time.Millisecond},
+		{"TH.DEADLINE -1 → -ERR …\nTH.DEADLINE 60001 → -ERR …\nINCR a → 7", 20 * time.Millisecond},
+		{"TH.DEADLINE 0 → OK\nINCR a → 7", 0},
+	} {
+		w.play(step.script)
+		if terms, _, _ := backend.seen(); terms.Patience != step.want {
+			t.Errorf("after %q the terms are %+v", step.script, terms)
+		}
 	}
-	return math.MaxInt
 }
 
-func TestAStarvedPipelineSaysSoAndSubmitsNothingUnderOverload(t *testing.T) {
-	backend := &watched{}
-	s, addr := start(t, Config{Backend: backend, Limits: Limits{MaxBufferBytes: 1}})
-	var commands []string
-	for i := range 300 {
-		commands = append(commands, fmt.Sprint("GET k", i))
+func TestTheWaitBehindAnotherCommandCountsAsAge(t *testing.T) {
+	byHand := &manual{}
+	backend := &metered{Backend: byHand, credit: call.Unlimited}
+	_, addr := start(t, Config{Backend: backend, Browser: constant(nil)})
+	dial(t, addr).send("INCR a", "GET a")
+	first := byHand.take(t, "incrby a")[0]
+	time.Sleep(30 * time.Millisecond)
+	first.answer(1)
+	byHand.take(t, "get a")
+	if terms, _, _ := backend.seen(); terms.Age < 30*time.Millisecond {
+		t.Errorf("the terms are %+v", terms)
 	}
-	dial(t, addr).send(commands...)
-	eventually(t, "the backend hears of it", backend.starved.Load)
+}
 
-	c := s.connections()[0]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.drawRation(); c.ration.room != math.MaxInt {
-		t.Errorf("without overload the ration is %d", c.ration.room)
-	}
-	backend.overloaded.Store(true)
-	if c.drawRation(); c.ration.room != 0 {
-		t.Errorf("under overload the ration is %d", c.ration.room)
+func TestAPausedConnectionReadsOnAsItIsAnswered(t *testing.T) {
+	byHand := &manual{}
+	backend := &metered{Backend: byHand, credit: call.Credit{Commands: 100, Pause: true}}
+	_, addr := start(t, Config{Backend: backend, Browser: constant(nil)})
+	w := dial(t, addr)
+	w.send("GET a")
+	first := byHand.take(t, "get a")[0]
+	w.send("GET b", "GET c")
+	first.answer(1)
+	byHand.take(t, "get b")[0].answer(2)
+	byHand.take(t, "get c")[0].answer(3)
+	w.expect("1", "2", "3")
+}
+
+func TestAResetClosesThePortAndAHalfCloseDoesNot(t *testing.T) {
+	for _, reset := range []bool{true, false} {
+		byHand := &manual{}
+		backend := &metered{Backend: byHand, credit: call.Unlimited}
+		_, addr := start(t, Config{Backend: backend, Browser: constant(nil)})
+		socket := must(net.Dial("tcp", addr)).(*net.TCPConn)
+		w := wrap(t, socket)
+		w.send("INCR a", "GET a")
+		first := byHand.take(t, "incrby a")[0]
+		if reset {
+			socket.SetLinger(0)
+			socket.Close()
+			eventually(t, "the port is closed", func() bool { _, _, closed := backend.seen(); return closed })
+			first.answer(1)
+			byHand.take(t)
+			continue
+		}
+		socket.CloseWrite()
+		first.answer(1)
+		byHand.take(t, "get a")[0].answer(1)
+		w.expect("1", "1")
 	}
 }

@@ -48,6 +48,9 @@ func (c *conn) pump() {
 // dispatchQueued submits the commands that may go, and writes the replies whose
 // turn has come.
 func (c *conn) dispatchQueued() {
+	if c.phase < handedOver && c.socket.Closed() {
+		c.abort() // what a reset connection has left queued must charge nothing
+	}
 	if c.phase == aborted {
 		return
 	}
@@ -59,15 +62,4 @@ func (c *conn) dispatchQueued() {
 		c.abort()
 	}
 	c.pipe.out = c.pipe.out[:0]
-}
-
-func (c *conn) submit() {
-	commands := c.pipe.takeReady()
-	if len(commands) == 0 {
-		return
-	}
-	if c.port == nil {
-		c.port = c.server.config.Backend.Open(c.inbox.deliver)
-	}
-	c.port.Submit(commands, call.Terms{})
 }

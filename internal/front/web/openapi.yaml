@@ -21,6 +21,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -42,6 +43,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -63,6 +65,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -84,6 +87,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -105,6 +109,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -126,6 +131,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -147,6 +153,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -168,6 +175,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -189,6 +197,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -270,6 +279,11 @@ components:
       description: Holds what Authorization would, and leaves that to the end user.
 
   parameters:
+    Deadline:
+      name: Tallyhouse-Deadline-Ms
+      in: header
+      description: How long the caller waits. A request that cannot be answered in that time gets 503, and charges nothing.
+      schema: {type: integer, minimum: 1, maximum: 60000}
     IdempotencyKey:
       name: Idempotency-Key
       in: header

@@ -7,11 +7,13 @@
 package web
 
 import (
+	"context"
 	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
@@ -23,6 +25,8 @@ import (
 const (
 	maxBodyBytes = 128 << 10 // room for the largest TH.ALL
 	bodyTimeout  = 10 * time.Second
+	// deadlineHeader says how many milliseconds the caller waits.
+	deadlineHeader = "Tallyhouse-Deadline-Ms"
 )
 
 //go:embed openapi.yaml
@@ -70,12 +74,29 @@ func (a api) endpoint(do action) http.Handler {
 			fail(w, err)
 		} else if err := origins.Check(r); err != nil {
 			fail(w, &ask.Error{Code: quota.CodeNoPerm, Text: err.Error()})
-		} else if body, err := do(r, user); err != nil {
+		} else if body, err := withDeadline(r, user, do); err != nil {
 			fail(w, err)
 		} else {
 			respond(w, http.StatusOK, body)
 		}
 	})
+}
+
+// withDeadline runs an action under the deadline that the request names, if any.
+// The gate does not: a proxy passes its own clients' headers on, and they could
+// make it fail at will.
+func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
+	text := r.Header.Get(deadlineHeader)
+	if text == "" {
+		return do(r, user)
+	}
+	ms, err := strconv.Atoi(text)
+	if err != nil || ms < 1 || ms > 60_000 {
+		return nil, badRequest("%s must be 1 to 60000", deadlineHeader)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
+	defer cancel()
+	return do(r.WithContext(ctx), user)
 }
 
 func (a api) authenticate(credential string) (*auth.User, error) {

@@ -281,7 +281,7 @@ var answeringRules = []mutant{
 		{"replica/intake.go", "case d.Refusal != nil:",
 			"case quota.Command(command).Mode() == quota.ModeRead:\nd.Propose = nil\n" +
 				"n.machine.Apply([]quota.Command{command}, n.Stamp(), func(_ int, r quota.Reply) {\n" +
-				"if r.IsAgain() { r = replyOverloaded }\nn.reply(p, tag, r)\n})\n" +
+				"if r.IsAgain() { r = admit.Overloaded }\nn.queue.Reply(c.Source, c.Tag, r)\n})\n" +
 				"case d.Refusal != nil:"}}},
 	{"a skipped retry record", common, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "m.sessions.record(s, p, o)", ""}}},

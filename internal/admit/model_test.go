@@ -1,0 +1,270 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+const (
+	ms, second = time.Millisecond, time.Second
+	tick       = 250 * time.Microsecond
+	capacity   = 20_000 // commands a second
+)
+
+var body = make([]byte, 24)
+
+// model is a queue between pipelined connections and a cluster that answers one
+// command at a time. Its front end reads as the RESP server does.
+type model struct {
+	*Queue
+	t      *testing.T
+	advice Advice
+	random *rand.Rand
+	now    time.Duration
+	// speed is the share of its capacity that the cluster has at a moment, and
+	// distance what the network adds to a round trip.
+	speed    func(now time.Duration) float64
+	distance func(now time.Duration) time.Duration
+	pipeline int
+
+	groups   []*group
+	attempts []attempt
+	waiting  []flight // for the cluster
+	done     []flight // on their way back
+	budget   float64
+}
+
+type flight struct {
+	tag            uint64
+	sentAt, backAt time.Duration
+}
+
+// group is callers of one kind.
+type group struct {
+	user  string
+	conns []*conn
+	// Gateways send rate(now) a second. Loaders keep depth unanswered on each connection.
+	rate  func(now time.Duration) float64
+	depth int
+	// Gateways wait giveUp, and then try twice more, as they do when refused.
+	giveUp             time.Duration
+	declare, reconnect bool
+
+	due     float64
+	next    int
+	watched int // attempts before this one are settled
+	sent    []uint64
+	// By tenth of a second: of the first attempt, and for good that of the answer.
+	asked, failed, missed, good [200]int
+	refusals                    int
+}
+
+type conn struct {
+	Source
+	socket, owed []uint64
+	credit       call.Credit
+}
+
+type attempt struct {
+	group              *group
+	conn               *conn
+	firstAt, sentAt    time.Duration
+	tries              int
+	reply              []byte
+	settled, forwarded bool
+}
+
+func newModel(t *testing.T) *model {
+	return &model{
+		Queue: New(Config{Deadline: DefaultDeadline, Bytes: 16 << 20, Turn: 1, Credit: 128}), t: t,
+		random: rand.New(rand.NewPCG(1, 2)), pipeline: 1024,
+		speed:    func(time.Duration) float64 { return 1 },
+		distance: func(time.Duration) time.Duration { return 2 * ms },
+	}
+}
+
+func (m *model) add(conns int, g *group) *group {
+	for range conns {
+		g.conns = append(g.conns, &conn{})
+	}
+	m.groups = append(m.groups, g)
+	return g
+}
+
+// during is one value between two moments, and another at other times.
+func during[T any](from, to time.Duration, then, otherwise T) func(time.Duration) T {
+	return func(now time.Duration) T {
+		if from <= now && now < to {
+			return then
+		}
+		return otherwise
+	}
+}
+
+func steady(rate float64) func(time.Duration) float64 { return during(0, 0, 0, rate) }
+
+func tenth(at time.Duration) int { return int(at / (100 * ms)) }
+
+func sum(tenths *[200]int, from, to time.Duration) (n int) {
+	for _, count := range tenths[tenth(from):tenth(to)] {
+		n += count
+	}
+	return n
+}
+
+func (m *model) run(until time.Duration) {
+	for ; m.now < until; m.now += tick {
+		for _, g := range m.groups {
+			m.offer(g)
+			for _, c := range g.conns {
+				m.read(g, c)
+			}
+		}
+		m.serve()
+		m.Tend(m.now, Overloaded)
+		for m.Len() > 0 && m.Free() > 0 {
+			if c, ok := m.Next(m.now); ok {
+				m.Take()
+				m.Fly(1)
+				m.forward(c.Tag)
+			}
+		}
+		m.Deliver(func(_ *Source, replies call.Pack) {
+			for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+				m.reply(tag, reply)
+			}
+		})
+		m.Publish(&m.advice)
+	}
+}
+
+func (m *model) forward(tag uint64) {
+	a := &m.attempts[tag]
+	if a.reply != nil || a.forwarded || a.conn.Closed() || a.group.declare && m.now-a.sentAt > a.group.giveUp {
+		m.t.Fatalf("at %v, %+v was sent on", m.now, *a)
+	}
+	a.forwarded = true
+	m.waiting = append(m.waiting, flight{tag: tag, sentAt: m.now})
+}
+
+func (m *model) reply(tag uint64, reply []byte) {
+	a := &m.attempts[tag]
+	if a.reply != nil || a.forwarded == (len(reply) > 0) {
+		m.t.Fatalf("%+v got the reply %q", *a, reply)
+	}
+	if a.reply = []byte{}; len(reply) > 0 {
+		a.reply = Overloaded
+		a.group.refusals++
+	}
+}
+
+func (m *model) serve() {
+	for m.budget += m.speed(m.now) * capacity * tick.Seconds(); m.budget >= 1 && len(m.waiting) > 0; m.budget-- {
+		f := m.waiting[0]
+		f.backAt = m.now + m.distance(m.now)
+		m.waiting, m.done = m.waiting[1:], append(m.done, f)
+	}
+	for m.budget = min(m.budget, 1); len(m.done) > 0 && m.done[0].backAt <= m.now; m.done = m.done[1:] {
+		f := m.done[0]
+		m.Fly(-1)
+		m.Served(1)
+		m.Timed(m.now - f.sentAt)
+		m.Reply(&m.attempts[f.tag].conn.Source, f.tag, nil)
+	}
+}
+
+func (m *model) offer(g *group) {
+	for _, c := range g.conns {
+		for ; len(c.owed) > 0 && m.attempts[c.owed[0]].reply != nil; c.owed = c.owed[1:] {
+			m.settle(c.owed[0], len(m.attempts[c.owed[0]].reply) == 0)
+		}
+		for len(c.socket)+len(c.owed) < g.depth {
+			g.asked[tenth(m.now)]++
+			m.send(attempt{group: g, conn: c, firstAt: m.now})
+		}
+	}
+	for ; g.giveUp > 0 && g.watched < len(g.sent) && m.now-m.attempts[g.sent[g.watched]].sentAt > g.giveUp; g.watched++ {
+		m.settle(g.sent[g.watched], false)
+	}
+	if g.rate == nil {
+		return
+	}
+	for g.due += g.rate(m.now) * tick.Seconds() * 2 * m.random.Float64(); g.due >= 1; g.due-- {
+		g.asked[tenth(m.now)]++
+		g.next = (g.next + 1) % len(g.conns)
+		m.send(attempt{group: g, conn: g.conns[g.next], firstAt: m.now})
+	}
+}
+
+func (m *model) send(a attempt) {
+	tag := uint64(len(m.attempts))
+	a.sentAt = m.now
+	m.attempts = append(m.attempts, a)
+	a.conn.socket, a.group.sent = append(a.conn.socket, tag), append(a.group.sent, tag)
+}
+
+func (m *model) settle(tag uint64, answered bool) {
+	a := m.attempts[tag]
+	if a.settled {
+		return
+	}
+	m.attempts[tag].settled = true
+	switch g := a.group; {
+	case answered:
+		if g.good[tenth(m.now)]++; m.now-a.firstAt > 20*ms {
+			g.missed[tenth(a.firstAt)]++
+		}
+	case g.giveUp > 0 && a.tries < 2:
+		m.send(attempt{group: g, conn: m.redial(g, a.conn, a.reply == nil), firstAt: a.firstAt, tries: a.tries + 1})
+	default:
+		g.failed[tenth(a.firstAt)]++
+		g.missed[tenth(a.firstAt)]++
+	}
+}
+
+// redial returns the connection for a retry.
+func (m *model) redial(g *group, c *conn, timedOut bool) *conn {
+	if !g.reconnect || !timedOut {
+		return c
+	}
+	if !c.Closed() {
+		m.Close(m.now, &c.Source)
+		fresh := &conn{}
+		for i := range g.conns {
+			if g.conns[i] == c {
+				g.conns[i], c.Owner = fresh, fresh
+			}
+		}
+	}
+	return m.redial(g, c.Owner.(*conn), c.Owner.(*conn).Closed())
+}
+
+// read takes what arrived at one moment, for as long as the pipeline has room.
+func (m *model) read(g *group, c *conn) {
+	for len(c.socket) > 0 && len(c.owed) < m.pipeline {
+		at := m.attempts[c.socket[0]].sentAt
+		terms := call.Terms{User: g.user, Age: m.now - at}
+		if g.declare {
+			terms.Patience = g.giveUp
+		}
+		if c.credit = m.advice.Credit(&c.Source, terms); c.credit.Pause && len(c.owed) > 0 {
+			return
+		}
+		var pack call.Pack
+		for ; len(c.socket) > 0 && len(c.owed) < m.pipeline && m.attempts[c.socket[0]].sentAt == at; c.socket = c.socket[1:] {
+			tag := c.socket[0]
+			if c.owed = append(c.owed, tag); c.credit.Commands > 0 {
+				c.credit.Commands--
+				pack = pack.Append(tag, body)
+			} else {
+				terms.Refused++
+				m.reply(tag, Overloaded)
+			}
+		}
+		m.advice.Spend(&c.Source, pack)
+		m.Submit(m.now, &c.Source, pack, terms)
+	}
+}

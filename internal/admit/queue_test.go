@@ -1,0 +1,109 @@
+package admit
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+func packOf(commands int, text string) (pack call.Pack) {
+	for tag := range uint64(commands) {
+		pack = pack.Append(tag, []byte(text))
+	}
+	return pack
+}
+
+func newQueue(bytes int) *Queue {
+	return New(Config{Deadline: DefaultDeadline, Bytes: bytes, Turn: 1, Credit: 1024})
+}
+
+// drain takes all that waits, and joins the bodies.
+func drain(q *Queue, now time.Duration) (bodies string) {
+	for c, ok := q.Next(now); ok; c, ok = q.Next(now) {
+		bodies += string(c.Body)
+		q.Take()
+	}
+	return bodies
+}
+
+func TestUsersTakeTurnsAndThenTheirConnections(t *testing.T) {
+	q := newQueue(1 << 20)
+	q.Submit(0, new(Source), packOf(3, "a"), call.Terms{User: "one"})
+	q.Submit(0, new(Source), packOf(3, "b"), call.Terms{User: "one"})
+	q.Submit(0, new(Source), packOf(3, "X"), call.Terms{User: "other"})
+	if got := drain(q, 0); got != "aXbXaXbab" {
+		t.Errorf("the order is %s", got)
+	}
+}
+
+func TestWhatNobodyWaitsForIsNotSentOn(t *testing.T) {
+	q := newQueue(1 << 20)
+	var closed Source
+	q.Submit(0, &closed, packOf(2, "closed "), call.Terms{})
+	q.Submit(0, new(Source), packOf(1, "expired "), call.Terms{Patience: 5 * ms})
+	q.Submit(0, new(Source), packOf(1, "old "), call.Terms{Patience: 20 * ms, Age: 15 * ms})
+	q.Submit(0, new(Source), packOf(1, "very-old "), call.Terms{Age: DefaultDeadline})
+	q.Submit(0, new(Source), packOf(1, "wanted"), call.Terms{Patience: 20 * ms})
+	q.Close(0, &closed)
+	got, replies := drain(q, 6*ms), 0
+	q.Deliver(func(_ *Source, pack call.Pack) { replies += pack.Count() })
+	if got != "wanted" || replies != 3 || q.Refused() != 5 || q.Bytes() != 0 {
+		t.Errorf("sent on %q, with %d replies, %d refused and %d bytes left", got, replies, q.Refused(), q.Bytes())
+	}
+}
+
+func TestAFullQueueKeepsRoomForTheLight(t *testing.T) {
+	const bound = 1 << 20
+	q, long := newQueue(bound), strings.Repeat("x", 100)
+	for range 200 {
+		q.Submit(0, new(Source), packOf(1000, long), call.Terms{User: "flood"})
+	}
+	refused := q.Refused()
+	q.Submit(0, new(Source), packOf(10, long), call.Terms{User: "other"})
+	if q.Bytes() > bound || refused == 0 || q.Refused() != refused {
+		t.Errorf("%d bytes wait; %d were refused, and then %d", q.Bytes(), refused, q.Refused()-refused)
+	}
+}
+
+func TestIdleSourcesDoNotKeepTheirBursts(t *testing.T) {
+	const bound = 1 << 20
+	q, sources := newQueue(bound), make([]Source, 100)
+	for i := range sources {
+		q.Submit(0, &sources[i], packOf(1000, "a command"), call.Terms{})
+	}
+	q.RefuseAll(Overloaded)
+	q.Deliver(func(*Source, call.Pack) {})
+	kept := q.spares.bytes
+	for i := range sources {
+		kept += cap(sources[i].commands) + cap(sources[i].replies)
+	}
+	if kept > bound {
+		t.Errorf("%d bytes are kept", kept)
+	}
+}
+
+func TestUsersThatHaveLeftAreForgotten(t *testing.T) {
+	q := newQueue(1 << 20)
+	for i := range 1000 {
+		now := time.Duration(i) * 100 * ms
+		q.Submit(now, new(Source), packOf(1, "a"), call.Terms{User: now.String()})
+		drain(q, now)
+		q.Served(1)
+		q.Tend(now, Overloaded)
+	}
+	if len(q.byName) > 20 || len(q.known) != len(q.byName) {
+		t.Errorf("%d users are known, and %d by name", len(q.known), len(q.byName))
+	}
+}
+
+func TestAGatewayThatHasFallenIdleMayLoad(t *testing.T) {
+	var h habit
+	for now := time.Duration(0); now < second; now += ms {
+		h.note(now, 0, 1, 0)
+	}
+	if h.note(second, 0, 5000, 0) || !h.note(2*second, 0, 5000, 0) {
+		t.Errorf("%+v", h)
+	}
+}

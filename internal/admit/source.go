@@ -1,0 +1,140 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// Source is one connection's place in a Queue. Its zero value is ready for use.
+type Source struct {
+	// Owner is for the caller, to find its way back from a Command or a reply.
+	Owner any
+
+	// commands[taken:] are waiting, and arrivals[first:] say when they came.
+	commands     call.Pack
+	arrivals     []arrival
+	taken, first int
+	replies      call.Pack
+	// unanswered includes the commands that have left the queue.
+	unanswered int
+	habit      habit
+	closed     bool
+	place[*Source]
+
+	// Queue.Credit reads these from other goroutines.
+	user atomic.Pointer[user]
+	bulk atomic.Bool
+}
+
+// Closed reports whether nobody waits for the source's replies any more.
+func (s *Source) Closed() bool { return s.closed }
+
+func (s *Source) empty() bool { return s.first == len(s.arrivals) }
+
+// arrival describes a source's commands up to an offset.
+type arrival struct {
+	end, count int
+	// at is when they reached the machine, and patience is zero if none was named.
+	at, queuedAt, patience time.Duration
+}
+
+// compact reuses the front of the buffers once it is the larger part.
+func (s *Source) compact() {
+	if s.taken <= len(s.commands)/2 {
+		return
+	}
+	s.commands = s.commands[:copy(s.commands, s.commands[s.taken:])]
+	s.arrivals = s.arrivals[:copy(s.arrivals, s.arrivals[s.first:])]
+	for i := range s.arrivals {
+		s.arrivals[i].end -= s.taken
+	}
+	s.taken, s.first = 0, 0
+}
+
+// user holds the sources of one user that have commands waiting.
+type user struct {
+	name          string
+	of            *Queue
+	sources       line[*Source]
+	queued, bytes int
+	// spent is queued, with what is on its way to the queue.
+	spent    atomic.Int64
+	activeAt time.Duration
+	hangUps  hangUps
+	place[*user]
+}
+
+// line is a queue of things that take turns, linked through their places.
+type line[T interface {
+	comparable
+	placed() *place[T]
+}] struct {
+	front, back T
+	length      int
+	// served counts the commands of the present turn.
+	served int
+}
+
+type place[T any] struct {
+	behind T
+	inLine bool
+}
+
+func (p *place[T]) placed() *place[T] { return p }
+
+// join does nothing if the item is in line already.
+func (l *line[T]) join(item T) {
+	if item.placed().inLine {
+		return
+	}
+	if item.placed().inLine = true; l.length == 0 {
+		l.front = item
+	} else {
+		l.back.placed().behind = item
+	}
+	l.back = item
+	l.length++
+}
+
+// leave removes the front, and ends its turn.
+func (l *line[T]) leave() T {
+	item := l.front
+	l.front, *item.placed() = item.placed().behind, place[T]{}
+	if l.length, l.served = l.length-1, 0; l.length == 0 {
+		l.back = l.front
+	}
+	return item
+}
+
+// keptBytes is the largest buffer that an idle source keeps. There may be
+// thousands of sources, and each may once have had a burst.
+const keptBytes = 2 << 10
+
+// spares holds the larger buffers between uses, so that a busy source does not
+// allocate them again.
+type spares struct {
+	packs []call.Pack
+	bytes int
+}
+
+// empty returns what a source keeps of a buffer that it has finished with.
+func (s *spares) empty(p call.Pack, maxBytes int) call.Pack {
+	if cap(p) <= keptBytes {
+		return p[:0]
+	}
+	if s.bytes+cap(p) <= maxBytes {
+		s.packs, s.bytes = append(s.packs, p[:0]), s.bytes+cap(p)
+	}
+	return nil
+}
+
+// borrow returns nil if there is none.
+func (s *spares) borrow() (p call.Pack) {
+	if last := len(s.packs) - 1; last >= 0 {
+		p, s.packs[last] = s.packs[last], nil
+		s.packs, s.bytes = s.packs[:last], s.bytes-cap(p)
+	}
+	return p
+}

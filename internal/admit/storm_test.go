@@ -1,0 +1,156 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// wantCalm fails unless all but a thousandth of the requests were answered.
+func wantCalm(t *testing.T, g *group, from, to time.Duration) {
+	t.Helper()
+	if asked, failed := sum(&g.asked, from, to), sum(&g.failed, from, to); failed > asked/1000 {
+		t.Errorf("from %v to %v, %d of %d failed: %v", from, to, failed, asked, g.failed[:tenth(to)])
+	}
+}
+
+func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{4, 500} {
+		for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
+			for _, kind := range []string{"silent", "declaring", "reconnecting", "from the start"} {
+				t.Run(fmt.Sprint(conns, " ", giveUp, " ", kind), func(t *testing.T) {
+					t.Parallel()
+					from, to := second, 3*second
+					if kind == "from the start" {
+						from = 0
+					}
+					if kind == "from the start" && conns == 4 {
+						return // so few connections, full at once, are loaders
+					}
+					m := newModel(t)
+					g := m.add(conns, &group{
+						rate: during(from, to, 3.0*capacity, 0.7*capacity), giveUp: giveUp,
+						declare: kind == "declaring", reconnect: kind == "reconnecting",
+					})
+					m.run(5 * second)
+					for at := second; at < to; at += second {
+						if good := sum(&g.good, at, at+second); good < capacity*8/10 {
+							t.Errorf("%d answers in time in the second from %v: %v", good, at, g.good[:50])
+						}
+					}
+					if missed := sum(&g.missed, to+second/2, 5*second); missed > 0 || m.Overloaded() {
+						t.Errorf("%d missed from half a second after the burst: %v", missed, g.missed[:50])
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestRetriesAfterAStallDoNotKeepTheQueueFull(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{0.2, 0.36, 0.5, 0.8} {
+		m := newModel(t)
+		m.speed = during(second, 1400*ms, 0.0, 1)
+		g := m.add(64, &group{rate: steady(load * capacity), giveUp: 20 * ms})
+		m.run(6 * second)
+		if sum(&g.missed, 4*second, 6*second) > 0 {
+			t.Errorf("at a load of %v: %v", load, g.missed[:60])
+		}
+	}
+}
+
+func TestAFloodingUserIsRefusedFirst(t *testing.T) {
+	t.Parallel()
+	for name, flood := range map[string]*group{
+		"a storm":  {user: "flood", rate: during(second, 4*second, 3.0*capacity, capacity/4), giveUp: 250 * ms},
+		"a loader": {user: "flood", depth: 4096},
+	} {
+		m := newModel(t)
+		m.add(64, flood)
+		other := m.add(8, &group{user: "other", rate: steady(capacity / 10)})
+		m.run(5 * second)
+		if missed := sum(&other.missed, 1200*ms, 5*second); other.refusals > 0 || missed > 0 {
+			t.Errorf("beside %s, %d were refused, and %d missed: %v", name, other.refusals, missed, other.missed[:50])
+		}
+	}
+}
+
+func TestBelowCapacityNothingIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(*model, *group){
+		"a slow network":       func(m *model, _ *group) { m.distance = during(0, 0, 0, 80*ms) },
+		"a network that slows": func(m *model, _ *group) { m.distance = during(second, time.Hour, 80*ms, 2*ms) },
+		"a stall":              func(m *model, _ *group) { m.speed = during(second, 1300*ms, 0.0, 1) },
+		"a slow spell":         func(m *model, _ *group) { m.speed = during(second, 1600*ms, 0.3, 1) },
+		"a clump":              func(_ *model, g *group) { g.rate = during(second, 1040*ms, 4.0*capacity, capacity/2) },
+		"a step":               func(_ *model, g *group) { g.rate = during(0, second, 100, 0.8*capacity) },
+		"a step with deadlines": func(_ *model, g *group) {
+			g.rate, g.giveUp, g.declare = during(0, second, 100, 0.8*capacity), 20*ms, true
+		},
+		"a step on a slow network": func(m *model, g *group) {
+			m.distance, g.rate = during(0, 0, 0, 40*ms), during(0, second, 0.2*capacity, 0.8*capacity)
+		},
+		"busy cores": func(m *model, g *group) {
+			var speed float64
+			g.rate = steady(0.5 * capacity)
+			m.speed = func(now time.Duration) float64 {
+				if now%(50*ms) == 0 {
+					speed = float64(min(m.random.IntN(3), 1))
+				}
+				return speed
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t)
+			g := m.add(64, &group{rate: steady(0.79 * capacity)})
+			disturb(m, g)
+			m.run(6 * second)
+			wantCalm(t, g, 0, 6*second)
+		})
+	}
+}
+
+func TestCallersThatWaitAreSlowedAndNeverRefused(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ conns, depth, pipeline, bytes int }{
+		{16, 1024, 1024, 16 << 20},
+		{16, 10_000, 4096, 16 << 20}, // three seconds of work, and more in the sockets
+		{16, 10_000, 256, 256 << 10},
+		{32, 256, 1024, 16 << 20},
+		{1000, 1, 1024, 16 << 20},
+	} {
+		m := newModel(t)
+		m.pipeline, m.config.Bytes = c.pipeline, c.bytes
+		m.speed = during(2*second, 2500*ms, 0.0, 1)
+		g := m.add(c.conns, &group{depth: c.depth})
+		m.run(7 * second)
+		if good := sum(&g.good, 3*second, 7*second); g.refusals > 0 || good < 4*capacity*95/100 {
+			t.Errorf("%+v: %d were refused, and %d answered in four seconds", c, g.refusals, good)
+		}
+	}
+}
+
+func TestALoaderIsNotRefusedInAStorm(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	loaders := m.add(4, &group{depth: 4096})
+	gateways := m.add(64, &group{rate: during(second, 3*second, 3.0*capacity, capacity/2), giveUp: 250 * ms})
+	m.run(5 * second)
+	if loaders.refusals > 0 || gateways.refusals == 0 {
+		t.Errorf("%d of the loaders' commands were refused, and %d of the gateways'", loaders.refusals, gateways.refusals)
+	}
+	wantCalm(t, gateways, 4*second, 5*second)
+}
+
+func TestOverloadEndsThoughTheRoundTripHasGrown(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.distance = during(1200*ms, time.Hour, 40*ms, 2*ms)
+	g := m.add(64, &group{rate: during(second, 3*second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
+	m.run(6 * second)
+	wantCalm(t, g, 4*second, 6*second)
+}
