@@ -20,7 +20,7 @@ func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 	}
 	n.scrub()
 	n.verify()
-	if segments := len(n.View().current); segments > n.Chunks {
+	if segments := len(n.View().current); segments > n.Chunks/2 {
 		t.Errorf("the repair has left %d segments in the catalog", segments)
 	}
 	n.reopened().verify()
