@@ -18,6 +18,7 @@ func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 			n.rot(chunk)
 		}
 	}
+	n.keeper.ChangesBytes = 16 << 10 // so that a repair takes two chunks at a time, and a check one
 	n.scrub()
 	n.verify()
 	if segments := len(n.View().current); segments > n.Chunks/2 {
