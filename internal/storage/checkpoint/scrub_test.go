@@ -7,24 +7,26 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// Every base loses most of its chunks, and keeps one.
+// Every base loses most of its chunks, and keeps one. With the larger memory, a
+// repair can take two chunks at a time.
 func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 	t.Parallel()
-	h := newHistory(1)
-	h.scale = 4
-	n := newNode(t, h.fill(0, h.scale*fullKeys)).merge(h.last())
-	for _, s := range n.View().current {
-		for chunk := s.first; s.isBase() && chunk < min(s.end-1, n.Chunks/2); chunk++ {
-			n.rot(chunk)
+	for memory, mostSegments := range map[int64]int{changesBytes: 256, 16 << 10: 128} {
+		h := newHistory(1)
+		h.scale = 4
+		n := newNode(t, h.fill(0, h.scale*fullKeys)).merge(h.last())
+		for _, s := range n.View().current {
+			for chunk := s.first; s.isBase() && chunk < min(s.end-1, n.Chunks/2); chunk++ {
+				n.rot(chunk)
+			}
 		}
+		n.keeper.ChangesBytes = memory
+		n.scrub()
+		if n.verify(); len(n.View().current) > mostSegments {
+			t.Errorf("the repair has left %d segments in the catalog", len(n.View().current))
+		}
+		n.reopened().verify()
 	}
-	n.keeper.ChangesBytes = 16 << 10 // so that a repair takes two chunks at a time, and a check one
-	n.scrub()
-	n.verify()
-	if segments := len(n.View().current); segments > n.Chunks/2 {
-		t.Errorf("the repair has left %d segments in the catalog", segments)
-	}
-	n.reopened().verify()
 }
 
 func TestRotInAnyBlockIsRepaired(t *testing.T) {
