@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -25,6 +26,17 @@ type Caller struct {
 	Patience time.Duration
 }
 
+// FromNow returns the caller of a later request, with what is left of its patience.
+// The backend would take the time that has passed for a backlog.
+func (c Caller) FromNow() Caller {
+	now := time.Now()
+	if patience := cmp.Or(c.Patience, c.User.Deadline()); patience > 0 {
+		c.Patience = max(patience-now.Sub(c.Arrived), time.Nanosecond)
+	}
+	c.Arrived = now
+	return c
+}
+
 // Line is Run for a connection that carries many requests at once. They share a
 // port and its packs, and none needs a goroutine to wait for it. They run in no
 // particular order. A Line is safe for concurrent use.
@@ -32,7 +44,7 @@ type Line struct {
 	port call.Port
 
 	mu       sync.Mutex
-	requests map[uint64]*request
+	requests limit.Map[uint64, *request]
 	last     uint64
 	// unsent has commands of one caller, which the next Flush submits.
 	unsent call.Pack
@@ -51,7 +63,7 @@ type request struct {
 
 // NewLine calls wake, which must not block, when there is work for Collect.
 func NewLine(backend call.Backend, wake func()) *Line {
-	l := &Line{requests: map[uint64]*request{}}
+	l := new(Line)
 	l.port = backend.Open(func(replies call.Pack) {
 		l.delivering.Lock()
 		l.delivered = append(l.delivered, replies...)
@@ -80,7 +92,7 @@ func (l *Line) Ask(caller Caller, commands []quota.Command, done func([]quota.Re
 		l.caller = caller
 	}
 	l.last++
-	l.requests[l.last] = r
+	l.requests.Put(l.last, r)
 	for place, command := range commands {
 		l.unsent = l.unsent.Append(l.last<<placeBits|uint64(place), command)
 	}
@@ -121,10 +133,10 @@ func (l *Line) Collect() {
 	finished := room[:0]
 	l.mu.Lock()
 	for tag, reply, rest, ok := delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
-		r := l.requests[tag>>placeBits]
+		r := l.requests.Get(tag >> placeBits)
 		r.replies[tag&(1<<placeBits-1)] = reply
 		if r.due--; r.due == 0 {
-			delete(l.requests, tag>>placeBits)
+			l.requests.Delete(tag >> placeBits)
 			finished = append(finished, r)
 		}
 	}

@@ -43,7 +43,7 @@ func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)
 				}
 			}
 		}
-		round{together: all.together}.run(line, caller, done)
+		round{together: all.together}.run(line, caller.FromNow(), done)
 	})
 }
 

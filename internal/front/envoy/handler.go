@@ -13,13 +13,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rpc"
 )
 
-const (
-	// checkBytes is for a descriptor's check, command, reply and status.
-	checkBytes = 1 << 10
-	// requestGrowth allows for a request's text to be decoded, escaped in a key, and
-	// copied into a label.
-	requestGrowth = 8
-)
+// checkBytes is for a descriptor's check, command, reply and status.
+const checkBytes = 1 << 10
 
 var errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
 
@@ -72,7 +67,8 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 // that it reports has happened already. Either way the hits are real.
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
 	var request rls.RateLimitRequest
-	if err := decode(message, &request); err != nil {
+	requestBytes, err := decode(call, message, &request)
+	if err != nil {
 		h.finish(call, nil, err)
 		return
 	}
@@ -83,7 +79,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, nil, status.Error(codes.InvalidArgument, err.Error()))
 		return
 	}
-	if size := requestGrowth*len(message) + checkBytes*len(checks); size > rpc.CallBytes && !call.Hold(size-rpc.CallBytes) {
+	if !call.Hold(requestBytes + checkBytes*len(checks)) {
 		h.finish(call, nil, rpc.ErrNoMemory)
 		return
 	}
@@ -101,13 +97,6 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 func (h *handler) finish(call *rpc.Call, response *rls.RateLimitResponse, err error) {
 	h.server.metrics.countCall(response, err)
 	reply(call, response, err)
-}
-
-func decode(message []byte, request proto.Message) error {
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, request); err != nil {
-		return status.Error(codes.Internal, "the request cannot be decoded: "+err.Error())
-	}
-	return nil
 }
 
 // spareResponses are large enough for a dozen descriptors.

@@ -14,7 +14,6 @@ import (
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"github.com/prometheus/client_golang/prometheus/testutil"
-	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
@@ -223,19 +222,58 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 	eventually(t, "it is closed", func() bool { return conn.GetState() != connectivity.Ready })
 }
 
-func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {
-	f := start(t, shopAndBank, Config{})
-	c := dialRaw(t, f)
-	c.read()
-	for i := range 4 {
-		c.call(i, shouldRateLimit, "shop")
-		c.frames.WriteRSTStream(uint32(2*i+1), http2.ErrCodeCancel)
+const inTwoRounds = `
+domain: shop
+descriptors:
+  - {key: user, rate_limit: {unit: minute, requests_per_unit: 5, charge: admitted}}
+  - {key: model, quota_mode: true, rate_limit: {unit: minute, requests_per_unit: 9}}
+`
+
+// A client can delay a second round for as long as it likes, by not reading.
+func TestASecondRoundDoesNotLookLikeABacklog(t *testing.T) {
+	const pause = 20 * time.Millisecond
+	f := start(t, inTwoRounds, Config{})
+	seen, gate := make(chan call.Terms, 2), f.shutGate()
+	f.backend.observe = func(terms call.Terms) { seen <- terms }
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	go rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil)).ShouldRateLimit(ctx, makeRequest("shop", "user=ann", "model=small"))
+	eventually(t, "the first round is submitted", func() bool { return gate.held() == 1 })
+	time.Sleep(pause)
+	opened := time.Now()
+	gate.open()
+	first, second := <-seen, <-seen
+	if second.Age > time.Since(opened) || second.Patience <= 0 || second.Patience > first.Patience-pause {
+		t.Errorf("after %+v came %+v", first, second)
 	}
-	hits := quota.Op{Kind: quota.KindWindow, Key: []byte("shop:user=ann#w60000"), Limit: 5, PeriodMs: 60_000}.Append(nil)
-	eventually(t, "all four are charged", func() bool {
-		verdict, _ := ask.ReadVerdict(f.backend.Do(hits))
-		return verdict.Left == 1
-	})
+}
+
+// Each reset is handled while its call's commands are still queued.
+func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules       string
+		descriptors []string
+	}{
+		"one round":  {shopAndBank, []string{"user=ann"}},
+		"two rounds": {inTwoRounds, []string{"user=ann", "model=small"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pool := limit.NewPool(1 << 20)
+			f := start(t, c.rules, Config{Buffers: pool})
+			look := quota.Op{Kind: quota.KindWindow, Key: []byte("shop:user=ann#w60000"), Limit: 5, PeriodMs: 60_000}.Append(nil)
+			gate := f.shutGate()
+			client := dialRaw(t, f)
+			for i := range 5 {
+				gate.shut()
+				client.callAndReset(t, i, makeRequest("shop", c.descriptors...))
+				gate.open()
+				eventually(t, "the call has ended", func() bool { return pool.Taken() == 0 })
+				if verdict, err := ask.ReadVerdict(f.backend.Do(look)); err != nil || verdict.Left != int64(4-i) {
+					t.Fatalf("got %+v, %v, want %d left", verdict, err, 4-i)
+				}
+			}
+		})
+	}
 }
 
 func TestDetailedMetricsAreBounded(t *testing.T) {

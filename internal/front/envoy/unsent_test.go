@@ -40,14 +40,37 @@ func dialRaw(t *testing.T, f *fixture, settings ...http2.Setting) rawClient {
 }
 
 func (c rawClient) call(number int, method, domain string) {
+	writeCall(c.frames, number, method, makeRequest(domain, "user=ann"))
+}
+
+// callAndReset sends both in one write, and returns once the server has handled them.
+func (c rawClient) callAndReset(t *testing.T, number int, request *rls.RateLimitRequest) {
+	var all bytes.Buffer
+	frames := http2.NewFramer(&all, nil)
+	writeCall(frames, number, shouldRateLimit, request)
+	frames.WriteRSTStream(uint32(2*number+1), http2.ErrCodeCancel)
+	frames.WritePing(false, [8]byte{})
+	c.Write(all.Bytes())
+	for {
+		frame, err := c.frames.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if frame.Header().Type == http2.FramePing {
+			return
+		}
+	}
+}
+
+func writeCall(frames *http2.Framer, number int, method string, message *rls.RateLimitRequest) {
 	var block bytes.Buffer
 	headers, stream := hpack.NewEncoder(&block), uint32(2*number+1)
 	for _, h := range [][2]string{{":method", "POST"}, {":authority", "x"}, {":path", method}, {"content-type", "application/grpc"}} {
 		headers.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true})
 	}
-	request, _ := proto.Marshal(makeRequest(domain, "user=ann"))
-	c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
-	c.frames.WriteData(stream, true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
+	request, _ := proto.Marshal(message)
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+	frames.WriteData(stream, true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
 }
 
 // read takes all that comes, and counts the calls that have begun to answer.

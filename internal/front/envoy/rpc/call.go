@@ -32,7 +32,9 @@ const (
 // Call is one request and its answer. Its methods may be called from any
 // goroutine, and do not block.
 type Call struct {
-	Method  string
+	Method string
+	// Arrived is when the request's last bytes did. The time before that is the
+	// client's own, and must not pass for a backlog of ours.
 	Arrived time.Time
 	// Timeout is how long after Arrived the client stops waiting. Zero means never.
 	Timeout time.Duration
@@ -98,7 +100,7 @@ func (call *Call) Abandoned() bool {
 }
 
 // receive takes a frame's data, and returns the request once it is whole.
-func (call *Call) receive(data []byte, last bool) (request []byte, whole bool) {
+func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
 	if call.partial != nil || !last {
 		before := cap(call.partial)
@@ -116,6 +118,13 @@ func (call *Call) receive(data []byte, last bool) (request []byte, whole bool) {
 	if !last {
 		return nil, false
 	}
+	if call.Timeout > 0 {
+		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 {
+			call.fail(errExpired)
+			return nil, false
+		}
+	}
+	call.Arrived = now
 	call.shrink(growth * cap(call.partial))
 	call.stage, call.partial = handling, nil
 	return data[prefixBytes:], true
@@ -159,7 +168,7 @@ func (call *Call) send(message []byte) {
 	if call.push(); len(call.unsent) > 0 {
 		call.unsent = slices.Clone(call.unsent)
 		call.overdraw(len(call.unsent))
-		out.stalled[call] = struct{}{}
+		out.stalled.Put(call, struct{}{})
 	}
 	if cap(out.scratch) > keptScratchBytes {
 		out.scratch = nil
@@ -179,7 +188,7 @@ func (call *Call) push() {
 		call.unsent, out.window, call.credit = call.unsent[n:], out.window-n, call.credit-n
 	}
 	call.unsent = nil
-	delete(out.stalled, call)
+	out.stalled.Delete(call)
 	if call.stage == sending {
 		out.writeHeaders(call.stream, okTrailers, true)
 		call.end()
@@ -199,7 +208,7 @@ func (call *Call) fail(err error) {
 // cancel handles the client's reset.
 func (call *Call) cancel() {
 	call.cancelled, call.unsent = true, nil
-	delete(call.conn.out.stalled, call)
+	call.conn.out.stalled.Delete(call)
 	if call.stage != handling {
 		call.end()
 	}
@@ -211,8 +220,8 @@ func (call *Call) silenced() bool { return call.cancelled || call.conn.phase == 
 func (call *Call) end() {
 	c := call.conn
 	call.stage, call.partial, call.unsent = ended, nil, nil
-	delete(c.calls, call.stream)
-	delete(c.out.stalled, call)
+	c.calls.Delete(call.stream)
+	c.out.stalled.Delete(call)
 	c.out.charges += call.charge
 	c.Wake()
 }

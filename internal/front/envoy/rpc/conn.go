@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 // phase is how far a connection has got. It only moves forward.
@@ -35,7 +37,7 @@ type Conn struct {
 	mu    sync.Mutex
 	phase phase
 	// calls has those that have neither ended nor been forgotten by the handler.
-	calls      map[uint32]*Call
+	calls      limit.Map[uint32, *Call]
 	lastStream uint32
 	// heard is when bytes last came, and busy when a call was last seen.
 	heard, busy time.Time
@@ -49,7 +51,7 @@ var farewellPing = [8]byte{'f', 'a', 'r', 'e', 'w', 'e', 'l', 'l'}
 
 func newConn(s *Server, socket net.Conn) *Conn {
 	now := time.Now()
-	c := &Conn{socket: socket, wake: make(chan struct{}, 1), calls: map[uint32]*Call{}, heard: now, busy: now}
+	c := &Conn{socket: socket, wake: make(chan struct{}, 1), heard: now, busy: now}
 	c.out.init(&c.mu)
 	c.account.init(s, socket)
 	return c
@@ -141,7 +143,7 @@ func (c *Conn) hangUp() {
 
 // checkSilence ends a connection that is dead, or that nobody uses.
 func (c *Conn) checkSilence(now time.Time, idleTimeout time.Duration) {
-	if len(c.calls) > 0 {
+	if c.calls.Len() > 0 {
 		c.busy = now
 	}
 	switch silence := now.Sub(c.heard); {

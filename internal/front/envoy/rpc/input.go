@@ -30,7 +30,8 @@ const (
 )
 
 var (
-	errNotGRPC      = status.Error(codes.InvalidArgument, "a call must be a POST of application/grpc")
+	errNotGRPC      = status.Error(codes.InvalidArgument, "a call must be of application/grpc")
+	errNotPost      = status.Error(codes.InvalidArgument, "a call must be a POST")
 	errLargeHeaders = status.Error(codes.ResourceExhausted, "the headers are too large")
 	errBadTimeout   = status.Error(codes.InvalidArgument, "grpc-timeout is malformed")
 	errExpired      = status.Error(codes.DeadlineExceeded, "the deadline had passed; nothing was charged")
@@ -88,6 +89,7 @@ func (in *input) readLoop() error {
 			if in.handler.Flush(); !in.conn.awaitRoom() {
 				return io.ErrClosedPipe
 			}
+			in.arrived = time.Now() // the wait was for the client, and is no backlog of ours
 		}
 		frame, err := frames.ReadFrame()
 		if err == nil {
@@ -174,12 +176,12 @@ func (in *input) begin(h *headers) error {
 		return errProtocol
 	}
 	c.lastStream, c.busy = h.stream, in.arrived
-	if len(c.calls) >= maxCalls || c.phase >= draining {
+	if c.calls.Len() >= maxCalls || c.phase >= draining {
 		c.out.frames.WriteRSTStream(h.stream, http2.ErrCodeRefusedStream)
 		c.Wake()
 		return nil
 	}
-	c.calls[h.stream] = call
+	c.calls.Put(h.stream, call)
 	if !call.grow(CallBytes + len(h.path)) {
 		refusal = ErrNoMemory
 	}
@@ -195,8 +197,10 @@ func (h *headers) check(call *Call) error {
 	switch {
 	case h.listBytes > maxHeaderBytes:
 		return errLargeHeaders
-	case h.verb != "POST" || !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
+	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
 		return errNotGRPC
+	case h.verb != "POST":
+		return errNotPost
 	case h.timeout == "":
 		return nil
 	}
@@ -235,7 +239,7 @@ func (in *input) readData(f *http2.DataFrame) error {
 	if call != nil && call.inputEnded {
 		err = http2.ConnectionError(http2.ErrCodeStreamClosed)
 	} else if call != nil {
-		request, whole = call.receive(f.Data(), f.StreamEnded())
+		request, whole = call.receive(f.Data(), f.StreamEnded(), in.arrived)
 	}
 	c.mu.Unlock()
 	if whole {
@@ -249,7 +253,7 @@ func (c *Conn) find(stream uint32) (*Call, error) {
 	if stream > c.lastStream {
 		return nil, errProtocol
 	}
-	return c.calls[stream], nil
+	return c.calls.Get(stream), nil
 }
 
 // control handles the frames that carry no part of a request.
@@ -300,7 +304,7 @@ func (c *Conn) widen(stream uint32, bytes int64) error {
 	if *window += bytes; *window > math.MaxInt32 {
 		return errFlowControl
 	}
-	if len(c.out.stalled) > 0 {
+	if c.out.stalled.Len() > 0 {
 		c.Wake()
 	}
 	return nil

@@ -76,19 +76,22 @@ func (c *Conn) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.phase, c.account.released = closed, true
-	clear(c.calls)
-	clear(c.out.stalled)
+	c.calls.Clear()
+	c.out.stalled.Clear()
 	if c.account.pool.Return(c.account.taken); c.account.stranger != nil {
 		c.account.stranger.Leave()
 	}
 }
 
-// Hold adds to the call's charge what its handler keeps beyond an ordinary call's
-// needs. It reports false if there is no room.
+// Hold raises the call's charge to bytes, if it is less. It reports false if there
+// is no room.
 func (call *Call) Hold(bytes int) bool {
+	if bytes <= CallBytes {
+		return true
+	}
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	return call.stage == handling && call.grow(bytes)
+	return call.stage == handling && call.grow(max(0, bytes-call.charge))
 }
 
 func (call *Call) grow(bytes int) bool {

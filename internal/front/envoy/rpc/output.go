@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/status"
+
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 const (
@@ -58,14 +60,14 @@ type output struct {
 	// What the client lets us send on the connection, and at first on each call.
 	window, firstWindow int64
 	// stalled has the calls that wait for a window.
-	stalled map[*Call]struct{}
+	stalled limit.Map[*Call, struct{}]
 	// tableResized is a setting that our next headers must acknowledge.
 	tableResized bool
 }
 
 func (o *output) init(mu *sync.Mutex) {
 	o.frames, o.room.L = http2.NewFramer(o, nil), mu
-	o.window, o.firstWindow, o.stalled = defaultWindow, defaultWindow, map[*Call]struct{}{}
+	o.window, o.firstWindow = defaultWindow, defaultWindow
 }
 
 func (o *output) Write(frame []byte) (int, error) {
@@ -118,6 +120,7 @@ func appendHeaders(block []byte, namesAndValues ...string) []byte {
 }
 
 // errorTrailers begins with the response's headers, unless those have been sent.
+// A client that does not speak gRPC would take their 200 for success.
 func errorTrailers(err error, responding bool) []byte {
 	failure := status.Convert(err)
 	text := failure.Message()
@@ -131,7 +134,12 @@ func errorTrailers(err error, responding bool) []byte {
 		}
 	}
 	block := make([]byte, 0, 256)
-	if !responding {
+	switch {
+	case err == errNotGRPC:
+		block = appendHeaders(block, ":status", "415")
+	case err == errNotPost:
+		block = appendHeaders(block, ":status", "405", "allow", "POST")
+	case !responding:
 		block = append(block, responseHeaders...)
 	}
 	return appendHeaders(block, "grpc-status", strconv.Itoa(int(failure.Code())), "grpc-message", string(escaped))
@@ -193,7 +201,7 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 func (c *Conn) takeOutput() (frames *bytes.Buffer, charges int, _ phase, idle bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for call := range c.out.stalled {
+	for call := range c.out.stalled.Keys() {
 		if c.out.window <= 0 || c.phase == closed {
 			break
 		}
@@ -204,5 +212,5 @@ func (c *Conn) takeOutput() (frames *bytes.Buffer, charges int, _ phase, idle bo
 	c.out.pending, c.out.charges = nil, 0
 	c.settle()
 	c.out.room.Signal()
-	return frames, charges, c.phase, len(c.calls) == 0
+	return frames, charges, c.phase, c.calls.Len() == 0
 }

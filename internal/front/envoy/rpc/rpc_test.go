@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -309,6 +310,80 @@ func TestAResponseKeepsToTheClientsWindow(t *testing.T) {
 	c.expect(t, `data "bc"`)
 	c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 100})
 	c.expect(t, `data "def"`, "OK")
+}
+
+// The backend takes a request's age for a sign of its own backlog, and refuses others for it.
+func TestASlowRequestDoesNotLookLikeABacklog(t *testing.T) {
+	const pause = 20 * time.Millisecond
+	f := start(t, 1<<30)
+	c := f.dial(t)
+	c.begin(1, "/hold")
+	c.begin(3, "/hold", "grpc-timeout", "1H")
+	c.begin(5, "/echo", "grpc-timeout", "1m")
+	c.WritePing(false, [8]byte{})
+	c.expect(t, "ping")
+	time.Sleep(pause)
+	finished := time.Now()
+	for stream := uint32(1); stream <= 5; stream += 2 {
+		c.WriteData(stream, true, prefixed(""))
+	}
+	endless, timed := <-f.held, <-f.held
+	if endless.Arrived.Before(finished) || timed.Arrived.Before(finished) {
+		t.Errorf("it is %v old when its last byte is sent", finished.Sub(endless.Arrived))
+	}
+	if endless.Timeout != 0 || timed.Timeout <= 0 || timed.Timeout > time.Hour-pause {
+		t.Errorf("what is left of their timeouts is %v and %v", endless.Timeout, timed.Timeout)
+	}
+	c.expect(t, "DeadlineExceeded")
+}
+
+func TestAClientThatReadsLateDoesNotLookLikeABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 1000
+		f := start(t, 1<<30)
+		c := f.dial(t)
+		var flood bytes.Buffer
+		for i, ahead := uint32(0), (client{nil, illegalWriter(&flood)}); i < calls; i++ {
+			for range 10 {
+				ahead.WritePing(false, [8]byte{})
+			}
+			ahead.call(2*i+1, "/hold", "")
+		}
+		go c.Write(flood.Bytes())
+		time.Sleep(30 * time.Second)
+		early, resumed := len(f.held), time.Now()
+		if early == calls {
+			t.Fatal("it was read to the end")
+		}
+		go io.Copy(io.Discard, c.Conn)
+		for i := range calls {
+			if call := <-f.held; i >= early && call.Arrived.Before(resumed) {
+				t.Fatalf("call %d is %v old", i, resumed.Sub(call.Arrived))
+			}
+		}
+	})
+}
+
+// A probe or a proxy that is given the wrong port would take 200 for a yes.
+func TestWhatIsNotGRPCDoesNotGet200(t *testing.T) {
+	for want, headers := range map[string][]string{
+		"415": {":method", "GET", ":path", "/v1/gate"},
+		"405": {":method", "GET", ":path", "/echo", "content-type", "application/grpc"},
+	} {
+		c := start(t, 1<<30).dial(t)
+		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: appendHeaders(nil, headers...), EndHeaders: true, EndStream: true})
+		for got := ""; got == ""; {
+			frame, err := c.ReadFrame()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if response, ok := frame.(*http2.MetaHeadersFrame); ok {
+				if got = response.PseudoValue("status"); got != want {
+					t.Errorf("%q got %s, want %s", headers, got, want)
+				}
+			}
+		}
+	}
 }
 
 // Envoy's decoder insists on this, if it is configured with a small table.

@@ -1,0 +1,82 @@
+package envoy
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/call"
+)
+
+// gate is a backend that queues commands until it is opened. Like an edge, it
+// drops those of a port that closes meanwhile.
+type gate struct {
+	call.Backend
+
+	mu       sync.Mutex
+	opened   bool
+	commands int
+	queue    []func()
+}
+
+// shutGate must be called before the server has a connection.
+func (f *fixture) shutGate() *gate {
+	g := &gate{Backend: f.backend}
+	f.server.config.Backend = g
+	return g
+}
+
+// held counts the commands that came while the gate was shut.
+func (g *gate) held() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.commands
+}
+
+func (g *gate) shut() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.opened = false
+}
+
+func (g *gate) open() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, submit := range g.queue {
+		submit()
+	}
+	g.opened, g.queue = true, nil
+}
+
+type gatedPort struct {
+	call.Port
+	gate   *gate
+	closed bool
+}
+
+func (g *gate) Open(deliver func(call.Pack)) call.Port {
+	return &gatedPort{Port: g.Backend.Open(deliver), gate: g}
+}
+
+func (p *gatedPort) Submit(commands call.Pack, terms call.Terms) {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.opened {
+		p.Port.Submit(commands, terms)
+		return
+	}
+	commands = slices.Clone(commands)
+	g.commands += commands.Count()
+	g.queue = append(g.queue, func() {
+		if !p.closed {
+			p.Port.Submit(commands, terms)
+		}
+	})
+}
+
+func (p *gatedPort) Close() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.closed = true
+	p.Port.Close()
+}
