@@ -53,3 +53,25 @@ In the first two rows e883ede used 3 to 3.8 of its cores, and the new edge under
 - **[Reading each busy connection once a millisecond](../experiments/envoy-load/paced-reads.patch)** was meant to share the wake-ups. At 10,000 a second it cost 108, 96 and 78 µs against 82, 84 and 94; at 20,000, with three replicas, 70, 47 and 66 against 69, 68 and 69. That is no gain worth a pacer.
 - **We expected the credential to matter**, and meant to check it once for a connection. The runs with users cannot be told from those without, so every call is still checked, and revocation needs no code.
 - **The rules, the metrics and the codec** are as they were. Decoding and encoding are now about a ninth of a call, which is not worth a parser of our own.
+
+## A review by somebody who did not write it
+
+HTTP/2's known attacks found nothing: resets at once or provoked, endless and expanding headers, floods from a client that does not read, closed or overflowing windows, padding, and misused stream ids. The holes were beside the framing, mostly where something that used to end with a call's goroutine now lasts as long as the connection. Each has a test that failed first.
+
+| hole | measured | mend |
+|---|---|---|
+| Protobuf skips nested groups by recursion, now on the connection's own goroutine. A health check needs no credential. | 10 KB left 1 MB of stack on each connection, until the collector shrank it. | A walk over the request before decoding refuses groups, which proto3 lacks. |
+| A request was decoded before it was charged, and then charged by its length alone. | 256 KiB of empty entries took 21 MB, and passed with a pool of 4 MiB. | The same walk counts the parts, and the call pays for them first. |
+| Go's maps do not shrink, and a connection has three with an entry for each call. | After a burst of 4,096, a connection that paid for one call held 490 KB. | `limit.Map` copies itself when an eighth is left. Charging for the peak would have kept idle connections in the pool for ever. |
+| A client could give its calls any age, which admission takes for the edge's own backlog: by sending the request long after its headers, by not reading, or through a second round. | A call reached the handler 30 s old. We did not go on to show other users refused. | Age counts from the last moment that the client could choose. A late request and a second round keep their deadline. |
+| What was not gRPC got HTTP status 200, where grpc-go said 415 or 405. | A probe or an authorizing proxy on the wrong port would take it for a yes. | 415 and 405. |
+
+**`TestHitsCountAfterEnvoyStopsWaiting` had lost some strictness.** At e883ede the caller had certainly gone before the charge, and the count was exact after each call. The rewrite left the order of reset and charge to chance, on a backend that never queues, and polled for a count that an overcharge also passes through. It did catch a planted bug that drops a call whose reset is in the same read (20 runs of 20). It missed one that skips the second round after a reset, as the first version would have. Now a gate holds the commands until the reset is handled, the count is exact after each call, and both bugs are caught every time.
+
+**Usage reports and deadlines.** At e883ede the documents said that a call is charged even if Envoy has stopped waiting. Now that holds only for what was sent on. The change is deliberate: every door refuses what is late, and a report looks like any other call. An edge always lost reports under overload, or after a second without a replica, but with Envoy's default timeout 20 ms is now enough. Exempting `charge: always` would exempt every window, and bring back the charges for abandoned retries. So gateways.md says plainly what is lost, and to set a timeout of seconds.
+
+**Left alone.**
+
+- Every write looks at all of a connection's stalled responses, 4,096 at most. So a ping can cost more than usual, but holds up only its own connection.
+- HPACK keeps a buffer of up to 64 KiB after headers that span frames. A stranger pays for it and a user does not, though it is less than any connection may hold in calls.
+- A client that does not read can run up a charge for calls that it has reset, until the pool is empty. Any user can empty the pool anyway.
