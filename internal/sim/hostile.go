@@ -74,7 +74,8 @@ func RunHostile(seed uint64, trace io.Writer) Result {
 		clients.stopped = true
 		w.healMajority()
 		w.healAll()
-		w.requireNewEdgeServed()
+		w.requireNewEdgeServed("newcomer")
+		w.requireNewEdgeServed(edgeUser)
 		w.requireNoOOM()
 		w.finish()
 	})
@@ -121,9 +122,10 @@ func multi(parts ...spoken) spoken {
 	return spoken{check.Transaction(args...), command}
 }
 
-// requireNewEdgeServed needs room for a new session.
-func (w *world) requireNewEdgeServed() {
-	e := w.newWitness("newcomer")
+// requireNewEdgeServed needs room for a new session. That is harder to find for
+// a user who has some already.
+func (w *world) requireNewEdgeServed(user string) {
+	e := w.newWitness(user)
 	var r *request
 	if !w.runUntil(recoveryLimit, func() bool {
 		if r == nil || r.reply != nil && !r.ran() && w.now > r.answeredAt+heartbeat {
@@ -132,7 +134,7 @@ func (w *world) requireNewEdgeServed() {
 		}
 		return r.ran() || r.reply.Code() == quota.CodeOOM
 	}) {
-		w.failf("a new edge is not served; its last reply was %v:%s", r.reply, w.describe())
+		w.failf("a new edge of the user %s is not served; its last reply was %v:%s", user, r.reply, w.describe())
 	}
 }
 
