@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
@@ -15,7 +16,7 @@ import (
 
 func (n *node) serveHTTP(b backend) {
 	n.http = &http.Server{
-		Handler: n.trustUsers(n.routes(b)),
+		Handler: givingWay(n.trustUsers(n.routes(b))),
 		// Without these two, a client that stops halfway through a request, or
 		// never reads the response, would keep its place for ever.
 		ReadTimeout:    10 * time.Second,
@@ -34,6 +35,15 @@ func (n *node) serveHTTP(b backend) {
 		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
 	})
 	n.run("--http", func() error { return n.http.Serve(port) })
+}
+
+// givingWay sends a connection to the back of Go's queue with each request. One
+// that pipelines would keep its core for 10 ms, and the loop waits in that queue too.
+func givingWay(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		runtime.Gosched()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // trustUsers saves a connection from eviction at its first request with a good

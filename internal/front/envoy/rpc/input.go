@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// receiveWindow is for the connection and for each call. It never holds a
 	// client back, because we take data as it comes and limit it by other means.
 	receiveWindow = 4 * MaxRequestBytes
+
+	framesPerTurn = 256
 
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -84,7 +87,11 @@ func (in *input) readLoop() error {
 	frames := http2.NewFramer(nil, bufio.NewReaderSize(in, maxFrameBytes))
 	frames.SetMaxReadFrameSize(maxFrameBytes)
 	frames.SetReuseFrames()
-	for {
+	for count := 1; ; count++ {
+		// A flood never waits, and would keep its core for 10 ms while the loop queues for one.
+		if count%framesPerTurn == 0 {
+			runtime.Gosched()
+		}
 		if !in.conn.mayRead() {
 			if in.handler.Flush(); !in.conn.awaitRoom() {
 				return io.ErrClosedPipe
