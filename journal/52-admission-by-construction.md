@@ -42,6 +42,6 @@ Admitting an edge's debit takes 37 ns where it took 23, on the one replica that 
 ## What remains
 
 - The counting takes a proposer to have applied about what the others have. Its claim ends when it has applied a command itself, not when all have. Holding it until the command is settled would close that gap, and stop commuting commands within milliseconds of losing the coordinator.
-- The sessions' part can be passed if several users flood while proposers are cut off with commands in flight, by no more than those commands.
+- The sessions' part can be passed if several users flood while proposers are cut off with commands in flight, by no more than those commands. [Entry 65](65-a-lowered-bound-and-unseen-commands.md) keeps room for both of these.
 - A user with all of another's rights can use that one's share, because that is all that marks an edge.
 - Keys, holds and ids have one pool for all users.

@@ -48,13 +48,16 @@ type Claim struct {
 	runs    []run
 }
 
-// Decision says what to do with a command. If both fields are nil it must wait
+// Decision says what to do with a command. Without Propose or Refusal it must wait
 // until a Claim is released.
 type Decision struct {
 	// Propose is to be added to the batch.
 	Propose Command
 	// Refusal, if set, is the client's reply. Nobody then waits for Propose.
 	Refusal Reply
+	// GrowthBytes is the most that Propose can add to the machine's Footprint, of
+	// either kind. The proposer counts it against Config.UnsettledBytes.
+	GrowthBytes int
 }
 
 // NewAdmission returns the admission of one among that many proposers.
@@ -124,13 +127,15 @@ func (a *Admission) Admit(c Command) Decision {
 			return Decision{}
 		}
 	}
+	sessionsBefore := a.sessions
 	if numbered {
 		if d, admitted := a.admitNumber(&n, inner); !admitted {
 			return d
 		}
 	}
 	a.records, a.claim.records = a.records.plus(growth), a.claim.records.plus(growth)
-	return Decision{Propose: c}
+	growth = growth.plus(a.sessions.minus(sessionsBefore))
+	return Decision{Propose: c, GrowthBytes: int(max(growth.MemoryBytes, growth.SnapshotBytes))}
 }
 
 func (a *Admission) lacksRoom(c Command, growth Footprint) (refusal Reply) {

@@ -181,6 +181,54 @@ func TestEnoughOwnersCanFillTheSessionsButNotPassThem(t *testing.T) {
 	}
 }
 
+// Four proposers are cut off with all that they may have unsettled. The fifth
+// fills the records, and many users fill the sessions there.
+func TestProposersThatAreCutOffCannotPassTheBound(t *testing.T) {
+	const unsettledBytes = 120 << 10
+	excess := func(keptBytes int64) int64 {
+		config := smallConfig
+		config.MaxSnapshotBytes, config.UnsettledBytes = config.MaxSnapshotBytes+keptBytes, keptBytes
+		l, i := newLanes(config), 0
+		next := func() Command {
+			i++
+			return numbered(parse(fmt.Sprintf("add %0200d 1", i)), Owner(i).NewSessionID(epoch, 1), 1, 0)
+		}
+		// Each claim ends at once, as when its proposer alone has learned the command.
+		for lane := 1; lane < 5; lane++ {
+			for bytes := 0; bytes < unsettledBytes/5; {
+				d := l.offer(lane, next().unnumbered())
+				l.admissions[lane].Release(l.flying[len(l.flying)-1].claim)
+				bytes += d.GrowthBytes
+			}
+		}
+		unseen := l.flying
+		for l.flying = nil; l.do(next()).Code() == 0; {
+		}
+		for l.do(next().unnumbered()).Code() == 0 {
+		}
+		l.flying = unseen
+		l.land()
+		return l.m.Footprint().SnapshotBytes - config.MaxSnapshotBytes
+	}
+	if without, with := excess(0), excess(unsettledBytes); without <= 0 || with > 0 {
+		t.Errorf("the bound is passed by %d bytes if nothing is kept for that, and otherwise by %d", without, with)
+	}
+}
+
+func TestNoCommandGrowsTheMachineByMoreThanItsDecisionSays(t *testing.T) {
+	for name, attack := range attacks {
+		l := newLanes(leastConfig)
+		l.do(parse("multi window w 1 5 999999; set k 1000000"))
+		said, before := 0, l.m.Footprint()
+		for i := range uint64(200) {
+			said += l.offer(0, attack(Owner(1), 1+i)).GrowthBytes
+			if l.land(); !l.m.Footprint().minus(before).within(Footprint{int64(said), int64(said)}) {
+				t.Fatalf("%s: it grew by %+v, and not by %d", name, l.m.Footprint().minus(before), said)
+			}
+		}
+	}
+}
+
 // An edge's clients share its sessions, and Go clients often share a user.
 func TestShortCommandsOutlastTheirOwnersLongRepliesAndNewSessions(t *testing.T) {
 	for _, name := range []string{"long replies that are acknowledged at once", "a session for each command"} {

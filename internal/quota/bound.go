@@ -6,7 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
-// limits shares out each bound, in thirty-seconds:
+// limits sets Config.UnsettledBytes aside, and shares out the rest of each bound in thirty-seconds:
 //
 //	29  keys, holds and TH.ONCE ids
 //	 1  what they can pass that by: half for renewals, half for commands in flight
@@ -27,6 +27,7 @@ type limits struct {
 func (c Config) limits() limits {
 	const unbounded, leastPartBytes = 1 << 50, 1 << 20
 	bound := Footprint{cmp.Or(c.MaxMemoryBytes, unbounded), cmp.Or(c.MaxSnapshotBytes, unbounded)}
+	bound = bound.minus(Footprint{c.UnsettledBytes, c.UnsettledBytes})
 	part := func(oneIn int64) Footprint {
 		of := func(bytes int64) int64 { return max(bytes/oneIn, min(bytes/8, leastPartBytes)) }
 		return Footprint{of(bound.MemoryBytes), of(bound.SnapshotBytes)}

@@ -15,6 +15,10 @@ type Config struct {
 	Chunks int
 	// The bounds that an Admission defends. Zero means none.
 	MaxMemoryBytes, MaxSnapshotBytes int64
+	// UnsettledBytes of each bound is kept for commands that one proposer has admitted
+	// and another has yet to apply, however long that takes. The proposers must keep
+	// the GrowthBytes of their unsettled commands within it, taken together.
+	UnsettledBytes int64
 	// SessionHorizon is how long an idle client session lasts. It must be the
 	// same on every replica. Zero means DefaultSessionHorizon.
 	SessionHorizon time.Duration

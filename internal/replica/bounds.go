@@ -66,15 +66,19 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 	lane := min(log/20, buffers/32) / int64(replicas)
 	// The transport can hold four times its limit for each peer.
 	peerQueue := min(max(buffers/20/int64(replicas), mib), 32*mib)
+	changes := min(buffers/8, diskBytes/10, 512*mib)
+	// What unsettled commands add to the keys comes out of the room for buffers and deltas.
+	unsettled := changes / 2
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
 			Chunks: Chunks, SessionHorizon: quota.DefaultSessionHorizon, OffHeap: true,
-			MaxMemoryBytes: free - buffers, MaxSnapshotBytes: state - diskBytes/100*27,
+			MaxMemoryBytes: free - buffers + unsettled, MaxSnapshotBytes: state - diskBytes/100*27 + unsettled,
+			UnsettledBytes: unsettled,
 		},
 		StateBytes: state, LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
 		LaneBytes:      int(min(lane, 32*mib)),
-		ChangesBytes:   min(buffers/8, diskBytes/10, 512*mib),
+		ChangesBytes:   changes,
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
 		FrontBytes:     min(free/10, buffers/3),
@@ -99,7 +103,7 @@ func (b Bounds) hold(m *quota.Machine) error {
 	return nil
 }
 
-// laneChangeBytes is one lane's part of what the changes can run over by.
+// laneChangeBytes is one lane's part of what the changes can run over by, and of Machine.UnsettledBytes.
 func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
 
 // historyBytes is how much of the log new commands may fill. The rest is kept

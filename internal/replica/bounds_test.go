@@ -31,6 +31,7 @@ func claimsAbout(b Bounds, replicas int64) map[string]bool {
 	return map[string]bool{
 		"the state and the log fit on the disk":                 b.StateBytes+b.LogBytes < b.DiskBytes,
 		"the largest delta fits beside the most keys":           keysAndMerge+b.ChangesBytes/2*3 < b.StateBytes,
+		"the keys keep room for what all lanes have unsettled":  replicas*int64(b.laneChangeBytes(int(replicas))) <= b.Machine.UnsettledBytes,
 		"the parts fit in memory":                               memory <= b.MemoryBytes,
 		"the reserve holds all lanes, logged and then restated": 2*unsettled <= b.LogBytes-b.historyBytes(),
 		"the log is many files of whole pages":                  b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,

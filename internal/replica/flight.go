@@ -47,7 +47,8 @@ type flights struct {
 }
 
 // unsettledChanges counts what this replica's unsettled batches may add to the
-// changes of a replica that has yet to apply them. A tiny command can change a large value.
+// changes or the keys of a replica that has yet to apply them. A tiny command can
+// change a large value, or start a session.
 type unsettledChanges struct {
 	batches           []batchChanges
 	bytes, draftBytes int

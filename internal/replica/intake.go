@@ -117,7 +117,7 @@ func (n *Node) draftNext(f *flight) bool {
 	}
 	if d.Propose != nil {
 		n.draft.Add(d.Propose)
-		n.unsettled.draftBytes += quota.MaxChangeBytes(d.Propose)
+		n.unsettled.draftBytes += max(quota.MaxChangeBytes(d.Propose), d.GrowthBytes)
 		f.waiters = append(f.waiters, w)
 	}
 	n.queue.Take()

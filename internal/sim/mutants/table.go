@@ -232,6 +232,8 @@ var progressRules = []mutant{
 		{"quota/bound.go", "m.table.Usage(spaceOnce)", "table.Usage{}"}}},
 	{"a claim that ends when its clients give up", scriptOnly, by("given-up-claim"), []edit{
 		{"replica/flight.go", "f.givenUp = true", "f.givenUp = true\nn.admission.Release(&f.claim)"}}},
+	{"unsettled sessions that count as their changes alone", scriptOnly, by("unsettled-growth"), []edit{
+		{"replica/intake.go", ", d.GrowthBytes)", ", 0)"}}},
 	{"a repeated id that needs no room", scriptOnly, by("quota.TestAnIDThatEndsInFlightCannotPassTheBound"), []edit{
 		{"quota/admit.go", "most = needRenewal", ""}}},
 	{"an id judged by an old stamp", scriptOnly, by("quota.TestAnIDThatEndsInFlightCannotPassTheBound"), []edit{
