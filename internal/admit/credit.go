@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
-// leastCredit keeps a few commands moving, whatever has been measured.
-const leastCredit = 32
+const (
+	// StartingCredit is the least while nobody is in a hurry. It is what may be in
+	// flight before anything is known of the cluster.
+	StartingCredit = 1024
+	// leastCredit keeps a few commands moving, whatever has been measured.
+	leastCredit = 32
+)
 
 // credit limits the commands in flight. What waits inside the cluster can be
 // neither refused nor overtaken, so the rest must wait in the queue.
@@ -101,32 +106,41 @@ type trial struct {
 	usual, proven float64
 	// before is the rate before the latest doubling, while that is on trial.
 	before float64
+	// quickest is the least mean round trip of a window in this spell.
+	quickest time.Duration
 	// Commands are counted from since, and no trial begins before restUntil.
 	offered, answered int
 	since, restUntil  time.Duration
 }
 
 // observe takes a window that ends now. held says that a short aim kept commands waiting.
-func (t *trial) observe(now time.Duration, w *tally, best float64, held bool) {
-	t.proven, t.offered, t.answered = max(t.proven, best), t.offered+w.offered, t.answered+w.answered
+func (t *trial) observe(now time.Duration, w *tally, aim time.Duration, held bool) {
+	if trip := mean(w.trips, w.timed); w.timed > 0 && (t.answered == 0 || trip < t.quickest) {
+		t.quickest = trip
+	}
+	t.offered, t.answered = t.offered+w.offered, t.answered+w.answered
 	if now-t.since < spell {
 		return
 	}
 	length, before := (now - t.since).Seconds(), t.before
-	rate, offered, enough := float64(t.answered)/length, float64(t.offered)/length, max(t.usual, t.proven*2/3)
-	t.since, t.offered, t.answered, t.before = now, 0, 0, 0
+	rate, offered := float64(t.answered)/length, float64(t.offered)/length
+	t.since, t.offered, t.answered, t.before, t.proven = now, 0, 0, 0, max(t.proven, rate)
+	enough := max(t.usual, t.proven*2/3)
 	// While far more is offered than the usual load and its retries, no credit
-	// would end the overload, and much would only make the answers late.
-	most := 4
+	// would end the overload. More is then worth having only if answers are too
+	// late for hurried callers anyway.
+	most, worthIt := 4, rate < enough
 	if offered > 3.5*enough {
-		most = 2
+		most, worthIt = 2, t.quickest > max(5*shortTrip/2, aim)
+	} else if w.refused > 0 {
+		t.restUntil = min(t.restUntil, now) // here it may end the overload
 	}
 	switch {
 	case t.doublings > most:
 		t.doublings = most
-	case before > 0 && held && rate < before*1.3: // the cluster itself is slower
+	case before > 0 && held && rate < before*1.3: // the cluster itself is the limit
 		t.doublings, t.restUntil = t.doublings-1, now+memory/2
-	case held && rate < enough && now >= t.restUntil && t.doublings < most:
+	case held && worthIt && now >= t.restUntil && t.doublings < most:
 		t.doublings, t.before = t.doublings+1, rate
 	case before > 0:
 		t.restUntil = now + memory/2

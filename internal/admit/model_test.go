@@ -78,12 +78,14 @@ type attempt struct {
 }
 
 func newModel(t *testing.T) *model {
-	return &model{
-		Queue: New(Config{Deadline: DefaultDeadline, Bytes: 16 << 20, Turn: 1, Credit: 128}), t: t,
+	m := &model{
+		Queue: New(Config{Deadline: DefaultDeadline, Bytes: 16 << 20, Turn: 1}), t: t,
 		random: rand.New(rand.NewPCG(1, 2)), pipeline: 1024,
 		speed:    func(time.Duration) float64 { return 1 },
 		distance: func(time.Duration) time.Duration { return 2 * ms },
 	}
+	m.floor = StartingCredit / 8
+	return m
 }
 
 func (m *model) add(conns int, g *group) *group {

@@ -19,8 +19,6 @@ type Config struct {
 	Bytes int
 	// Turn is how many commands a user, or a source, sends before the next one does.
 	Turn int
-	// Credit is the least that may be in flight while nobody is in a hurry.
-	Credit int
 }
 
 // Queue holds the commands that wait to be sent on, and the replies that wait to
@@ -28,6 +26,7 @@ type Config struct {
 // fixed moment, on a clock that never goes back.
 type Queue struct {
 	config Config
+	floor  int // StartingCredit, except in a scale model
 
 	// users have commands waiting, and known have lately had some.
 	users         line[*user]
@@ -53,8 +52,8 @@ type Queue struct {
 
 // New returns an empty queue.
 func New(config Config) *Queue {
-	q := &Queue{config: config, byName: map[string]*user{}}
-	q.credit.grant(q.credit.longest(), config.Credit)
+	q := &Queue{config: config, floor: StartingCredit, byName: map[string]*user{}}
+	q.credit.grant(q.credit.longest(), q.floor)
 	return q
 }
 
@@ -307,7 +306,7 @@ func (q *Queue) Tend(now time.Duration, refusal quota.Reply) {
 func (q *Queue) endWindow(now time.Duration) {
 	w, c := &q.tally, &q.credit
 	w.loaded = q.loading > 0
-	c.measure(now, w, q.Overloaded(), q.config.Credit)
+	c.measure(now, w, q.Overloaded(), q.floor)
 	q.forecast.observe(now, w, q.backlog, c, q.config.Deadline)
 	if q.Overloaded() {
 		q.waryUntil = now + aftermath
@@ -315,9 +314,9 @@ func (q *Queue) endWindow(now time.Duration) {
 	if !q.forecast.standing && !w.limited && !w.loaded && c.trial.doublings == 0 {
 		c.trial = trial{usual: c.best(), since: now}
 	}
-	c.trial.observe(now, w, c.best(), w.limited && c.wanted < c.longest())
+	c.trial.observe(now, w, c.aim(), w.limited && c.wanted < c.longest())
 
-	c.grant(q.neededTrip(now), q.config.Credit)
+	c.grant(q.neededTrip(now), q.floor)
 	*w = tally{began: now}
 
 	q.known = slices.DeleteFunc(q.known, func(u *user) bool {

@@ -16,7 +16,7 @@ func packOf(commands int, text string) (pack call.Pack) {
 }
 
 func newQueue(bytes int) *Queue {
-	return New(Config{Deadline: DefaultDeadline, Bytes: bytes, Turn: 1, Credit: 1024})
+	return New(Config{Deadline: DefaultDeadline, Bytes: bytes, Turn: 1})
 }
 
 // drain takes all that waits, and joins the bodies.

@@ -1,6 +1,10 @@
 package courier
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/admit"
+)
 
 const (
 	// A hedge is not free: a write's duplicate conflicts with it, so both take
@@ -104,7 +108,7 @@ func (c *Courier) hedgeLate(now time.Duration, l *link) {
 
 // saturated reports that a hedge would only take the place of a new command.
 func (c *Courier) saturated() bool {
-	return c.queue.Overloaded() || c.queue.Len()+c.queue.InFlight() > max(c.queue.Limit(), startingCredit)
+	return c.queue.Overloaded() || c.queue.Len()+c.queue.InFlight() > max(c.queue.Limit(), admit.StartingCredit)
 }
 
 // stalling names the links that are well on the way to a strike themselves.

@@ -8,9 +8,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
-// startingCredit is in flight at most before anything is known of the cluster.
-const startingCredit = 1024
-
 // Port is a source of commands. Its zero value is ready for use with one courier.
 type Port = admit.Source
 

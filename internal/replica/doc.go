@@ -14,8 +14,8 @@
 //
 //	open.go      from a folder to a running Node
 //	node.go      one turn of the loop
-//	port.go      one connection's commands and replies
-//	intake.go    from the ports into batches: fairness and overload
+//	port.go      a connection's way to the admit.Queue
+//	intake.go    from that queue into batches
 //	ready.go     why writes cannot succeed, when they cannot
 //	commit.go    group commit, and the room that is left in the log
 //	host.go      what the protocol calls when something is chosen

@@ -126,7 +126,7 @@ func (n *Node) land(f *flight, commands paxos.Bits, fast bool) {
 		n.Totals.classic += uint64(len(n.commands))
 	}
 	if n.queue.Served(len(n.commands)); !f.landing {
-		n.queue.Timed(n.now - f.proposedAt)
+		n.queue.Timed(n.now - f.proposedAt + n.loopWait)
 	}
 	n.beginLanding(f)
 	if f.unapplied -= len(n.commands); f.unapplied == 0 {

@@ -32,6 +32,11 @@ type intake struct {
 	// refusedBefore is how many of the queue's refusals are in the totals.
 	refusedBefore uint64
 
+	// creditAt is when a turn last gave credit back while commands waited for it,
+	// and loopWait how long they then had to wait for the loop.
+	creditAt, loopWait time.Duration
+	outOfCredit        bool
+
 	admission  *quota.Admission
 	draft      paxos.Draft
 	proposedAt time.Duration
@@ -51,6 +56,10 @@ func (n *Node) Drain() {
 func (n *Node) proposeQueued() (next time.Duration) {
 	never := n.now + time.Hour
 	n.watchVitals()
+	if n.creditAt > 0 {
+		n.loopWait = n.now - n.creditAt
+	}
+	n.creditAt, n.outOfCredit = 0, false
 	obstacle := n.obstacle()
 	if n.tendQueue(obstacle); obstacle != health.None {
 		return never
@@ -60,11 +69,20 @@ func (n *Node) proposeQueued() (next time.Duration) {
 			return due
 		}
 		credit := n.queue.Free()
-		if credit == 0 || !n.mayPropose() || !n.proposeBatch(credit) {
-			break
+		if n.outOfCredit = credit == 0; n.outOfCredit || !n.mayPropose() || !n.proposeBatch(credit) {
+			return never
 		}
 	}
+	n.loopWait = 0
 	return never
+}
+
+// regainedCredit reports whether commands that had to wait in this turn need not any more.
+func (n *Node) regainedCredit() bool {
+	if n.outOfCredit && n.queue.Free() > 0 {
+		n.creditAt = n.now
+	}
+	return n.creditAt > 0
 }
 
 // mayPropose reports whether there is room for another batch.

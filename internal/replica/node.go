@@ -58,7 +58,7 @@ func newNode(s Settings, env Env) *Node {
 	n.peers = make([]peerBeacon, s.Protocol.Replicas)
 	n.clock = clock.New(s.Protocol.Replicas, n.beaconEvery())
 	n.history = catchup.NewHistory(n.catchUpConfig())
-	n.queue = admit.New(admit.Config{Deadline: s.Patience, Bytes: s.Bounds.QueueBytes, Turn: turnCommands, Credit: maxUnlanded})
+	n.queue = admit.New(admit.Config{Deadline: s.Patience, Bytes: s.Bounds.QueueBytes, Turn: turnCommands})
 	n.inFlight = map[uint64]*flight{}
 	return n
 }
@@ -90,7 +90,7 @@ func (n *Node) work() (next time.Duration) {
 	n.paxos.Tick(n.now)
 	next = n.proposeQueued()
 	n.flush(false)
-	if n.paxos.Learn() {
+	if more := n.paxos.Learn(); n.regainedCredit() || more {
 		next = n.now
 	}
 	n.unsettled.settle(n.paxos.Settled())

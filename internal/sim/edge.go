@@ -27,7 +27,7 @@ type edgeLink struct {
 }
 
 func (w *world) newEdge() *edge {
-	config := courier.Config{Replicas: w.replicas, Patience: 200 * ms, Deadline: time.Second, SessionLife: pick(w.rand, 100*ms, time.Hour)}
+	config := courier.Config{Replicas: w.replicas, Patience: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
 	config.SessionLife = cmp.Or(w.sessionLife, config.SessionLife)
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	e := &edge{w: w, courier: courier.New(config), links: make([]*edgeLink, w.replicas), loss: pick(w.rand, 0, 0.05, 0.3)}
@@ -86,7 +86,7 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 func (e *edge) dial() *conn {
 	e.w.scheduled++
 	c := &conn{w: e.w, number: e.w.scheduled}
-	port := &courier.Port{Owner: c}
+	port := &courier.Port{Owner: c.hear}
 	c.submit = func(commands call.Pack) {
 		e.courier.Submit(e.w.now, port, commands, call.Terms{})
 		e.wake(0)
@@ -135,8 +135,8 @@ func (e *edge) flush() {
 		})
 	}
 	for _, a := range effects.Answers {
-		c, replies := a.Port.Owner.(*conn), bytes.Clone(a.Replies)
-		w.after(0, func() { c.hear(replies) })
+		hear, replies := a.Port.Owner.(func(call.Pack)), bytes.Clone(a.Replies)
+		w.after(0, func() { hear(replies) })
 	}
 	e.wake(max(effects.Next-w.now, 20*us))
 }

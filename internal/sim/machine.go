@@ -60,6 +60,9 @@ type process struct {
 	backlog []func()
 	// turnAt is when the next turn is scheduled.
 	turnAt time.Duration
+	// The loop is busy until then, with the commands up to the applied-th.
+	busyUntil time.Duration
+	applied   uint64
 	// queues holds each worker's jobs, of which the first is under way.
 	queues [replica.Workers][]job
 	// hangUps tell its clients that it has died.
@@ -106,7 +109,7 @@ func (m *machine) start() {
 		},
 		Bounds: m.bounds(), Folder: m.disk,
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
-		Patience: 100 * ms, GiveUp: 400 * ms,
+		Patience: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
 		Totals: &replica.Totals{}, Log: slog.New(slog.DiscardHandler),
 	}
 	if w.trace != nil {
@@ -277,7 +280,15 @@ func (p *process) turn() {
 	if p.dead || p.paused {
 		return
 	}
+	if p.w.now < p.busyUntil {
+		p.wake(p.busyUntil - p.w.now)
+		return
+	}
 	next := p.node.Turn()
+	if cost := p.w.commandCost; cost > 0 {
+		applied := p.node.Status().CommandsApplied
+		p.busyUntil, p.applied = p.w.now+time.Duration(applied-p.applied)*cost, applied
+	}
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {

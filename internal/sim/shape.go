@@ -32,6 +32,12 @@ type shape struct {
 	leastSilence              time.Duration
 	strictStart               bool
 
+	// queueBytes and deadline, if set, are in place of the usual ones.
+	queueBytes int
+	deadline   time.Duration
+	// commandCost is how long applying a command keeps a replica's loop busy.
+	commandCost time.Duration
+
 	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above.
 	maxDiskBytes int64
 }
@@ -82,6 +88,6 @@ func (s shape) bounds() replica.Bounds {
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
 		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32,
-		ChangesBytes: s.changesBytes, QueueBytes: 4 << 10, CleanupBytesPerSecond: s.cleanupPace,
+		ChangesBytes: s.changesBytes, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
 	}
 }
