@@ -5,9 +5,12 @@ import "time"
 // tally is what happened in one window. Bulk loaders count only among the answers.
 type tally struct {
 	began time.Duration
-	// offered includes the refused. age and patience are sums over all of them.
+	// asked includes the refused, and patience is a sum over all of them.
+	asked    int
+	patience time.Duration
+	// offered is those whose callers may be in a hurry, and age a sum over them.
 	offered, refused int
-	age, patience    time.Duration
+	age              time.Duration
 	loaded           bool // a bulk loader is waiting
 	answered         int
 	// trips is the sum of timed round trips.

@@ -51,7 +51,8 @@ func (h *habit) note(now time.Duration, owed, commands int, age time.Duration) (
 }
 
 func (h *habit) endPeriod(now time.Duration) {
-	keptUp, climbed := h.prompt && h.depth < shallow, h.depth > h.deepest+h.deepest/64
+	// One command at a time says nothing: a loader may begin so.
+	keptUp, climbed := h.prompt && h.depth > 1 && h.depth < shallow, h.depth > h.deepest+h.deepest/64
 	switch {
 	case !keptUp && !climbed:
 	case h.commands < leastBulk*h.submissions:

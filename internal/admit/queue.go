@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,6 +76,10 @@ func (q *Queue) Submit(now time.Duration, s *Source, commands call.Pack, terms c
 		s.habit.steps = gatewaySteps
 	}
 	q.count(now, s, count, terms)
+	q.enqueue(now, u, s, commands, count, terms)
+}
+
+func (q *Queue) enqueue(now time.Duration, u *user, s *Source, commands call.Pack, count int, terms call.Terms) {
 	if commands, count = q.fit(u, s, commands, count); count == 0 {
 		return
 	}
@@ -91,10 +96,11 @@ func (q *Queue) Submit(now time.Duration, s *Source, commands call.Pack, terms c
 
 // Resubmit queues a command again that was taken and has had no Reply.
 func (q *Queue) Resubmit(now time.Duration, s *Source, command call.Pack) {
-	q.owe(s, -1)
-	if !s.closed {
-		q.Submit(now, s, command, call.Terms{User: s.user.Load().name, Patience: q.config.Deadline})
+	if s.closed {
+		q.owe(s, -1)
+		return
 	}
+	q.enqueue(now, q.userOf(now, s, s.user.Load().name), s, command, 1, call.Terms{})
 }
 
 // count records a submission, whether or not it will fit.
@@ -109,14 +115,14 @@ func (q *Queue) count(now time.Duration, s *Source, commands int, terms call.Ter
 	if s.bulk.Load() {
 		return
 	}
-	w := &q.tally
-	offered, patience := commands+terms.Refused, terms.Patience
-	if patience == 0 {
-		patience = q.config.Deadline
+	w, offered := &q.tally, commands+terms.Refused
+	w.asked += offered
+	w.patience += min(cmp.Or(terms.Patience, q.config.Deadline), q.config.Deadline) * time.Duration(offered)
+	// Callers that have said that they will wait, as edges do, make no storm.
+	if terms.Patience <= q.config.Deadline/2 {
+		w.offered, w.refused = w.offered+offered, w.refused+terms.Refused
+		w.age += terms.Age * time.Duration(offered)
 	}
-	w.offered, w.refused = w.offered+offered, w.refused+terms.Refused
-	w.age += terms.Age * time.Duration(offered)
-	w.patience += min(patience, q.config.Deadline) * time.Duration(offered)
 }
 
 // owe changes the number of a source's unanswered commands.
@@ -340,8 +346,8 @@ func (q *Queue) neededTrip(now time.Duration) time.Duration {
 	case f.overloaded, users > 1 && (w.loaded || f.grim > 0 || f.standing && now-f.since > spell):
 		// Fairness ends at the queue, so the excess must wait there.
 		return 0
-	case w.offered > 0 && w.patience < q.config.Deadline*time.Duration(w.offered):
-		return mean(w.patience, w.offered) / 3
+	case w.patience < q.config.Deadline*time.Duration(w.asked):
+		return mean(w.patience, w.asked) / 3
 	}
 	return q.credit.longest()
 }

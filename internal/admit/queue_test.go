@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/call"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
 func packOf(commands int, text string) (pack call.Pack) {
@@ -98,12 +99,42 @@ func TestUsersThatHaveLeftAreForgotten(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatHasFallenIdleMayLoad(t *testing.T) {
-	var h habit
-	for now := time.Duration(0); now < second; now += ms {
-		h.note(now, 0, 1, 0)
+func TestAConnectionMayTurnToLoading(t *testing.T) {
+	for _, c := range []struct {
+		depth int
+		pause time.Duration
+		want  bool
+	}{{1, 0, true}, {3, 0, false}, {3, second, true}} {
+		var h habit
+		for now := time.Duration(0); now < second; now += ms {
+			h.note(now, 0, c.depth, 0)
+		}
+		if h.note(second+c.pause, 0, 5000, 0) != c.want {
+			t.Errorf("%+v: %+v", c, h)
+		}
 	}
-	if h.note(second, 0, 5000, 0) || !h.note(2*second, 0, 5000, 0) {
-		t.Errorf("%+v", h)
+}
+
+func TestACommandThatIsSentAgainDoesNotCostALoaderItsPatience(t *testing.T) {
+	q := newQueue(1 << 20)
+	var loader Source
+	q.Submit(0, &loader, packOf(1000, "a"), call.Terms{Age: 2 * second})
+	q.Next(0)
+	q.Take()
+	q.Resubmit(0, &loader, packOf(1, "a"))
+	if got := len(drain(q, ms)); got != 1000 {
+		t.Errorf("%d commands were sent on", got)
+	}
+}
+
+func TestAGatewayThatConnectsInAStormIsKnownByItsQuestions(t *testing.T) {
+	for kind, want := range map[quota.Kind]bool{quota.KindSet: true, quota.KindDebit: false} {
+		q, pack := newQueue(1<<20), packOf(1000, string(quota.Op{Kind: kind, Key: []byte("k")}.Append(nil)))
+		q.waryUntil = aftermath
+		var s Source
+		q.Submit(0, &s, pack, call.Terms{})
+		if q.Submit(second, &s, pack, call.Terms{Age: second}); s.bulk.Load() != want {
+			t.Errorf("a backlog of %v is taken for a loader's: %t", kind, !want)
+		}
 	}
 }

@@ -1,8 +1,10 @@
 package web
 
 import (
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -183,6 +185,42 @@ func TestOnlyWhatDidNotRunInvitesARetry(t *testing.T) {
 		header := f.expect(`POST /v1/debit {"key":"b","n":1}`, status, code.String())
 		if (header.Get("Retry-After") != "") != (status == 503) {
 			t.Errorf("%v came with Retry-After %q", code, header.Get("Retry-After"))
+		}
+	}
+}
+
+// timing notes how long the caller of the last command would wait.
+type timing struct {
+	failing
+	patience *atomic.Int64
+}
+
+func (b timing) Open(deliver func(call.Pack)) call.Port {
+	b.deliver = deliver
+	return b
+}
+
+func (b timing) Submit(commands call.Pack, terms call.Terms) {
+	b.patience.Store(int64(terms.Patience))
+	b.failing.Submit(commands, terms)
+}
+
+func TestAHeaderNamesTheDeadlineExceptAtTheGate(t *testing.T) {
+	var patience atomic.Int64
+	api := New(Config{Backend: timing{failing{code: quota.CodeTryAgain}, &patience}})
+	for _, c := range []struct {
+		path, ms string
+		status   int
+		named    bool
+	}{
+		{"/v1/get?key=k", "50000", 503, true}, {"/v1/get?key=k", "", 503, false}, {"/v1/get?key=k", "0", 400, false},
+		{"/v1/gate?key=k&limit=1&period_ms=1000", "50000", 503, false},
+	} {
+		patience.Store(0)
+		request, response := httptest.NewRequest("GET", c.path, nil), httptest.NewRecorder()
+		request.Header.Set(deadlineHeader, c.ms)
+		if api.ServeHTTP(response, request); response.Code != c.status || (patience.Load() > 0) != c.named {
+			t.Errorf("%+v: %d %s, with a patience of %d ns", c, response.Code, response.Body, patience.Load())
 		}
 	}
 }
