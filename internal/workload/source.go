@@ -160,5 +160,18 @@ func (s *Source) AppendKeyAt(out []byte, stream, index int) []byte {
 }
 
 func (p *plan) appendKey(out []byte, generation, index uint32) []byte {
-	return appendBase32(append(out, p.head...), uint64(generation)<<(5*indexDigits)|uint64(index), generationDigits+indexDigits)
+	number := uint64(generation)<<(5*indexDigits) | uint64(index)
+	if out = append(out, p.head...); p.RandomKeys {
+		fillRandomly(out[len(out)-len(p.head)+len(p.Prefix):len(out)-tagDigits], number)
+	}
+	return appendBase32(out, number, generationDigits+indexDigits)
+}
+
+// fillRandomly gives the same printable bytes for the same seed.
+func fillRandomly(padding []byte, seed uint64) {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+	random := rand.NewPCG(seed, seed)
+	for i := range padding {
+		padding[i] = alphabet[random.Uint64()%uint64(len(alphabet))]
+	}
 }

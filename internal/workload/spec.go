@@ -55,6 +55,8 @@ type Stream struct {
 	Keys     int     `json:"keys"`
 	KeyBytes int     `json:"key_bytes"`
 	Zipf     float64 `json:"zipf"`
+	// RandomKeys pads each key with bytes of its own, which no compression shrinks.
+	RandomKeys bool `json:"random_keys,omitempty"`
 	// ShiftEveryS moves popularity to other keys. FreshEveryS replaces them all.
 	ShiftEveryS float64            `json:"shift_every_s"`
 	FreshEveryS float64            `json:"fresh_every_s"`
