@@ -13,10 +13,7 @@ import (
 // Each is a chunk's number in two bytes, then the entry. None straddles two blocks.
 type Changes struct {
 	Blocks [][]byte
-	// sessions are apart, one entry each, so that it can be rewritten in place
-	// and read before the outcomes that it acknowledges.
-	sessions [][]byte
-	bytes    int64 // in all blocks but the open ones
+	bytes  int64 // in all blocks but the open ones
 }
 
 // MaxChangeOffset exceeds the offset of every change in its block.
@@ -34,60 +31,70 @@ func (c *Changes) Bytes() int64 { return c.bytes }
 // changeLog gathers Changes. All that a command pays for checkpoints is to
 // append to it, while the new value is still in the cache.
 type changeLog struct {
-	closed             Changes
-	open, openSessions []byte
-	// serial counts the calls of TakeChanges, from one.
-	serial     uint64
-	blockBytes int
-	spare      [][]byte
+	closed Changes
+	open   []byte
+	// sessions have changed, and are listed later, all at once. By then most of
+	// their new outcomes are acknowledged, and need not be saved.
+	sessions []*session
+	// sessionBytes is the most that listing them can take.
+	sessionBytes int64
+	blockBytes   int
+	spare        [][]byte
 }
+
+// What is left for a barrier to list takes about a millisecond, at most.
+const mostUnlistedSessions, mostUnlistedBytes = 1024, 2 << 20
 
 func newChangeLog(config Config) changeLog {
 	if config.OffHeap {
-		return changeLog{serial: 1, blockBytes: MaxChangeOffset}
+		return changeLog{blockBytes: MaxChangeOffset}
 	}
-	return changeLog{serial: 1, blockBytes: 256}
+	return changeLog{blockBytes: 256}
 }
 
 // begin starts a change whose entry takes at most the given size.
 func (l *changeLog) begin(chunk, entryBytes int) []byte {
 	if len(l.open)+2+entryBytes > min(cap(l.open), MaxChangeOffset) {
-		l.open = l.nextBlock(&l.closed.Blocks, l.open, 2+entryBytes)
+		l.nextBlock(2 + entryBytes)
+	}
+	// Another core read this block last, long ago.
+	const aheadBytes = 512
+	if ahead := len(l.open) + aheadBytes; ahead < cap(l.open) {
+		table.PrefetchBytes(l.open[ahead : ahead+1])
 	}
 	return le.AppendUint16(l.open, uint16(chunk))
 }
 
-func (l *changeLog) nextBlock(list *[][]byte, full []byte, bytes int) (empty []byte) {
-	l.close(list, full)
+func (l *changeLog) nextBlock(bytes int) {
+	l.closeBlock()
 	if last := len(l.spare) - 1; last >= 0 && bytes <= l.blockBytes {
-		empty, l.spare = l.spare[last], l.spare[:last]
-		return empty
-	}
-	return make([]byte, 0, max(bytes, l.blockBytes))
-}
-
-func (l *changeLog) close(list *[][]byte, block []byte) {
-	if len(block) > 0 {
-		*list, l.closed.bytes = append(*list, block), l.closed.bytes+int64(len(block))
+		l.open, l.spare = l.spare[last], l.spare[:last]
+	} else {
+		l.open = make([]byte, 0, max(bytes, l.blockBytes))
 	}
 }
 
-// ChangedBytes is the size of what TakeChanges would return.
+func (l *changeLog) closeBlock() {
+	if len(l.open) > 0 {
+		l.closed.Blocks, l.closed.bytes = append(l.closed.Blocks, l.open), l.closed.bytes+int64(len(l.open))
+	}
+	l.open = nil
+}
+
+// ChangedBytes is at least the size of what TakeChanges would return.
 func (m *Machine) ChangedBytes() int64 {
 	l := &m.changes
-	return l.closed.bytes + int64(len(l.open)+len(l.openSessions))
+	return l.closed.bytes + int64(len(l.open)) + l.sessionBytes
 }
 
 // TakeChanges returns what has changed since the last call, for another
-// goroutine to read. It copies nothing.
+// goroutine to read. It copies only the last few changes to sessions.
 func (m *Machine) TakeChanges() *Changes {
 	l := &m.changes
-	l.close(&l.closed.Blocks, l.open)
-	l.close(&l.closed.sessions, l.openSessions)
+	m.listSessions()
+	l.closeBlock()
 	taken := l.closed
-	taken.Blocks = append(taken.Blocks, taken.sessions...)
-	l.closed, l.open, l.openSessions = Changes{}, nil, nil
-	l.serial++
+	l.closed = Changes{}
 	return &taken
 }
 
@@ -137,12 +144,28 @@ func (m *Machine) changedOnce(key *table.Key, first remembered) {
 	m.changes.open = appendOnceEntry(m.changes.begin(key.Chunk(), len(key.Name)+onceEntryBytes+len(first.reply)), key.Name, first)
 }
 
-func (m *Machine) changedOutcome(s *session, o outcome) {
+// changedOutcome follows adding an outcome to a page whose log had the given length.
+func (m *Machine) changedOutcome(s *session, p *page, o outcome, logBytes int) {
 	if !SavesChanges {
 		return
 	}
-	dst := m.changes.begin(m.outcomeChunk(&s.id, o.number, o.fingerprint), outcomeEntryBytes+len(o.reply))
-	m.changes.open = appendOutcomeEntry(dst, &s.id, o)
+	p.unlisted += int32(len(p.log) - logBytes)
+	m.changes.sessionBytes += 2 + int64(o.chunkBytes())
+	mayBeLate := p.index < s.acked/pageNumbers // listSession does not look at latePages
+	if unacknowledged := m.sessions.SnapshotBytes - m.sessions.freeableBytes; mayBeLate || unacknowledged > mostUnlistedBytes {
+		m.listOutcomes(s, p, s.floor)
+	}
+}
+
+// listOutcomes adds a page's new outcomes to the changes, unless the floor has passed them.
+func (m *Machine) listOutcomes(s *session, p *page, floor uint64) {
+	l, recent := &m.changes, page{index: p.index, log: p.log[len(p.log)-int(p.unlisted):]}
+	for o := range recent.outcomes {
+		if l.sessionBytes -= 2 + int64(o.chunkBytes()); o.number > floor {
+			l.open = appendOutcomeEntry(l.begin(m.outcomeChunk(&s.id, o.number, o.fingerprint), int(o.chunkBytes())), &s.id, o)
+		}
+	}
+	p.unlisted = 0
 }
 
 // remove deletes a hold or an id for a command.
@@ -157,38 +180,50 @@ func (m *Machine) remove(space table.Space, key *table.Key) {
 	m.table.Delete(key)
 }
 
-// sessionChange is a session's entry among the changes that had the given serial.
-type sessionChange struct {
-	serial uint64
-	value  *[sessionValueBytes]byte
-}
-
 func (m *Machine) changedSession(s *session) {
 	if !SavesChanges {
 		return
 	}
-	if l := &m.changes; s.changed.serial != l.serial {
-		if len(l.openSessions)+2+sessionEntryBytes > cap(l.openSessions) {
-			l.openSessions = l.nextBlock(&l.closed.sessions, l.openSessions, 2+sessionEntryBytes)
-		}
-		l.openSessions = m.appendSessionEntry(le.AppendUint16(l.openSessions, uint16(s.chunk)), s)
-		s.changed = sessionChange{l.serial, (*[sessionValueBytes]byte)(l.openSessions[len(l.openSessions)-sessionValueBytes:])}
+	l := &m.changes
+	if len(l.sessions) >= mostUnlistedSessions {
+		m.listSessions()
 	}
-	m.encodeSession(s.changed.value, s)
+	if !s.changed {
+		s.changed, l.sessions, l.sessionBytes = true, append(l.sessions, s), l.sessionBytes+2+sessionEntryBytes
+	}
+}
+
+func (m *Machine) listSessions() {
+	l := &m.changes
+	for _, s := range l.sessions {
+		m.listSession(s)
+	}
+	clear(l.sessions)
+	l.sessions, l.sessionBytes = l.sessions[:0], 0
+}
+
+// listSession adds a session and its new outcomes to the changes.
+func (m *Machine) listSession(s *session) {
+	s.changed = false
+	m.changes.open = m.appendSessionEntry(m.changes.begin(s.chunk, sessionEntryBytes), s)
+	floor := s.floor
+	if s.era != m.sessions.era {
+		floor = s.acked
+	}
+	first, _ := s.search(floor + 1)
+	for i := first; i < len(s.pages); i++ {
+		m.listOutcomes(s, &s.pages[i], floor)
+	}
 }
 
 // appendSessionEntry always takes the longer form, which a Sieve shortens.
 func (m *Machine) appendSessionEntry(dst []byte, s *session) []byte {
 	var value [sessionValueBytes]byte
-	m.encodeSession(&value, s)
-	return appendBytes(appendName(dst, spaceSessions, s.id[:]), value[:])
-}
-
-func (m *Machine) encodeSession(value *[sessionValueBytes]byte, s *session) {
 	le.PutUint64(value[0:], uint64(s.lastActive.plus(m.sessions.horizon)))
 	le.PutUint64(value[8:], s.acked)
 	le.PutUint64(value[16:], s.floor)
 	le.PutUint64(value[24:], s.era)
+	return appendBytes(appendName(dst, spaceSessions, s.id[:]), value[:])
 }
 
 // MaxChangeBytes bounds what a command can add to the Changes, whatever state it meets.

@@ -34,7 +34,14 @@ func newBusyReplica(t *testing.T, w *world) *busyReplica {
 func (r *busyReplica) cut() {
 	r.at, r.since = r.Moment(), nil
 	changes := r.TakeChanges()
-	acknowledged, sieve := changes.Acknowledged(r.at), SieveForChanges(r.at)
+	acknowledged, sieve := NewAcknowledged(r.at), SieveForChanges(r.at)
+	for _, block := range changes.Blocks {
+		for len(block) > 0 {
+			var name, value []byte
+			_, name, value, block = CutChange(block)
+			acknowledged.Note(name, value)
+		}
+	}
 	for _, block := range changes.Blocks {
 		for len(block) > 0 {
 			chunk, name, value, rest := CutChange(block)

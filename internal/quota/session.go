@@ -20,7 +20,7 @@ type session struct {
 	late       *latePages
 
 	era     uint64 // in which floor was last raised
-	changed sessionChange
+	changed bool   // since it was last listed among the Changes
 	chunk   int
 	owner   *Footprint // of all its owner's sessions
 	// What its outcomes take in a chunk: those beyond acked, and those that wait for a barrier.
@@ -41,6 +41,7 @@ type page struct {
 	seen      uint16 // a bit for each number that is in the log
 	count     uint16 // of the outcomes that were added
 	liveBytes int32
+	unlisted  int32 // the bytes at the log's end that are not among the Changes yet
 	log       []byte
 }
 

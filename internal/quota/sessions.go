@@ -72,9 +72,9 @@ func (m *Machine) runNumbered(j *job) {
 		return
 	}
 	m.change(j)
-	o := outcome{number, fingerprint, m.out}
+	o, logBytes := outcome{number, fingerprint, m.out}, len(p.log)
 	m.sessions.record(s, p, o)
-	m.changedOutcome(s, o)
+	m.changedOutcome(s, p, o, logBytes)
 }
 
 // openSession returns the session, ready to be changed, or why the number is refused.
@@ -132,17 +132,18 @@ func (m *Machine) refreshSession(s *session) {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))
 		all.dropLatePages(s)
-		all.trimFirstPage(s)
+		m.trimFirstPage(s)
 		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
 		s.ackedBytes = 0
 	}
 }
 
 // trimFirstPage frees the long replies that the floor has passed in a page that stays.
-func (all *sessions) trimFirstPage(s *session) {
+func (m *Machine) trimFirstPage(s *session) {
 	if len(s.pages) == 0 || cap(s.pages[0].log) <= pageLogBytes || s.ackedBytes == 0 {
 		return
 	}
+	m.listOutcomes(s, &s.pages[0], s.floor)
 	old := s.pages[0]
 	// An outcome is shorter in a log than in a chunk, so this is large enough.
 	kept := page{index: old.index, liveBytes: old.liveBytes, log: make([]byte, 0, min(max(int(old.liveBytes), pageLogBytes), cap(old.log)))}
@@ -152,7 +153,7 @@ func (all *sessions) trimFirstPage(s *session) {
 		}
 	}
 	s.pages[0] = kept
-	all.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
+	m.sessions.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
 }
 
 // acknowledge frees nothing yet: until a barrier, a copy must still find its reply.
@@ -211,7 +212,7 @@ func (all *sessions) dropLatePages(s *session) {
 }
 
 // pageBytes is a page in a slice that may be half empty.
-const pageBytes = 2 * 40
+const pageBytes = 2 * 48
 
 func (all *sessions) newLog() []byte {
 	last := len(all.spareLogs) - 1

@@ -132,28 +132,28 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 }
 
 // Acknowledged tells which of some Changes are outcomes that no client can ask
-// for any more. That is nearly all of them, and they need not be saved.
+// for any more. They need not be saved.
 type Acknowledged struct {
+	at     Moment
 	floors map[SessionID]uint64
 	// Commands come in runs from one client.
 	recent      SessionID
 	recentFloor uint64
 }
 
-// Acknowledged reads the sessions among the changes, as they stand at a moment.
-func (c *Changes) Acknowledged(at Moment) *Acknowledged {
-	a := &Acknowledged{floors: map[SessionID]uint64{}}
-	var e Entry
-	for _, block := range c.sessions {
-		for len(block) > 0 {
-			var name, value []byte
-			_, name, value, block = CutChange(block)
-			e.decode(name, value)
-			e.bringTo(at)
-			a.floors[e.Session] = e.Floor
-		}
+// NewAcknowledged is for the Changes that were taken at a moment.
+func NewAcknowledged(at Moment) *Acknowledged {
+	return &Acknowledged{at: at, floors: map[SessionID]uint64{}}
+}
+
+// Note must see all the changes, in order, before Has is asked.
+func (a *Acknowledged) Note(name, value []byte) {
+	if table.Space(name[0]) == spaceSessions {
+		var e Entry
+		e.decode(name, value)
+		e.bringTo(a.at)
+		a.floors[e.Session] = e.Floor
 	}
-	return a
 }
 
 // Has reports whether the named entry is such an outcome.

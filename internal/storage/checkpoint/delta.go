@@ -55,7 +55,7 @@ func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
 
 func (d *delta) begin(s *Store, space *deltaSpace) {
 	d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
-	d.acknowledged = d.changes.Acknowledged(d.cut.Moment)
+	d.acknowledged = quota.NewAcknowledged(d.cut.Moment)
 	if space.places == nil {
 		space.places, space.fold.seen.seed = make([][]uint32, s.Chunks), s.Seed
 	}
@@ -64,12 +64,9 @@ func (d *delta) begin(s *Store, space *deltaSpace) {
 func (d *delta) list(places [][]uint32) {
 	block := d.changes.Blocks[d.block]
 	for rest := block; len(rest) > 0; {
-		chunk, name, _, after := quota.CutChange(rest)
-		if d.acknowledged.Has(name) {
-			d.doneBytes += int64(len(rest) - len(after))
-		} else {
-			places[chunk] = append(places[chunk], uint32(d.block*quota.MaxChangeOffset+len(block)-len(rest)))
-		}
+		chunk, name, value, after := quota.CutChange(rest)
+		d.acknowledged.Note(name, value)
+		places[chunk] = append(places[chunk], uint32(d.block*quota.MaxChangeOffset+len(block)-len(rest)))
 		rest = after
 	}
 	d.doneBytes += int64(len(block))
@@ -89,7 +86,9 @@ func (d *delta) gather(space *deltaSpace, sieve *quota.Sieve) []byte {
 		}
 		at := change(i)
 		_, name, value, rest := quota.CutChange(at)
-		space.fold.add(name, value)
+		if !d.acknowledged.Has(name) {
+			space.fold.add(name, value)
+		}
 		d.doneBytes += int64(len(at) - len(rest))
 	}
 	if space.places[d.chunk] = places[:0]; cap(places) > usualPlaces {
