@@ -2,22 +2,32 @@ package quota
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
-// Changes lists, oldest first, the new entry of everything that commands changed
-// over a stretch of history. Between two barriers, the last entry of each name is
+// Changes lists the new entry of everything that commands changed over a stretch
+// of history, and each chunk's oldest first. Between two barriers, the last entry of each name is
 // the same on every replica, in whatever order it applied the commands.
 //
 // Each is a chunk's number in two bytes, then the entry. None straddles two blocks.
 type Changes struct {
-	Blocks [][]byte
-	bytes  int64 // in all blocks but the open ones
+	// Blocks are in bands, each for a run of chunks. A band is small enough to stay
+	// in the reader's cache while it goes through those chunks.
+	Blocks    [][]byte
+	bandEnds  [bands]int
+	bandShift int
+	bytes     int64
 }
 
+const bands = 64
+
+// BlocksThrough returns how many of the blocks hold all changes to a chunk and to those before it.
+func (c *Changes) BlocksThrough(chunk int) int { return c.bandEnds[chunk>>c.bandShift] }
+
 // MaxChangeOffset exceeds the offset of every change in its block.
-const MaxChangeOffset = 1 << 16
+const MaxChangeOffset = 1 << 14
 
 // CutChange splits off the first change of a block.
 func CutChange(block []byte) (chunk int, name, value, rest []byte) {
@@ -31,8 +41,13 @@ func (c *Changes) Bytes() int64 { return c.bytes }
 // changeLog gathers Changes. All that a command pays for checkpoints is to
 // append to it, while the new value is still in the cache.
 type changeLog struct {
-	closed Changes
-	open   []byte
+	// Each band has full blocks, and one that is filling. For the band of the last
+	// change, that is open.
+	blocks          [bands][][]byte
+	filling         [bands][]byte
+	band, bandShift int
+	open            []byte
+	bytes           int64 // in all blocks but open
 	// sessions have changed, and are listed later, all at once. By then most of
 	// their new outcomes are acknowledged, and need not be saved.
 	sessions []*session
@@ -46,23 +61,32 @@ type changeLog struct {
 const mostUnlistedSessions, mostUnlistedBytes = 1024, 2 << 20
 
 func newChangeLog(config Config) changeLog {
+	l := changeLog{blockBytes: 256, bandShift: bits.Len(uint(config.SavedChunks()-1) / bands)}
 	if config.OffHeap {
-		return changeLog{blockBytes: MaxChangeOffset}
+		l.blockBytes = MaxChangeOffset
 	}
-	return changeLog{blockBytes: 256}
+	return l
 }
 
-// begin starts a change whose entry takes at most the given size.
+// begin starts a change whose entry takes at most the given size. The caller
+// appends that to the result, and stores it in open.
 func (l *changeLog) begin(chunk, entryBytes int) []byte {
+	l.turnTo(chunk >> l.bandShift)
 	if len(l.open)+2+entryBytes > min(cap(l.open), MaxChangeOffset) {
 		l.nextBlock(2 + entryBytes)
 	}
 	// Another core read this block last, long ago.
-	const aheadBytes = 512
+	const aheadBytes = 128
 	if ahead := len(l.open) + aheadBytes; ahead < cap(l.open) {
 		table.PrefetchBytes(l.open[ahead : ahead+1])
 	}
 	return le.AppendUint16(l.open, uint16(chunk))
+}
+
+func (l *changeLog) turnTo(band int) {
+	l.filling[l.band] = l.open
+	l.bytes += int64(len(l.open) - len(l.filling[band]))
+	l.band, l.open = band, l.filling[band]
 }
 
 func (l *changeLog) nextBlock(bytes int) {
@@ -76,7 +100,7 @@ func (l *changeLog) nextBlock(bytes int) {
 
 func (l *changeLog) closeBlock() {
 	if len(l.open) > 0 {
-		l.closed.Blocks, l.closed.bytes = append(l.closed.Blocks, l.open), l.closed.bytes+int64(len(l.open))
+		l.blocks[l.band], l.bytes = append(l.blocks[l.band], l.open), l.bytes+int64(len(l.open))
 	}
 	l.open = nil
 }
@@ -84,7 +108,7 @@ func (l *changeLog) closeBlock() {
 // ChangedBytes is at least the size of what TakeChanges would return.
 func (m *Machine) ChangedBytes() int64 {
 	l := &m.changes
-	return l.closed.bytes + int64(len(l.open)) + l.sessionBytes
+	return l.bytes + int64(len(l.open)) + l.sessionBytes
 }
 
 // TakeChanges returns what has changed since the last call, for another
@@ -92,10 +116,15 @@ func (m *Machine) ChangedBytes() int64 {
 func (m *Machine) TakeChanges() *Changes {
 	l := &m.changes
 	m.listSessions()
-	l.closeBlock()
-	taken := l.closed
-	l.closed = Changes{}
-	return &taken
+	taken := &Changes{bandShift: l.bandShift}
+	for band := range bands {
+		l.turnTo(band)
+		l.closeBlock()
+		taken.Blocks, l.blocks[band] = append(taken.Blocks, l.blocks[band]...), nil
+		taken.bandEnds[band] = len(taken.Blocks)
+	}
+	taken.bytes, l.bytes = l.bytes, 0
+	return taken
 }
 
 // Recycle takes back the memory of changes that have been saved.
@@ -144,13 +173,13 @@ func (m *Machine) changedOnce(key *table.Key, first remembered) {
 	m.changes.open = appendOnceEntry(m.changes.begin(key.Chunk(), len(key.Name)+onceEntryBytes+len(first.reply)), key.Name, first)
 }
 
-// changedOutcome follows adding an outcome to a page whose log had the given length.
-func (m *Machine) changedOutcome(s *session, p *page, o outcome, logBytes int) {
+// changedOutcome follows adding m.out to a page whose log had the given length.
+func (m *Machine) changedOutcome(s *session, p *page, logBytes int) {
 	if !SavesChanges {
 		return
 	}
 	p.unlisted += int32(len(p.log) - logBytes)
-	m.changes.sessionBytes += 2 + int64(o.chunkBytes())
+	m.changes.sessionBytes += int64(2 + outcomeEntryBytes + len(m.out))
 	mayBeLate := p.index < s.acked/pageNumbers // listSession does not look at latePages
 	if unacknowledged := m.sessions.SnapshotBytes - m.sessions.freeableBytes; mayBeLate || unacknowledged > mostUnlistedBytes {
 		m.listOutcomes(s, p, s.floor)

@@ -72,9 +72,9 @@ func (m *Machine) runNumbered(j *job) {
 		return
 	}
 	m.change(j)
-	o, logBytes := outcome{number, fingerprint, m.out}, len(p.log)
-	m.sessions.record(s, p, o)
-	m.changedOutcome(s, p, o, logBytes)
+	logBytes := len(p.log)
+	m.sessions.record(s, p, outcome{number, fingerprint, m.out})
+	m.changedOutcome(s, p, logBytes)
 }
 
 // openSession returns the session, ready to be changed, or why the number is refused.

@@ -146,7 +146,7 @@ func NewAcknowledged(at Moment) *Acknowledged {
 	return &Acknowledged{at: at, floors: map[SessionID]uint64{}}
 }
 
-// Note must see all the changes, in order, before Has is asked.
+// Note must see the changes in order. Sessions come before all outcomes.
 func (a *Acknowledged) Note(name, value []byte) {
 	if table.Space(name[0]) == spaceSessions {
 		var e Entry

@@ -9,8 +9,9 @@ import (
 // the most that a sync of the log finds queued ahead of it. See journal entry 15.
 const syncBytes = 64 << 10
 
-// delta turns the changes before a cut into a segment, in two passes. The first
-// lists each chunk's changes, and the second keeps the last of each name.
+// delta turns the changes before a cut into a segment, in two passes over each
+// band of them. The first lists each chunk's changes, and the second keeps the
+// last of each name.
 type delta struct {
 	cut      Cut
 	logStart uint64
@@ -40,11 +41,14 @@ func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
 		d.begin(s, space)
 	}
 	until := d.doneBytes + bytes
-	for ; d.block < len(d.changes.Blocks) && d.doneBytes < until; d.block++ {
-		d.list(space.places)
-	}
-	for sieve := quota.SieveForChanges(d.cut.Moment); d.chunk < s.Chunks && d.doneBytes < until; d.chunk++ {
-		d.writer.add(d.chunk, d.gather(space, sieve))
+	for sieve := quota.SieveForChanges(d.cut.Moment); d.chunk < s.Chunks && d.doneBytes < until; {
+		if d.block < d.changes.BlocksThrough(d.chunk) {
+			d.list(space.places)
+			d.block++
+		} else {
+			d.writer.add(d.chunk, d.gather(space, sieve))
+			d.chunk++
+		}
 	}
 	if d.chunk < s.Chunks {
 		return d.writer.flush(syncBytes)
@@ -72,7 +76,7 @@ func (d *delta) list(places [][]uint32) {
 	d.doneBytes += int64(len(block))
 }
 
-// gather folds the next chunk's changes, which lie all over the buffer.
+// gather folds the next chunk's changes, which lie all over their band.
 func (d *delta) gather(space *deltaSpace, sieve *quota.Sieve) []byte {
 	const lookahead, usualPlaces = 12, 4096
 	places := space.places[d.chunk]
