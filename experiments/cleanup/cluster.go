@@ -223,6 +223,6 @@ func (c *cluster) deviceWrittenMB() float64 {
 
 func (u usage) since(before usage) string {
 	seconds := u.at.Sub(before.at).Seconds()
-	return fmt.Sprintf("cores %.2f MB/s %.1f (state %.1f) checkpoints %d", (u.cpuSeconds-before.cpuSeconds)/seconds,
+	return fmt.Sprintf("cores %.2f MB/s %.1f (state %.3g) checkpoints %d", (u.cpuSeconds-before.cpuSeconds)/seconds,
 		(u.writtenMB-before.writtenMB)/seconds, (u.toStateMB-before.toStateMB)/seconds, u.checkpoints-before.checkpoints)
 }

@@ -15,8 +15,8 @@
 //	thin=W,R,X      the same, over a link that carries X times a follower's traffic; needs -link
 //	rough=W,R,X     the same, and on the way a donor dies and the replica is restarted
 //	backup=W,R      under load, take a backup
-//	profile=W,R,S   steady, and save the last replica's CPU profile in the current folder
-//	idle=S          send nothing
+//	cycle=W,R       after merge: send until the next one begins, and save CPU profiles in -logs
+//	idle=S          let a merge end, and then send nothing
 //	restart         kill all replicas, and wait until all serve again
 //
 // To compare with no cleanup at all, build the binary with -tags nocleanup.
@@ -29,6 +29,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
 var (
@@ -41,7 +43,7 @@ var (
 	withLink   = flag.Bool("link", false, "put a proxy before the last replica, to count and limit what it receives")
 	otherCores = flag.String("other-cores", "", "where pin puts the edges and the generator")
 	patience   = flag.Duration("patience", 10*time.Minute, "how long to wait for a replica")
-	keepLogs   = flag.String("logs", "", "a folder for the processes' logs")
+	keepLogs   = flag.String("logs", "", "a folder for the processes' logs and profiles")
 )
 
 func main() {
@@ -80,11 +82,10 @@ func (c *cluster) take(step string, args []string) string {
 		return c.under(args[0], args[1], func() string { return c.replaceDisk(number(args[2]), step == "rough") })
 	case "backup":
 		return c.under(args[0], args[1], c.backup)
-	case "profile":
-		go c.profile(args[0]+".pprof", args[2])
-		defer time.Sleep(2 * time.Second)
-		return c.steady(args[0], args[1], args[2])
+	case "cycle":
+		return c.under(args[0], args[1], c.profileCycle)
 	case "idle":
+		c.await(0, func(s replica.Status) bool { return !s.CheckpointActive })
 		before := c.usage()
 		time.Sleep(time.Duration(number(args[0])) * time.Second)
 		return c.usage().since(before)

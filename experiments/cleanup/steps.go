@@ -158,11 +158,18 @@ func (c *cluster) backup() string {
 	return fmt.Sprintf("%d MB in %.1f s", must(os.Stat(file)).Size()/1e6, time.Since(began).Seconds())
 }
 
-func (c *cluster) profile(file, seconds string) {
-	time.Sleep(time.Second)
-	response := must(http.Get("http://" + address(httpPort, *replicas-1) + "/debug/pprof/profile?seconds=" + seconds))
-	defer response.Body.Close()
-	check(os.WriteFile(file, must(io.ReadAll(response.Body)), 0o644))
+// profileCycle profiles the first replica from one merge's start to the next's.
+func (c *cluster) profileCycle() string {
+	before, first := c.usage(), c.status(0)
+	last := first
+	for i := 0; last.Checkpoints == first.Checkpoints || !last.CheckpointActive; i++ {
+		response := must(http.Get("http://" + address(httpPort, 0) + "/debug/pprof/profile?seconds=3"))
+		check(os.WriteFile(filepath.Join(*keepLogs, fmt.Sprint(i, ".pprof")), must(io.ReadAll(response.Body)), 0o644))
+		response.Body.Close()
+		last = c.status(0)
+	}
+	return fmt.Sprintf("%d commands, %d MB of state written, %s", last.CommandsApplied-first.CommandsApplied,
+		(last.StateWrittenBytes-first.StateWrittenBytes)/1e6, c.usage().since(before))
 }
 
 func (c *cluster) restart() string {
