@@ -167,9 +167,17 @@ func (n *Node) newKeeper() *checkpoint.Keeper {
 		ChangesBytes: b.ChangesBytes, DeltaHistoryBytes: min(b.historyBytes()/4, 64*mib),
 		CheckpointBytes: n.CheckpointBytes, LeastCheckpointBytes: min(b.DiskBytes/8, 512*mib),
 		BytesPerSecond: b.CleanupBytesPerSecond, ScrubPeriod: n.ScrubPeriod,
-		Go:    func(work func() error, done func()) { n.background(StateWorker, work, done) },
+		Go:    n.saveInBackground,
 		Saved: n.noteSaved, Reached: n.reached, Log: n.Log, Totals: &n.Totals.keeper,
 	}, n.store, n.machine, n.now)
+}
+
+func (n *Node) saveInBackground(urgent bool, work func() error, done func()) {
+	worker := PacedWorker
+	if urgent {
+		worker = StateWorker
+	}
+	n.background(worker, work, done)
 }
 
 // keepState moves the saving on, and ends the Node if that has met trouble.

@@ -33,5 +33,8 @@ const (
 	SpareWorker
 	StateWorker
 	DonorWorker
+	// PacedWorker takes the StateWorker's steps while they are on schedule. It gives
+	// way to all other threads, so commands do not wait for it when cores are short.
+	PacedWorker
 	Workers
 )

@@ -30,6 +30,9 @@ func newRealEnv(transport *peer.Transport, mailbox *mailbox, clockOffsetFile str
 		// A Node limits what it gives each worker to well below this.
 		e.workers[w] = make(chan job, 1024)
 		go func() {
+			if Worker(w) == PacedWorker {
+				lowerPriority()
+			}
 			for j := range e.workers[w] {
 				j.work()
 				mailbox.postFinished(j.done)

@@ -30,8 +30,9 @@ type Config struct {
 	ScrubPeriod time.Duration
 
 	// Go runs work on another goroutine, and then done on the loop. An error
-	// from work must end the replica.
-	Go func(work func() error, done func())
+	// from work must end the replica. Work that is not urgent is on schedule, and
+	// can wait for an idle core.
+	Go func(urgent bool, work func() error, done func())
 	// Saved is called when the store has a new head, or a merge has ended.
 	Saved   func(*View)
 	Reached func(path string)
@@ -242,11 +243,12 @@ func (k *Keeper) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	if hurry || len(k.waiting) > 1 || k.Full() || k.awaited > k.store.View().Merged.ID {
 		next = 1
 	}
-	bytes := k.stepBytes(d.pace, next/0.75, d.doneBytes, d.totalBytes())
+	share := next / 0.75
+	bytes := k.stepBytes(d.pace, share, d.doneBytes, d.totalBytes())
 	if bytes == 0 {
 		return false
 	}
-	k.work(func() error { return d.step(k.store, &k.space, bytes) }, func(error) {
+	k.work(share >= 1, func() error { return d.step(k.store, &k.space, bytes) }, func(error) {
 		if d.committed {
 			k.waiting, k.waitingBytes = slices.Delete(k.waiting, 0, 1), k.waitingBytes-d.changes.Bytes()
 			k.machine.Recycle(d.changes)
@@ -309,7 +311,7 @@ func (k *Keeper) advanceMerge(blocked bool) {
 	if bytes == 0 {
 		return
 	}
-	k.work(func() error {
+	k.work(share >= 1, func() error {
 		err := m.step(k.reader, bytes)
 		if err != nil {
 			k.store.abandon(m.writer)
@@ -338,10 +340,10 @@ func (k *Keeper) merged(m *merge, blocked bool, err error) {
 
 // work gives the worker a step. What it could not read is for done to deal with,
 // and only what it could not write ends the replica.
-func (k *Keeper) work(step func() error, done func(unreadable error)) {
+func (k *Keeper) work(urgent bool, step func() error, done func(unreadable error)) {
 	var unreadable error
 	k.busy = true
-	k.Go(func() error {
+	k.Go(urgent, func() error {
 		err := step()
 		if _, damaged := errors.AsType[*Damage](err); damaged ||
 			errors.Is(err, ErrGone) || errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {

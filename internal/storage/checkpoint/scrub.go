@@ -92,7 +92,7 @@ func (k *Keeper) Suspect(d *Damage) {
 func (k *Keeper) check(c *memoryCopy) {
 	var repairs int
 	rewrite := k.scrub.hurryFor > 0
-	k.work(func() (err error) {
+	k.work(rewrite, func() (err error) {
 		repairs, err = k.reader.check(c, rewrite)
 		return err
 	}, func(err error) {
