@@ -18,6 +18,7 @@
 //	cycle=W,R       after merge: send until the next one begins, and save CPU profiles in -logs
 //	idle=S          let a merge end, and then send nothing
 //	restart         kill all replicas, and wait until all serve again
+//	crash=W,R,S     the same after S seconds of load, whose holds are still open
 //
 // To compare with no cleanup at all, build the binary with -tags nocleanup.
 package main
@@ -43,6 +44,7 @@ var (
 	withLink   = flag.Bool("link", false, "put a proxy before the last replica, to count and limit what it receives")
 	otherCores = flag.String("other-cores", "", "where pin puts the edges and the generator")
 	patience   = flag.Duration("patience", 10*time.Minute, "how long to wait for a replica")
+	backupDir  = flag.String("backups", "", "a folder for the backup (default: on the replicas' disk)")
 	keepLogs   = flag.String("logs", "", "a folder for the processes' logs and profiles")
 )
 
@@ -90,6 +92,11 @@ func (c *cluster) take(step string, args []string) string {
 		time.Sleep(time.Duration(number(args[0])) * time.Second)
 		return c.usage().since(before)
 	case "restart":
+		return c.restart()
+	case "crash":
+		c.send(args[0], args[1], fmt.Sprint(patience.Seconds()))
+		time.Sleep(time.Duration(number(args[2])) * time.Second)
+		c.kill("generator") // or it would settle them
 		return c.restart()
 	}
 	panic("no such step: " + step)

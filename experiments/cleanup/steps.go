@@ -151,7 +151,8 @@ func (c *cluster) disturb(id int) string {
 }
 
 func (c *cluster) backup() string {
-	file, began := filepath.Join(c.dir, "backup"), time.Now()
+	file, began := filepath.Join(cmp.Or(*backupDir, c.dir), "cleanup.backup"), time.Now()
+	defer os.Remove(file)
 	if output, err := exec.Command(*binary, "backup", file, "--http", address(httpPort, 0)).CombinedOutput(); err != nil {
 		return fmt.Sprintf("BACKUP FAILED: %s", output)
 	}
@@ -188,5 +189,5 @@ func (c *cluster) restart() string {
 		c.awaitReady(id)
 		resident = max(resident, c.procField(id, "status", "VmHWM")>>10)
 	}
-	return fmt.Sprintf("%.1f s, log %d MB, backlog %d MB, resident %d MiB", time.Since(began).Seconds(), before.HistoryBytes/1e6, before.MergeBacklogBytes/1e6, resident)
+	return fmt.Sprintf("%.1f s, full %.2f, log %d MB, backlog %d MB, resident %d MiB", time.Since(began).Seconds(), c.status(0).Fullness, before.HistoryBytes/1e6, before.MergeBacklogBytes/1e6, resident)
 }
