@@ -84,7 +84,7 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 		FrontBytes:     min(free/10, buffers/3),
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 
-		CleanupBytesPerSecond: 32 * mib,
+		CleanupBytesPerSecond: 16 * mib,
 	}, nil
 }
 
