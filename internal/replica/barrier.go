@@ -173,11 +173,11 @@ func (n *Node) newKeeper() *checkpoint.Keeper {
 }
 
 func (n *Node) saveInBackground(urgent bool, work func() error, done func()) {
-	worker := PacedWorker
 	if urgent {
-		worker = StateWorker
+		n.background(StateWorker, work, done)
+	} else {
+		n.background(StateWorker, func() error { return n.env.AtLowPriority(work) }, done)
 	}
-	n.background(worker, work, done)
 }
 
 // keepState moves the saving on, and ends the Node if that has met trouble.

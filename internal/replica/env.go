@@ -18,6 +18,9 @@ type Env interface {
 	// Go runs work in the background, after that worker's earlier work, and
 	// then calls done between two turns.
 	Go(worker Worker, work, done func())
+	// AtLowPriority is for a worker. It runs work on a thread that gives way to
+	// all others when cores are short, and waits for it.
+	AtLowPriority(work func() error) error
 	// Each calls work for 0 to n-1, perhaps in parallel, and returns an error
 	// if any call does.
 	Each(n int, work func(i int) error) error
@@ -33,8 +36,5 @@ const (
 	SpareWorker
 	StateWorker
 	DonorWorker
-	// PacedWorker takes the StateWorker's steps while they are on schedule. It gives
-	// way to all other threads, so commands do not wait for it when cores are short.
-	PacedWorker
 	Workers
 )

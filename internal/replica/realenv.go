@@ -19,26 +19,25 @@ type realEnv struct {
 	clockOffset atomic.Int64
 	transport   *peer.Transport
 	workers     [Workers]chan job
+	lowPriority chan func()
 	closed      chan struct{}
 }
 
 type job struct{ work, done func() }
 
 func newRealEnv(transport *peer.Transport, mailbox *mailbox, clockOffsetFile string) *realEnv {
-	e := &realEnv{start: time.Now(), transport: transport, closed: make(chan struct{})}
+	e := &realEnv{start: time.Now(), transport: transport, lowPriority: make(chan func()), closed: make(chan struct{})}
 	for w := range e.workers {
 		// A Node limits what it gives each worker to well below this.
 		e.workers[w] = make(chan job, 1024)
 		go func() {
-			if Worker(w) == PacedWorker {
-				lowerPriority()
-			}
 			for j := range e.workers[w] {
 				j.work()
 				mailbox.postFinished(j.done)
 			}
 		}()
 	}
+	go e.runLowPriority()
 	if clockOffsetFile != "" {
 		go e.followClockOffset(clockOffsetFile)
 	}
@@ -58,6 +57,28 @@ func (e *realEnv) Send(to int, frame []byte, bulk bool) {
 }
 
 func (e *realEnv) Go(worker Worker, work, done func()) { e.workers[worker] <- job{work, done} }
+
+func (e *realEnv) AtLowPriority(work func() error) error {
+	result := make(chan error, 1)
+	select {
+	case e.lowPriority <- func() { result <- work() }:
+		return <-result
+	case <-e.closed:
+		return work()
+	}
+}
+
+func (e *realEnv) runLowPriority() {
+	lowerPriority()
+	for {
+		select {
+		case work := <-e.lowPriority:
+			work()
+		case <-e.closed:
+			return
+		}
+	}
+}
 
 func (e *realEnv) Each(n int, work func(int) error) error {
 	var g errgroup.Group

@@ -314,6 +314,8 @@ func (p *process) Wall() quota.Time { return epoch + quota.Time(p.w.now+p.skew) 
 // Send implements replica.Env.
 func (p *process) Send(to int, frame []byte, bulk bool) { p.w.transmit(p.id, to, frame, bulk) }
 
+func (p *process) AtLowPriority(work func() error) error { return work() }
+
 // Each implements replica.Env.
 func (p *process) Each(n int, work func(int) error) error {
 	for _, i := range p.w.rand.Perm(n) {
