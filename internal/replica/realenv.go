@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/peer"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/thread"
 )
 
 // realEnv is the Env of a Server.
@@ -69,7 +70,7 @@ func (e *realEnv) AtLowPriority(work func() error) error {
 }
 
 func (e *realEnv) runLowPriority() {
-	lowerPriority()
+	thread.LowerPriority()
 	for {
 		select {
 		case work := <-e.lowPriority:

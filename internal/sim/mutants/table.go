@@ -286,7 +286,7 @@ var answeringRules = []mutant{
 				"if r.IsAgain() { r = admit.Overloaded }\nn.queue.Reply(c.Source, c.Tag, r)\n})\n" +
 				"case d.Refusal != nil:"}}},
 	{"a skipped retry record", common, by("draft-08-ended-session"), []edit{
-		{"quota/sessions.go", "m.sessions.record(s, p, o)", ""}}},
+		{"quota/sessions.go", "m.sessions.record(s, p, outcome{number, fingerprint, m.out})", ""}}},
 	{"a late copy reopens an ended session", rare, by("draft-08-ended-session"), []edit{
 		{"quota/sessions.go", "s == nil && all.ended(birth, m.clock), ", ""}}},
 	{"a barrier moves the agreed clock back", rare, by("draft-05-join-and-clock"), []edit{

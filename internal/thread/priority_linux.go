@@ -1,4 +1,4 @@
-package replica
+package thread
 
 import (
 	"runtime"
@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lowerPriority gives the calling goroutine a thread of its own, which gets about
+// LowerPriority gives the calling goroutine a thread of its own, which gets about
 // a tenth of a core that another wants too. It cannot be undone without privileges.
-func lowerPriority() {
+func LowerPriority() {
 	const niceness = 10
 	runtime.LockOSThread()
 	thread := unix.Gettid()

@@ -1,0 +1,2 @@
+// Package thread changes how the system schedules a thread.
+package thread
