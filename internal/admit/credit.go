@@ -24,13 +24,14 @@ const (
 type credit struct {
 	inFlight int
 
-	// recent holds the latest windows, and bests the best rate over such a run of
-	// them, in this stretch of memory and in the one before.
+	// recent holds the latest windows, and rate is the rate over them. bests holds
+	// its highest value in this stretch of memory and in the one before.
 	recent [trendWindows]struct {
 		answered int
 		length   time.Duration
 	}
 	windows  int
+	rate     float64
 	bests    [2]float64
 	forgetAt time.Duration
 	// calm is the round trip without load, and lately the round trip, smoothed.
@@ -71,7 +72,8 @@ func (c *credit) measure(now time.Duration, w *tally, overloaded bool, floor int
 	if now >= c.forgetAt {
 		c.bests, c.forgetAt = [2]float64{1: c.bests[0]}, now+memory
 	}
-	c.bests[0] = max(c.bests[0], float64(answered)/length.Seconds())
+	c.rate = float64(answered) / length.Seconds()
+	c.bests[0] = max(c.bests[0], c.rate)
 	if !w.limited || !c.prompt() {
 		c.bonus /= 2
 	}
@@ -106,8 +108,8 @@ type trial struct {
 	usual, proven float64
 	// before is the rate before the latest doubling, while that is on trial.
 	before float64
-	// quickest is the least mean round trip of a window in this spell.
-	quickest time.Duration
+	// slow is the windows of this spell with a long round trip, less those without.
+	slow int
 	// Commands are counted from since, and no trial begins before restUntil.
 	offered, answered int
 	since, restUntil  time.Duration
@@ -115,23 +117,25 @@ type trial struct {
 
 // observe takes a window that ends now. held says that a short aim kept commands waiting.
 func (t *trial) observe(now time.Duration, w *tally, aim time.Duration, held bool) {
-	if trip := mean(w.trips, w.timed); w.timed > 0 && (t.answered == 0 || trip < t.quickest) {
-		t.quickest = trip
+	if w.timed > 0 && mean(w.trips, w.timed) > max(2*shortTrip, aim) {
+		t.slow++
+	} else if w.timed > 0 {
+		t.slow--
 	}
 	t.offered, t.answered = t.offered+w.offered, t.answered+w.answered
 	if now-t.since < spell {
 		return
 	}
-	length, before := (now - t.since).Seconds(), t.before
+	length, before, slow := (now - t.since).Seconds(), t.before, t.slow
 	rate, offered := float64(t.answered)/length, float64(t.offered)/length
-	t.since, t.offered, t.answered, t.before, t.proven = now, 0, 0, 0, max(t.proven, rate)
+	t.since, t.offered, t.answered, t.before, t.slow, t.proven = now, 0, 0, 0, 0, max(t.proven, rate)
 	enough := max(t.usual, t.proven*2/3)
 	// While far more is offered than the usual load and its retries, no credit
 	// would end the overload. More is then worth having only if answers are too
 	// late for hurried callers anyway.
 	most, worthIt := 4, rate < enough
 	if offered > 3.5*enough {
-		most, worthIt = 2, t.quickest > max(5*shortTrip/2, aim)
+		most, worthIt = 2, slow > 0
 	} else if w.refused > 0 {
 		t.restUntil = min(t.restUntil, now) // here it may end the overload
 	}

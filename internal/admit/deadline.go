@@ -34,9 +34,10 @@ func (q *Queue) late(now time.Duration, u *user, s *Source) bool {
 	if !q.Overloaded() || s.bulk.Load() {
 		return false
 	}
-	// The short deadline. It spares a user that keeps within its share.
-	return a.queuedAt-a.at > q.stale()+a.patience/shortShare ||
-		now-a.queuedAt > max(q.credit.aim()/4, a.patience/shortShare) && u.queued > q.share()
+	// The short deadline. It spares a user that keeps within its share, so by
+	// itself a slow cluster refuses nothing, and cannot keep overload going.
+	named := a.patience / shortShare
+	return u.queued > q.share() && (now-a.queuedAt > max(q.credit.aim()/4, named) || a.queuedAt-a.at > q.credit.aim()+named)
 }
 
 // share is how many commands one user may have waiting under overload: enough to

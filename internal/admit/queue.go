@@ -313,12 +313,16 @@ func (q *Queue) endWindow(now time.Duration) {
 	w, c := &q.tally, &q.credit
 	w.loaded = q.loading > 0
 	c.measure(now, w, q.Overloaded(), q.floor)
+	was := q.Overloaded()
 	q.forecast.observe(now, w, q.backlog, c, q.config.Deadline)
+	if q.Overloaded() && !was { // the next round trips are those of the backlog
+		c.trial.restUntil = now + 2*spell
+	}
 	if q.Overloaded() {
 		q.waryUntil = now + aftermath
 	}
 	if !q.forecast.standing && !w.limited && !w.loaded && c.trial.doublings == 0 {
-		c.trial = trial{usual: c.best(), since: now}
+		c.trial = trial{usual: c.rate, since: now}
 	}
 	c.trial.observe(now, w, c.aim(), w.limited && c.wanted < c.longest())
 

@@ -64,7 +64,10 @@ func (c *conn) consume(n int) bool {
 	c.in = c.in[:len(c.in)+n]
 	filled := len(c.in) == cap(c.in)
 	c.admission.arrivedAt = sinceStart() - c.socket.Age()
-	c.drawCredit()
+	if c.drawCredit(); !filled && len(c.in) < firstInputBytes {
+		// So little is no backlog, and refusing it here would save next to nothing.
+		c.admission.credit.Commands = max(c.admission.credit.Commands, 1)
+	}
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
 	if filled && c.phase == open {
 		c.growInput()
