@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -11,6 +12,8 @@ const (
 	StartingCredit = 1024
 	// leastCredit keeps a few commands moving, whatever has been measured.
 	leastCredit = 32
+	// The credit can be trimmed to a fifth.
+	trimStep, mostTrims = 0.9, 15
 )
 
 // credit limits the commands in flight. What waits inside the cluster can be
@@ -40,6 +43,10 @@ type credit struct {
 	// wanted is the round trip that callers need, and limit the credit for it.
 	wanted time.Duration
 	limit  int
+	// trims counts the steps by which the limit is cut, while the round trip is
+	// longer than wanted. The best rate comes from deep queues and lucky moments,
+	// and overstates what the cluster does with a short round trip.
+	trims int
 	// bonus lets the credit double with each prompt round trip, where the
 	// measured rate would take several windows.
 	bonus int
@@ -95,8 +102,22 @@ func (c *credit) measure(now time.Duration, w *tally, overloaded bool, floor int
 func (c *credit) grant(needed time.Duration, floor int) {
 	if c.wanted = min(max(needed, c.aim()), c.longest()); needed < c.longest() {
 		floor = leastCredit
+	} else {
+		c.trims = 0
 	}
-	c.limit = max(floor, int(c.best()*c.wanted.Seconds()))
+	c.limit = max(floor, int(c.best()*c.wanted.Seconds()*math.Pow(trimStep, float64(c.trims))))
+}
+
+// trim takes one step toward the round trip that is wanted, unless that has
+// cost half the throughput or the usual load.
+func (c *credit) trim(w *tally) {
+	switch {
+	case w.timed == 0:
+	case w.limited && mean(w.trips, w.timed) > c.wanted && c.rate > max(c.trial.usual, c.trial.proven/2):
+		c.trims = min(c.trims+1, mostTrims)
+	default:
+		c.trims = max(c.trims-1, 0)
+	}
 }
 
 // trial finds out whether a short aim is what holds the cluster back, as when

@@ -324,7 +324,8 @@ func (q *Queue) endWindow(now time.Duration) {
 	if !q.forecast.standing && !w.limited && !w.loaded && c.trial.doublings == 0 {
 		c.trial = trial{usual: c.rate, since: now}
 	}
-	c.trial.observe(now, w, c.aim(), w.limited && c.wanted < c.longest())
+	c.trial.observe(now, w, c.aim(), w.limited && c.wanted < c.longest() && c.trims == 0)
+	c.trim(w)
 
 	c.grant(q.neededTrip(now), q.floor)
 	*w = tally{began: now}
