@@ -35,6 +35,9 @@ type forecast struct {
 	oldest     time.Duration
 	grew, grim int // grim counts the latest windows with a forecast past the deadline
 	lastAge    time.Duration
+	// offered counts what has been read from began on.
+	offered int
+	began   time.Duration
 
 	// While overloaded: the counts of the spell that began at since.
 	refused, answered int
@@ -58,7 +61,13 @@ func (f *forecast) observe(now time.Duration, w *tally, backlog int, c *credit, 
 		*f = forecast{lastAge: age}
 	default:
 		if !f.standing {
-			f.standing, f.since = true, now
+			f.standing, f.since, f.began = true, now, w.began
+		}
+		// Full pipelines are read in clumps, so one window says little. But all
+		// that has been read arrived before the age of the latest.
+		f.offered += w.offered
+		if span := now - f.began - age; f.oldest > longTrip && span > trendWindows*window {
+			offered = max(offered, float64(f.offered)/span.Seconds())
 		}
 		if backlog > f.most+f.most/8 || age > f.oldest+f.oldest/8+habitPeriod || w.refused > 0 {
 			f.grew, f.most, f.oldest = f.grew+1, max(f.most, backlog), max(f.oldest, age)
