@@ -21,7 +21,7 @@ const (
 // A pack goes whole to one replica. Dealing its commands out to all five would
 // spread the load no better over a millisecond, for five times the packets.
 func (c *Courier) dispatch(now time.Duration) (hold time.Duration) {
-	c.pace.refillEvery = c.packInterval()
+	c.pace.refillEvery = c.PackInterval()
 	for c.queue.Len() > 0 {
 		l, most := c.pick(now, 0, Silent), c.credit()
 		if l == nil || most == 0 {
@@ -44,10 +44,10 @@ func (c *Courier) makeFullPack(commands int) bool {
 	return commands >= fullPackCommands || commands*(c.queue.Bytes()/c.queue.Len()) >= FullPackBytes
 }
 
-// packInterval follows the round trip. A replica that is sent more packets than
+// PackInterval follows the round trip. A replica that is sent more packets than
 // its network can take answers late, so all its edges then send fewer, without
 // knowing of each other. The wait adds a sixth of a round trip on average.
-func (c *Courier) packInterval() time.Duration {
+func (c *Courier) PackInterval() time.Duration {
 	return max(c.config.Pace, min(c.trip.mean/packsPerTrip, mostStretch*c.config.Pace))
 }
 

@@ -34,6 +34,9 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	out := e.courier.Flush(now)
 	e.courier.Publish(&e.advice)
 	e.perform(out)
+	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
+		e.config.Loop.SetPace(e.courier.PackInterval() / 2)
+	}
 
 	if reason := e.courier.NotReady(now); reason != e.notReady.Load() {
 		e.notReady.Store(reason)

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// Pace is the mean time between the rounds of a busy replica or edge.
-	Pace = 150 * time.Microsecond
+	// leastPace is the mean time between the rounds of a busy loop, unless it is set.
+	leastPace = 250 * time.Microsecond
 	// idleSleep is how long a loop with no backend sleeps at a time.
 	idleSleep = time.Hour
 )
@@ -23,8 +23,9 @@ type Turn func() (wait time.Duration, more bool)
 
 // Loop serves connections and one backend. Its methods are safe for concurrent use.
 type Loop struct {
-	system  system
-	backend atomic.Pointer[backend]
+	system   system
+	governor governor
+	backend  atomic.Pointer[backend]
 	// wanted means that the backend has work. sleeping means that the loop will
 	// not notice that, or anything else, unless its bell is rung.
 	wanted, sleeping atomic.Bool
@@ -55,9 +56,9 @@ type system interface {
 
 // Start returns a running loop, which has a thread of its own if the system allows.
 func Start() *Loop {
-	l := &Loop{stopped: make(chan struct{})}
+	l := &Loop{governor: governor{pace: leastPace}, stopped: make(chan struct{})}
 	l.system = newSystem(l)
-	go l.run(governor{pace: Pace})
+	go l.run()
 	return l
 }
 
@@ -65,7 +66,7 @@ func Start() *Loop {
 // thread and never rests, and its connections are [Plain].
 func StartGuest() *Loop {
 	l := &Loop{system: newPortable(), stopped: make(chan struct{})}
-	go l.run(governor{})
+	go l.run()
 	return l
 }
 
@@ -93,6 +94,9 @@ func (l *Loop) Wake() {
 	l.rouse()
 }
 
+// SetPace lengthens the mean time between a busy loop's rounds. Only a turn may call it.
+func (l *Loop) SetPace(pace time.Duration) { l.governor.pace = max(pace, leastPace) }
+
 func (l *Loop) rouse() {
 	if l.sleeping.Load() && l.sleeping.Swap(false) {
 		l.system.ring()
@@ -107,7 +111,7 @@ func (l *Loop) Close() {
 	<-l.stopped
 }
 
-func (l *Loop) run(g governor) {
+func (l *Loop) run() {
 	defer close(l.stopped)
 	defer l.system.release()
 	for due := now() + idleSleep; !l.stopping.Load(); {
@@ -118,7 +122,7 @@ func (l *Loop) run(g governor) {
 			due = now() + min(wait, idleSleep)
 			l.system.serve()
 		}
-		if rest := g.charge(now()); rest > 0 {
+		if rest := l.governor.charge(now()); rest > 0 {
 			l.system.rest(rest)
 		}
 	}

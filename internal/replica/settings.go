@@ -16,8 +16,8 @@ type Settings struct {
 	Bounds   Bounds
 	Folder   disk.Folder
 
-	// BatchPace is the least time between two batches that are not full. A
-	// Server changes it as it goes.
+	// BatchPace is the least time between two batches that are not full. It
+	// is for a Node whose turns nothing else spaces out, as a poll.Loop does.
 	BatchPace time.Duration
 	// BarrierEvery is the time between routine barriers.
 	BarrierEvery time.Duration
