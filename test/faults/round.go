@@ -143,7 +143,11 @@ func (r *round) moveToVolume(p *local.Process) error {
 	if !r.Volumes {
 		return nil
 	}
-	v, err := newVolume(p.Dir + "-volume")
+	var reserveBytes int64
+	if r.Hostile {
+		reserveBytes = raisedBounds.diskBytes - maxDiskBytes
+	}
+	v, err := newVolume(p.Dir+"-volume", reserveBytes)
 	if err != nil {
 		return err
 	}

@@ -93,12 +93,17 @@ func slowLinks(r *round) {
 	r.expectTenantServed()
 }
 
+var raisedBounds = bounds{64 * maxDiskBytes, 2 * maxMemoryBytes}
+
 // changeBounds raises the bounds, uses the room, gives it back and lowers them
-// again. A folder has two checkpoints' time in which to shrink.
+// again. A folder has two checkpoints' time in which to shrink. The volumes grow
+// by as much as the bound does, for that long.
 func changeBounds(r *round) {
-	raised := bounds{64 * maxDiskBytes, 2 * maxMemoryBytes}
-	r.fault("raised bounds", raised)
-	r.restartWith(raised, raised)
+	r.fault("raised bounds", raisedBounds)
+	for _, v := range r.volumes {
+		r.must(v.enlarge())
+	}
+	r.restartWith(raisedBounds, raisedBounds)
 	for batch := r.ballast; batch < r.ballast+spareBatches && r.going(); batch++ {
 		if r.floodWith(r.processes[r.random.IntN(replicas)].Addr, batch, "SET", "1") {
 			r.broken("a raised bound has room for new keys: SET got OOM")
@@ -110,7 +115,7 @@ func changeBounds(r *round) {
 	r.checkpoint()
 
 	r.fault("lowered bounds", leastBounds)
-	r.restartWith(leastBounds, bounds{raised.diskBytes, maxMemoryBytes})
+	r.restartWith(leastBounds, bounds{raisedBounds.diskBytes, maxMemoryBytes})
 	r.checkpoint()
 	r.checkpoint()
 	for _, p := range r.cluster.Replicas {
@@ -118,6 +123,9 @@ func changeBounds(r *round) {
 			r.broken("files stay within a lowered --max-disk: %s still has %d bytes", p.Name, p.DiskBytes())
 		}
 		r.monitor.allow(p.Name, leastBounds)
+	}
+	for _, v := range r.volumes {
+		r.must(v.shrink())
 	}
 	r.fillStore()
 	r.writeHistory(maxDiskBytes / 2)

@@ -12,7 +12,13 @@ import (
 
 // volume is a small ext4 file system in a file, which can be filled, held and
 // cut off without harm to anything else on the machine.
-type volume struct{ dir, image string }
+type volume struct {
+	dir, image string
+	// reserveBytes are taken by a file, except while the volume is enlarged.
+	reserveBytes int64
+}
+
+const volumeBytes = 4 * maxDiskBytes
 
 // From linux/fs.h and linux/ext4.h.
 const (
@@ -32,22 +38,47 @@ func CanMount() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	v, err := newVolume(filepath.Join(dir, "trial"))
+	v, err := newVolume(filepath.Join(dir, "trial"), 0)
 	if err != nil {
 		return err
 	}
 	return v.unmount()
 }
 
-func newVolume(dir string) (*volume, error) {
-	v := &volume{dir: dir, image: dir + ".img"}
+func newVolume(dir string, reserveBytes int64) (*volume, error) {
+	v := &volume{dir: dir, image: dir + ".img", reserveBytes: reserveBytes}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := command("mkfs.ext4", "-q", "-b", "4096", "-m", "0", v.image, "64M"); err != nil {
+	// The inodes and the journal are those of a small volume, whatever the reserve.
+	size := fmt.Sprint((volumeBytes+reserveBytes)>>20, "M")
+	if err := command("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-N", "16384", "-J", "size=4", v.image, size); err != nil {
 		return nil, err
 	}
-	return v, v.mount()
+	if err := v.mount(); err != nil || reserveBytes == 0 {
+		return v, err
+	}
+	if err := v.shrink(); err != nil {
+		return nil, errors.Join(err, v.unmount())
+	}
+	return v, nil
+}
+
+// enlarge hands out the reserve.
+func (v *volume) enlarge() error {
+	return errors.Join(os.Remove(filepath.Join(v.dir, "reserve")), v.sync())
+}
+
+// shrink takes the reserve back. It fails if the files, even deleted ones that
+// are still open, do not fit in volumeBytes.
+func (v *volume) shrink() error {
+	reserve, err := os.Create(filepath.Join(v.dir, "reserve"))
+	if err != nil {
+		return err
+	}
+	defer reserve.Close()
+	// Freed blocks can be taken only after a sync.
+	return errors.Join(v.sync(), unix.Fallocate(int(reserve.Fd()), 0, 0, v.reserveBytes), v.sync())
 }
 
 func (v *volume) mount() error { return command("mount", "-o", "loop,noatime", v.image, v.dir) }
