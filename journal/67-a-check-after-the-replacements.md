@@ -34,12 +34,12 @@ The story was run without its two waits for events, and with 30 s to finish in p
 |---|---|---|---|
 | 42 ms | 2 or 4 KiB | catches up | catches up |
 | 62 ms | 4 KiB | catches up | catches up |
-| 62 ms | 2 KiB | never | never |
-| 82 ms | 4 KiB | never | catches up |
-| 82 ms | 2 KiB | never | never |
+| 62 ms | 2 KiB | not in 30 s | not in 30 s |
+| 82 ms | 4 KiB | not in 30 s | catches up |
+| 82 ms | 2 KiB | not in 30 s | not in 30 s |
 
 So the first story showed a real limit, and the milder one passes beside it. History moves one piece in each round trip, however wide the link. At 300,000 commands a second and 50 bytes each, 512 KiB is about 35 ms. Several pieces in flight would lift that. Larger pieces did not cure the rows with 2 KiB, and their cause was not traced. Entry 60 found the old design no better. On real processes, eight catch-ups over slow links at 50,000 commands a second all ended.
 
 ## Left alone
 
-Merges are now short in the suite's small store, so "crash during a checkpoint" often misses. It struck one in 9 of 10 rounds at 50,000 commands a second, and in none of the 9 mixed rounds. Nothing aims at a delta.
+Merges are now short in the suite's small store, so "crash during a checkpoint" often misses. It struck one in 9 of 10 rounds at 50,000 commands a second, in 1 of the 9 mixed rounds, and in none of the 21 brief ones. Nothing aims at a delta.
