@@ -44,9 +44,13 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 func (e *Edge) browsed() (*native.Client, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for i, stats := range e.courier.Stats(e.now()).Links {
-		if stats.Health < courier.Silent {
-			return e.links[i].client, nil
+	links := e.courier.Stats(e.now()).Links
+	// A replica is silent after a few milliseconds, which a scan can wait out.
+	for _, worst := range []courier.Health{courier.Shedding, courier.Silent} {
+		for i, stats := range links {
+			if stats.Health <= worst {
+				return e.links[i].client, nil
+			}
 		}
 	}
 	return nil, errNoReplica

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -61,6 +62,7 @@ func TestRepliesKeepTheirOrderOnTheLoopTheCrewAndAside(t *testing.T) {
 		clients.Go(func() {
 			for round := range 300 {
 				script, wanted := randomScript(random, round)
+				w.SetDeadline(time.Now().Add(patience))
 				cut := random.IntN(len(script))
 				must(w.Write([]byte(script[:cut])))
 				must(w.Write([]byte(script[cut:])))
