@@ -7,7 +7,7 @@
 | p99 at 300,000/s at most 1.2x | 1.03 to 1.43x, by workload | **missed** on four of five |
 | during a catch-up, 1.5x | 1.11, 1.19, 1.64x | met at the median |
 | at 1,000,000/s, 2x | 1.13 to 1.31x | met |
-| five replicas on four cores, 2x | 2.3x during a merge; 4 to 9x at first | **missed** |
+| five replicas on four cores, 2x | 2.0 to 2.7x during a merge; 4 to 9x at first | **missed** |
 | 3% of the loop | 5 to 6%; 7.3% at first | **missed** |
 | cost at 100 million keys within 1.5x of 20 million | CPU 1.22x, bytes 0.90x | met |
 | 22 million random 64-byte keys in the default bounds | 4,092 MiB of disk, 3,169 of memory | met |
@@ -63,6 +63,8 @@ Without cleanup the replicas take 3.3 of the four cores at that rate, so the 0.1
 2. **Changes lie in 64 bands of chunks.** The worker had spent over a third of its time on a prefetch, presumably waiting for page tables. Then deltas took 1.2 s in 15 (one busy profile each).
 3. **Steps that are on schedule run at nice 10.** Those that are late do not, so neighbours cannot starve cleanup.
 4. **The least pace fell from 32 to 16 MiB/s**, which is about what the standard load asks for. This came after the last quiet run, so **its gain is not measured**.
+
+**With all four, and the request path of entry 64** (6119797), it is still missed. Both builds ran the peak first, and then the same rate: 67.6, 64.5 and 56.3 ms against 33.8, 27.6 and 20.5, which is **2.0, 2.3 and 2.7x**. The host disturbed the first pair. Three earlier pairs gave 1.9, 2.3 and 2.2x, but their baseline ran at 280,000 a second against 297,000 by mistake. The peak there is 420,000 with cleanup and 540,000 to 590,000 without.
 
 One run each at 337,000/s, deltas only ([the patch](../experiments/worker-priority)). They vary by more than most of them differ, so nice 10 was chosen on thin evidence.
 
