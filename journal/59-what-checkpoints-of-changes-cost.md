@@ -131,3 +131,7 @@ norrland on a link of 1.5 times (*busy*) voted after 140 s.
 With a donor killed and the receiver restarted on the way (*busy*, latest code; `-link -key-scale 0.1 -serve '--max-disk 600MiB' load=random-keys rough=random-keys,30000,1.5`), it had 716 chunks before its restart and 716 after, and was ready after 167 s with 599 MiB of disk. **For the last 35 s it hovered** a few seconds behind. Once it is near, peers send live traffic again, which probably leaves too little of the link for the history that it still lacks. That is not mended.
 
 The idle cluster of entry 58, with 101 MB at 5 MB/s and now a checkpoint every 10 s, took 29 s and 139 MB in one transfer. It had taken 330 s and 1,640 MB, or never ended.
+
+## An hour's soak
+
+`make soak` at e912797, once, on a machine whose load average was 20 to 150 on 32 cores. That is before the bands of changes, the keyed hash and the low priority. There were 36 million commands and 1,966 checkpoints. None failed or was wrong, all counters were exact, and no digests differed. From the second quarter to the last, the replica that is never restarted went from 9 to 10 MiB of disk and from 112 to 116 MiB of memory, and the edge from 55 to 59 MiB. Open files, goroutines and keys did not move. That passes, but an hour cannot tell those 4 MiB from a slow leak. The waits were the machine's: p99 was 63 ms, and 12% missed.
