@@ -175,3 +175,8 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 101: [Separate machines, with the executor](101-separate-machines-with-the-executor.md)
 - 121: [Separate machines again](121-separate-machines-again.md)
 - 133: [The mission again, the disk, and speed in turn](133-the-mission-and-the-disk.md)
+
+## Bugs, one by one
+
+Each says how the bug showed, what caused it, how it was mended, which test shows it, and what the mend cost.
+
