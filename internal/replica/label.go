@@ -14,12 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
-const (
-	labelFile = "label"
-	// A folder in this format of an earlier build, or a later one, holds nothing that format.First lacks.
-	// It is labelled anew before it is used, since that build would not understand what is added.
-	oldestConvertible format.Number = 3
-)
+const labelFile = "label"
 
 // label says whose folder this is. It is written last when a folder is
 // formatted and removed first when one is given up, so a folder without it
@@ -56,16 +51,14 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	}
 	r := wire.NewReader(data)
 	f := format.Read(r)
-	if convertible := f >= oldestConvertible && f < format.First; !convertible || !supported.Has(format.First) {
-		if err := supported.Check("the folder", f); err != nil {
-			return label{}, fmt.Errorf("%w. The folder has not been touched", err)
-		}
+	if err := supported.Check("the folder", f); err != nil {
+		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
 	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed(), r.Bool()}
 	return l, r.End()
 }
 
-// openLabel reads the label of a folder that a replica is about to use, and brings it up to date.
+// openLabel reads the label of a folder that a replica is about to use.
 func openLabel(s *Settings) (*keptLabel, error) {
 	l, err := readLabel(s.Folder, s.Formats)
 	switch id, replicas := s.Protocol.ID, s.Protocol.Replicas; {
@@ -78,7 +71,7 @@ func openLabel(s *Settings) (*keptLabel, error) {
 	}
 	k := &keptLabel{folder: s.Folder, supported: s.Formats, label: l}
 	k.durable.Raise(l.format)
-	return k, k.raise(format.First)
+	return k, nil
 }
 
 // keptLabel is the label of a folder that is in use. Any worker may call its methods.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -17,6 +19,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -285,29 +288,45 @@ func do(ctx context.Context, conn *redis.Conn, line string) *redis.Cmd {
 	return conn.Do(ctx, args...)
 }
 
-// A program that reads only format 3 would drop the values that it does not know.
-func TestAFolderOfFormat3IsOpenedAndLabelledAnew(t *testing.T) {
+// An earlier build hashed keys in another way, and its log means something else.
+func TestAFolderOfAnEarlierBuildIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 0)
 	p := c.Replicas[0]
 	set(t, connect(t, p), "budget", 7)
-	relabel := func(format byte) (was byte) {
-		must(t, p.Stop())
-		folder, err := disk.OpenOS(p.Dir)
+	must(t, p.Stop())
+	for earlier := range byte(format.First) {
+		relabel(t, p.Dir, earlier)
+		before := contentsOf(t, p.Dir)
+		must(t, p.Start())
+		stop := time.AfterFunc(localtest.Timeout, p.Kill).Stop
+		if err := p.Wait(); err == nil || !strings.Contains(p.LogTail(1), "Take a backup with the release that wrote it") {
+			t.Fatalf("on a folder of format %d it ended with %v: %s", earlier, err, p.LogTail(1))
+		}
+		if stop(); !maps.Equal(before, contentsOf(t, p.Dir)) {
+			t.Errorf("the folder of format %d has changed", earlier)
+		}
+	}
+}
+
+func relabel(t *testing.T, dir string, format byte) {
+	folder, err := disk.OpenOS(dir)
+	must(t, err)
+	defer folder.Close()
+	label, err := disk.ReadChecked(folder, "label")
+	must(t, err)
+	label[0] = format
+	must(t, disk.WriteAtomic(folder, "label", label))
+}
+
+func contentsOf(t *testing.T, dir string) map[string]string {
+	entries, err := os.ReadDir(dir)
+	must(t, err)
+	files := map[string]string{}
+	for _, entry := range entries {
+		data, err := os.ReadFile(filepath.Join(dir, entry.Name()))
 		must(t, err)
-		defer folder.Close()
-		label, err := disk.ReadChecked(folder, "label")
-		must(t, err)
-		was, label[0] = label[0], format
-		must(t, disk.WriteAtomic(folder, "label", label))
-		return was
+		files[entry.Name()] = string(data)
 	}
-	relabel(3)
-	must(t, c.Start(localtest.Context(t)))
-	if budget := get(t, connect(t, p), "budget"); budget != 7 {
-		t.Errorf("the budget is %d", budget)
-	}
-	if format := relabel(3); format != 5 {
-		t.Errorf("the folder is left in format %d", format)
-	}
+	return files
 }

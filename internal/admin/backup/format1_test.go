@@ -17,8 +17,10 @@ import (
 
 // format1 is a backup by the last release of that format, with every kind of entry.
 // All but its client session last for decades. format1.csv is that release's export of it.
-func format1(t testing.TB) []byte {
-	packed, err := os.Open("testdata/format1.backup.gz")
+func format1(t testing.TB) []byte { return unpack(t, "testdata/format1.backup.gz") }
+
+func unpack(t testing.TB, path string) []byte {
+	packed, err := os.Open(path)
 	if err != nil {
 		t.Fatal(err)
 	}
