@@ -20,18 +20,19 @@ func (op *Op) ShowsValue() bool {
 // SetsExpiry reports whether the op changes when its key ends, and keeps its value.
 func (op *Op) SetsExpiry() bool { return op.Kind == KindExpire || op.Kind == KindPersist }
 
-// MayNeedRunner reports whether a valid command can reach a runner, depending on what
-// its keys hold. It may then take effect after commands that were submitted later.
+// MayNeedRunner reports whether a valid command can reach a runner: it has a call, with keys
+// or without, or its keys may hold opaque values. It may then take effect after commands
+// that were submitted later.
 func (c Command) MayNeedRunner() bool {
 	if kind := c.Kind(); kind <= KindGet || kind == KindAll || kind == KindIncrBy { // most traffic, and not worth decoding
 		return kind == KindGet
 	}
 	for op := range c.Ops() {
-		if op.ShowsValue() || op.SetsExpiry() || op.Kind == KindDeclare {
+		if op.ShowsValue() || op.SetsExpiry() {
 			return true
 		}
 	}
-	return false
+	return c.HasCall()
 }
 
 // AppendNeedsRunner appends the reply that NeedsRunner recognises.

@@ -242,6 +242,20 @@ func TestWhatCombines(t *testing.T) {
 }
 
 // In a full store, a command on an old key must not share a new key's refusal.
+// A backend keeps writes in order, but not behind one that goes to a runner first.
+func TestNoWritePassesATransactionWithAScriptWithoutKeys(t *testing.T) {
+	g := Gate{OrdersWrites: true}
+	script := command.Call{Program: []byte("any")}.Append(nil, nil)
+	g.Admit(0, slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), op(command.KindSet, "k"), script))
+	transaction := g.Release()
+	if g.Admit(1, op(command.KindSet, "k")); g.Release() != nil {
+		t.Fatal("the later write was sent before the transaction was answered")
+	}
+	if g.Done(transaction); g.Release() == nil {
+		t.Error("the later write was never sent")
+	}
+}
+
 func TestATransactionThatGetsOOMGoesAgainInParts(t *testing.T) {
 	expectRefusalOfOnePart(t, command.AppendError(nil, command.CodeOOM, "full"))
 	expectRefusalOfOnePart(t, command.TenantHurried)

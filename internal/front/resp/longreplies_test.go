@@ -126,6 +126,7 @@ func TestAClientThatReadsLateGetsEveryLongReplyAndHoldsLittle(t *testing.T) {
 		"reads":   distinct("GET k%d", count),
 		"one key": slices.Repeat([]string{"GET k"}, count),
 		"writes":  distinct("GETDEL k%d", count),
+		"no keys": distinct("EVAL_RO script%d 0", count),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, addr := start(t, Config{Backend: longestValue, Browser: longestValue, Limits: Limits{MaxBufferBytes: bufferBytes}})
