@@ -29,7 +29,7 @@ const (
 // worker runs commands in a draft, one at a time.
 type worker struct {
 	draft      *quota.Draft
-	lua        *lua.Interpreter // made when first needed
+	lua        *lua.Engine // made when first needed
 	translator syntax.Translator
 	keys       keyspace
 
@@ -144,7 +144,7 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
 	case kind == programScript && len(w.args) > 0:
-		return w.eval(dst, w.args[0], w.args[1:])
+		return w.eval(dst, call.Owner, w.args[0], w.args[1:])
 	case kind == programCommand && len(w.args) > 0:
 		return w.dispatch(dst, w.args)
 	case kind == programWatch:
@@ -153,11 +153,15 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 	return command.AppendError(dst, command.CodeErr, "malformed call")
 }
 
-func (w *worker) eval(dst command.Reply, source []byte, args [][]byte) command.Reply {
+func (w *worker) eval(dst command.Reply, owner command.Owner, source []byte, args [][]byte) command.Reply {
 	if w.lua == nil {
 		w.lua = lua.New()
 	}
-	result := w.lua.Run(source, w.keys.names, args, func(args [][]byte) (reply command.Reply, fatal bool) {
+	caller := lua.Caller{Owner: owner}
+	if w.task.user != nil {
+		caller.User = w.task.user.name
+	}
+	result := w.lua.Run(caller, source, w.keys.names, args, func(args [][]byte) (reply command.Reply, fatal bool) {
 		w.inner = w.dispatch(w.inner[:0], args)
 		if w.keepLimits(); w.abortion != nil {
 			return w.abortion, true

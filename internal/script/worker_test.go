@@ -1,11 +1,25 @@
 package script
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
+
+func TestAScriptThatIsTooLongAbortsItsTransaction(t *testing.T) {
+	m, local, key := quota.NewMachine(quota.Config{Chunks: 1}), new(Local), []byte("budget")
+	set := command.Op{Kind: command.KindSet, Key: key, N: 100}.Append(nil)
+	long := new(Builder).Eval([]byte("return {"+strings.Repeat("1,", 5000)+"}"), [][]byte{key}, nil, false)
+	reply := local.Run(m, slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), set, long), epoch)
+	left := local.Run(m, command.Op{Kind: command.KindGet, Key: key}.Append(nil), epoch)
+	if reply.Code() != command.CodeAborted || !bytes.Equal(left, command.AppendNil(nil)) {
+		t.Errorf("it gave %v, and left %v", reply, left)
+	}
+}
 
 // Each of these would hold a worker for 50 ms to 3 s, in few instructions and with no write.
 func TestFloatsThatAreSlowToReadArePaidFor(t *testing.T) {

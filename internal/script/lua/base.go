@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
-func (in *Interpreter) openLibraries() {
+func (in *interpreter) openLibraries() {
 	stringTable := in.library(stringLibrary, nil)
 	in.globals = in.library(baseLibrary, fields{
 		"_VERSION": glua.LString("Lua 5.1"),
@@ -23,7 +23,7 @@ func (in *Interpreter) openLibraries() {
 		"cjson":    in.library(jsonLibrary, fields{"null": jsonNull}),
 		"redis":    in.library(redisLibrary, redisConstants),
 	})
-	in.globals.RawSetString("_G", in.globals)
+	in.setGlobal("_G", in.globals)
 	in.globals.Metatable = in.library([]function{{"__index", func(f frame) int {
 		return f.fail("Script attempted to access nonexistent global variable '%s'", f.string(2))
 	}}}, nil)
@@ -37,10 +37,17 @@ func (in *Interpreter) openLibraries() {
 	}
 }
 
+// setGlobal is for between runs, when no script can use the moment in which the globals are writable.
+func (in *interpreter) setGlobal(name string, value glua.LValue) {
+	in.globals.SetReadOnly(false)
+	in.globals.RawSetString(name, value)
+	in.globals.SetReadOnly(true)
+}
+
 type fields = map[string]glua.LValue
 
 // library returns a read-only table.
-func (in *Interpreter) library(functions []function, others fields) *glua.LTable {
+func (in *interpreter) library(functions []function, others fields) *glua.LTable {
 	t := newTable(0, len(functions)+len(others))
 	for _, fn := range functions {
 		t.RawSetString(fn.name, in.wrap(fn))
@@ -48,7 +55,7 @@ func (in *Interpreter) library(functions []function, others fields) *glua.LTable
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		t.RawSetString(name, others[name])
 	}
-	in.readOnly[t] = true
+	t.SetReadOnly(true)
 	return t
 }
 
@@ -251,14 +258,14 @@ func ipairs(f frame) int {
 }
 
 func pairs(f frame) int {
-	t, key, paid, ended := f.table(1), glua.LNil, 0, false
+	t, last, paid := f.table(1), glua.LNil, 0
 	return f.returns(f.iterator(func(f frame) int {
-		value := glua.LNil
-		if !ended {
-			key, value = f.next(t, key, &paid)
-			ended = key == glua.LNil
+		if from := f.Get(2); f.table(1) != t || from != last || from == glua.LNil {
+			t, paid = f.table(1), 0 // this is not the traversal that has paid
 		}
-		return f.returnEntry(key, value)
+		var value glua.LValue
+		last, value = f.next(t, f.Get(2), &paid)
+		return f.returnEntry(last, value)
 	}), t, glua.LNil)
 }
 

@@ -30,7 +30,7 @@ func BenchmarkLimiter(b *testing.B) {
 	in, source, words := New(), []byte(tokenBucket), bytes.Fields([]byte("limit:1 1000000 7 1"))
 	b.ReportAllocs()
 	for b.Loop() {
-		result := in.Run(source, words[:1], words[1:], func(args [][]byte) (command.Reply, bool) { return replies[string(args[0])], false })
+		result := in.Run(Caller{}, source, words[:1], words[1:], func(args [][]byte) (command.Reply, bool) { return replies[string(args[0])], false })
 		if result.Reply.Code() != 0 {
 			b.Fatal(result.Reply)
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 // The limits on one run. A rate limiter takes a few hundred steps and a few KiB.
@@ -38,6 +38,7 @@ const (
 	stepsPerLibraryCall = 3
 	stepsPerCommand     = 50
 	stepsPerError       = 2500 // gopher-lua formats a stack trace for each
+	stepsPerInterpreter = 2500
 
 	bytesPerString   = 16
 	bytesPerTable    = 128

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
-	glua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/parse"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
+	"github.com/tallyhouse/tallyhouse/third_party/gopher-lua/parse"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
@@ -23,17 +24,23 @@ const (
 	bytesPerToken    = 128
 	bytesPerFunction = 20 << 10 // the compiler's buffers
 
+	namesSearchedPerStep = 16
+
 	chunkName = "user_script"
 )
 
-// program is a compiled script, or the reason that there is none.
+// program is a compiled script, or the reason that there is none. It never changes.
 type program struct {
 	proto          *glua.FunctionProto
-	main           glua.LValue // once an interpreter has linked it
 	assignsGlobals bool
 	cost           budget
 	failure        command.Reply
+	// tooLarge says that the failure is one of our limits, and not a mistake in the script.
+	tooLarge bool
 }
+
+// passedLimit is the compiler's panic for a script that is too large in some way.
+type passedLimit string
 
 // Check returns nil if a script compiles, and otherwise the error for its sender.
 func Check(source []byte) command.Reply { return compile(source).failure }
@@ -43,13 +50,15 @@ func compile(source []byte) (p *program) {
 	defer func() {
 		switch cause := recover(); {
 		case p.cost.stopped != "":
+			p.tooLarge = true
 			p.fail(chunkName + ": the script is too complex")
 		case cause != nil:
+			_, p.tooLarge = cause.(passedLimit)
 			p.fail(fmt.Sprint(cause))
 		}
 	}()
 	if len(source) > MaxSourceBytes {
-		panic(fmt.Sprintf("%s: the script is longer than %d KiB", chunkName, MaxSourceBytes>>10))
+		panic(passedLimit(fmt.Sprintf("%s: the script is longer than %d KiB", chunkName, MaxSourceBytes>>10)))
 	}
 	p.cost.allocate(2 * len(source))
 	p.cost.spend(len(source) / 2)
@@ -68,7 +77,11 @@ func compile(source []byte) (p *program) {
 		}
 		panic(syntaxError(err.Pos.Line, "unexpected symbol near '%s'", err.Token))
 	case *glua.CompileError:
-		panic(syntaxError(err.Line, "%s", err.Message))
+		text := syntaxError(err.Line, "%s", err.Message)
+		if strings.Contains(err.Message, "too ") || strings.Contains(err.Message, "overflow") {
+			panic(passedLimit(text)) // on locals, registers or upvalues
+		}
+		panic(text)
 	default:
 		panic(err)
 	}
@@ -111,13 +124,13 @@ func checkTokens(source []byte, cost *budget) {
 		switch {
 		case err != nil || token.Type == parse.EOF: // the parser stops there too
 			return
-		case token.Type == parse.TGoto || token.Type == parse.T2Colon: // not in Lua 5.1
+		case token.Type == parse.T2Colon: // not in Lua 5.1
 			panic(syntaxError(token.Pos.Line, "unexpected symbol near '%s'", token.Str))
 		case token.Type == parse.TIdent && len(token.Str) > maxNameBytes:
-			panic(syntaxError(token.Pos.Line, "a name is longer than %d bytes", maxNameBytes))
+			panic(passedLimit(syntaxError(token.Pos.Line, "a name is longer than %d bytes", maxNameBytes)))
 		}
 		cost.spend(stepsPerToken)
 		cost.allocate(bytesPerToken)
 	}
-	panic(fmt.Sprintf("%s: the script has more than %d tokens", chunkName, MaxTokens))
+	panic(passedLimit(fmt.Sprintf("%s: the script has more than %d tokens", chunkName, MaxTokens)))
 }

@@ -1,9 +1,9 @@
 // Package lua runs Redis's scripts, and assumes that they are hostile.
 //
-// The parser, the compiler and the virtual machine are gopher-lua's. That machine can
-// count its instructions, but one instruction may join two huge strings, or fill a
-// table up to index 60 million. So everything whose cost a script can choose is made to
-// pay, in steps and in bytes, from a [budget]:
+// The parser, the compiler and the virtual machine are gopher-lua's, mended in
+// third_party/gopher-lua. That machine can count its instructions, but one instruction may
+// join two huge strings, or fill a table up to index 60 million. So everything whose cost
+// a script can choose is made to pay, in steps and in bytes, from a [budget]:
 //
 //   - Before compiling, rewrite.go turns each such operation into a call to one of the
 //     counted functions of operators.go.
@@ -13,7 +13,9 @@
 //
 // No limit is a clock, so a script that is stopped once is stopped always.
 //
-// Since every store into a table passes through operators.go, the globals and the
-// library can be read-only. Nothing that one script does is seen by the next, and so one
-// [Interpreter] serves every user.
+// No script can affect another, and that does not rest on the compiler being right:
+//
+//   - The virtual machine itself refuses every store into the globals and the library.
+//   - An interpreter keeps nothing that a run has made.
+//   - An [Engine] shares no interpreter between two callers, or two scripts.
 package lua

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 // function is an operator, or a function of the library. It returns how many values at
@@ -17,11 +17,11 @@ type function struct {
 // frame is one call of a function. Its arguments are numbered from 1.
 type frame struct {
 	*glua.LState
-	*Interpreter
+	*interpreter
 	name string
 }
 
-func (in *Interpreter) wrap(fn function) *glua.LFunction {
+func (in *interpreter) wrap(fn function) *glua.LFunction {
 	return &glua.LFunction{IsG: true, GFunction: func(thread *glua.LState) int {
 		args := thread.GetTop()
 		results := fn.run(frame{thread, in, fn.name})
@@ -147,20 +147,20 @@ func (b *budget) text(s string) glua.LValue {
 }
 
 // list returns an empty table with room for n elements.
-func (in *Interpreter) list(n int) *glua.LTable {
+func (in *interpreter) list(n int) *glua.LTable {
 	in.allocate(bytesPerTable + n*bytesPerSlot)
 	return newTable(n, 0)
 }
 
 // record returns a table of one field.
-func (in *Interpreter) record(name string, value glua.LValue) *glua.LTable {
+func (in *interpreter) record(name string, value glua.LValue) *glua.LTable {
 	in.allocate(bytesPerTable + 3*bytesPerKey)
 	t := newTable(0, 1)
 	t.RawSetString(name, value)
 	return t
 }
 
-func (in *Interpreter) stringList(items [][]byte) *glua.LTable {
+func (in *interpreter) stringList(items [][]byte) *glua.LTable {
 	t := in.list(len(items))
 	for _, item := range items {
 		t.Append(in.text(string(item)))

@@ -17,8 +17,13 @@ func echo(args [][]byte) (command.Reply, bool) {
 	return command.AppendBulk(nil, args[len(args)-1]), false
 }
 
-func eval(in *Interpreter, source string) Result {
-	return in.Run([]byte(source), [][]byte{[]byte("key")}, [][]byte{[]byte("5"), []byte("010")}, echo)
+func eval(in *Engine, source string) Result {
+	return in.Run(Caller{}, []byte(source), [][]byte{[]byte("key")}, [][]byte{[]byte("5"), []byte("010")}, echo)
+}
+
+// evalIn runs a script that compiles in an interpreter that others use too, as no Engine would.
+func evalIn(in *interpreter, source string) Result {
+	return in.execute(compile([]byte(source)), []byte(source), [][]byte{[]byte("key")}, [][]byte{[]byte("5"), []byte("010")}, echo)
 }
 
 func numbered(format string, n int) string {
@@ -107,6 +112,9 @@ var hostile = map[string]string{
 	"sort long strings":   long + "local t = {} for i = 1, 1000 do t[i] = s end table.sort(t)",
 	"insert in front":     forever("local t = {}", "table.insert(t, 1, 1)"),
 	"table.concat":        long + thousand + "return table.concat(t, s)",
+	"foreach":             forever(thousand, "table.foreach(t, rawequal) table.foreachi({}, type)"),
+	"arg":                 forever("local function f(...) return arg end", "f(unpack({}, 1, 7000))"),
+	"pairs from anywhere": forever(emptied+"t.y, t.z = 1, 1 local f = pairs(t)", "f(t)"),
 	"maxn":                forever(thousand, "table.maxn(t)"),
 	"sha1hex":             forever(long, "redis.sha1hex(s)"),
 	"struct":              forever("local f = ('i32'):rep(1000)", "struct.size(f) struct.pack(('x'):rep(1e4))"),
@@ -147,17 +155,17 @@ func allocatedBy(f func()) uint64 {
 const mostAllocated = 4 * MaxBytes
 
 func TestHostileScripts(t *testing.T) {
-	in := New()
+	in := newInterpreter()
 	for name, source := range hostile {
 		var result Result
-		allocated := allocatedBy(func() { result = eval(in, source) })
+		allocated := allocatedBy(func() { result = evalIn(in, source) })
 		if text := result.Reply.String(); !result.Aborted || strings.Contains(text, "interpreter failed") {
 			t.Errorf("%s: aborted is %v, with %.200s", name, result.Aborted, text)
 		}
 		if allocated > mostAllocated {
 			t.Errorf("%s: it allocated %d KiB", name, allocated>>10)
 		}
-		if got := eval(in, "return redis.call('echo', KEYS[1])").Reply.String(); got != `"key"` {
+		if got := evalIn(in, "return redis.call('echo', KEYS[1])").Reply.String(); got != `"key"` {
 			t.Errorf("after %s, the next script gave %s", name, got)
 		}
 	}
@@ -209,8 +217,8 @@ func TestNoScriptSeesAnother(t *testing.T) {
 		end
 		walk(_G) walk(getmetatable(_G)) walk(getmetatable(''))
 		return {redis.sha1hex(table.concat(seen)), false}`
-	in := New()
-	want := eval(in, observe)
+	in := newInterpreter()
+	want := evalIn(in, observe)
 	if want.Reply.Code() != 0 {
 		t.Fatal(want.Reply)
 	}
@@ -220,8 +228,8 @@ func TestNoScriptSeesAnother(t *testing.T) {
 		"getmetatable('').__index = {}", "getmetatable(_G).__index = nil", "table.insert(math, 1)",
 		"setmetatable({}, {__newindex = math}).x = 1", "KEYS[1] = 'other' setmetatable(ARGV, {})", "redis.setresp(3)",
 	} {
-		eval(in, source)
-		if got := eval(in, observe); got.Reply.String() != want.Reply.String() {
+		evalIn(in, source)
+		if got := evalIn(in, observe); got.Reply.String() != want.Reply.String() {
 			t.Fatalf("%q was seen by the next script: %s", source, got.Reply)
 		}
 	}

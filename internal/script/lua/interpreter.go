@@ -5,9 +5,10 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
@@ -21,8 +22,8 @@ type Result struct {
 	Steps   int // the work done, compiling included
 }
 
-// Interpreter runs scripts, one at a time.
-type Interpreter struct {
+// interpreter runs scripts, one at a time. Between runs it holds no value that a script has made.
+type interpreter struct {
 	run
 
 	globals *glua.LTable
@@ -30,7 +31,6 @@ type Interpreter struct {
 	// each assignment meets its __newindex.
 	guard     *glua.LTable
 	operators []glua.LValue
-	readOnly  map[*glua.LTable]bool
 	// stringMetatable is the real one. A script that asks is shown shownMetatable.
 	stringMetatable, shownMetatable *glua.LTable
 
@@ -41,15 +41,12 @@ type Interpreter struct {
 	// Most commands fit in these, and then need no memory of their own.
 	commandArgs  [16][]byte
 	commandBytes [512]byte
-
-	programs     map[string]*program
-	programBytes int
 }
 
 // run is everything that a script can change.
 type run struct {
 	budget
-	call       func(args [][]byte) (reply command.Reply, fatal bool)
+	call       CallFunc
 	depth      int    // of pcall
 	raisedAt   string // the position of the error in flight, unless gopher-lua raised it
 	raised     bool
@@ -59,29 +56,14 @@ type run struct {
 	addresses  map[glua.LValue]int // what tostring shows in place of real ones
 }
 
-// maxProgramBytes bounds the cache of compiled scripts. It holds about a hundred limiters.
-const maxProgramBytes = 4 << 20
-
-// New returns an Interpreter.
-func New() *Interpreter {
-	in := &Interpreter{readOnly: map[*glua.LTable]bool{}, programs: map[string]*program{}}
+func newInterpreter() *interpreter {
+	in := new(interpreter)
 	in.openLibraries()
 	return in
 }
 
-// Run runs a script. It passes each redis.call to call, whose arguments and reply last
-// only until the next. A fatal reply is an error that ends the script.
-func (in *Interpreter) Run(source []byte, keys, args [][]byte, call func(args [][]byte) (reply command.Reply, fatal bool)) (result Result) {
-	p := in.programs[string(source)]
-	if p == nil {
-		p = compile(source)
-		if result.Steps = p.cost.steps; p.failure != nil {
-			result.Reply = p.failure
-			return result
-		}
-		in.remember(source, p)
-	}
-
+// execute runs a script that has compiled.
+func (in *interpreter) execute(p *program, source []byte, keys, args [][]byte, call CallFunc) (result Result) {
 	in.run = run{call: call}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -89,41 +71,43 @@ func (in *Interpreter) Run(source []byte, keys, args [][]byte, call func(args []
 				in.stopped = fmt.Sprint("ERR script stopped: the interpreter failed: ", cause)
 			}
 			result.Reply, result.Aborted = errorReply(in.stopped), true
-			in.threads = nil // they were left in mid-call
 		}
-		result.Steps += in.steps
-		in.run = run{}
-		in.globals.RawSetString("KEYS", glua.LNil)
-		in.globals.RawSetString("ARGV", glua.LNil)
+		result.Steps = in.steps
+		in.forget()
 	}()
-	in.globals.RawSetString("KEYS", in.stringList(keys))
-	in.globals.RawSetString("ARGV", in.stringList(args))
+	keyList, argList := in.stringList(keys), in.stringList(args)
+	in.setGlobal("KEYS", keyList)
+	in.setGlobal("ARGV", argList)
 
 	thread := in.thread()
-	if p.main == nil {
-		p.main = in.link(thread, p)
-	}
-	thread.Push(p.main)
+	thread.Push(in.link(thread, p))
 	if failure := in.protect(thread, 0, 1); failure != nil {
 		result.Reply = errorReply(fmt.Sprintf("%s script: %x, on @%s.", in.describe(failure), sha1.Sum(source), strings.TrimSuffix(in.raisedAt, ":")))
 		return result
 	}
-	value := thread.Get(1)
-	thread.SetTop(0)
-	result.Reply = in.appendReply(make([]byte, 0, 32), value, 0)
+	result.Reply = in.appendReply(make([]byte, 0, 32), thread.Get(1), 0)
 	return result
 }
 
-func (in *Interpreter) remember(source []byte, p *program) {
-	if in.programBytes += p.cost.bytes; in.programBytes > maxProgramBytes {
-		clear(in.programs)
-		in.programBytes = p.cost.bytes
+// keptThreads serve a script with one level of pcall. Deeper ones are rare, and each takes 25 KiB.
+const keptThreads = 2
+
+// forget drops every reference to what a run has made. A frame that has returned still
+// points at its function, and so at all that the function has captured.
+func (in *interpreter) forget() {
+	in.run = run{}
+	in.setGlobal("KEYS", glua.LNil)
+	in.setGlobal("ARGV", glua.LNil)
+	clear(in.commandArgs[:])
+	in.threads = slices.Delete(in.threads, min(keptThreads, len(in.threads)), len(in.threads))
+	for _, thread := range in.threads {
+		thread.Reset()
 	}
-	in.programs[string(source)] = p
 }
 
 // link gives a compiled script its operators, and returns the function that is the script.
-func (in *Interpreter) link(thread *glua.LState, p *program) glua.LValue {
+// Each run has its own, since the operators are variables that wrong code could assign to.
+func (in *interpreter) link(thread *glua.LState, p *program) glua.LValue {
 	paid, env := in.budget, in.globals
 	if p.assignsGlobals {
 		env = in.guard
@@ -135,17 +119,16 @@ func (in *Interpreter) link(thread *glua.LState, p *program) glua.LValue {
 	thread.Call(len(in.operators), 1)
 	main := thread.Get(1)
 	thread.SetTop(0)
-	in.budget = paid // a script's first run has the same budget as the others
+	in.budget = paid // this was not the script's work
 	return main
 }
 
 // thread returns the one for the present level of pcall.
-func (in *Interpreter) thread() *glua.LState {
+func (in *interpreter) thread() *glua.LState {
 	if in.depth == len(in.threads) {
 		const firstSlots, slotsPerGrowth = 256, 4096
 		thread := glua.NewState(glua.Options{
-			SkipOpenLibs: true, CallStackSize: maxDepth,
-			RegistrySize: firstSlots, RegistryGrowStep: slotsPerGrowth, RegistryMaxSize: maxStackSlots,
+			CallStackSize: maxDepth, RegistrySize: firstSlots, RegistryGrowStep: slotsPerGrowth, RegistryMaxSize: maxStackSlots,
 		})
 		thread.SetContext(&instructionCounter{context.Background(), &in.budget})
 		thread.SetMetatable(glua.LString(""), in.stringMetatable)
@@ -155,7 +138,7 @@ func (in *Interpreter) thread() *glua.LState {
 }
 
 // protect calls the function on a thread's stack, and returns its error, or Go's nil.
-func (in *Interpreter) protect(thread *glua.LState, args, results int) (failure glua.LValue) {
+func (in *interpreter) protect(thread *glua.LState, args, results int) (failure glua.LValue) {
 	err, _ := thread.PCall(args, results, nil).(*glua.ApiError)
 	switch {
 	case err == nil:
@@ -173,11 +156,17 @@ func (in *Interpreter) protect(thread *glua.LState, args, results int) (failure 
 	position, message, _ := strings.Cut(err.Object.String(), " ")
 	if in.raisedAt = position; message == "stack overflow" || message == "registry overflow" {
 		in.stopTooDeep()
+	} else if message == "too many recursions in gettable" {
+		in.stopLongChain()
 	}
 	return in.text(strings.TrimSpace(position + " " + inLuasWords(message)))
 }
 
 func (b *budget) stopTooDeep() { b.stop("ERR script stopped: stack overflow") }
+
+func (b *budget) stopLongChain() {
+	b.stop("ERR script stopped: a chain of __index or __newindex has more than %d tables", glua.MaxTableGetLoop)
+}
 
 // inLuasWords rewords an error of gopher-lua's. Lua would also name the variable.
 func inLuasWords(message string) string {
@@ -207,7 +196,7 @@ func inLuasWords(message string) string {
 }
 
 // describe is the text of an error that ended a script.
-func (in *Interpreter) describe(failure glua.LValue) string {
+func (in *interpreter) describe(failure glua.LValue) string {
 	if t, ok := failure.(*glua.LTable); ok {
 		if text, ok := toString(t.RawGetString("err")); ok {
 			return text

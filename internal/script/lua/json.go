@@ -8,7 +8,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 // jsonLibrary is cjson, with its default settings, which cannot be changed.
@@ -50,7 +50,7 @@ func (e *jsonEncoder) encode(v glua.LValue, depth int) {
 		e.out.add("null")
 	case *glua.LTable:
 		if depth == maxDepth {
-			e.fail("Cannot serialise, excessive nesting (%d)", depth+1)
+			e.stop("ERR script stopped: its JSON is nested more than %d deep", maxDepth)
 		}
 		if n := e.arrayLength(v); n > 0 {
 			e.array(v, n, depth+1)
@@ -178,7 +178,7 @@ func (d *jsonDecoder) decode(depth int) glua.LValue {
 		closing, description = "T_ARR_END", "comma or array end"
 	}
 	if depth == maxDepth {
-		d.fail("Found too many nested data structures (%d) at character %d", depth+1, d.offset)
+		d.stop("ERR script stopped: its JSON is nested more than %d deep", maxDepth)
 	}
 	t := d.list(0)
 	if d.advance(); d.kind == closing {

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 // The functions that rewrite puts in place of Lua's operators.
@@ -19,6 +19,7 @@ const (
 	opLength = "(length)"
 	opModulo = "(modulo)"
 	opBound  = "(bound)"
+	opPack   = "(pack)"
 )
 
 var operators = []function{
@@ -31,6 +32,7 @@ var operators = []function{
 	{opLength, length},
 	{opModulo, arithmetic("__mod", func(a, b float64) float64 { return a - float64(math.Floor(a/b)*b) })},
 	{opBound, loopBound},
+	{opPack, packArguments},
 }
 
 // stringArithmetic takes the place of gopher-lua's conversion of strings to numbers.
@@ -127,6 +129,15 @@ func loopBound(f frame) int {
 	return f.returnNumber(n)
 }
 
+func packArguments(f frame) int {
+	t := f.list(f.GetTop())
+	for i := 1; i <= f.GetTop(); i++ {
+		t.RawSetInt(i, f.Get(i))
+	}
+	f.rawSet(t, glua.LString("n"), glua.LNumber(f.GetTop()))
+	return f.returns(t)
+}
+
 // made pays for a new table or closure, whose size the script's own length has bounded.
 func made(f frame) int {
 	switch v := f.Get(1).(type) {
@@ -150,7 +161,7 @@ func (f frame) store(target, key, value glua.LValue) {
 		if !ok {
 			f.fail("attempt to index a %s value", target.Type())
 		}
-		if f.readOnly[t] {
+		if t.IsReadOnly() {
 			f.fail(textReadOnly)
 		}
 		f.scan(key)
@@ -163,14 +174,14 @@ func (f frame) store(target, key, value glua.LValue) {
 			return
 		}
 	}
-	f.fail("loop in settable")
+	f.stopLongChain()
 }
 
 const textReadOnly = "Attempt to modify a readonly table"
 
 // writable returns t, unless it is part of the library.
 func (f frame) writable(t *glua.LTable) *glua.LTable {
-	if f.readOnly[t] {
+	if t.IsReadOnly() {
 		f.raise(glua.LString(textReadOnly))
 	}
 	return t

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
@@ -63,7 +63,6 @@ func (f frame) command(onError func(glua.LValue) int) int {
 		args, free = append(args, slices.Clip(arg)), arg[len(arg):]
 	}
 	reply, fatal := f.call(args)
-	clear(f.commandArgs[:])
 	if fatal {
 		f.stop("%s", reply.String())
 	}
@@ -166,17 +165,30 @@ func (r *run) appendTable(dst command.Reply, t *glua.LTable, depth int) command.
 		r.spend(stepsPerConversion)
 		return command.AppendDouble(dst, appendNumber(nil, float64(n), commandDigits))
 	}
-	n := 0
-	if fields, ok := t.RawGetString("map").(*glua.LTable); ok {
-		for range r.entries(fields) {
-			n++
+	if digits, ok := t.RawGetString("big_number").(glua.LString); ok {
+		r.fitReply(len(digits))
+		return r.appendReply(dst, glua.LString(lineBreaks.Replace(string(digits))), depth)
+	}
+	if verbatim, ok := t.RawGetString("verbatim_string").(*glua.LTable); ok {
+		if text := verbatim.RawGetString("string"); text.Type() == glua.LTString && verbatim.RawGetString("format").Type() == glua.LTString {
+			return r.appendReply(dst, text, depth)
 		}
-		dst = command.AppendMap(dst, n)
+	}
+	if fields, ok := t.RawGetString("map").(*glua.LTable); ok {
+		dst = command.AppendMap(dst, r.count(fields))
 		for key, value := range r.entries(fields) {
 			dst = r.appendReply(r.appendReply(dst, key, depth), value, depth)
 		}
 		return dst
 	}
+	if members, ok := t.RawGetString("set").(*glua.LTable); ok {
+		dst = command.AppendArray(dst, r.count(members))
+		for member := range r.entries(members) {
+			dst = r.appendReply(dst, member, depth)
+		}
+		return dst
+	}
+	n := 0
 	for t.RawGetInt(n+1) != glua.LNil {
 		n++
 	}
@@ -185,6 +197,13 @@ func (r *run) appendTable(dst command.Reply, t *glua.LTable, depth int) command.
 		dst = r.appendReply(dst, t.RawGetInt(i+1), depth)
 	}
 	return dst
+}
+
+func (r *run) count(t *glua.LTable) (entries int) {
+	for range r.entries(t) {
+		entries++
+	}
+	return entries
 }
 
 func (f frame) replyTable(field string, spell func(string) string) int {

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	glua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/ast"
+	"github.com/tallyhouse/tallyhouse/third_party/gopher-lua/ast"
 )
 
 // rewrite returns a chunk that takes the operators as its arguments, and returns the
@@ -42,6 +41,10 @@ type rewriter struct {
 	constants map[string]bool
 	// functions and breaks count those seen so far.
 	functions, breaks int
+	// locals is how many names are in scope, and nesting in how many functions we are.
+	locals, nesting int
+	// mentionsArg and usesDots are about the function in hand.
+	mentionsArg, usesDots bool
 }
 
 // at gives a new node the line of the one that it replaces.
@@ -73,22 +76,27 @@ func hasManyValues(e ast.Expr) bool {
 
 func (r *rewriter) enter(node ast.PositionHolder) {
 	if r.depth++; r.depth > maxDepth {
-		panic(syntaxError(node.Line(), "chunk has too many syntax levels"))
+		panic(passedLimit(syntaxError(node.Line(), "chunk has too many syntax levels")))
 	}
+	// Any node may need a name, a local's or an operator's. The compiler looks for it in
+	// every block around, and again for each function through which it is passed down.
+	r.cost.spend((r.locals + r.depth) * r.nesting / namesSearchedPerStep)
 }
 
 func (r *rewriter) leave() { r.depth-- }
 
-// constant pays for the compiler's search through all the constants that it has seen.
+// constant makes each new constant dearer than the last, which bounds how many there are.
 func (r *rewriter) constant(text string) {
 	r.constants[text] = true
 	r.cost.spend(len(r.constants) / 4)
 }
 
 func (r *rewriter) block(stmts []ast.Stmt) (rewritten []ast.Stmt) {
+	defer func(outer int) { r.locals = outer }(r.locals)
 	for _, s := range stmts {
 		// "local function f" differs from "local f = function" only in having a last line.
 		if local, ok := s.(*ast.LocalAssignStmt); ok && local.LastLine() != 0 {
+			r.locals++
 			rewritten = append(rewritten, at(s, &ast.LocalAssignStmt{Names: local.Names}))
 			s = at(s, &ast.AssignStmt{Lhs: []ast.Expr{name(s, local.Names[0])}, Rhs: local.Exprs})
 		}
@@ -135,6 +143,7 @@ func (r *rewriter) statement(s ast.Stmt) ast.Stmt {
 		return r.assignment(at(s, &ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{s.Func}}))
 	case *ast.LocalAssignStmt:
 		r.expressions(s.Exprs)
+		r.locals += len(s.Names)
 	case *ast.FuncCallStmt:
 		s.Expr = r.expression(s.Expr)
 	case *ast.DoBlockStmt:
@@ -150,7 +159,9 @@ func (r *rewriter) statement(s ast.Stmt) ast.Stmt {
 		s.Stmts = r.block(s.Stmts)
 	case *ast.GenericForStmt:
 		r.expressions(s.Exprs)
+		r.locals += len(s.Names)
 		s.Stmts = r.block(s.Stmts)
+		r.locals -= len(s.Names)
 	case *ast.ReturnStmt:
 		r.expressions(s.Exprs)
 		// A call that stands alone is a tail call, and copies nothing.
@@ -228,13 +239,14 @@ func (r *rewriter) expression(e ast.Expr) ast.Expr {
 	switch e := e.(type) {
 	case *ast.NilExpr, *ast.TrueExpr, *ast.FalseExpr:
 	case *ast.IdentExpr:
+		r.mentionsArg = r.mentionsArg || e.Value == "arg"
 		r.constant(e.Value)
 	case *ast.StringExpr:
 		r.constant(e.Value)
 	case *ast.NumberExpr:
 		r.number(e)
 	case *ast.Comma3Expr:
-		if !e.AdjustRet {
+		if r.usesDots = true; !e.AdjustRet {
 			return spread(e)
 		}
 	case *ast.AttrGetExpr:
@@ -275,13 +287,14 @@ func (r *rewriter) expression(e ast.Expr) ast.Expr {
 	return e
 }
 
-// number respells a literal, since gopher-lua would read 010 as octal.
+// number respells a literal in hexadecimal, which is always quick to read again.
+// gopher-lua would also take 010 for octal.
 func (r *rewriter) number(e *ast.NumberExpr) {
 	f, ok := r.cost.parseNumber(e.Value)
 	if !ok {
 		panic(syntaxError(e.Line(), "malformed number near '%s'", e.Value))
 	}
-	if e.Value = strconv.FormatFloat(f, 'e', -1, 64); math.IsInf(f, 0) {
+	if e.Value = strconv.FormatFloat(f, 'x', -1, 64); math.IsInf(f, 0) {
 		e.Value = "inf"
 	}
 	r.constant(e.Value)
@@ -290,8 +303,23 @@ func (r *rewriter) number(e *ast.NumberExpr) {
 func (r *rewriter) function(f *ast.FunctionExpr) *ast.FunctionExpr {
 	r.functions++
 	r.cost.allocate(bytesPerFunction)
+	outer := *r
+	r.locals, r.nesting, r.mentionsArg, r.usesDots = r.locals+len(f.ParList.Names), r.nesting+1, false, false
 	f.Stmts = r.block(f.Stmts)
+	if isScript := outer.nesting == 0; f.ParList.HasVargs && r.mentionsArg && !isScript {
+		f.Stmts = slices.Insert(f.Stmts, 0, r.declareArg(f))
+	}
+	r.locals, r.nesting, r.mentionsArg, r.usesDots = outer.locals, outer.nesting, r.mentionsArg || outer.mentionsArg, outer.usesDots
 	return f
+}
+
+// declareArg is Lua 5.1's local "arg": the extra arguments of a function that never says "...".
+func (r *rewriter) declareArg(f *ast.FunctionExpr) ast.Stmt {
+	arg := at(f, &ast.LocalAssignStmt{Names: []string{"arg"}})
+	if !r.usesDots {
+		arg.Exprs = []ast.Expr{at(f, &ast.FuncCallExpr{Func: name(f, opPack), Args: []ast.Expr{at(f, new(ast.Comma3Expr))}})}
+	}
+	return arg
 }
 
 func (r *rewriter) table(t *ast.TableExpr) ast.Expr {
@@ -304,32 +332,7 @@ func (r *rewriter) table(t *ast.TableExpr) ast.Expr {
 		}
 		field.Value = r.expression(field.Value)
 	}
-	t.Fields = compilable(t.Fields)
 	return apply(t, opMade, t)
-}
-
-// compilable steers a constructor around gopher-lua's mistakes. It stores elements 50
-// at a time, and goes wrong if a keyed field, or a call with many values, comes just
-// after a full 50. It also takes a keyed last field's call for more elements.
-func compilable(fields []*ast.Field) []*ast.Field {
-	var keyed, elements []*ast.Field
-	for i, field := range fields {
-		if field.Key != nil || i < len(fields)-1 {
-			keepOneValue(field.Value)
-		}
-		if field.Key != nil {
-			keyed = append(keyed, field)
-		} else {
-			elements = append(elements, field)
-		}
-	}
-	if len(elements) < glua.FieldsPerFlush {
-		return fields
-	}
-	if last := len(elements) - 1; last%glua.FieldsPerFlush == 0 && hasManyValues(elements[last].Value) {
-		elements = append(elements[:last-1], &ast.Field{Value: spread(elements[last-1].Value, elements[last].Value)})
-	}
-	return append(keyed, elements...)
 }
 
 func (r *rewriter) concatenation(first *ast.StringConcatOpExpr) ast.Expr {

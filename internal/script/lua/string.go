@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 var stringLibrary = []function{
@@ -23,6 +23,7 @@ var stringLibrary = []function{
 	{"find", func(f frame) int { return find(f, true) }},
 	{"match", func(f frame) int { return find(f, false) }},
 	{"gmatch", gmatch},
+	{"gfind", gmatch},
 	{"gsub", gsub},
 }
 
@@ -165,6 +166,9 @@ func (f frame) formatArgument(out *builder, d directive, arg int) {
 		if d.verb == 'u' {
 			d.verb = 'd'
 		}
+		if d.verb|' ' == 'x' && d.padsWithZeros() && strings.Contains(d.flags, "#") {
+			d.width -= len("0x") // which C counts, and Go does not
+		}
 		out.add(d.sprintf(d.verb, n))
 	case 'e', 'E', 'f', 'g', 'G':
 		n := f.number(arg)
@@ -186,6 +190,10 @@ func (f frame) formatArgument(out *builder, d directive, arg int) {
 	default:
 		f.fail("invalid option '%%%s' to 'format'", []byte{d.verb})
 	}
+}
+
+func (d directive) padsWithZeros() bool {
+	return strings.Contains(d.flags, "0") && !strings.Contains(d.flags, "-") && d.precision < 0
 }
 
 func without(s, unwanted string) string {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 // structLibrary packs binary records, with the sizes of a 64-bit little-endian machine.

@@ -1,9 +1,10 @@
 package lua
 
 import (
+	"iter"
 	"sort"
 
-	glua "github.com/yuin/gopher-lua"
+	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 )
 
 var tableLibrary = []function{
@@ -13,6 +14,8 @@ var tableLibrary = []function{
 	{"sort", tableSort},
 	{"getn", func(f frame) int { return f.returnInt(f.length(f.table(1))) }},
 	{"maxn", tableMaxn},
+	{"foreach", func(f frame) int { return f.visit(f.entries(f.table(1))) }},
+	{"foreachi", func(f frame) int { return f.visit(f.elements(f.table(1))) }},
 }
 
 // setElement is t[i] = value, without metamethods.
@@ -104,6 +107,30 @@ func tableMaxn(f frame) int {
 		}
 	}
 	return f.returns(greatest)
+}
+
+// visit calls the second argument with each entry, until that returns something.
+func (f frame) visit(entries iter.Seq2[glua.LValue, glua.LValue]) int {
+	if f.Get(2).Type() != glua.LTFunction {
+		f.wrongType(2, "function")
+	}
+	for key, value := range entries {
+		if result := f.invoke(f.Get(2), key, value); result != glua.LNil {
+			return f.returns(result)
+		}
+	}
+	return 0
+}
+
+// elements is t[1] to t[#t].
+func (r *run) elements(t *glua.LTable) iter.Seq2[glua.LValue, glua.LValue] {
+	return func(yield func(key, value glua.LValue) bool) {
+		for i := range r.length(t) {
+			if !yield(glua.LNumber(i+1), element(t, i+1)) {
+				return
+			}
+		}
+	}
 }
 
 // entries is a table's array, and then its other keys in order of insertion.
