@@ -68,6 +68,7 @@ type Edge struct {
 	// What the loop last saw, for questions that must not wait for it.
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
+	clusterName atomic.Uint64
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 
 	stop    context.CancelFunc
@@ -117,6 +118,9 @@ func (e *Edge) OrdersWrites() bool { return false }
 
 // Ready reports whether some replica can serve, and the edge is not draining.
 func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }
+
+// Cluster returns the name of the cluster that most of the addresses lead to, or zero if there is none.
+func (e *Edge) Cluster() uint64 { return e.clusterName.Load() }
 
 // NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
 func (e *Edge) NotReady() health.Reason {

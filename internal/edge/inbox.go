@@ -29,6 +29,7 @@ const (
 	linkReplied
 	linkPulsed
 	linkDown
+	linkFailed
 )
 
 // event is one input for the session client.

@@ -21,6 +21,7 @@ import (
 var (
 	errConnecting = errors.New("still connecting")
 	errNotReady   = errors.New("connected, but it is catching up or has no majority")
+	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster")
 )
 
 // link is the way to one replica.
@@ -33,12 +34,18 @@ type link struct {
 	// problem is why the latest connection failed or ended.
 	problem   atomic.Pointer[error]
 	connected atomic.Bool // at any time so far
+	// outvoted means that it is ready, and yet not used. foreign is set by the loop, once that has been logged.
+	outvoted atomic.Bool
+	foreign  bool
 }
 
 // trouble explains a link that is not ready.
 func (l *link) trouble() error {
 	if problem := l.problem.Load(); problem != nil {
 		return *problem
+	}
+	if l.outvoted.Load() {
+		return errOutvoted
 	}
 	if l.connected.Load() {
 		return errNotReady
@@ -67,6 +74,7 @@ func (e *Edge) keepConnected(ctx context.Context, l *link) {
 		// An outage is logged once, and not at every attempt.
 		if l.problem.Swap(&err) == nil {
 			log.Warn("no connection to replica; will keep trying", "error", err)
+			e.inbox.post(event{kind: linkFailed, link: l}, nil)
 		}
 		if time.Since(began) > timeouts.LongestReplicaRedial {
 			pause = timeouts.FirstReplicaRedial

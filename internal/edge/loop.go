@@ -37,6 +37,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 		e.config.Loop.SetPace(e.cluster.PackInterval() / 2)
 	}
 
+	e.noteCluster()
 	if reason := e.cluster.NotReady(now); reason != e.notReady.Load() {
 		e.notReady.Store(reason)
 	}
@@ -55,6 +56,25 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	return out.Next
 }
 
+// noteCluster publishes which cluster is in use, and logs what is left out.
+func (e *Edge) noteCluster() {
+	if name := e.cluster.Cluster(); name != e.clusterName.Load() {
+		if before := e.clusterName.Swap(name); before != 0 {
+			e.config.Log.Warn("too few of the addresses still lead to the cluster that was in use; what was in flight there is UNKNOWN")
+		}
+	}
+	for _, l := range e.links {
+		if outvoted := e.cluster.Outvoted(l.replica); outvoted != l.outvoted.Load() {
+			l.outvoted.Store(outvoted)
+		}
+		foreign := e.cluster.Foreign(l.replica)
+		if foreign && !l.foreign {
+			e.config.Log.Error("not using an address that leads to another cluster than most do", "replica", l.address)
+		}
+		l.foreign = foreign
+	}
+}
+
 func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
 	case sourceSubmitted:
@@ -69,6 +89,8 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 		e.cluster.Receive(now, ev.link.replica, pack)
 	case linkPulsed:
 		e.cluster.Pong(now, ev.link.replica, ev.pong)
+	case linkFailed:
+		e.cluster.Unreachable(now, ev.link.replica)
 	case linkDown:
 		ev.link.client = nil
 		e.cluster.LinkDown(now, ev.link.replica)

@@ -18,6 +18,7 @@
 //   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
 //     if no copy can have run or still run. Otherwise the client keeps trying
 //     until its deadline, and then says UNKNOWN.
+//   - cluster.go: only the cluster that most of the addresses lead to is used at all.
 //   - ready.go: if writes do nothing but fail, the client says that it is not ready.
 //
 // The client does not order commands, not even those of one source: a copy may
@@ -114,6 +115,10 @@ type Client struct {
 	links   []link
 	turn    int           // the link that wins a tie
 	readyAt time.Duration // when a link was last seen ready
+
+	// cluster is the one in use, and heardName means that some link has named one.
+	cluster   uint64
+	heardName bool
 
 	failures failures
 

@@ -10,6 +10,8 @@ import (
 type Pong struct {
 	Clock time.Time // the cluster's time, not the replica's own
 	Ready bool
+	// Cluster is the name of its cluster, or zero if it has yet to learn that.
+	Cluster uint64
 }
 
 // Health is the client's opinion of a replica. Lower is better.
@@ -34,6 +36,10 @@ type link struct {
 	// name is what other clients know the same replica by.
 	name      uint64
 	up, ready bool
+	// said is its last pong, which came at saidAt. unreachable means that a connection has failed to open.
+	said        Pong
+	saidAt      time.Duration
+	unreachable bool
 
 	// copies holds what was sent here, oldest first. A position is a tag.
 	// Four cursors move through it, and none moves back:
@@ -146,7 +152,7 @@ func (c *Client) setReady(now time.Duration, l *link, ready bool) {
 func (c *Client) LinkUp(now time.Duration, replica int, pong Pong) {
 	c.LinkDown(now, replica)
 	l := &c.links[replica]
-	l.up, l.ready = true, pong.Ready
+	l.up, l.ready = true, false
 	l.pingAt, l.pingGap = now+timeouts.FirstPing, timeouts.FirstPing
 	l.suspicions, l.restUntil, l.distance = 0, 0, distance{}
 	l.beginProbation()
@@ -157,13 +163,9 @@ func (c *Client) LinkUp(now time.Duration, replica int, pong Pong) {
 func (c *Client) Pong(now time.Duration, replica int, pong Pong) {
 	l := &c.links[replica]
 	l.hear(now)
-	c.setReady(now, l, pong.Ready)
+	c.hearPong(now, l, pong)
 	l.distance.answered(now)
 	c.compareDistances()
-	if pong.Ready {
-		// Only a replica in touch with a majority knows the median clock.
-		c.clockAtZero = pong.Clock.Add(-now)
-	}
 }
 
 // LinkDown reports that a connection is lost, and every reply due on it.

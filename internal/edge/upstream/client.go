@@ -25,6 +25,8 @@ import (
 type Pong struct {
 	Clock time.Time // the cluster's time
 	Ready bool
+	// Cluster is the name of its cluster, or zero if it has yet to learn that.
+	Cluster uint64
 }
 
 // RefusedError is a server's refusal of the handshake, such as a wrong password.
@@ -125,9 +127,12 @@ func askRESP(conn net.Conn, replies *bufio.Reader, words ...string) error {
 }
 
 func readPong(payload []byte) (Pong, error) {
-	var ready, micros uint64
-	_, err := frame.ReadNumbers(payload, &ready, &micros)
-	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1}, err
+	var ready, micros, cluster uint64
+	rest, err := frame.ReadNumbers(payload, &ready, &micros)
+	if len(rest) > 0 {
+		_, err = frame.ReadNumbers(rest, &cluster)
+	}
+	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster}, err
 }
 
 // User is the name that the client logged in under.

@@ -23,7 +23,10 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
-var errRevoked = errors.New("the credential is no longer accepted")
+var (
+	errRevoked = errors.New("the credential is no longer accepted")
+	errMoved   = errors.New("this server has left the cluster that it named")
+)
 
 // Server answers the protocol from a backend: a replica, or an edge.
 type Server struct {
@@ -33,6 +36,8 @@ type Server struct {
 	Browsing *share.Turns
 	// Ready reports whether the backend would take commands now. It must be quick.
 	Ready func() bool
+	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
+	Cluster func() uint64
 	// Buffers pays for what connections hold beyond a few kilobytes each.
 	Buffers *share.Pool
 	// Audit is told of denials.
@@ -48,11 +53,13 @@ type serverConn struct {
 	*Server
 	// agreedVersion is the one that the connection has settled on.
 	agreedVersion uint64
-	user          *auth.User
-	in            input
-	out           *frame.Outbox
-	allowance     *allowance
-	source        submit.Source
+	// cluster is the name that the client has been told, if any.
+	cluster   uint64
+	user      *auth.User
+	in        input
+	out       *frame.Outbox
+	allowance *allowance
+	source    submit.Source
 
 	// Of the frame being read.
 	timeout  time.Duration
@@ -132,16 +139,19 @@ func (c *serverConn) greet() (frame.Program, error) {
 		return frame.Program{}, err
 	}
 	c.agreedVersion = min(version, frame.Version)
-	ready, micros := c.pong()
-	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros)
+	ready, micros, cluster := c.pong()
+	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros, cluster)
 	return frame.ReadProgram(rest), nil
 }
 
-func (c *serverConn) pong() (ready, micros uint64) {
+func (c *serverConn) pong() (ready, micros, cluster uint64) {
 	if c.Ready() {
 		ready = 1
 	}
-	return ready, uint64(c.Browser.Now().UnixMicro())
+	if c.cluster == 0 && c.Cluster != nil {
+		c.cluster = c.Cluster()
+	}
+	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
 }
 
 func (c *serverConn) receive() error {
@@ -153,6 +163,10 @@ func (c *serverConn) receive() error {
 	if !c.user.Valid() {
 		return errRevoked
 	}
+	// An edge can move to another cluster, where its client's retries must not follow unawares.
+	if c.cluster != 0 && c.cluster != c.Cluster() {
+		return errMoved
+	}
 	if !c.allowance.awaitOutput() {
 		return net.ErrClosed
 	}
@@ -160,8 +174,8 @@ func (c *serverConn) receive() error {
 	case frame.Commands:
 		return c.receiveCommands()
 	case frame.Ping:
-		ready, micros := c.pong()
-		c.out.Send(frame.Pong, nil, ready, micros)
+		ready, micros, cluster := c.pong()
+		c.out.Send(frame.Pong, nil, ready, micros, cluster)
 		return c.receiveFailures()
 	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
 		return c.browse(k)

@@ -12,7 +12,7 @@
 //	client → server                        server → client
 //	hello     version, a Program           hello     version, then a pong
 //	commands  timeout in µs, a pack        replies   a pack
-//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs
+//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name
 //	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items

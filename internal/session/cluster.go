@@ -1,0 +1,107 @@
+package session
+
+import "time"
+
+// One of a client's addresses may lead to another cluster, by a typing error or because a host
+// name has moved. Commands that went to both would be judged against two different states. So
+// a client uses only the cluster that most of its addresses lead to, and never simply the first
+// to answer. A link that is down still counts for the cluster that it last led to.
+
+// Cluster returns the name of the cluster in use, or zero if there is none.
+func (c *Client) Cluster() uint64 { return c.cluster }
+
+// Foreign reports whether a link is known to lead to another cluster than the one in use.
+func (c *Client) Foreign(replica int) bool {
+	theirs := c.links[replica].said.Cluster
+	return theirs != 0 && c.cluster != 0 && theirs != c.cluster
+}
+
+// Outvoted reports that a link's replica is ready, and would be used if more links led to its cluster.
+func (c *Client) Outvoted(replica int) bool {
+	l := &c.links[replica]
+	return l.up && l.said.Ready && !c.usable(l)
+}
+
+// Unreachable reports that an attempt to connect to a replica has failed.
+func (c *Client) Unreachable(now time.Duration, replica int) {
+	if l := &c.links[replica]; !l.unreachable {
+		l.unreachable = true
+		c.chooseCluster(now)
+	}
+}
+
+// usable reports whether a link's replica says that it is ready, and is of the cluster in use.
+// Servers that name no cluster are used only while no other does.
+func (c *Client) usable(l *link) bool {
+	return l.said.Ready && l.said.Cluster == c.cluster && (c.cluster != 0 || !c.heardName)
+}
+
+// hearPong keeps the name that a link gave earlier, if it gives none now.
+func (c *Client) hearPong(now time.Duration, l *link, pong Pong) {
+	before := l.said.Cluster
+	if l.said, l.saidAt = pong, now; pong.Cluster == 0 && before != 0 {
+		l.said.Cluster, l.said.Ready = before, false
+	}
+	if l.said.Cluster != before {
+		c.heardName = true
+		c.chooseCluster(now)
+	}
+	c.believe(now, l)
+}
+
+// believe acts on a link's last pong.
+func (c *Client) believe(now time.Duration, l *link) {
+	usable := c.usable(l)
+	if c.setReady(now, l, usable); usable {
+		// Only a replica in touch with a majority knows the median clock.
+		c.clockAtZero = l.said.Clock.Add(-l.saidAt)
+	}
+}
+
+func (c *Client) chooseCluster(now time.Duration) {
+	chosen := c.commonCluster()
+	if chosen == c.cluster {
+		return
+	}
+	if c.cluster != 0 {
+		c.leaveCluster(now)
+	}
+	c.cluster = chosen
+	for i := range c.links {
+		if l := &c.links[i]; l.up {
+			c.believe(now, l)
+		}
+	}
+}
+
+// commonCluster returns the name that more than half of the links hold. Exactly half will do if
+// none of the others has ever been reached, or a client of two edges could not start with one down.
+func (c *Client) commonCluster() uint64 {
+	for i := range c.links {
+		name, holders, absent := c.links[i].said.Cluster, 0, 0
+		for j := range c.links {
+			if l := &c.links[j]; l.said.Cluster == name {
+				holders++
+			} else if l.said.Cluster == 0 && l.unreachable {
+				absent++
+			}
+		}
+		if name != 0 && (2*holders > len(c.links) || 2*holders == len(c.links) && absent == holders) {
+			return name
+		}
+	}
+	return 0
+}
+
+// leaveCluster sends nothing to the next cluster that may have run in this one.
+func (c *Client) leaveCluster(now time.Duration) {
+	for i := range c.links {
+		c.links[i].outgoing.reset()
+	}
+	for _, r := range c.flying {
+		if r.live() {
+			c.giveUp(now, r.command)
+		}
+	}
+	c.sessions, c.failures = nil, failures{}
+}
