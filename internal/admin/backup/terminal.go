@@ -20,7 +20,11 @@ import (
 
 // SaveFromAny tries each replica in turn, until one gives a whole backup.
 func SaveFromAny(ctx context.Context, client status.Client, addrs []string, path string) (Summary, error) {
-	failures := []error{errors.New("no replica gave a backup")}
+	addrs, skipped := client.OfOneCluster(ctx, addrs)
+	for _, err := range skipped {
+		fmt.Fprintln(os.Stderr, "leaving out", err)
+	}
+	failures := append([]error{errors.New("no replica gave a backup")}, skipped...)
 	for _, addr := range addrs {
 		fmt.Fprintf(os.Stderr, "waiting for %s to merge a new checkpoint\n", addr)
 		summary, err := Save(ctx, client, addr, path, Bar("saving"))

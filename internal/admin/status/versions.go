@@ -135,6 +135,9 @@ func (c Client) Activate(ctx context.Context, addrs []string, f format.Number) e
 	if err != nil {
 		return err
 	}
+	if kept, skipped := c.OfOneCluster(ctx, addrs); len(kept) == 0 {
+		return errors.Join(skipped...)
+	}
 	for _, m := range view.Replicas {
 		if m.Voting() && m.Report != nil {
 			body, err := c.Do(ctx, http.MethodPost, m.HTTP, fmt.Sprint("/admin/activate?format=", f))

@@ -86,6 +86,7 @@ type Answer struct {
 // Combine makes a view. A report names its own replica; a failure cannot, and
 // is put down to the replica whose id is its index.
 func Combine(answers []Answer) View {
+	answers = withoutForeigners(answers)
 	members := make([]Member, clusterSize(answers))
 	for id := range members {
 		members[id] = Member{ID: id, State: Down}

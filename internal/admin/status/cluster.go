@@ -1,0 +1,65 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// errForeign is given for an address that does not lead to the same cluster as most of its list.
+var errForeign = errors.New("it is not in the cluster that most of the addresses lead to")
+
+// commonCluster returns the cluster that more than half of the addresses lead to, or "".
+// Exactly half will do if no other address names a cluster.
+func commonCluster(answers []Answer) (name string, named int) {
+	holders := map[string]int{}
+	for _, a := range answers {
+		if a.Report != nil && a.Report.Cluster != "" {
+			holders[a.Report.Cluster]++
+		}
+	}
+	for name, count := range holders {
+		if 2*count > len(answers) || 2*count == len(answers) && len(holders) == 1 {
+			return name, len(holders)
+		}
+	}
+	return "", len(holders)
+}
+
+// withoutForeigners puts an error in place of each report that would mix two clusters in one view.
+func withoutForeigners(answers []Answer) []Answer {
+	common, named := commonCluster(answers)
+	kept := make([]Answer, len(answers))
+	for i, a := range answers {
+		if r := a.Report; named > 1 && r != nil && r.Cluster != "" && r.Cluster != common {
+			a = Answer{HTTP: a.HTTP, Err: fmt.Errorf("%w, but in %s", errForeign, r.Cluster)}
+		}
+		kept[i] = a
+	}
+	return kept
+}
+
+// OfOneCluster returns those of some replicas' addresses that lead to the cluster which most
+// of them do. It is for whoever is about to act on any one of them. skipped says why each other was left out.
+func (c Client) OfOneCluster(ctx context.Context, addrs []string) (kept []string, skipped []error) {
+	if len(addrs) == 1 {
+		return addrs, nil
+	}
+	answers := c.Gather(ctx, addrs, 0)
+	common, _ := commonCluster(answers)
+	for _, a := range answers {
+		switch {
+		case a.Err != nil:
+			skipped = append(skipped, c.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err)))
+		case a.Report.Cluster == "":
+			skipped = append(skipped, fmt.Errorf("%s: it is catching up", a.HTTP))
+		case common == "":
+			skipped = append(skipped, fmt.Errorf("%s: too few of the addresses lead to its cluster, %s; to use it all the same, give it alone", a.HTTP, a.Report.Cluster))
+		case a.Report.Cluster != common:
+			skipped = append(skipped, fmt.Errorf("%s: %w", a.HTTP, errForeign))
+		default:
+			kept = append(kept, a.HTTP)
+		}
+	}
+	return kept, skipped
+}
