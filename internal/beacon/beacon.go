@@ -4,7 +4,7 @@
 // carries what changes slowly, and what is needed even by a replica that cannot vote:
 //
 //   - its clocks, from which package clock makes the cluster's time;
-//   - the name of its cluster, so that a folder from another one is noticed;
+//   - the name of its cluster, and what it knows of the receiver (name.go);
 //   - the digests of its last checkpoints, so that a state that has diverged is noticed;
 //   - the room that its bounds leave for keys, since a new key must fit on every replica;
 //   - the newest format that its release has, since one is activated only when all have it;
@@ -43,6 +43,8 @@ type News struct {
 // Beacon is one message: the News, and what is needed to compare clocks.
 type Beacon struct {
 	News
+	// You differs for each receiver.
+	You  Acquaintance
 	time clock.Reading
 	// sent names this beacon. echo names the receiver's last to reach the
 	// sender, whose clock then showed echoWall.
@@ -79,6 +81,7 @@ func (b *Beacon) Write(w *wire.Writer) {
 		w.Uint(c.ID)
 		w.Fixed(c.Digest)
 	}
+	b.You.write(w)
 	b.sent.write(w)
 	b.echo.write(w)
 	w.Fixed(uint64(b.echoWall))
@@ -94,6 +97,7 @@ func Read(r *wire.Reader) *Beacon {
 	for i := range b.Checkpoints {
 		b.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
 	}
+	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
 	return b
 }

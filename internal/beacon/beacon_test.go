@@ -67,7 +67,7 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 			if err := r.End(); err != nil {
 				net.Fatal(err)
 			}
-			net.nodes[sent.to].Hear(now, sent.from, 0, b)
+			net.nodes[sent.to].Hear(now, sent.from, b)
 		}
 	}
 }
@@ -120,7 +120,7 @@ func TestMoreRoomCountsAtOnceAndLessOnlyFromAVoter(t *testing.T) {
 		voting     bool
 		room, want int64
 	}{{false, 100, 9000}, {true, 2000, 2000}, {false, 100, 2000}, {false, 4000, 4000}, {true, 3000, 3000}} {
-		if n.Hear(0, 1, 0, &Beacon{News: News{Voting: step.voting, Room: quota.Footprint{MemoryBytes: step.room, SnapshotBytes: step.room}}}) {
+		if n.Hear(0, 1, &Beacon{News: News{Voting: step.voting, Room: quota.Footprint{MemoryBytes: step.room, SnapshotBytes: step.room}}}) {
 			least = n.LeastRoom(own)
 		}
 		if got := least.SnapshotBytes; got != step.want {
@@ -138,7 +138,7 @@ func TestLateBeaconsDoNotHoldAGoodClockBack(t *testing.T) {
 		n.name = 7
 		hearThree := func(echo sending) {
 			for peer := 1; peer <= 3; peer++ {
-				n.Hear(c.now, peer, 0, &Beacon{time: clock.Reading{Wall: noon + command.Time(out)}, echo: echo, echoWall: noon + command.Time(out)})
+				n.Hear(c.now, peer, &Beacon{time: clock.Reading{Wall: noon + command.Time(out)}, echo: echo, echoWall: noon + command.Time(out)})
 			}
 		}
 		if hearThree(sending{name: 5}); n.KnowsTime() {
@@ -158,7 +158,7 @@ func TestALateBeaconOfAReplacedProcessLeavesTheRoom(t *testing.T) {
 		process    uint64
 		room, want int64
 	}{{old, 10, 10}, {replacement, 50, 50}, {old, 10, 50}, {replacement, 20, 50}, {replacement, 20, 20}} {
-		e.Hear(0, 1, 0, &Beacon{News: News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}, sent: sending{name: step.process}})
+		e.Hear(0, 1, &Beacon{News: News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}, sent: sending{name: step.process}})
 		if least := e.LeastRoom(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
 			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -34,8 +35,10 @@ type Clocks interface {
 // Exchange is one replica's end of the beacons. It is not safe for concurrent use.
 type Exchange struct {
 	cfg Config
-	// cluster is the name of this replica's cluster, or zero until that is known.
-	cluster uint64
+	// cluster is as much as is known of the name of this replica's cluster.
+	cluster lineage.Name
+	// claims is by replica id.
+	claims []claims
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	clock clock.Clock
@@ -47,7 +50,6 @@ type Exchange struct {
 // peer is a peer's last beacon.
 type peer struct {
 	Beacon
-	cluster   uint64
 	heardAt   time.Duration
 	heardWall command.Time
 	// knownRoom is zero until it has been seen to vote. It is kept while the peer is away,
@@ -57,7 +59,7 @@ type peer struct {
 
 // NewExchange returns an Exchange that has heard from nobody.
 func NewExchange(cfg Config) *Exchange {
-	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), clock: clock.New(cfg.Replicas, cfg.Timeouts.Beacon())}
+	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), clock: clock.New(cfg.Replicas, cfg.Timeouts.Beacon())}
 }
 
 // Due reports whether it is time to Send.
@@ -82,19 +84,12 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	}
 }
 
-// Hear takes in a beacon from a peer that says it is in the given cluster. It reports whether LeastRoom may have changed.
-func (e *Exchange) Hear(now time.Duration, from int, cluster uint64, b *Beacon) (roomChanged bool) {
+// Hear takes in a beacon that bears this replica's own name. It reports whether LeastRoom may have changed.
+func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged bool) {
 	p := &e.peers[from]
-	if e.Foreign(cluster) {
-		if p.cluster != cluster {
-			e.cfg.Log.Error("refusing a peer that belongs to another cluster", "peer", from)
-		}
-		b = &Beacon{News: News{Voting: b.Voting}}
-	} else {
-		e.hearClock(now, from, b)
-	}
+	e.hearClock(now, from, b)
 	sameProcess := b.sent.name == p.sent.name
-	p.Beacon, p.cluster, p.heardAt, p.heardWall = *b, cluster, now, e.cfg.Clocks.Wall()
+	p.Beacon, p.heardAt, p.heardWall = *b, now, e.cfg.Clocks.Wall()
 	return p.takeRoom(sameProcess)
 }
 
@@ -149,37 +144,6 @@ func (e *Exchange) LeastRoom(own quota.Footprint) quota.Footprint {
 		}
 	}
 	return least
-}
-
-// Cluster returns the name of this replica's cluster, or zero until that is known.
-func (e *Exchange) Cluster() uint64 { return e.cluster }
-
-// Adopt sets the name of this replica's cluster. Zero changes nothing.
-func (e *Exchange) Adopt(cluster uint64) {
-	if cluster != 0 {
-		e.cluster = cluster
-	}
-}
-
-// Foreign reports whether a name is known to be another cluster's.
-func (e *Exchange) Foreign(cluster uint64) bool {
-	return cluster != 0 && e.cluster != 0 && cluster != e.cluster
-}
-
-// AmongForeigners reports whether a majority of the replicas is in some other cluster than this one.
-func (e *Exchange) AmongForeigners(now time.Duration) bool {
-	return e.majority(now, func(p *peer) bool { return e.Foreign(p.cluster) })
-}
-
-// VotingCluster returns the cluster in which a majority of the replicas is voting without this one, if there is one.
-func (e *Exchange) VotingCluster(now time.Duration) (cluster uint64, ok bool) {
-	for id := range e.peers {
-		c := e.peers[id].cluster
-		if c != 0 && e.majority(now, func(p *peer) bool { return p.Voting && p.cluster == c }) {
-			return c, true
-		}
-	}
-	return 0, false
 }
 
 // Contradiction returns another digest for one of this replica's checkpoints, if a majority agrees on one.

@@ -66,15 +66,18 @@ func (t *Transport) connect(addr string) (socket net.Conn, err error) {
 func (t *Transport) call(socket net.Conn, r *route) (ended, err error) {
 	conn := t.config.Loop.Adopt(socket)
 	conn.Run(func() {
-		if err = t.greet(conn, r); err == nil {
-			ended = t.serve(r, conn, true)
+		var shown cards
+		if shown, err = t.greet(conn, r); err == nil {
+			ended = t.serve(r, conn, true, shown)
+		} else if errors.Is(err, errForeign) && r.class == live && t.config.Foreign != nil {
+			t.config.Foreign(r.peer, shown.theirs.name)
 		}
 	})
 	return ended, err
 }
 
 // greet is the dialler's half of the handshake.
-func (t *Transport) greet(conn *poll.Conn, r *route) error {
+func (t *Transport) greet(conn *poll.Conn, r *route) (cards, error) {
 	defer t.limitHandshake(conn)()
 	if config := t.config.ClientTLS; config != nil {
 		if config.ServerName == "" {
@@ -82,18 +85,35 @@ func (t *Transport) greet(conn *poll.Conn, r *route) error {
 			config.ServerName, _, _ = net.SplitHostPort(t.config.Addrs[r.peer])
 		}
 		if err := conn.Secure(func(beneath net.Conn) poll.TLS { return tls.Client(beneath, config) }); err != nil {
-			return err
+			return cards{}, err
 		}
 	}
 	ours := t.hello(r.peer, r.class)
 	if _, err := conn.Write(ours.encode()); err != nil {
-		return err
+		return cards{}, err
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
-		return err
+		return cards{}, err
 	}
-	return ours.check(theirs)
+	return t.finishHandshake(conn, ours, theirs)
+}
+
+// finishHandshake swaps cards only after sound hellos. To close a connection with a card unread
+// would reset it, and the other end might never see the hello that explains why.
+func (t *Transport) finishHandshake(conn io.ReadWriter, ours, theirs hello) (cards, error) {
+	if err := ours.check(theirs); err != nil {
+		return cards{}, err
+	}
+	ourCard := *t.card.Load()
+	if _, err := conn.Write(ourCard.encode()); err != nil {
+		return cards{}, err
+	}
+	theirCard, err := readCard(conn)
+	if err != nil {
+		return cards{}, err
+	}
+	return cards{ourCard, theirCard}, ourCard.check(theirCard)
 }
 
 func (t *Transport) keepAccepting() {
@@ -119,9 +139,10 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 	var r *route
 	var err error
 	conn.Run(func() {
-		r, err = t.answer(conn, place)
+		var shown cards
+		r, shown, err = t.answer(conn, place)
 		if place.Close(); err == nil {
-			err = t.serve(r, conn, false)
+			err = t.serve(r, conn, false, shown)
 		}
 	})
 	if r == nil {
@@ -134,7 +155,7 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 
 // answer is the listener's half of the handshake. It replies even to a hello
 // that it refuses, so that both ends can log what is wrong.
-func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, error) {
+func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, error) {
 	defer t.limitHandshake(conn)()
 	if config := t.config.ServerTLS; config != nil {
 		paced := &share.Paced{Claim: place}
@@ -148,21 +169,22 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, error) 
 			if err != io.EOF { // which is a probe of the port
 				t.config.Audit.LoginFailed(audit.Caller{FrontEnd: "peer", From: audit.AddrOf(conn.RemoteAddr())}, err.Error())
 			}
-			return nil, err
+			return nil, cards{}, err
 		}
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
-		return nil, err
+		return nil, cards{}, err
 	}
 	ours := t.hello(int(theirs.from), theirs.class)
 	if _, err := conn.Write(ours.encode()); err != nil {
-		return nil, err
+		return nil, cards{}, err
 	}
-	if err := ours.check(theirs); err != nil {
-		return nil, err
+	shown, err := t.finishHandshake(conn, ours, theirs)
+	if err != nil {
+		return nil, cards{}, err
 	}
-	return t.peers[theirs.from].routes[theirs.class], nil
+	return t.peers[theirs.from].routes[theirs.class], shown, nil
 }
 
 // limitHandshake makes I/O on socket fail after timeouts.PeerHandshake or on Close,

@@ -46,6 +46,8 @@ func appendFrame(dst, body []byte, sum uint32) []byte {
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
+	// hearCard, if set, is given the cards that come between frames.
+	hearCard func(card)
 }
 
 // next returns the next frame in memory of its own, skipping heartbeats.
@@ -59,6 +61,13 @@ func (r *frameReader) next() ([]byte, error) {
 		case binary.LittleEndian.Uint32(h[4:]) != checksum(h[:4]):
 			return nil, errBadFrame
 		case length == heartbeatLength:
+			continue
+		case length == cardLength && r.hearCard != nil:
+			body, err := r.body(cardBytes, binary.LittleEndian.Uint32(h[8:]))
+			if err != nil {
+				return nil, err
+			}
+			r.hearCard(parseCard(body))
 			continue
 		case length > maxBodyBytes:
 			return nil, errBadFrame

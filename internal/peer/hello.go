@@ -8,7 +8,7 @@ import (
 )
 
 // Each end of a connection starts with a hello. Its layout must stay the same in
-// every version, so that a mismatch can be named.
+// every version, so that a mismatch can be named. A card follows it (card.go).
 //
 //	magic (4) | version | cluster size | from | to | class | checksum (4)
 const (
@@ -16,9 +16,9 @@ const (
 	helloBytes = len(helloMagic) + 5 + 4
 	// wireVersion covers the links and their framing. What frames carry is covered by package format.
 	// Each end names its newest, and a link uses the lower of the two: the newer release adapts.
-	wireVersion = 8
+	wireVersion = 9
 	// oldestWireVersion must be no more than the wireVersion of the release before.
-	oldestWireVersion = 8
+	oldestWireVersion = 9
 )
 
 var errStranger = errors.New("the other end is not a replica's peer port, or only one of us uses TLS")

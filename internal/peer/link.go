@@ -41,18 +41,26 @@ type link struct {
 	heard atomic.Bool // since the last tick
 	busy  atomic.Bool // the reader is not waiting for bytes
 
-	unheardTicks int // guarded by the route's mutex
+	// The rest is guarded by the route's mutex.
+	cards
+	unheardTicks int
+}
+
+// cards are the last that each end of a link has shown.
+type cards struct {
+	ours, theirs card
 }
 
 // serve carries a route's frames over conn until it fails, and returns why.
-func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool) error {
+func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards) error {
 	ctx, fail := context.WithCancelCause(t.ctx)
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l := &link{conn: conn, dialled: dialled, preferred: dialled == (t.config.ID < r.peer), fail: fail}
+	l := &link{conn: conn, dialled: dialled, preferred: dialled == (t.config.ID < r.peer), fail: fail, cards: shown}
 	conn.Prefer()
 	conn.OnWake(r.flush)
 	r.add(l)
+	t.introduce(r) // our name may have changed since the handshake
 	defer func() {
 		// How much silence means death is for the owner to say, who may allow more.
 		hungUp := context.Cause(ctx) != errSilent
@@ -64,22 +72,24 @@ func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool) error {
 		}
 	}()
 	if r.class == live {
-		fail(l.keepReading(ctx, liveBufferBytes, func(frame []byte) { t.config.Deliver(r.peer, frame) }))
+		fail(t.keepReading(ctx, r, l, liveBufferBytes, func(frame []byte) { t.config.Deliver(r.peer, frame) }))
 	} else {
 		stripe := int(r.class - firstStripe)
-		fail(l.keepReading(ctx, bulkBufferBytes, func(slice []byte) { t.peers[r.peer].incoming.hear(stripe, slice) }))
+		fail(t.keepReading(ctx, r, l, bulkBufferBytes, func(slice []byte) { t.peers[r.peer].incoming.hear(stripe, slice) }))
 	}
 	return context.Cause(ctx)
 }
 
-func (l *link) keepReading(ctx context.Context, bufferBytes int, deliver func([]byte)) error {
-	frames := frameReader{source: bufio.NewReaderSize(l, bufferBytes)}
+func (t *Transport) keepReading(ctx context.Context, r *route, l *link, bufferBytes int, deliver func([]byte)) error {
+	frames := frameReader{source: bufio.NewReaderSize(l, bufferBytes), hearCard: func(c card) { t.hearCard(r, l, c) }}
 	for {
 		frame, err := frames.next()
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		deliver(frame)
+		if t.listensTo(r, l) {
+			deliver(frame)
+		}
 	}
 }
 
@@ -105,6 +115,9 @@ func (l *link) silent() bool { return l.unheardTicks >= silentTicks }
 
 func (l *link) rank() (rank int) {
 	if !l.silent() {
+		rank += 4
+	}
+	if l.theirs.name.Complete() {
 		rank += 2
 	}
 	if l.preferred {

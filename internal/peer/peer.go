@@ -13,6 +13,9 @@
 // They use another when that one is down or silent, so a replica that comes back at
 // a new address is reachable as soon as it calls.
 //
+// No link is kept to a process of another cluster (card.go). If two processes of this one
+// claim the same id, both get its frames.
+//
 // Both ends of an idle link send heartbeats. A link on which nothing arrives is
 // closed and dialled again, since after a partition TCP would wait out a backoff
 // as long as the partition itself.
@@ -26,12 +29,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/audit"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
@@ -69,7 +76,10 @@ type Config struct {
 	// which is the first sign that its process has died. One that we closed for
 	// its silence does not count. Lost must not block.
 	Lost func(peer int)
-	Log  *slog.Logger
+	// Foreign, if set, is told whenever the process at one of Addrs is found to be of another
+	// cluster. Those that merely call us do not count. Foreign must not block.
+	Foreign func(peer int, theirs lineage.Name)
+	Log     *slog.Logger
 }
 
 // Transport is one replica's connections. It is safe for concurrent use.
@@ -78,6 +88,7 @@ type Transport struct {
 	listener net.Listener
 	peers    []remote // our own is empty
 	refusals refusalLog
+	card     atomic.Pointer[card]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -122,6 +133,7 @@ func Start(c Config) (*Transport, error) {
 	}
 	t := &Transport{config: c, listener: c.Listener, peers: make([]remote, len(c.Addrs))}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.card.Store(&card{process: rand.Uint64()})
 	room := newSliceRoom(c.SliceBytes)
 	for peer := range c.Addrs {
 		if peer != c.ID {
@@ -174,7 +186,7 @@ func checkAddr(addr string) error {
 // resolve to something else here than it does for the others.
 func defaultListen(addr string) string {
 	host, port, _ := net.SplitHostPort(addr)
-	if host == "localhost" || net.ParseIP(host) != nil {
+	if _, err := netip.ParseAddr(host); err == nil || host == "localhost" {
 		return addr
 	}
 	return ":" + port

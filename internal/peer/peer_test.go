@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -319,7 +320,7 @@ func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {
 		if hangsUp {
 			theirs.Close()
 		}
-		if cause := a.serve(a.peers[1].routes[live], poll.Plain(ours), true); lost != hangsUp {
+		if cause := a.serve(a.peers[1].routes[live], poll.Plain(ours), true, cards{}); lost != hangsUp {
 			t.Errorf("the link ended with %q, and lost is %t", cause, lost)
 		}
 	}
@@ -375,7 +376,7 @@ func TestANewerReleaseIsOfferedOurVersion(t *testing.T) {
 	a := start(t, Config{Addrs: []string{addr, nowhere}, Listener: listener})
 	conn := must(net.Dial("tcp", addr))
 	defer conn.Close()
-	conn.Write(append(hello{wireVersion + 1, 2, 1, 0, live}.encode(), encode([]byte("newer"))...))
+	conn.Write(slices.Concat(hello{wireVersion + 1, 2, 1, 0, live}.encode(), card{}.encode(), encode([]byte("newer"))))
 	if answer := must(readHello(conn)); answer.version != wireVersion {
 		t.Errorf("it answers with version %d", answer.version)
 	}

@@ -103,6 +103,7 @@ func (r *route) take() (l *link, frames []byte) {
 func (r *route) write(l *link, frames []byte) {
 	l.conn.Write(frames) // a failure ends the link's reader
 	r.mu.Lock()
+	r.copyToRivals(l, frames)
 	if r.writer = nil; cap(frames) <= maxIdleBufferBytes {
 		r.spare = frames[:0]
 	}
@@ -110,15 +111,29 @@ func (r *route) write(l *link, frames []byte) {
 	r.flush()
 }
 
+// copyToRivals serves the other processes that claim the peer's id. Only the history can say which
+// of them keeps it, so none may cut another off. One that does not keep up misses frames.
+func (r *route) copyToRivals(written *link, frames []byte) {
+	for i, l := range r.links {
+		sameProcess := func(other *link) bool { return other.theirs.process == l.theirs.process }
+		if !sameProcess(written) && !slices.ContainsFunc(r.links[i+1:], sameProcess) && l.conn.Unsent() <= promptBytes {
+			l.conn.Write(frames)
+		}
+	}
+}
+
 func (r *route) add(l *link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.links) >= maxLinks {
-		oldest := slices.IndexFunc(r.links, func(l *link) bool { return !l.dialled })
+	if r.links = append(r.links, l); len(r.links) > maxLinks {
+		// The oldest caller goes, and one that has yet to name its cluster goes first.
+		oldest := slices.IndexFunc(r.links, func(l *link) bool { return !l.dialled && !l.theirs.name.Complete() })
+		if oldest < 0 {
+			oldest = slices.IndexFunc(r.links, func(l *link) bool { return !l.dialled })
+		}
 		r.links[oldest].fail(errReplaced)
 		r.links = slices.Delete(r.links, oldest, oldest+1)
 	}
-	r.links = append(r.links, l)
 	r.choose()
 }
 
@@ -130,7 +145,8 @@ func (r *route) remove(l *link) (last bool) {
 	return len(r.links) == 0
 }
 
-// choose prefers a link that is not silent, then the one that the peer prefers too, then the newest.
+// choose prefers a link that is not silent, then one to a process that has named its cluster,
+// then the one that the peer prefers too, then the newest.
 func (r *route) choose() {
 	var best *link
 	for _, l := range r.links {

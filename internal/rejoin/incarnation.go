@@ -26,6 +26,11 @@ func (i Incarnation) Count() uint32 { return uint32(i >> 32) }
 
 func (i Incarnation) disk() uint32 { return uint32(i) >> randomBits }
 
+// OnDisk reports whether the incarnation ran on the folder that has the given Config.Disk.
+func (i Incarnation) OnDisk(disk uint64) bool {
+	return i.disk() == uint32(disk)<<randomBits>>randomBits
+}
+
 // void returns a value with i's count that belongs to no incarnation and no disk. Reserving it
 // uses the count up without granting it to anybody. It is the highest with that count, so Merge
 // keeps it.

@@ -17,8 +17,8 @@ func (n *Node) Status() Status {
 		return s
 	}
 	state := n.paxos.State()
-	if n.beacons.Cluster() != 0 {
-		s.Cluster = fmt.Sprintf("%016x", n.beacons.Cluster())
+	if n.Name().Complete() {
+		s.Cluster = n.Name().String()
 	}
 	s.Incarnation, s.Coordinator, s.Base = state.Incarnation.Count(), state.Coordinator, state.Base
 	machine := n.executor.Summary()

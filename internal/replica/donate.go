@@ -75,7 +75,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 	var piece *catchup.Piece
 	var rot error
 	var took time.Duration
-	cluster := d.beacons.Cluster()
+	name := d.beacons.Name()
 	read := func() error {
 		start := d.env.Now()
 		piece, rot = step.Read()
@@ -90,7 +90,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 		}
 		if piece != nil { // not at low priority, since sending takes locks that the loop needs
 			// The format is looked up after the read, which may have found a newer cut.
-			w := appendHeader(d.pieceFrame[:0], kindStreamPiece, cluster, d.Handover.format.Get())
+			w := appendHeader(d.pieceFrame[:0], kindStreamPiece, name, d.Handover.format.Get())
 			piece.Write(&w)
 			d.env.Send(to, w, true)
 			d.pieceFrame = w

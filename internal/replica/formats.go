@@ -35,6 +35,9 @@ func (l *life) labelAndDo(work func() error) error {
 		if err := l.label.raise(l.Handover.format.Get()); err != nil {
 			return err
 		}
+		if err := l.label.writeName(); err != nil {
+			return err
+		}
 	}
 	return work()
 }
@@ -43,7 +46,7 @@ func (l *life) labelAndDo(work func() error) error {
 // A replica that lags hears of a format in this way before it reaches the barrier.
 func (n *Node) hearFormat(from int, f *Frame) (readable bool) {
 	switch {
-	case n.beacons.Foreign(f.cluster):
+	case n.Name().Foreign(f.name):
 		return f.body != nil
 	case f.format < n.Formats.Oldest:
 		if !n.toldOfOldPeer {
@@ -51,9 +54,11 @@ func (n *Node) hearFormat(from int, f *Frame) (readable bool) {
 			n.Log.Error("ignoring a peer", "peer", from, "cause", n.Formats.Check("it", f.format))
 		}
 		return false
-	case f.cluster == 0:
+	case !f.name.Complete():
 		// A founder's format may be that of a backup which was restored by mistake. It decides nothing.
 		return f.format <= n.Handover.format.Get()
+	case n.standing != blank && f.name != n.Name():
+		return f.body != nil // this founder has yet to find out whether that is its own cluster
 	}
 	return n.learnFormat(f.format)
 }

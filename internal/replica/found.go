@@ -8,19 +8,21 @@ import (
 	"os"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Init formats a founding replica's folder. It refuses one that is in use.
 func Init(dir string, id, replicas int) error {
-	return found(dir, id, replicas, format.Supported.Oldest, func(disk.Folder) error { return nil })
+	return found(dir, id, replicas, format.Supported.Oldest, nil, func(disk.Folder) error { return nil })
 }
 
 // Restore formats a founding replica's folder with a state of format f, which fill puts in
 // its store. Run for every replica with the same state, it founds a new cluster.
-func Restore(dir string, id, replicas int, f format.Number, fill func(*checkpoint.Store) error) error {
-	return found(dir, id, replicas, f, func(folder disk.Folder) error {
+// origin must differ for any two states, since it keeps their folders apart.
+func Restore(dir string, id, replicas int, f format.Number, origin []byte, fill func(*checkpoint.Store) error) error {
+	return found(dir, id, replicas, f, origin, func(folder disk.Folder) error {
 		err := withStore(folder, fill)
 		if err != nil {
 			_ = checkpoint.Erase(folder) // so that the next attempt finds it empty
@@ -56,7 +58,7 @@ func withStore(folder disk.Folder, use func(*checkpoint.Store) error) error {
 	return use(store)
 }
 
-func found(dir string, id, replicas int, f format.Number, fill func(disk.Folder) error) error {
+func found(dir string, id, replicas int, f format.Number, origin []byte, fill func(disk.Folder) error) error {
 	if err := checkMembership(id, replicas); err != nil {
 		return err
 	}
@@ -77,5 +79,5 @@ func found(dir string, id, replicas int, f format.Number, fill func(disk.Folder)
 	if err := fill(folder); err != nil {
 		return err
 	}
-	return Found(folder, id, replicas, f, rand.Uint64(), 64*kib)
+	return foundAs(lineage.Founded(replicas, origin), folder, id, replicas, f, rand.Uint64(), 64*kib)
 }

@@ -4,11 +4,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
-// A frame between replicas is a kind, the sender's cluster, a format, and a body in that
+// A frame between replicas is a kind, its cluster's name, a format, and a body in that
 // format. It is the highest that the sender knows to have been chosen. Any change to a body
 // needs a new format, and what precedes the body never changes.
 const (
@@ -20,8 +21,8 @@ const (
 
 // Frame is a parsed frame.
 type Frame struct {
-	cluster uint64
-	format  format.Number
+	name   lineage.Name
+	format format.Number
 	// body is nil if this release does not have the format.
 	body any
 }
@@ -32,10 +33,10 @@ func (f *Frame) Protocol() *paxos.Frame {
 	return body
 }
 
-func appendHeader(dst []byte, kind byte, cluster uint64, f format.Number) wire.Writer {
+func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number) wire.Writer {
 	w := wire.Writer(dst)
 	w.Byte(kind)
-	w.Fixed(cluster)
+	name.Write(&w)
 	f.Write(&w)
 	return w
 }
@@ -49,7 +50,7 @@ type sender struct {
 }
 
 func (s *sender) begin(kind byte) wire.Writer {
-	return appendHeader(s.frame[:0], kind, s.beacons.Cluster(), s.Handover.format.Get())
+	return appendHeader(s.frame[:0], kind, s.beacons.Name(), s.Handover.format.Get())
 }
 
 func (s *sender) sendProtocol(to int, p *paxos.Node) {
@@ -77,7 +78,7 @@ func (s *sender) sendRequest(to int, m *catchup.Request) {
 func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Frame, err error) {
 	r := wire.NewReader(data)
 	kind := r.Byte()
-	f = &Frame{cluster: r.Fixed(), format: format.Read(r)}
+	f = &Frame{name: lineage.Read(r), format: format.Read(r)}
 	if !supported.Has(f.format) {
 		return f, r.Err()
 	}

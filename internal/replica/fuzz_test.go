@@ -8,21 +8,23 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 )
 
 // sampleFrames has a valid frame of each kind.
 func sampleFrames() [][]byte {
+	name := lineage.Name{Founding: 5, Cluster: 7}
 	n := paxos.New(paxos.Config{Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{})
 	n.Start(0, 0)
 	n.Flush()
-	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, 7, format.First), 1)
+	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First), 1)
 
-	news := appendHeader(nil, kindBeacon, 7, format.First)
+	news := appendHeader(nil, kindBeacon, name, format.First)
 	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}).Write(&news)
 
-	request, piece := appendHeader(nil, kindStreamRequest, 7, format.First), appendHeader(nil, kindStreamPiece, 7, format.First)
+	request, piece := appendHeader(nil, kindStreamRequest, name, format.First), appendHeader(nil, kindStreamPiece, name, format.First)
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)
 	(&catchup.Piece{StreamID: 9, Next: catchup.Cursor{Unit: 100, Offset: 5}, Data: paxos.Founding(), LogEnd: 200}).Write(&piece)
 

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -25,8 +27,9 @@ type label struct {
 	id, replicas int
 	// salt makes this folder's log checksums differ from every other's.
 	salt uint64
-	// cluster is zero for a founder, which learns the name from its history.
-	cluster uint64
+	// name is completed once a founder has applied the first Join, so that the
+	// folder still says whose it is if all else in it is damaged.
+	name lineage.Name
 	// retired means that another process has taken the id over. Starting this
 	// one again would take it back, and a supervisor would do so for ever.
 	retired bool
@@ -38,7 +41,7 @@ func (l label) write(folder disk.Folder) error {
 	w.Int(l.id)
 	w.Int(l.replicas)
 	w.Fixed(l.salt)
-	w.Fixed(l.cluster)
+	l.name.Write(&w)
 	w.Bool(l.retired)
 	return disk.WriteAtomic(folder, labelFile, w)
 }
@@ -54,7 +57,7 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), r.Fixed(), r.Bool()}
+	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool()}
 	return l, r.End()
 }
 
@@ -80,6 +83,8 @@ type keptLabel struct {
 	supported format.Range
 	// durable is the format that the disk is known to show.
 	durable format.Highest
+	// newName is one that the label has yet to be given.
+	newName atomic.Pointer[lineage.Name]
 
 	mu sync.Mutex
 	// label is what the disk should say, unless it has been removed.
@@ -103,6 +108,23 @@ func (k *keptLabel) raise(f format.Number) error {
 	}
 	k.durable.Raise(f)
 	return nil
+}
+
+// rename has the next disk work put a name in the label. It does not wait for the disk.
+func (k *keptLabel) rename(name lineage.Name) { k.newName.Store(&name) }
+
+func (k *keptLabel) writeName() error {
+	name := k.newName.Swap(nil)
+	if name == nil {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.removed || k.label.name == *name {
+		return nil
+	}
+	k.label.name = *name
+	return k.label.write(k.folder)
 }
 
 // repair writes the label again if the disk's is not right.
@@ -151,6 +173,10 @@ func reformat(folder disk.Folder, l label) error {
 // Found formats an empty folder for one of a cluster's first replicas. f is the format
 // of the state that it has been given, or else the oldest that is supported: the first Join decides the cluster's.
 func Found(folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
+	return foundAs(lineage.Founded(replicas, nil), folder, id, replicas, f, salt, logFileBytes)
+}
+
+func foundAs(name lineage.Name, folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
 	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: salt})
 	if err != nil {
 		return err
@@ -162,7 +188,7 @@ func Found(folder disk.Folder, id, replicas int, f format.Number, salt uint64, l
 	if err := log.Write(0, paxos.Founding()); err != nil {
 		return err
 	}
-	return label{format: f, id: id, replicas: replicas, salt: salt}.write(folder)
+	return label{format: f, id: id, replicas: replicas, salt: salt, name: name}.write(folder)
 }
 
 func checkMembership(id, replicas int) error {

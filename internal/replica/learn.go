@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/tracelog"
@@ -32,6 +33,8 @@ type applier struct {
 	samples  keySamples
 	// seeded means that the machine has been given the cluster's seed.
 	seeded bool
+	// named means that the label has been given the name that the history decided.
+	named bool
 	// format is the one that the machine has been given.
 	format format.Number
 	// sweeping means that the executor has a step of reclaiming to do.
@@ -117,7 +120,11 @@ func (a *applier) apply(c paxos.Chosen, fast bool) {
 
 // adopt takes on what the cluster's first Join decided.
 func (a *applier) adopt(identity paxos.Identity) {
-	a.beacons.Adopt(identity.Cluster)
+	if name := (lineage.Name{Founding: a.beacons.Name().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
+		a.named = true
+		a.beacons.Adopt(name)
+		a.label.rename(name)
+	}
 	if !a.seeded && identity.Seed != 0 {
 		a.seeded = true
 		a.executor.Do(func(m *quota.Machine) { m.SetSeed(identity.Seed) }, nil)

@@ -14,9 +14,6 @@ import (
 // ErrReopen ends a Node whose folder has changed under it. Open another.
 var ErrReopen = errors.New("the folder must be opened again")
 
-// ErrForeign ends a replica that was started on another cluster's folder.
-var ErrForeign = errors.New("the folder belongs to another cluster than the other replicas do; use this replica's own folder, or an empty one")
-
 // never is the time of something that is not due.
 const never = time.Duration(math.MaxInt64)
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -59,6 +60,14 @@ func (m *mailbox) postFinished(done func()) {
 	m.mu.Unlock()
 	m.loop.Wake()
 }
+
+// postRefusal says that the process at a peer's address is of another cluster.
+func (m *mailbox) postRefusal(peer int, theirs lineage.Name) {
+	m.postFrame(peer, &Frame{name: theirs, body: refusal{}})
+}
+
+// refusal stands for a frame from a peer that was not let in.
+type refusal struct{}
 
 // postCommands needs no limit of its own: front ends limit what each
 // connection has unanswered.
@@ -126,6 +135,8 @@ func (m *mail) handTo(n *Node) {
 	for _, f := range m.frames {
 		if f.frame == nil {
 			n.Lost(f.from)
+		} else if f.frame.body == (refusal{}) {
+			n.Refused(f.from, f.frame.name)
 		} else {
 			n.Receive(f.from, f.frame)
 		}

@@ -101,9 +101,7 @@ func (n *Node) wire(f *loadedFolder) {
 func (n *Node) Turn() (next time.Duration) {
 	n.now = n.env.Now()
 	next = n.now + n.Protocol.Timeouts.Turn()
-	if n.beacons.AmongForeigners(n.now) {
-		n.stop(ErrForeign)
-	}
+	n.stopAmongForeigners()
 	switch {
 	case n.standing == blank:
 		n.clients.tend(n.obstacle(), false)
@@ -138,7 +136,11 @@ func (n *Node) work() (next time.Duration) {
 	n.intake.tendLookups(obstacle)
 	next = n.intake.propose(obstacle)
 	n.flush(false)
+	unnamed := !n.Name().Complete()
 	more := n.applier.learn()
+	if unnamed && n.Name().Complete() {
+		n.sendBeacons() // the other founders believe no frame with the new name before one of these
+	}
 	if n.intake.regainedCredit() || more {
 		next = n.now
 	}
@@ -194,7 +196,7 @@ func (n *Node) sendBeacons() {
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.donor.offer(),
 		Room: n.Bounds.Machine.Room(), Checkpoints: n.saved.merged, NewestFormat: n.Formats.Newest,
-	}, n.executor.Summary().Clock, n.sender.sendBeacon)
+	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.saved.compareDigests()
 }
 
@@ -216,13 +218,10 @@ func (n *Node) Receive(from int, f *Frame) {
 		return
 	}
 	if b, ok := f.body.(*beacon.Beacon); ok {
-		roomChanged := n.beacons.Hear(n.now, from, f.cluster, b)
-		if roomChanged && n.standing != blank {
-			n.intake.confine()
-		}
+		n.hearBeacon(from, f.name, b)
 		return
 	}
-	if n.standing == blank || n.beacons.Foreign(f.cluster) {
+	if n.standing == blank || f.name != n.Name() {
 		return
 	}
 	switch m := f.body.(type) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
@@ -52,7 +53,7 @@ func Open(s Settings, env Env) (*Node, error) {
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
 	}
 	waiting := newNode(s, env)
-	waiting.beacons.Adopt(n.beacons.Cluster())
+	waiting.beacons.Adopt(n.Name())
 	return waiting, nil
 }
 
@@ -65,11 +66,13 @@ func (n *Node) recover() error {
 	l := kept.label
 	n.label = kept
 	n.Handover.format.Raise(l.format)
-	n.beacons.Adopt(l.cluster)
+	n.beacons.Adopt(l.name)
 	n.Protocol.Disk = l.salt
 	f := &loadedFolder{label: l}
 	err = f.load(&n.Settings, n.env)
-	n.beacons.Adopt(f.cover.Identity.Cluster)
+	if cluster := f.cover.Identity.Cluster; cluster != 0 {
+		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
+	}
 	if err != nil {
 		f.close()
 		return err
@@ -165,12 +168,12 @@ func (n *Node) replayLog() error {
 // majority of the others can refill it, because until then an operator may
 // need whatever is left there.
 func (n *Node) awaitCluster() {
-	cluster, ok := n.beacons.VotingCluster(n.now)
+	name, ok := n.beacons.VotingCluster(n.now)
 	if !ok || n.busy > 0 || n.err != nil {
 		return
 	}
 	// The next Node raises the format to the cluster's, with the first frame that it hears.
-	l := label{format: n.Formats.Oldest, id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), cluster: cluster}
+	l := label{format: n.Formats.Oldest, id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), name: name}
 	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }
 

@@ -30,7 +30,9 @@ type Config struct {
 	Peers []string
 	// PeerListen is where to listen for peers, if not at Peers[ID].
 	PeerListen string
-	Dir        string
+	// CheckPeerPort, if set, may refuse the address that has been bound, before anybody is heard there.
+	CheckPeerPort func(bound string) error
+	Dir           string
 
 	MaxDiskBytes, MaxMemoryBytes int64
 	// The longest ttl of a TH.ONCE id and of a hold. Zero means any.
@@ -98,6 +100,7 @@ type Server struct {
 
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value
+	cluster  atomic.Uint64
 	closing  atomic.Bool
 	done     chan struct{}
 	err      error
@@ -139,11 +142,17 @@ func (s *Server) connect(c Config) (*peer.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.CheckPeerPort != nil {
+		if err := c.CheckPeerPort(listener.Addr().String()); err != nil {
+			listener.Close()
+			return nil, err
+		}
+	}
 	return peer.Start(peer.Config{
 		ID: c.ID, Addrs: c.Peers, Listener: listener, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS, Audit: c.Audit,
 		QueueBytes: s.settings.Bounds.PeerQueueBytes, SliceBytes: 2 * s.settings.Bounds.ReadAheadBytes,
 		Loop: c.Loop, Deliver: s.hearPeer, Log: s.settings.Log,
-		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) },
+		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal,
 	})
 }
 
@@ -242,6 +251,8 @@ func (s *Server) serve(node *Node) {
 		}
 		mail.handTo(node)
 		next := node.Turn()
+		s.env.transport.SetName(node.Name())
+		s.cluster.Store(node.Name().Cluster)
 		s.publishReadiness(node.NotReady())
 		if node.Err() != nil && node.Idle() {
 			node.Turn() // to answer whoever still waits

@@ -156,6 +156,9 @@ func (s *Server) Now() time.Time {
 // It does not wait for the loop.
 func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Reason) }
 
+// Cluster returns the name that the first Join drew, or zero until that is known. It does not wait for the loop.
+func (s *Server) Cluster() uint64 { return s.cluster.Load() }
+
 // publishReadiness stores only a change, since storing allocates.
 func (s *Server) publishReadiness(reason health.Reason) {
 	if reason != s.NotReady() {

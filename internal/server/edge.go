@@ -51,6 +51,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		Backend:  e,
 		Browser:  e,
 		notReady: untilDone(ctx, e.NotReady),
+		cluster:  e.Cluster,
 		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
 	stopGRPC, err := n.serveGRPC(b, own.GRPC, own.Rules)

@@ -27,7 +27,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 
 	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.Peer(), n.guard.Certs.Peer()
 	own.Tenants = n.guard.Users.Tenants
-	own.Audit, own.Usage = n.audit, n.usage
+	own.Audit, own.Usage, own.CheckPeerPort = n.audit, n.usage, n.guard.CheckPeerPort
 	server, err := replica.Start(own)
 	if err != nil {
 		return err
@@ -38,6 +38,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		Browser:  server,
 		replica:  server,
 		notReady: untilDone(ctx, server.NotReady),
+		cluster:  server.Cluster,
 		info:     func() []resp.Field { return replicaInfo(server.Status()) },
 	})
 

@@ -55,6 +55,7 @@ type backend struct {
 	submit.Backend
 	submit.Browser
 	notReady func() health.Reason
+	cluster  func() uint64
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
 }
@@ -132,12 +133,17 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
+	// A name such as localhost may have led somewhere else than it seemed to.
+	if err := n.guard.CheckClientPort(flag, listener.Addr().String()); err != nil {
+		listener.Close()
+		return nil, err
+	}
 	return listener, nil
 }
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Browsing: browsing, Ready: b.ready, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Browsing: browsing, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,

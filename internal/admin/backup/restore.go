@@ -43,6 +43,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if cover.Base != cut.ID || cut.ID == 0 {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
+	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, r.Rewind)
 	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
 	cover.Format = max(cover.Format, format.Supported.Oldest)
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
@@ -54,7 +55,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	return summary, replica.Restore(r.Dir, r.ID, r.Replicas, cover.Format, func(store *checkpoint.Store) error {
+	return summary, replica.Restore(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
 	})
 }

@@ -14,7 +14,7 @@ import (
 // simulated lists the packages that a seed must decide entirely, each with the
 // files that connect it to the real world instead.
 var simulated = map[string][]string{
-	"paxos": nil, "format": nil, "rejoin": nil, "liveness": nil, "command": nil, "quota": nil, "admit": nil, "session": nil, "order": nil, "wire": nil,
+	"paxos": nil, "lineage": nil, "format": nil, "rejoin": nil, "liveness": nil, "command": nil, "quota": nil, "admit": nil, "session": nil, "order": nil, "wire": nil,
 	"executor": nil, "script": nil, "script/values": nil, "syntax": nil, "catchup": nil, "storage/checkpoint": nil, "clock": nil, "beacon": nil, "health": nil, "timeouts": nil, "tenant": nil,
 	"replica": {"server.go", "service.go", "mailbox.go", "realenv.go", "found.go"},
 }

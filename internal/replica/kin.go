@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
+)
+
+// This file keeps a replica apart from other clusters, and from a process that has replaced it.
+// beacon/name.go gives the rules.
+
+// ErrForeign ends a replica that was started on another cluster's folder.
+var ErrForeign = errors.New("the folder belongs to another cluster than the other replicas do; " +
+	"use this replica's own folder, or an empty one (to restore a backup, stop every replica and restore the same file on all)")
+
+// Name returns as much as is known of the name of the Node's cluster.
+func (n *Node) Name() lineage.Name { return n.beacons.Name() }
+
+// Refused says that the process at a peer's address is of another cluster.
+func (n *Node) Refused(peer int, theirs lineage.Name) {
+	if n.Name().Foreign(theirs) {
+		n.beacons.HearName(n.env.Now(), peer, theirs, false)
+	}
+}
+
+// hearBeacon takes no more than the name from a beacon that bears another.
+func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
+	n.beacons.HearName(n.now, from, name, b.Voting)
+	if n.standing == blank {
+		return
+	}
+	if ours := n.Name(); !ours.Complete() && name.Complete() && !ours.Foreign(name) {
+		voting, _ := n.beacons.VotingCluster(n.now)
+		if voting == name || b.You.VouchesFor(n.Protocol.Disk) {
+			n.trace.Print("took its cluster's name from a peer")
+			n.beacons.Adopt(name)
+		}
+	}
+	if name != n.Name() {
+		return
+	}
+	n.paxos.HearJoined(b.You.Joined)
+	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
+		n.intake.confine()
+	}
+}
+
+// sendBeacon adds what this replica knows of the receiver.
+func (n *Node) sendBeacon(to int, b beacon.Beacon) {
+	b.You.Joined, b.You.Reserved, b.You.Trusted = n.paxos.Knows(to)
+	n.sender.sendBeacon(to, b)
+}
+
+// stopAmongForeigners tells the operator of a folder that is out of place. A process that
+// has joined is in the right one, whoever else turns up.
+func (n *Node) stopAmongForeigners() {
+	if !n.Handover.joined && n.beacons.AmongForeigners(n.now) {
+		n.trace.Print("found itself in another cluster")
+		n.stop(ErrForeign)
+	}
+}
