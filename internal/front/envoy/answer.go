@@ -113,7 +113,7 @@ func dynamicMetadata(checks []*check) *structpb.Struct {
 	var merged *structpb.Struct
 	exhausted := exhaustedAlternatives(checks)
 	for _, c := range checks {
-		hadRoom := c.limited() && c.err == nil && !c.refuses() && !exhausted[c.alternative]
+		hadRoom := (c.limited() || c.inQuotaMode()) && c.err == nil && !c.refuses() && !exhausted[c.alternative]
 		if hadRoom && c.Rule.Metadata != nil {
 			merged = merge(merged, c.Rule.Metadata)
 		}
@@ -150,11 +150,11 @@ func firstError(checks []*check) error {
 	return nil
 }
 
-// partialFailure keeps UNAVAILABLE, the one code that invites a retry, for
-// calls of which no part can have been charged.
+// partialFailure keeps the codes that say "nothing was charged", which is every
+// one but UNKNOWN, for calls of which no part can have been.
 func partialFailure(checks []*check, first error) error {
-	mayHaveRun := func(c *check) bool { return c.limited() && grpcCode(c.err) != codes.Unavailable }
-	if grpcCode(first) == codes.Unavailable && slices.ContainsFunc(checks, mayHaveRun) {
+	mayHaveRun := func(c *check) bool { return c.limited() && grpcCode(c.err) == codes.Unknown }
+	if grpcCode(first) != codes.Unknown && slices.ContainsFunc(checks, mayHaveRun) {
 		return status.Error(codes.Unknown, "some limits may have been charged; another got "+first.Error())
 	}
 	return failure(first)

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -17,35 +18,90 @@ type round struct {
 	together []*check // one TH.ALL
 }
 
+// charging is one call's way through its rounds.
+type charging struct {
+	line   *ask.Line
+	caller ask.Caller
+	checks []*check
+	done   func(error)
+}
+
 // charge fills in the checks' outcomes, and then calls done, perhaps before it
-// returns. An error means that the user may not make the call.
+// returns. An error means that the user may not make the call, and that nothing was charged.
 func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)) {
 	all := plan(checks)
-	if len(all.together) == 0 || !slices.ContainsFunc(all.apart, (*check).binding) {
+	if len(all.together) == 0 {
 		all.run(line, caller, done)
 		return
 	}
-
-	// Something outside the TH.ALL can refuse the request, so it goes first.
 	if err := ask.Vet(caller.User, all.commands()...); err != nil {
 		done(err)
 		return
 	}
-	round{apart: all.apart}.run(line, caller, func(err error) {
-		if err != nil {
-			done(err)
-			return
-		}
-		if refused(checks) || firstError(checks) != nil {
-			for _, c := range all.together {
-				if c.waitsForOthers() {
-					c.hits = 0
-				}
+	c := &charging{line, caller, checks, done}
+	if !slices.ContainsFunc(all.apart, (*check).binding) {
+		c.run(all, func() { c.salvage(all.together) })
+		return
+	}
+	// Something outside the TH.ALL can refuse the request, so it goes first.
+	c.run(round{apart: all.apart}, func() {
+		wasRefused, inDoubt := refused(checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
+		for _, one := range all.together {
+			if one.waitsForOthers() && wasRefused {
+				one.hits = 0
 			}
+			one.looking = one.waitsForOthers() && inDoubt
 		}
-		round{together: all.together}.run(line, caller.FromNow(), done)
+		c.run(round{together: all.together}, func() { c.salvage(all.together) })
 	})
 }
+
+// run goes on to next. Should the user have lost a right since the first round, that
+// is the error of this round's checks only, since others may have been charged.
+func (c *charging) run(r round, next func()) {
+	r.run(c.line, c.caller, func(err error) {
+		if err != nil {
+			for _, one := range slices.Concat(r.apart, r.together) {
+				one.err = err
+			}
+		}
+		c.caller = c.caller.FromNow()
+		next()
+	})
+}
+
+// salvage follows a TH.ALL. One of its checks can fail them all, say by needing a new key in a full
+// store. Envoy would admit that request, and so every other that names something new. So
+// each check is looked at by itself, and then charged unless the request is refused.
+func (c *charging) salvage(checks []*check) {
+	if len(checks) == 1 || !lasts(checks[0].err) {
+		c.done(nil)
+		return
+	}
+	onlyLooked := slices.ContainsFunc(checks, func(one *check) bool { return one.looking })
+	for _, one := range checks {
+		one.looking = true
+	}
+	c.run(round{apart: checks}, func() {
+		holdBack := onlyLooked || refused(c.checks) || slices.ContainsFunc(checks, (*check).inDoubt)
+		due := slices.DeleteFunc(slices.Clone(checks), func(one *check) bool {
+			return one.err != nil || one.hits == 0 || holdBack && one.waitsForOthers()
+		})
+		for _, one := range due {
+			one.looking = false
+		}
+		c.run(round{apart: due}, func() { c.done(nil) })
+	})
+}
+
+// lasts reports whether a command did not run, and would fail again.
+func lasts(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	return ok && (failed.Code == command.CodeOOM || failed.Code == command.CodeWrongType || failed.Code == command.CodeErr)
+}
+
+// inDoubt reports whether the check got no verdict this time, though it may the next.
+func (c *check) inDoubt() bool { return c.err != nil && !c.Rule.Shadow && !lasts(c.err) }
 
 // plan uses a TH.ALL only if some check must know the others' verdicts.
 func plan(checks []*check) (r round) {

@@ -1,6 +1,7 @@
 package envoy
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -14,11 +15,16 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 )
 
+// errTooLarge is answered with OVER_LIMIT, since a visitor can bring it about: by long
+// headers, or by sending every header that has a descriptor.
+var errTooLarge = errors.New("the request is too large to judge")
+
 // check is one descriptor on its way to a status.
 type check struct {
 	rules.Match // Rule is nil if none applies
 	hits        int64
 	refund      bool
+	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
 	// The outcome, once the check has been charged.
@@ -33,8 +39,10 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, 
 	if request.Domain == "" {
 		return nil, errors.New("the domain must not be empty")
 	}
-	if n := len(request.Descriptors); n == 0 || n > maxDescriptors {
-		return nil, fmt.Errorf("a request must have 1 to %d descriptors", maxDescriptors)
+	if n := len(request.Descriptors); n == 0 {
+		return nil, errors.New("a request must have a descriptor")
+	} else if n > maxDescriptors {
+		return nil, errTooLarge
 	}
 	checks := make([]*check, len(request.Descriptors))
 	for i, descriptor := range request.Descriptors {
@@ -48,6 +56,9 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, 
 		}
 	}
 	dropReplaced(checks)
+	if len(checks) > command.MaxChecks && len(plan(checks).together) > command.MaxChecks {
+		return nil, errTooLarge
+	}
 	return checks, nil
 }
 
@@ -119,7 +130,8 @@ func (c *check) op() command.Op {
 		Burst:    int64(c.Rule.Burst),
 	}
 	switch {
-	case c.hits == 0: // a plain read, which commutes with other reads
+	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
+		op.N = 0
 	case c.refund:
 		op.Flags = command.FlagRefund
 	case c.Rule.Charge == rules.Always:
@@ -132,7 +144,7 @@ func (c *check) record(reply command.Reply) {
 	c.verdict, c.err = ask.ReadVerdict(reply)
 	// An empty budget has room for a debit of nothing. But whoever looks is
 	// about to spend, and an account that never paid must not get a free call.
-	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0)
+	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0) && !(c.looking && c.verdict.Left < c.hits)
 	c.over = c.err == nil && !c.refund && !hadRoom
 }
 
@@ -141,7 +153,7 @@ func (c *check) refuses() bool { return c.binding() && c.over }
 
 // refused reports whether the outcomes so far refuse the request. Rules in
 // quota mode offer alternatives: they refuse it only when all are exhausted. A
-// rule that cannot refuse, as in shadow mode, still offers one.
+// rule that cannot refuse, being unlimited or in shadow mode, still offers one.
 func refused(checks []*check) bool {
 	exhausted := exhaustedAlternatives(checks)
 	anyLeft := false
@@ -156,29 +168,30 @@ func refused(checks []*check) bool {
 	return len(exhausted) > 0 && !anyLeft
 }
 
-func (c *check) inQuotaMode() bool { return c.limited() && c.Rule.Quota }
+func (c *check) inQuotaMode() bool { return c.Rule != nil && c.Rule.Quota }
 
 // An alternative is one way to serve a request. Several rules in quota mode may
 // limit the same one, such as a tenant's share of a model and the model's total.
-type alternative struct {
-	backend, model string
-	key            string // of a limit whose descriptor names neither
-}
+//
+// It is a hash, since its names may be long headers, which a check must not keep.
+type alternative [sha256.Size]byte
 
 // findAlternative reads the two entries that envoyproxy/ratelimit gives this meaning.
-func findAlternative(descriptor *common.RateLimitDescriptor, key []byte) (a alternative) {
+// A limit whose descriptor has neither is an alternative by itself.
+func findAlternative(descriptor *common.RateLimitDescriptor, key []byte) alternative {
+	var backend, model string
 	for _, entry := range descriptor.Entries {
 		switch entry.Key {
 		case "backend_name":
-			a.backend = entry.Value
+			backend = entry.Value
 		case "model_name_override":
-			a.model = entry.Value
+			model = entry.Value
 		}
 	}
-	if a == (alternative{}) {
-		a.key = string(key)
+	if backend == "" && model == "" {
+		return sha256.Sum256(append([]byte{':'}, key...))
 	}
-	return a
+	return sha256.Sum256(fmt.Appendf(nil, "%d:%s%s", len(backend), backend, model))
 }
 
 // exhaustedAlternatives returns those of which any limit is used up, or nil.

@@ -1,8 +1,12 @@
 package envoy
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -22,19 +26,108 @@ const (
 
 var errGroup = errors.New("it has a group, which proto3 does not")
 
-// decode has the call pay for its request first, and returns how much that was.
-func decode(call *rpc.Call, message []byte, request proto.Message) (bytes int, err error) {
+// decode has the call pay for its request first.
+func decode(call *rpc.Call, message []byte, request proto.Message) error {
+	if err := payFor(call, message, request); err != nil {
+		return err
+	}
+	return undecodable(mergeInto(request, message))
+}
+
+// payFor charges the call for decoding a message of the request's type, and checks its form.
+func payFor(call *rpc.Call, message []byte, request proto.Message) error {
 	parts, err := countParts(message, request.ProtoReflect().Descriptor())
+	if err == nil && !call.Hold(requestGrowth*len(message)+partBytes*parts) {
+		return rpc.ErrNoMemory
+	}
+	return undecodable(err)
+}
+
+func undecodable(err error) error {
 	if err == nil {
-		if bytes = requestGrowth*len(message) + partBytes*parts; !call.Hold(bytes) {
-			return 0, rpc.ErrNoMemory
+		return nil
+	}
+	return status.Error(codes.Internal, "the request cannot be decoded: "+err.Error())
+}
+
+func mergeInto(into proto.Message, fields []byte) error {
+	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(fields, into)
+}
+
+// decodeRequest reads the strings itself. The library insists that they are UTF-8, but
+// Envoy fills them with whatever bytes its visitor sent. The message must have passed countParts.
+func decodeRequest(message []byte, request *rls.RateLimitRequest) (err error) {
+	const domain, descriptors = 1, 2
+	for f := range fieldsOf(message) {
+		switch {
+		case f.is(domain):
+			request.Domain = string(f.content)
+		case f.is(descriptors):
+			descriptor := new(common.RateLimitDescriptor)
+			request.Descriptors = append(request.Descriptors, descriptor)
+			err = cmp.Or(err, decodeDescriptor(f.content, descriptor))
+		default:
+			err = cmp.Or(err, mergeInto(request, f.whole))
 		}
-		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(message, request)
 	}
-	if err != nil {
-		return 0, status.Error(codes.Internal, "the request cannot be decoded: "+err.Error())
+	return err
+}
+
+func decodeDescriptor(message []byte, descriptor *common.RateLimitDescriptor) (err error) {
+	const entries = 1
+	for f := range fieldsOf(message) {
+		if f.is(entries) {
+			descriptor.Entries = append(descriptor.Entries, decodeEntry(f.content))
+		} else {
+			err = cmp.Or(err, mergeInto(descriptor, f.whole))
+		}
 	}
-	return bytes, nil
+	return err
+}
+
+func decodeEntry(message []byte) *common.RateLimitDescriptor_Entry {
+	const key, value = 1, 2
+	entry := new(common.RateLimitDescriptor_Entry)
+	for f := range fieldsOf(message) {
+		if f.is(key) {
+			entry.Key = string(f.content)
+		} else if f.is(value) {
+			entry.Value = string(f.content)
+		}
+	}
+	return entry
+}
+
+// wireField is a field as it is encoded. Only a string or a message has content.
+type wireField struct {
+	number         protowire.Number
+	kind           protowire.Type
+	whole, content []byte
+}
+
+// is reports whether this is the string or message of that number.
+func (f wireField) is(number protowire.Number) bool {
+	return f.number == number && f.kind == protowire.BytesType
+}
+
+// fieldsOf stops at a field that is malformed.
+func fieldsOf(message []byte) iter.Seq[wireField] {
+	return func(yield func(wireField) bool) {
+		for len(message) > 0 {
+			number, kind, size := protowire.ConsumeField(message)
+			if size < 0 {
+				return
+			}
+			f := wireField{number: number, kind: kind, whole: message[:size]}
+			if kind == protowire.BytesType {
+				_, _, tagBytes := protowire.ConsumeTag(message)
+				f.content, _ = protowire.ConsumeBytes(message[tagBytes:])
+			}
+			if message = message[size:]; !yield(f) {
+				return
+			}
+		}
+	}
 }
 
 // countParts counts the messages within one, whose type must not contain itself.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +54,8 @@ func (f *fixture) writeRules(t testing.TB, text string) {
 type faulty struct {
 	*submittest.Backend
 	broken map[string]command.Code
+	// new are keys for which there is no room. They can be read.
+	new []string
 	// observe, if set, sees the terms of each submission.
 	observe func(submit.Terms)
 }
@@ -76,6 +79,9 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 		var code command.Code
 		for op := range command.Command(cmd).Ops() {
 			code = max(code, p.backend.broken[string(op.Key)])
+			if op.N > 0 && slices.Contains(p.backend.new, string(op.Key)) {
+				code = command.CodeOOM
+			}
 		}
 		if code == 0 {
 			sound = sound.Append(tag, cmd)

@@ -12,10 +12,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rpc"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 )
 
 // checkBytes is for a descriptor's check, command, reply and status.
-const checkBytes = 1 << 10
+// Its key comes on top: in the check, in the command, and on the way to the backend.
+const checkBytes, keyCopies = 1 << 10, 4
 
 var errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
 
@@ -42,7 +44,6 @@ func (h *handler) Screen(call *rpc.Call, authorization string) error {
 	if err == nil && user != h.user {
 		if refusal := h.conn.Trust(user); refusal != nil {
 			h.server.config.Audit.LoginFailed(h.caller(user.Name()), status.Convert(refusal).Message())
-			h.server.metrics.countCall(nil, refusal)
 			return refusal
 		}
 		h.user = user
@@ -52,13 +53,11 @@ func (h *handler) Screen(call *rpc.Call, authorization string) error {
 		return nil
 	case err != nil:
 		auth.AuditLogin(h.server.config.Audit, h.caller(""), err)
-		refusal := status.Error(codes.Unauthenticated, err.Error())
-		h.server.metrics.countCall(nil, refusal)
-		return refusal
+		return status.Error(codes.Unauthenticated, err.Error())
 	case call.Method != rls.RateLimitService_ShouldRateLimit_FullMethodName:
 		return errNoSuchMethod
 	}
-	call.Value = user
+	call.Value, call.LargeBytes = user, largeRequestBytes
 	return nil
 }
 
@@ -79,21 +78,14 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 // A reset does not stop the charge. Envoy has then admitted the request, and usage
 // that it reports has happened already. Either way the hits are real.
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
-	var request rls.RateLimitRequest
-	requestBytes, err := decode(call, message, &request)
-	if err != nil {
+	domain, checks, err := h.read(call, message)
+	switch {
+	case err == errTooLarge:
+		h.server.metrics.tooLarge.Inc()
+		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
+		return
+	case err != nil:
 		h.finish(call, nil, err)
-		return
-	}
-	name := request.Domain
-	domain := h.server.config.Rules.Rules().Domain(name)
-	checks, err := makeChecks(domain, &request)
-	if err != nil {
-		h.finish(call, nil, status.Error(codes.InvalidArgument, err.Error()))
-		return
-	}
-	if !call.Hold(requestBytes + checkBytes*len(checks)) {
-		h.finish(call, nil, rpc.ErrNoMemory)
 		return
 	}
 	charge(h.Line, ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout}, checks, func(err error) {
@@ -104,10 +96,41 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 			h.finish(call, nil, failure(err))
 			return
 		}
-		h.server.metrics.countChecks(name, checks)
+		h.server.metrics.countChecks(domain, checks)
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
 	})
+}
+
+// read turns a request into checks. The domain is nil if it has no rules.
+func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
+	var request rls.RateLimitRequest
+	err := payFor(call, message, &request)
+	if call.Dropped || err == rpc.ErrNoMemory {
+		return nil, nil, errTooLarge
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if err := decodeRequest(message, &request); err != nil {
+		return nil, nil, undecodable(err)
+	}
+	domain := h.server.config.Rules.Rules().Domain(request.Domain)
+	checks, err := makeChecks(domain, &request)
+	switch {
+	case err == errTooLarge, err == nil && !call.Hold(bytesOf(checks)):
+		return nil, nil, errTooLarge
+	case err != nil:
+		return nil, nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return domain, checks, nil
+}
+
+// bytesOf is what a call holds once its request is forgotten.
+func bytesOf(checks []*check) (bytes int) {
+	for _, c := range checks {
+		bytes += checkBytes + keyCopies*len(c.Key)
+	}
+	return bytes
 }
 
 func (h *handler) finish(call *rpc.Call, response *rls.RateLimitResponse, err error) {

@@ -40,7 +40,7 @@ func isHealthMethod(method string) bool {
 
 func (h *health) handle(call *rpc.Call, message []byte) {
 	var request healthv1.HealthCheckRequest
-	if _, err := decode(call, message, &request); err != nil {
+	if err := decode(call, message, &request); err != nil {
 		call.Fail(err)
 		return
 	}

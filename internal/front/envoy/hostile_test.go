@@ -43,10 +43,10 @@ func TestARequestIsChargedBeforeItIsDecoded(t *testing.T) {
 		"entries":     field(2, bytes.Repeat(field(1, nil), parts)),
 	} {
 		before := memory().TotalAlloc
-		code := callWith(t, conn, shouldRateLimit, append(field(1, []byte("shop")), descriptors...))
+		got := answerTo(t, conn, append(field(1, []byte("shop")), descriptors...))
 		// The client's copies are in this figure too.
-		if used := memory().TotalAlloc - before; code != codes.ResourceExhausted || used > 2*room {
-			t.Errorf("empty %s got %v, and took %d bytes", name, code, used)
+		if used := memory().TotalAlloc - before; got != "OVER_LIMIT" || used > 2*room {
+			t.Errorf("empty %s got %v, and took %d bytes", name, got, used)
 		}
 	}
 }

@@ -14,16 +14,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 )
 
-// The public chooses the values in a detailed label, so only this many, this
-// long, get series of their own. The rest count under the rule's plain label.
-const (
-	maxDetails     = 1000
-	maxDetailBytes = 200
-)
+// The public chooses the values in a detailed label, so only this many get series
+// of their own. The rest count under the rule's plain label.
+const maxDetails = 1000
 
 type metrics struct {
 	calls        *prometheus.CounterVec
 	checks       *prometheus.CounterVec
+	tooLarge     prometheus.Counter
 	rulesRefused prometheus.Gauge
 	// private has checks, whose labels name a tenant's rules and customers.
 	private *prometheus.Registry
@@ -44,6 +42,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "tallyhouse_envoy_checks_total",
 			Help: "Descriptors that matched a rule, by outcome: within, over, shadow_over, refund or error.",
 		}, []string{"domain", "rule", "outcome"}),
+		tooLarge: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_too_large_total",
+			Help: "Calls from Envoy that got OVER_LIMIT because they were too large to judge.",
+		}),
 		rulesRefused: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tallyhouse_envoy_rules_refused",
 			Help: "1 while the rules on disk are refused and older ones are in force.",
@@ -75,16 +77,16 @@ func (m *metrics) countCall(response *rls.RateLimitResponse, err error) {
 	m.calls.WithLabelValues(answer).Inc()
 }
 
-func (m *metrics) countChecks(domain string, checks []*check) {
+func (m *metrics) countChecks(domain *rules.Domain, checks []*check) {
 	for _, c := range checks {
 		if c.Rule != nil {
-			m.checks.WithLabelValues(domain, m.label(c), outcome(c)).Inc()
+			m.checks.WithLabelValues(domain.Name, m.label(c), outcome(c)).Inc()
 		}
 	}
 }
 
 func (m *metrics) label(c *check) string {
-	if c.Detail == c.Label || len(c.Detail) > maxDetailBytes {
+	if c.Detail == c.Label {
 		return c.Label
 	}
 	m.mu.Lock()

@@ -6,6 +6,10 @@
 // their rules ask for all or nothing (charge.go). Their verdicts become the
 // statuses from which Envoy makes its headers (answer.go).
 //
+// Envoy admits a request whose call fails, and the values in descriptors come from its
+// visitors. So no value may fail a call: any bytes will do, and a request that is
+// too large to judge is refused.
+//
 // Package rpc carries the calls, and handler.go takes them from it.
 //
 // A call carries no id, so one that Envoy repeats is charged again. Retries
@@ -32,7 +36,9 @@ import (
 
 const (
 	maxDescriptors = 256
-	pollInterval   = 250 * time.Millisecond // of the rules and of readiness
+	// largeRequestBytes allows for values that are headers. Envoy takes 60 KiB of those, and copies one into each descriptor that names it.
+	largeRequestBytes = 4 << 20
+	pollInterval      = 250 * time.Millisecond // of the rules and of readiness
 )
 
 // Config describes a Server. Only Backend, Rules and Buffers are required.
@@ -77,6 +83,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := rpc.Server{
 		NewHandler: s.newHandler, TLS: s.config.TLS, Users: s.config.Users,
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
+		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}
 	s.health.report(s.ready())
 	served := make(chan error, 1)

@@ -103,11 +103,14 @@ func TestStrangersAreRefused(t *testing.T) {
 		"a top-up":          {callAs(conn, gateway, "shop", "user=ann", "credit=ann refund"), "PermissionDenied"},
 		"another authority": {callAs(dial(t, addr, foreign.Client), gateway, "shop", "user=ann"), "Unavailable"},
 		"plain text":        {callAs(dial(t, addr, nil), gateway, "shop", "user=ann"), "Unavailable"},
-		"a huge message":    {callAs(conn, gateway, "shop", "user="+strings.Repeat("x", maxRequestBytes)), "ResourceExhausted"},
 	} {
 		if c.got != "error "+c.want {
 			t.Errorf("%s: got %q, want %s", why, c.got, c.want)
 		}
+	}
+
+	if got := callAs(conn, gateway, "shop", "user=ann", "user="+strings.Repeat("x", largeRequestBytes)); got != "OVER_LIMIT" {
+		t.Errorf("a huge message: got %q", got)
 	}
 
 	// None of that charged anything, and those with the right get through.

@@ -26,6 +26,7 @@ import (
 //	add n=N            tops up the key that follows
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
+//	full               gives OOM to every charge of the keys that follow
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f *fixture
@@ -53,6 +54,8 @@ func TestStories(t *testing.T) {
 			case "break":
 				d.ScanArgs(t, "with", &word)
 				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM}[word]
+			case "full":
+				f.backend.new = strings.Fields(d.Input)
 			default:
 				t.Fatalf("unknown command %q", d.Cmd)
 			}

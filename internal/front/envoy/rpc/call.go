@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ var (
 	errSlowRequest   = status.Errorf(codes.DeadlineExceeded, "a request must arrive within %v; nothing was charged", timeouts.GRPCRequest)
 	errCompressed    = status.Error(codes.Unimplemented, "compression is not offered")
 	errNotOneMessage = status.Error(codes.Internal, "a call must have exactly one request")
+	errReset         = status.Error(codes.Unavailable, "the stream was reset before it became a call")
+	errBroken        = status.Error(codes.Internal, "the client broke the protocol")
 )
 
 // stage says who is to act on a call. It only moves forward.
@@ -43,6 +46,11 @@ type Call struct {
 	Timeout time.Duration
 	// Value is for the handler, to carry something from Screen to Handle.
 	Value any
+	// LargeBytes, if Screen sets it, takes the place of MaxRequestBytes. The call then never
+	// fails for its request's size: one that is beyond this, or large and without room, is
+	// dropped as it comes, and Handle gets the call with Dropped set.
+	LargeBytes int
+	Dropped    bool
 
 	conn   *Conn
 	stream uint32
@@ -105,17 +113,9 @@ func (call *Call) Abandoned() bool {
 // receive takes a frame's data, and returns the request once it is whole.
 func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
-	if call.partial != nil || !last {
-		before := cap(call.partial)
-		call.partial = append(call.partial, data...)
-		data = call.partial
-		if !call.grow(growth * (cap(data) - before)) {
-			call.fail(ErrNoMemory)
-			return nil, false
-		}
-	}
-	if err := checkMessage(data, last); err != nil {
-		call.fail(err)
+	request, err := call.gather(data, last)
+	if err != nil {
+		call.refuse(err)
 		return nil, false
 	}
 	if !last {
@@ -123,18 +123,53 @@ func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte
 	}
 	if call.Timeout > 0 {
 		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 {
-			call.fail(errExpired)
+			call.refuse(errExpired)
 			return nil, false
 		}
 	}
 	call.Arrived = now
+	call.forgetPartial()
+	call.stage = handling
+	return request, true
+}
+
+// gather returns the request, if data is the last of it.
+func (call *Call) gather(data []byte, last bool) (request []byte, err error) {
+	if call.Dropped {
+		return nil, nil
+	}
+	if call.partial != nil || !last {
+		before := cap(call.partial)
+		call.partial = append(call.partial, data...)
+		data = call.partial
+		more := growth * (cap(data) - before)
+		if !call.grow(more) {
+			call.overdraw(more) // for forgetPartial or the call's end to give back
+			err = ErrNoMemory
+		}
+	}
+	if err == nil {
+		err = checkMessage(data, last, cmp.Or(call.LargeBytes, MaxRequestBytes))
+	}
+	tooLarge := err == errLargeRequest || err == ErrNoMemory && len(data) > smallRequestBytes
+	switch {
+	case tooLarge && call.LargeBytes > 0:
+		call.Dropped = true
+		call.forgetPartial()
+		return nil, nil
+	case err != nil || !last:
+		return nil, err
+	}
+	return data[prefixBytes:], nil
+}
+
+func (call *Call) forgetPartial() {
 	call.shrink(growth * cap(call.partial))
-	call.stage, call.partial = handling, nil
-	return data[prefixBytes:], true
+	call.partial = nil
 }
 
 // checkMessage judges the start of a request, or all of it.
-func checkMessage(data []byte, whole bool) error {
+func checkMessage(data []byte, whole bool, mostBytes int) error {
 	if len(data) < prefixBytes {
 		if whole {
 			return errNotOneMessage
@@ -145,7 +180,7 @@ func checkMessage(data []byte, whole bool) error {
 	switch {
 	case data[0] != 0:
 		return errCompressed
-	case promised > MaxRequestBytes:
+	case promised > int64(mostBytes):
 		return errLargeRequest
 	case got > promised, whole && got < promised:
 		return errNotOneMessage
@@ -196,6 +231,12 @@ func (call *Call) push() {
 		out.writeHeaders(call.stream, okTrailers, true)
 		call.end()
 	}
+}
+
+// refuse ends a call that has not reached Handle.
+func (call *Call) refuse(err error) {
+	call.conn.refused(err)
+	call.fail(err)
 }
 
 func (call *Call) fail(err error) {

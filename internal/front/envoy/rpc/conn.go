@@ -32,9 +32,10 @@ const (
 
 // Conn is one client's connection.
 type Conn struct {
-	socket net.Conn // beneath TLS
-	place  *share.Claim
-	wake   chan struct{}
+	socket  net.Conn // beneath TLS
+	place   *share.Claim
+	wake    chan struct{}
+	refused func(error)
 
 	// mu guards the rest, and the state of every call. It is never held during a
 	// read, a write or a call to the handler.
@@ -56,6 +57,9 @@ var farewellPing = [8]byte{'f', 'a', 'r', 'e', 'w', 'e', 'l', 'l'}
 func newConn(s *Server, socket net.Conn) *Conn {
 	now := time.Now()
 	c := &Conn{socket: socket, place: limit.Place(socket), wake: make(chan struct{}, 1), heard: now, busy: now}
+	if c.refused = s.Refused; c.refused == nil {
+		c.refused = func(error) {}
+	}
 	c.out.init(&c.mu)
 	c.account = account{pool: s.Buffers, portion: s.Buffers.For(nil)}
 	if anonymous := s.Users.Anonymous(); anonymous == nil {
@@ -97,6 +101,7 @@ func (c *Conn) serve(secure *tls.Config, newHandler func(*Conn) Handler) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.refused(errBroken)
 		c.out.frames.WriteGoAway(c.lastStream, http2.ErrCode(code), nil)
 	}
 	c.phase = closed
@@ -158,7 +163,7 @@ func (c *Conn) hangUp() {
 func (c *Conn) expireCalls(now time.Time) {
 	for _, stream := range slices.Collect(c.calls.Keys()) {
 		if call := c.calls.Get(stream); call.stage == receiving && now.Sub(call.Arrived) > timeouts.GRPCRequest {
-			call.fail(errSlowRequest)
+			call.refuse(errSlowRequest)
 		}
 	}
 }

@@ -11,19 +11,18 @@ import (
 )
 
 var (
-	errNotGRPC      = status.Error(codes.InvalidArgument, "a call must be of application/grpc")
-	errNotPost      = status.Error(codes.InvalidArgument, "a call must be a POST")
-	errLargeHeaders = status.Error(codes.ResourceExhausted, "the headers are too large")
-	errBadTimeout   = status.Error(codes.InvalidArgument, "grpc-timeout is malformed")
-	errExpired      = status.Error(codes.DeadlineExceeded, "the deadline had passed; nothing was charged")
+	errNotGRPC    = status.Error(codes.InvalidArgument, "a call must be of application/grpc")
+	errNotPost    = status.Error(codes.InvalidArgument, "a call must be a POST")
+	errBadTimeout = status.Error(codes.InvalidArgument, "grpc-timeout is malformed")
+	errExpired    = status.Error(codes.DeadlineExceeded, "the deadline had passed; nothing was charged")
 )
 
 // headers is what matters of a block of headers, which may span frames.
 type headers struct {
 	stream    uint32
 	endsInput bool
-	// The block's size as it was sent, and as HTTP/2 counts it once decoded.
-	wireBytes, listBytes int
+	// frames counts those that the block has come in, and nameBytes the names that we do not know.
+	frames, nameBytes int
 
 	seen fieldSet
 	// illegal means that something has come which HTTP/2 forbids.
@@ -46,10 +45,6 @@ const (
 )
 
 func (h *headers) add(field hpack.HeaderField) {
-	// One byte can stand for a field of 4 KiB, so past the limit none is looked at.
-	if h.listBytes += int(field.Size()); h.listBytes > maxHeaderBytes {
-		return
-	}
 	switch field.Name {
 	case ":method":
 		h.notePseudo(methodField)
@@ -88,24 +83,24 @@ func (h *headers) addOrdinary(field hpack.HeaderField) {
 	case "", "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 		h.illegal = true
 	default:
-		h.illegal = h.illegal || strings.ContainsFunc(field.Name, forbiddenInName)
+		// One byte can stand for a name of 4 KiB, so only the first are looked through.
+		if h.nameBytes += len(field.Name); h.nameBytes <= maxStringBytes {
+			h.illegal = h.illegal || strings.ContainsFunc(field.Name, forbiddenInName)
+		}
 	}
 }
 
 func forbiddenInName(r rune) bool { return r <= ' ' || r > '~' || r == ':' || 'A' <= r && r <= 'Z' }
 
-// malformed judges a whole block by RFC 9113, sections 8.2 and 8.3. What is too
-// large has not been read to its end, and is refused for its size.
+// malformed judges a whole block by RFC 9113, sections 8.2 and 8.3.
 func (h *headers) malformed() bool {
-	return h.illegal || h.listBytes <= maxHeaderBytes && (h.seen&requiredFields != requiredFields || h.path == "")
+	return h.illegal || h.seen&requiredFields != requiredFields || h.path == ""
 }
 
 // check also sets the call's timeout.
 func (h *headers) check(call *Call) error {
 	subtype, isGRPC := strings.CutPrefix(h.contentType, "application/grpc")
 	switch {
-	case h.listBytes > maxHeaderBytes:
-		return errLargeHeaders
 	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
 		return errNotGRPC
 	case h.verb != "POST":

@@ -21,7 +21,7 @@ const (
 
 	// receiveWindow is for the connection and for each call. It never holds a
 	// client back, because we take data as it comes and limit it by other means.
-	receiveWindow = 4 * MaxRequestBytes
+	receiveWindow = 1 << 30
 
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -29,11 +29,12 @@ const (
 
 // input is the state of the goroutine that reads.
 type input struct {
-	conn    *Conn
-	stream  io.Reader
-	handler Handler
-	decoder *hpack.Decoder
-	headers headers
+	conn     *Conn
+	stream   io.Reader
+	handler  Handler
+	decoder  *hpack.Decoder
+	abridger abridger
+	headers  headers
 	// arrived is when the latest bytes were read.
 	arrived time.Time
 	// unbroken is how many have been since this goroutine last let others run.
@@ -45,7 +46,7 @@ type input struct {
 func newInput(c *Conn, stream io.Reader, handler Handler) *input {
 	in := &input{conn: c, stream: stream, handler: handler}
 	in.decoder = hpack.NewDecoder(headerTableBytes, in.headers.add)
-	in.decoder.SetMaxStringLength(maxHeaderBytes)
+	in.abridger.decoder = in.decoder
 	return in
 }
 
@@ -115,15 +116,14 @@ func (in *input) handle(frame http2.Frame) error {
 }
 
 func (in *input) readHeaders(fragment []byte, last bool) error {
-	const frameHeaderBytes = 9 // so that empty frames count too
-	if in.headers.wireBytes += frameHeaderBytes + len(fragment); in.headers.wireBytes > 2*maxHeaderBytes {
+	if in.headers.frames++; in.headers.frames > maxHeaderFrames {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	_, err := in.decoder.Write(fragment)
+	err := in.abridger.write(fragment)
 	if err == nil && last {
 		err = in.decoder.Close()
 	}
-	if err != nil {
+	if err != nil || last && in.abridger.inField() {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if !last {
@@ -163,13 +163,14 @@ func (in *input) begin(h *headers) error {
 		refusal = ErrNoMemory
 	}
 	if refusal != nil {
-		call.fail(refusal)
+		call.refuse(refusal)
 	}
 	return nil
 }
 
 // reset refuses a stream that has not become a call.
 func (c *Conn) reset(stream uint32, code http2.ErrCode) {
+	c.refused(errReset)
 	c.out.frames.WriteRSTStream(stream, code)
 	c.Wake()
 }

@@ -89,22 +89,27 @@ func (c *Conn) release() {
 	}
 }
 
-// Hold raises the call's charge to bytes, if it is less. It reports false if there
-// is no room.
+// Hold sets the call's charge to bytes, or to CallBytes if that is more. It reports
+// false if there is no room.
 func (call *Call) Hold(bytes int) bool {
-	if bytes <= CallBytes {
-		return true
-	}
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	return call.stage == handling && call.grow(max(0, bytes-call.charge))
+	return call.stage == handling && call.grow(max(bytes, CallBytes)-call.charge)
 }
 
+// grow keeps large calls to the spare part of the user's portion. One gateway's visitors
+// share that portion, and those who send long headers must not use it up for the others.
 func (call *Call) grow(bytes int) bool {
 	a := &call.conn.account
 	allowed := a.inCalls+bytes <= allowedBytes && len(call.partial) <= smallRequestBytes
-	if bytes > 0 && a.stranger == nil && !allowed && a.portion.Free() < bytes {
-		return false
+	if bytes > 0 && a.stranger == nil && !allowed {
+		room := a.portion.Free()
+		if call.charge > 0 {
+			room = a.portion.Spare()
+		}
+		if room < bytes {
+			return false
+		}
 	}
 	call.overdraw(bytes)
 	return true

@@ -38,7 +38,6 @@ var (
 		frames := http2.NewFramer(&preface, nil)
 		frames.WriteSettings(
 			http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCalls},
-			http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes},
 			http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow})
 		frames.WriteWindowUpdate(0, receiveWindow-defaultWindow)
 		return preface.Bytes()

@@ -235,7 +235,7 @@ func TestABadCallFailsAlone(t *testing.T) {
 		"a compressed one":    {data(true, 1, 0, 0, 0, 0), []string{"Unimplemented"}},
 		"a promise of 4 GiB":  {data(false, 0, 255, 255, 255, 255), []string{"ResourceExhausted", enough}},
 		"not gRPC":            {headers(appendHeaders(nil, ":method", "GET", ":scheme", "http", ":path", "/"), true), []string{"InvalidArgument"}},
-		"headers that expand": {headers(append(callHeaders("/echo"), bomb.Bytes()...), true), []string{"ResourceExhausted"}},
+		"headers that expand": {headers(append(callHeaders("/echo"), bomb.Bytes()...), true), []string{"Internal"}},
 		"no scheme":           {headers(appendHeaders(nil, ":method", "POST", ":path", "/echo"), false), []string{"reset PROTOCOL_ERROR"}},
 		"a second path":       {headers(callHeaders("/echo", ":path", "/fail"), false), []string{"reset PROTOCOL_ERROR"}},
 		"a name in capitals":  {headers(callHeaders("/echo", "Authorization", "x"), false), []string{"reset PROTOCOL_ERROR"}},

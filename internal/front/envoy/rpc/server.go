@@ -13,7 +13,8 @@
 //     last frame is written, and is refused if there is no room (memory.go).
 //   - A connection has at most maxCalls. One that the client resets counts until
 //     its handler has finished with it, so resetting gains nothing.
-//   - Frames, headers and requests have a largest size, and a request a longest time.
+//   - Frames and requests have a largest size, and a request a longest time. Headers
+//     that we have no use for are dropped as they come (abridge.go).
 //   - A client that does not read is not read from, so it cannot pile up our
 //     answers to its pings, its settings or its refused calls.
 //   - What was read is worked through in a turn at the processors, so a few
@@ -37,9 +38,10 @@ import (
 )
 
 const (
-	// MaxRequestBytes allows for values that are headers, of which Envoy takes 60 KiB.
+	// MaxRequestBytes holds for a call that has no LargeBytes.
 	MaxRequestBytes = 256 << 10
-	maxHeaderBytes  = 16 << 10
+	// maxHeaderFrames have room for twice the 8 MiB of headers that Envoy can be set to take.
+	maxHeaderFrames = 1024
 	maxCalls        = 4096
 
 	sweepInterval = time.Second
@@ -73,6 +75,9 @@ type Server struct {
 	StrangersBuffers *share.Room
 	// IdleTimeout ends a connection that has had no call for so long. Zero means never.
 	IdleTimeout time.Duration
+	// Refused, unless it is nil, is told of each call that ends before it reaches Handle, and
+	// of each connection that breaks the protocol. The error is from grpc/status. It must not block.
+	Refused func(error)
 
 	mu    sync.Mutex
 	conns map[*Conn]struct{}

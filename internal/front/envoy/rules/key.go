@@ -3,6 +3,7 @@ package rules
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"strconv"
 )
 
@@ -66,5 +67,5 @@ func shorten(key []byte) []byte {
 	const mark = "#h"
 	sum := sha256.Sum256(key)
 	head := key[:maxKeyBytes-len(mark)-hex.EncodedLen(len(sum))]
-	return hex.AppendEncode(append(head, mark...), sum[:])
+	return slices.Clone(hex.AppendEncode(append(head, mark...), sum[:])) // or it would keep the long one alive
 }

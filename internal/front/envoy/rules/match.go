@@ -1,6 +1,11 @@
 package rules
 
-import "strings"
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+const maxDetailBytes = 200
 
 // Match is a rule applied to one descriptor.
 type Match struct {
@@ -9,7 +14,7 @@ type Match struct {
 	Key []byte
 	// Label names the rule in metrics. Detail is the same with those of the
 	// request's values that the rule asks to show, so callers must bound how
-	// many different ones they keep.
+	// many different ones they keep. It is Label if those values are long, or not text.
 	Label, Detail string
 }
 
@@ -80,7 +85,7 @@ func labels(entries []Entry, path []*node) (label, detail string) {
 			detailed = appendLabel(detailed, n.Entry)
 		}
 	}
-	if label = string(plain); label == string(detailed) {
+	if label = string(plain); label == string(detailed) || len(detailed) > maxDetailBytes || !utf8.Valid(detailed) {
 		return label, label
 	}
 	return label, string(detailed)
