@@ -38,9 +38,12 @@ func (n *node) serveHTTP(b backend) {
 // process full is still served, so that an operator can see why.
 func (n *node) screen(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		user, err := n.guard.Users.AuthenticateHeader(web.Credential(r))
-		if err == nil {
-			err = limit.TrustRequest(r, user)
+		var user *auth.User
+		callers, err := web.Callers(n.guard.Users, r)
+		for _, user = range callers {
+			if err = limit.TrustRequest(r, user); err == nil {
+				break
+			}
 		}
 		// A connection that pipelines would otherwise keep its thread for 10 ms.
 		if limit.GiveWay(r); errors.Is(err, share.ErrUserLimit) {
@@ -55,7 +58,7 @@ func (n *node) screen(next http.Handler) http.Handler {
 
 func (n *node) routes(b backend) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users, Audit: n.audit, Usage: n.usage}))
+	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users, Audit: n.audit, Usage: n.usage, Buffers: n.buffers}))
 	mux.Handle("/", admin.New(n.life, admin.Config{
 		Version:      n.Version,
 		Users:        n.guard.Users,

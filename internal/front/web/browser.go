@@ -18,15 +18,12 @@ import (
 // charges for a GET, and a proxy passes on the headers of browsers that are
 // rightly visiting from other sites.
 
-// fromAnotherSite reports whether a browser may have sent the request for a
-// page that is not ours.
-func fromAnotherSite(header http.Header) bool {
-	if site := header.Get("Sec-Fetch-Site"); site != "" {
-		return site != "same-origin" && site != "none"
-	}
-	// Over plain HTTP, browsers send that header only to localhost. A page cannot
+// fromBrowser reports whether a browser may have sent the request. It does not ask on whose
+// behalf: a page's prefetch, or its redirect, is marked just like an address that the user typed.
+func fromBrowser(header http.Header) bool {
+	// Over plain HTTP, browsers send Sec-Fetch-Site only to localhost. A page cannot
 	// change the User-Agent of a request to another site.
-	return header.Get("Origin") != "" || strings.HasPrefix(header.Get("User-Agent"), "Mozilla/")
+	return header.Get("Sec-Fetch-Site") != "" || header.Get("Origin") != "" || strings.HasPrefix(header.Get("User-Agent"), "Mozilla/")
 }
 
 // fromProxy looks for a header that a browser sends to another site only if

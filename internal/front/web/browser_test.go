@@ -10,6 +10,8 @@ func TestAWebPageCannotChargeThroughTheGate(t *testing.T) {
 		{"Sec-Fetch-Site: cross-site"},
 		{"Sec-Fetch-Site: same-site"}, // another port on localhost
 		{"Sec-Fetch-Site: cross-site", "Authorization: Basic b3BzOnJlbWVtYmVyZWQ="},
+		{browser, "Sec-Fetch-Site: none"}, // a prefetch, or a redirect from an address that was typed
+		{"Sec-Fetch-Site: none", "Sec-Purpose: prefetch;prerender"},
 		{"Origin: http://evil.example"},
 		{browser}, // an image, fetched over plain HTTP
 	} {
@@ -19,7 +21,6 @@ func TestAWebPageCannotChargeThroughTheGate(t *testing.T) {
 
 	for _, welcome := range [][]string{
 		{"User-Agent: curl/8"},
-		{browser, "Sec-Fetch-Site: none"}, // typed into the address bar
 		{browser, "Sec-Fetch-Site: cross-site", "X-Forwarded-For: 192.0.2.1"},
 		{browser, "Origin: https://app.example", "Tallyhouse-Authorization: Bearer any"},
 	} {

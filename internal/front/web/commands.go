@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/big"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -117,6 +118,9 @@ func (a api) get(r *http.Request, user *auth.User) (any, error) {
 	}
 	if value, _, _ := reply.Next(); value.Type == command.TypeBulk {
 		if n, ok := new(big.Int).SetString(string(value.Bytes), 10); !ok || n.String() != string(value.Bytes) {
+			if !utf8.Valid(value.Bytes) { // which JSON cannot spell, and the encoder would alter
+				return object{"found": true, "base64": value.Bytes}, nil
+			}
 			return object{"found": true, "string": string(value.Bytes)}, nil
 		}
 		return object{"found": true, "value": json.Number(value.Bytes)}, nil // may pass 64 bits

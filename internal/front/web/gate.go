@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 )
+
+const gatePath = "/v1/gate"
 
 // gate answers a proxy's forward-auth with 200 or 429.
 //
@@ -36,21 +40,54 @@ func (a api) gate(w http.ResponseWriter, r *http.Request) {
 	respond(w, status, object{"granted": verdict.Granted})
 }
 
-// Credential returns what a request shows to the gate. Authorization is often
-// taken by the credential of the proxy's own client.
-func Credential(r *http.Request) string {
-	return cmp.Or(r.Header.Get("Tallyhouse-Authorization"), r.Header.Get("Authorization"))
+// Callers returns the users whose credentials a request shows, or else why there are none.
+//
+// The gate takes either of two headers, since a proxy's own clients often use Authorization.
+// It cannot know which one the proxy set, and the client may have set the other. So it takes
+// whichever will do, and then the client's can neither fail the request nor test a guess.
+func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, err error) {
+	credentials := []string{r.Header.Get("Authorization")}
+	if r.URL.Path == gatePath {
+		credentials = append(ends(r.Header.Values("Tallyhouse-Authorization")), ends(r.Header.Values("Authorization"))...)
+	}
+	if len(credentials) == 0 {
+		credentials = []string{""}
+	}
+	for _, credential := range credentials {
+		user, failure := users.AuthenticateHeader(credential)
+		if err = cmp.Or(err, failure); failure == nil {
+			callers = append(callers, user)
+		}
+	}
+	if len(callers) > 0 {
+		err = nil
+	}
+	return callers, err
+}
+
+// ends returns the first value and the last, where a proxy that adds to a header puts its
+// own. Trying them all would let one request test hundreds of guesses.
+func ends(values []string) []string {
+	if len(values) <= 2 {
+		return slices.Clone(values)
+	}
+	return []string{values[0], values[len(values)-1]}
 }
 
 func (a api) judge(r *http.Request, op command.Op) (ask.Verdict, error) {
-	user, err := a.authenticate(r, Credential(r))
+	callers, err := a.authenticate(r)
 	if err != nil {
 		return ask.Verdict{}, err
 	}
-	if fromAnotherSite(r.Header) && !fromProxy(r.Header) {
-		return ask.Verdict{}, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: "a web page may not ask the gate; a proxy must send X-Forwarded-For"})
+	cmd := op.Append(nil)
+	user := callers[0]
+	if len(callers) > 1 {
+		user = callers[max(0, slices.IndexFunc(callers, func(u *auth.User) bool { return ask.Vet(u, cmd) == nil }))]
 	}
-	reply, err := a.run(r, user, op.Append(nil))
+	if fromBrowser(r.Header) && !fromProxy(r.Header) {
+		return ask.Verdict{}, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: "a browser may not ask the gate; a proxy must send X-Forwarded-For"})
+	}
+	reply, err := a.run(r, user, cmd)
 	if err != nil {
 		return ask.Verdict{}, err
 	}
@@ -73,6 +110,10 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 	}
 	if header != "" && r.Header.Get(header) == "" {
 		return op, 0, badRequest("the request needs the header %s", header)
+	}
+	if len(r.Header.Values(header)) > 1 {
+		// We might charge one, and the service behind the proxy believe another.
+		return op, 0, badRequest("the request must have the header %s only once", header)
 	}
 	// nginx's auth_request turns anything but 401 and 403 into a 500.
 	refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]

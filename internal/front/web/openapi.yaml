@@ -268,7 +268,7 @@ paths:
         "200": {$ref: "#/components/responses/Gate"}
         "429": {$ref: "#/components/responses/Gate"}
         "403":
-          description: Refused under refuse_with=403, or the key is not the user's, or a web page sent the request and no proxy passed it on.
+          description: Refused under refuse_with=403, or the key is not the user's, or a browser sent the request and no proxy passed it on.
           content:
             application/json:
               schema:
@@ -535,10 +535,12 @@ components:
     Counter:
       type: object
       additionalProperties: false
-      required: [found, value]
+      required: [found]
       properties:
         found: {type: boolean}
         value: {type: integer, description: "Exact, even past 64 bits."}
+        string: {type: string, description: "In place of value, for a key that holds text."}
+        base64: {type: string, description: "In place of value, for a string that is not UTF-8."}
     AllReply:
       type: object
       additionalProperties: false

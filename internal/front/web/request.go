@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -57,7 +60,7 @@ func (o operation) op(args arguments) (command.Op, error) {
 	}
 	for name, value := range args {
 		if name != o.optional && !slices.Contains(o.required, name) || name == "" {
-			return op, badRequest("%q is not a field of this command", name)
+			return op, badRequest("%.64q is not a field of this command", name)
 		}
 		if err := setField(&op, name, value); err != nil {
 			return op, err
@@ -96,7 +99,39 @@ func text(name string, value json.RawMessage) ([]byte, error) {
 	if json.Unmarshal(value, &s) != nil {
 		return nil, badRequest("%q must be a string", name)
 	}
+	// The decoder turns all that is not Unicode into U+FFFD, which would make one name of many.
+	if !utf8.Valid(value) || hasLoneSurrogate(value) {
+		return nil, badRequest("%q must be valid Unicode, in UTF-8", name)
+	}
 	return []byte(s), nil
+}
+
+// hasLoneSurrogate looks in a well-formed JSON string for an escape that is half of a pair.
+func hasLoneSurrogate(quoted []byte) bool {
+	for {
+		at := bytes.IndexByte(quoted, '\\')
+		if at < 0 {
+			return false
+		}
+		first, rest := cutEscape(quoted[at:])
+		if utf16.IsSurrogate(first) {
+			var second rune
+			if second, rest = cutEscape(rest); utf16.DecodeRune(first, second) == utf8.RuneError {
+				return true
+			}
+		}
+		quoted = rest
+	}
+}
+
+// cutEscape returns the code of a \uXXXX at the start, or else zero.
+func cutEscape(quoted []byte) (code rune, rest []byte) {
+	const short, long = len(`\n`), len(`\uXXXX`)
+	if !bytes.HasPrefix(quoted, []byte(`\u`)) {
+		return 0, quoted[min(short, len(quoted)):]
+	}
+	n, _ := strconv.ParseUint(string(quoted[short:long]), 16, 16)
+	return rune(n), quoted[long:]
 }
 
 func integer(name, digits string) (int64, error) {

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -41,6 +42,8 @@ type Config struct {
 	Users   *auth.Users
 	Audit   *audit.Log
 	Usage   *usage.Meter
+	// Buffers pays for long replies until their clients have read them. Nil means no limit.
+	Buffers *share.Pool
 }
 
 type api struct {
@@ -52,6 +55,9 @@ type api struct {
 // New returns the handler for everything under /v1/. TLS, and the limits on
 // connections, headers and idle time, belong to the http.Server around it.
 func New(config Config) http.Handler {
+	if config.Buffers == nil {
+		config.Buffers = share.NewPool(math.MaxInt32)
+	}
 	a := api{config, share.NewTurns(1)}
 	mux := http.NewServeMux()
 	for name := range operations {
@@ -60,7 +66,7 @@ func New(config Config) http.Handler {
 	mux.Handle("POST /v1/all", a.endpoint(a.all))
 	mux.Handle("GET /v1/get", a.endpoint(a.get))
 	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
-	mux.HandleFunc("/v1/gate", a.gate)
+	mux.HandleFunc(gatePath, a.gate)
 	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/yaml")
 		w.Write(openAPI)
@@ -78,11 +84,17 @@ func (a api) endpoint(do action) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeouts.HTTPRequest))
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		user, err := a.authenticate(r, r.Header.Get("Authorization"))
+		callers, err := a.authenticate(r)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="tallyhouse"`)
 			fail(w, err)
-		} else if err := origins.Check(r); err != nil {
+			return
+		}
+		user := callers[0]
+		room := &replyRoom{portion: a.Buffers.For(user)}
+		defer room.release()
+		r = r.WithContext(context.WithValue(r.Context(), roomKey{}, room))
+		if err := origins.Check(r); err != nil {
 			fail(w, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: err.Error()}))
 		} else if body, err := withDeadline(r, user, do); err != nil {
 			fail(w, err)
@@ -109,18 +121,23 @@ func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
 	return do(r.WithContext(ctx), user)
 }
 
-func (a api) authenticate(r *http.Request, credential string) (*auth.User, error) {
-	user, err := a.Users.AuthenticateHeader(credential)
+// authenticate returns at least one user. Only the gate can have more.
+func (a api) authenticate(r *http.Request) ([]*auth.User, error) {
+	callers, err := Callers(a.Users, r)
 	if err != nil {
 		auth.AuditLogin(a.Audit, audit.OverHTTP(r.RemoteAddr, ""), err)
 		return nil, &ask.Error{Code: command.CodeNoAuth, Text: "the credential is missing or wrong"}
 	}
-	return user, nil
+	return callers, nil
 }
 
 // run returns a reply that is not an error.
 func (a api) run(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
-	replies, err := ask.Run(r.Context(), a.Backend, user, cmd)
+	backend := a.Backend
+	if kind := cmd.Kind(); kind == command.KindGet || kind == command.KindInspect {
+		backend = paying{backend, r.Context().Value(roomKey{}).(*replyRoom)}
+	}
+	replies, err := ask.Run(r.Context(), backend, user, cmd)
 	if err == nil {
 		if err = ask.Failure(replies[0]); err == nil {
 			return replies[0], nil
