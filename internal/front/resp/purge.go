@@ -88,12 +88,15 @@ func (c *conn) purge(args [][]byte) error {
 	var removed int64
 	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < timeouts.RESPPurge {
 		next, items, err := c.listPage(l)
-		if err != nil {
+		if err != nil && removed == 0 {
 			return err
 		}
-		count, err := c.remove(l, items)
+		var count int64
+		if err == nil {
+			count, err = c.remove(l, items)
+		}
 		if err != nil {
-			return err
+			return fmt.Errorf("UNKNOWN some may be removed and others not; send it again (%w)", err)
 		}
 		l.Cursor, removed = next, removed+count
 	}
