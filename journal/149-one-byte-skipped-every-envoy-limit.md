@@ -1,0 +1,19 @@
+# 149. One byte skipped every Envoy limit
+
+**How it showed.** A visitor who was over its limit sent a header with one byte that is not UTF-8, or 55 KB in
+a header that five descriptors copy. Envoy admitted 100 of 100 such requests.
+
+**The cause.** Envoy copies a header's bytes into a protobuf string as they are. Our decoder insisted on
+UTF-8, and our transport on 256 KiB. Either failed the call, and Envoy by default admits a request whose call
+fails.
+
+**The mend.** The strings of a request are read as bytes, and a value that is not text stays out of metrics'
+labels. A request may have 4 MiB. One that still cannot be judged, for its size, its number of limits or lack
+of memory, gets `OVER_LIMIT` and no error. Large calls may use only three quarters of their user's buffers,
+and hold their request only until it is decoded, so they cannot fail the ordinary ones.
+
+**The test.** `envoy.TestAnyValueIsCountedUnderItsOwnKey`, `TestWhatIsTooLargeToJudgeIsRefused`, and with real
+Envoy `examples.TestNothingThatAVisitorSendsFailsEnvoysCall`.
+
+**The cost.** While memory is short, a call of over about 2 KiB is refused where Envoy's failure mode used to
+decide. Speed was not measured.

@@ -1,0 +1,15 @@
+# 154. Unread HTTP replies passed the memory bound
+
+**How it showed.** A reader asked for a string of 48 KiB on every connection, and read nothing. A replica
+reached 585 MiB under a bound of 512.
+
+**The cause.** Only a request's bytes were counted. JSON made that reply six times as long, and each
+connection kept it until it was read.
+
+**The mend.** The reply to a read pays its user's buffers as it arrives from the backend, at 16 times its
+size, until it is written. Without room it is thrown away, and the request gets 503. Edges do the same. The
+same attack now peaks at under 390 MiB.
+
+**The test.** `web.TestUnreadRepliesAreChargedToTheirUser`, `TestShortRepliesNeedNoRoom`.
+
+**The cost.** A user whose buffers are full gets 503 for replies of over 256 bytes. Speed was not measured.

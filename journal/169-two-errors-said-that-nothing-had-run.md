@@ -1,0 +1,16 @@
+# 169. Two errors said that nothing had run
+
+**How it showed.** `TH.PURGE` answered `TRYAGAIN` after it had released holds. A gRPC call got
+`RESOURCE_EXHAUSTED` for a new window, and its budget was charged.
+
+**The cause.** Both are made of several commands, and passed on the error of one. gRPC guarded only
+`UNAVAILABLE` against that.
+
+**The mend.** A purge that fails once it has begun to remove says `UNKNOWN`. A gRPC call says `UNKNOWN` in
+place of any other error if one of its limits may have been charged, also when the user loses a right between
+two rounds.
+
+**The test.** `resp.TestAPurgeThatStopsHalfWayDoesNotSayThatItDidNotRun`, and the story
+`envoy/testdata/full_store`.
+
+**The cost.** None.
