@@ -180,3 +180,12 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 
 Each says how the bug showed, what caused it, how it was mended, which test shows it, and what the mend cost.
 
+- 149: [One byte skipped every Envoy limit](149-one-byte-skipped-every-envoy-limit.md)
+- 150: [A visitor's trace broke Envoy's connection](150-a-visitors-trace-broke-envoys-connection.md)
+- 151: [A web page drained a budget through the gate](151-a-web-page-drained-a-budget-through-the-gate.md)
+- 154: [Unread HTTP replies passed the memory bound](154-unread-http-replies-passed-the-memory-bound.md)
+- 164: [The JSON API merged names](164-the-json-api-merged-names.md)
+- 167: [A full store let Envoy admit exhausted users](167-a-full-store-let-envoy-admit-exhausted-users.md)
+- 168: [An unlimited alternative did not count](168-an-unlimited-alternative-did-not-count.md)
+- 169: [Two errors said that nothing had run](169-two-errors-said-that-nothing-had-run.md)
+- 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
