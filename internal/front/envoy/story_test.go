@@ -18,7 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
-// TestStories runs testdata/. The clock starts ten seconds into an hour.
+// TestStoriesOfCalls runs testdata/. The clock starts ten seconds into an hour.
 //
 //	rules              starts a server on the YAML that follows
 //	call [hits=N] [domain=D]
@@ -27,7 +27,7 @@ import (
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
 //	full               gives OOM to every charge of the keys that follow
-func TestStories(t *testing.T) {
+func TestStoriesOfCalls(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f *fixture
 		var client rls.RateLimitServiceClient
