@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
@@ -33,7 +34,7 @@ type Batch struct {
 	format format.Number
 
 	// secret is a Join's offer of an identity. The first one placed wins.
-	secret uint64
+	secret keyed.Key
 	// encoded is the batch as it travels and as it is logged.
 	encoded []byte
 	spans   []span
@@ -81,7 +82,7 @@ func (d *BatchBuilder) Len() int { return d.count }
 func (d *BatchBuilder) Bytes() int { return len(d.commands) }
 
 // batchHeaderBytes is the most that precedes a batch's commands.
-const batchHeaderBytes = 48
+const batchHeaderBytes = 56
 
 // finish turns the builder into the batch with header h, and empties it.
 func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
@@ -90,7 +91,9 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 	w.Uint(h.Position)
 	w.Byte(byte(h.Kind))
 	w.Fixed(uint64(h.Stamp))
-	w.Uint(h.secret)
+	if h.Kind == Join {
+		h.secret.Write(&w)
+	}
 	w.Int(d.count)
 	if h.format != 0 {
 		h.format.Write(&w)
@@ -110,13 +113,16 @@ func (b *Batch) write(w *wire.Writer) { *w = append(*w, b.encoded...) }
 
 func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
-	b.Kind, b.Stamp, b.secret = BatchKind(r.Byte()), int64(r.Fixed()), r.Uint()
+	b.Kind, b.Stamp = BatchKind(r.Byte()), int64(r.Fixed())
+	if b.Kind == Join {
+		b.secret = keyed.Read(r)
+	}
 	count := r.Below(MaxBatchCommands + 1)
 	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
 	if b.barrier() && len(r.Rest()) > 0 {
 		b.format = format.Read(r)
 	}
-	b.spans, d.keys = make([]span, count), Keys{seed: d.Seed, uses: make([]use, 0, count)}
+	b.spans, d.keys = make([]span, count), Keys{hash: d.HashKey, uses: make([]use, 0, count)}
 	for i := range b.spans {
 		c, first := r.Bytes(), len(d.keys.uses)
 		weight, err := d.Commands.Describe(c, &d.keys)

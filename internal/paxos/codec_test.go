@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -92,7 +93,7 @@ func TestAMessageOfTheWrongLengthIsRefused(t *testing.T) {
 }
 
 func TestANodeGivesBackTheCoverThatItStartedFrom(t *testing.T) {
-	want := Cover{Base: 40, Identity: Identity{41, 42}, Format: 6, origin: ballot{43, LaneID{1, 44}}, joined: rejoin.Incarnations{5 << 32}, parts: someParts(), sinceBarrier: 7}
+	want := Cover{Base: 40, Identity: Identity{Cluster: 41, Secrets: keyed.Secrets{FormerSeed: 42}.Complete(keyed.Random())}, Format: 6, origin: ballot{43, LaneID{1, 44}}, joined: rejoin.Incarnations{5 << 32}, parts: someParts(), sinceBarrier: 7}
 	parsed, err := ParseCover(newTestNode(0, want).Cover().Encode())
 	if err != nil || !reflect.DeepEqual(parsed, want) {
 		t.Errorf("got %+v, %v; want %+v", parsed, err, want)

@@ -1,6 +1,6 @@
 package paxos
 
-import "github.com/zeebo/xxh3"
+import "github.com/tallyhouse/tallyhouse/internal/keyed"
 
 // Commands is all that the protocol knows of commands, which to it are only bytes. Two
 // conflict if they use one key in modes that do not commute. Replicas apply commands that
@@ -25,13 +25,13 @@ const (
 
 // Keys gathers the keys that the commands of one batch use.
 type Keys struct {
-	seed uint64
+	hash keyed.Key
 	uses []use
 }
 
 // Use says that the command uses a key.
 func (k *Keys) Use(key []byte, mode Mode) {
-	k.uses = append(k.uses, use(xxh3.HashSeed(key, k.seed))<<useKeyShift|use(mode))
+	k.uses = append(k.uses, use(k.hash.Sum(key))<<useKeyShift|use(mode))
 }
 
 // endCommand closes the command whose uses began at first. Every command has at least one.

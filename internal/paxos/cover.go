@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -13,8 +14,8 @@ import (
 type Identity struct {
 	// Cluster tells this cluster from every other. It is zero until then.
 	Cluster uint64
-	// Seed is the secret with which every replica hashes keys into chunks.
-	Seed uint64
+	// Secrets are what every replica hashes with. A restored cluster has some or all of them from its backup.
+	Secrets keyed.Secrets
 }
 
 // Cover says which commands a snapshot holds: a frontier, and a few single
@@ -77,7 +78,17 @@ func (c Cover) base() *base {
 // Refounded returns the cover from which a new cluster starts with the same
 // state: it has no lanes yet, and will choose a new name.
 func (c Cover) Refounded() Cover {
-	return Cover{Base: c.Base, Identity: Identity{Seed: c.Identity.Seed}, Format: c.Format}
+	return Cover{Base: c.Base, Identity: Identity{Secrets: c.Identity.Secrets}, Format: c.Format}
+}
+
+// Rekeyed is for the cover of a backup of format 5 or less, whose seed clients may have learned.
+// Every machine that restores it must put its entries in the same chunks, so that key comes from
+// all that the backup holds: its cover, and a hash of the rest. The first Join will draw the other.
+func (c Cover) Rekeyed(rest []byte) Cover {
+	common := c
+	common.chosenIn = ballot{} // this alone may differ between two replicas' backups of one checkpoint
+	c.Identity.Secrets.Entries = keyed.Key{}.Derive(string(append(common.Encode(), rest...)))
+	return c
 }
 
 // Encode returns the form that ParseCover reads.
@@ -85,21 +96,23 @@ func (c Cover) Encode() []byte {
 	var w wire.Writer
 	w.Uint(c.Base)
 	w.Fixed(c.Identity.Cluster)
-	w.Fixed(c.Identity.Seed)
+	w.Fixed(c.Identity.Secrets.FormerSeed)
 	c.origin.write(&w)
 	c.joined.Write(&w)
 	writeParts(&w, c.parts)
 	w.Uint(c.sinceBarrier)
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
+	c.Identity.Secrets.Entries.Write(&w)
+	c.Identity.Secrets.Commands.Write(&w)
 	return w
 }
 
-// ParseCover reads what Encode wrote. Older folders and backups lack some of the last three fields.
+// ParseCover reads what Encode wrote. Older backups lack some of the last fields.
 // A later format may only add fields, so Format is right even if there is an error for those.
 func ParseCover(b []byte) (Cover, error) {
 	r := wire.NewReader(b)
-	c := Cover{Base: r.Uint(), Identity: Identity{r.Fixed(), r.Fixed()}, origin: readBallot(r)}
+	c := Cover{Base: r.Uint(), Identity: Identity{Cluster: r.Fixed(), Secrets: keyed.Secrets{FormerSeed: r.Fixed()}}, origin: readBallot(r)}
 	c.joined, c.parts = rejoin.ReadIncarnations(r), readParts(r)
 	if len(r.Rest()) > 0 {
 		c.sinceBarrier = r.Uint()
@@ -110,6 +123,9 @@ func ParseCover(b []byte) (Cover, error) {
 	}
 	if len(r.Rest()) > 0 {
 		c.Format = format.Read(r)
+	}
+	if len(r.Rest()) > 0 {
+		c.Identity.Secrets.Entries, c.Identity.Secrets.Commands = keyed.Read(r), keyed.Read(r)
 	}
 	return c, r.End()
 }

@@ -3,6 +3,7 @@ package paxos
 import (
 	"encoding/binary"
 
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -37,9 +38,9 @@ func (n *Node) tell(to int, m message) {
 // Decoder parses frames. It is apart from Node so that the work for each
 // command, checking it and hashing its keys, can be done on another core.
 type Decoder struct {
-	// Commands and Seed are as in the Node's Config.
+	// Commands and HashKey are as in the Node's Config.
 	Commands Commands
-	Seed     uint64
+	HashKey  keyed.Key
 	keys     Keys
 }
 

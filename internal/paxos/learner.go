@@ -200,13 +200,11 @@ func (b *base) admit(join *Batch) {
 	id := join.Lane
 	b.joined[id.Replica] = max(b.joined[id.Replica], id.Incarnation)
 	if b.identity.Cluster == 0 {
-		// Frames and the status page show the name, so it must not give the seed away.
+		// Frames and the status page show the name, so it must not give the secret away.
 		sum := sha256.Sum256(join.encoded)
 		b.identity.Cluster = binary.LittleEndian.Uint64(sum[:]) | 1
 	}
-	if b.identity.Seed == 0 {
-		b.identity.Seed = join.secret
-	}
+	b.identity.Secrets = b.identity.Secrets.Complete(join.secret)
 	if b.format == 0 {
 		b.format = join.format
 	}

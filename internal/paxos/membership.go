@@ -3,6 +3,7 @@ package paxos
 import (
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 )
@@ -29,7 +30,8 @@ func (n *Node) join() {
 	}
 	named := n.self.Incarnation() != 0
 	if named && n.health.caughtUp && n.anyoneVotes() && n.lanes.taken(n.ownLane()) == 0 && n.room() {
-		n.propose(&BatchBuilder{}, Batch{Kind: Join, secret: n.cfg.Rand.Uint64() | 1, format: n.cfg.FoundingFormat})
+		secret := n.cfg.Secret.Derive(strconv.FormatUint(n.cfg.Rand.Uint64(), 16))
+		n.propose(&BatchBuilder{}, Batch{Kind: Join, secret: secret, format: n.cfg.FoundingFormat})
 	}
 }
 

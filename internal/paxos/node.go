@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/tracelog"
@@ -30,9 +31,11 @@ type Config struct {
 	Disk uint64
 	// FoundingFormat is in force from the start, if this replica's Join is the first of a new cluster.
 	FoundingFormat format.Number
-	// KeySeed hashes keys for the pending set. Decoders must use the same.
-	KeySeed uint64
-	Rand    *rand.Rand
+	// HashKey hashes keys for the pending set. Decoders must use the same.
+	HashKey keyed.Key
+	// Secret is what the cluster's secrets are made from, if its first Join is ours. Rand is not enough: timings show its numbers.
+	Secret keyed.Key
+	Rand   *rand.Rand
 	// Trace is told whenever a rare path is taken.
 	Trace tracelog.Log
 }
@@ -84,7 +87,7 @@ func New(config Config, cover Cover) *Node {
 		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart,
 		Disk: cfg.Disk, Rand: cfg.Rand, Trace: cfg.Trace,
 	}, base.joined)
-	n.proposer = proposer{cfg: cfg, decoder: Decoder{Commands: cfg.Commands, Seed: cfg.KeySeed}}
+	n.proposer = proposer{cfg: cfg, decoder: Decoder{Commands: cfg.Commands, HashKey: cfg.HashKey}}
 	n.acceptor = acceptor{cfg: cfg, base: base, log: log, votes: voteLog{start: 1}}
 	n.learner = learner{cfg: cfg, base: base, lanes: n.lanes, known: map[uint64]*chosen{}}
 	n.fastLearner = fastLearner{cfg: cfg, base: base, lanes: n.lanes}

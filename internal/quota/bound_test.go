@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 func snapshotBytes(m *Machine) int64 { return size(snapshot(m).chunks) }
@@ -120,7 +121,7 @@ func TestScanAndConcurrentLoad(t *testing.T) {
 func TestLoadRefusesAnotherClustersChunks(t *testing.T) {
 	source, m := NewMachine(smallConfig), NewMachine(smallConfig)
 	fill(source)
-	if m.SetSeed(7); m.Load(0, snapshot(source).chunks[0]) == nil {
+	if m.SetSecrets(keyed.Secrets{}.Complete(keyed.Key{})); m.Load(0, snapshot(source).chunks[0]) == nil {
 		t.Error("a chunk hashed with another seed was loaded")
 	}
 }

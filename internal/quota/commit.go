@@ -1,8 +1,6 @@
 package quota
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -97,8 +95,8 @@ func (m *Machine) digest(op *command.Op) int64 {
 	return m.digestOf(facts)
 }
 
-// digestOf is secret, like a fingerprint, and never anyValue.
-func (m *Machine) digestOf(facts []byte) int64 { return int64(xxh3.HashSeed(facts, m.seed) | 1) }
+// digestOf has a key of its own, since clients are shown its results. It is never anyValue.
+func (m *Machine) digestOf(facts []byte) int64 { return int64(m.hashKeys.facts.Sum(facts) | 1) }
 
 // appendFacts leaves out a value's time, and its holds.
 func (m *Machine) appendFacts(dst []byte, v *value) []byte {

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 // deadlineTrees holds, for each counter with holds, a treap of the amounts by
@@ -12,7 +13,7 @@ import (
 // lapse together in as few steps as one. Nodes hold no pointers, and the trees
 // are derived from the holds' records: they are never saved or compared.
 type deadlineTrees struct {
-	seed uint64
+	key keyed.Key
 	nodePool
 }
 
@@ -25,11 +26,16 @@ type node struct {
 	nextFreed   nodeID
 }
 
-// priority is a hash, so that no choice of deadlines can unbalance a tree.
+// priority is a keyed hash, so that no choice of deadlines can unbalance a tree.
 func (t *deadlineTrees) priority(id nodeID) uint64 {
-	x := (uint64(t.node(id).deadline) ^ t.seed) * 0x9e3779b97f4a7c15
-	x = (x ^ x>>32) * 0xd6e8feb86659fd93
-	return x ^ x>>32
+	var deadline [8]byte
+	le.PutUint64(deadline[:], uint64(t.node(id).deadline))
+	return t.key.Sum(deadline[:])
+}
+
+// rises reports whether a child belongs above its parent. Only the node that was just added can.
+func (t *deadlineTrees) rises(child, parent nodeID, added command.Time) bool {
+	return t.node(child).deadline == added && t.priority(child) > t.priority(parent)
 }
 
 func (t *deadlineTrees) sum(id nodeID) Int128 {
@@ -54,11 +60,11 @@ func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128) 
 	case deadline == n.deadline:
 		n.amount, n.holds = n.amount.plus(amount), n.holds+1
 	case deadline < n.deadline:
-		if n.left = t.insert(n.left, deadline, amount); t.priority(n.left) > t.priority(id) {
+		if n.left = t.insert(n.left, deadline, amount); t.rises(n.left, id, deadline) {
 			return t.rotate(id, &n.left, &t.node(n.left).right)
 		}
 	default:
-		if n.right = t.insert(n.right, deadline, amount); t.priority(n.right) > t.priority(id) {
+		if n.right = t.insert(n.right, deadline, amount); t.rises(n.right, id, deadline) {
 			return t.rotate(id, &n.right, &t.node(n.right).left)
 		}
 	}

@@ -98,7 +98,7 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.table.Clear()
 	m.Recycle(m.TakeChanges())
 	m.deadlines = deadlineTrees{nodePool: nodePool{table: m.table}}
-	m.SetSeed(from.seed)
+	m.setHashKeys(&from.hashKeys)
 	m.SetFormat(from.format)
 	m.clock, m.stamp = from.clock, min(stamp, command.LatestStamp)
 	clear(d.contents)

@@ -338,9 +338,8 @@ func (m *Machine) ChunkOf(e *Entry) int {
 
 func (m *Machine) holdChunk(key *table.Key) int { return m.config.Chunks + key.Chunk() }
 
-// outcomeChunk needs no hash of its own, because a fingerprint is secret already.
 func (m *Machine) outcomeChunk(id *command.SessionID, number, fingerprint uint64) int {
-	const odd = 0x9e3779b97f4a7c15
-	mixed := ((fingerprint^le.Uint64(id[4:]))*odd ^ number) * odd
-	return m.config.Chunks + int(mixed>>48)&(m.config.Chunks-1)
+	var space [outcomeNameBytes]byte
+	name := le.AppendUint64(le.AppendUint64(append(space[:0], id[:]...), number), fingerprint)
+	return m.config.Chunks + int(m.hashKeys.outcomes.Sum(name)&uint64(m.config.Chunks-1))
 }

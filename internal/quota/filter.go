@@ -3,9 +3,8 @@ package quota
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
@@ -54,6 +53,7 @@ type Owners struct {
 	holdSets []uint64
 	sorted   bool
 	floors   map[command.SessionID]uint64
+	scratch  []byte
 }
 
 // The most memory that a Filter takes for each owner.
@@ -82,8 +82,15 @@ func (o *Owners) owns(hold *Entry) bool {
 		slices.Sort(o.holdSets)
 		o.sorted = true
 	}
-	_, found := slices.BinarySearch(o.holdSets, xxh3.HashSeed(hold.Key, hold.Generation))
+	_, found := slices.BinarySearch(o.holdSets, o.holdSetOf(hold))
 	return found
+}
+
+// holdSetOf is keyed, or a client could make a set that it has dropped pass for one that is open.
+// Only the replicas whose files still had its holds would keep them, and so their digests would differ.
+func (o *Owners) holdSetOf(e *Entry) uint64 {
+	o.scratch = append(le.AppendUint64(o.scratch[:0], e.Generation), e.Key...)
+	return keyed.Local(o.scratch)
 }
 
 // Append appends what is left of an entry.
@@ -118,7 +125,7 @@ func (s *Filter) keeps(e *Entry) bool {
 	switch o := s.owners; {
 	case o == nil:
 	case e.Kind == EntryCounter && e.Generation != 0:
-		o.holdSets = append(o.holdSets, xxh3.HashSeed(e.Key, e.Generation))
+		o.holdSets = append(o.holdSets, o.holdSetOf(e))
 	case e.Kind == EntrySession:
 		o.floors[e.Session] = e.Floor
 	case e.Kind == EntryHold:

@@ -75,7 +75,7 @@ func (m *Machine) remembers(id, body []byte, stamp command.Time) bool {
 	var key table.Key
 	m.table.Hash(&key, spaceOnce, id)
 	first := decodeRemembered(m.table.Get(&key))
-	return first.deadline > max(m.clock, stamp) && first.fingerprint == m.fingerprint(body)
+	return first.deadline > max(m.clock, stamp) && m.isFingerprintOf(first.fingerprint, body)
 }
 
 // needOf looks for the key even if it finds the hold, whose record may outlive its key's.

@@ -3,8 +3,6 @@ package quota
 import (
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/table"
@@ -43,7 +41,7 @@ type Machine struct {
 	config   Config
 	fixed    Footprint // the config's
 	limits   limits
-	seed     uint64
+	hashKeys hashKeys
 	table    *table.Table
 	clock    command.Time // the agreed clock: the highest stamp of any barrier
 	format   format.Number
@@ -95,12 +93,6 @@ func NewMachine(config Config) *Machine {
 // Close frees the machine's memory.
 func (m *Machine) Close() { m.table.Close() }
 
-// SetSeed sets the cluster's secret hash seed, before any Apply or Load.
-func (m *Machine) SetSeed(seed uint64) {
-	m.table.SetSeed(seed)
-	m.seed, m.deadlines.seed = seed, seed
-}
-
 // SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
 func (m *Machine) SetFormat(f format.Number) { m.format = f }
 
@@ -115,6 +107,3 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.sessions.era++
 	m.sessions.freeableBytes = 0
 }
-
-// fingerprint tells commands apart. The seed is secret, so nobody can aim for a collision.
-func (m *Machine) fingerprint(cmd []byte) uint64 { return xxh3.HashSeed(cmd, m.seed) }

@@ -40,17 +40,17 @@ const textOtherCommand = "this TH.ONCE id was used for another command"
 func (m *Machine) once(r *command.Reader) {
 	id, ttlMs := r.Once()
 	body := command.NewReader(r.OnceBody())
-	fingerprint, now := m.fingerprint(body.Rest()), max(m.stamp, m.clock)
+	cmd, now := body.Rest(), max(m.stamp, m.clock)
 	var key table.Key
 	m.table.Hash(&key, spaceOnce, id)
 	switch first := decodeRemembered(m.table.Get(&key)); {
 	case first.deadline <= now:
 		start := len(m.out)
 		m.write(&body)
-		first = remembered{now.PlusMs(ttlMs), fingerprint, m.out[start:]}
+		first = remembered{now.PlusMs(ttlMs), m.fingerprint(cmd), m.out[start:]}
 		m.putRemembered(&key, first)
 		m.changedOnce(&key, first)
-	case first.fingerprint == fingerprint:
+	case m.isFingerprintOf(first.fingerprint, cmd):
 		m.out = append(m.out, first.reply...)
 	default:
 		m.out = command.AppendError(m.out, command.CodeErr, textOtherCommand)

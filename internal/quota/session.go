@@ -91,13 +91,14 @@ func (p *page) outcomes(yield func(outcome) bool) {
 	}
 }
 
-// find returns the reply of a command that has run, or nil.
+// find returns the reply of a command that has run, or nil. An outcome with a former fingerprint
+// answers for its number alone, since a commit no longer carries the command that it came from.
 func (p *page) find(number, fingerprint uint64) command.Reply {
 	if p.seen&(1<<(number%pageNumbers)) == 0 {
 		return nil
 	}
 	for o := range p.outcomes {
-		if o.number == number && o.fingerprint == fingerprint {
+		if o.number == number && (o.fingerprint == fingerprint || o.fingerprint&formerBit != 0) {
 			return o.reply
 		}
 	}

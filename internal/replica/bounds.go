@@ -115,8 +115,8 @@ func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 		int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 
-func (b Bounds) storeOptions(seed uint64) checkpoint.Options {
-	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, Seed: seed}
+func (b Bounds) storeOptions() checkpoint.Options {
+	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes}
 }
 
 // hold fails if a bound has been lowered beneath what a machine holds already.

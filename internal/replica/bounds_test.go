@@ -29,7 +29,7 @@ func TestThePartsFitInsideTheBounds(t *testing.T) {
 }
 
 func claimsAbout(b Bounds, replicas int64) map[string]bool {
-	keysAndMerge := b.Machine.MaxFootprint().SnapshotBytes + b.storeOptions(0).MergeBytes()
+	keysAndMerge := b.Machine.MaxFootprint().SnapshotBytes + b.storeOptions().MergeBytes()
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
 	leastDisk, _ := planBounds(minDiskBytes, b.MemoryBytes, int(replicas))
 	return map[string]bool{

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -22,7 +23,7 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 	return quota.MaxChangeBytes(cmd), nil
 }
 
-// NewDecoder returns what ParseFrame needs, for a Node with the given KeySeed.
-func NewDecoder(keySeed uint64) *paxos.Decoder {
-	return &paxos.Decoder{Commands: new(quotaCommands), Seed: keySeed}
+// NewDecoder returns what ParseFrame needs, for a Node with the given HashKey.
+func NewDecoder(hashKey keyed.Key) *paxos.Decoder {
+	return &paxos.Decoder{Commands: new(quotaCommands), HashKey: hashKey}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -31,10 +32,10 @@ type applier struct {
 
 	commands []command.Command
 	samples  keySamples
-	// seeded means that the machine has been given the cluster's seed.
-	seeded bool
 	// named means that the label has been given the name that the history decided.
 	named bool
+	// secrets are those that the machine has been given.
+	secrets keyed.Secrets
 	// format is the one that the machine has been given.
 	format format.Number
 	// sweeping means that the executor has a step of reclaiming to do.
@@ -125,9 +126,9 @@ func (a *applier) adopt(identity paxos.Identity) {
 		a.beacons.Adopt(name)
 		a.label.rename(name)
 	}
-	if !a.seeded && identity.Seed != 0 {
-		a.seeded = true
-		a.executor.Do(func(m *quota.Machine) { m.SetSeed(identity.Seed) }, nil)
+	if identity.Secrets != a.secrets {
+		a.secrets = identity.Secrets
+		a.executor.Do(func(m *quota.Machine) { m.SetSecrets(identity.Secrets) }, nil)
 	}
 }
 

@@ -78,7 +78,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.applier = &applier{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: n.flights, barriers: n.barriers,
-		seeded: f.cover.Identity.Seed != 0, format: f.cover.Format,
+		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
 	}
 	n.fetcher = &fetcher{
 		life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},

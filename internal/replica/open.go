@@ -95,7 +95,7 @@ type loadedFolder struct {
 
 // load keeps whatever it has opened or read, even if it fails.
 func (f *loadedFolder) load(s *Settings, env Env) (err error) {
-	options := s.Bounds.storeOptions(f.label.salt)
+	options := s.Bounds.storeOptions()
 	options.GiveWay = env.GiveWay
 	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {
 		return err
@@ -118,9 +118,7 @@ func (f *loadedFolder) load(s *Settings, env Env) (err error) {
 	}
 	f.cover = cover
 	f.machine.SetFormat(cover.Format)
-	if cover.Identity.Seed != 0 {
-		f.machine.SetSeed(cover.Identity.Seed)
-	}
+	f.machine.SetSecrets(cover.Identity.Secrets)
 	if v.Hollow {
 		f.machine.Resume(v.Head.Moment)
 		return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
@@ -114,7 +115,7 @@ func Start(c Config) (*Server, error) {
 	}
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
 	s.browsing = make(chan struct{}, 1)
-	s.decoders.New = func() any { return NewDecoder(settings.Protocol.KeySeed) }
+	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
 		return nil, err
 	}
@@ -172,7 +173,7 @@ func (c Config) settings() (Settings, error) {
 		Protocol: paxos.Config{
 			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart,
 			Timeouts: timeouts.Defaults(c.ElectionTimeout), ExtensionPace: timeouts.ExtensionPace,
-			KeySeed: rand.Uint64(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
 		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
@@ -56,13 +57,13 @@ func (e lockstepEnv) Send(to int, data []byte, _ bool) {
 }
 
 func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
-	c := &lockstep{TB: t, decoder: NewDecoder(0)}
+	c := &lockstep{TB: t, decoder: NewDecoder(keyed.Key{})}
 	for id := range replicas {
 		config := Config{ID: id, Peers: make([]string, replicas), MaxDiskBytes: 256 * mib, MaxMemoryBytes: 1024 * mib, Log: slog.New(slog.DiscardHandler)}
 		config.Tenants = func() *tenant.Set { return tenants }
 		s, err := config.settings()
 		c.check(err)
-		s.Folder, s.Protocol.KeySeed, s.Protocol.Rand = disktest.NewMemory(), 0, rand.New(rand.NewPCG(uint64(id), 0))
+		s.Folder, s.Protocol.HashKey, s.Protocol.Secret, s.Protocol.Rand = disktest.NewMemory(), keyed.Key{}, keyed.Key{}, rand.New(rand.NewPCG(uint64(id), 0))
 		c.check(Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
 		n, err := Open(s, lockstepEnv{c, id})
 		c.check(err)

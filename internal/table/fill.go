@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -50,7 +51,7 @@ func (t *Table) Fill(chunk int, b *Batch) {
 	for i, r := range b.records {
 		b.slots = append(b.slots, newSlot(r.tag, offset(i)*fineStep)) // the place is not known yet
 	}
-	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, nil})
+	groups := groupSlots(nil, slotGroup{segmentHead{first: ChunkStart(chunk)}, b.slots, nil}, deepest(len(b.slots)))
 
 	t.filling.Lock()
 	t.allocate(chunk, b, groups)
@@ -66,11 +67,18 @@ func (t *Table) Fill(chunk int, b *Batch) {
 		copy(memory[r.at:], b.bytes[start:r.end])
 		start = r.end
 	}
+	d := &t.chunks[chunk]
 	for _, g := range groups {
-		for _, s := range g.slots {
-			g.segment.add(newSlot(s.tag(), b.records[s.offset()/fineStep].at))
+		for i, s := range g.slots {
+			if placed := newSlot(s.tag(), b.records[s.offset()/fineStep].at); i < splitAt {
+				g.segment.add(placed)
+			} else {
+				d.spilled = append(d.spilled, placed)
+			}
 		}
 	}
+	slices.Sort(d.spilled)
+	d.records = len(b.records)
 	b.records, b.bytes = b.records[:0], b.bytes[:0]
 }
 
@@ -91,9 +99,9 @@ type slotGroup struct {
 	segment *segment
 }
 
-// groupSlots halves a group by the next bit of its tags until each part fits a segment.
-func groupSlots(groups []slotGroup, g slotGroup) []slotGroup {
-	if len(g.slots) <= splitAt || g.head.depth == tagBits {
+// groupSlots halves a group by the next bit of its tags until each part fits a segment, or is at the greatest depth.
+func groupSlots(groups []slotGroup, g slotGroup, maxDepth uint32) []slotGroup {
+	if len(g.slots) <= splitAt || g.head.depth == maxDepth {
 		return append(groups, g)
 	}
 	half := segmentHead{first: g.head.first, depth: g.head.depth + 1}
@@ -102,9 +110,9 @@ func groupSlots(groups []slotGroup, g slotGroup) []slotGroup {
 		g.slots[i], g.slots[lower] = g.slots[lower], s
 		lower += int(^s.tag() >> bit & 1)
 	}
-	groups = groupSlots(groups, slotGroup{head: half, slots: g.slots[:lower]})
+	groups = groupSlots(groups, slotGroup{head: half, slots: g.slots[:lower]}, maxDepth)
 	half.first += half.span()
-	return groupSlots(groups, slotGroup{head: half, slots: g.slots[lower:]})
+	return groupSlots(groups, slotGroup{head: half, slots: g.slots[lower:]}, maxDepth)
 }
 
 // allocate finds a place for each record, and an empty segment for each group.
@@ -119,6 +127,7 @@ func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
 	}
 	for _, g := range groups {
 		t.newSegment(g.head.first, g.head.depth)
+		t.spilled += int64(max(len(g.slots)-splitAt, 0))
 	}
 	for i := range groups {
 		groups[i].segment = t.segmentAt(groups[i].head.first)

@@ -61,6 +61,9 @@ func following(i int) int {
 // span is how many positions the segment covers.
 func (h segmentHead) span() Position { return 1 << (tagBits - h.depth) }
 
+// end is the tag after the last that it covers.
+func (h segmentHead) end() uint32 { return h.first.tag() + uint32(h.span()) }
+
 func (s *segment) add(added slot) {
 	i := home(added.tag())
 	for s.slots[i] != 0 {
@@ -97,6 +100,8 @@ func (s *segment) drop(gap int) {
 type directory struct {
 	entries []offset // empty until the chunk's first record
 	shift   uint32   // from a tag to an entry
+	records int
+	spilled []slot // in order; see spill.go
 }
 
 func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
@@ -159,7 +164,13 @@ func (t *Table) insert(p Position, at offset) {
 	if s == nil {
 		s = t.newSegment(p-Position(p.tag()), 0)
 	}
+	d := &t.chunks[p.chunk()]
+	d.records++
 	for s.used >= splitAt {
+		if s.depth >= deepest(d.records) {
+			t.spill(d, newSlot(p.tag(), at))
+			return
+		}
 		t.split(t.segmentOffset(p))
 		s = t.segmentAt(p)
 	}
@@ -168,9 +179,6 @@ func (t *Table) insert(p Position, at offset) {
 
 func (t *Table) split(at offset) {
 	old := *t.segment(at)
-	if old.depth == tagBits {
-		panic(fmt.Sprintf("table: %d records share position %#x", old.used, old.first))
-	}
 	middle := old.first + old.span()/2
 	upper := t.newSegment(middle, old.depth+1)
 	lower := t.segment(at)
@@ -184,6 +192,11 @@ func (t *Table) split(at offset) {
 }
 
 func (t *Table) remove(p Position, at offset) {
+	d := &t.chunks[p.chunk()]
+	d.records--
+	if t.unspill(d, newSlot(p.tag(), at)) {
+		return
+	}
 	s := t.segmentAt(p)
 	s.drop(s.indexOf(p.tag(), at))
 	if s.used <= mergeAt/2 {

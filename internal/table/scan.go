@@ -41,26 +41,35 @@ func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) 
 	return 0
 }
 
-// slotsFrom returns, in order, a group's slots whose tags are from from up to until. It
-// chooses until so that they are not too many, and lie in one segment of each chunk.
+// slotsFrom returns, in order, a group's slots whose tags are from from up to until, which it
+// chooses so that they are not too many. until becomes a cursor, so it depends only on the group's
+// tags and the table's size. If it depended on where segments end, a client could see a segment
+// split, and so learn that the key which it had just added belongs to that chunk.
 func (t *Table) slotsFrom(group, groups int, from uint32) (slots []slot, until uint32) {
-	const tags = 1 << tagBits
+	const tags, mostSlots = 1 << tagBits, 2 * scanRecords
 	chunks, records := len(t.chunks)/groups, max(t.Records()/int64(groups), 1)
 	until = uint32(min(int64(from)+1+tags*scanRecords/records, tags))
-	for chunk := group * chunks; chunk < (group+1)*chunks; chunk++ {
-		s := t.segmentAt(ChunkStart(chunk) + Position(from))
-		if s == nil {
-			continue
-		}
-		until = min(until, s.first.tag()+uint32(s.span()))
-		if slots = s.appendSlots(slots, from, until); len(slots) > 2*scanRecords { // a client has crowded this range
-			slices.Sort(slots)
-			until = min(until, max(slots[scanRecords].tag(), from+1))
+	// A client may have crowded this range. Where that ends the page is the same however often this is called on the way.
+	keepFirst := func() {
+		if slices.Sort(slots); len(slots) > mostSlots {
+			until = max(slots[mostSlots].tag(), from+1)
 			slots = before(slots, until)
 		}
 	}
-	slices.Sort(slots)
-	return before(slots, until), until
+	for chunk := group * chunks; chunk < (group+1)*chunks; chunk++ {
+		for tag := from; tag < until; {
+			s := t.segmentAt(ChunkStart(chunk) + Position(tag))
+			if s == nil {
+				break
+			}
+			slots = append(s.appendSlots(slots, from, until), t.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
+			if tag = s.end(); len(slots) > 2*mostSlots {
+				keepFirst()
+			}
+		}
+	}
+	keepFirst()
+	return slots, until
 }
 
 // appendSlots appends the slots whose tags are from from up to until.

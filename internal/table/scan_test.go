@@ -65,3 +65,32 @@ func TestAScanOfCrowdedTagsIsShort(t *testing.T) {
 		t.Errorf("it showed %d records of %d, and %d at once", len(seen), records, largest)
 	}
 }
+
+// A client that sees a segment split knows that the key which it has just added is in that chunk.
+// So two tables with the same records must give the same cursors, however their indexes are split.
+func TestCursorsDoNotShowWhereTheIndexSplits(t *testing.T) {
+	for name, keeps := range map[string]func(tag uint32) bool{
+		"even tags":    func(uint32) bool { return true },
+		"crowded tags": func(tag uint32) bool { return tag>>(tagBits-2) == 1 },
+	} {
+		const chunks = 4 * scanGroups
+		plain, split := newPair(t, Config{Chunks: chunks}), newPair(t, Config{Chunks: chunks})
+		var k Key
+		for i := 0; split.Records() < 30_000; i++ {
+			for _, p := range []*pair{plain, split} {
+				if p.Hash(&k, 0, fmt.Append(nil, i)); keeps(k.position.tag()) {
+					p.Put(&k, 0)
+				}
+			}
+		}
+		for range 10 * chunks {
+			split.split(split.segmentOffset(Position(split.random.Uint64N(chunks << tagBits))))
+		}
+		for range 300 {
+			from, all := plain.random.Uint64N(scanGroups<<tagBits), func(Space, []byte, []byte) bool { return false }
+			if a, b := plain.Scan(from, all), split.Scan(from, all); a != b {
+				t.Fatalf("%s: from %#x one table goes on at %#x, and the other at %#x", name, from, a, b)
+			}
+		}
+	}
+}

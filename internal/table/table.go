@@ -8,7 +8,8 @@
 //     anything to compact, and an emptied page can serve any size (arena.go).
 //     Small records of neighbouring chunks lie together (zone.go).
 //   - The index is split by hash into chunks, and each chunk into segments of
-//     about 4 KiB that split and merge one at a time (index.go).
+//     about 4 KiB that split and merge one at a time (index.go). It holds any
+//     number of records with one hash (spill.go).
 //   - An empty table can be filled from several goroutines, a chunk each (fill.go).
 //
 // A Table is for one goroutine. Bytes that it returns are valid until it next changes.
@@ -16,12 +17,10 @@ package table
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 
-	"github.com/dchest/siphash"
-	"github.com/zeebo/xxh3"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 // Space is one of four separate name spaces.
@@ -54,7 +53,8 @@ type Table struct {
 	slabs    slabs
 	segments slab
 	chunks   []directory
-	seed     uint64
+	spilled  int64 // slots, in all chunks
+	hashKeys [Spaces]keyed.Key
 	shift    uint // from a hash to a Position
 	// version counts the changes that may move a record or a slot.
 	version uint64
@@ -84,19 +84,19 @@ func New(config Config) *Table {
 
 // Clear empties a table on the heap, and keeps its memory. No loan may be used again.
 func (t *Table) Clear() {
-	t.memory, t.free, t.segments, t.usage = t.memory[:0], 0, slab{}, [Spaces]Usage{}
+	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
 	clear(t.chunks)
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
 	t.version++
 }
 
-// SetSeed chooses the hash function. The table must be empty.
-func (t *Table) SetSeed(seed uint64) {
-	if t.usage != [Spaces]Usage{} {
-		panic(fmt.Sprintf("table: seed changed while holding %+v", t.usage))
+// SetHashKeys chooses each space's hash function. They can change only while the table is empty.
+func (t *Table) SetHashKeys(keys [Spaces]keyed.Key) {
+	if keys != t.hashKeys && t.usage != [Spaces]Usage{} {
+		panic(fmt.Sprintf("table: hash changed while holding %+v", t.usage))
 	}
-	t.seed = seed
+	t.hashKeys = keys
 }
 
 // Watcher is told of a record that comes, with a sign of 1, or goes, with -1. One
@@ -139,13 +139,9 @@ func (t *Table) Hash(k *Key, space Space, name []byte) {
 	k.position = t.position(space, name)
 }
 
-// position must not give the seed away, since clients see tags as cursors.
-// XXH3 alone can be run backwards, and whoever has its seed can make any number
-// of names collide. SipHash cannot, and is only given eight bytes to work on.
+// position is a keyed hash, since clients choose names and see tags as cursors.
 func (t *Table) position(space Space, name []byte) Position {
-	var short [8]byte
-	binary.LittleEndian.PutUint64(short[:], xxh3.HashSeed(name, t.seed+uint64(space)))
-	return Position(siphash.Hash(t.seed, ^t.seed, short[:]) >> (t.shift & 63))
+	return Position(t.hashKeys[space].Sum(name) >> (t.shift & 63))
 }
 
 // Chunk is the chunk that the key belongs to.
@@ -215,8 +211,12 @@ func (t *Table) Delete(k *Key) {
 func (t *Table) move(from, to offset) {
 	r := t.record(from)
 	position := t.position(r.space(), r.name())
-	segment := t.segmentAt(position)
-	segment.slots[segment.indexOf(position.tag(), from)] = newSlot(position.tag(), to)
+	if d := &t.chunks[position.chunk()]; t.unspill(d, newSlot(position.tag(), from)) {
+		t.spill(d, newSlot(position.tag(), to))
+	} else {
+		segment := t.segmentAt(position)
+		segment.slots[segment.indexOf(position.tag(), from)] = newSlot(position.tag(), to)
+	}
 	copy(t.record(to), r[:r.bytes()])
 }
 
@@ -254,8 +254,11 @@ func (t *Table) search(k *Key) {
 	}
 	for i := home(tag); ; i = following(i) {
 		if s := t.slotIn(segment, i); s == 0 || s.tag() == tag && t.foundIn(s, k) {
-			return
+			break
 		}
+	}
+	if k.slot == 0 && t.spilled > 0 {
+		t.searchSpilled(k)
 	}
 }
 

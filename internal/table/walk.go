@@ -1,7 +1,7 @@
 package table
 
-// Walk shows visit the records from a position to the end of its segment: at
-// most a few hundred. It returns where to go on, which is zero after the last
+// Walk shows visit the records from a position to the end of its segment: at most a few hundred,
+// and any that have spilled from it. It returns where to go on, which is zero after the last
 // segment. A record that stays in the table from zero to zero is shown exactly
 // once, whatever else changes between calls. visit must not change the table.
 func (t *Table) Walk(from Position, visit func(space Space, name, value []byte)) (next Position) {
@@ -40,6 +40,9 @@ func (t *Table) gather(from Position, space *gathered) (records []offset, next P
 		}
 	}
 	records = space[:n]
+	for _, each := range t.chunks[from.chunk()].spilledBetween(from.tag(), s.end()) {
+		records = append(records, each.offset())
+	}
 	for _, at := range records[:min(len(records), lookahead)] {
 		t.prefetch(at, cacheLineBytes)
 	}

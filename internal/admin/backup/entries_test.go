@@ -3,6 +3,7 @@ package backup
 import (
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -18,6 +19,6 @@ func FuzzFormat1Entries(f *testing.F) {
 				s.add(&e)
 			}
 		}
-		_, _ = s.chunks(1, new(quota.SavedBytes))
+		_, _ = s.chunks(keyed.Secrets{}, new(quota.SavedBytes))
 	})
 }

@@ -2,12 +2,16 @@ package backup
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
@@ -44,6 +48,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
 	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, r.Rewind)
+	if s.former = cover.Format < format.First; s.former {
+		cover = cover.Rekeyed(s.hash(cut.Clock))
+	}
 	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
 	cover.Format = max(cover.Format, format.Supported.Oldest)
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
@@ -51,7 +58,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970",
 			summary.Taken.Format(time.RFC3339), r.Rewind)
 	}
-	chunks, err := s.chunks(cover.Identity.Seed, &cut.Size)
+	chunks, err := s.chunks(cover.Identity.Secrets, &cut.Size)
 	if err != nil {
 		return summary, err
 	}
@@ -75,6 +82,8 @@ func rewind(e *quota.Entry, by time.Duration) (kept bool) {
 // restored gathers a backup's entries.
 type restored struct {
 	blocks [][]byte
+	// former means that they are of format 5 or less.
+	former bool
 	// format1Holds are by key. Their counters have yet to be told of them.
 	format1Holds map[string][]quota.Entry
 }
@@ -96,16 +105,34 @@ func (s *restored) add(e *quota.Entry) {
 	s.blocks[len(s.blocks)-1] = e.Append(s.blocks[len(s.blocks)-1])
 }
 
-// chunks sorts the entries into the chunks that a machine with that seed expects them in.
-func (s *restored) chunks(seed uint64, size *quota.SavedBytes) (chunks [][]byte, err error) {
+// hash cannot be worked out by anybody who lacks one entry. It does not depend on their order,
+// which differs between two replicas' backups of one checkpoint.
+func (s *restored) hash(clock command.Time) []byte {
+	var all [sha256.Size]byte
+	for _, entries := range s.blocks {
+		for len(entries) > 0 {
+			_, _, rest := quota.CutEntry(entries)
+			one := sha256.Sum256(entries[:len(entries)-len(rest)])
+			subtle.XORBytes(all[:], all[:], one[:])
+			entries = rest
+		}
+	}
+	return binary.LittleEndian.AppendUint64(all[:], uint64(clock))
+}
+
+// chunks sorts the entries into the chunks that a machine with those secrets expects them in.
+func (s *restored) chunks(secrets keyed.Secrets, size *quota.SavedBytes) (chunks [][]byte, err error) {
 	config := quota.Config{Chunks: replica.Chunks}
 	machine := quota.NewMachine(config)
 	defer machine.Close()
-	machine.SetSeed(seed)
+	machine.SetSecrets(secrets)
 	chunks = make([][]byte, config.SavedChunks())
 	for i := 0; i < len(s.blocks) && err == nil; i++ {
 		err = quota.ReadEntries(s.blocks[i], func(e *quota.Entry) error {
 			s.attachFormat1Holds(e)
+			if s.former {
+				e.MarkFormer()
+			}
 			chunk := machine.ChunkOf(e)
 			chunks[chunk] = e.Append(chunks[chunk])
 			return nil

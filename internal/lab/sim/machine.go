@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
@@ -123,7 +124,7 @@ func (m *machine) start() {
 	if m.disk.Bytes() == 0 {
 		m.spoiled, m.rotten, m.hollow, m.forgetful = false, false, false, true
 	}
-	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: replica.NewDecoder(0)}
+	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: replica.NewDecoder(keyed.Key{})}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,

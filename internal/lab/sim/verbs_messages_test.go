@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
@@ -37,7 +38,7 @@ type utterance struct {
 func (s *story) watch([]string) {
 	t := &transcript{routes: map[utterance][]route{}, answered: map[string]bool{}, repeated: map[route]map[string]bool{}}
 	t.narrator = paxos.NewNarrator(s.coordinator().process.node.Status().Base, s.nameOf)
-	decoder := replica.NewDecoder(0)
+	decoder := replica.NewDecoder(keyed.Key{})
 	s.tap = func(from, to int, data []byte) {
 		if frame := must(replica.ParseFrame(bytes.Clone(data), decoder, format.Supported)).Protocol(); frame != nil {
 			t.note(s, route{from, to}, t.narrator.Describe(frame))

@@ -15,7 +15,7 @@ import (
 func (s *story) valueIn(store *checkpoint.Store, key string) (value string) {
 	machine := quota.NewMachine(s.bounds().Machine)
 	defer machine.Close()
-	machine.SetSeed(must(paxos.ParseCover(store.View().Head.Cover)).Identity.Seed)
+	machine.SetSecrets(must(paxos.ParseCover(store.View().Head.Cover)).Identity.Secrets)
 	must(0, store.Load(machine, s.machines[0].process.Each))
 	machine.Apply([]command.Command{get(key).command}, epoch, func(_ int, r command.Reply) { value = r.String() })
 	return value

@@ -207,8 +207,7 @@ func (v *View) segments() layers {
 	return append(all, v.incoming.without(func(s *segment) bool { return listed[s] })...)
 }
 
-// The catalog of version 2 had no trimmed segments.
-const untrimmedVersion, formatVersion = 2, 3
+const formatVersion = 3
 
 func (v *View) encode() []byte {
 	var w wire.Writer
@@ -249,8 +248,7 @@ func (v *View) encode() []byte {
 // decodeView reads a catalog, and from the state file the indexes that it names.
 func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 	r := wire.NewReader(data)
-	version := r.Uint()
-	if version != formatVersion && version != untrimmedVersion {
+	if r.Uint() != formatVersion {
 		return nil, fmt.Errorf("%s: %w", catalogName, disk.ErrVersion)
 	}
 	r.Require(r.Uint() == uint64(chunks))
@@ -261,9 +259,7 @@ func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 		if !sameCut {
 			cut = readCut(r)
 		}
-		if s.cut = cut; version != untrimmedVersion {
-			s.trimmedBytes = readSize(r)
-		}
+		s.cut, s.trimmedBytes = cut, readSize(r)
 		dataBytes := readSize(r)
 		r.Require(s.trimmedBytes <= dataBytes)
 		s.indexBytes, s.indexSum = int64(r.Below(32*chunks)), r.Fixed()

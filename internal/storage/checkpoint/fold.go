@@ -6,8 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -21,7 +20,7 @@ type fold struct {
 	added   int
 }
 
-func (s *Store) newFold() fold { return fold{seen: nameSet{seed: s.Seed}, store: s} }
+func (s *Store) newFold() fold { return fold{store: s} }
 
 // count is called for each entry. A chunk of a full store takes milliseconds, which is too long for commands to wait.
 func (f *fold) count() {
@@ -69,7 +68,6 @@ type nameSet struct {
 	// names are end to end, each after two bytes of length.
 	names []byte
 	count int
-	seed  uint64
 }
 
 func (s *nameSet) reset(expected int) {
@@ -80,7 +78,7 @@ func (s *nameSet) reset(expected int) {
 
 // has reports whether the name is in the set. If not, it adds it if asked to.
 func (s *nameSet) has(name []byte, add bool) bool {
-	hash, mask := xxh3.HashSeed(name, s.seed)>>32, uint64(len(s.slots)-1)
+	hash, mask := keyed.Local(name)>>32, uint64(len(s.slots)-1)
 	i := hash & mask
 	for ; s.slots[i] != 0; i = (i + 1) & mask {
 		if slot := s.slots[i]; slot>>32 == hash {

@@ -31,8 +31,6 @@ type Options struct {
 	Chunks int
 	// Bytes bounds the state file.
 	Bytes int64
-	// Seed keeps clients from choosing names that collide in a fold.
-	Seed uint64
 	// GiveWay, unless it is nil, is called every few hundred entries while chunks are folded.
 	GiveWay func()
 }

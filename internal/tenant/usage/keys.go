@@ -3,7 +3,7 @@ package usage
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 const (
@@ -38,7 +38,7 @@ func (r *refusedKeys) add(key []byte) {
 	if r.now == nil {
 		r.now = new(candidates)
 	}
-	c, hash := r.now, xxh3.Hash(key)
+	c, hash := r.now, keyed.Local(key)
 	i := slices.Index(c.hashes[:], hash)
 	if i < 0 {
 		if i = slices.Index(c.weights[:], 0); i < 0 {

@@ -1,0 +1,103 @@
+package backup_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+)
+
+// restoreAndLoad returns the machine that a replica would start with, and the secrets in its folder.
+func restoreAndLoad(t *testing.T, file []byte, id int) (*quota.Machine, keyed.Secrets) {
+	dir, m := t.TempDir(), quota.NewMachine(quota.Config{Chunks: replica.Chunks})
+	_, err := backup.Restore{Dir: dir, ID: id, Replicas: 3}.From(bytes.NewReader(file), unwatched)
+	must(t, err)
+	var cover paxos.Cover
+	must(t, replica.Inspect(dir, func(store *checkpoint.Store) error {
+		cover, err = paxos.ParseCover(store.View().Head.Cover)
+		must(t, err)
+		m.SetSecrets(cover.Identity.Secrets)
+		return store.Load(m, inOrder)
+	}))
+	return m, cover.Identity.Secrets
+}
+
+// rewritten returns a backup in which each chunk's entries have been through change.
+func rewritten(t *testing.T, file []byte, change func(entries [][]byte) [][]byte) []byte {
+	var out bytes.Buffer
+	var w *checkpoint.BackupWriter
+	_, err := checkpoint.ReadBackup(bytes.NewReader(file[len(checkpoint.BackupMagic):]), func(cut checkpoint.Cut, chunks int) (err error) {
+		w, err = checkpoint.BeginBackup(&out, cut, chunks)
+		return err
+	}, func(chunk []byte) error {
+		var entries [][]byte
+		must(t, quota.ReadEntries(chunk, func(e *quota.Entry) error { entries = append(entries, e.Append(nil)); return nil }))
+		return w.Add(slices.Concat(change(entries)...))
+	})
+	must(t, err)
+	must(t, w.End(w.Digest()))
+	return out.Bytes()
+}
+
+func TestABackupOfFormat5GetsKeysThatOnlyItsHolderCanWorkOut(t *testing.T) {
+	t.Parallel()
+	_, secrets := restoreAndLoad(t, format5(t), 0)
+	if secrets.Entries == (keyed.Key{}) || secrets.Commands != (keyed.Key{}) {
+		t.Error("a restore must make the key for entries, and leave the other to be drawn at random")
+	}
+
+	var held [][]byte // the entries of each half move to its last chunk, in reverse
+	chunk := 0
+	reordered := rewritten(t, format5(t), func(entries [][]byte) [][]byte {
+		if held, chunk = append(held, entries...), chunk+1; chunk%replica.Chunks != 0 {
+			return nil
+		}
+		entries, held = held, nil
+		slices.Reverse(entries)
+		return entries
+	})
+	if _, other := restoreAndLoad(t, reordered, 2); other != secrets {
+		t.Error("another machine, with the same entries in another order, has other secrets")
+	}
+
+	guessed := rewritten(t, format5(t), func(entries [][]byte) [][]byte {
+		return slices.DeleteFunc(entries, func(e []byte) bool { return bytes.Contains(e, []byte("some text")) })
+	})
+	if _, other := restoreAndLoad(t, guessed, 0); other.Entries == secrets.Entries {
+		t.Error("somebody who lacks one entry can work the key out")
+	}
+}
+
+// The machine stays at the backup's time, since a session lasts only for minutes.
+func TestASessionOfFormat5RunsNothingTwice(t *testing.T) {
+	t.Parallel()
+	m, secrets := restoreAndLoad(t, format5(t), 0)
+	m.SetSecrets(secrets.Complete(keyed.Random()))
+	id, err := hex.DecodeString("01a2e638576330b622abbb20")
+	must(t, err)
+	add := command.Op{Kind: command.KindAdd, Key: []byte("numbered"), N: 9}.Append(nil)
+	var last command.Reply
+	m.Apply([]command.Command{
+		command.AppendNumbered(nil, add, command.SessionID(id), 1, 0), // ran before the backup
+		command.AppendNumbered(nil, add, command.SessionID(id), 2, 0),
+		command.Op{Kind: command.KindIncrBy, Key: []byte("numbered")}.Append(nil),
+	}, m.Clock(), func(_ int, r command.Reply) { last = slices.Clone(r) })
+	if !bytes.Equal(last, command.AppendInt(nil, 18)) {
+		t.Errorf("two adds of 9 came to %v", last)
+	}
+}
+
+func inOrder(n int, work func(int) error) (err error) {
+	for i := 0; i < n && err == nil; i++ {
+		err = work(i)
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package table
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Splitting cannot part records of one position, and parts those of close ones only with a
+// directory that dwarfs them. So a segment splits only as far as its chunk's size warrants.
+// If it is full even then, further slots spill into a sorted list, one for each chunk.
+// That is slower, and never needed unless somebody can choose positions.
+
+// spareDepth is how much deeper than an even spread needs a directory may grow.
+const spareDepth = 3
+
+// deepest is the greatest depth for the segments of a chunk with so many records.
+func deepest(records int) uint32 {
+	return uint32(min(bits.Len(uint(records/splitAt))+spareDepth, tagBits))
+}
+
+// spillBytes is a slot in a list that may be half empty.
+const spillBytes = 2 * 8
+
+func (t *Table) spill(d *directory, s slot) {
+	i, _ := slices.BinarySearch(d.spilled, s)
+	d.spilled = slices.Insert(d.spilled, i, s)
+	t.spilled++
+}
+
+// unspill removes a slot from the list, and reports whether it was there.
+func (t *Table) unspill(d *directory, s slot) bool {
+	i, found := slices.BinarySearch(d.spilled, s)
+	if !found {
+		return false
+	}
+	if d.spilled = slices.Delete(d.spilled, i, i+1); 2*len(d.spilled) < cap(d.spilled)-8 || len(d.spilled) == 0 {
+		d.spilled = append([]slot(nil), d.spilled...)
+	}
+	t.spilled--
+	return true
+}
+
+// spilledBetween returns the spilled slots whose tags are from from up to until.
+func (d *directory) spilledBetween(from, until uint32) []slot {
+	byTag := func(s slot, tag uint32) int { return int(s.tag()) - int(tag) }
+	first, _ := slices.BinarySearchFunc(d.spilled, from, byTag)
+	count, _ := slices.BinarySearchFunc(d.spilled[first:], until, byTag)
+	return d.spilled[first:][:count]
+}
+
+func (t *Table) searchSpilled(k *Key) {
+	tag := k.position.tag()
+	for _, s := range t.chunks[k.Chunk()].spilledBetween(tag, tag+1) {
+		if t.foundIn(s, k) {
+			return
+		}
+	}
+}
