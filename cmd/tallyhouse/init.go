@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
 func init() { root.AddCommand(initCommand()) }
@@ -28,6 +30,7 @@ promised anything. Start "serve" on the empty folder, and it will rejoin.`,
 			if err := replica.Init(self.dir, self.id, len(self.peers)); err != nil {
 				return err
 			}
+			self.markFounded()
 			fmt.Printf("%s is ready for replica %d of %d\n", self.dir, self.id, len(self.peers))
 			return nil
 		},
@@ -38,17 +41,25 @@ promised anything. Start "serve" on the empty folder, and it will rejoin.`,
 
 // identityFlags say which replica is meant, to init, serve and restore.
 type identityFlags struct {
-	id    int
-	peers []string
-	dir   string
+	id             int
+	peers          []string
+	dir, markerDir string
 }
 
 func (f *identityFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.id, "id", 0, "this replica's index in --peers, from 0")
 	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, "the `addresses` at which the 1, 3, 5 or 7 replicas reach each other")
 	cmd.Flags().StringVar(&f.dir, "data", "", "this replica's `folder`")
+	cmd.Flags().StringVar(&f.markerDir, "marker-dir", "", "a `folder` in memory, for the marker that tells a restart from a reboot (default: in /dev/shm)")
 	for _, name := range []string{"id", "peers", "data"} {
 		cmd.MarkFlagRequired(name)
+	}
+}
+
+// markFounded only warns, since the folder is good without a marker.
+func (f *identityFlags) markFounded() {
+	if err := replica.MarkFoundedAt(marker.Place{Dir: f.markerDir, Folder: f.dir, Replica: f.id}); err != nil {
+		fmt.Fprintf(os.Stderr, "the folder has no marker, so its first start needs one replica more than a majority: %v\n", err)
 	}
 }
 

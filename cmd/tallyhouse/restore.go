@@ -31,6 +31,7 @@ with the same FILE. The new cluster may be of another size, and is a stranger to
 			if err != nil {
 				return err
 			}
+			self.markFounded()
 			return printSummary(asJSON, self.dir, summary)
 		},
 	}

@@ -40,7 +40,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 			if err != nil {
 				return err
 			}
-			own.ID, own.Peers, own.Dir = self.id, self.peers, self.dir
+			own.ID, own.Peers, own.Dir, own.MarkerDir = self.id, self.peers, self.dir, self.markerDir
 			return server.RunReplica(cmd.Context(), config, own)
 		},
 	}
@@ -56,7 +56,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.DurationVar(&own.ScrubPeriod, "scrub-every", timeouts.DefaultScrubPeriod, "how often all keys are checked, in memory and on disk")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
 	flags.DurationVar(&own.Deadline, "deadline", timeouts.DefaultDeadline, deadlineUsage)
-	flags.BoolVar(&own.StrictStart, "strict-start", false, "wait for one replica more than a majority before voting from disk")
+	flags.BoolVar(&own.StrictStart, "strict-start", true, "after a reboot, wait for one replica more than a majority, in case a folder is an old copy")
 	shared.declare(flags, replica.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd

@@ -9,6 +9,7 @@
 //	admins      POST /admin/checkpoint   take a checkpoint and wait for it
 //	            POST /admin/backup       take a checkpoint and stream it
 //	            POST /admin/activate     put the ?format= in force, if every replica has it
+//	            POST /admin/vouch        say that the folder is not an old copy
 //	            GET  /debug/pprof/       profiles
 //
 // An edge has no /status/self and no /admin.
@@ -43,6 +44,7 @@ type Replica interface {
 	Checkpoint(ctx context.Context) error
 	Backup(ctx context.Context, w io.Writer) error
 	Activate(ctx context.Context, f format.Number) error
+	Vouch() (needed bool, err error)
 }
 
 // Config describes the process.
@@ -100,6 +102,7 @@ func New(ctx context.Context, config Config) http.Handler {
 		mux.Handle("POST /admin/checkpoint", s.forAdmins("checkpoint", s.serveCheckpoint))
 		mux.Handle("POST /admin/backup", s.forAdmins("backup", oneAtATime(s.serveBackup)))
 		mux.Handle("POST /admin/activate", s.forAdmins("activate", s.serveActivate))
+		mux.Handle("POST /admin/vouch", s.forAdmins("vouch", s.serveVouch))
 	}
 	// A browser that has shown an admin's credential for the status page would
 	// show it again for a form on any other site.

@@ -13,6 +13,7 @@ const (
 	Stopping   Reason = "stopping"
 	Loading    Reason = "loading"
 	Joining    Reason = "joining"
+	Unverified Reason = "unverified"
 	Behind     Reason = "behind"
 	NoMajority Reason = "no_majority"
 )
@@ -35,14 +36,16 @@ const (
 
 // The reasons that each kind of process can give.
 var (
-	ReplicaReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	ReplicaReasons = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, DiskStalled, NoCoordinator, LogFull, NoProgress}
 	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing}
 )
 
 var explanations = map[Reason]string{
-	Stopping:        "it is shutting down",
-	Loading:         "it is reading its folder",
-	Joining:         "it has not joined the others since it started",
+	Stopping: "it is shutting down",
+	Loading:  "it is reading its folder",
+	Joining:  "it has not joined the others since it started",
+	Unverified: "its folder could be an old copy, as after any reboot, so it waits until one replica more than a majority runs. " +
+		"If none can be started, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	DiskStalled:     "a write to its log does not finish",

@@ -36,6 +36,9 @@ type durability struct {
 	accepted acceptance
 	progress rejoin.Progress
 	standing rejoin.Record
+	// unverified keeps a replica from serving until its owner has synced, and so marked, its Join.
+	// Whoever sees it serve may then restart it at no cost.
+	unverified bool
 }
 
 func (l *logBuffer) record(m message) {
@@ -52,7 +55,7 @@ func (l *logBuffer) recordAct(m message) {
 
 func (n *Node) written() durability {
 	a := &n.acceptor
-	return durability{a.votes.end(), a.promised, a.through, n.log.progress, n.self.Record()}
+	return durability{a.votes.end(), a.promised, a.through, n.log.progress, n.self.Record(), n.self.Unverified()}
 }
 
 func (n *Node) recordState() {

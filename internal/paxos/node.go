@@ -24,8 +24,8 @@ type Config struct {
 	Timeouts   timeouts.Protocol
 	// ExtensionPace is the least time between extensions.
 	ExtensionPace time.Duration
-	// StrictStart makes a quorum that relies on this disk, before its Join,
-	// need one replica more.
+	// StrictStart makes a quorum that relies on this disk need one replica more,
+	// until its Join or a call of Verify.
 	StrictStart bool
 	// Disk is a random number that was drawn when the folder was formatted.
 	Disk uint64
@@ -232,6 +232,9 @@ type State struct {
 	Member, Voting, Coordinator, CaughtUp bool
 	// FromDisk means that it votes before its Join.
 	FromDisk bool
+	// Verified means that its disk holds all that it ever promised, and Unverified that
+	// it only seems to. A disk that is known not to is neither.
+	Verified, Unverified bool
 	// Led means that it is the coordinator, or in touch with one.
 	Led bool
 	// Stale means that its disk turned out to have been rolled back.
@@ -241,9 +244,11 @@ type State struct {
 
 // State describes this Node.
 func (n *Node) State() State {
+	trusted := n.self.Standing() != rejoin.Untrusted
 	return State{
+		Verified: trusted && !n.self.Unverified(), Unverified: trusted && n.self.Unverified(),
 		Incarnation: n.self.Incarnation(), Identity: n.base.identity, Format: n.base.format, Base: n.base.length,
-		Member: n.self.Serving(), Voting: n.self.Voting(), FromDisk: n.self.Standing() == rejoin.VotingFromDisk,
+		Member: n.self.Serving() && !n.log.durable.unverified, Voting: n.self.Voting(), FromDisk: n.self.Standing() == rejoin.VotingFromDisk,
 		Coordinator: n.coordinator.leads(), CaughtUp: n.health.caughtUp, Led: n.election.following != nobody,
 		Stale: n.self.Stale(), Elections: n.election.won,
 	}

@@ -21,6 +21,8 @@ type Answer struct {
 	Reserved Incarnations
 	// Yours is the asker's progress, as the sender remembers it.
 	Yours Progress
+	// Unverified means that the sender may have forgotten reservations.
+	Unverified bool
 }
 
 // search is a starting replica's search for an incarnation that is higher than all its earlier
@@ -43,8 +45,8 @@ type search struct {
 // by is either an incarnation that it has won, and then named is set, or one that it is still
 // asking for.
 type signature struct {
-	by    Incarnation
-	named bool
+	by                Incarnation
+	named, unverified bool
 }
 
 // holding is the count that a peer has reserved for this replica, and who said so.
@@ -77,9 +79,13 @@ func (r *Replica) request() *Request {
 
 // knowsItsPast makes a strict start hear from a majority before it draws an incarnation. A disk
 // that was rolled back could otherwise draw a forgotten one again, and take its old grants for
-// new ones.
+// new ones. A verified disk is one of that majority.
 func (r *Replica) knowsItsPast() bool {
-	return !r.Unverified() || bits.OnesCount8(r.search.answered) >= r.cfg.majority()
+	heard := bits.OnesCount8(r.search.answered)
+	if !r.Unverified() {
+		heard++
+	}
+	return !r.cfg.Strict || heard >= r.cfg.majority()
 }
 
 // mayRaiseCount reports whether this replica may ask for the count after the highest that it
@@ -116,13 +122,26 @@ func (r *Replica) giveUpWanted() {
 	}
 }
 
+// countGrants leaves out one grant that is unverified, as every quorum does.
 func (r *Replica) countGrants() (grants int) {
 	for id, g := range r.search.granted {
 		if r.stillCounts(id, g) {
 			grants++
 		}
 	}
+	if r.hasUnverifiedGrant() {
+		grants--
+	}
 	return grants
+}
+
+func (r *Replica) hasUnverifiedGrant() bool {
+	for id, g := range r.search.granted {
+		if g.unverified && r.stillCounts(id, g) {
+			return true
+		}
+	}
+	return false
 }
 
 // stillCounts reports whether a peer's answer can be relied on. It cannot if the peer may have
@@ -157,7 +176,7 @@ func (r *Replica) TakeAnswer(to int) *Answer {
 		return nil
 	}
 	r.owesAnswer[to] = false
-	return &Answer{r.durable.Reserved, r.seen[to]}
+	return &Answer{r.durable.Reserved, r.seen[to], r.Unverified()}
 }
 
 // HearAnswer takes in the answer of a peer's given incarnation.
@@ -168,8 +187,9 @@ func (r *Replica) HearAnswer(from int, incarnation Incarnation, m *Answer) {
 	s, theirs := &r.search, m.Reserved[r.cfg.ID]
 	r.CheckStale(m.Yours)
 	r.checkReplaced(theirs)
+	r.checkVerified(theirs)
 	r.mergeReservations(m.Reserved)
-	g := signature{m.Reserved[from], incarnation == m.Reserved[from]}
+	g := signature{m.Reserved[from], incarnation == m.Reserved[from], m.Unverified}
 	s.shown[from], s.answered = holding{theirs.Count(), g}, s.answered|1<<from
 	switch {
 	case s.wanted == 0:

@@ -65,7 +65,7 @@ func (s Standing) String() string {
 type Config struct {
 	ID, Replicas int
 	Timeouts     timeouts.Protocol
-	// Strict makes a quorum that relies on this disk, before its Join, need one replica more.
+	// Strict makes a quorum that relies on this disk need one replica more, unless the disk is verified.
 	Strict bool
 	// Disk is a random number that was drawn when the folder was formatted.
 	Disk uint64
@@ -116,6 +116,8 @@ type Replica struct {
 	incarnation Incarnation
 	// stale means that its disk seemed sound, until a peer showed it to be out of date.
 	stale bool
+	// verified means that the owner has evidence that the disk is as this replica last left it.
+	verified bool
 
 	// These are the Record's fields, and how soon their present values must be logged.
 	reserved Incarnations
@@ -175,7 +177,30 @@ func (r *Replica) Incarnation() Incarnation { return r.incarnation }
 // unnoticed. Peers cannot be relied on to notice: those who knew better may have lost
 // that with their own power. So under a strict start, a quorum must still be one
 // without any single member that is unverified.
-func (r *Replica) Unverified() bool { return r.cfg.Strict && !r.Member() && r.cfg.Replicas > 1 }
+func (r *Replica) Unverified() bool {
+	return r.cfg.Strict && !r.verified && !r.Member() && r.cfg.Replicas > 1
+}
+
+// Verify says, straight after Start, that the disk is known not to have been rolled back.
+func (r *Replica) Verify() { r.verified = true }
+
+// Distrust says, straight after Start, that it is known to have been.
+func (r *Replica) Distrust() {
+	if r.trusted() {
+		r.cfg.Trace.Print("found its disk stale")
+		r.distrust()
+	}
+}
+
+// checkVerified takes in an incarnation of this replica's that others know of. If the disk does
+// not know it, then a copy of the disk has run somewhere that the owner's evidence does not cover.
+func (r *Replica) checkVerified(known Incarnation) {
+	wanted := r.search.wanted
+	rival := wanted != 0 && known.Count() == wanted.Count() && known != wanted
+	if r.incarnation == 0 && (rival || known.Count() > r.reserved[r.cfg.ID].Count()) {
+		r.verified = false
+	}
+}
 
 func (r *Replica) trusted() bool { return r.standing != Untrusted }
 
@@ -228,9 +253,9 @@ func (r *Replica) mustVoteFromDisk(now time.Duration, grants int) bool {
 	if r.cfg.Replicas == 1 {
 		return true
 	}
-	// Its own disk counts as one of the majority, unless the start is strict.
+	// Its own disk counts as one of the majority, unless it is the one that countGrants would leave out.
 	needed := r.cfg.majority() - 1
-	if r.cfg.Strict {
+	if r.Unverified() && !r.hasUnverifiedGrant() {
 		needed++
 	}
 	tooFewVoters := now-r.sawMajorityAt > r.cfg.Timeouts.MajorityAbsent()
@@ -241,6 +266,9 @@ func (r *Replica) mustVoteFromDisk(now time.Duration, grants int) bool {
 
 // NoteJoin says that the Join of some replica's incarnation has been applied.
 func (r *Replica) NoteJoin(id int, joined Incarnation) {
+	if id == r.cfg.ID {
+		r.checkVerified(joined)
+	}
 	r.reserved[id] = max(r.reserved[id], joined)
 	if id == r.cfg.ID && joined > r.search.wanted {
 		r.giveUpWanted()

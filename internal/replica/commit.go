@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
@@ -30,6 +31,10 @@ type logWriter struct {
 	index      catchup.Index
 	spareGroup []byte
 	preparing  bool
+
+	// beforeLastGroup is where the replay stood before its last group, and behindMarker means that it ended too soon.
+	beforeLastGroup marker.Mark
+	behindMarker    bool
 }
 
 // replay gives the protocol the log from its start, and leaves that ready to be written. It calls
@@ -38,6 +43,7 @@ func (w *logWriter) replay(apply func(paxos.Learned), afterGroup func() error) e
 	w.index.Note(w.paxos.Base(), w.start, w.Bounds.PieceBytes)
 	w.restatedAt = w.start
 	end, err := w.wal.Replay(w.start, func(at wal.Position, group []byte) error {
+		w.beforeLastGroup = w.markAt(at)
 		w.end, w.durable = at, wal.After(at, len(group))
 		for replayed, err := range w.paxos.Replay(at, bytes.Clone(group)) {
 			if err != nil {
@@ -75,10 +81,11 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	w.end, w.spareGroup = wal.After(at, len(group)), nil
 	w.indexHistory()
 	var took time.Duration
+	write := w.marked(func() error { return w.wal.Write(at, group) })
 	w.background(LogWorker, func() error {
 		start := w.env.Now()
 		defer func() { took = w.env.Now() - start }()
-		return w.wal.Write(at, group)
+		return write()
 	}, func() {
 		w.Totals.syncTime += took
 		w.durable, w.spareGroup = w.end, group

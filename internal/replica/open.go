@@ -29,8 +29,6 @@ func Open(s Settings, env Env) (*Node, error) {
 	s.Protocol.LaneBytes = s.Bounds.LaneBytes
 	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
 	s.Protocol.FoundingFormat = s.Formats.Newest
-	// A folder that this process has held ever since it joined is not an old one.
-	s.Protocol.StrictStart = s.Protocol.StrictStart && !s.Handover.joined
 	n := newNode(s, env)
 	err := n.recover()
 	if err == nil {
@@ -159,7 +157,7 @@ func (n *Node) replayLog() error {
 	}
 	n.paxos.Start(n.now, n.log.end)
 	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
-	return nil
+	return n.log.verify()
 }
 
 // awaitCluster is all that a blank Node does. It touches the folder only once a

@@ -73,6 +73,9 @@ func (r *readiness) obstacle() health.Reason {
 // notReady returns why an ordinary write cannot succeed here now, or health.None.
 func (r *readiness) notReady() health.Reason {
 	obstacle := r.obstacle()
+	if obstacle == health.Joining && r.paxos.AwaitsOneMore() {
+		return health.Unverified
+	}
 	switch obstacle {
 	case health.Stopping, health.Loading, health.Joining:
 		return obstacle

@@ -28,6 +28,8 @@ type reporter struct {
 	overbooked       bool
 	meter            catchup.Meter
 	progressLoggedAt time.Duration
+	// remindAt is when to say that it waits for one replica more. It is zero while it does not.
+	remindAt time.Duration
 }
 
 // report logs what has changed since its last call.
@@ -36,7 +38,7 @@ func (r *reporter) report() {
 	r.reported = is
 	r.Totals.elections += is.Elections - was.Elections
 	if is.Stale && !was.Stale {
-		r.Log.Error("the folder is older than the other replicas remember it; it will not vote until it has rejoined")
+		r.Log.Error("the folder is older than this machine or the other replicas remember it; it will not vote until it has rejoined")
 	}
 	if is.FromDisk && !was.FromDisk {
 		r.Log.Info("too few other replicas are voting; voting from disk")
@@ -49,6 +51,7 @@ func (r *reporter) report() {
 	}
 	r.reportShares()
 	r.reportStall()
+	r.reportWait()
 	r.reportProgress()
 }
 
@@ -70,6 +73,20 @@ func (r *reporter) reportStall() {
 		r.Log.Error("writes are not getting through", "reason", is.Explain())
 	} else if was.Stalled() && is == health.None {
 		r.Log.Info("writes are getting through again")
+	}
+}
+
+// reportWait keeps quiet for a moment, in which the others of a cold start may still come.
+func (r *reporter) reportWait() {
+	const remindEvery = time.Minute
+	switch {
+	case !r.paxos.AwaitsOneMore():
+		r.remindAt = 0
+	case r.remindAt == 0:
+		r.remindAt = r.now + timeouts.Overdue
+	case r.now >= r.remindAt:
+		r.remindAt = r.now + remindEvery
+		r.Log.Warn("waiting for more replicas", "reason", health.Unverified.Explain())
 	}
 }
 

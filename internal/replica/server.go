@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/peer"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -38,8 +40,10 @@ type Config struct {
 	MaxDiskBytes, MaxMemoryBytes int64
 	// The longest ttl of a TH.ONCE id and of a hold. Zero means any.
 	MaxIDLife, MaxHoldLife time.Duration
-	// StrictStart makes a quorum that relies on this disk need one replica more.
+	// StrictStart makes a quorum that relies on this disk need one replica more, unless its marker vouches for it.
 	StrictStart bool
+	// MarkerDir holds that marker. Empty means marker.DefaultDir.
+	MarkerDir string
 	// ElectionTimeout is the least silence before an election. Zero means 8 ms
 	// while commands are waiting, and otherwise 100 ms.
 	ElectionTimeout time.Duration
@@ -119,9 +123,13 @@ func Start(c Config) (*Server, error) {
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
 		return nil, err
 	}
+	if err := s.openMarker(c); err != nil {
+		s.unlock()
+		return nil, err
+	}
 	transport, err := s.connect(c)
 	if err != nil {
-		s.lock.Close()
+		s.unlock()
 		return nil, err
 	}
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
@@ -136,6 +144,27 @@ func Start(c Config) (*Server, error) {
 	s.notReady.Store(health.Loading)
 	go s.run()
 	return s, nil
+}
+
+// openMarker does without one if the default place will not serve. That costs no safety.
+func (s *Server) openMarker(c Config) error {
+	file, err := marker.Open(marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID})
+	switch {
+	case err == nil:
+		s.settings.Marker = file
+	case c.MarkerDir != "":
+		return fmt.Errorf("--marker-dir: %w", err)
+	default:
+		s.settings.Log.Warn("there is no place for a marker, so every restart counts as a reboot; set --marker-dir", "cause", err)
+	}
+	return nil
+}
+
+func (s *Server) unlock() {
+	if file, ok := s.settings.Marker.(*marker.File); ok {
+		file.Close()
+	}
+	s.lock.Close()
 }
 
 func (s *Server) connect(c Config) (*peer.Transport, error) {
@@ -177,7 +206,7 @@ func (c Config) settings() (Settings, error) {
 		},
 		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
-		Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{}, Log: cmp.Or(c.Log, slog.Default()),
+		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{}, Log: cmp.Or(c.Log, slog.Default()),
 	}, err
 }
 
@@ -209,7 +238,7 @@ func (s *Server) run() {
 	s.notReady.Store(health.Stopping)
 	s.mailbox.close()
 	s.env.close()
-	s.lock.Close()
+	s.unlock()
 	close(s.done)
 }
 

@@ -197,6 +197,17 @@ func (s *Server) Activate(ctx context.Context, f format.Number) error {
 	return cmp.Or(obstacle, err)
 }
 
+// Vouch is Node.Vouch.
+func (s *Server) Vouch() (needed bool, err error) {
+	defer s.mailbox.loop.Wake()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil {
+		return false, ErrLoading
+	}
+	return s.node.Vouch()
+}
+
 // Backup waits for the merge to a new checkpoint, and streams its result as that grows. It pins
 // nothing, so it fails if the reader is so slow that the following merge overtakes it.
 func (s *Server) Backup(ctx context.Context, w io.Writer) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
@@ -19,6 +20,8 @@ type Settings struct {
 	Protocol paxos.Config
 	Bounds   Bounds
 	Folder   disk.Folder
+	// Marker remembers how far the Folder has got.
+	Marker marker.Marker
 	// Formats are those at which this release can run.
 	Formats format.Range
 
@@ -49,8 +52,9 @@ type Settings struct {
 
 // Handover is what a Node leaves for the next one in the same process, besides the folder.
 type Handover struct {
-	// joined is set once any of them has joined. From then on the folder cannot be an old copy.
-	joined bool
+	// vouched means that an operator has just said that the folder is not an old copy, and rewound
+	// that a peer has just shown the whole process to be one.
+	vouched, rewound bool
 	// history is shared, so that a stream goes on while a fetched state is loaded.
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold

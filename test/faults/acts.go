@@ -40,8 +40,9 @@ func (r *round) end(who set) {
 	r.now.paused &^= who
 }
 
-// crash is a power cut where there are volumes, and otherwise a kill.
+// crash is a power cut. It loses the markers, and where there are volumes also what was not synced.
 func (r *round) crash(who set) {
+	defer r.loseMarkers(who)
 	if !r.Volumes {
 		r.kill(who)
 		return
@@ -49,6 +50,13 @@ func (r *round) crash(who set) {
 	r.fault("power cut", who)
 	r.end(who)
 	r.together(who&allReplicas, func(id int, _ *local.Process) { r.must(r.volumes[id].dropUnsynced()) })
+}
+
+// loseMarkers is for processes that have ended.
+func (r *round) loseMarkers(who set) {
+	for _, id := range (who & allReplicas).ids() {
+		r.must(r.processes[id].Reboot())
+	}
 }
 
 func (r *round) stop(who set) {

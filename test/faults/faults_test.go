@@ -29,7 +29,7 @@ var (
 	rate     = flag.Float64("rate", 50_000, "commands a second to each cluster")
 	hold     = flag.Duration("hold", time.Second, "about how long a fault lasts")
 	only     = flag.String("only", "", "play only the scenarios that match this `regexp`")
-	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy, large, clocks, shares, storms, upgrade or upkeep")
+	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy, large, clocks, shares, starts, storms, upgrade or upkeep")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
 
 	scripts        = flag.Bool("scripts", false, "add scripts and hashes to the load")
@@ -59,6 +59,12 @@ func TestScripts(t *testing.T) {
 	if !t.Failed() && (tally.Reached["EVAL took effect"] == 0 || tally.Reached["HINCRBY took effect"] == 0) {
 		t.Errorf("the round was too tame to show anything:\n%v", tally)
 	}
+}
+
+// TestStarts plays the cold starts that the default flags must get right.
+func TestStarts(t *testing.T) {
+	tally := play(t, t.Context(), Config{Binary: binary(t), Seed: 1, Scenarios: StartScenarios(), Rate: 2000, Hold: 200 * time.Millisecond})
+	t.Log(tally.Summary())
 }
 
 // named picks among the scenarios that need no root.
@@ -120,7 +126,7 @@ func longConfig(t *testing.T) Config {
 	return Config{
 		Binary: binary(t), Scenarios: scenarios, Rate: *rate, Hold: *hold,
 		Volumes: obstacle == nil, DefaultThreads: *defaultThreads,
-		Hostile: !slices.Contains([]string{"faults", "upgrade", "large"}, *kind), Large: *kind == "large",
+		Hostile: !slices.Contains([]string{"faults", "starts", "upgrade", "large"}, *kind), Large: *kind == "large",
 		Timeless: *kind == "clocks", Shares: *kind == "shares",
 		Scripts: *scripts, Books: *withBooks, Backups: *withBackups, TLS: *withTLS || *kind == "upkeep",
 	}
@@ -134,6 +140,8 @@ func ofKind(t *testing.T, faults []Scenario) []Scenario {
 		return LargeScenarios(faults)
 	case "shares":
 		return ShareScenarios(faults)
+	case "starts":
+		return StartScenarios()
 	case "storms":
 		return StormScenarios()
 	case "upkeep":

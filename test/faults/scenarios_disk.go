@@ -41,8 +41,10 @@ func strictStartDoesNotVote(r *round) {
 	c := threeAlone(r)
 	r.observeFor(0)
 	putBack := r.keepCopy(c[0])
-	r.addFlags(setOf(c[0]), "--strict-start")
-	forget(r, c, putBack)
+	forget(r, c, func() {
+		putBack()
+		r.loseMarkers(setOf(c[0]))
+	})
 }
 
 // staleDiskDoesNotVote leaves two replicas running that know better.
@@ -53,6 +55,7 @@ func staleDiskDoesNotVote(r *round) {
 	r.observeFor(max(r.Hold, 500*time.Millisecond))
 	r.kill(setOf(c[1], c[2]))
 	putBack()
+	r.loseMarkers(setOf(c[0])) // so that it is the others who must tell
 	expectNoVote(r, c[0])
 }
 
@@ -95,16 +98,20 @@ func failingWrites(r *round) {
 // answers, as an operator would.
 func crashAfterRebuild(r *round) {
 	c := r.cast()
-	r.wipe(setOf(c[0]))
-	since := time.Now()
-	r.start(setOf(c[0]))
-	if !r.await(func() bool { return r.witnesses.acknowledging(since).has(c[0]) }) {
-		r.broken("an empty disk catches up: %d has not", c[0])
-	}
-	r.now.doubtful = 0
+	rebuild(r, c[0])
 	r.crash(allReplicas)
 	r.start(setOf(c[:majority]...))
 	r.observe()
+}
+
+func rebuild(r *round, id int) {
+	r.wipe(setOf(id))
+	since := time.Now()
+	r.start(setOf(id))
+	if !r.await(func() bool { return r.witnesses.acknowledging(since).has(id) }) {
+		r.broken("an empty disk catches up: %d has not", id)
+	}
+	r.now.doubtful = 0
 }
 
 func slowDisk(r *round) {

@@ -218,6 +218,7 @@ func clocksGoBack(r *round) {
 
 // clocksGoBackWhileDown leaves no process that remembers the right time.
 func clocksGoBackWhileDown(r *round) {
+	r.turnStrictStartOff()
 	r.crash(allReplicas)
 	r.start(r.stepClocks(-1))
 	r.observeFor(clockSettles)

@@ -112,6 +112,7 @@ func activate(r *round, nextBinary string, format int) {
 
 	// What was acknowledged must be on a majority's disks. Then an empty replica must learn of it.
 	c := r.random.Perm(replicas)
+	r.turnStrictStartOff()
 	r.crash(allReplicas)
 	r.network.setCut(r.now.cut, true) // nothing that is on its way may arrive
 	r.heal()

@@ -35,7 +35,7 @@ func (r *round) addFlags(who set, flags ...string) {
 		p := r.processes[id]
 		before := p.Flags
 		p.Flags = slices.Concat(before, flags)
-		r.undo = append(r.undo, func() { p.Flags = before })
+		r.undo = append(r.undo, func() { p.Flags = p.Flags[:min(len(p.Flags), len(before))] })
 	}
 }
 
@@ -76,6 +76,7 @@ func rotWhileRunning(r *round) {
 	if err := <-merged; err != nil {
 		r.broken("rot is found and repaired: %d could take no checkpoint in %v: %v", c[0], limit, err)
 	}
+	r.turnStrictStartOff()
 	r.crash(allReplicas)
 	r.start(setOf(c[:majority]...))
 	r.observe()
@@ -115,7 +116,6 @@ func stutter(r *round) {
 // strictColdStart must wait for four replicas, and for no more.
 func strictColdStart(r *round) {
 	c := r.cast()
-	r.addFlags(allReplicas, "--strict-start")
 	r.crash(allReplicas)
 	r.now.barred = allReplicas
 	r.start(setOf(c[:majority]...))

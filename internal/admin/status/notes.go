@@ -14,7 +14,7 @@ const notableOffset = time.Second
 
 // notes says what is amiss with a replica. Catching up has a display of its own.
 func notes(s replica.Status) (notes []string) {
-	if s.NotReady.Stalled() || s.NotReady != health.None && s.CatchUp == nil {
+	if s.NotReady.Stalled() || s.NotReady == health.Unverified || s.NotReady != health.None && s.CatchUp == nil {
 		notes = append(notes, "not ready: "+s.NotReady.Explain())
 	}
 	offset := time.Duration(s.ClockOffsetSeconds * float64(time.Second))

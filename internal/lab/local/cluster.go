@@ -99,7 +99,7 @@ func (c *Cluster) newProcess(name string, slot int, flags []string) *Process {
 
 func (c *Cluster) newReplica(id int) *Process {
 	p := c.newProcess(fmt.Sprint("replica-", id), 1+id, c.config.ServeFlags)
-	p.Peer = c.ports.addr(innerPort, 1+id)
+	p.id, p.Peer = id, c.ports.addr(innerPort, 1+id)
 	p.Dir = filepath.Join(c.config.Dir, p.Name)
 	p.args = func() []string {
 		return slices.Concat([]string{"serve"}, c.identity(id), c.listeners(p))

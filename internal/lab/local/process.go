@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
 const (
@@ -38,6 +39,7 @@ type Process struct {
 	// Client reaches HTTP. Set it if Flags turn on TLS or users.
 	Client status.Client
 
+	id     int
 	args   func() []string
 	env    []string
 	latest atomic.Pointer[child]
@@ -115,6 +117,12 @@ func (p *Process) Stop() error {
 func (p *Process) Kill() {
 	p.signal(syscall.SIGKILL)
 	p.Wait()
+}
+
+// Reboot kills a replica and loses its marker, as a restart of its machine would.
+func (p *Process) Reboot() error {
+	p.Kill()
+	return marker.Remove(marker.Place{Folder: p.Dir, Replica: p.id})
 }
 
 // Freeze suspends the process. Its sockets stay open and say nothing.

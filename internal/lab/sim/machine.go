@@ -14,15 +14,18 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // machine is a disk, a clock, and at times a replica's process.
 type machine struct {
-	w       *world
-	id      int
-	disk    *disktest.Memory
+	w    *world
+	id   int
+	disk *disktest.Memory
+	// marker outlasts a kill, and not a power cut.
+	marker  marker.Memory
 	skew    time.Duration
 	process *process
 	// logBytes, if set, overrides the shape's.
@@ -103,6 +106,7 @@ func (w *world) foundMachine(id int) *machine {
 	if err := replica.Found(m.disk, id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), m.bounds().LogFileBytes); err != nil {
 		w.failf("formatting replica %d: %w", id, err)
 	}
+	must(0, replica.MarkFounded(m.disk, &m.marker))
 	return m
 }
 
@@ -132,7 +136,7 @@ func (m *machine) start() {
 			ExtensionPace: w.pace, StrictStart: w.strictStart,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
-		Bounds: m.bounds(), Folder: &p.folder, Formats: m.formats(),
+		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Timeout: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
 		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Log: p.logger(),
@@ -251,6 +255,7 @@ func (p *process) checkStateFile() {
 func (m *machine) crash() {
 	m.kill()
 	m.disk.Crash(m.w.rand)
+	m.marker = marker.Memory{}
 }
 
 // wipe cuts the power, and replaces the disk with an empty one.

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+)
+
+// This file tells a restart from a rollback, with the help of a marker (see package marker).
+//
+//	the log ends                           the folder is
+//	at the marker, or one group after it   verified
+//	before the marker                      untrusted
+//	elsewhere, or there is no marker       unverified, until its Join
+//
+// The marker follows each sync, before anything that rests on that sync is sent. So a kill
+// can leave the log one group ahead, and never behind.
+
+var errLoneFolderIsOld = errors.New("the folder is older than when a replica last ran on it, and there is no other replica to catch up from; " +
+	"put the newer one back, or accept the loss by starting once with --strict-start=false")
+
+// markAt describes the folder whose log holds all that the protocol has sealed or replayed.
+func (w *logWriter) markAt(end wal.Position) marker.Mark {
+	return marker.Mark{Folder: w.Protocol.Disk, Incarnation: uint64(w.paxos.LastVoted()), LogEnd: end}
+}
+
+// verify tells the protocol, which has just started, what the marker says of the folder.
+func (w *logWriter) verify() error {
+	mark, found, vouched := w.Marker.Get(), w.markAt(w.end), w.Handover.vouched
+	w.Handover.vouched = false
+	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
+	switch lone := w.Protocol.Replicas == 1; {
+	case w.behindMarker && lone && w.Protocol.StrictStart:
+		return errLoneFolderIsOld
+	case !lone && (w.behindMarker || w.Handover.rewound):
+		w.Handover.rewound = false
+		w.paxos.Distrust()
+	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
+		w.paxos.Verify()
+	}
+	// The replay has made the last group durable, and the protocol will now rely on it.
+	return w.marked(func() error { return nil })()
+}
+
+// marked wraps the write of what has just been sealed, so that the marker follows it.
+func (w *logWriter) marked(write func() error) func() error {
+	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.State().Verified, w.behindMarker
+	return func() error {
+		// A folder that is in doubt loses its marker first. Otherwise it could log away the
+		// reason for that doubt, be killed, and pass for current at the next start.
+		if !verified && !keepsEvidence {
+			if err := w.Marker.Set(marker.Mark{}); err != nil {
+				return err
+			}
+		}
+		if err := write(); err != nil || !verified {
+			return err
+		}
+		return w.Marker.Set(mark)
+	}
+}
+
+// Vouch takes an operator's word that the folder has not been put back to an older copy. It
+// reports whether that was needed, and then the Node ends, so that the next starts verified.
+func (n *Node) Vouch() (needed bool, err error) {
+	switch {
+	case n.standing == blank || n.err != nil:
+		return false, ErrLoading
+	case n.paxos.State().Verified:
+		return false, nil
+	case !n.paxos.State().Unverified:
+		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
+	}
+	n.Log.Warn("an operator has vouched that the folder is not an old copy")
+	n.Handover.vouched = true
+	n.stop(ErrReopen)
+	return true, nil
+}
+
+// MarkFounded gives a folder that has just been founded its first marker, so that a bare
+// majority of such folders can start.
+func MarkFounded(folder disk.Folder, m marker.Marker) error {
+	l, err := readLabel(folder, format.Supported)
+	if err != nil {
+		return fmt.Errorf("reading the label: %w", err)
+	}
+	return m.Set(marker.Mark{Folder: l.salt, LogEnd: wal.After(0, len(paxos.Founding()))})
+}
+
+// MarkFoundedAt is MarkFounded for a folder of this machine's.
+func MarkFoundedAt(place marker.Place) error {
+	folder, err := disk.OpenOS(place.Folder)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	m, err := marker.Open(place)
+	if err != nil {
+		return err
+	}
+	return errors.Join(MarkFounded(folder, m), m.Close())
+}

@@ -1,0 +1,12 @@
+package marker
+
+import (
+	"os"
+	"syscall"
+)
+
+func defaultParent() string { return os.TempDir() }
+
+// bootOf names this boot. macOS has no file system in memory, so the markers of earlier boots
+// are still there, and are told apart by their names.
+func bootOf(string) (string, error) { return syscall.Sysctl("kern.bootsessionuuid") }

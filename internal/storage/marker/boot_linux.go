@@ -1,0 +1,22 @@
+package marker
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+func defaultParent() string { return "/dev/shm" }
+
+// bootOf needs no name for the boot, since it accepts only memory. A marker on a disk could be
+// put back to an older copy together with its folder, and would then vouch for that.
+func bootOf(dir string) (string, error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(dir, &system); err != nil {
+		return "", err
+	}
+	if kind := uint32(system.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
+		return "", fmt.Errorf("%s is not in memory: markers need a tmpfs, such as /run or /dev/shm", dir)
+	}
+	return "", nil
+}

@@ -1,0 +1,99 @@
+package faults
+
+import (
+	"context"
+	"time"
+)
+
+// StartScenarios are about who may vote straight after a start, with the default flags.
+func StartScenarios() []Scenario {
+	return []Scenario{
+		{"kill everything", killEverything},
+		{"crash everything, then a fourth returns", func(r *round) { strictCrashEverything(r, startAFourth) }},
+		{"crash everything, then vouch", func(r *round) { strictCrashEverything(r, vouch) }},
+		{"crash the only holders, then a fourth returns", func(r *round) { strictCrashOnlyHolders(r, startAFourth) }},
+		{"crash the only holders, then vouch", func(r *round) { strictCrashOnlyHolders(r, vouch) }},
+		{"crash just after a rebuild, strictly", strictCrashAfterRebuild},
+		{"an old disk after a kill", func(r *round) { oldDiskInAColdStart(r, r.kill) }},
+		{"an old disk after a power cut", func(r *round) { oldDiskInAColdStart(r, r.crash) }},
+	}
+}
+
+// laxly is for a scenario in which a bare majority must go on by itself after a power cut.
+func laxly(play func(*round)) func(*round) {
+	return func(r *round) {
+		r.turnStrictStartOff()
+		play(r)
+	}
+}
+
+func (r *round) turnStrictStartOff() { r.addFlags(allReplicas, "--strict-start=false") }
+
+// killEverything leaves the markers, so a bare majority needs no help.
+func killEverything(r *round) {
+	r.kill(allReplicas)
+	r.start(setOf(r.cast()[:majority]...))
+	r.observe()
+}
+
+func strictCrashEverything(r *round, goOn func(*round, set)) {
+	r.crash(allReplicas)
+	returnUnverified(r, setOf(r.cast()[:majority]...), goOn)
+}
+
+func strictCrashOnlyHolders(r *round, goOn func(*round, set)) {
+	c := threeAlone(r)
+	r.observe()
+	r.crash(setOf(c[:3]...))
+	r.network.setCut(r.now.cut, true) // nothing that is on its way may arrive
+	r.heal()
+	returnUnverified(r, setOf(c[0]), goOn)
+}
+
+func strictCrashAfterRebuild(r *round) {
+	c := r.cast()
+	rebuild(r, c[0])
+	r.crash(allReplicas)
+	returnUnverified(r, setOf(c[:majority]...), []func(*round, set){startAFourth, vouch}[r.random.IntN(2)])
+}
+
+// returnUnverified completes a bare majority with rebooted replicas. It must not answer until it is helped, and then must.
+func returnUnverified(r *round, who set, goOn func(*round, set)) {
+	r.now.barred = who
+	r.start(who)
+	r.observeFor(max(r.Hold, 700*time.Millisecond))
+	r.now.barred = 0
+	goOn(r, who)
+	r.observe()
+}
+
+func startAFourth(r *round, _ set) { r.start(setOf((r.now.down & allReplicas).ids()[0])) }
+
+func vouch(r *round, who set) {
+	r.note("vouch for %v", who)
+	for _, id := range who.ids() {
+		p := r.processes[id]
+		var err error
+		r.await(func() bool {
+			ctx, cancel := context.WithTimeout(r.ctx, timeout)
+			defer cancel()
+			_, err = p.Client.Vouch(ctx, p.HTTP) // it may still be loading
+			return err == nil
+		})
+		r.must(err)
+	}
+}
+
+// oldDiskInAColdStart brings an old disk together with the two replicas that missed what it has forgotten.
+func oldDiskInAColdStart(r *round, stop func(set)) {
+	c := r.cast()
+	r.kill(setOf(c[3:]...))
+	r.observeFor(0)
+	putBack := r.keepCopy(c[0])
+	r.observe()
+	stop(setOf(c[:3]...))
+	putBack()
+	r.now.barred |= setOf(c[0])
+	r.start(setOf(c[0], c[3], c[4]))
+	r.observeFor(max(r.Hold, time.Second))
+}
