@@ -181,3 +181,21 @@ func TestAPortNumberHasOneMeaning(t *testing.T) {
 		t.Errorf("only these ports are in use: %v", seen)
 	}
 }
+
+// Without these, every restart of a process would count as a reboot.
+func TestEveryDeploymentKeepsTheMarker(t *testing.T) {
+	for path, lines := range map[string][]string{
+		"systemd/replica.yaml":                {"marker-dir: /run/tallyhouse\n"},
+		"systemd/tallyhouse-replica.service":  {"RuntimeDirectory=tallyhouse\n", "RuntimeDirectoryPreserve=yes\n"},
+		"compose/compose.yaml":                {"TALLYHOUSE_MARKER_DIR: /host-shm/", `"/dev/shm:/host-shm"`},
+		"kubernetes/base/settings.yaml":       {"marker-dir: /memory/"},
+		"kubernetes/base/replicas.yaml":       {"{name: memory, mountPath: /memory}", "{name: memory, emptyDir: {medium: Memory"},
+		"kubernetes/found/kustomization.yaml": {"{name: memory, mountPath: /memory}"},
+	} {
+		for _, line := range lines {
+			if !strings.Contains(read(t, path), line) {
+				t.Errorf("%s lacks %q", path, line)
+			}
+		}
+	}
+}

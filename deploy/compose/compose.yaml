@@ -23,6 +23,8 @@ x-replica-settings: &replica-settings
   TALLYHOUSE_PEERS: replica-0:7000,replica-1:7000,replica-2:7000,replica-3:7000,replica-4:7000
   TALLYHOUSE_PEER_LISTEN: ":7000"
   TALLYHOUSE_DATA: /data
+  # A container's own /dev/shm ends with it, and then every restart would count as a reboot.
+  TALLYHOUSE_MARKER_DIR: /host-shm/tallyhouse-compose
   TALLYHOUSE_MAX_DISK: 1GiB
   TALLYHOUSE_MAX_MEMORY: 1GiB
 
@@ -31,27 +33,27 @@ services:
     <<: *process
     command: [serve]
     environment: {<<: *replica-settings, TALLYHOUSE_ID: "0"}
-    volumes: ["replica-0:/data"]
+    volumes: ["replica-0:/data", "/dev/shm:/host-shm"]
   replica-1:
     <<: *process
     command: [serve]
     environment: {<<: *replica-settings, TALLYHOUSE_ID: "1"}
-    volumes: ["replica-1:/data"]
+    volumes: ["replica-1:/data", "/dev/shm:/host-shm"]
   replica-2:
     <<: *process
     command: [serve]
     environment: {<<: *replica-settings, TALLYHOUSE_ID: "2"}
-    volumes: ["replica-2:/data"]
+    volumes: ["replica-2:/data", "/dev/shm:/host-shm"]
   replica-3:
     <<: *process
     command: [serve]
     environment: {<<: *replica-settings, TALLYHOUSE_ID: "3"}
-    volumes: ["replica-3:/data"]
+    volumes: ["replica-3:/data", "/dev/shm:/host-shm"]
   replica-4:
     <<: *process
     command: [serve]
     environment: {<<: *replica-settings, TALLYHOUSE_ID: "4"}
-    volumes: ["replica-4:/data"]
+    volumes: ["replica-4:/data", "/dev/shm:/host-shm"]
   edge:
     <<: *process
     command: [edge]

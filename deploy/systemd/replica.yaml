@@ -7,6 +7,7 @@ listen: :7379
 http: :8379
 
 data: /var/lib/tallyhouse
+marker-dir: /run/tallyhouse
 max-disk: 4GiB
 max-memory: 4GiB
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
 // Init formats a founding replica's folder. It refuses one that is in use.
@@ -80,4 +81,18 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, fill fu
 		return err
 	}
 	return foundAs(lineage.Founded(replicas, origin), folder, id, replicas, f, rand.Uint64(), 64*kib)
+}
+
+// MarkFoundedAt is MarkFounded for a folder of this machine's.
+func MarkFoundedAt(place marker.Place) error {
+	folder, err := disk.OpenOS(place.Folder)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	m, err := marker.Open(place)
+	if err != nil {
+		return err
+	}
+	return errors.Join(MarkFounded(folder, m), m.Close())
 }

@@ -183,6 +183,9 @@ func (n *Node) chores() {
 	n.log.prepareSpare()
 	n.scrubber.scrub()
 	n.reporter.report()
+	if n.paxos.State().Member {
+		n.Handover.joined = true
+	}
 }
 
 // sendBeacons tells the peers what the parts have to say, if that is due.

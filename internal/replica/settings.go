@@ -52,6 +52,8 @@ type Settings struct {
 
 // Handover is what a Node leaves for the next one in the same process, besides the folder.
 type Handover struct {
+	// joined is set once any of them has joined.
+	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy, and rewound
 	// that a peer has just shown the whole process to be one.
 	vouched, rewound bool

@@ -91,17 +91,3 @@ func MarkFounded(folder disk.Folder, m marker.Marker) error {
 	}
 	return m.Set(marker.Mark{Folder: l.salt, LogEnd: wal.After(0, len(paxos.Founding()))})
 }
-
-// MarkFoundedAt is MarkFounded for a folder of this machine's.
-func MarkFoundedAt(place marker.Place) error {
-	folder, err := disk.OpenOS(place.Folder)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	m, err := marker.Open(place)
-	if err != nil {
-		return err
-	}
-	return errors.Join(MarkFounded(folder, m), m.Close())
-}

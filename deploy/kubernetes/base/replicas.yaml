@@ -60,9 +60,12 @@ spec:
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: memory, mountPath: /memory}
             - {name: settings, mountPath: /settings}
             - {name: secrets, mountPath: /secrets}
       volumes:
+        # This keeps the marker when the container restarts. A new pod counts as a reboot.
+        - {name: memory, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: settings, configMap: {name: tallyhouse}}
         - {name: secrets, secret: {secretName: tallyhouse-replica}}
   volumeClaimTemplates:

@@ -9,6 +9,7 @@ grpc: :9379
 rules: /rules
 
 data: /data
+marker-dir: /memory/markers
 max-disk: 4GiB
 max-memory: 4GiB
 

@@ -22,6 +22,7 @@ patches:
                 securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
                 volumeMounts:
                   - {name: data, mountPath: /data}
+                  - {name: memory, mountPath: /memory}
                   - {name: settings, mountPath: /settings}
 replacements:
   - source: {kind: StatefulSet, fieldPath: spec.template.spec.containers.0.image}
