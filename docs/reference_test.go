@@ -51,7 +51,7 @@ func TestTheReferenceHasEveryCommandOfTheStateMachine(t *testing.T) {
 
 // commands are in the order of the reference.
 var commands = []string{
-	"serve", "edge", "init", "certs", "status", "activate", "backup", "restore", "export",
+	"serve", "edge", "init", "certs", "status", "activate", "vouch", "backup", "restore", "export",
 	"dev", "demo", "bench", "bench merge", "bench echo", "check",
 }
 

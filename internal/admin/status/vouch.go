@@ -13,7 +13,7 @@ func (c Client) Vouch(ctx context.Context, addr string) (needed bool, err error)
 		return false, err
 	}
 	defer body.Close()
-	var answer struct{ Needed bool }
+	var answer map[string]bool
 	err = json.NewDecoder(body).Decode(&answer)
-	return answer.Needed, err
+	return answer["needed"], err
 }
