@@ -189,3 +189,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 168: [An unlimited alternative did not count](168-an-unlimited-alternative-did-not-count.md)
 - 169: [Two errors said that nothing had run](169-two-errors-said-that-nothing-had-run.md)
 - 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
+- 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
+- 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)

@@ -29,6 +29,7 @@ func (c Call) Append(dst []byte, keys [][]byte) Command {
 		readOnly = 1
 	}
 	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), readOnly)
+	dst = le.AppendUint64(dst, 0) // no arrival yet
 	dst = binary.AppendUvarint(AppendBytes(dst, c.Program), uint64(len(keys)))
 	for _, key := range keys {
 		dst = Op{Kind: KindDeclare, Key: key, N: int64(AccessAdmin)}.Append(dst)
@@ -54,7 +55,7 @@ func (c Call) Keys() iter.Seq2[[]byte, Access] {
 
 // callHead reads what lies between a call's kind and its count.
 func (r *Reader) callHead() (c Call) {
-	if head := r.Take(4 + 1); head != nil {
+	if head := r.Take(4 + 1 + arrivalBytes); head != nil {
 		c.Owner, c.ReadOnly = Owner(le.Uint32(head)), head[4] != 0
 	}
 	c.Program = r.Bytes()

@@ -13,9 +13,9 @@ import (
 //
 //	op:       kind, key, the kind's fields
 //	group:    kind, count, that many commands
-//	call:     kind, owner, whether it only reads, program, count, that many declarations
+//	call:     kind, owner, whether it only reads, arrival, program, count, that many declarations
 //	commit:   kind, identity, stamp, reply, count, that many commands
-//	once:     kind, id, ttl, command
+//	once:     kind, arrival, id, ttl, command
 //	numbered: kind, session, number, number-acked, command
 //
 // Only Validate, Kind and Op may be called on bytes that have not been validated.
@@ -48,7 +48,8 @@ func AppendGroup(dst []byte, kind Kind, parts int) Command {
 
 // AppendOnce starts a TH.ONCE. The caller then appends the command to run.
 func AppendOnce(dst, id []byte, ttlMs int64) Command {
-	return binary.AppendVarint(AppendBytes(append(dst, byte(KindOnce)), id), ttlMs)
+	dst = le.AppendUint64(append(dst, byte(KindOnce)), 0)
+	return binary.AppendVarint(AppendBytes(dst, id), ttlMs)
 }
 
 // MaxNumberingBytes is the most that AppendNumbered adds to a command.
@@ -203,7 +204,7 @@ func (r *Reader) Group() (kind Kind, parts int) {
 
 // Once reads the head of a TH.ONCE, which the command to run follows.
 func (r *Reader) Once() (id []byte, ttlMs int64) {
-	r.Byte()
+	r.Take(1 + arrivalBytes)
 	return r.Bytes(), r.Varint()
 }
 

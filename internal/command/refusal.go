@@ -36,6 +36,10 @@ func (r Reply) IsForShare() bool {
 	return r.Code() == CodeOOM && bytes.HasPrefix(v.Bytes, []byte(textTenantFull)) || r.IsHurried()
 }
 
+// HeldUp is the state machine's reply to a command with an id or a hold that comes too long after it was
+// sent. Another try may have run meanwhile, and been forgotten.
+var HeldUp = AppendError(nil, CodeTryAgain, "the command was held up for too long to tell whether it is a repeat; it did not run")
+
 const textTooLongLived = "ttl_ms is longer than this cluster allows: "
 
 // TooLongLived is a proposer's refusal of an id or a hold that would live longer than a flag allows.
@@ -51,4 +55,10 @@ func (r Reply) IsTooLongLived() bool {
 	}
 	v, _, _ := r.Next()
 	return bytes.HasPrefix(v.Bytes, []byte(textTooLongLived))
+}
+
+// LongestIDLifeMs returns the limit that an error's text names, if that refuses an id for its life.
+func LongestIDLifeMs(text string) (ms int64, ok bool) {
+	_, err := fmt.Sscanf(text, textTooLongLived+"an id lives at most %d ms", &ms)
+	return ms, err == nil
 }

@@ -146,6 +146,8 @@ func (m *Machine) change(j *job) {
 	case j.single && m.changePlainCounter(j):
 	case j.mode == command.ModeAdd:
 		m.blindAdd(&j.op, j.key)
+	case m.hasHeldUpPart(j.body.Rest()):
+		m.out = append(m.out, command.HeldUp...)
 	case m.needsRunner(j):
 		m.out = command.AppendNeedsRunner(m.out)
 	case j.single:

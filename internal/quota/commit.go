@@ -78,10 +78,7 @@ func (m *Machine) digest(op *command.Op) int64 {
 	facts, key := space[:0], &m.partKey
 	if op.Kind == command.KindExpectID {
 		m.table.Hash(key, spaceOnce, op.Key)
-		if b := m.table.Get(key); decodeRemembered(b).deadline > max(m.stamp, m.clock) {
-			return m.digestOf(b)
-		}
-		return m.digestOf(le.AppendUint64(facts, uint64(max(m.stamp, m.clock))))
+		return m.digestOf(m.appendIDFacts(facts, key))
 	}
 	var c cell
 	m.table.Hash(key, spaceKeys, op.Key)

@@ -226,13 +226,16 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	return dst
 }
 
+// IsHeldUp reports whether a command that is no transaction comes too late to be applied.
+func (d *Draft) IsHeldUp(c command.Command) bool { return d.m.isHeldUp(c) }
+
 // remembers reports whether a TH.ONCE is a repeat.
 func (d *Draft) remembers(once command.Command) bool {
 	m := d.m
 	r := command.NewReader(once)
 	id, _ := r.Once()
 	m.table.Hash(&m.partKey, spaceOnce, id)
-	return decodeRemembered(m.table.Get(&m.partKey)).deadline > max(m.stamp, m.clock)
+	return decodeRemembered(m.table.Get(&m.partKey)).deadline > m.arrivalOf(once)
 }
 
 func (d *Draft) copiesOpaque(c command.Command) bool {

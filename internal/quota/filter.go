@@ -146,8 +146,10 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 			e.Floor = e.Number
 		}
 		fallthrough
-	case EntryHold, EntryOnce:
+	case EntryHold:
 		return e.Deadline > at.Clock
+	case EntryOnce:
+		return idKept(e.Deadline, at.Clock)
 	}
 	if v := e.keyValue(); v.deadline() <= at.Clock {
 		return false

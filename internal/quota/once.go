@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"cmp"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -36,15 +38,49 @@ func (first remembered) encode(b []byte) {
 
 const textOtherCommand = "this TH.ONCE id was used for another command"
 
-// once runs TH.ONCE.
+// idGrace is how long a TH.ONCE may take from its arrival to its turn. An id's record is kept for
+// so long after its end, so a try that arrived in the id's life finds it, or else does not run.
+// It is as long as an edge waits for an outcome, and must be the same on every replica.
+const idGrace = 5 * command.Second
+
+// idKept reports whether the record of an id with that deadline is still needed at some time.
+func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
+
+// arrivalOf trusts no date beyond the stamp, since a client may have made it up.
+func (m *Machine) arrivalOf(once command.Command) command.Time {
+	return min(cmp.Or(once.Arrival(), m.stamp), m.stamp)
+}
+
+// isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace. A late
+// TH.RESERVE would open again a hold that its retry has opened and settled.
+func (m *Machine) isHeldUp(part command.Command) bool {
+	kind := part.Kind()
+	return (kind == command.KindOnce || kind == command.KindReserve) && !idKept(m.arrivalOf(part), max(m.stamp, m.clock))
+}
+
+// hasHeldUpPart lets a transaction be refused as a whole.
+func (m *Machine) hasHeldUpPart(cmd command.Command) bool {
+	if cmd.Kind() != command.KindMulti {
+		return m.isHeldUp(cmd)
+	}
+	for part := range cmd.Parts() {
+		if m.isHeldUp(part) {
+			return true
+		}
+	}
+	return false
+}
+
+// once runs a TH.ONCE that is not held up.
 func (m *Machine) once(r *command.Reader) {
+	arrival := m.arrivalOf(r.Rest())
 	id, ttlMs := r.Once()
 	body := command.NewReader(r.OnceBody())
 	cmd, now := body.Rest(), max(m.stamp, m.clock)
 	var key table.Key
 	m.table.Hash(&key, spaceOnce, id)
 	switch first := decodeRemembered(m.table.Get(&key)); {
-	case first.deadline <= now:
+	case first.reply == nil || first.deadline <= arrival:
 		start := len(m.out)
 		m.write(&body)
 		first = remembered{now.PlusMs(ttlMs), m.fingerprint(cmd), m.out[start:]}
@@ -63,4 +99,14 @@ func (m *Machine) forget(id []byte) {
 	m.table.Hash(&key, spaceOnce, id)
 	m.out = command.AppendInt(m.out, oneIf(decodeRemembered(m.table.Get(&key)).deadline > max(m.stamp, m.clock)))
 	m.remove(spaceOnce, &key)
+}
+
+// appendIDFacts appends all that the outcome of a TH.ONCE depends on. The time is always
+// among that, so that a commit which is held up fails, and its command is judged anew.
+func (m *Machine) appendIDFacts(dst []byte, key *table.Key) []byte {
+	now := max(m.stamp, m.clock)
+	if b := m.table.Get(key); b != nil && idKept(decodeRemembered(b).deadline, now) {
+		dst = append(dst, b...)
+	}
+	return le.AppendUint64(dst, uint64(now))
 }

@@ -120,7 +120,7 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 		}
 		m.Sweep() // a lap may begin anywhere
 	}
-	m.Barrier(at(5))
+	m.Barrier(at(5) + idGrace)
 	if m.SweepAll(); m.Footprint() != empty {
 		t.Errorf("it holds %+v, and held %+v before", m.Footprint(), empty)
 	}

@@ -160,7 +160,7 @@ func (m *Machine) isGarbage(space table.Space, b []byte) bool {
 	case space == spaceHolds:
 		return decodeHold(b).deadline <= m.clock
 	case space == spaceOnce:
-		return decodeRemembered(b).deadline <= m.clock
+		return !idKept(decodeRemembered(b).deadline, m.clock)
 	case isPlainCounter(b):
 		return false
 	}

@@ -137,7 +137,7 @@ func (in *intake) proposeBatch() (more bool) {
 		if found := in.findSender(mostInFlight - in.queue.InFlight() - f.cost); !found {
 			break
 		}
-		more = in.addNext(f)
+		more = in.addNext(f, stamp)
 	}
 	in.admission.End()
 	if in.builder.Len() == 0 {
@@ -158,12 +158,13 @@ func (in *intake) batchFull() bool {
 
 // addNext adds the next command to the batch or refuses it, and reports false if that must
 // wait. It then keeps its turn, or small commands would starve a large one.
-func (in *intake) addNext(f *flight) bool {
+func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	c, ok := in.queue.Next(in.now)
 	if !ok {
 		return false
 	}
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
+	cmd.SetArrival(stamp - command.Time(max(0, in.now-c.ArrivedAt)))
 	hasCall := cmd.HasCall()
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true

@@ -40,6 +40,7 @@ type worker struct {
 	abortion command.Reply
 	unread   bool
 	readOnly bool
+	arrival  command.Time
 
 	args       [][]byte
 	out, inner command.Reply
@@ -70,7 +71,7 @@ func (w *worker) run(t *task) (spoiled bool) {
 	switch {
 	case w.unread:
 		t.reply = nil
-	case w.abortion != nil && len(t.reads) > 0:
+	case w.abortion != nil && w.abortion.Code().IsOutcome() && len(t.reads) > 0:
 		t.reply, t.commit = w.abortion, w.draft.Abort(nil, t.command, t.reads, w.abortion)
 	case w.abortion != nil:
 		t.reply = w.abortion
@@ -137,9 +138,10 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 	defer w.keepLimits()
 	call, ok := part.Call()
 	if !ok {
-		return w.draft.Apply(dst, part) // its sender's rights were checked on the way
+		return w.apply(dst, part) // its sender's rights were checked on the way
 	}
 	w.keys.open(call)
+	w.arrival = part.Arrival()
 	var kind byte
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
@@ -151,6 +153,15 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 		return w.watch(dst, call)
 	}
 	return command.AppendError(dst, command.CodeErr, "malformed call")
+}
+
+// apply gives up the whole command if a part of it is held up.
+func (w *worker) apply(dst command.Reply, cmd command.Command) command.Reply {
+	if w.abortion == nil && w.draft.IsHeldUp(cmd) {
+		w.abortion = command.HeldUp
+		return dst
+	}
+	return w.draft.Apply(dst, cmd)
 }
 
 func (w *worker) eval(dst command.Reply, owner command.Owner, source []byte, args [][]byte) command.Reply {
@@ -267,7 +278,8 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 		return dst
 	}
 	start := len(dst)
-	if dst = w.draft.Apply(dst, cmd); len(dst)-start > command.MaxCommandBytes {
+	cmd.SetArrival(w.arrival)
+	if dst = w.apply(dst, cmd); len(dst)-start > command.MaxCommandBytes {
 		w.abortTooLarge() // the draft has left values out of it
 	}
 	w.keys.work += len(cmd) + len(dst) - start

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 const (
@@ -72,6 +73,9 @@ func (c *Client) newCommand(queued admit.Command) *pending {
 	c.spare, cmd.next = cmd.next, nil
 	cmd.source, cmd.tag, cmd.cost, cmd.holding, cmd.patientUntil = queued.Source, queued.Tag, queued.Cost, queued.Holding, queued.Deadline
 	c.setBody(cmd, append(cmd.body, queued.Body...))
+	if body := command.Command(cmd.body); body.TakesArrival() && !c.clockAtZero.IsZero() {
+		body.SetArrival(command.Time(c.Clock(queued.ArrivedAt).UnixNano()))
+	}
 	c.hold(cmd, +1)
 	return cmd
 }

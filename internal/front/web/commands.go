@@ -2,6 +2,7 @@ package web
 
 import (
 	"encoding/json"
+	"errors"
 	"math/big"
 	"net/http"
 	"unicode/utf8"
@@ -103,7 +104,18 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 
 // runOnce honours the request's Idempotency-Key, if it has one.
 func (a api) runOnce(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
-	head, err := onceHead(r.Header, user)
+	reply, err := a.runOnceFor(r, user, cmd, defaultIdempotencyTTL.Milliseconds())
+	// Only the replicas know their limit. One below the default takes its place.
+	if refused, ok := errors.AsType[*ask.Error](err); ok && r.Header.Get("Idempotency-TTL-Ms") == "" {
+		if mostMs, ok := command.LongestIDLifeMs(refused.Text); ok {
+			return a.runOnceFor(r, user, cmd, mostMs)
+		}
+	}
+	return reply, err
+}
+
+func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, defaultMs int64) (command.Reply, error) {
+	head, err := onceHead(r.Header, user, defaultMs)
 	if err != nil {
 		return nil, err
 	}

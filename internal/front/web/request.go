@@ -150,8 +150,8 @@ const (
 )
 
 // onceHead returns the start of a TH.ONCE if the request has an
-// Idempotency-Key, and otherwise nothing.
-func onceHead(header http.Header, user *auth.User) (head command.Command, err error) {
+// Idempotency-Key, and otherwise nothing. ttlMs is for a request that sets no time.
+func onceHead(header http.Header, user *auth.User, ttlMs int64) (head command.Command, err error) {
 	keys := header.Values("Idempotency-Key")
 	if len(keys) == 0 {
 		return nil, nil
@@ -159,7 +159,6 @@ func onceHead(header http.Header, user *auth.User) (head command.Command, err er
 	if len(keys) > 1 || keys[0] == "" || len(keys[0]) > maxIdempotencyKeyBytes {
 		return nil, badRequest("send one Idempotency-Key of 1 to %d bytes", maxIdempotencyKeyBytes)
 	}
-	ttlMs := defaultIdempotencyTTL.Milliseconds()
 	if digits := header.Get("Idempotency-TTL-Ms"); digits != "" {
 		if ttlMs, err = integer("Idempotency-TTL-Ms", digits); err != nil {
 			return nil, err

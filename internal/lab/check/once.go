@@ -12,11 +12,7 @@ import (
 func collapseRepeats(commands []*command, options Options) (out, clash []*command) {
 	var ids []string
 	attempts := map[string][]*command{}
-	var end int64
 	for _, c := range commands {
-		if !c.lost {
-			end = max(end, c.ret)
-		}
 		if c.onceMs > 0 {
 			id := c.keys[len(c.keys)-1]
 			if attempts[id] == nil {
@@ -41,9 +37,8 @@ func collapseRepeats(commands []*command, options Options) (out, clash []*comman
 				continue
 			case !c.lost && c.op.Reply != kept.op.Reply:
 				return nil, []*command{kept, c}
-			case c.lost && forgotten <= end:
-				// A straggler may arrive after the id is forgotten, and run again.
-				c.call = max(c.call, forgotten)
+			case c.lost && forgotten <= c.call:
+				// It was sent when the id may have ended, so it may run again.
 			default:
 				dropped[c] = true
 			}

@@ -81,6 +81,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(abstentionTrialShare) {
 		w.tryAbstentions()
 	}
+	if w.err == nil && w.chance(strandedTrialShare) {
+		w.tryStranded()
+	}
 }
 
 // finish makes the checks that need the whole run.

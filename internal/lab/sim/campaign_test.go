@@ -37,6 +37,7 @@ var everydayPaths = []string{
 	"sent a command again as a write",
 	"set a majority's clocks back",
 	"set a minority's clocks back",
+	"stranded a try beyond its id's life",
 	"voted from disk",
 	"was wrongly told that a bare majority was left",
 }

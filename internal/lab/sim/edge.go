@@ -18,6 +18,8 @@ type edge struct {
 	links     []*edgeLink
 	loss      float64
 	nextFlush alarm
+	// heldUntil holds back its packs, as TCP does through a partition.
+	heldUntil time.Duration
 }
 
 // edgeLink is one connection to a process. It is nil in edge.links while down.
@@ -105,7 +107,7 @@ func (e *edge) flush() {
 			w.oracle.noteSent(command)
 		}
 		// Now and then a pack is so late that it meets a later session.
-		delay := w.delay + w.upTo(w.jitter)
+		delay := max(0, e.heldUntil-w.now) + w.delay + w.upTo(w.jitter)
 		if w.chance(e.loss / 4) {
 			delay += w.upTo(600 * ms)
 		}

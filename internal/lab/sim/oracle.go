@@ -78,7 +78,7 @@ func newOracle(w *world) *oracle {
 // identity is the same for a command and for every copy that is sent for it.
 func identity(c command.Command) string {
 	_, inner, _ := c.Numbering()
-	return string(inner.Strict())
+	return string(inner.WithoutArrival().Strict())
 }
 
 func history(commands []*proposal) cstruct.History[*proposal] {

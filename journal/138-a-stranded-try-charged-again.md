@@ -1,0 +1,31 @@
+# A stranded try charged again
+
+**How it showed.** One replica of five was cut off with a `TH.ONCE` in its lane. The gateway tried
+again elsewhere, and was charged. The replica came back after the id had ended, and one order of 30
+had taken 60.
+
+**The cause.** An id was judged when its command ran, and nothing bounded how late that could be.
+
+**Why the obvious mend is not enough.** Refusing a try whose stamp plus its ttl has passed leaves two ways:
+
+- The stranded try is the *later* one. It has a later stamp, so it outlives the id that the first one made.
+- The try is stranded before it has a stamp: in a frozen process's socket, or in TCP between an edge and a replica.
+
+**The mend.** A `TH.ONCE` or a call carries its arrival, which the first edge, Go client or replica
+sets (`command/arrival.go`). The id is judged as of that arrival. Its record is kept 5 s beyond its end,
+and a try whose turn comes 5 s after its arrival is refused, with its whole transaction or script.
+So a try that arrived in the id's life either finds the record or does not run. A `TH.RESERVE` is
+refused 5 s after its stamp, so that it seldom opens again a hold that was settled.
+
+The checker used to excuse a lost try that ran after its id had ended. It no longer does.
+
+**What is left.** Time spent before the store's first process is invisible to it. And a settled hold is
+not remembered, so a late `TH.RESERVE` can still open it again. That hold lapses and is given back.
+
+**Tests.** `quota.TestATryThatIsHeldUpNeverChargesAgain`, `TestWhatIsHeldUpChangesNothing`, and
+`sim.TestStrandedTriesChargeOnce`, whose trial is also among the simulator's seeds. The planted bugs are in `repeats.patch`.
+
+**The cost.** An id takes its room for 5 s longer, which is six times the room for ids of one second.
+A `TH.ONCE` that waits 5 s gets `TRYAGAIN`, even in a loader's pipeline. An edge learns of a jump in the
+cluster's time within a second, and until then its tries may be refused so too. A `TH.ONCE` or a call is
+8 bytes longer. Speed was not measured.
