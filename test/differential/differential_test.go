@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	rounds = flag.Int("rounds", 1000, "random commands, and random scripts, for each version of RESP")
+	rounds = flag.Int("rounds", 1000, "random programs; and random commands and scripts, for each version of RESP")
 	seed   = flag.Uint64("seed", 1, "of the random choices")
 	record = flag.Bool("record", false, "write Redis's replies to testdata/scripts.txt")
 )
