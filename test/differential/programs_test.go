@@ -84,9 +84,9 @@ table.concat(<l>, '', 1, 0)
 <get l>
 <get l>
 {}
-{<n>, <n>}
+{<n>, (<n>)}
 {<n>, k = <many>}
-{<n>; unpack({<n>, <n>})}
+{<n>; unpack({<n>, (<n>)})}
 {<n>, <filler><n>, k = <v>, (<s>):byte(1, 2)}
 {<n>, <filler><n>, <n>, k = <many>}
 (<v> and <l> or <l>)`),
@@ -138,9 +138,9 @@ if <v> then <block> elseif <v> then <exit> else <block> end
 for <new n> = <n> % 3, <n> % 4 do <loop> end
 for <new n> = '2', 1, -0.5 do <loop> end
 for <new n>, <new v> in ipairs({<n>, <values>}) do <loop> end
-for <new n> in pairs({<n>, <n>}) do <loop> end
-for <new n>, <new n> in next, {<n>, <n>} do <loop> end
-for <new n>, <new n>, <new v> in show(ipairs)({<n>, <n>}) do <loop> end
+for <new n> in pairs({<n>, (<n>)}) do <loop> end
+for <new n>, <new n> in next, {<n>, (<n>)} do <loop> end
+for <new n>, <new n>, <new v> in show(ipairs)({<n>, (<n>)}) do <loop> end
 for <new n>, <new v>, <new v>, <new v> in count, 2, <n> % 2 do <loop> end
 for <new s> in (<s>):sub(1, 3):gmatch('.') do <loop> end
 do local turns = 0 while turns < 2 and <v> do turns = turns + 1; <loop> end end

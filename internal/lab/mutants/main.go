@@ -28,6 +28,7 @@ import (
 // These are folders of the module.
 const (
 	labDir     = "internal/lab/"
+	luaDir     = "third_party/gopher-lua" // without its parser, whose line directives hide where its names are
 	simDir     = labDir + "sim"
 	storiesDir = simDir + "/testdata"
 	bugsDir    = labDir + "mutants/bugs"

@@ -96,7 +96,7 @@ func loadProduct() (*product, error) {
 		}
 		p.exports[pkg.ImportPath] = pkg.Export
 		dir, ours := strings.CutPrefix(filepath.ToSlash(pkg.Dir), filepath.ToSlash(p.root)+"/")
-		if !ours || !strings.HasPrefix(dir, "internal/") || strings.HasPrefix(dir, labDir) {
+		if !ours || !strings.HasPrefix(dir, "internal/") && dir != luaDir || strings.HasPrefix(dir, labDir) {
 			continue
 		}
 		for _, name := range pkg.GoFiles {

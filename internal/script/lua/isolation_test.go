@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
+	"github.com/tallyhouse/tallyhouse/third_party/gopher-lua/parse"
 )
 
 // attacks replace redis.call if the compiler is wrong. Each makes a constructor's own
@@ -43,6 +44,17 @@ func TestNoScriptChangesItsInterpreter(t *testing.T) {
 		t.Log(evalIn(in, attack).Reply)
 		if got := evalIn(in, probe).Reply.String(); got != `"sound"` {
 			t.Errorf("the next script gave %s after %s", got, attack)
+		}
+	}
+}
+
+// No compiler is asked here: the code is what gopher-lua makes of a script that was not rewritten.
+func TestTheMachineRefusesToStoreIntoTheLibrary(t *testing.T) {
+	for _, store := range []string{"redis.call = 1", "redis[1] = 1", "redis[0.5] = 1", "redis[k or 'call'] = nil", "redis = 1", "getmetatable(_G).x = 1"} {
+		chunk := must(parse.Parse(strings.NewReader("return function(k) "+store+" end"), chunkName))
+		in, unchecked := newInterpreter(), &program{proto: must(glua.Compile(chunk, chunkName))}
+		if result := in.execute(unchecked, nil, nil, nil, echo); !result.Aborted || !strings.Contains(result.Reply.String(), "read-only table") {
+			t.Errorf("%s gave %s", store, result.Reply)
 		}
 	}
 }
