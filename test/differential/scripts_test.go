@@ -9,8 +9,8 @@ func choices(text string) []string { return strings.Split(strings.TrimSpace(text
 
 // grammar makes Lua. In each rule, the choices without a <rule> end the recursion. It
 // leaves out what Lua does not define: the order of pairs, the length of a list with
-// holes, the order of equal elements after a sort, and addresses. Adding 0 hides that our
-// arithmetic never gives -0.
+// holes, the order of equal elements after a sort, and addresses. Adding 0 hides -0, which a
+// function may take for its constant 0.
 var grammar = map[string][]string{
 	"statement": choices(`
 a = <number>

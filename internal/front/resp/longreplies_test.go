@@ -63,6 +63,7 @@ func drawCommand(t *rapid.T) command.Command {
 		valueCommand("getset " + key + " " + strings.Repeat(other, 2000)),
 		eval(`return string.rep(redis.call('APPEND', KEYS[1], '1') % 10, 50000)`),
 		new(script.Builder).Eval([]byte(`return string.rep(redis.call('STRLEN', KEYS[1]) % 10, 50000)`), words(key), nil, true),
+		new(script.Builder).Eval([]byte(`return string.rep(0, 50000)`), nil, nil, true),
 	}).Draw(t, "command")
 }
 
@@ -113,6 +114,18 @@ func TestLongRepliesComeAsIfOneByOneWithinAnyBudget(t *testing.T) {
 
 var longestValue = constant(command.AppendBulk(nil, bytes.Repeat([]byte("x"), command.MaxValueBytes)))
 
+func TestAScriptWithoutKeysWaitsForRoomForItsReply(t *testing.T) {
+	const room = 4
+	p := new(pipeline)
+	p.budget = &fixedBudget{p, room * maxReplyBytes}
+	for range 100 {
+		p.add(new(script.Builder).Eval([]byte("return ('x'):rep(56000)"), nil, nil, false), nil, false, 0)
+	}
+	if p.takeReady(); p.inFlight == 0 || p.inFlight > room+1 { // one may always go
+		t.Errorf("%d were sent, with room for the replies of %d", p.inFlight, room)
+	}
+}
+
 func distinct(format string, count int) (lines []string) {
 	for i := range count {
 		lines = append(lines, fmt.Sprintf(format, i))
@@ -126,7 +139,6 @@ func TestAClientThatReadsLateGetsEveryLongReplyAndHoldsLittle(t *testing.T) {
 		"reads":   distinct("GET k%d", count),
 		"one key": slices.Repeat([]string{"GET k"}, count),
 		"writes":  distinct("GETDEL k%d", count),
-		"no keys": distinct("EVAL_RO script%d 0", count),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, addr := start(t, Config{Backend: longestValue, Browser: longestValue, Limits: Limits{MaxBufferBytes: bufferBytes}})

@@ -1,0 +1,11 @@
+# 159. A write passed a transaction
+
+**How it showed.** A pipeline sent a `MULTI` with a `SET` and a script without keys, and then another `SET` of the same key, straight to a replica. The later `SET` was acknowledged and then overwritten, 200 times of 200.
+
+**The cause.** A replica keeps a connection's writes in order, so the gate lets one follow another at once, unless the first `MayNeedRunner`. That knew a call only by its declared keys.
+
+**The mend.** `MayNeedRunner` is true of every call.
+
+**The test.** `order.TestNoWritePassesATransactionWithAScriptWithoutKeys`.
+
+**The cost.** Commands on such a transaction's keys wait for its reply, as they do for any other script's.
