@@ -19,6 +19,10 @@ func (op Op) Access() Access {
 		if op.N > 0 {
 			return AccessAdmin
 		}
+	case KindWatch:
+		if op.N > 0 {
+			return AccessSpend // it takes room
+		}
 	case KindDebit:
 		if op.N == 0 {
 			return AccessRead

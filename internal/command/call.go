@@ -53,6 +53,16 @@ func (c Call) Keys() iter.Seq2[[]byte, Access] {
 	}
 }
 
+// mayWrite goes by the call's rights, so whatever a user who can only read sends is a read.
+func (c Call) mayWrite() bool {
+	for _, access := range c.Keys() {
+		if access > AccessRead {
+			return true
+		}
+	}
+	return false
+}
+
 // callHead reads what lies between a call's kind and its count.
 func (r *Reader) callHead() (c Call) {
 	if head := r.Take(4 + 1 + arrivalBytes); head != nil {

@@ -9,19 +9,27 @@ type CommitHead struct {
 	// Identity is the fingerprint of the command that it came from. Another run of that
 	// command makes another commit, and its session must know the two for the same.
 	Identity uint64
-	Stamp    Time
+	// Stamp is the time at which the command ran.
+	Stamp Time
+	// Timeless says that neither the writes nor the reply depend on that time,
+	// so that they hold at any later one at which the records are the same.
+	Timeless bool
 	Reply    Reply
 }
 
 // AppendCommit starts a commit. The caller then appends exactly that many parts.
 func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	dst = le.AppendUint64(le.AppendUint64(append(dst, byte(KindCommit)), h.Identity), uint64(h.Stamp))
-	return binary.AppendUvarint(AppendBytes(dst, h.Reply), uint64(parts))
+	var timeless byte
+	if h.Timeless {
+		timeless = 1
+	}
+	return binary.AppendUvarint(AppendBytes(append(dst, timeless), h.Reply), uint64(parts))
 }
 
 // CommitHead reads what lies between a commit's kind and its count.
 func (r *Reader) CommitHead() CommitHead {
-	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Bytes()}
+	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Bytes()}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

@@ -36,7 +36,7 @@ func (c Command) Touches(dst []Touch) []Touch {
 	}
 	if kind := r.Kind(); kind.IsOp() {
 		r.at++
-		return append(dst, Touch{Key: r.Bytes(), Mode: mode, Once: kind.namesID()})
+		return append(dst, Touch{Key: r.Bytes(), Mode: mode, Once: kind.NamesID()})
 	}
 	for !r.Done() {
 		switch kind := r.Kind(); {
@@ -48,7 +48,7 @@ func (c Command) Touches(dst []Touch) []Touch {
 		default:
 			var op Op
 			r.Op(&op)
-			dst = append(dst, Touch{Key: op.Key, Mode: mode, Once: kind.namesID()})
+			dst = append(dst, Touch{Key: op.Key, Mode: mode, Once: kind.NamesID()})
 		}
 	}
 	return dst
@@ -64,7 +64,8 @@ func (c Command) Mode() Mode {
 }
 
 // IsRead reports whether the command is a read, the Strict copy of one, a call that
-// cannot write, or a transaction of nothing else. All but the first conflict as writes.
+// cannot write, a WATCH that takes no room, or a transaction of nothing else. All but
+// the first conflict as writes.
 func (c Command) IsRead() bool {
 	r := c.Body()
 	return r.IsRead()
@@ -72,7 +73,7 @@ func (c Command) IsRead() bool {
 
 // IsRead is [Command.IsRead] for the command that comes next. It may pass over it.
 func (r *Reader) IsRead() bool {
-	if kind := r.Kind(); kind == KindMulti || kind == KindCall {
+	if kind := r.Kind(); kind == KindMulti || kind == KindCall || kind == KindWatch {
 		return r.onlyReads()
 	}
 	return r.Mode() == ModeRead
@@ -84,11 +85,16 @@ func (r *Reader) onlyReads() bool {
 		case kind == KindOnce:
 			return false
 		case kind == KindCall:
-			if call := r.call(); !call.ReadOnly && len(call.declarations) > 0 {
+			if r.call().mayWrite() {
 				return false
 			}
 		case kind.IsGroup():
 			r.Group()
+		case kind == KindWatch:
+			var op Op
+			if r.Op(&op); op.N != 0 {
+				return false
+			}
 		default:
 			var op Op
 			if r.Op(&op); shapes[kind].mode != ModeRead && (kind != KindDebit || op.N != 0) {

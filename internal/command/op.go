@@ -44,9 +44,13 @@ const (
 const (
 	// KindInspect is TH.INSPECT: Limit, PeriodMs and Burst as for KindTake, or all zero. No group or TH.ONCE may hold it.
 	KindInspect = KindPut + 1
+	// KindWatch is WATCH of one key: N (1 if a missing key may be given a record, or else 0). See watch.go.
+	KindWatch = KindInspect + 1
+	// KindExpectVersion is a part of a commit: N (the Time of the key's Version); FlagNX (any other).
+	KindExpectVersion = KindWatch + 1
 	// OpKindsEnd follows the last kind of Op, to size tables with.
 	// docs/internals/adding-a-command.md lists what else a new kind needs.
-	OpKindsEnd = KindInspect + 1
+	OpKindsEnd = KindExpectVersion + 1
 )
 
 // The kinds of group, each with the parts that it takes.
@@ -76,8 +80,8 @@ func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindCommit }
 // FitsInTransaction reports whether a client's command of this kind may be a part of a KindMulti.
 func (k Kind) FitsInTransaction() bool { return mayHold(KindMulti, k) }
 
-// namesID reports whether the Key of such an op is a TH.ONCE id.
-func (k Kind) namesID() bool { return k == KindForget || k == KindExpectID }
+// NamesID reports whether the Key of such an op is a TH.ONCE id.
+func (k Kind) NamesID() bool { return k == KindForget || k == KindExpectID }
 
 // Flags are an Op's options.
 type Flags uint16
@@ -152,12 +156,15 @@ var shapes = [kindMask + 1]struct {
 	KindPersist:  {"persist", 0, 0, ModeWrite, AccessAdmin},
 	KindForget:   {"th.forget", 0, 0, ModeWrite, AccessAdmin},
 	KindInspect:  {"th.inspect", HasRate | HasBurst, 0, ModeRead, AccessRead},
+	KindWatch:    {"watch", HasN, 0, ModeWrite, AccessRead},
 
 	KindDeclare:    {"declare", HasN, 0, ModeWrite, AccessRead},
 	KindExpectKey:  {"expect key", HasN, 0, ModeWrite, AccessAdmin},
 	KindExpectHold: {"expect hold", HasHold | HasN, 0, ModeWrite, AccessAdmin},
 	KindExpectID:   {"expect id", HasN, 0, ModeWrite, AccessAdmin},
 	KindPut:        {"put", HasHold | HasN | HasTTL, 0, ModeWrite, AccessAdmin},
+
+	KindExpectVersion: {"expect version", HasN, FlagNX, ModeWrite, AccessAdmin},
 
 	KindCall:     {name: "call"},
 	KindCommit:   {name: "commit"},

@@ -7,6 +7,7 @@ type Time int64
 
 // Lengths of time, and its end.
 const (
+	Microsecond Time = 1e3
 	Millisecond Time = 1e6
 	Second      Time = 1e9
 

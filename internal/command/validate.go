@@ -144,8 +144,10 @@ func mayHold(parent, part Kind) bool {
 		return parent == 0 || parent == KindMulti
 	case KindDeclare:
 		return parent == KindCall
-	case KindExpectKey, KindExpectHold, KindExpectID, KindPut:
+	case KindExpectKey, KindExpectHold, KindExpectID, KindExpectVersion, KindPut:
 		return parent == KindCommit
+	case KindWatch:
+		return parent == 0 || parent == KindMulti || parent == KindCommit
 	}
 	switch parent {
 	case KindCall:
@@ -219,7 +221,7 @@ func (op *Op) validate() error {
 		return errKey
 	case op.Kind == KindPut:
 		return op.validatePut()
-	case op.Kind == KindDeclare && uint64(op.N) > uint64(AccessAdmin):
+	case op.Kind == KindDeclare && uint64(op.N) > uint64(AccessAdmin), op.Kind == KindWatch && uint64(op.N) > 1:
 		return errMalformed
 	case shape.fields&HasHold != 0 && !ValidName(op.Hold):
 		return errHold

@@ -150,7 +150,7 @@ func (a *Admission) Release(claim *Claim) {
 // Admit decides on the batch's next command, which must be valid.
 func (a *Admission) Admit(c command.Command) Decision {
 	a.found = false
-	return a.admit(c, false)
+	return orWatchWithoutRoom(a.admit(c, false), c)
 }
 
 // Reserve claims room for a command before its Finding is made, if there is any. A key
@@ -170,7 +170,17 @@ func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(
 // AdmitFound is Admit for a command that has a reservation.
 func (a *Admission) AdmitFound(c command.Command, f Finding) Decision {
 	a.finding, a.found = append(a.finding[:0], f...), true
-	return a.admit(c, true)
+	return orWatchWithoutRoom(a.admit(c, true), c)
+}
+
+// orWatchWithoutRoom lets a WATCH that was refused go on as a read, so that a full store still takes transactions.
+func orWatchWithoutRoom(d Decision, c command.Command) Decision {
+	if d.Refusal != nil && d.Propose == nil {
+		if watch := c.WatchWithoutRoom(); watch != nil {
+			return Decision{Propose: watch}
+		}
+	}
+	return d
 }
 
 // find reports whether the command in hand has a Finding, and makes it if it can.
@@ -200,6 +210,10 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		if refusal := a.config.checkLives(inner); refusal != nil {
 			return Decision{Refusal: refusal}
 		}
+	}
+	if isTooLate(inner, a.summary.Clock) {
+		// In the log it would bring on the next barrier, and that would fail the commits behind it.
+		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
 	if a.shares.any() && !a.shares.ample(inner) {
 		if !a.find(inner) {

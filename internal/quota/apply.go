@@ -114,12 +114,8 @@ func (m *Machine) prepareUncommon(j *job) {
 
 func (m *Machine) run(j *job) {
 	switch {
-	case j.mode == command.ModeRead && m.needsRunner(j):
-		m.out = command.AppendNeedsRunner(m.out)
 	case j.mode == command.ModeRead:
-		if !m.read(j) {
-			m.out = command.AppendAgain(m.out[:0])
-		}
+		m.runRead(j)
 	case j.mode == command.ModeAdd && m.meetsDeadline(j.key):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
@@ -130,6 +126,16 @@ func (m *Machine) run(j *job) {
 	default:
 		m.change(j)
 	}
+}
+
+func (m *Machine) runRead(j *job) {
+	stamp := m.stamp
+	if m.stamp = m.timeOfJob(j); m.needsRunner(j) {
+		m.out = command.AppendNeedsRunner(m.out)
+	} else if !m.read(j) {
+		m.out = command.AppendAgain(m.out[:0])
+	}
+	m.stamp = stamp
 }
 
 func (m *Machine) meetsDeadline(key *table.Key) bool {
@@ -148,6 +154,14 @@ func (m *Machine) change(j *job) {
 		m.blindAdd(&j.op, j.key)
 	case m.hasHeldUpPart(j.body.Rest()):
 		m.out = append(m.out, command.HeldUp...)
+	default:
+		m.runWrite(j)
+	}
+}
+
+func (m *Machine) runWrite(j *job) {
+	stamp := m.stamp
+	switch m.stamp = m.timeOfJob(j); {
 	case m.needsRunner(j):
 		m.out = command.AppendNeedsRunner(m.out)
 	case j.single:
@@ -155,6 +169,7 @@ func (m *Machine) change(j *job) {
 	default:
 		m.write(&j.body)
 	}
+	m.stamp, m.opened = stamp, m.opened[:0]
 }
 
 // write runs the command that comes next, as a write.
@@ -186,12 +201,21 @@ func (m *Machine) writeOp(op *command.Op, key *table.Key) {
 		m.forget(op.Key)
 	case command.KindPut:
 		m.putOpaque(op, key)
+	case command.KindWatch:
+		m.watch(op, key)
 	default:
+		if onlyLooks(op) && m.readOp(op, key) {
+			return // so a read leaves no trace on its key, whatever it is a part of
+		}
 		var c cell
 		m.openForWrite(&c, key)
 		m.execute(op, &c)
 		m.store(&c)
 	}
+}
+
+func onlyLooks(op *command.Op) bool {
+	return op.Kind.Mode() == command.ModeRead || op.Kind == command.KindDebit && op.N == 0
 }
 
 // read runs a read, and reports false if it met a deadline.

@@ -9,7 +9,7 @@ import (
 type cell struct {
 	value
 	key *table.Key
-	now command.Time // the command's time on this key
+	now command.Time // the command's time
 
 	wasRemoved bool // the table holds EntryNothing for it
 	wasOpaque  bool // or an opaque value
@@ -45,8 +45,8 @@ func (m *Machine) look(c *cell, key *table.Key) (steady bool) {
 func (m *Machine) open(c *cell, key *table.Key) {
 	m.fetch(c, key)
 	if c.deadline() <= m.clock {
-		m.clear(c)
-		c.last = 0
+		m.dropHolds(c)
+		c.value = value{}
 	}
 }
 
@@ -56,7 +56,9 @@ func (m *Machine) openForWrite(c *cell, key *table.Key) {
 	if !c.exists() && c.last == 0 {
 		return // a write that leaves a missing key missing must not take room
 	}
-	c.last = c.now
+	if !c.marked || !m.keepsMark(c) {
+		c.change()
+	}
 	if c.deadline() <= c.now {
 		m.clear(c)
 	} else if c.holds.root != 0 {
@@ -66,12 +68,20 @@ func (m *Machine) openForWrite(c *cell, key *table.Key) {
 
 // clear removes the value and its holds, and keeps the key's time.
 func (m *Machine) clear(c *cell) {
-	m.dropHolds(c)
-	c.value = value{last: c.last}
+	if c.exists() {
+		m.dropHolds(c)
+		c.value = value{last: c.now}
+	}
 }
 
+// change records the command's time, and ends any watch. It goes with every change of a value.
+func (c *cell) change() { c.last, c.marked, c.markEnds = c.now, false, 0 }
+
 // become makes the cell one of the given kind, which it is already unless it is empty.
-func (c *cell) become(kind EntryKind) { c.kind, c.last = kind, c.now }
+func (c *cell) become(kind EntryKind) {
+	c.kind = kind
+	c.change()
+}
 
 // store ends a command's work on a cell.
 func (m *Machine) store(c *cell) {
@@ -96,7 +106,7 @@ func (m *Machine) put(c *cell) {
 		m.countOpaque(c.key, len(c.data), 1)
 	}
 	if !c.exists() {
-		if c.last <= m.clock {
+		if c.deadline() <= m.clock {
 			m.table.Delete(c.key)
 			return
 		}

@@ -296,6 +296,9 @@ func MaxChangeBytes(c command.Command) int {
 	// Each part may change a key, and a hold that repeats its name or an id
 	// that repeats its reply.
 	bytes += 2*len(r.Rest()) + maxReplyBytes(r.Rest())
+	if r.Kind() == command.KindMulti {
+		bytes += droppedBytes(r)
+	}
 	return bytes + r.CountOps()*(3*chunkBytes+keyEntryBytes+holdEntryBytes+onceEntryBytes)
 }
 
@@ -304,7 +307,17 @@ func touchedBytes(r *command.Reader) (bytes int) {
 	const chunkBytes = 2
 	for op := (command.Op{}); r.NextOp(&op); {
 		bytes += 3*chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes
-		if op.Kind == command.KindSettle {
+		if op.Kind == command.KindSettle || op.Kind == command.KindReserve { // either may have its hold removed
+			bytes += len(op.Key) + len(op.Hold) + holdEntryBytes
+		}
+	}
+	return bytes
+}
+
+// droppedBytes bounds the removals of the holds that the remaining ops open, and may drop again.
+func droppedBytes(r command.Reader) (bytes int) {
+	for op := (command.Op{}); r.NextOp(&op); {
+		if op.Kind == command.KindReserve {
 			bytes += len(op.Key) + len(op.Hold) + holdEntryBytes
 		}
 	}

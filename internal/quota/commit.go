@@ -13,29 +13,57 @@ func (m *Machine) identity(cmd command.Command) uint64 {
 	return m.fingerprint(cmd)
 }
 
-// commit runs at the stamp of its draft, and a key's digest covers its time as well as
-// its value. So the writes do here exactly what they did in the draft, and the time
-// that a script was told is the time at which it took effect. A barrier that moves the
-// agreed clock past that stamp fails the commit.
+// commit runs at the time of its draft, on records that are as the draft found them. So the
+// writes do here exactly what they did there, and the time that a script was told is the time at
+// which it took effect. If a barrier or a write to one of its keys has passed that time, the
+// commit fails, unless it is timeless. Then it runs later.
 func (m *Machine) commit(r *command.Reader) {
-	head := command.NewReader(r.Rest()[1:])
-	h, batchStamp := head.CommitHead(), m.stamp
+	h := commitHead(r.Rest())
 	r.Group()
-	if m.stamp = h.Stamp; m.meets(*r) {
+	m.stamp = h.Stamp
+	if m.stamp = m.timeOf(*r, draftStep); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
 		m.commitParts(r)
 		m.out = append(m.out, h.Reply...)
 	} else {
 		m.out = command.AppendNeedsRunner(m.out)
 	}
-	m.stamp = batchStamp
+}
+
+func commitHead(commit command.Command) command.CommitHead {
+	r := command.NewReader(commit[1:])
+	return r.CommitHead()
+}
+
+// isTooLate reports whether a command without a number is a commit that is sure to fail, at that agreed clock.
+func isTooLate(c command.Command, clock command.Time) bool {
+	if c.Kind() != command.KindCommit {
+		return false
+	}
+	h := commitHead(c)
+	return !h.Timeless && h.Stamp < clock+draftStep
 }
 
 // meets checks a commit's expectations. It changes nothing, or rivals would fail each other for ever.
 func (m *Machine) meets(parts command.Reader) bool {
 	for op := (command.Op{}); parts.NextOp(&op); {
-		if isExpectation(op.Kind) && op.N != anyValue && op.N != m.digest(&op) || op.Kind == command.KindPut && len(op.Hold) > m.config.maxValueBytes() {
+		if !m.allows(&op) {
 			return false
 		}
+	}
+	return true
+}
+
+// allows reports whether one part of a commit lets it run.
+func (m *Machine) allows(op *command.Op) bool {
+	switch op.Kind {
+	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:
+		return op.N == anyValue || op.N == m.digest(op)
+	case command.KindExpectVersion:
+		m.table.Hash(&m.partKey, spaceKeys, op.Key)
+		same := m.version(&m.partKey).Time == command.Time(op.N)
+		return same != op.Flags.Any(command.FlagNX)
+	case command.KindPut:
+		return len(op.Hold) <= m.config.maxValueBytes()
 	}
 	return true
 }
@@ -47,7 +75,7 @@ func (m *Machine) commitParts(r *command.Reader) {
 		case command.KindExpectKey:
 			m.nextOp(r, &op, &m.partKey)
 			m.recordDeadlines(&m.partKey)
-		case command.KindExpectHold, command.KindExpectID:
+		case command.KindExpectHold, command.KindExpectID, command.KindExpectVersion:
 			r.Op(&op)
 		default:
 			m.write(r)
@@ -65,10 +93,6 @@ func (m *Machine) recordDeadlines(key *table.Key) {
 	}
 }
 
-func isExpectation(kind command.Kind) bool {
-	return kind >= command.KindExpectKey && kind <= command.KindExpectID
-}
-
 // anyValue is a digest that every record matches.
 const anyValue = 0
 
@@ -83,7 +107,7 @@ func (m *Machine) digest(op *command.Op) int64 {
 	var c cell
 	m.table.Hash(key, spaceKeys, op.Key)
 	if m.peek(&c, key); op.Kind == command.KindExpectKey {
-		return m.digestOf(m.appendFacts(le.AppendUint64(facts, uint64(c.now)), &c.value))
+		return m.digestOf(m.appendFacts(facts, &c.value))
 	}
 	holdKey := m.holdKey(op.Key, op.Hold)
 	if h, open := m.findHold(&holdKey, &c); open {
@@ -92,10 +116,10 @@ func (m *Machine) digest(op *command.Op) int64 {
 	return m.digestOf(facts)
 }
 
-// digestOf has a key of its own, since clients are shown its results. It is never anyValue.
+// digestOf is secret, like a fingerprint, and never anyValue.
 func (m *Machine) digestOf(facts []byte) int64 { return int64(m.hashKeys.facts.Sum(facts) | 1) }
 
-// appendFacts leaves out a value's time, and its holds.
+// appendFacts leaves out a value's time, its mark and its holds.
 func (m *Machine) appendFacts(dst []byte, v *value) []byte {
 	var contents uint64
 	if v.kind.IsOpaque() {

@@ -43,15 +43,9 @@ func putting(m *Machine, stamp command.Time, key string, data []byte, expiresMs 
 
 // valuesAt lists what each key would be found to hold, leaving out when it was written.
 func valuesAt(m *Machine, stamp command.Time, reads Reads) (digests []int64) {
-	d := NewDraft()
-	d.Begin(m, stamp)
-	d.Load(m, reads)
+	m.stamp = stamp
 	for _, read := range reads {
-		digest, _ := d.Version(read.Key)
-		if read.Kind != command.KindExpectKey {
-			digest = d.m.digest(&read)
-		}
-		digests = append(digests, digest)
+		digests = append(digests, m.digest(&read))
 	}
 	return digests
 }
@@ -89,6 +83,10 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				if twin.opaque != m.opaque && m.Keys() == twin.Keys() && m.removedKeys == 0 {
 					t.Fatalf("seed %d: opaque values take %v, and %v once loaded", seed, m.opaque, twin.opaque)
 				}
+				ranAt := d.m.stamp
+				if commitHead(commit).Timeless {
+					ranAt = m.timeOfReads(ReadsOf(c), ranAt)
+				}
 				if apply(m, commit, w.stamp()).NeedsRunner() {
 					if failed++; !slices.Equal(digests(t, before), digests(t, stateOf(m))) {
 						t.Fatalf("seed %d: the failed commit of %v changed the state", seed, c)
@@ -101,11 +99,11 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit)) {
 					t.Fatalf("seed %d: the commit of %v made %d bytes of changes", seed, c, grown)
 				}
-				want := apply(twin, c.Strict(), stamp)
+				want := apply(twin, c.Strict(), ranAt)
 				if want.NeedsRunner() || bytes.Contains(reply, []byte("cannot wrap")) {
 					continue
 				}
-				if committed++; !bytes.Equal(reply, want) || !slices.Equal(valuesAt(m, stamp, ReadsOf(c)), valuesAt(twin, stamp, ReadsOf(c))) {
+				if committed++; !bytes.Equal(reply, want) || !slices.Equal(valuesAt(m, ranAt, ReadsOf(c)), valuesAt(twin, ranAt, ReadsOf(c))) {
 					t.Fatalf("seed %d: %v gave %v, and by itself %v\nbefore: %v\nafter: %v\nby itself: %v",
 						seed, c, reply, want, entries(before), entries(stateOf(m)), entries(stateOf(twin)))
 				}

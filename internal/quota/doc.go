@@ -13,8 +13,8 @@
 // commute with reads and blind adds with blind adds ([command.Command.Touches]).
 // Three rules keep that true in the presence of time:
 //
-//   - A command's time is the highest of its stamp, the time of the last write
-//     to its key, and the agreed clock, which only a barrier moves.
+//   - A command has one time: the highest of its stamp, the times of the last writes
+//     to its keys, and the agreed clock, which only a barrier moves. See time.go.
 //   - Reads and adds never record a time. One that finds a deadline between
 //     the key's time and its own does nothing and answers Again; its proposer
 //     sends it again as a write ([command.Command.Strict]).

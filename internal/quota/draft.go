@@ -25,11 +25,16 @@ type Draft struct {
 	contents      [][]byte
 	loadedBytes   int
 	maxValueBytes int
+	// stamp is that of the next command, and loadedAt the latest time for which records were copied.
+	stamp, loadedAt command.Time
 
-	// Of the command in hand.
+	// Of the command in hand, whose time is m.stamp.
 	expected Reads
 	writes   []write
-	now      command.Time
+	usedTime bool
+	// versions are those that its keys began with, and watched expects the ones that it depends on.
+	versions []command.Version
+	watched  Reads
 	scratch  []byte
 }
 
@@ -100,16 +105,19 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.deadlines = deadlineTrees{nodePool: nodePool{table: m.table}}
 	m.setHashKeys(&from.hashKeys)
 	m.SetFormat(from.format)
-	m.clock, m.stamp = from.clock, min(stamp, command.LatestStamp)
+	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)
 	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.config.maxValueBytes()
 }
 
-// Load copies records. It reports false if the draft is full before it has them all.
-func (d *Draft) Load(from *Machine, reads Reads) bool {
-	stamp := from.stamp
-	from.stamp = d.m.stamp
-	defer func() { from.stamp = stamp }()
+// Load copies the records of a command. If the draft is full before it has them all, it returns
+// those that it took to fill it.
+//
+// Holds are copied as they stand at one time, which for the first command is its own. A later
+// command may run when one more has ended, and then its commit fails.
+func (d *Draft) Load(from *Machine, reads Reads) (tooMany Reads) {
+	d.loadedAt = max(d.loadedAt, from.timeOfReads(reads, d.stamp))
+	d.m.stamp = d.loadedAt
 	for i := range reads {
 		switch op := &reads[i]; op.Kind {
 		case command.KindExpectKey:
@@ -120,10 +128,10 @@ func (d *Draft) Load(from *Machine, reads Reads) bool {
 			d.loadID(from, op.Key)
 		}
 		if d.loadedBytes > MaxDraftBytes {
-			return false
+			return reads[:i+1]
 		}
 	}
-	return true
+	return nil
 }
 
 func (d *Draft) loadKey(from *Machine, name []byte) {
@@ -133,14 +141,31 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 	}
 	var c cell
 	from.table.Hash(&from.partKey, spaceKeys, name)
-	if from.peek(&c, &from.partKey); c.kind.IsOpaque() {
+	if from.fetch(&c, &from.partKey); c.deadline() <= from.clock {
+		return
+	}
+	if c.kind.IsOpaque() {
+		if c.deadline() <= d.loadedAt {
+			c.data = nil
+		}
 		d.loadedBytes += len(c.data)
 		c.data = d.keep(bytes.Clone(c.data))
 	}
 	if c.holds.root != 0 {
-		c.holds.root = d.m.deadlines.add(0, command.Never, 0) // stands for the holds that are not copied
+		d.summarizeHolds(from, &c.value)
 	}
 	d.m.put(&cell{value: c.value, key: key})
+}
+
+// summarizeHolds gives a value that was copied a tree of the draft's own. One node stands
+// for all the holds that have ended by the command's time, and one for those that have not.
+func (d *Draft) summarizeHolds(from *Machine, v *value) {
+	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
+	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
+	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.add(0, command.Never, 0)
+	if ending.positive() {
+		v.holds.root = d.m.deadlines.insert(v.holds.root, d.loadedAt, ending)
+	}
 }
 
 func (d *Draft) loadHold(from *Machine, op *command.Op) {
@@ -183,21 +208,53 @@ func (d *Draft) contentsOf(v *value) []byte {
 }
 
 // Start begins a command, which may use only records that it names and that were loaded.
+// Each command has a time of its own, by which more may have ended than for the last.
 func (d *Draft) Start(reads Reads) {
+	m := d.m
 	clear(d.writes)
-	d.expected, d.writes, d.now = reads, d.writes[:0], max(d.m.stamp, d.m.clock)
+	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
+	m.stamp, m.opened = m.timeOfReads(reads, d.stamp), m.opened[:0]
+	d.stamp += draftStep
 	for i := range reads {
 		op := &reads[i]
-		if op.N = d.m.digest(op); op.Kind == command.KindExpectKey {
-			var c cell
-			d.m.fetch(&c, &d.m.partKey)
-			d.now = max(d.now, c.now)
+		if op.N = m.digest(op); op.Kind == command.KindExpectKey {
+			key := d.key(op.Key)
+			d.versions = append(d.versions, m.version(key))
+			m.recordDeadlines(key)
 		}
 	}
 }
 
-// Now is the command's time.
-func (d *Draft) Now() command.Time { return d.now }
+// Now is the command's time. Once that has been asked for, its commit can run at no other.
+func (d *Draft) Now() command.Time {
+	d.usedTime = true
+	return d.m.stamp
+}
+
+// HasVersion reports whether one of the command's keys began with a version that was watched.
+// If not, the command must end with nothing done, and nothing else read.
+func (d *Draft) HasVersion(key []byte, watched command.Version) bool {
+	found := d.firstVersion(key)
+	if found.Time == watched.Time {
+		d.expectVersion(key)
+		return found == watched && found.Time != unwatched
+	}
+	// Any other version would do as well, so the writers of a busy key cannot keep this commit failing.
+	for i := range d.expected {
+		d.expected[i].N = anyValue
+	}
+	d.watched = Reads{{Kind: command.KindExpectVersion, Flags: command.FlagNX, Key: key, N: int64(watched.Time)}}
+	return false
+}
+
+func (d *Draft) firstVersion(key []byte) command.Version {
+	i, _ := slices.BinarySearchFunc(d.expected, command.Op{Kind: command.KindExpectKey, Key: key}, compareReads)
+	return d.versions[i]
+}
+
+func (d *Draft) expectVersion(key []byte) {
+	d.watched = append(d.watched, command.Op{Kind: command.KindExpectVersion, Key: key, N: int64(d.firstVersion(key).Time)})
+}
 
 // MaxValueBytes is the longest value that Put takes.
 func (d *Draft) MaxValueBytes() int { return d.maxValueBytes }
@@ -212,10 +269,11 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
 	c = c.WithoutStrict()
+	d.noteDependence(c)
 	j := &m.jobs[0]
 	switch m.prepare(j, &m.keys[0], c); {
 	case j.mode == command.ModeRead:
-		m.read(j) // all that has ended by now is gone, so it meets no deadline
+		m.write(&j.body) // which changes nothing, since Start has dealt with all that has ended
 	case j.single && j.op.SetsExpiry() && d.copiesOpaque(c):
 		d.expireOpaque(&j.op)
 	default:
@@ -228,6 +286,16 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 
 // IsHeldUp reports whether a command that is no transaction comes too late to be applied.
 func (d *Draft) IsHeldUp(c command.Command) bool { return d.m.isHeldUp(c) }
+
+// noteDependence sees what a command depends on, besides the values of its keys.
+func (d *Draft) noteDependence(c command.Command) {
+	d.usedTime = d.usedTime || c.Kind() == command.KindOnce
+	for op := range c.Ops() {
+		if d.usedTime = d.usedTime || usesTime(&op); op.Kind == command.KindWatch {
+			d.expectVersion(op.Key)
+		}
+	}
+}
 
 // remembers reports whether a TH.ONCE is a repeat.
 func (d *Draft) remembers(once command.Command) bool {
@@ -290,9 +358,11 @@ func (d *Draft) Put(key []byte, kind EntryKind, data []byte, expiresMs int64) {
 			earlier.Hold = nil
 		}
 	}
-	if c := d.peek(key); c.kind.IsOpaque() {
+	c := d.peek(key)
+	if c.kind.IsOpaque() {
 		d.contents[le.Uint32(c.data)] = nil
 	}
+	d.usedTime = d.usedTime || expiresMs != 0 && expiresMs != c.expiresMs // a new expiry may have passed
 	put := command.Op{Kind: command.KindPut, Key: bytes.Clone(key), Hold: data, N: int64(kind), TTLMs: expiresMs}
 	d.writes = append(d.writes, write{put: put})
 	put.Hold = d.keep(data)
@@ -301,6 +371,7 @@ func (d *Draft) Put(key []byte, kind EntryKind, data []byte, expiresMs int64) {
 
 // putCounter keeps a counter for its last millisecond, in which SET with that expiry would delete it.
 func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
+	d.usedTime = d.usedTime || expiresMs != 0
 	set := command.Op{Kind: command.KindSet, Key: key, N: n}
 	switch c := d.peek(key); {
 	case expiresMs == 0:
@@ -324,12 +395,6 @@ func (d *Draft) applySilently(op command.Op) {
 	d.writes, d.m.out = append(d.writes, write{command: c}), d.m.out[:start]
 }
 
-// Version is a digest of a key's value, and the time of its last write, which may be forgotten as zero.
-func (d *Draft) Version(key []byte) (digest int64, written command.Time) {
-	c := d.peek(key)
-	return d.m.digestOf(d.m.appendFacts(nil, &c.value)), c.last
-}
-
 // Commit appends the command's commit, or reports false if that would be too large.
 // A commit has its command's number, and then its reply. Otherwise it answers OK.
 func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (commit command.Command, ok bool) {
@@ -345,19 +410,21 @@ func (d *Draft) Abort(dst []byte, c command.Command, reads Reads, reply command.
 	return d.AbortUnread(dst, c, reads, reply)
 }
 
-// AbortUnread is Abort for a command that was never started. It still names one key, the
+// AbortUnread is Abort for a reply that does not depend on any record. It still names one key, the
 // same in every run, so that all replicas put this commit and any other in one order.
 func (d *Draft) AbortUnread(dst []byte, c command.Command, reads Reads, reply command.Reply) command.Command {
+	d.usedTime, d.watched = false, nil
 	commit, _ := d.appendCommit(dst, c, reply, Reads{{Kind: reads[0].Kind, Key: reads[0].Key, N: anyValue}}, nil)
 	return commit
 }
 
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
-	head := command.CommitHead{Stamp: d.m.stamp, Reply: command.AppendOK(nil)}
+	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, Reply: command.AppendOK(nil)}
 	if n, inner, numbered := c.Numbering(); numbered {
 		head.Identity, head.Reply = d.identity(inner), reply
 		dst = n.Append(dst)
 	}
+	reads = append(slices.Clip(reads), d.watched...)
 	start, ops := len(dst), len(reads)
 	dst = command.AppendCommit(dst, head, len(reads)+len(writes))
 	for _, op := range reads {

@@ -31,7 +31,7 @@ type EntryKind uint8
 
 // The kinds of Entry, each with the fields that it uses.
 const (
-	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time
+	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time; or one that is watched: also Marked, Deadline
 	EntryCounter                  // Key, Time, Balance, ExpiresMs; if it has holds, Generation and Deadline (the last one's)
 	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond)
 	EntryWindow                   // Key, Time, Deadline, Amount (used)
@@ -64,7 +64,9 @@ type Entry struct {
 	Kind EntryKind
 	Key  []byte
 	Hold []byte
-	// Time is a key's last write, or zero if the agreed clock has passed that.
+	// Marked says that the key is watched, and has not changed since its Time.
+	Marked bool
+	// Time is a key's last write. Unless the key is marked or opaque, it is zero if the agreed clock has passed that.
 	// A hold whose Deadline is not after its key's Time has already come back.
 	Time     command.Time
 	Deadline command.Time
@@ -144,16 +146,25 @@ func (e *Entry) Append(dst []byte) []byte {
 	return e.appendKey(dst)
 }
 
+// timeMarked is a bit that no time uses. In an entry it stands for Marked.
+const timeMarked = 1 << 63
+
 func (e *Entry) appendKey(dst []byte) []byte {
 	if e.Kind.IsOpaque() {
 		return e.appendOpaque(dst)
 	}
 	dst = append(appendName(dst, spaceKeys, e.Key), 0, 0)
 	start, tag := len(dst)-1, byte(e.Kind)
-	if e.Time != 0 {
+	if e.Marked {
+		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time)|timeMarked)
+	} else if e.Time != 0 {
 		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time))
 	}
 	switch e.Kind {
+	case EntryNothing:
+		if e.Marked {
+			dst = le.AppendUint64(dst, uint64(e.Deadline))
+		}
 	case EntryBucket, EntryWindow:
 		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(e.Deadline)), uint64(e.Amount))
 	case EntryCounter:
@@ -188,11 +199,11 @@ func (e *Entry) appendOpaque(dst []byte) []byte {
 
 // appendKeyEntry encodes a value as the table has it.
 func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
-	e := Entry{Kind: v.kind, Key: key, Time: v.last, Deadline: v.ends, Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Data: v.data}
+	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Data: v.data}
 	if root := v.holds.root; root != 0 {
 		e.Generation, e.Deadline, e.Balance = v.holds.generation, m.deadlines.latest(root), v.balance.plus(m.deadlines.sum(root))
 	}
-	if v.kind == EntryNothing && v.last <= m.clock {
+	if v.kind == EntryNothing && v.deadline() <= m.clock {
 		return append(appendName(dst, spaceKeys, key), 0)
 	}
 	return e.appendKey(dst)
@@ -200,8 +211,10 @@ func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) keyValue() value {
-	v := value{kind: e.Kind, last: e.Time, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, data: e.Data, holds: holdSet{generation: e.Generation}}
-	if e.Kind != EntryCounter {
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, data: e.Data, holds: holdSet{generation: e.Generation}}
+	if e.Kind == EntryNothing {
+		v.markEnds = e.Deadline
+	} else if e.Kind != EntryCounter {
 		v.ends = e.Deadline
 	}
 	return v
@@ -259,10 +272,14 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 func (e *Entry) decodeKey(v *command.Reader) bool {
 	tag := v.Byte()
 	if e.Kind = EntryKind(tag & tagKindMask); tag&tagTime != 0 {
-		e.Time = command.Time(v.Uint64())
+		word := v.Uint64()
+		e.Time, e.Marked = command.Time(word&^timeMarked), word&timeMarked != 0
 	}
 	switch e.Kind {
 	case EntryNothing:
+		if e.Marked {
+			e.Deadline = command.Time(v.Uint64())
+		}
 		return tag == tagTime
 	case EntryBucket, EntryWindow:
 		e.Deadline, e.Amount = command.Time(v.Uint64()), int64(v.Uvarint())
@@ -273,7 +290,7 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 	}
 	if e.Kind.IsOpaque() {
 		e.Data = v.Take(uint64(len(v.Rest())))
-		return tag&(tagWide|tagHolds) == 0 && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes
+		return tag&(tagWide|tagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes
 	}
 	if tag&tagHolds != 0 {
 		e.Generation, e.Deadline = v.Uint64(), command.Time(v.Uint64())

@@ -151,10 +151,11 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 	case EntryOnce:
 		return idKept(e.Deadline, at.Clock)
 	}
-	if v := e.keyValue(); v.deadline() <= at.Clock {
+	v := e.keyValue()
+	if v.deadline() <= at.Clock {
 		return false
 	}
-	if e.Time <= at.Clock {
+	if e.Time <= at.Clock && !v.remembersTime() {
 		e.Time = 0
 	}
 	if e.Kind == EntryCounter && e.Deadline <= at.Clock { // all its holds have lapsed

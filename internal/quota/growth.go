@@ -13,6 +13,8 @@ func mayCreate(op *command.Op) bool {
 		return !op.Flags.Any(command.FlagXX)
 	case command.KindTake, command.KindWindow, command.KindThrottle:
 		return spent(op) > 0
+	case command.KindWatch:
+		return op.N > 0
 	case command.KindDebit:
 		return op.N > 0 && op.Flags != 0
 	}

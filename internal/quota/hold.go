@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"bytes"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -26,6 +28,9 @@ type hold struct {
 }
 
 const holdBytes = 24
+
+// openedHold points into the command in hand.
+type openedHold struct{ key, name []byte }
 
 func decodeHold(b []byte) hold {
 	return hold{command.Time(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
@@ -90,6 +95,7 @@ func (m *Machine) openHold(op *command.Op, c *cell) {
 	key, h := m.holdKey(op.Key, op.Hold), hold{c.now.PlusMs(op.TTLMs), op.N, c.holds.generation}
 	m.putHold(&key, h)
 	m.changedHold(&key, h)
+	m.opened = append(m.opened, openedHold{op.Key, op.Hold})
 	c.holds.root = m.deadlines.add(c.holds.root, h.deadline, h.amount)
 }
 
@@ -106,6 +112,7 @@ func (m *Machine) settle(op *command.Op, c *cell) {
 	}
 	if open {
 		m.remove(spaceHolds, &key)
+		c.change()
 		c.balance = balance
 		m.shrinkHolds(c, m.deadlines.remove(c.holds.root, h.deadline, h.amount))
 	}
@@ -128,14 +135,32 @@ func (m *Machine) lookAtHolds(c *cell) (steady bool) {
 	return m.deadlines.sumUpTo(c.holds.root, c.now) == lapsed
 }
 
-// dropHolds forgets all holds, and gives nothing back. Their records stay for a
-// while, so the key's time moves on far enough that no later set gets their generation.
-func (m *Machine) dropHolds(c *cell) {
-	if c.holds.root != 0 {
-		c.last = max(c.last, command.Time(c.holds.generation))
-		m.deadlines.free(c.holds.root)
-		m.shrinkHolds(c, 0)
+// meetsEndOfHold reports whether any hold, even one of nothing, ends between the agreed clock and the command's time.
+func (m *Machine) meetsEndOfHold(c *cell) bool {
+	for first := range m.deadlines.after(c.holds.root, m.clock) {
+		return first.deadline <= c.now
 	}
+	return false
+}
+
+// dropHolds forgets all holds, and gives nothing back. Their records stay for a while, and
+// no later set gets their generation: see removalStep. But this very command could open one
+// that does, so the holds that it has opened itself are removed at once.
+func (m *Machine) dropHolds(c *cell) {
+	if c.holds.root == 0 {
+		return
+	}
+	m.deadlines.free(c.holds.root)
+	m.shrinkHolds(c, 0)
+	others := m.opened[:0]
+	for _, h := range m.opened {
+		if !bytes.Equal(h.key, c.key.Name) {
+			others = append(others, h)
+		} else if key := m.holdKey(h.key, h.name); m.table.Get(&key) != nil {
+			m.remove(spaceHolds, &key)
+		}
+	}
+	m.opened = others
 }
 
 // shrinkHolds installs what is left of a set's tree.

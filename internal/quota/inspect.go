@@ -15,13 +15,7 @@ func (m *Machine) lookForInspection(op *command.Op, c *cell) (steady bool) {
 		return op.Limit == 0
 	}
 	// A hold of nothing changes no balance when it lapses, but it leaves the list.
-	for first := range m.deadlines.after(c.holds.root, m.clock) {
-		if first.deadline <= c.now {
-			return false
-		}
-		break
-	}
-	return m.lookAtHolds(c)
+	return !m.meetsEndOfHold(c) && m.lookAtHolds(c)
 }
 
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.

@@ -12,7 +12,7 @@ import (
 // clientOps returns a valid op of each kind that a client may send.
 func clientOps(t *testing.T) (ops []command.Op) {
 	for kind := command.KindAdd; kind.IsOp(); kind++ {
-		if kind >= command.KindDeclare && kind <= command.KindPut {
+		if kind >= command.KindDeclare && kind <= command.KindPut || kind == command.KindExpectVersion {
 			continue // only a part of a call or a commit
 		}
 		op := command.Op{Kind: kind, Key: []byte("k"), Hold: []byte("h"), N: 1, Limit: 1, PeriodMs: 1, TTLMs: 1}
@@ -35,7 +35,7 @@ func TestEveryOpAnswers(t *testing.T) {
 func TestEveryOpSaysWhatItWorksOn(t *testing.T) {
 	takeAnyValue := []command.Kind{
 		command.KindSet, command.KindSetNX, command.KindDel, command.KindExists, command.KindType,
-		command.KindTTL, command.KindPTTL, command.KindForget, command.KindInspect,
+		command.KindTTL, command.KindPTTL, command.KindForget, command.KindInspect, command.KindWatch,
 	}
 	for _, op := range clientOps(t) {
 		if (needs[op.Kind] == EntryNothing) != slices.Contains(takeAnyValue, op.Kind) {

@@ -69,6 +69,7 @@ type Machine struct {
 	hints    hints
 	checks   *checks
 	holdName []byte
+	opened   []openedHold
 	usage    *usage.Sheet
 	answers  bool // its reply is asked for
 }

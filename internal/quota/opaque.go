@@ -86,7 +86,8 @@ func (m *Machine) putOpaque(op *command.Op, key *table.Key) {
 		m.store(&c)
 		return
 	}
-	c.kind, c.last, c.expiresMs, c.data = EntryKind(op.N), max(c.last, c.now), op.TTLMs, op.Hold
+	c.become(EntryKind(op.N))
+	c.expiresMs, c.data = op.TTLMs, op.Hold
 	m.changedKey(key, &c.value)
 	m.put(&c)
 }

@@ -31,7 +31,7 @@ func (m *Machine) changePlainCounter(j *job) (done bool) {
 	default:
 		m.out = appendVerdict(m.out, false, balance)
 	}
-	if j.mode != command.ModeAdd { // see blindAdd
+	if j.mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
 		last = max(m.stamp, m.clock, last)
 	}
 	encodePlainCounter(m.table.Put(j.key, plainValueBytes), last, balance)

@@ -32,7 +32,10 @@ func (m *Machine) executeRedis(op *command.Op, c *cell) {
 		m.out = command.AppendInt(m.out, c.ttl(op.Kind))
 	case command.KindPersist:
 		m.out = command.AppendInt(m.out, oneIf(c.expiresMs != 0))
-		c.expiresMs = 0
+		if c.expiresMs != 0 {
+			c.change()
+			c.expiresMs = 0
+		}
 	}
 }
 
@@ -119,6 +122,7 @@ func (m *Machine) expireAt(c *cell, ms int64) {
 	if ms <= c.nowMs() {
 		m.clear(c)
 	} else {
+		c.change()
 		c.expiresMs = ms
 	}
 }

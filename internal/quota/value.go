@@ -24,6 +24,10 @@ type value struct {
 	kind EntryKind
 	last command.Time // of the latest write
 
+	// marked says that the key is watched, and has not changed since its time: see watch.go.
+	marked   bool
+	markEnds command.Time // only for a missing key
+
 	// A counter.
 	balance   Int128
 	expiresMs int64 // the last millisecond of its life, as in Redis; zero for none
@@ -40,11 +44,14 @@ type value struct {
 // endsByItself reports whether it is a bucket or a window.
 func (v *value) endsByItself() bool { return v.kind == EntryBucket || v.kind == EntryWindow }
 
+// remembersTime reports whether the key's time is its version, and so matters after the agreed clock has passed it.
+func (v *value) remembersTime() bool { return v.marked || v.kind.IsOpaque() }
+
 // deadline is the first time at which the value is gone.
 func (v *value) deadline() command.Time {
 	switch {
 	case v.kind == EntryNothing:
-		return v.last
+		return max(v.last, v.markEnds)
 	case v.endsByItself():
 		return v.ends
 	case v.expiresMs != 0:
@@ -61,6 +68,7 @@ const (
 	tagExpires  = 0x20
 	tagHolds    = 0x40
 	tagTime     = 0x80 // only in entries, which leave out a time that no longer matters
+	tagMarked   = 0x80 // only in the table
 
 	plainValueBytes = 1 + 8 + 8
 	maxValueBytes   = plainValueBytes + 8 + 8 // leaving out holdSetBytes, which holds pay for
@@ -90,6 +98,14 @@ func (v *value) packs() bool {
 
 // isPlainCounter reports whether an encoded value is a counter that time cannot change.
 func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
+
+// timeOfValue is that of an encoded value, or zero for nil.
+func timeOfValue(b []byte) command.Time {
+	if b == nil {
+		return 0
+	}
+	return command.Time(le.Uint64(b[1:]))
+}
 
 func decodePlainCounter(b []byte) (last command.Time, balance int64) {
 	return command.Time(le.Uint64(b[1:])), int64(le.Uint64(b[9:]))
@@ -130,8 +146,14 @@ func (v *value) layout() (tag byte, size int) {
 
 // encode fills b, whose tag and size come from tableLayout.
 func (v *value) encode(b []byte, tag byte) {
-	b[0] = tag
+	if b[0] = tag; v.marked {
+		b[0] |= tagMarked
+	}
 	le.PutUint64(b[1:], uint64(v.last))
+	if v.kind == EntryNothing {
+		le.PutUint64(b[9:], uint64(v.markEnds))
+		return
+	}
 	if v.endsByItself() {
 		le.PutUint64(b[9:], uint64(v.amount))
 		le.PutUint64(b[17:], uint64(v.ends))
@@ -169,9 +191,13 @@ func (v *value) decode(b []byte) {
 	if b == nil {
 		return
 	}
-	tag, word := b[0], int64(le.Uint64(b[9:]))
-	v.kind, v.last = EntryKind(tag&tagKindMask), command.Time(le.Uint64(b[1:]))
+	tag, word := b[0]&^tagMarked, int64(le.Uint64(b[9:]))
+	v.kind, v.last, v.marked = EntryKind(tag&tagKindMask), timeOfValue(b), b[0]&tagMarked != 0
 	b = b[plainValueBytes:]
+	if v.kind == EntryNothing {
+		v.markEnds = command.Time(word)
+		return
+	}
 	if v.endsByItself() {
 		v.amount, v.ends = word, command.Time(le.Uint64(b))
 		return

@@ -109,9 +109,11 @@ func (w *world) valid(build func() command.Command) command.Command {
 
 func (w *world) unnumbered() command.Command {
 	if w.pools && w.IntN(10) > 0 {
-		return w.op(pick(w, command.KindReserve, command.KindReserve, command.KindReserve, command.KindSettle, command.KindAdd, command.KindGet))
+		return w.op(pick(w, command.KindReserve, command.KindReserve, command.KindReserve, command.KindSettle, command.KindAdd, command.KindGet, command.KindWatch))
 	}
-	switch w.IntN(16) {
+	switch w.IntN(17) {
+	case 16:
+		return w.op(command.KindWatch)
 	case 0:
 		return w.group(command.KindAll, func() command.Command {
 			return w.op(pick(w, command.KindDebit, command.KindTake, command.KindWindow, command.KindReserve))
@@ -147,6 +149,8 @@ func (w *world) op(kind command.Kind) command.Command {
 		N: w.Int64N(5), Limit: w.Int64N(7), PeriodMs: w.ttlMs(), Burst: w.Int64N(4), TTLMs: w.ttlMs(),
 	}
 	switch {
+	case kind == command.KindWatch:
+		op.N = min(op.N, 1)
 	case w.IntN(25) == 0:
 		op.N = pick[int64](w, math.MaxInt64, math.MinInt64)
 	case kind == command.KindAdd || kind == command.KindIncrBy || kind == command.KindThrottle:

@@ -11,8 +11,8 @@ import (
 const (
 	programScript  byte = iota + 1 // its source, then ARGV
 	programCommand                 // a command's name, then its arguments
-	programWatch                   // none. It answers a Version for each key
-	programGuard                   // a Version for each key. It begins a transaction, and has no reply
+	_
+	programGuard // a command.Version for each key. It begins a transaction, and has no reply
 )
 
 // Builder makes calls for one client. Each lasts until the next, and has yet to be validated.
@@ -44,32 +44,11 @@ func (b *Builder) Command(cmd *values.Command, args [][]byte) command.Command {
 	return b.call(b.stored(keysOf(cmd, args)), cmd.ReadOnly)
 }
 
-// Version is the state of a key at the moment when it was watched.
-type Version struct {
-	Digest int64
-	At     command.Time
-}
-
-// Watch reads the versions of keys, given as they are stored. See [ReadVersions].
-func (b *Builder) Watch(keys [][]byte) command.Command {
-	b.program = append(b.program[:0], programWatch)
-	return b.call(keys, true)
-}
-
-// ReadVersions decodes the reply to Watch. It returns nil for an error.
-func ReadVersions(reply command.Reply) (versions []Version) {
-	ints, _ := reply.Ints(nil)
-	for ; len(ints) >= 2; ints = ints[2:] {
-		versions = append(versions, Version{ints[0], command.Time(ints[1])})
-	}
-	return versions
-}
-
 // Guard is the first part of a transaction that must run only if the keys are unchanged.
-func (b *Builder) Guard(keys [][]byte, versions []Version) command.Command {
+func (b *Builder) Guard(keys [][]byte, versions []command.Version) command.Command {
 	b.program = append(b.program[:0], programGuard)
 	for _, v := range versions {
-		b.program = appendArgs(b.program, command.AppendInts(nil, v.Digest, int64(v.At)))
+		b.program = appendArgs(b.program, v.Append(nil))
 	}
 	return b.call(keys, true)
 }

@@ -171,12 +171,12 @@ func TestTheCacheKeepsWhatIsUsedWithinItsBound(t *testing.T) {
 	}
 }
 
-// FuzzCalls sends whatever a client may. Local panics at a commit that the log would refuse.
+// FuzzCalls sends whatever a client may.
 func FuzzCalls(f *testing.F) {
 	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
 	parts := []command.Command{
-		new(Builder).Guard(words("h"), []Version{{1, epoch}}),
-		new(Builder).Watch(words("h k")),
+		new(Builder).Guard(words("h"), []command.Version{{Time: epoch}}),
+		command.Op{Kind: command.KindWatch, Key: []byte("k"), N: 1}.Append(nil),
 		new(Builder).Eval([]byte("return redis.pcall(unpack(ARGV))"), words("k id"), words("TH.ONCE id 9 TH.RESERVE k h 0 9"), false),
 		new(Builder).Command(values.Lookup([]byte("rename")), words("rename h k")),
 		command.Op{Kind: command.KindExpire, Key: []byte("h"), TTLMs: 5}.Append(nil),
@@ -191,7 +191,7 @@ func FuzzCalls(f *testing.F) {
 		if cmd := command.Command(data); cmd.Validate() == nil {
 			m := quota.NewMachine(quota.Config{Chunks: 1})
 			local.Run(m, new(Builder).Command(values.Lookup([]byte("hset")), words("hset h f 1")), epoch)
-			if reply := local.Run(m, cmd, epoch); !reply.Valid() || reply.NeedsRunner() || reply.IsAgain() {
+			if reply := local.Run(m, cmd, epoch); !reply.Valid() || reply.NeedsRunner() || reply.IsAgain() || bytes.Contains(reply, []byte(textBroken)) {
 				t.Errorf("%v gave %v", cmd, reply)
 			}
 		}

@@ -64,8 +64,10 @@ func (t *task) size() int {
 // job is the tasks that run in one draft, in order.
 type job struct {
 	tasks []*task
-	// loaded is how many of them the draft has the records of. The first is too large if that is none.
-	loaded int
+	// loaded is how many of them the draft has the records of. The first is too large if that
+	// is none, as its reads in tooMany show.
+	loaded  int
+	tooMany quota.Reads
 }
 
 // A job ends when it has this many tasks, or has done this much work (a few milliseconds),
@@ -79,15 +81,17 @@ const (
 // load needs the machine.
 func (j *job) load(w *worker, m *quota.Machine, stamp command.Time) {
 	w.draft.Begin(m, stamp)
-	for j.loaded < len(j.tasks) && w.draft.Load(m, j.tasks[j.loaded].reads) {
-		j.loaded++
+	for ; j.loaded < len(j.tasks); j.loaded++ {
+		if j.tooMany = w.draft.Load(m, j.tasks[j.loaded].reads); j.tooMany != nil {
+			return
+		}
 	}
 }
 
 // run leaves no reply in the tasks that must wait for another job.
 func (j *job) run(w *worker) {
 	if j.loaded == 0 {
-		w.refuseUnread(j.tasks[0])
+		w.refuseTooMany(j.tasks[0], j.tooMany)
 	}
 	steps, bytes := 0, 0
 	for _, t := range j.tasks[:j.loaded] {
@@ -125,9 +129,6 @@ func (l *Local) Run(m *quota.Machine, cmd command.Command, stamp command.Time) (
 	}
 	if t.commit == nil {
 		return t.reply
-	}
-	if _, err := t.commit.ValidTouches(nil); err != nil {
-		panic("script: an invalid commit: " + err.Error())
 	}
 	apply(t.commit)
 	return t.answer(reply)

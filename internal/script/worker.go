@@ -66,6 +66,8 @@ func (w *worker) run(t *task) (spoiled bool) {
 		var fits bool
 		if t.commit, fits = w.draft.Commit(nil, t.command, t.reply); !fits {
 			w.abortTooLarge()
+		} else {
+			w.checkCommit(t)
 		}
 	}
 	switch {
@@ -81,10 +83,24 @@ func (w *worker) run(t *task) (spoiled bool) {
 	return w.abortion != nil && w.draft.Writes() > 0
 }
 
-// refuseUnread ends a task whose keys hold more than a draft does.
-func (w *worker) refuseUnread(t *task) {
+// refuseTooMany ends a task whose keys hold more than a draft does. This replica may be
+// behind, so the refusal stands only if the records that filled the draft are still the same.
+func (w *worker) refuseTooMany(t *task, loaded quota.Reads) {
+	w.draft.Start(loaded)
 	t.reply = aborted("ERR the keys of one command may hold at most %d bytes in all", quota.MaxDraftBytes)
-	t.commit = w.draft.AbortUnread(nil, t.command, t.reads, t.reply)
+	t.commit = w.draft.Abort(nil, t.command, loaded, t.reply)
+}
+
+// textBroken begins the reply to a command that met a bug of the runner's own.
+const textBroken = "ERR internal error; the command did not run"
+
+// checkCommit keeps what the replicas would refuse out of the log, where it would stop this one.
+func (w *worker) checkCommit(t *task) {
+	if !t.reply.Valid() {
+		w.abort("%s: its reply is malformed", textBroken)
+	} else if _, err := t.commit.ValidTouches(nil); err != nil {
+		w.abort("%s: %v", textBroken, err)
+	}
 }
 
 // spent is the work of the command in hand.
@@ -149,8 +165,6 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 		return w.eval(dst, call.Owner, w.args[0], w.args[1:])
 	case kind == programCommand && len(w.args) > 0:
 		return w.dispatch(dst, w.args)
-	case kind == programWatch:
-		return w.watch(dst, call)
 	}
 	return command.AppendError(dst, command.CodeErr, "malformed call")
 }
@@ -186,24 +200,14 @@ func (w *worker) eval(dst command.Reply, owner command.Owner, source []byte, arg
 	return append(dst, result.Reply...)
 }
 
-func (w *worker) watch(dst command.Reply, call command.Call) command.Reply {
-	var ints []int64
-	for key := range call.Keys() {
-		digest, _ := w.draft.Version(key)
-		ints = append(ints, digest, int64(w.draft.Now()))
-	}
-	return command.AppendInts(dst, ints...)
-}
-
-// unchanged reports whether a guard's keys have the values that were watched, and no later write.
+// unchanged reports whether a guard's keys still have the versions that were watched.
 func (w *worker) unchanged(guard command.Call) bool {
 	_, args := parseProgram(guard.Program, nil)
 	for key := range guard.Keys() {
 		if len(args) == 0 {
 			return false
 		}
-		digest, written := w.draft.Version(key)
-		if v := ReadVersions(args[0]); len(v) != 1 || v[0].Digest != digest || written > v[0].At {
+		if version, ok := command.Reply(args[0]).Version(); !ok || !w.draft.HasVersion(key, version) {
 			return false
 		}
 		args = args[1:]

@@ -118,9 +118,6 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	if c.transaction.open {
 		return c.queueInTransaction(encoded)
 	}
-	if len(c.watched.keys) > 0 {
-		return c.proposeWatching(encoded)
-	}
 	c.propose(encoded)
 	return nil
 }

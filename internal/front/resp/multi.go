@@ -58,7 +58,7 @@ func (c *conn) exec([][]byte) error {
 	switch {
 	case t.spoiled:
 		return errors.New("EXECABORT Transaction discarded because of previous errors.")
-	case c.watched.changed:
+	case c.watched.failed:
 		c.reply.nullArray()
 		return nil
 	case len(c.watched.keys) > 0:

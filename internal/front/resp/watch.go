@@ -6,42 +6,36 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/script"
 )
 
 // maxWatched keeps a connection's watched keys within its allowance of memory.
 const maxWatched = 16
 
-// watched is what WATCH has seen. The cluster keeps nothing: EXEC sends the versions
-// along, and runs only if the keys still have them.
-//
-// A key could change and change back meanwhile. That matters only to a client that
-// read it in between, so each such read checks the version too.
+// watched is what WATCH has seen. EXEC sends the versions along, and runs only if the keys still have them.
 type watched struct {
 	keys     [][]byte // as stored
-	versions []script.Version
-	// changed means that EXEC must fail.
-	changed bool
+	versions []command.Version
+	// failed means that a WATCH gave no versions, so that EXEC must not run.
+	failed bool
 }
 
 func (w *watched) index(key []byte) int {
 	return slices.IndexFunc(w.keys, func(k []byte) bool { return string(k) == string(key) })
 }
 
-// note takes the reply to a script.Builder's Watch of those keys.
+// note takes the reply to a WATCH of those keys. A key that is watched already keeps its first version.
 func (w *watched) note(keys [][]byte, reply command.Reply) {
-	versions := script.ReadVersions(reply)
-	if len(versions) != len(keys) {
-		w.changed = true
-		return
-	}
-	for i, key := range keys {
-		if known := w.index(key); known < 0 {
-			w.keys, w.versions = append(w.keys, key), append(w.versions, versions[i])
-		} else if w.versions[known].Digest != versions[i].Digest {
-			w.changed = true
+	for element := range reply.Elements() {
+		version, ok := element.Version()
+		if !ok || len(keys) == 0 {
+			break
 		}
+		if w.index(keys[0]) < 0 {
+			w.keys, w.versions = append(w.keys, keys[0]), append(w.versions, version)
+		}
+		keys = keys[1:]
 	}
+	w.failed = w.failed || len(keys) > 0
 }
 
 func (c *conn) watch(names [][]byte) error {
@@ -60,14 +54,14 @@ func (c *conn) watch(names [][]byte) error {
 	if total > maxWatched {
 		return fmt.Errorf("ERR a connection may watch at most %d keys", maxWatched)
 	}
-	call, err := valid(c.builder().Watch(keys))
+	cmd, err := valid(command.AppendWatch(nil, keys, c.mayTakeRoomToWatch))
 	if err != nil {
 		return err
 	}
-	if err := c.user.Allow(call); err != nil {
+	if err := c.user.Allow(cmd); err != nil {
 		return err
 	}
-	return c.proposeAndWait(call, func(reply command.Reply) command.Reply {
+	return c.proposeAndWait(cmd, func(reply command.Reply) command.Reply {
 		if c.watched.note(keys, reply); reply.Code() != 0 {
 			return reply
 		}
@@ -75,37 +69,13 @@ func (c *conn) watch(names [][]byte) error {
 	})
 }
 
+func (c *conn) mayTakeRoomToWatch(key []byte) bool {
+	return c.user.Allow(command.Op{Kind: command.KindWatch, Key: key, N: 1}.Append(nil)) == nil
+}
+
 func (c *conn) unwatch([][]byte) error {
 	c.watched = watched{}
 	return c.ok()
-}
-
-// proposeWatching sends a command together with a look at the watched keys that it uses.
-func (c *conn) proposeWatching(cmd command.Command) error {
-	var keys [][]byte
-	for _, touch := range cmd.Touches(nil) {
-		if i := c.watched.index(touch.Key); i >= 0 {
-			keys = append(keys, c.watched.keys[i])
-		}
-	}
-	if len(keys) == 0 {
-		c.propose(cmd)
-		return nil
-	}
-	cmd = slices.Clone(cmd) // it may be the builder's
-	both, err := valid(slices.Concat(command.AppendGroup(nil, command.KindMulti, 2), c.builder().Watch(keys), cmd))
-	if err != nil {
-		return err
-	}
-	return c.proposeAndWait(both, func(reply command.Reply) command.Reply {
-		_, parts, ok := reply.CutArray()
-		if !ok {
-			return reply
-		}
-		versions, own, _ := parts.Split()
-		c.watched.note(keys, versions)
-		return own
-	})
 }
 
 // proposeAndWait reads nothing more until the command is answered, and lets edit change its reply.
