@@ -173,7 +173,6 @@ func TestTheCacheKeepsWhatIsUsedWithinItsBound(t *testing.T) {
 
 // FuzzCalls sends whatever a client may.
 func FuzzCalls(f *testing.F) {
-	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
 	parts := []command.Command{
 		new(Builder).Guard(words("h"), []command.Version{{Time: epoch}}),
 		command.Op{Kind: command.KindWatch, Key: []byte("k"), N: 1}.Append(nil),

@@ -20,6 +20,12 @@ func TestATransactionRunsOnlyIfItsWatchedKeysAreUnchanged(t *testing.T) {
 		"EXPIRE k 100":                     fails,
 		"HSET k2 f 1":                      fails,
 		"> INCR k":                         fails,
+		"TH.ADD k 1; TH.ADD k -1":          fails,
+		"SET k2 1; DEL k2":                 fails,
+		"HSET k2 f 1; DEL k2":              fails,
+		"DECR k; INCR k; > WATCH k":        fails,
+		"MULTI; GET k; GET k2; EXEC":       runs,
+		"WATCH k k2; TH.DEBIT k 6; DEL k2": runs,
 		"TH.ADD k 1; > GET k; TH.ADD k -1": fails,
 	} {
 		_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
