@@ -114,15 +114,19 @@ func TestLongRepliesComeAsIfOneByOneWithinAnyBudget(t *testing.T) {
 
 var longestValue = constant(command.AppendBulk(nil, bytes.Repeat([]byte("x"), command.MaxValueBytes)))
 
-func TestAScriptWithoutKeysWaitsForRoomForItsReply(t *testing.T) {
-	const room = 4
-	p := new(pipeline)
-	p.budget = &fixedBudget{p, room * maxReplyBytes}
+func TestRepliesOfScriptsWithoutKeysStayWithinTheBudget(t *testing.T) {
+	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	budget := &fixedBudget{p, 4 * maxReplyBytes}
+	p.budget = budget
 	for range 100 {
-		p.add(new(script.Builder).Eval([]byte("return ('x'):rep(56000)"), nil, nil, false), nil, false, 0)
+		p.add(new(script.Builder).Eval([]byte("return ('x'):rep(56000)"), nil, nil, true), nil, false, 0)
 	}
-	if p.takeReady(); p.inFlight == 0 || p.inFlight > room+1 { // one may always go
-		t.Errorf("%d were sent, with room for the replies of %d", p.inFlight, room)
+	ready, _ := p.takeReady()
+	for tag, _, rest, ok := ready.Next(); ok; tag, _, rest, ok = rest.Next() {
+		p.complete(tag, command.AppendBulk(nil, make([]byte, 56000)))
+	}
+	if held := budget.held(); held == 0 || held > budget.bytes+2*maxReplyBytes {
+		t.Errorf("the replies hold %d bytes", held)
 	}
 }
 
