@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 const (
@@ -74,7 +75,8 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 }
 
 func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
-	smallFiles := max(diskBytes/1024, 640*kib) // the catalog and its next version, the label and the evidence
+	// The catalog and its next version, the label and the evidence; and the log's tail file.
+	smallFiles := max(diskBytes/1024, 640*kib) + disk.PhysicalSectorBytes
 	log := min(max(diskBytes/8, 256*mib), diskBytes/100*28)
 	state := diskBytes - log - smallFiles
 	free := memoryBytes - programBytes

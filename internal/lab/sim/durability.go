@@ -112,6 +112,7 @@ func (w *world) rehearse(survivors []*machine) {
 	for _, m := range survivors {
 		c := after.machines[m.id]
 		c.disk, c.logBytes, c.spoiled, c.rivalled = m.disk.Clone(), m.logBytes, m.spoiled, m.rivalled
+		c.disk.GarbleOnCrash(c.sectorBytes)
 		c.disk.Crash(after.rand)
 		ids, copies = append(ids, m.id), append(copies, c)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
 )
 
 // brimmingStateBytes leaves a crowd room for only a delta or two, so that most transfers need the old state's.
@@ -95,6 +96,7 @@ func (s *storm) brownOut(*machine) {
 // dropOldLog erases a stopped machine's log before its newest cut, as if that had been reused.
 func (m *machine) dropOldLog() {
 	logStart := int64(storeOn(m).View().LogStart)
+	m.dropLogTail(wal.Position(logStart))
 	for _, name := range must(m.disk.List()) {
 		var start int64
 		if _, err := fmt.Sscanf(name, "log-%016x", &start); err == nil && start < logStart {
@@ -102,6 +104,20 @@ func (m *machine) dropOldLog() {
 			must(f.WriteAt(make([]byte, min(must(f.Size()), logStart-start)), 0))
 			must(0, f.Sync())
 		}
+	}
+}
+
+// dropLogTail removes the copy of the log's last page, which would bring back what is erased from
+// that page. It first lets the log finish a write that was interrupted, which may need the copy.
+func (m *machine) dropLogTail(logStart wal.Position) {
+	b := m.bounds()
+	log, err := wal.Open(m.disk, wal.Options{FileBytes: b.LogFileBytes, MaxBytes: b.LogBytes})
+	if err != nil {
+		return
+	}
+	_, err = log.Replay(logStart, func(wal.Position, []byte) error { return nil })
+	if log.Close(); err == nil && m.disk.Remove("log-tail") == nil {
+		must(0, m.disk.Sync())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
@@ -254,8 +255,17 @@ func (p *process) checkStateFile() {
 // crash cuts the power.
 func (m *machine) crash() {
 	m.kill()
+	m.disk.GarbleOnCrash(m.sectorBytes)
 	m.disk.Crash(m.w.rand)
 	m.marker = marker.Memory{}
+}
+
+// sectorBytes is what the drive may garble as it loses power. A tiny saved state has sectors in proportion.
+func (m *machine) sectorBytes(file string) int {
+	if file == "state-segments" && m.w.maxDiskBytes == 0 {
+		return disk.SectorBytes
+	}
+	return disk.PhysicalSectorBytes
 }
 
 // wipe cuts the power, and replaces the disk with an empty one.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // shape is what stays fixed during a run.
@@ -88,7 +89,8 @@ func randomShape(r *rand.Rand) shape {
 // bounds has production's proportions at a tiny size.
 func (s shape) bounds() replica.Bounds {
 	snapshotBytes, stateBytes := cmp.Or(s.keysBytes, 32<<10), cmp.Or(s.stateBytes, 52<<10)
-	smallFilesBytes := stateBytes / 52 * 12
+	logTailBytes := min(s.logBytes/32, disk.PhysicalSectorBytes)
+	smallFilesBytes := stateBytes/52*12 + logTailBytes
 	return replica.Bounds{
 		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{

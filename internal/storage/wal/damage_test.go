@@ -2,6 +2,8 @@ package wal
 
 import (
 	"errors"
+	"math"
+	"syscall"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -44,34 +46,132 @@ func TestAnyHarmIsHarmlessOrReported(t *testing.T) {
 	}
 }
 
-// With the seal lost, only the last group may go unnoticed.
 func TestDamageAfterAPowerCut(t *testing.T) {
-	m, cut := usedLog(), 0
+	m := usedLog()
+	check(m.open())
+	check(m.write(noise(m.rng, 400))) // which is too long for the tail file to hold
 	for seed := range 3000 {
 		folder := m.disk.Clone()
 		folder.Crash(seeded(seed))
 		folder.Corrupt(seeded(-seed))
 		_, got, _, err := replay(folder, m.options, m.from)
-		if err == nil && sameEntries(got, m.entries[:len(m.entries)-1]) {
-			cut++
-		} else if !errors.Is(err, ErrDamaged) && (err != nil || !sameEntries(got, m.entries)) {
+		if !errors.Is(err, ErrDamaged) && (err != nil || !sameEntries(got, m.entries)) {
 			t.Fatalf("seed %d: replayed %d of %d groups: %v", seed, len(got), len(m.entries), err)
 		}
 	}
-	if cut == 0 {
-		t.Fatal("the documented limit was never reached")
+}
+
+// The power goes at each step of the next write, garbles what it likes, and a bit flips as well.
+func TestRotBesideAGarbledWriteNeverShortensTheLog(t *testing.T) {
+	reported := 0
+	for seed := range 4000 {
+		m := newGarblingModel(seed, paged)
+		check(m.open())
+		for range 1 + m.rng.IntN(3) {
+			check(m.write(noise(m.rng, m.rng.IntN(2*pageBytes))))
+		}
+		m.disk.FailAfter(1 + m.rng.IntN(5))
+		m.write(noise(m.rng, m.rng.IntN(2*pageBytes)))
+		m.disk.Crash(m.rng)
+		m.disk.Corrupt(m.rng)
+		if err := m.open(); errors.Is(err, ErrDamaged) {
+			reported++
+		} else if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+	if reported == 0 {
+		t.Fatal("no flipped bit did any harm")
+	}
+}
+
+func TestLosingTheEndOfTheRingIsDamage(t *testing.T) {
+	m := newModel(1, paged)
+	check(m.open())
+	for range 3 {
+		check(m.write(noise(m.rng, pageBytes)))
+	}
+	last := m.entries[2].at
+	must(must(m.disk.Open(fileName(0))).WriteAt(make([]byte, Position(paged.FileBytes)-last), int64(last)))
+	if err := m.open(); !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestAnOldTailFileHidesNoGroup(t *testing.T) {
+	for later := range 4 {
+		m := newModel(1, small)
+		check(m.open())
+		check(m.write(noise(m.rng, 100)))
+		old, file := make([]byte, small.FileBytes), must(m.disk.Open(tailName))
+		must(file.ReadAt(old, 0))
+		for range later {
+			check(m.write(noise(m.rng, 700)))
+		}
+		must(file.WriteAt(old, 0))
+		if err := m.open(); err != nil {
+			t.Fatalf("with %d later groups: %v", later, err)
+		}
+	}
+}
+
+// badSector is a folder in which one sector cannot be read until it is written, as a drive may leave it.
+type badSector struct {
+	disk.Folder
+	name   string
+	offset int64
+}
+
+type fileWithBadSector struct {
+	disk.File
+	bad *badSector
+}
+
+func (b *badSector) Open(name string) (disk.File, error) {
+	file, err := b.Folder.Open(name)
+	if name == b.name && err == nil {
+		return fileWithBadSector{file, b}, nil
+	}
+	return file, err
+}
+
+func (f fileWithBadSector) ReadAt(p []byte, offset int64) (int, error) {
+	if offset < f.bad.offset+pageBytes && offset+int64(len(p)) > f.bad.offset {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f fileWithBadSector) WriteAt(p []byte, offset int64) (int, error) {
+	if offset <= f.bad.offset && offset+int64(len(p)) >= f.bad.offset+pageBytes {
+		f.bad.offset = math.MinInt32
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func TestASectorThatAPowerCutLeftUnreadableCostsNothing(t *testing.T) {
+	m := newModel(1, paged)
+	check(m.open())
+	check(m.write(noise(m.rng, pageBytes+100)))
+	for _, bad := range []badSector{{name: tailName}, {name: fileName(0), offset: pageBytes}, {name: fileName(0), offset: 2 * pageBytes}} {
+		bad.Folder = m.disk.Clone()
+		if _, got, _, err := replay(&bad, paged, 0); err != nil || !sameEntries(got, m.entries) {
+			t.Errorf("without byte %d of %s, replayed %d groups: %v", bad.offset, bad.name, len(got), err)
+		}
 	}
 }
 
 func TestReplaySealsDurably(t *testing.T) {
 	for seed := range 50 {
-		m := newModel(seed, small)
+		m := newModel(seed, paged)
 		check(m.open())
-		check(m.write([]byte("acknowledged")))
+		check(m.write(nil))
+		m.disk.FailAfter(3) // The group reaches the ring, and the tail file never hears of it.
+		m.write(noise(m.rng, pageBytes))
 		m.disk.Crash(m.rng)
 		check(m.open())
 		m.disk.Crash(m.rng)
-		must(must(m.disk.Open(fileName(0))).WriteAt([]byte("!"), headerBytes))
+		must(must(m.disk.Open(fileName(0))).WriteAt([]byte("rot"), 2*headerBytes))
 		if err := m.open(); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -101,7 +201,7 @@ func TestLostWriteIsDamage(t *testing.T) {
 	sector := make([]byte, disk.SectorBytes)
 	file := must(m.disk.Open(fileName(0)))
 	must(file.ReadAt(sector, 0))
-	check(m.write(noise(m.rng, 700)))
+	check(m.write(noise(m.rng, 1200)))
 	must(file.WriteAt(sector, 0)) // The disk forgets, and the first group's seal is back.
 	if err := m.open(); !errors.Is(err, ErrDamaged) {
 		t.Fatal(err)
@@ -141,8 +241,7 @@ func TestInterruptedEraseNeverLeavesAShorterLog(t *testing.T) {
 	}
 }
 
-// FuzzReplay harms a log in many places at once. That can destroy every mark
-// after a group, so the log may seem shorter. It may never seem different.
+// FuzzReplay harms a log in many places at once. It may never seem shorter, or different.
 func FuzzReplay(f *testing.F) {
 	m := usedLog()
 	f.Add([]byte{}, m.from)
@@ -151,8 +250,8 @@ func FuzzReplay(f *testing.F) {
 		folder := m.disk.Clone()
 		disktest.Scribble(t, folder, script)
 		l, got, end, err := replay(folder, m.options, m.from)
-		if len(got) > len(m.entries) || !sameEntries(got, m.entries[:len(got)]) || err != nil && !errors.Is(err, ErrDamaged) {
-			t.Fatalf("replayed %d groups that were never written, or failed with %v", len(got), err)
+		if len(got) > len(m.entries) || !sameEntries(got, m.entries[:len(got)]) || err == nil && len(got) < len(m.entries) || err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("replayed %d groups, which are not those written, or failed with %v", len(got), err)
 		}
 		if err != nil {
 			return

@@ -71,6 +71,13 @@ func newModel(seed int, o Options) *model {
 	return m
 }
 
+// newGarblingModel has a drive that garbles sectors as it loses power. Its syncs never fail by themselves.
+func newGarblingModel(seed int, o Options) *model {
+	m := &model{rng: seeded(seed), disk: disktest.NewMemory(), options: o}
+	m.disk.GarbleOnCrash(func(string) int { return pageBytes })
+	return m
+}
+
 // open requires all that was promised, and nothing else but the write in doubt.
 func (m *model) open() error {
 	m.options.Salt = m.rng.Uint64()
@@ -163,6 +170,11 @@ func (m *model) live(t *testing.T, steps int) {
 	}
 }
 
+// besideRing is the size of the secret and the tail file.
+func (m *model) besideRing() int64 {
+	return 18 + min(must(must(m.disk.Open(tailName)).Size()), pageBytes)
+}
+
 func (m *model) die() {
 	if m.rng.IntN(2) == 0 {
 		m.disk.Kill()
@@ -173,10 +185,13 @@ func (m *model) die() {
 
 const (
 	largestFileBytes = 6144
-	secretFileBytes  = 18
+	besideRingBytes  = 18 + 1024 // the secret, and the tail file of a small log
 )
 
-var small = Options{FileBytes: 1024, MaxBytes: 6 * 1024, Salt: 7}
+var (
+	small = Options{FileBytes: 1024, MaxBytes: 6 * 1024, Salt: 7}
+	paged = Options{FileBytes: 4 * pageBytes, MaxBytes: 24 * pageBytes, Salt: 7}
+)
 
 func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range 12 {
@@ -189,7 +204,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			m.live(t, 5)
 			m.disk.Crash(m.rng)
 			m.live(t, 0)
-			if m.disk.PeakBytes() > small.MaxBytes+secretFileBytes {
+			if m.disk.PeakBytes() > small.MaxBytes+besideRingBytes {
 				t.Fatalf("seed %d, operation %d: a peak of %d bytes", seed, ops, m.disk.PeakBytes())
 			}
 		}
@@ -211,6 +226,17 @@ func TestCrashesInQuickSuccession(t *testing.T) {
 	}
 }
 
+func TestPowerCutsThatGarbleSectorsLoseNothing(t *testing.T) {
+	for seed := range 100 {
+		m := newGarblingModel(seed, []Options{small, {FileBytes: largestFileBytes, MaxBytes: 6 * largestFileBytes}}[seed%2])
+		for range 100 {
+			m.disk.FailAfter(1 + m.rng.IntN(24))
+			m.live(t, 10)
+			m.die()
+		}
+	}
+}
+
 func TestOptionsMayChangeBetweenRuns(t *testing.T) {
 	for seed := range 30 {
 		m := newModel(seed, small)
@@ -223,7 +249,7 @@ func TestOptionsMayChangeBetweenRuns(t *testing.T) {
 		}
 		m.options = Options{FileBytes: 1024, MaxBytes: 2 * largestFileBytes}
 		m.live(t, 400)
-		if m.log.Bytes() > m.options.MaxBytes || m.disk.Bytes() != m.log.Bytes()+secretFileBytes {
+		if m.log.Bytes() > m.options.MaxBytes || m.disk.Bytes() != m.log.Bytes()+m.besideRing() {
 			t.Fatalf("seed %d: the log has %d bytes and its folder %d", seed, m.log.Bytes(), m.disk.Bytes())
 		}
 	}
@@ -258,7 +284,7 @@ func TestALoweredBoundHoldsOnceWhatWasWrittenIsReleased(t *testing.T) {
 			for m.release(len(m.entries)); m.log.WantsPrepare(); {
 				check(m.log.Prepare())
 			}
-			if m.disk.Bytes() > small.MaxBytes+secretFileBytes || m.disk.PeakBytes() > formerBytes {
+			if m.disk.Bytes() > small.MaxBytes+m.besideRing() || m.disk.PeakBytes() > formerBytes {
 				t.Fatalf("seed %d, operation %d: %d bytes, after a peak of %d", seed, ops, m.disk.Bytes(), m.disk.PeakBytes())
 			}
 		}
@@ -269,8 +295,10 @@ func TestALoweredBoundHoldsOnceWhatWasWrittenIsReleased(t *testing.T) {
 func (m *model) age(start Position) {
 	f := must(m.disk.Create(fileName(start)))
 	must(f.WriteAt(make([]byte, m.options.FileBytes), 0))
+	s := secret(m.rng.Uint64())
+	must(f.WriteAt(appendSeal(nil, s, start), 0))
 	check(errors.Join(f.Sync(), f.Close()))
-	check(disk.WriteAtomic(m.disk, secretName, secret(m.rng.Uint64()).encode()))
+	check(disk.WriteAtomic(m.disk, secretName, s.encode()))
 	m.from, m.end = start, start
 }
 
@@ -285,7 +313,7 @@ func TestCrashesInAnOldLog(t *testing.T) {
 				m.live(t, 10)
 				m.die()
 			}
-			if m.live(t, 0); m.from < threshold || m.disk.PeakBytes() > small.MaxBytes+secretFileBytes {
+			if m.live(t, 0); m.from < threshold || m.disk.PeakBytes() > small.MaxBytes+besideRingBytes {
 				t.Fatalf("seed %d: released up to %d of %d, with a peak of %d bytes", seed, m.from, threshold, m.disk.PeakBytes())
 			}
 		}

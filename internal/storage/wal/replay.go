@@ -1,10 +1,13 @@
 package wal
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Replay passes each the groups from from, which must be a position that the log
 // has durably reached, and returns where the next one goes. A group is valid
-// only during the call. All that was passed is durable once Replay succeeds, and
+// only during the call. All that is passed is durable, and
 // a torn group at the end is gone for good.
 //
 // It must be called once, before anything else, and implies Release(from).
@@ -36,18 +39,15 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 	if err := l.checkFiles(from); err != nil {
 		return 0, err
 	}
-	s := scanner{files: l.ring, secret: l.secret, limit: l.ring.end(), aheadBytes: readAheadBytes}
-	last := from // where the last group starts
-	for end = from; ; {
+	// The end is made durable first, so that the caller never acts on a group that may yet be lost.
+	if err := l.settleEnd(from); err != nil {
+		return 0, err
+	}
+	s := scanner{files: l.ring, secret: l.secret, limit: l.end, aheadBytes: readAheadBytes}
+	for end = from; end < s.limit; {
 		group, err := s.group(end)
 		if isNoGroup(err) {
-			if err := s.checkEnd(end, err); err != nil {
-				return 0, err
-			}
-			if err := s.rewrite(last, end); err != nil {
-				return 0, err
-			}
-			return end, l.resume(from, end)
+			return 0, fmt.Errorf("the log has %v at position %d, but was durable up to %d: %w", err, end, s.limit, ErrDamaged)
 		}
 		if err == nil {
 			err = each(end, group)
@@ -55,8 +55,9 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 		if err != nil {
 			return 0, err
 		}
-		last, end = end, After(end, len(group))
+		end = After(end, len(group))
 	}
+	return end, nil
 }
 
 // checkFiles requires an unbroken run of files from from to the last. A gap
@@ -77,52 +78,66 @@ func (l *Log) checkFiles(from Position) error {
 	return nil
 }
 
-// checkEnd decides whether the log may end at end, where there is no group for
-// the given reason.
-func (s *scanner) checkEnd(end Position, reason error) error {
-	if reason == errOverrun { // Files are durable before anything is written to them.
-		return fmt.Errorf("the log's files end within the group at position %d: %w", end, ErrDamaged)
+// settleEnd finds where the log ends, and finishes whichever step of a write was interrupted.
+func (l *Log) settleEnd(from Position) error {
+	t, intact, err := l.openTail()
+	if err != nil {
+		return err
 	}
-	// Even a seal proves nothing: it may be what a lost write left in place.
-	later, found, err := s.findMark(end + headerBytes)
-	if found {
-		return fmt.Errorf("the log has %v at position %d, but was durable up to %d: %w", reason, end, later, ErrDamaged)
+	// It does not read ahead, since a sector beyond the end may have been left unreadable.
+	s := &scanner{files: l.ring, secret: l.secret, limit: l.ring.end()}
+	if !intact || t.end < from {
+		return l.endAtSeal(s, from)
 	}
-	return err
+	if t.end >= l.ring.end() || t.end-l.ring.pageStart(t.end) != Position(len(t.page)) {
+		return fmt.Errorf("the log lacks the file for position %d, up to which it was durable: %w", t.end, ErrDamaged)
+	}
+	l.lastPage = t.page
+	group, err := s.group(t.end)
+	if isTorn(err) {
+		// The seal replaces the header of a torn group. Otherwise a later torn write
+		// of similar bytes could complete it, after we have acted on its absence.
+		return l.endAt(t.end)
+	} else if err != nil {
+		return err
+	}
+	// This group is written again. Its sync may have failed, and then no other will write it (see disk.File).
+	end := After(t.end, len(group))
+	l.lastPage = appendGroup(l.lastPage, l.secret, t.end, group)
+	if end == l.ring.end() {
+		return fmt.Errorf("the log lacks the file after position %d: %w", end, ErrDamaged)
+	}
+	if _, err := s.group(end); !isTorn(err) && err != nil {
+		return err
+	} else if err == nil || err == errChecksum { // Only one group is ever ahead of the tail file, so that is an old one.
+		return l.endAtSeal(s, from)
+	}
+	return l.endAt(end)
 }
 
-// rewrite writes the last group again, if there is one. Its sync may have failed,
-// and then no other sync will write it (see disk.File). Earlier groups are safe,
-// since the log takes no write after a failure.
-func (s *scanner) rewrite(last, end Position) error {
-	if last == end {
-		return nil
-	}
-	group, err := s.group(last)
-	if err != nil { // The kernel has dropped those pages since we read them.
-		return fmt.Errorf("reading the group at position %d again: %w", last, err)
-	}
-	return s.files.write(appendGroup(nil, s.secret, last, group), last)
-}
+// isTorn reports whether err, met after the last durable group, can be the work of a power cut.
+func isTorn(err error) bool { return isNoGroup(err) || errors.Is(err, ErrDamaged) }
 
-// resume makes end the end of the log, whatever happens next.
-func (l *Log) resume(from, end Position) error {
-	// A killed process leaves groups that can be read and are not durable.
-	if err := l.ring.sync(from, end); err != nil {
+// endAtSeal does without the tail file. That is written only while the ring is
+// at rest, so unless both are damaged, the groups lead to a seal.
+func (l *Log) endAtSeal(s *scanner, from Position) error {
+	end := from
+	group, err := s.group(end)
+	for ; err == nil; group, err = s.group(end) {
+		end = After(end, len(group))
+	}
+	if err != errSeal && isNoGroup(err) {
+		return fmt.Errorf("%s does not say where the log ends, and it has %v at position %d: %w", tailName, err, end, ErrDamaged)
+	} else if err != errSeal {
 		return err
 	}
 	start := l.ring.pageStart(end)
-	l.tail = make([]byte, end-start)
-	if err := l.ring.read(l.tail, start); err != nil {
+	page := make([]byte, end-start)
+	if err := l.ring.read(page, start); err != nil {
 		return err
 	}
-	l.mu.Lock()
-	l.end = end
-	l.mu.Unlock()
-	// The seal replaces the header of a torn group. Otherwise a later torn write
-	// of similar bytes could complete it, after we have acted on its absence.
-	if err := l.seal(l.ring); err != nil {
+	if err := l.ring.sync(from, end+headerBytes); err != nil {
 		return err
 	}
-	return l.ring.sync(end, end+headerBytes)
+	return l.commit(tail{end, page})
 }

@@ -45,21 +45,25 @@ func (l *Log) checkNames() error {
 	files, _ := l.view()
 	for _, f := range files {
 		name := fileName(f.start)
-		named, err := l.folder.Open(name)
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s is missing: %w", name, ErrDamaged)
-		} else if err != nil {
+		if size, err := l.sizeOf(name); err != nil {
 			return err
-		}
-		size, err := named.Size()
-		if named.Close(); err != nil {
-			return err
-		}
-		if size != f.bytes() {
+		} else if size != f.bytes() {
 			return fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
 		}
 	}
-	return nil
+	_, err := l.sizeOf(tailName) // what it holds is written anew with every group
+	return err
+}
+
+func (l *Log) sizeOf(name string) (int64, error) {
+	named, err := l.folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%s is missing: %w", name, ErrDamaged)
+	} else if err != nil {
+		return 0, err
+	}
+	defer named.Close()
+	return named.Size()
 }
 
 func (l *Log) checkGroups(from, end Position) error {

@@ -10,11 +10,11 @@ import (
 )
 
 // The secret file holds the log's format version and its secret. It is written
-// after the ring's first file and before the first group, so that the loss of
-// either it or the ring cannot pass for a log that never began.
+// after the ring's first file and the tail file, and before the first group, so that
+// the loss of either it or the ring cannot pass for a log that never began.
 const (
 	secretName    = namePrefix + "secret"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 type secret uint64
@@ -57,11 +57,18 @@ func (l *Log) checkNeverWritten() error {
 	return nil
 }
 
-func (l *Log) saveSecret() error {
+// begin makes the small files of a log that has never been written.
+func (l *Log) begin() error {
 	if l.hasSecretFile {
 		return nil
 	}
 	l.hasSecretFile = true
+	if err := l.createTail(); err != nil {
+		return err
+	}
+	if err := l.commit(tail{}); err != nil {
+		return err
+	}
 	return disk.WriteAtomic(l.folder, secretName, l.secret.encode())
 }
 

@@ -12,18 +12,23 @@
 //
 // # Torn or damaged
 //
-// A group that fails its checksum was either being written when the power went,
-// and is harmless, or was durable and perhaps acknowledged. Each group starts
-// with a mark made from its position and the folder's secret, and a mark is
-// written only once all before it is durable. So a bad group with a mark
-// anywhere after it is damage. What a reused file held before has the marks of
-// other positions, and clients cannot forge one without the secret.
+// A power cut may lose any part of a write, and may also garble the whole of any sector
+// that was being written. The ring's last page is rewritten with every group, though it
+// holds earlier ones. And a last group that fails its checksum may be a harmless torn
+// write, or one that was acknowledged and has rotted since. The tail file deals with both.
+// It holds the position of the log's end and a copy of that last page. A write has two steps,
+// each with its own sync:
 //
-// After each sync the next mark is written at once, as a seal, so that the last
-// group has a mark after it too. The seal is not synced. Damage therefore looks
-// like a torn write only if every later mark is lost as well, as when the last
-// group is damaged and a power cut took its seal. Only the other replicas can
-// notice that.
+//  1. The group goes into the ring, with a seal after it. If that garbles the page which it
+//     shares with earlier groups, the tail file has their copy.
+//  2. The tail file gets the new end and the new last page. If that garbles the tail file,
+//     the ring is whole, and ends in its seal.
+//
+// So one of the two is always at rest, and says how far the log had reached. Whatever is wrong
+// before that point is damage, and is reported. Whatever is wrong after it was never acknowledged.
+//
+// Groups and seals start with a mark made from their position and the folder's secret. What a
+// reused file held before has the marks of other positions, and clients cannot forge one.
 //
 // The package starts no goroutine and reads no clock.
 package wal
@@ -53,7 +58,7 @@ type Options struct {
 	// FileBytes is the size of new files. It is rounded down to whole sectors.
 	FileBytes int64
 	// MaxBytes bounds the ring at its peak, spare files included. It must hold
-	// two files. Beside the ring there is one file of 18 bytes. If it is lowered,
+	// two files. Beside the ring there are 18 bytes and one page. If it is lowered,
 	// it holds once the files that were written before have been released.
 	MaxBytes int64
 	// Salt becomes the secret of a new log, and should be random. A log that
@@ -71,8 +76,10 @@ type Log struct {
 
 	// These belong to the writer.
 	hasSecretFile bool
-	tail          []byte // the page that holds end, up to end
-	failure       error  // once a write has failed, what is on disk is unknown
+	tailFile      disk.File
+	lastPage      []byte // the page that holds end, up to end; a write appends its group here
+	tailBuffer    []byte
+	failure       error // once a write has failed, what is on disk is unknown
 
 	// growing is held, across I/O, by whoever changes the set of files.
 	growing     sync.Mutex
@@ -116,6 +123,9 @@ func (l *Log) Close() error {
 	var err error
 	if l.newFile != nil {
 		err = l.newFile.Close()
+	}
+	if l.tailFile != nil {
+		err = errors.Join(err, l.tailFile.Close())
 	}
 	files, _ := l.view()
 	for _, f := range files {

@@ -79,7 +79,7 @@ func TestReleasedGroupsStayUntilTheRingIsAsLargeAsItShouldBe(t *testing.T) {
 	}
 }
 
-func TestPreparedWriterOnlyWritesSyncsAndSeals(t *testing.T) {
+func TestPreparedWriterOnlyWritesAndSyncs(t *testing.T) {
 	m := newModel(1, Options{FileBytes: 2*fillBytes + 512, MaxBytes: 8 * fillBytes})
 	check(m.open())
 	check(m.write(nil))
@@ -90,7 +90,7 @@ func TestPreparedWriterOnlyWritesSyncsAndSeals(t *testing.T) {
 				t.Fatalf("one step added %d bytes", m.disk.Bytes()-before)
 			}
 		}
-		m.disk.FailAfter(6) // Two files, at most.
+		m.disk.FailAfter(7) // Two of the ring's files at most, and the tail file.
 		check(m.write(body))
 		m.disk.FailAfter(1 << 30)
 	}
@@ -102,7 +102,7 @@ func TestWriterTakesOverAHalfFilledFile(t *testing.T) {
 	check(m.log.Prepare())
 	check(m.write(noise(m.rng, 3*fillBytes)))
 	m.disk.Crash(m.rng)
-	if check(m.open()); len(m.entries) != 1 || m.disk.PeakBytes() > m.options.MaxBytes+secretFileBytes {
+	if check(m.open()); len(m.entries) != 1 || m.disk.PeakBytes() > m.options.MaxBytes+m.besideRing() {
 		t.Fatalf("%d groups, and a peak of %d bytes", len(m.entries), m.disk.PeakBytes())
 	}
 }

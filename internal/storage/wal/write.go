@@ -3,12 +3,14 @@ package wal
 import (
 	"fmt"
 	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 const (
 	// Writes cover whole pages. Changing part of a page that the kernel does not
 	// have in its cache would make it read the page first.
-	pageBytes = 4096
+	pageBytes = disk.PhysicalSectorBytes
 	// maxIdleBufferBytes keeps one huge group from holding memory for good.
 	maxIdleBufferBytes = 8 << 20
 )
@@ -31,41 +33,33 @@ func (l *Log) Write(at Position, group []byte) error {
 
 func (l *Log) write(at Position, group []byte) error {
 	end := After(at, len(group))
-	// The ring always holds the place of the next header, so that Replay can
-	// tell a missing last file from the end of the log.
+	// The ring always holds the place of the seal.
 	if err := l.reach(end); err != nil {
 		return err
 	}
-	if err := l.saveSecret(); err != nil {
+	if err := l.begin(); err != nil {
 		return err
 	}
+	l.lastPage = appendGroup(l.lastPage, l.secret, at, group)
+	err := l.endAt(end)
+	if cap(l.lastPage) > maxIdleBufferBytes {
+		l.lastPage = slices.Clone(l.lastPage)
+	}
+	return err
+}
+
+// endAt takes both steps of a write, for the pages in lastPage, which run up to end.
+func (l *Log) endAt(end Position) error {
 	files, _ := l.view()
-	pages := appendGroup(l.tail, l.secret, at, group)
-	if err := files.writePages(pages, end); err != nil {
+	written := len(l.lastPage)
+	l.lastPage = slices.Grow(l.lastPage, pageBytes)
+	if err := files.writePages(appendSeal(l.lastPage, l.secret, end), end+headerBytes); err != nil {
 		return err
 	}
-	if err := files.sync(at, end); err != nil {
+	if err := files.sync(end-Position(written), end+headerBytes); err != nil {
 		return err
 	}
-	l.keepTail(pages, int(end-files.pageStart(end)))
-	l.mu.Lock()
-	l.end = end
-	l.mu.Unlock()
-	return l.seal(files)
-}
-
-// keepTail keeps the last n bytes of pages, for the next write to start with.
-func (l *Log) keepTail(pages []byte, n int) {
-	l.tail = append(pages[:0], pages[len(pages)-n:]...)
-	if cap(l.tail) > maxIdleBufferBytes {
-		l.tail = slices.Clone(l.tail)
-	}
-}
-
-// seal puts a mark after the last group, which must be durable by now.
-func (l *Log) seal(files ring) error {
-	l.tail = slices.Grow(l.tail, pageBytes)
-	return files.writePages(appendSeal(l.tail, l.secret, l.end), l.end+headerBytes)
+	return l.commit(tail{end, l.lastPage[written-int(end-files.pageStart(end)):]})
 }
 
 // writePages writes p, which starts a page and ends at end, and zeros for the

@@ -24,7 +24,8 @@ type Memory struct {
 	life      int // handles of an earlier life are dead
 	fuse      int // mutating operations up to the first that fails; 0 if unlit
 	failed    bool
-	abandons  bool // see AbandonOnFailedSync
+	abandons  bool                  // see AbandonOnFailedSync
+	garbles   func(name string) int // see GarbleOnCrash
 	bytes     int64
 	peakBytes int64
 }

@@ -26,6 +26,14 @@ func (m *Memory) AbandonOnFailedSync() {
 	m.abandons = true
 }
 
+// GarbleOnCrash makes Crash do what some drives do: a sector that was being written may be
+// left full of noise, the bytes beside the write included. sectorBytes gives a sector's size for each file.
+func (m *Memory) GarbleOnCrash(sectorBytes func(name string) int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.garbles = sectorBytes
+}
+
 // Failed reports whether an operation has failed because of FailAfter.
 func (m *Memory) Failed() bool {
 	m.mu.Lock()
@@ -74,7 +82,11 @@ func (m *Memory) Crash(rng *rand.Rand) {
 	m.moves = nil
 	m.visible = maps.Clone(m.durable)
 	for _, name := range m.names() {
-		m.visible[name].crash(survives)
+		if node := m.visible[name]; m.garbles != nil && rng.IntN(2) == 0 {
+			node.crashAndGarble(survives, m.garbles(name), rng)
+		} else {
+			node.crash(survives)
+		}
 	}
 	m.measure()
 }
@@ -94,6 +106,25 @@ func (n *inode) crash(survives func() bool) {
 		}
 	})
 	n.visible = append(n.visible[:0], n.durable...)
+}
+
+// crashAndGarble favours the first sector that is being written, since that may hold older data.
+func (n *inode) crashAndGarble(survives func() bool, sectorBytes int, rng *rand.Rand) {
+	var inFlight []int
+	for _, c := range n.changes {
+		for at := c.offset - c.offset%sectorBytes; at < c.offset+c.length && !c.abandoned && !c.truncate; at += sectorBytes {
+			inFlight = append(inFlight, at)
+		}
+	}
+	n.crash(survives)
+	for i, offset := range inFlight {
+		if rng.IntN(len(inFlight)) == 0 || i == 0 && rng.IntN(2) == 0 {
+			for at := offset; at < min(offset+sectorBytes, len(n.durable)); at++ {
+				n.durable[at] = byte(rng.Uint32())
+			}
+		}
+	}
+	copy(n.visible, n.durable)
 }
 
 // Corrupt flips one bit, any as likely as another. It reports false if the
@@ -142,7 +173,7 @@ func (m *Memory) Clone() *Memory {
 		return copies[n]
 	}
 	clone := NewMemory()
-	clone.bytes, clone.peakBytes, clone.abandons = m.bytes, m.peakBytes, m.abandons
+	clone.bytes, clone.peakBytes, clone.abandons, clone.garbles = m.bytes, m.peakBytes, m.abandons, m.garbles
 	for name, node := range m.visible {
 		clone.visible[name] = copyOf(node)
 	}
