@@ -198,3 +198,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
 - 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
 - 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)
+- 135: [A garbled sector took acknowledged commands](135-a-garbled-sector-took-acknowledged-commands.md)
+- 136: [Rot in the last group read as a torn write](136-rot-in-the-last-group-read-as-a-torn-write.md)
+- 143: [`serve` deleted an operator's files](143-serve-deleted-an-operators-files.md)

@@ -160,6 +160,18 @@ func removeLabel(folder disk.Folder) error {
 	return folder.Sync()
 }
 
+// requireOnlyOurFiles is for a folder without a label. One that holds anything which
+// a replica would not have left there is the wrong folder, and not an empty one.
+func requireOnlyOurFiles(folder disk.Folder) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if !wal.Owns(name) && !checkpoint.Owns(name) && !disk.IsChecked(name, labelFile) && !disk.IsChecked(name, evidenceFile) {
+			return fmt.Errorf("the folder is not a replica's, and is not empty: it holds %q. Check --data and what is mounted there, or move that file away", name)
+		}
+	}
+	return err
+}
+
 // reformat leaves a folder with an empty log, which counts as untrusted.
 func reformat(folder disk.Folder, l label) error {
 	for _, erase := range []func(disk.Folder) error{removeLabel, wal.Erase, checkpoint.Erase} {

@@ -35,6 +35,11 @@ func Open(s Settings, env Env) (*Node, error) {
 		return n, nil
 	}
 	n.Close()
+	if n.label == nil && errors.Is(err, fs.ErrNotExist) {
+		if err := requireOnlyOurFiles(s.Folder); err != nil {
+			return nil, err
+		}
+	}
 	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, checkpoint.ErrBeyondRepair},
 		func(kind error) bool { return errors.Is(err, kind) })
 	switch {

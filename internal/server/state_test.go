@@ -92,3 +92,47 @@ func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 		t.Errorf("a retry there ran again, or got %.100v", again)
 	}
 }
+
+var operatorsFiles = map[string]string{"state-today.backup": "a", "state-catalog.saved": "b", "log-audit.txt": "c", "log-drafts": "d", "log-secrets": "e"}
+
+func addFiles(t *testing.T, dir string, files map[string]string) {
+	must(t, os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700))
+	for name, data := range files {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(data), 0o600))
+	}
+}
+
+func wantFiles(t *testing.T, dir string, files map[string]string) {
+	t.Helper()
+	for name, want := range files {
+		if data, err := os.ReadFile(filepath.Join(dir, name)); err != nil || string(data) != want {
+			t.Errorf("%s holds %q: %v", name, data, err)
+		}
+	}
+}
+
+func TestSomebodyElsesFolderIsRefusedUntouched(t *testing.T) {
+	t.Parallel()
+	p := startCluster(t, 3, 0).Replicas[0]
+	must(t, p.Wipe())
+	addFiles(t, p.Dir, operatorsFiles)
+	refused(t, p, "the folder is not a replica's")
+	wantFiles(t, p.Dir, operatorsFiles)
+
+	for name := range operatorsFiles {
+		must(t, os.Remove(filepath.Join(p.Dir, name)))
+	}
+	must(t, p.Start())
+	must(t, p.WaitReady(localtest.Context(t)))
+}
+
+func TestARebuildErasesOnlyTheReplicasOwnFiles(t *testing.T) {
+	t.Parallel()
+	p := startCluster(t, 3, 0).Replicas[0]
+	must(t, p.Stop())
+	addFiles(t, p.Dir, operatorsFiles)
+	must(t, os.Truncate(filepath.Join(p.Dir, "log-secret"), 1))
+	must(t, p.Start())
+	must(t, p.WaitReady(localtest.Context(t)))
+	wantFiles(t, p.Dir, operatorsFiles)
+}

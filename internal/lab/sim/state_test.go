@@ -111,7 +111,7 @@ func TestAReplicaThatLosesAFileIsRebuiltFromItsPeers(t *testing.T) {
 			s.do("repeat 100 via 1 TH.ADD key-# 1", "checkpoint 0", "wait 50ms")
 			m := s.machines[2]
 			m.spoiled = true
-			must(0, disk.RemoveAll(m.disk, prefix))
+			must(0, disk.RemoveAll(m.disk, func(name string) bool { return strings.HasPrefix(name, prefix) }))
 			s.do("until someone found its disk damaged", "ask via 2 GET key-7")
 		})
 		requireLastLine(t, s, `GET key-7 via 2: "1"`)

@@ -146,7 +146,10 @@ func (s *Store) Close() error { return s.file.Close() }
 
 // Erase removes a store that is not open. If it is interrupted, what remains
 // reads as whole, damaged or empty, and never as an older state.
-func Erase(folder disk.Folder) error { return disk.RemoveAll(folder, namePrefix) }
+func Erase(folder disk.Folder) error { return disk.RemoveAll(folder, Owns) }
+
+// Owns reports whether a store may have a file of that name.
+func Owns(name string) bool { return name == dataName || disk.IsChecked(name, catalogName) }
 
 // View returns the newest catalog that is durable. It does no I/O.
 func (s *Store) View() *View { return s.view.Load() }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -22,6 +21,7 @@ var (
 const (
 	checkedVersion  = 1
 	maxCheckedBytes = 16 << 20
+	newSuffix       = ".new"
 	// CheckedOverhead is what WriteAtomic adds to its data, in bytes.
 	CheckedOverhead = 8 + 1
 )
@@ -35,7 +35,7 @@ func WriteAtomic(f Folder, name string, data []byte) error {
 	contents := make([]byte, 8, CheckedOverhead+len(data))
 	contents = append(append(contents, checkedVersion), data...)
 	binary.LittleEndian.PutUint64(contents, xxh3.Hash(contents[8:]))
-	temporary := name + ".new"
+	temporary := name + newSuffix
 	if err := writeSynced(f, temporary, contents); err != nil {
 		return err
 	}
@@ -102,14 +102,17 @@ func ReadFull(file File, p []byte, offset int64) error {
 	return err
 }
 
-// RemoveAll durably removes the files whose names start with prefix.
-func RemoveAll(f Folder, prefix string) error {
+// IsChecked reports whether found is the checked file with the given name, or its next version.
+func IsChecked(found, name string) bool { return found == name || found == name+newSuffix }
+
+// RemoveAll durably removes the files whose names pass a test.
+func RemoveAll(f Folder, unwanted func(name string) bool) error {
 	names, err := f.List()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasPrefix(name, prefix) {
+		if !unwanted(name) {
 			continue
 		}
 		if err := f.Remove(name); err != nil {

@@ -58,7 +58,7 @@ func TestMemoryBehavesLikeOS(t *testing.T) {
 	real := must(disk.OpenOS(t.TempDir()))
 	defer real.Close()
 	rapid.Check(t, func(t *rapid.T) {
-		check(disk.RemoveAll(real, ""))
+		check(disk.RemoveAll(real, func(string) bool { return true }))
 		fake := disktest.NewMemory()
 		for range 20 {
 			do := drawOperation(t)

@@ -218,7 +218,7 @@ func TestMissingLogIsDamage(t *testing.T) {
 			t.Errorf("from %d, outside the files: %v", from, err)
 		}
 	}
-	check(disk.RemoveAll(m.disk, namePrefix+"0"))
+	check(disk.RemoveAll(m.disk, func(name string) bool { return !isSecret(name) }))
 	if _, _, _, err := replay(m.disk, small, 0); !errors.Is(err, ErrDamaged) {
 		t.Errorf("only the secret left: %v", err)
 	}

@@ -87,7 +87,7 @@ func (r ring) sync(from, until Position) error {
 func (l *Log) openFiles() error {
 	// This also syncs the folder. A killed process may have left a name that is
 	// visible and not durable, and we are about to rely on what we see.
-	if err := disk.RemoveAll(l.folder, newFileName); err != nil {
+	if err := disk.RemoveAll(l.folder, isDraft); err != nil {
 		return err
 	}
 	names, err := l.folder.List()

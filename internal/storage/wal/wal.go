@@ -137,11 +137,20 @@ func (l *Log) Close() error {
 // Erase removes a log that is not open. If it is interrupted, what remains
 // reads as whole, damaged or empty, and never as a shorter log.
 func Erase(f disk.Folder) error {
-	if err := disk.RemoveAll(f, secretName); err != nil {
+	if err := disk.RemoveAll(f, isSecret); err != nil {
 		return err
 	}
-	return disk.RemoveAll(f, namePrefix)
+	return disk.RemoveAll(f, Owns)
 }
+
+// Owns reports whether a log may have a file of that name.
+func Owns(name string) bool {
+	_, inRing := parseFileName(name)
+	return inRing || isDraft(name) || isSecret(name) || name == tailName
+}
+
+func isSecret(name string) bool { return disk.IsChecked(name, secretName) }
+func isDraft(name string) bool  { return name == newFileName }
 
 // Bytes is the size of the ring on disk. It does no I/O.
 func (l *Log) Bytes() int64 {
