@@ -75,6 +75,7 @@ func (n *Node) gather(e *extension, witness int) (all bool) {
 			n.takeEarly(l)
 			all = all && p.last() <= l.taken()
 		}
+		all = all && l.admits(p.picks) // or else it is of another history
 	}
 	return all
 }

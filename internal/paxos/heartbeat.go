@@ -78,6 +78,9 @@ func (n *Node) heartbeat() {
 }
 
 func (n *Node) hearStatus(by sender, s *status) {
+	if n.stopIfRewound(s) {
+		return
+	}
 	p := &n.peers.list[by.id]
 	p.status, p.unverified = *s, by.unverified
 	n.self.CheckStale(s.yours)

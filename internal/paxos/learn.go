@@ -42,13 +42,23 @@ type Barrier struct {
 
 // LearnFast yields the commands that the fast ballot has chosen. An owner that is
 // short of room may stop at any point, and gets the rest from a later call.
-func (n *Node) LearnFast() iter.Seq[Chosen] { return n.fastLearner.learn }
+func (n *Node) LearnFast() iter.Seq[Chosen] {
+	return func(yield func(Chosen) bool) {
+		if n.err == nil {
+			n.fastLearner.learn(yield)
+		}
+	}
+}
 
 // LearnOrdered adds the next extension that a classic ballot has chosen to the base, if
 // there is one. Learning is apart from Flush so that votes and syncs need not wait for it.
 func (n *Node) LearnOrdered() (learned Learned, ok bool) {
 	c := n.learner.next()
-	if c == nil || n.stopIfSuperseded(c.extension) || !n.gather(c.extension, c.ballot.owner.Replica) {
+	if c == nil || n.stopIfSuperseded(c.extension) {
+		return learned, false
+	}
+	complete := n.gather(c.extension, c.ballot.owner.Replica)
+	if n.stopIfForked(c.extension) || !complete {
 		return learned, false
 	}
 	return n.settle(c), true

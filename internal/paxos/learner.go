@@ -131,10 +131,9 @@ func (l *learner) next() *chosen {
 	return nil
 }
 
-// settle adds the next chosen extension to the base. All its batches have been taken.
+// settle adds the next chosen extension to the base. All its batches have been taken,
+// and there is no contradiction (fork.go).
 func (l *learner) settle(c *chosen) *settlement {
-	assert(l.base.continuedBy(c.extension),
-		"chosen extension %d follows %v, but base %d ends in %v", c.index, c.previous, l.base.length, l.base.origin)
 	out := &l.settling
 	*out = settlement{Learned: Learned{Commands: emptied(out.Commands)}, gone: emptied(out.gone)}
 	// First the commands that may have been chosen fast, then the rest, and then the barriers.
@@ -187,10 +186,6 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 		}
 	}
 	out.Barrier.Format = l.base.format
-	for s := range l.lanes.slots {
-		assert(s.applied == s.settled, "batch %v/%d was applied outside the cover of barrier %d",
-			s.batch.Lane, s.batch.Position, l.base.length)
-	}
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length
 }

@@ -78,15 +78,7 @@ func (n *Node) replay(m message) (*Replayed, error) {
 // gatherLogged opens the lanes of an extension that was read from the log, and takes its
 // batches. It reports whether the extension can be settled next.
 func (n *Node) gatherLogged(e *extension) (ready bool) {
-	for _, p := range e.parts {
-		if l := n.lanes.open(p.lane); l == nil || len(p.picks) > 0 && p.picks[0].position <= l.settled {
-			return false
-		}
-	}
-	if !n.base.continuedBy(e) {
-		return false
-	}
-	return n.gather(e, n.cfg.ID)
+	return n.gather(e, n.cfg.ID) && n.learner.contradiction(e) == nil
 }
 
 func (a *acceptor) restoreVote(v vote, s *slot) {

@@ -175,3 +175,51 @@ func TestAStrictStartAsksBeforeItDrawsAName(t *testing.T) {
 	s.answer(1, nth(2), nth(1))
 	s.require(s.search.wanted.Count() == 3, "it did not count on from that incarnation")
 }
+
+func verified(t *testing.T) *stage {
+	s := starting(t, soundDisk)
+	s.cfg.Strict = true
+	s.Verify()
+	return s
+}
+
+func TestAVerifiedDiskVotesWithTwoGrants(t *testing.T) {
+	s := verified(t)
+	s.answer(1, nth(1), nth(1))
+	s.require(s.search.wanted == 0, "it drew a name that a copy of its disk may have had")
+	s.answer(2, nth(1), nth(1))
+	s.answer(1, s.search.wanted, nth(1))
+	s.answer(2, s.search.wanted, nth(1))
+	s.pass(40 * s.cfg.Timeouts.Dead)
+	s.require(s.Voting() && !s.Unverified(), "a mere restart has cost it its vote")
+}
+
+func TestAnIncarnationThatTheDiskDoesNotKnowEndsItsVerification(t *testing.T) {
+	for name, hear := range map[string]func(*stage){
+		"a reservation": func(s *stage) { s.answer(1, nth(2), nth(1)) },
+		"a Join":        func(s *stage) { s.NoteJoin(0, nth(2)) },
+		"a rival for its count": func(s *stage) {
+			s.answer(1, nth(1), nth(1))
+			s.answer(2, nth(1), nth(1))
+			s.answer(3, s.search.wanted^1, nth(1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := verified(t)
+			hear(s)
+			s.require(s.Unverified(), "it relies on a disk of which a copy has run elsewhere")
+		})
+	}
+}
+
+// Replica 1 may have been rolled back, and have forgotten that it gave this count to a predecessor.
+func TestAnUnverifiedGrantNeedsOneMore(t *testing.T) {
+	s := starting(t, Record{})
+	s.tick()
+	s.HearAnswer(1, nth(1), &Answer{Reserved: Incarnations{s.search.wanted, nth(1)}, Unverified: true})
+	s.answer(2, s.search.wanted, nth(1))
+	s.answer(3, s.search.wanted, nth(1))
+	s.require(s.incarnation == 0, "it took a name that a predecessor may have had")
+	s.answer(4, s.search.wanted, nth(1))
+	s.require(s.incarnation != 0, "it never took a name")
+}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
@@ -157,9 +156,7 @@ func (n *Node) work() (next time.Duration) {
 	next = min(next, n.donor.serve())
 	n.flush(choresDue)
 	n.saved.advance()
-	if errors.Is(n.paxos.Err(), paxos.ErrSuperseded) {
-		n.retire()
-	}
+	n.followProtocol()
 	return min(next, n.choresAt, n.paxos.Due())
 }
 

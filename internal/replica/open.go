@@ -62,6 +62,9 @@ func Open(s Settings, env Env) (*Node, error) {
 
 // recover makes a blank Node one that runs on its folder.
 func (n *Node) recover() error {
+	if err := checkNotForked(n.Folder); err != nil {
+		return err
+	}
 	kept, err := openLabel(&n.Settings)
 	if err != nil {
 		return err

@@ -54,9 +54,8 @@ type Settings struct {
 type Handover struct {
 	// joined is set once any of them has joined.
 	joined bool
-	// vouched means that an operator has just said that the folder is not an old copy, and rewound
-	// that a peer has just shown the whole process to be one.
-	vouched, rewound bool
+	// vouched means that an operator has just said that the folder is not an old copy.
+	vouched bool
 	// history is shared, so that a stream goes on while a fetched state is loaded.
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold

@@ -12,7 +12,7 @@ func (f *fetcher) beginTransfer() {
 	if f.standing == whole && !f.paxos.LacksChosen() {
 		return
 	}
-	if !f.anyOffer() {
+	if !f.anyOffer() || f.paxos.Err() != nil {
 		return
 	}
 	if suspended := f.saved.manager.Suspend(); !suspended {

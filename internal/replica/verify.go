@@ -37,8 +37,7 @@ func (w *logWriter) verify() error {
 	switch lone := w.Protocol.Replicas == 1; {
 	case w.behindMarker && lone && w.Protocol.StrictStart:
 		return errLoneFolderIsOld
-	case !lone && (w.behindMarker || w.Handover.rewound):
-		w.Handover.rewound = false
+	case w.behindMarker && !lone:
 		w.paxos.Distrust()
 	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
 		w.paxos.Verify()

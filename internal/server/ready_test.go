@@ -78,3 +78,32 @@ func TestAWrongClockIsShown(t *testing.T) {
 	eventuallySays(t, c.Replicas[2], "\nclock_offset_seconds:3600.", "\ntallyhouse_clock_offset_seconds 3600.",
 		"replica 2: its clock is 1h0m0s behind the cluster's time", "/readyz passes")
 }
+
+func TestAfterARebootABareMajoritySaysWhatItAwaitsAndGoesOnWhenVouchedFor(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 3})
+	for _, p := range c.Replicas {
+		must(t, p.Reboot())
+	}
+	a, b := c.Replicas[0], c.Replicas[1]
+	must(t, a.Start())
+	must(t, b.Start())
+	eventuallySays(t, a, "503 Service Unavailable: not ready: unverified", "not_ready_reason:unverified",
+		"replica 0: not ready: unverified", "tallyhouse vouch", "--strict-start=false")
+	eventually(t, "the log says so", func() bool { return strings.Contains(a.LogTail(100), "tallyhouse vouch") })
+	eventuallySays(t, b, "not ready: unverified")
+	if out, err := exec.Command(a.Binary, "vouch", a.HTTP, b.HTTP).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	must(t, a.WaitReady(localtest.Context(t)))
+}
+
+func TestABareMajorityCanFoundACluster(t *testing.T) {
+	t.Parallel()
+	c, err := local.New(local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Replicas: 3})
+	must(t, err)
+	defer c.Close()
+	must(t, c.Replicas[0].Start())
+	must(t, c.Replicas[1].Start())
+	must(t, c.Replicas[0].WaitReady(localtest.Context(t)))
+}

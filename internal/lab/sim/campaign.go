@@ -193,14 +193,11 @@ func (c *clients) conn() *conn {
 const recoveryLimit = 20 * time.Second
 
 // healMajority connects some majority with intact disks, and nobody else. Each
-// of its replicas must then answer.
+// of its replicas must then answer, once an operator has vouched for any that doubt their disks.
 func (w *world) healMajority() {
 	w.loss = 0
 	for _, z := range w.zombies {
 		z.kill()
-	}
-	if w.strictStart {
-		return // which by design waits for more than a majority
 	}
 	var chosen []*machine
 	for _, id := range w.rand.Perm(w.replicas) {
@@ -208,7 +205,9 @@ func (w *world) healMajority() {
 			chosen = append(chosen, m)
 		}
 	}
-	w.heal(chosen)
+	if w.heal(chosen); w.strictStart {
+		w.vouchFor(chosen)
+	}
 	w.requireAnswers(chosen)
 }
 

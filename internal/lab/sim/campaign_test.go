@@ -58,6 +58,9 @@ var rarePaths = []string{
 	"scrubbed every chunk",
 	"resumed a transfer",
 	"was rolled back unseen",
+	"had an old disk in a cold start",
+	"came back after its copy had run elsewhere",
+	"was vouched for",
 }
 
 func TestSeeds(t *testing.T) {

@@ -106,6 +106,12 @@ func (w *world) soundMajorities() (all [][]*machine) {
 // rehearse requires copies of the survivors' disks to recover without the others.
 func (w *world) rehearse(survivors []*machine) {
 	w.reached["rehearsed the loss of a minority"]++
+	if w.rehearseStart(survivors, false); w.strictStart && w.replicas > 1 {
+		w.rehearseStart(survivors, true)
+	}
+}
+
+func (w *world) rehearseStart(survivors []*machine, strict bool) {
 	after := w.aftermath()
 	var ids []int
 	var copies []*machine
@@ -114,9 +120,13 @@ func (w *world) rehearse(survivors []*machine) {
 		c.disk, c.logBytes, c.spoiled, c.rivalled = m.disk.Clone(), m.logBytes, m.spoiled, m.rivalled
 		c.disk.GarbleOnCrash(c.sectorBytes)
 		c.disk.Crash(after.rand)
+		c.loseMarker()
 		ids, copies = append(ids, m.id), append(copies, c)
 	}
 	after.tracef("a rehearsal, with copies of the disks %v", ids)
+	if after.strictStart = strict; strict {
+		after.rehearseStrictly(copies)
+	}
 	after.heal(copies)
 	after.requireRecovery(copies)
 	if after.finish(); after.err != nil {

@@ -37,6 +37,8 @@ var faults = []func(*storm, *machine){
 	(*storm).overtake, (*storm).stallSnapshots, (*storm).stallExecutor,
 }
 
+var unseenRollbacks = []func(*storm, *machine){(*storm).rollBackUnseen, (*storm).oldDiskInAColdStart, (*storm).copyThatRanElsewhere}
+
 func (s *storm) rage(d time.Duration) { s.rageWith(faults, d) }
 
 func (s *storm) rageWith(faults []func(*storm, *machine), d time.Duration) {
@@ -44,10 +46,10 @@ func (s *storm) rageWith(faults []func(*storm, *machine), d time.Duration) {
 	for range 1 + s.rand.IntN(8) {
 		drawn = append(drawn, pick(s.rand, faults...))
 	}
-	// Only a strict start promises to survive this one. It is drawn apart from
+	// Only a strict start promises to survive these. They are drawn apart from
 	// rollBack, which takes two strikes and would hardly ever get both.
 	if s.strictStart && s.chance(0.2) {
-		drawn = append(drawn, (*storm).rollBackUnseen)
+		drawn = append(drawn, pick(s.rand, unseenRollbacks...))
 	}
 	gap := pick(s.rand, 20*ms, 60*ms, 200*ms)
 	s.copies, s.wildClock = make([]*disktest.Memory, s.replicas), s.rand.IntN(s.replicas)

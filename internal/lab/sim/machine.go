@@ -40,6 +40,8 @@ type machine struct {
 	executorStalledUntil time.Duration
 	// loggedUntil is when the last log write that has finished was asked for.
 	loggedUntil time.Duration
+	// rebooted is set from when it loses its marker until it serves again.
+	rebooted bool
 	// damaged is set from when its disk is harmed until it serves again.
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
@@ -257,7 +259,7 @@ func (m *machine) crash() {
 	m.kill()
 	m.disk.GarbleOnCrash(m.sectorBytes)
 	m.disk.Crash(m.w.rand)
-	m.marker = marker.Memory{}
+	m.loseMarker()
 }
 
 // sectorBytes is what the drive may garble as it loses power. A tiny saved state has sectors in proportion.
@@ -323,6 +325,7 @@ func (p *process) turn() {
 	}
 	next := p.node.Turn()
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
+	p.checkDoubt()
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():

@@ -6,9 +6,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
-// rollbackStrikes is how often the disks of a rollback trial are put back.
-const rollbackStrikes = 3
-
 // tryRollbacks follows a run whose starts were strict with another such cluster, in
 // which disks are rolled back unseen and nothing else goes wrong. Among other
 // faults, that one seldom finds a command to lose. It reports as this world.
@@ -25,12 +22,12 @@ func (w *world) tryRollbacks() {
 
 func (w *world) rollBackInTurn() {
 	s := &storm{world: w, clients: newClients(w), copies: make([]*disktest.Memory, w.replicas)}
-	for range rollbackStrikes {
+	for _, rollBack := range unseenRollbacks {
 		w.heal(w.machines)
 		w.requireAnswers(w.machines)
 		w.reached["faults"]++
-		s.rollBackUnseen(pick(w.rand, w.machines...))
-		w.runFor(200 * ms)
+		rollBack(s, pick(w.rand, w.machines...))
+		w.runUntil(400*ms, func() bool { return s.calm })
 		w.runUntil(2*time.Second, func() bool { return !s.calm })
 	}
 	s.over, s.clients.stopped = true, true

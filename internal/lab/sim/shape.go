@@ -80,7 +80,7 @@ func randomShape(r *rand.Rand) shape {
 		barrierEvery:    pick(r, 30*ms, 200*ms, time.Second),
 		electionTimeout: 3 * heartbeat,
 		sessionHorizon:  pick(r, 300*ms, time.Hour, time.Hour),
-		strictStart:     r.IntN(16) == 0,
+		strictStart:     r.IntN(16) < 3,
 		scrubPeriod:     pick(r, 300*ms, time.Hour),
 		executorLag:     pick(r, 0, 100*us, ms, 5*ms),
 	}

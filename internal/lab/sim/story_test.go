@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
 var narrate = flag.Bool("narrate", false, "narrate the stories")
@@ -43,8 +44,10 @@ type story struct {
 	last    *conn
 	loading bool
 	shelved *disktest.Memory
-	watched *transcript
-	out     strings.Builder
+	// shelvedMarker is that machine's marker of the same moment.
+	shelvedMarker marker.Memory
+	watched       *transcript
+	out           strings.Builder
 }
 
 func tell(t *testing.T, d *datadriven.TestData) string {

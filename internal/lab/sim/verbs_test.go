@@ -21,6 +21,8 @@ var verbs = map[string]verb{
 	"partition": (*story).partition,
 
 	"crash":      onMachines((*machine).crash),
+	"kill":       onMachines((*machine).kill),
+	"vouch":      func(s *story, words []string) { s.vouchFor(s.some(words[0])) },
 	"start":      onMachines((*machine).start),
 	"restart":    onMachines(func(m *machine) { m.crash(); m.start() }),
 	"wipe":       onMachines((*machine).wipe),
@@ -32,7 +34,8 @@ var verbs = map[string]verb{
 	"rot":        onMachines(rot),
 	"stall":      (*story).stall,
 	"swap":       (*story).swap,
-	"shelve":     func(s *story, words []string) { s.shelved = s.one(words[0]).disk.Clone() },
+	"shelve":     (*story).shelve,
+	"unshelve":   (*story).unshelve,
 	"shrink":     (*story).shrink,
 	"changes":    func(s *story, words []string) { s.changesBytes = number(words[0]) },
 
@@ -104,6 +107,19 @@ func (s *story) swap(words []string) {
 	m.crash()
 	m.disk, s.shelved = cmp.Or(s.shelved, disktest.NewMemory()), m.disk
 	m.damaged, m.spoiled = true, true
+}
+
+func (s *story) shelve(words []string) {
+	m := s.one(words[0])
+	s.shelved, s.shelvedMarker = m.disk.Clone(), m.marker
+}
+
+// unshelve reads "2" or "2 with its marker", and puts the copy back without a reboot.
+func (s *story) unshelve(words []string) {
+	m := s.one(words[0])
+	if m.disk, m.damaged, m.spoiled = s.shelved, true, true; len(words) > 1 {
+		m.marker = s.shelvedMarker
+	}
 }
 
 // shrink reads "4 32768", and gives a replica an empty disk with so small a log.

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+)
+
+// This file is about strict starts: the old disk that they are for, what they may cost, and the operator who ends that.
+
+// oldDiskInAColdStart stops a bare majority that has gone on alone, each by a kill or a power cut. One
+// comes back with an old disk, beside those that were away and missed what it has forgotten. The others
+// are slow to boot.
+func (s *storm) oldDiskInAColdStart(m *machine) {
+	harmed := func(other *machine) bool { return other.damaged }
+	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, harmed) {
+		return
+	}
+	side := s.bareMajorityWith(m)
+	s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	current, old := m.disk, m.disk.Clone()
+	s.collide(m)
+	s.after(s.upTo(pick(s.rand, 30*ms, 200*ms)), func() {
+		if s.over || s.calm || m.disk != current || s.machines[m.id] != m || slices.ContainsFunc(s.machines, harmed) {
+			return
+		}
+		s.reach("had an old disk in a cold start")
+		for _, other := range s.machines {
+			pick(s.rand, other.kill, other.crash)()
+		}
+		old.Crash(s.rand)
+		m.disk, m.damaged, m.spoiled, s.copies[m.id] = old, true, true, nil
+		s.temptOldDisk(m, side)
+	})
+}
+
+// copyThatRanElsewhere is the old disk that matches its marker: a machine is stopped, a copy of its
+// disk serves on another for a while, and then the first is started again.
+func (s *storm) copyThatRanElsewhere(m *machine) {
+	harmed := func(other *machine) bool { return other.damaged }
+	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, harmed) {
+		return
+	}
+	m.kill()
+	current, old, oldMarker := m.disk, m.disk.Clone(), m.marker
+	m.loseMarker()
+	m.start()
+	s.whenever(m.ready, func() {
+		side := s.bareMajorityWith(m)
+		s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+		s.collide(m)
+		s.after(s.upTo(100*ms), func() {
+			if s.over || s.calm || m.disk != current || s.machines[m.id] != m || slices.ContainsFunc(s.machines, harmed) {
+				return
+			}
+			s.reach("came back after its copy had run elsewhere")
+			for _, other := range s.machines {
+				pick(s.rand, other.kill, other.kill, other.crash)()
+			}
+			m.disk, m.marker, m.damaged, m.spoiled, s.copies[m.id] = old, oldMarker, true, true, nil
+			s.temptOldDisk(m, side)
+		})
+	})
+}
+
+// temptOldDisk starts the machines that are not of the side, and m, twice: a second start must not
+// clear it of doubt. Nothing else strikes meanwhile, and the judge sees any answer that they give.
+func (s *storm) temptOldDisk(m *machine, side []int) {
+	s.eachLink(s.mend)
+	s.calm = true
+	for _, other := range s.machines {
+		if other == m || !slices.Contains(side, other.id) {
+			other.start()
+		}
+	}
+	s.after(s.upTo(300*ms), func() { m.kill(); m.start() })
+	s.after(time.Second, func() {
+		s.calm = false
+		for _, other := range s.machines {
+			s.startLater(other)
+		}
+	})
+}
+
+// loseMarker is what a reboot does besides losing writes.
+func (m *machine) loseMarker() { m.marker, m.rebooted = marker.Memory{}, true }
+
+// checkDoubt requires that a mere kill costs a replica nothing.
+func (p *process) checkDoubt() {
+	switch p.node.NotReady() {
+	case health.None:
+		p.rebooted = false
+	case health.Unverified:
+		if !p.rebooted && !p.damaged && !p.spoiled && !p.rivalled {
+			p.w.failf("replica %d doubts its disk, and has only been killed", p.id)
+		}
+	}
+}
+
+// vouchFor is the operator, who knows these disks to be sound, and speaks only for those that cannot know it.
+func (w *world) vouchFor(machines []*machine) {
+	left := slices.Clone(machines)
+	w.runUntil(recoveryLimit, func() bool {
+		left = slices.DeleteFunc(left, (*machine).vouch)
+		return len(left) == 0
+	})
+}
+
+func (m *machine) vouch() (done bool) {
+	if m.process == nil {
+		return false
+	}
+	needed, err := m.process.node.Vouch()
+	if m.process.wake(0); needed {
+		m.w.reach("was vouched for")
+	}
+	return err == nil
+}
+
+// rehearseStrictly is a rehearsal in which the survivors must wait for the operator, and need nothing else.
+func (w *world) rehearseStrictly(survivors []*machine) {
+	w.heal(survivors)
+	if w.runUntil(300*ms, func() bool { return slices.ContainsFunc(survivors, (*machine).ready) }) {
+		w.failf("a bare majority served after a power cut, and nobody had vouched for it")
+	}
+	w.vouchFor(survivors)
+}
