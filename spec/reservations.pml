@@ -22,7 +22,10 @@
 #ifndef RIVALS
 #define RIVALS 0
 #endif
-/* Starts are strict, and one of them may find its disk as it was at the founding. */
+/*
+ * Starts are strict, and one of them may find its disk as it was at the founding, and no marker.
+ * All others on an old disk find their markers: a reboot would only make them ask for more.
+ */
 #ifndef ROLLBACK
 #define ROLLBACK 0
 #endif
@@ -44,6 +47,7 @@
 #define MARKED_DISK_GRANTS	11
 #define STRICT_NEEDS_NO_MORE	12
 #define SUPERSEDED_HOLDER_COUNTED 13
+#define UNVERIFIED_GRANT_COUNTED 14
 
 /* Replicas 0 and 1 restart. The others, the bystanders, only grant, and are numbered after the processes. */
 #define PROCESSES	(2 + RESTARTS)
@@ -63,6 +67,7 @@ typedef Process {
 	bool alive;
 	bool replica;
 	bool trusted;
+	bool unverified;
 	bool named;
 	byte voted;		/* the count under which its disk last voted */
 	byte reserved[2];	/* on its disk */
@@ -70,6 +75,7 @@ typedef Process {
 	byte mustExceed;	/* its replica's highest named count when it started */
 	/* What it has from the other replica that restarts: signatures, or 0. */
 	byte granted;
+	bool doubtful;		/* that grant was unverified */
 	byte held;		/* that replica holds this process's highest count */
 	byte contested		/* a count that two of that replica's lives asked for */
 }
@@ -109,7 +115,7 @@ hidden int i, j, k, v, own, other, asked, theirs, heard;
 #define stands(s) ((s) != 0 && !superseded(s) && !outdone(s))
 
 inline giveUpWanted() {
-	asker.wanted = 0; asker.granted = 0;
+	asker.wanted = 0; asker.granted = 0; asker.doubtful = false;
 	for (i : 0 .. BYSTANDERS - 1) {
 		bystander[i].granted = bystander[i].granted & ~(1 << p)
 	}
@@ -166,6 +172,7 @@ inline start() {
 	asker.alive = true;
 	asker.replica = process[q].replica;
 	asker.trusted = (kind == SAME_DISK -> process[q].trusted : kind == OLD_COPY);
+	asker.unverified = (kind == SAME_DISK -> process[q].unverified : kind == OLD_COPY);
 	asker.voted = (kind == SAME_DISK -> process[q].voted : 0);
 	for (i : 0 .. 1) {
 		asker.reserved[i] = (kind == SAME_DISK -> process[q].reserved[i] : i)
@@ -181,7 +188,7 @@ inline start() {
 	:: else ->
 		p = q;
 		stopAsking();
-		asker.alive = false; asker.trusted = false; asker.named = false;
+		asker.alive = false; asker.trusted = false; asker.unverified = false; asker.named = false;
 		asker.voted = 0; asker.reserved[0] = 0; asker.reserved[1] = 0
 	fi
 }
@@ -237,6 +244,7 @@ inline hearAnswer() {
 	:: else ->
 		j = signature(count(heard), process[q].named);
 		asker.held = (v -> j : 0);
+		asker.doubtful = (k && signer(j) >= signer(asker.granted) -> process[q].unverified : asker.doubtful);
 		asker.granted = (k && signer(j) >= signer(asker.granted) -> j : asker.granted)
 	fi;
 	if
@@ -246,8 +254,10 @@ inline hearAnswer() {
 	want(asker.voted)
 }
 
-#define needed (asker.trusted -> MAJORITY - (!ROLLBACK || weak(STRICT_NEEDS_NO_MORE)) - weak(DISK_VOTES_ON_FEWER) : \
-	MAJORITY - weak(WIPED_NEEDS_FEWER))
+/* A trusted disk counts as a grant. If it or any granter is unverified, one more is needed. */
+#define inDoubt (asker.trusted && asker.unverified && !weak(STRICT_NEEDS_NO_MORE) || \
+	asker.doubtful && stands(asker.granted) && !weak(UNVERIFIED_GRANT_COUNTED))
+#define needed (inDoubt + (asker.trusted -> MAJORITY - 1 - weak(DISK_VOTES_ON_FEWER) : MAJORITY - weak(WIPED_NEEDS_FEWER)))
 
 inline countGrants() {
 	k = stands(asker.granted);
@@ -278,7 +288,7 @@ inline takeName() {
 /* Its JOIN clears the mark. Voting from disk changes the disk in the same way. */
 inline join() {
 	printf("process %d joins\n", p);
-	asker.trusted = true;
+	asker.trusted = true; asker.unverified = false;
 	asker.voted = count(highest);
 	joined[asker.replica] = (RIVALS -> max(joined[asker.replica], highest) : 0)
 }

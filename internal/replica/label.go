@@ -165,7 +165,7 @@ func removeLabel(folder disk.Folder) error {
 func requireOnlyOurFiles(folder disk.Folder) error {
 	names, err := folder.List()
 	for _, name := range names {
-		if !wal.Owns(name) && !checkpoint.Owns(name) && !disk.IsChecked(name, labelFile) && !disk.IsChecked(name, evidenceFile) {
+		if !wal.Owns(name) && !checkpoint.Owns(name) && !disk.IsChecked(name, labelFile) && !disk.IsChecked(name, evidenceFile) && !disk.IsChecked(name, forkFile) {
 			return fmt.Errorf("the folder is not a replica's, and is not empty: it holds %q. Check --data and what is mounted there, or move that file away", name)
 		}
 	}
