@@ -49,7 +49,7 @@ type task struct {
 	system *epoll
 	state  atomic.Int32
 
-	// readable is false once the socket is known to be empty. ended stays set.
+	// readable is false once the socket is known to be empty. ended stays set, unless a read belies it.
 	readable, ended atomic.Bool
 	// woken is for the OnWake function, and stirred for a server that is in Read.
 	woken, stirred atomic.Bool
@@ -210,9 +210,8 @@ func (t *task) read(p []byte) (int, error) {
 			continue
 		}
 		t.knownAt = time.Duration(t.noticedAt.Swap(0))
-		switch n, err := t.receive(p); {
+		switch n, err := t.tryRead(t.receive, p); {
 		case err == unix.EAGAIN:
-			t.ended.Store(false) // or it would spin
 		case err != nil:
 			return 0, os.NewSyscallError("read", err)
 		case n == 0:
@@ -223,6 +222,17 @@ func (t *task) read(p []byte) (int, error) {
 		}
 	}
 	return 0, nil
+}
+
+// tryRead forgets an end that the socket does not bear out, or read would spin. It does so
+// beforehand: the loop may notice a real end during the call, and is told of it only once.
+func (t *task) tryRead(receive func([]byte) (int, error), p []byte) (int, error) {
+	hadEnded := t.ended.Swap(false)
+	n, err := receive(p)
+	if hadEnded && err != unix.EAGAIN {
+		t.ended.Store(true)
+	}
+	return n, err
 }
 
 func (t *task) withoutWaiting(f func()) {
