@@ -4,6 +4,7 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
@@ -50,7 +51,11 @@ func (c *Claim) BeginTurn() bool {
 	if c.EndTurn(); !turns.take(party, underWay, c.ended) {
 		return false
 	}
-	c.turn.Store(turns)
+	if c.turn.Store(turns); c.turnsBegun == 1 {
+		c.room.mu.Lock()
+		c.servedAt = time.Now()
+		c.room.mu.Unlock()
+	}
 	return true
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // sampleSize is how many claims are compared to choose one. Looking at all of
@@ -34,7 +35,9 @@ var (
 //     have whatever the others do not want.
 //
 // Of a party's claims, the one to go has held the most for the longest. So even
-// at a flood's own address a small, quick visitor is the last.
+// at a flood's own address a small, quick visitor is the last. But a stranger whose login
+// has just begun is passed over. Otherwise, in a crowd larger than the room, each
+// newcomer would evict the one that had waited longest, just as it was being served.
 type Room struct {
 	size, spare int
 	processors  processors
@@ -119,6 +122,8 @@ type Claim struct {
 	held   int
 	since  time.Time // when it last began to hold something
 	index  int       // in its list
+	// servedAt is when it had its first turn.
+	servedAt time.Time
 }
 
 // Claim returns a stranger's claim, which holds nothing yet. evict must end the
@@ -222,16 +227,31 @@ func (r *Room) evictStrangers(c *Claim, more int, evict func(*Claim)) bool {
 func (r *Room) greediest(claims []*Claim) *Claim {
 	now := time.Now()
 	cost := func(c *Claim) float64 { return float64(c.held) * float64(now.Sub(c.since)) }
-	var worst *Claim
-	var worstParty int
-	for i := range min(len(claims), sampleSize) {
+	worse := func(worst, c *Claim) *Claim {
+		if worst == nil {
+			return c
+		}
+		if more := r.byParty[c.party] - r.byParty[worst.party]; more > 0 || more == 0 && cost(c) > cost(worst) {
+			return c
+		}
+		return worst
+	}
+	var worst, worstWaiting *Claim
+	sampled, loggingIn := min(len(claims), sampleSize), 0
+	for i := range sampled {
 		if len(claims) > sampleSize {
 			i = rand.IntN(len(claims))
 		}
 		c := claims[i]
-		if party := r.byParty[c.party]; party > worstParty || party == worstParty && cost(c) > cost(worst) {
-			worst, worstParty = c, party
+		if worst = worse(worst, c); c.user == nil && now.Sub(c.servedAt) < timeouts.LoginStale {
+			loggingIn++
+		} else {
+			worstWaiting = worse(worstWaiting, c)
 		}
+	}
+	// Real logins end soon, so few are under way at once. Many are a flood, which gets no shelter.
+	if 2*loggingIn < sampled && worstWaiting.party == worst.party {
+		return worstWaiting
 	}
 	return worst
 }

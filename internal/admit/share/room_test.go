@@ -154,3 +154,40 @@ func TestAFullRoomEndsUpInEqualParts(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdDoesNotEvictTheLoginThatIsBeingServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRoom(0, 50)
+		crowd := func(served bool) {
+			for range 200 {
+				time.Sleep(time.Millisecond)
+				g := arrive(r, "192.0.2.1")
+				if !g.Hold(1) {
+					t.Fatal("a newcomer was refused")
+				}
+				if served && g.BeginTurn() {
+					g.EndTurn()
+				}
+			}
+		}
+		beginLogin := func() *guest {
+			g := arrive(r, "192.0.2.1")
+			g.Hold(1)
+			g.BeginTurn()
+			g.EndTurn()
+			return g
+		}
+		first := beginLogin()
+		if crowd(false); first.evicted > 0 {
+			t.Error("it was evicted in the middle of its login")
+		}
+		time.Sleep(time.Second)
+		if crowd(false); first.evicted == 0 {
+			t.Error("it is sheltered for ever")
+		}
+		second := beginLogin()
+		if crowd(true); second.evicted == 0 {
+			t.Error("a flood of logins that never end is sheltered")
+		}
+	})
+}
