@@ -46,9 +46,10 @@ type conn struct {
 	// delivered is the spare half of inbox.replies.
 	delivered submit.Pack
 	// charge is what this connection holds of its user's buffers.
-	buffers  *share.Portion
-	charge   int
-	activity activity
+	buffers   *share.Portion
+	charge    int
+	overdraft overdraft
+	activity  activity
 
 	// Only the reader changes these.
 	in          []byte // read and not yet run

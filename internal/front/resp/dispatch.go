@@ -31,7 +31,8 @@ func (c *conn) run(args [][]byte) {
 func (c *conn) queueReply() {
 	if len(c.reply.buf) > 0 {
 		c.pipe.addAnswered(c.reply.buf)
-		c.reply.buf = c.reply.buf[:0]
+		c.pipe.seen = c.pipe.seen || len(c.reply.buf) > allowanceBytes
+		c.reply.buf = shrunk(c.reply.buf)[:0]
 	}
 }
 

@@ -21,7 +21,8 @@ import (
 // it is careful: commands enter the gate in order, each when it has room of its own.
 //
 // A connection whose client has taken its replies may have one more without paying for it.
-// So it never waits for another connection, and at worst it runs one command at a time.
+// So it never waits for another connection, and at worst it runs one command at a time. What such
+// replies hold in all is bounded by a reserve: see overdraft.go.
 const (
 	// maxReplyBytes is the most that a runner answers, also to a transaction.
 	maxReplyBytes = command.MaxCommandBytes

@@ -65,6 +65,7 @@ func (c *conn) account() {
 		}
 	} else if now != c.charge {
 		c.buffers.Overdraw(now - c.charge)
+		c.overdraft.follow(now-c.charge, c.buffers.Free())
 		c.charge = now
 	}
 }
@@ -117,6 +118,7 @@ func (c *conn) release() {
 	c.trimPipeline()
 	c.buffers.Overdraw(-c.charge) // what a broken socket left unsent
 	c.charge = 0
+	c.overdraft.cover(0, nil)
 }
 
 // canAfford lets a connection's replies take no more than they leave for its user's other connections.

@@ -38,6 +38,9 @@ type Server struct {
 	// in theirs, so they take Config.Browsing. CLIENT LIST and KILL take surveying.
 	answering, surveying *share.Turns
 
+	// reserve pays for replies that their users' buffers have no room for.
+	reserve *share.Pool
+
 	scripts script.Cache
 	count   counters
 }
@@ -60,6 +63,7 @@ func NewServer(config Config) *Server {
 	if config.Browsing == nil {
 		s.config.Browsing = share.NewTurns(1)
 	}
+	s.reserve = newReserve(s.limits.MaxBufferBytes)
 	s.answering, s.surveying = share.NewTurns(1), share.NewTurns(1)
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()

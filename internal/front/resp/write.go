@@ -57,6 +57,12 @@ func (c *conn) dispatchQueued() {
 		return
 	}
 	c.submit()
+	if c.writeOutput(); c.phase < handedOver {
+		c.coverReplies()
+	}
+}
+
+func (c *conn) writeOutput() {
 	if len(c.pipe.out) == 0 {
 		return
 	}
