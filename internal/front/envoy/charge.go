@@ -94,10 +94,18 @@ func (c *charging) salvage(checks []*check) {
 	})
 }
 
-// lasts reports whether a command did not run, and would fail again.
+// lasts reports whether a command did not run because of what it names, and not because
+// of the moment. A tenant that is near its share is refused new keys with TRYAGAIN.
 func lasts(err error) bool {
 	failed, ok := errors.AsType[*ask.Error](err)
-	return ok && (failed.Code == command.CodeOOM || failed.Code == command.CodeWrongType || failed.Code == command.CodeErr)
+	if !ok {
+		return false
+	}
+	switch failed.Code {
+	case command.CodeOOM, command.CodeWrongType, command.CodeErr:
+		return true
+	}
+	return command.AppendError(nil, failed.Code, failed.Text).IsHurried()
 }
 
 // inDoubt reports whether the check got no verdict this time, though it may the next.

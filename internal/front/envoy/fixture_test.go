@@ -56,6 +56,8 @@ type faulty struct {
 	broken map[string]command.Code
 	// new are keys for which there is no room. They can be read.
 	new []string
+	// noRoom, if set, is the refusal of a new key in place of OOM.
+	noRoom command.Reply
 	// observe, if set, sees the terms of each submission.
 	observe func(submit.Terms)
 }
@@ -85,6 +87,8 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 		}
 		if code == 0 {
 			sound = sound.Append(tag, cmd)
+		} else if code == command.CodeOOM && p.backend.noRoom != nil {
+			p.deliver(submit.Pack(nil).Append(tag, p.backend.noRoom))
 		} else {
 			p.deliver(submit.Pack(nil).Append(tag, command.AppendError(nil, code, "broken")))
 		}

@@ -10,9 +10,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
 )
 
 func TestCallsThatNeverFinishAreBounded(t *testing.T) {
@@ -73,4 +75,30 @@ func TestAWatchDoesNotMakeABusyConnectionLookLikeAHoarder(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+// One Envoy may have a filter for each of two users, and they share its connections.
+func TestACallIsChargedToItsOwnUser(t *testing.T) {
+	const calls = 20
+	pool, users := share.NewPool(1<<30), authtest.Users(t)
+	f := start(t, shopAndBank, Config{Buffers: pool, Users: users})
+	conn := dial(t, f.listen(t), nil)
+	ctx, hangUp := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "authorization", authtest.Bearer("gateway")))
+	defer hangUp()
+	for range calls { // headers, and no request
+		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	callAs(conn, authtest.Bearer("admin"), "bank", "user=ann")
+	free := func(name string) int {
+		user, _ := users.AuthenticateHeader(authtest.Bearer(name))
+		return pool.For(user).Free()
+	}
+	// A user's own bytes lessen what it may take by a third more than other users' do.
+	if free("admin")-free("gateway") < calls*callBytes/4 {
+		t.Errorf("the gateway may take %d more, and the admin %d", free("gateway"), free("admin"))
+	}
+	conn.Close()
+	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 // answerTo sends any bytes as a request, and returns the first line of the answer.
@@ -115,5 +116,13 @@ func TestACallThatFailsBeforeItIsReadIsCounted(t *testing.T) {
 	dial(t, f.listen(t), nil).Invoke(t.Context(), "/no/method", new(emptypb.Empty), new(emptypb.Empty))
 	if got := testutil.ToFloat64(f.server.metrics.calls.WithLabelValues("Unimplemented")); got != 1 {
 		t.Errorf("%v were counted", got)
+	}
+}
+
+func TestNearItsTenantsShareAnEmptyBudgetStillRefuses(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	f.backend.new, f.backend.noRoom = []string{"shop:user=new#w60000"}, command.TenantHurried
+	if got := callAs(dial(t, f.listen(t), nil), "", "shop", "credit=ann", "user=new"); !strings.HasPrefix(got, "OVER_LIMIT") {
+		t.Errorf("got %s", got)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -66,6 +67,9 @@ type Call struct {
 	credit int64
 	// charge is the call's part of its connection's account.
 	charge int
+	// payer is the portion of the user who made the call, or nil for a stranger's. One
+	// connection may carry the calls of several users.
+	payer *share.Portion
 }
 
 // Reply ends the call with a response, which it copies.
@@ -266,6 +270,6 @@ func (call *Call) end() {
 	call.stage, call.partial, call.unsent = ended, nil, nil
 	c.calls.Delete(call.stream)
 	c.out.stalled.Delete(call)
-	c.out.charges += call.charge
+	c.out.charges = append(c.out.charges, debt{call.payer, call.charge})
 	c.Wake()
 }

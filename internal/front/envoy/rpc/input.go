@@ -158,7 +158,9 @@ func (in *input) begin(h *headers) error {
 		c.reset(h.stream, http2.ErrCodeRefusedStream)
 		return nil
 	}
-	c.calls.Put(h.stream, call)
+	if c.calls.Put(h.stream, call); c.account.stranger == nil {
+		call.payer = c.account.portion
+	}
 	if !call.grow(CallBytes + len(h.path)) {
 		refusal = ErrNoMemory
 	}

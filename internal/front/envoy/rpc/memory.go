@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"net"
 
 	"google.golang.org/grpc/codes"
@@ -37,13 +38,21 @@ type account struct {
 	read     int64
 	// inCalls includes the calls that have ended, until their last frames are written.
 	inCalls, inWrite int
+	// byCallers is the part of inCalls that the calls' own users have paid for.
+	byCallers int
 	// taken is what the portion has been told.
 	taken    int
 	released bool
 }
 
-// Trust says whose credential the connection has shown. Its place and its calls
-// are that user's from now on. An error is from grpc/status.
+// debt is what a call has been charged, and by whom. Without a payer it is the connection's.
+type debt struct {
+	payer *share.Portion
+	bytes int
+}
+
+// Trust says whose credential the connection has shown. Its place, and the calls that
+// begin from now on, are that user's. An error is from grpc/status.
 func (c *Conn) Trust(user *auth.User) error {
 	if err := c.place.Trust(user, user.MaxConnections()); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
@@ -64,7 +73,7 @@ func (c *Conn) Trust(user *auth.User) error {
 // settle brings the payer up to date.
 func (c *Conn) settle() {
 	a := &c.account
-	switch held := a.inCalls + a.inWrite + growth*c.out.pendingBytes(); {
+	switch held := a.inCalls - a.byCallers + a.inWrite + growth*c.out.pendingBytes(); {
 	case a.released:
 	case a.stranger == nil:
 		if held != a.taken {
@@ -81,6 +90,11 @@ func (c *Conn) release() {
 	c.socket.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.repay(c.out.charges)
+	for stream := range c.calls.Keys() {
+		call := c.calls.Get(stream)
+		c.book(debt{call.payer, -call.charge})
+	}
 	c.phase, c.account.released = closed, true
 	c.calls.Clear()
 	c.out.stalled.Clear()
@@ -102,10 +116,10 @@ func (call *Call) Hold(bytes int) bool {
 func (call *Call) grow(bytes int) bool {
 	a := &call.conn.account
 	allowed := a.inCalls+bytes <= allowedBytes && len(call.partial) <= smallRequestBytes
-	if bytes > 0 && a.stranger == nil && !allowed {
-		room := a.portion.Free()
+	if payer := cmp.Or(call.payer, a.portion); bytes > 0 && a.stranger == nil && !allowed {
+		room := payer.Free()
 		if call.charge > 0 {
-			room = a.portion.Spare()
+			room = payer.Spare()
 		}
 		if room < bytes {
 			return false
@@ -121,8 +135,23 @@ func (call *Call) shrink(bytes int) { call.overdraw(-bytes) }
 func (call *Call) overdraw(bytes int) {
 	if bytes != 0 {
 		call.charge += bytes
-		call.conn.account.inCalls += bytes
+		call.conn.book(debt{call.payer, bytes})
 		call.conn.settle()
+	}
+}
+
+// book adds to what calls hold, or takes from it.
+func (c *Conn) book(d debt) {
+	a := &c.account
+	if a.inCalls += d.bytes; d.payer != nil && !a.released {
+		a.byCallers += d.bytes
+		d.payer.Overdraw(d.bytes)
+	}
+}
+
+func (c *Conn) repay(debts []debt) {
+	for _, d := range debts {
+		c.book(debt{d.payer, -d.bytes})
 	}
 }
 

@@ -53,7 +53,7 @@ type output struct {
 	pending *bytes.Buffer // nil if nothing waits
 	scratch []byte
 	// charges are those of the calls that have ended since the last write began.
-	charges int
+	charges []debt
 	// room is signalled when pending is taken.
 	room sync.Cond
 
@@ -180,7 +180,7 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 
 		c.mu.Lock()
 		c.account.inWrite = 0
-		c.account.inCalls -= charges
+		c.repay(charges)
 		c.settle()
 		done := err != nil || phase == closed
 		if done {
@@ -198,7 +198,7 @@ func (c *Conn) writeLoop(stream io.Writer, handler Handler) {
 }
 
 // takeOutput also says what the connection's phase is, and whether it has no calls.
-func (c *Conn) takeOutput() (frames *bytes.Buffer, charges int, _ phase, idle bool) {
+func (c *Conn) takeOutput() (frames *bytes.Buffer, charges []debt, _ phase, idle bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for call := range c.out.stalled.Keys() {
@@ -209,7 +209,7 @@ func (c *Conn) takeOutput() (frames *bytes.Buffer, charges int, _ phase, idle bo
 	}
 	c.account.inWrite = c.out.pendingBytes()
 	frames, charges = c.out.pending, c.out.charges
-	c.out.pending, c.out.charges = nil, 0
+	c.out.pending, c.out.charges = nil, nil
 	c.settle()
 	c.out.room.Signal()
 	return frames, charges, c.phase, c.calls.Len() == 0
