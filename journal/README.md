@@ -201,3 +201,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 135: [A garbled sector took acknowledged commands](135-a-garbled-sector-took-acknowledged-commands.md)
 - 136: [Rot in the last group read as a torn write](136-rot-in-the-last-group-read-as-a-torn-write.md)
 - 143: [`serve` deleted an operator's files](143-serve-deleted-an-operators-files.md)
+- 261: [Every connection could keep a reply that nobody paid for](261-every-connection-could-keep-a-reply-that-nobody-paid-for.md)
+- 262: [A crowd evicted its own logins](262-a-crowd-evicted-its-own-logins.md)
+- 263: [A gRPC call was charged to another user](263-a-grpc-call-was-charged-to-another-user.md)
+- 264: [A half-close could be forgotten](264-a-half-close-could-be-forgotten.md)
