@@ -78,8 +78,10 @@ func BenchmarkSlowToCompile(b *testing.B) {
 func TestEveryLimitAborts(t *testing.T) {
 	const chain = "local t = {} for i = 1, 9 do t = setmetatable({}, {__index = t, __newindex = t}) end "
 	limits := map[string]string{
-		"locals":       "local a" + numbered(",a%d", 200),
-		"registers":    "return 1" + strings.Repeat(",1", 300),
+		"locals":    "local a" + numbered(",a%d", 200),
+		"registers": "return 1" + strings.Repeat(",1", 300),
+		"upvalues": "local a" + numbered(",a%d", 140) + " return (function() local b" + numbered(",b%d", 140) +
+			" return (function() " + numbered("a=a%d ", 140) + numbered("b=b%d ", 140) + "end)() end)()",
 		"__index":      chain + "pcall(function() return t.x end)",
 		"__newindex":   chain + "pcall(function() t.x = 1 end)",
 		"JSON to text": "local t = {} for i = 1, 201 do t = {t} end pcall(cjson.encode, t)",
