@@ -46,6 +46,13 @@ func newBeaconNet(t *testing.T) *beaconNet {
 	return net
 }
 
+// accept makes each replica believe its calendar anew, as a restart would, but keeps what it has read of the others'.
+func (net *beaconNet) accept() {
+	for _, n := range net.nodes {
+		*n.calendar = clock.Calendar{}
+	}
+}
+
 // settle sets how far out each clock is, and lets three seconds pass.
 func (net *beaconNet) settle(skews ...time.Duration) {
 	for range 3000 {
@@ -93,10 +100,26 @@ func TestBothBoundsFollowClocksThatAreSet(t *testing.T) {
 	const h = time.Hour
 	net := newBeaconNet(t)
 	net.settle(0, 0, 0)
+	net.accept()
 	net.settle(h, h, h)
 	net.wantStampsOutBy(h, h, h)
+	net.accept()
 	net.settle(3*h, 2*h, 2*h)
 	net.wantStampsOutBy(2*h+beaconDelay, 2*h, 2*h)
+}
+
+func TestAJumpOfEveryClockIsNotFollowed(t *testing.T) {
+	const h = time.Hour
+	net := newBeaconNet(t)
+	net.settle(0, 0, 0)
+	net.settle(h, h, 2*h)
+	net.settle(0, 0, 0)
+	net.settle(0, 0, 0)
+	for id, n := range net.nodes {
+		if lead := time.Duration(n.Stamp(0)-noon) - net.clocks[id].now; lead != 0 {
+			t.Errorf("replica %d's time leads by %v", id, lead)
+		}
+	}
 }
 
 func TestBeaconsCarryTimeOnWhenClocksAreSetBack(t *testing.T) {

@@ -20,8 +20,10 @@ type Config struct {
 	ID, Replicas int
 	Timeouts     timeouts.Protocol
 	Clocks       Clocks
-	Rand         *rand.Rand
-	Log          *slog.Logger
+	// Calendar is for all Exchanges of one process. Nil means a new one.
+	Calendar *clock.Calendar
+	Rand     *rand.Rand
+	Log      *slog.Logger
 }
 
 // Clocks are a machine's two clocks.
@@ -41,7 +43,7 @@ type Exchange struct {
 	claims []claims
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
-	clock clock.Clock
+	timekeeper
 	dueAt time.Duration
 	// name is in each sending. It is zero until the first.
 	name uint64
@@ -59,7 +61,7 @@ type peer struct {
 
 // NewExchange returns an Exchange that has heard from nobody.
 func NewExchange(cfg Config) *Exchange {
-	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), clock: clock.New(cfg.Replicas, cfg.Timeouts.Beacon())}
+	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), timekeeper: newTimekeeper(cfg)}
 }
 
 // Due reports whether it is time to Send.
@@ -74,7 +76,7 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	if e.name == 0 {
 		e.name = e.cfg.Rand.Uint64() | 1
 	}
-	b := Beacon{News: news, time: e.clock.Advance(agreed, e.cfg.Clocks.Wall(), e.cfg.Clocks.Now())}
+	b := Beacon{News: news, time: e.advance(agreed)}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
@@ -89,7 +91,7 @@ func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged boo
 	p := &e.peers[from]
 	e.hearClock(now, from, b)
 	sameProcess := b.sent.name == p.sent.name
-	p.Beacon, p.heardAt, p.heardWall = *b, now, e.cfg.Clocks.Wall()
+	p.Beacon, p.heardAt, p.heardWall = *b, now, e.wall()
 	return p.takeRoom(sameProcess)
 }
 
@@ -97,6 +99,7 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 	e.clock.Heard(from, b.time, now)
 	if b.echo.name != 0 && b.echo.name == e.name {
 		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
+		e.consider()
 	}
 	if b.sent.name != e.peers[from].sent.name {
 		e.Hurry() // the peer has just started, and cannot serve until it has an echo
@@ -125,14 +128,6 @@ func (e *Exchange) News(peer int) *News { return &e.peers[peer].News }
 // Silence returns the time since a peer's last beacon.
 func (e *Exchange) Silence(now time.Duration, peer int) time.Duration {
 	return now - e.peers[peer].heardAt
-}
-
-// KnowsTime reports whether this replica has read a majority's clocks.
-func (e *Exchange) KnowsTime() bool { return e.clock.Known() }
-
-// Stamp returns the cluster's time, which is never before agreed.
-func (e *Exchange) Stamp(agreed command.Time) command.Time {
-	return e.clock.Stamp(agreed, e.cfg.Clocks.Wall(), e.cfg.Clocks.Now())
 }
 
 // LeastRoom returns the room for keys that every replica has, given this one's own.

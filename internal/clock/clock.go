@@ -1,18 +1,17 @@
 // Package clock decides what time it is in a cluster whose machines may
 // disagree, or be wrong together. It does no I/O and reads no clock.
 //
-// The cluster's time is the later of two:
+// The cluster's time is the latest that a majority of all its machines vouch for. Time that
+// has been agreed can never be taken back, and it ends keys. So a machine that is silent vouches
+// for nothing, and no minority can put time ahead, whoever else is down. A machine vouches for
+// the later of two:
 //
-//   - The median of the machines' clocks, so that a minority of wrong ones
-//     changes nothing. median.go reads them through the network's delays.
-//   - The median of the replicas' floors. A floor is the latest time that the
-//     cluster is known to have reached, running on by the machine's steady clock.
-//     It is in floor.go.
+//   - Its calendar. median.go reads the peers' through the network's delays.
+//   - Its floor: the latest time that the cluster is known to have reached, running
+//     on by the machine's steady clock. It is in floor.go.
 //
-// Normally the first is later. The second takes over when the machines' clocks
-// fall behind a time that the state machine has seen, which it cannot take back:
-// after a jump forward is corrected, or when one of only two clocks is slow.
-// Time then goes on, 1% slow, until the machines' clocks have caught up.
+// Normally the two agree. The floor takes over when a calendar falls behind, so
+// that time goes on. calendar.go holds back one that jumps ahead.
 package clock
 
 import (
@@ -22,12 +21,28 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
+const (
+	// freshFor is how long a reading counts. It runs on by this machine's steady
+	// clock, which would speak for every silent peer if there were no limit.
+	freshFor = time.Second
+	// patience is how long a replica that starts among clocks that disagree waits for more.
+	// After a power cut the others are likely to be starting too.
+	patience = 2 * time.Second
+	// agreement is how far clocks may differ before that is worth waiting for.
+	agreement = command.Second / 4
+)
+
 // Clock is one replica's view of the time. Its methods take now from the
 // machine's steady clock, which never jumps, and wall from its calendar.
 type Clock struct {
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	floor floor
+	// last is the cluster's time at the last Advance.
+	last command.Time
+	// known is set for good by Consider. Until then, lackedMajorityAt is when it last had no fresh majority.
+	known            bool
+	lackedMajorityAt time.Duration
 	// readEvery is how often a peer sends its Reading.
 	readEvery time.Duration
 }
@@ -35,7 +50,11 @@ type Clock struct {
 type peer struct {
 	wall  bracket
 	floor floor
+	// askedAt is when this replica sent the latest message that the peer has echoed.
+	askedAt time.Duration
 }
+
+func (p *peer) fresh(now time.Duration) bool { return p.wall.known() && now-p.askedAt <= freshFor }
 
 // Reading is what a replica tells its peers of its clocks.
 type Reading struct{ Wall, Floor command.Time }
@@ -52,57 +71,100 @@ func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
-		p.floor = floor{r.Floor, now}
+		p.floor = floor{time: r.Floor, since: now}
 	}
 }
 
 // Echoed takes what a peer's calendar showed when it got the message that this
-// replica sent at sentAt.
+// replica sent at sentAt. It follows Heard.
 func (c *Clock) Echoed(from int, wall command.Time, sentAt, now time.Duration) {
-	c.peers[from].wall.showedAfter(wall, sentAt, now)
+	if p := &c.peers[from]; now-sentAt <= freshFor {
+		p.askedAt = max(p.askedAt, sentAt)
+		p.wall.showedAfter(wall, sentAt, now)
+	}
 }
 
-// Known reports whether this replica has read a majority's clocks. Until then
-// its stamps must not be used.
-func (c *Clock) Known() bool {
-	known := 1
+// Fresh reports whether this replica has lately read a majority's clocks. Otherwise its stamps stand still.
+func (c *Clock) Fresh(now time.Duration) bool {
+	fresh := 1
 	for id := range c.peers {
-		if c.peers[id].wall.known() {
-			known++
+		if c.peers[id].fresh(now) {
+			fresh++
 		}
 	}
-	return known > len(c.peers)/2
+	return fresh > len(c.peers)/2
+}
+
+// Known reports whether this replica has found the cluster's time. Until then its stamps must not be used.
+func (c *Clock) Known() bool { return c.known }
+
+// Consider decides whether the time is Known. While the silent machines could still change it, that
+// takes patience, and floors: in a cluster that has never agreed on a time, nothing limits how far
+// a slow calendar would put it back. stuck says that only more clocks, or better ones, will help.
+func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
+	if c.known || !c.Fresh(now) {
+		c.lackedMajorityAt = now
+		return false
+	}
+	waited := now-c.lackedMajorityAt >= patience
+	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
+	c.known = settled || waited && c.majorityHasFloors(now)
+	return waited && !c.known
 }
 
 // Stamp returns the cluster's time, which is never before the agreed clock.
 //
-// A machine's clock is moved as little as puts it in the bracket of the median,
+// A machine's clock is moved as little as puts it in the bracket of the majority's,
 // so a good one is not spoiled by slow messages.
 func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time {
-	least, most := c.medianWall(wall, now)
-	return max(agreed, c.medianFloor(now), least, min(wall, most))
+	return max(agreed, c.last, c.vouched(wall, now, 0), min(wall, c.latestWall(wall, now, 0)))
 }
 
 // Advance brings this replica's floor up to date, and returns the Reading to
 // send to the peers. Call it once in each readEvery.
 func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
-	reached := agreed
-	if c.Known() {
-		// Commands carry the median into their keys before any barrier agrees on it.
-		least, _ := c.medianWall(wall, now)
-		reached = max(reached, least)
+	c.Consider(wall, now)
+	reached, own := agreed, c.floor.at(now)
+	if c.known && c.Fresh(now) {
+		// Commands carry the time into their keys before any barrier agrees on it.
+		reached, c.last = max(reached, c.vouched(wall, now, 0)), c.Stamp(agreed, wall, now)
+		own = min(own, c.last+command.Time(floorSpread))
 	}
-	own := min(c.floor.at(now), c.Stamp(agreed, wall, now)+command.Time(floorSpread))
-	c.floor = floor{max(own, reached), now}
-	return Reading{wall, c.floor.time}
+	own = max(own, reached)
+	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
+	return Reading{wall, own}
 }
 
-// mostReplicas only keeps a median's list off the heap.
+// vouched is the time that a majority has certainly reached, if the silent machines are at silent.
+func (c *Clock) vouched(wall command.Time, now time.Duration, silent command.Time) command.Time {
+	return c.byMajority(now, max(wall, c.floor.at(now)), silent, func(p *peer) command.Time {
+		return max(p.wall.earliest(now), p.floor.seenFromAfar(now, c.readEvery))
+	})
+}
+
+// latestWall is the most that a majority's calendars can show, if the silent machines' show silent.
+func (c *Clock) latestWall(wall command.Time, now time.Duration, silent command.Time) command.Time {
+	return c.byMajority(now, wall, silent, func(p *peer) command.Time { return p.wall.latest(now) })
+}
+
+func (c *Clock) majorityHasFloors(now time.Duration) bool {
+	return c.byMajority(now, c.floor.time, 0, func(p *peer) command.Time { return p.floor.time }) != 0
+}
+
+// mostReplicas only keeps a list of times off the heap.
 const mostReplicas = 8
 
-// median takes the earlier of two middle times, since time that has been agreed
-// can never be taken back.
-func median(times []command.Time) command.Time {
+// byMajority returns the latest time that a majority of all machines are at or beyond.
+func (c *Clock) byMajority(now time.Duration, own, silent command.Time, of func(*peer) command.Time) command.Time {
+	times := append(make([]command.Time, 0, mostReplicas), own)
+	for id := range c.peers {
+		if p := &c.peers[id]; p.fresh(now) {
+			times = append(times, of(p))
+		}
+	}
+	for len(times) < len(c.peers) {
+		times = append(times, silent)
+	}
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
 }

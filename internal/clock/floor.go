@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// A floor loses one part in slowness, so that the machines' clocks catch up
-	// with it. That is far more than steady clocks differ by, so floors that
-	// raise each other through barriers cannot gain on true time.
+	// While a majority's calendars are behind a floor, it loses one part in
+	// slowness, so that they catch up with it in the end.
 	slowness = 100
+	// A steady clock gains at most one part in mostRacing, when a time service slews it.
+	mostRacing = 8
 	// floorSpread is how far a floor may get ahead of the cluster's time. Without
 	// it, replicas whose steady clocks had each raced at some time would in the
 	// end be a majority. It is far more than a message's delay.
@@ -22,25 +23,28 @@ const (
 type floor struct {
 	time  command.Time
 	since time.Duration
+	// ahead means that a majority's calendars were behind it then.
+	ahead bool
 }
 
 func (f floor) at(now time.Duration) command.Time {
+	elapsed := now - f.since
+	if f.ahead {
+		elapsed -= elapsed / slowness
+	}
+	return f.after(elapsed)
+}
+
+// seenFromAfar runs a peer's floor on only until its next Reading is due, and more slowly than
+// any steady clock races. Floors raise each other, so the least gain here would add up.
+func (f floor) seenFromAfar(now, readEvery time.Duration) command.Time {
+	elapsed := min(now-f.since, readEvery)
+	return f.after(elapsed - elapsed/mostRacing)
+}
+
+func (f floor) after(elapsed time.Duration) command.Time {
 	if f.time == 0 {
 		return 0
 	}
-	elapsed := now - f.since
-	return f.time + command.Time(elapsed-elapsed/slowness)
-}
-
-// medianFloor runs a peer's floor on only until its next Reading is due.
-// Otherwise this machine's steady clock would speak for every silent peer, and
-// if it raced, it would be a majority by itself.
-func (c *Clock) medianFloor(now time.Duration) command.Time {
-	floors := append(make([]command.Time, 0, mostReplicas), c.floor.at(now))
-	for id := range c.peers {
-		if p := &c.peers[id]; p.wall.known() {
-			floors = append(floors, p.floor.at(min(now, p.floor.since+c.readEvery)))
-		}
-	}
-	return median(floors)
+	return f.time + command.Time(elapsed)
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,8 +17,8 @@ type cluster struct {
 	machines []*machine
 	elapsed  time.Duration
 	agreed   command.Time
-	// leaderless stops the barriers.
-	leaderless bool
+	// leaderless stops the barriers, and busy has one with every reading.
+	leaderless, busy bool
 }
 
 type machine struct {
@@ -25,6 +26,7 @@ type machine struct {
 	steady, skew time.Duration
 	// gain is what the steady clock gains in each readEvery.
 	gain time.Duration
+	// down may also mean cut off, since its clocks go on.
 	down bool
 }
 
@@ -48,11 +50,11 @@ func (c *cluster) run(d time.Duration) {
 			m.steady += readEvery + m.gain
 		}
 		for from, m := range c.machines {
-			if !m.down {
-				c.broadcast(from, m.Advance(c.agreed, c.wall(m), m.steady))
+			if reading := m.Advance(c.agreed, c.wall(m), m.steady); !m.down {
+				c.broadcast(from, reading)
 			}
 		}
-		if first := c.machines[0]; c.elapsed%(33*readEvery) == 0 && !c.leaderless && first.Known() {
+		if first := c.machines[0]; (c.busy || c.elapsed%(33*readEvery) == 0) && !c.leaderless && first.Known() {
 			c.agreed = max(c.agreed, c.stamp(first))
 		}
 	}
@@ -63,6 +65,7 @@ func (c *cluster) broadcast(from int, r Reading) {
 		if to != from && !m.down {
 			m.Heard(from, r, m.steady)
 			m.Echoed(from, r.Wall, m.steady, m.steady)
+			m.Consider(c.wall(m), m.steady)
 		}
 	}
 }
@@ -115,7 +118,7 @@ func TestTimeRunsOnFromTheAgreedClockAfterARestart(t *testing.T) {
 	c.machines[2].down = true
 	stoodFor := time.Duration(noon-c.agreed) + c.elapsed
 	c.run(30 * s)
-	c.wantLead(-stoodFor-300*ms, 50*ms)
+	c.wantLead(-stoodFor, 50*ms)
 
 	c.machines[2].down = false
 	c.run(s)
@@ -155,19 +158,113 @@ func TestWildClocksThatStartAloneRaiseNoFloor(t *testing.T) {
 // A time service that slews a clock may make it 8% fast, the steady one included.
 const racing = readEvery * 8 / 100
 
-func TestOneRacingMachineDoesNotHurryTime(t *testing.T) {
-	for down := range 3 {
-		c := newCluster(t, 5)
-		c.set(h, h, h, h, h)
-		c.run(3 * s)
-		c.set(0, 0, 0, 0, 0)
-		c.run(3 * s)
-		for _, m := range c.machines[5-down:] {
-			m.down = true
+// race lets time pass while both clocks of some machines race.
+func (c *cluster) race(d time.Duration, racers ...*machine) {
+	for range d / readEvery {
+		for _, m := range racers {
+			m.steady, m.skew = m.steady+racing, m.skew+racing
 		}
-		c.machines[0].gain = racing
-		c.run(300 * s)
-		c.wantLead(h-3*s, s)
+		c.run(readEvery)
+	}
+}
+
+// The racers include the coordinator. With a lead, the floors keep the time, and otherwise the calendars.
+func TestARacingMinorityDoesNotHurryTime(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		for racers := 1; racers <= replicas/2; racers++ {
+			for down := range replicas/2 + 1 {
+				for _, lead := range []time.Duration{0, h} {
+					c := newCluster(t, replicas)
+					c.set(slices.Repeat([]time.Duration{lead}, replicas)...)
+					c.run(3 * s)
+					c.set(make([]time.Duration, replicas)...)
+					c.run(3 * s)
+					for _, m := range c.machines[replicas-down:] {
+						m.down = true
+					}
+					c.busy = true
+					c.race(300*s, c.machines[:racers]...)
+					c.wantLead(max(0, lead-3*s), 100*ms)
+				}
+			}
+		}
+	}
+}
+
+func TestARacingMachineThatWasCutOffBringsNoTimeBack(t *testing.T) {
+	c := newCluster(t, 5)
+	racer := c.machines[4]
+	racer.down = true
+	c.race(600*s, racer)
+	if racer.Fresh(racer.steady) || c.stamp(racer) > noon+command.Time(c.elapsed) {
+		t.Error("a machine that heard nobody went on keeping time")
+	}
+	racer.down = false
+	c.race(readEvery, racer)
+	c.wantLead(0, 10*ms)
+}
+
+func TestFastClocksDoNotRuleABareMajority(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(h, h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.restartAll()
+	c.run(5 * s)
+	c.wantLead(0, 0)
+}
+
+func TestTheClocksOfDeadMachinesDoNotCount(t *testing.T) {
+	c := newCluster(t, 5)
+	for _, m := range c.machines[3:] {
+		m.skew = h
+		c.run(3 * s)
+		m.down = true
+	}
+	c.run(2 * s)
+	c.set(h)
+	c.run(3 * s)
+	c.wantLead(0, 0)
+}
+
+func TestClocksThatAreWrongInTurnDoNotAddUp(t *testing.T) {
+	c := newCluster(t, 5)
+	for _, m := range c.machines {
+		m.skew = h
+		c.run(3 * readEvery)
+		m.skew = 0
+	}
+	c.run(readEvery)
+	c.wantLead(0, 0)
+}
+
+func TestSlowClocksInABareMajorityLoseNoTime(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(0, -h, -h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.run(h / 6)
+	c.wantLead(0, 10*ms)
+}
+
+func TestAStartWaitsForClocksThatCouldSettleADispute(t *testing.T) {
+	for _, agreed := range []bool{true, false} {
+		c := newCluster(t, 5)
+		if c.restartAll(); !agreed {
+			c.agreed = 0
+		}
+		c.elapsed += 10 * s // for which all were down
+		c.set(-h, -h)
+		c.machines[3].down, c.machines[4].down = true, true
+		if c.run(patience - 3*readEvery); c.machines[0].Known() {
+			t.Error("it did not wait")
+		}
+		if c.run(s); c.machines[0].Known() != agreed {
+			t.Errorf("with an agreed clock: %v; it knows the time: %v", agreed, !agreed)
+		}
+		c.machines[3].down, c.machines[4].down = false, false
+		if c.run(2 * readEvery); !c.machines[0].Known() {
+			t.Error("five clocks did not settle it")
+		}
+		c.wantLead(0, 0)
 	}
 }
 
@@ -182,10 +279,11 @@ func TestMachinesThatRaceInTurnDoNotAddUp(t *testing.T) {
 }
 
 func TestAFloorIsBelievedToGoBackOnlyWhenItStaysBack(t *testing.T) {
-	c := havingRead(0, 0)
+	c := havingRead(0, 0, 0)
 	hear := func(floor, now time.Duration) time.Duration {
-		for peer := 1; peer <= 2; peer++ {
+		for peer := 1; peer <= 3; peer++ {
 			c.Heard(peer, Reading{noon, noon + command.Time(floor)}, now)
+			c.Echoed(peer, noon, now, now)
 		}
 		return time.Duration(c.Stamp(0, noon, now) - noon)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // bracket bounds a peer's calendar, as offsets from this machine's steady one,
-// so it keeps running while the peer is silent. Delays only widen the bracket.
+// so it keeps running between two readings. Delays only widen the bracket.
 type bracket struct {
 	// least comes from what the peer's clock showed before we heard of it, and
 	// most, negated, from what it showed after it had heard from us.
@@ -20,7 +20,15 @@ func (b *bracket) showedBefore(wall command.Time, now time.Duration) {
 
 func (b *bracket) showedAfter(wall command.Time, sentAt, now time.Duration) {
 	b.most.sample(command.Time(sentAt)-wall, now)
+	if b.least.value > wall-command.Time(sentAt) {
+		// No delay explains that. The peer's calendar was set back, or our steady clock races.
+		b.least.keepOnlyLast()
+	}
 }
+
+func (b *bracket) earliest(now time.Duration) command.Time { return command.Time(now) + b.least.value }
+
+func (b *bracket) latest(now time.Duration) command.Time { return command.Time(now) - b.most.value }
 
 func (b *bracket) known() bool { return b.least.known && b.most.known }
 
@@ -28,30 +36,20 @@ func (b *bracket) known() bool { return b.least.known && b.most.known }
 // since, and takes over after a second, which is how a clock that was set is
 // believed in the end.
 type highWater struct {
-	known       bool
-	value, next command.Time
-	since       time.Duration
-	count       int
+	known             bool
+	value, next, last command.Time
+	since             time.Duration
+	count             int
 }
 
 func (h *highWater) sample(value command.Time, now time.Duration) {
 	if !h.known {
 		*h = highWater{known: true, value: value, next: value, since: now}
 	}
-	h.value, h.next = max(h.value, value), max(h.next, value)
+	h.value, h.next, h.last = max(h.value, value), max(h.next, value), value
 	if h.count++; now-h.since > time.Second && h.count > 8 {
 		h.value, h.next, h.since, h.count = h.next, value, now, 0
 	}
 }
 
-// medianWall bounds the median of the machines' calendars.
-func (c *Clock) medianWall(own command.Time, now time.Duration) (least, most command.Time) {
-	lower := append(make([]command.Time, 0, mostReplicas), own)
-	upper := append(make([]command.Time, 0, mostReplicas), own)
-	for id := range c.peers {
-		if b := &c.peers[id].wall; b.known() {
-			lower, upper = append(lower, command.Time(now)+b.least.value), append(upper, command.Time(now)-b.most.value)
-		}
-	}
-	return median(lower), median(upper)
-}
+func (h *highWater) keepOnlyLast() { h.value, h.next = h.last, h.last }

@@ -30,16 +30,17 @@ func TestStampsFollowTheMedianClock(t *testing.T) {
 		"own clock ahead":                {h, []time.Duration{1 * ms, 2 * ms, 3 * ms, 4 * ms}, 3 * ms},
 		"own clock behind":               {-h, []time.Duration{1 * ms, 2 * ms, 3 * ms, 4 * ms}, 2 * ms},
 		"two peers ahead":                {0, []time.Duration{h, h, ms, 2 * ms}, 2 * ms},
-		"one wild among a bare three":    {0, []time.Duration{h, ms}, ms},
+		"the earliest of a bare three":   {0, []time.Duration{h, ms}, 0},
 		"the earlier of two middle ones": {0, []time.Duration{ms, h, h}, ms},
 	} {
-		const now = time.Minute // the readings keep running while the peers are silent
+		const now = freshFor // the readings keep running while the peers are silent
 		clock := havingRead(c.peers...)
-		if got := time.Duration(clock.Stamp(0, noon+command.Time(now+c.own), now)-noon) - now; got != c.want || !clock.Known() {
-			t.Errorf("%s: the stamp is out by %v, want %v; knows the time: %v", name, got, c.want, clock.Known())
+		if got := time.Duration(clock.Stamp(0, noon+command.Time(now+c.own), now)-noon) - now; got != c.want || !clock.Fresh(now) {
+			t.Errorf("%s: the stamp is out by %v, want %v; is fresh: %v", name, got, c.want, clock.Fresh(now))
 		}
 	}
-	if havingRead(0).Known() {
+	two := havingRead(0)
+	if two.Consider(noon, 0); two.Known() || two.Fresh(0) {
 		t.Error("two clocks of five passed for a majority")
 	}
 }

@@ -48,6 +48,7 @@ func newNode(s Settings, env Env) *Node {
 	l := &life{Settings: s, env: env, now: env.Now()}
 	beacons := beacon.NewExchange(beacon.Config{
 		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
+		Calendar: &s.Handover.calendar,
 	})
 	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil)}
 }

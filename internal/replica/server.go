@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/audit"
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
@@ -206,7 +207,7 @@ func (c Config) settings() (Settings, error) {
 		},
 		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
-		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{}, Log: cmp.Or(c.Log, slog.Default()),
+		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{calendar: clock.Calendar{Slept: slept}}, Log: cmp.Or(c.Log, slog.Default()),
 	}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -61,6 +62,8 @@ type Handover struct {
 	// format is the highest that is known to have been chosen. The replica may hold
 	// batches or bundles of it before its own base has got there.
 	format format.Highest
+	// calendar remembers a jump, which only a new process may believe.
+	calendar clock.Calendar
 }
 
 func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }

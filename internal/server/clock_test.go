@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,23 @@ func TestTimeRunsWhenOneOfTwoSurvivorsHasASlowClock(t *testing.T) {
 	wantTimeToRun(t, survivors...)
 }
 
+func TestAJumpOfEveryClockEndsNoKey(t *testing.T) {
+	t.Parallel()
+	c, setClock := withClocks(t)
+	client := connect(t, c.Edges[0])
+	eventually(t, "a key is set", func() bool { return client.Set(t.Context(), "k", 1, time.Hour).Err() == nil })
+	for id := range c.Replicas {
+		setClock(id, 2*time.Hour)
+	}
+	for _, p := range c.Replicas {
+		eventually(t, p.Name+" says that its clock is ahead", func() bool {
+			return strings.Contains(connect(t, p).Info(t.Context()).Val(), "clock_offset_seconds:-7")
+		})
+	}
+	wantTimeToRun(t, c.Processes()...)
+	eventually(t, "the key is still there", func() bool { return client.Get(t.Context(), "k").Val() == "1" })
+}
+
 func TestTimeRunsAfterAJumpForwardIsCorrected(t *testing.T) {
 	t.Parallel()
 	c, setClock := withClocks(t)
@@ -71,6 +89,10 @@ func TestTimeRunsAfterAJumpForwardIsCorrected(t *testing.T) {
 	wantTimeToRun(t, c.Edges[0])
 	setClock(0, time.Hour)
 	setClock(1, time.Hour)
+	for _, p := range c.Replicas[:2] { // only a new process believes a jump
+		p.Kill()
+		must(t, p.Start())
+	}
 	eventually(t, "the cluster's time has jumped", func() bool {
 		return time.Until(connect(t, c.Replicas[2]).Time(ctx).Val()) > 59*time.Minute
 	})

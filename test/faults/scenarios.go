@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"runtime"
 	"time"
 )
@@ -51,6 +52,7 @@ func Scenarios(volumes bool) (playable []Scenario, skipped []string) {
 		Scenario{"kill a donor", func(r *round) { interruptCatchUp(r, false) }},
 		Scenario{"kill the coordinator in a catch-up", func(r *round) { interruptCatchUp(r, true) }},
 		Scenario{"wild clock", wildClock},
+		Scenario{"two fast clocks", twoFastClocks},
 		Scenario{"flood of keys", floodOfKeys},
 		Scenario{"stampede", stampede},
 		Scenario{"pile-up", laxly(pileUp)},
@@ -184,6 +186,24 @@ func wildClock(r *round) {
 	} else {
 		r.jumpClock(id)
 	}
+	r.observe()
+}
+
+// twoFastClocks makes the two a majority of those that run, and of the first to start.
+func twoFastClocks(r *round) {
+	c := r.cast()
+	fast, right, absent := setOf(c[:2]...), setOf(c[2]), setOf(c[3:]...)
+	offset := clockSteps[r.random.IntN(len(clockSteps))]
+	r.fault("two clocks jump", fmt.Sprint(fast, " to ", offset))
+	r.setClocks(fast, offset)
+	r.undo = append(r.undo, func() { r.setClocks(fast, 0) })
+	r.kill(fast)
+	r.start(fast)
+	r.observe()
+	r.kill(allReplicas)
+	r.start(fast | right)
+	r.observeFor(2 * clockSettles)
+	r.start(absent)
 	r.observe()
 }
 

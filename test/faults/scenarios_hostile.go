@@ -229,6 +229,8 @@ func clocksGoBackWhileDown(r *round) {
 // clocksAreCorrected goes back too: from a jump forward that the cluster has followed.
 func clocksAreCorrected(r *round) {
 	wrong := r.stepClocks(+1)
+	r.kill(wrong) // only a new process believes a jump
+	r.start(wrong)
 	r.observeFor(clockSettles)
 	r.note("the clocks are corrected")
 	r.setClocks(wrong, 0)

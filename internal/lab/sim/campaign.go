@@ -84,6 +84,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(strandedTrialShare) {
 		w.tryStranded()
 	}
+	if w.err == nil && w.chance(minorityTrialShare) {
+		w.tryWrongMinority()
+	}
 }
 
 // finish makes the checks that need the whole run.
@@ -205,6 +208,7 @@ func (w *world) healMajority() {
 			chosen = append(chosen, m)
 		}
 	}
+	w.giveFirstTime(chosen)
 	if w.heal(chosen); w.strictStart {
 		w.vouchFor(chosen)
 	}

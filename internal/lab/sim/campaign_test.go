@@ -32,6 +32,7 @@ var everydayPaths = []string{
 	"read a peer's log",
 	"rehearsed the loss of a minority",
 	"replaced an accepted tail",
+	"ran a bare majority with wrong clocks in it",
 	"saved a checkpoint",
 	"saw itself superseded",
 	"sent a command again as a write",

@@ -56,6 +56,9 @@ func (w *world) setClocksBack() {
 		w.reach("corrected clocks that had jumped forward")
 		w.leap, back = -back, 0
 		s.setClocks(wrong, w.leap)
+		if w.chance(0.7) {
+			s.acceptClocks(wrong)
+		}
 	}
 	w.clockError = max(w.leap, -back)
 	s.setClocks(wrong, back)
@@ -79,6 +82,17 @@ func (s *storm) setClocks(ids []int, skew time.Duration) {
 		}
 	}
 	s.runFor(s.upTo(500 * ms))
+}
+
+// acceptClocks restarts processes, which then believe a jump that they had held back.
+func (s *storm) acceptClocks(ids []int) {
+	for _, id := range ids {
+		if m := s.machines[id]; s.mayStop() {
+			m.kill()
+			m.start()
+		}
+	}
+	s.runFor(s.upTo(time.Second))
 }
 
 // keepSome may cut the power, after which only a majority returns.

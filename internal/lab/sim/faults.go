@@ -9,7 +9,7 @@ import (
 )
 
 // storm strikes a world with faults. It keeps within what the promises cover:
-// a majority's disks stay intact, at most one clock is wild, and a disk is
+// a majority's disks stay intact, only a minority of clocks is wild, and a disk is
 // rolled back only while some peer that it must consult knows better, unless
 // starts are strict.
 type storm struct {
@@ -32,7 +32,7 @@ var faults = []func(*storm, *machine){
 	(*storm).cutLinks, (*storm).holdLinks, (*storm).slowLinks, (*storm).isolate, (*storm).split,
 	(*storm).pause, (*storm).restart, (*storm).restart, (*storm).failDisk, (*storm).blackOut, (*storm).stallDisk,
 	(*storm).wipe, (*storm).replace, (*storm).rival, (*storm).corrupt, (*storm).rollBack,
-	(*storm).crashLoop, (*storm).jumpClock, (*storm).checkpoint,
+	(*storm).crashLoop, (*storm).jumpClock, (*storm).raceClock, (*storm).checkpoint,
 	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
 	(*storm).overtake, (*storm).stallSnapshots, (*storm).stallExecutor,
 }
@@ -310,18 +310,6 @@ func (s *storm) rollBack(m *machine) {
 		s.rolledBack, s.copies[m.id], m.staleUnnoticed = m, nil, voted
 		s.startLater(m)
 	})
-}
-
-// jumpClock throws one clock hours out. Of three replicas, two may be all that
-// have met, and the earlier of two clocks wins, so there it only jumps forward.
-func (s *storm) jumpClock(*machine) {
-	m := s.machines[s.wildClock]
-	switch {
-	case s.replicas >= 5:
-		m.skew = s.upTo(6*time.Hour) - 3*time.Hour
-	case s.replicas == 3:
-		m.skew = s.upTo(3 * time.Hour)
-	}
 }
 
 func (s *storm) checkpoint(m *machine) {

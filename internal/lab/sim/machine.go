@@ -29,6 +29,8 @@ type machine struct {
 	marker  marker.Memory
 	skew    time.Duration
 	process *process
+	// Both its clocks have gained so much by racing, and still do so from racesSince, unless that is zero.
+	gained, racesSince time.Duration
 	// logBytes, if set, overrides the shape's.
 	logBytes int64
 	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
@@ -343,10 +345,10 @@ func (p *process) turn() {
 }
 
 // Now implements replica.Env.
-func (p *process) Now() time.Duration { return p.w.uptime + p.w.now }
+func (p *process) Now() time.Duration { return p.w.uptime + p.w.now + p.gain() }
 
 // Wall implements replica.Env.
-func (p *process) Wall() command.Time { return epoch + command.Time(p.w.now+p.skew) }
+func (p *process) Wall() command.Time { return epoch + command.Time(p.w.now+p.skew+p.gain()) }
 
 // Send implements replica.Env.
 func (p *process) Send(to int, frame []byte, bulk bool) { p.w.transmit(p.id, to, frame, bulk) }

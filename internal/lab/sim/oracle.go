@@ -33,6 +33,8 @@ type oracle struct {
 	captures map[uint64]learner
 	// learners includes those of dead processes: they may have answered.
 	learners []*learner
+	// timeAgreed is set by the first barrier with a stamp.
+	timeAgreed bool
 }
 
 // attempt is what the copies of a numbered command have in common.
@@ -183,13 +185,25 @@ func (o *oracle) checkAcknowledgement(c *proposal) {
 // checkStamp requires that no wild clock has had its way. The judge cannot see
 // that, since the commands' lifetimes are shorter than its tolerance.
 func (o *oracle) checkStamp(stamp command.Time) {
-	if at := time.Duration(stamp - epoch); at < -clockTolerance || at > o.w.now+o.w.leap+clockTolerance {
+	if at := time.Duration(stamp - epoch); at < -clockTolerance {
 		o.w.failf("a batch is stamped %v", at)
+	}
+	o.checkNotAhead(stamp)
+}
+
+// checkNotAhead holds the cluster's time to what a majority of the clocks have shown.
+func (o *oracle) checkNotAhead(stamp command.Time) {
+	if lead := time.Duration(stamp-o.w.trueTime()) - o.w.leap; lead > clockTolerance {
+		o.w.failf("a stamp is %v ahead of a majority of the clocks", lead)
 	}
 }
 
 func (l *learner) passed(base uint64, barrier paxos.Barrier) {
 	l.w.tracef("replica %d passes barrier %d", l.id, base)
+	if barrier.Stamp != 0 {
+		l.checkNotAhead(command.Time(barrier.Stamp))
+		l.timeAgreed = true
+	}
 	mine := &era{l.history(), base, barrier}
 	switch theirs := l.eras[l.eraStart]; {
 	case theirs == nil:
