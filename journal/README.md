@@ -205,3 +205,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 262: [A crowd evicted its own logins](262-a-crowd-evicted-its-own-logins.md)
 - 263: [A gRPC call was charged to another user](263-a-grpc-call-was-charged-to-another-user.md)
 - 264: [A half-close could be forgotten](264-a-half-close-could-be-forgotten.md)
+- 137: [A minority of clocks ended keys](137-a-minority-of-clocks-ended-keys.md)
+- 241: [Every clock jumped forward](241-every-clock-jumped-forward.md)

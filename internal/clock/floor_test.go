@@ -295,3 +295,13 @@ func TestAFloorIsBelievedToGoBackOnlyWhenItStaysBack(t *testing.T) {
 		t.Errorf("after two seconds the time is %v, want %v", got, h/2)
 	}
 }
+
+func TestAPeersFloorGainsNothingByOurClock(t *testing.T) {
+	f := floor{time: noon}
+	if gained := time.Duration(f.seenFromAfar(readEvery, readEvery)-noon) - (readEvery - racing); gained > 0 {
+		t.Errorf("a racing clock added %v to it", gained)
+	}
+	if f.seenFromAfar(freshFor, readEvery) != f.seenFromAfar(readEvery, readEvery) {
+		t.Error("it ran on while its owner was silent")
+	}
+}

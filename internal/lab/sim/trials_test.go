@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 // wantTrialToPass runs a trial by itself, which TestSeeds reaches only now and then.
@@ -27,4 +28,25 @@ func TestStrandedTriesChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).try
 
 func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
+}
+
+// The oracle holds each stamp to true time.
+func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
+	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
+	result := w.run(1, func() {
+		w.healAll()
+		for _, m := range w.machines {
+			m.process.paused = true
+		}
+		w.runFor(5 * time.Second)
+		s := incrBy(plainKeys[0], 1000)
+		r := w.dial(w.machines[0]).send(s.args, s.command)
+		w.heal(w.machines)
+		if !w.runUntil(time.Second, r.ran) {
+			w.failf("a command that was sent in the pause got %v", r.reply)
+		}
+	})
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
 }

@@ -1,0 +1,40 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+func (c *cluster) checkTrueTime() error {
+	if lead := time.Duration(c.stamp(c.machines[0])-noon) - c.elapsed; lead.Abs() > s {
+		return fmt.Errorf("the cluster's time leads by %v", lead)
+	}
+	return nil
+}
+
+// No replica can tell this from an hour for which all were down.
+func TestMostClocksAreAheadAtAStart(t *testing.T) {
+	knownbug.Expect(t, "If most replicas start with clocks that are ahead, keys end early.", func() error {
+		c := newCluster(t, 5)
+		c.set(h, h, h)
+		c.restartAll()
+		c.run(5 * s)
+		return c.checkTrueTime()
+	})
+}
+
+// No replica can tell this from a short stop after which two clocks are a minute ahead.
+func TestASlowClockStartsInABareMajority(t *testing.T) {
+	knownbug.Expect(t, "If a replica with a slow clock starts while two others are down, time lags.", func() error {
+		c := newCluster(t, 5)
+		c.restartAll()
+		c.elapsed += time.Minute
+		c.set(0, -h)
+		c.machines[3].down, c.machines[4].down = true, true
+		c.run(5 * s)
+		return c.checkTrueTime()
+	})
+}

@@ -1,0 +1,42 @@
+# A minority of clocks ended keys
+
+**How it showed.** Two clocks of five were two hours fast, and the cluster restarted. A key with an hour
+to live was gone, and time stayed ahead. One wrong clock at a time did the same if each such machine
+was then switched off, and so did one clock that ran 8% fast while two replicas were down.
+
+**The cause.** Time was the median of the clocks that a replica had *ever* heard. Among three, two are a
+majority. And a silent peer's reading ran on for ever, by the listener's own steady clock.
+`TestOneRacingMachineDoesNotHurryTime` missed that: its floors were an hour ahead, and hid the calendars.
+
+**The mend** is in `internal/clock`.
+
+- Time is the latest that a majority of all machines vouch for. A reading counts for a second after the beacon that it echoes.
+- A machine vouches by its calendar or its floor, and a floor is slow only while most calendars are behind it.
+  So a slow calendar costs nothing while its process runs, even in a bare majority.
+- An echo that contradicts an earlier reading replaces it at once. Otherwise three clocks that were wrong in turn, within two seconds, would add up.
+- A replica without a fresh majority takes no commands, since its stamps stand still.
+- A replica that starts waits two seconds if the silent clocks could change the time by 250 ms. If the
+  cluster has no agreed clock, it waits until they cannot: nothing else limits how far back a slow clock would put it.
+
+**What cannot be mended.** Three replicas start after a stop, and two are down. Their clocks show T, T and
+T − 1 h, and the agreed clock is T − 1 h too. Either the stop took an hour and one clock is slow, or it took
+no time and two are fast. The three see the same in both. Choosing T would end an hour of keys for good in
+the second case, and refusing to serve would break the promise of a connected majority. So they choose the earlier time.
+
+**Tests.** `clock.TestARacingMinorityDoesNotHurryTime` replaces the test above. It races both clocks of every
+size of minority, with and without a lead, and allows 100 ms where that allowed a second. Beside it are
+`TestFastClocksDoNotRuleABareMajority` and four more. The simulator now sets any minority of clocks wrong or racing, holds barriers' stamps to
+true time too, and has a long trial, `TestAMinorityOfClocksCannotHurryTime`. The fault suite has "two fast clocks".
+The planted bugs are in `clocks.patch`.
+
+**The cost,** among three replicas of five, on simulated clocks:
+
+| | before | now |
+|---|---|---|
+| two clocks an hour fast, at a start | an hour ahead, for good | exact; ready 2 s later |
+| one or two clocks an hour slow, running | exact with one; 1% slow with two | within 10 ms after ten minutes |
+| one clock slow, and its replica starts | exact | ready 2 s later; behind by the stop, and by up to a second before it |
+| the same in a cluster's first second, or at its founding | served | waits for a fourth, or for the clock |
+
+The third row is a known issue: when a fourth returns, time jumps, and what was made in between ends early by
+the lag. After a pause of over a second, commands wait for a round of beacons, which takes up to 60 ms. Speed was not measured.
