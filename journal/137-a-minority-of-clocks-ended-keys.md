@@ -14,7 +14,7 @@ majority. And a silent peer's reading ran on for ever, by the listener's own ste
 - A machine vouches by its calendar or its floor, and a floor is slow only while most calendars are behind it.
   So a slow calendar costs nothing while its process runs, even in a bare majority.
 - An echo that contradicts an earlier reading replaces it at once. Otherwise three clocks that were wrong in turn, within two seconds, would add up.
-- A replica without a fresh majority takes no commands, since its stamps stand still.
+- A replica without a fresh majority proposes no commands, since its stamps stand still.
 - A replica that starts waits two seconds if the silent clocks could change the time by 250 ms. If the
   cluster has no agreed clock, it waits until they cannot: nothing else limits how far back a slow clock would put it.
 

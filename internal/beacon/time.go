@@ -68,3 +68,9 @@ func (t *timekeeper) Stamp(agreed command.Time) command.Time {
 	wall, now := t.read()
 	return t.clock.Stamp(agreed, wall, now)
 }
+
+// Estimate is as in package clock.
+func (t *timekeeper) Estimate(agreed command.Time) command.Time {
+	wall, now := t.read()
+	return t.clock.Estimate(agreed, wall, now)
+}

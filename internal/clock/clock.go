@@ -19,16 +19,14 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 const (
 	// freshFor is how long a reading counts. It runs on by this machine's steady
 	// clock, which would speak for every silent peer if there were no limit.
 	freshFor = time.Second
-	// patience is how long a replica that starts among clocks that disagree waits for more.
-	// After a power cut the others are likely to be starting too.
-	patience = 2 * time.Second
-	// agreement is how far clocks may differ before that is worth waiting for.
+	// agreement is how far clocks may differ before a replica that starts waits for more of them.
 	agreement = command.Second / 4
 )
 
@@ -106,7 +104,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 		c.lackedMajorityAt = now
 		return false
 	}
-	waited := now-c.lackedMajorityAt >= patience
+	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled || waited && c.majorityHasFloors(now)
 	return waited && !c.known
@@ -118,6 +116,18 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 // so a good one is not spoiled by slow messages.
 func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time {
 	return max(agreed, c.last, c.vouched(wall, now, 0), min(wall, c.latestWall(wall, now, 0)))
+}
+
+// Estimate is Stamp, but runs on by this machine alone while it hears no majority. It is only to be shown.
+func (c *Clock) Estimate(agreed, wall command.Time, now time.Duration) command.Time {
+	switch stamp := c.Stamp(agreed, wall, now); {
+	case !c.known:
+		return max(agreed, wall)
+	case !c.Fresh(now):
+		return max(stamp, c.floor.at(now))
+	default:
+		return stamp
+	}
 }
 
 // Advance brings this replica's floor up to date, and returns the Reading to

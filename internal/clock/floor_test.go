@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 const readEvery = 30 * time.Millisecond
@@ -254,7 +255,7 @@ func TestAStartWaitsForClocksThatCouldSettleADispute(t *testing.T) {
 		c.elapsed += 10 * s // for which all were down
 		c.set(-h, -h)
 		c.machines[3].down, c.machines[4].down = true, true
-		if c.run(patience - 3*readEvery); c.machines[0].Known() {
+		if c.run(timeouts.MoreClocks - 3*readEvery); c.machines[0].Known() {
 			t.Error("it did not wait")
 		}
 		if c.run(s); c.machines[0].Known() != agreed {

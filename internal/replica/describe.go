@@ -26,9 +26,7 @@ func (n *Node) Status() Status {
 	s.SessionsFullness, s.RefusesNewSessions = machine.SessionsFullness, n.intake.admission.RefusesNewSessions(*machine)
 	describeTenants(&s, n.intake.admission, machine)
 	s.Format = machine.Format
-	if n.beacons.KeepsTime(n.env.Now()) {
-		s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
-	}
+	s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
 	if s.CatchUp = n.reporter.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter
 	}

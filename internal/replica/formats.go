@@ -120,7 +120,7 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
 		}
 	}
-	if position := n.paxos.ProposeFormat(a.Format, int64(n.Stamp())); position == 0 {
+	if position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Stamp(n.executor.Summary().Clock))); position == 0 {
 		return errors.New("another barrier of this replica's is still on its way")
 	}
 	a.proposer = n

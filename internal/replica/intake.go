@@ -118,8 +118,11 @@ func (in *intake) findSender(credit int) (found bool) {
 // regainedCredit reports whether commands that had to wait in this turn need not any more.
 func (in *intake) regainedCredit() bool { return in.outOfCredit && in.credit() > 0 }
 
-// mayPropose reports whether there is room for another batch.
+// mayPropose reports whether there is room for another batch, and a time to give it.
 func (in *intake) mayPropose() bool {
+	if !in.beacons.KeepsTime(in.now) {
+		return false // as after a pause, until the next beacons are back
+	}
 	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
 }
 

@@ -48,7 +48,7 @@ func newNode(s Settings, env Env) *Node {
 	l := &life{Settings: s, env: env, now: env.Now()}
 	beacons := beacon.NewExchange(beacon.Config{
 		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
-		Calendar: &s.Handover.calendar,
+		Calendar: s.Calendar,
 	})
 	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil)}
 }
@@ -198,12 +198,12 @@ func (n *Node) sendBeacons() {
 	n.saved.compareDigests()
 }
 
-// Stamp returns the cluster's time.
+// Stamp returns the cluster's time, as well as this replica knows it. It is not for proposals.
 func (n *Node) Stamp() command.Time {
 	if n.standing == blank {
-		return n.beacons.Stamp(0)
+		return n.beacons.Estimate(0)
 	}
-	return n.beacons.Stamp(n.executor.Summary().Clock)
+	return n.beacons.Estimate(n.executor.Summary().Clock)
 }
 
 // Receive takes in a peer's frame.

@@ -66,8 +66,6 @@ func (r *readiness) obstacle() health.Reason {
 		return health.Behind
 	case !r.paxos.HasMajority() && r.paxos.Listened()-r.majorityAt > r.Protocol.Timeouts.NoMajority():
 		return health.NoMajority
-	case !r.beacons.KeepsTime(r.now):
-		return health.Behind // as after a pause, until the next beacons are back
 	}
 	return health.None
 }

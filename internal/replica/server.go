@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
+	"github.com/tallyhouse/tallyhouse/internal/clock/sleep"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
@@ -207,7 +208,8 @@ func (c Config) settings() (Settings, error) {
 		},
 		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
-		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{calendar: clock.Calendar{Slept: slept}}, Log: cmp.Or(c.Log, slog.Default()),
+		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{}, Log: cmp.Or(c.Log, slog.Default()),
+		Calendar: &clock.Calendar{Slept: sleep.Total},
 	}, err
 }
 

@@ -148,11 +148,7 @@ func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
 // Now implements submit.Browser.
 func (s *Server) Now() time.Time {
 	now := s.env.Wall()
-	_ = s.look(func(n *Node) {
-		if n.beacons.KnowsTime() { // until then, its own clock is all it has
-			now = n.Stamp()
-		}
-	})
+	_ = s.look(func(n *Node) { now = n.Stamp() }) // while loading, its own clock is all it has
 	return time.Unix(0, int64(now))
 }
 

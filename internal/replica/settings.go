@@ -43,6 +43,9 @@ type Settings struct {
 	// Tenants returns those that are configured now. It may be nil.
 	Tenants func() *tenant.Set
 
+	// Calendar outlives the Node, since only a new process may believe a jump. It may be nil.
+	Calendar *clock.Calendar
+
 	// Totals and Handover outlive the Node. All the Nodes of one process share them.
 	Totals   *Totals
 	Handover *Handover
@@ -62,8 +65,6 @@ type Handover struct {
 	// format is the highest that is known to have been chosen. The replica may hold
 	// batches or bundles of it before its own base has got there.
 	format format.Highest
-	// calendar remembers a jump, which only a new process may believe.
-	calendar clock.Calendar
 }
 
 func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }

@@ -32,6 +32,9 @@ const (
 	// Overdue is how long a disk or a coordinator must have been silent to be blamed for a stall.
 	// A healthy one is heard from a hundred times as often.
 	Overdue = time.Second
+	// MoreClocks is how long a replica that starts among clocks that disagree waits for the silent ones.
+	// After a power cut their replicas are likely to be starting too.
+	MoreClocks = 2 * time.Second
 	// ShutdownStep is what each step of a shutdown gets: more than a command's deadline,
 	// and together less than a service manager waits.
 	ShutdownStep = 6 * time.Second

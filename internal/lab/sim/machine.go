@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
@@ -144,7 +145,7 @@ func (m *machine) start() {
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Timeout: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
-		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Log: p.logger(),
+		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Calendar: &clock.Calendar{}, Log: p.logger(),
 		Tenants: func() *tenant.Set { return w.tenants },
 	}
 	m.process, m.refusal = p, nil

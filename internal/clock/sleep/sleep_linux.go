@@ -1,4 +1,4 @@
-package replica
+package sleep
 
 import (
 	"time"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// slept returns how long the machine has been suspended since it booted.
-func slept() time.Duration {
+// Total returns how long the machine has been suspended since it booted.
+func Total() time.Duration {
 	var all, awake unix.Timespec
 	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &all) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
 		return 0
