@@ -27,6 +27,15 @@ func TestScriptsAreCompiledRightly(t *testing.T) {
 	}
 }
 
+// The count of a function's upvalues is one byte, and used to wrap around.
+func TestAFunctionWithTooManyUpvaluesIsNotCompiled(t *testing.T) {
+	source := "local a" + numbered(",a%d", 130) + " return function() local b" + numbered(",b%d", 130) +
+		" return function() " + numbered("a=a%d ", 130) + numbered("b=b%d ", 130) + "end end"
+	if failure := Check([]byte(source)); failure == nil || !strings.Contains(failure.String(), "too many upvalues") {
+		t.Errorf("got %q", failure)
+	}
+}
+
 // sumOf adds up n terms in a balanced tree, which stays within the limit on nesting.
 func sumOf(term string, n int) string {
 	if n == 1 {
@@ -78,10 +87,8 @@ func BenchmarkSlowToCompile(b *testing.B) {
 func TestEveryLimitAborts(t *testing.T) {
 	const chain = "local t = {} for i = 1, 9 do t = setmetatable({}, {__index = t, __newindex = t}) end "
 	limits := map[string]string{
-		"locals":    "local a" + numbered(",a%d", 200),
-		"registers": "return 1" + strings.Repeat(",1", 300),
-		"upvalues": "local a" + numbered(",a%d", 140) + " return (function() local b" + numbered(",b%d", 140) +
-			" return (function() " + numbered("a=a%d ", 140) + numbered("b=b%d ", 140) + "end)() end)()",
+		"locals":       "local a" + numbered(",a%d", 200),
+		"registers":    "return 1" + strings.Repeat(",1", 300),
 		"__index":      chain + "pcall(function() return t.x end)",
 		"__newindex":   chain + "pcall(function() t.x = 1 end)",
 		"JSON to text": "local t = {} for i = 1, 201 do t = {t} end pcall(cjson.encode, t)",
