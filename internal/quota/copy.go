@@ -3,6 +3,7 @@ package quota
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
@@ -128,7 +129,7 @@ func Agree(copied, saved []byte) bool {
 		for len(entries) > 0 {
 			name, _, rest := CutEntry(entries)
 			if space := table.Space(name[0]); space != spaceOutcomes {
-				visit(space, Digest(entries[:len(entries)-len(rest)]))
+				visit(space, keyed.Local(entries[:len(entries)-len(rest)]))
 			}
 			entries = rest
 		}

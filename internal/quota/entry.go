@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -322,16 +320,6 @@ func ReadEntries(entries []byte, each func(*Entry) error) error {
 		}
 	}
 	return nil
-}
-
-// Digest sums the hashes of well-formed entries, so that their order does not matter.
-func Digest(entries []byte) (digest uint64) {
-	for len(entries) > 0 {
-		_, _, rest := CutEntry(entries)
-		digest += xxh3.Hash(entries[:len(entries)-len(rest)])
-		entries = rest
-	}
-	return digest
 }
 
 // ChunkOf is the chunk that an entry is saved in.

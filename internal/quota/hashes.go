@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -15,6 +16,7 @@ type hashKeys struct {
 	positions           [table.Spaces]keyed.Key
 	outcomes, deadlines keyed.Key
 	fingerprints, facts keyed.Key
+	state               keyed.Key
 	formerSeed          uint64
 }
 
@@ -23,7 +25,7 @@ func (m *Machine) SetSecrets(s keyed.Secrets) {
 	h := hashKeys{
 		outcomes: s.Entries.Derive("outcomes"), deadlines: s.Entries.Derive("deadlines"),
 		fingerprints: s.Commands.Derive("fingerprints"), facts: s.Commands.Derive("facts"),
-		formerSeed: s.FormerSeed,
+		state: s.Entries.Derive("state"), formerSeed: s.FormerSeed,
 	}
 	for space := range h.positions {
 		h.positions[space] = s.Entries.Derive(fmt.Sprint("positions ", space))
@@ -59,4 +61,36 @@ func (e *Entry) MarkFormer() {
 	if e.Kind == EntryOnce || e.Kind == EntryOutcome {
 		e.Fingerprint |= formerBit
 	}
+}
+
+// Digester makes the digest by which replicas compare their states. Every user is shown that. Unkeyed, it
+// would let them test guesses at the keys of others, and choose entries whose differences cancel.
+//
+// With the zero Key it makes the digests of backups of format 5 or less.
+type Digester struct{ Key keyed.Key }
+
+// Digester is the same on every replica, and in a cluster that is restored from their backup.
+func (m *Machine) Digester() Digester { return Digester{m.hashKeys.state} }
+
+// Entries sums the hashes of well-formed entries, so that their order does not matter.
+func (d Digester) Entries(entries []byte) (sum uint64) {
+	for len(entries) > 0 {
+		_, _, rest := CutEntry(entries)
+		if entry := entries[:len(entries)-len(rest)]; d == (Digester{}) {
+			sum += xxh3.Hash(entry)
+		} else {
+			sum += d.Key.Sum(entry)
+		}
+		entries = rest
+	}
+	return sum
+}
+
+// State stands for a whole state, given the sum of all its entries. It leaves
+// the cover out, so it is the same in a cluster that was restored from it.
+func (d Digester) State(sum uint64, clock command.Time) uint64 {
+	if d == (Digester{}) {
+		return xxh3.HashSeed(le.AppendUint64(nil, sum), uint64(clock))
+	}
+	return d.Key.Derive("whole").Sum(le.AppendUint64(le.AppendUint64(nil, sum), uint64(clock)))
 }

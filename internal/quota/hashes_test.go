@@ -48,7 +48,11 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 	for name, hash := range map[string]func([]byte) uint64{
 		"fingerprint": m.fingerprint,
 		"digest":      func(b []byte) uint64 { return uint64(m.digestOf(b)) },
-		"position":    func(b []byte) uint64 { m.table.Hash(&m.partKey, spaceKeys, b); return uint64(m.partKey.Position()) },
+		// The input becomes an entry of the same length: a name of 509 bytes, and no value.
+		"entry's hash": func(b []byte) uint64 {
+			return m.Digester().Entries(slices.Concat([]byte{0xfd, 0x03}, b[2:511], []byte{0}))
+		},
+		"position": func(b []byte) uint64 { m.table.Hash(&m.partKey, spaceKeys, b); return uint64(m.partKey.Position()) },
 	} {
 		if _, _, found := twins(hash); found {
 			t.Errorf("a client has found two inputs with one %s", name)
@@ -58,7 +62,7 @@ func TestNoTwoCommandsAreFoundWithOneFingerprint(t *testing.T) {
 
 func TestEachPurposeHasAKeyOfItsOwn(t *testing.T) {
 	h, seen := keyedMachine(Config{Chunks: 1}).hashKeys, map[keyed.Key]bool{{}: true}
-	for i, key := range append(h.positions[:], h.outcomes, h.deadlines, h.fingerprints, h.facts) {
+	for i, key := range append(h.positions[:], h.outcomes, h.deadlines, h.fingerprints, h.facts, h.state) {
 		if seen[key] {
 			t.Errorf("key %d is zero, or serves twice", i)
 		}

@@ -61,7 +61,7 @@ func digests(t testing.TB, s state) []uint64 {
 		if err := ReadEntries(chunk, func(*Entry) error { return nil }); err != nil {
 			t.Fatalf("chunk %d: %v", i, err)
 		}
-		all = append(all, Digest(chunk))
+		all = append(all, Digester{}.Entries(chunk))
 	}
 	return all
 }

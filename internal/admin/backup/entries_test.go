@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
@@ -19,6 +19,6 @@ func FuzzFormat1Entries(f *testing.F) {
 				s.add(&e)
 			}
 		}
-		_, _ = s.chunks(keyed.Secrets{}, new(quota.SavedBytes))
+		_, _ = s.chunks(keyed.Secrets{}, new(checkpoint.Cut))
 	})
 }

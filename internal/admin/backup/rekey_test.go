@@ -3,12 +3,15 @@ package backup_test
 import (
 	"bytes"
 	"encoding/hex"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin/backup"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
@@ -100,4 +103,28 @@ func inOrder(n int, work func(int) error) (err error) {
 		err = work(i)
 	}
 	return err
+}
+
+// A simulated replica's secrets follow from its seed, so only real ones can show this.
+func TestEachClusterDrawsItsOwnSecrets(t *testing.T) {
+	t.Parallel()
+	seen := map[keyed.Key]bool{{}: true}
+	for range 2 {
+		c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+		path, _ := save(t, c.Replicas[0])
+		c.Kill()
+		file, err := os.ReadFile(path)
+		must(t, err)
+		_, err = checkpoint.ReadBackup(bytes.NewReader(file[len(checkpoint.BackupMagic):]), func(cut checkpoint.Cut, _ int) error {
+			cover, err := paxos.ParseCover(cut.Cover)
+			for i, key := range []keyed.Key{cover.Identity.Secrets.Entries, cover.Identity.Secrets.Commands, cut.Digester.Key} {
+				if seen[key] {
+					t.Errorf("key %d is zero, or has been seen before", i)
+				}
+				seen[key] = true
+			}
+			return err
+		}, func([]byte) error { return nil })
+		must(t, err)
+	}
 }

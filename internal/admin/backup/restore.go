@@ -58,7 +58,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970",
 			summary.Taken.Format(time.RFC3339), r.Rewind)
 	}
-	chunks, err := s.chunks(cover.Identity.Secrets, &cut.Size)
+	chunks, err := s.chunks(cover.Identity.Secrets, &cut)
 	if err != nil {
 		return summary, err
 	}
@@ -121,7 +121,8 @@ func (s *restored) hash(clock command.Time) []byte {
 }
 
 // chunks sorts the entries into the chunks that a machine with those secrets expects them in.
-func (s *restored) chunks(secrets keyed.Secrets, size *quota.SavedBytes) (chunks [][]byte, err error) {
+// It gives the cut their size, and that machine's Digester.
+func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks [][]byte, err error) {
 	config := quota.Config{Chunks: replica.Chunks}
 	machine := quota.NewMachine(config)
 	defer machine.Close()
@@ -139,10 +140,11 @@ func (s *restored) chunks(secrets keyed.Secrets, size *quota.SavedBytes) (chunks
 		})
 		s.blocks[i] = nil
 	}
-	*size = quota.SavedBytes{}
+	var size quota.SavedBytes
 	for chunk := range config.Chunks {
 		size.Owners, size.Dependents = size.Owners+int64(len(chunks[chunk])), size.Dependents+int64(len(chunks[config.Chunks+chunk]))
 	}
+	cut.Size, cut.Digester = size, machine.Digester()
 	return chunks, err
 }
 

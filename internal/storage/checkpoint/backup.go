@@ -10,7 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -31,7 +30,7 @@ type BackupWriter struct {
 	w       io.Writer
 	sum     uint64
 	entries uint64
-	clock   command.Time
+	cut     Cut
 	buffer  []byte
 }
 
@@ -43,7 +42,7 @@ func BeginBackup(w io.Writer, cut Cut, chunks int) (*BackupWriter, error) {
 	var header wire.Writer
 	header.Int(chunks)
 	cut.write(&header)
-	b := &BackupWriter{w: w, clock: cut.Clock}
+	b := &BackupWriter{w: w, cut: cut}
 	return b, b.record(func(dst []byte) []byte { return append(dst, header...) })
 }
 
@@ -58,12 +57,12 @@ func (b *BackupWriter) record(appendPayload func([]byte) []byte) error {
 
 // Add writes the next chunk.
 func (b *BackupWriter) Add(entries []byte) error {
-	b.entries += quota.Digest(entries)
+	b.entries += b.cut.Digester.Entries(entries)
 	return b.record(func(dst []byte) []byte { return Compress(dst, entries) })
 }
 
 // Digest is that of the chunks so far.
-func (b *BackupWriter) Digest() uint64 { return StateDigest(b.entries, b.clock) }
+func (b *BackupWriter) Digest() uint64 { return b.cut.Digester.State(b.entries, b.cut.Clock) }
 
 // End vouches for the chunks with a digest.
 func (b *BackupWriter) End(digest uint64) error {
@@ -176,12 +175,13 @@ func ReadBackup(source io.Reader, begin func(cut Cut, chunks int) error, each fu
 	if err := begin(cut, chunks); err != nil {
 		return 0, err
 	}
+	b.digester = cut.Digester
 	for chunk := range chunks {
 		if err := b.chunk(each); err != nil {
 			return 0, fmt.Errorf("chunk %d of the backup: %w", chunk, err)
 		}
 	}
-	digest = StateDigest(b.entries, cut.Clock)
+	digest = cut.Digester.State(b.entries, cut.Clock)
 	return digest, b.end(digest)
 }
 
@@ -190,6 +190,7 @@ type backupReader struct {
 	buffer       bytes.Buffer // grows as bytes arrive, never on the word of a length
 	decompressed []byte
 	sum, entries uint64
+	digester     quota.Digester
 }
 
 func (b *backupReader) record() (payload []byte, err error) {
@@ -219,7 +220,7 @@ func (b *backupReader) chunk(each func(entries []byte) error) error {
 	if err != nil {
 		return err
 	}
-	b.entries += quota.Digest(entries)
+	b.entries += b.digester.Entries(entries)
 	return each(entries)
 }
 

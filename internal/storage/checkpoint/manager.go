@@ -227,6 +227,7 @@ func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd
 	k.waiting = append(k.waiting, d)
 	k.machine.Do(func(m *quota.Machine) {
 		d.cut.Moment, d.cut.Size, d.changes = m.Moment(), m.SavedBytes(), m.TakeChanges()
+		d.cut.Digester = m.Digester()
 	}, func() {
 		d.taken, k.waitingBytes = true, k.waitingBytes+d.changes.Bytes()
 	})

@@ -1,11 +1,6 @@
 package checkpoint
 
 import (
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -75,7 +70,7 @@ func (m *merge) add(s *Store, entries []byte) error {
 	}
 	m.writer.pieceBytes = m.pieceBytes
 	m.writer.add(chunk, entries)
-	m.digests = append(m.digests, quota.Digest(entries))
+	m.digests = append(m.digests, m.cut.Digester.Entries(entries))
 	if m.committed = len(m.digests) == s.Chunks; !m.committed && m.writer.bytes() < s.segmentBytes() {
 		return nil
 	}
@@ -96,12 +91,6 @@ func (m *merge) enter(v *View, image *segment) {
 		for _, digest := range m.digests {
 			sum += digest
 		}
-		v.Merged, v.Fetched = Name{m.cut.ID, StateDigest(sum, m.cut.Clock)}, false
+		v.Merged, v.Fetched = Name{m.cut.ID, m.cut.Digester.State(sum, m.cut.Clock)}, false
 	}
-}
-
-// StateDigest stands for a whole state, given the quota.Digest of all its entries.
-// It leaves the cover out, so it is the same in a cluster that was restored from it.
-func StateDigest(entries uint64, clock command.Time) uint64 {
-	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, entries), uint64(clock))
 }

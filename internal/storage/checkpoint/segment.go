@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
@@ -25,7 +26,12 @@ type Cut struct {
 	Size quota.SavedBytes
 	// Checkpoint means that the replicas agreed to merge up to here.
 	Checkpoint bool
+	// Digester makes the digest of the state here.
+	Digester quota.Digester
 }
+
+// The flags that end a cut. Backups of format 5 have only the first.
+const cutIsCheckpoint, cutHasKey = 1, 2
 
 func (c *Cut) write(w *wire.Writer) {
 	w.Uint(c.ID)
@@ -34,14 +40,24 @@ func (c *Cut) write(w *wire.Writer) {
 	w.Uint(c.Era)
 	w.Uint(uint64(c.Size.Owners))
 	w.Uint(uint64(c.Size.Dependents))
-	w.Bool(c.Checkpoint)
+	if c.Checkpoint {
+		w.Byte(cutHasKey | cutIsCheckpoint)
+	} else {
+		w.Byte(cutHasKey)
+	}
+	c.Digester.Key.Write(w)
 }
 
 func readCut(r *wire.Reader) Cut {
-	return Cut{
+	c := Cut{
 		ID: r.Uint(), Cover: slices.Clone(r.Bytes()), Moment: quota.Moment{Clock: command.Time(r.Fixed()), Era: r.Uint()},
-		Size: quota.SavedBytes{Owners: readSize(r), Dependents: readSize(r)}, Checkpoint: r.Bool(),
+		Size: quota.SavedBytes{Owners: readSize(r), Dependents: readSize(r)},
 	}
+	flags := r.Byte()
+	if c.Checkpoint = flags&cutIsCheckpoint != 0; flags&cutHasKey != 0 {
+		c.Digester.Key = keyed.Read(r)
+	}
+	return c
 }
 
 func readSize(r *wire.Reader) int64 { return int64(r.Below(math.MaxInt64 / 4)) }
