@@ -38,6 +38,11 @@ func TestABackupOfFormat5RestoresWithItsHoldsAndIDs(t *testing.T) {
 func requireFormat5State(t *testing.T, p *local.Process) {
 	const hour = 3_600_000
 	client := connect(t, p)
+	for n := 1; n <= 16; n++ { // many, since half of all old fingerprints look marked by chance
+		if got, err := client.Do(t.Context(), "TH.ONCE", fmt.Sprint("id-", n), hour, "INCRBY", "many", n).Int(); got != n*(n+1)/2 {
+			t.Errorf("repeating id %d gave %d (%v)", n, got, err)
+		}
+	}
 	for _, step := range []struct {
 		command []any
 		want    string
@@ -55,7 +60,7 @@ func requireFormat5State(t *testing.T, p *local.Process) {
 		{[]any{"HGET", "hash", "b"}, "two"},
 		{[]any{"LRANGE", "list", 0, -1}, "[x y z]"},
 		{[]any{"ZRANGE", "zset", 0, -1}, "[one two]"},
-		{[]any{"GET", "numbered"}, "9"},
+		{[]any{"GET", "numbered"}, "45"},
 	} {
 		got, err := client.Do(t.Context(), step.command...).Result()
 		if err != nil {

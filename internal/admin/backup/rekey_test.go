@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -80,21 +81,31 @@ func TestABackupOfFormat5GetsKeysThatOnlyItsHolderCanWorkOut(t *testing.T) {
 }
 
 // The machine stays at the backup's time, since a session lasts only for minutes.
-func TestASessionOfFormat5RunsNothingTwice(t *testing.T) {
+func TestSessionsAndIDsOfFormat5RunNothingTwice(t *testing.T) {
 	t.Parallel()
 	m, secrets := restoreAndLoad(t, format5(t), 0)
 	m.SetSecrets(secrets.Complete(keyed.Random()))
-	id, err := hex.DecodeString("01a2e638576330b622abbb20")
+	id, err := hex.DecodeString("01a2e646f125697c5d64c9d9")
 	must(t, err)
-	add := command.Op{Kind: command.KindAdd, Key: []byte("numbered"), N: 9}.Append(nil)
-	var last command.Reply
-	m.Apply([]command.Command{
-		command.AppendNumbered(nil, add, command.SessionID(id), 1, 0), // ran before the backup
-		command.AppendNumbered(nil, add, command.SessionID(id), 2, 0),
-		command.Op{Kind: command.KindIncrBy, Key: []byte("numbered")}.Append(nil),
-	}, m.Clock(), func(_ int, r command.Reply) { last = slices.Clone(r) })
-	if !bytes.Equal(last, command.AppendInt(nil, 18)) {
-		t.Errorf("two adds of 9 came to %v", last)
+	var commands []command.Command
+	for n := range int64(10) { // all but the last ran before the backup
+		add := command.Op{Kind: command.KindAdd, Key: []byte("numbered"), N: n + 1}.Append(nil)
+		commands = append(commands, command.AppendNumbered(nil, add, command.SessionID(id), uint64(n+1), 0))
+	}
+	for n := range int64(16) {
+		incr := command.Op{Kind: command.KindIncrBy, Key: []byte("many"), N: n + 1}
+		commands = append(commands, incr.Append(command.AppendOnce(nil, fmt.Append(nil, "id-", n+1), 1000)))
+	}
+	commands = append(commands, command.Op{Kind: command.KindIncrBy, Key: []byte("numbered")}.Append(nil))
+	var replies []command.Reply
+	m.Apply(commands, m.Clock(), func(_ int, r command.Reply) { replies = append(replies, slices.Clone(r)) })
+	for i, r := range replies[10:26] {
+		if n := int64(i + 1); !bytes.Equal(r, command.AppendInt(nil, n*(n+1)/2)) {
+			t.Errorf("repeating id %d gave %v", n, r)
+		}
+	}
+	if !bytes.Equal(replies[26], command.AppendInt(nil, 55)) {
+		t.Errorf("adding 1 to 10 came to %v", replies[26])
 	}
 }
 
