@@ -103,6 +103,7 @@ func (c Cover) Encode() []byte {
 	w.Uint(c.sinceBarrier)
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
+	// These come last, because a catalog keeps what its covers end with only once.
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
 	return w

@@ -230,7 +230,7 @@ func (v *View) encode() []byte {
 		sameCut := i > 0 && all[i-1].cut.ID == s.cut.ID
 		w.Bool(sameCut)
 		if s.span.write(&w); !sameCut {
-			s.cut.write(&w)
+			s.cut.writeBeside(&w, &v.Head)
 		}
 		w.Uint(uint64(s.trimmedBytes))
 		w.Uint(uint64(s.dataBytes()))
@@ -257,7 +257,7 @@ func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 	for range r.Count(16) {
 		current, incoming, sameCut, s := r.Bool(), r.Bool(), r.Bool(), &segment{span: readSpan(r, chunks)}
 		if !sameCut {
-			cut = readCut(r)
+			cut = readCutBeside(r, &v.Head)
 		}
 		s.cut, s.trimmedBytes = cut, readSize(r)
 		dataBytes := readSize(r)

@@ -2,9 +2,14 @@ package checkpoint
 
 import (
 	"errors"
+	"reflect"
+	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
 func TestACatalogOfAnUnknownVersionIsRefused(t *testing.T) {
@@ -18,6 +23,23 @@ func TestACatalogOfAnUnknownVersionIsRefused(t *testing.T) {
 		check(t, disk.WriteAtomic(folder, catalogName, catalog))
 		if _, err := open(t, h, folder); !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
+
+func TestACatalogKeepsWhatItsCutsShareOnce(t *testing.T) {
+	secret, digester := strings.Repeat("s", 32), quota.Digester{Key: keyed.Random()}
+	head := Cut{ID: 9, Cover: []byte("nine" + secret), Digester: digester}
+	for _, cut := range []Cut{
+		{ID: 8, Cover: []byte("eight" + secret), Digester: digester, Checkpoint: true},
+		{ID: 9, Cover: []byte(secret[1:]), Digester: quota.Digester{Key: keyed.Random()}},
+		{ID: 1, Cover: []byte("other")},
+	} {
+		var w wire.Writer
+		cut.writeBeside(&w, &head)
+		r := wire.NewReader(w)
+		if got := readCutBeside(r, &head); r.End() != nil || !reflect.DeepEqual(got, cut) || len(w) > 32 {
+			t.Errorf("%+v came back as %+v, from %d bytes", cut, got, len(w))
 		}
 	}
 }

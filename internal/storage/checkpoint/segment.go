@@ -40,11 +40,15 @@ func (c *Cut) write(w *wire.Writer) {
 	w.Uint(c.Era)
 	w.Uint(uint64(c.Size.Owners))
 	w.Uint(uint64(c.Size.Dependents))
+	var flags byte
 	if c.Checkpoint {
-		w.Byte(cutHasKey | cutIsCheckpoint)
-	} else {
-		w.Byte(cutHasKey)
+		flags = cutIsCheckpoint
 	}
+	if c.Digester == (quota.Digester{}) {
+		w.Byte(flags)
+		return
+	}
+	w.Byte(flags | cutHasKey)
 	c.Digester.Key.Write(w)
 }
 
@@ -56,6 +60,31 @@ func readCut(r *wire.Reader) Cut {
 	flags := r.Byte()
 	if c.Checkpoint = flags&cutIsCheckpoint != 0; flags&cutHasKey != 0 {
 		c.Digester.Key = keyed.Read(r)
+	}
+	return c
+}
+
+// writeBeside leaves out what the cut shares with another: its Digester, and the end of its cover,
+// which holds the cluster's secrets. A catalog lists many cuts, and counts towards the disk's bound.
+func (c Cut) writeBeside(w *wire.Writer, other *Cut) {
+	shared := 0
+	for shared < min(len(c.Cover), len(other.Cover)) && c.Cover[len(c.Cover)-1-shared] == other.Cover[len(other.Cover)-1-shared] {
+		shared++
+	}
+	sameDigester := c.Digester == other.Digester
+	if c.Cover = c.Cover[:len(c.Cover)-shared]; sameDigester {
+		c.Digester = quota.Digester{}
+	}
+	c.write(w)
+	w.Int(shared)
+	w.Bool(sameDigester)
+}
+
+func readCutBeside(r *wire.Reader, other *Cut) Cut {
+	c := readCut(r)
+	c.Cover = append(c.Cover, other.Cover[len(other.Cover)-r.Below(len(other.Cover)+1):]...)
+	if r.Bool() {
+		c.Digester = other.Digester
 	}
 	return c
 }
