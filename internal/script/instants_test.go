@@ -194,7 +194,7 @@ func (in *instants) commit(t *task, mustSucceed bool) (succeeded bool) {
 	if want := in.local.Run(in.direct, t.command, head.CommitHead().Stamp); !bytes.Equal(t.reply, want) {
 		in.t.Fatalf("%v gave %v, and by itself %v", t.command, t.reply, want)
 	}
-	sameEntries := func(a, b []byte) bool { return quota.Digester{}.Entries(a) == quota.Digest(b) }
+	sameEntries := func(a, b []byte) bool { return quota.Digester{}.Entries(a) == quota.Digester{}.Entries(b) }
 	if !slices.EqualFunc(saved(in.drafter), saved(in.direct), sameEntries) {
 		in.t.Fatalf("%v left %x, and by itself %x", t.command, saved(in.drafter), saved(in.direct))
 	}
