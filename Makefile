@@ -50,6 +50,7 @@ sim-losses:
 # 5,000 more with scripts and hashes among the commands.
 sim-scripts:
 	go run ./internal/lab/sim/simulate -scripts -seeds 5000 $(ARGS)
+	go run ./internal/lab/sim/simulate -watches -seeds 2000 $(ARGS)
 
 # 100 in which tenants take their shares of a full store.
 sim-tenants:

@@ -92,6 +92,7 @@ func (r *round) openBooks() *books {
 	if r.Backups {
 		jobs = append(jobs, job{"a write before a backup", (*clerk).backUp, r.Hold, nil})
 	}
+	jobs = append(jobs, job{"a change that WATCH must see", (*clerk).watchAnUndoneChange, 5 * clerkPace, nil})
 	for i, j := range jobs {
 		c := &clerk{books: b, job: j, ctx: ctx, dice: rand.New(rand.NewPCG(r.Seed, uint64(100+i))), seen: map[string]int{}}
 		c.newMark()

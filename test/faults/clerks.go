@@ -202,6 +202,28 @@ func (c *clerk) transferByWatch() {
 	}
 }
 
+// watchAnUndoneChange has another connection write a watched key, and leave it as it was.
+func (c *clerk) watchAnUndoneChange() {
+	counter, lock := booksPrefix+"watched:counter", booksPrefix+"watched:lock"
+	writes := [][][]string{
+		{{"TH.ADD", counter, "1"}, {"TH.ADD", counter, "-1"}},
+		{{"DECR", counter}, {"INCR", counter}},
+		{{"SET", lock, "1"}, {"DEL", lock}},
+		{{"SET", lock, "taken"}, {"DEL", lock}},
+	}[c.dice.IntN(4)]
+	other := clerk{books: c.books, job: c.job, ctx: c.ctx, dice: c.dice}
+	defer other.hangUp()
+	if c.fateOf(c.send([]string{"WATCH", counter, lock})[0]) != ran || c.fateOf(other.send(writes...)[0]) != ran {
+		c.hangUp()
+		return
+	}
+	if reply := c.send(transaction([]string{"GET", counter})...)[2]; reply == "*-1\r\n" {
+		c.seen["WATCH saw a change that was undone"]++
+	} else if c.hangUp(); c.fateOf(reply) == ran {
+		c.broken("WATCH misses no write: EXEC ran after %q", writes)
+	}
+}
+
 func (c *clerk) sumAccounts() {
 	reads := [][]string{{"MGET"}, {"EVAL_RO", "return redis.call('MGET', unpack(KEYS))", strconv.Itoa(accounts)}}
 	reply := c.lastReply(append(reads[c.dice.IntN(2)], accountKeys()...))

@@ -59,6 +59,10 @@ var stories = []struct{ name, text, wrong string }{
 		1 2 1 | SET k 10 | OK
 		3 4 1 | TH.DEBIT k 3 | ?
 		5 6 2 | GET k | =7`, "=4"},
+	{"one key of two with one expiry", `
+		1 2 1 | SET x 1 PXAT 50 | OK
+		1 2 1 | SET y 1 PXAT 50 | OK
+		45 55 2 | EXISTS x y | 2`, "1"},
 	{"lost acknowledgement", `
 		1 2 1 | TH.ADD k 5 | OK
 		3 4 2 | TH.ADD k 2 | OK

@@ -44,13 +44,30 @@ func (c *command) age(before state, now span) (states []state, complete bool) {
 		var next []state
 		for _, s := range states {
 			for _, option := range options {
-				next = append(next, s.with(int32(key), option))
+				if aged := s.with(int32(key), option); atOneMoment(before, aged, key) {
+					next = append(next, aged)
+				}
 			}
 		}
 		complete = complete && all && len(next) <= maxOutcomes
 		states = next[:min(len(next), maxOutcomes)]
 	}
 	return states, complete
+}
+
+// atOneMoment reports whether one time can have ended or spared both this key and each
+// counter before it. None ends a counter and spares one that expires no later.
+func atOneMoment(before, aged state, key int) bool {
+	contradicts := func(ended, spared int) bool {
+		return aged[ended].kind == missing && aged[spared].kind == counter && aged[spared].mortal &&
+			before[ended].kind == counter && before[ended].deadline.lo >= before[spared].deadline.hi
+	}
+	for other := range key {
+		if contradicts(key, other) || contradicts(other, key) {
+			return false
+		}
+	}
+	return true
 }
 
 // refills reports that the command only takes from this bucket, and so allows

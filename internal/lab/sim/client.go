@@ -85,6 +85,9 @@ func (c *conn) release() {
 			leader.members = append(leader.members, c.w.requests[tag])
 		}
 		c.w.oracle.submitted[identity(t.Command())] = true
+		if instead := t.Command().WatchWithoutRoom(); instead != nil {
+			c.w.oracle.submitted[identity(instead)] = true
+		}
 		// The judge looks for what was last sent for a request. After OOM that is
 		// its own command again, and no longer the transaction.
 		for _, r := range leader.members {

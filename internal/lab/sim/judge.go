@@ -31,6 +31,9 @@ func (w *world) judge() {
 		if !r.ran() && (!r.lost() || !applied || r.command.IsRead()) {
 			continue
 		}
+		if r.args[0] == watching {
+			continue
+		}
 		if r.args[0] == spoiled {
 			continue // it must have had no effect
 		}

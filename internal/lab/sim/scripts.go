@@ -25,6 +25,11 @@ var hashKeys = []string{"h0", "h1"}
 // RunScripts is Run with calls among the commands, on the same keys. Each call does what
 // some plain command does, and is shown to the judges as that command.
 func RunScripts(seed uint64, trace io.Writer) Result {
+	return runScripts(seed, trace, func(*clients) (judge func()) { return func() {} })
+}
+
+// runScripts lets more clients join the others, with a judge of their own.
+func runScripts(seed uint64, trace io.Writer, join func(*clients) (judge func())) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	s := randomShape(rng)
 	s.queueBytes = pick(rng, 4<<10, 64<<10, 64<<10)
@@ -38,11 +43,13 @@ func RunScripts(seed uint64, trace io.Writer) Result {
 		w.runUntil(time.Second, w.machines[0].ready)
 		clients := newClients(w)
 		clients.command = w.randomCall
+		judge := join(clients)
 		(&storm{world: w, clients: clients}).rage(pick(rng, 200*ms, 500*ms, 1200*ms))
 		clients.stopped = true
 		w.healMajority()
 		w.healAll()
 		w.finish()
+		judge()
 	})
 }
 

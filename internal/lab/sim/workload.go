@@ -81,7 +81,7 @@ func (w *world) randomCommand() spoken {
 
 // keyGroup names the keys that must be judged together with the command's.
 func keyGroup(args []string) string {
-	if slices.Contains(plainKeys, args[1]) || slices.Contains(hashKeys, args[1]) {
+	if slices.Contains(plainKeys, args[1]) || slices.Contains(hashKeys, args[1]) || args[0] == watching {
 		return args[1]
 	}
 	return "rich"

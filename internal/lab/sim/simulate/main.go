@@ -22,6 +22,7 @@ func main() {
 	hostile := flag.Bool("hostile", false, "run the seeds with hostile clients, thin links, changing bounds and failing syncs")
 	losses := flag.Bool("losses", false, "run the seeds with a full store, power cuts, and disks that are lost for good")
 	scripts := flag.Bool("scripts", false, "run the seeds whose clients send scripts and use hashes")
+	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	flag.Parse()
 	debug.SetGCPercent(1000) // the live heap is tiny
@@ -34,6 +35,8 @@ func main() {
 		run = sim.RunLosses
 	} else if *scripts {
 		run = sim.RunScripts
+	} else if *watches {
+		run = sim.RunWatches
 	} else if *tenants {
 		run = sim.RunTenants
 		debug.SetGCPercent(100)
