@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -228,5 +229,25 @@ func TestACommitSeesAChangeOfAHoldAlone(t *testing.T) {
 	apply(m, settle, epoch) // which leaves the balance as it was
 	if reply := apply(m, stale, epoch); !reply.NeedsRunner() {
 		t.Errorf("got %v", reply)
+	}
+}
+
+func TestNoCommitMakesARecordTooLargeForTheTable(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	apply(m, putting(m, epoch, "k", make([]byte, 3000), 0), epoch)
+	head := command.CommitHead{Timeless: true, Reply: command.AppendOK(nil)}
+	commit := append(command.AppendCommit(nil, head, 1), parse("once id 50 mget"+strings.Repeat(" k", command.MaxChecks))...)
+	if _, err := commit.ValidTouches(nil); err != nil {
+		t.Fatal(err)
+	}
+	apply(m, commit, epoch)
+	restore(t, m.config, snapshot(m))
+}
+
+func TestTimesMayStepBeyondTheLatestStamp(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	late := Entry{Kind: EntryString, Key: []byte("k"), Time: command.LatestStamp + 1e9*draftStep}
+	if got := apply(restore(t, m.config, sift(Moment{}, [][]byte{late.Append(nil), nil})), parse("exists k"), epoch); got.String() != "1" {
+		t.Errorf("a key that was written a billion times at the end of time gave %v", got)
 	}
 }

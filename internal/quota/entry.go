@@ -264,7 +264,7 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 		e.Kind, e.Number, e.Fingerprint, e.Reply = EntryOutcome, n.Uint64(), n.Uint64(), v.Take(uint64(len(value)))
 		ok = n.Done() && e.Number > 0 && e.Reply.Valid()
 	}
-	return ok && !n.Broken() && !v.Broken() && v.Done() && e.Time >= 0 && e.Time <= command.LatestStamp+command.Second && e.Deadline >= 0 && e.Amount >= 0
+	return ok && !n.Broken() && !v.Broken() && v.Done() && e.Time >= 0 && e.Time <= latestTime && e.Deadline >= 0 && e.Amount >= 0
 }
 
 func (e *Entry) decodeKey(v *command.Reader) bool {
@@ -298,7 +298,7 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 	} else {
 		e.Balance = wide(v.Varint())
 	}
-	return e.Kind == EntryCounter && e.ExpiresMs >= 0 && e.Generation <= uint64(command.LatestStamp+command.Second)
+	return e.Kind == EntryCounter && e.ExpiresMs >= 0 && e.Generation <= uint64(latestTime)
 }
 
 // ErrEntry reports bytes that no machine could have saved.

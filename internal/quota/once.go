@@ -83,6 +83,9 @@ func (m *Machine) once(r *command.Reader) {
 	case first.reply == nil || first.deadline <= arrival:
 		start := len(m.out)
 		m.write(&body)
+		if len(m.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
+			m.out = command.AppendError(m.out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
+		}
 		first = remembered{now.PlusMs(ttlMs), m.fingerprint(cmd), m.out[start:]}
 		m.putRemembered(&key, first)
 		m.changedOnce(&key, first)

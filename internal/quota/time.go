@@ -20,6 +20,9 @@ const (
 	draftStep = command.Microsecond
 )
 
+// latestTime leaves a year for steps beyond the latest stamp, and still a century for what follows.
+const latestTime = command.LatestStamp + 365*24*3600*command.Second
+
 func stepOf(op *command.Op) command.Time {
 	switch op.Kind {
 	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:

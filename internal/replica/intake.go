@@ -38,6 +38,7 @@ type intake struct {
 	admission  *quota.Admission
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
+	touches    []command.Touch // scratch
 	proposedAt time.Duration
 	// outOfCredit means that commands had to wait for credit in this turn.
 	outOfCredit bool
@@ -173,7 +174,10 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		return true
 	}
 	taken := true
-	switch {
+	switch refusal := in.checkValid(cmd, hasCall); {
+	case refusal != nil:
+		in.queue.Reply(c.Source, c.Tag, refusal)
+		in.queue.Served(c.Cost)
 	case heldBack:
 		taken = in.lookups.add(c)
 	case hasCall:
@@ -185,6 +189,18 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Take()
 	}
 	return taken
+}
+
+// checkValid refuses what a front end should have, and the log cannot take. A call gets there only as a commit.
+func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command.Reply) {
+	if hasCall {
+		return nil
+	}
+	var err error
+	if in.touches, err = cmd.ValidTouches(in.touches[:0]); err == nil {
+		return nil
+	}
+	return command.AppendError(nil, command.CodeErr, err.Error())
 }
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.

@@ -95,7 +95,7 @@ func (j *job) run(w *worker) {
 	}
 	steps, bytes := 0, 0
 	for _, t := range j.tasks[:j.loaded] {
-		spoiled := w.run(t)
+		spoiled := w.runChecked(t)
 		if steps, bytes = steps+w.spent(), bytes+len(t.commit)+len(t.reply); spoiled || steps > jobSteps || bytes > jobBytes {
 			return
 		}

@@ -145,3 +145,16 @@ func TestAnInvalidCommitFailsItsCommand(t *testing.T) {
 		t.Errorf("it gave %v, and the log would say: %v", task.reply, err)
 	}
 }
+
+// No command is known to panic either, so this test gives the worker a task that has lost its reads.
+func TestAPanicInARunFailsItsCommand(t *testing.T) {
+	m, w := quota.NewMachine(quota.Config{Chunks: 1}), newWorker()
+	j := job{tasks: []*task{{command: command.Op{Kind: command.KindWatch, Key: []byte("k")}.Append(nil)}}}
+	j.load(w, m, epoch)
+	if j.run(w); !strings.HasPrefix(j.tasks[0].reply.String(), textBroken) {
+		t.Errorf("it gave %v", j.tasks[0].reply)
+	}
+	if next := draft(w, m, epoch, onValues("set k text"))[0]; next.reply.String() != "OK" {
+		t.Errorf("the next command gave %v", next.reply)
+	}
+}

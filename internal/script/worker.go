@@ -2,6 +2,7 @@ package script
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -66,8 +67,6 @@ func (w *worker) run(t *task) (spoiled bool) {
 		var fits bool
 		if t.commit, fits = w.draft.Commit(nil, t.command, t.reply); !fits {
 			w.abortTooLarge()
-		} else {
-			w.checkCommit(t)
 		}
 	}
 	switch {
@@ -94,12 +93,33 @@ func (w *worker) refuseTooMany(t *task, loaded quota.Reads) {
 // textBroken begins the reply to a command that met a bug of the runner's own.
 const textBroken = "ERR internal error; the command did not run"
 
-// checkCommit keeps what the replicas would refuse out of the log, where it would stop this one.
-func (w *worker) checkCommit(t *task) {
-	if !t.reply.Valid() {
-		w.abort("%s: its reply is malformed", textBroken)
-	} else if _, err := t.commit.ValidTouches(nil); err != nil {
-		w.abort("%s: %v", textBroken, err)
+// runChecked is run, except that a bug fails only the command. An invalid commit or a panic
+// would stop this replica, and then each of the others as the command was sent again.
+func (w *worker) runChecked(t *task) (spoiled bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			spoiled = true
+			w.giveUp(t, cause)
+		}
+	}()
+	spoiled = w.run(t)
+	if t.reply == nil || t.commit == nil {
+		return spoiled
+	}
+	_, err := t.commit.ValidTouches(nil)
+	if err == nil && !t.reply.Valid() {
+		err = errors.New("a malformed reply")
+	}
+	if err != nil {
+		w.giveUp(t, err)
+	}
+	return spoiled || err != nil
+}
+
+// giveUp still commits, so that a copy of the command that has run elsewhere gives the reply.
+func (w *worker) giveUp(t *task, cause any) {
+	if t.reply, t.commit = aborted("%s: %.200v", textBroken, cause), nil; len(t.reads) > 0 {
+		t.commit = w.draft.AbortUnread(nil, t.command, t.reads, t.reply)
 	}
 }
 
