@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit tools sim sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-upkeep faults-sizes faults-large soak p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit tools sim sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large soak p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -112,6 +112,10 @@ faults-storms:
 # All the other faults among two releases, during an activation, and after it.
 faults-upgrade:
 	$(FAULTS) -kind upgrade -books -tls -scripts -hold 300ms -rate 4000 -seed 83000 -rounds 3 $(ARGS)
+
+# Kills, power cuts and old disks, under the default strict start.
+faults-starts:
+	$(FAULTS) -kind starts -repeat 3 -hold 300ms -rate 4000 -seed 86000 -rounds 3 $(ARGS)
 
 # Rot under a running replica, brief freezes, strict cold starts, and changes of users and of the authority.
 faults-upkeep:

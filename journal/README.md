@@ -207,3 +207,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 264: [A half-close could be forgotten](264-a-half-close-could-be-forgotten.md)
 - 137: [A minority of clocks ended keys](137-a-minority-of-clocks-ended-keys.md)
 - 241: [Every clock jumped forward](241-every-clock-jumped-forward.md)
+- 134: [One old disk undid a debit](134-one-old-disk-undid-a-debit.md)
+- 230: [A fork ended in a panic](230-a-fork-ended-in-a-panic.md)
+- 231: [A machine resumed from a snapshot](231-a-machine-resumed-from-a-snapshot.md)
+- 232: [What was still open about starts](232-what-was-still-open-about-starts.md)

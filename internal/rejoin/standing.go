@@ -8,7 +8,8 @@
 // has applied its Join therefore needs none of its old votes.
 //
 // That cannot work when too few others are voting, as after a power cut. Only then does a
-// replica rely on its disk, and only if no peer has shown that the disk is out of date.
+// replica rely on its disk, and only if no peer has shown that the disk is out of date. Unless its
+// owner has verified the disk, every quorum that it is part of then needs one member more.
 //
 //	              too few others vote                   its Join is applied
 //	Recovering ───────────────────────▶ VotingFromDisk ─────────────────────▶ Member

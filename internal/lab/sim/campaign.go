@@ -209,9 +209,10 @@ func (w *world) healMajority() {
 		}
 	}
 	w.giveFirstTime(chosen)
-	if w.heal(chosen); w.strictStart {
-		w.vouchFor(chosen)
+	for _, m := range chosen {
+		m.attended = w.strictStart
 	}
+	w.heal(chosen)
 	w.requireAnswers(chosen)
 }
 

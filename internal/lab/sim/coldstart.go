@@ -113,7 +113,8 @@ func (m *machine) vouch() (done bool) {
 		return false
 	}
 	needed, err := m.process.node.Vouch()
-	if m.process.wake(0); needed {
+	if needed {
+		m.process.wake(0)
 		m.w.reach("was vouched for")
 	}
 	return err == nil

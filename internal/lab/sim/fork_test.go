@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
@@ -100,7 +101,13 @@ func TestAReplicaThatMeetsAForkKeepsItsFolderUntilAnOperatorDecides(t *testing.T
 	}
 }
 
-// The simulator is deterministic, so a second world that stops earlier holds a snapshot of each machine.
+// resume takes a machine from a world that has stopped earlier. The simulator is deterministic, so that is a snapshot.
+func (w *world) resume(m *machine) {
+	m.w, m.spoiled, m.process.observer, m.process.nextTurn = w, true, blind{}, alarm{}
+	w.machines[m.id] = m
+	m.process.wake(0)
+}
+
 func TestAMachineThatIsResumedFromASnapshotRejoins(t *testing.T) {
 	t.Parallel()
 	shape := plainShape(5)
@@ -109,10 +116,7 @@ func TestAMachineThatIsResumedFromASnapshotRejoins(t *testing.T) {
 	past.setScene()
 	s.play(t, func() {
 		s.do("ask via 2 INCRBY k 1", "ask via 2 INCRBY k 2", "wait 100ms", "kill 2")
-		resumed := past.machines[2]
-		resumed.w, resumed.spoiled, resumed.process.observer, resumed.process.nextTurn = s.world, true, blind{}, alarm{}
-		s.machines[2] = resumed
-		resumed.process.wake(0)
+		s.resume(past.machines[2])
 		// It fills the next position of its lane before it hears from anybody.
 		s.do("send lost via 2 INCRBY other 100", "wait 500ms", "replies lost", "ask via 2 GET k", "ask via 2 GET other")
 		s.require("found itself rewound")
@@ -120,4 +124,51 @@ func TestAMachineThatIsResumedFromASnapshotRejoins(t *testing.T) {
 	if out := s.out.String(); !strings.Contains(out, "UNKNOWN") || !strings.Contains(out, `GET k via 2: "3"`) || strings.Contains(out, `"100"`) {
 		t.Error(out)
 	}
+}
+
+// undoesACommand has replicas 0 to 2 acknowledge a command alone. It then lets the others and
+// whoever comes back try to serve, and reports whether they have forgotten it.
+func undoesACommand(t *testing.T, s *story, comeBack func()) error {
+	s.do("kill 34", "ask via 0 INCRBY k 5", "kill 012")
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+	comeBack()
+	s.do("start 34")
+	s.runForked(2 * time.Second)
+	read := s.dial(s.machines[3]).send(get("k").args, get("k").command)
+	if s.runForked(time.Second); read.ran() && !strings.Contains(read.reply.String(), "5") {
+		return errors.New("an acknowledged INCRBY reads " + read.reply.String())
+	}
+	return nil
+}
+
+func strictStoryAtRest() *story {
+	shape := plainShape(5)
+	shape.strictStart = true
+	s := newStory(shape)
+	s.setScene()
+	return s
+}
+
+func TestTwoOldDisksAfterAReboot(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "Two old disks after a reboot can undo commands.", func() error {
+		past, s := strictStoryAtRest(), strictStoryAtRest()
+		return undoesACommand(t, s, func() {
+			for _, m := range s.some("12") {
+				m.crash()
+				m.disk, m.spoiled = past.machines[m.id].disk.Clone(), true
+				m.start()
+			}
+		})
+	})
+}
+
+func TestASnapshotThatNobodyRemembers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A virtual machine that is resumed from an old snapshot can undo commands.", func() error {
+		past, s := strictStoryAtRest(), strictStoryAtRest()
+		return undoesACommand(t, s, func() { s.resume(past.machines[2]) })
+	})
 }

@@ -45,6 +45,8 @@ type machine struct {
 	loggedUntil time.Duration
 	// rebooted is set from when it loses its marker until it serves again.
 	rebooted bool
+	// attended means that an operator vouches for its disk after every reboot. A power cut may still be due when a storm ends.
+	attended bool
 	// damaged is set from when its disk is harmed until it serves again.
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
@@ -328,7 +330,9 @@ func (p *process) turn() {
 	}
 	next := p.node.Turn()
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
-	p.checkDoubt()
+	if p.checkDoubt(); p.attended && p.rebooted {
+		p.vouch()
+	}
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
