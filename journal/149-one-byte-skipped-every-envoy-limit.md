@@ -17,3 +17,8 @@ Envoy `examples.TestNothingThatAVisitorSendsFailsEnvoysCall`.
 
 **The cost.** While memory is short, a call of over about 2 KiB is refused where Envoy's failure mode used to
 decide. Speed was not measured.
+
+**A trap on the way.** The first mend widened the connection's window along with each call's. With 200 visitors
+whose calls had 2 MB each, Envoy then queued 10,000 frames and closed the connection, which failed nearly every
+call. The connection's window is 1 MiB again (`rpc.TestTheConnectionsWindowHoldsAFloodOfLargeCallsBack`). That
+flood still makes a third of the calls outlast a timeout of 2 s on four shared cores; with 275 KB each, none did.

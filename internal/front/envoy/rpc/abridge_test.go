@@ -64,3 +64,20 @@ func TestLongHeadersHarmNoCall(t *testing.T) {
 	others.Reply(nil)
 	c.expect(t, `data "\x00\x00\x00\x00\x00"`, "OK")
 }
+
+// Envoy queues all that our window allows, and closes a connection that has 10,000 frames queued.
+func TestTheConnectionsWindowHoldsAFloodOfLargeCallsBack(t *testing.T) {
+	c := start(t, 1<<30).dial(t)
+	for {
+		frame, err := c.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if update, ok := frame.(*http2.WindowUpdateFrame); ok {
+			if frames := update.Increment / maxFrameBytes; frames > 1000 {
+				t.Errorf("the window has room for %d full frames", frames)
+			}
+			return
+		}
+	}
+}

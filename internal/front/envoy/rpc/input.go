@@ -19,9 +19,11 @@ const (
 	headerTableBytes = 4096
 	defaultWindow    = 65535
 
-	// receiveWindow is for the connection and for each call. It never holds a
-	// client back, because we take data as it comes and limit it by other means.
-	receiveWindow = 1 << 30
+	// callWindow never holds a call back, because we take data as it comes and limit it by other means.
+	callWindow = 1 << 30
+	// receiveWindow is the connection's, and is given back as we read. It keeps Envoy from queueing
+	// frames faster than that: at 10,000 of them it closes the connection, and all calls fail.
+	receiveWindow = 1 << 20
 
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
 	errFlowControl = http2.ConnectionError(http2.ErrCodeFlowControl)

@@ -38,7 +38,7 @@ var (
 		frames := http2.NewFramer(&preface, nil)
 		frames.WriteSettings(
 			http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCalls},
-			http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow})
+			http2.Setting{ID: http2.SettingInitialWindowSize, Val: callWindow})
 		frames.WriteWindowUpdate(0, receiveWindow-defaultWindow)
 		return preface.Bytes()
 	}()
