@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,19 +16,23 @@ func init() { root.AddCommand(initCommand()) }
 
 func initCommand() *cobra.Command {
 	var self identityFlags
+	var ifEmpty bool
 	cmd := &cobra.Command{
 		Use:   "init --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder",
 		Long: `Formats one founding replica's folder. Run it once for each replica of a new cluster.
 
-Never run it to replace a lost disk: the replica would vote as if it had never
-promised anything. Start "serve" on the empty folder, and it will rejoin.`,
+Never run it to replace a lost disk: a majority of such folders would found a new
+cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := self.check(); err != nil {
 				return err
 			}
-			if err := replica.Init(self.dir, self.id, len(self.peers)); err != nil {
+			if err := replica.Init(self.dir, self.id, len(self.peers)); ifEmpty && errors.Is(err, replica.ErrNotEmpty) {
+				fmt.Printf("%s is in use, and has been left as it is\n", self.dir)
+				return nil
+			} else if err != nil {
 				return err
 			}
 			self.markFounded()
@@ -36,6 +41,7 @@ promised anything. Start "serve" on the empty folder, and it will rejoin.`,
 		},
 	}
 	self.declare(cmd)
+	cmd.Flags().BoolVar(&ifEmpty, "if-empty", false, "succeed, and change nothing, if the folder is in use")
 	return cmd
 }
 

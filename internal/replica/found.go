@@ -14,6 +14,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
+// ErrNotEmpty is why Init and Restore refuse a folder that holds anything.
+var ErrNotEmpty = errors.New("is in use")
+
 // Init formats a founding replica's folder. It refuses one that is in use.
 func Init(dir string, id, replicas int) error {
 	return found(dir, id, replicas, format.Supported.Oldest, nil, func(disk.Folder) error { return nil })
@@ -74,7 +77,7 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, fill fu
 	}
 	for _, name := range names {
 		if name != "lost+found" {
-			return fmt.Errorf("%s is in use: it holds %q, and only an empty folder can be formatted", dir, name)
+			return fmt.Errorf("%s %w: it holds %q, and only an empty folder can be formatted", dir, ErrNotEmpty, name)
 		}
 	}
 	if err := fill(folder); err != nil {

@@ -27,6 +27,9 @@ type Frame struct {
 	body any
 }
 
+// Name returns that of the sender's cluster.
+func (f *Frame) Name() lineage.Name { return f.name }
+
 // Protocol returns what the frame holds for package paxos, or nil.
 func (f *Frame) Protocol() *paxos.Frame {
 	body, _ := f.body.(*paxos.Frame)

@@ -31,11 +31,7 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 		return
 	}
 	if ours := n.Name(); !ours.Complete() && name.Complete() && !ours.Foreign(name) {
-		voting, _ := n.beacons.VotingCluster(n.now)
-		if voting == name || b.You.VouchesFor(n.Protocol.Disk) {
-			n.trace.Print("took its cluster's name from a peer")
-			n.beacons.Adopt(name)
-		}
+		n.considerName(name, b.You)
 	}
 	if name != n.Name() {
 		return
@@ -44,6 +40,20 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.intake.confine()
 	}
+}
+
+// considerName is for a founder that hears of a cluster which was founded from the same state.
+func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
+	vouched := known.VouchesFor(n.Protocol.Disk)
+	if voting, _ := n.beacons.VotingCluster(n.now); !vouched && voting != name {
+		return
+	}
+	if !vouched && known.Trusted {
+		// Package rejoin will find that the disk has forgotten what it promised.
+		n.Log.Warn("this folder was formatted by init or restore, but the cluster is running already; it joins as an empty one would", "cluster", name)
+	}
+	n.trace.Print("took its cluster's name from a peer")
+	n.beacons.Adopt(name)
 }
 
 // sendBeacon adds what this replica knows of the receiver.
@@ -55,7 +65,10 @@ func (n *Node) sendBeacon(to int, b beacon.Beacon) {
 // stopAmongForeigners tells the operator of a folder that is out of place. A process that
 // has joined is in the right one, whoever else turns up.
 func (n *Node) stopAmongForeigners() {
-	if !n.Handover.joined && n.beacons.AmongForeigners(n.now) {
+	if n.Handover.joined || !n.beacons.AmongForeigners(n.now) {
+		return
+	}
+	if n.standing == blank || !n.paxos.State().Member {
 		n.trace.Print("found itself in another cluster")
 		n.stop(ErrForeign)
 	}

@@ -1,6 +1,6 @@
 # Apply this once, to found the cluster, and then apply ../base over it. Left in
-# place, it would format a lost volume as a founder's, and that replica would
-# vote as if it had never promised anything.
+# place, it would format lost volumes as founders', and a majority of those
+# would found a new cluster with no keys.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [../base]
@@ -15,7 +15,7 @@ patches:
             initContainers:
               - name: found
                 image: copied-from-the-replica
-                args: [init, --config, /settings/settings.yaml]
+                args: [init, --if-empty, --config, /settings/settings.yaml]
                 env:
                   - name: TALLYHOUSE_ID
                     valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}

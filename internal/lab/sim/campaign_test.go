@@ -25,6 +25,7 @@ var everydayPaths = []string{
 	"corrected clocks that had jumped forward",
 	"filled a gap in a lane",
 	"found its disk damaged",
+	"heard a replica of another cluster",
 	"installed a snapshot",
 	"learned by the fast path",
 	"lost a reply to an edge",
@@ -58,10 +59,12 @@ var rarePaths = []string{
 	"repaired its disk from memory",
 	"scrubbed every chunk",
 	"resumed a transfer",
+	"was formatted for a founder again",
 	"was rolled back unseen",
 	"had an old disk in a cold start",
 	"came back after its copy had run elsewhere",
 	"was vouched for",
+	"was told that it is superseded",
 }
 
 func TestSeeds(t *testing.T) {

@@ -24,6 +24,9 @@ type storm struct {
 	copies     []*disktest.Memory
 	copiedAt   [paxos.MaxReplicas]time.Duration
 	wildClock  int
+	// foreignFrames are another cluster's, and intruder is the id of its replica that everybody hears.
+	foreignFrames []foreignFrame
+	intruder      int
 }
 
 // faults lists them all. Each run draws its own few, so that some runs do
@@ -35,6 +38,7 @@ var faults = []func(*storm, *machine){
 	(*storm).crashLoop, (*storm).jumpClock, (*storm).raceClock, (*storm).checkpoint,
 	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
 	(*storm).overtake, (*storm).stallSnapshots, (*storm).stallExecutor,
+	(*storm).intrude, (*storm).initAgain,
 }
 
 var unseenRollbacks = []func(*storm, *machine){(*storm).rollBackUnseen, (*storm).oldDiskInAColdStart, (*storm).copyThatRanElsewhere}

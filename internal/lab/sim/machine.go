@@ -329,6 +329,7 @@ func (p *process) turn() {
 		return
 	}
 	next := p.node.Turn()
+	p.w.checkName(p.id, p.node.Name())
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
 	if p.checkDoubt(); p.attended && p.rebooted {
 		p.vouch()

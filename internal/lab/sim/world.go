@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 )
 
@@ -34,6 +35,7 @@ type world struct {
 	zombies  []*machine
 	links    [][]link
 	oracle   *oracle
+	name     lineage.Name
 	requests []*request
 	// leap is how far clocks may have taken the cluster's time ahead, and
 	// clockError how far from true time either way. Only clocks.go sets them.
