@@ -36,8 +36,9 @@ type connection struct {
 }
 
 // Dial connects to a cluster. Give it the --listen address of every replica,
-// or of some edges. It returns as soon as one of them can serve, and keeps
-// connecting to the rest until Close; ctx limits only that first wait.
+// or of some edges. It returns as soon as most of them have named one cluster
+// and one of those can serve, and keeps connecting to the rest until Close; ctx
+// limits only that first wait. An address that leads to another cluster is not used.
 func Dial(ctx context.Context, addresses []string, options ...Option) (*Client, error) {
 	s := settings{edge: edge.Config{Replicas: addresses, Program: frame.Program{Version: moduleVersion()}}}
 	for _, option := range options {

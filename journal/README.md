@@ -181,6 +181,9 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 Each says how the bug showed, what caused it, how it was mended, which test shows it, and what the mend cost.
 
 - 146: [A reader replaced redis.call for everybody](146-a-reader-replaced-redis-call.md)
+- 139: [One restore on one machine erased a healthy cluster](139-one-restore-erased-a-cluster.md)
+- 140: [Old machines ruined a new cluster, and a replaced process never exited](140-old-machines-ruined-a-new-cluster.md)
+- 141: [An edge mixed two clusters](141-an-edge-mixed-two-clusters.md)
 - 149: [One byte skipped every Envoy limit](149-one-byte-skipped-every-envoy-limit.md)
 - 150: [A visitor's trace broke Envoy's connection](150-a-visitors-trace-broke-envoys-connection.md)
 - 151: [A web page drained a budget through the gate](151-a-web-page-drained-a-budget-through-the-gate.md)
@@ -190,11 +193,13 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 158: [A short script took a second to compile](158-a-short-script-took-a-second-to-compile.md)
 - 159: [A write passed a transaction](159-a-write-passed-a-transaction.md)
 - 160: [Ordinary Lua was miscompiled](160-ordinary-lua-was-miscompiled.md)
+- 156: [A loopback address was listened for on every interface](156-a-loopback-address-listened-everywhere.md)
 - 164: [The JSON API merged names](164-the-json-api-merged-names.md)
 - 167: [A full store let Envoy admit exhausted users](167-a-full-store-let-envoy-admit-exhausted-users.md)
 - 168: [An unlimited alternative did not count](168-an-unlimited-alternative-did-not-count.md)
 - 169: [Two errors said that nothing had run](169-two-errors-said-that-nothing-had-run.md)
 - 170: [A script past a limit left its transaction half done](170-a-script-past-a-limit-left-its-transaction-half-done.md)
+- 250: [Under the founding overlay, a recreated pod could not start](250-a-recreated-pod-could-not-start.md)
 - 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
 - 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
 - 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)

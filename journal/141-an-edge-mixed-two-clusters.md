@@ -1,0 +1,15 @@
+# An edge mixed two clusters
+
+**How it showed.** One of an edge's five addresses led to a replica of another cluster. A budget of 1,000 granted 1,407, and nothing was logged. The Go client shares the code. `backup` would have saved whichever cluster came first in its list.
+
+**Cause.** A replica did not tell its callers which cluster it was in.
+
+**Mend.** Every pong carries the cluster's name. A client uses the cluster that more than half of its addresses lead to, and logs the others (`session/cluster.go`). An address that is down counts for the cluster that it last led to, so a running client still needs only one replica. If the majority moves to another cluster, as after a restore, whatever was in flight is answered `UNKNOWN`, and new sessions begin. An edge that moves closes the connections of its own Go clients, so that they do the same.
+
+`status` shows a foreign address as an error. `backup` and `activate` leave it out.
+
+Exactly half of the addresses will do while none of the others has ever been reached. Otherwise a client of two edges could not start with one of them down. So of two addresses, a wrong one is used until the right one first answers.
+
+**Tests.** `session/onecluster_test.go`, `status.TestAViewNeverMixesTwoClusters` and `server.TestAnAddressOfAnotherClusterIsLeftOut`.
+
+**Cost.** An edge or a Go client that starts must reach half of its addresses, where one used to do. `backup` and `activate` first ask every address, which takes as long as `status` if one is silent. Ten bytes in each pong. The effect on speed was not measured.
