@@ -200,6 +200,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 169: [Two errors said that nothing had run](169-two-errors-said-that-nothing-had-run.md)
 - 170: [A script past a limit left its transaction half done](170-a-script-past-a-limit-left-its-transaction-half-done.md)
 - 250: [Under the founding overlay, a recreated pod could not start](250-a-recreated-pod-could-not-start.md)
+- 251: [A copy of the folders that ran elsewhere was believed](251-a-copy-that-ran-elsewhere.md)
 - 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
 - 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
 - 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -17,20 +18,21 @@ import (
 
 // Acquaintance is what the sender of a beacon knows of the receiver.
 type Acquaintance struct {
-	// Joined is the receiver's last incarnation to have joined, and Reserved its last to have begun.
-	Joined, Reserved rejoin.Incarnation
+	Witness paxos.Witness
+	// Reserved is the receiver's last incarnation to have begun.
+	Reserved rejoin.Incarnation
 	// Trusted means that the sender has forgotten no reservation.
 	Trusted bool
 }
 
 func (a Acquaintance) write(w *wire.Writer) {
-	w.Uint(uint64(a.Joined))
+	a.Witness.Write(w)
 	w.Uint(uint64(a.Reserved))
 	w.Bool(a.Trusted)
 }
 
 func readAcquaintance(r *wire.Reader) Acquaintance {
-	return Acquaintance{rejoin.Incarnation(r.Uint()), rejoin.Incarnation(r.Uint()), r.Bool()}
+	return Acquaintance{paxos.ReadWitness(r), rejoin.Incarnation(r.Uint()), r.Bool()}
 }
 
 // VouchesFor reports that the sender's cluster has known the receiver's id by no other disk.

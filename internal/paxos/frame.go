@@ -14,6 +14,7 @@ type Frame struct {
 	incarnation rejoin.Incarnation
 	unverified  bool
 	progress    rejoin.Progress
+	witness     Witness
 	messages    []message
 }
 
@@ -47,7 +48,7 @@ type Decoder struct {
 // Frame parses what a Node's Outbox returned, and keeps slices of it.
 func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	r := wire.NewReader(b)
-	f = &Frame{incarnation: rejoin.Incarnation(r.Uint()), unverified: r.Bool(), progress: rejoin.ReadProgress(r)}
+	f = &Frame{incarnation: rejoin.Incarnation(r.Uint()), unverified: r.Bool(), progress: rejoin.ReadProgress(r), witness: ReadWitness(r)}
 	f.messages, err = d.readMessages(r)
 	return f, err
 }
@@ -63,6 +64,7 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	w.Uint(uint64(n.self.Incarnation()))
 	w.Bool(n.self.Unverified())
 	n.log.durable.progress.Write(&w)
+	n.witness(to).Write(&w)
 	w = append(w, p.outbox...)
 	p.outbox = p.outbox[:0]
 	return w, true

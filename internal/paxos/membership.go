@@ -80,25 +80,10 @@ func (n *Node) noteJoins(joins []LaneID) {
 // lies before the Join, so it can forget those votes, and begin again with an empty pending set.
 func (n *Node) becomeMember() {
 	n.self.BecomeMember()
+	n.joinedAt = n.base.length
 	n.acceptor.discardVotes()
 	n.log.recordAct(&votesDiscarded{})
 	n.beginVoting()
-}
-
-// Knows returns a peer's last incarnation to have joined and its last to have been reserved,
-// and whether this replica's disk is trusted to remember them.
-func (n *Node) Knows(id int) (joined, reserved rejoin.Incarnation, trusted bool) {
-	record := n.self.Record()
-	return n.base.joined[id], record.Reserved[id], record.Trusted
-}
-
-// HearJoined takes in the last incarnation of this replica whose Join a peer has applied. A member
-// that has been replaced may never be sent that Join, and this is how it then finds out.
-func (n *Node) HearJoined(joined rejoin.Incarnation) {
-	if n.err == nil && n.self.Member() && joined > n.self.Incarnation() {
-		n.cfg.Trace.Print("was told that it is superseded")
-		n.err = ErrSuperseded
-	}
 }
 
 // stopIfSuperseded stops this replica if the extension holds its successor's Join, and reports

@@ -76,6 +76,9 @@ type Node struct {
 
 	health      health
 	heartbeatAt time.Duration
+	// joinedAt is the base that ended in this replica's Join. knowSuccessor has a bit for each peer that knows a later one.
+	joinedAt      uint64
+	knowSuccessor uint8
 }
 
 // New returns a Node whose base is the cover. The caller replays the log into
@@ -138,7 +141,7 @@ func (n *Node) Tick(now time.Duration) {
 // Step takes in a peer's frame.
 func (n *Node) Step(now time.Duration, from int, f *Frame) {
 	n.now = now
-	if n.err != nil {
+	if n.err != nil || n.Contradicts(f.witness) {
 		return
 	}
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)

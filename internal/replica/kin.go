@@ -36,9 +36,19 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if name != n.Name() {
 		return
 	}
-	n.paxos.HearJoined(b.You.Joined)
+	if n.paxos.HearWitness(from, b.You.Witness); n.paxos.Contradicts(b.You.Witness) {
+		n.tellOfCopy(from)
+		return
+	}
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.intake.confine()
+	}
+}
+
+func (n *Node) tellOfCopy(peer int) {
+	if n.toldOfCopy&(1<<peer) == 0 {
+		n.toldOfCopy |= 1 << peer
+		n.Log.Error("ignoring a peer whose history is not this cluster's: its folder is a copy that has run elsewhere; stop it before any other replica restarts, and empty its folder", "peer", peer)
 	}
 }
 
@@ -58,7 +68,7 @@ func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
 
 // sendBeacon adds what this replica knows of the receiver.
 func (n *Node) sendBeacon(to int, b beacon.Beacon) {
-	b.You.Joined, b.You.Reserved, b.You.Trusted = n.paxos.Knows(to)
+	b.You.Witness, b.You.Reserved, b.You.Trusted = n.paxos.Knows(to)
 	n.sender.sendBeacon(to, b)
 }
 

@@ -41,6 +41,8 @@ type Node struct {
 	choresAt time.Duration
 	// toldOfOldPeer means that a peer in a format which is too old has been logged.
 	toldOfOldPeer bool
+	// toldOfCopy has a bit for each peer whose other history has been logged.
+	toldOfCopy uint8
 }
 
 // newNode returns a blank Node.

@@ -29,7 +29,6 @@ func (w *world) recordForeigners() (frames []foreignFrame) {
 	s := w.shape
 	s.loss = 0
 	other := newWorld(s, w.rand, nil)
-	other.rehearsals = newRehearsals(w.rehearsals.rand)
 	decoder, acquainted := replica.NewDecoder(keyed.Key{}), false
 	other.tap = func(from, to int, data []byte) {
 		// A cluster that has never heard of an id cannot be told from that founder's own.

@@ -38,6 +38,9 @@ func withoutTime(_ []string, a slog.Attr) slog.Attr {
 
 // observe takes a line of the replica's trace, at the moment at which it is written.
 func (p *process) observe(message string, values []any) {
+	if p.w.unobserved {
+		return
+	}
 	switch message {
 	case tracelog.Resumed:
 		p.observer.resumed(values[0].(uint64))

@@ -54,6 +54,9 @@ type world struct {
 	// releasesDiffer means that a process may rightly stop for a format. Only formats_test.go sets it.
 	releasesDiffer bool
 
+	// unobserved means that the disks came from another world, so that no oracle knows their history.
+	unobserved bool
+
 	// uptime is what every process's steady clock showed when the run began.
 	uptime time.Duration
 	// scripted is set by RunScripts.
