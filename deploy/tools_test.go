@@ -62,7 +62,8 @@ func TestBackupWorksWithTheRunbooksSettings(t *testing.T) {
 	}
 	const nobodyListens = "127.0.0.1:1"
 	settings, backup := filepath.Join(home, "tallyhouse.yaml"), filepath.Join(home, "today.backup")
-	text := strings.NewReplacer("$HOME", home, "tally0:8379", nobodyListens, "tally1:8379", c.Replicas[0].HTTP).Replace(documented[1])
+	alive := c.Replicas[0].HTTP // which stands for a majority
+	text := strings.NewReplacer("$HOME", home, "tally0:8379", nobodyListens, "tally1:8379", alive, "tally2:8379", alive, "tally3:8379", alive).Replace(documented[1])
 	os.WriteFile(settings, []byte(text), 0o600)
 	tallyhouse(t, "backup", backup, "--config", settings)
 	tallyhouse(t, "backup", backup, "--verify")
