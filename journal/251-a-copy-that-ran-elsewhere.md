@@ -4,7 +4,7 @@
 
 **Cause.** The copies have the original's name, so their longer history passes for news.
 
-**Mend, in part.** Each frame and beacon says how long the sender's base is, and which of the receiver's Joins is the last in it (`paxos/witness.go`). In one history these only grow together. So a replica ignores a peer whose longer history lacks its own last Join. A member also ignores one that knows a later Join from its own folder, and exits only if a majority does.
+**Mend, in part.** Each frame and beacon says how long the sender's base is, and which of the receiver's Joins is the last in it (`paxos/witness.go`). In one history these only grow together. So a replica ignores a peer whose longer history lacks its own last Join. A member also ignores one that knows a later Join from its own folder, and exits only if a majority does. A replica that a majority ignores is told so, and stops as for any fork, with its folder kept.
 
 **Still open.** A replica that is starting cannot refuse a later Join from its own folder: that is exactly what it would see if its disk had been rolled back, and ignoring the one peer who knows better would lose acknowledged commands. Telling the two apart needs a fingerprint of the whole history up to the receiver's base, which no replica keeps for bases that it has passed. A member whose own copy was never started is not protected either.
 

@@ -76,9 +76,9 @@ type Node struct {
 
 	health      health
 	heartbeatAt time.Duration
-	// joinedAt is the base that ended in this replica's Join. knowSuccessor has a bit for each peer that knows a later one.
-	joinedAt      uint64
-	knowSuccessor uint8
+	// joinedAt is the base that ended in this replica's Join.
+	joinedAt  uint64
+	testimony testimony
 }
 
 // New returns a Node whose base is the cover. The caller replays the log into

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"fmt"
 	"math/bits"
 
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
@@ -16,16 +17,21 @@ type Witness struct {
 	// Joined is the receiver's last incarnation to have joined within Base extensions.
 	Joined rejoin.Incarnation
 	Base   uint64
+	// Ignored means that the sender has found the receiver's history to contradict its own.
+	Ignored bool
 }
 
 // Write encodes it.
 func (s Witness) Write(w *wire.Writer) {
 	w.Uint(uint64(s.Joined))
 	w.Uint(s.Base)
+	w.Bool(s.Ignored)
 }
 
 // ReadWitness reads what Write wrote.
-func ReadWitness(r *wire.Reader) Witness { return Witness{rejoin.Incarnation(r.Uint()), r.Uint()} }
+func ReadWitness(r *wire.Reader) Witness {
+	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Bool()}
+}
 
 // Knows returns what this replica's base says of a peer, the last incarnation that the peer has
 // reserved, and whether this replica's disk is trusted to remember that.
@@ -34,7 +40,9 @@ func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bo
 	return n.witness(id), record.Reserved[id], record.Trusted
 }
 
-func (n *Node) witness(id int) Witness { return Witness{n.base.joined[id], n.base.length} }
+func (n *Node) witness(id int) Witness {
+	return Witness{n.base.joined[id], n.base.length, n.testimony.ignored.has(id)}
+}
 
 // Contradicts reports that a peer's history lacks this replica's last Join, or that this is a
 // member and it has a later one from a copy of its folder. Nothing that such a peer says may be believed.
@@ -52,16 +60,40 @@ func (n *Node) Contradicts(s Witness) bool {
 	return s.Base > n.joinedAt
 }
 
-// HearWitness stops a member that has been replaced, since it may never be sent its successor's
-// Join. If that came from a copy of its own folder, only a majority can say which history is the cluster's.
-func (n *Node) HearWitness(from int, s Witness) {
-	n.knowSuccessor &^= 1 << from
-	if n.err != nil || !n.self.Member() || s.Joined <= n.self.Incarnation() {
-		return
+// testimony is what the peers' last beacons came to.
+type testimony struct {
+	// ignored are the peers that contradict this replica, and ignoring those that it contradicts.
+	ignored, ignoring peerSet
+	// knowSuccessor are those that have applied a later Join with this member's id.
+	knowSuccessor peerSet
+}
+
+type peerSet uint8
+
+func (s peerSet) has(id int) bool { return s&(1<<id) != 0 }
+func (s peerSet) len() int        { return bits.OnesCount8(uint8(s)) }
+
+func (s *peerSet) put(id int, in bool) {
+	if *s &^= 1 << id; in {
+		*s |= 1 << id
 	}
-	n.knowSuccessor |= 1 << from
-	if !n.Contradicts(s) || bits.OnesCount8(n.knowSuccessor) >= n.cfg.quorum().majority {
+}
+
+// HearWitness stops a member that has been replaced, since it may never be sent its successor's
+// Join. If that came from a copy of its own folder, only a majority can say which history is
+// the cluster's. It also stops a replica that a majority ignores, which would wait for ever.
+func (n *Node) HearWitness(from int, s Witness) {
+	t, majority := &n.testimony, n.cfg.quorum().majority
+	t.ignored.put(from, n.Contradicts(s))
+	t.ignoring.put(from, s.Ignored)
+	t.knowSuccessor.put(from, n.self.Member() && s.Joined > n.self.Incarnation())
+	switch {
+	case n.err != nil:
+	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.len() >= majority:
 		n.cfg.Trace.Print("was told that it is superseded")
 		n.err = ErrSuperseded
+	case t.ignoring.len() >= majority:
+		n.cfg.Trace.Print("met a fork")
+		n.err = fmt.Errorf("%w: most of the others find their own Joins missing or overtaken in this one", ErrForked)
 	}
 }

@@ -48,7 +48,7 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 func (n *Node) tellOfCopy(peer int) {
 	if n.toldOfCopy&(1<<peer) == 0 {
 		n.toldOfCopy |= 1 << peer
-		n.Log.Error("ignoring a peer whose history is not this cluster's: its folder is a copy that has run elsewhere; stop it before any other replica restarts, and empty its folder", "peer", peer)
+		n.Log.Error("ignoring a peer that holds a different history, as a copy of a folder does that has run elsewhere; stop it before any other replica restarts", "peer", peer)
 	}
 }
 
