@@ -92,7 +92,8 @@ func (s *storm) initAgain(m *machine) {
 	}
 	s.reach("was formatted for a founder again")
 	m.wipe()
-	m.disk, m.spoiled, m.forgetful = s.foundMachine(m.id).disk, true, true
+	founder := s.foundMachine(m.id)
+	m.disk, m.marker, m.spoiled, m.forgetful = founder.disk, founder.marker, true, true
 	s.copies[m.id] = nil
 	s.startLater(m)
 }

@@ -54,6 +54,7 @@ func (w *world) foundAt(base, era uint64) {
 		must(0, store.Restore(cut, func(int) []byte { return nil }))
 		must(0, store.Close())
 		must(0, replica.Found(m.disk, m.id, w.replicas, format.Supported.Oldest, w.rand.Uint64(), b.LogFileBytes))
+		must(0, replica.MarkFounded(m.disk, &m.marker))
 	}
 }
 
