@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 // A chunk is merged and sent whole, so no client may learn which of its keys share one.
@@ -33,6 +35,34 @@ func TestAScanDoesNotShowWhichKeysShareAChunk(t *testing.T) {
 		}
 		if most := slices.Max(counts[:]); most > 4*len(kept)/(chunks/8) {
 			t.Fatalf("%d of %d keys in a row share a chunk", most, len(kept))
+		}
+	}
+}
+
+// A client lets two keys expire together, and watches the count of keys drop. If the sweeper went chunk
+// by chunk, keys that go in one step would be of one chunk, and the client could collect those.
+func TestTheCountOfKeysDoesNotShowWhichShareAChunk(t *testing.T) {
+	const keys, chunks = 40_000, 256
+	m, chunkOf := NewMachine(Config{Chunks: chunks}), map[string]int{}
+	for i := range keys {
+		key := fmt.Append(nil, "k", i)
+		op := command.Op{Kind: command.KindSet, Key: key}
+		if i%40 == 0 {
+			op.TTLMs, chunkOf[string(key)] = 1, m.ChunkOf(&Entry{Kind: EntryCounter, Key: key})
+		}
+		apply(m, op.Append(nil), epoch)
+	}
+	for m.Barrier(at(10)); len(chunkOf) > 0; {
+		m.Sweep()
+		gone, goneChunks := 0, map[int]bool{}
+		for key, chunk := range chunkOf {
+			if m.table.Hash(&m.partKey, spaceKeys, []byte(key)); m.table.Get(&m.partKey) == nil {
+				gone, goneChunks[chunk] = gone+1, true
+				delete(chunkOf, key)
+			}
+		}
+		if gone >= 8 && len(goneChunks) < 4 {
+			t.Fatalf("%d keys went in one step, from only %d chunks", gone, len(goneChunks))
 		}
 	}
 }

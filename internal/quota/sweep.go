@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -16,12 +15,14 @@ import (
 // sweepPace). A timer could not: a replay applies an hour's commands in seconds.
 type sweeper struct {
 	// Where it goes on, in the table and in the sessions.
-	position     table.Position
+	cursor       uint64
 	sessionChunk int
 
 	records, sessions sweepPace
+	// resting is the work, in records, that Sweep has done ahead.
+	resting int
 
-	// Of the segment in hand: how many records it has, and which are garbage,
+	// Of the page in hand: how many records it has, and which are garbage,
 	// each as a space and then a name.
 	visited int
 	garbage []byte
@@ -57,7 +58,7 @@ func (m *Machine) roomInUse() Footprint {
 
 func (m *Machine) sweepWhatIsOwed() {
 	for m.sweeper.records.owedLaps > 0 {
-		m.sweepSegment()
+		m.sweepPage()
 	}
 	for m.sweeper.sessions.owedLaps > 0 {
 		m.sweepSessions()
@@ -69,20 +70,26 @@ func (m *Machine) sweepWhatIsOwed() {
 // it refuses to grow. more says that there is enough garbage to be worth another step
 // at once, or that the tenants' records are being counted anew.
 func (m *Machine) Sweep() (more bool) {
-	// A step ends when it has seen about this much, which takes tens of microseconds.
-	const stepRecords, stepSegments, stepSessions = 256, 16, 64
+	// On average a step sees about this much, which takes tens of microseconds.
+	const stepRecords, stepSessions = 256, 64
 	// A tenant's garbage lies all over the table, and may fill its share long before growth has
 	// driven the sweeper round. Its growth cannot set the pace, or a small share would take the processor.
 	haste := 1
 	if m.ledger.isPressed() {
 		haste = 8
 	}
-	visited, reclaimed := 0, 0
-	for range haste * stepSegments {
-		reclaimed += m.sweepSegment()
-		if visited += m.sweeper.visited; visited >= haste*stepRecords || m.sweeper.position == 0 {
-			break
-		}
+	s, visited, reclaimed := &m.sweeper, 0, 0
+	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
+	// is followed by steps that rest, unless it has shown that there is much to reclaim.
+	if s.resting -= haste * stepRecords; s.resting <= 0 {
+		reclaimed = m.sweepPage()
+		visited = s.visited
+		s.resting = max(visited, 2*m.config.Chunks)
+	}
+	// The table is walked in hash order, so these records are a fair sample of it.
+	rich := reclaimed*10 > visited || reclaimed > 0 && m.recordsFootprint().partOf(m.roomInUse()) > 0.9
+	if rich {
+		s.resting = 0
 	}
 	for work := 0; work < min(stepSessions, m.config.Chunks); {
 		work += 1 + m.sweepSessions()
@@ -91,8 +98,7 @@ func (m *Machine) Sweep() (more bool) {
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
-	// The table is walked in hash order, so these records are a fair sample of it.
-	return reclaimed*10 > visited || reclaimed > 0 && m.recordsFootprint().partOf(m.roomInUse()) > 0.9 || m.deadlines.dropped != 0
+	return rich || m.deadlines.dropped != 0
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
@@ -102,17 +108,17 @@ func (m *Machine) SweepAll() {
 	m.sweepNodes(int(m.deadlines.nodes))
 }
 
-// sweepSegment sweeps the next few hundred records, at most.
-func (m *Machine) sweepSegment() (reclaimed int) {
+// sweepPage sweeps the next two thousand records or so.
+func (m *Machine) sweepPage() (reclaimed int) {
 	s, before := &m.sweeper, m.recordsFootprint()
 	s.visited, s.garbage = 0, s.garbage[:0]
-	from, lap := s.position, table.ChunkStart(m.config.Chunks)
-	s.position = m.table.Walk(from, m.noteGarbage)
+	var laps float64
+	s.cursor, laps = m.table.Sweep(s.cursor, m.noteGarbage)
 	m.visitHolds()
 	for found := command.NewReader(s.garbage); !found.Done(); reclaimed++ {
 		m.reclaim(table.Space(found.Byte()), found.Bytes())
 	}
-	s.records.advanced(float64(cmp.Or(s.position, lap)-from) / float64(lap))
+	s.records.advanced(laps)
 	s.records.reclaimed(before.minus(m.recordsFootprint()))
 	return reclaimed
 }

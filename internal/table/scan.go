@@ -8,6 +8,8 @@ const (
 	scanGroups = 8
 	// scanRecords is about how many one Scan looks at.
 	scanRecords = 1024
+	// sweepRecords is about how many one Sweep looks at. Finding them means reading a segment of each chunk in a group.
+	sweepRecords = 2 * scanRecords
 )
 
 // Scan is Walk for clients. It shows visit the records from a cursor on, until visit
@@ -21,7 +23,8 @@ const (
 func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) (enough bool)) (next uint64) {
 	groups, shown, enough := min(scanGroups, len(t.chunks)), 0, false
 	for group := cursor >> tagBits; group < uint64(groups); group = cursor >> tagBits {
-		slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag())
+		slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), scanRecords)
+		slices.Sort(slots)
 		for i, s := range slots {
 			if enough && s.tag() != slots[i-1].tag() {
 				return group<<tagBits + uint64(s.tag())
@@ -41,21 +44,41 @@ func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) 
 	return 0
 }
 
-// slotsFrom returns, in order, a group's slots whose tags are from from up to until, which it
+// Sweep shows visit the next records in Scan's order, though not sorted. It returns where to go on, and what part
+// of a whole round it has covered. It is for a walker whose progress clients can see, as they can in the count of
+// keys. One that used Walk would show them, by the moment at which a key of theirs went, which chunk that was in.
+func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)) (next uint64, part float64) {
+	groups, group := min(scanGroups, len(t.chunks)), cursor>>tagBits
+	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), sweepRecords)
+	for i, s := range slots {
+		if i+lookahead < len(slots) {
+			t.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
+		}
+		r := t.record(s.offset())
+		visit(r.space(), r.name(), r.value())
+	}
+	next, round := group<<tagBits+uint64(until), uint64(groups)<<tagBits
+	return next % round, float64(next-cursor) / float64(round)
+}
+
+// slotsFrom returns a group's slots whose tags are from from up to until, which it
 // chooses so that they are not too many. until becomes a cursor, so it depends only on the group's
 // tags and the table's size. If it depended on where segments end, a client could see a segment
 // split, and so learn that the key which it had just added belongs to that chunk.
-func (t *Table) slotsFrom(group, groups int, from uint32) (slots []slot, until uint32) {
-	const tags, mostSlots = 1 << tagBits, 2 * scanRecords
+func (t *Table) slotsFrom(group, groups int, from uint32, about int) (slots []slot, until uint32) {
+	const tags = 1 << tagBits
+	mostSlots := 2 * about
 	chunks, records := len(t.chunks)/groups, max(t.Records()/int64(groups), 1)
-	until = uint32(min(int64(from)+1+tags*scanRecords/records, tags))
+	until = uint32(min(int64(from)+1+tags*int64(about)/records, tags))
 	// A client may have crowded this range. Where that ends the page is the same however often this is called on the way.
 	keepFirst := func() {
-		if slices.Sort(slots); len(slots) > mostSlots {
+		if len(slots) > mostSlots {
+			slices.Sort(slots)
 			until = max(slots[mostSlots].tag(), from+1)
 			slots = before(slots, until)
 		}
 	}
+	slots = t.page[:0]
 	for chunk := group * chunks; chunk < (group+1)*chunks; chunk++ {
 		for tag := from; tag < until; {
 			s := t.segmentAt(ChunkStart(chunk) + Position(tag))
@@ -69,6 +92,7 @@ func (t *Table) slotsFrom(group, groups int, from uint32) (slots []slot, until u
 		}
 	}
 	keepFirst()
+	t.page = slots
 	return slots, until
 }
 

@@ -61,6 +61,8 @@ type Table struct {
 	usage   [Spaces]Usage
 	filling filling
 	watcher Watcher
+	// page is the memory of what slotsFrom last returned.
+	page []slot
 	// spareLoan saves an allocation on the heap.
 	spareLoan Loan
 }
