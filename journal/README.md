@@ -217,3 +217,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 230: [A fork ended in a panic](230-a-fork-ended-in-a-panic.md)
 - 231: [A machine resumed from a snapshot](231-a-machine-resumed-from-a-snapshot.md)
 - 232: [What was still open about starts](232-what-was-still-open-about-starts.md)
+- 144: [A spender's keys crashed every replica](144-a-spenders-keys-crashed-every-replica.md)
+- 145: [Two commands had one fingerprint](145-two-commands-had-one-fingerprint.md)
+- 155: [A cursor showed where the index split](155-a-cursor-showed-where-the-index-split.md)

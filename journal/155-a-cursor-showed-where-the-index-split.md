@@ -1,0 +1,15 @@
+# A cursor showed where the index split
+
+**How it showed.** A tenant filled the store until one chunk was a record short of a split. From then on, `SCAN`'s cursor told it whether each new key was in that chunk. It kept those keys, gave them large values, and took the replicas past both `--max-disk` and `--max-memory`.
+
+**The cause.** A page ended where the first segment of any of its chunks ended, and the cursor was that place.
+
+**The mend.** A page now reads on across segments. Where it ends depends only on the number of records, and in a crowded range on the tags themselves, which a client sees anyway.
+
+**`DBSIZE` showed chunks too,** as [entry 74](74-sectors-reads-and-sizes.md) feared. We let a key expire together with a marker, and timed the two drops in `DBSIZE`. Each key had a gap of its own, the same again within a few milliseconds in three tries of four, because the sweeper went chunk by chunk. Hiding the count would not do, since the room in use and the width of a page show it too. Nor would a new order for each lap, which breaks the bound on garbage. So the sweeper now goes in the order of a scan, which shows nothing new.
+
+**What is left.** A client can still tell eight groups of chunks apart. Fine timings and the sizes of files might tell it more.
+
+**Tests.** `table.TestCursorsDoNotShowWhereTheIndexSplits` requires the same cursors from two tables whose indexes are split differently. `quota.TestTheCountOfKeysDoesNotShowWhichShareAChunk` watches the sweeper.
+
+**The cost.** A page of `SCAN` takes about as long as before. Sweeping costs 1.8 times as much for each record. That shows in a nearly full store whose keys keep ending: a new key takes 2.6 µs at 95% where it took 1.4, and 4.8 at 99% where it took 2.7 (`BenchmarkChurn`, one run on a busy machine). Half full, there is no difference. The sweeper also works in pieces of 2,000 records, where it took 400 at most.
