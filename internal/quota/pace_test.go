@@ -120,6 +120,10 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 		}
 		m.Sweep() // a lap may begin anywhere
 	}
+	// Holds that one command opens and drops go at once. These are left for the sweeper.
+	for _, line := range []string{"reserve pool left 0 100000", "del pool", "set pool 1"} {
+		apply(m, parse(line), at(1))
+	}
 	m.Barrier(at(5) + idGrace)
 	if m.SweepAll(); m.Footprint() != empty {
 		t.Errorf("it holds %+v, and held %+v before", m.Footprint(), empty)
