@@ -220,3 +220,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 144: [A spender's keys crashed every replica](144-a-spenders-keys-crashed-every-replica.md)
 - 145: [Two commands had one fingerprint](145-two-commands-had-one-fingerprint.md)
 - 155: [A cursor showed where the index split](155-a-cursor-showed-where-the-index-split.md)
+- 165: [A raised limit locked its user out](165-a-raised-limit-locked-its-user-out.md)
+- 166: [Two windows on one key](166-two-windows-on-one-key.md)
+- 172: [Holds in other databases](172-holds-in-other-databases.md)

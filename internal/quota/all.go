@@ -26,6 +26,8 @@ func (m *Machine) all(r *command.Reader) {
 	m.openChecks(all, r)
 	if !all.wellTyped() {
 		m.out = appendWrongType(m.out)
+	} else if all.mixesRates() {
+		m.out = command.AppendError(m.out, command.CodeErr, textMixedRates)
 	} else if granted := m.judgeAll(all); all.overflows(granted) {
 		m.out = appendOverflow(m.out)
 	} else {
@@ -70,8 +72,29 @@ func (all *checks) wellTyped() bool {
 	return true
 }
 
+const textMixedRates = "two checks give one key different rates or periods; use a key for each"
+
+// mixesRates reports whether two checks on a key would each undo the other's count. They must be well typed.
+func (all *checks) mixesRates() bool {
+	var first [command.MaxChecks]*command.Op
+	for i := range all.ops {
+		op, at := &all.ops[i], all.cellOf[i]
+		switch other := first[at]; {
+		case other == nil:
+			first[at] = op
+		case op.Kind == command.KindWindow && op.PeriodMs != other.PeriodMs,
+			op.Kind == command.KindTake && bucketOf(op).worth != bucketOf(other).worth:
+			return true
+		}
+	}
+	return false
+}
+
 // judgeAll judges each check as if those before it that had room were charged.
 func (m *Machine) judgeAll(all *checks) (granted bool) {
+	for i := range all.ops {
+		adoptRate(&all.ops[i], &all.cells[all.cellOf[i]])
+	}
 	all.tentative = append(all.tentative[:0], all.cells...)
 	granted = true
 	for i := range all.ops {

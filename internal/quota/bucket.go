@@ -1,8 +1,12 @@
 package quota
 
-import "github.com/tallyhouse/tallyhouse/internal/command"
+import (
+	"math"
 
-// A bucket is GCRA: it stores only the time at which it will be full again.
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
+
+// A bucket is GCRA: it stores the time at which it will be full again, and the rate that gets it there.
 //
 // A token is worth period/limit nanoseconds, which is seldom whole. So the
 // arithmetic is in ticks of 1/limit nanoseconds, where a token is exactly
@@ -12,14 +16,30 @@ type bucket struct {
 	ticksPerNs    int64
 	ticksPerToken int64
 	capacity      Int128 // in ticks
+	worth         Worth
 }
+
+// Worth is the nanoseconds in which a bucket gains a token, as the first seven bytes of a float64.
+// It serves only to carry a debt over to another rate. Zero means unknown, and carries the time over.
+type Worth uint64
+
+const worthBytes = 7
+
+func worthOf(periodNs, limit int64) Worth {
+	return Worth(math.Float64bits(float64(periodNs)/float64(limit)) >> 8)
+}
+
+// Nanoseconds returns it as a number.
+func (w Worth) Nanoseconds() float64 { return math.Float64frombits(uint64(w) << 8) }
+
+func (w Worth) valid() bool { return w.Nanoseconds() >= 0 && !math.IsInf(w.Nanoseconds(), 0) }
 
 func bucketOf(op *command.Op) bucket {
 	period, burst := op.PeriodMs*int64(command.Millisecond), op.Burst
 	if burst == 0 {
 		burst = op.Limit
 	}
-	return bucket{ticksPerNs: op.Limit, ticksPerToken: period, capacity: product(burst, period)}
+	return bucket{ticksPerNs: op.Limit, ticksPerToken: period, capacity: product(burst, period), worth: worthOf(period, op.Limit)}
 }
 
 // debt is how many ticks the bucket lacks of being full.
@@ -27,9 +47,16 @@ func (b *bucket) debt(c *cell) Int128 {
 	if !c.exists() {
 		return Int128{}
 	}
+	if b.changesRate(c) {
+		// As many tokens are lacking as before. With no sum in it, this rounds alike on every processor.
+		wait := float64(c.ends-c.now) * (b.worth.Nanoseconds() / c.worth.Nanoseconds())
+		return product(int64(math.Round(min(wait, float64(command.MaxPeriodMs*command.Millisecond)))), b.ticksPerNs)
+	}
 	// The rounding may have been counted under a higher limit.
 	return product(int64(c.ends-c.now), b.ticksPerNs).minus(wide(min(c.amount, b.ticksPerNs-1)))
 }
+
+func (b *bucket) changesRate(c *cell) bool { return c.worth != b.worth && c.worth != 0 && b.worth != 0 }
 
 func (b *bucket) setDebt(c *cell, debt Int128) {
 	if !debt.positive() {
@@ -38,7 +65,7 @@ func (b *bucket) setDebt(c *cell, debt Int128) {
 	}
 	c.become(EntryBucket)
 	wait, rounding := b.duration(debt)
-	c.ends, c.amount = c.now.Plus(wait), rounding
+	c.ends, c.amount, c.worth = c.now.Plus(wait), rounding, b.worth
 }
 
 // duration rounds ticks up to nanoseconds, and says by how many ticks.
@@ -78,7 +105,13 @@ func (b *bucket) remaining(c *cell) int64 {
 	return tokens
 }
 
-func (c *cell) untilFull() command.Time { return max(c.ends-c.now, 0) }
+func (b *bucket) untilFull(c *cell) command.Time {
+	if b.changesRate(c) {
+		wait, _ := b.duration(b.debt(c))
+		return wait
+	}
+	return max(c.ends-c.now, 0)
+}
 
 // throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
 // nanoseconds and answers in seconds.
@@ -98,7 +131,7 @@ func (m *Machine) throttle(op *command.Op, c *cell) {
 	if wait != 0 && wait != command.Never {
 		retryAfter = throttleSeconds(wait)
 	}
-	m.out = command.AppendInts(m.out, oneIf(wait != 0), limit, b.remaining(c), retryAfter, throttleSeconds(c.untilFull()))
+	m.out = command.AppendInts(m.out, oneIf(wait != 0), limit, b.remaining(c), retryAfter, throttleSeconds(b.untilFull(c)))
 }
 
 // throttleSeconds rounds up, but not for less than a millisecond.

@@ -22,6 +22,7 @@ func (v verdict) charges(op *command.Op, granted bool) bool {
 
 // check runs a check that stands alone.
 func (m *Machine) check(op *command.Op, c *cell) {
+	adoptRate(op, c)
 	v := m.judge(op, c)
 	charges := v.charges(op, v.room())
 	if !balanceAfter(op, c, charges).fits() {
@@ -33,6 +34,20 @@ func (m *Machine) check(op *command.Op, c *cell) {
 	}
 	if m.report(op, c, v); m.tallies() {
 		m.tally(op, v.room())
+	}
+}
+
+// adoptRate gives a bucket the op's rate, or a window its period, unless the op only looks. It does so
+// even if the op is then refused, or the old one would go on refusing for as long as it lasts.
+func adoptRate(op *command.Op, c *cell) {
+	switch {
+	case op.N == 0 || !c.exists():
+	case op.Kind == command.KindTake:
+		if b := bucketOf(op); b.changesRate(c) {
+			b.setDebt(c, b.debt(c))
+		}
+	case op.Kind == command.KindWindow && c.ends != c.now+untilWindowEnds(op, c):
+		useWindow(op, c, 0)
 	}
 }
 
@@ -100,7 +115,7 @@ func (m *Machine) report(op *command.Op, c *cell, v verdict) {
 	switch op.Kind {
 	case command.KindTake:
 		b := bucketOf(op)
-		m.out = command.AppendInts(m.out, granted, b.remaining(c), retryAfterMs, ceilMs(c.untilFull()))
+		m.out = command.AppendInts(m.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
 	case command.KindWindow:
 		m.out = command.AppendInts(m.out, granted, max(op.Limit-c.amount, 0), retryAfterMs, ceilMs(windowReset(op, c)))
 	default:

@@ -126,7 +126,7 @@ func (m *Machine) appendFacts(dst []byte, v *value) []byte {
 		contents = m.fingerprint(m.contents(v))
 	}
 	dst = append(dst, byte(v.kind))
-	for _, word := range [...]uint64{v.balance.lo, uint64(v.balance.hi), uint64(v.expiresMs), uint64(v.ends), uint64(v.amount), contents} {
+	for _, word := range [...]uint64{v.balance.lo, uint64(v.balance.hi), uint64(v.expiresMs), uint64(v.ends), uint64(v.amount), uint64(v.worth), contents} {
 		dst = le.AppendUint64(dst, word)
 	}
 	return dst

@@ -31,7 +31,7 @@ type EntryKind uint8
 const (
 	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time; or one that is watched: also Marked, Deadline
 	EntryCounter                  // Key, Time, Balance, ExpiresMs; if it has holds, Generation and Deadline (the last one's)
-	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond)
+	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth
 	EntryWindow                   // Key, Time, Deadline, Amount (used)
 	EntryHold                     // Key, Hold, Deadline, Amount, Generation
 	EntryOnce                     // Key (the id), Deadline, Fingerprint, Reply
@@ -74,6 +74,7 @@ type Entry struct {
 	ExpiresMs   int64 // Unix time; zero for never
 	Generation  uint64
 	Amount      int64
+	Worth       Worth
 	Session     command.SessionID
 	Number      uint64
 	Floor, Era  uint64
@@ -165,6 +166,9 @@ func (e *Entry) appendKey(dst []byte) []byte {
 		}
 	case EntryBucket, EntryWindow:
 		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(e.Deadline)), uint64(e.Amount))
+		if e.Worth != 0 {
+			dst = le.AppendUint64(dst, uint64(e.Worth))[:len(dst)+worthBytes]
+		}
 	case EntryCounter:
 		if e.ExpiresMs != 0 {
 			tag, dst = tag|tagExpires, le.AppendUint64(dst, uint64(e.ExpiresMs))
@@ -197,7 +201,7 @@ func (e *Entry) appendOpaque(dst []byte) []byte {
 
 // appendKeyEntry encodes a value as the table has it.
 func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
-	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Data: v.data}
+	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Worth: v.worth, Data: v.data}
 	if root := v.holds.root; root != 0 {
 		e.Generation, e.Deadline, e.Balance = v.holds.generation, m.deadlines.latest(root), v.balance.plus(m.deadlines.sum(root))
 	}
@@ -209,7 +213,7 @@ func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) keyValue() value {
-	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, data: e.Data, holds: holdSet{generation: e.Generation}}
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, data: e.Data, holds: holdSet{generation: e.Generation}}
 	if e.Kind == EntryNothing {
 		v.markEnds = e.Deadline
 	} else if e.Kind != EntryCounter {
@@ -281,7 +285,14 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 		return tag == tagTime
 	case EntryBucket, EntryWindow:
 		e.Deadline, e.Amount = command.Time(v.Uint64()), int64(v.Uvarint())
-		return tag&(tagWide|tagExpires|tagHolds) == 0 && e.Deadline > e.Time
+		if e.Kind == EntryBucket && !v.Done() {
+			var word [8]byte
+			copy(word[:], v.Take(worthBytes))
+			if e.Worth = Worth(le.Uint64(word[:])); e.Worth == 0 {
+				return false
+			}
+		}
+		return tag&(tagWide|tagExpires|tagHolds) == 0 && e.Deadline > e.Time && e.Worth.valid()
 	}
 	if tag&tagExpires != 0 {
 		e.ExpiresMs = int64(v.Uint64())

@@ -8,7 +8,7 @@ import (
 )
 
 // List is Scan for live ids or open holds. Each item is a Reply: [id, ms left],
-// or [key, hold, amount, ms left].
+// or [key, hold, amount, ms left]. The prefix applies in every database, and a key is as it is stored.
 func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, items [][]byte) {
 	now := max(m.clock, stamp)
 	next = m.walk(l.Cursor, l.Count, func(space table.Space, name, b []byte) (listed bool) {
@@ -20,7 +20,7 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 			}
 		case space == spaceHolds && l.Holds:
 			key, hold := splitHoldName(name)
-			if !bytes.HasPrefix(key, l.Prefix) {
+			if _, inDatabase := command.SplitKey(key); !bytes.HasPrefix(inDatabase, l.Prefix) {
 				break
 			}
 			if h, owner := decodeHold(b), m.owner(name); owner.owns(h, now) {

@@ -36,6 +36,7 @@ type value struct {
 	// A bucket or window.
 	ends   command.Time // when it is full again, or over
 	amount int64        // a window's use; for a bucket see bucket.go
+	worth  Worth        // only for a bucket
 
 	// An opaque value has this and expiresMs. It points into the table or a command.
 	data []byte
@@ -126,7 +127,10 @@ func (v *value) tableLayout() (tag byte, size int) {
 
 func (v *value) layout() (tag byte, size int) {
 	tag, size = byte(v.kind), plainValueBytes
-	if v.endsByItself() {
+	if v.kind == EntryBucket {
+		return tag, size + 8 + 8
+	}
+	if v.kind == EntryWindow {
 		return tag, size + 8
 	}
 	if v.kind.IsOpaque() {
@@ -156,7 +160,9 @@ func (v *value) encode(b []byte, tag byte) {
 	}
 	if v.endsByItself() {
 		le.PutUint64(b[9:], uint64(v.amount))
-		le.PutUint64(b[17:], uint64(v.ends))
+		if le.PutUint64(b[17:], uint64(v.ends)); v.kind == EntryBucket {
+			le.PutUint64(b[25:], uint64(v.worth))
+		}
 		return
 	}
 	if tag == tagPacked {
@@ -199,7 +205,9 @@ func (v *value) decode(b []byte) {
 		return
 	}
 	if v.endsByItself() {
-		v.amount, v.ends = word, command.Time(le.Uint64(b))
+		if v.amount, v.ends = word, command.Time(le.Uint64(b)); v.kind == EntryBucket {
+			v.worth = Worth(le.Uint64(b[8:]))
+		}
 		return
 	}
 	if tag == tagPacked {

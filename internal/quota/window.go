@@ -8,7 +8,7 @@ import (
 
 // A window stores what has been used (amount) and when it is over (ends). The
 // limit comes with each command, so a new one applies at once. So does a new
-// period, with the next charge: the use so far counts in the window it defines.
+// period, whether or not there is room: the use so far counts in the window it defines.
 
 func untilWindowEnds(op *command.Op, c *cell) command.Time {
 	period := command.Time(op.PeriodMs) * command.Millisecond

@@ -71,9 +71,23 @@ func (c *conn) list(args [][]byte) error {
 	c.reply.text(strconv.FormatUint(next, 10))
 	c.reply.array(len(items))
 	for _, item := range items {
+		if l.Holds {
+			item = withDatabaseLast(item)
+		}
 		c.reply.buf = appendReply(c.reply.buf, item, c.reply.resp3)
 	}
 	return nil
+}
+
+// withDatabaseLast shows a listed hold's key as a client names it. Any database but the first follows as a fifth field.
+func withDatabaseLast(hold command.Reply) command.Reply {
+	fields, rest, _ := hold.CutArray()
+	key, rest, _ := rest.Next()
+	database, name := command.SplitKey(key.Bytes)
+	if database == 0 {
+		return hold
+	}
+	return command.AppendInt(append(command.AppendBulk(command.AppendArray(nil, fields+1), name), rest...), int64(database))
 }
 
 // purge answers TH.PURGE. It lists on one replica and removes with ordinary

@@ -56,3 +56,18 @@ func TestAPurgeThatStopsHalfWayDoesNotSayThatItDidNotRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrefixFindsHoldsInEveryDatabase(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
+	w := dial(t, addr)
+	for _, step := range [][2]string{
+		{"SELECT 3", "OK"}, {"SET acme:budget 10", "OK"}, {"TH.RESERVE acme:budget h 5 600000", "5"}, {"SELECT 0", "OK"},
+		{"TH.LIST HOLDS acme: 0 COUNT 1000", `[["acme:budget" "h" 5 `}, {"TH.PURGE HOLDS acme: 0", `["0" 1]`},
+		{"SELECT 3", "OK"}, {"GET acme:budget", "10"},
+	} {
+		w.send(step[0])
+		if got := w.reply(); !strings.Contains(got, step[1]) {
+			t.Errorf("%s: got %q, want %q in it", step[0], got, step[1])
+		}
+	}
+}

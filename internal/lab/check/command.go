@@ -59,6 +59,8 @@ const (
 	flagUncharged
 	// flagVerdictOnly marks a check whose key is named twice in its TH.ALL.
 	flagVerdictOnly
+	// flagMixedRates marks a check on a key that other checks give another rate.
+	flagMixedRates
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }
@@ -134,7 +136,7 @@ func (a *action) inert() bool {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:
 		return true
 	case verbDebit, verbTake, verbWindow:
-		return a.n == 0 || a.reply.refused() || a.has(flagUncharged) || a.reply.wrongType()
+		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.wrongType()
 	case verbReserve, verbSettle:
 		return a.reply.refused() || a.has(flagUncharged) || a.reply.wrongType()
 	}

@@ -113,6 +113,7 @@ func newGroup(name string, commands []*command, options Options, report *Report)
 		return nil
 	}
 	slices.SortStableFunc(commands, byCall)
+	markMixedRates(commands)
 	g := &group{commands: commands, options: options}
 	g.link()
 	return g

@@ -21,6 +21,9 @@ func (a *action) describes(e entry, now span) bool {
 		return e.shape == 0 || field("used").isInt(used) && (a.limit == 0 || field("remaining").isInt(max(a.limit-used, 0)))
 	case a.limit == 0:
 		return true
+	case e.kind == bucket && e.shape != a.tokenMs():
+		// Its ttl is by the rate that it has, and what remains by the one that is asked about.
+		return field("remaining").kind == replyInt && field("remaining").n >= 0 && field("remaining").n <= a.burst
 	}
 	// What remains of a bucket is what a take of nothing would say.
 	look, resetMs := *a, max(field("ttl_ms").n, 0)

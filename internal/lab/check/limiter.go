@@ -48,7 +48,7 @@ func (a *action) take(e entry, now span) (entry, bool) {
 	if e.kind == missing {
 		debt = span{}
 	} else if e.shape != tokenMs {
-		// The interface does not say how a debt carries over to a new rate.
+		// The model does not follow a debt to a new rate.
 		debt, full = span{0, math.Inf(1)}, span{now.lo, math.Inf(1)}
 	}
 
@@ -126,7 +126,7 @@ func (a *action) window(e entry, now span) (entry, bool) {
 		end = span{(math.Floor(now.lo/a.ms) + 1) * a.ms, (math.Floor(now.hi/a.ms) + 1) * a.ms}
 	}
 	if e.kind == window && e.shape != a.ms {
-		// The interface does not say what carries over to a new period, so
+		// The model does not follow the use to a new period, so
 		// until this window is over we take the store's word.
 		shape = 0
 		end = span{min(end.lo, e.deadline.lo), max(end.hi, e.deadline.hi)}

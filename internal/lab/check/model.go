@@ -144,7 +144,7 @@ func (c *clause) run(before state, now span) []state {
 	// With its reply lost, a clause that could not have been granted was
 	// refused, and one that hangs on the exact time may have been.
 	if c.reply.lost() && (!ok || slices.ContainsFunc(c.actions, action.hangsOnTime)) {
-		out = append(out, before)
+		out = append(out, c.afterRefusal(before, now))
 	}
 	return out
 }
@@ -182,8 +182,8 @@ func (c *clause) apply(before state, now span) (state, bool) {
 		}
 		s = s.with(a.key, e)
 	}
-	if c.form == formAll && c.reply.refused() {
-		return before, true
+	if c.form == formAll && c.reply.refused() || len(c.actions) == 1 && c.actions[0].refusesARate() {
+		return c.afterRefusal(before, now), true
 	}
 	return s, c.form != formCount || c.reply.isInt(existed)
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 // wantTrialToPass runs a trial by itself, which TestSeeds reaches only now and then.
@@ -30,7 +32,6 @@ func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
 }
 
-// The oracle holds each stamp to true time.
 func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
 	result := w.run(1, func() {
@@ -39,11 +40,16 @@ func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 			m.process.paused = true
 		}
 		w.runFor(5 * time.Second)
-		s := incrBy(plainKeys[0], 1000)
+		s := say(command.Op{Kind: command.KindSet, Key: []byte("k"), N: 1, TTLMs: 2000}, "PSETEX", "k", 2000, 1)
 		r := w.dial(w.machines[0]).send(s.args, s.command)
 		w.heal(w.machines)
 		if !w.runUntil(time.Second, r.ran) {
 			w.failf("a command that was sent in the pause got %v", r.reply)
+		}
+		w.runFor(500 * ms)
+		w.insist(w.machines[1], func() spoken { return get("k") })
+		if got := w.requests[len(w.requests)-1].reply; w.err == nil && got.String() != `"1"` {
+			w.failf("a key that was just given two seconds reads %v", got)
 		}
 	})
 	for _, err := range result.Failures {

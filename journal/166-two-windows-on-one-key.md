@@ -1,0 +1,12 @@
+# Two windows on one key
+
+**How it showed.** `TH.ALL` with "20 a day" and "10 a second" on one key granted 55 in ten seconds.
+
+**The cause.** A key holds one window. The second check gave it its own period, so the day's count ended every second.
+
+**The mend.** `TH.ALL` answers `ERR`, and changes nothing, if two checks give one key different periods, or one bucket
+different rates. The state machine says so, and not the validation, so the Envoy service goes on to judge each limit by itself.
+
+**Test.** `quota.TestChecksOnOneKeyMustAgreeOnItsRate`.
+
+**The cost.** Such a command, which never worked, now fails. Speed was not measured.

@@ -1,0 +1,11 @@
+# Holds in other databases
+
+**How it showed.** `TH.LIST HOLDS acme:` and `TH.PURGE HOLDS acme:` missed a hold on `acme:budget` in database 1.
+
+**The cause.** The prefix was compared with the key as it is stored, which begins with its database.
+
+**The mend.** It is compared with the name within the database. `TH.LIST` shows that name, and any database but 0 as a fifth field.
+
+**Test.** `resp.TestAPrefixFindsHoldsInEveryDatabase`.
+
+**The cost.** Such an item has five fields.
