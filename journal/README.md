@@ -223,3 +223,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 165: [A raised limit locked its user out](165-a-raised-limit-locked-its-user-out.md)
 - 166: [Two windows on one key](166-two-windows-on-one-key.md)
 - 172: [Holds in other databases](172-holds-in-other-databases.md)
+- 147: [One transaction stopped the majority](147-one-transaction-stopped-the-majority.md)
+- 157: [A reader was a writer](157-a-reader-was-a-writer.md)
+- 161: [Scripts shared a microsecond](161-scripts-shared-a-microsecond.md)
+- 162: [WATCH missed writes](162-watch-missed-writes.md)
+- 163: [A transaction straddled a deadline](163-a-transaction-straddled-a-deadline.md)
+- 171: [A script was refused for keys that were gone](171-a-script-was-refused-for-deleted-keys.md)
+- 178: [Barriers starved long writes](178-barriers-starved-long-writes.md)

@@ -1,0 +1,11 @@
+# 171. A script was refused for keys that were gone
+
+**How it showed.** Twelve long strings were deleted, and the next script on those keys was still refused because they held over 512 KiB.
+
+**The cause.** A runner reads its own replica's state, which may be old. Every other reply is checked by a commit, but this refusal expected nothing of its keys.
+
+**The mend.** The refusal's commit expects the records that filled the draft. If one has changed, the script is read and judged again.
+
+**The test.** `script.TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge`.
+
+**The cost.** Each replica hashes about 512 KiB for such a refusal. Not measured.
