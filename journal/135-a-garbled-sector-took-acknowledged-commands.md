@@ -20,7 +20,7 @@ only while it is, so a power cut can garble just one of them. Replay puts the pa
 groups to their seal. A sector that was left unreadable is treated the same way. Replay no longer rewrites an acknowledged group,
 which was a second way to the same loss.
 
-**The test.** `wal.TestPowerCutsThatGarbleSectorsLoseNothing` and `TestASectorThatAPowerCutLeftUnreadableCostsNothing`. Every power cut
+**The test.** `wal.TestPowerCutsThatGarbleSectorsLoseNothing` and `TestASectorThatAPowerCutLeftUnreadableCostsNothing`. `faults.TestGarbledSectors` does it to real processes under load. Every power cut
 of the simulator may now garble the sectors that were being written, in any file. The planted bug "a last page of the log that is not put
 back from its copy" is caught by both.
 

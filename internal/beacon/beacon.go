@@ -22,7 +22,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
@@ -34,8 +33,7 @@ type News struct {
 	Offer      catchup.Offer
 	// Room is what the sender's bounds leave for keys.
 	Room quota.Footprint
-	// Checkpoints are the last two that were merged, newest first.
-	Checkpoints []checkpoint.Name
+	Testimony
 	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
 }
@@ -76,11 +74,7 @@ func (b *Beacon) Write(w *wire.Writer) {
 	b.Offer.Write(w)
 	w.Uint(uint64(b.Room.MemoryBytes))
 	w.Uint(uint64(b.Room.SnapshotBytes))
-	w.Int(len(b.Checkpoints))
-	for _, c := range b.Checkpoints {
-		w.Uint(c.ID)
-		w.Fixed(c.Digest)
-	}
+	b.Testimony.write(w)
 	b.You.write(w)
 	b.sent.write(w)
 	b.echo.write(w)
@@ -93,10 +87,7 @@ func Read(r *wire.Reader) *Beacon {
 	b.NewestFormat = format.Read(r)
 	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
 	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
-	b.Checkpoints = make([]checkpoint.Name, r.Below(3))
-	for i := range b.Checkpoints {
-		b.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
-	}
+	b.Testimony = readTestimony(r)
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
 	return b

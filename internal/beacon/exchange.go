@@ -3,7 +3,6 @@ package beacon
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
@@ -11,7 +10,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -57,6 +55,7 @@ type peer struct {
 	// knownRoom is zero until it has been seen to vote. It is kept while the peer is away,
 	// since that will need room for all that it misses.
 	knownRoom quota.Footprint
+	writeGap  writeGap
 }
 
 // NewExchange returns an Exchange that has heard from nobody.
@@ -139,28 +138,4 @@ func (e *Exchange) LeastRoom(own quota.Footprint) quota.Footprint {
 		}
 	}
 	return least
-}
-
-// Contradiction returns another digest for one of this replica's checkpoints, if a majority agrees on one.
-func (e *Exchange) Contradiction(now time.Duration, ours checkpoint.Name) (theirs checkpoint.Name, ok bool) {
-	for id := range e.peers {
-		for _, theirs := range e.peers[id].Checkpoints {
-			if theirs.ID == ours.ID && theirs != ours &&
-				e.majority(now, func(p *peer) bool { return slices.Contains(p.Checkpoints, theirs) }) {
-				return theirs, true
-			}
-		}
-	}
-	return checkpoint.Name{}, false
-}
-
-// majority reports whether the live peers that pass a test are more than half of all replicas.
-func (e *Exchange) majority(now time.Duration, test func(*peer) bool) bool {
-	count := 0
-	for id := range e.peers {
-		if p := &e.peers[id]; test(p) && p.heardAt > 0 && now-p.heardAt < e.cfg.Timeouts.DeadWhenNoisy() {
-			count++
-		}
-	}
-	return count > len(e.peers)/2
 }

@@ -10,12 +10,13 @@ const None Reason = ""
 
 // For these a replica refuses commands at once. Stopping is an edge's too.
 const (
-	Stopping   Reason = "stopping"
-	Loading    Reason = "loading"
-	Joining    Reason = "joining"
-	Unverified Reason = "unverified"
-	Behind     Reason = "behind"
-	NoMajority Reason = "no_majority"
+	Stopping     Reason = "stopping"
+	Loading      Reason = "loading"
+	Joining      Reason = "joining"
+	Unverified   Reason = "unverified"
+	Behind       Reason = "behind"
+	NoMajority   Reason = "no_majority"
+	StateDiffers Reason = "state_differs"
 )
 
 // With these a replica is stalled: it has joined, but no command gets through.
@@ -36,7 +37,7 @@ const (
 
 // The reasons that each kind of process can give.
 var (
-	ReplicaReasons = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	ReplicaReasons = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, DiskStalled, NoCoordinator, LogFull, NoProgress}
 	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing}
 )
 
@@ -48,6 +49,7 @@ var explanations = map[Reason]string{
 		"If none can be started, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
+	StateDiffers:    "its state differs from another replica's, and no majority says which is right",
 	DiskStalled:     "a write to its log does not finish",
 	NoCoordinator:   "no replica coordinates",
 	LogFull:         "its log is full until a checkpoint is saved",

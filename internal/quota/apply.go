@@ -78,7 +78,7 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]
 		m.stamp, m.out = min(batch.Stamp, command.LatestStamp), m.out[:0]
-		m.answers = batch.Reply != nil
+		m.answers, m.writes.ordered = batch.Reply != nil, j.mode == command.ModeWrite
 		if m.run(j); m.answers {
 			batch.Reply(j.index, m.out)
 		}

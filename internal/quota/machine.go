@@ -54,6 +54,7 @@ type Machine struct {
 	ledger      ledger
 	recount     *recount // nil unless the tenants have changed
 	changes     changeLog
+	writes      writeSums
 	sweeper     sweeper
 	loader      loader
 
@@ -107,4 +108,5 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.clock = max(m.clock, min(stamp, command.LatestStamp))
 	m.sessions.era++
 	m.sessions.freeableBytes = 0
+	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
 }

@@ -15,6 +15,8 @@ type Summary struct {
 
 	// Format is the one in force.
 	Format format.Number
+	// Writes is as of the last barrier.
+	Writes WriteSum
 
 	// For an Admission.
 	records, sessions Footprint
@@ -34,7 +36,7 @@ func (m *Machine) Summary() (s Summary) {
 func (m *Machine) Summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
-		Format: m.format, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
+		Format: m.format, Writes: m.writes.atBarrier, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
 		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		ledger: s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),

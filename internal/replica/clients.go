@@ -20,17 +20,19 @@ var (
 	replyLoading    = command.AppendError(nil, command.CodeLoading, "this replica is catching up")
 	replyBehind     = command.AppendError(nil, command.CodeLoading, "this replica has fallen behind the others")
 	replyNoMajority = command.AppendError(nil, command.CodeClusterDown, "this replica cannot reach a majority")
+	replyDiffers    = command.AppendError(nil, command.CodeLoading, "this replica's state differs from another's")
 	replyDraining   = command.AppendError(nil, command.CodeLoading, "this replica is shutting down")
 	replyUnknown    = command.AppendError(nil, command.CodeUnknown, "no outcome in time; the command may still take effect, at most once")
 )
 
 // refusals holds the reply to a new command under each obstacle.
 var refusals = map[health.Reason]command.Reply{
-	health.Stopping:   replyDraining,
-	health.Loading:    replyLoading,
-	health.Joining:    replyLoading,
-	health.Behind:     replyBehind,
-	health.NoMajority: replyNoMajority,
+	health.Stopping:     replyDraining,
+	health.Loading:      replyLoading,
+	health.Joining:      replyLoading,
+	health.Behind:       replyBehind,
+	health.NoMajority:   replyNoMajority,
+	health.StateDiffers: replyDiffers,
 }
 
 // Source is one client connection. It may outlive a Node.

@@ -20,12 +20,13 @@
 //	sender      frame.go     frames for the peers
 //	clients     clients.go   the queue of commands, and the delivery of replies
 //	logWriter   commit.go    the log, and group commit
-//	savedState  saved.go     cuts, and what they free; digest.go compares them with the peers'
+//	savedState  saved.go     cuts, and what they free
 //	room        room.go      whether the log and the executor can take more
 //	flights     flight.go    this replica's proposed batches, and who waits for them
 //	lookups     lookups.go   commands that wait for a look at their keys, near a bound or a share
 //	intake      intake.go    from the queue into batches
 //	barriers    barrier.go   when a barrier is due, and when the state is cut
+//	referee     digest.go    whether the state is the same as the peers', and what follows if not
 //	applier     learn.go     from what the protocol has chosen to the executor
 //	fetcher     catchup.go   catching up from a peer's log, or in transfer.go from its state
 //	donor       donate.go    serving peers that are catching up

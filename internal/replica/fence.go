@@ -50,6 +50,29 @@ func (r *CheckpointRequest) Merge(n *Node) (merged bool) {
 	return r.after != 0 && progress.Chunks == n.saved.store.Chunks
 }
 
+// BackupRequest is a CheckpointRequest whose result must also match the peers'. A
+// checkpoint's own digest shows only that it is what this replica has, right or wrong.
+type BackupRequest struct {
+	CheckpointRequest
+	progress checkpoint.Progress
+}
+
+// Advance also has the peers hurry their merges.
+func (r *BackupRequest) Advance(n *Node) checkpoint.Progress {
+	if r.progress = r.CheckpointRequest.Advance(n); r.after != 0 {
+		n.referee.await(r.after)
+	}
+	return r.progress
+}
+
+// Agreed reports whether the peers vouch for the merge that Advance has seen end. It fails if they never will.
+func (r *BackupRequest) Agreed(n *Node) (bool, error) {
+	if r.node != n {
+		return false, ErrLoading
+	}
+	return n.referee.vouchesFor(r.progress.Cut.ID)
+}
+
 // fence is a barrier of a replica's own. Once that is in its base, so is every
 // command that any replica had acknowledged before.
 type fence struct {

@@ -31,6 +31,7 @@ type Node struct {
 	lookups   *lookups
 	intake    *intake
 	barriers  *barriers
+	referee   *referee
 	applier   *applier
 	fetcher   *fetcher
 	donor     *donor
@@ -78,6 +79,7 @@ func (n *Node) wire(f *loadedFolder) {
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas)},
 	}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
+	n.referee = &referee{life: l, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
 	n.applier = &applier{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: n.flights, barriers: n.barriers,
 		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
@@ -93,6 +95,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.scrubber = &scrubber{life: l, wal: f.wal, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
 	n.readiness = &readiness{
 		life: l, paxos: n.paxos, beacons: beacons, log: n.log, saved: n.saved, room: n.room, flights: n.flights, intake: n.intake, barriers: n.barriers,
+		referee: n.referee,
 	}
 	n.reporter = &reporter{life: l, paxos: n.paxos, executor: n.executor, admission: admission, readiness: n.readiness, fetcher: n.fetcher}
 	n.saved.start()
@@ -195,9 +198,9 @@ func (n *Node) sendBeacons() {
 	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.donor.offer(),
-		Room: n.Bounds.Machine.Room(), Checkpoints: n.saved.merged, NewestFormat: n.Formats.Newest,
+		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 	}, n.executor.Summary().Clock, n.sendBeacon)
-	n.saved.compareDigests()
+	n.referee.compare()
 }
 
 // Stamp returns the cluster's time, as well as this replica knows it. It is not for proposals.

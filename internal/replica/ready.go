@@ -21,6 +21,7 @@ type readiness struct {
 	flights  *flights
 	intake   *intake
 	barriers *barriers
+	referee  *referee
 
 	// majorityAt is by paxos's Listened clock. After a stall of our own every peer
 	// seems dead, until its frames have been read.
@@ -62,6 +63,8 @@ func (r *readiness) obstacle() health.Reason {
 	switch state := r.paxos.State(); {
 	case !state.Member || !r.beacons.KnowsTime() || r.saved.hollow():
 		return health.Joining
+	case r.referee.disputed():
+		return health.StateDiffers
 	case !state.CaughtUp || r.standing == fetching:
 		return health.Behind
 	case !r.paxos.HasMajority() && r.paxos.Listened()-r.majorityAt > r.Protocol.Timeouts.NoMajority():
@@ -77,7 +80,7 @@ func (r *readiness) notReady() health.Reason {
 		return health.Unverified
 	}
 	switch obstacle {
-	case health.Stopping, health.Loading, health.Joining:
+	case health.Stopping, health.Loading, health.Joining, health.StateDiffers:
 		return obstacle
 	case health.None:
 		if r.now-r.workedAt < timeouts.Unready {

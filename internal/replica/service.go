@@ -95,7 +95,7 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 	done := make(chan struct{})
 	var joined bool // until then the machine may be empty, or of any age
 	_ = s.look(func(n *Node) {
-		if joined = n.paxos.State().Member; joined {
+		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
 			stamp := n.Stamp()
 			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { close(done) })
 		}
@@ -210,8 +210,9 @@ func (s *Server) Vouch() (needed bool, err error) {
 
 // Backup waits for the merge to a new checkpoint, and streams its result as that grows. It pins
 // nothing, so it fails if the reader is so slow that the following merge overtakes it.
+// It ends the backup only once the peers have the same digest.
 func (s *Server) Backup(ctx context.Context, w io.Writer) error {
-	var request CheckpointRequest
+	var request BackupRequest
 	var store *checkpoint.Store
 	var progress checkpoint.Progress
 	err := s.await(ctx, func(n *Node) bool {
@@ -228,6 +229,12 @@ func (s *Server) Backup(ctx context.Context, w io.Writer) error {
 			return progress.Chunks != before.Chunks || progress.Cut.ID != before.Cut.ID
 		})
 		return progress, err
+	}, func() (verdict error) {
+		err := s.await(ctx, func(n *Node) (agreed bool) {
+			agreed, verdict = request.Agreed(n)
+			return agreed || verdict != nil
+		})
+		return cmp.Or(verdict, err)
 	})
 }
 

@@ -67,6 +67,11 @@ func TestStarts(t *testing.T) {
 	t.Log(tally.Summary())
 }
 
+func TestGarbledSectors(t *testing.T) {
+	tally := play(t, t.Context(), Config{Binary: binary(t), Seed: 1, Scenarios: SectorScenarios(), Rate: 2000, Hold: 200 * time.Millisecond})
+	t.Log(tally.Summary())
+}
+
 // named picks among the scenarios that need no root.
 func named(names ...string) []Scenario {
 	scenarios, _ := Scenarios(false)
@@ -141,7 +146,7 @@ func ofKind(t *testing.T, faults []Scenario) []Scenario {
 	case "shares":
 		return ShareScenarios(faults)
 	case "starts":
-		return StartScenarios()
+		return append(StartScenarios(), SectorScenarios()...)
 	case "storms":
 		return StormScenarios()
 	case "upkeep":

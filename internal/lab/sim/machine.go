@@ -163,6 +163,9 @@ func (m *machine) reach(path string) {
 	if (path == "found its memory changed" || strings.HasPrefix(path, "repaired")) && !m.spoiled {
 		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
+	if (path == "saw a peer write something else" || path == "disputed a state" || path == "diverged") && !m.w.memoryFailed {
+		m.w.failf("replica %d %s, and no memory had failed", m.id, path)
+	}
 	m.w.rehearsals.note(m, path)
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
 	if m.process != nil {

@@ -117,7 +117,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 		at := place{b.Lane, b.Position, i}
 		c := l.commands[at]
 		if c == nil {
-			c = &proposal{at, b.Command(i), l.eraStart}
+			c = &proposal{at, slices.Clone(b.Command(i)), l.eraStart}
 			l.commands[at] = c
 			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
@@ -224,7 +224,7 @@ func (l *learner) history() cstruct.History[*proposal] {
 }
 
 func (l *learner) merged(base, digest uint64) {
-	if theirs, ok := l.digests[base]; ok && theirs != digest {
+	if theirs, ok := l.digests[base]; ok && theirs != digest && !l.w.memoryFailed {
 		l.w.failf("replica %d saved checkpoint %d with digest %x, and another with %x", l.id, base, digest, theirs)
 	}
 	l.digests[base] = digest

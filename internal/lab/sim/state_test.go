@@ -330,7 +330,7 @@ func TestABackupAtAReplicaThatIsBehindHoldsAllThatWasAcknowledged(t *testing.T) 
 		}
 		first := must(later())
 		var backup bytes.Buffer
-		must(0, storeOn(m).Backup(&backup, first, later))
+		must(0, storeOn(m).Backup(&backup, first, later, func() error { return nil }))
 		want := (&quota.Entry{Kind: quota.EntryCounter, Key: []byte("k"), Balance: quota.Int128{}.Plus(2)}).Append(nil)
 		if !bytes.Contains(backup.Bytes(), want) {
 			s.failf("the backup lacks the second write")

@@ -35,27 +35,30 @@ func (s *story) saved(words []string) {
 	})
 }
 
-// badMemory stands between a Node and its state machine, in the oracle's place.
+// badMemory stands between a Node and its state machine, behind the oracle.
 // It flips a bit in the amount of the next command.
 type badMemory struct {
-	w    *world
+	observer
 	done bool
 }
 
-func miscount(m *machine) { m.process.observer = &badMemory{w: m.w} }
+func miscount(m *machine) {
+	m.w.memoryFailed, m.process.observer = true, &badMemory{observer: m.process.observer}
+}
 
-func (b *badMemory) applying(chosen paxos.Chosen, _ bool) {
+func (b *badMemory) applying(chosen paxos.Chosen, fast bool) {
+	b.observer.applying(chosen, fast)
 	if c := chosen.Batch.Command(0); !b.done {
 		b.done = true
 		c[len(c)-1] ^= 16
 	}
 }
 
-func (*badMemory) resumed(uint64)               {}
-func (*badMemory) cutting(uint64)               {}
-func (*badMemory) passed(uint64, paxos.Barrier) {}
-func (*badMemory) merged(_, _ uint64)           {}
-func (*badMemory) drafted(_, _ command.Command) {}
+func (b *badMemory) merged(base, digest uint64) {
+	if !b.done {
+		b.observer.merged(base, digest)
+	}
+}
 
 // evidence says who has kept the digests of a checkpoint that differed.
 func (s *story) evidence([]string) {

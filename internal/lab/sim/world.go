@@ -53,6 +53,8 @@ type world struct {
 
 	// releasesDiffer means that a process may rightly stop for a format. Only formats_test.go sets it.
 	releasesDiffer bool
+	// memoryFailed means that a replica has applied a wrong command, so that states may differ. Only stories set it.
+	memoryFailed bool
 
 	// unobserved means that the disks came from another world, so that no oracle knows their history.
 	unobserved bool

@@ -93,11 +93,11 @@ func (k *Manager) Progress(after uint64) Progress {
 
 // Backup follows a merge, and writes its images as they lie on the disk. So it folds and compresses
 // nothing, and goes no faster than the merge. later should wait a moment, and then ask for the
-// progress again.
+// progress again. agreed should return once other replicas have the same digest: only then is the backup made whole.
 //
 // It pins nothing. It fails with ErrGone if the merge is given up, or if w is so
 // slow that the next merge, or a repair, replaces an image that has not been sent.
-func (s *Store) Backup(w io.Writer, p Progress, later func() (Progress, error)) error {
+func (s *Store) Backup(w io.Writer, p Progress, later func() (Progress, error), agreed func() error) error {
 	r, id := s.NewReader(), p.Cut.ID
 	b, err := BeginBackup(w, p.Cut, s.Chunks)
 	if err != nil {
@@ -116,6 +116,9 @@ func (s *Store) Backup(w io.Writer, p Progress, later func() (Progress, error)) 
 		if err != nil {
 			return err
 		}
+	}
+	if err := agreed(); err != nil {
+		return err
 	}
 	return b.End(p.Digest)
 }

@@ -45,7 +45,7 @@ func (n *node) backUp(w io.Writer, after uint64, meanwhile func()) error {
 		return n.manager.Progress(after), nil
 	}
 	n.stepWhile(func() bool { return n.manager.Progress(after).Chunks == 0 })
-	return n.Backup(w, n.manager.Progress(after), later)
+	return n.Backup(w, n.manager.Progress(after), later, func() error { return nil })
 }
 
 // requireState fails unless a backup is whole, and has the digest of another store's merge to a cut after the given one.

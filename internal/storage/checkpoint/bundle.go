@@ -364,6 +364,15 @@ func (s *Store) Install(logStart uint64) error {
 		}
 		head, _ := v.incoming.cut(reached[0])
 		current := v.incoming.without(func(s *segment) bool { return s.cut.ID > head.ID })
-		*v = View{chunks: v.chunks, Head: head, LogStart: logStart, Fetched: true, current: current}
+		*v = View{chunks: v.chunks, Head: head, LogStart: logStart, Fetched: true, Unconfirmed: true, current: current}
 	})
+}
+
+// Confirm records that a state which was fetched has turned out right.
+func (s *Store) Confirm() error { return s.commit(func(v *View) { v.Unconfirmed = false }) }
+
+// Discard gives up a state that has turned out wrong, and all that
+// was fetched on top of it. The store is Hollow until Install.
+func (s *Store) Discard() error {
+	return s.commit(func(v *View) { *v = View{chunks: v.chunks, Head: v.Head, LogStart: v.LogStart, Hollow: true} })
 }

@@ -25,6 +25,8 @@ type View struct {
 	Hollow bool
 	// Fetched means that the state came from peers, and has not been merged since.
 	Fetched bool
+	// Unconfirmed means that it came from peers, and no digest has yet shown that it is right.
+	Unconfirmed bool
 
 	// current holds the state at Head, and also merged deltas that are kept for peers. incoming is
 	// nil unless a newer state is being fetched, and may share segments with it.
@@ -219,6 +221,7 @@ func (v *View) encode() []byte {
 	w.Fixed(v.Merged.Digest)
 	w.Bool(v.Hollow)
 	w.Bool(v.Fetched)
+	w.Bool(v.Unconfirmed)
 	all, incoming := v.segments(), make(map[*segment]bool, len(v.incoming))
 	for _, s := range v.incoming {
 		incoming[s] = true
@@ -252,7 +255,7 @@ func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 		return nil, fmt.Errorf("%s: %w", catalogName, disk.ErrVersion)
 	}
 	r.Require(r.Uint() == uint64(chunks))
-	v := &View{chunks: chunks, Head: readCut(r), LogStart: r.Uint(), Merged: Name{r.Uint(), r.Fixed()}, Hollow: r.Bool(), Fetched: r.Bool()}
+	v := &View{chunks: chunks, Head: readCut(r), LogStart: r.Uint(), Merged: Name{r.Uint(), r.Fixed()}, Hollow: r.Bool(), Fetched: r.Bool(), Unconfirmed: r.Bool()}
 	var cut Cut
 	for range r.Count(16) {
 		current, incoming, sameCut, s := r.Bool(), r.Bool(), r.Bool(), &segment{span: readSpan(r, chunks)}

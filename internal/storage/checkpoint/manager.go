@@ -241,7 +241,7 @@ func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd
 }
 
 // Await hurries the merges until one has passed the given cut.
-func (k *Manager) Await(cut uint64) { k.awaited = cut + 1 }
+func (k *Manager) Await(cut uint64) { k.awaited = max(k.awaited, cut+1) }
 
 // Suspend ends the merge and the scrub's copy, so that the store can receive
 // bundles. It reports false while a step or a cut has yet to be waited for.

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+// spoilTheOnlyDonor has replica 0 miscount a blind add, which no sum of writes shows. It then
+// saves the wrong value at a cut of its own, and is the only one with a state to give.
+func (s *story) spoilTheOnlyDonor() {
+	s.scrubPeriod = 50 * ms
+	s.do("restart 0", "until ready 0")
+	s.scrubPeriod = time.Hour
+	s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 200ms")
+}
+
+func (s *story) wantEverywhere(key, value string) {
+	for _, m := range s.machines {
+		s.out.Reset()
+		if s.ask([]string{"via", string(rune('0' + m.id)), "GET", key}); !strings.HasSuffix(s.out.String(), `: "`+value+"\"\n") {
+			s.failf("%s should be %s:%s", key, value, s.describe())
+		}
+	}
+}
+
+func (s *story) wantEvidence(want string) {
+	s.out.Reset()
+	if s.do("evidence"); !strings.Contains(s.out.String(), "replicas "+want+": no evidence") {
+		s.failf("only replicas %s should have kept their states", want)
+	}
+}
+
+func (s *story) waitForDispute() {
+	answers := func(m *machine) bool { return m.process.node.NotReady() != health.StateDiffers }
+	if !s.waitFor(func() bool { return !slices.ContainsFunc(s.machines, answers) }) {
+		s.failf("not all know that their states differ:%s", s.describe())
+	}
+}
+
+func TestCopiesOfAWrongStateDoNotOutvoteTheSoundReplicas(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.spoilTheOnlyDonor()
+		s.do("stall snapshots 12 500ms", "wipe 34", "start 34", "wait 2s")
+		if s.reached["diverged"] < 3 {
+			s.failf("only %d wrong states were given up", s.reached["diverged"])
+		}
+		s.wantEverywhere("k", "5")
+		s.wantEvidence("12")
+	})
+}
+
+// Of three, one has gone wrong and another is its copy. Only an operator can tell which of the two witnesses is right.
+func TestWitnessesThatTieAnswerNothingUntilOneIsEmptied(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.spoilTheOnlyDonor()
+		s.do("wipe 2", "start 2")
+		s.waitForDispute()
+		s.do("wait 2s", "restart 1")
+		s.waitForDispute()
+		s.do("wipe 0", "start 0", "wait 2s")
+		s.wantEverywhere("k", "5")
+	})
+}
+
+func TestDigestsWithNoMajorityStopEveryReplica(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("miscount 0", "ask via 2 TH.ADD k 5", "wait 20ms", "miscount 1", "ask via 2 TH.ADD other 5", "wait 20ms", "checkpoint 2")
+		s.waitForDispute()
+		s.do("wipe 0", "start 0", "until member 0", "wait 200ms", "wipe 1", "start 1", "wait 2s")
+		s.wantEverywhere("k", "5")
+		s.wantEverywhere("other", "5")
+	})
+}
+
+func TestADisputeEndsWhenAnAbsentWitnessReturns(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("crash 2", "miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "checkpoint 1", "until someone disputed a state")
+		s.do("wait 3s", "start 2", "wait 3s")
+		s.wantEverywhere("k", "5")
+		s.wantEvidence("12")
+	})
+}
+
+func TestACopyThatHasMatchedIsAWitnessForGood(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("ask via 0 TH.ADD k 5", "checkpoint 0", "wait 100ms")
+		for _, id := range []string{"1", "2"} {
+			s.do("wipe "+id, "start "+id, "until someone became a witness", "restart "+id, "until ready "+id)
+		}
+		s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "checkpoint 1", "until someone diverged")
+		s.wantEverywhere("k", "10")
+		s.wantEvidence("12")
+	})
+}
+
+func TestAWrongWriteIsFoundWithoutWaitingForACheckpoint(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(3)
+	shape.barrierEvery = 200 * ms
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("wait 500ms", "miscount 0", "ask via 1 INCRBY k 5", "until someone diverged")
+		s.wantEverywhere("k", "5")
+		s.wantEvidence("12")
+	})
+}
+
+// backUp returns once a backup at a replica could be made whole, or has failed.
+func (s *story) backUp(m *machine) (err error) {
+	var request replica.BackupRequest
+	var agreed bool
+	s.waitFor(func() bool { return request.Advance(m.process.node).Digest != 0 })
+	if !s.waitFor(func() bool { agreed, err = request.Agreed(m.process.node); return agreed || err != nil }) {
+		s.failf("the backup at replica %d has neither ended nor failed:%s", m.id, s.describe())
+	}
+	return err
+}
+
+func TestABackupEndsOnlyOnceThePeersHaveItsDigest(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "stall snapshots 12 500ms")
+		if err := s.backUp(s.machines[0]); !errors.Is(err, replica.ErrStateDiffers) && !errors.Is(err, replica.ErrLoading) {
+			s.failf("a backup of the wrong state gave %v", err)
+		}
+		s.wantEverywhere("k", "5")
+		// One witness and a copy that nobody can confirm are all that is left, and a backup is then most needed.
+		s.do("wait 200ms", "stall snapshots 1 1s", "wipe 0", "start 0", "until member 0", "crash 1")
+		if err := s.backUp(s.machines[2]); err != nil {
+			s.failf("a backup of the right state gave %v", err)
+		}
+	})
+}

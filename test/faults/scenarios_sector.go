@@ -1,0 +1,65 @@
+package faults
+
+import (
+	"crypto/rand"
+	byteorder "encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+)
+
+// SectorScenarios have drives that garble the sector which they are writing as the power goes.
+// That is no damage to what was durable, so every such disk must still vote.
+func SectorScenarios() []Scenario {
+	return []Scenario{
+		{"every drive garbles a sector", func(r *round) { garbleAndReturn(r, allReplicas) }},
+		{"the only holders garble a sector", func(r *round) {
+			c := threeAlone(r)
+			r.observe()
+			garbleAndReturn(r, setOf(c[:majority]...))
+		}},
+	}
+}
+
+func garbleAndReturn(r *round, who set) {
+	r.crash(allReplicas)
+	r.fault("garbled sectors", who)
+	for _, id := range who.ids() {
+		r.must(garbleEndOfLog(r.processes[id].Dir))
+	}
+	r.heal()
+	r.start(allReplicas)
+	r.observe()
+}
+
+// garbleEndOfLog fills the sector in which the next group would begin with noise.
+func garbleEndOfLog(dir string) error {
+	tail, err := os.ReadFile(filepath.Join(dir, "log-tail"))
+	if err != nil {
+		return err
+	}
+	end := byteorder.LittleEndian.Uint64(tail)
+	entries, err := os.ReadDir(dir)
+	var name string
+	var offset int64
+	for _, entry := range entries {
+		var start uint64
+		if _, err := fmt.Sscanf(entry.Name(), "log-0%015x", &start); err == nil && start <= end {
+			name, offset = entry.Name(), int64(end-start)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	noise := make([]byte, disk.PhysicalSectorBytes)
+	rand.Read(noise)
+	_, err = file.WriteAt(noise, offset-offset%disk.PhysicalSectorBytes)
+	return errors.Join(err, file.Sync(), file.Close())
+}
