@@ -53,8 +53,16 @@ func (c *Client) hearPong(now time.Duration, l *link, pong Pong) {
 func (c *Client) believe(now time.Duration, l *link) {
 	usable := c.usable(l)
 	if c.setReady(now, l, usable); usable {
-		// Only a replica in touch with a majority knows the median clock.
-		c.clockAtZero = l.said.Clock.Add(-l.saidAt)
+		c.setClock(l) // only a replica in touch with a majority knows the time
+	}
+}
+
+// setClock takes the time of a link's last pong, unless its delay explains why that is behind.
+// Otherwise a pong that a partition had held up would date new commands before they were sent.
+func (c *Client) setClock(l *link) {
+	said := l.said.Clock.Add(-l.saidAt)
+	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > l.distance.mostDelay(l.saidAt) {
+		c.clockAtZero = said
 	}
 }
 

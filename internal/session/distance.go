@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+)
 
 // farMargin is how much further than the nearest a replica may be and still
 // get its turn. Below that, an even load is worth more than the time saved.
@@ -25,6 +29,14 @@ func (d *distance) pinged(now time.Duration) {
 	if d.unanswered++; d.unanswered == 1 {
 		d.timing, d.pingedAt = true, now
 	}
+}
+
+// mostDelay is how old a pong that comes now can be. One that no ping asked for greets a new connection.
+func (d *distance) mostDelay(now time.Duration) time.Duration {
+	if d.unanswered == 0 {
+		return timeouts.ReplicaDial
+	}
+	return now - d.pingedAt
 }
 
 func (d *distance) answered(now time.Duration) {

@@ -52,3 +52,23 @@ func TestFarReplicasAreUsedOnlyWhenNearOnesCannotBe(t *testing.T) {
 	s.LinkDown(s.now, 1)
 	want("without the near ones", 2)
 }
+
+func TestALatePongDoesNotPutTheClockBack(t *testing.T) {
+	s := newScript(t, Config{Replicas: 3})
+	s.pingAll(ms, ms, ms)
+	s.now += timeouts.LongestPing
+	s.Flush(s.now)
+	answeredAt := s.now
+	s.Flush(s.now + timeouts.LongestPing)
+	s.now += 3 * time.Second
+	s.Pong(s.now, 0, Pong{Clock: epoch.Add(answeredAt), Ready: true})
+	s.Pong(s.now, 0, Pong{Clock: epoch.Add(answeredAt + timeouts.LongestPing), Ready: true})
+	s.LinkUp(s.now, 2, Pong{Clock: epoch.Add(s.now - time.Second), Ready: true})
+	if got := s.Clock(s.now).Sub(epoch); got != s.now {
+		t.Errorf("at %v the clock shows %v", s.now, got)
+	}
+	s.Pong(s.now, 1, Pong{Clock: epoch.Add(-time.Hour), Ready: true})
+	if got := s.Clock(s.now).Sub(epoch); got != -time.Hour {
+		t.Errorf("the clock shows %v, though no delay explains an hour", got)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 )
 
 // operation is a command on one key. Its fields have the names that the
@@ -118,6 +119,9 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 	head, err := onceHead(r.Header, user, defaultMs)
 	if err != nil {
 		return nil, err
+	}
+	if head != nil { // its id is judged as of its arrival
+		r = r.WithContext(ask.WithAge(r.Context(), limit.Age(r)))
 	}
 	return a.run(r, user, append(head, cmd...))
 }

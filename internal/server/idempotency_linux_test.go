@@ -1,0 +1,51 @@
+package server_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+)
+
+// The first try waits in a paused edge's socket until the id of the second has ended.
+func TestARequestThatWaitedInASocketChargesOnce(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1, Edges: 1})
+	must(t, c.Start(localtest.Context(t)))
+	send := func(p *local.Process) (status func() int) {
+		conn, err := net.Dial("tcp", p.HTTP)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		const body = `{"key":"k","n":1}`
+		_, err = fmt.Fprintf(conn, "POST /v1/add HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+			"Idempotency-Key: order\r\nIdempotency-TTL-Ms: 1000\r\n\r\n%s", p.HTTP, len(body), body)
+		must(t, err)
+		return func() int {
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			must(t, err)
+			defer response.Body.Close()
+			return response.StatusCode
+		}
+	}
+	c.Edges[0].Freeze()
+	first := send(c.Edges[0])
+	eventually(t, "the second try has run", func() bool { return send(c.Replicas[0])() == http.StatusOK })
+	client := connect(t, c.Replicas[0])
+	var before string
+	read := func(value *string) func() bool {
+		return func() bool { *value = client.Get(t.Context(), "k").Val(); return *value != "" }
+	}
+	eventually(t, "the key is read", read(&before))
+	time.Sleep(1500 * time.Millisecond)
+	c.Edges[0].Thaw()
+	status := first()
+	var after string
+	if eventually(t, "the key is read again", read(&after)); after != before {
+		t.Errorf("the first try got %d, and took the key from %s to %s", status, before, after)
+	}
+}
