@@ -231,3 +231,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 171: [A script was refused for keys that were gone](171-a-script-was-refused-for-deleted-keys.md)
 - 178: [Barriers starved long writes](178-barriers-starved-long-writes.md)
 - 142: [Copies of a rotten value outvoted the sound replicas](142-copies-of-a-rotten-value-outvoted-the-sound-replicas.md)
+- 148: [A merge kept a second copy of the state](148-a-merge-kept-a-second-copy-of-the-state.md)

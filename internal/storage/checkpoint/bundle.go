@@ -296,15 +296,15 @@ func (s *Store) fitsIncoming(bytes int64) bool {
 	return bytes+s.blockBytes()+s.MergeBytes() <= s.Bytes
 }
 
+// staysMergeable counts images too: chunks of different cuts can be larger than any one state.
 func (s *Store) staysMergeable(w *segmentWriter) bool {
-	if w.isImage() {
-		return true
-	}
-	var u usage
-	for each := range s.View().fetching().needed(s.Chunks) {
+	list := s.View().fetching()
+	list = list.among(list.needed(s.Chunks))
+	u := usage{overlapBytes: list.with(&w.segment).overlapBytes(s.Options)}
+	for _, each := range list {
 		u.add(each, each.first, s.Options) // nothing is trimmed until it is installed
 	}
-	return s.mayAdd(&u, w.bytes(), w.cut.Size)
+	return s.hasRoom(&u, w.roomBytes())
 }
 
 // foldIncoming gives each chunk that has been fetched a new image, at the cut that it

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
@@ -111,17 +110,14 @@ func (list layers) cut(id uint64) (cut Cut, found bool) {
 
 // usage sums up the segments that the state at Head needs.
 type usage struct {
-	// The disk that they take, less what could be trimmed. images counts owners and dependents apart.
-	images     quota.SavedBytes
-	imageBytes int64
-	deltaBytes int64
+	// The room that they take (room.go), less what could be trimmed.
+	imageBytes, deltaBytes int64
+	overlapBytes           int64
 	// deltas counts those that are not empty.
 	deltas int
 	// No merge can go to a cut before mergeFloor: some chunk's image is past it, or
 	// some chunk came from a peer and never stopped there.
 	mergeFloor uint64
-	// largest bounds the state at any cut that a merge could go to.
-	largest quota.SavedBytes
 	// end is past their last byte. Beyond the bound, it means that the bound was lowered.
 	end int64
 	// spares are deltas that are kept only for peers, oldest first.
@@ -135,7 +131,7 @@ type usage struct {
 func (v *View) tidy(o Options) {
 	needed := v.current.needed(v.chunks)
 	spareBytes := max(v.Head.Size.Owners+v.Head.Size.Dependents, o.Bytes/16)
-	v.usage = usage{largest: v.Head.Size}
+	v.usage = usage{overlapBytes: v.current.among(needed).overlapBytes(o)}
 	for _, s := range slices.Backward(v.current) {
 		if first, ok := needed[s]; ok {
 			v.usage.add(s, first, o)
@@ -172,33 +168,21 @@ func (v *View) trim(bytes, blockBytes int64) {
 
 // add counts a segment that is needed from some chunk on.
 func (u *usage) add(s *segment, firstNeeded int, o Options) {
-	chunks := o.Chunks
-	u.largest, u.end = larger(u.largest, s.cut.Size), max(u.end, s.extents.end())
-	if s.isImage() || s.end-s.first < chunks {
+	u.end = max(u.end, s.extents.end())
+	if s.isImage() || s.end-s.first < o.Chunks {
 		u.mergeFloor = max(u.mergeFloor, s.cut.ID)
 	}
-	if !s.isImage() {
-		trimmable := s.bytesBefore(firstNeeded, o.blockBytes())
-		u.deltaBytes += s.extents.bytes() - trimmable
-		u.trimmableBytes += trimmable
-		u.deltas += min(len(s.sections), 1)
+	room := s.roomFrom(firstNeeded, o.blockBytes())
+	if s.isImage() {
+		u.imageBytes += room
 		return
 	}
-	var owners int64
-	for _, each := range s.sections {
-		if int(each.chunk) < chunks/2 {
-			owners = int64(each.end)
-		}
-	}
-	u.images.Owners, u.images.Dependents = u.images.Owners+owners, u.images.Dependents+s.dataBytes()-owners
-	u.imageBytes += s.extents.bytes()
+	u.deltaBytes += room
+	u.trimmableBytes += s.bytesBefore(firstNeeded, o.blockBytes())
+	u.deltas += min(len(s.sections), 1)
 }
 
 func (u *usage) isSpare(s *segment) bool { return slices.Contains(u.spares, s) }
-
-func larger(a, b quota.SavedBytes) quota.SavedBytes {
-	return quota.SavedBytes{Owners: max(a.Owners, b.Owners), Dependents: max(a.Dependents, b.Dependents)}
-}
 
 // segments lists each segment once.
 func (v *View) segments() layers {

@@ -16,6 +16,7 @@
 // needs room for only those few. It drops what has ended, and so arrives at the
 // same bytes on every replica, whose digest they compare. The deltas' room comes
 // free as it goes, so a delta that finds none waits for a few chunks, not for all.
+// room.go says why that keeps the bound.
 //
 // # On disk
 //

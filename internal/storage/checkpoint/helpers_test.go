@@ -52,7 +52,9 @@ type counter struct {
 type history struct {
 	*rand.Rand
 	// scale multiplies the size of its stores and their number of chunks.
-	scale    int
+	scale int
+	// config, unless it is nil, is that of its machines whatever the scale.
+	config   *quota.Config
 	commands [][]command.Command
 	states   []model
 	counts   map[uint64][]int
@@ -145,7 +147,13 @@ func mustOpen(t testing.TB, h *history, folder *disktest.Memory) *node {
 
 func open(t testing.TB, h *history, folder *disktest.Memory) (n *node, err error) {
 	config := quota.Config{Chunks: h.scale * machineConfig.Chunks}
+	if h.config != nil {
+		config = *h.config
+	}
 	n = &node{t: t, history: h, disk: folder, machine: quota.NewMachine(config), reached: map[string]int{}}
+	if config.OffHeap {
+		t.Cleanup(n.machine.Close)
+	}
 	if n.Store, err = Open(folder, Options{Chunks: config.SavedChunks(), Bytes: int64(h.scale) * options.Bytes}); err != nil {
 		return nil, err
 	}
@@ -163,6 +171,9 @@ func open(t testing.TB, h *history, folder *disktest.Memory) (n *node, err error
 		},
 		Saved: func(*View) {}, Trace: tracelogtest.Counter(n.reached), Log: slog.New(slog.DiscardHandler), Totals: &Totals{},
 	}, n.Store, atOnce{n.machine}, 0)
+	if config.OffHeap { // such a store is too large for that pace
+		n.manager.BytesPerSecond = 1 << 20
+	}
 	return n, err
 }
 

@@ -120,8 +120,8 @@ type inflow struct {
 }
 
 func (f *inflow) add(d *waitingDelta) {
-	f.perLogByte = float64(d.writer.dataBytes()) / float64(max(int64(d.pace.log-f.log), 1))
-	f.bytes, f.log = f.bytes+d.writer.bytes(), d.pace.log
+	f.perLogByte = float64(d.writer.rawBytes()) / float64(max(int64(d.pace.log-f.log), 1))
+	f.bytes, f.log = f.bytes+d.writer.roomBytes(), d.pace.log
 }
 
 // inflowBytes includes a guess at the deltas to come. So it rises evenly, and a
@@ -208,9 +208,11 @@ const (
 // pressure is the share of their room that the deltas take.
 func (k *Manager) pressure() float64 { return float64(k.store.View().deltaBytes) / k.deltaRoom() }
 
+// deltaRoom leaves out what the images are going to grow by, since no merge will free that.
 func (k *Manager) deltaRoom() float64 {
 	v := k.store.View()
-	return float64(max(k.store.deltaRoom(&v.usage, v.Head.Size), 1))
+	growth := max(v.Head.Size.Owners+v.Head.Size.Dependents-v.imageBytes, 0)
+	return float64(max(k.store.roomBesideImages(&v.usage)-growth, 1))
 }
 
 // MayCut is false while a slow disk has left several cuts waiting. The changes then stay in the
@@ -287,7 +289,7 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 // merge would not help.
 func (k *Manager) fits(d *waitingDelta) bool {
 	bytes := d.changes.Bytes() + d.changes.Bytes()/8 // with its index
-	return d.writer != nil || k.store.mayAdd(&k.store.View().usage, bytes, d.cut.Size)
+	return d.writer != nil || k.store.mayAdd(&k.store.View().usage, bytes)
 }
 
 // A step is long enough to be worth its hand-over, and short enough not to hold up the log's syncs.
@@ -381,7 +383,7 @@ func (v *View) bytesAfter(cut uint64) (bytes int64) {
 		if s.cut.ID <= cut {
 			break
 		}
-		bytes += s.extents.bytes()
+		bytes += s.extents.bytes() + s.savedFrom(s.first)
 	}
 	return bytes
 }

@@ -34,7 +34,8 @@ func newMerge(v *View, cut Cut) *merge {
 			continue
 		}
 		if m.totalBytes += s.rawBytes(); !s.isImage() {
-			m.lastingBytes += s.extents.bytes() - s.offset(max(s.first, v.chunks/2))
+			dependents := max(s.first, v.chunks/2)
+			m.lastingBytes += s.extents.bytes() - s.offset(dependents) + s.savedFrom(dependents)
 		}
 	}
 	return m

@@ -171,7 +171,7 @@ func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 	for i, entries := range c.chunks {
 		w.add(c.first+i, entries)
 	}
-	if !s.mayAdd(&v.usage, w.bytes(), v.Head.Size) {
+	if !s.mayAdd(&v.usage, w.roomBytes()) {
 		s.abandon(w)
 		return repairs, fmt.Errorf("%w: there is no room to write it again", ErrBeyondRepair)
 	}

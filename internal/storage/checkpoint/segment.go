@@ -140,8 +140,10 @@ type section struct {
 func checksum(compressed []byte) uint32 { return uint32(xxh3.Hash(compressed)) }
 
 // rawBytes is the size of all its entries.
-func (s *segment) rawBytes() (total int64) {
-	first, _ := s.search(s.first)
+func (s *segment) rawBytes() int64 { return s.rawBytesFrom(s.first) }
+
+func (s *segment) rawBytesFrom(chunk int) (total int64) {
+	first, _ := s.search(chunk)
 	for _, each := range s.sections[first:] {
 		total += int64(each.rawBytes)
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
@@ -158,21 +157,6 @@ func (s *Store) View() *View { return s.view.Load() }
 // written to them since Open. They do no I/O.
 func (s *Store) DiskBytes() int64    { return s.fileBytes.Load() + s.catalogBytes.Load() }
 func (s *Store) WrittenBytes() int64 { return s.writtenBytes.Load() }
-
-// deltaRoom is what the bound leaves for deltas that are not merged. Room is kept
-// for all that a merge may add to the images.
-func (s *Store) deltaRoom(u *usage, size quota.SavedBytes) int64 {
-	size = larger(size, u.largest)
-	growth := max(size.Owners-u.images.Owners, 0) + max(size.Dependents-u.images.Dependents, 0)
-	return s.Bytes - s.MergeBytes() - u.imageBytes - growth
-}
-
-// mayAdd reports whether that many more bytes of deltas would still leave a merge its room.
-// With no deltas at all it says yes, since there is nothing to merge, and waiting would free
-// nothing.
-func (s *Store) mayAdd(u *usage, bytes int64, size quota.SavedBytes) bool {
-	return u.deltas == 0 || u.deltaBytes+bytes+s.blockBytes() <= s.deltaRoom(u, size)
-}
 
 // commit makes a changed catalog durable. Only then is the space of what it
 // drops used again.
