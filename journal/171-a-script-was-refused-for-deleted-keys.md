@@ -4,8 +4,8 @@
 
 **The cause.** A runner reads its own replica's state, which may be old. Every other reply is checked by a commit, but this refusal expected nothing of its keys.
 
-**The mend.** The refusal's commit expects the records that filled the draft. If one has changed, the script is read and judged again.
+**The mend.** The refusal's commit expects the records that filled the draft. If one has changed, the script is read and judged again. Any other abortion went unchecked in the same way if the names of its keys left no room in the commit for the error, so that room is now kept.
 
-**The test.** `script.TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge`.
+**The test.** `script.TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge` and `quota.TestReadsThatFitACommitFitItsAbortion`.
 
-**The cost.** Each replica hashes about 512 KiB for such a refusal. Not measured.
+**The cost.** Each replica hashes about 512 KiB for such a refusal. Not measured. The names of a call's keys may take about 500 bytes less, of 64 KiB.

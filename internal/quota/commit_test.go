@@ -2,6 +2,7 @@ package quota
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -249,5 +250,27 @@ func TestTimesMayStepBeyondTheLatestStamp(t *testing.T) {
 	late := Entry{Kind: EntryString, Key: []byte("k"), Time: command.LatestStamp + 1e9*draftStep}
 	if got := apply(restore(t, m.config, sift(Moment{}, [][]byte{late.Append(nil), nil})), parse("exists k"), epoch); got.String() != "1" {
 		t.Errorf("a key that was written a billion times at the end of time gave %v", got)
+	}
+}
+
+// Otherwise a command that could have run would be aborted for what an old draft holds.
+func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
+	m, abortion := NewMachine(Config{Chunks: 1}), command.AppendError(nil, command.CodeAborted, strings.Repeat("x", 300))
+	outcomes := map[bool]int{}
+	for count := 890; count < 930; count++ {
+		keys := make([][]byte, count)
+		for i := range keys {
+			keys[i] = fmt.Appendf(nil, "%060d", i)
+		}
+		call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
+		d, reads := draftOf(m, epoch, call), ReadsOf(call)
+		d.Start(reads)
+		_, fits := d.Commit(nil, call, command.AppendNil(nil))
+		if outcomes[fits]++; fits && len(d.Abort(nil, call, reads, abortion).Touches(nil)) != count {
+			t.Errorf("an abortion would not check the %d keys", count)
+		}
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("no count is near the limit: %v", outcomes)
 	}
 }

@@ -418,6 +418,12 @@ func (d *Draft) AbortUnread(dst []byte, c command.Command, reads Reads, reply co
 	return commit
 }
 
+const (
+	maxCommitBytes = command.MaxCommandBytes - command.MaxNumberingBytes
+	// errorReplyBytes is more than any error takes with which a runner aborts.
+	errorReplyBytes = 512
+)
+
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
 	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, Reply: command.AppendOK(nil)}
 	if n, inner, numbered := c.Numbering(); numbered {
@@ -430,6 +436,8 @@ func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply,
 	for _, op := range reads {
 		dst = op.Append(dst)
 	}
+	// Reads that left no room for an error would get one unchecked, from a draft that may be old.
+	readsFit := len(dst)-start-len(head.Reply)+errorReplyBytes <= maxCommitBytes
 	for _, w := range writes {
 		if len(dst)-start > command.MaxCommandBytes {
 			break
@@ -441,7 +449,7 @@ func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply,
 			dst, ops = append(dst, w.command...), ops+r.CountOps()
 		}
 	}
-	return dst, ops <= command.MaxOps && len(dst)-start <= command.MaxCommandBytes-command.MaxNumberingBytes && len(reply) <= command.MaxCommandBytes
+	return dst, readsFit && ops <= command.MaxOps && len(dst)-start <= maxCommitBytes && len(reply) <= command.MaxCommandBytes
 }
 
 // identity leaves out what Restrict changes, which may differ from one copy to the next.
