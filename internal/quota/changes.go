@@ -161,10 +161,8 @@ func (m *Machine) changedKey(key *table.Key, v *value) {
 	if !SavesChanges {
 		return
 	}
-	dst := m.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes+holdSetEntryBytes+len(v.data))
-	if m.changes.open = m.appendKeyEntry(dst, key.Name, v); v.kind != EntryNothing {
-		m.writes.add(m.changes.open[len(dst):])
-	}
+	m.changes.open = m.appendKeyEntry(m.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes+holdSetEntryBytes+len(v.data)), key.Name, v)
+	m.sumWrite(key, v)
 }
 
 // changedPlainCounter is a short cut to changedKey.
@@ -172,8 +170,7 @@ func (m *Machine) changedPlainCounter(key *table.Key, last command.Time, balance
 	if !SavesChanges {
 		return
 	}
-	before := m.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes)
-	dst := append(appendName(before, spaceKeys, key.Name), 0)
+	dst := append(appendName(m.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes), spaceKeys, key.Name), 0)
 	start := len(dst)
 	if last <= m.clock {
 		dst = append(dst, byte(EntryCounter))
@@ -181,7 +178,6 @@ func (m *Machine) changedPlainCounter(key *table.Key, last command.Time, balance
 		dst = le.AppendUint64(append(dst, byte(EntryCounter)|tagTime), uint64(last))
 	}
 	m.changes.open = endValue(binary.AppendVarint(dst, balance), start)
-	m.writes.add(m.changes.open[len(before):])
 }
 
 func (m *Machine) changedHold(key *table.Key, h hold) {

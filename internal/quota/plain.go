@@ -33,6 +33,7 @@ func (m *Machine) changePlainCounter(j *job) (done bool) {
 	}
 	if j.mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
 		last = max(m.stamp, m.clock, last)
+		m.writes.add(j.key.Name, wide(balance).lo)
 	}
 	encodePlainCounter(m.table.Put(j.key, plainValueBytes), last, balance)
 	m.changedPlainCounter(j.key, last, balance)
