@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -183,6 +185,11 @@ func (l *Log) enlist(handle disk.File, name string) error {
 	files, _ := l.view()
 	start := files.end()
 	err := l.folder.Rename(name, fileName(start))
+	if errors.Is(err, fs.ErrNotExist) { // somebody has removed it; it held nothing of use, and another is made
+		handle.Close()
+		l.forget(l.fileBytes)
+		return nil
+	}
 	if err == nil {
 		err = l.folder.Sync()
 	}
@@ -210,13 +217,18 @@ func (l *Log) removeOldest() error { return l.remove(l.dropOldest()) }
 
 func (l *Log) remove(f file) error {
 	f.Close()
-	if err := l.folder.Remove(fileName(f.start)); err != nil {
+	if err := l.folder.Remove(fileName(f.start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	l.mu.Lock()
-	l.bytes -= f.bytes()
-	l.mu.Unlock()
+	l.forget(f.bytes())
 	return l.folder.Sync()
+}
+
+// forget stops counting a file that is gone.
+func (l *Log) forget(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bytes -= bytes
 }
 
 // trim gives up the unwritten part of files that are left from a higher bound,

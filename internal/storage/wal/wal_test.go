@@ -199,3 +199,19 @@ func BenchmarkReplay(b *testing.B) {
 		l.Close()
 	}
 }
+
+func TestAFileThatIsRemovedOnceItIsReleasedIsMadeAgain(t *testing.T) {
+	m := newModel(1, Options{FileBytes: 1024, MaxBytes: 4 * 1024})
+	check(m.open())
+	for i := range 40 {
+		if m.release(len(m.entries)); i == 10 {
+			check(m.disk.Remove(fileName(m.log.ring[0].start)))
+		}
+		if err := m.write(noise(m.rng, 900)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := m.log.Scrub(); err != nil || m.log.Bytes() != 4*1024 {
+		t.Errorf("it has %d bytes: %v", m.log.Bytes(), err)
+	}
+}
