@@ -23,8 +23,8 @@ const (
 	outrun         = 4
 )
 
-// Bundles are made at low priority, on idle cores, as long as that yields leastBytesPerSecond.
-// Work that is timeouts.DonorStarved behind that pace gets normal priority.
+// Bundles are made at low priority, on idle cores, as long as that gets through leastBytesPerSecond
+// and outruns the log besides. Work that is timeouts.DonorStarved behind that pace gets normal priority.
 const leastBytesPerSecond = 16 << 20
 
 // Donor is the sending end of peers' streams. It belongs to the replica's loop, and
@@ -37,8 +37,9 @@ type Donor struct {
 	opened uint64 // numbers the streams
 	// restUntil is when the worker may go on with bundles.
 	restUntil time.Duration
-	// behind is how far folding has fallen behind its least pace.
-	behind time.Duration
+	// behind is how far folding has fallen behind its least pace. At its last step, foldedAt, the log ended at foldedAtEnd.
+	behind, foldedAt time.Duration
+	foldedAtEnd      wal.Position
 	// The worker uses these again for each piece of history.
 	records, compressed []byte
 }
@@ -66,6 +67,7 @@ type outflow struct {
 	// and start is the position that we looked up.
 	at, start Cursor
 	sentBytes uint64
+	stepBytes int64
 	ended     bool
 	newest    Newest
 	// bundler is the bundle that is being made, and bundle the one that is being sent. That reaches up to the chunk bundleEnd.
@@ -111,7 +113,8 @@ type Step struct {
 	Read func() (*Piece, error)
 	// Bundle means that the step folds, which costs more than history. Yields means that it can wait for an idle core.
 	Bundle, Yields bool
-	bytes          int
+	// doneBytes is what the Read of a bundle has folded and sent, which may be far less than it was allowed.
+	doneBytes *int64
 }
 
 // Next returns a peer's next Step, if one is due. The owner asks only while the link
@@ -130,7 +133,21 @@ func (d *Donor) Next(now time.Duration, peer int, logEnd wal.Position) (step Ste
 	if s.IsHistory() {
 		return Step{Read: func() (*Piece, error) { return d.readHistory(s, logEnd, bytes) }}, true
 	}
-	return Step{Read: func() (*Piece, error) { return d.readBundle(s, bytes) }, Bundle: true, Yields: d.behind < timeouts.DonorStarved, bytes: bytes}, true
+	d.oweForGrowth(now, logEnd)
+	s.stepBytes = 0
+	return Step{Read: func() (*Piece, error) { return d.readBundle(s, bytes) }, Bundle: true, Yields: d.behind < timeouts.DonorStarved, doneBytes: &s.stepBytes}, true
+}
+
+// oweForGrowth adds to the least pace what the commands since the last step will make the peer fetch again.
+func (d *Donor) oweForGrowth(now time.Duration, logEnd wal.Position) {
+	if now-d.foldedAt < timeouts.Overdue && d.foldedAtEnd != 0 {
+		d.behind += timeFor((outrun - 1) * int64(logEnd-d.foldedAtEnd))
+	}
+	d.foldedAt, d.foldedAtEnd = now, logEnd
+}
+
+func timeFor(bytes int64) time.Duration {
+	return time.Duration(bytes) * time.Second / leastBytesPerSecond
 }
 
 // due picks the stream to serve next. History comes first, because the log is being overwritten
@@ -159,7 +176,7 @@ func (d *Donor) due(now time.Duration, r *recipient, logEnd wal.Position) (oldes
 // stalled and not working.
 func (d *Donor) Done(now time.Duration, peer int, step Step, took time.Duration) {
 	if d.peers[peer].busy = false; step.Bundle {
-		rest, allowed := min(took, d.Timeout), time.Duration(step.bytes)*time.Second/leastBytesPerSecond
+		rest, allowed := min(took, d.Timeout), timeFor(max(*step.doneBytes, leastStepBytes))
 		d.restUntil = max(d.restUntil, now) + rest
 		d.behind = min(max(d.behind+took+rest-allowed, 0), 2*timeouts.DonorStarved)
 	}
@@ -243,6 +260,7 @@ func (d *Donor) readBundle(s *outflow, stepBytes int) (piece *Piece, err error) 
 	if !s.ended {
 		rest := s.bundle[s.at.Offset:]
 		piece.Data = rest[:min(len(rest), d.PieceBytes)]
+		s.stepBytes += int64(len(piece.Data))
 		s.at.Offset, s.sentBytes = s.at.Offset+uint64(len(piece.Data)), s.sentBytes+uint64(len(piece.Data))
 		if len(piece.Data) == len(rest) {
 			s.at, s.bundle = Cursor{Unit: uint64(s.bundleEnd)}, nil
@@ -263,7 +281,9 @@ func (d *Donor) advanceBundle(s *outflow, stepBytes int) (err error) {
 			return err
 		}
 	}
-	if s.bundle, s.bundleEnd, err = s.bundler.Step(int64(stepBytes)); s.bundle != nil || err != nil {
+	before := s.bundler.FoldedBytes
+	s.bundle, s.bundleEnd, err = s.bundler.Step(int64(stepBytes))
+	if s.stepBytes += s.bundler.FoldedBytes - before; s.bundle != nil || err != nil {
 		s.bundler = nil
 	}
 	return err

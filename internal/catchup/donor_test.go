@@ -195,3 +195,22 @@ func TestFoldingCompetesForCoresOnlyWhileItIsStarved(t *testing.T) {
 		t.Errorf("it yields on calm cores: %t, on busy ones: %t, and afterwards: %t", calm, busy, calmAgain)
 	}
 }
+
+// Each step is quick enough for an idle cluster, and the commands change more than it sends.
+func TestFoldingCompetesForCoresWhenThePeerWouldNotGain(t *testing.T) {
+	for growth, wantYields := range map[uint64]bool{0: true, 2 * leastStepBytes: false} {
+		donor, yields := NewDonor(testConfig(), nil, storeAt(t, 10)), true
+		for i := range uint64(50) {
+			now := time.Duration(i) * 10 * time.Millisecond
+			donor.Hear(1, &Request{Slot: 1, StreamID: 1 + i, Bytes: 1 << 20, Want: checkpoint.Want{End: 4, Until: 10}}, nil, Newest{})
+			step, _ := donor.Next(now, 1, 1+i*growth)
+			_, err := step.Read()
+			check(t, err)
+			donor.Done(now, 1, step, 3*time.Millisecond)
+			yields = step.Yields
+		}
+		if yields != wantYields {
+			t.Errorf("with a log that grows by %d bytes in each step, it yields: %t", growth, yields)
+		}
+	}
+}

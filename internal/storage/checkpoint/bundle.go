@@ -61,6 +61,8 @@ type Bundler struct {
 	of         span
 	body       wire.Writer
 	end, bytes int
+	// FoldedBytes is what its steps have read so far.
+	FoldedBytes int64
 }
 
 // BeginBundle starts a bundle with the first of the wanted chunks, and as many more as make
@@ -93,7 +95,8 @@ func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
 			break
 		}
 		p.body.Bytes(compressed)
-		stepBytes -= r.found.rawBytes(of.end)
+		folded := r.found.rawBytes(of.end)
+		stepBytes, p.FoldedBytes = stepBytes-folded, p.FoldedBytes+folded
 	}
 	if of.end == of.first {
 		return nil, 0, cmp.Or(err, ErrGone)
