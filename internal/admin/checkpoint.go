@@ -1,6 +1,10 @@
 package admin
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/tallyhouse/tallyhouse/internal/health"
+)
 
 func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 	if err := s.Replica.Checkpoint(r.Context()); err != nil {
@@ -12,6 +16,10 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) serveBackup(w http.ResponseWriter, r *http.Request) {
+	if reason := s.Replica.Status().NotReady; reason == health.NoMajority || reason == health.Unverified {
+		http.Error(w, reason.Explain(), http.StatusServiceUnavailable) // no checkpoint could be chosen
+		return
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	stream := &backupStream{w: w}
 

@@ -35,6 +35,14 @@ const (
 	// MoreClocks is how long a replica that starts among clocks that disagree waits for the silent ones.
 	// After a power cut their replicas are likely to be starting too.
 	MoreClocks = 2 * time.Second
+	// Reread is how long a replica leaves a damaged folder alone before it tries it again. In that
+	// time it hears many beacons, and so learns whether the others can rebuild it.
+	Reread = 2 * time.Second
+	// BackupLook is how often `backup` asks after the replica that it waits for, and BackupSilent how
+	// long that may fail to answer, or be unready, before the next is tried.
+	BackupLook, BackupSilent = time.Second, 10 * time.Second
+	// BackupStalled is how long that replica may neither merge nor send. A working one does one or the other many times a second.
+	BackupStalled = time.Minute
 	// ShutdownStep is what each step of a shutdown gets: more than a command's deadline,
 	// and together less than a service manager waits.
 	ShutdownStep = 6 * time.Second

@@ -117,8 +117,21 @@ func (s *Summary) count(e *quota.Entry) {
 
 func utc(t command.Time) time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// Save has the replica at addr take a checkpoint, and stores it at path.
+// Save has the replica at addr take a checkpoint, and stores it at path. It gives up on
+// a replica that is frozen, cut off or stuck.
 func Save(ctx context.Context, client status.Client, addr, path string, progress Progress) (Summary, error) {
+	watched, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var w watch
+	go w.run(watched, cancel, func(ctx context.Context) (replica.Status, error) { return client.Replica(ctx, addr) })
+	summary, err := fetch(watched, client, addr, path, w.counting(progress))
+	if err != nil && watched.Err() != nil {
+		err = context.Cause(watched)
+	}
+	return summary, err
+}
+
+func fetch(ctx context.Context, client status.Client, addr, path string, progress Progress) (Summary, error) {
 	body, err := client.Do(ctx, http.MethodPost, addr, "/admin/backup")
 	if err != nil {
 		return Summary{}, err
