@@ -232,3 +232,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 178: [Barriers starved long writes](178-barriers-starved-long-writes.md)
 - 142: [Copies of a rotten value outvoted the sound replicas](142-copies-of-a-rotten-value-outvoted-the-sound-replicas.md)
 - 148: [A merge kept a second copy of the state](148-a-merge-kept-a-second-copy-of-the-state.md)
+- 179: [A catch-up starved beside busy programs](179-a-catch-up-starved-beside-busy-programs.md)
+- 180: [A replica passed bounds that its peers had forgotten](180-a-replica-passed-bounds-that-its-peers-had-forgotten.md)
+- 181: [A read error at a start lasted until a restart](181-a-read-error-at-a-start-lasted-until-a-restart.md)
+- 182: [A backup waited for ever on its first replica](182-a-backup-waited-for-ever-on-its-first-replica.md)
+- 270: [A removed log file ended its replica](270-a-removed-log-file-ended-its-replica.md)

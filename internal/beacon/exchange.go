@@ -3,6 +3,7 @@ package beacon
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/catchup"
@@ -52,8 +53,8 @@ type peer struct {
 	Beacon
 	heardAt   time.Duration
 	heardWall command.Time
-	// knownRoom is zero until it has been seen to vote. It is kept while the peer is away,
-	// since that will need room for all that it misses.
+	// knownRoom is zero until it has been assumed, or seen to vote. It is kept while the peer
+	// is away, since that will need room for all that it misses.
 	knownRoom quota.Footprint
 	writeGap  writeGap
 }
@@ -127,6 +128,21 @@ func (e *Exchange) News(peer int) *News { return &e.peers[peer].News }
 // Silence returns the time since a peer's last beacon.
 func (e *Exchange) Silence(now time.Duration, peer int) time.Duration {
 	return now - e.peers[peer].heardAt
+}
+
+// AssumeRoom sets a peer's room until its beacons say otherwise.
+func (e *Exchange) AssumeRoom(peer int, room quota.Footprint) {
+	if peer != e.cfg.ID {
+		e.peers[peer].knownRoom = room
+	}
+}
+
+// KnownRoom returns the room that a peer counts with in LeastRoom.
+func (e *Exchange) KnownRoom(peer int) quota.Footprint { return e.peers[peer].knownRoom }
+
+// AnyLargerRoom reports whether some peer has room, of either kind, for more than the given one.
+func (e *Exchange) AnyLargerRoom(own quota.Footprint) bool {
+	return slices.ContainsFunc(e.peers, func(p peer) bool { return p.Room.AtMost(own) != p.Room })
 }
 
 // LeastRoom returns the room for keys that every replica has, given this one's own.

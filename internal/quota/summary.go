@@ -26,6 +26,9 @@ type Summary struct {
 	sparedNodeBytes int64
 }
 
+// Footprint is the machine's.
+func (s *Summary) Footprint() Footprint { return s.records.plus(s.sessions) }
+
 // Summary takes a few nanoseconds.
 func (m *Machine) Summary() (s Summary) {
 	m.Summarize(&s)

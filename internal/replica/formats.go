@@ -35,7 +35,7 @@ func (l *life) labelAndDo(work func() error) error {
 		if err := l.label.raise(l.Handover.format.Get()); err != nil {
 			return err
 		}
-		if err := l.label.writeName(); err != nil {
+		if err := l.label.writeNews(); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 		return
 	}
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
-		n.intake.confine()
+		n.followRooms()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
@@ -33,7 +34,13 @@ type label struct {
 	// retired means that another process has taken the id over. Starting this
 	// one again would take it back, and a supervisor would do so for ever.
 	retired bool
+	// rooms is what each replica's bounds leave for keys, as last heard. One that is away will
+	// need room for all that it misses, however often the others start meanwhile.
+	rooms rooms
 }
+
+// rooms is by replica id.
+type rooms [paxos.MaxReplicas]quota.Footprint
 
 func (l label) write(folder disk.Folder) error {
 	var w wire.Writer
@@ -43,6 +50,10 @@ func (l label) write(folder disk.Folder) error {
 	w.Fixed(l.salt)
 	l.name.Write(&w)
 	w.Bool(l.retired)
+	for _, room := range l.rooms {
+		w.Uint(uint64(room.MemoryBytes))
+		w.Uint(uint64(room.SnapshotBytes))
+	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
 
@@ -57,7 +68,10 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool()}
+	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}}
+	for id := range l.rooms {
+		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
+	}
 	return l, r.End()
 }
 
@@ -83,8 +97,9 @@ type keptLabel struct {
 	supported format.Range
 	// durable is the format that the disk is known to show.
 	durable format.Highest
-	// newName is one that the label has yet to be given.
-	newName atomic.Pointer[lineage.Name]
+	// newName and newRooms are what the label has yet to be given.
+	newName  atomic.Pointer[lineage.Name]
+	newRooms atomic.Pointer[rooms]
 
 	mu sync.Mutex
 	// label is what the disk should say, unless it has been removed.
@@ -113,17 +128,25 @@ func (k *keptLabel) raise(f format.Number) error {
 // rename has the next disk work put a name in the label. It does not wait for the disk.
 func (k *keptLabel) rename(name lineage.Name) { k.newName.Store(&name) }
 
-func (k *keptLabel) writeName() error {
-	name := k.newName.Swap(nil)
-	if name == nil {
+// noteRooms is like rename.
+func (k *keptLabel) noteRooms(r rooms) { k.newRooms.Store(&r) }
+
+func (k *keptLabel) writeNews() error {
+	if k.newName.Load() == nil && k.newRooms.Load() == nil {
 		return nil
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.removed || k.label.name == *name {
+	before := k.label
+	if name := k.newName.Swap(nil); name != nil {
+		k.label.name = *name
+	}
+	if rooms := k.newRooms.Swap(nil); rooms != nil {
+		k.label.rooms = *rooms
+	}
+	if k.removed || k.label == before {
 		return nil
 	}
-	k.label.name = *name
 	return k.label.write(k.folder)
 }
 

@@ -40,10 +40,13 @@ type applier struct {
 	format format.Number
 	// sweeping means that the executor has a step of reclaiming to do.
 	sweeping bool
+	// weighing means that it is about to compare the keys with the bounds.
+	weighing bool
 }
 
 // learn gives the executor what the protocol has chosen, by either path, and reports whether there may be more.
 func (a *applier) learn() (more bool) {
+	a.stopIfOutgrown()
 	more = a.learnOrdered()
 	if a.room.mayApply(true) {
 		for c := range a.paxos.LearnFast() {

@@ -40,6 +40,8 @@ type Node struct {
 	reporter  *reporter
 
 	choresAt time.Duration
+	// rereadAt is when a blank Node tries its folder again.
+	rereadAt time.Duration
 	// toldOfOldPeer means that a peer in a format which is too old has been logged.
 	toldOfOldPeer bool
 	// toldOfCopy has a bit for each peer whose other history has been logged.
@@ -53,7 +55,7 @@ func newNode(s Settings, env Env) *Node {
 		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
 		Calendar: s.Calendar,
 	})
-	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil)}
+	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
 }
 
 // wire gives a blank Node the rest of its parts.

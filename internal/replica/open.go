@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
 
@@ -30,8 +31,10 @@ func Open(s Settings, env Env) (*Node, error) {
 	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
 	s.Protocol.FoundingFormat = s.Formats.Newest
 	n := newNode(s, env)
+	began := n.now
 	err := n.recover()
 	if err == nil {
+		s.Handover.damage = ""
 		return n, nil
 	}
 	n.Close()
@@ -51,12 +54,18 @@ func Open(s Settings, env Env) (*Node, error) {
 		return nil, errors.New("the folder is not formatted, and there is no other replica to join: run init first")
 	case damaged:
 		s.trace.Print("found its disk damaged")
-		s.Log.Error("the folder is damaged; it will be rebuilt once a majority of the other replicas is running", "cause", err)
+		if s.Handover.damage != err.Error() {
+			s.Log.Error("the folder is damaged; it will be rebuilt once a majority of the other replicas is running, and read again until then", "cause", err)
+		}
+		s.Handover.damage = err.Error()
 	default:
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
 	}
 	waiting := newNode(s, env)
 	waiting.beacons.Adopt(n.Name())
+	if damaged { // a large folder is slow to read, and the peers must be heard in between
+		waiting.rereadAt = waiting.now + max(timeouts.Reread, waiting.now-began)
+	}
 	return waiting, nil
 }
 
@@ -86,6 +95,7 @@ func (n *Node) recover() error {
 	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base))
 	n.standing.become(replaying)
 	n.wire(f)
+	n.recallRooms(l.rooms)
 	return n.replayLog()
 }
 
@@ -102,7 +112,7 @@ type loadedFolder struct {
 // load keeps whatever it has opened or read, even if it fails.
 func (f *loadedFolder) load(s *Settings, env Env) (err error) {
 	options := s.Bounds.storeOptions()
-	options.GiveWay = env.GiveWay
+	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.holdAtLoad
 	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {
 		return err
 	}
@@ -147,7 +157,7 @@ func (f *loadedFolder) close() {
 func (n *Node) replayLog() error {
 	head := n.paxos.Base()
 	n.room.tellProtocol()
-	err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay)
+	err := n.log.replay(n.applier.applyExtension, n.afterReplayedGroup)
 	if err == nil {
 		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.hold(m) }, nil)
 		n.executor.Flush()
@@ -168,12 +178,26 @@ func (n *Node) replayLog() error {
 	return n.log.verify()
 }
 
+func (n *Node) afterReplayedGroup() error {
+	if err := n.saved.saveDuringReplay(); err != nil {
+		return err
+	}
+	return n.Bounds.holdAtReplay(n.executor.Borrow())
+}
+
 // awaitCluster is all that a blank Node does. It touches the folder only once a
 // majority of the others can refill it, because until then an operator may
-// need whatever is left there.
+// need whatever is left there. Meanwhile it reads a damaged one again now and then:
+// storage that comes up late gives the same errors as storage that is broken.
 func (n *Node) awaitCluster() {
 	name, ok := n.beacons.VotingCluster(n.now)
-	if !ok || n.busy > 0 || n.err != nil {
+	if n.busy > 0 || n.err != nil {
+		return
+	}
+	if !ok {
+		if n.now >= n.rereadAt {
+			n.stop(ErrReopen)
+		}
 		return
 	}
 	// The next Node raises the format to the cluster's, with the first frame that it hears.

@@ -60,6 +60,8 @@ type Handover struct {
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.
 	vouched bool
+	// damage is what was last logged of a folder that cannot be opened.
+	damage string
 	// history is shared, so that a stream goes on while a fetched state is loaded.
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold

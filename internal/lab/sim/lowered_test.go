@@ -47,3 +47,62 @@ func TestAnIdleClusterShrinksToALoweredBound(t *testing.T) {
 		})
 	}
 }
+
+// raisedWhileOneIsDown gives two replicas of three a larger bound, and then runs the rest.
+func raisedWhileOneIsDown(t *testing.T, rest func(s *storm, small *machine)) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	shape := randomShape(rng).withRealBounds(rng)
+	shape.replicas, shape.scrubPeriod, shape.strictStart = 3, time.Hour, false
+	w := newWorld(shape, rng, nil)
+	result := w.run(1, func() {
+		s := &storm{world: w, copies: make([]*disktest.Memory, w.replicas)}
+		others, small := w.machines[:2], w.machines[2]
+		for _, m := range w.machines {
+			m.start()
+		}
+		s.requireAnswers(w.machines)
+		for _, m := range w.machines {
+			m.kill()
+		}
+		small.maxDiskBytes, w.maxDiskBytes = leastDiskBytes, 4*leastDiskBytes
+		for _, m := range others {
+			m.start()
+		}
+		rest(s, small)
+	})
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
+}
+
+func TestReplicasRememberTheBoundsOfOneThatIsDown(t *testing.T) {
+	t.Parallel()
+	raisedWhileOneIsDown(t, func(s *storm, small *machine) {
+		if full := s.newBallast().add(mostBatches); !full {
+			s.failf("they took more keys than the smallest replica has room for")
+		}
+		if small.start(); !s.runUntil(recoveryLimit, small.ready) {
+			s.failf("it does not return: %v", small.outgrown)
+		}
+		s.finish()
+	})
+}
+
+// Its bound is lowered while it is down, so the others cannot know, and it reads their log.
+func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	raisedWhileOneIsDown(t, func(s *storm, small *machine) {
+		small.maxDiskBytes = 0
+		small.start()
+		s.requireAnswers(s.machines)
+		s.runFor(time.Second)
+		small.kill()
+		small.maxDiskBytes = leastDiskBytes
+		s.newBallast().add(mostBatches)
+		small.start()
+		if s.runUntil(recoveryLimit, func() bool { return small.outgrown != nil }); small.outgrown == nil {
+			s.failf("it goes on:%s", s.describe())
+		}
+		s.finish()
+	})
+}

@@ -32,8 +32,10 @@ type machine struct {
 	process *process
 	// Both its clocks have gained so much by racing, and still do so from racesSince, unless that is zero.
 	gained, racesSince time.Duration
-	// logBytes, if set, overrides the shape's.
-	logBytes int64
+	// logBytes and maxDiskBytes, if set, override the shape's.
+	logBytes, maxDiskBytes int64
+	// outgrown is why it stopped, if that was for bounds of its own that are too small.
+	outgrown error
 	// diskStalledUntil holds back the log's writes, and snapshotsStalledUntil
 	// those of checkpoints and transfers.
 	diskStalledUntil, snapshotsStalledUntil time.Duration
@@ -120,7 +122,7 @@ func (w *world) foundMachine(id int) *machine {
 
 func (m *machine) bounds() replica.Bounds {
 	s := m.w.shape
-	if s.maxDiskBytes > 0 {
+	if s.maxDiskBytes = cmp.Or(m.maxDiskBytes, s.maxDiskBytes); s.maxDiskBytes > 0 {
 		return s.realBounds()
 	}
 	s.logBytes = cmp.Or(m.logBytes, s.logBytes)
@@ -193,6 +195,9 @@ func (p *process) exit(err error) {
 	case p.w.releasesDiffer && errors.As(err, &p.refusal):
 		p.w.reach("refused a format")
 		p.kill()
+	case p.maxDiskBytes != 0 && strings.HasSuffix(err.Error(), ": raise it"):
+		p.outgrown = err
+		p.kill()
 	case p.zombie && (p.disk.Failed() || errors.Is(err, paxos.ErrSuperseded)):
 		p.kill()
 	case p.rivalled && errors.Is(err, paxos.ErrSuperseded):
@@ -234,9 +239,18 @@ func (m *machine) kill() {
 // checkKeys holds the state machine to its bounds after every batch: live, in a replay
 // and in a catch-up. What has ended and is not swept yet counts too.
 func (p *process) checkKeys(size quota.Footprint) {
-	if most := p.settings.Bounds.Machine.MaxFootprint(); size.MemoryBytes > most.MemoryBytes || size.SnapshotBytes > most.SnapshotBytes {
+	if most := p.mostKeys(); size.MemoryBytes > most.MemoryBytes || size.SnapshotBytes > most.SnapshotBytes {
 		p.w.failf("replica %d holds %+v, and may hold %+v", p.id, size, most)
 	}
+}
+
+// mostKeys allows one whose bounds are smaller than its peers' the commands that are on their way when it notices.
+func (p *process) mostKeys() quota.Footprint {
+	most := p.settings.Bounds.Machine.MaxFootprint()
+	if p.maxDiskBytes != 0 {
+		most.SnapshotBytes += p.settings.Bounds.ChangesBytes
+	}
+	return most
 }
 
 // checkChanges holds them to their memory, and the half that they may run over

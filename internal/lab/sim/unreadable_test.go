@@ -59,6 +59,27 @@ func TestReadErrorsOnEveryReplicaDestroyNothing(t *testing.T) {
 	requireLastLine(t, s, `GET key-7 via 2: "2"`)
 }
 
+func TestAReadErrorThatPassesNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"label", "log-0", "state-segments"} {
+		s := newStory(plainShape(3))
+		s.play(t, func() {
+			s.do(savedAndLogged...)
+			s.do("crash 012")
+			for _, m := range s.machines[:2] {
+				m.spoiled = true
+				m.failReads(prefix, syscall.EIO)
+			}
+			s.do("start 012", "wait 3s")
+			for _, m := range s.machines {
+				m.failReads("", nil)
+			}
+			s.do("wait 2s", "until ready 2", "ask via 2 GET key-7")
+		})
+		requireLastLine(t, s, `GET key-7 via 2: "2"`)
+	}
+}
+
 func TestAnErrorThatIsNotTheDatasIsNoReasonToRebuild(t *testing.T) {
 	t.Parallel()
 	s := newStory(plainShape(3))

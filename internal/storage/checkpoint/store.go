@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
@@ -32,6 +33,10 @@ type Options struct {
 	Bytes int64
 	// GiveWay, unless it is nil, is called every few hundred entries while chunks are folded.
 	GiveWay func()
+	// LoadBytes is about how much Load has in memory at once. Zero means no limit.
+	LoadBytes int64
+	// CheckLoad, unless it is nil, is called after each such part. Its error ends the Load.
+	CheckLoad func(*quota.Machine) error
 }
 
 func (o *Options) giveWay() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
@@ -187,4 +188,19 @@ func FuzzCatalog(f *testing.F) {
 			opened.View().Offer()
 		}
 	})
+}
+
+func TestALoadGoesInPartsAndEndsAtTheFirstThatIsRefused(t *testing.T) {
+	t.Parallel()
+	h := newHistory(1).fill(0, fullKeys)
+	n, machine, errFull := newNode(t, h).merge(h.last()), quota.NewMachine(machineConfig), errors.New("full")
+	n.LoadBytes, n.CheckLoad = 2<<10, func(m *quota.Machine) error {
+		if m.Keys() > fullKeys/4 {
+			return errFull
+		}
+		return nil
+	}
+	if err := n.Load(machine, inOrder); err != errFull || machine.Keys() > fullKeys/3 {
+		t.Errorf("it loaded %d keys: %v", machine.Keys(), err)
+	}
 }
