@@ -17,6 +17,10 @@ majority. And a silent peer's reading ran on for ever, by the listener's own ste
 - A replica without a fresh majority proposes no commands, since its stamps stand still.
 - A replica that starts waits two seconds if the silent clocks could change the time by 250 ms. If the
   cluster has no agreed clock, it waits until they cannot: nothing else limits how far back a slow clock would put it.
+- A replica that starts with its calendar behind the agreed clock is one of the wrong minority, so the rest of
+  its majority includes a right one. It takes its floor from them. Without that, a rolling restart of three
+  replicas with two slow clocks lost up to a second each time, which a check under load found. The argument fails in a cluster
+  whose time is already ahead of right clocks: there, two fast ones that are alone with a starting replica can take it further.
 
 **What cannot be mended.** Three replicas start after a stop, and two are down. Their clocks show T, T and
 T − 1 h, and the agreed clock is T − 1 h too. Either the stop took an hour and one clock is slow, or it took
@@ -25,7 +29,7 @@ the second case, and refusing to serve would break the promise of a connected ma
 
 **Tests.** `clock.TestARacingMinorityDoesNotHurryTime` replaces the test above. It races both clocks of every
 size of minority, with and without a lead, and allows 100 ms where that allowed a second. Beside it are
-`TestFastClocksDoNotRuleABareMajority` and four more. The simulator now sets any minority of clocks wrong or racing, holds barriers' stamps to
+`TestFastClocksDoNotRuleABareMajority` and six more. The simulator now sets any minority of clocks wrong or racing, holds barriers' stamps to
 true time too, and has a long trial, `TestAMinorityOfClocksCannotHurryTime`. The fault suite has "two fast clocks".
 The planted bugs are in `clocks.patch`.
 
@@ -35,8 +39,10 @@ The planted bugs are in `clocks.patch`.
 |---|---|---|
 | two clocks an hour fast, at a start | an hour ahead, for good | exact; ready 2 s later |
 | one or two clocks an hour slow, running | exact with one; 1% slow with two | within 10 ms after ten minutes |
-| one clock slow, and its replica starts | exact | ready 2 s later; behind by the stop, and by up to a second before it |
+| one clock an hour slow, and all three start; or two, that start in turn | exact with one; 1% slow with two | within 10 ms; ready up to 2 s later |
+| one clock behind by less than the stop; or two slow ones that start together | exact with one; behind with two | ready 2 s later; behind by at most the stop, and a second before it |
 | the same in a cluster's first second, or at its founding | served | waits for a fourth, or for the clock |
 
-The third row is a known issue: when a fourth returns, time jumps, and what was made in between ends early by
-the lag. After a pause of over a second, commands wait for a round of beacons, which takes up to 60 ms. Speed was not measured.
+With five real processes, two of them killed and two with clocks two hours slow, `TIME` stayed within 6 ms through five restarts in turn.
+The fourth row is a known issue: when a fourth returns, time jumps, and what was made in between ends early by
+the lag. After a pause of over a second, commands wait for a round of beacons, which takes up to 60 ms. A beacon is a byte longer. Speed was not measured.

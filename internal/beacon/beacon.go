@@ -68,6 +68,7 @@ func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Durati
 func (b *Beacon) Write(w *wire.Writer) {
 	w.Fixed(uint64(b.time.Wall))
 	w.Fixed(uint64(b.time.Floor))
+	w.Bool(b.time.Starting)
 	b.NewestFormat.Write(w)
 	w.Bool(b.Voting)
 	w.Uint(b.AwaitedCut)
@@ -83,7 +84,7 @@ func (b *Beacon) Write(w *wire.Writer) {
 
 // Read reads what Write wrote.
 func Read(r *wire.Reader) *Beacon {
-	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
+	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed()), Starting: r.Bool()}}
 	b.NewestFormat = format.Read(r)
 	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
 	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}

@@ -49,13 +49,22 @@ type peer struct {
 	wall  bracket
 	floor floor
 	// askedAt is when this replica sent the latest message that the peer has echoed.
-	askedAt time.Duration
+	askedAt  time.Duration
+	starting bool
 }
 
 func (p *peer) fresh(now time.Duration) bool { return p.wall.known() && now-p.askedAt <= freshFor }
 
+func (p *peer) vouches(now, readEvery time.Duration) command.Time {
+	return max(p.wall.earliest(now), p.floor.seenFromAfar(now, readEvery))
+}
+
 // Reading is what a replica tells its peers of its clocks.
-type Reading struct{ Wall, Floor command.Time }
+type Reading struct {
+	Wall, Floor command.Time
+	// Starting means that the sender has not found the time yet.
+	Starting bool
+}
 
 // New returns a Clock that has heard from nobody.
 func New(replicas int, readEvery time.Duration) Clock {
@@ -66,6 +75,7 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
+	p.starting = r.Starting
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
@@ -105,9 +115,27 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 		return false
 	}
 	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
+	if wall+command.Time(floorSpread) < c.floor.at(now) {
+		c.borrowFloor(now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
+	}
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled || waited && c.majorityHasFloors(now)
 	return waited && !c.known
+}
+
+// borrowFloor is for a starting replica whose calendar is behind a time that was agreed. It is then one of
+// the wrong minority, so of the peers that make a majority with it, some are right. It takes their floors
+// at once, and their calendars only if no more machines turn up.
+func (c *Clock) borrowFloor(now time.Duration, calendars bool) {
+	theirs := c.byMajority(now, command.Never, 0, func(p *peer) command.Time {
+		if calendars {
+			return p.vouches(now, c.readEvery)
+		}
+		return p.floor.seenFromAfar(now, c.readEvery)
+	})
+	if theirs != command.Never && theirs > c.floor.at(now) {
+		c.floor = floor{time: theirs, since: now}
+	}
 }
 
 // Stamp returns the cluster's time, which is never before the agreed clock.
@@ -138,23 +166,29 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	if c.known && c.Fresh(now) {
 		// Commands carry the time into their keys before any barrier agrees on it.
 		reached, c.last = max(reached, c.vouched(wall, now, 0)), c.Stamp(agreed, wall, now)
-		own = min(own, c.last+command.Time(floorSpread))
+		if !c.hearsStart(now) { // which may hold time back until it has borrowed this floor
+			own = min(own, c.last+command.Time(floorSpread))
+		}
 	}
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
-	return Reading{wall, own}
+	return Reading{Wall: wall, Floor: own, Starting: !c.known}
 }
 
 // vouched is the time that a majority has certainly reached, if the silent machines are at silent.
 func (c *Clock) vouched(wall command.Time, now time.Duration, silent command.Time) command.Time {
 	return c.byMajority(now, max(wall, c.floor.at(now)), silent, func(p *peer) command.Time {
-		return max(p.wall.earliest(now), p.floor.seenFromAfar(now, c.readEvery))
+		return p.vouches(now, c.readEvery)
 	})
 }
 
 // latestWall is the most that a majority's calendars can show, if the silent machines' show silent.
 func (c *Clock) latestWall(wall command.Time, now time.Duration, silent command.Time) command.Time {
 	return c.byMajority(now, wall, silent, func(p *peer) command.Time { return p.wall.latest(now) })
+}
+
+func (c *Clock) hearsStart(now time.Duration) bool {
+	return slices.ContainsFunc(c.peers, func(p peer) bool { return p.starting && p.fresh(now) })
 }
 
 func (c *Clock) majorityHasFloors(now time.Duration) bool {

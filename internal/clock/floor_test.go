@@ -246,6 +246,29 @@ func TestSlowClocksInABareMajorityLoseNoTime(t *testing.T) {
 	c.wantLead(0, 10*ms)
 }
 
+func TestSlowClocksThatRestartInTurnLoseNoTime(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(0, -h, -h)
+	c.machines[3].down, c.machines[4].down, c.leaderless = true, true, true
+	for _, m := range c.machines[:3] {
+		m.down = true
+		c.run(10 * s)
+		m.down, m.Clock = false, New(5, readEvery)
+		c.run(3 * s)
+		c.wantLead(0, 10*ms)
+	}
+}
+
+func TestOneSlowClockLosesNoTimeInAPowerCut(t *testing.T) {
+	c := newCluster(t, 5)
+	c.restartAll()
+	c.elapsed += time.Minute
+	c.set(0, -h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.run(3 * s)
+	c.wantLead(0, 10*ms)
+}
+
 func TestAStartWaitsForClocksThatCouldSettleADispute(t *testing.T) {
 	for _, agreed := range []bool{true, false} {
 		c := newCluster(t, 5)
@@ -283,7 +306,7 @@ func TestAFloorIsBelievedToGoBackOnlyWhenItStaysBack(t *testing.T) {
 	c := havingRead(0, 0, 0)
 	hear := func(floor, now time.Duration) time.Duration {
 		for peer := 1; peer <= 3; peer++ {
-			c.Heard(peer, Reading{noon, noon + command.Time(floor)}, now)
+			c.Heard(peer, Reading{Wall: noon, Floor: noon + command.Time(floor)}, now)
 			c.Echoed(peer, noon, now, now)
 		}
 		return time.Duration(c.Stamp(0, noon, now) - noon)

@@ -28,11 +28,11 @@ func TestMostClocksAreAheadAtAStart(t *testing.T) {
 
 // No replica can tell this from a short stop after which two clocks are a minute ahead.
 func TestASlowClockStartsInABareMajority(t *testing.T) {
-	knownbug.Expect(t, "If a replica with a slow clock starts while two others are down, time lags.", func() error {
+	knownbug.Expect(t, "If replicas with slow clocks start while two others are down, time may lag.", func() error {
 		c := newCluster(t, 5)
 		c.restartAll()
 		c.elapsed += time.Minute
-		c.set(0, -h)
+		c.set(0, -time.Minute)
 		c.machines[3].down, c.machines[4].down = true, true
 		c.run(5 * s)
 		return c.checkTrueTime()
