@@ -17,7 +17,10 @@ const writersInARow = 4
 // connections with replies to write go before those with requests to read. That
 // work has been paid for, and what is left unread costs nothing yet.
 type pool struct {
+	// maxWorkers is zero in a process with one thread. There a worker would keep the loop waiting for
+	// milliseconds, and then wait as long itself while the loop rests. So the loop helps instead.
 	maxWorkers int
+	helped     stint // the loop's latest
 
 	mu sync.Mutex
 	// line holds the shares that have connections waiting, and byUser finds them.
@@ -30,23 +33,24 @@ type pool struct {
 
 // share is one user's waiting connections.
 type share struct {
-	user             string
-	writers, readers fifo[*task]
+	user    string
+	writers fifo[*task]
+	readers readers
 	// written counts the writers since the last reader.
 	written int
 	// used is the time that its connections have run in this turn.
 	used time.Duration
 }
 
-func (c *pool) post(t *task) {
+func (c *pool) post(t *task, at time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.shareOf(t.user); t.woken.Load() {
 		s.writers.push(t)
 	} else {
-		s.readers.push(t)
+		s.readers.push(t, at)
 	}
-	if c.cost += t.cost; c.cost > time.Duration(c.workers)*slice && c.workers < c.maxWorkers || c.workers == 0 {
+	if c.cost += t.cost; c.workers < c.maxWorkers && (c.workers == 0 || c.cost > time.Duration(c.workers)*slice) {
 		c.workers++
 		go c.work()
 	}
@@ -64,26 +68,61 @@ func (c *pool) shareOf(user string) *share {
 	return s
 }
 
+// A stint is one run of a connection, for which its user is still to be charged.
+type stint struct {
+	user string
+	took time.Duration
+}
+
 func (c *pool) work() {
-	var user string
-	var took time.Duration
-	for t := c.take(user, took); t != nil; t = c.take(user, took) {
-		began := now()
-		user = t.user
-		ended, again := t.run(onPool, began, began+slice)
-		if took = ended - began; again && (t.isAside || t.preferred.Load()) {
-			t.system.enqueue(t)
-		} else if again {
-			c.post(t)
-		}
-		if took > light {
+	var last stint
+	for c.runNext(&last) {
+		if last.took > light {
 			runtime.Gosched() // with few threads, the loop may be waiting for this one
 		}
 	}
 }
 
+// needsHelp reports whether connections wait that no worker will run.
+func (c *pool) needsHelp() bool {
+	if c.maxWorkers > 0 {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.line) > 0
+}
+
+// help has the loop run such connections for a slice.
+func (c *pool) help() {
+	if !c.needsHelp() {
+		return
+	}
+	for until := now() + slice; c.needsHelp() && now() < until; {
+		c.runNext(&c.helped)
+	}
+	runtime.Gosched() // the loop may not sleep for long, and nothing else runs until it does
+}
+
+// runNext runs one connection, and reports whether there was any.
+func (c *pool) runNext(last *stint) bool {
+	began := now()
+	t := c.take(last.user, last.took, began)
+	if t == nil {
+		return false
+	}
+	last.user = t.user
+	ended, again := t.run(onPool, began, began+slice)
+	if last.took = ended - began; again && (t.isAside || t.preferred.Load()) {
+		t.system.enqueue(t)
+	} else if again {
+		c.post(t, ended)
+	}
+	return true
+}
+
 // take charges a user for the worker's last run. It returns nil if the worker is to end.
-func (c *pool) take(user string, took time.Duration) (t *task) {
+func (c *pool) take(user string, took, at time.Duration) (t *task) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.line) == 0 {
@@ -98,12 +137,12 @@ func (c *pool) take(user string, took time.Duration) (t *task) {
 		c.line.push(c.line.pop())
 	}
 	s := c.line[0]
-	if len(s.writers) > 0 && (s.written < writersInARow || len(s.readers) == 0) {
+	if len(s.writers) > 0 && (s.written < writersInARow || s.readers.len() == 0) {
 		t, s.written = s.writers.pop(), s.written+1
 	} else {
-		t, s.written = s.readers.pop(), 0
+		t, s.written = s.readers.pop(at), 0
 	}
-	if len(s.writers)+len(s.readers) == 0 {
+	if len(s.writers)+s.readers.len() == 0 {
 		c.spare = c.line.pop()
 		delete(c.byUser, s.user)
 	}
@@ -122,5 +161,12 @@ func (f *fifo[T]) pop() (item T) {
 	} else {
 		*f = (*f)[1:]
 	}
+	return item
+}
+
+func (f *fifo[T]) popNewest() (item T) {
+	last := len(*f) - 1
+	item, (*f)[last] = (*f)[last], item
+	*f = (*f)[:last]
 	return item
 }

@@ -35,7 +35,8 @@ func newSystem(l *Loop) system {
 		return newPortable()
 	}
 	// One thread is the loop's, and one is for the disk and everything else.
-	e.pool.maxWorkers, e.pool.byUser = max(1, runtime.GOMAXPROCS(0)-2), map[string]*share{}
+	threads := runtime.GOMAXPROCS(0)
+	e.pool.maxWorkers, e.pool.byUser = max(min(threads-1, 1), threads-2), map[string]*share{}
 	return e
 }
 
@@ -97,7 +98,7 @@ func (e *epoll) look() bool {
 		}
 		seen, more = seen+len(events), len(events) == len(e.events)
 	}
-	return seen > 0 || len(e.due) > 0
+	return seen > 0 || len(e.due) > 0 || e.pool.needsHelp()
 }
 
 func (e *epoll) poll() []unix.EpollEvent {
@@ -119,7 +120,7 @@ func (e *epoll) serve() {
 	for _, t := range tasks {
 		total += t.cost
 	}
-	own := tasks[:0]
+	own, at := tasks[:0], now()
 	for _, t := range tasks {
 		switch preferred := t.preferred.Load(); {
 		case t.isAside || preferred && t.cost > light:
@@ -127,10 +128,11 @@ func (e *epoll) serve() {
 		case preferred || total <= light:
 			own = append(own, t)
 		default:
-			e.pool.post(t)
+			e.pool.post(t, at)
 		}
 	}
 	e.runOnLoop(own)
+	e.pool.help()
 	clear(tasks)
 	e.serving = tasks
 }
@@ -142,7 +144,7 @@ func (e *epoll) runOnLoop(tasks []*task) {
 	for _, t := range tasks {
 		var again bool
 		if at > overdueAt && !t.preferred.Load() {
-			e.pool.post(t)
+			e.pool.post(t, at)
 		} else if at, again = t.run(onLoop, at, overdueAt); again {
 			e.enqueue(t)
 		}
@@ -156,6 +158,9 @@ func (e *epoll) sleep(d time.Duration) {
 }
 
 func (e *epoll) rest(d time.Duration) {
+	if e.pool.needsHelp() {
+		return
+	}
 	timeout := unix.NsecToTimespec(int64(d))
 	unix.Nanosleep(&timeout, nil)
 }

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"io"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -68,4 +69,21 @@ func TestFreshBytesDoNotHideHowLongOthersHaveWaited(t *testing.T) {
 	if c.Run(func() { c.Read(make([]byte, 8)); age = c.Age() }); age < lain {
 		t.Errorf("bytes that had lain for %v had an age of %v", lain, age)
 	}
+}
+
+func TestWithOneThreadTheLoopRunsEveryConnection(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	l := Start()
+	defer l.Close()
+	pool := &l.system.(*epoll).pool
+	c, _ := connect(t, l)
+	task := c.link.(*task)
+	task.cost = 2 * light // so it is left to the pool
+	c.Run(func() {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		if task.place != onPool || pool.workers != 0 {
+			t.Errorf("it ran in place %d, beside %d workers", task.place, pool.workers)
+		}
+	})
 }
