@@ -48,4 +48,7 @@ func (l *CallLimit) Judge(now, trip, baseline time.Duration) {
 	}
 }
 
+// Restart is for when a call has found no room in the cluster.
+func (l *CallLimit) Restart() { l.growth = 0 }
+
 func (l *CallLimit) size() int { return leastCalls + int(l.growth) }

@@ -14,8 +14,10 @@ const (
 	// commands might never show as DeepPipeline of them.
 	deepBytes = 32 << 10
 	// batchGap is the longest mean time between commands that were sent at once. A program
-	// that writes out a pipeline is many times quicker, and a gateway in a storm is seldom as quick.
+	// that writes out a pipeline is many times quicker.
 	batchGap = 100 * time.Microsecond
+	// longestFalter is how late the kernel may date a loader's first bytes, if both ends are short of CPU.
+	longestFalter = 500 * time.Millisecond
 )
 
 // Backlog describes the commands on a connection that have no reply yet.
@@ -25,13 +27,21 @@ type Backlog struct {
 	Since time.Duration
 }
 
+func long(commands, bytes int) bool { return commands >= DeepPipeline || bytes >= deepBytes }
+
+// halfLong is enough for its retries, with what follows them, to look like a deep pipeline.
+func (b Backlog) halfLong() bool { return long(2*b.Commands, 2*b.Bytes) }
+
 // Inflow tells whether a connection is a deep pipeline, for a front end that can hold its
-// client back. It goes by the present backlog alone. Its zero value is ready for use.
+// client back. That is a long backlog that was sent at once, unless a gateway's retries can
+// explain it (gateway.go). Its zero value is ready for use.
 //
 // An input is all that is read until the socket is empty. Call Begin before its first read
 // is counted, Add for each read, and End once its commands have been passed on.
 type Inflow struct {
 	backlog Backlog
+	input   input
+	pacing  pacing
 	// The input arrived between first and last.
 	first, last time.Duration
 	// endedAt is when the previous input ended.
@@ -51,6 +61,11 @@ func (f *Inflow) Begin(first time.Duration, owed Backlog) {
 	} else {
 		owed.Since, f.deep = first, f.deep && first <= f.endedAt
 	}
+	if owed.Commands == 0 && f.input.piledUp() && first-f.endedAt >= overloadLasts {
+		f.pacing = pacing{} // it fell silent at the end of a batch, which a gateway does not
+	}
+	f.pacing.begin(first, owed)
+	f.input = input{owed: owed.Commands, after: f.last}
 	f.backlog, f.first, f.last = owed, first, first
 }
 
@@ -58,16 +73,42 @@ func (f *Inflow) Begin(first time.Duration, owed Backlog) {
 func (f *Inflow) Add(last time.Duration, commands, bytes int, more bool) {
 	b := &f.backlog
 	b.Commands, b.Bytes, f.last, f.unread = b.Commands+commands, b.Bytes+bytes, max(f.last, last), more
-	f.deep = f.deep || (b.Commands >= DeepPipeline || b.Bytes >= deepBytes) && f.sentAtOnce()
+	in, p := &f.input, &f.pacing
+	in.commands, in.bytes, in.filled = in.commands+commands, in.bytes+bytes, in.filled || more
+	p.add(f.last, commands, bytes)
+	switch {
+	case !p.isGateway():
+		f.deep = f.deep || long(b.Commands, b.Bytes) && f.sentAtOnce()
+	case p.sudden() && long(p.burst.commands, p.burst.bytes):
+		f.deep, f.pacing = true, pacing{}
+	}
 }
 
 // End follows the input's last command.
-func (f *Inflow) End(now time.Duration) { f.unread, f.endedAt = false, now }
+func (f *Inflow) End(now time.Duration) {
+	if f.pacing.learn(&f.input, f.last, f.deep); f.backlog.halfLong() || f.input.piledUp() {
+		f.pacing.retriesUntil = now + overloadLasts
+	}
+	f.unread, f.endedAt, f.deep = false, now, f.deep && !f.pacing.isGateway()
+}
 
 // sentAtOnce is false for a backlog that has only piled up because it was kept waiting.
 func (f *Inflow) sentAtOnce() bool {
 	b := &f.backlog
-	return f.last-b.Since <= time.Duration(b.Commands+b.Bytes/command.BytesPerCost)*batchGap
+	return f.last-b.Since <= cost(b.Commands, b.Bytes)*batchGap
+}
+
+// cost is a factor for the gaps between commands, since long ones take longer to send.
+func cost(commands, bytes int) time.Duration {
+	return time.Duration(commands + bytes/command.BytesPerCost)
+}
+
+// mayProveDeep is for an input that has not all been read.
+func (f *Inflow) mayProveDeep() bool {
+	if f.pacing.isGateway() {
+		return f.pacing.sudden()
+	}
+	return f.sentAtOnce() || f.last-f.backlog.Since <= longestFalter
 }
 
 // Unread reports whether the input goes on.
@@ -78,7 +119,8 @@ func (f *Inflow) Spread() time.Duration { return f.last - f.first }
 
 // Describe adds to terms what is known of the input.
 func (f *Inflow) Describe(terms *submit.Terms) {
-	terms.Spread, terms.Deep = f.Spread(), f.deep || f.unread && f.sentAtOnce()
+	terms.Spread, terms.Deep = f.Spread(), f.deep || f.unread && f.mayProveDeep()
+	terms.Paced = f.pacing.isGateway()
 }
 
 // Surplus is for what has been read and not yet passed on, if its user is overloaded. It returns the

@@ -66,7 +66,7 @@ func TestWhatMakesAPipelineDeep(t *testing.T) {
 		"a shorter one":                {[]read{{commands: DeepPipeline - 1}}, false},
 		"a pipeline in pieces":         {times(10, read{commands: 100, over: ms}), true},
 		"a pipeline of long commands":  {times(2, read{commands: 4, bytes: 4 << 10, over: ms}), true},
-		"a loader that TCP holds back": {append(overflow(2)[:2], times(100, read{commands: 16, over: 50 * ms})...), true},
+		"a loader that TCP holds back": {append(overflow(2)[:2], times(100, read{commands: 16, over: 50 * ms, more: true})...), true},
 		"a loader that falters":        {append([]read{{commands: 400}, {commands: 400, gap: 200 * ms}}, times(4, read{commands: 400})...), true},
 		"a command after a pipeline":   {[]read{{commands: DeepPipeline, answered: true}, {commands: 1, gap: ms}}, false},
 
@@ -77,7 +77,19 @@ func TestWhatMakesAPipelineDeep(t *testing.T) {
 		// The socket is empty for a moment, while the client learns that there is room.
 		"the same, at a distance": {[]read{{commands: 1500, over: second, more: true, answered: true}, {commands: 1500}, {commands: 3000, gap: ms}}, false},
 
-		"a pipeline right after a gateway's backlog": {append(gateway, read{commands: 3000, over: second, answered: true}, read{commands: DeepPipeline}), true},
+		"a gateway that retries what was refused": {append(gateway, read{commands: 3000, over: second, answered: true}, read{commands: DeepPipeline}), false},
+		"a gateway that began with a batch":       {append(overflow(2)[:2], times(100, read{commands: 16, over: 50 * ms})...), false},
+		"a quick gateway that is unanswered":      {times(100, read{commands: 20, gap: 500 * time.Microsecond}), false},
+		"a gateway that writes much at a time": {slices.Concat(
+			slices.Repeat([]read{{commands: 64, gap: 2 * ms}, {commands: 64, gap: 2 * ms, answered: true}}, 200),
+			times(100, read{commands: 192, gap: 2 * ms})), false},
+		"a gateway that was owed nothing when its server stopped": {slices.Concat(
+			gateway, []read{{commands: 20, gap: 10 * ms, answered: true}, {commands: 1600, gap: 2 * second, more: true}}, overflow(15)), false},
+
+		"a loader that a slow program feeds":    {times(300, read{commands: 100, gap: 5 * ms}), true},
+		"a loader that does not buffer":         {times(300, read{commands: 50, gap: 250 * time.Microsecond}), true},
+		"a pipeline on a gateway's connection":  {append(gateway, times(10, read{commands: 100, over: ms / 2, more: true})...), true},
+		"a pipeline after commands that waited": {append(times(300, read{commands: 1, gap: ms, answered: true}), read{commands: DeepPipeline, gap: second}), true},
 	} {
 		if deep, _ := play(c.reads); deep != c.deep {
 			t.Errorf("%s: deep is %t", name, deep)
@@ -100,5 +112,69 @@ func TestALoaderIsDeepHoweverLateItIsRead(t *testing.T) {
 	deep, refused := play([]read{{commands: 800, more: true}, {commands: 800, over: 300 * ms, more: true}, {commands: 10}})
 	if !deep || slices.Max(refused) > 0 {
 		t.Errorf("deep is %t, and these parts were refused: %v", deep, refused)
+	}
+}
+
+// The kernel's dates can spread a loader's first read over a long time, if both ends are short of CPU.
+func TestAFullReadIsRefusedOnlyOfAKnownGateway(t *testing.T) {
+	if _, refused := play([]read{{commands: 1700, over: 300 * ms, more: true}}); refused[0] > 0 {
+		t.Errorf("%.2f of it is refused", refused[0])
+	}
+}
+
+// heldBack has a connection's backlog read in pieces while its user is overloaded. The first piece
+// arrived over some time, and the rest at once, as when TCP delivers what a socket had no room for.
+// It returns how many pieces would be refused whole.
+func heldBack(f *Inflow, now, over time.Duration, owed Backlog, pieces int) (refused int, terms submit.Terms) {
+	const commands = 400
+	f.Begin(now, owed)
+	for range pieces {
+		f.Add(now+over, commands, 40*commands, true)
+		terms = submit.Terms{Age: 100 * ms}
+		if f.Describe(&terms); f.Surplus(terms) == 1 {
+			refused++
+		}
+	}
+	f.End(now + over)
+	f.Describe(&terms)
+	return refused, terms
+}
+
+func TestABacklogIsJudgedByHowItBegan(t *testing.T) {
+	const pieces = 50
+	for name, c := range map[string]struct {
+		// owed is how many replies were due at each of its earlier writes.
+		owed int
+		// The backlog is first seen after a gap, and its first piece arrives over some time.
+		gap, over time.Duration
+		// waited says that the gap was spent waiting for room, until nothing was owed.
+		waited, gateway bool
+	}{
+		"a gateway whose socket overflows":     {owed: 20, over: 200 * ms, gateway: true},
+		"a pipeline on a gateway's connection": {owed: 20, over: ms},
+		"a gateway whose server was stopped":   {owed: 20, gap: 300 * ms, gateway: true},
+		"a gateway that was kept waiting":      {owed: 20, gap: 300 * ms, waited: true, gateway: true},
+		"a loader that has been idle":          {gap: 300 * ms},
+		"a loader that falters as it starts":   {over: 200 * ms},
+	} {
+		var f Inflow
+		now, owed := second, Backlog{}
+		for range 10 {
+			owed = Backlog{Commands: c.owed, Bytes: 40 * c.owed, Since: now - 10*ms}
+			f.Begin(now, owed)
+			f.Add(now, 20, 40*20, false)
+			f.End(now)
+			now += 10 * ms
+		}
+		if c.waited {
+			owed = Backlog{}
+		}
+		refused, terms := heldBack(&f, now+c.gap, c.over, owed, pieces)
+		if c.gateway && refused != pieces || !c.gateway && refused > 0 || terms.Deep == c.gateway {
+			t.Errorf("%s: %d pieces were refused, with %+v", name, refused, terms)
+		}
+		if refused, terms := heldBack(&f, now+c.gap+c.over+overloadLasts, 0, Backlog{}, pieces); refused > 0 || !terms.Deep {
+			t.Errorf("%s: of a later pipeline, %d pieces were refused, with %+v", name, refused, terms)
+		}
 	}
 }

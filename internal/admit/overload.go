@@ -3,6 +3,7 @@ package admit
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -49,10 +50,15 @@ type demand struct {
 	opened float64
 }
 
-// ask takes commands that arrived at a source over some time.
-func (d *demand) ask(s *Source, commands, cost int, spread time.Duration) {
+// ask takes commands that have arrived at a source.
+func (d *demand) ask(s *Source, commands, cost int, terms submit.Terms) {
+	spread := terms.Spread
+	if terms.Paced && s.owed >= DeepPipeline {
+		// It may be read no faster than it is answered. Then only its age shows that it asks for more.
+		spread = max(spread, terms.Age)
+	}
 	d.asked, d.spreads = d.asked+cost, d.spreads+time.Duration(cost)*spread
-	if s.opening && commands >= leastBatch+int(spread/batchGap) {
+	if s.opening && !terms.Paced && commands >= leastBatch+int(spread/batchGap) {
 		d.opened += float64(cost)
 	}
 }

@@ -1,12 +1,15 @@
 package admit
 
+import "time"
+
 // Holding is what one user has in flight. With scripts, or very large commands, it
 // may have all the credit for longer than others can wait.
 type Holding struct {
 	// Cost is the user's part of what Fly was told, and Bytes of the owner's memory.
 	Cost, Bytes int
-	// Calls is for an edge.
-	Calls CallLimit
+	// Calls is for an edge, and so is ServedAt, when one of its commands last had an outcome.
+	Calls    CallLimit
+	ServedAt time.Duration
 }
 
 // Favour is for when the credit, or the most that the owner allows, is used up. It gives

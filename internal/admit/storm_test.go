@@ -19,13 +19,9 @@ func wantCalm(t *testing.T, g *group, from, to time.Duration) {
 
 func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	for _, conns := range []int{4, 500} {
+	for _, conns := range []int{4, 32, 500} {
 		for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
 			for _, kind := range []string{"silent", "declaring", "reconnecting", "from the start"} {
-				conns := conns
-				if conns == 4 && kind != "declaring" {
-					conns = 32 // fewer would be deep pipelines, which must name a deadline
-				}
 				t.Run(fmt.Sprint(conns, " ", giveUp, " ", kind), func(t *testing.T) {
 					t.Parallel()
 					from, to := second, 3*second
@@ -88,6 +84,23 @@ func TestAGatewayThatIsKeptWaitingDoesNotBecomeADeepPipeline(t *testing.T) {
 	wantRecovery(t, m, g, 1900*ms)
 }
 
+// With its retries each connection sends as fast as a loader may, and its socket is full when the stall ends.
+func TestAStormAfterALongStallEnds(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{1, 4, 30} {
+		for _, pipeline := range []int{1024, 8192} {
+			for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
+				t.Run(fmt.Sprint(conns, " ", pipeline, " ", giveUp), func(t *testing.T) {
+					t.Parallel()
+					m := newModel(t)
+					m.speed, m.pipeline = during(second, 3*second, 0.0, 1), pipeline
+					wantRecovery(t, m, m.add(conns, &group{rate: steady(0.8 * capacity), giveUp: giveUp}), 3*second)
+				})
+			}
+		}
+	}
+}
+
 // Each try is a batch on a new connection, and the old one is closed without a reset.
 func TestAStormOfBatchesIsNoticed(t *testing.T) {
 	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
@@ -130,7 +143,7 @@ func TestCallersThatWaitAreNotTakenForAStormAsTheyBegin(t *testing.T) {
 	}
 }
 
-// The same storm on four connections that name no deadline. They are slowed, and may stay late for good.
+// The same storm on four connections that name no deadline, each of which is owed as much as a deep pipeline.
 func TestAStormOfDeepPipelinesHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
 	for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {

@@ -55,7 +55,7 @@ type entry struct {
 // digest changes whenever the user's rights, limits or secrets do.
 func (e entry) digest() digest {
 	r := e.rights
-	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %d %x", r.role, r.prefixes, r.owns, r.deadline, r.maxConnections, e.secrets))
+	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %t %d %x", r.role, r.prefixes, r.owns, r.deadline, r.patient, r.maxConnections, e.secrets))
 }
 
 var (
@@ -125,14 +125,15 @@ func (s userSpec) check(dir string) (entry, error) {
 	} else if s.Prefixes.Decode(&prefixes) != nil {
 		return entry{}, errors.New("prefixes must be a list of strings")
 	}
+	patient := s.Deadline == "none"
 	deadline, err := time.ParseDuration(cmp.Or(s.Deadline, "0"))
-	if err != nil || deadline < 0 {
-		return entry{}, errors.New("deadline must be a duration, such as 20ms")
+	if !patient && (err != nil || deadline < 0) {
+		return entry{}, errors.New("deadline must be a duration, such as 20ms, or none")
 	}
 	if s.MaxConnections < 0 {
 		return entry{}, errors.New("max_connections must not be negative")
 	}
-	granted := &rights{role: role, prefixes: prefixes, owns: s.Owns, deadline: deadline, maxConnections: s.MaxConnections}
+	granted := &rights{role: role, prefixes: prefixes, owns: s.Owns, deadline: deadline, patient: patient, maxConnections: s.MaxConnections}
 	secrets, err := s.digests(dir)
 	return entry{s.Name, granted, secrets, leftOut && role != Admin}, err
 }

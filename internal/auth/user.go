@@ -39,6 +39,8 @@ type rights struct {
 	owns []string
 	// deadline is how long the user's callers wait, or zero.
 	deadline time.Duration
+	// patient means that they wait for as long as it takes.
+	patient bool
 	// maxConnections is the most that the user may have to one process, or zero.
 	maxConnections int
 	// others has the rights of every user in the same file, by name.
@@ -68,6 +70,9 @@ func (u *User) Name() string { return u.name }
 // Deadline is how long the user's callers wait for a reply, unless a request
 // or a connection says otherwise. It is zero if the users file names none.
 func (u *User) Deadline() time.Duration { return u.current().deadline }
+
+// Patient reports whether the users file says that the user's callers never give up.
+func (u *User) Patient() bool { return u.current().patient }
 
 // MaxConnections is how many connections the user may have to one process. It is
 // zero if the users file names no limit.

@@ -67,6 +67,8 @@ type Terms struct {
 	// memory of its commands. Unless it names a Timeout, those and the source's
 	// earlier ones are never refused for lack of time or room.
 	Deep bool
+	// Paced means that the connection is known to send as its own callers come, like a gateway.
+	Paced bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int

@@ -24,6 +24,8 @@ const freshShare = 8
 type admission struct {
 	// deadline is what TH.DEADLINE set, or zero.
 	deadline time.Duration
+	// patient means that TH.DEADLINE set zero.
+	patient bool
 	// arrivedAt is when the kernel received the input that is being run.
 	arrivedAt time.Duration
 	// slowedAt is when long replies last held the connection back. Unless it names
@@ -65,7 +67,7 @@ func (c *conn) setDeadline(args [][]byte) error {
 		return errDeadline
 	}
 	c.submit() // under the old one
-	c.admission.deadline = time.Duration(ms) * time.Millisecond
+	c.admission.deadline, c.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
 	c.checkAge()
 	return c.ok()
 }
@@ -78,6 +80,9 @@ func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
 		if terms.User = c.user.Name(); terms.Timeout == 0 {
 			terms.Timeout = c.user.Deadline()
 		}
+	}
+	if terms.Timeout == 0 && (a.patient || c.user != nil && c.user.Patient()) {
+		terms.Deep = true
 	}
 	if terms.Timeout == 0 && a.slowedAt > arrivedAt {
 		terms.Age -= a.slowedAt - arrivedAt

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -66,6 +67,30 @@ func TestAConnectionNamesItsDeadline(t *testing.T) {
 		w.play(step.script)
 		if terms, _ := backend.seen(); terms.Timeout != step.want {
 			t.Errorf("after %q the terms are %+v", step.script, terms)
+		}
+	}
+}
+
+func TestALoaderDeclaresItsPatienceItselfOrByItsUser(t *testing.T) {
+	g := &guarded{t: t, dir: t.TempDir()}
+	g.write("s", secret)
+	users := usersText + "- {name: loader, role: admin, deadline: none, secret_file: s}\n"
+	seven := constant(command.AppendInt(nil, 7))
+	backend := &metered{Backend: seven}
+	_, g.addr = start(t, Config{Backend: backend, Browser: seven, Users: must(auth.LoadUsers(g.write("users.yaml", users)))})
+	for _, c := range []struct {
+		user, first string
+		patient     bool
+	}{
+		{"default", "PING → PONG", false},
+		{"default", "TH.DEADLINE 0 → OK", true},
+		{"default", "TH.DEADLINE 0 → OK\nTH.DEADLINE 60000 → OK", false},
+		{"loader", "PING → PONG", true},
+		{"loader", "TH.DEADLINE 60000 → OK", false},
+	} {
+		g.login(c.user).play(c.first + "\nINCR a → 7")
+		if terms, _ := backend.seen(); terms.Deep != c.patient {
+			t.Errorf("%+v: the terms are %+v", c, terms)
 		}
 	}
 }
