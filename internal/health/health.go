@@ -8,7 +8,7 @@ type Reason string
 // None is the Reason of a process that is ready.
 const None Reason = ""
 
-// For these a replica refuses commands at once. Stopping is an edge's too.
+// With these a replica proposes no commands. Stopping is an edge's too.
 const (
 	Stopping     Reason = "stopping"
 	Loading      Reason = "loading"

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -51,6 +53,8 @@ type clients struct {
 	runner *script.Runner
 	// refusedBefore is how many of the queue's refusals are in the totals.
 	refusedBefore uint64
+	// servingAt is when there was last no obstacle.
+	servingAt time.Duration
 }
 
 // newClients needs no host if every command will be refused.
@@ -66,9 +70,17 @@ func (c *clients) submit(p *Source, commands submit.Pack, terms submit.Terms) {
 
 func (c *clients) close(p *Source) { c.queue.Close(&p.source) }
 
-// tend refuses the waiting commands that are late, or all if there is an obstacle.
+// isWaitedOut reports whether commands wait for the end of an obstacle, and are not refused for it.
+func isWaitedOut(obstacle health.Reason) bool {
+	return obstacle == health.None || obstacle == health.Behind || obstacle == health.NoMajority
+}
+
+// tend refuses the waiting commands that are late, or all if there is an obstacle that will last.
 // catchingUp says that the replica is reading a peer's log or state.
 func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
+	if obstacle == health.None {
+		c.servingAt = c.now
+	}
 	switch {
 	case obstacle == health.None:
 		c.queue.Tend(c.now, admit.Overloaded)
@@ -76,6 +88,10 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 		// At the peak the slowest replica falls behind for moments. It catches up
 		// once it stops proposing, so its commands wait as long as they are willing.
 		c.queue.Tend(c.now, replyBehind)
+	case obstacle == health.NoMajority:
+		// In a bare majority one peer's stall looks like this, and it is soon over.
+		c.queue.Tend(c.now, replyNoMajority)
+		c.queue.RefuseOutlasted(c.now-c.servingAt, replyNoMajority)
 	default:
 		c.queue.RefuseAll(refusals[obstacle])
 	}
@@ -84,7 +100,7 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 // runCalls follows the delivery of replies, some of which are the runner's.
 func (c *clients) runCalls(obstacle health.Reason) {
 	var refusal command.Reply
-	if obstacle != health.Behind { // which the commits may outlast
+	if !isWaitedOut(obstacle) {
 		refusal = refusals[obstacle]
 	}
 	if replied := c.runner.Turn(c.now, refusal); replied {

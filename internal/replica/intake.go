@@ -85,7 +85,7 @@ func (in *intake) sendLookups() {
 // tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
 func (in *intake) tendLookups(obstacle health.Reason) {
 	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
-		if mayWait := obstacle == health.None || obstacle == health.Behind; mayWait && !in.lookups.isLate(c) {
+		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
 			return
 		}
 		in.refuseLookedUp(c, obstacle)

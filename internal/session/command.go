@@ -28,7 +28,9 @@ type pending struct {
 	next    *pending // among the spares
 	life    uint64   // counts reuses
 
-	patientUntil time.Duration
+	arrivedAt, patientUntil time.Duration
+	// unhurried is as in admit.Command.
+	unhurried bool
 	// inCallLimit means that it has a place in its user's admit.CallLimit.
 	inCallLimit bool
 
@@ -51,6 +53,8 @@ type attempts struct {
 	open     int
 	doubtful bool
 	refusal  []byte // the latest reply that refused a copy
+	// awaitsRoom means that it goes back to the queue once every copy has been refused.
+	awaitsRoom bool
 
 	sentAt, retryAt, giveUpAt time.Duration
 }
@@ -72,6 +76,7 @@ func (c *Client) newCommand(queued admit.Command) *pending {
 	}
 	c.spare, cmd.next = cmd.next, nil
 	cmd.source, cmd.tag, cmd.cost, cmd.holding, cmd.patientUntil = queued.Source, queued.Tag, queued.Cost, queued.Holding, queued.Deadline
+	cmd.arrivedAt, cmd.unhurried = queued.ArrivedAt, queued.Unhurried
 	c.setBody(cmd, append(cmd.body, queued.Body...))
 	if body := command.Command(cmd.body); body.TakesArrival() && !c.clockAtZero.IsZero() {
 		body.SetArrival(command.Time(c.Clock(queued.ArrivedAt).UnixNano()))
@@ -98,6 +103,11 @@ func (c *Client) fly(cmd *pending, sign int) {
 // finish gives a command its one answer, and forgets it.
 func (c *Client) finish(cmd *pending, reply []byte) {
 	c.queue.Reply(cmd.source, cmd.tag, reply)
+	c.forget(cmd)
+}
+
+// forget gives back all that a command holds.
+func (c *Client) forget(cmd *pending) {
 	c.releaseCredit(cmd)
 	if cmd.inCallLimit {
 		cmd.holding.Calls.Release()

@@ -27,10 +27,8 @@ func (c *Client) Close(source *Source) { c.queue.Close(source) }
 // tendQueue refuses the commands that have waited too long.
 func (c *Client) tendQueue(now time.Duration) {
 	c.queue.Tend(now, c.refusal())
-	// An outage that has outlasted one command's timeout will likely
-	// outlast the next's, and the caller has better things to do than wait.
 	if now-c.readyAt > c.config.Timeout && !c.Ready() {
-		c.queue.RefuseAll(replyNoReplica)
+		c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica)
 	}
 }
 

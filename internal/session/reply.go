@@ -46,6 +46,7 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 func (c *Client) settle(now time.Duration, cmd *pending, from *link, code command.Code, reply []byte) {
 	if code.IsOutcome() {
 		c.queue.Served(cmd.cost)
+		cmd.holding.ServedAt = now
 		if cmd.inCallLimit {
 			cmd.holding.Calls.Judge(now, now-cmd.sentAt, c.queue.Baseline())
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -59,6 +60,10 @@ func (c *Client) review(now time.Duration, cmd *pending) {
 	switch {
 	case cmd.source.Closed() && now >= cmd.retryAt:
 		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
+	case refusedAllRound && cmd.awaitsRoom:
+		if now >= cmd.retryAt {
+			c.requeue(now, cmd)
+		}
 	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
 		c.giveUp(now, cmd)
 	case now >= cmd.retryAt:
@@ -81,6 +86,10 @@ func (c *Client) retry(now time.Duration, cmd *pending) {
 // giveUp answers a command that has no outcome, with the truth about whether
 // it may have one.
 func (c *Client) giveUp(now time.Duration, cmd *pending) {
+	if cmd.open == 0 && !cmd.doubtful && command.Reply(cmd.refusal).Code() == command.CodeTryAgain && c.onlySlowed(now, cmd) {
+		c.requeue(now, cmd)
+		return
+	}
 	if cmd.session != nil {
 		c.failures.add(now, whyFailed(cmd))
 	}

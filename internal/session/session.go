@@ -88,6 +88,9 @@ func (c *Client) SetUser(name string) {
 func (c *Client) crowded(now time.Duration, cmd *pending, from *link, reply []byte) {
 	cmd.refusal = bytes.Clone(reply)
 	switch {
+	case cmd.session != nil && c.onlySlowed(now, cmd):
+		c.awaitRoom(now, cmd)
+		return
 	case cmd.mayRun():
 	case cmd.session == nil:
 		// Its owner will retry. Here it would hold a place that other users need.

@@ -337,3 +337,30 @@ func TestAStallAndAnElectionAreWaitedOut(t *testing.T) {
 		}
 	})
 }
+
+// One replica of three is down, and another is frozen for longer than it takes to seem dead.
+func TestAStallInABareMajorityIsWaitedOut(t *testing.T) {
+	t.Parallel()
+	for _, viaEdge := range []bool{false, true} {
+		for _, c := range []struct {
+			stall, timeout time.Duration
+			depth          int
+		}{{stall: 700 * ms}, {stall: 2 * time.Second, timeout: 4 * time.Second}, {stall: 2 * time.Second, depth: admit.DeepPipeline}} {
+			d := newFrontEnd(t, 1, viaEdge)
+			d.machines[2].process.paused = true
+			d.runFor(time.Second)
+			g := d.newGateways(1, gateways{terms: submit.Terms{Timeout: c.timeout}})
+			d.machines[0].process.paused = true
+			d.runFor(c.stall - 100*ms)
+			if g.load(c.depth); c.depth == 0 {
+				g.offer(0, 200*ms, 200)
+			}
+			d.runFor(100 * ms)
+			d.machines[0].process.resume()
+			d.runFor(2 * time.Second)
+			if sent, refused, good := g.outcome(0, d.now, time.Minute); good < sent {
+				t.Errorf("through an edge %t, %+v: of %d, %d were refused and %d answered", viaEdge, c, sent, refused, good)
+			}
+		}
+	}
+}
