@@ -224,7 +224,7 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		}
 	}
 	growth := recordsGrowth(inner)
-	if tooLarge := !growth.within(a.recordsLimit); tooLarge || a.refused != needEnd {
+	if tooLarge := !growth.within(a.recordsLimit); tooLarge || a.refused != needEnd || a.summary.anyCrowded {
 		if !a.find(inner) {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}

@@ -18,6 +18,8 @@ const (
 	needRenewal
 	needNew
 	needEnd
+	// needCrowded: it adds to a chunk that is crowded. No store has room for that.
+	needCrowded
 )
 
 // Finding is what a look at the machine has told of a command: in their order, the need of each
@@ -29,7 +31,7 @@ func (m *Machine) Find(dst Finding, c command.Command, stamp command.Time) Findi
 	return m.find(dst, c.Body(), stamp, needNew)
 }
 
-// find appends no need greater than most.
+// find appends no need greater than most, but for needCrowded.
 func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most need) Finding {
 	var key table.Key
 	for !r.Done() {
@@ -40,17 +42,36 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 			if m.remembers(id, body, stamp) {
 				need = needRenewal // it runs only if the id ends first
 			}
-			dst = m.find(append(dst, need), command.NewReader(body), stamp, need)
+			m.table.Hash(&key, spaceOnce, id)
+			dst = m.find(append(dst, m.orCrowded(need, &key)), command.NewReader(body), stamp, need)
 		case kind.IsGroup():
 			r.Group()
 		default:
 			var op command.Op
 			if m.nextOp(&r, &op, &key); mayCreate(&op) {
-				dst = append(dst, min(most, m.needOf(&op, &key)))
+				dst = append(dst, m.needAmongCrowds(&op, &key, min(most, m.needOf(&op, &key))))
 			}
 		}
 	}
 	return dst
+}
+
+// orCrowded raises the need of a record in a crowded chunk. A renewal counts: another replica may have swept it.
+func (m *Machine) orCrowded(n need, key *table.Key) need {
+	if n > needNothing && m.table.Crowded(key) {
+		return needCrowded
+	}
+	return n
+}
+
+func (m *Machine) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
+	if op.Kind == command.KindReserve && m.table.AnyCrowded() {
+		holdKey := m.holdKey(op.Key, op.Hold)
+		if n = m.orCrowded(n, &holdKey); m.table.Get(key) != nil {
+			return n
+		}
+	}
+	return m.orCrowded(n, key)
 }
 
 func (f Finding) greatest() (most need) {

@@ -32,7 +32,7 @@ type Config struct {
 }
 
 func (c Config) table() table.Config {
-	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes}
+	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes, CrowdedBytes: c.crowdedBytes()}
 }
 
 // Machine is the replicated state: keys, holds, TH.ONCE ids and client

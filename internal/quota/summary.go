@@ -21,6 +21,7 @@ type Summary struct {
 	// For an Admission.
 	records, sessions Footprint
 	overfullPages     int
+	anyCrowded        bool
 	ledger            ledger
 	// sparedNodeBytes is what holds save by sharing nodes.
 	sparedNodeBytes int64
@@ -42,6 +43,7 @@ func (m *Machine) Summarize(s *Summary) {
 		Format: m.format, Writes: m.writes.atBarrier, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
 		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
-		ledger: s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
+		anyCrowded: m.table.AnyCrowded(),
+		ledger:     s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
 	}
 }

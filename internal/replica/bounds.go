@@ -39,6 +39,8 @@ type Bounds struct {
 	LaneBytes int
 	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
 	ChangesBytes int64
+	// ChunkChangesBytes is checkpoint.Options.ChunkChangesBytes.
+	ChunkChangesBytes int64
 	// QueueBytes caps the commands waiting to be proposed.
 	QueueBytes int
 	// PeerQueueBytes caps what is waiting to be sent to one peer.
@@ -96,8 +98,8 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 			UnsettledBytes: unsettled,
 		},
 		StateBytes: state, LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
-		LaneBytes:      int(min(lane, 32*mib)),
-		ChangesBytes:   changes,
+		LaneBytes:    int(min(lane, 32*mib)),
+		ChangesBytes: changes, ChunkChangesBytes: changes / 2,
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
 		FrontBytes:     min(free/10, buffers/3),
@@ -118,7 +120,7 @@ func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 }
 
 func (b Bounds) storeOptions() checkpoint.Options {
-	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes}
+	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, ChunkChangesBytes: b.ChunkChangesBytes}
 }
 
 // hold fails if a bound has been lowered beneath what a machine holds already.

@@ -122,7 +122,7 @@ func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
 	for i := range b.records {
 		r := &b.records[i]
 		r.at = t.push(t.slabs.of(int(r.class), chunk), classBytes(int(r.class)))
-		t.count(record(b.bytes[start:]), 1)
+		t.count(chunk, record(b.bytes[start:]), 1)
 		start = r.end
 	}
 	for _, g := range groups {

@@ -45,6 +45,8 @@ type Config struct {
 	// ExpectedBytes is a hint for how much address space to reserve off the
 	// heap, and how many zones to have.
 	ExpectedBytes int64
+	// CrowdedBytes is the size at which a chunk counts as crowded. Zero means never.
+	CrowdedBytes int64
 }
 
 // Table maps keys to values.
@@ -57,10 +59,11 @@ type Table struct {
 	hashKeys [Spaces]keyed.Key
 	shift    uint // from a hash to a Position
 	// version counts the changes that may move a record or a slot.
-	version uint64
-	usage   [Spaces]Usage
-	filling filling
-	watcher Watcher
+	version  uint64
+	usage    [Spaces]Usage
+	crowding crowding
+	filling  filling
+	watcher  Watcher
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// spareLoan saves an allocation on the heap.
@@ -76,11 +79,12 @@ func New(config Config) *Table {
 		panic(fmt.Sprintf("table: %d chunks is not a power of two up to 2^24", config.Chunks))
 	}
 	return &Table{
-		arena:   newArena(config),
-		slabs:   newSlabs(config),
-		chunks:  make([]directory, config.Chunks),
-		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
-		version: 1,
+		arena:    newArena(config),
+		slabs:    newSlabs(config),
+		chunks:   make([]directory, config.Chunks),
+		shift:    uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
+		version:  1,
+		crowding: newCrowding(config),
 	}
 }
 
@@ -88,6 +92,7 @@ func New(config Config) *Table {
 func (t *Table) Clear() {
 	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
 	clear(t.chunks)
+	t.crowding.reset()
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
 	t.version++
@@ -179,7 +184,7 @@ func (t *Table) Put(k *Key, size int) []byte {
 	t.insert(k.position, at)
 	r := t.record(at)
 	r.init(k.space, k.Name, size)
-	t.count(r, 1)
+	t.count(k.Chunk(), r, 1)
 	t.tell(k, r, 1)
 	return r.value()
 }
@@ -199,7 +204,7 @@ func (t *Table) Delete(k *Key) {
 	t.version++
 	hole := k.slot.offset()
 	class := classOf(t.record(hole).bytes())
-	t.count(t.record(hole), -1)
+	t.count(k.Chunk(), t.record(hole), -1)
 	t.tell(k, t.record(hole), -1)
 	t.remove(k.position, hole)
 	s := t.slabs.of(class, k.Chunk())
@@ -222,7 +227,8 @@ func (t *Table) move(from, to offset) {
 	copy(t.record(to), r[:r.bytes()])
 }
 
-func (t *Table) count(r record, sign int64) {
+func (t *Table) count(chunk int, r record, sign int64) {
+	t.crowding.add(chunk, sign*int64(r.bytes()+recordWeight))
 	usage := &t.usage[r.space()]
 	usage.Records += sign
 	usage.NameBytes += sign * int64(r.nameBytes())

@@ -71,6 +71,9 @@ type Bundler struct {
 // room.
 func (r *Reader) BeginBundle(want Want, bytes int) (*Bundler, error) {
 	v := r.store.View()
+	if r.store.changesTooMuch(v.current, want.First, want.Since, want.Until) {
+		want.Since, want.End = 0, min(want.End, want.First+1)
+	}
 	of, ok := v.spanFor(want)
 	if !ok {
 		return nil, ErrGone
@@ -82,6 +85,12 @@ func (r *Reader) BeginBundle(want Want, bytes int) (*Bundler, error) {
 	return p, nil
 }
 
+// changesTooMuch reports a chunk that is better sent whole. Its changes may name far more than it holds.
+func (s *Store) changesTooMuch(list layers, chunk int, since, until uint64) bool {
+	found, _ := list.between(nil, chunk, since, until)
+	return since != 0 && s.tooMuchToFold(found.rawBytes(chunk))
+}
+
 // Step folds about so many bytes of entries. It returns nil until the bundle is
 // whole, and then that and the chunk at which it ends.
 func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
@@ -90,6 +99,9 @@ func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
 	for ; of.end < p.end && len(p.body) < p.bytes; of.end++ {
 		if stepBytes <= 0 {
 			return nil, 0, nil
+		}
+		if of.end > of.first && r.store.changesTooMuch(p.list, of.end, of.since, of.cut.ID) {
+			break // the next bundle has it whole
 		}
 		if compressed, err = r.appendChunk(compressed[:0], p.list, of.end, of.since, of.cut.ID, p.filter); err != nil {
 			break

@@ -111,8 +111,8 @@ func (list layers) cut(id uint64) (cut Cut, found bool) {
 // usage sums up the segments that the state at Head needs.
 type usage struct {
 	// The room that they take (room.go), less what could be trimmed.
-	imageBytes, deltaBytes int64
-	overlapBytes           int64
+	imageBytes, deltaBytes          int64
+	overlapBytes, fullestChunkBytes int64
 	// deltas counts those that are not empty.
 	deltas int
 	// No merge can go to a cut before mergeFloor: some chunk's image is past it, or
@@ -131,7 +131,7 @@ type usage struct {
 func (v *View) tidy(o Options) {
 	needed := v.current.needed(v.chunks)
 	spareBytes := max(v.Head.Size.Owners+v.Head.Size.Dependents, o.Bytes/16)
-	v.usage = usage{overlapBytes: v.current.among(needed).overlapBytes(o)}
+	v.usage = usage{overlapBytes: v.current.among(needed).overlapBytes(o), fullestChunkBytes: fullestChunkBytes(needed, v.chunks)}
 	for _, s := range slices.Backward(v.current) {
 		if first, ok := needed[s]; ok {
 			v.usage.add(s, first, o)

@@ -159,7 +159,7 @@ func (k *Manager) Due() Need {
 	switch {
 	case len(k.waiting) > 0:
 		return NeedNothing
-	case !k.merging() && (large || k.pressure() >= checkpointPressure || v.deltas >= k.store.maxDeltas()):
+	case !k.merging() && (large || k.pressure() >= checkpointPressure || v.deltas >= k.store.maxDeltas() || k.store.tooMuchToFold(v.fullestChunkBytes)):
 		return NeedCheckpoint
 	case k.machine.ChangedBytes() >= k.ChangesBytes/3 || k.sinceLog(k.cutAtLog) >= k.DeltaLogBytes:
 		return NeedDelta
@@ -289,7 +289,8 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 // merge would not help.
 func (k *Manager) fits(d *waitingDelta) bool {
 	bytes := d.changes.Bytes() + d.changes.Bytes()/8 // with its index
-	return d.writer != nil || k.store.mayAdd(&k.store.View().usage, bytes)
+	u := &k.store.View().usage
+	return d.writer != nil || k.store.mayAdd(u, bytes) && !k.store.tooMuchToFold(u.fullestChunkBytes/2)
 }
 
 // A step is long enough to be worth its hand-over, and short enough not to hold up the log's syncs.

@@ -40,6 +40,24 @@ func (list layers) overlapBytes(o Options) int64 {
 	return slices.Max(raw) + slices.Max(held)
 }
 
+// fullestChunkBytes is the most that the deltas hold of any one chunk that needs them.
+func fullestChunkBytes(needed map[*segment]int, chunks int) int64 {
+	raw := make([]int64, chunks)
+	for s, first := range needed {
+		for _, each := range s.sections {
+			if !s.isImage() && int(each.chunk) >= first {
+				raw[each.chunk] += int64(each.rawBytes)
+			}
+		}
+	}
+	return slices.Max(raw)
+}
+
+// tooMuchToFold reports changes of one chunk that are beyond ChunkChangesBytes.
+func (o Options) tooMuchToFold(bytes int64) bool {
+	return o.ChunkChangesBytes != 0 && bytes > o.ChunkChangesBytes
+}
+
 // roomBesideImages is what the bound leaves for deltas, once a merge has what it needs.
 func (s *Store) roomBesideImages(u *usage) int64 {
 	return s.Bytes - max(s.MergeBytes(), s.segmentBytes()+u.overlapBytes) - u.imageBytes

@@ -118,3 +118,30 @@ func setString(name, value []byte) command.Command {
 	put := command.Op{Kind: command.KindPut, Key: name, Hold: value, N: command.OpaqueString}
 	return put.Append(command.AppendCommit(nil, command.CommitHead{Stamp: epoch, Timeless: true, Reply: command.AppendInt(nil, 1)}, 1))
 }
+
+// Keys of one chunk come and go, so its changes name far more than it ever holds.
+func TestOneChunksChangesNeverPileUp(t *testing.T) {
+	t.Parallel()
+	const limit = 500
+	c := newCrafter(t, 1)
+	c.cut()
+	n, behind := newNode(t, c.history).follow(1), newNode(t, c.history).follow(1)
+	n.ChunkChangesBytes = limit
+	for names := range slices.Chunk(c.byChunk[3], 20) {
+		var deletions []command.Command
+		for _, name := range names {
+			deletions = append(deletions, setString(name, nil), command.Op{Kind: command.KindDel, Key: name}.Append(nil))
+		}
+		c.cut(deletions...)
+		found, _ := n.follow(c.last()).View().current.between(nil, 3, 0, c.last())
+		if bytes := found.rawBytes(3); bytes > 3*limit {
+			t.Fatalf("a fold of the chunk would read %d bytes", bytes)
+		}
+	}
+	behind.fetch(n, n.applied)
+	if bytes := behind.View().incoming.rawBytes(3); bytes > 3*limit {
+		t.Errorf("a peer was sent %d bytes of it", bytes)
+	}
+	behind.install()
+	c.requireLive(behind)
+}

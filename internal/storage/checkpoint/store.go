@@ -33,6 +33,9 @@ type Options struct {
 	Bytes int64
 	// GiveWay, unless it is nil, is called every few hundred entries while chunks are folded.
 	GiveWay func()
+	// ChunkChangesBytes is how much one chunk's deltas may hold before a merge is due, since folding
+	// remembers all their names. At twice that, deltas wait for the merge. Zero means no limit.
+	ChunkChangesBytes int64
 	// LoadBytes is about how much Load has in memory at once. Zero means no limit.
 	LoadBytes int64
 	// CheckLoad, unless it is nil, is called after each such part. Its error ends the Load.
