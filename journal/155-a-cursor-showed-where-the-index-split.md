@@ -13,3 +13,21 @@
 **Tests.** `table.TestCursorsDoNotShowWhereTheIndexSplits` requires the same cursors from two tables whose indexes are split differently. `quota.TestTheCountOfKeysDoesNotShowWhichShareAChunk` watches the sweeper.
 
 **The cost.** A page of `SCAN` takes about as long as before. Sweeping costs 1.8 times as much for each record. That shows in a nearly full store whose keys keep ending: a new key takes 2.6 µs at 95% where it took 1.4, and 4.8 at 99% where it took 2.7 (`BenchmarkChurn`, one run on a busy machine). Half full, there is no difference. The sweeper also works in pieces of 2,000 records, where it took 400 at most.
+
+## If a client tells chunks apart all the same
+
+**The cause.** A chunk is folded, sent, scrubbed and loaded whole, in several copies, and its old image stays until the new one is durable. Nothing limited its size.
+
+**What we did not do.** Folding in pieces would bound the memory, but not the disk: that needs a merge that commits in the middle of a chunk, and so a catalog, bundles and backups that name parts of chunks.
+
+**The mend.** No chunk can become large.
+
+- A chunk with 32 times its even share of the bound takes no new key, hold or id, and no longer value (`table/crowding.go`). That is four times what `SCAN` lets a client reach.
+- Names that come and go fill a chunk's deltas and not the chunk. So a merge is due once those hold half of the memory for changes, and deltas wait for it at twice that. A peer is sent such a chunk whole.
+- A load takes only so many bytes of chunks at once, and the room that is kept for a merge follows the largest chunk.
+
+With a build that puts every key in one chunk, three replicas under 128 and 256 MiB peaked at 55 MiB of disk and 145 of memory, through large values, 300,000 keys that came and went, scrubs and a catch-up.
+
+**Tests.** `quota.TestNoChunkBecomesMoreThanASmallPartOfTheState` and `checkpoint.TestOneChunksChangesNeverPileUp`.
+
+**The cost.** Whoever crowds a chunk makes others get `OOM` for one new name in 1,024, even inside their shares. Client sessions are not counted; they have a sixteenth of the bound between them. A counter for each record that comes or goes; not measured.
