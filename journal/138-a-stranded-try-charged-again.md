@@ -18,11 +18,12 @@ So a try that arrived in the id's life either finds the record or does not run. 
 refused 5 s after its stamp, so that it seldom opens again a hold that was settled.
 
 An arrival counts from when the kernel got the request, so a frozen process's sockets are covered: over HTTP
-by `TCP_INFO`. And an edge no longer lets a pong that was held up put its idea of the time back.
+by `TCP_INFO`. A pause while it waits for the loop counts too. And an edge no longer lets a pong that was held up put its idea of the time back.
 
 The checker used to excuse a lost try that ran after its id had ended. It no longer does.
 
-**What is left.** Time spent before the store's first process is invisible to it, and so, off Linux, is time in a frozen process's sockets. And a settled hold is
+**What is left.** Time spent before the store's first process is invisible to it, and so, off Linux, is time in a frozen process's sockets. So is a pause that strikes in the microsecond
+between a front end's look at the clock and its backend's. And a settled hold is
 not remembered, so a late `TH.RESERVE` can still open it again. That hold lapses and is given back.
 
 **Tests.** `quota.TestATryThatIsHeldUpNeverChargesAgain`, `TestWhatIsHeldUpChangesNothing`, `server.TestARequestThatWaitedInASocketChargesOnce`, and

@@ -37,8 +37,9 @@ type event struct {
 	kind       eventKind
 	start, end int // of its pack, in the mail's bytes
 
-	source *source
-	terms  submit.Terms
+	source   *source
+	terms    submit.Terms
+	postedAt time.Duration
 
 	link   *link
 	client *upstream.Client
@@ -84,6 +85,7 @@ func (in *inbox) post(ev event, pack submit.Pack) {
 
 // submit adds commands. It returns those that it does not, and their reply.
 func (in *inbox) submit(now time.Duration, ev event, commands submit.Pack) (refused submit.Pack, refusal command.Reply) {
+	ev.postedAt = now
 	in.mu.Lock()
 	if in.refusing.Load() {
 		refused, refusal = commands, replyDraining

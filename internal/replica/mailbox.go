@@ -38,9 +38,10 @@ type postedFrame struct {
 }
 
 type submission struct {
-	source *Source
-	end    int
-	terms  submit.Terms
+	source   *Source
+	end      int
+	terms    submit.Terms
+	postedAt time.Time
 }
 
 // postFrame needs no limit of its own: the loop reads only so much of a link
@@ -72,9 +73,10 @@ type refusal struct{}
 // postCommands needs no limit of its own: front ends limit what each
 // connection has unanswered.
 func (m *mailbox) postCommands(p *Source, commands submit.Pack, terms submit.Terms) {
+	now := time.Now()
 	m.mu.Lock()
 	m.mail.commands = append(m.mail.commands, commands...)
-	m.mail.submissions = append(m.mail.submissions, submission{p, len(m.mail.commands), terms})
+	m.mail.submissions = append(m.mail.submissions, submission{p, len(m.mail.commands), terms, now})
 	if m.closed {
 		m.discard()
 	}
@@ -143,7 +145,7 @@ func (m *mail) handTo(n *Node) {
 	}
 	from := 0
 	for _, s := range m.submissions {
-		n.Submit(s.source, m.commands[from:s.end], s.terms)
+		n.Submit(s.source, m.commands[from:s.end], s.terms.After(time.Since(s.postedAt)))
 		from = s.end
 	}
 	for _, p := range m.closed {

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +36,7 @@ func TestARequestThatWaitedInASocketChargesOnce(t *testing.T) {
 		}
 	}
 	c.Edges[0].Freeze()
+	eventually(t, "every thread of the edge has stopped", func() bool { return stopped(c.Edges[0].PID()) })
 	first := send(c.Edges[0])
 	eventually(t, "the second try has run", func() bool { return send(c.Replicas[0])() == http.StatusOK })
 	client := connect(t, c.Replicas[0])
@@ -48,4 +52,15 @@ func TestARequestThatWaitedInASocketChargesOnce(t *testing.T) {
 	if eventually(t, "the key is read again", read(&after)); after != before {
 		t.Errorf("the first try got %d, and took the key from %s to %s", status, before, after)
 	}
+}
+
+// stopped is needed because a signal takes a while to arrive.
+func stopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	for _, path := range threads {
+		if stat, _ := os.ReadFile(path); !strings.Contains(string(stat), ") T ") {
+			return false
+		}
+	}
+	return len(threads) > 0
 }

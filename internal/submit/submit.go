@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // Backend answers commands.
@@ -117,4 +118,13 @@ func (p Pack) Count() (n int) {
 		n++
 	}
 	return n
+}
+
+// After returns the terms of commands that have waited so long for the backend's loop. Only a pause of the
+// process adds to their Age, since the usual wait is the backend's own pace, and no sign of a backlog.
+func (t Terms) After(wait time.Duration) Terms {
+	if wait > timeouts.Paused {
+		t.Age += wait
+	}
+	return t
 }

@@ -32,6 +32,8 @@ const (
 	// Overdue is how long a disk or a coordinator must have been silent to be blamed for a stall.
 	// A healthy one is heard from a hundred times as often.
 	Overdue = time.Second
+	// Paused is a wait for a process's own loop that only a pause explains. It is five heartbeats.
+	Paused = 50 * time.Millisecond
 	// MoreClocks is how long a replica that starts among clocks that disagree waits for the silent ones.
 	// After a power cut their replicas are likely to be starting too.
 	MoreClocks = 2 * time.Second

@@ -84,15 +84,17 @@ func Terms(ctx context.Context, user *auth.User) submit.Terms {
 	if deadline, ok := ctx.Deadline(); ok {
 		terms.Timeout = max(time.Until(deadline), time.Nanosecond)
 	}
-	terms.Age, _ = ctx.Value(ageKey{}).(time.Duration)
+	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
+		terms.Age = time.Since(arrived)
+	}
 	return terms
 }
 
-type ageKey struct{}
+type arrivalKey struct{}
 
 // WithAge says for how long a request has been on this machine already.
 func WithAge(ctx context.Context, age time.Duration) context.Context {
-	return context.WithValue(ctx, ageKey{}, age)
+	return context.WithValue(ctx, arrivalKey{}, time.Now().Add(-age))
 }
 
 // Failure returns the *Error that a reply is, or nil.
