@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -8,52 +9,100 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 var errNoReplica = errors.New("no replica is ready")
 
+// page is what a replica answers to any of the questions here.
+type page struct {
+	number uint64
+	items  [][]byte
+	err    error
+}
+
 // Scan returns about count keys of one replica, from the cursor on.
 func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	client, err := e.browsed()
-	if err != nil {
-		return 0, nil, err
-	}
-	return client.Scan(ctx, cursor, count)
+	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+		p.number, p.items, p.err = c.Scan(ctx, cursor, count)
+		return p
+	})
+	return p.number, p.items, p.err
 }
 
 // List is Scan for TH.ONCE ids or holds.
 func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
-	client, err := e.browsed()
-	if err != nil {
-		return 0, nil, err
-	}
-	return client.List(ctx, l)
+	l.Prefix = bytes.Clone(l.Prefix) // a question that has lost the race may outlive this call
+	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+		p.number, p.items, p.err = c.List(ctx, l)
+		return p
+	})
+	return p.number, p.items, p.err
 }
 
 // Keys counts the keys of one replica.
 func (e *Edge) Keys(ctx context.Context) (int64, error) {
-	client, err := e.browsed()
-	if err != nil {
-		return 0, err
-	}
-	return client.Keys(ctx)
+	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) page {
+		keys, err := c.Keys(ctx)
+		return page{number: uint64(keys), err: err}
+	})
+	return int64(p.number), p.err
 }
 
-// browsed picks the first replica that answers. A cursor is good on any of
-// them, so a scan survives a failover.
-func (e *Edge) browsed() (*upstream.Client, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	links := e.cluster.Stats(e.now()).Links
-	// A replica is silent after a few milliseconds, which a scan can wait out.
-	for _, worst := range []session.Health{session.Shedding, session.Silent} {
-		for i, stats := range links {
-			if stats.Health <= worst {
-				return e.links[i].client, nil
+// browse asks one replica after another, whenever one fails or is slow, and returns the first
+// answer. These questions change nothing, and a cursor is good on any replica.
+func (e *Edge) browse(ctx context.Context, ask func(context.Context, *upstream.Client) page) page {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	left := e.browsable()
+	answers, failure := make(chan page, len(left)), page{err: errNoReplica}
+	for waiting := 0; waiting+len(left) > 0; {
+		var slow <-chan time.Time
+		if len(left) > 0 {
+			r := left[0]
+			left, waiting, slow = left[1:], waiting+1, time.After(timeouts.BrowseHedge)
+			go func() {
+				p := ask(ctx, r.client)
+				if p.err == nil && ctx.Err() == nil {
+					e.browsedLast.Store(int32(r.link))
+				}
+				answers <- p
+			}()
+		}
+		select {
+		case <-slow:
+		case p := <-answers:
+			if p.err == nil || ctx.Err() != nil {
+				return p
 			}
+			waiting, failure = waiting-1, p
 		}
 	}
-	return nil, errNoReplica
+	return failure
+}
+
+type browsableReplica struct {
+	link   int
+	client *upstream.Client
+}
+
+// browsable lists the replicas to ask, best first. Among equals it begins with the one that answered
+// last, so that a long scan does not wait for a frozen replica at every page.
+func (e *Edge) browsable() (replicas []browsableReplica) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	links, first := e.cluster.Stats(e.now()).Links, int(e.browsedLast.Load())
+	var silent []browsableReplica
+	for turn := range links {
+		i := (first + turn) % len(links)
+		switch r := (browsableReplica{i, e.links[i].client}); {
+		case links[i].Health <= session.Shedding:
+			replicas = append(replicas, r)
+		case links[i].Health <= session.Silent: // which it is after a few milliseconds, and a scan can wait those out
+			silent = append(silent, r)
+		}
+	}
+	return append(replicas, silent...)
 }
 
 // Now is the cluster's time, or this machine's until a replica has told it.

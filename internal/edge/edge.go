@@ -65,6 +65,9 @@ type Edge struct {
 	mu      sync.Mutex
 	cluster *session.Client
 
+	// browsedLast is the link that last answered a scan, a listing or a count.
+	browsedLast atomic.Int32
+
 	// What the loop last saw, for questions that must not wait for it.
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason

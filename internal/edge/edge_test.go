@@ -257,6 +257,40 @@ func TestBrowsingReachesAReplica(t *testing.T) {
 	}
 }
 
+// The edge is idle, so no command has shown it that the replica has stopped answering.
+func TestBrowsingLeavesAReplicaThatIsSilent(t *testing.T) {
+	var w wires
+	addresses := replicas(t, 2)
+	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	newCaller(e).incr("only")
+	waitUntilUsable(t, e)
+	w.deafen(addresses[0])
+	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+		t.Errorf("Keys: %d, %v", n, err)
+	}
+	if _, keys, err := e.Scan(t.Context(), 0, 100); fmt.Sprintf("%s", keys) != "[only]" {
+		t.Errorf("Scan: %s, %v", keys, err)
+	}
+}
+
+// stuckBrowser answers pings, and no count.
+type stuckBrowser struct{ browsingBackend }
+
+func (stuckBrowser) Keys(ctx context.Context) (int64, error) {
+	<-ctx.Done()
+	return 2, nil // too late to be the edge's answer, unless it has waited for this replica
+}
+
+func TestBrowsingDoesNotWaitForAReplicaThatIsStuck(t *testing.T) {
+	store := submittest.New(submittest.Options{})
+	e := start(t, Config{Replicas: []string{serve(t, stuckBrowser{store}, always, resp.Config{}), serve(t, store, always, resp.Config{})}})
+	newCaller(e).incr("only")
+	waitUntilUsable(t, e)
+	if n, err := e.Keys(t.Context()); n != 1 || err != nil {
+		t.Errorf("Keys: %d, %v", n, err)
+	}
+}
+
 func TestTLSChecksTheReplica(t *testing.T) {
 	issue := func() *auth.Certs {
 		authority, err := auth.OpenAuthority(t.TempDir())

@@ -86,6 +86,9 @@ const (
 	LongestSuspicion = 60 * time.Millisecond
 	// LongestGrace bounds the time between a suspicion and its hedges. Most false alarms are over by then.
 	LongestGrace = 15 * time.Millisecond
+	// BrowseHedge is how long a replica has to answer a scan, a listing or a count before the next is asked too.
+	// A page takes a few milliseconds, so only a replica in trouble makes another do the same work.
+	BrowseHedge = 50 * time.Millisecond
 	// LeastResend is how long a copy at a working replica is left alone. It is most likely
 	// waiting for an election, which a second copy would have to wait for too.
 	LeastResend = 200 * time.Millisecond

@@ -1,0 +1,11 @@
+# Scans did not fail over
+
+**How it showed.** With an idle edge's first replica frozen, `DBSIZE` waited for seconds and then failed. So did `SCAN`, `TH.LIST`, `TH.PURGE` and `FLUSHDB`.
+
+**Cause.** These are not commands, so the session client's hedges did not cover them. The edge asked one replica, and only commands show it that a replica is silent.
+
+**The mend.** The edge asks the next replica when one fails, or has not answered in 50 ms, and takes the first answer. It begins with the one that answered last, so a long scan waits only once.
+
+**Tests.** `TestBrowsingLeavesAReplicaThatIsSilent` and `TestBrowsingDoesNotWaitForAReplicaThatIsStuck`.
+
+**Cost.** A page that takes over 50 ms is made by more than one replica. A question that every replica refuses is asked of each before it fails.
