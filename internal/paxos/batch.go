@@ -32,6 +32,10 @@ type Batch struct {
 	Stamp int64
 	// format, if not zero, is one that a barrier puts in force. A Join's counts only if none is yet.
 	format format.Number
+	// era is the one in which a format's barrier was proposed, and the only one in which it counts.
+	// Otherwise one that was stranded on a disk could put its format in force long after, when
+	// the operator has given it up and rolled back.
+	era uint64
 
 	// secret is a Join's offer of an identity. The first one placed wins.
 	secret keyed.Key
@@ -97,6 +101,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 	w.Int(d.count)
 	if h.format != 0 {
 		h.format.Write(&w)
+		w.Uint(h.era)
 	}
 	w = append(w, d.commands...)
 	d.count, d.commands = 0, d.commands[:0]
@@ -120,7 +125,7 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	count := r.Below(MaxBatchCommands + 1)
 	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
 	if b.barrier() && len(r.Rest()) > 0 {
-		b.format = format.Read(r)
+		b.format, b.era = format.Read(r), r.Uint()
 	}
 	b.spans, d.keys = make([]span, count), Keys{hash: d.HashKey, uses: make([]use, 0, count)}
 	for i := range b.spans {

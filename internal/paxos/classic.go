@@ -16,7 +16,8 @@ func (n *Node) watchCoordinator() {
 		e.following = following
 		n.announce()
 	}
-	if e.watch(n.now, eligible && n.majorityWith(isLeaderless)) {
+	n.watchProgress()
+	if e.watch(n.now, eligible && n.majorityWith(wantsElection)) {
 		n.campaign()
 	}
 	if c := e.campaign; c != nil && c.resend.Attempt(n.now, n.cfg.Timeouts.Heartbeat) {
@@ -46,7 +47,7 @@ func (n *Node) hearPrepare(from int, m *prepare) {
 		return
 	}
 	if m.ballot != n.acceptor.promised {
-		n.election.giveTime(n.now)
+		n.election.giveTime(n.now, m.ballot.owner.Replica)
 		n.promise(m.ballot)
 	}
 	n.acceptor.owesPromise[from] = m.ballot
@@ -73,7 +74,7 @@ func (n *Node) countPromises() {
 	if e.campaign == nil {
 		return
 	}
-	adopted, won := e.count(n.base, n.gatherAll)
+	adopted, won := e.count(n.base, n.gatherTail)
 	if !won {
 		return
 	}

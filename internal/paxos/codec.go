@@ -137,6 +137,7 @@ func (s *status) write(w *wire.Writer) {
 	w.Bool(s.eligible)
 	w.Bool(s.room)
 	w.Bool(s.follows)
+	w.Bool(s.impatient)
 	w.Bool(s.fetching)
 	w.Byte(s.hears)
 	w.Uint(s.base)
@@ -154,7 +155,7 @@ func (s *status) write(w *wire.Writer) {
 
 func readStatus(r *wire.Reader) *status {
 	s := &status{
-		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), fetching: r.Bool(), hears: r.Byte(),
+		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), impatient: r.Bool(), fetching: r.Bool(), hears: r.Byte(),
 		base: r.Uint(), baseOrigin: readBallot(r), chosenIn: readBallot(r), promised: readBallot(r),
 		leads: acceptance{readBallot(r), r.Uint()}, yours: rejoin.ReadProgress(r), taken: make([]lanePosition, r.Count(3)),
 	}

@@ -50,11 +50,17 @@ func (c *coordinator) begin(b ballot, adopted []*extension) *extend {
 	for _, e := range adopted {
 		c.place(e)
 	}
-	// An empty extension of its own gives every acceptor something to accept
-	// in this ballot, however much of the adopted history it has already applied.
-	opening := c.append(nil)
-	c.lead.whole = opening.index
-	return &extend{b, c.lead.whole, append(slices.Clone(adopted), opening)}
+	// An empty extension gives every acceptor something to accept in this ballot, however many
+	// of the adopted commands it has already applied. That of an earlier ballot does as well. If
+	// each added its own, ballots that choose nothing would lengthen the tails without end.
+	run := slices.Clone(adopted)
+	if len(run) == 0 || len(run[len(run)-1].parts) > 0 {
+		run = append(run, c.append(nil))
+	} else {
+		c.cfg.Trace.Print("opened a ballot with an earlier one's opening")
+	}
+	c.lead.whole = c.lead.length
+	return &extend{b, c.lead.whole, run}
 }
 
 // nextExtensionAt returns the time before which it will not extend.

@@ -43,7 +43,7 @@
 //
 //	proposer.go      numbers this replica's batches
 //	acceptor.go      promises and accepts; votelog.go and pending.go are its fast votes
-//	coordinator.go   turns votes into extensions; election.go is phase 1
+//	coordinator.go   turns votes into extensions; election.go is phase 1, and patience.go replaces a useless one
 //	learner.go       grows the base; fastlearner.go counts clean votes
 //
 // They work on the unsettled batches (lane.go), and a [Node] passes results between them:

@@ -22,6 +22,10 @@ type election struct {
 	leaderlessAt, notBefore time.Duration
 	// contests counts the ballots promised since there was last a coordinator.
 	contests int
+	// hadTurn are the rivals that have been given time since this replica last had its own turn.
+	hadTurn peerSet
+	// patience is with a coordinator that is heard, but slow to settle anything.
+	patience patience
 	// campaign is nil unless this replica is a candidate.
 	campaign *campaign
 	won      uint64
@@ -47,14 +51,15 @@ func (e *election) findCoordinator(promised ballot) int {
 }
 
 // watch reports whether it is time to campaign. needed says that this replica could
-// coordinate, and that a majority has no coordinator. That is a pre-vote: a replica
+// coordinate, and that a majority has no coordinator, or none that is of use. That is a pre-vote: a replica
 // that alone has lost the coordinator raises no ballot, and so disturbs nobody when it comes back.
 func (e *election) watch(now time.Duration, needed bool) (due bool) {
 	switch {
-	case e.following != nobody:
+	case e.following != nobody && !e.patience.ended:
 		// The wait that a contested election built up must not delay the next.
 		e.leaderlessAt, e.contests, e.notBefore = now, 0, 0
-	case !needed:
+		e.hadTurn = 0
+	case !needed || e.following == e.cfg.ID:
 		e.leaderlessAt = now
 	default:
 		return now >= e.notBefore && now >= e.leaderlessAt+e.stagger()
@@ -65,7 +70,7 @@ func (e *election) watch(now time.Duration, needed bool) (due bool) {
 // stagger lets replicas with lower ids go first, if they are about to campaign.
 func (e *election) stagger() (wait time.Duration) {
 	for id := range e.cfg.ID {
-		if s := &e.peers.list[id].status; e.peers.connected(id) && s.eligible && !s.follows {
+		if s := &e.peers.list[id].status; e.peers.connected(id) && s.eligible && wantsElection(s) && s.leads.ballot.round == 0 {
 			wait += e.cfg.Timeouts.Stagger()
 		}
 	}
@@ -83,7 +88,18 @@ func (e *election) begin(round uint64, self LaneID) *prepare {
 
 // giveTime lets a candidate finish. Each attempt gets longer than the last, so that
 // one does however slow the network or the disks are.
-func (e *election) giveTime(now time.Duration) {
+//
+// A rival gets time only once before this replica's own turn. Otherwise one that cannot
+// win, and has the shorter timeout, would keep all the others waiting for ever.
+func (e *election) giveTime(now time.Duration, candidate int) {
+	switch {
+	case candidate == e.cfg.ID:
+		e.hadTurn = 0
+	case e.hadTurn.has(candidate):
+		return
+	default:
+		e.hadTurn.put(candidate, true)
+	}
 	wait := e.cfg.Timeouts.Dead << min(e.contests, maxElectionDoublings)
 	e.notBefore = now + wait + time.Duration(e.cfg.Rand.Int64N(int64(wait)))
 	e.contests++

@@ -27,10 +27,14 @@ func (n *Node) receive(from int, b *Batch, soon bool) {
 // A replica with a backlog takes little beyond what it is about to settle. Its
 // votes would come too late, and with a second of traffic in its pending set and its
 // tallies it would be slower than its peers, just when it has to be faster.
+//
+// A Join waits for its replica's earlier one, which its proposer may not know of (earlierJoinWaits).
+// Every acceptor takes the earliest, so that one gets the votes to be placed.
 func (n *Node) mayTake(l *lane, soon bool) bool {
 	underCap := l.slotBytes < 2*n.cfg.LaneBytes && len(l.slots) < 2*maxLaneBatches
 	tooFarAhead := !soon && l.slotBytes >= n.cfg.LaneBytes/backlogShare && n.learner.chosenThrough() > n.base.length
-	return (underCap && !tooFarAhead || l.taken() < l.needed) && n.room()
+	outOfTurn := !soon && l.taken() == 0 && n.lanes.holdsJoinBefore(l.id)
+	return (underCap && !tooFarAhead && !outOfTurn || l.taken() < l.needed) && n.room()
 }
 
 func (n *Node) takeEarly(l *lane) {
@@ -46,6 +50,7 @@ func (n *Node) takeEarly(l *lane) {
 // take logs the lane's next batch, and votes on it.
 func (n *Node) take(l *lane, b *Batch) {
 	s := l.append(b, n.log.at)
+	s.takenAt = n.Listened()
 	n.log.record(b)
 	if n.self.Voting() {
 		n.acceptor.vote(s, n.self.Member())
@@ -80,9 +85,13 @@ func (n *Node) gather(e *extension, witness int) (all bool) {
 	return all
 }
 
-func (n *Node) gatherAll(run []*extension, witness int) (all bool) {
+// gatherTail is gather for the tail in a promise. A candidate needs all of it even if it is
+// behind, since only a new ballot may be able to tell what is chosen. That is no more than
+// the witness holds.
+func (n *Node) gatherTail(tail []*extension, witness int) (all bool) {
 	all = true
-	for _, e := range run {
+	for _, e := range tail {
+		n.lanes.need(e)
 		all = n.gather(e, witness) && all
 	}
 	return all

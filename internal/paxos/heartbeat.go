@@ -56,7 +56,7 @@ func (n *Node) heartbeat() {
 	n.heartbeatAt = n.now + n.cfg.Timeouts.Heartbeat
 	s := status{
 		voting: n.self.Voting() && !n.stuck(), eligible: n.eligible(), follows: n.election.following != nobody,
-		room: n.room(), fetching: n.health.fetching, promised: n.acceptor.promised,
+		impatient: n.election.patience.ended, room: n.room(), fetching: n.health.fetching, promised: n.acceptor.promised,
 		base: n.base.length, baseOrigin: n.base.origin, chosenIn: n.base.chosenIn,
 	}
 	if lead := n.coordinator.lead; lead != nil {

@@ -49,6 +49,8 @@ type slot struct {
 	batch *Batch
 	// loggedAt is the log position of the group that holds the batch.
 	loggedAt uint64
+	// takenAt is by the clock that leaves out this replica's own stalls.
+	takenAt time.Duration
 	// gone is set when the batch is wholly settled or its lane is closed.
 	gone bool
 	// applied is the commands that either learner has handed over, and settled those of them that are in the base.
@@ -168,6 +170,16 @@ func (ls *lanes) closed(id LaneID) bool {
 	return id.Replica >= ls.cfg.Replicas || id.Incarnation < ls.base.joined[id.Replica]
 }
 
+// opensBefore reports that one lane is an earlier one of the same replica as another, and that its Join is not settled.
+func (ls *lanes) opensBefore(id, later LaneID) bool {
+	return id.Replica == later.Replica && id.Incarnation < later.Incarnation && id.Incarnation > ls.base.joined[id.Replica]
+}
+
+// holdsJoinBefore reports that the unsettled Join of an earlier lane of the same replica has been taken.
+func (ls *lanes) holdsJoinBefore(id LaneID) bool {
+	return slices.ContainsFunc(ls.all, func(l *lane) bool { return l.taken() > 0 && ls.opensBefore(l.id, id) })
+}
+
 // open returns the lane with that id, and makes it if need be. It returns nil if that is closed.
 func (ls *lanes) open(id LaneID) *lane {
 	l := ls.find(id)
@@ -178,6 +190,15 @@ func (ls *lanes) open(id LaneID) *lane {
 		ls.all = slices.Insert(slices.Clone(ls.all), i, l)
 	}
 	return l
+}
+
+// need lifts the lanes' caps for the batches that an extension names.
+func (ls *lanes) need(e *extension) {
+	for i := range e.parts {
+		if l := ls.open(e.parts[i].lane); l != nil {
+			l.needed = max(l.needed, e.parts[i].last())
+		}
+	}
 }
 
 // closeSuperseded drops the lanes that a Join has closed, and appends their slots to gone.

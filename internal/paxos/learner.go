@@ -9,7 +9,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 )
 
-// maxAhead limits how far beyond the base extensions are kept.
+// maxAhead limits how far beyond the base extensions are kept. The history with which a ballot
+// begins is exempt, since it can only be accepted whole.
 const maxAhead = 8192
 
 // base is the part of the history that classic ballots have chosen, and that this
@@ -87,7 +88,7 @@ func (l *learner) hearExtend(m *extend) (kept bool) {
 	}
 	kept = true
 	for _, e := range m.extensions {
-		if e.index > l.base.length+maxAhead {
+		if e.index > max(l.base.length+maxAhead, m.whole) {
 			kept = false
 		} else if e.index > l.base.length {
 			l.proposal.extensions[e.index] = e
@@ -182,12 +183,19 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 			out.joins = append(out.joins, b.Lane)
 		} else {
 			out.Barrier.Kind = max(out.Barrier.Kind, b.Kind)
-			l.base.format = max(l.base.format, b.format)
+			l.base.activate(b)
 		}
 	}
 	out.Barrier.Format = l.base.format
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length
+}
+
+// activate puts a barrier's format in force, if it has one and is on time.
+func (b *base) activate(barrier *Batch) {
+	if barrier.era == b.eraStart {
+		b.format = max(b.format, barrier.format)
+	}
 }
 
 // admit applies a Join. The first of all also names the cluster, and sets its format.

@@ -29,15 +29,24 @@ func (n *Node) join() {
 		n.beginVoting()
 	}
 	named := n.self.Incarnation() != 0
-	if named && n.health.caughtUp && n.anyoneVotes() && n.lanes.taken(n.ownLane()) == 0 && n.room() {
+	if named && n.health.caughtUp && n.anyoneVotes() && n.lanes.taken(n.ownLane()) == 0 && n.room() && !n.earlierJoinWaits() {
 		secret := n.cfg.Secret.Derive(strconv.FormatUint(n.cfg.Rand.Uint64(), 16))
 		n.propose(&BatchBuilder{}, Batch{Kind: Join, secret: secret, format: n.cfg.FoundingFormat})
 	}
 }
 
-// anyoneVotes holds back a Join that nobody could choose yet. It would stay in
-// every log until a later one was chosen, and a cluster that kept failing to
-// start would fill its logs with them.
+// earlierJoinWaits reports that a start which failed has left its Join unsettled, here or at a
+// peer that votes. Only settling a Join frees its room, so a replica that added one with
+// each start could fill every log, and then nothing could be settled any more.
+func (n *Node) earlierJoinWaits() bool {
+	own := n.ownLane()
+	isEarlier := func(t lanePosition) bool { return t.position > 0 && n.lanes.opensBefore(t.lane, own) }
+	holdsEarlier := func(s *status) bool { return slices.ContainsFunc(s.taken, isEarlier) }
+	return n.lanes.holdsJoinBefore(own) || n.peers.voters(holdsEarlier) != headcount{}
+}
+
+// anyoneVotes holds back a Join that nobody could choose yet. If this start
+// failed too, the next would have to wait for that Join before its own.
 func (n *Node) anyoneVotes() bool {
 	return n.self.Voting() || slices.ContainsFunc(n.peers.list, func(p peer) bool { return p.status.voting })
 }

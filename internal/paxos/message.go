@@ -94,6 +94,8 @@ type status struct {
 	voting, eligible, room bool
 	// follows means that the sender is in touch with a coordinator.
 	follows bool
+	// impatient means that the sender would have that coordinator replaced, for settling too little.
+	impatient bool
 	// fetching means that the sender is too far behind to use live traffic.
 	fetching bool
 	// hears has a bit for each replica that the sender has heard lately.

@@ -52,10 +52,10 @@ func (ps *peers) voters(test func(*status) bool) (count headcount) {
 	return count
 }
 
-func anyStatus(*status) bool      { return true }
-func hasRoom(s *status) bool      { return s.room }
-func isLed(s *status) bool        { return s.follows }
-func isLeaderless(s *status) bool { return !s.follows }
+func anyStatus(*status) bool       { return true }
+func hasRoom(s *status) bool       { return s.room }
+func isLed(s *status) bool         { return s.follows }
+func wantsElection(s *status) bool { return !s.follows || s.impatient }
 
 // furthestBase returns the highest base among the given one and those of connected peers.
 func (ps *peers) furthestBase(own uint64) uint64 {

@@ -46,9 +46,10 @@ func (n *Node) ProposeBarrier(kind BatchKind, stamp int64) (position uint64) {
 	return n.proposeBarrier(Batch{Kind: kind, Stamp: stamp})
 }
 
-// ProposeFormat is ProposeBarrier for a routine barrier that puts a later format in force.
+// ProposeFormat is ProposeBarrier for a routine barrier that puts a later format in force,
+// unless another barrier is passed before it.
 func (n *Node) ProposeFormat(f format.Number, stamp int64) (position uint64) {
-	return n.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f})
+	return n.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f, era: n.base.eraStart})
 }
 
 func (n *Node) proposeBarrier(header Batch) (position uint64) {

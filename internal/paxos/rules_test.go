@@ -50,7 +50,7 @@ func TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail(t *testing.T) {
 	b := s.standHigh()
 	s.hear(1, &promise{ballot: b, accepted: low, tail: chain(low, 3)})
 	s.hear(2, &promise{ballot: b, accepted: high, tail: chain(high, 1)})
-	s.require(len(s.acceptor.tail) == 2 && s.acceptor.tail[0].origin == high, "it did not continue the highest ballot's history")
+	s.require(s.acceptor.accepted == b && len(s.acceptor.tail) == 1 && s.acceptor.tail[0].origin == high, "it did not continue the highest ballot's history")
 }
 
 func TestASupersededPromiseIsNotCounted(t *testing.T) {

@@ -82,8 +82,9 @@ var errNotActivatable = errors.New("nothing has been changed")
 // Activation is an operator's request to put a format in force.
 type Activation struct {
 	Format format.Number
-	// proposer is the Node that has proposed the barrier, if one has.
+	// proposer is the Node that has proposed the barrier, if one has, at that position of its lane.
 	proposer *Node
+	position uint64
 }
 
 // Advance proposes the barrier if it may. It returns nil once the format is in force here, and until then why it is not.
@@ -95,6 +96,10 @@ func (a *Activation) Advance(n *Node) error {
 		} else if inForce > a.Format {
 			return fmt.Errorf("format %d is in force, and cannot be rolled back; %w", inForce, errNotActivatable)
 		}
+	}
+	if running && a.proposer == n && n.paxos.Settled() >= a.position && n.paxos.State().Format < a.Format {
+		n.trace.Print("had a format's barrier overtaken")
+		a.proposer = nil
 	}
 	obstacle := errors.New("this replica is not in touch with a working majority")
 	if running && a.proposer != n && n.barriers.orderly() && n.room.forBatch() {
@@ -120,9 +125,10 @@ func (a *Activation) propose(n *Node) (obstacle error) {
 			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
 		}
 	}
-	if position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Stamp(n.executor.Summary().Clock))); position == 0 {
+	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+	if position == 0 {
 		return errors.New("another barrier of this replica's is still on its way")
 	}
-	a.proposer = n
+	a.proposer, a.position = n, position
 	return nil
 }

@@ -58,6 +58,10 @@ func (p Protocol) DeadWhenNoisy() time.Duration { return 3 * p.Dead }
 // Outage is a silence so long that it says nothing about a link's ordinary noise.
 func (p Protocol) Outage() time.Duration { return 5 * p.Dead }
 
+// Unsettled is how long a batch may wait before its coordinator is given up, although that is heard.
+// By default it leaves a command half of its deadline for the election and the rest of its way.
+func (p Protocol) Unsettled() time.Duration { return 5 * p.Dead }
+
 // MajorityAbsent is how long a starting replica waits for a majority of voters before it relies
 // on its own disk. By then every live peer has been heard, however noisy its link.
 func (p Protocol) MajorityAbsent() time.Duration { return p.DeadWhenNoisy() }

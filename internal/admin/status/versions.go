@@ -140,12 +140,21 @@ func (c Client) Activate(ctx context.Context, addrs []string, f format.Number) e
 	}
 	for _, m := range view.Replicas {
 		if m.Voting() && m.Report != nil {
-			body, err := c.Do(ctx, http.MethodPost, m.HTTP, fmt.Sprint("/admin/activate?format=", f))
-			if err == nil {
-				body.Close()
-			}
-			return err
+			return c.activateAt(ctx, m.HTTP, f)
 		}
 	}
 	return errors.New("no replica that votes could be asked")
+}
+
+// activateAt takes only the replica's own refusal as proof that nothing was proposed.
+func (c Client) activateAt(ctx context.Context, addr string, f format.Number) error {
+	body, err := c.Do(ctx, http.MethodPost, addr, fmt.Sprint("/admin/activate?format=", f))
+	if err == nil {
+		body.Close()
+		return nil
+	}
+	if answer, ok := errors.AsType[*answerError](err); ok && answer.code < http.StatusInternalServerError {
+		return err
+	}
+	return fmt.Errorf("the answer of %s was lost (%w), so format %d may yet come into force", addr, err, f)
 }

@@ -3,7 +3,10 @@ package status
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
@@ -77,5 +80,23 @@ func TestNobodyPassesForAnotherUsersEdgeOrFloodsTheLines(t *testing.T) {
 	lines := Combine([]Answer{a}).Versions.Lines
 	if len(lines) > 10 || lines[0] != "edges at version v1: real (user edge)" {
 		t.Errorf("there are %d lines, which start with %q", len(lines), lines[0])
+	}
+}
+
+func TestAnActivationWhoseAnswerIsLostMayYetComeIntoForce(t *testing.T) {
+	for _, c := range []struct {
+		answer http.HandlerFunc
+		warned bool
+	}{
+		{func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, true},
+		{func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }, true},
+		{func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusConflict) }, false},
+	} {
+		server := httptest.NewServer(c.answer)
+		err := Client{}.activateAt(t.Context(), server.Listener.Addr().String(), 7)
+		if err == nil || strings.Contains(err.Error(), "may yet come into force") != c.warned {
+			t.Errorf("got %v; want a warning: %v", err, c.warned)
+		}
+		server.Close()
 	}
 }

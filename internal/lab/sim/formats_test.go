@@ -168,6 +168,39 @@ func TestReplicasThatAreRolledBackDuringAnActivationStopAtIt(t *testing.T) {
 	})
 }
 
+// Its proposer was cut off and crashed. The operator sees the old format in force, and rolls back.
+func TestAnActivationThatWasStrandedNeverComesIntoForce(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.upgradeAll()
+		s.do("cut 0 > *")
+		s.propose(s.machines[0])
+		s.do("wait 10ms", "kill 0", "mend 0 > *")
+		for _, id := range []string{"1", "2", "3", "4", "0"} {
+			s.install(id, thisRelease)
+			s.do("until ready " + id)
+		}
+		s.do("wait 500ms")
+		s.requireFormat("*", format.Supported.Newest)
+	})
+}
+
+func TestAnActivationThatIsOvertakenIsProposedAgain(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.upgradeAll()
+		via, other := s.machines[(s.coordinator().id+1)%3], s.coordinator()
+		s.do(fmt.Sprint("hold ", via.id, " > *"))
+		a := s.propose(via)
+		s.do(fmt.Sprint("checkpoint ", other.id), "wait 10ms", "mend * <> *")
+		if !s.waitFor(func() bool { return via.advance(a) == nil }) || s.reached["had a format's barrier overtaken"] == 0 {
+			s.failf("the activation gave %v, and was overtaken %d times", via.advance(a), s.reached["had a format's barrier overtaken"])
+		}
+	})
+}
+
 func TestAFormatOutlastsTheLogThatActivatedIt(t *testing.T) {
 	t.Parallel()
 	s := newStory(plainShape(3))

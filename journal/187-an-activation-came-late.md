@@ -1,0 +1,13 @@
+# An activation came late
+
+**How it showed.** The replica that `activate` asked lost its network and crashed. The command failed, `status` said that a roll back was still possible, and the operator rolled back. When that replica returned, all five exited for a format that they lacked.
+
+**Cause.** The barrier was on that replica's disk, and was chosen as soon as the others heard of it. And `activate` warned only if the replica lived to say so.
+
+**The mend.** The barrier names the era in which it was proposed, and raises the format only if no other barrier has been passed since. Every replica decides that from the base alone. A routine barrier or a rolled-back replica's Join ends the era. If the barrier is overtaken while the operator is still waiting, it is proposed again.
+
+`activate` now says that the format may yet come into force after any failure but a refusal. That warning is still needed: if all replicas stop at that very moment, the barrier may have been chosen, and nothing can undo that.
+
+**Tests.** `TestAnActivationThatWasStrandedNeverComesIntoForce`, `TestAnActivationThatIsOvertakenIsProposedAgain` and `TestAnActivationWhoseAnswerIsLostMayYetComeIntoForce`.
+
+**Cost.** A few bytes in a barrier that carries a format, and in each Join.
