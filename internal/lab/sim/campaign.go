@@ -87,6 +87,12 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(minorityTrialShare) {
 		w.tryWrongMinority()
 	}
+	if w.err == nil && w.chance(failedStartsTrialShare) {
+		w.tryFailedStarts()
+	}
+	if w.err == nil && w.chance(slowCoordinatorTrialShare) {
+		w.trySlowCoordinator()
+	}
 }
 
 // finish makes the checks that need the whole run.

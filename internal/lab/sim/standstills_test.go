@@ -1,0 +1,118 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestFailedStartsAtRandom(t *testing.T) { wantTrialToPass(t, (*world).tryFailedStarts, 12) }
+
+func TestSlowCoordinatorsAtRandom(t *testing.T) {
+	wantTrialToPass(t, (*world).trySlowCoordinator, 12)
+}
+
+// It once killed a lone replica 200 times before its Join. The next test keeps that, however the seeds are dealt.
+func TestSeed7261(t *testing.T) {
+	t.Parallel()
+	for _, err := range Run(7261, nil).Failures {
+		t.Error(err)
+	}
+}
+
+// The looper is needed for the majority, so nothing is chosen until the loop ends. It dies
+// with its Join just proposed, or a little later, when a ballot has begun.
+func TestNoNumberOfFailedStartsFillsALog(t *testing.T) {
+	for _, c := range []struct {
+		replicas, starts int
+		down, end        string
+		after            time.Duration
+	}{
+		{1, 600, "", "kill", ms / 4},
+		{3, 200, "2", "crash", ms},
+		{5, 200, "34", "kill", 0},
+		{5, 200, "34", "crash", 0},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			shape := plainShape(c.replicas)
+			if shape.logBytes = 32 << 10; c.replicas == 1 {
+				shape.diskTime = ms
+			}
+			s := newStory(shape)
+			s.play(t, func() {
+				s.do("ask via 0 INCRBY k 3", "wait 50ms", "kill 0"+c.down)
+				for range c.starts {
+					s.do("start 0", "until named 0", "wait "+c.after.String(), c.end+" 0")
+				}
+				s.do("start 0", "ask via 0 GET k", "restart *", "ask via 0 GET k")
+			})
+			requireLastLine(t, s, `GET k via 0: "3"`)
+		})
+	}
+}
+
+// Replica 0 is heard on time, and counts on replica 1, which is fetching a state and accepts nothing.
+func TestACoordinatorThatGetsNothingChosenIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.do("cut 1 <> *", "repeat 20 via 0 TH.ADD k# 1", "checkpoint 0", "wait 1s")
+		for _, id := range []string{"2", "3", "4", "0"} { // so that no log reaches back to replica 1's base
+			s.do("truncate "+id, "until ready "+id, "wait 300ms")
+		}
+		s.do("kill coordinator", "until coordinator 0", "start *", "until ready 0234")
+		s.do("stall snapshots 1 5s", "mend 1 <> *", "wait 1s", "cut 0 <> 34")
+		if !s.machines[1].process.node.Fetching() {
+			s.failf("replica 1 is not fetching:%s", s.describe())
+		}
+		s.do("ask via 3 INCRBY k 1")
+	})
+	requireLastLine(t, s, "INCRBY k 1 via 3: 1")
+}
+
+// Settling takes longer here than a coordinator is first given. No other would do better.
+func TestASlowClusterKeepsItsCoordinator(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(5)
+	shape.barrierEvery = 200 * ms
+	s := newStory(shape)
+	s.play(t, func() {
+		for lag := ms; lag <= 400*ms; lag += ms {
+			s.do("lag * <> * "+lag.String(), "wait 10ms")
+		}
+		s.do("wait 30s")
+		before := s.elections()
+		s.do("wait 10s")
+		if lost := s.reached["lost patience with a coordinator"]; lost == 0 || s.elections() > before {
+			s.failf("patience was lost %d times, and %d elections followed the first %d", lost, s.elections()-before, before)
+		}
+	})
+}
+
+func (s *story) elections() (won uint64) {
+	for _, m := range s.machines {
+		won += m.process.node.Status().Elections
+	}
+	return won
+}
+
+// Replica 0 knows that extensions are chosen, has none of them, and campaigns more often than replica 1.
+func TestACandidateThatIsBehindDoesNotBlockElections(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(3)
+	shape.logBytes, shape.electionTimeout = 128<<10, 120*ms
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("crash 0", "until coordinator 1")
+		s.electionTimeout = 50 * ms
+		s.do("start 0", "until ready 0", "ask via 0 INCRBY k 1", "wait 500ms", "cut 1 > 0", "cut 2 > 1", "cut 0 > 2")
+		for range 4 {
+			s.do("send x via 1 INCRBY k 1", "wait 3ms")
+		}
+		s.do("crash 2", "wait 1s", "mend * <> *", "until coordinator 0", "ask via 0 GET k")
+	})
+	requireLastLine(t, s, `GET k via 0: "5"`)
+}
