@@ -12,6 +12,9 @@
 #ifndef BALLOTS
 #define BALLOTS 3
 #endif
+#ifndef REUSE
+#define REUSE 0		/* whether a ballot may open with an adopted extension, and add none of its own */
+#endif
 #ifndef LENGTH
 #define LENGTH 3	/* extensions in a history */
 #endif
@@ -98,7 +101,7 @@ bool beforeJoin;
 byte acceptedUnverified;	/* the length that it accepted last, if that was unverified */
 
 /* Working values, zero between steps. */
-byte p, b, n, quorum, newJoins;
+byte p, b, n, quorum, newJoins, reuse;
 hidden int i, j, k, v, h, count, best, shown;
 
 #define inQuorum(p) (quorum >> (p) & 1)
@@ -163,7 +166,10 @@ inline elect() {
 	:: count == needed && size(h) < LENGTH ->
 		printf("ballot %d: processes %o (octal bits) promise, %d extensions adopted\n", b, quorum, size(h));
 		proposal[b] = h;
-		append();
+		if
+		:: reuse && size(h) > n
+		:: else -> append()
+		fi;
 		whole[b] = size(proposal[b]);
 		newest = (b > newest -> b : newest);
 		for (i : 0 .. PROCESSES - 1) {
@@ -342,7 +348,8 @@ end:	do
 		:: ones(quorum) == needed ->
 			choose(n, 0, size(chosen));
 			chooseJoins();
-			d_step { elect(); skip }
+			choose(reuse, 0, REUSE);
+			d_step { elect(); reuse = 0 }
 		:: else
 		fi;
 		d_step { finishStep() }

@@ -13,6 +13,9 @@
 #ifndef BALLOTS
 #define BALLOTS 2	/* at most 3 */
 #endif
+#ifndef REUSE
+#define REUSE 0		/* whether a ballot may open with an adopted extension, and add none of its own */
+#endif
 #ifndef LENGTH
 #define LENGTH 3	/* extensions in a history */
 #endif
@@ -126,7 +129,7 @@ inline adopt() {
 	}
 }
 
-/* A hollow replica promises like any other. The ballot opens with an empty extension. */
+/* A hollow replica promises like any other. The ballot opens with an empty extension, which may be an adopted one. */
 inline elect() {
 	adopt();
 	if
@@ -135,7 +138,10 @@ inline elect() {
 		b = newest;
 		printf("ballot %d: replicas %o (octal bits) promise, %d extensions adopted\n", b, group, size(h));
 		proposal[b] = h;
-		append();
+		if
+		:: REUSE && size(h) > n && at(h, size(h)) == origin(h, size(h))
+		:: else -> append()
+		fi;
 		whole[b] = size(proposal[b]);
 		for (i : 0 .. N - 1) {
 			replica[i].promised = (member(i) -> b : replica[i].promised)
