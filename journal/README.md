@@ -237,3 +237,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 181: [A read error at a start lasted until a restart](181-a-read-error-at-a-start-lasted-until-a-restart.md)
 - 182: [A backup waited for ever on its first replica](182-a-backup-waited-for-ever-on-its-first-replica.md)
 - 270: [A removed log file ended its replica](270-a-removed-log-file-ended-its-replica.md)
+- 175: [Crash loops filled the logs](175-crash-loops-filled-the-logs.md)
+- 176: [A useless coordinator stayed](176-a-useless-coordinator-stayed.md)
+- 177: [A candidate that could not win](177-a-candidate-that-could-not-win.md)
+- 187: [An activation came late](187-an-activation-came-late.md)
+- 188: [Scans did not fail over](188-scans-did-not-fail-over.md)
