@@ -26,7 +26,7 @@ func wantTrialToPass(t *testing.T, trial func(*world), seeds int) {
 	}
 }
 
-func TestStrandedTriesChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).tryStranded, 40) }
+func TestStrandedTriesChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).tryStranded, 160) }
 
 func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
