@@ -1,0 +1,31 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+)
+
+func TestATryIsDatedBeforeAPauseInTheInbox(t *testing.T) {
+	const postedAt, now = time.Second, 1500 * time.Millisecond
+	zero := time.Unix(1_800_000_000, 0)
+	e := &Edge{cluster: session.New(session.Config{Replicas: 1})}
+	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
+	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 100))
+	e.inbox.hold.Store(int64(now)) // so that it needs no loop to wake
+	e.inbox.submit(postedAt, event{kind: sourceSubmitted, source: &source{}}, submit.Pack(nil).Append(1, try))
+
+	e.handle(now, &e.inbox.mail.events[0], &e.inbox.mail)
+	sends := e.cluster.Flush(now).Sends
+	if len(sends) != 1 {
+		t.Fatalf("it sent %d packs", len(sends))
+	}
+	_, sent, _, _ := sends[0].Commands.Next()
+	_, inner, _ := command.Command(sent).Numbering()
+	if got := time.Unix(0, int64(inner.Arrival())).Sub(zero); got != postedAt {
+		t.Errorf("it is dated %v, and came at %v", got, postedAt)
+	}
+}
