@@ -41,6 +41,7 @@ type Batch struct {
 	secret keyed.Key
 	// encoded is the batch as it travels and as it is logged.
 	encoded []byte
+	sum     uint32
 	spans   []span
 	uses    []use
 }
@@ -118,6 +119,7 @@ func (b *Batch) write(w *wire.Writer) { *w = append(*w, b.encoded...) }
 
 func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
+	b.sum = checksum(b.encoded)
 	b.Kind, b.Stamp = BatchKind(r.Byte()), int64(r.Fixed())
 	if b.Kind == Join {
 		b.secret = keyed.Read(r)

@@ -12,9 +12,6 @@ import (
 // ErrForked ends a replica that has been shown another history than its own.
 var ErrForked = errors.New("the replicas hold different histories")
 
-// ErrRewound ends a process that has been put back to an earlier moment, memory and all.
-var ErrRewound = errors.New("the other replicas remember more of this process than it does")
-
 // stopIfForked stops this replica if a chosen extension cannot follow its base, and reports whether it has stopped.
 func (n *Node) stopIfForked(e *extension) (stopped bool) {
 	if err := n.learner.contradiction(e); err != nil && n.err == nil {
@@ -84,16 +81,17 @@ func (e *extension) commandsOf(b *Batch) Bits {
 	return Bits{}
 }
 
-// stopIfRewound stops this process if a peer knows of a sync or a batch of its incarnation that it
-// does not, and reports whether it has stopped. That happens to a virtual machine that is resumed from
-// a snapshot. It has forgotten votes, and would fill its lane's positions a second time.
-func (n *Node) stopIfRewound(s *status) (stopped bool) {
-	own := n.ownLane()
-	syncedMore := s.yours.Incarnation == own.Incarnation && s.yours.Syncs > n.log.progress.Syncs
-	proposedMore := slices.ContainsFunc(s.taken, func(t lanePosition) bool { return t.lane == own && t.position > n.lanes.taken(own) })
-	if n.err == nil && own.Incarnation != 0 && (syncedMore || proposedMore) {
-		n.cfg.Trace.Print("found itself rewound")
-		n.err = ErrRewound
+// StopIfLeftOut is for a replica that is about to give up its state for a later one, in which it could see no
+// contradiction. It stops if a peer is further on, and yet lacks a batch that is settled here.
+func (n *Node) StopIfLeftOut() (stopped bool) {
+	for id := range n.peers.list {
+		s := &n.peers.list[id].status
+		for _, t := range s.taken {
+			if l := n.lanes.find(t.lane); n.err == nil && s.base >= n.base.length && l != nil && l.settled > t.position {
+				n.cfg.Trace.Print("met a fork")
+				n.err = fmt.Errorf("%w: replica %d is further on, and lacks batch %v/%d", ErrForked, id, l.id, l.settled)
+			}
+		}
 	}
 	return n.err != nil
 }

@@ -15,6 +15,7 @@ type Frame struct {
 	unverified  bool
 	progress    rejoin.Progress
 	witness     Witness
+	memento     memento
 	messages    []message
 }
 
@@ -49,6 +50,7 @@ type Decoder struct {
 func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	r := wire.NewReader(b)
 	f = &Frame{incarnation: rejoin.Incarnation(r.Uint()), unverified: r.Bool(), progress: rejoin.ReadProgress(r), witness: ReadWitness(r)}
+	f.memento = readMemento(r)
 	f.messages, err = d.readMessages(r)
 	return f, err
 }
@@ -65,6 +67,7 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	w.Bool(n.self.Unverified())
 	n.log.durable.progress.Write(&w)
 	n.witness(to).Write(&w)
+	n.mementoOf(to).write(&w)
 	w = append(w, p.outbox...)
 	p.outbox = p.outbox[:0]
 	return w, true

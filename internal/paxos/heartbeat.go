@@ -78,11 +78,12 @@ func (n *Node) heartbeat() {
 }
 
 func (n *Node) hearStatus(by sender, s *status) {
-	if n.stopIfRewound(s) {
+	if n.stopIfRewound(n.isBehindItself(s)) {
 		return
 	}
 	p := &n.peers.list[by.id]
 	p.status, p.unverified = *s, by.unverified
+	p.echo.raise(by.incarnation, s.yours)
 	n.self.CheckStale(s.yours)
 	n.stepDownUnlessVoting()
 	n.hearBase(s)

@@ -22,6 +22,8 @@ type lane struct {
 	settled   uint64
 	slots     []*slot
 	slotBytes int
+	// lastSum is that of the last batch that was taken, or zero if a snapshot covers that.
+	lastSum uint32
 
 	// early holds batches that cannot be taken yet.
 	early      map[uint64]*Batch
@@ -110,7 +112,7 @@ func (l *lane) append(b *Batch, loggedAt uint64) *slot {
 		s.applied, s.settled, s.placed = covered, covered, covered
 		delete(l.covered, b.Position)
 	}
-	l.slots = append(l.slots, s)
+	l.slots, l.lastSum = append(l.slots, s), b.sum
 	l.slotBytes += b.logBytes()
 	l.refill.Reset()
 	return s

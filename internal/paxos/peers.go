@@ -20,6 +20,7 @@ type peers struct {
 type peer struct {
 	status     status
 	unverified bool
+	echo       echo
 	outbox     wire.Writer
 }
 

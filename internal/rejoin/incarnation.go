@@ -75,7 +75,8 @@ type Progress struct {
 	Syncs       uint64
 }
 
-func (p Progress) less(o Progress) bool {
+// Less reports that p is earlier than o.
+func (p Progress) Less(o Progress) bool {
 	return cmp.Or(cmp.Compare(p.Incarnation, o.Incarnation), cmp.Compare(p.Syncs, o.Syncs)) < 0
 }
 

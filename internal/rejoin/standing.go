@@ -286,7 +286,7 @@ func (r *Replica) BecomeMember() {
 // once, if there is room, because a copy of a disk is most often taken while its replica is
 // down.
 func (r *Replica) NoteProgress(from int, p Progress, room bool) {
-	if !r.seen[from].less(p) {
+	if !r.seen[from].Less(p) {
 		return
 	}
 	if r.seen[from].Incarnation < p.Incarnation && room {
@@ -302,7 +302,7 @@ func (r *Replica) Seen(id int) Progress { return r.seen[id] }
 // showed less at the start, it has been rolled back, and is no longer trusted.
 func (r *Replica) CheckStale(remembered Progress) {
 	earlierIncarnation := r.incarnation == 0 || remembered.Incarnation < r.incarnation
-	if !r.Member() && r.trusted() && earlierIncarnation && r.found.less(remembered) {
+	if !r.Member() && r.trusted() && earlierIncarnation && r.found.Less(remembered) {
 		r.cfg.Trace.Print("found its disk stale")
 		r.distrust()
 	}

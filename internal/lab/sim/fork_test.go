@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -103,6 +104,7 @@ func TestAReplicaThatMeetsAForkKeepsItsFolderUntilAnOperatorDecides(t *testing.T
 
 // resume takes a machine from a world that has stopped earlier. The simulator is deterministic, so that is a snapshot.
 func (w *world) resume(m *machine) {
+	m.gained -= w.now - m.w.now // its clocks go on where they were, so that it does not even feel a pause
 	m.w, m.spoiled, m.process.observer, m.process.nextTurn = w, true, blind{}, alarm{}
 	w.machines[m.id] = m
 	m.process.wake(0)
@@ -126,6 +128,33 @@ func TestAMachineThatIsResumedFromASnapshotRejoins(t *testing.T) {
 	}
 }
 
+// Counts of syncs and batches prove nothing once the resumed process has made as many again.
+func TestAResumedMachineThatOutrunsItsForgottenSelfStillRejoins(t *testing.T) {
+	t.Parallel()
+	for name, forgotten := range map[string][]string{
+		"it had run on":              {"ask via 2 INCRBY k 2", "wait 100ms"},
+		"it had only voted":          {"ask via 0 INCRBY k 2", "wait 100ms"},
+		"it had only sent one batch": {"cut * > 2", "send first via 2 INCRBY k 2", "wait 3ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			past, s := strictStoryAtRest(), newStory(strictShape())
+			s.play(t, func() {
+				s.do(forgotten...)
+				s.do("kill 2", "cut * <> 2", "wait 50ms")
+				s.resume(past.machines[2])
+				for i := range 12 {
+					s.do(fmt.Sprint("send lost", i, " via 2 INCRBY other", i, " 100"), "wait 2ms")
+				}
+				s.do("mend * <> 2", "wait 500ms", "replies lost0", "ask via 2 GET k", "ask via 2 GET other0")
+				s.require("found itself rewound")
+			})
+			if out := s.out.String(); !strings.Contains(out, `GET k via 2: "2"`) || strings.Contains(out, "100\n") {
+				t.Error(out)
+			}
+		})
+	}
+}
+
 // undoesACommand has replicas 0 to 2 acknowledge a command alone. It then lets the others and
 // whoever comes back try to serve, and reports whether they have forgotten it.
 func undoesACommand(t *testing.T, s *story, comeBack func()) error {
@@ -143,10 +172,14 @@ func undoesACommand(t *testing.T, s *story, comeBack func()) error {
 	return nil
 }
 
-func strictStoryAtRest() *story {
+func strictShape() shape {
 	shape := plainShape(5)
 	shape.strictStart = true
-	s := newStory(shape)
+	return shape
+}
+
+func strictStoryAtRest() *story {
+	s := newStory(strictShape())
 	s.setScene()
 	return s
 }
@@ -163,6 +196,60 @@ func TestTwoOldDisksAfterAReboot(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The copy needs only two others once it is vouched for, so the two that were away never hear of it.
+func TestTheOriginalOfACopyThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A folder whose copy was vouched for on another machine can undo commands.", func() error {
+		s := strictStoryAtRest()
+		s.do("kill 234", "shelve 2", "crash 2", "start 2", "vouch 2", "until ready 2", "until ready 0")
+		return undoesACommand(t, s, func() { s.do("unshelve 2 with its marker", "start 2") })
+	})
+}
+
+// missesAFork has replicas 0 to 2 acknowledge a command that the others lose by an old disk. The logs have
+// moved on when replica 0 returns. It reports whether that gave up its state, the last with the command.
+func missesAFork(t *testing.T, proposer string) error {
+	s := newStory(plainShape(5))
+	s.setScene()
+	s.do("shelve 2", "kill 34", "ask via "+proposer+" INCRBY k 5", "wait 20ms", "crash 012", "unshelve 2", "start 234")
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+	for range 2 { // a member would know where its Join is missing, were that near the fork
+		s.runForked(time.Second)
+		for _, m := range s.some("234") {
+			askForCheckpoint(m)
+		}
+		s.runForked(time.Second)
+		for _, m := range s.some("234") {
+			m.crash()
+			m.dropOldLog()
+			m.start()
+		}
+	}
+	s.runForked(time.Second)
+	s.machines[0].start()
+	exits := s.runForked(2 * time.Second)
+	if s.reached["installed a snapshot"] > 0 {
+		return errors.New("replica 0 has fetched the other history's state")
+	} else if len(exits) != 1 || !errors.Is(exits[0], paxos.ErrForked) {
+		t.Fatalf("replica 0 has neither fetched a state nor stopped: %v%s", exits, s.describe())
+	}
+	return nil
+}
+
+func TestAReplicaKeepsItsStateIfALaterOneLacksItsBatches(t *testing.T) {
+	t.Parallel()
+	if err := missesAFork(t, "0"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAForkInALaneThatHasSinceBeenClosed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A replica that was away during a fork may not notice it.", func() error { return missesAFork(t, "2") })
 }
 
 func TestASnapshotThatNobodyRemembers(t *testing.T) {
