@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
@@ -23,6 +24,7 @@ var ErrStateDiffers = errors.New("this replica's state differs from another's")
 // beacon/digests.go gives the rules.
 type referee struct {
 	*life
+	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
 	saved    *savedState
@@ -30,6 +32,8 @@ type referee struct {
 
 	// The newest checkpoints that have had each verdict. A dispute lasts until one at least as new is confirmed.
 	secondedAt, confirmedAt, disputedAt uint64
+	// outvoted means that the state is known to be wrong, so that no peer may fetch it.
+	outvoted bool
 	// confirming means that the store is being told that its state is no longer a mere copy.
 	confirming bool
 	// writes are the machine's sums at the ends of its last few eras, oldest first.
@@ -90,15 +94,31 @@ func (r *referee) judge(ours checkpoint.Name) {
 	case beacon.Disputed:
 		r.dispute(ours, theirs)
 	case beacon.Outvoted:
-		r.diverged(ours, theirs)
+		if r.outvoted = true; r.mayGiveUpFor(theirs) {
+			r.diverged(ours, theirs)
+		} else {
+			r.dispute(ours, theirs)
+		}
 	}
+}
+
+// mayGiveUpFor reports that a peer with the right state has caught up with what is saved here. Until then, the
+// outvoted may be all who have the commands in between, and only their logs after that would be left.
+func (r *referee) mayGiveUpFor(right checkpoint.Name) bool {
+	for id := range r.Protocol.Replicas {
+		peer, news := r.paxos.Peer(id), r.beacons.News(id)
+		if peer.Connected && peer.Base >= r.saved.store.View().Head.ID && slices.Contains(news.Checkpoints, right) && news.Offer.Head != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *referee) confirm(ours checkpoint.Name) {
 	if r.disputed() && ours.ID >= r.disputedAt {
 		r.Log.Info("most replicas have this one's state, so it answers again", "checkpoint", ours.ID)
 	}
-	r.confirmedAt = ours.ID
+	r.confirmedAt, r.outvoted = ours.ID, r.outvoted && ours.ID < r.disputedAt
 	if r.isCopy() && !r.confirming {
 		r.confirming = true
 		r.background(StateWorker, r.saved.store.Confirm, func() { r.trace.Print("became a witness") })
@@ -108,7 +128,7 @@ func (r *referee) confirm(ours checkpoint.Name) {
 func (r *referee) dispute(ours, theirs checkpoint.Name) {
 	if !r.disputed() {
 		r.trace.Print("disputed a state")
-		r.Log.Error("THIS REPLICA'S STATE DIFFERS FROM ANOTHER'S, and no majority says which is right: it answers nothing until one does",
+		r.Log.Error("THIS REPLICA'S STATE DIFFERS FROM ANOTHER'S, and too few have compared theirs or caught up: it answers nothing until they have",
 			describeDigests(ours, theirs)...)
 	}
 	r.disputedAt = max(r.disputedAt, ours.ID)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -81,7 +82,7 @@ func (n *Node) wire(f *loadedFolder) {
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas)},
 	}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
-	n.referee = &referee{life: l, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
+	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
 	n.applier = &applier{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: n.flights, barriers: n.barriers,
 		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
@@ -198,8 +199,12 @@ func (n *Node) sendBeacons() {
 	if !n.beacons.Due(n.now) {
 		return
 	}
+	offer := n.donor.offer()
+	if n.referee.outvoted {
+		offer.Offer = checkpoint.Offer{}
+	}
 	n.beacons.Send(n.now, beacon.News{
-		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.donor.offer(),
+		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.referee.compare()

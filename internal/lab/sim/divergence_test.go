@@ -57,6 +57,50 @@ func TestCopiesOfAWrongStateDoNotOutvoteTheSoundReplicas(t *testing.T) {
 	})
 }
 
+// outvoteAMajorityThatIsAhead has the sound two, 1 and 2, give their verdict and then be cut off.
+// The wrong three hear of it only after they have acknowledged and saved one more command.
+func (s *story) outvoteAMajorityThatIsAhead() {
+	s.spoilTheOnlyDonor()
+	s.do("stall snapshots 12 500ms", "wipe 34", "start 34", "until member 3", "until member 4", "hold 12 > 034", "wait 1s")
+	s.do("cut 034 > 12", "ask via 0 INCRBY late 7", "checkpoint 0", "wait 100ms", "mend 12 > 034", "wait 1s")
+}
+
+func TestAnOutvotedMajorityKeepsWhatTheSoundReplicasLack(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.outvoteAMajorityThatIsAhead()
+		for _, m := range s.some("034") {
+			if storeOn(m).View().Hollow {
+				s.failf("replica %d has given up a command that no sound replica has", m.id)
+			}
+			if m.ready() {
+				s.failf("replica %d answers from a state that is outvoted", m.id)
+			}
+		}
+		s.do("mend * <> *", "wait 6s")
+		s.wantEverywhere("k", "5")
+		s.wantEverywhere("late", "7")
+		s.wantEvidence("12")
+	})
+}
+
+// The sound replicas would become copies of the wrong state, and its one witness would then be believed.
+func TestAnOutvotedStateIsNotOffered(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.outvoteAMajorityThatIsAhead()
+		installs := s.reached["installed a snapshot"]
+		s.do("wipe 2", "cut 1 <> 2", "mend 034 > 2", "start 2", "wait 1s")
+		if s.reached["installed a snapshot"] > installs {
+			s.failf("an empty replica has fetched a state that is known to be wrong")
+		}
+		s.do("mend * <> *", "wait 6s")
+		s.wantEverywhere("k", "5")
+	})
+}
+
 // Of three, one has gone wrong and another is its copy. Only an operator can tell which of the two witnesses is right.
 func TestWitnessesThatTieAnswerNothingUntilOneIsEmptied(t *testing.T) {
 	t.Parallel()
