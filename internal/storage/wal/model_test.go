@@ -237,6 +237,20 @@ func TestPowerCutsThatGarbleSectorsLoseNothing(t *testing.T) {
 	}
 }
 
+// A sync that fails may leave anything on the disk, and the next power cut may garble the other file.
+// That can be more than a log outlives, but it must then say so.
+func TestFailingSyncsAndGarbledSectorsNeverShortenTheLog(t *testing.T) {
+	for seed := range 100 {
+		m := newGarblingModel(seed, []Options{small, paged}[seed%2])
+		m.disk.AbandonOnFailedSync()
+		for range 100 {
+			m.disk.FailAfter(1 + m.rng.IntN(12))
+			m.live(t, 10)
+			m.die()
+		}
+	}
+}
+
 func TestOptionsMayChangeBetweenRuns(t *testing.T) {
 	for seed := range 30 {
 		m := newModel(seed, small)
