@@ -289,6 +289,9 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 // merge would not help.
 func (k *Manager) fits(d *waitingDelta) bool {
 	bytes := d.changes.Bytes() + d.changes.Bytes()/8 // with its index
+	if k.scrub.hurryFor > 0 {
+		bytes += 2 * k.store.segmentBytes() // for the repair that follows it
+	}
 	u := &k.store.View().usage
 	return d.writer != nil || k.store.mayAdd(u, bytes) && !k.store.tooMuchToFold(u.fullestChunkBytes/2)
 }
@@ -409,6 +412,8 @@ func (k *Manager) beginMerge(blocked bool) {
 	switch {
 	case k.scrub.hurryFor > 0 && !blocked: // it would only meet the damage again
 		return
+	case k.scrub.hurryFor > 0: // a merge that passed the damage may have been to that checkpoint already
+		cut = v.Head
 	case !agreed && alone && v.Head.ID != 0:
 		k.Trace.Print("merged without the others")
 		cut = v.Head
@@ -446,6 +451,7 @@ func (k *Manager) advanceMerge(blocked bool) {
 	if bytes == 0 {
 		return
 	}
+	m.passesRot, m.rot = m.spoiled || blocked, nil
 	k.work(k.late(p, share-mergeLag, m.doneBytes, m.totalBytes), func() error {
 		err := m.step(k.reader, bytes)
 		if err != nil {
@@ -456,9 +462,13 @@ func (k *Manager) advanceMerge(blocked bool) {
 }
 
 func (k *Manager) merged(m *merge, blocked bool, err error) {
+	if m.rot != nil {
+		k.Trace.Print("merged past rot")
+		k.Suspect(m.rot)
+	}
 	var damage *Damage
 	switch {
-	case errors.As(err, &damage) && blocked: // a repair needs a cut, which needs a merge
+	case errors.As(err, &damage) && blocked: // a repair needs a cut, which needs a merge; and the read may yet succeed
 		k.trouble = errors.Join(ErrBeyondRepair, err)
 	case damage != nil:
 		k.Suspect(damage)
@@ -466,6 +476,8 @@ func (k *Manager) merged(m *merge, blocked bool, err error) {
 	case !m.committed:
 		m.readyChunks = m.trailing()
 		return
+	case m.spoiled:
+		k.Saved(k.store.View())
 	default:
 		k.digests = m.digests
 		k.Totals.Merges++
@@ -482,7 +494,7 @@ func (k *Manager) work(urgent bool, step func() error, done func(unreadable erro
 	k.Go(urgent, func() error {
 		err := step()
 		if _, damaged := errors.AsType[*Damage](err); damaged ||
-			errors.Is(err, ErrGone) || errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {
+			errors.Is(err, ErrGone) || errors.Is(err, errNoRoom) || errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {
 			unreadable, err = err, nil
 		}
 		return err

@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"errors"
+
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -24,6 +26,10 @@ type merge struct {
 	// lastImage is the one that was committed last.
 	lastImage span
 	committed bool
+	// passesRot means that deltas need room, so that it must go on past a chunk that has rotted.
+	// Once it has, it is spoiled, and ends with no digest. rot is what its last step passed.
+	passesRot, spoiled bool
+	rot                *Damage
 }
 
 func newMerge(v *View, cut Cut) *merge {
@@ -49,11 +55,13 @@ func (m *merge) step(r *Reader, bytes int64) error {
 	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
 		chunk := len(m.digests)
 		entries, err := r.Read(chunk, m.cut.ID, m.filter)
-		if err != nil {
-			return err
-		}
 		m.doneBytes += r.found.rawBytes(chunk)
-		if err := m.add(r.store, entries); err != nil {
+		if damage, ok := errors.AsType[*Damage](err); ok && m.passesRot && errors.Is(err, errRotten) {
+			err = m.pass(r.store, damage)
+		} else if err == nil {
+			err = m.add(r.store, entries)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -65,13 +73,28 @@ func (m *merge) step(r *Reader, bytes int64) error {
 
 // add takes the next chunk.
 func (m *merge) add(s *Store, entries []byte) error {
-	chunk := len(m.digests)
+	m.image(s).add(len(m.digests), entries)
+	return m.endChunk(s, m.cut.Digester.Entries(entries))
+}
+
+// pass leaves the next chunk for the scrub to write again from memory. Its keys are
+// unknown, so from here on no hold or outcome may be dropped for want of an owner.
+func (m *merge) pass(s *Store, rot *Damage) error {
+	m.spoiled, m.rot, m.filter = true, rot, quota.FilterForChunks(m.cut.Moment)
+	m.image(s).addRotten(len(m.digests))
+	return m.endChunk(s, 0)
+}
+
+func (m *merge) image(s *Store) *segmentWriter {
 	if m.writer == nil {
-		m.writer = s.newWriter(span{first: chunk, cut: m.cut})
+		m.writer = s.newWriter(span{first: len(m.digests), cut: m.cut})
 	}
 	m.writer.pieceBytes = m.pieceBytes
-	m.writer.add(chunk, entries)
-	m.digests = append(m.digests, m.cut.Digester.Entries(entries))
+	return m.writer
+}
+
+func (m *merge) endChunk(s *Store, digest uint64) error {
+	m.digests = append(m.digests, digest)
 	if m.committed = len(m.digests) == s.Chunks; !m.committed && m.writer.bytes() < s.segmentBytes() {
 		return nil
 	}
@@ -87,7 +110,7 @@ func (m *merge) trailing() int {
 }
 
 func (m *merge) enter(v *View, image *segment) {
-	if v.current = v.current.with(image); m.committed {
+	if v.current = v.current.with(image); m.committed && !m.spoiled {
 		var sum uint64
 		for _, digest := range m.digests {
 			sum += digest

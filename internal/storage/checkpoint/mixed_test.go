@@ -159,22 +159,8 @@ func (m *mixer) beginTransfer() {
 	}
 }
 
-// rotAndScrub allows one failure: that deltas have left a repair no room. The folder must
-// then be refused, so that the replica takes the others' state.
 func (m *mixer) rotAndScrub() {
-	others := m.disk.Clone()
 	m.rot(m.history.IntN(m.Chunks / 2))
 	m.mergeSome()
 	m.scrub()
-	if !errors.Is(m.manager.Trouble(), ErrBeyondRepair) {
-		return
-	}
-	if room := int64(m.manager.deltaRoom()) - m.View().deltaBytes; room > 2*m.segmentBytes() {
-		m.t.Fatalf("with %d bytes of room: %v", room, m.manager.Trouble())
-	}
-	if again, err := open(m.t, m.history, m.disk); !errors.Is(err, ErrDamaged) {
-		check(m.t, err)
-		again.verify() // the damaged chunk had been written already
-	}
-	m.node = mustOpen(m.t, m.history, others)
 }

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +11,9 @@ import (
 // ErrMemoryDiffers means that a chunk in memory is not what the disk says that it
 // should be. The disk has checksums and memory has none, so load it again.
 var ErrMemoryDiffers = errors.New("the keys in memory differ from those on disk")
+
+// errNoRoom puts a repair off until the next cut, whose delta waits for a merge to make room for both.
+var errNoRoom = errors.New("there is no room to write it again")
 
 // scrub goes round all chunks. Deltas never look at a key that is not written, so
 // without it a cold key could rot unseen, in memory or on disk, until it was needed.
@@ -115,8 +117,11 @@ func (k *Manager) check(c *memoryCopy) {
 		if s.checking = nil; errors.Is(err, ErrMemoryDiffers) || errors.Is(err, ErrBeyondRepair) {
 			k.trouble = err
 		}
+		if errors.Is(err, errNoRoom) {
+			k.Suspect(&Damage{c.first, err})
+		}
 		if err != nil {
-			return // the deltas since the copy are gone or damaged, so copy again
+			return // the deltas since the copy are gone or damaged, or there is no room, so copy again
 		}
 		if k.Totals.Repairs += uint64(repairs); repairs > 0 && s.hurryFor == 0 {
 			k.Log.Error("the saved state was damaged, and has been written again from memory", "chunk", c.first)
@@ -173,7 +178,7 @@ func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 	}
 	if !s.mayAdd(&v.usage, w.roomBytes()) {
 		s.abandon(w)
-		return repairs, fmt.Errorf("%w: there is no room to write it again", ErrBeyondRepair)
+		return repairs, errNoRoom
 	}
 	return repairs + damaged, s.commitSegment(w, func(v *View, image *segment) {
 		// A state that was partly fetched may share the damaged segment, and a later transfer would install it.

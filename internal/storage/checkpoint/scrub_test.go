@@ -2,9 +2,11 @@ package checkpoint
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // Every image loses most of its chunks, and keeps one. With the larger memory, a
@@ -102,4 +104,69 @@ func TestARepairLeavesNoDamageForATransferToInstall(t *testing.T) {
 	n.fetch(donor, donor.applied)
 	n.install()
 	n.reopened().verify()
+}
+
+// fillDeltasRoom adds deltas until one has had to wait for a merge.
+func (n *node) fillDeltasRoom() {
+	for clear(n.reached); n.reached["made a delta wait for a merge"] == 0; {
+		n.applyLargeDelta()
+		n.cut(false)
+	}
+}
+
+// Commands go on all the while, and merges get a step only when a delta waits for them.
+func TestRotIsRepairedWhileDeltasFillTheirRoom(t *testing.T) {
+	t.Parallel()
+	for _, chunk := range []int{0, 100, 255} {
+		n := newLargeNode(t)
+		n.fillDeltasRoom()
+		n.rot(chunk)
+		for cuts := 0; n.working() && (n.manager.Totals.Repairs == 0 || n.manager.scrub.hurryFor > 0); cuts++ {
+			if cuts > 2000 {
+				t.Fatalf("chunk %d: the repair does not end: %v", chunk, n.reached)
+			}
+			n.history.write(n.history.Perm(largeKeys)[:largeDeltaKeys/4]...)
+			n.apply()
+			n.cut(false)
+			n.stepWhile(func() bool {
+				return n.manager.scrub.copying != nil && !n.manager.Pressed() || n.manager.scrub.checking != nil
+			})
+		}
+		n.verify()
+		h := n.history.write()
+		if n.reopened().merge(h.last()).View().Merged != newNode(t, h).merge(h.last()).View().Merged {
+			t.Errorf("chunk %d: the repaired state has another digest", chunk)
+		}
+	}
+}
+
+func TestAMergeThatPassesRotLeavesItDamagedAndClaimsNoDigest(t *testing.T) {
+	t.Parallel()
+	n := newLargeNode(t)
+	before := n.View().Merged
+	n.applyLargeDelta()
+	n.cut(false)
+	n.rot(7)
+	m := newMerge(n.View(), n.View().Head)
+	for m.passesRot = true; !m.committed; {
+		check(t, m.step(n.NewReader(), leastStepBytes))
+	}
+	if _, err := open(t, n.history, n.disk); !errors.Is(err, ErrDamaged) || n.View().Merged != before {
+		t.Errorf("a start gives %v, and the merged checkpoint went from %v to %v", err, before, n.View().Merged)
+	}
+}
+
+func TestAReadErrorIsRepairedWhileDeltasFillTheirRoom(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A lone replica can stop for damage that its memory could repair.", func() error {
+		n := newLargeNode(t)
+		n.fillDeltasRoom()
+		n.disk.FailReads(dataName, syscall.EIO)
+		for i := 0; i < 100 && n.working(); i++ {
+			n.applyLargeDelta()
+			n.cut(false)
+		}
+		check(t, n.err)
+		return n.manager.Trouble()
+	})
 }

@@ -137,6 +137,9 @@ type section struct {
 	end, rawBytes, sum uint32
 }
 
+// errRotten is damage that cannot pass, as an error in reading may.
+var errRotten = fmt.Errorf("fails its checksum: %w", ErrDamaged)
+
 func checksum(compressed []byte) uint32 { return uint32(xxh3.Hash(compressed)) }
 
 // rawBytes is the size of all its entries.
@@ -211,7 +214,7 @@ func (s *segment) readCompressed(file disk.File, chunk int, buffer *[]byte) (com
 	*buffer = slices.Grow((*buffer)[:0], int(end-start))
 	compressed = (*buffer)[:end-start]
 	if err = s.extents.read(file, compressed, start); err == nil && checksum(compressed) != found.sum {
-		err = fmt.Errorf("its part of cut %d fails its checksum: %w", s.cut.ID, ErrDamaged)
+		err = fmt.Errorf("its part of cut %d %w", s.cut.ID, errRotten)
 	}
 	return compressed, err
 }
@@ -273,6 +276,13 @@ func (w *segmentWriter) add(chunk int, entries []byte) {
 func (w *segmentWriter) addCompressed(chunk int, compressed []byte, rawBytes int) {
 	w.buffer = append(w.buffer, compressed...)
 	w.sections = append(w.sections, section{int32(chunk), uint32(w.bytes()), uint32(rawBytes), checksum(compressed)})
+}
+
+// addRotten stands in for a chunk that has rotted. Whoever reads it finds it as damaged as it was.
+func (w *segmentWriter) addRotten(chunk int) {
+	w.addCompressed(chunk, Compress(nil, nil), 0)
+	w.sections[len(w.sections)-1].sum++
+	w.end = chunk + 1
 }
 
 // flush makes the buffer durable once it has the given size.
