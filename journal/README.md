@@ -242,3 +242,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 177: [A candidate that could not win](177-a-candidate-that-could-not-win.md)
 - 187: [An activation came late](187-an-activation-came-late.md)
 - 188: [Scans did not fail over](188-scans-did-not-fail-over.md)
+- 271: [Rot was not repaired while deltas filled their room](271-rot-was-not-repaired-while-deltas-filled-their-room.md)
+- 272: [Salvage ignored the log](272-salvage-ignored-the-log.md)

@@ -45,7 +45,7 @@ Given several replicas, it tries each in turn until one gives a whole backup.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&addrs, "http", []string{"127.0.0.1:8380"}, "replicas' --http `addresses`")
 	flags.BoolVar(&verify, "verify", false, "only verify FILE, which exists already")
-	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest saved state in this stopped replica's `folder`")
+	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)
 	cmd.MarkFlagsMutuallyExclusive("verify", "salvage")

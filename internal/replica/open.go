@@ -24,12 +24,7 @@ var errDamaged = errors.New("the folder is damaged")
 // Open loads the saved state and replays the log. It blocks while it does.
 // An empty or damaged folder gives a blank Node, which waits for the cluster.
 func Open(s Settings, env Env) (*Node, error) {
-	s.trace = tracelog.New(s.Log)
-	s.Protocol.Trace = s.trace
-	s.Protocol.Commands = new(quotaCommands)
-	s.Protocol.LaneBytes = s.Bounds.LaneBytes
-	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
-	s.Protocol.FoundingFormat = s.Formats.Newest
+	s.complete()
 	n := newNode(s, env)
 	began := n.now
 	err := n.recover()
@@ -69,6 +64,16 @@ func Open(s Settings, env Env) (*Node, error) {
 	return waiting, nil
 }
 
+// complete fills in the settings that follow from others.
+func (s *Settings) complete() {
+	s.trace = tracelog.New(s.Log)
+	s.Protocol.Trace = s.trace
+	s.Protocol.Commands = new(quotaCommands)
+	s.Protocol.LaneBytes = s.Bounds.LaneBytes
+	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
+	s.Protocol.FoundingFormat = s.Formats.Newest
+}
+
 // recover makes a blank Node one that runs on its folder.
 func (n *Node) recover() error {
 	if err := checkNotForked(n.Folder); err != nil {
@@ -78,13 +83,21 @@ func (n *Node) recover() error {
 	if err != nil {
 		return err
 	}
+	if err := n.load(kept); err != nil {
+		return err
+	}
+	return n.replayLog()
+}
+
+// load leaves the Node ready to replay its log.
+func (n *Node) load(kept *keptLabel) error {
 	l := kept.label
 	n.label = kept
 	n.Handover.format.Raise(l.format)
 	n.beacons.Adopt(l.name)
 	n.Protocol.Disk = l.salt
 	f := &loadedFolder{label: l}
-	err = f.load(&n.Settings, n.env)
+	err := f.load(&n.Settings, n.env)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
 		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
 	}
@@ -96,7 +109,7 @@ func (n *Node) recover() error {
 	n.standing.become(replaying)
 	n.wire(f)
 	n.recallRooms(l.rooms)
-	return n.replayLog()
+	return nil
 }
 
 // loadedFolder is a folder whose files are open, and whose saved state is in a machine.

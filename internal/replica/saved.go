@@ -81,7 +81,12 @@ func (s *savedState) saveDuringReplay() error {
 		s.trace.Print("cut during a replay")
 		s.cut(false)
 	}
-	for s.executor.Flush(); s.manager.Saving() && s.manager.Full() && s.err == nil; s.executor.Flush() {
+	return s.saveWhile(func() bool { return s.manager.Saving() && s.manager.Full() })
+}
+
+// saveWhile is for a replay, in which no loop moves the saving on.
+func (s *savedState) saveWhile(unfinished func() bool) error {
+	for s.executor.Flush(); unfinished() && s.err == nil; s.executor.Flush() {
 		s.manager.Advance(s.now, s.log.state(), true)
 		s.err = cmp.Or(s.err, s.manager.Trouble())
 	}

@@ -140,14 +140,31 @@ func fetch(ctx context.Context, client status.Client, addr, path string, progres
 	return store(body, path, progress)
 }
 
-// Salvage stores the saved state of a stopped replica's folder at path. It is for
-// a cluster that has lost its majority for good, and so can take no checkpoint.
-// The history after that state, which under load is a few seconds, is not in it.
-func Salvage(dir, path string, progress Progress) (summary Summary, err error) {
+// Salvage stores at path the newest state that a stopped replica's folder knows to be agreed. It
+// is for a cluster that has lost its majority for good, and so can take no checkpoint. The log
+// is replayed in a copy beside path. If that fails it says so, and makes do with the saved state.
+func Salvage(dir, path string, progress Progress) (Summary, error) {
+	if err := replica.Inspect(dir, func(*checkpoint.Store) error { return nil }); err != nil {
+		return Summary{}, err
+	}
+	scratch, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return Summary{}, err
+	}
+	defer os.RemoveAll(scratch)
+	if err := replica.CopyWithLog(dir, scratch); err != nil {
+		fmt.Fprintf(os.Stderr, "leaving out the newest commands, since the log cannot be replayed: %v\n", err)
+		os.RemoveAll(scratch) // its room may be needed
+		return salvageSaved(dir, path, progress)
+	}
+	return salvageSaved(scratch, path, progress)
+}
+
+func salvageSaved(dir, path string, progress Progress) (summary Summary, err error) {
 	err = replica.Inspect(dir, func(saved *checkpoint.Store) error {
 		v := saved.View()
 		if v.Head.ID == 0 || v.Hollow {
-			return fmt.Errorf("%s holds no checkpoint", dir)
+			return errors.New("the folder holds no checkpoint")
 		}
 		r, w := io.Pipe()
 		var writing sync.WaitGroup

@@ -20,6 +20,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
@@ -147,5 +148,26 @@ func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
 	survivor.Kill()
 	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got != last || got.Keys != 1 {
 		t.Errorf("salvaged %v (%v), want %v", got, err, last)
+	}
+}
+
+func TestSalvageHasTheCommandsThatOnlyTheLogHolds(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	survivor, path := c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
+	client := connect(t, survivor)
+	must(t, client.MSet(t.Context(), "a", 1, "b", 2).Err())
+	base := func() uint64 {
+		s, err := status.Client{}.Replica(t.Context(), survivor.HTTP)
+		must(t, err)
+		return s.Base
+	}
+	// The log learns that a command is settled a little after its reply, with a later write.
+	for answered := base(); base() < answered+4; {
+		must(t, client.Incr(t.Context(), "a").Err())
+	}
+	survivor.Kill()
+	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got.Keys != 2 {
+		t.Errorf("salvaged %v (%v)", got, err)
 	}
 }
