@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -45,6 +46,7 @@ func (u *User) Allow(cmd command.Command) error {
 	}
 	if cmd.HasCall() {
 		cmd.Restrict(r.actFor, r.accessTo)
+		cmd.Retrail(r.extendTrail)
 	}
 	return u.allowIDs(r, cmd)
 }
@@ -55,6 +57,12 @@ func (r *rights) actFor(claimed command.Owner) command.Owner {
 		return claimed
 	}
 	return r.owner
+}
+
+// extendTrail adds the user to a call's trail. A client can choose the trail that it sends, and
+// knows the key, but could only guess at one that turns into another user's.
+func (r *rights) extendTrail(trail uint64) uint64 {
+	return r.trailKey.Sum(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), trail))
 }
 
 // accessTo is for a key that may at least be read.

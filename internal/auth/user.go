@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 // Role is what a user may do to a key. Each role includes the ones before it.
@@ -48,6 +49,8 @@ type rights struct {
 	// owner marks the user's client sessions, and owners has everybody's rights by that.
 	owner  command.Owner
 	owners map[command.Owner][]*rights
+	// trailKey stands for the user's name.
+	trailKey keyed.Key
 }
 
 // everyone is the user of a process that asks for no credentials.

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 )
 
@@ -111,6 +112,7 @@ func (u *Users) Reload() error {
 		u.parts["user "+e.name] = e.digest()
 		everyones[e.name], e.rights.others = e.rights, everyones
 		e.rights.owner, e.rights.owners = command.OwnerOf(e.name), owners
+		e.rights.trailKey = keyed.Key{}.Derive(e.name)
 		owners[e.rights.owner] = append(owners[e.rights.owner], e.rights)
 	}
 	for _, e := range entries {

@@ -13,6 +13,9 @@ import (
 type Call struct {
 	// Owner stands for the caller, among users who take turns.
 	Owner Owner
+	// Trail tells callers apart where Owner cannot: an edge may not act for every user,
+	// and two names may have one Owner. It grants nothing. See [Command.Retrail].
+	Trail uint64
 	// ReadOnly is a promise, which the runner enforces.
 	ReadOnly bool
 	// Program means nothing in this package.
@@ -29,7 +32,7 @@ func (c Call) Append(dst []byte, keys [][]byte) Command {
 		readOnly = 1
 	}
 	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), readOnly)
-	dst = le.AppendUint64(dst, 0) // no arrival yet
+	dst = le.AppendUint64(le.AppendUint64(dst, 0), c.Trail) // no arrival yet
 	dst = binary.AppendUvarint(AppendBytes(dst, c.Program), uint64(len(keys)))
 	for _, key := range keys {
 		dst = Op{Kind: KindDeclare, Key: key, N: int64(AccessAdmin)}.Append(dst)
@@ -65,8 +68,8 @@ func (c Call) mayWrite() bool {
 
 // callHead reads what lies between a call's kind and its count.
 func (r *Reader) callHead() (c Call) {
-	if head := r.Take(4 + 1 + arrivalBytes); head != nil {
-		c.Owner, c.ReadOnly = Owner(le.Uint32(head)), head[4] != 0
+	if head := r.Take(4 + 1 + arrivalBytes + trailBytes); head != nil {
+		c.Owner, c.ReadOnly, c.Trail = Owner(le.Uint32(head)), head[4] != 0, le.Uint64(head[len(head)-trailBytes:])
 	}
 	c.Program = r.Bytes()
 	return c
@@ -136,6 +139,19 @@ func (c Command) Restrict(owner func(claimed Owner) Owner, most func(key []byte)
 		var op Op
 		for r := (Reader{data: call.declarations}); r.NextOp(&op); {
 			binary.PutVarint(r.data[r.at-1:], min(op.N, int64(most(op.Key)))) // an Access takes one byte
+		}
+	}
+}
+
+// A call's trail follows its arrival.
+const callTrailAt, trailBytes = callArrivalAt + arrivalBytes, 8
+
+// Retrail replaces the trails of the calls in a valid command, in place. Each process that restricts
+// a call hashes its client's name into the trail. That too leaves it the same command to its session.
+func (c Command) Retrail(next func(trail uint64) uint64) {
+	for part := range c.Parts() {
+		if call, ok := part.Call(); ok {
+			le.PutUint64(part[callTrailAt:], next(call.Trail))
 		}
 	}
 }

@@ -182,7 +182,7 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
 	case kind == programScript && len(w.args) > 0:
-		return w.eval(dst, call.Owner, w.args[0], w.args[1:])
+		return w.eval(dst, w.callerOf(call), w.args[0], w.args[1:])
 	case kind == programCommand && len(w.args) > 0:
 		return w.dispatch(dst, w.args)
 	}
@@ -198,13 +198,17 @@ func (w *worker) apply(dst command.Reply, cmd command.Command) command.Reply {
 	return w.draft.Apply(dst, cmd)
 }
 
-func (w *worker) eval(dst command.Reply, owner command.Owner, source []byte, args [][]byte) command.Reply {
-	if w.lua == nil {
-		w.lua = lua.New()
-	}
-	caller := lua.Caller{Owner: owner}
+func (w *worker) callerOf(call command.Call) lua.Caller {
+	caller := lua.Caller{Owner: call.Owner, Trail: call.Trail}
 	if w.task.user != nil {
 		caller.User = w.task.user.name
+	}
+	return caller
+}
+
+func (w *worker) eval(dst command.Reply, caller lua.Caller, source []byte, args [][]byte) command.Reply {
+	if w.lua == nil {
+		w.lua = lua.New()
 	}
 	result := w.lua.Run(caller, source, w.keys.names, args, func(args [][]byte) (reply command.Reply, fatal bool) {
 		w.inner = w.dispatch(w.inner[:0], args)

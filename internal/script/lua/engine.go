@@ -16,17 +16,18 @@ const (
 // Engine runs the scripts of all users, one at a time.
 //
 // An interpreter only ever runs one script for one caller. The script counts as well as
-// the caller, since a replica cannot tell apart all the users behind an edge.
+// the caller, since many services may log in as one user.
 type Engine struct {
 	programs     map[string]*program // by source
 	programBytes int
 	seats        []seat // the most recently used first
 }
 
-// Caller is the user of a connection, and the user for whom that one acts if it is an edge.
+// Caller is the user of a connection, and what its call says of the user behind that one, if it is an edge.
 type Caller struct {
 	User  string
 	Owner command.Owner
+	Trail uint64
 }
 
 // seat is an interpreter, and the only caller and script that may use it.
