@@ -131,7 +131,7 @@ func (c *serverConn) greet() (frame.Program, error) {
 	if k != frame.Hello || c.in.numbers(&version) != nil {
 		return frame.Program{}, fmt.Errorf("%w: the first must be a hello", frame.ErrMalformed)
 	}
-	if version < frame.OldestVersion {
+	if version < frame.OldestVersion && version != frame.EarlyVersion {
 		return frame.Program{}, fmt.Errorf("this server needs version %d, and the client speaks only %d: upgrade the client", frame.OldestVersion, version)
 	}
 	rest, err := c.in.peek()

@@ -112,10 +112,26 @@ func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack
 
 // vet says why a command may not run, if it may not.
 func (c *serverConn) vet(cmd command.Command) error {
-	if err := cmd.Validate(); err != nil {
+	err := cmd.Validate()
+	if c.agreedVersion == frame.EarlyVersion && (err != nil || hasChangedItsEncoding(cmd)) {
+		return errEarlyClient
+	}
+	if err != nil {
 		return err
 	}
 	return c.user.Allow(cmd)
+}
+
+var errEarlyClient = errors.New("this command is malformed, or needs a newer edge or Go client; it did not run")
+
+// hasChangedItsEncoding is for a valid command. An early client's may pass for valid, and mean something else.
+func hasChangedItsEncoding(cmd command.Command) bool {
+	for part := range cmd.Parts() {
+		if part.Kind() == command.KindOnce || part.Kind() == command.KindCall {
+			return true
+		}
+	}
+	return false
 }
 
 // refusalFor turns an error of vet into a reply. That is valid until the next
