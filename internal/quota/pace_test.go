@@ -17,7 +17,10 @@ var shortLived = map[string]func(i int, now command.Time) command.Command{
 	"ids":          func(i int, _ command.Time) command.Command { return parse(fmt.Sprintf("once id%d 1 incrby pool 0", i)) },
 	"lapsed holds": func(i int, _ command.Time) command.Command { return parse(fmt.Sprintf("reserve pool h%d 0 1", i)) },
 	"dropped holds": func(i int, _ command.Time) command.Command {
-		return parse(fmt.Sprintf("multi reserve pool dropped%d 0 100000; del pool; set pool 1", i))
+		if i%4 == 3 { // not in the command that opens them, where they would never be stored
+			return parse("multi del pool; set pool 1")
+		}
+		return parse(fmt.Sprintf("reserve pool dropped%d 0 100000", i))
 	},
 	"sessions": func(i int, now command.Time) command.Command {
 		return numbered(parse("incrby pool 0"), command.NewSessionID(now, uint64(i)), 1, 0)
@@ -120,8 +123,7 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 		}
 		m.Sweep() // a lap may begin anywhere
 	}
-	// Holds that one command opens and drops go at once. These are left for the sweeper.
-	for _, line := range []string{"reserve pool left 0 100000", "del pool", "set pool 1"} {
+	for _, line := range []string{"reserve pool left 0 100000", "del pool", "set pool 1"} { // after the last Sweep
 		apply(m, parse(line), at(1))
 	}
 	m.Barrier(at(5) + idGrace)

@@ -1,0 +1,49 @@
+package quota
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
+
+// Nobody can find two commands with one fingerprint, so these tests plant one's in the other's place.
+
+func TestACommandWithTheFingerprintOfAnIDRunsNowhere(t *testing.T) {
+	m := keyedMachine(Config{Chunks: 1})
+	apply(m, parse("once id 1000 incrby a 7"), epoch)
+	m.table.Hash(&m.partKey, spaceOnce, []byte("id"))
+	first := decodeRemembered(slices.Clone(m.table.Get(&m.partKey)))
+	first.fingerprint = m.fingerprint(parse("incrby b 1"))
+	m.putRemembered(&m.partKey, first)
+
+	if reply := apply(m, parse("once id 1000 incrby b 1"), at(1)); reply.String() != "7" {
+		t.Errorf("the other command gave %v", reply)
+	}
+	if b := apply(m, parse("incrby b 0"), at(2)); b.String() != "0" {
+		t.Errorf("the other command has left %v", b)
+	}
+}
+
+// Two commands on different keys have one number, which only a faulty client gives them, and come in either order.
+func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing.T) {
+	session, second := command.NewSessionID(epoch, 1), parse("set b 1")
+	digestsAfter := func(identity uint64) (both [2]uint64) {
+		first := slices.Concat(command.AppendCommit(nil, command.CommitHead{Identity: identity, Stamp: epoch, Reply: command.AppendStatus(nil, "OK")}, 1), parse("set a 1"))
+		for i, order := range [][]command.Command{{first, second}, {second, first}} {
+			m := keyedMachine(Config{Chunks: 1})
+			for _, cmd := range order {
+				apply(m, numbered(cmd, session, 1, 0), epoch)
+			}
+			both[i] = m.Digester().State(m.Digester().Entries(slices.Concat(snapshot(m).chunks...)), m.Clock())
+		}
+		return both
+	}
+	colliding := keyedMachine(Config{Chunks: 1}).fingerprint(second)
+	if digests := digestsAfter(colliding + 2); digests[0] != digests[1] {
+		t.Error("the replicas differ, though the fingerprints do too")
+	}
+	if digests := digestsAfter(colliding); digests[0] == digests[1] {
+		t.Error("each replica has run another command, and their digests do not show it")
+	}
+}
