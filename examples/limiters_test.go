@@ -2,6 +2,8 @@ package examples
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -84,12 +86,43 @@ func TestLimiters(t *testing.T) {
 		folder := t.TempDir()
 		must(t, os.WriteFile(filepath.Join(folder, "secret"), []byte(limiterSecret), 0o600))
 		must(t, os.WriteFile(filepath.Join(folder, "users.yaml"), []byte(limiterUsers), 0o600))
-		cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 1, EdgeFlags: []string{"--users", filepath.Join(folder, "users.yaml")}})
-		runLimiters(t, cluster.Edges[0].Addr)
+		users := []string{"--users", filepath.Join(folder, "users.yaml")}
+		t.Run("edge", func(t *testing.T) {
+			runLimiters(t, localtest.Start(t, local.Config{Replicas: 3, Edges: 1, EdgeFlags: users}).Edges[0].Addr)
+		})
+		t.Run("replicas", func(t *testing.T) {
+			runLimiters(t, spread(t, localtest.Start(t, local.Config{Replicas: 3, ServeFlags: users}).Addrs()))
+		})
 	})
 	t.Run("Redis", func(t *testing.T) {
 		runLimiters(t, localtest.Redis(t, "--user", "limiter", "on", ">"+limiterSecret, "~*", "&*", "+@all"))
 	})
+}
+
+// spread returns an address whose connections go to each of the others in turn, as a load balancer's do.
+func spread(t *testing.T, addrs []string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	pour := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for turn := 0; ; turn++ {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if server, err := net.Dial("tcp", addrs[turn%len(addrs)]); err != nil {
+				client.Close()
+			} else {
+				go pour(server, client)
+				go pour(client, server)
+			}
+		}
+	}()
+	return listener.Addr().String()
 }
 
 func runLimiters(t *testing.T, store string) {
@@ -126,14 +159,24 @@ func only(condition bool, results ...string) []string {
 	return results
 }
 
+// sendUntilLoaded repeats a request whose script did not run, because its library
+// loaded it through one process and then called it through another.
+func sendUntilLoaded(url string) response {
+	r := send(url, "")
+	for began := time.Now(); strings.Contains(r.body, "NOSCRIPT") && time.Since(began) < localtest.Timeout; {
+		r = send(url, "")
+	}
+	return r
+}
+
 // story is what a library says, under a limit of five.
 func (l library) story(addr string) (said []string) {
 	const (
 		long, short = 30 * 24 * 3600, 1 // seconds: no test sees the end of the first
-		crowd       = 32
+		crowd       = 64
 	)
 	ask := func(action, key string, seconds int) string {
-		switch r := send(fmt.Sprintf("http://%s/%s/%s/%[2]s-%[4]s/%d", addr, l.name, action, key, seconds), ""); {
+		switch r := sendUntilLoaded(fmt.Sprintf("http://%s/%s/%s/%[2]s-%[4]s/%d", addr, l.name, action, key, seconds)); {
 		case r.status == http.StatusTooManyRequests:
 			return "no"
 		case r.status != http.StatusOK:
@@ -159,17 +202,20 @@ func (l library) story(addr string) (said []string) {
 		repeat(l.peeks, 1, "peek")
 	}
 
+	var oddity atomic.Value // an answer in a crowd that was neither yes nor no
 	// admitted sends requests all at once, so that no machine is too slow to meet a limit.
 	admitted := func(key string, seconds int) (yes, no int64) {
 		var yeses, noes atomic.Int64
 		var wg sync.WaitGroup
 		for range crowd {
 			wg.Go(func() {
-				switch ask("take", key, seconds) {
+				switch answer := ask("take", key, seconds); answer {
 				case "yes":
 					yeses.Add(1)
 				case "no":
 					noes.Add(1)
+				default:
+					oddity.Store(answer)
 				}
 			})
 		}
@@ -178,6 +224,8 @@ func (l library) story(addr string) (said []string) {
 	}
 	if yes, no := admitted("crowd", long); yes+no == crowd {
 		said = append(said, fmt.Sprint(yes, " of a crowd"))
+	} else {
+		said = append(said, fmt.Sprint(oddity.Load()))
 	}
 
 	if _, no := admitted("brief", short); no > 0 {
