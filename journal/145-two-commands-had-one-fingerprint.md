@@ -14,3 +14,5 @@
 **Tests.** `quota.TestNoTwoCommandsAreFoundWithOneFingerprint`, `TestADroppedSetOfHoldsCannotPassForAnOpenOne`, and `backup.TestSessionsAndIDsOfFormat5RunNothingTwice`.
 
 **The cost.** That of [the new hash](144-a-spenders-keys-crashed-every-replica.md). A merge also hashes every entry with it, which was not measured. A cluster restored from a backup of format 5 has another digest than that backup.
+
+**The attack.** Clients cannot send a commit, which is the only way to choose a fingerprint. `quota.TestACommandWithTheFingerprintOfAnIDRunsNowhere` and `TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt` force a collision. An id's does no harm. A number's still makes replicas differ, and their digests show it.

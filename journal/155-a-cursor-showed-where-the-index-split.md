@@ -31,3 +31,5 @@ With a build that puts every key in one chunk, three replicas under 128 and 256 
 **Tests.** `quota.TestNoChunkBecomesMoreThanASmallPartOfTheState` and `checkpoint.TestOneChunksChangesNeverPileUp`.
 
 **The cost.** Whoever crowds a chunk makes others get `OOM` for one new name in 1,024, even inside their shares. Client sessions are not counted; they have a sixteenth of the bound between them. A counter for each record that comes or goes; not measured.
+
+**The attack.** Reading found nothing more in the cursor. But `fullness` in `INFO` counts the index, so it jumps when a segment splits, and rounding it would leave the edge of `OOM` to show the same. We did not try that out. It is one more reason why no bound may rest on chunks being even.

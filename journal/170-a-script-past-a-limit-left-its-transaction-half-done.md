@@ -9,3 +9,5 @@
 **The test.** `script.TestAScriptThatIsTooLongAbortsItsTransaction` and `lua.TestEveryLimitAborts`.
 
 **The cost.** A script that decodes JSON from strangers can no longer catch nesting beyond 200 with `pcall`: the command fails, and writes nothing.
+
+**The attack.** Every limit in the reference's table was traced to an abortion. The errors that `pcall` can still catch, such as too many results to unpack, are Lua's own, and can be caught in Redis too.

@@ -244,3 +244,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 188: [Scans did not fail over](188-scans-did-not-fail-over.md)
 - 271: [Rot was not repaired while deltas filled their room](271-rot-was-not-repaired-while-deltas-filled-their-room.md)
 - 272: [Salvage ignored the log](272-salvage-ignored-the-log.md)
+- 310: [An early edge was misread](310-an-early-edge-was-misread.md)
+- 311: [Readers behind an edge shared an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md)
