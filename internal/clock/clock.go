@@ -164,6 +164,7 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	c.Consider(wall, now)
 	reached, own := agreed, c.floor.at(now)
 	if c.known && c.Fresh(now) {
+		c.forgetIfAlone(agreed, wall, now)
 		// Commands carry the time into their keys before any barrier agrees on it.
 		reached, c.last = max(reached, c.vouched(wall, now, 0)), c.Stamp(agreed, wall, now)
 		if !c.hearsStart(now) { // which may hold time back until it has borrowed this floor
@@ -173,6 +174,15 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
 	return Reading{Wall: wall, Floor: own, Starting: !c.known}
+}
+
+// forgetIfAlone gives up a time that no barrier agreed on, and that a majority is now far behind, whatever
+// the silent machines show. Those that vouched for it have restarted with their clocks put right. This
+// replica's stamps would otherwise stand still until the others got there, and so would its clients' keys.
+func (c *Clock) forgetIfAlone(agreed, wall command.Time, now time.Duration) {
+	if most := c.vouched(wall, now, command.Never); c.last-command.Time(floorSpread) > max(agreed, most) && !c.hearsStart(now) {
+		c.last = most
+	}
 }
 
 // vouched is the time that a majority has certainly reached, if the silent machines are at silent.

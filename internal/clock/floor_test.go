@@ -136,6 +136,19 @@ func TestAJumpBetweenTwoBarriersIsNotTakenBack(t *testing.T) {
 	c.wantLead(h, 100*ms)
 }
 
+func TestAJumpThatOnlyAMinorityRemembersDoesNotStopItsTime(t *testing.T) {
+	c := newCluster(t, 5)
+	c.leaderless = true
+	c.set(h, h, h, h, h)
+	c.run(3 * readEvery)
+	c.set(0, 0, 0, 0, 0)
+	for _, m := range c.machines[:4] {
+		m.Clock = New(5, readEvery)
+	}
+	c.run(6 * s)
+	c.wantLead(0, 100*ms)
+}
+
 func TestTheMachinesClocksCatchUp(t *testing.T) {
 	c := newCluster(t, 5)
 	c.set(2*s, 2*s, 2*s)
