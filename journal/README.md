@@ -246,3 +246,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 272: [Salvage ignored the log](272-salvage-ignored-the-log.md)
 - 310: [An early edge was misread](310-an-early-edge-was-misread.md)
 - 311: [Readers behind an edge shared an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md)
+- 290: [Each lost piece doubled a wait](290-each-lost-piece-doubled-a-wait.md)
+- 291: [A time that one replica remembered](291-a-time-that-one-replica-remembered.md)

@@ -20,6 +20,10 @@ func newAdaptiveTimeout(least time.Duration) adaptiveTimeout {
 
 func (p *adaptiveTimeout) limit() time.Duration { return 2 * max(p.took, p.least) }
 
+// probeAfter is the silence after which a donor is asked how far it has got. It must not grow with the
+// limit. The wait for a piece that was lost ends only after this, and would double the limit with each loss.
+func (p *adaptiveTimeout) probeAfter() time.Duration { return min(p.limit(), 4*p.least) }
+
 // saw takes in the wait for a piece. Pieces come in bursts, so a long wait is forgotten slowly.
 func (p *adaptiveTimeout) saw(wait time.Duration) { p.took = max(wait, p.took-p.took/64) }
 

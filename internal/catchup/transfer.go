@@ -235,7 +235,7 @@ func (t *Transfer) chase(now time.Duration, donor int, send Send) {
 		case f.lostPiece(now, t.Stall):
 			f.inflow = inflow{streamID: t.NewStreamID(), at: f.at}
 			t.ask(now, donor, slot, send)
-		case now-f.askedAt > limit:
+		case now-f.askedAt > s.timeout.probeAfter():
 			late = late || now-s.waitingAt > limit
 			t.ask(now, donor, slot, send)
 		}

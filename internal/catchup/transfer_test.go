@@ -283,3 +283,14 @@ func TestADonorThatWithdrawsItsOfferGivesUpItsChunks(t *testing.T) {
 		t.Errorf("it is stuck at %v", s.disk)
 	}
 }
+
+// A piece that comes only after a second request says nothing of its donor's pace.
+func TestLostPiecesDoNotMakeATransferEverMorePatient(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newScene(t, seed)
+		s.loss, s.bytesPerTick = 0.3, 10000
+		if installed := s.run(4*time.Second, never); installed == 0 {
+			t.Errorf("seed %d: after %v the chunks are at %v", seed, s.now, s.disk)
+		}
+	}
+}
