@@ -187,3 +187,22 @@ func TestALateBeaconOfAReplacedProcessLeavesTheRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyNumberOfLateBeaconsLeaveTheRoom(t *testing.T) {
+	const old, replacement = 1, 3
+	e := newBeaconNet(t).nodes[0]
+	for i, step := range []struct {
+		process    uint64
+		echoed     time.Duration
+		room, want int64
+	}{
+		{old, 0, 10, 10}, {replacement, 0, 50, 50}, {old, 0, 10, 50}, {old, 0, 10, 50}, {old, 0, 10, 50},
+		{replacement, 4, 20, 50}, {replacement, 5, 20, 20},
+	} {
+		news := News{Voting: true, Room: quota.Footprint{MemoryBytes: step.room}}
+		e.Hear(time.Duration(i), 1, &Beacon{News: news, sent: sending{name: step.process}, echo: sending{e.name, step.echoed}})
+		if least := e.LeastRoom(quota.Footprint{MemoryBytes: 100}); least.MemoryBytes != step.want {
+			t.Errorf("after beacon %d the room is %d, and not %d", i, least.MemoryBytes, step.want)
+		}
+	}
+}

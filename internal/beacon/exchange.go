@@ -57,6 +57,11 @@ type peer struct {
 	// is away, since that will need room for all that it misses.
 	knownRoom quota.Footprint
 	writeGap  writeGap
+	// former is the process that was heard before the last beacon's. returned means that
+	// the two have changed places, at changedAt, so that one of them is gone and only late.
+	former    uint64
+	returned  bool
+	changedAt time.Duration
 }
 
 // NewExchange returns an Exchange that has heard from nobody.
@@ -91,8 +96,12 @@ func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged boo
 	p := &e.peers[from]
 	e.hearClock(now, from, b)
 	sameProcess := b.sent.name == p.sent.name
+	if !sameProcess {
+		p.former, p.returned, p.changedAt = p.sent.name, b.sent.name == p.former, now
+	}
 	p.Beacon, p.heardAt, p.heardWall = *b, now, e.wall()
-	return p.takeRoom(sameProcess)
+	echoedSince := b.echo.name == e.name && b.echo.at >= p.changedAt
+	return p.takeRoom(sameProcess && (!p.returned || echoedSince))
 }
 
 func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
@@ -108,10 +117,10 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 
 // takeRoom takes more room from any peer, so that it is there by the time that the peer
 // serves. It takes less only from a voter: one whose bounds are too small to join must hinder nobody.
-// And it must have sent the beacon before this one too, since a late one may be from a process that has been replaced.
-func (p *peer) takeRoom(sameProcess bool) (changed bool) {
+// And its process must be known to be running, since late beacons may be from one that has been replaced.
+func (p *peer) takeRoom(running bool) (changed bool) {
 	raised := p.knownRoom != (quota.Footprint{}) && p.Room.AtMost(p.knownRoom) == p.knownRoom
-	lowered := p.Voting && (sameProcess || p.knownRoom == quota.Footprint{})
+	lowered := p.Voting && (running || p.knownRoom == quota.Footprint{})
 	changed = (lowered || raised) && p.Room != p.knownRoom
 	if changed {
 		p.knownRoom = p.Room
