@@ -248,3 +248,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 311: [Readers behind an edge shared an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md)
 - 290: [Each lost piece doubled a wait](290-each-lost-piece-doubled-a-wait.md)
 - 291: [A time that one replica remembered](291-a-time-that-one-replica-remembered.md)
+- 292: [Two late beacons lowered the room](292-two-late-beacons-lowered-the-room.md)
+- 293: [What was left about laggards and restarts](293-what-was-left-about-laggards-and-restarts.md)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func TestFailedStartsAtRandom(t *testing.T) { wantTrialToPass(t, (*world).tryFailedStarts, 12) }
@@ -115,4 +117,26 @@ func TestACandidateThatIsBehindDoesNotBlockElections(t *testing.T) {
 		s.do("crash 2", "wait 1s", "mend * <> *", "until coordinator 0", "ask via 0 GET k")
 	})
 	requireLastLine(t, s, `GET k via 0: "5"`)
+}
+
+// A reading of a peer's clock is too old by the time that it arrives.
+func TestReplicasThatAreOverASecondApart(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "Replicas that are over a second's round trip apart do not answer.", func() (broken error) {
+		shape := plainShape(3)
+		shape.electionTimeout, shape.leastSilence, shape.deadline = 2*time.Second, 2*time.Second, 10*time.Second
+		s := newStory(shape)
+		s.heal(s.machines)
+		s.requireAnswers(s.machines)
+		for _, lag := range []string{"400ms", "600ms"} {
+			s.do("lag * <> * "+lag, "wait 5s")
+			r := s.sendVia(s.machines[0], []string{"INCRBY", "k", "1"})
+			if s.runFor(15 * time.Second); s.err != nil || !r.ran() && lag == "400ms" {
+				t.Fatalf("at %s each way a write got %v: %v", lag, r.reply, s.err)
+			} else if !r.ran() {
+				broken = fmt.Errorf("at %s each way a write got %v", lag, r.reply)
+			}
+		}
+		return broken
+	})
 }
