@@ -104,7 +104,7 @@ func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
 	commonRefuses := needEnd
 	if kept := a.keptForTenants(&summary); kept != (Footprint{}) {
 		// The common room stops earlier, and a tenant within its share may go as far as a renewal.
-		if commonRefuses = a.limits.refuse(summary.records.plus(kept)); a.refused == needNew {
+		if commonRefuses = a.limits.refuse(summary.records.plus(kept)); a.refused > needRenewal {
 			a.refused = needEnd
 		}
 	}
@@ -116,8 +116,12 @@ func (l *limits) refuse(records Footprint) need {
 	switch {
 	case records.below(l.records):
 		return needEnd
-	case records.below(l.renewals):
+	case records.below(l.largeGrowth):
 		return needNew
+	case records.below(l.smallGrowth):
+		return needLargeGrowth
+	case records.below(l.renewals):
+		return needSmallGrowth
 	}
 	return needRenewal
 }

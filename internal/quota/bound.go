@@ -9,17 +9,19 @@ import (
 // limits sets Config.UnsettledBytes aside, and shares out the rest of each bound in thirty-seconds:
 //
 //	29  keys, holds and TH.ONCE ids
-//	 1  what they can pass that by: half for renewals, half for commands in flight
+//	 1  what they can pass that by, in quarters: for opaque values that grow, for small
+//	    ones that do, for renewals, and for commands in flight
 //	 2  client sessions, so that a new client can use old keys in a full store
 //
 // Under a small bound the last two get more, to have room for the largest commands.
 // An [Admission] enforces all of them. A key counts as the largest that its value
 // could become, so that commands on existing keys never need room. An opaque
-// value counts on top of that, so a commit that makes one larger does.
+// value counts on top of that, so a commit that makes one larger does. Nothing new
+// can take the room for that, and a few large values cannot take it from all the small ones.
 type limits struct {
-	// New records are refused from the first on, and renewals from the second.
-	records, renewals Footprint
-	inFlight          Footprint
+	// From each of these on one more need is refused, beginning with new records.
+	records, largeGrowth, smallGrowth, renewals Footprint
+	inFlight                                    Footprint
 	// sessions leaves out the memory of their spare logs.
 	sessions       Footprint
 	spareLogsBytes int64
@@ -44,10 +46,11 @@ func (c Config) limitsWithin(room Footprint) limits {
 		of := func(bytes int64) int64 { return max(bytes/oneIn, min(bytes/8, leastPartBytes)) }
 		return Footprint{of(bound.MemoryBytes), of(bound.SnapshotBytes)}
 	}
-	margin, sessions := part(32), part(16)
-	records, spare := bound.minus(margin).minus(sessions), sessions.MemoryBytes/8
+	quarter, sessions := part(64).over(2), part(16)
+	records, spare := bound.minus(quarter.times(4)).minus(sessions), sessions.MemoryBytes/8
 	return limits{
-		records: records, renewals: records.plus(margin.over(2)), inFlight: margin.over(2),
+		records: records, largeGrowth: records.plus(quarter), smallGrowth: records.plus(quarter.times(2)),
+		renewals: records.plus(quarter.times(3)), inFlight: quarter,
 		sessions: sessions.minus(Footprint{MemoryBytes: spare}), spareLogsBytes: spare,
 	}
 }

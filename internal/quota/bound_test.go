@@ -32,7 +32,7 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 			if after, most := m.Footprint(), maxGrowth(e.command); !after.within(before.plus(most)) {
 				t.Fatalf("seed %d: %v grew %+v to %+v, by more than %+v", seed, e.command, before, after, most)
 			}
-			if need != needNew && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
+			if need <= needRenewal && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
 				t.Fatalf("seed %d: %v took room that it was said not to need", seed, e.command)
 			}
 			if reply.Code() != command.CodeSessionExpired && len(reply) > maxReplyBytes(unnumbered(e.command)) {

@@ -202,10 +202,10 @@ func TestOpaqueValuesCountForTheMemoryThatTheyTake(t *testing.T) {
 	}
 }
 
-func TestAFullStoreRefusesOnlyValuesThatGrow(t *testing.T) {
+func TestOnlyValuesThatGrowNeedRoom(t *testing.T) {
 	m := NewMachine(Config{Chunks: 1})
 	apply(m, putting(m, epoch, "k", make([]byte, 100), 0), epoch)
-	for size, want := range map[int]need{1: needNothing, 101: needNothing, 200: needNew} {
+	for size, want := range map[int]need{1: needNothing, 101: needNothing, 200: needSmallGrowth, 300: needLargeGrowth} {
 		if got := m.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).greatest(); got != want {
 			t.Errorf("a value of %d bytes has need %d", size, got)
 		}

@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"unsafe"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -16,6 +18,10 @@ const (
 	// before it is applied. A full store takes these up to a second limit, so that
 	// it goes on serving what it has, and no timing can make it grow without end.
 	needRenewal
+	// needSmallGrowth and needLargeGrowth: it makes the value of a key that exists longer,
+	// to at most Config.smallValueBytes or beyond. Each has a limit between those two.
+	needSmallGrowth
+	needLargeGrowth
 	needNew
 	needEnd
 	// needCrowded: it adds to a chunk that is crowded. No store has room for that.
@@ -24,7 +30,16 @@ const (
 
 // Finding is what a look at the machine has told of a command: in their order, the need of each
 // of its ids, and of each op that mayCreate. With it an Admission can do without the machine.
-type Finding []need
+type Finding []found
+
+type found struct {
+	need need
+	// paidBytes is how much of the most that the op could add is counted already, since its key exists.
+	paidBytes int32
+}
+
+// Bytes is the memory that it takes.
+func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(found{})) }
 
 // Find appends a command's Finding to dst. The command must have no call in it.
 func (m *Machine) Find(dst Finding, c command.Command, stamp command.Time) Finding {
@@ -43,13 +58,15 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 				need = needRenewal // it runs only if the id ends first
 			}
 			m.table.Hash(&key, spaceOnce, id)
-			dst = m.find(append(dst, m.orCrowded(need, &key)), command.NewReader(body), stamp, need)
+			dst = m.find(append(dst, found{need: m.orCrowded(need, &key)}), command.NewReader(body), stamp, need)
 		case kind.IsGroup():
 			r.Group()
 		default:
 			var op command.Op
 			if m.nextOp(&r, &op, &key); mayCreate(&op) {
-				dst = append(dst, m.needAmongCrowds(&op, &key, min(most, m.needOf(&op, &key))))
+				f := m.needOf(&op, &key)
+				f.need = m.needAmongCrowds(&op, &key, min(most, f.need))
+				dst = append(dst, f)
 			}
 		}
 	}
@@ -75,16 +92,16 @@ func (m *Machine) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
 }
 
 func (f Finding) greatest() (most need) {
-	for _, need := range f {
-		most = max(most, need)
+	for _, each := range f {
+		most = max(most, each.need)
 	}
 	return most
 }
 
 // next takes the first need. An empty Finding assumes the worst.
-func (f *Finding) next() need {
+func (f *Finding) next() found {
 	if len(*f) == 0 {
-		return needNew
+		return found{need: needNew}
 	}
 	first := (*f)[0]
 	*f = (*f)[1:]
@@ -100,26 +117,43 @@ func (m *Machine) remembers(id, body []byte, stamp command.Time) bool {
 }
 
 // needOf looks for the key even if it finds the hold, whose record may outlive its key's.
-func (m *Machine) needOf(op *command.Op, key *table.Key) need {
+func (m *Machine) needOf(op *command.Op, key *table.Key) found {
 	b := m.table.Get(key)
 	if b == nil {
-		return needNew
+		return found{need: needNew}
 	}
 	var v value
 	v.decode(b)
 	live := v.deadline() > m.clock
 	if op.Kind == command.KindPut && !(v.kind.IsOpaque() && opaqueBytes(len(op.Hold)) <= opaqueBytes(len(v.data))) {
-		return needNew
+		return m.growthOf(op, &v, live)
 	}
 	if op.Kind == command.KindReserve {
 		holdKey := m.holdKey(op.Key, op.Hold)
 		if b = m.table.Get(&holdKey); b == nil {
-			return needNew
+			return found{need: needNew}
 		}
 		live = v.owns(decodeHold(b), m.clock)
 	}
 	if live {
-		return needNothing
+		return found{need: needNothing}
 	}
-	return needRenewal
+	return found{need: needRenewal}
+}
+
+// growthOf is needOf for a KindPut that makes a value longer.
+func (m *Machine) growthOf(put *command.Op, v *value, live bool) found {
+	f := found{need: needLargeGrowth}
+	if len(put.Hold) <= m.config.smallValueBytes() {
+		f.need = needSmallGrowth
+	}
+	if !live {
+		return f // other replicas may have swept it
+	}
+	paid := named(keyMemoryBytes, keyEntryBytes, len(put.Key))
+	if v.kind.IsOpaque() {
+		paid = paid.plus(opaqueFootprint(len(put.Key), len(v.data)))
+	}
+	f.paidBytes = int32(paid.MemoryBytes)
+	return f
 }

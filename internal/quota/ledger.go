@@ -20,8 +20,19 @@ type ledger struct {
 	promised, unused Footprint
 }
 
-// ceiling is how far renewals and commands in flight may take a tenant.
-func ceiling(shareBytes int64) int64 { return shareBytes + shareBytes/16 }
+const (
+	marginPart = 16
+	// leastMarginBytes has room for a key from each proposer, or a small share could not be filled.
+	leastMarginBytes = 4 << 10
+)
+
+// ceiling is how far renewals, values that grow and commands in flight may take a tenant.
+func ceiling(shareBytes int64) int64 {
+	if shareBytes == 0 {
+		return 0
+	}
+	return shareBytes + max(shareBytes/marginPart, leastMarginBytes)
+}
 
 // newLedger takes over used, which has an element for each tenant.
 func newLedger(tenants *tenant.Set, used []Footprint) ledger {

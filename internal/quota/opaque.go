@@ -23,6 +23,9 @@ func (c Config) maxValueBytes() int {
 	return 3 << 10
 }
 
+// smallValueBytes is 4 KiB in a replica, which holds a limiter's log of a hundred requests.
+func (c Config) smallValueBytes() int { return c.maxValueBytes() / 12 }
+
 // opaqueBytes rounds a length up, so that a full store still takes a number that is a digit longer.
 func opaqueBytes(dataBytes int) int {
 	const step = 32

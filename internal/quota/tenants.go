@@ -58,7 +58,7 @@ func (a *Admission) SharesFit(summary *Summary) bool {
 // RoomForShares is the most that the tenants' shares may add up to.
 func (a *Admission) RoomForShares() int64 {
 	room := a.limits.records.minus(a.fixed).minus(a.limits.inFlight)
-	return max(min(room.MemoryBytes, room.SnapshotBytes), 0) / ceiling(16) * 16
+	return max(min(room.MemoryBytes, room.SnapshotBytes), 0) / (marginPart + 1) * marginPart
 }
 
 // TenantUse is what a tenant has of its share, and how many commands this proposer has refused for it.
@@ -139,14 +139,26 @@ func (s *tenantShares) refusal(d demand) command.Reply {
 		}
 		return nil
 	}
-	share, after := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes+d.bytes
+	// Every other proposer may be admitting as much, unseen. That goes for this command too.
+	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
 	switch {
-	case after > ceiling(share), after > share && d.need == needNew:
+	case used+d.bytes > tenantLimit(share, d.need), used+s.proposers*d.bytes > ceiling(share):
 		return s.fullReplies[d.tenant]
-	case after+s.proposers*s.inFlight[d.tenant] > ceiling(share): // every other proposer may be doing the same, unseen
+	case used+s.proposers*(s.inFlight[d.tenant]+d.bytes) > ceiling(share):
 		return command.TenantHurried
 	}
 	return nil
+}
+
+// tenantLimit is how far commands with that need may take a tenant.
+func tenantLimit(shareBytes int64, n need) int64 {
+	switch n {
+	case needNew:
+		return shareBytes
+	case needLargeGrowth:
+		return (shareBytes + ceiling(shareBytes)) / 2
+	}
+	return ceiling(shareBytes)
 }
 
 // claim sets aside the demands of the command that was judged last.
@@ -166,7 +178,7 @@ func (s *tenantShares) gather(c command.Command, f Finding) {
 		switch kind := r.Kind(); {
 		case kind == command.KindOnce:
 			id, _ := r.Once()
-			need := f.next()
+			need := f.next().need
 			if i, limited := s.roomOf(id); limited && need == needNew {
 				s.add(demand{i, need, onceGrowth(id, r).MemoryBytes})
 			}
@@ -181,12 +193,12 @@ func (s *tenantShares) gather(c command.Command, f Finding) {
 	}
 }
 
-func (s *tenantShares) gatherOp(op *command.Op, need need) {
-	if need == needNothing {
+func (s *tenantShares) gatherOp(op *command.Op, f found) {
+	if f.need == needNothing {
 		return
 	}
 	if i, limited := s.roomOf(op.Key); limited {
-		s.add(demand{i, need, opGrowth(op).MemoryBytes})
+		s.add(demand{i, f.need, opGrowth(op).MemoryBytes - int64(f.paidBytes)})
 	}
 }
 

@@ -62,7 +62,7 @@ func TestATenantGetsItsShareAndLittleMore(t *testing.T) {
 			l, i := newTenantsLanes(sharing(testShareBytes, "a:", "b:")), 0
 			l.do(parse("mset a:budget 1000000, b:budget 1000000"))
 			l.grab(kind, "a:", &i)
-			if used := l.usedBytes(0); used < testShareBytes-2000 || used > ceiling(testShareBytes)+4*1000 {
+			if used := l.usedBytes(0); used < testShareBytes-2000 || used > ceiling(testShareBytes) {
 				t.Errorf("the tenant has %d bytes", used)
 			}
 			if reply := l.do(next(l.m, "a:new", i+1)); reply.Code() != command.CodeOOM || !strings.Contains(reply.String(), "tenant 'a:'") {
@@ -117,7 +117,7 @@ func TestSharesThatDoNotFitAreOnlyLimits(t *testing.T) {
 		if summary := l.m.Summary(); l.admissions[0].SharesFit(&summary) != fit {
 			t.Errorf("two shares of %d fit in %d: %v", shareBytes, room, !fit)
 		}
-		if l.grab("long keys", "a:", &i); l.usedBytes(0) < shareBytes-1000 || l.usedBytes(0) > ceiling(shareBytes)+4000 {
+		if l.grab("long keys", "a:", &i); l.usedBytes(0) < shareBytes-1000 || l.usedBytes(0) > ceiling(shareBytes) {
 			t.Errorf("the first tenant got %d of %d", l.usedBytes(0), shareBytes)
 		}
 		l.grab("long keys", "", &i)

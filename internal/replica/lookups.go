@@ -108,7 +108,7 @@ func (l *lookups) recycle(g *lookupGroup) {
 }
 
 func (g *lookupGroup) memoryBytes() int {
-	return cap(g.commands)*lookupOverheadBytes + cap(g.bodies) + cap(g.findings)
+	return cap(g.commands)*lookupOverheadBytes + cap(g.bodies) + g.findings.Bytes()
 }
 
 func (l *lookups) count(c *admit.Command, sign int) {

@@ -176,12 +176,19 @@ func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// A full store still rewrites what it has, and refuses only what is longer.
+	// A full store still rewrites what it has, and lets values grow, but not without end.
 	kept["k0"] = randomValue(command.MaxValueBytes)
 	run := func(args ...any) error { return untilItRuns(t, func() error { return client.Do(ctx, args...).Err() }) }
 	must(t, run("SET", "k0", kept["k0"]))
-	if err := run("APPEND", "k1", randomValue(100)); !redis.IsOOMError(err) {
-		t.Errorf("a longer value got %v", err)
+	for i, grown := 2, 0; ; i += 3 { // these have a quarter of the most
+		key, more := fmt.Sprint("k", i), randomValue(command.MaxValueBytes/2)
+		err := run("APPEND", key, more)
+		if redis.IsOOMError(err) && grown > 0 && kept[key] != "" {
+			break
+		} else if err != nil {
+			t.Fatalf("after %d others, a longer value got %v", grown, err)
+		}
+		kept[key], grown = kept[key]+more, grown+1
 	}
 	if err := run("APPEND", "k0", "x"); !redis.HasErrorPrefix(err, "a value may take at most") {
 		t.Errorf("too long a value got %v", err)

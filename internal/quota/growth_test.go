@@ -1,0 +1,104 @@
+package quota
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+func (l *lanes) put(key string, bytes int) command.Reply {
+	return l.do(putting(l.m, l.now, key, make([]byte, bytes), 0))
+}
+
+func TestValuesThatExistCanGrowWhenThereIsNoRoomForNewOnes(t *testing.T) {
+	t.Parallel()
+	for name, shareBytes := range map[string]int64{"in a full store": 0, "in a full share": testShareBytes} {
+		t.Run(name, func(t *testing.T) {
+			l, i := newTenantsLanes(sharing(shareBytes, "a:")), 0
+			small, large := l.m.config.smallValueBytes(), l.m.config.maxValueBytes()
+			l.do(parse("set a:number 10"))
+			l.put("a:log", small)
+			l.put("a:long log", large-500)
+			l.put("a:log", 1) // the flood takes what this frees
+			for ; l.do(grabs["long keys"](l.m, "a:", i)).Code() == 0; i++ {
+			}
+			if reply := l.put("a:long log", large); reply.Code() != 0 {
+				t.Errorf("a large value gets %v", reply)
+			}
+			grown := 0
+			for grown < i && l.put(fmt.Sprintf("a:%0500d", grown), small+1).Code() == 0 {
+				grown++
+			}
+			if grown == 0 || grown == i {
+				t.Fatalf("%d of %d keys were given large values", grown, i)
+			}
+			for key, bytes := range map[string]int{"a:number": len("9.7"), "a:log": small} {
+				if reply := l.put(key, bytes); reply.Code() != 0 {
+					t.Errorf("once large values have all that they may, %s gets %v", key, reply)
+				}
+			}
+			if reply := l.put("a:"+strings.Repeat("n", 500), small); reply.Code() != command.CodeOOM {
+				t.Errorf("a new key gets %v", reply)
+			}
+		})
+	}
+}
+
+func TestEndlessGrowthStaysInsideTheBound(t *testing.T) {
+	t.Parallel()
+	l, keys := newLanes(leastConfig), 0
+	l.grab("keys", "", &keys)
+	for _, bytes := range []int{l.m.config.maxValueBytes(), l.m.config.smallValueBytes()} {
+		i := 0
+		for l.flood(func() command.Command { i++; return putting(l.m, l.now, fmt.Sprint(i), make([]byte, bytes), 0) }) > 0 {
+			l.land()
+		}
+	}
+	if limits := &l.m.limits; !l.m.recordsFootprint().within(limits.smallGrowth.plus(limits.inFlight)) {
+		t.Errorf("the records take %+v of %+v", l.m.recordsFootprint(), limits.smallGrowth)
+	}
+}
+
+// manyKeys is one command that makes so many.
+func manyKeys(prefix string, count int) command.Command {
+	var sets []command.Command
+	for i := range count {
+		sets = append(sets, parse(fmt.Sprintf("set %s%d 1", prefix, i)))
+	}
+	return groupOf(command.KindMSet, sets...)
+}
+
+func TestLargeCommandsAtEveryProposerCannotPassAShare(t *testing.T) {
+	t.Parallel()
+	for _, shareBytes := range []int64{1 << 10, 64 << 10, 128 << 10} {
+		for _, count := range []int{1, 5, 50, 200, 500, 900} {
+			l, i := newTenantsLanes(sharing(shareBytes, "a:")), 0
+			for _, keys := range []int{count, 1} {
+				for l.flood(func() command.Command { i++; return manyKeys(fmt.Sprintf("a:%d:", i), keys) }) > 0 {
+					l.land()
+				}
+			}
+			if used := l.usedBytes(0); used > ceiling(shareBytes) || used < shareBytes-100 {
+				t.Errorf("with commands of %d keys, a tenant has %d bytes of %d", count, used, shareBytes)
+			}
+		}
+	}
+}
+
+func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
+	knownbug.Expect(t, "A tenant can pass its share while replicas are cut off or lag.", func() error {
+		l, i := newTenantsLanes(sharing(testShareBytes, "a:")), 0
+		l.offer(1, manyKeys("a:late:", 400))
+		heldUp := l.flying
+		for l.flying = nil; l.do(grabs["keys"](l.m, "a:", i)).Code() == 0; i++ {
+		}
+		l.flying = heldUp
+		if l.land(); l.usedBytes(0) > ceiling(testShareBytes) {
+			return fmt.Errorf("it has %d bytes of %d", l.usedBytes(0), testShareBytes)
+		}
+		return nil
+	})
+}
