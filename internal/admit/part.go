@@ -1,6 +1,10 @@
 package admit
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
 
 // Holding is what one user has in flight. With scripts, or very large commands, it
 // may have all the credit for longer than others can wait.
@@ -10,6 +14,10 @@ type Holding struct {
 	// Calls is for an edge, and so is ServedAt, when one of its commands last had an outcome.
 	Calls    CallLimit
 	ServedAt time.Duration
+	// An edge also keeps here the bytes of its commands that may wait in a runner, and
+	// its owner once it has been found to need more than a little.
+	RunnerBytes int
+	Guest       command.Owner
 }
 
 // Favour is for when the credit, or the most that the owner allows, is used up. It gives

@@ -5,15 +5,18 @@ package admit
 // that must neither be refused nor hold up others. It reports false, and does
 // nothing, unless the command is of a deep pipeline that names no deadline.
 func (q *Queue) Pass() bool {
-	u := q.users.front
-	s := u.sources.front
-	if !s.mayPass() {
+	if !q.users.front.sources.front.mayPass() {
 		return false
 	}
-	u.sources.leave()
+	q.Postpone()
+	return true
+}
+
+// Postpone is Pass for any source. Its commands are refused as usual if that makes them late.
+func (q *Queue) Postpone() {
+	s := q.users.front.sources.leave()
 	q.passed = append(q.passed, passed{s, s.queued})
 	q.adjust(s, -s.queued, 0, true)
-	return true
 }
 
 func (s *Source) mayPass() bool { return s.deep && s.oldest().timeout == 0 }
@@ -23,7 +26,7 @@ type passed struct {
 	commands int
 }
 
-// Resume undoes every Pass. It must come before any Submit, Close or Tend.
+// Resume undoes every Pass and Postpone. It must come before any Submit, Close or Tend.
 func (q *Queue) Resume() {
 	for _, p := range q.passed {
 		q.adjust(p.source, p.commands, 0, true)

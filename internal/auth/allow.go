@@ -34,7 +34,7 @@ func (u *User) Allow(cmd command.Command) error {
 	case r.over(nil) == Admin:
 		return nil
 	case cmd.Kind() == command.KindNumbered && !r.mayNumberFor(cmd.Owner()):
-		return u.denied("has no permissions to use this client session: it belongs to a user who is unknown here, or who has other rights")
+		return u.denied(command.TextForeignSession)
 	}
 	if op, single := cmd.Op(); single {
 		return u.allowOp(r, &op)
@@ -49,6 +49,14 @@ func (u *User) Allow(cmd command.Command) error {
 		cmd.Retrail(r.extendTrail)
 	}
 	return u.allowIDs(r, cmd)
+}
+
+// ActFor returns the owner in whose turns the user's commands run, if it claims to send them for that one.
+func (u *User) ActFor(claimed command.Owner) command.Owner {
+	if u.IsAdmin() {
+		return claimed
+	}
+	return u.current().actFor(claimed)
 }
 
 // actFor returns the owner in whose turns a call runs.

@@ -14,7 +14,7 @@ import (
 //	op:       kind, key, the kind's fields
 //	group:    kind, count, that many commands
 //	call:     kind, owner, whether it only reads, arrival, trail, program, count, that many declarations
-//	commit:   kind, identity, stamp, whether it is timeless, reply, count, that many commands
+//	commit:   kind, identity, stamp, whether it is timeless, how long it insists, reply, count, that many commands
 //	once:     kind, arrival, id, ttl, command
 //	numbered: kind, session, number, number-acked, command
 //

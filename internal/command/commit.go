@@ -14,6 +14,9 @@ type CommitHead struct {
 	// Timeless says that neither the writes nor the reply depend on that time,
 	// so that they hold at any later one at which the records are the same.
 	Timeless bool
+	// InsistMs, if not zero, says that earlier runs have failed. Should this one fail too, it asks the
+	// proposers to keep other writes from the keys for so long after its Stamp. No result depends on that.
+	InsistMs uint8
 	Reply    Reply
 }
 
@@ -24,12 +27,12 @@ func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	if h.Timeless {
 		timeless = 1
 	}
-	return binary.AppendUvarint(AppendBytes(append(dst, timeless), h.Reply), uint64(parts))
+	return binary.AppendUvarint(AppendBytes(append(dst, timeless, h.InsistMs), h.Reply), uint64(parts))
 }
 
 // CommitHead reads what lies between a commit's kind and its count.
 func (r *Reader) CommitHead() CommitHead {
-	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Bytes()}
+	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Byte(), r.Bytes()}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

@@ -16,6 +16,15 @@ var RunnerBusy = AppendError(nil, CodeTryAgain, "too many of this user's scripts
 // hold, or its calls do. That says nothing about the replica that refused it.
 func (r Reply) IsCrowded() bool { return bytes.Equal(r, SessionsCrowded) || bytes.Equal(r, RunnerBusy) }
 
+// TextForeignSession ends a front end's refusal of a session that its client may not use.
+const TextForeignSession = "has no permissions to use this client session: it belongs to a user who is unknown here, or who has other rights"
+
+// IsForeignSession reports that refusal.
+func (r Reply) IsForeignSession() bool {
+	v, _, _ := r.Next()
+	return r.Code() == CodeNoPerm && bytes.HasSuffix(v.Bytes, []byte(TextForeignSession))
+}
+
 // TenantHurried is a proposer's refusal for a tenant that has room, though perhaps not after what is in flight.
 var TenantHurried = AppendError(nil, CodeTryAgain, "this tenant is making keys, holds or ids too fast for what is left of its share; the command did not run")
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/session"
 )
 
@@ -99,7 +100,11 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 
 func (e *Edge) perform(out *session.Effects) {
 	for _, send := range out.Sends {
-		e.links[send.Replica].client.Send(send.Commands, send.Timeout)
+		if client := e.links[send.Replica].client; send.For == command.Nobody {
+			client.Send(send.Commands, send.Timeout)
+		} else {
+			client.SendFor(send.For, send.Commands, send.Timeout)
+		}
 	}
 	for _, replica := range out.Pings {
 		if client := e.links[replica].client; e.config.Failures == nil {

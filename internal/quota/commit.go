@@ -22,9 +22,11 @@ func (m *Machine) commit(r *command.Reader) {
 	r.Group()
 	m.stamp = h.Stamp
 	if m.stamp = m.timeOf(*r, draftStep); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
+		m.endContests(&h, *r)
 		m.commitParts(r)
 		m.out = append(m.out, h.Reply...)
 	} else {
+		m.beginContests(&h, *r)
 		m.out = command.AppendNeedsRunner(m.out)
 	}
 }

@@ -32,6 +32,7 @@ type Draft struct {
 	expected Reads
 	writes   []write
 	usedTime bool
+	insistMs uint8
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
 	versions []command.Version
 	watched  Reads
@@ -214,7 +215,7 @@ func (d *Draft) Start(reads Reads) {
 	clear(d.writes)
 	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
 	m.stamp, m.opened = m.timeOfReads(reads, d.stamp), m.opened[:0]
-	d.stamp += draftStep
+	d.stamp, d.insistMs = d.stamp+draftStep, 0
 	for i := range reads {
 		op := &reads[i]
 		if op.N = m.digest(op); op.Kind == command.KindExpectKey {
@@ -224,6 +225,9 @@ func (d *Draft) Start(reads Reads) {
 		}
 	}
 }
+
+// Insist sets the InsistMs of the command's commit.
+func (d *Draft) Insist(ms uint8) { d.insistMs = ms }
 
 // Now is the command's time. Once that has been asked for, its commit can run at no other.
 func (d *Draft) Now() command.Time {
@@ -425,7 +429,7 @@ const (
 )
 
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
-	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, Reply: command.AppendOK(nil)}
+	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, InsistMs: d.insistMs, Reply: command.AppendOK(nil)}
 	if n, inner, numbered := c.Numbering(); numbered {
 		head.Identity, head.Reply = d.identity(inner), reply
 		dst = n.Append(dst)

@@ -56,6 +56,7 @@ type Machine struct {
 	changes     changeLog
 	writes      writeSums
 	sweeper     sweeper
+	contests    Contests
 	loader      loader
 
 	// draft is set in the machine of a Draft.

@@ -18,6 +18,9 @@ type Summary struct {
 	// Writes is as of the last barrier.
 	Writes WriteSum
 
+	// Contests are the keys whose writes should wait.
+	Contests Contests
+
 	// For an Admission.
 	records, sessions Footprint
 	overfullPages     int
@@ -40,7 +43,7 @@ func (m *Machine) Summary() (s Summary) {
 func (m *Machine) Summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
-		Format: m.format, Writes: m.writes.atBarrier, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
+		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
 		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		anyCrowded: m.table.AnyCrowded(),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
@@ -36,6 +37,7 @@ type waiter struct {
 	source    *admit.Source
 	tag       uint64
 	arrivedAt time.Duration
+	sentFor   command.Owner
 }
 
 // part is the cost of a run of one user's commands in a flight.
@@ -116,7 +118,9 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 			t.queue.Resubmit(t.now, w.source, submit.Pack(nil).Append(w.tag, cmd.Strict()))
 		case r.NeedsRunner() && !cmd.IsCommit():
 			t.trace.Print("passed a command to the runner")
-			t.runner.Add(script.Request{Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, Tenant: t.tenantOf(cmd)})
+			t.runner.Add(script.Request{
+				Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd),
+			})
 		default:
 			t.queue.Reply(w.source, w.tag, r)
 			t.Totals.observe(t.now - w.arrivedAt)

@@ -33,6 +33,7 @@ type intake struct {
 	runner   *script.Runner
 	flights  *flights
 	lookups  *lookups
+	yielding yielding
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -50,7 +51,7 @@ type intake struct {
 
 // propose sends the batches that are due, unless there is an obstacle. It returns when the next is due.
 func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
-	in.awaitsMachine, in.outOfCredit = false, false
+	in.awaitsMachine, in.outOfCredit, in.yielding.postponed = false, false, false
 	if obstacle != health.None {
 		return never
 	}
@@ -84,6 +85,7 @@ func (in *intake) sendLookups() {
 
 // tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
 func (in *intake) tendLookups(obstacle health.Reason) {
+	in.tendYielding(obstacle)
 	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
 		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
 			return
@@ -93,13 +95,18 @@ func (in *intake) tendLookups(obstacle health.Reason) {
 }
 
 func (in *intake) refuseLookedUp(c *lookup, obstacle health.Reason) {
+	in.shed(&c.Command, obstacle)
+	in.lookups.take()
+}
+
+// shed refuses a command that has left the queue.
+func (in *intake) shed(c *admit.Command, obstacle health.Reason) {
 	refusal := admit.Overloaded
 	if obstacle != health.None {
 		refusal = refusals[obstacle]
 	}
 	in.Totals.shed++
 	in.queue.Reply(c.Source, c.Tag, refusal)
-	in.lookups.take()
 }
 
 // credit is the cost of the commands that may be proposed now.
@@ -178,6 +185,8 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	case refusal != nil:
 		in.queue.Reply(c.Source, c.Tag, refusal)
 		in.queue.Served(c.Cost)
+	case !hasCall && in.yield(&c, stamp):
+		return true
 	case heldBack:
 		taken = in.lookups.add(c)
 	case hasCall:
@@ -254,7 +263,7 @@ func (in *intake) run(c *admit.Command) {
 
 // follow does what the admission has decided, and reports false if the command must wait.
 func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
-	w := waiter{c.Source, c.Tag, c.ArrivedAt}
+	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For}
 	switch {
 	case d.Unsure:
 		in.trace.Print("waited to look at the machine")

@@ -143,6 +143,7 @@ func (n *Node) work() (next time.Duration) {
 	n.clients.tend(obstacle, n.fetcher.active())
 	n.intake.tendLookups(obstacle)
 	next = n.intake.propose(obstacle)
+	next = min(next, n.intake.yielding.due(n.now))
 	n.flush(false)
 	unnamed := !n.Name().Complete()
 	more := n.applier.learn()
@@ -304,7 +305,7 @@ func (n *Node) Fetching() bool { return n.standing != blank && n.fetcher.active(
 
 // Waiting reports whether any proposed command is unanswered.
 func (n *Node) Waiting() bool {
-	return n.standing != blank && (n.flights.awaited > 0 || len(n.lookups.groups) > 0 || !n.clients.runner.Idle())
+	return n.standing != blank && (n.flights.awaited > 0 || n.lookups.bytes > 0 || !n.clients.runner.Idle())
 }
 
 // Err returns why the Node has ended, if it has.

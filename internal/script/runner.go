@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -19,6 +20,10 @@ const (
 	Workers = 2
 	// maxRuns gives up a call whose keys other commands keep changing.
 	maxRuns = 100
+	// After politeRuns that fail, a call asks that other writes to its keys wait: see quota.Contests.
+	// That takes a run to ask, one while those in flight land, and one to succeed. One is spare.
+	politeRuns, insistRuns  = 2, 4
+	leastInsist, mostInsist = 50 * time.Millisecond, 250 * time.Millisecond
 	// userShare is the part of the runner's memory that one user may take, as one in so many.
 	userShare = 2
 )
@@ -105,7 +110,7 @@ func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) 
 func (r *Runner) Add(request Request) {
 	t := newTask(request)
 	id := userOf(t.source, t.command)
-	id.tenant = request.Tenant
+	id.owner, id.tenant = cmp.Or(id.owner, request.For), request.Tenant
 	if t.user = r.users[id]; t.user == nil {
 		t.user = &user{userID: id}
 		t.user.source.Owner = r
@@ -206,6 +211,9 @@ func (r *Runner) start(u *user, j *job, worker int) {
 	}
 	w, stamp := r.workers[worker], r.host.Stamp()
 	u.running, r.busy[worker] = true, true
+	for _, t := range j.tasks {
+		t.startedAt = r.now
+	}
 	r.host.Read(func(m *quota.Machine) { j.load(w, m, stamp) }, func() {
 		r.host.Work(worker, func() { j.run(w) }, func() {
 			r.propose(u, j)
@@ -266,7 +274,9 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 	r.holdResult(t, -1)
 	if reply.NeedsRunner() {
 		r.totals.Conflicts++
-		t.reply, t.commit = nil, nil
+		if t.reply, t.commit = nil, nil; t.runs >= politeRuns {
+			t.insistMs = uint8(min(max(insistRuns*(r.now-t.startedAt), leastInsist), mostInsist).Milliseconds())
+		}
 		r.waiting.release(t, false)
 		return
 	}

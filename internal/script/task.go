@@ -17,8 +17,9 @@ type Request struct {
 	Tag     uint64
 	// Deadline is when to stop trying.
 	Deadline time.Duration
-	// Tenant stands for the caller of a command that is no call, and so does not say for
-	// whom an edge has sent it. It is the name of its first key's tenant, if that has one.
+	// For is the user for whom an edge has sent a command that is no call. An edge may
+	// not be allowed to say, so Tenant stands for the caller too. It is that of the first key.
+	For    command.Owner
 	Tenant string
 }
 
@@ -33,6 +34,9 @@ type task struct {
 
 	reads           quota.Reads
 	runs, lateReads int
+	// startedAt is when its latest run began, and insistMs is for the next one's commit.
+	startedAt time.Duration
+	insistMs  uint8
 	place
 
 	// What its latest run came to.

@@ -58,6 +58,7 @@ func newWorker() *worker {
 func (w *worker) run(t *task) (spoiled bool) {
 	w.task, w.steps, w.keys.work, w.abortion, w.unread = t, 0, 0, nil, false
 	w.draft.Start(t.reads)
+	w.draft.Insist(t.insistMs)
 	w.out = w.runParts(w.out[:0])
 	if w.abortion == nil && len(w.out) > command.MaxCommandBytes {
 		w.abortTooLarge()

@@ -37,6 +37,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	defer n.close()
 	n.limitEdge()
 
+	own.Tuning.HasUsers = n.guard.Users != nil
 	e, err := edge.New(edge.Config{
 		Replicas: own.Replicas, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
 		Failures: n.usage.TakeFailures,

@@ -12,6 +12,7 @@
 //     ones if there are any. A script goes to its key's replica instead (home.go).
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
+//   - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
 //     goes to one of those, under a budget.
 //   - probation.go: such a replica gets only spare copies until it is prompt again.
@@ -69,6 +70,8 @@ type Config struct {
 	// SessionLife is how long an idle client session is still used. The default
 	// is half the state machine's horizon; tests of expired sessions set it beyond.
 	SessionLife time.Duration
+	// HasUsers says that commands come from users who must not be able to hurt each other.
+	HasUsers bool
 }
 
 // DefaultPace is used if Config.Pace is zero.
@@ -101,12 +104,13 @@ type Client struct {
 	config Config
 	random *rand.Rand
 
-	queue     *admit.Queue
-	flying    []ref // sent commands; some are answered already
-	heldBytes int   // of those that are not
-	spare     *pending
-	longBytes int // the capacity of all bodies beyond shortBody, spare or not
-	sweptAt   time.Duration
+	queue       *admit.Queue
+	flying      []ref // sent commands; some are answered already
+	heldBytes   int   // of those that are not
+	runnerBytes int   // of those among them that may wait in a runner
+	spare       *pending
+	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
+	sweptAt     time.Duration
 
 	pace   bucket
 	budget bucket
@@ -122,9 +126,9 @@ type Client struct {
 
 	failures failures
 
-	owner       command.Owner
-	sessions    []*session // those that take new commands
-	clockAtZero time.Time  // the cluster's time when now was 0
+	own         account
+	guests      guests
+	clockAtZero time.Time // the cluster's time when now was 0
 	scratch     []byte
 
 	out   Effects
@@ -139,7 +143,7 @@ func New(config Config) *Client {
 	config = config.withDefaults()
 	c := &Client{
 		config: config,
-		owner:  command.OwnerOf(""),
+		own:    account{owner: command.OwnerOf("")},
 		random: rand.New(rand.NewChaCha8(config.Seed)),
 		pace:   fullBucket(paceBurst, config.Pace),
 		budget: fullBucket(budgetMost, budgetRefillEvery),
@@ -172,12 +176,12 @@ type Effects struct {
 
 // Send is a pack of commands for one replica. Its replies go to Receive.
 type Send struct {
-	Replica  int
+	Replica int
+	// For is as in submit.Terms.
+	For      command.Owner
 	Commands submit.Pack
 	Timeout  time.Duration
 }
-
-func (s *Send) reset() { s.Commands, s.Timeout = s.Commands[:0], 0 }
 
 // Answer is a pack of replies for one source.
 type Answer struct {
@@ -221,12 +225,14 @@ func (c *Client) nextDue(hold time.Duration) time.Duration {
 // collect moves what has piled up in links and sources into the effects.
 func (c *Client) collect() {
 	for i := range c.links {
-		if outgoing := &c.links[i].outgoing; len(outgoing.Commands) > 0 {
-			c.stats.Packs++
-			c.out.Sends = append(c.out.Sends, *outgoing)
-			outgoing.reset()
+		l := &c.links[i]
+		if len(l.outgoing.Commands) > 0 {
+			c.out.Sends = append(c.out.Sends, l.outgoing)
 		}
+		c.out.Sends = append(c.out.Sends, l.named...)
+		l.emptyOutgoing()
 	}
+	c.stats.Packs += uint64(len(c.out.Sends))
 	c.queue.Deliver(func(source *Source, replies submit.Pack) {
 		c.out.Answers = append(c.out.Answers, Answer{source, replies})
 	})

@@ -104,12 +104,12 @@ func (c *Client) commonCluster() uint64 {
 // leaveCluster sends nothing to the next cluster that may have run in this one.
 func (c *Client) leaveCluster(now time.Duration) {
 	for i := range c.links {
-		c.links[i].outgoing.reset()
+		c.links[i].emptyOutgoing()
 	}
 	for _, r := range c.flying {
 		if r.live() {
 			c.giveUp(now, r.command)
 		}
 	}
-	c.sessions, c.failures = nil, failures{}
+	c.own.sessions, c.guests, c.failures = nil, guests{}, failures{}
 }

@@ -33,6 +33,8 @@ type pending struct {
 	unhurried bool
 	// inCallLimit means that it has a place in its user's admit.CallLimit.
 	inCallLimit bool
+	// runnerBytes is its length if it counts against its user's part of the links.
+	runnerBytes int
 
 	attempts
 }
@@ -42,6 +44,8 @@ type attempts struct {
 	session *session // nil for a read, and for a command that came numbered
 	number  uint64
 	read    bool
+	// readFor is the guest who is named with a read.
+	readFor command.Owner
 
 	sends    int
 	last     *link  // where the latest copy went
@@ -69,7 +73,7 @@ type ref struct {
 
 func (r ref) live() bool { return r.command.life == r.life }
 
-func (c *Client) newCommand(queued admit.Command) *pending {
+func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 	cmd := c.spare
 	if cmd == nil {
 		cmd = new(pending)
@@ -81,6 +85,7 @@ func (c *Client) newCommand(queued admit.Command) *pending {
 	if body := command.Command(cmd.body); body.TakesArrival() && !c.clockAtZero.IsZero() {
 		body.SetArrival(command.Time(c.Clock(queued.ArrivedAt).UnixNano()))
 	}
+	cmd.runnerBytes = runnerBytes
 	c.hold(cmd, +1)
 	return cmd
 }
@@ -93,6 +98,7 @@ func (c *Client) setBody(cmd *pending, body []byte) {
 func (c *Client) hold(cmd *pending, sign int) {
 	bytes := sign * (len(cmd.body) + commandOverhead)
 	c.heldBytes, cmd.holding.Bytes = c.heldBytes+bytes, cmd.holding.Bytes+bytes
+	c.runnerBytes, cmd.holding.RunnerBytes = c.runnerBytes+sign*cmd.runnerBytes, cmd.holding.RunnerBytes+sign*cmd.runnerBytes
 }
 
 func (c *Client) fly(cmd *pending, sign int) {

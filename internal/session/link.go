@@ -1,8 +1,10 @@
 package session
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -12,6 +14,8 @@ type Pong struct {
 	Ready bool
 	// Cluster is the name of its cluster, or zero if it has yet to learn that.
 	Cluster uint64
+	// RoomBytes is how much of the link's commands it holds before it stops reading, or zero if it has not said.
+	RoomBytes int
 }
 
 // Health is the client's opinion of a replica. Lower is better.
@@ -68,8 +72,36 @@ type link struct {
 	pingAt, pingGap time.Duration
 	distance        distance
 
+	// outgoing is the next pack, and named has one more for each guest who has reads to send.
 	outgoing Send
+	named    []Send
 	sent     uint64
+}
+
+// keptPacks is how many named packs keep their memory between uses.
+const keptPacks = 8
+
+func (l *link) emptyOutgoing() {
+	l.outgoing.Commands, l.outgoing.Timeout, l.named = l.outgoing.Commands[:0], 0, l.named[:0]
+	if cap(l.named) > keptPacks {
+		l.named = nil
+	}
+}
+
+// packFor returns the next pack of an owner's commands.
+func (l *link) packFor(owner command.Owner) *Send {
+	if owner == command.Nobody {
+		return &l.outgoing
+	}
+	for i := range l.named {
+		if l.named[i].For == owner {
+			return &l.named[i]
+		}
+	}
+	l.named = slices.Grow(l.named, 1)[:len(l.named)+1]
+	pack := &l.named[len(l.named)-1]
+	*pack = Send{Replica: l.replica, For: owner, Commands: pack.Commands[:0]}
+	return pack
 }
 
 // sentCopy is one sending of a command.
@@ -173,7 +205,7 @@ func (c *Client) LinkDown(now time.Duration, replica int) {
 	c.noteReady(now)
 	l := &c.links[replica]
 	l.up = false
-	l.outgoing.reset()
+	l.emptyOutgoing()
 	for l.copies.len() > 0 {
 		if sent := l.copies.pop(); sent.open && sent.live() {
 			sent.command.open--

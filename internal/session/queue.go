@@ -54,16 +54,27 @@ func (c *Client) maySend(credit int) bool {
 }
 
 // nextQueued takes the command whose turn it is, or returns nil if none is left.
-// It passes over the deep pipelines whose calls must wait.
+// It passes over the sources whose calls must wait.
 func (c *Client) nextQueued(now time.Duration) *pending {
 	for next, ok := c.queue.Next(now); ok; next, ok = c.queue.Next(now) {
-		inCallLimit := next.Unhurried && command.Command(next.Body).HasCall()
+		hasCall, runnerBytes := command.Command(next.Body).HasCall(), 0
+		if hasCall || len(next.Body) > shortBody && command.Command(next.Body).MayNeedRunner() {
+			runnerBytes = len(next.Body) + commandOverhead
+		}
+		if runnerBytes > 0 && !c.linksHaveRoom(next.Holding) {
+			c.queue.Postpone()
+			continue
+		}
+		inCallLimit := next.Unhurried && hasCall
 		if inCallLimit && !next.Holding.Calls.Take(now) {
 			c.queue.Pass()
 			continue
 		}
-		cmd := c.newCommand(next)
+		cmd := c.newCommand(next, runnerBytes)
 		cmd.inCallLimit = inCallLimit
+		if hasCall || cmd.holding.Bytes > littleBytes {
+			c.makeGuest(cmd)
+		}
 		c.queue.Take()
 		return cmd
 	}

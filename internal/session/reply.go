@@ -50,8 +50,12 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		if cmd.inCallLimit {
 			cmd.holding.Calls.Judge(now, now-cmd.sentAt, c.queue.Baseline())
 		}
+		long := len(reply) > shortReplyBytes
+		if long {
+			c.makeGuest(cmd)
+		}
 		if cmd.session != nil {
-			cmd.session.activeAt = c.Clock(cmd.sentAt)
+			cmd.session.activeAt, cmd.session.hasLongReplies = c.Clock(cmd.sentAt), cmd.session.hasLongReplies || long
 			c.failures = failures{}
 		}
 		c.finish(cmd, reply)
@@ -59,6 +63,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 	}
 	if command.Reply(reply).IsCrowded() {
 		c.crowded(now, cmd, from, reply)
+		return
+	}
+	if cmd.isGuests() && command.Reply(reply).IsForeignSession() {
+		c.disowned(now, cmd)
 		return
 	}
 	switch code {

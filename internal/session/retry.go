@@ -42,7 +42,8 @@ func (c *Client) sweep(now time.Duration) {
 		return
 	}
 	c.sweptAt = now
-	c.tendSessions(now)
+	c.tendSessions(now, &c.own)
+	c.tendGuests(now)
 	unanswered := c.flying[:0]
 	for _, r := range c.flying {
 		if r.live() {
@@ -58,6 +59,8 @@ func (c *Client) sweep(now time.Duration) {
 func (c *Client) review(now time.Duration, cmd *pending) {
 	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
 	switch {
+	case cmd.source.Closed() && cmd.runnerBytes > 0 && cmd.open > 0 && now < cmd.giveUpAt:
+		// A replica still holds it, so to hang up must not make room for another.
 	case cmd.source.Closed() && now >= cmd.retryAt:
 		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
 	case refusedAllRound && cmd.awaitsRoom:
@@ -90,7 +93,7 @@ func (c *Client) giveUp(now time.Duration, cmd *pending) {
 		c.requeue(now, cmd)
 		return
 	}
-	if cmd.session != nil {
+	if cmd.session != nil && !cmd.isCrowdedGuest() {
 		c.failures.add(now, whyFailed(cmd))
 	}
 	if cmd.mayRun() {
@@ -111,7 +114,7 @@ func (c *Client) giveUp(now time.Duration, cmd *pending) {
 func (c *Client) Abandon(now time.Duration) {
 	for i := range c.links {
 		c.links[i].up = false
-		c.links[i].outgoing.reset()
+		c.links[i].emptyOutgoing()
 	}
 	for _, r := range c.flying {
 		if r.live() {

@@ -44,6 +44,7 @@ type wired struct {
 	replica int
 	tag     uint64
 	command command.Command
+	sentFor command.Owner
 }
 
 func (w wired) numbering() command.Numbering {
@@ -63,7 +64,7 @@ func (s *script) flush() (next time.Duration) {
 	out := s.Flush(s.now)
 	for _, send := range out.Sends {
 		for tag, cmd, rest, ok := send.Commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
-			s.wire = append(s.wire, wired{send.Replica, tag, slices.Clone(cmd)})
+			s.wire = append(s.wire, wired{send.Replica, tag, slices.Clone(cmd), send.For})
 		}
 	}
 	for _, answer := range out.Answers {

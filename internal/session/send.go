@@ -1,6 +1,11 @@
 package session
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
 
 const (
 	// paceBurst packs may leave back to back, so a client that is seldom busy
@@ -66,10 +71,8 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 		c.fly(cmd, +1)
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
-		if home := c.home(now, cmd); home == nil || home == l {
-			c.appendCopy(now, cmd, l)
-		} else {
-			c.appendCopy(now, cmd, home)
+		to := cmp.Or(c.home(now, cmd), l)
+		if c.appendCopy(now, cmd, to); to != l || cmd.readFor != command.Nobody {
 			full -= len(cmd.body)
 		}
 		cmd.retryAt = overdueAt
@@ -92,7 +95,8 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	cmd.asked |= l.bit()
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
-	l.outgoing.Commands = l.outgoing.Commands.Append(tag, c.encode(cmd))
+	pack := l.packFor(cmd.readFor)
+	pack.Commands = pack.Commands.Append(tag, c.encode(cmd))
 	l.sent++
 
 	// A pack has one timeout, and no command may be dropped for another's haste.
@@ -100,5 +104,5 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	if cmd.sends > 1 {
 		until = cmd.giveUpAt
 	}
-	l.outgoing.Timeout = max(l.outgoing.Timeout, min(until-now, c.config.Timeout), time.Millisecond)
+	pack.Timeout = max(pack.Timeout, min(until-now, c.config.Timeout), time.Millisecond)
 }

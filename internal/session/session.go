@@ -13,9 +13,22 @@ import (
 // was known to be active, which leaves minutes for clocks to disagree.
 const defaultSessionLife = command.DefaultSessionHorizon / 2
 
+// account is the sessions of one owner that take new commands.
+type account struct {
+	owner    command.Owner
+	sessions []*session
+	// guest is the name of the user, unless that is the client's own.
+	guest string
+	// refusedUntil is when to try again whether the replicas let the client use a guest's sessions.
+	refusedUntil time.Duration
+}
+
 // session numbers writes, and knows which numbers are finished with.
 type session struct {
-	id command.SessionID
+	id      command.SessionID
+	account *account
+	// hasLongReplies says that it has got some since it last sent an acknowledgement alone.
+	hasLongReplies bool
 	// activeAt is the cluster's time at its birth, or when the last command to
 	// get an outcome was first sent.
 	activeAt time.Time
@@ -37,18 +50,22 @@ func (s *session) acknowledge(number uint64) {
 // a command that has one belongs to the session of a client further out.
 func (c *Client) number(now time.Duration, cmd *pending) {
 	body := command.Command(cmd.body)
-	if cmd.read = body.IsRead(); cmd.read || body.Kind() == command.KindNumbered {
-		return
+	switch cmd.read = body.IsRead(); {
+	case cmd.read:
+		if cmd.holding.Guest != command.Nobody && body.MayNeedRunner() && !body.HasCall() {
+			cmd.readFor = cmd.holding.Guest
+		}
+	case body.Kind() != command.KindNumbered:
+		cmd.session = c.sessionWithRoom(now, c.accountOf(now, cmd))
+		cmd.number = cmd.session.finished.push(false) + 1
 	}
-	cmd.session = c.sessionWithRoom(now)
-	cmd.number = cmd.session.finished.push(false) + 1
 }
 
 // sessionWithRoom normally returns the only session. But one stuck command
 // holds back its session's acknowledgements, and at full speed that fills the
 // session in a fifth of a second. The rest then carry on in another.
-func (c *Client) sessionWithRoom(now time.Duration) *session {
-	for _, s := range c.sessions {
+func (c *Client) sessionWithRoom(now time.Duration, a *account) *session {
+	for _, s := range a.sessions {
 		if s.finished.len() < command.MaxUnacked {
 			return s
 		}
@@ -56,8 +73,8 @@ func (c *Client) sessionWithRoom(now time.Duration) *session {
 	// The birth is in the cluster's time: a gateway's own clock could make a
 	// session that is already past the horizon, or that never reaches it.
 	born := c.Clock(now)
-	s := &session{id: c.owner.NewSessionID(command.Time(born.UnixNano()), c.random.Uint64()), activeAt: born}
-	c.sessions = append(c.sessions, s)
+	s := &session{id: a.owner.NewSessionID(command.Time(born.UnixNano()), c.random.Uint64()), account: a, activeAt: born}
+	a.sessions = append(a.sessions, s)
 	c.stats.Sessions++
 	return s
 }
@@ -65,22 +82,22 @@ func (c *Client) sessionWithRoom(now time.Duration) *session {
 // tendSessions stops using sessions that have been idle, long before the replicas
 // would refuse them, and lets the others take turns, so that each has commands
 // to carry its acknowledgements.
-func (c *Client) tendSessions(now time.Duration) {
+func (c *Client) tendSessions(now time.Duration, a *account) {
 	clock := c.Clock(now)
-	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool {
+	a.sessions = slices.DeleteFunc(a.sessions, func(s *session) bool {
 		return clock.Sub(s.activeAt).Abs() >= c.config.SessionLife
 	})
-	if len(c.sessions) > 1 {
-		first := c.sessions[0]
-		c.sessions = append(slices.Delete(c.sessions, 0, 1), first)
+	if len(a.sessions) > 1 {
+		first := a.sessions[0]
+		a.sessions = append(slices.Delete(a.sessions, 0, 1), first)
 	}
 }
 
 // SetUser names the user that the links log in as, whose share of the replicas'
 // room the client's sessions take. Those of another user are not used again.
 func (c *Client) SetUser(name string) {
-	if owner := command.OwnerOf(name); owner != c.owner {
-		c.owner, c.sessions = owner, nil
+	if owner := command.OwnerOf(name); owner != c.own.owner {
+		c.own, c.guests = account{owner: owner}, guests{}
 	}
 }
 
@@ -108,8 +125,9 @@ func (c *Client) crowded(now time.Duration, cmd *pending, from *link, reply []by
 // sessionExpired handles a reply which says that no copy under this number
 // will run from now on. It comes only after a long pause or a leap of the clock.
 func (c *Client) sessionExpired(now time.Duration, cmd *pending, from *link, reply []byte) {
-	c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool { return s == cmd.session })
 	if cmd.session != nil {
+		a := cmd.session.account
+		a.sessions = slices.DeleteFunc(a.sessions, func(s *session) bool { return s == cmd.session })
 		// The next session would be refused too, if it were dated by the old time.
 		from.pingAt = min(from.pingAt, now)
 	}

@@ -56,6 +56,9 @@ type Source interface {
 type Terms struct {
 	// User is the unit of fairness above the source.
 	User string
+	// For is the user for whom that one acts, as an edge does, or command.Nobody. It
+	// decides whose turn a command takes if it turns out to need a runner.
+	For command.Owner
 	// Timeout is how long the caller waits for a reply. Zero means that it has
 	// not said, and asks for the backend's default.
 	Timeout time.Duration

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -27,6 +28,8 @@ type Pong struct {
 	Ready bool
 	// Cluster is the name of its cluster, or zero if it has yet to learn that.
 	Cluster uint64
+	// RoomBytes is how much of the connection's commands it holds before it stops reading.
+	RoomBytes int
 }
 
 // RefusedError is a server's refusal of the handshake, such as a wrong password.
@@ -127,12 +130,15 @@ func askRESP(conn net.Conn, replies *bufio.Reader, words ...string) error {
 }
 
 func readPong(payload []byte) (Pong, error) {
-	var ready, micros, cluster uint64
+	var ready, micros, cluster, room uint64
 	rest, err := frame.ReadNumbers(payload, &ready, &micros)
 	if len(rest) > 0 {
-		_, err = frame.ReadNumbers(rest, &cluster)
+		rest, err = frame.ReadNumbers(rest, &cluster)
 	}
-	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster}, err
+	if len(rest) > 0 {
+		_, err = frame.ReadNumbers(rest, &room)
+	}
+	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}, err
 }
 
 // User is the name that the client logged in under.
@@ -142,6 +148,11 @@ func (c *Client) User() string { return c.user }
 // are lost, which Listen reports.
 func (c *Client) Send(commands submit.Pack, timeout time.Duration) {
 	c.out.SendPack(frame.Commands, commands, uint64(max(timeout, 0).Microseconds()))
+}
+
+// SendFor is Send for commands that are another user's.
+func (c *Client) SendFor(owner command.Owner, commands submit.Pack, timeout time.Duration) {
+	c.out.SendPack(frame.CommandsFor, commands, uint64(owner), uint64(max(timeout, 0).Microseconds()))
 }
 
 // Ping asks for a pong.

@@ -126,6 +126,17 @@ func (w *allowance) bytes() int {
 	return w.size
 }
 
+// most is the size that it could have now.
+func (w *allowance) most() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	size := w.size
+	for 2*size <= w.limit() {
+		size *= 2
+	}
+	return size
+}
+
 // raise makes the allowance at least this large, if the pool allows.
 func (w *allowance) raise(size int) {
 	w.mu.Lock()
@@ -216,6 +227,10 @@ func (w *allowance) close() {
 func (w *allowance) used() int { return w.reserved + w.scanning + w.out.Unsent() }
 func (w *allowance) paid() int { return (w.size - leastAllowanceBytes) * allowanceOverhead }
 
+func (w *allowance) limit() int {
+	return min(mostAllowanceBytes, (w.pool.Free()+w.paid())/allowanceShare)
+}
+
 func (w *allowance) setSize(size int) {
 	w.size = size
 	w.out.Keep(size)
@@ -238,8 +253,7 @@ func (w *allowance) makeRoom(need int) bool {
 	need += w.used()
 	w.peak = max(w.peak, need)
 	for need > w.size {
-		most := min(mostAllowanceBytes, (w.pool.Free()+w.paid())/allowanceShare)
-		if 2*w.size > most || !w.pool.Take(w.size*allowanceOverhead) {
+		if 2*w.size > w.limit() || !w.pool.Take(w.size*allowanceOverhead) {
 			return false
 		}
 		w.setSize(2 * w.size)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
@@ -63,6 +64,7 @@ type serverConn struct {
 
 	// Of the frame being read.
 	timeout  time.Duration
+	sentFor  command.Owner
 	refusals submit.Pack
 	refusal  []byte // scratch
 
@@ -140,7 +142,7 @@ func (c *serverConn) greet() (frame.Program, error) {
 	}
 	c.agreedVersion = min(version, frame.Version)
 	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros, cluster)
+	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros, cluster, uint64(c.allowance.most()))
 	return frame.ReadProgram(rest), nil
 }
 
@@ -172,10 +174,12 @@ func (c *serverConn) receive() error {
 	}
 	switch k {
 	case frame.Commands:
-		return c.receiveCommands()
+		return c.receiveCommands(command.Nobody)
+	case frame.CommandsFor:
+		return c.receiveCommandsFor()
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
-		c.out.Send(frame.Pong, nil, ready, micros, cluster)
+		c.out.Send(frame.Pong, nil, ready, micros, cluster, uint64(c.allowance.most()))
 		return c.receiveFailures()
 	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
 		return c.browse(k)

@@ -20,8 +20,17 @@ const (
 
 var replyHuge = command.AppendError(nil, command.CodeErr, "the command is too long")
 
+func (c *serverConn) receiveCommandsFor() error {
+	var owner uint64
+	if err := c.in.numbers(&owner); err != nil {
+		return err
+	}
+	return c.receiveCommands(c.user.ActFor(command.Owner(owner)))
+}
+
 // receiveCommands works through a frame, a buffer at a time.
-func (c *serverConn) receiveCommands() error {
+func (c *serverConn) receiveCommands(sentFor command.Owner) error {
+	c.sentFor = sentFor
 	// A frame that is read and submitted whole costs half as much CPU.
 	c.allowance.raise(4 * min(c.in.left, frame.PackBytes))
 	var micros uint64
@@ -106,7 +115,7 @@ func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack
 		count, total, rest = count+1, total+cost(cmd), after
 	}
 	c.allowance.reserve(count, total)
-	c.source.Submit(commands[:len(commands)-len(rest)], submit.Terms{User: c.user.Name(), Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age()})
+	c.source.Submit(commands[:len(commands)-len(rest)], submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age()})
 	return rest
 }
 

@@ -112,7 +112,7 @@ func (e *edge) flush() {
 			delay += w.upTo(600 * ms)
 		}
 		w.after(delay, func() {
-			l.process.do(func() { l.process.node.Submit(&l.source, commands, submit.Terms{Timeout: timeout}) })
+			l.process.do(func() { l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Timeout: timeout}) })
 		})
 	}
 	for _, id := range effects.Pings {

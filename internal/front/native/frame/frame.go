@@ -12,13 +12,17 @@
 //	client → server                        server → client
 //	hello     version, a Program           hello     version, then a pong
 //	commands  timeout in µs, a pack        replies   a pack
-//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name
+//	for       an owner, then as commands
+//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name, room
 //	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
 //	holds     the same
 //	                                       failed    id, text
 //	                                       goodbye   text
+//
+// An edge names the owner for whom it sends some reads, since a read has no session that would tell.
+// A pong's room is how many bytes of commands the connection may have unanswered.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
 //
@@ -66,6 +70,7 @@ const (
 	Failed
 	ListIDs
 	ListHolds
+	CommandsFor
 )
 
 const (

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/script"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+)
+
+// hotKey is three replicas, each of which is sent an add to one key in every step.
+type hotKey struct {
+	*lockstep
+	terms    submit.Terms
+	numbered bool
+	writers  []*Source
+	// sentAt is by tag. longest is the longest wait of an add.
+	sentAt   []time.Duration
+	answered int
+	longest  time.Duration
+}
+
+func newHotKey(t *testing.T, terms submit.Terms, numbered bool) *hotKey {
+	h := &hotKey{lockstep: newLockstep(t, 3, nil), terms: terms, numbered: numbered}
+	for range h.nodes {
+		h.writers = append(h.writers, &Source{Deliver: h.hear})
+	}
+	for range 100 {
+		h.step()
+	}
+	return h
+}
+
+func (h *hotKey) hear(replies submit.Pack) {
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if command.Reply(reply).Code() != 0 {
+			h.Fatalf("an add gets %v", command.Reply(reply))
+		}
+		h.answered, h.longest = h.answered+1, max(h.longest, h.now-h.sentAt[tag])
+	}
+}
+
+func (h *hotKey) add(replica int, key string) {
+	tag, cmd := uint64(len(h.sentAt)), command.Op{Kind: command.KindAdd, Key: []byte(key), N: 1}.Append(nil)
+	if h.numbered {
+		cmd = command.AppendNumbered(nil, cmd, command.NewSessionID(h.nodes[0].Stamp(), tag), 1, 0)
+	}
+	h.sentAt = append(h.sentAt, h.now)
+	h.nodes[replica].Submit(h.writers[replica], submit.Pack(nil).Append(tag, cmd), h.terms)
+}
+
+// eval runs a script on the key while the adds go on, and then waits for them all.
+func (h *hotKey) eval(source string, readOnly bool) (reply string) {
+	caller := &Source{Deliver: func(replies submit.Pack) {
+		_, r, _, _ := replies.Next()
+		reply = command.Reply(r).String()
+	}}
+	for step := 0; reply == ""; step++ {
+		if step == 20 {
+			call := new(script.Builder).Eval([]byte(source), [][]byte{[]byte("hot")}, nil, readOnly)
+			h.nodes[1].Submit(caller, submit.Pack(nil).Append(0, call), submit.Terms{})
+		}
+		for replica := range h.nodes {
+			h.add(replica, "hot")
+		}
+		h.step()
+	}
+	for h.answered < len(h.sentAt) {
+		h.step()
+	}
+	return reply
+}
+
+func TestWritesToAHotKeyYieldToAScript(t *testing.T) {
+	for _, numbered := range []bool{false, true} {
+		t.Run(fmt.Sprint("from an edge: ", numbered), func(t *testing.T) {
+			h := newHotKey(t, submit.Terms{}, numbered)
+			for source, readOnly := range map[string]bool{
+				"return redis.call('GET', KEYS[1])":                             true,
+				"redis.call('TIME') return redis.call('INCRBY', KEYS[1], 1000)": false,
+			} {
+				if reply := h.eval(source, readOnly); strings.Contains(reply, "TRYAGAIN") {
+					t.Errorf("%s gets %s", source, reply)
+				}
+			}
+			if h.longest > 25*time.Millisecond {
+				t.Errorf("an add waited for %v, long after the script had its turn", h.longest)
+			}
+			for _, n := range h.nodes {
+				if n.lookups.bytes != 0 || n.intake.yielding.bytes != 0 {
+					t.Errorf("%d bytes are left aside", n.lookups.bytes)
+				}
+			}
+		})
+	}
+}
+
+func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
+	knownbug.Expect(t, "Writes with short deadlines can starve a script on a hot key.", func() error {
+		// Here a round trip takes under a millisecond, so this stands for a real gateway's 20.
+		h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
+		if reply := h.eval("return redis.call('GET', KEYS[1])", true); strings.Contains(reply, "TRYAGAIN") {
+			return fmt.Errorf("the script gets %s", reply)
+		}
+		return nil
+	})
+}

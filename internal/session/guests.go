@@ -1,0 +1,133 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+)
+
+// To a replica an edge is one user, so the edge must see to it that none of its own
+// users takes all that the replica allows it. There are three such things:
+//
+//   - Room for sessions. A write's reply is kept until it and all before it are acknowledged.
+//   - Room in the runner. A call names its user, but a GET of a long string does not.
+//   - The link. A replica stops reading it while too many of its commands are unanswered.
+//
+// A session for each user at each edge would fill the room by itself, and a pack for each would be
+// slow. So users share both until one needs more than a little: it sends a call, has much in flight,
+// or gets a long reply. From then on, until it has been idle, it is a guest. Its writes
+// go in sessions that it owns, and its reads in packs that name it.
+const (
+	// littleBytes is about 20 ordinary commands in flight.
+	littleBytes = 4 << 10
+	// shortReplyBytes is more than any single op answers, unless it shows a string.
+	shortReplyBytes = 256
+	tendGuestsEvery = time.Second
+	// usualRoomBytes stands for the room of a link whose replica has not told it.
+	usualRoomBytes = 4 << 20
+)
+
+// guests has the accounts of those who have written lately.
+type guests struct {
+	byOwner map[command.Owner]*account
+	// all has the same, in an order that one seed repeats.
+	all      []*account
+	tendedAt time.Duration
+}
+
+func (c *Client) makeGuest(cmd *pending) {
+	if c.config.HasUsers && cmd.holding.Guest == command.Nobody {
+		cmd.holding.Guest = command.OwnerOf(cmd.source.User())
+	}
+}
+
+// accountOf returns the account in whose sessions a write goes.
+func (c *Client) accountOf(now time.Duration, cmd *pending) *account {
+	g, owner := &c.guests, cmd.holding.Guest
+	if owner == command.Nobody {
+		return &c.own
+	}
+	a := g.byOwner[owner]
+	if a == nil {
+		if a = (&account{owner: owner, guest: cmd.source.User()}); g.byOwner == nil {
+			g.byOwner = map[command.Owner]*account{}
+		}
+		g.byOwner[owner], g.all = a, append(g.all, a)
+	}
+	if now < a.refusedUntil {
+		return &c.own
+	}
+	return a
+}
+
+func (cmd *pending) isGuests() bool { return cmd.session != nil && cmd.session.account.guest != "" }
+
+// isCrowdedGuest reports a failure that says nothing about the writes of other users.
+func (cmd *pending) isCrowdedGuest() bool {
+	return cmd.isGuests() && command.Reply(cmd.refusal).IsCrowded()
+}
+
+// disowned handles the reply of a replica that does not know a guest, or does not let the edge
+// act for it. The guest is none the less the edge's user, and goes on in the edge's sessions.
+func (c *Client) disowned(now time.Duration, cmd *pending) {
+	cmd.session.account.refusedUntil, cmd.refusal = now+c.config.SessionLife, replyNoSession
+	if !cmd.mayRun() {
+		cmd.session.acknowledge(cmd.number)
+		c.number(now, cmd)
+		cmd.asked = 0
+	} else if cmd.open > 0 {
+		return // that copy's reply decides
+	}
+	c.reroute(now, cmd, cmd.last)
+}
+
+func (c *Client) tendGuests(now time.Duration) {
+	g := &c.guests
+	if now < g.tendedAt+tendGuestsEvery {
+		return
+	}
+	g.tendedAt = now
+	g.all = slices.DeleteFunc(g.all, func(a *account) bool {
+		c.tendSessions(now, a)
+		for _, s := range a.sessions {
+			c.acknowledgeAlone(now, s)
+		}
+		unused := len(a.sessions) == 0 && now >= a.refusedUntil
+		if unused {
+			delete(g.byOwner, a.owner)
+		}
+		return unused
+	})
+}
+
+// acknowledgeAlone frees the last long replies of a guest who has fallen silent. They would
+// otherwise take room for as long as the session lasts, since no command carries the news.
+func (c *Client) acknowledgeAlone(now time.Duration, s *session) {
+	if !s.hasLongReplies || s.finished.len() > 0 {
+		return
+	}
+	s.hasLongReplies = false
+	nobodyWaits := new(Source)
+	c.queue.Close(nobodyWaits)
+	c.queue.Submit(now, nobodyWaits, submit.Pack(nil).Append(0, command.Acknowledgement(s.id, s.finished.first)), submit.Terms{User: s.account.guest})
+}
+
+// linksHaveRoom reports whether a user may send one more command that can wait in a runner. All
+// may go to one replica, and some twice, so they get a quarter of the smallest link, and a user no
+// more than is left free of that. Beyond it there is another quarter for users who have none in flight.
+func (c *Client) linksHaveRoom(user *admit.Holding) bool {
+	room := usualRoomBytes
+	for i := range c.links {
+		if l := &c.links[i]; l.up {
+			room = min(room, cmp.Or(l.said.RoomBytes, room))
+		}
+	}
+	if user.RunnerBytes == 0 {
+		return c.runnerBytes < room/2
+	}
+	return user.RunnerBytes+c.runnerBytes < room/4
+}
