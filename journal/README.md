@@ -250,3 +250,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 291: [A time that one replica remembered](291-a-time-that-one-replica-remembered.md)
 - 292: [Two late beacons lowered the room](292-two-late-beacons-lowered-the-room.md)
 - 293: [What was left about laggards and restarts](293-what-was-left-about-laggards-and-restarts.md)
+- 183: [Limiters that existed failed in a full store](183-limiters-that-existed-failed-in-a-full-store.md)
+- 184: [Plain writes starved a script on a hot key](184-plain-writes-starved-a-script-on-a-hot-key.md)
+- 189: [Large commands passed a tenant's share](189-large-commands-passed-a-tenants-share.md)
+- 190: [Slow scripts filled an edge's link](190-slow-scripts-filled-an-edges-link.md)
+- 191: [One user filled an edge's room for sessions](191-one-user-filled-an-edges-room-for-sessions.md)
+- 192: [Long reads through an edge named no user](192-long-reads-through-an-edge-named-no-user.md)

@@ -1,0 +1,11 @@
+# Limiters that existed failed in a full store
+
+**How it showed.** In a full store, `ZADD`, `LPUSH` and `INCRBYFLOAT` on keys that existed got `OOM`. A sliding log that had shrunk could not grow back, since new keys took the room. Many limiters admit everything on an error.
+
+**Cause.** A commit that made a value longer counted as a new key.
+
+**The mend.** Growth is a need of its own, with room that new keys cannot take. The thirty-second that records may pass their limit by is now cut in four: for any value that grows, for values of up to 4 KiB, for renewals, and for commands in flight. A tenant's sixteenth is cut in two likewise, and a tenant is charged only for what a value grows by. Endless growth fits no bound, so `limits.md` says how much does.
+
+**Tests.** `TestValuesThatExistCanGrowWhenThereIsNoRoomForNewOnes` and `TestEndlessGrowthStaysInsideTheBound`.
+
+**Cost.** Renewals, and new records in flight, have half the room that they had, except under small bounds. Bounds that leave keys under 64 MiB hold up to 1 MiB less. Speed was not measured.

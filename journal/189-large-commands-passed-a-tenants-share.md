@@ -1,0 +1,13 @@
+# Large commands passed a tenant's share
+
+**How it showed.** One `MSET` at each of five replicas gave a tenant 4.8 times its share. Sixty such tenants left another none of its own.
+
+**Cause.** A proposer counted its commands in flight as if every proposer had as many, but not the command in hand.
+
+**The mend.** That one counts five times too. A command that does not fit so, even with nothing in flight, gets `OOM`. A small share has a margin of at least 4 KiB, and room is kept for it, so that single keys still fill it.
+
+**Still open.** The rule is exact if proposers start from one state. A command that is held up can land after the others have filled the share, and a replica that lags sees room that is gone. An exact limit needs either a cap of an eightieth of the share on what each has in flight, which would refuse every large value for good, or a round of agreement before each claim. Neither was built. `TestCommandsThatAreHeldUpCannotPassAShare` is expected to fail.
+
+**Tests.** `TestLargeCommandsAtEveryProposerCannotPassAShare`. Two older tests no longer allow 4,000 bytes beyond the sixteenth.
+
+**Cost.** No command can take more than a fifth of what is left of a share. A value of 48 KiB needs about 320 KiB free.

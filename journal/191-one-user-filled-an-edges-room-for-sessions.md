@@ -1,0 +1,11 @@
+# One user filled an edge's room for sessions
+
+**How it showed.** A spender kept one slow script waiting, and ran others with long replies. Another user of the same edge got `TRYAGAIN`.
+
+**Cause.** All of an edge's users wrote in one session, in the share of the edge's own user. Nothing behind the slow script could be acknowledged.
+
+**The mend.** A user who sends a call, has 4 KiB in flight or gets a long reply becomes a guest, with sessions that it owns. Light users still share the edge's, since a session for every user at every edge would fill the room by itself. A guest that falls silent has its last long replies acknowledged within a second. If the replicas do not let the edge act for a user, it goes on in the edge's sessions as before, and under a new number only if no copy can have run.
+
+**Tests.** Those in `session/guests_test.go`.
+
+**Cost.** One session for each guest at each edge, for ten minutes. A guest whom the replicas do not know costs a denial and a round trip every five minutes.
