@@ -40,17 +40,16 @@ func (c Config) Room() Footprint {
 func (c Config) limits() limits { return c.limitsWithin(c.Room()) }
 
 func (c Config) limitsWithin(room Footprint) limits {
-	const leastPartBytes = 1 << 20
 	bound := room.plus(c.fixedFootprint())
-	part := func(oneIn int64) Footprint {
-		of := func(bytes int64) int64 { return max(bytes/oneIn, min(bytes/8, leastPartBytes)) }
-		return Footprint{of(bound.MemoryBytes), of(bound.SnapshotBytes)}
+	// A part is raised to leastBytes, as far as that is no more than one in mostOneIn.
+	part := func(oneIn, leastBytes, mostOneIn int64) Footprint {
+		return bound.over(oneIn).atLeast(bound.over(mostOneIn).AtMost(Footprint{leastBytes, leastBytes}))
 	}
-	quarter, sessions := part(64).over(2), part(16)
-	records, spare := bound.minus(quarter.times(4)).minus(sessions), sessions.MemoryBytes/8
+	margin, inFlight, sessions := part(32, 2<<20, 8), part(128, 512<<10, 16), part(16, 1<<20, 8)
+	records, step, spare := bound.minus(margin).minus(sessions), margin.minus(inFlight).over(3), sessions.MemoryBytes/8
 	return limits{
-		records: records, largeGrowth: records.plus(quarter), smallGrowth: records.plus(quarter.times(2)),
-		renewals: records.plus(quarter.times(3)), inFlight: quarter,
+		records: records, largeGrowth: records.plus(step), smallGrowth: records.plus(step.times(2)),
+		renewals: records.plus(step.times(3)), inFlight: inFlight,
 		sessions: sessions.minus(Footprint{MemoryBytes: spare}), spareLogsBytes: spare,
 	}
 }
