@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replica"
@@ -30,7 +31,7 @@ type edgeLink struct {
 
 func (w *world) newEdge() *edge {
 	config := session.Config{Replicas: w.replicas, Timeout: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
-	config.SessionLife = cmp.Or(w.sessionLife, config.SessionLife)
+	config.SessionLife, config.HasUsers = cmp.Or(w.sessionLife, config.SessionLife), w.scripted
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	e := &edge{w: w, cluster: session.New(config), links: make([]*edgeLink, w.replicas), loss: pick(w.rand, 0, 0.05, 0.3)}
 	e.reconnect()
@@ -88,9 +89,12 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 func (e *edge) dial() *conn {
 	e.w.scheduled++
 	c := &conn{w: e.w, number: e.w.scheduled}
-	source := &session.Source{Owner: c.hear}
+	source, terms := &session.Source{Owner: c.hear}, submit.Terms{}
+	if e.w.scripted { // so users come to have sessions of their own amid the faults
+		terms.User = fmt.Sprint("user", c.number%3)
+	}
 	c.submit = func(commands submit.Pack) {
-		e.cluster.Submit(e.w.now, source, commands, submit.Terms{})
+		e.cluster.Submit(e.w.now, source, commands, terms)
 		e.wake(0)
 	}
 	return c
