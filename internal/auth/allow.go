@@ -52,11 +52,14 @@ func (u *User) Allow(cmd command.Command) error {
 }
 
 // ActFor returns the owner in whose turns the user's commands run, if it claims to send them for that one.
+// Unlike a session, a read may also be that of a user who only reads.
 func (u *User) ActFor(claimed command.Owner) command.Owner {
-	if u.IsAdmin() {
+	r := u.current()
+	mayStandFor := func(other *rights) bool { return r.role >= Spend && r.hasAllOf(other) }
+	if u.IsAdmin() || slices.ContainsFunc(r.owners[claimed], mayStandFor) {
 		return claimed
 	}
-	return u.current().actFor(claimed)
+	return r.actFor(claimed)
 }
 
 // actFor returns the owner in whose turns a call runs.

@@ -18,10 +18,11 @@ func (r *rights) mayNumberFor(owner command.Owner) bool {
 }
 
 // covers reports whether other may write, and r may do all that it may.
-func (r *rights) covers(other *rights) bool {
+func (r *rights) covers(other *rights) bool { return len(other.spendsUnder()) > 0 && r.hasAllOf(other) }
+
+func (r *rights) hasAllOf(other *rights) bool {
 	lacks := func(role Role) func(string) bool {
 		return func(prefix string) bool { return r.over([]byte(prefix)) < role }
 	}
-	return len(other.spendsUnder()) > 0 &&
-		!slices.ContainsFunc(other.prefixes, lacks(other.role)) && !slices.ContainsFunc(other.owns, lacks(Admin))
+	return !slices.ContainsFunc(other.prefixes, lacks(other.role)) && !slices.ContainsFunc(other.owns, lacks(Admin))
 }
