@@ -4,7 +4,7 @@
 
 **Cause.** Such a read is found to need the runner only at the replica, and has no session that would say whose it is. All of an edge's shared one part of the runner's memory.
 
-**The mend.** An edge sends a [guest's](191-one-user-filled-an-edges-room-for-sessions.md) reads in a frame that names its owner, which the replica checks as it does a call's. A write that needs the runner goes by its session's owner.
+**The mend.** An edge sends a [guest's](191-one-user-filled-an-edges-room-for-sessions.md) reads in a frame that names its owner, which the replica believes if the edge has all that user's rights. A write that needs the runner goes by its session's owner.
 
 **Tests.** `TestOneUsersLongReadsThroughAnEdgeLeaveRoomForAnothers` and `TestAUserWhoNeedsMuchIsNamed`.
 

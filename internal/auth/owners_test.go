@@ -32,6 +32,14 @@ func TestASessionIsForItsOwnerAndThoseWithAllItsRights(t *testing.T) {
 		t.Fatal(err)
 	}
 	everybody := []string{"root", "edge", "a", "b", "reader", "keeper", "stranger"}
+	for name, named := range map[string][]string{"root": everybody, "edge": {"edge", "a", "b", "reader"}, "b": {"b"}, "reader": {"reader"}} {
+		user, _ := users.Authenticate(name, secret)
+		for _, other := range everybody {
+			if claimed := command.OwnerOf(other); (user.ActFor(claimed) == claimed) != slices.Contains(named, other) {
+				t.Errorf("a read that %s sends for %s takes the wrong turn", name, other)
+			}
+		}
+	}
 	for name, allowed := range map[string][]string{
 		"root": everybody, "edge": {"edge", "a", "b"}, "a": {"a"}, "keeper": {"keeper", "a"},
 	} {

@@ -1,12 +1,14 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -86,6 +88,19 @@ func TestAGuestWhomTheReplicasDoNotKnowIsServedAllTheSame(t *testing.T) {
 	if next := s.takeOne(); again.command.Owner() != command.OwnerOf("edge") || next.command.Owner() != command.OwnerOf("edge") {
 		t.Errorf("its commands go as %v and %v", again.command, next.command)
 	}
+}
+
+func TestGuestsWhomTheReplicasDoNotKnowAreKeptApart(t *testing.T) {
+	knownbug.Expect(t, "An edge's users can get each other refused if it may not act for them.", func() error {
+		s := newSharedEdge(t, 1)
+		s.submitAs("mallory", callOf(10))
+		s.reply(s.takeOne(), command.AppendError(nil, command.CodeNoPerm, "User edge "+command.TextForeignSession))
+		stuck := s.takeOne()
+		if s.submitAs("ann", add("k")); s.takeOne().command.Owner() == stuck.command.Owner() {
+			return errors.New("one user's script takes the room for another's write")
+		}
+		return nil
+	})
 }
 
 func TestAGuestsCommandThatMayHaveRunKeepsItsNumber(t *testing.T) {
