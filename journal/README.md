@@ -256,3 +256,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 190: [Slow scripts filled an edge's link](190-slow-scripts-filled-an-edges-link.md)
 - 191: [One user filled an edge's room for sessions](191-one-user-filled-an-edges-room-for-sessions.md)
 - 192: [Long reads through an edge named no user](192-long-reads-through-an-edge-named-no-user.md)
+- 194: [p99 passed twice its baseline](194-p99-passed-twice-its-baseline.md)

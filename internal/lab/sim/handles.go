@@ -2,10 +2,11 @@ package sim
 
 import "github.com/tallyhouse/tallyhouse/internal/storage/disk"
 
-// countingFolder knows how many files a process has open.
+// countingFolder knows how many files a process has open, and what it has written to them.
 type countingFolder struct {
 	disk.Folder
-	open int
+	open         int
+	writtenBytes int64
 }
 
 type countedFile struct {
@@ -24,6 +25,11 @@ func (c *countingFolder) count(f disk.File, err error) (disk.File, error) {
 	}
 	c.open++
 	return countedFile{f, c}, nil
+}
+
+func (f countedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.folder.writtenBytes += int64(len(p))
+	return f.File.WriteAt(p, offset)
 }
 
 func (f countedFile) Close() error {

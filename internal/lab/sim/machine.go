@@ -82,11 +82,12 @@ func (m *machine) formats() format.Range {
 // process runs Nodes one after another, as replica.Server does, and is their Env.
 type process struct {
 	*machine
-	node     *replica.Node
-	settings replica.Settings
-	folder   countingFolder
-	decoder  *paxos.Decoder
-	learner  *learner
+	diskBusyUntil time.Duration
+	node          *replica.Node
+	settings      replica.Settings
+	folder        countingFolder
+	decoder       *paxos.Decoder
+	learner       *learner
 	// observer is the learner, unless a story has put something in its place.
 	observer observer
 	dead     bool
@@ -405,6 +406,12 @@ func (p *process) Go(worker replica.Worker, work, done func()) {
 	}
 }
 
+func (p *process) occupyDisk(bytes int64) {
+	if pace := p.w.diskBytesPerSecond; pace > 0 {
+		p.diskBusyUntil = max(p.diskBusyUntil, p.w.now) + time.Duration(bytes)*time.Second/time.Duration(pace)
+	}
+}
+
 func (p *process) beginJob(worker replica.Worker) {
 	takes := p.w.upTo(p.w.diskTime)
 	switch worker {
@@ -417,14 +424,18 @@ func (p *process) beginJob(worker replica.Worker) {
 	case replica.DonorWorker:
 		takes += max(0, p.readsStalledUntil-p.w.now)
 	}
+	if worker != replica.MachineWorker {
+		takes += max(0, p.diskBusyUntil-p.w.now)
+	}
 	p.w.after(takes, func() {
 		p.do(func() {
-			j := p.queues[worker][0]
+			j, written := p.queues[worker][0], p.folder.writtenBytes
 			if j.work(); worker == replica.LogWorker {
 				p.loggedUntil = j.askedAt
 			} else if worker == replica.StateWorker {
 				p.checkStateFile()
 			}
+			p.occupyDisk(p.folder.writtenBytes - written)
 			if p.queues[worker] = p.queues[worker][1:]; len(p.queues[worker]) > 0 {
 				p.beginJob(worker)
 			}

@@ -40,6 +40,8 @@ type shape struct {
 	// commandCost is how long applying a command keeps a replica's executor busy.
 	// Each of its jobs takes up to executorLag more.
 	commandCost, executorLag time.Duration
+	// diskBytesPerSecond, if set, makes all work on a disk wait until what was written before it has gone.
+	diskBytesPerSecond int64
 	// readAheadBytes, if set, is in place of a quarter of the log.
 	readAheadBytes int
 

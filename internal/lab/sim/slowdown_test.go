@@ -1,0 +1,82 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// p99 sends a command every millisecond while busy says so, and returns the wait that 99% of them stay under.
+func (s *story) p99(busy func() bool) time.Duration {
+	var sent []*request
+	for ; busy() && s.err == nil; s.runFor(ms) {
+		sent = append(sent, s.sendVia(s.machines[len(sent)%s.replicas], []string{"INCRBY", fmt.Sprint("k", len(s.requests)), "1"}))
+	}
+	s.runFor(s.electionTimeout)
+	var waits []time.Duration
+	for _, r := range sent {
+		if !r.ran() {
+			s.failf("%v got %s", r.args, outcome(r))
+		}
+		waits = append(waits, r.answeredAt-r.sentAt)
+	}
+	if slices.Sort(waits); len(waits) < 100 {
+		s.failf("only %d commands were timed", len(waits))
+		return 0
+	}
+	return waits[len(waits)*99/100]
+}
+
+// storeNoise adds so many long keys that do not compress, fifty to a command.
+func (s *story) storeNoise(keys int) {
+	const each, keyBytes = 50, 500
+	for range keys / each {
+		wide := command.AppendGroup(nil, command.KindMulti, each)
+		for range each {
+			key := make([]byte, keyBytes)
+			for i := range key {
+				key[i] = byte(s.rand.Uint32())
+			}
+			wide = command.Op{Kind: command.KindAdd, Key: key, N: 1}.Append(wide)
+		}
+		s.runRaw(wide)
+	}
+}
+
+// checkpointSlowdown returns p99 before a checkpoint and during it, on disks that take so many bytes a second.
+func checkpointSlowdown(t *testing.T, diskBytesPerSecond int64) (usual, during time.Duration) {
+	shape := plainShape(3)
+	shape.delay, shape.diskTime, shape.maxDiskBytes = 100*us, 500*us, 256<<20
+	s := newStory(shape)
+	s.play(t, func() {
+		s.storeNoise(20_000)
+		s.do("checkpoint 0", "wait 2s")
+		s.diskBytesPerSecond = diskBytesPerSecond
+		end := s.now + 500*ms
+		usual = s.p99(func() bool { return s.now < end })
+		merged := s.machines[0].status().CheckpointID
+		s.do("checkpoint 0")
+		during = s.p99(func() bool { return s.machines[0].status().CheckpointID == merged })
+	})
+	return usual, during
+}
+
+func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
+	t.Parallel()
+	if usual, during := checkpointSlowdown(t, 2000<<20); during > 2*usual {
+		t.Errorf("on a fast disk, p99 went from %v to %v", usual, during)
+	}
+	knownbug.Expect(t, "Cleanup can more than double p99.", func() error {
+		const commonVolume = 125 << 20
+		if usual, during := checkpointSlowdown(t, commonVolume); during > 2*usual {
+			return fmt.Errorf("p99 went from %v to %v", usual, during)
+		}
+		return nil
+	})
+}
