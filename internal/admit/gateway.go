@@ -10,6 +10,11 @@ const (
 	// So many small writes, or so many large ones, each slower than a loader's and sent
 	// without waiting for the last one's replies, show a gateway.
 	smallWrites, largeWrites = 8, 128
+	// warmUp is the least time over which they must come, since any program's first few writes are slow.
+	warmUp = 5 * time.Millisecond
+	// A gateway is beyond doubt once it has been answered within promptReply for keptUpWith. Until
+	// then quick writes can undo its evidence, which therefore stops at mostEvidence.
+	promptReply, keptUpWith, mostEvidence = 2 * usualTrip, 500 * time.Millisecond, 2
 	// suddenFactor is more than a gateway's retries multiply its rate by.
 	suddenFactor = 8
 	// rateFade is the weight of each new measure in a connection's usual rate.
@@ -23,6 +28,8 @@ type input struct {
 	owed int
 	// after is when the previous input's last byte arrived.
 	after time.Duration
+	// prompt means that none of those had waited longer than promptReply.
+	prompt bool
 	// filled means that some read had no room for all that the socket held.
 	filled bool
 }
@@ -38,6 +45,8 @@ func (in *input) piledUp() bool { return in.filled && !in.small() }
 type pacing struct {
 	// evidence makes it a gateway when it reaches 1.
 	evidence float64
+	// promptFor is how long it has been a gateway that is answered promptly.
+	promptFor time.Duration
 	// rate is its usual commands a second.
 	rate float64
 	// mostOwed is the longest backlog since the connection became deep.
@@ -57,6 +66,8 @@ type burst struct {
 }
 
 func (p *pacing) isGateway() bool { return p.evidence >= 1 }
+
+func (p *pacing) wasKeptUpWith() bool { return p.promptFor >= keptUpWith }
 
 // begin takes an input that began to arrive at some time, behind what is still owed.
 func (p *pacing) begin(first time.Duration, owed Backlog) {
@@ -78,8 +89,13 @@ func (p *pacing) sudden() bool { return p.burst.bytes >= smallWrite && !p.burst.
 
 // learn takes a whole input, whose last byte arrived at some time.
 func (p *pacing) learn(in *input, last time.Duration, deep bool) {
+	if !p.isGateway() || in.prompt && !p.wasKeptUpWith() {
+		p.evidence = min(max(p.evidence+p.weigh(in, last, deep), 0), mostEvidence)
+	}
 	if !p.isGateway() {
-		p.evidence = max(p.evidence+p.weigh(in, last, deep), 0)
+		p.promptFor = 0
+	} else if in.prompt {
+		p.promptFor += min(last-in.after, promptReply)
 	}
 	if p.mostOwed = max(p.mostOwed, in.owed+in.commands); !deep {
 		p.mostOwed = 0
@@ -104,7 +120,20 @@ func (p *pacing) weigh(in *input, last time.Duration, deep bool) float64 {
 	case deep || in.owed == 0:
 		return 0
 	case in.small():
-		return 1.0 / smallWrites
+		return min(1.0/smallWrites, (last-in.after).Seconds()/warmUp.Seconds())
 	}
 	return 1.0 / largeWrites
+}
+
+// judgeLoneLoader reports whether a source that may be a loader is taken for one. Gateways that begin in a
+// storm send just what a slow program sends to a slower cluster. But they come in numbers, and it seldom does.
+func (u *user) judgeLoneLoader(now time.Duration, s *Source) bool {
+	if !s.mayBeLoader {
+		return false
+	}
+	if other := u.loneLoader; other != nil && other != s && other.mayBeLoader && other.owed > 0 {
+		u.crowdedUntil = now + overloadLasts
+	}
+	u.loneLoader = s
+	return now >= u.crowdedUntil && !u.demand.overloaded
 }

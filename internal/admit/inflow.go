@@ -48,24 +48,28 @@ type Inflow struct {
 	endedAt time.Duration
 	// deep holds until the backlog is gone, to its last command.
 	deep bool
+	// wasLong does so too, whether or not the backlog was sent at once.
+	wasLong bool
 	// unread means that the socket may hold more, so that the input may yet prove deep.
 	unread bool
 }
 
 // Begin takes an input that began to arrive at some time, behind what is still owed.
 func (f *Inflow) Begin(first time.Duration, owed Backlog) {
+	prompt := owed.Commands == 0 || max(first, f.endedAt)-owed.Since <= promptReply
 	if owed.Commands > 0 {
 		// What an overflowed socket had no room for seems to come later than it was sent.
 		// So commands count as being as old as the input that they were part of.
 		owed.Since = min(owed.Since, f.first)
 	} else {
 		owed.Since, f.deep = first, f.deep && first <= f.endedAt
+		f.wasLong = f.wasLong && first <= f.endedAt
 	}
 	if owed.Commands == 0 && f.input.piledUp() && first-f.endedAt >= overloadLasts {
 		f.pacing = pacing{} // it fell silent at the end of a batch, which a gateway does not
 	}
 	f.pacing.begin(first, owed)
-	f.input = input{owed: owed.Commands, after: f.last}
+	f.input = input{owed: owed.Commands, prompt: prompt, after: f.last}
 	f.backlog, f.first, f.last = owed, first, first
 }
 
@@ -73,6 +77,7 @@ func (f *Inflow) Begin(first time.Duration, owed Backlog) {
 func (f *Inflow) Add(last time.Duration, commands, bytes int, more bool) {
 	b := &f.backlog
 	b.Commands, b.Bytes, f.last, f.unread = b.Commands+commands, b.Bytes+bytes, max(f.last, last), more
+	f.wasLong = f.wasLong || long(b.Commands, b.Bytes)
 	in, p := &f.input, &f.pacing
 	in.commands, in.bytes, in.filled = in.commands+commands, in.bytes+bytes, in.filled || more
 	p.add(f.last, commands, bytes)
@@ -121,6 +126,7 @@ func (f *Inflow) Spread() time.Duration { return f.last - f.first }
 func (f *Inflow) Describe(terms *submit.Terms) {
 	terms.Spread, terms.Deep = f.Spread(), f.deep || f.unread && f.mayProveDeep()
 	terms.Paced = f.pacing.isGateway()
+	terms.MayBeLoader = terms.Paced && f.wasLong && !f.pacing.wasKeptUpWith()
 }
 
 // Surplus is for what has been read and not yet passed on, if its user is overloaded. It returns the

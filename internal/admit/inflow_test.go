@@ -81,7 +81,7 @@ func TestWhatMakesAPipelineDeep(t *testing.T) {
 		"a gateway that began with a batch":       {append(overflow(2)[:2], times(100, read{commands: 16, over: 50 * ms})...), false},
 		"a quick gateway that is unanswered":      {times(100, read{commands: 20, gap: 500 * time.Microsecond}), false},
 		"a gateway that writes much at a time": {slices.Concat(
-			slices.Repeat([]read{{commands: 64, gap: 2 * ms}, {commands: 64, gap: 2 * ms, answered: true}}, 200),
+			slices.Repeat([]read{{commands: 64, gap: 2 * ms}, {commands: 64, gap: 2 * ms, answered: true}}, 400),
 			times(100, read{commands: 192, gap: 2 * ms})), false},
 		"a gateway that was owed nothing when its server stopped": {slices.Concat(
 			gateway, []read{{commands: 20, gap: 10 * ms, answered: true}, {commands: 1600, gap: 2 * second, more: true}}, overflow(15)), false},

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
@@ -304,6 +305,33 @@ func TestALoaderIsNotRefusedInAStorm(t *testing.T) {
 	wantCalm(t, gateways, 4*second, 5*second)
 }
 
+// Such as a loop in a shell. It sends a command at a time, and so just what a gateway does.
+func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for rate, pipeline := range map[float64]int{1.2 * capacity: 8192, 2 * capacity: 1024, 3 * capacity: 8192} {
+		m := newModel(t)
+		m.pipeline = pipeline
+		loader := m.add(1, &group{rate: during(0, 2*second, rate, 0)})
+		m.add(8, &group{rate: steady(capacity / 20)})
+		if m.run(7 * second); loader.refusals > 0 || sum(&loader.good, 0, m.now) != sum(&loader.asked, 0, m.now) {
+			t.Errorf("at %v a second, %d were refused, and these answered: %v", rate, loader.refusals, loader.good[:70])
+		}
+	}
+}
+
+// It cannot be told from TestALoaderThatASlowProgramFeedsIsNotRefused's loader, if that sends the retries too.
+func TestALoneGatewayThatBeginsInAStormGetsOutOfIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
+		m := newModel(t)
+		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
+		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
+			return fmt.Errorf("it missed %v", g.missed[:40])
+		}
+		return nil
+	})
+}
+
 func TestOverloadEndsThoughTheRoundTripHasGrown(t *testing.T) {
 	t.Parallel()
 	m := newModel(t)
@@ -324,5 +352,17 @@ func TestInputIsJudgedByWhenItArrived(t *testing.T) {
 	}
 	if m.run(3 * second); source.Overloaded(400*ms) || !source.Overloaded(1600*ms) {
 		t.Errorf("1.5 s after the storm, the user has been calm for %v", time.Duration(source.calmFor.Load().Load()))
+	}
+}
+
+// A front end that awaits long replies passes a backlog on a few commands at a time.
+func TestALoneLoaderDoesNotOverloadItsUser(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
+	var loader Source
+	for now := time.Duration(0); now < second; now += 10 * ms {
+		q.Submit(now, &loader, packOf(100, "a"), submit.Terms{Paced: true, MayBeLoader: true, Age: now, Spread: now})
+		if serve(q, now, 100); q.Overloaded() {
+			t.Fatalf("overloaded at %v", now)
+		}
 	}
 }

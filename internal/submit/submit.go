@@ -73,6 +73,9 @@ type Terms struct {
 	Deep bool
 	// Paced means that the connection is known to send as its own callers come, like a gateway.
 	Paced bool
+	// MayBeLoader means that it has nevertheless been far behind from its beginning, like a loader
+	// that a slow program feeds. Its caller holds it back, and pays for its memory, as if it were Deep.
+	MayBeLoader bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int
