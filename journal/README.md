@@ -257,3 +257,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 191: [One user filled an edge's room for sessions](191-one-user-filled-an-edges-room-for-sessions.md)
 - 192: [Long reads through an edge named no user](192-long-reads-through-an-edge-named-no-user.md)
 - 194: [p99 passed twice its baseline](194-p99-passed-twice-its-baseline.md)
+- 173: [Retries made gateways deep](173-retries-made-gateways-deep.md)
+- 174: [A line of sockets stayed late](174-a-line-of-sockets-stayed-late.md)
+- 185: [Deep pipelines were refused for room](185-deep-pipelines-were-refused-for-room.md)
+- 186: [A stall of a bare majority refused patient callers](186-a-stall-of-a-bare-majority-refused-patient-callers.md)
