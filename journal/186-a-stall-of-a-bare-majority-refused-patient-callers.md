@@ -8,4 +8,4 @@
 
 **The tests.** `sim.TestAStallInABareMajorityIsWaitedOut` and `session.TestAnOutageFailsOnlyThoseWhosePatienceItOutlasts`. With real processes none of 6,000 commands was refused, and the longest wait was 205 ms.
 
-**The cost.** A caller straight at a replica that has really been cut off hears so up to a second later, or at its own deadline, and so moves to another replica later. Edges go by pings, and are not delayed.
+**The cost.** A caller straight at a replica that has really been cut off hears so up to a second later, or at its own deadline, and so moves to another replica later. An edge does not wait for that, since it soon sends a copy to another replica.

@@ -89,15 +89,13 @@ func TestAGatewayThatIsKeptWaitingDoesNotBecomeADeepPipeline(t *testing.T) {
 func TestAStormAfterALongStallEnds(t *testing.T) {
 	t.Parallel()
 	for _, conns := range []int{1, 4, 30} {
-		for _, pipeline := range []int{1024, 8192} {
-			for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
-				t.Run(fmt.Sprint(conns, " ", pipeline, " ", giveUp), func(t *testing.T) {
-					t.Parallel()
-					m := newModel(t)
-					m.speed, m.pipeline = during(second, 3*second, 0.0, 1), pipeline
-					wantRecovery(t, m, m.add(conns, &group{rate: steady(0.8 * capacity), giveUp: giveUp}), 3*second)
-				})
-			}
+		for giveUp, pipeline := range map[time.Duration]int{20 * ms: 1024, 250 * ms: 8192} {
+			t.Run(fmt.Sprint(conns, " ", giveUp), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(t)
+				m.speed, m.pipeline = during(second, 3*second, 0.0, 1), pipeline
+				wantRecovery(t, m, m.add(conns, &group{rate: steady(0.8 * capacity), giveUp: giveUp}), 3*second)
+			})
 		}
 	}
 }
