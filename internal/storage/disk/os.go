@@ -77,7 +77,10 @@ func takeLock(dir string) (*os.File, error) {
 }
 
 // Close gives up the lock. Files are closed by whoever opened them.
-func (o *OS) Close() error { return errors.Join(o.dir.Close(), o.lock.Close()) }
+func (o *OS) Close() error {
+	// Closing alone would leave the lock with any child process that is between its fork and its exec.
+	return errors.Join(unix.Flock(int(o.lock.Fd()), unix.LOCK_UN), o.dir.Close(), o.lock.Close())
+}
 
 // Open implements Folder.
 func (o *OS) Open(name string) (File, error) { return o.open(name, os.O_RDWR) }
