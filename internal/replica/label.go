@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -193,6 +194,12 @@ func requireOnlyOurFiles(folder disk.Folder) error {
 		}
 	}
 	return err
+}
+
+// holdsALog tells a damaged label from somebody else's file of that name.
+func holdsALog(folder disk.Folder) bool {
+	names, err := folder.List()
+	return err != nil || slices.ContainsFunc(names, wal.Owns)
 }
 
 // reformat leaves a folder with an empty log, which counts as untrusted.

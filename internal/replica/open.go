@@ -33,7 +33,7 @@ func Open(s Settings, env Env) (*Node, error) {
 		return n, nil
 	}
 	n.Close()
-	if n.label == nil && errors.Is(err, fs.ErrNotExist) {
+	if n.label == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) && !holdsALog(s.Folder)) {
 		if err := requireOnlyOurFiles(s.Folder); err != nil {
 			return nil, err
 		}

@@ -126,6 +126,15 @@ func TestSomebodyElsesFolderIsRefusedUntouched(t *testing.T) {
 	must(t, p.WaitReady(localtest.Context(t)))
 }
 
+func TestSomebodyElsesLabelIsNotTakenForADamagedOne(t *testing.T) {
+	t.Parallel()
+	p, files := startCluster(t, 3, 0).Replicas[0], map[string]string{"label": "the photographs of May", "1.jpg": "a"}
+	must(t, p.Wipe())
+	addFiles(t, p.Dir, files)
+	refused(t, p, "the folder is not a replica's")
+	wantFiles(t, p.Dir, files)
+}
+
 func TestARebuildErasesOnlyTheReplicasOwnFiles(t *testing.T) {
 	t.Parallel()
 	p := startCluster(t, 3, 0).Replicas[0]
