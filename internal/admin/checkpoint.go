@@ -31,6 +31,7 @@ func (s *server) serveBackup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	default:
 		s.Log.Warn("backup cut short", "bytes", stream.sent, "error", err)
+		http.NewResponseController(w).Flush() // so that the caller can tell how much is missing
 		// 200 has gone out already. Only a broken connection can take it back.
 		panic(http.ErrAbortHandler)
 	}

@@ -20,6 +20,9 @@ const evidenceFile = "diverged"
 // ErrStateDiffers is why a replica whose state may be wrong gives no backup.
 var ErrStateDiffers = errors.New("this replica's state differs from another's")
 
+// ErrUnmatched is why a backup is not made whole though no difference is known.
+var ErrUnmatched = errors.New("too few of the other replicas have merged the same checkpoint to vouch for it")
+
 // referee compares this replica's state with its peers', and acts on the verdict.
 // beacon/digests.go gives the rules.
 type referee struct {
@@ -31,7 +34,9 @@ type referee struct {
 	barriers *barriers
 
 	// The newest checkpoints that have had each verdict. A dispute lasts until one at least as new is confirmed.
-	secondedAt, confirmedAt, disputedAt uint64
+	confirmedAt, disputedAt uint64
+	// agreed are the last few that were confirmed or seconded.
+	agreed []uint64
 	// outvoted means that the state is known to be wrong, so that no peer may fetch it.
 	outvoted bool
 	// confirming means that the store is being told that its state is no longer a mere copy.
@@ -83,12 +88,15 @@ func (r *referee) compare() {
 }
 
 func (r *referee) judge(ours checkpoint.Name) {
+	const agreedKept = 8
+	verdict, theirs := r.beacons.Judge(r.now, ours, r.isCopy())
+	if (verdict == beacon.Seconded || verdict == beacon.Confirmed) && !slices.Contains(r.agreed, ours.ID) {
+		r.agreed = append(r.agreed[max(len(r.agreed)-agreedKept, 0):], ours.ID)
+	}
 	if ours.ID <= r.confirmedAt || r.err != nil {
 		return
 	}
-	switch verdict, theirs := r.beacons.Judge(r.now, ours, r.isCopy()); verdict {
-	case beacon.Seconded:
-		r.secondedAt = max(r.secondedAt, ours.ID)
+	switch verdict {
 	case beacon.Confirmed:
 		r.confirm(ours)
 	case beacon.Disputed:
@@ -187,13 +195,17 @@ func (r *referee) askAgain() {
 	}
 }
 
-// vouchesFor reports whether the peers have agreed on a checkpoint that has been merged here, or on a later one.
+// vouchesFor reports whether the peers have agreed on a checkpoint that has been merged here.
+// A later one proves nothing, since a write may have covered the wrong value up. It only ends the wait.
 func (r *referee) vouchesFor(checkpoint uint64) (bool, error) {
 	if r.disputed() || r.err != nil {
 		return false, ErrStateDiffers
 	}
-	if max(r.secondedAt, r.confirmedAt) >= checkpoint {
+	if slices.Contains(r.agreed, checkpoint) {
 		return true, nil
+	}
+	if slices.ContainsFunc(r.agreed, func(id uint64) bool { return id > checkpoint }) {
+		return false, ErrUnmatched
 	}
 	r.askAgain()
 	return false, nil

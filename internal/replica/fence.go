@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // CheckpointRequest waits for the merge of a state that holds every command which was
@@ -55,10 +58,15 @@ func (r *CheckpointRequest) Merge(n *Node) (merged bool) {
 type BackupRequest struct {
 	CheckpointRequest
 	progress checkpoint.Progress
+	// beganAt is when it was first advanced, and dueAt when the peers must have agreed.
+	beganAt, dueAt time.Duration
 }
 
 // Advance also has the peers hurry their merges.
 func (r *BackupRequest) Advance(n *Node) checkpoint.Progress {
+	if r.node != n {
+		r.beganAt = n.now
+	}
 	if r.progress = r.CheckpointRequest.Advance(n); r.after != 0 {
 		n.referee.await(r.after)
 	}
@@ -70,7 +78,15 @@ func (r *BackupRequest) Agreed(n *Node) (bool, error) {
 	if r.node != n {
 		return false, ErrLoading
 	}
-	return n.referee.vouchesFor(r.progress.Cut.ID)
+	if r.dueAt == 0 {
+		const slowestPeer = 4 // times as long as the merge took here
+		r.dueAt = n.now + timeouts.BackupStalled + slowestPeer*(n.now-r.beganAt)
+	}
+	agreed, err := n.referee.vouchesFor(r.progress.Cut.ID)
+	if !agreed && err == nil && n.now > r.dueAt {
+		err = ErrUnmatched
+	}
+	return agreed, err
 }
 
 // fence is a barrier of a replica's own. Once that is in its base, so is every

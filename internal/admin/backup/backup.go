@@ -120,9 +120,23 @@ func utc(t command.Time) time.Time { return time.Unix(0, int64(t)).UTC() }
 // Save has the replica at addr take a checkpoint, and stores it at path. It gives up on
 // a replica that is frozen, cut off or stuck.
 func Save(ctx context.Context, client status.Client, addr, path string, progress Progress) (Summary, error) {
+	const tries = 3
+	for try := 1; ; try++ {
+		var w watch
+		summary, err := w.save(ctx, client, addr, path, progress)
+		if err == nil || !w.complete.Load() || !errors.Is(err, io.ErrUnexpectedEOF) {
+			return summary, err
+		}
+		// Only the end is missing. If two checkpoints came close together, the peers may have skipped this one.
+		if try == tries {
+			return summary, fmt.Errorf("the other replicas did not vouch for its checkpoint, and its log says why: %w", err)
+		}
+	}
+}
+
+func (w *watch) save(ctx context.Context, client status.Client, addr, path string, progress Progress) (Summary, error) {
 	watched, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var w watch
 	go w.run(watched, cancel, func(ctx context.Context) (replica.Status, error) { return client.Replica(ctx, addr) })
 	summary, err := fetch(watched, client, addr, path, w.counting(progress))
 	if err != nil && watched.Err() != nil {

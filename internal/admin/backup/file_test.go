@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin/backup"
@@ -106,6 +107,27 @@ func TestOnlyAWholeBackupReplacesTheLastOne(t *testing.T) {
 		kept, _ := os.ReadFile(path)
 		if files, _ := os.ReadDir(dir); (err == nil) != (name == "whole") || !bytes.Equal(kept, c.kept) || len(files) != 1 {
 			t.Errorf("%s: error %v, files %v, kept %q", name, err, files, kept)
+		}
+	}
+}
+
+func TestSaveAsksAgainIfOnlyTheEndIsMissing(t *testing.T) {
+	t.Parallel()
+	const endBytes = 4 + 8 + 8
+	whole := everyKind(t)
+	for refusals, wantSaved := range map[int32]bool{2: true, 3: false} {
+		var asked atomic.Int32
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && asked.Add(1) <= refusals {
+				w.Write(whole[:len(whole)-endBytes])
+				http.NewResponseController(w).Flush()
+				panic(http.ErrAbortHandler)
+			}
+			w.Write(whole)
+		}))
+		_, err := backup.Save(t.Context(), status.Client{}, replica.Listener.Addr().String(), filepath.Join(t.TempDir(), "backup"), unwatched)
+		if replica.Close(); (err == nil) != wantSaved {
+			t.Errorf("after %d refusals: %v", refusals, err)
 		}
 	}
 }

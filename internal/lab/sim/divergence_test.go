@@ -192,3 +192,36 @@ func TestABackupEndsOnlyOnceThePeersHaveItsDigest(t *testing.T) {
 		}
 	})
 }
+
+// The slow peers skip the backup's checkpoint, and by the next a write has covered the wrong value up.
+func TestALaterCheckpointDoesNotVouchForABackup(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 20ms", "stall snapshots 12 500ms")
+		s.after(100*ms, func() { s.do("send over via 1 PSETEX k 3600000 1") })
+		s.after(200*ms, func() { askForCheckpoint(s.machines[0]) })
+		if err := s.backUp(s.machines[0]); !errors.Is(err, replica.ErrUnmatched) {
+			s.failf("a backup of the wrong state gave %v", err)
+		}
+		if err := s.backUp(s.machines[0]); err != nil {
+			s.failf("the next backup gave %v", err)
+		}
+	})
+}
+
+// The replica itself is ready and has sent every chunk, so nothing else would end the wait.
+func TestABackupEndsThoughThePeersNeverMerge(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.play(t, func() {
+		s.do("ask via 1 TH.ADD k 5", "stall snapshots 12 70s")
+		var request replica.BackupRequest
+		var err error
+		node := s.machines[0].process.node
+		s.waitFor(func() bool { return request.Advance(node).Digest != 0 })
+		if s.runUntil(69*time.Second, func() bool { _, err = request.Agreed(node); return err != nil }); !errors.Is(err, replica.ErrUnmatched) {
+			s.failf("the backup gave %v", err)
+		}
+	})
+}
