@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit tools sim sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large soak p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large soak p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -37,6 +37,10 @@ tools:
 # Flags go in ARGS: make sim ARGS='-seed 1234 -trace'
 sim:
 	go run ./internal/lab/sim/simulate -seeds 10000 $(ARGS)
+
+# 5,000 in which every start is strict, as by default.
+sim-strict:
+	go run ./internal/lab/sim/simulate -strict -seeds 5000 $(ARGS)
 
 # 1,200 more with hostile clients, thin links, changing bounds and failing syncs.
 # Most hold a full store of real size, and take two seconds of processor time each.

@@ -209,12 +209,14 @@ func twoFastClocks(r *round) {
 
 // pileUp heaps faults on each other, and lifts some, in no order. Only one disk
 // is wiped, and one clock is wrong.
-func pileUp(r *round) {
+func pileUp(r *round) { pileUpWith(r, r.crash) }
+
+func pileUpWith(r *round, stop func(set)) {
 	c := r.cast()
 	running := func() set { return r.some(2) &^ r.now.down }
 	acts := []func(){
-		func() { r.crash(r.some(2)) },
-		func() { victims := r.some(2); r.crash(victims); r.start(victims) },
+		func() { stop(r.some(2)) },
+		func() { victims := r.some(2); stop(victims); r.start(victims) },
 		func() { r.start(r.now.down) },
 		func() {
 			if victims := running(); victims != 0 {

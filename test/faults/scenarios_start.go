@@ -14,6 +14,9 @@ func StartScenarios() []Scenario {
 		{"crash the only holders, then a fourth returns", func(r *round) { strictCrashOnlyHolders(r, startAFourth) }},
 		{"crash the only holders, then vouch", func(r *round) { strictCrashOnlyHolders(r, vouch) }},
 		{"crash just after a rebuild, strictly", strictCrashAfterRebuild},
+		{"an empty disk does not vote, strictly", emptyDiskDoesNotVote},
+		{"a stale disk does not vote, strictly", staleDiskDoesNotVote},
+		{"a pile-up with kills", func(r *round) { pileUpWith(r, r.kill) }},
 		{"an old disk after a kill", func(r *round) { oldDiskInAColdStart(r, r.kill) }},
 		{"an old disk after a power cut", func(r *round) { oldDiskInAColdStart(r, r.crash) }},
 	}

@@ -30,6 +30,16 @@ func Run(seed uint64, trace io.Writer) Result {
 	return w.run(seed, w.weatherStorm)
 }
 
+// RunStrict is Run with the default flags, in which every start is strict. Run has most of its starts
+// lax, since a fourth replica hides mistakes that a bare majority would show.
+func RunStrict(seed uint64, trace io.Writer) Result {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	s := randomShape(rng)
+	s.strictStart = true
+	w := newWorld(s, rng, trace)
+	return w.run(seed, w.weatherStorm)
+}
+
 func (w *world) run(seed uint64, acts func()) (result Result) {
 	w.tracef("%+v", w.shape)
 	w.rehearsals = newRehearsals(rand.New(rand.NewPCG(seed, 2)))

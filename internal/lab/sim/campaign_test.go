@@ -6,6 +6,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"testing"
@@ -82,6 +83,16 @@ func TestSeeds(t *testing.T) {
 		if result.Reached[path] == 0 {
 			t.Errorf("in %d seeds no replica %s, so they prove nothing about that", seeds, path)
 		}
+	}
+}
+
+func TestStrictSeeds(t *testing.T) {
+	result := Campaign(RunStrict, *firstSeed, cmp.Or(*seedCount, 100), 1)
+	for _, err := range result.Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -strict -trace -seed N", err)
+	}
+	if *seedCount == 0 && result.Reached["was vouched for"] == 0 {
+		t.Error("no replica doubted its disk, so the seeds prove nothing about that")
 	}
 }
 

@@ -24,6 +24,7 @@ func main() {
 	scripts := flag.Bool("scripts", false, "run the seeds whose clients send scripts and use hashes")
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
+	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	flag.Parse()
 	debug.SetGCPercent(1000) // the live heap is tiny
 
@@ -31,6 +32,8 @@ func main() {
 	if *hostile {
 		run = sim.RunHostile
 		debug.SetGCPercent(100) // and these hold full stores
+	} else if *strict {
+		run = sim.RunStrict
 	} else if *losses {
 		run = sim.RunLosses
 	} else if *scripts {
