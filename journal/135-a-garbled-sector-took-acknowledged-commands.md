@@ -29,3 +29,6 @@ replica's has. Its verb `truncate` also removes the copy, which would undo it. T
 before, since damage to the last page is now repaired.
 
 **The cost.** Two syncs for each group in place of one, and 4 KiB of `--max-disk`. The log's format changed.
+
+**The attack.** Somebody who had not written this let syncs fail and power cuts garble sectors in the same runs (`TestFailingSyncsAndGarbledSectorsNeverShortenTheLog`),
+and ran the fault suite on real volumes, with failing syncs and lowered bounds. Nothing was lost.

@@ -13,8 +13,7 @@ with nobody's. Digests were compared only at checkpoints, which in a quiet clust
 - A fetched state is marked in its catalog, and is no witness until it has matched most witnesses. The silent count as witnesses who may disagree.
 - A replica that is outvoted gives up its state, and no longer its folder. It and its copies may be a majority, whose votes must not go.
 - Without a verdict, whoever sees a difference logs it and stops answering, and asks for checkpoints until there is one.
-- A backup ends only when most witnesses, or else a majority and everybody in reach, show its digest. If the peers merged to other
-  cuts, a later checkpoint stands in for it.
+- A backup ends only when most witnesses, or else a majority and everybody in reach, show its digest.
 - Each machine sums a checksum of what it writes, and beacons carry that. If two sums drift apart, a checkpoint is taken at once. So
   the fault is usually gone before any disk is replaced.
 
@@ -28,3 +27,7 @@ differ, or a state is disputed, when no memory has failed.
 **The cost.** One CRC for each value that is written. A backup waits for most replicas' merges, and they all hurry as only the one that
 was asked used to, so its load is now on every replica. Neither was measured apart. A dispute stops service that used to go on, perhaps
 wrongly. Beacons and the catalog changed their format.
+
+**The attack.** Somebody who had not written this found two holes. [Three outvoted replicas gave up commands that the sound ones lacked](301-an-outvoted-majority-gave-up-the-only-copy.md),
+and [a later checkpoint vouched for a wrong backup](302-a-later-checkpoint-vouched-for-a-wrong-backup.md). Real processes in a full store, with hostile clients and
+140 faults, gave over a hundred backups and disputed nothing.

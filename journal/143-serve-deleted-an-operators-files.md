@@ -12,3 +12,6 @@ holds any other file is refused before anything is written to it but its empty l
 **The test.** `server.TestSomebodyElsesFolderIsRefusedUntouched` and `TestARebuildErasesOnlyTheReplicasOwnFiles`.
 
 **The cost.** A new volume that comes with a file in it must be emptied first, as for `init`.
+
+**The attack.** A stranger's file that happened to be named `label` passed for a damaged label, so the folder was taken over and that file replaced. Without
+a log beside it, such a folder is now refused too (`TestSomebodyElsesLabelIsNotTakenForADamagedOne`).

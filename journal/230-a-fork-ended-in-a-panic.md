@@ -10,4 +10,6 @@
 
 **Cost.** One more pass over each extension's parts; not measured.
 
-**What is left.** It is the replica with the shorter history that notices, and that may be the sound one. If the other side's logs no longer reach back to its base, it sees no contradiction, and fetches their state like any replica that was long away.
+**What is left.** It is the replica with the shorter history that notices, and that may be the sound one.
+
+**The attack.** If the other side's logs no longer reached back to its base, it saw no contradiction, and fetched their state. [Entry 303](303-a-fork-was-fetched-over.md) mends most of that. No false stop showed in 6,000 seeds, half of them strict.

@@ -12,4 +12,4 @@
 
 **What is left.** Let D and E be cut off, and C be snapshotted. In one run C is only paused. In the other A, B and C acknowledge a command, and C is resumed from the snapshot. If C now meets only D and E, the runs are the same to all three. They must answer in the first, since a pause is a fault that a majority has to survive, and must not in the second. Only the hypervisor can tell them apart. `TestASnapshotThatNobodyRemembers` shows it, and the README lists it.
 
-A narrower gap could be closed, and is not. The resumed process may propose before it hears a heartbeat. If it catches up with both counts of its forgotten self in that time, or gives a batch to a peer that missed the original, the check is too late. To close it, votes and extensions would have to name batches by their contents, and not by their positions.
+**The attack.** The resumed process may propose before it hears a heartbeat, and so catch up with both counts of its forgotten self. That gave wrong answers, which [entry 300](300-a-resumed-machine-outran-its-forgotten-self.md) mends.

@@ -261,3 +261,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 174: [A line of sockets stayed late](174-a-line-of-sockets-stayed-late.md)
 - 185: [Deep pipelines were refused for room](185-deep-pipelines-were-refused-for-room.md)
 - 186: [A stall of a bare majority refused patient callers](186-a-stall-of-a-bare-majority-refused-patient-callers.md)
+- 300: [A resumed machine outran its forgotten self](300-a-resumed-machine-outran-its-forgotten-self.md)
+- 301: [An outvoted majority gave up the only copy](301-an-outvoted-majority-gave-up-the-only-copy.md)
+- 302: [A later checkpoint vouched for a wrong backup](302-a-later-checkpoint-vouched-for-a-wrong-backup.md)
+- 303: [A fork was fetched over](303-a-fork-was-fetched-over.md)
+- 304: [A closed folder stayed locked](304-a-closed-folder-stayed-locked.md)
