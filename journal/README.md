@@ -266,3 +266,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 302: [A later checkpoint vouched for a wrong backup](302-a-later-checkpoint-vouched-for-a-wrong-backup.md)
 - 303: [A fork was fetched over](303-a-fork-was-fetched-over.md)
 - 304: [A closed folder stayed locked](304-a-closed-folder-stayed-locked.md)
+- 273: [A lowered bound wedged a replica after a crash](273-a-lowered-bound-wedged-a-replica-after-a-crash.md)

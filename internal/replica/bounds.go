@@ -97,7 +97,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 			MaxMemoryBytes: free - buffers + unsettled, MaxSnapshotBytes: state - diskBytes/100*27 + unsettled,
 			UnsettledBytes: unsettled,
 		},
-		StateBytes: state, LogBytes: log, LogFileBytes: min(log/32, 32*mib) &^ (4*kib - 1),
+		StateBytes: state, LogBytes: log, LogFileBytes: logFileBytes(log),
 		LaneBytes:    int(min(lane, 32*mib)),
 		ChangesBytes: changes, ChunkChangesBytes: changes / 2,
 		QueueBytes:     int(min(free/100, 16*mib)),
@@ -110,6 +110,8 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 		CleanupBytesPerSecond: 16 * mib,
 	}
 }
+
+func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
 
 // peakMemoryBytes is the sum of all parts at their limits.
 func (b Bounds) peakMemoryBytes(replicas int64) int64 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -79,4 +80,26 @@ func TestABoundThatCannotWorkIsRefusedByName(t *testing.T) {
 			t.Errorf("too small a %s gives %v", flag, err)
 		}
 	}
+}
+
+// A lane's last command is not held to its cap, so the plan holds only if one command fits in that.
+func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
+	const replicas = 5
+	b, err := planBounds(minDiskBytes, minMemoryBytes, replicas)
+	if err != nil {
+		t.Fatal(err)
+	}
+	largest := command.AppendGroup(nil, command.KindMSet, command.MaxOps)
+	for i := range command.MaxOps {
+		largest = command.Op{Kind: command.KindSet, Key: fmt.Appendf(nil, "%050d", i), N: 1}.Append(largest)
+	}
+	if err := largest.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "Near the least bounds, the largest commands can take more memory than is set aside for them.", func() error {
+		if bytes, lane := quota.MaxChangeBytes(largest), b.laneChangeBytes(replicas); bytes > lane {
+			return fmt.Errorf("one command may change %d bytes, and its lane has room for %d", bytes, lane)
+		}
+		return nil
+	})
 }

@@ -190,6 +190,7 @@ func (n *Node) chores() {
 	n.log.prepareSpare()
 	n.scrubber.scrub()
 	n.reporter.report()
+	n.returnLog()
 	if n.paxos.State().Member {
 		n.Handover.joined = true
 	}

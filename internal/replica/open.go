@@ -66,6 +66,9 @@ func Open(s Settings, env Env) (*Node, error) {
 
 // complete fills in the settings that follow from others.
 func (s *Settings) complete() {
+	if bytes := s.Handover.borrowedLogBytes; bytes != 0 {
+		s.Bounds.LogBytes, s.Bounds.LogFileBytes = bytes, logFileBytes(bytes)
+	}
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace
 	s.Protocol.Commands = new(quotaCommands)
@@ -178,6 +181,7 @@ func (n *Node) replayLog() error {
 	if err != nil {
 		return err
 	}
+	n.borrowLog()
 	n.standing.become(n.saved.standingAtRest())
 	n.now = n.env.Now()
 	n.saved.releaseLog()

@@ -59,3 +59,24 @@ func (b Bounds) holdAtReplay(m *quota.Machine) error {
 	}
 	return b.holdAtLoad(m)
 }
+
+// borrowLog ends a Node whose bound was lowered beneath the unsettled batches that a crash has
+// left. It could never restate them, so the next Node has a log that is large enough, which is
+// still no larger than the one that they were written to.
+func (n *Node) borrowLog() {
+	bytes := int64(n.paxos.RestatementBytes())
+	if n.Handover.borrowedLogBytes == 0 && bytes > n.Bounds.LogBytes/4 && n.log.wal.Bytes() > n.Bounds.LogBytes {
+		n.trace.Print("borrowed room for its log")
+		n.Log.Warn("--max-disk is too low for the commands that are unsettled; it holds once they are settled")
+		n.Handover.borrowedLogBytes, n.Handover.ownLogBytes = 8*bytes, n.Bounds.LogBytes
+		n.stop(ErrReopen)
+	}
+}
+
+// returnLog ends a Node that no longer needs what was borrowed.
+func (n *Node) returnLog() {
+	if h := n.Handover; h.borrowedLogBytes != 0 && n.paxos.State().Member && n.log.durable == n.log.end && int64(n.paxos.RestatementBytes()) < h.ownLogBytes/8 {
+		h.borrowedLogBytes = 0
+		n.stop(ErrReopen)
+	}
+}

@@ -62,6 +62,8 @@ type Handover struct {
 	vouched bool
 	// damage is what was last logged of a folder that cannot be opened.
 	damage string
+	// borrowedLogBytes, unless it is zero, stands in for Bounds.LogBytes, which is ownLogBytes.
+	borrowedLogBytes, ownLogBytes int64
 	// history is shared, so that a stream goes on while a fetched state is loaded.
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold

@@ -95,7 +95,7 @@ func (s shape) withRealBounds(rng *rand.Rand) shape {
 }
 
 func (s shape) realBounds() replica.Bounds {
-	config := replica.Config{Peers: make([]string, s.replicas), MaxDiskBytes: s.maxDiskBytes, MaxMemoryBytes: leastMemoryBytes}
+	config := replica.Config{Peers: make([]string, s.replicas), MaxDiskBytes: s.maxDiskBytes, MaxMemoryBytes: max(s.maxMemoryBytes, leastMemoryBytes)}
 	b, err := config.Bounds()
 	if err != nil {
 		panic(err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -105,4 +106,58 @@ func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
 		}
 		s.finish()
 	})
+}
+
+// The crash leaves more unsettled batches than the whole of the new log holds.
+func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(1, 1))
+	shape := randomShape(rng).withRealBounds(rng)
+	shape.replicas, shape.scrubPeriod, shape.loss = 3, time.Hour, 0
+	shape.maxDiskBytes, shape.maxMemoryBytes = 256*leastDiskBytes, 4<<30
+	shape.deadline, shape.delay = time.Second, 2*ms
+	w := newWorld(shape, rng, nil)
+	result := w.run(1, func() {
+		s := &storm{world: w, copies: make([]*disktest.Memory, w.replicas)}
+		for _, m := range w.machines {
+			m.start()
+		}
+		s.requireAnswers(w.machines)
+		b, sent, stopped := w.newBallast(), 0, false
+		var send func([]command.Reply)
+		send = func([]command.Reply) {
+			if sent++; !stopped {
+				w.submitRaw(w.machines[0], []command.Command{b.command(command.KindMDel, command.KindDel, sent)}, send)
+			}
+		}
+		for range 250 {
+			send(nil)
+		}
+		w.runUntil(time.Second, func() bool { return sent > 500 }) // until the replica dares to have many in flight
+		for _, m := range w.machines[1:] {
+			m.diskStalledUntil = w.now + time.Second
+		}
+		w.runFor(50 * ms)
+		stopped = true
+		w.runFor(20 * ms)
+		for _, m := range w.machines {
+			m.crash()
+			m.diskStalledUntil = 0
+		}
+		w.formerDiskBytes, w.maxDiskBytes = w.maxDiskBytes, leastDiskBytes
+		s.heal(w.machines)
+		s.requireAnswers(w.machines)
+		over := func(m *machine) bool { return m.disk.Bytes() > leastDiskBytes }
+		if !w.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(w.machines, over) }) {
+			w.failf("a folder is still beyond the bound:%s", w.describe())
+		}
+		s.requireAnswers(w.machines)
+		w.finish()
+	})
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
+	if result.Reached["borrowed room for its log"] == 0 {
+		t.Error("the crash left too little unsettled")
+	}
 }

@@ -45,8 +45,8 @@ type shape struct {
 	// readAheadBytes, if set, is in place of a quarter of the log.
 	readAheadBytes int
 
-	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above.
-	maxDiskBytes int64
+	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above. maxMemoryBytes is the least unless set.
+	maxDiskBytes, maxMemoryBytes int64
 }
 
 // heartbeat is the same in every run: only its ratio to the other times matters.

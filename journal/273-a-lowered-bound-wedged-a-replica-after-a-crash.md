@@ -1,0 +1,13 @@
+# 273. A lowered bound wedged a replica after a crash
+
+**How it showed.** A replica crashed with megabytes of unsettled batches, and was started with a `--max-disk` whose whole log was hardly larger. It stayed behind for good, and a majority that needed it never answered. [Entry 65](65-a-lowered-bound-and-unseen-commands.md) foresaw this.
+
+**The cause.** To free any log, a replica must first restate what is unsettled, and there was no room for that.
+
+**The mend.** A start that finds its log beyond the bound, and a restatement of over a quarter of it, opens the folder again with a log of eight times that restatement. The old bound allowed more. Once it has joined and little is unsettled, it opens the folder with its own bound, and shrinks as usual. Each start works this out afresh, so another crash does no harm.
+
+**The test.** `sim.TestABoundCanBeLoweredAfterACrashUnderLoad`.
+
+**The cost.** Such a start loads its state three times, and refuses commands for a moment after it has joined. Not measured.
+
+**Still open.** A lane passes its cap by its last command ([entry 74](74-sectors-reads-and-sizes.md)). Refusing such a command would break valid clients, and raising the least bounds would keep existing folders from starting. `replica.TestTheLargestCommandFitsALaneUnderTheLeastBounds` is expected to fail.
