@@ -23,7 +23,10 @@ func TestScatteredRotIsRepairedInsideTheBound(t *testing.T) {
 			}
 		}
 		n.manager.ChangesBytes = memory
-		n.scrub()
+		clear(n.reached)
+		if n.scrub(); n.reached["made a delta wait for a merge"] > 0 || n.View().imageBytes > n.Bytes/4*3 {
+			t.Errorf("the repair ran short of room, and has left %d bytes of images: %v", n.View().imageBytes, n.reached)
+		}
 		if n.verify(); len(n.View().current) > mostSegments {
 			t.Errorf("the repair has left %d segments in the catalog", len(n.View().current))
 		}
