@@ -33,3 +33,8 @@ not remembered, so a late `TH.RESERVE` can still open it again. That hold lapses
 A `TH.ONCE` that waits 5 s gets `TRYAGAIN`, even in a loader's pipeline. An edge learns of a jump in the
 cluster's time within a second, and until then its tries may be refused so too. A `TH.ONCE` or a call is
 8 bytes longer. Speed was not measured.
+
+**The attack.** A try in a frozen process's socket still charged twice if [later commands followed it](330-later-commands-renewed-a-trys-date.md), which is mended.
+Two things are left that break no promise. A try that first reaches the store after its id has ended is outside "within `ttl_ms`", and no bounded
+store could know it. A late `TH.RESERVE` is safe only "while the hold is open", takes nothing for good, and inside `TH.ONCE` takes nothing at all
+(`quota.TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll`). The page on retries now says both. The simulator's trial no longer ends its loss of frames before it requires answers.

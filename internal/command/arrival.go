@@ -1,12 +1,19 @@
 package command
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // A TH.ONCE carries its arrival: the cluster's time when the first edge, replica or Go
 // client got it. Its id is judged as of then, however long it is held up afterwards.
 // A call carries one too, for the ids in its script. Zero means that none was set.
+//
+// With the arrival goes its doubt: how much earlier the command may have come, in milliseconds.
 const (
-	arrivalBytes = 8
+	dateBytes    = 8
+	arrivalBytes = dateBytes + 2
 	// Where it lies in each.
 	onceArrivalAt, callArrivalAt = 1, 1 + 4 + 1
 )
@@ -45,6 +52,26 @@ func (c Command) SetArrival(at Time) {
 	for part := range c.Parts() {
 		if field := arrivalField(part); field != nil && le.Uint64(field) == 0 {
 			le.PutUint64(field, uint64(at))
+		}
+	}
+}
+
+// Doubt returns how long before its Arrival a TH.ONCE or a call may have come.
+func (c Command) Doubt() time.Duration {
+	if field := arrivalField(c); field != nil {
+		return time.Duration(le.Uint16(field[dateBytes:])) * time.Millisecond
+	}
+	return 0
+}
+
+// SetDoubt is like SetArrival. More than a minute is as good as a minute, since such a try never runs.
+func (c Command) SetDoubt(doubt time.Duration) {
+	if !c.TakesArrival() {
+		return
+	}
+	for part := range c.Parts() {
+		if field := arrivalField(part); field != nil {
+			le.PutUint16(field[dateBytes:], uint16(min(doubt.Milliseconds(), math.MaxUint16)))
 		}
 	}
 }

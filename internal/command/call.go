@@ -32,7 +32,7 @@ func (c Call) Append(dst []byte, keys [][]byte) Command {
 		readOnly = 1
 	}
 	dst = append(le.AppendUint32(append(dst, byte(KindCall)), uint32(c.Owner)), readOnly)
-	dst = le.AppendUint64(le.AppendUint64(dst, 0), c.Trail) // no arrival yet
+	dst = le.AppendUint64(append(dst, make([]byte, arrivalBytes)...), c.Trail) // no arrival yet
 	dst = binary.AppendUvarint(AppendBytes(dst, c.Program), uint64(len(keys)))
 	for _, key := range keys {
 		dst = Op{Kind: KindDeclare, Key: key, N: int64(AccessAdmin)}.Append(dst)

@@ -48,7 +48,7 @@ func AppendGroup(dst []byte, kind Kind, parts int) Command {
 
 // AppendOnce starts a TH.ONCE. The caller then appends the command to run.
 func AppendOnce(dst, id []byte, ttlMs int64) Command {
-	dst = le.AppendUint64(append(dst, byte(KindOnce)), 0)
+	dst = append(append(dst, byte(KindOnce)), make([]byte, arrivalBytes)...)
 	return binary.AppendVarint(AppendBytes(dst, id), ttlMs)
 }
 

@@ -51,11 +51,25 @@ func (m *Machine) arrivalOf(once command.Command) command.Time {
 	return min(cmp.Or(once.Arrival(), m.stamp), m.stamp)
 }
 
-// isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace. A late
+// isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late
 // TH.RESERVE would open again a hold that its retry has opened and settled.
 func (m *Machine) isHeldUp(part command.Command) bool {
-	kind := part.Kind()
-	return (kind == command.KindOnce || kind == command.KindReserve) && !idKept(m.arrivalOf(part), max(m.stamp, m.clock))
+	if kind := part.Kind(); kind != command.KindOnce && kind != command.KindReserve {
+		return false
+	}
+	latest := m.arrivalOf(part)
+	earliest := latest - command.Time(part.Doubt())
+	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
+}
+
+// idEndedBetween reports that a TH.ONCE is a repeat if it arrived at one time, and is none if at the other.
+func (m *Machine) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
+	r := command.NewReader(once)
+	id, _ := r.Once()
+	var key table.Key
+	m.table.Hash(&key, spaceOnce, id)
+	first := decodeRemembered(m.table.Get(&key))
+	return first.reply != nil && earliest < first.deadline && first.deadline <= latest
 }
 
 // hasHeldUpPart lets a transaction be refused as a whole.

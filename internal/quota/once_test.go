@@ -2,6 +2,7 @@ package quota
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
@@ -38,6 +39,27 @@ func TestATryThatIsHeldUpNeverChargesAgain(t *testing.T) {
 	}
 }
 
+func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
+	for _, c := range []struct {
+		arrivalMs int64
+		doubt     time.Duration
+		want      string
+	}{
+		{900, 800 * time.Millisecond, "1"},
+		{1500, 600 * time.Millisecond, command.HeldUp.String()},
+		{1500, 500 * time.Millisecond, "2"},
+		{9000, 5 * time.Second, command.HeldUp.String()},
+		{900_000, 65537 * time.Millisecond, command.HeldUp.String()},
+	} {
+		m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 1000, parse("incrby k 1"))
+		apply(m, order, at(0))
+		order.SetDoubt(c.doubt)
+		if got := apply(m, order, at(c.arrivalMs)).String(); got != c.want {
+			t.Errorf("a try that came at %d ms, or up to %v before, got %s, want %s", c.arrivalMs, c.doubt, got, c.want)
+		}
+	}
+}
+
 func TestAnIDServesAgainAtItsEnd(t *testing.T) {
 	m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 100, parse("add k 1"))
 	for _, ms := range []int64{0, 99, 100} {
@@ -57,6 +79,25 @@ func TestWhatIsHeldUpChangesNothing(t *testing.T) {
 		got := apply(m, c, at(0)).String()
 		if left := apply(m, parse("get k"), at(5000)).String(); got != command.HeldUp.String() || left != `"100"` {
 			t.Errorf("%v got %s, and left %s", c, got, left)
+		}
+	}
+}
+
+// A settled hold is not remembered, so a try that comes after that is a new one.
+func TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll(t *testing.T) {
+	op := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 30, TTLMs: 1000}
+	settle := command.Op{Kind: command.KindSettle, Key: op.Key, Hold: op.Hold, N: 10}.Append(nil)
+	for meanwhile, reserve := range map[string]command.Command{`"60"`: op.Append(nil), `"90"`: onceOf("h", 1000, op.Append(nil))} {
+		m := NewMachine(Config{Chunks: 1})
+		for _, c := range []command.Command{parse("add k 100"), reserve, settle, reserve} {
+			apply(m, c, at(0))
+		}
+		if got := apply(m, parse("get k"), at(0)).String(); got != meanwhile {
+			t.Errorf("%v left %s, want %s", reserve, got, meanwhile)
+		}
+		m.Barrier(at(1000))
+		if got := apply(m, parse("get k"), at(1000)).String(); got != `"90"` {
+			t.Errorf("%v left %s in the end", reserve, got)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
@@ -42,6 +43,7 @@ type worker struct {
 	unread   bool
 	readOnly bool
 	arrival  command.Time
+	doubt    time.Duration
 
 	args       [][]byte
 	out, inner command.Reply
@@ -178,7 +180,7 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 		return w.apply(dst, part) // its sender's rights were checked on the way
 	}
 	w.keys.open(call)
-	w.arrival = part.Arrival()
+	w.arrival, w.doubt = part.Arrival(), part.Doubt()
 	var kind byte
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
@@ -308,6 +310,7 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 	}
 	start := len(dst)
 	cmd.SetArrival(w.arrival)
+	cmd.SetDoubt(w.doubt)
 	if dst = w.apply(dst, cmd); len(dst)-start > command.MaxCommandBytes {
 		w.abortTooLarge() // the draft has left values out of it
 	}

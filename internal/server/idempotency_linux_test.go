@@ -64,3 +64,55 @@ func stopped(pid int) bool {
 	}
 	return len(threads) > 0
 }
+
+// The kernel dates all that waits in a socket by its last byte. A gateway whose
+// callers share a connection goes on sending to a paused process, and so renews that date.
+func TestATryThatWaitedBeforeOtherCommandsChargesOnce(t *testing.T) {
+	t.Parallel()
+	for name, try := range map[string][]any{
+		"alone":       {"TH.ONCE", "order", 1000, "INCR", "k"},
+		"in a script": {"EVAL", "return redis.call('TH.ONCE', KEYS[1], '1000', 'INCR', KEYS[2])", 2, "order", "k"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.New(t, local.Config{Replicas: 1, Edges: 1})
+			must(t, c.Start(localtest.Context(t)))
+			conn, err := net.Dial("tcp", c.Edges[0].Addr)
+			must(t, err)
+			defer conn.Close()
+			replies := bufio.NewReader(conn)
+			send := func(args ...any) {
+				frame := fmt.Sprintf("*%d\r\n", len(args))
+				for _, arg := range args {
+					frame += fmt.Sprintf("$%d\r\n%[2]v\r\n", len(fmt.Sprint(arg)), arg)
+				}
+				_, err := conn.Write([]byte(frame))
+				must(t, err)
+			}
+			receive := func() string {
+				line, err := replies.ReadString('\n')
+				must(t, err)
+				return line
+			}
+			send("PING")
+			receive()
+
+			c.Edges[0].Freeze()
+			eventually(t, "every thread of the edge has stopped", func() bool { return stopped(c.Edges[0].PID()) })
+			send(try...)
+			client := connect(t, c.Replicas[0])
+			read := func() (value string) {
+				eventually(t, "the key is read", func() bool { value = client.Get(t.Context(), "k").Val(); return value != "" })
+				return value
+			}
+			eventually(t, "the second try has run", func() bool { return client.Do(t.Context(), try...).Err() == nil })
+			before := read()
+			time.Sleep(1500 * time.Millisecond)
+			send("PING")
+			c.Edges[0].Thaw()
+			if first, after := receive(), read(); after != before {
+				t.Errorf("the first try got %q, and took the key from %s to %s", first, before, after)
+			}
+		})
+	}
+}

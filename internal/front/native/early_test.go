@@ -28,11 +28,11 @@ func earlyReply(t *testing.T, cmd []byte) command.Reply {
 	}
 }
 
-// An early TH.ONCE has no arrival. Read as one of today's, its id loses eight bytes, and
+// An early TH.ONCE has no arrival. Read as one of today's, its id loses ten bytes, and
 // may still be valid. Two ids would then be one, and a restored id would run again.
 func TestNoCommandOfAnEarlyClientIsMisread(t *testing.T) {
 	debit := command.Op{Kind: command.KindDebit, Key: []byte("budget"), N: 1}.Append(nil)
-	id := []byte("order-10" + strings.Repeat("x", '0'))
+	id := []byte("order-0010" + strings.Repeat("x", '0'))
 	once := slices.Concat(binary.AppendVarint(command.AppendBytes([]byte{byte(command.KindOnce)}, id), 60_000), debit)
 	for _, cmd := range []command.Command{
 		once,

@@ -80,6 +80,7 @@ func (c *conn) consume(n int) bool {
 		c.giveWay()
 	}
 	first, last := c.arrival()
+	c.admission.notePause(c.server.pauses.lastAt(sinceStart()), first)
 	c.admission.begin(first, c.pipe.owed())
 	c.extendInput(n, last)
 	// Before any command is refused, as much as possible must be known of the backlog.

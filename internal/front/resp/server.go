@@ -43,6 +43,7 @@ type Server struct {
 
 	scripts script.Cache
 	count   counters
+	pauses  pauses
 }
 
 // NewServer returns a server that runs until Shutdown or Close.
@@ -67,6 +68,7 @@ func NewServer(config Config) *Server {
 	s.answering, s.surveying = share.NewTurns(1), share.NewTurns(1)
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
+	s.pauses.watch(s.closed)
 	return s
 }
 

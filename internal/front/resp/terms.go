@@ -32,6 +32,12 @@ type admission struct {
 	// a deadline, no command is refused for having waited until then.
 	slowedAt time.Duration
 
+	// doubted is the last pause of the process in which input may have lain in the socket.
+	// It ends at the date that the last of that input was given.
+	doubted span
+	// emptiedAt is when the socket was last found empty.
+	emptiedAt time.Duration
+
 	inflow admit.Inflow
 
 	// stale means that the input is too old for its deadline. Refusing it unread is
@@ -52,7 +58,10 @@ func (a *admission) begin(first time.Duration, owed admit.Backlog) {
 }
 
 // end says that the socket is empty, and that all its commands have been run.
-func (a *admission) end() { a.inflow.End(sinceStart()) }
+func (a *admission) end() {
+	a.emptiedAt = sinceStart()
+	a.inflow.End(a.emptiedAt)
+}
 
 var started = time.Now()
 
@@ -84,10 +93,16 @@ func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
 	if terms.Timeout == 0 && (a.patient || c.user != nil && c.user.Patient()) {
 		terms.Deep = true
 	}
-	if terms.Timeout == 0 && a.slowedAt > arrivedAt {
-		terms.Age -= a.slowedAt - arrivedAt
-	}
+	terms.Age -= a.excused(arrivedAt, terms)
 	return terms
+}
+
+// excused is the part of a command's wait that its Age leaves out.
+func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Duration {
+	if terms.Timeout != 0 {
+		return 0
+	}
+	return max(0, a.slowedAt-arrivedAt)
 }
 
 // checkAge comes before any input is run, and after each wait in the middle of it.
@@ -151,6 +166,7 @@ func (c *conn) submit() {
 		}
 		terms := c.terms(arrivedAt)
 		terms.Refused, c.admission.refused = c.admission.refused, 0
+		c.admission.markDoubt(commands, arrivedAt, terms)
 		c.source.Submit(commands, terms)
 	}
 }
