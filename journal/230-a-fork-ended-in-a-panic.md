@@ -12,4 +12,4 @@
 
 **What is left.** It is the replica with the shorter history that notices, and that may be the sound one.
 
-**The attack.** If the other side's logs no longer reached back to its base, it saw no contradiction, and fetched their state. [Entry 303](303-a-fork-was-fetched-over.md) mends most of that. No false stop showed in 6,000 seeds, half of them strict.
+**The attack.** If the other side's logs no longer reached back to its base, it saw no contradiction, and fetched their state. [Entry 303](303-a-fork-was-fetched-over.md) mends most of that. No false stop then showed in 5,000 seeds, 2,000 of them strict.
