@@ -268,3 +268,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 304: [A closed folder stayed locked](304-a-closed-folder-stayed-locked.md)
 - 273: [A lowered bound wedged a replica after a crash](273-a-lowered-bound-wedged-a-replica-after-a-crash.md)
 - 330: [Later commands renewed a try's date](330-later-commands-renewed-a-trys-date.md)
+- 312: [A crowd was taken for a storm](312-a-crowd-was-taken-for-a-storm.md)

@@ -48,6 +48,8 @@ type demand struct {
 	steps, level      int
 	// opened is how much of the excess may have come as batches on idle connections.
 	opened float64
+	// relapsing means that it has been taking steps ever since its last overload.
+	relapsing bool
 }
 
 // ask takes commands that have arrived at a source.
@@ -64,8 +66,8 @@ func (d *demand) ask(s *Source, commands, cost int, terms submit.Terms) {
 }
 
 // judgeUsers takes an interval that has ended, and reports whether any user is
-// overloaded, and whether any is at least ahead of its share.
-func judgeUsers(users []*user, w *interval, best float64) (overloaded, pressed bool) {
+// overloaded, and whether any is at least ahead of its share. clump is the cost that may always be in flight.
+func judgeUsers(users []*user, w *interval, best float64, clump int) (overloaded, pressed bool) {
 	active, sent := 0, 0
 	for _, u := range users {
 		if sent += u.demand.sent; u.demand.sent > 0 || u.queued > 0 {
@@ -80,7 +82,7 @@ func judgeUsers(users []*user, w *interval, best float64) (overloaded, pressed b
 		if arrived := d.measureArrivals(w); d.overloaded {
 			d.awaitEnd(w)
 		} else {
-			d.observe(w, arrived-share, best)
+			d.observe(w, arrived-share, best, clump)
 		}
 		if d.overloaded {
 			u.calmFor.Store(0)
@@ -107,7 +109,7 @@ func (d *demand) measureArrivals(w *interval) float64 {
 }
 
 // observe takes what the user has asked beyond its share.
-func (d *demand) observe(w *interval, beyond, best float64) {
+func (d *demand) observe(w *interval, beyond, best float64, clump int) {
 	// Only a stall can make the excess negative. If it was this process's own, that
 	// pays for the requests that are then read all at once.
 	stalled := w.seconds() - intervalLength.Seconds()
@@ -121,6 +123,11 @@ func (d *demand) observe(w *interval, beyond, best float64) {
 	case d.level >= levelIntervals:
 		d.steps, d.opened = 0, d.opened/2
 	}
+	// A quiet process has measured only the rate that it was asked for, which a few dozen callers can
+	// outgrow for some intervals. While they are no more than a clump, all of them can be answered.
+	if d.relapsing = d.relapsing && d.steps > 0; !d.relapsing && !w.limited && d.excess < float64(clump) {
+		return
+	}
 	// A batch that is slow to be read counts twice, by measureArrivals.
 	if d.steps >= steadyIntervals && d.excess > 2*d.opened || d.steps >= openingSteps {
 		d.overloaded, d.until = true, w.ended+overloadLasts
@@ -129,6 +136,6 @@ func (d *demand) observe(w *interval, beyond, best float64) {
 
 func (d *demand) awaitEnd(w *interval) {
 	if w.ended >= d.until || !w.limited && w.prompt && d.unread <= timeouts.OverloadedWait {
-		*d = demand{unread: d.unread, steps: steadyIntervals - renewalSteps}
+		*d = demand{unread: d.unread, steps: steadyIntervals - renewalSteps, relapsing: true}
 	}
 }

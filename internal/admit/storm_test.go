@@ -142,6 +142,22 @@ func TestCallersThatWaitAreNotTakenForAStormAsTheyBegin(t *testing.T) {
 	}
 }
 
+// On a busy machine, a service's threads come to its limiter one after another, and the cluster is slow.
+func TestACrowdThatGathersAtAQuietProcessIsNoStorm(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{ms, 2 * ms} {
+		m := newModel(t)
+		m.speed = steady(400.0 / capacity)
+		g := m.add(1, &group{depth: 1})
+		for m.run(second); len(g.conns) < 100; m.run(m.now + gap) {
+			g.conns = append(g.conns, &conn{})
+		}
+		if m.run(2 * second); g.refusals > 0 {
+			t.Errorf("with a new caller every %v, %d commands were refused", gap, g.refusals)
+		}
+	}
+}
+
 // The same storm on four connections that name no deadline, each of which is owed as much as a deep pipeline.
 func TestAStormOfDeepPipelinesHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
