@@ -112,8 +112,10 @@ func (p *pacing) learn(in *input, last time.Duration, deep bool) {
 // weigh says how far an input speaks for a gateway.
 func (p *pacing) weigh(in *input, last time.Duration, deep bool) float64 {
 	switch quick := last-in.after < cost(in.commands, in.bytes)*loaderGap; {
-	case quick || in.piledUp():
+	case quick && in.small():
 		return -1.0 / smallWrites
+	case quick || in.piledUp():
+		return -2.0 / largeWrites // a busy host bunches some of any gateway's writes
 	case deep && in.small():
 		// A caller that keeps a fixed number unanswered also writes little at a time, but its backlog does not grow.
 		return float64(max(in.owed+in.commands-max(p.mostOwed, in.owed), 0)) / DeepPipeline

@@ -83,6 +83,9 @@ func TestWhatMakesAPipelineDeep(t *testing.T) {
 		"a gateway that writes much at a time": {slices.Concat(
 			slices.Repeat([]read{{commands: 64, gap: 2 * ms}, {commands: 64, gap: 2 * ms, answered: true}}, 400),
 			times(100, read{commands: 192, gap: 2 * ms})), false},
+		"the same, on a busy host": {slices.Concat(
+			slices.Repeat(append(times(5, read{commands: 64, gap: 2 * ms}), read{commands: 64, gap: ms / 4, answered: true}), 200),
+			times(100, read{commands: 192, gap: 2 * ms})), false},
 		"a gateway that was owed nothing when its server stopped": {slices.Concat(
 			gateway, []read{{commands: 20, gap: 10 * ms, answered: true}, {commands: 1600, gap: 2 * second, more: true}}, overflow(15)), false},
 
