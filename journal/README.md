@@ -269,3 +269,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 273: [A lowered bound wedged a replica after a crash](273-a-lowered-bound-wedged-a-replica-after-a-crash.md)
 - 330: [Later commands renewed a try's date](330-later-commands-renewed-a-trys-date.md)
 - 312: [A crowd was taken for a storm](312-a-crowd-was-taken-for-a-storm.md)
+- 193: [Large writes starve an edge on shared cores](193-large-writes-starve-an-edge-on-shared-cores.md)

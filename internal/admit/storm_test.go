@@ -333,17 +333,27 @@ func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
 	}
 }
 
-// It cannot be told from TestALoaderThatASlowProgramFeedsIsNotRefused's loader, if that sends the retries too.
-func TestALoneGatewayThatBeginsInAStormGetsOutOfIt(t *testing.T) {
+// Each sends just what some loader does that must not be refused.
+func TestGatewaysThatLookLikeLoadersGetOutOfAStorm(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
-		m := newModel(t)
-		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
-		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
-			return fmt.Errorf("it missed %v", g.missed[:40])
-		}
-		return nil
-	})
+	for name, c := range map[string]struct {
+		conns int
+		rate  func(time.Duration) float64
+	}{
+		"one that is behind from its beginning": {1, during(0, second, 3.0*capacity, 0.7*capacity)},
+		"four that begin with a second's worth": {4, during(0, ms, 700.0*capacity, 0.7*capacity)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
+				m := newModel(t)
+				g := m.add(c.conns, &group{rate: c.rate, giveUp: 250 * ms})
+				if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
+					return fmt.Errorf("they missed %v", g.missed[:40])
+				}
+				return nil
+			})
+		})
+	}
 }
 
 func TestOverloadEndsThoughTheRoundTripHasGrown(t *testing.T) {
