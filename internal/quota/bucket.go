@@ -11,7 +11,7 @@ import (
 // A token is worth period/limit nanoseconds, which is seldom whole. So the
 // arithmetic is in ticks of 1/limit nanoseconds, where a token is exactly
 // period ticks and nothing is ever rounded. The value holds that time rounded
-// up (ends) and the ticks by which it was rounded (amount).
+// up (ends) and the ticks by which it was rounded (amount), unless it is marked: see watch.go.
 type bucket struct {
 	ticksPerNs    int64
 	ticksPerToken int64
@@ -50,10 +50,15 @@ func (b *bucket) debt(c *cell) Int128 {
 	if b.changesRate(c) {
 		// As many tokens are lacking as before. With no sum in it, this rounds alike on every processor.
 		wait := float64(c.ends-c.now) * (b.worth.Nanoseconds() / c.worth.Nanoseconds())
+		wait = max(wait, 1) // a new rate takes no removalStep, so it must not remove the key
 		return product(int64(math.Round(min(wait, float64(command.MaxPeriodMs*command.Millisecond)))), b.ticksPerNs)
 	}
+	debt := product(int64(c.ends-c.now), b.ticksPerNs)
+	if c.marked {
+		return debt
+	}
 	// The rounding may have been counted under a higher limit.
-	return product(int64(c.ends-c.now), b.ticksPerNs).minus(wide(min(c.amount, b.ticksPerNs-1)))
+	return debt.minus(wide(min(c.amount, b.ticksPerNs-1)))
 }
 
 func (b *bucket) changesRate(c *cell) bool { return c.worth != b.worth && c.worth != 0 && b.worth != 0 }

@@ -58,6 +58,8 @@ func (m *Machine) openForWrite(c *cell, key *table.Key) {
 	}
 	if !c.marked || !m.keepsMark(c) {
 		c.change()
+	} else if c.kind == EntryBucket {
+		c.last = c.now // its version is kept apart
 	}
 	if c.deadline() <= c.now {
 		m.clear(c)
@@ -75,7 +77,12 @@ func (m *Machine) clear(c *cell) {
 }
 
 // change records the command's time, and ends any watch. It goes with every change of a value.
-func (c *cell) change() { c.last, c.marked, c.markEnds = c.now, false, 0 }
+func (c *cell) change() {
+	if c.isMarkedBucket() {
+		c.amount = 0
+	}
+	c.last, c.marked, c.markEnds = c.now, false, 0
+}
 
 // become makes the cell one of the given kind, which it is already unless it is empty.
 func (c *cell) become(kind EntryKind) {

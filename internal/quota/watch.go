@@ -11,6 +11,9 @@ import (
 // forgotten, and that is its version. Every change removes the mark, which blind adds
 // can do in any order. Whatever changes nothing leaves it, and later watchers share it.
 //
+// A bucket's time must move whenever somebody asks what is left in it. So a marked bucket keeps
+// its version in place of its rounding. To lose that delays the refill by less than a nanosecond.
+//
 // An opaque value needs no mark. Only commits write one, each at a later time than
 // the last, so it is enough never to forget that time.
 //
@@ -32,7 +35,7 @@ func (m *Machine) watch(op *command.Op, key *table.Key) {
 	if !steady || c.exists() && !c.remembersTime() || !c.exists() && op.N > 0 {
 		switch m.openForWrite(&c, key); {
 		case c.exists():
-			c.marked = true
+			c.mark()
 		case op.N > 0:
 			c.markMissing()
 		}
@@ -40,6 +43,15 @@ func (m *Machine) watch(op *command.Op, key *table.Key) {
 	}
 	m.out = m.version(key).Append(m.out)
 }
+
+func (c *cell) mark() {
+	if c.kind == EntryBucket && !c.marked {
+		c.amount = int64(c.last)
+	}
+	c.marked = true
+}
+
+func (v *value) isMarkedBucket() bool { return v.marked && v.kind == EntryBucket }
 
 func (c *cell) markMissing() {
 	if !c.marked {
@@ -59,13 +71,15 @@ func (m *Machine) version(key *table.Key) command.Version {
 		return command.Version{Time: c.now}
 	case c.exists() && !c.remembersTime():
 		return command.Version{Time: unwatched}
+	case c.isMarkedBucket():
+		return command.Version{Time: command.Time(c.amount)}
 	}
 	balance := c.balance.plus(m.deadlines.sumUpTo(c.holds.root, c.now))
 	return command.Version{Time: c.last, Balance: [2]int64{int64(balance.lo), balance.hi}}
 }
 
-// keepsMark reports whether a write can leave a marked key's time alone, unless it changes the
-// value. It cannot if what it sees moves with time: a later command could contradict it.
+// keepsMark reports whether a write can leave a marked key's version alone, unless it changes the value. It cannot if
+// what it sees moves with time, and that time has no other place: a later command could contradict it.
 func (m *Machine) keepsMark(c *cell) bool {
-	return !c.exists() || !c.endsByItself() && c.deadline() > c.now && !m.meetsEndOfHold(c)
+	return !c.exists() || c.kind != EntryWindow && c.deadline() > c.now && !m.meetsEndOfHold(c)
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -79,6 +80,9 @@ func TestWhatChangesAVersion(t *testing.T) {
 		{"set k 5", "watch k 0", []string{"multi get k; ttl k; debit k 0", "strict get k", "watch k 1"}, false},
 		{"set k 5", "watch k 0", []string{"debit k 6", "setnx k 1", "persist k", "take k 1 5 100"}, false},
 		{"take k 1 5 1000", "watch k 0", []string{"multi exists k; ttl k"}, false},
+		{"take k 1 5 1000", "watch k 0", []string{"take k 0 5 1000", "take k 5 5 1000", "watch k 0"}, false},
+		{"take k 1 5 1000", "watch k 0", []string{"take k 1 5 1000", "take k 1 5 1000 refund"}, true},
+		{"take k 1 5 1000", "watch k 0", []string{"take k 2000000000 1000000000 1"}, true},
 		{"get k", "watch k 1", []string{"del k", "debit k 1", "watch k 1"}, false},
 		{"get k", "watch k 0", []string{"multi get k", "watch k 0"}, false},
 	} {
@@ -92,6 +96,23 @@ func TestWhatChangesAVersion(t *testing.T) {
 		if changed := versionOf(t, m, "watch k 0", epoch) != watched; changed != c.changes {
 			t.Errorf("%s, %s, and then %q: the version changed: %v", c.before, c.watch, c.between, changed)
 		}
+	}
+}
+
+func TestAReaderOfABucketLeavesItsVersion(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("take k 3 3 1000"), epoch)
+	watched := versionOf(t, m, "watch k 0", epoch)
+	inspect := command.Op{Kind: command.KindInspect, Key: []byte("k"), Limit: 3, PeriodMs: 1000}.Append(nil)
+	if reply := apply(m, inspect.Strict(), at(700)).String(); !strings.Contains(reply, `"remaining" 2`) {
+		t.Fatalf("it saw %s", reply)
+	}
+	m = restore(t, worldConfig, snapshot(m))
+	if got := versionOf(t, m, "watch k 0", at(1)); got != watched {
+		t.Errorf("the version went from %v to %v", watched, got)
+	}
+	if reply := apply(m, parse("take k 2 3 1000"), at(1)).String(); !strings.HasPrefix(reply, "[1 0 ") {
+		t.Errorf("a take with an earlier stamp gave %s, after a reader had seen two tokens", reply)
 	}
 }
 
