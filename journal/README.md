@@ -270,3 +270,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 330: [Later commands renewed a try's date](330-later-commands-renewed-a-trys-date.md)
 - 312: [A crowd was taken for a storm](312-a-crowd-was-taken-for-a-storm.md)
 - 193: [Large writes starve an edge on shared cores](193-large-writes-starve-an-edge-on-shared-cores.md)
+- 340: [A pipeline's scripts still shared a microsecond](340-a-pipelines-scripts-still-shared-a-microsecond.md)
+- 341: [A reader failed a bucket's watchers](341-a-reader-failed-a-buckets-watchers.md)

@@ -56,8 +56,8 @@ func (c Call) Keys() iter.Seq2[[]byte, Access] {
 	}
 }
 
-// mayWrite goes by the call's rights, so whatever a user who can only read sends is a read.
-func (c Call) mayWrite() bool {
+// MayWrite goes by the call's rights, so whatever a user who can only read sends is a read.
+func (c Call) MayWrite() bool {
 	for _, access := range c.Keys() {
 		if access > AccessRead {
 			return true

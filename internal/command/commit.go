@@ -17,7 +17,9 @@ type CommitHead struct {
 	// InsistMs, if not zero, says that earlier runs have failed. Should this one fail too, it asks the
 	// proposers to keep other writes from the keys for so long after its Stamp. No result depends on that.
 	InsistMs uint8
-	Reply    Reply
+	// Lead is by how much the time that its first script was told comes before Stamp.
+	Lead  Time
+	Reply Reply
 }
 
 // AppendCommit starts a commit. The caller then appends exactly that many parts.
@@ -27,12 +29,14 @@ func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	if h.Timeless {
 		timeless = 1
 	}
-	return binary.AppendUvarint(AppendBytes(append(dst, timeless, h.InsistMs), h.Reply), uint64(parts))
+	dst = binary.AppendUvarint(append(dst, timeless, h.InsistMs), uint64(h.Lead))
+	return binary.AppendUvarint(AppendBytes(dst, h.Reply), uint64(parts))
 }
 
 // CommitHead reads what lies between a commit's kind and its count.
 func (r *Reader) CommitHead() CommitHead {
-	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Byte(), r.Bytes()}
+	const longestLead = uint64(MaxOps * Microsecond)
+	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Byte(), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

@@ -85,7 +85,7 @@ func (r *Reader) onlyReads() bool {
 		case kind == KindOnce:
 			return false
 		case kind == KindCall:
-			if r.call().mayWrite() {
+			if r.call().MayWrite() {
 				return false
 			}
 		case kind.IsGroup():

@@ -21,7 +21,7 @@ func (m *Machine) commit(r *command.Reader) {
 	h := commitHead(r.Rest())
 	r.Group()
 	m.stamp = h.Stamp
-	if m.stamp = m.timeOf(*r, draftStep); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
+	if m.stamp = m.timeOf(*r, draftStep+h.Lead); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
 		m.endContests(&h, *r)
 		m.commitParts(r)
 		m.out = append(m.out, h.Reply...)
@@ -42,7 +42,7 @@ func isTooLate(c command.Command, clock command.Time) bool {
 		return false
 	}
 	h := commitHead(c)
-	return !h.Timeless && h.Stamp < clock+draftStep
+	return !h.Timeless && h.Stamp-h.Lead < clock+draftStep
 }
 
 // meets checks a commit's expectations. It changes nothing, or rivals would fail each other for ever.

@@ -13,7 +13,7 @@ import (
 // drafted runs an ordinary command in a draft, and returns its commit and its reply.
 func drafted(d *Draft, c command.Command) (command.Command, command.Reply) {
 	var reply command.Reply
-	d.Start(ReadsOf(c))
+	d.Start(ReadsOf(c), 0)
 	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindMulti {
 		reply = command.AppendArray(nil, len(slices.Collect(c.Parts())))
 	}
@@ -28,7 +28,7 @@ func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft
 	d := NewDraft()
 	d.Begin(m, stamp)
 	for _, c := range commands {
-		d.Load(m, ReadsOf(c))
+		d.Load(m, ReadsOf(c), 0)
 	}
 	return d
 }
@@ -37,7 +37,7 @@ func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft
 func putting(m *Machine, stamp command.Time, key string, data []byte, expiresMs int64) command.Command {
 	c := command.Op{Kind: command.KindDel, Key: []byte(key)}.Append(nil)
 	d := draftOf(m, stamp, c)
-	d.Start(ReadsOf(c))
+	d.Start(ReadsOf(c), 0)
 	d.Put([]byte(key), EntryString, data, expiresMs)
 	commit, _ := d.Commit(nil, c, nil)
 	return commit
@@ -71,8 +71,12 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				apply(m, putting(m, stamp, string(ReadsOf(commands[0])[0].Key), []byte("text"), pick(w, 0, int64(stamp/command.Millisecond)+3)), stamp)
 			}
 			d, undisturbed := draftOf(m, stamp, commands...), true
+			latest := d.loadedAt + 2*draftStep // a step for each command behind the first
 			for _, c := range commands {
 				commit, reply := drafted(d, c)
+				if earliest := max(stamp, d.m.clock); d.m.stamp < earliest || d.m.stamp > latest {
+					t.Fatalf("seed %d: %v ran at %d, and not between %d and %d", seed, c, d.m.stamp, earliest, latest)
+				}
 				if _, err := commit.ValidTouches(nil); err != nil || commit.Validate() == nil {
 					t.Fatalf("seed %d: a commit is for the log, and not for clients: %v", seed, err)
 				}
@@ -265,7 +269,7 @@ func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 		}
 		call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
 		d, reads := draftOf(m, epoch, call), ReadsOf(call)
-		d.Start(reads)
+		d.Start(reads, 0)
 		_, fits := d.Commit(nil, call, command.AppendNil(nil))
 		if outcomes[fits]++; fits && len(d.Abort(nil, call, reads, abortion).Touches(nil)) != count {
 			t.Errorf("an abortion would not check the %d keys", count)

@@ -73,7 +73,7 @@ func (m *Machine) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
 	var c cell
 	m.table.Hash(&m.partKey, spaceKeys, op.Key)
 	m.fetch(&c, &m.partKey)
-	return !h.Timeless && c.last >= h.Stamp || !m.allows(op)
+	return !h.Timeless && c.last+draftStep > h.Stamp-h.Lead || !m.allows(op)
 }
 
 // endContests is for a commit that succeeds.

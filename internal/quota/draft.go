@@ -33,6 +33,8 @@ type Draft struct {
 	writes   []write
 	usedTime bool
 	insistMs uint8
+	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
+	lead, leadLeft command.Time
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
 	versions []command.Version
 	watched  Reads
@@ -111,13 +113,13 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.config.maxValueBytes()
 }
 
-// Load copies the records of a command. If the draft is full before it has them all, it returns
-// those that it took to fill it.
+// Load copies the records of a command, for a Start with the same arguments. If the draft is full
+// before it has them all, it returns those that it took to fill it.
 //
 // Holds are copied as they stand at one time, which for the first command is its own. A later
 // command may run when one more has ended, and then its commit fails.
-func (d *Draft) Load(from *Machine, reads Reads) (tooMany Reads) {
-	d.loadedAt = max(d.loadedAt, from.timeOfReads(reads, d.stamp))
+func (d *Draft) Load(from *Machine, reads Reads, ticks int) (tooMany Reads) {
+	d.loadedAt = max(d.loadedAt, from.timeOfReads(reads, d.stamp)+command.Time(ticks)*draftStep)
 	d.m.stamp = d.loadedAt
 	for i := range reads {
 		switch op := &reads[i]; op.Kind {
@@ -210,11 +212,14 @@ func (d *Draft) contentsOf(v *value) []byte {
 
 // Start begins a command, which may use only records that it names and that were loaded.
 // Each command has a time of its own, by which more may have ended than for the last.
-func (d *Draft) Start(reads Reads) {
+//
+// ticks is how often the command will call Tick.
+func (d *Draft) Start(reads Reads, ticks int) {
 	m := d.m
 	clear(d.writes)
 	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
-	m.stamp, m.opened = m.timeOfReads(reads, d.stamp), m.opened[:0]
+	d.lead = command.Time(ticks) * draftStep
+	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
 	d.stamp, d.insistMs = d.stamp+draftStep, 0
 	for i := range reads {
 		op := &reads[i]
@@ -234,6 +239,16 @@ func (d *Draft) Now() command.Time {
 	d.usedTime = true
 	return d.m.stamp
 }
+
+// ScriptTime is what TIME answers. A transaction takes effect at one time, but it may be a pipeline
+// of scripts that each name an entry by TIME. So they are told the microseconds that lead up to it.
+func (d *Draft) ScriptTime() command.Time { return d.Now() - d.leadLeft }
+
+// Tick moves ScriptTime on.
+func (d *Draft) Tick() { d.leadLeft, d.stamp = d.leadLeft-draftStep, d.stamp+draftStep }
+
+// EndedEarly reports that the command has had the time for more ticks than it came to.
+func (d *Draft) EndedEarly() bool { return d.leadLeft > 0 }
 
 // HasVersion reports whether one of the command's keys began with a version that was watched.
 // If not, the command must end with nothing done, and nothing else read.
@@ -430,6 +445,9 @@ const (
 
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
 	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, InsistMs: d.insistMs, Reply: command.AppendOK(nil)}
+	if d.usedTime {
+		head.Lead = d.lead
+	}
 	if n, inner, numbered := c.Numbering(); numbered {
 		head.Identity, head.Reply = d.identity(inner), reply
 		dst = n.Append(dst)

@@ -191,7 +191,7 @@ func (in *instants) commit(t *task, mustSucceed bool) (succeeded bool) {
 		return false
 	}
 	head := command.NewReader(t.commit[1:])
-	if want := in.local.Run(in.direct, t.command, head.CommitHead().Stamp); !bytes.Equal(t.reply, want) {
+	if want := in.alone(t, head.CommitHead()); !bytes.Equal(t.reply, want) {
 		in.t.Fatalf("%v gave %v, and by itself %v", t.command, t.reply, want)
 	}
 	sameEntries := func(a, b []byte) bool { return quota.Digester{}.Entries(a) == quota.Digester{}.Entries(b) }
@@ -199,6 +199,15 @@ func (in *instants) commit(t *task, mustSucceed bool) (succeeded bool) {
 		in.t.Fatalf("%v left %x, and by itself %x", t.command, saved(in.drafter), saved(in.direct))
 	}
 	return true
+}
+
+// alone runs a command on the direct machine, at the time of its commit.
+func (in *instants) alone(t *task, head command.CommitHead) command.Reply {
+	twin := newTask(Request{Command: t.command})
+	if head.Timeless {
+		twin.ticks = 0 // no script asked for the time
+	}
+	return in.local.run(in.direct, twin, head.Stamp-head.Lead)
 }
 
 func FuzzInstants(f *testing.F) {

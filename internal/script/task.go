@@ -34,6 +34,7 @@ type task struct {
 
 	reads           quota.Reads
 	runs, lateReads int
+	ticks           int // see ticker
 	// startedAt is when its latest run began, and insistMs is for the next one's commit.
 	startedAt time.Duration
 	insistMs  uint8
@@ -51,6 +52,7 @@ func newTask(r Request) *task {
 	}
 	t.reads = quota.ReadsOf(t.command)
 	t.bytes = t.size()
+	t.ticks = ticksOf(t.command)
 	return t
 }
 
@@ -86,7 +88,7 @@ const (
 func (j *job) load(w *worker, m *quota.Machine, stamp command.Time) {
 	w.draft.Begin(m, stamp)
 	for ; j.loaded < len(j.tasks); j.loaded++ {
-		if j.tooMany = w.draft.Load(m, j.tasks[j.loaded].reads); j.tooMany != nil {
+		if j.tooMany = w.draft.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			return
 		}
 	}
@@ -111,21 +113,21 @@ type Local struct{ w *worker }
 
 // Run answers any valid command, as a cluster would.
 func (l *Local) Run(m *quota.Machine, cmd command.Command, stamp command.Time) (reply command.Reply) {
-	apply := func(c command.Command) {
-		m.Apply([]command.Command{c}, stamp, func(_ int, r command.Reply) { reply = slices.Clone(r) })
-	}
 	if !cmd.HasCall() {
-		if apply(cmd); reply.IsAgain() {
-			apply(cmd.Strict())
+		if reply = apply(m, cmd, stamp); reply.IsAgain() {
+			reply = apply(m, cmd.Strict(), stamp)
 		}
 		if !reply.NeedsRunner() {
 			return reply
 		}
 	}
+	return l.run(m, newTask(Request{Command: cmd}), stamp)
+}
+
+func (l *Local) run(m *quota.Machine, t *task, stamp command.Time) command.Reply {
 	if l.w == nil {
 		l.w = newWorker()
 	}
-	t := newTask(Request{Command: cmd})
 	for t.reply == nil {
 		j := job{tasks: []*task{t}}
 		j.load(l.w, m, stamp)
@@ -134,8 +136,12 @@ func (l *Local) Run(m *quota.Machine, cmd command.Command, stamp command.Time) (
 	if t.commit == nil {
 		return t.reply
 	}
-	apply(t.commit)
-	return t.answer(reply)
+	return t.answer(apply(m, t.commit, stamp))
+}
+
+func apply(m *quota.Machine, c command.Command, stamp command.Time) (reply command.Reply) {
+	m.Apply([]command.Command{c}, stamp, func(_ int, r command.Reply) { reply = slices.Clone(r) })
+	return reply
 }
 
 // answer is the client's reply, given that of the commit.

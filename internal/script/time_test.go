@@ -22,11 +22,6 @@ func transaction(parts ...command.Command) command.Command {
 	return append(command.AppendGroup(nil, command.KindMulti, len(parts)), slices.Concat(parts...)...)
 }
 
-func apply(m *quota.Machine, c command.Command, stamp command.Time) (reply command.Reply) {
-	m.Apply([]command.Command{c}, stamp, func(_ int, r command.Reply) { reply = slices.Clone(r) })
-	return reply
-}
-
 // draft runs commands as one job, and commits none of them.
 func draft(w *worker, m *quota.Machine, stamp command.Time, commands ...command.Command) []*task {
 	var j job
@@ -53,6 +48,38 @@ func TestASlidingLogAdmitsItsLimit(t *testing.T) {
 	}
 	if replies := b.replies["ann"]; len(replies) != 70 || slices.Index(replies, "0") != 20 {
 		t.Errorf("a limit of 20 gave %v", replies)
+	}
+}
+
+// A connection's scripts that wait for one key reach the runner as one transaction.
+func TestScriptsOfOneTransactionAreToldDifferentTimes(t *testing.T) {
+	script := new(Builder).Eval([]byte("local now = redis.call('TIME') return redis.call('ZADD', KEYS[1], 0, now[1] .. now[2])"), words("log"), nil, false)
+	m, three := quota.NewMachine(quota.Config{Chunks: 1}), transaction(script, script, script)
+	for range 2 { // at one stamp
+		for _, task := range draft(newWorker(), m, epoch, three, three) {
+			if reply := task.answer(apply(m, task.commit, epoch)); reply.String() != "[1 1 1]" {
+				t.Fatalf("three scripts added %v new entries", reply)
+			}
+		}
+	}
+}
+
+func TestATransactionFailsIfAWriteHasPassedTheTimeOfItsFirstScript(t *testing.T) {
+	script := new(Builder).Eval([]byte("redis.call('SET', KEYS[1], 1) return redis.call('TIME')"), words("k"), nil, false)
+	m, local := quota.NewMachine(quota.Config{Chunks: 1}), new(Local)
+	local.Run(m, script, epoch-command.Second)
+	task := draft(newWorker(), m, epoch, transaction(script, script, script))[0]
+	rival := local.Run(m, script, epoch)
+	if !apply(m, task.commit, epoch).NeedsRunner() {
+		t.Errorf("%v took effect after %v", task.reply, rival)
+	}
+}
+
+func TestScriptsThatNeverRunDoNotAddUpToALaterTime(t *testing.T) {
+	scripts := slices.Repeat([]command.Command{new(Builder).Eval([]byte("return 0"), words("k"), nil, false)}, 100)
+	failing := transaction(append([]command.Command{new(Builder).Guard(words("k"), []command.Version{{Time: 1}})}, scripts...)...)
+	if tasks := draft(newWorker(), quota.NewMachine(quota.Config{Chunks: 1}), epoch, failing, failing); tasks[1].reply != nil {
+		t.Error("one job took two transactions that had time for scripts which they never ran")
 	}
 }
 

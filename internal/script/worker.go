@@ -56,10 +56,10 @@ func newWorker() *worker {
 }
 
 // run runs a task whose reads have been loaded. It leaves no commit if the task must be read
-// again first, or has no keys. spoiled says that the draft has writes that no commit will make.
+// again first, or has no keys. spoiled says that the job must end, as when the draft has writes that no commit will make.
 func (w *worker) run(t *task) (spoiled bool) {
 	w.task, w.steps, w.keys.work, w.abortion, w.unread = t, 0, 0, nil, false
-	w.draft.Start(t.reads)
+	w.draft.Start(t.reads, t.ticks)
 	w.draft.Insist(t.insistMs)
 	w.out = w.runParts(w.out[:0])
 	if w.abortion == nil && len(w.out) > command.MaxCommandBytes {
@@ -82,13 +82,14 @@ func (w *worker) run(t *task) (spoiled bool) {
 	default:
 		t.reply = slices.Clone(t.reply)
 	}
-	return w.abortion != nil && w.draft.Writes() > 0
+	// Ticks that took no work must not add up in a job, or they could drive a key's time ahead of the clocks.
+	return w.abortion != nil && w.draft.Writes() > 0 || w.draft.EndedEarly()
 }
 
 // refuseTooMany ends a task whose keys hold more than a draft does. This replica may be
 // behind, so the refusal stands only if the records that filled the draft are still the same.
 func (w *worker) refuseTooMany(t *task, loaded quota.Reads) {
-	w.draft.Start(loaded)
+	w.draft.Start(loaded, t.ticks)
 	t.reply = aborted("ERR the keys of one command may hold at most %d bytes in all", quota.MaxDraftBytes)
 	t.commit = w.draft.Abort(nil, t.command, loaded, t.reply)
 }
@@ -165,12 +166,41 @@ func (w *worker) runParts(dst command.Reply) command.Reply {
 		}
 	}
 	dst = command.AppendArray(dst, len(parts))
+	var ticker ticker
 	for _, part := range parts {
+		if ticker.ticksBefore(part) {
+			w.draft.Tick()
+		}
 		if dst = w.runPart(dst, part); w.abortion != nil || len(dst) > command.MaxCommandBytes {
 			break
 		}
 	}
 	return dst
+}
+
+// ticker follows the parts of a transaction. A script must be told a later TIME than one before it that may have written.
+type ticker struct{ due bool }
+
+func (t *ticker) ticksBefore(part command.Command) (ticks bool) {
+	call, ok := part.Call()
+	if !ok {
+		return false
+	}
+	var space [8][]byte
+	if kind, args := parseProgram(call.Program, space[:0]); kind == programScript && len(args) > 0 {
+		ticks, t.due = t.due, call.MayWrite()
+	}
+	return ticks
+}
+
+func ticksOf(cmd command.Command) (ticks int) {
+	var t ticker
+	for part := range cmd.Parts() {
+		if t.ticksBefore(part) {
+			ticks++
+		}
+	}
+	return ticks
 }
 
 func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply {
@@ -265,7 +295,7 @@ func (w *worker) dispatch(dst command.Reply, args [][]byte) command.Reply {
 	case cmd != nil:
 		return w.runOnValues(dst, cmd, args)
 	case syntax.Is(args[0], "TIME") && len(args) == 1:
-		micros := int64(w.draft.Now()) / 1e3
+		micros := int64(w.draft.ScriptTime()) / 1e3
 		dst = command.AppendBulk(command.AppendArray(dst, 2), strconv.AppendInt(nil, micros/1e6, 10))
 		return command.AppendBulk(dst, strconv.AppendInt(nil, micros%1e6, 10))
 	case syntax.Is(args[0], "PING") && len(args) == 1:

@@ -353,6 +353,14 @@ func TestADeepPipelineMeansWhatItWouldOneAtATime(t *testing.T) {
 	}
 }
 
+// The connection sends scripts that wait for one key as one transaction, which has one time.
+func TestAPipelinedSlidingLogAdmitsItsLimit(t *testing.T) {
+	const request = `EVAL "local now = redis.call('TIME') if redis.call('ZCARD', KEYS[1]) >= 20 then return 0 end ` +
+		`redis.call('ZADD', KEYS[1], now[1], now[1] .. '.' .. now[2]) return 1" 1 log → `
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{MaxDelay: 100 * time.Microsecond})})
+	dial(t, addr).play(strings.Repeat(request+"1\n", 20) + strings.Repeat(request+"0\n", 20))
+}
+
 // FuzzConnection sends any bytes to a real state machine, which panics on an
 // invalid command. Each whole frame must get one well-formed reply.
 func FuzzConnection(f *testing.F) {
