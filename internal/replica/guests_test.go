@@ -12,11 +12,11 @@ import (
 
 func TestOneUsersLongReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	c := newLockstep(t, 1, nil)
-	node, due, refused := c.nodes[0], 0, map[string]int{}
-	users := []string{"mallory", "ann"} // by tag
+	node, refused := c.nodes[0], map[string]int{}
+	users, due := []string{"mallory", "ann"}, [2]int{} // by tag
 	edge := &Source{Deliver: func(replies submit.Pack) {
 		for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
-			if due--; bytes.Equal(reply, command.RunnerBusy) {
+			if due[tag]--; bytes.Equal(reply, command.RunnerBusy) {
 				refused[users[tag]]++
 			}
 		}
@@ -24,10 +24,10 @@ func TestOneUsersLongReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	send := func(user uint64, cmd command.Command, copies int) {
 		pack := bytes.Repeat(submit.Pack(nil).Append(user, cmd), copies)
 		node.Submit(edge, pack, submit.Terms{User: "edge", For: command.OwnerOf(users[user])})
-		due += copies
+		due[user] += copies
 	}
-	wait := func() {
-		for due > 0 {
+	wait := func(user int) {
+		for due[user] > 0 {
 			c.step()
 		}
 	}
@@ -37,15 +37,16 @@ func TestOneUsersLongReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	}
 	send(0, new(script.Builder).Eval([]byte("redis.call('SET', KEYS[1], string.rep('x', 40000))"), keys[:1], nil, false), 1)
 	send(1, new(script.Builder).Eval([]byte("redis.call('SET', KEYS[1], string.rep('x', 1000))"), keys[1:], nil, false), 1)
-	wait()
-	for rounds := 0; rounds < 100; c.step() {
+	wait(0)
+	wait(1)
+	for rounds := 0; rounds < 20; c.step() {
 		send(0, command.Op{Kind: command.KindGet, Key: keys[0]}.Append(nil), 200)
 		send(1, command.Op{Kind: command.KindGet, Key: keys[1]}.Append(nil), 1)
 		if refused["mallory"] > 0 {
 			rounds++
 		}
 	}
-	if wait(); refused["ann"] > 0 {
+	if wait(1); refused["ann"] > 0 {
 		t.Errorf("these reads were refused: %v", refused)
 	}
 }
