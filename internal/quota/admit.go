@@ -108,7 +108,7 @@ func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
 			a.refused = needEnd
 		}
 	}
-	a.shares.begin(&a.summary.ledger, commonRefuses)
+	a.shares.begin(&a.summary.ledger, commonRefuses, stamp)
 }
 
 // refuse returns the least need that there is no room for, beside records of that size.

@@ -88,6 +88,41 @@ func TestLargeCommandsAtEveryProposerCannotPassAShare(t *testing.T) {
 	}
 }
 
+// Proposers do not keep step. One has its commands back, and sends more, before it sees the others'.
+func TestAProposerThatIsARoundAheadCannotPassAShare(t *testing.T) {
+	l, i := newTenantsLanes(sharing(testShareBytes, "a:")), 0
+	burst := func(lane int) {
+		for i++; l.offer(lane, grabs["keys"](l.m, "a:", i)).Refusal == nil; i++ {
+		}
+	}
+	for lane := 1; lane < len(l.admissions); lane++ {
+		burst(lane)
+	}
+	unseen := l.flying
+	l.flying = nil
+	for range 3 {
+		burst(0)
+		l.land()
+	}
+	l.flying = unseen
+	if l.land(); l.usedBytes(0) > ceiling(testShareBytes) {
+		t.Errorf("the tenant has %d bytes of %d", l.usedBytes(0), testShareBytes)
+	}
+}
+
+func TestATenantThatGrewFastMaySoonSendLargeCommandsAgain(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.do(manyKeys("a:first:", 700))
+	next := manyKeys("a:next:", 300)
+	if reply := l.do(next); !reply.IsHurried() {
+		t.Errorf("at once it gets %v", reply)
+	}
+	l.now += 2 * hasteSpan
+	if reply := l.do(next); reply.Code() != 0 {
+		t.Errorf("later it gets %v", reply)
+	}
+}
+
 func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
 	knownbug.Expect(t, "A tenant can pass its share while replicas are cut off or lag.", func() error {
 		l, i := newTenantsLanes(sharing(testShareBytes, "a:")), 0

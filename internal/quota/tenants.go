@@ -14,6 +14,13 @@ import (
 //
 // Nothing here makes a command wait, because other tenants' commands would wait behind it.
 
+const (
+	// hasteSpan is how long another proposer's commands are allowed to stay unseen.
+	hasteSpan = 250 * command.Millisecond
+	// A tenant that grows fast has one in so many of its usual bytes in flight.
+	hastyPart = 8
+)
+
 // tenantShares is the part of an Admission that keeps tenants inside their shares.
 type tenantShares struct {
 	proposers int64
@@ -21,6 +28,9 @@ type tenantShares struct {
 	tenants  *tenant.Set
 	inFlight []int64
 	refusals []uint64
+	// earlier is what each used between one and two hasteSpans ago, and later what it did at notedAt.
+	earlier, later []int64
+	notedAt        command.Time
 	// fullReplies are made once, since a tenant at its limit may be refused a million times a second.
 	fullReplies []command.Reply
 
@@ -89,14 +99,43 @@ func (a *Admission) keptForTenants(summary *Summary) Footprint {
 	return summary.ledger.unused.plus(Footprint{MemoryBytes: summary.sparedNodeBytes}).plus(a.limits.inFlight)
 }
 
-func (s *tenantShares) begin(l *ledger, commonRefuses need) {
+func (s *tenantShares) begin(l *ledger, commonRefuses need, stamp command.Time) {
 	if s.ledger, s.commonRefuses = l, commonRefuses; s.tenants != l.tenants {
 		s.tenants, s.inFlight, s.refusals = l.tenants, make([]int64, len(l.used)), make([]uint64, len(l.used))
-		s.fullReplies = nil
+		s.fullReplies, s.notedAt = nil, 0
 		for _, t := range l.tenants.All() {
 			s.fullReplies = append(s.fullReplies, command.TenantFull(t.Name))
 		}
 	}
+	if stamp >= s.notedAt+hasteSpan {
+		s.noteUse(stamp)
+	}
+}
+
+func (s *tenantShares) noteUse(stamp command.Time) {
+	s.earlier, s.later = s.later, s.earlier[:0]
+	for _, used := range s.ledger.used {
+		s.later = append(s.later, used.MemoryBytes)
+	}
+	if stamp >= s.notedAt+2*hasteSpan {
+		s.earlier = append(s.earlier[:0], s.later...)
+	}
+	s.notedAt = stamp
+}
+
+// allowance is the most that this proposer may have in flight for a tenant that has lately grown by so much.
+//
+// Every other proposer may be admitting as much, unseen, so each has an equal part of what is left.
+// But they do not keep step: what one has seen land, each of the others may be about to add as
+// well. Until that is known, it sends little at a time. Its part of the margin is always safe.
+func (s *tenantShares) allowance(i int, grownBytes int64) int64 {
+	share, used := s.ledger.shareBytes(i), s.ledger.used[i].MemoryBytes
+	left, margin := share-used, ceiling(share)-max(share, used)
+	return max(left-(s.proposers-1)*grownBytes, left/hastyPart, margin) / s.proposers
+}
+
+func (s *tenantShares) grownBytes(i int) int64 {
+	return max(s.ledger.used[i].MemoryBytes-s.earlier[i], 0)
 }
 
 // any reports whether any tenant has a share.
@@ -125,7 +164,7 @@ func (s *tenantShares) ample(c command.Command) bool {
 			return false // it is listed only if the common room is full
 		}
 		share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
-		if used+d.bytes > share || used+2*s.proposers*(s.inFlight[d.tenant]+d.bytes) > ceiling(share) {
+		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant, s.grownBytes(d.tenant)) {
 			return false
 		}
 	}
@@ -139,12 +178,11 @@ func (s *tenantShares) refusal(d demand) command.Reply {
 		}
 		return nil
 	}
-	// Every other proposer may be admitting as much, unseen. That goes for this command too.
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
 	switch {
-	case used+d.bytes > tenantLimit(share, d.need), used+s.proposers*d.bytes > ceiling(share):
+	case used+d.bytes > tenantLimit(share, d.need), d.bytes > s.allowance(d.tenant, 0):
 		return s.fullReplies[d.tenant]
-	case used+s.proposers*(s.inFlight[d.tenant]+d.bytes) > ceiling(share):
+	case s.inFlight[d.tenant]+d.bytes > s.allowance(d.tenant, s.grownBytes(d.tenant)):
 		return command.TenantHurried
 	}
 	return nil
