@@ -123,17 +123,18 @@ func (s *tenantShares) noteUse(stamp command.Time) {
 	s.notedAt = stamp
 }
 
-// allowance is the most that this proposer may have in flight for a tenant that has lately grown by so much.
+// allowance is the most that this proposer may have in flight for a tenant.
 //
 // Every other proposer may be admitting as much, unseen, so each has an equal part of what is left.
 // But they do not keep step: what one has seen land, each of the others may be about to add as
 // well. Until that is known, it sends little at a time. Its part of the margin is always safe.
-func (s *tenantShares) allowance(i int, grownBytes int64) int64 {
+func (s *tenantShares) allowance(i int) int64 {
 	share, used := s.ledger.shareBytes(i), s.ledger.used[i].MemoryBytes
 	left, margin := share-used, ceiling(share)-max(share, used)
-	return max(left-(s.proposers-1)*grownBytes, left/hastyPart, margin) / s.proposers
+	return max(left-(s.proposers-1)*s.grownBytes(i), left/hastyPart, margin) / s.proposers
 }
 
+// grownBytes is what a tenant has lately grown by.
 func (s *tenantShares) grownBytes(i int) int64 {
 	return max(s.ledger.used[i].MemoryBytes-s.earlier[i], 0)
 }
@@ -164,7 +165,7 @@ func (s *tenantShares) ample(c command.Command) bool {
 			return false // it is listed only if the common room is full
 		}
 		share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
-		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant, s.grownBytes(d.tenant)) {
+		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant) {
 			return false
 		}
 	}
@@ -179,10 +180,13 @@ func (s *tenantShares) refusal(d demand) command.Reply {
 		return nil
 	}
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
+	inFlight, unseen := s.inFlight[d.tenant], (s.proposers-1)*s.grownBytes(d.tenant)
+	// A command that goes alone may count on the margin too, so that large ones get nearer to the end of a share.
+	fitsAlone := inFlight == 0 && used+unseen+s.proposers*d.bytes <= ceiling(share)
 	switch {
-	case used+d.bytes > tenantLimit(share, d.need), d.bytes > s.allowance(d.tenant, 0):
+	case used+d.bytes > tenantLimit(share, d.need), used+s.proposers*d.bytes > ceiling(share):
 		return s.fullReplies[d.tenant]
-	case s.inFlight[d.tenant]+d.bytes > s.allowance(d.tenant, s.grownBytes(d.tenant)):
+	case !fitsAlone && inFlight+d.bytes > s.allowance(d.tenant):
 		return command.TenantHurried
 	}
 	return nil
