@@ -6,7 +6,7 @@
 
 **The mend.** That one counts five times too. A command that does not fit so, even with nothing in flight, gets `OOM`. A small share has a margin of at least 4 KiB, and room is kept for it, so that single keys still fill it.
 
-That alone still let floods of small commands reach 1.20 times a share, with no fault: a proposer whose commands had landed took a fifth of the rest, before it saw the others' first. So it now takes what a tenant has grown by in the last 250 to 500 ms as what each of the others may be about to add. In 48 floods at five replicas on a crowded machine, the most was then 1.05.
+That alone still let floods of small commands reach 1.20 times a share, with no fault: a proposer whose commands had landed took a fifth of the rest, before it saw the others' first. So it now takes what a tenant has grown by in the last 250 to 500 ms as what each of the others may be about to add. In 48 floods at five replicas on a crowded machine, the most was then 1.06.
 
 **Still open.** The rule is exact only if proposers start from one state. A command that is held up can land after the others have filled the share, and a replica that lags sees room that is gone. An exact limit needs either a cap of an eightieth of the share on what each has in flight, which would refuse every large value for good, or a round of agreement before each claim. Neither was built. `TestCommandsThatAreHeldUpCannotPassAShare` is expected to fail.
 
