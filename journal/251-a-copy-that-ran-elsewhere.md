@@ -8,6 +8,9 @@
 
 **Still open.** A replica that is starting cannot refuse a later Join from its own folder: that is exactly what it would see if its disk had been rolled back, and ignoring the one peer who knows better would lose acknowledged commands. Telling the two apart needs a fingerprint of the whole history up to the receiver's base, which no replica keeps for bases that it has passed. A member whose own copy was never started is not protected either.
 
-**Tests.** `sim.TestACopyThatHasRunElsewhereIsNotBelieved`, and `TestReplicasThatStartBesideACopyThatWasStartedMoreOften`, which is expected to fail.
+**Tests.** `sim.TestACopyThatHasRunElsewhereIsNotBelieved`, and `TestReplicasThatStartBesideACopyThatRanFurtherAndRestarted`, which is expected to fail.
 
 **Cost.** About ten bytes in each frame. The effect on speed was not measured.
+
+**The attack.** A copy did not need the longer history: any that had been started more often made starting replicas give up their disks.
+A second attempt [mended that](335-a-join-has-a-place.md), and narrowed what is still open.

@@ -272,3 +272,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 193: [Large writes starve an edge on shared cores](193-large-writes-starve-an-edge-on-shared-cores.md)
 - 340: [A pipeline's scripts still shared a microsecond](340-a-pipelines-scripts-still-shared-a-microsecond.md)
 - 341: [A reader failed a bucket's watchers](341-a-reader-failed-a-buckets-watchers.md)
+- 335: [A Join has a place](335-a-join-has-a-place.md)

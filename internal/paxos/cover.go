@@ -25,10 +25,11 @@ type Cover struct {
 	Base     uint64
 	Identity Identity
 	// Format is the one in force. It is zero until a first Join has set it.
-	Format format.Number
-	origin ballot
-	joined rejoin.Incarnations
-	parts  []part
+	Format   format.Number
+	origin   ballot
+	joined   rejoin.Incarnations
+	joinedAt places
+	parts    []part
 	// sinceBarrier counts the extensions after the last barrier.
 	sinceBarrier uint64
 	// chosenIn is any one of the ballots that chose the last extension, or zero if none is known.
@@ -39,7 +40,7 @@ type Cover struct {
 // AtBase: at other times it has also applied fast commands.
 func (n *Node) Cover() Cover {
 	b := n.base
-	c := Cover{Base: b.length, Identity: b.identity, Format: b.format, origin: b.origin, joined: b.joined, sinceBarrier: b.length - b.eraStart, chosenIn: b.chosenIn}
+	c := Cover{Base: b.length, Identity: b.identity, Format: b.format, origin: b.origin, joined: b.joined, joinedAt: b.joinedAt, sinceBarrier: b.length - b.eraStart, chosenIn: b.chosenIn}
 	for _, l := range n.lanes.all {
 		p := part{lane: l.id, through: l.settled}
 		for _, s := range l.slots {
@@ -72,7 +73,7 @@ func (n *Node) AtBase() bool {
 }
 
 func (c Cover) base() *base {
-	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined}
+	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt}
 }
 
 // Refounded returns the cover from which a new cluster starts with the same
@@ -104,6 +105,7 @@ func (c Cover) Encode() []byte {
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
 	// These come last, because a catalog keeps what its covers end with only once.
+	c.joinedAt.write(&w)
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
 	return w
@@ -126,6 +128,7 @@ func ParseCover(b []byte) (Cover, error) {
 		c.Format = format.Read(r)
 	}
 	if len(r.Rest()) > 0 {
+		c.joinedAt = readPlaces(r)
 		c.Identity.Secrets.Entries, c.Identity.Secrets.Commands = keyed.Read(r), keyed.Read(r)
 	}
 	return c, r.End()

@@ -25,6 +25,8 @@ type base struct {
 	// What its Joins have decided.
 	identity Identity
 	joined   rejoin.Incarnations
+	// joinedAt holds, for each of those, the length that ended in its Join.
+	joinedAt places
 	// format is the one in force. The first Join sets it, and other barriers may raise it.
 	format format.Number
 }
@@ -201,7 +203,9 @@ func (b *base) activate(barrier *Batch) {
 // admit applies a Join. The first of all also names the cluster, and sets its format.
 func (b *base) admit(join *Batch) {
 	id := join.Lane
-	b.joined[id.Replica] = max(b.joined[id.Replica], id.Incarnation)
+	if id.Incarnation > b.joined[id.Replica] {
+		b.joined[id.Replica], b.joinedAt[id.Replica] = id.Incarnation, b.length
+	}
 	if b.identity.Cluster == 0 {
 		// Frames and the status page show the name, so it must not give the secret away.
 		sum := sha256.Sum256(join.encoded)

@@ -12,11 +12,27 @@ import (
 // history. If one of them comes back, its longer history must not pass for news. A member can
 // tell, because its own Join is at a known place in the true history, and no later one of its own can be.
 
+// places holds a length of the base for each replica.
+type places [rejoin.MaxReplicas]uint64
+
+func (p *places) write(w *wire.Writer) {
+	for _, length := range p {
+		w.Uint(length)
+	}
+}
+
+func readPlaces(r *wire.Reader) (p places) {
+	for id := range p {
+		p[id] = r.Uint()
+	}
+	return p
+}
+
 // Witness is what a sender's base says of the receiver.
 type Witness struct {
-	// Joined is the receiver's last incarnation to have joined within Base extensions.
-	Joined rejoin.Incarnation
-	Base   uint64
+	// Joined is the receiver's last incarnation to have joined within Base extensions. It did so in the last of JoinedAt.
+	Joined         rejoin.Incarnation
+	JoinedAt, Base uint64
 	// Ignored means that the sender has found the receiver's history to contradict its own.
 	Ignored bool
 }
@@ -24,13 +40,14 @@ type Witness struct {
 // Write encodes it.
 func (s Witness) Write(w *wire.Writer) {
 	w.Uint(uint64(s.Joined))
+	w.Uint(s.JoinedAt)
 	w.Uint(s.Base)
 	w.Bool(s.Ignored)
 }
 
 // ReadWitness reads what Write wrote.
 func ReadWitness(r *wire.Reader) Witness {
-	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Bool()}
+	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Uint(), r.Bool()}
 }
 
 // Knows returns what this replica's base says of a peer, the last incarnation that the peer has
@@ -41,7 +58,7 @@ func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bo
 }
 
 func (n *Node) witness(id int) Witness {
-	return Witness{n.base.joined[id], n.base.length, n.testimony.ignored.has(id)}
+	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.has(id)}
 }
 
 // Contradicts reports that a peer's history lacks this replica's last Join, or that this is a
@@ -51,8 +68,10 @@ func (n *Node) Contradicts(s Witness) bool {
 	switch {
 	case s.Joined == last || own != 0 && s.Joined == own:
 		return false
+	case s.Joined > last && s.JoinedAt <= n.base.length:
+		return true // this history has passed that place, and had no such Join there
 	case !n.self.Member():
-		// A later Join proves nothing here, since this disk may be the one that is out of date.
+		// A later Join beyond this base proves nothing, since this disk may be the one that is out of date.
 		return s.Base > n.base.length && s.Joined.Count() <= last.Count()
 	case s.Joined > own:
 		return s.Joined.OnDisk(n.cfg.Disk)

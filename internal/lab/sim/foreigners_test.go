@@ -47,7 +47,7 @@ func TestFoundersAreNotDrawnIntoAnOlderCluster(t *testing.T) {
 }
 
 // runCopies starts copies of a cluster's disks as another, until that has the longer history. It returns what they then say.
-func (w *world) runCopies(disks []*disktest.Memory, beyond uint64) (frames []foreignFrame) {
+func (w *world) runCopies(disks []*disktest.Memory, beyond uint64, thenRestart bool) (frames []foreignFrame) {
 	other := newWorld(w.shape, w.rand, nil)
 	for id, m := range other.machines {
 		m.disk, m.spoiled = disks[id], true
@@ -58,6 +58,14 @@ func (w *world) runCopies(disks []*disktest.Memory, beyond uint64) (frames []for
 	for other.err == nil && (!other.allKnowEachOther() || other.machines[4].process.node.Status().Base < beyond) {
 		other.requireAnswers(other.machines)
 		other.runFor(heartbeat)
+	}
+	if thenRestart {
+		for _, m := range other.machines {
+			m.kill()
+		}
+		other.heal(other.machines)
+		other.requireAnswers(other.machines)
+		other.runUntil(time.Second, other.allKnowEachOther)
 	}
 	other.tap = func(from, to int, data []byte) {
 		frames = append(frames, foreignFrame{from: from, to: to, at: other.now, data: append([]byte(nil), data...)})
@@ -70,7 +78,7 @@ func (w *world) runCopies(disks []*disktest.Memory, beyond uint64) (frames []for
 }
 
 // meetCopy has replica 4 replaced by a copy of itself, which has run elsewhere among copies of the others.
-func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy bool) error {
+func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy, copyRestartsLate bool) error {
 	w := calmWorld(seed)
 	restart := func(machines []*machine) {
 		for _, m := range machines {
@@ -90,7 +98,7 @@ func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy bool) error {
 	w.requireAnswers(w.machines)
 	w.runFor(100 * ms)
 	w.machines[4].kill()
-	frames := w.runCopies(copies, w.machines[0].process.node.Status().Base+100)
+	frames := w.runCopies(copies, w.machines[0].process.node.Status().Base+100, copyRestartsLate)
 	if restartBesideCopy {
 		restart(w.machines[:4])
 	}
@@ -103,16 +111,45 @@ func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy bool) error {
 
 func TestACopyThatHasRunElsewhereIsNotBelieved(t *testing.T) {
 	for seed := range uint64(3) {
-		for _, restarts := range [][2]bool{{false, false}, {true, false}, {true, true}} {
-			if err := meetCopy(seed, restarts[0], restarts[1]); err != nil {
+		for _, restarts := range [][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
+			if err := meetCopy(seed, restarts[0], restarts[1], false); err != nil {
 				t.Errorf("seed %d, restarts %v: %v", seed, restarts, err)
 			}
 		}
 	}
 }
 
-func TestReplicasThatStartBesideACopyThatWasStartedMoreOften(t *testing.T) {
+// A copy that is made for a trial is started more often than its original, and does less.
+func TestReplicasThatStartBesideACopyWithAShorterHistoryIgnoreIt(t *testing.T) {
+	for seed := range uint64(3) {
+		w := calmWorld(seed)
+		w.heal(w.machines)
+		w.requireAnswers(w.machines)
+		var copies []*disktest.Memory
+		for _, m := range w.machines {
+			copies = append(copies, m.disk.Clone())
+		}
+		for end := w.machines[0].process.node.Status().Base + 300; w.err == nil && w.machines[0].process.node.Status().Base < end; {
+			w.requireAnswers(w.machines)
+			w.runFor(heartbeat)
+		}
+		frames := w.runCopies(copies, 0, false)
+		for _, m := range w.machines {
+			m.kill()
+		}
+		w.machines[4].spoiled = true // the copy runs under its id, and may pass for its successor
+		w.heal(w.machines[:4])
+		w.replay(frames, 4)
+		w.runFor(300 * ms)
+		w.requireAnswers(w.machines[:4])
+		if w.healAll(); w.err != nil {
+			t.Errorf("seed %d: %v", seed, w.err)
+		}
+	}
+}
+
+func TestReplicasThatStartBesideACopyThatRanFurtherAndRestarted(t *testing.T) {
 	knownbug.Expect(t, "A copy of a cluster's folders that has run elsewhere can take over replicas that start beside it.", func() error {
-		return meetCopy(0, false, true)
+		return meetCopy(0, false, true, true)
 	})
 }
