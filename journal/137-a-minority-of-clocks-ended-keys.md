@@ -20,7 +20,7 @@ majority. And a silent peer's reading ran on for ever, by the listener's own ste
 - A replica that starts with its calendar behind the agreed clock is one of the wrong minority, so the rest of
   its majority includes a right one. It takes its floor from them. Without that, a rolling restart of three
   replicas with two slow clocks lost up to a second each time, which a check under load found. The argument fails in a cluster
-  whose time is already ahead of right clocks: there, two fast ones that are alone with a starting replica can take it further.
+  whose time is already ahead of right clocks: there, two fast ones that start together with a third can take it further.
 
 **What cannot be mended.** Three replicas start after a stop, and two are down. Their clocks show T, T and
 T − 1 h, and the agreed clock is T − 1 h too. Either the stop took an hour and one clock is slow, or it took
@@ -46,3 +46,11 @@ The planted bugs are in `clocks.patch`.
 With five real processes, two of them killed and two with clocks two hours slow, `TIME` stayed within 6 ms through five restarts in turn.
 The fourth row is a known issue: when a fourth returns, time jumps, and what was made in between ends early by
 the lag. After a pause of over a second, commands wait for a round of beacons, which takes up to 60 ms. A beacon is a byte longer. Speed was not measured.
+
+**The attack.** It found that the mend [stopped a cluster on slow links](331-slow-round-trips-stopped-every-command.md), and that
+[a start borrowed from fast clocks](333-a-start-borrowed-from-fast-clocks.md). Both are mended. With two slow clocks in a bare majority, replicas
+disagree by as much as a beacon is late, which is the "message's delay" that the promise allows.
+
+A second attempt at the known issue asked whether time could make up its lag without ending keys early. Not by a jump, whenever that is made:
+every key that is alive then loses as much. Approaching at 1% ends nothing early, but `TIME` is then wrong for a hundred times the lag with
+four right clocks, and the next restart must either jump after all or ignore every stop from then on. So the jump stays, at the first moment that it can be proved right.

@@ -5,7 +5,7 @@ forward, the cluster's time followed, and whatever was due in between ended for 
 
 **The cause.** Calendars were believed, though each process has a steady clock that shows a jump for what it is.
 
-**The mend.** `clock.Calendar` holds back a calendar that jumps more than a second beyond both its own past and
+**The mend.** `clock.Calendar` holds back a calendar that jumps beyond both its own past and
 the cluster's time, and approaches it 1% fast. That mirrors what a jump back already did. Each process does it
 alone, so there is no new message and no new command.
 
@@ -25,3 +25,7 @@ get there. No real suspension was tried.
 **The cost.** After a jump that was right, time is behind until the restarts: `TIME`, `EXPIREAT` and the starts
 of windows are out by the jump, and older keys live longer by it. Keys made meanwhile end early by as much when
 it is accepted. Rates are 1% fast while a jump is held. Off Linux, a laptop's sleep counts as such a jump.
+
+**The attack.** Jumps of under a second [were followed](332-small-jumps-were-followed.md), which is mended. By reading only: after a resume, an edge's
+time lags until its next pong. Its session may be refused and begin anew, and a `TH.ONCE` may get `TRYAGAIN`, but neither runs twice. A paused machine in a bare
+majority holds time back as a slow clock does, and setting that clock right is a jump like any other. The README now says both.

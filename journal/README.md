@@ -273,3 +273,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 340: [A pipeline's scripts still shared a microsecond](340-a-pipelines-scripts-still-shared-a-microsecond.md)
 - 341: [A reader failed a bucket's watchers](341-a-reader-failed-a-buckets-watchers.md)
 - 335: [A Join has a place](335-a-join-has-a-place.md)
+- 331: [Slow round trips stopped every command](331-slow-round-trips-stopped-every-command.md)
+- 332: [Small jumps were followed](332-small-jumps-were-followed.md)
+- 333: [A start borrowed from fast clocks](333-a-start-borrowed-from-fast-clocks.md)

@@ -122,6 +122,19 @@ func TestAJumpOfEveryClockIsNotFollowed(t *testing.T) {
 	}
 }
 
+// A time service steps a clock that is out by an eighth of a second.
+func TestSmallJumpsOfEveryClockDoNotAddUp(t *testing.T) {
+	net := newBeaconNet(t)
+	net.settle(0, 0, 0)
+	for skew := 900 * time.Millisecond; skew < 5*time.Second; skew += 900 * time.Millisecond {
+		before := net.nodes[0].Stamp(0)
+		net.settle(skew, skew, skew)
+		if passed := time.Duration(net.nodes[0].Stamp(0) - before); passed > 3031*time.Millisecond {
+			t.Errorf("in three seconds, %v passed", passed)
+		}
+	}
+}
+
 func TestBeaconsCarryTimeOnWhenClocksAreSetBack(t *testing.T) {
 	const h = time.Hour
 	net := newBeaconNet(t)

@@ -6,8 +6,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
-// leastJump is far more than a calendar and a steady clock differ by between two looks.
-const leastJump = command.Second
+// worthTelling is the least jump that an operator hears of. A smaller one is gone in a hundred seconds.
+const worthTelling = command.Second
 
 // Calendar is a machine's calendar, as far as its process believes it.
 //
@@ -27,15 +27,13 @@ type Calendar struct {
 
 // Read returns what to believe of a calendar that shows wall.
 func (c *Calendar) Read(wall command.Time, now time.Duration) command.Time {
-	if c.believed == 0 || !c.held && wall <= c.limit(now)+leastJump {
+	if c.believed == 0 || wall <= c.limit(now) {
+		c.held = false
 		return wall
 	}
 	c.believed += command.Time(c.newSleep())
-	c.held = wall > c.limit(now) && (c.held || wall > c.limit(now)+leastJump)
-	if c.held {
-		return c.limit(now)
-	}
-	return wall
+	c.held = c.held || wall > c.limit(now)+worthTelling
+	return min(wall, c.limit(now))
 }
 
 // Follow takes what Read has just returned, and the cluster's time. A calendar
@@ -47,7 +45,7 @@ func (c *Calendar) Follow(read, cluster command.Time, now time.Duration) {
 	c.believed, c.since = max(read, cluster), now
 }
 
-// Held reports whether the last Read held the calendar back.
+// Held reports whether the last Read held the calendar back from a jump that is worth telling of.
 func (c *Calendar) Held() bool { return c.held }
 
 func (c *Calendar) limit(now time.Duration) command.Time {

@@ -48,12 +48,24 @@ type Clock struct {
 type peer struct {
 	wall  bracket
 	floor floor
-	// askedAt is when this replica sent the latest message that the peer has echoed.
-	askedAt  time.Duration
-	starting bool
+	// countedAt is when the last echo came that counted, and echoAt the last of all.
+	countedAt, echoAt time.Duration
+	// slowSince is when its echoes began to take longer than freshFor, if they do.
+	slowSince time.Duration
+	starting  bool
 }
 
-func (p *peer) fresh(now time.Duration) bool { return p.wall.known() && now-p.askedAt <= freshFor }
+func (p *peer) fresh(now time.Duration) bool { return p.wall.known() && now-p.countedAt <= freshFor }
+
+// counts takes an echo. Slow ones count if they keep coming, as over a slow link. Those that
+// a pause or a partition has held up come all at once, and tell of the time before it.
+func (p *peer) counts(trip, now time.Duration) bool {
+	if trip <= freshFor || now-p.echoAt > freshFor {
+		p.slowSince = now
+	}
+	p.echoAt = now
+	return trip <= freshFor || trip <= timeouts.GiveUp && now-p.slowSince >= freshFor
+}
 
 func (p *peer) vouches(now, readEvery time.Duration) command.Time {
 	return max(p.wall.earliest(now), p.floor.seenFromAfar(now, readEvery))
@@ -86,8 +98,8 @@ func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 // Echoed takes what a peer's calendar showed when it got the message that this
 // replica sent at sentAt. It follows Heard.
 func (c *Clock) Echoed(from int, wall command.Time, sentAt, now time.Duration) {
-	if p := &c.peers[from]; now-sentAt <= freshFor {
-		p.askedAt = max(p.askedAt, sentAt)
+	if p := &c.peers[from]; p.counts(now-sentAt, now) {
+		p.countedAt = now
 		p.wall.showedAfter(wall, sentAt, now)
 	}
 }
@@ -125,10 +137,11 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 
 // borrowFloor is for a starting replica whose calendar is behind a time that was agreed. It is then one of
 // the wrong minority, so of the peers that make a majority with it, some are right. It takes their floors
-// at once, and their calendars only if no more machines turn up.
+// at once. It takes the calendars only of those that are starting too, whose floors have
+// lost the stop, and only if no more machines turn up.
 func (c *Clock) borrowFloor(now time.Duration, calendars bool) {
 	theirs := c.byMajority(now, command.Never, 0, func(p *peer) command.Time {
-		if calendars {
+		if calendars && p.starting {
 			return p.vouches(now, c.readEvery)
 		}
 		return p.floor.seenFromAfar(now, c.readEvery)

@@ -272,6 +272,18 @@ func TestSlowClocksThatRestartInTurnLoseNoTime(t *testing.T) {
 	}
 }
 
+func TestFastClocksLendNothingToARightOneWhenTimeLeads(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(h, h, h)
+	c.run(3 * s)
+	c.set(0, 3*h, 3*h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.run(3 * s)
+	c.machines[0].Clock = New(5, readEvery)
+	c.run(5 * s)
+	c.wantLead(h, 200*ms)
+}
+
 func TestOneSlowClockLosesNoTimeInAPowerCut(t *testing.T) {
 	c := newCluster(t, 5)
 	c.restartAll()

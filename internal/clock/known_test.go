@@ -38,3 +38,20 @@ func TestASlowClockStartsInABareMajority(t *testing.T) {
 		return c.checkTrueTime()
 	})
 }
+
+// No replica can tell this from a stop of two hours after which one clock is slow.
+func TestTwoFastClocksStartWhileTimeLeads(t *testing.T) {
+	knownbug.Expect(t, "While the cluster's time is ahead of right clocks, two fast ones can take it further.", func() error {
+		c := newCluster(t, 5)
+		c.set(h, h, h)
+		c.run(3 * s)
+		c.set(0, 3*h, 3*h)
+		c.machines[3].down, c.machines[4].down = true, true
+		c.restartAll()
+		c.run(5 * s)
+		if lead := time.Duration(c.stamp(c.machines[0])-noon) - c.elapsed; lead > h+s {
+			return fmt.Errorf("a lead of an hour has become %v", lead)
+		}
+		return nil
+	})
+}

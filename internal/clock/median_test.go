@@ -70,3 +70,30 @@ func TestAPeersClockIsReadThroughDelaysAndJumps(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowEchoesCountUnlessTheyComeInABurst(t *testing.T) {
+	const out, back = 2 * time.Second, 100 * time.Millisecond
+	c, now := New(3, readEvery), 10*time.Second
+	echo := func() {
+		c.Heard(1, Reading{Wall: noon + command.Time(now-back)}, now)
+		c.Echoed(1, noon+command.Time(now-back), now-back-out, now)
+	}
+	for range 2 {
+		now += 2 * freshFor
+		for range 100 {
+			echo()
+		}
+		if c.Fresh(now) {
+			t.Fatal("it took the time from echoes that a pause had held up")
+		}
+	}
+	for range 2 * freshFor / readEvery {
+		now += readEvery
+		echo()
+	}
+	for own, want := range map[time.Duration]time.Duration{0: 0, time.Hour: freshFor - back} {
+		if got := time.Duration(c.Stamp(0, noon+command.Time(now+own), now)-noon) - now; got != want || !c.Fresh(now) {
+			t.Errorf("with its clock out by %v, the stamp is out by %v, want %v; is fresh: %v", own, got, want, c.Fresh(now))
+		}
+	}
+}

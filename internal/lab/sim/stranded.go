@@ -74,7 +74,6 @@ func (w *world) strandTries() {
 	if w.runFor(strandedFor - strandAt); w.chance(0.3) {
 		victim.kill()
 	}
-	w.loss = 0 // as wherever answers are required
 	w.healAll()
 	for _, o := range orders {
 		w.requireOneCharge(o)

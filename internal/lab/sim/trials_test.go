@@ -56,3 +56,18 @@ func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAMajorityAnswersOverRoundTripsOfMoreThanASecond(t *testing.T) {
+	s := plainShape(3)
+	s.deadline = time.Second // as in production
+	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	result := w.run(1, func() {
+		w.healAll()
+		w.eachLink(func(from, to int) { w.links[from][to].slow = 550 * ms })
+		w.runFor(5 * time.Second)
+		w.requireAnswers(w.machines)
+	})
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
+}
