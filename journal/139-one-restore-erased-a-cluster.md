@@ -20,3 +20,6 @@ A folder whose first part differs exits with an error, unchanged, once a majorit
 **Cost.** Eight bytes in each frame, about twenty in each beacon, and one more write of the label in a founder's life. The label and the frames changed, within format 6. The effect on speed was not measured.
 
 **What cannot be told.** `init` on a majority of the machines founds a new cluster: that is what it is for. And a replica that has never heard of some id takes any founder with that id and the same first part for its own.
+
+**The attack.** That last could [lose acknowledged commands](334-init-on-a-disk-that-the-peers-never-met.md), which is mended. It can still draw new founders into an older
+cluster, which is now a known issue with a test. `init` on a majority breaks no promise: it takes that majority's disks to be emptied first.

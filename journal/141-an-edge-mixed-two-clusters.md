@@ -13,3 +13,6 @@ Exactly half of the addresses will do while none of the others has ever been rea
 **Tests.** `session/onecluster_test.go`, `status.TestAViewNeverMixesTwoClusters` and `server.TestAnAddressOfAnotherClusterIsLeftOut`.
 
 **Cost.** An edge or a Go client that starts must reach half of its addresses, where one used to do. `backup` and `activate` first ask every address, which takes as long as `status` if one is silent. Ten bytes in each pong. The effect on speed was not measured.
+
+**The attack.** It found no way to mix two clusters. With two addresses, one wrong and one down, a client sees just what it does with one right and one down, when
+it must serve. So that stays, as a known issue with a test.

@@ -276,3 +276,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 331: [Slow round trips stopped every command](331-slow-round-trips-stopped-every-command.md)
 - 332: [Small jumps were followed](332-small-jumps-were-followed.md)
 - 333: [A start borrowed from fast clocks](333-a-start-borrowed-from-fast-clocks.md)
+- 334: [init on a lost disk that the peers never met](334-init-on-a-disk-that-the-peers-never-met.md)

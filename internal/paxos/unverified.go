@@ -17,6 +17,9 @@ func (n *Node) Verify() {
 	n.log.durable.unverified = false
 }
 
+// Doubt takes that back.
+func (n *Node) Doubt() { n.self.Doubt() }
+
 // Distrust says, straight after Start, that it is known to have been.
 func (n *Node) Distrust() { n.self.Distrust() }
 

@@ -185,6 +185,9 @@ func (r *Replica) Unverified() bool {
 // Verify says, straight after Start, that the disk is known not to have been rolled back.
 func (r *Replica) Verify() { r.verified = true }
 
+// Doubt takes that back, at any time before this replica is a Member.
+func (r *Replica) Doubt() { r.verified, r.unlogged = false, AtOnce }
+
 // Distrust says, straight after Start, that it is known to have been.
 func (r *Replica) Distrust() {
 	if r.trusted() {

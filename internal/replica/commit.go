@@ -31,6 +31,8 @@ type logWriter struct {
 	index      catchup.Index
 	spareGroup []byte
 	preparing  bool
+	// vouched means that this start is on an operator's word.
+	vouched bool
 
 	// beforeLastGroup is where the replay stood before its last group, and behindMarker means that it ended too soon.
 	beforeLastGroup marker.Mark

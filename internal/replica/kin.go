@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
 
 // This file keeps a replica apart from other clusters, and from a process that has replaced it.
@@ -61,6 +62,12 @@ func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
 	if !vouched && known.Trusted {
 		// Package rejoin will find that the disk has forgotten what it promised.
 		n.Log.Warn("this folder was formatted by init or restore, but the cluster is running already; it joins as an empty one would", "cluster", name)
+	}
+	if known.Reserved == 0 && !n.log.vouched {
+		// Another disk may have voted under this id, with replicas that are silent now. This
+		// one would then be as good as an old copy of that, so it counts as after a reboot.
+		n.trace.Print(tracelog.Late)
+		n.paxos.Doubt()
 	}
 	n.trace.Print("took its cluster's name from a peer")
 	n.beacons.Adopt(name)

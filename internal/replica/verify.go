@@ -32,7 +32,7 @@ func (w *logWriter) markAt(end wal.Position) marker.Mark {
 // verify tells the protocol, which has just started, what the marker says of the folder.
 func (w *logWriter) verify() error {
 	mark, found, vouched := w.Marker.Get(), w.markAt(w.end), w.Handover.vouched
-	w.Handover.vouched = false
+	w.Handover.vouched, w.vouched = false, vouched
 	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
 	switch lone := w.Protocol.Replicas == 1; {
 	case w.behindMarker && lone && w.Protocol.StrictStart:

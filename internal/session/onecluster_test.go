@@ -1,10 +1,12 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 const ourCluster, theirCluster = 11, 22
@@ -83,4 +85,18 @@ func TestOneOfTwoAddressesIsUsedOnlyWhileTheOtherCannotDisagree(t *testing.T) {
 			t.Fatalf("ready is %t with %+v and %+v", s.Ready(), s.links[0].said, s.links[1].said)
 		}
 	}
+}
+
+// The client sees just what it would if the first address were right, and must then serve.
+func TestHalfOfTheAddressesAreWrongAndTheRestAreDown(t *testing.T) {
+	knownbug.Expect(t, "A client with two addresses uses a wrong one until the right one first answers.", func() error {
+		s := unlinked(t, 2)
+		s.connectTo(theirCluster, 0)
+		s.Unreachable(s.now, 1)
+		s.submit(add("k"))
+		if s.wait(10 * ms); len(s.wire) > 0 {
+			return errors.New("a command went to the other cluster")
+		}
+		return nil
+	})
 }

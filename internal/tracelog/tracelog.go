@@ -30,6 +30,8 @@ const (
 	Merged = "merged a checkpoint"
 	// Drafted says that a runner has run a call, and will propose its commit: call, commit.
 	Drafted = "drafted a commit"
+	// Late says that a founder has found its cluster founded without it, and doubts its disk.
+	Late = "came late to the founding"
 )
 
 // Log writes lines at Level. The zero Log writes nothing.

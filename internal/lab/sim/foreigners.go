@@ -91,11 +91,15 @@ func (s *storm) initAgain(m *machine) {
 		return
 	}
 	s.reach("was formatted for a founder again")
-	m.wipe()
-	founder := s.foundMachine(m.id)
-	m.disk, m.marker, m.spoiled, m.forgetful = founder.disk, founder.marker, true, true
+	s.formatForFounder(m)
 	s.copies[m.id] = nil
 	s.startLater(m)
+}
+
+func (w *world) formatForFounder(m *machine) {
+	m.wipe()
+	founder := w.foundMachine(m.id)
+	m.disk, m.marker, m.spoiled, m.forgetful = founder.disk, founder.marker, true, true
 }
 
 // checkName requires all who have a name to have the same.

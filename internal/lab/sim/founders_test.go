@@ -1,0 +1,63 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// Replicas 2 and 3 never hear of replica 4's first disk, which acknowledges a write with 0 and 1.
+func TestInitOnALostDiskThatThePeersNeverMetLosesNothing(t *testing.T) {
+	for seed := range uint64(5) {
+		s := plainShape(5)
+		s.strictStart = true
+		w := newWorld(s, rand.New(rand.NewPCG(seed, 0)), nil)
+		m := w.machines
+		w.heal(m[:4])
+		w.requireAnswers(m[:4])
+		m[2].kill()
+		m[3].kill()
+		first := []*machine{m[0], m[1], m[4]}
+		m[4].attended = true
+		w.heal(first)
+		w.requireAnswers(first)
+		m[0].kill()
+		m[1].kill()
+		m[4].attended = false
+		w.formatForFounder(m[4])
+		w.heal(m[2:])
+		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(m[2:], (*machine).ready) }) {
+			t.Fatalf("seed %d: three replicas serve, and none of them has the last writes", seed)
+		}
+		if w.healAll(); w.err != nil {
+			t.Fatalf("seed %d: %v", seed, w.err)
+		}
+	}
+}
+
+// To replicas 3 and 4, this is just what a cluster looks like that was founded without waiting for them.
+func TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs(t *testing.T) {
+	knownbug.Expect(t, "A new cluster can be drawn into an older one, some of whose replicas were never started.", func() error {
+		w := newWorld(plainShape(5), rand.New(rand.NewPCG(1, 0)), nil)
+		w.heal(w.machines[:3])
+		w.requireAnswers(w.machines[:3])
+		older := w.name
+		for _, m := range w.machines[1:] {
+			w.formatForFounder(m)
+		}
+		w.heal(w.machines)
+		w.runForked(time.Second)
+		for _, m := range w.machines[1:] {
+			if m.process != nil && m.process.node.Name() == older {
+				return fmt.Errorf("founder %d is in the older cluster", m.id)
+			}
+		}
+		return nil
+	})
+}
