@@ -2,7 +2,7 @@
 
 Earlier entries left five things open. Each was read again against what the documents promise. None was measured again, except where a test is named.
 
-**A round trip of over a second** ([16](16-peer-transport.md)) is still open, and in the README's known issues. A dial gets a second, a link is closed after 1.2 s of silence, and a reading of a peer's clock counts for a second. The last is what keeps a minority of clocks from moving time, so it was not loosened. `TestReplicasThatAreOverASecondApart` shows a write answered at a round trip of 0.8 s, and not at 1.2 s.
+**A round trip of over a second** ([16](16-peer-transport.md)) is still open, and in the README's known issues. A dial gets a second, a link is closed after 1.2 s of silence, and a reading of a peer's clock [counts](331-slow-round-trips-stopped-every-command.md) only if it took under three seconds. `TestReplicasThatAreOverASecondApart` shows a write answered at a round trip of 0.8 s, and not at 1.2 s.
 
 The other four break no promise.
 

@@ -12,4 +12,6 @@ A fast clock may still take a stamp no more than a second beyond what its peers 
 
 **Tests.** `sim.TestAMajorityAnswersOverRoundTripsOfMoreThanASecond` and `clock.TestSlowEchoesCountUnlessTheyComeInABurst`. The planted bugs are in `clocks.patch`.
 
+**What is left.** A new connection still needs a round trip of under a second. That is a known issue.
+
 **The cost.** When a link becomes that slow, commands still wait about a second. A delay of over a second in one direction puts stamps back by the excess. Speed was not measured.

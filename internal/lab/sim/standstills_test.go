@@ -119,19 +119,19 @@ func TestACandidateThatIsBehindDoesNotBlockElections(t *testing.T) {
 	requireLastLine(t, s, `GET k via 0: "5"`)
 }
 
-// A reading of a peer's clock is too old by the time that it arrives.
+// Beyond three seconds, a reading of a peer's clock is too old by the time that it arrives.
 func TestReplicasThatAreOverASecondApart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Replicas that are over a second's round trip apart do not answer.", func() (broken error) {
+	knownbug.Expect(t, "Replicas that are over a second's round trip apart may not answer.", func() (broken error) {
 		shape := plainShape(3)
 		shape.electionTimeout, shape.leastSilence, shape.deadline = 2*time.Second, 2*time.Second, 10*time.Second
 		s := newStory(shape)
 		s.heal(s.machines)
 		s.requireAnswers(s.machines)
-		for _, lag := range []string{"400ms", "600ms"} {
+		for _, lag := range []string{"400ms", "600ms", "1600ms"} {
 			s.do("lag * <> * "+lag, "wait 5s")
 			r := s.sendVia(s.machines[0], []string{"INCRBY", "k", "1"})
-			if s.runFor(15 * time.Second); s.err != nil || !r.ran() && lag == "400ms" {
+			if s.runFor(15 * time.Second); s.err != nil || !r.ran() && lag != "1600ms" {
 				t.Fatalf("at %s each way a write got %v: %v", lag, r.reply, s.err)
 			} else if !r.ran() {
 				broken = fmt.Errorf("at %s each way a write got %v", lag, r.reply)
