@@ -33,31 +33,37 @@ func (w *world) tryFailedStarts() {
 	w.followWith(s, "with a crash loop", (*world).failManyStarts)
 }
 
-// failManyStarts ends a replica again and again at the same stage of its start, often while the others need it.
+// failManyStarts ends some replicas again and again at the same stage of their start, often while the others need them.
 func (w *world) failManyStarts() {
-	order := w.rand.Perm(w.replicas)
-	looper := w.machines[order[0]]
-	for _, id := range order[1 : 1+pick(w.rand, 0, w.replicas/2, w.replicas/2)] {
-		w.machines[id].kill()
+	var running []*machine
+	down := pick(w.rand, 0, w.replicas/2, w.replicas/2)
+	for i, id := range w.rand.Perm(w.replicas) {
+		if i < down {
+			w.machines[id].kill()
+		} else {
+			running = append(running, w.machines[id])
+		}
 	}
+	loopers := running[:pick(w.rand, 1, 1, 1+w.rand.IntN(len(running)))]
 	if w.replicas > 1 && w.chance(0.3) {
-		w.links[order[w.replicas-1]][looper.id].cut = true
+		w.links[running[len(running)-1].id][loopers[0].id].cut = true
 	}
-	end := looper.kill
+	end := (*machine).kill
 	if !w.strictStart && w.chance(0.5) {
-		end = looper.crash
+		end = (*machine).crash
 	}
-	// A Join, a promise and an acceptance all follow within a few steps of its getting an incarnation.
+	// A Join, a promise and an acceptance all follow within a few steps of getting an incarnation.
 	step := w.delay + w.jitter/2 + w.diskTime/2
-	delay := pick(w.rand, 0, 0, w.upTo(2*step), w.upTo(8*step), w.upTo(2*w.electionTimeout))
-	end()
-	for start := 0; start < failedStarts && w.err == nil; start++ {
-		looper.start()
-		if !w.awaitIncarnation(looper) {
-			break
+	delay := pick(w.rand, 0, w.upTo(2*step), w.upTo(8*step), w.upTo(2*w.electionTimeout))
+	for range failedStarts {
+		for _, m := range loopers {
+			end(m)
+			m.start()
+		}
+		if !w.awaitIncarnation(loopers[0]) {
+			return
 		}
 		w.runFor(delay)
-		end()
 		w.reach("failed to start in a loop")
 	}
 }
