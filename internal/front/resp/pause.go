@@ -60,7 +60,11 @@ func (p *pauses) lastAt(now time.Duration) span {
 
 // notePause takes a read that is dated first. The loop dates every socket with input soon after a pause.
 func (a *admission) notePause(pause span, first time.Duration) {
-	if a.emptiedAt < pause.until && pause.from < first && first <= pause.until+leastPause {
+	switch {
+	case a.emptiedAt >= pause.until || first <= pause.from || first > pause.until+leastPause:
+	case a.doubted.until > pause.from: // commands of the read before may still be held back
+		a.doubted.until = max(a.doubted.until, first)
+	default:
 		a.doubted = span{max(pause.from, a.emptiedAt), first}
 	}
 }

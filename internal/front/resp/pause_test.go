@@ -32,3 +32,16 @@ func TestOnlyWhatMayHaveLainThroughAPauseIsDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseInTheMiddleOfOneInputCastsDoubtOnTheNext(t *testing.T) {
+	const now = time.Hour
+	pause := span{now - 3*time.Second, now}
+	a := admission{lastAt: pause.from}
+	a.end()
+	a.notePause(pause, now-time.Second)
+	a.lastAt = now - time.Second
+	a.end()
+	if a.notePause(pause, now); a.doubted != pause {
+		t.Errorf("it doubts %v, want %v", a.doubted, pause)
+	}
+}

@@ -120,7 +120,7 @@ func (c *conn) arrival() (first, last time.Duration) {
 
 // extendInput takes in n bytes that were just read, of which the last arrived at some time.
 func (c *conn) extendInput(n int, last time.Duration) {
-	c.in = c.in[:len(c.in)+n]
+	c.in, c.admission.lastAt = c.in[:len(c.in)+n], last
 	c.admission.inflow.Add(last, guessCommands(c.in, n), n, len(c.in) == cap(c.in))
 }
 

@@ -35,8 +35,9 @@ type admission struct {
 	// doubted is the last pause of the process in which input may have lain in the socket.
 	// It ends at the date that the last of that input was given.
 	doubted span
-	// emptiedAt is when the socket was last found empty.
-	emptiedAt time.Duration
+	// lastAt is the date of the newest byte that has been read, and emptiedAt that of the last input's end.
+	// The time of that end would not do, since a pause may come between the read and it.
+	lastAt, emptiedAt time.Duration
 
 	inflow admit.Inflow
 
@@ -59,8 +60,8 @@ func (a *admission) begin(first time.Duration, owed admit.Backlog) {
 
 // end says that the socket is empty, and that all its commands have been run.
 func (a *admission) end() {
-	a.emptiedAt = sinceStart()
-	a.inflow.End(a.emptiedAt)
+	a.emptiedAt = a.lastAt
+	a.inflow.End(sinceStart())
 }
 
 var started = time.Now()
