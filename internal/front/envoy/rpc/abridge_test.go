@@ -81,3 +81,14 @@ func TestTheConnectionsWindowHoldsAFloodOfLargeCallsBack(t *testing.T) {
 		}
 	}
 }
+
+// A stranger pays for 32 KiB, and may leave its block unfinished.
+func TestABlockOfHeadersKeepsLittle(t *testing.T) {
+	var h headers
+	for _, name := range []string{":method", ":path", "content-type", "grpc-timeout", "authorization"} {
+		h.add(hpack.HeaderField{Name: name, Value: strings.Repeat("0", maxStringBytes)})
+	}
+	if kept := len(h.verb + h.path + h.contentType + h.timeout + h.authorization); kept > maxStringBytes || !h.illegal {
+		t.Errorf("it keeps %d bytes; illegal: %v", kept, h.illegal)
+	}
+}

@@ -23,6 +23,8 @@ type headers struct {
 	endsInput bool
 	// frames counts those that the block has come in, and nameBytes the names that we do not know.
 	frames, nameBytes int
+	// keptBytes counts the values below.
+	keptBytes int
 
 	seen fieldSet
 	// illegal means that something has come which HTTP/2 forbids.
@@ -48,17 +50,27 @@ func (h *headers) add(field hpack.HeaderField) {
 	switch field.Name {
 	case ":method":
 		h.notePseudo(methodField)
-		h.verb = field.Value
+		h.verb = h.keep(field.Value)
 	case ":scheme":
 		h.notePseudo(schemeField)
 	case ":path":
 		h.notePseudo(pathField)
-		h.path = field.Value
+		h.path = h.keep(field.Value)
 	case ":authority":
 		h.notePseudo(authorityField)
 	default:
 		h.addOrdinary(field)
 	}
+}
+
+// keep bounds what a block holds of its values, which a stranger may never finish.
+// A proxy's visitors have no say in the ones that we keep.
+func (h *headers) keep(value string) string {
+	if h.keptBytes += len(value); h.keptBytes > maxStringBytes {
+		h.illegal = true
+		return ""
+	}
+	return value
 }
 
 // notePseudo allows each pseudo-header once, and before all other fields.
@@ -71,12 +83,12 @@ func (h *headers) addOrdinary(field hpack.HeaderField) {
 	h.seen |= ordinaryField
 	switch field.Name {
 	case "content-type":
-		h.contentType = field.Value
+		h.contentType = h.keep(field.Value)
 	case "grpc-timeout":
-		h.timeout = field.Value
+		h.timeout = h.keep(field.Value)
 	case "authorization":
 		if h.authorization == "" {
-			h.authorization = field.Value
+			h.authorization = h.keep(field.Value)
 		}
 	case "te":
 		h.illegal = h.illegal || field.Value != "trailers"
