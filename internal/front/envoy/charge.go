@@ -29,16 +29,21 @@ type charging struct {
 // charge fills in the checks' outcomes, and then calls done, perhaps before it
 // returns. An error means that the user may not make the call, and that nothing was charged.
 func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)) {
-	all := plan(checks)
+	all, c := plan(checks), &charging{line, caller, checks, done}
 	if len(all.together) == 0 {
-		all.run(line, caller, done)
+		all.run(line, caller, func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			c.lookAtFailed(all.apart, func() { done(nil) })
+		})
 		return
 	}
 	if err := ask.Vet(caller.User, all.commands()...); err != nil {
 		done(err)
 		return
 	}
-	c := &charging{line, caller, checks, done}
 	if !slices.ContainsFunc(all.apart, (*check).binding) {
 		c.run(all, func() { c.salvage(all.together) })
 		return
@@ -66,6 +71,32 @@ func (c *charging) run(r round, next func()) {
 			}
 		}
 		c.caller = c.caller.FromNow()
+		c.lookAtFailed(r.apart, next)
+	})
+}
+
+// lookAtFailed follows checks that were charged alone. One whose charge failed, say for lack of room
+// for its key, may be a ban or an account that has never paid. A look needs no room, and finds
+// that out. If it finds no reason to refuse, the error stands, since the hits were not counted.
+func (c *charging) lookAtFailed(checks []*check, next func()) {
+	var failed []*check
+	var errs []error
+	for _, one := range checks {
+		if one.binding() && !one.looking && one.hits > 0 && lasts(one.err) {
+			one.looking, failed, errs = true, append(failed, one), append(errs, one.err)
+		}
+	}
+	if len(failed) == 0 {
+		next()
+		return
+	}
+	c.caller = c.caller.FromNow()
+	c.run(round{apart: failed}, func() {
+		for i, one := range failed {
+			if !one.over {
+				one.err = errs[i]
+			}
+		}
 		next()
 	})
 }
@@ -75,7 +106,7 @@ func (c *charging) run(r round, next func()) {
 // each check is looked at by itself, and then charged unless the request is refused.
 func (c *charging) salvage(checks []*check) {
 	if len(checks) == 1 || !lasts(checks[0].err) {
-		c.done(nil)
+		c.lookAtFailed(checks, func() { c.done(nil) })
 		return
 	}
 	onlyLooked := slices.ContainsFunc(checks, func(one *check) bool { return one.looking })

@@ -126,3 +126,13 @@ func TestNearItsTenantsShareAnEmptyBudgetStillRefuses(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestADebtThatCanGrowNoFurtherStillRefuses(t *testing.T) {
+	const rules = "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: always}}]}"
+	conn := dial(t, start(t, rules, Config{}).listen(t), nil)
+	for _, hits := range []string{"9223372036854775807", "9223372036854775807", "2"} {
+		if got := callAs(conn, "", "shop", "account=a hits="+hits); !strings.HasPrefix(got, "OVER_LIMIT") {
+			t.Errorf("%s hits got %s", hits, got)
+		}
+	}
+}
