@@ -47,6 +47,8 @@ type Bounds struct {
 	PeerQueueBytes int
 	// FrontBytes is for the front ends' connections and requests.
 	FrontBytes int64
+	// ReplyReserveBytes is for the long replies that find no room in that: see resp.ReserveBytes.
+	ReplyReserveBytes int64
 	// TenantBytes limits the tenants that may be configured, by their tenant.Set.MemoryBytes.
 	TenantBytes int64
 	// PieceBytes is the unit in which history and saved state move between peers.
@@ -90,6 +92,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	changes := min(buffers/8, diskBytes/10, 512*mib)
 	// What unsettled commands add to the keys comes out of the room for buffers and deltas.
 	unsettled := changes / 2
+	front := min(free/10, buffers/3)
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
@@ -102,7 +105,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 		ChangesBytes: changes, ChunkChangesBytes: changes / 2,
 		QueueBytes:     int(min(free/100, 16*mib)),
 		PeerQueueBytes: int(peerQueue),
-		FrontBytes:     min(free/10, buffers/3),
+		FrontBytes:     front, ReplyReserveBytes: max(front/20, mib),
 		TenantBytes:    max(min((memoryBytes-2*programBytes)/16, 48*mib), memoryBytes/64),
 		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
 		ReadAheadBytes: int(min(buffers/12, 32*mib)),
@@ -117,8 +120,8 @@ func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*
 func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
 	lookups := 3 * int64(b.lookupBytes())          // in buffers that grow by doubling, and as much again that is spare
-	return programBytes + overseeingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.TenantBytes +
-		int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
+	return programBytes + overseeingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
+		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 
 func (b Bounds) storeOptions() checkpoint.Options {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -45,6 +46,17 @@ func claimsAbout(b Bounds, replicas int64) map[string]bool {
 		"there is room for keys":                                b.Machine.Capacity(32) > 10_000,
 		"the read-ahead holds many pieces":                      b.ReadAheadBytes >= 8*b.PieceBytes,
 		"a piece of a transfer fits in a peer's queue":          b.PieceBytes <= b.PeerQueueBytes,
+	}
+}
+
+func TestTheReserveForLongRepliesIsInsideTheBound(t *testing.T) {
+	for memory := int64(minMemoryBytes); memory < 1<<42; memory += memory/2 + 1 {
+		b, _ := planBounds(4<<30, memory, 5)
+		front := b.FrontBytes + resp.ReserveBytes(b.FrontBytes/5) // the buffers have a fifth
+		b.FrontBytes, b.ReplyReserveBytes = 0, 0
+		if peak := b.peakMemoryBytes(5) + front; peak > memory {
+			t.Errorf("a bound of %d bytes can be passed by %d", memory, peak-memory)
+		}
 	}
 }
 

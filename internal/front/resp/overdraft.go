@@ -12,9 +12,8 @@ const (
 	leastReserveBytes = 16 * maxReplyBytes
 )
 
-func newReserve(bufferBytes int64) *share.Pool {
-	return share.NewPool(max(int(bufferBytes/reservePart), leastReserveBytes))
-}
+// ReserveBytes is what a server may hold beyond its Limits.MaxBufferBytes.
+func ReserveBytes(bufferBytes int64) int64 { return max(bufferBytes/reservePart, leastReserveBytes) }
 
 // overdraft is the part of a connection's charge for which its user had no room.
 type overdraft struct {

@@ -64,7 +64,7 @@ func NewServer(config Config) *Server {
 	if config.Browsing == nil {
 		s.config.Browsing = share.NewTurns(1)
 	}
-	s.reserve = newReserve(s.limits.MaxBufferBytes)
+	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying = share.NewTurns(1), share.NewTurns(1)
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
