@@ -22,3 +22,6 @@ decide. Speed was not measured.
 whose calls had 2 MB each, Envoy then queued 10,000 frames and closed the connection, which failed nearly every
 call. The connection's window is 1 MiB again (`rpc.TestTheConnectionsWindowHoldsAFloodOfLargeCallsBack`). That
 flood still makes a third of the calls outlast a timeout of 2 s on four shared cores; with 275 KB each, none did.
+
+**The attack.** Somebody who did not write the mend went through every error that a call can get. A huge number of hits on an account
+in debt still failed it ([360](360-a-full-store-lifted-bans.md)). Floods are [a known issue](363-what-is-left-at-the-front-ends.md).

@@ -11,3 +11,6 @@ it on a page's behalf.
 **The test.** `web.TestAWebPageCannotChargeThroughTheGate`.
 
 **The cost.** The gate can no longer be tried from a browser's address bar. `curl` works as before.
+
+**The attack.** Somebody who did not write the mend had Chromium load a page with manifests, icons, media, pings, reports, beacons,
+forms, WebSockets, redirects, a proxy's headers and posts to the RESP ports. The budget was untouched. No other browser was tried.

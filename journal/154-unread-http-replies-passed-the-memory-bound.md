@@ -13,3 +13,6 @@ same attack now peaks at under 390 MiB.
 **The test.** `web.TestUnreadRepliesAreChargedToTheirUser`, `TestShortRepliesNeedNoRoom`.
 
 **The cost.** A user whose buffers are full gets 503 for replies of over 256 bytes. Speed was not measured.
+
+**The attack.** Somebody who did not write the mend read every endpoint for a long reply that is not paid for, and found none.
+The like mend for RESP had left its reserve outside the plan ([362](362-the-reserve-for-replies-was-outside-the-bound.md)).

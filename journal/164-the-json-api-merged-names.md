@@ -11,3 +11,6 @@ altered a string that is not UTF-8.
 **The test.** `web.TestNamesThatAreNotUnicodeAreRefused`, `TestAStringThatIsNotTextIsShownExactly`.
 
 **The cost.** A client that sent such names is now refused.
+
+**The attack.** Somebody who did not write the mend tried malformed queries, which get 400, and read how the gate's keys and
+`Idempotency-Key` are made. No two names became one.

@@ -16,3 +16,6 @@ and not charged.
 **The cost.** Two more trips to the replicas for such a call. Its charges are then not one step, so in a race
 one limit may be charged while another refuses. With `failure_mode_deny`, a call that fails in this way has
 been charged, and says `UNKNOWN`.
+
+**The attack.** Somebody who did not write the mend named new keys that should have refused: a ban, and an account that had never
+paid. Both got through ([360](360-a-full-store-lifted-bans.md)). A race in the charges can waste one, but admits nobody, since each is judged again.

@@ -10,3 +10,6 @@ has none.
 **The test.** The last call of the story `envoy/testdata/quota_mode`.
 
 **The cost.** None.
+
+**The attack.** Somebody who did not write the mend tried an alternative that allows nothing in a full store. It failed the
+call in place of refusing it ([360](360-a-full-store-lifted-bans.md)).

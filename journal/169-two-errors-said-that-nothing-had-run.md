@@ -14,3 +14,6 @@ two rounds.
 `envoy/testdata/full_store`.
 
 **The cost.** None.
+
+**The attack.** Somebody who did not write the mend read the errors of `FLUSHDB`, the JSON API, and the machine's checks, `TH.ALL`
+and `TH.ONCE`. None that a client can bring about follows a charge.

@@ -16,3 +16,6 @@ reach 525.
 
 **The cost.** When a user's slow readers have used up both, one of its sound connections is closed too if its
 socket cannot take a long reply at once. Its unanswered commands are then unknown. Speed was not measured.
+
+**The attack.** Somebody who did not write the mend had 100 sound clients pipeline reads of 48 KB at the least `--max-memory`, on
+loopback, some after a pause. None was closed. The reserve was outside the plan ([362](362-the-reserve-for-replies-was-outside-the-bound.md)).

@@ -277,3 +277,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 332: [Small jumps were followed](332-small-jumps-were-followed.md)
 - 333: [A start borrowed from fast clocks](333-a-start-borrowed-from-fast-clocks.md)
 - 334: [init on a lost disk that the peers never met](334-init-on-a-disk-that-the-peers-never-met.md)
+- 360: [A full store lifted bans](360-a-full-store-lifted-bans.md)
+- 361: [A stranger kept long headers unpaid](361-a-stranger-kept-long-headers-unpaid.md)
+- 362: [The reserve for replies was outside the bound](362-the-reserve-for-replies-was-outside-the-bound.md)
+- 363: [What is left at the front ends](363-what-is-left-at-the-front-ends.md)

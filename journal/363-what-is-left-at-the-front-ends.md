@@ -1,0 +1,20 @@
+# 363. What is left at the front ends
+
+Two known issues, each with a test in `envoy/known_test.go`:
+
+- **A new visitor in a full store.** Its requests cannot be counted, so no answer admits exactly its limit.
+  `OVER_LIMIT` would let whoever fills the store shut out every new visitor, also where the operator has chosen to
+  admit on failure. So the edge says truthfully that it failed, and `failure_mode_deny` chooses.
+- **A flood.** No answer of ours helps once Envoy has stopped waiting, and a call without room is refused before it is
+  read. The test shows the second, which needs no timing.
+
+Four limits that break no promise:
+
+- **An edge has no `--max-memory`.** The bound is a replica's. An edge's memory is limited by its buffers and by
+  `--max-connections`, as [security](../docs/operating/security.md#what-a-spender-can-still-do) says.
+- **Handshakes from thousands of addresses delay logins.** Nothing tells them from honest ones before they end. Whoever
+  is logged in keeps its place, and the promise about strangers has always named this exception.
+- **A reader can take half of a user's connections,** if that user had them all. Each user is promised an equal
+  part, and keeps it. Otherwise the first to fill a process would shut out the rest. `max_connections` holds a reader to less.
+- **A gRPC or HTTP connection's place is its last user's.** Only a request with that user's secret moves it, never past
+  `max_connections`, and the next request moves it back. Rights and gRPC's buffers go by each request.
