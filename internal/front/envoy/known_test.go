@@ -37,10 +37,12 @@ func TestAFullStoreLimitsANewVisitor(t *testing.T) {
 // The flood is of calls whose long requests are still to come.
 func TestAFloodOfCallsGetsNobodyPastALimit(t *testing.T) {
 	const room = 1 << 20
-	conn := dial(t, start(t, shopAndBank, Config{Buffers: share.NewPool(room)}).listen(t), nil)
+	pool := share.NewPool(room)
+	conn := dial(t, start(t, shopAndBank, Config{Buffers: pool}).listen(t), nil)
 	if err := admitsTooMany(conn, "user=before"); err != nil {
 		t.Fatal(err)
 	}
+	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
 	ctx, hangUp := context.WithCancel(t.Context())
 	defer hangUp()
 	for range 2 * room / callBytes {
