@@ -8,4 +8,20 @@
 
 **The tests.** `poll.TestAStormOfLoneRequestsEndsWithItsCause` and the two tests that went with it are back as they were. `TestAStormEndsThoughTheUsualLoadIsMostOfTheThread`, `TestALineKeepsItsOrderThroughAPause` and `TestWithOneThreadTheLoopRunsEveryConnection` are new.
 
+## Real storms
+
+Replicas, edge and generator had four cores in all, of a machine at a load of 80 to 160, and folders in memory. Callers named no deadline and retried twice. A storm counts if at most 1% failed before it, and as ended if at most 1% failed in each of the third to fifth seconds after its cause.
+
+| cause | callers give up after | where | requests a second | ended |
+|---|---|---|---|---|
+| the replicas stop for 2 s | 250 ms, on 4 or 30 connections | edges of one and two cores, and replicas | 130,000 to 250,000 | 14 of 14 |
+| the same | 20 ms, on 4,000 | replicas | 20,000 | 1 of 1 |
+| the edge stops for 300 ms, or the load is 3.75 times as high for 2 s | 20 ms, on 4,000 | an edge of one core | 20,000 | 2 of 4; the others ended, and failed again in the fifth second |
+| that high load | the same | an edge of two cores | 18,000 | 3 of 3 |
+| either | the same | the same | 24,000 | **8 of 15** |
+
+The last row is close to what those cores could carry: two more runs at that rate failed before any storm, as did all three at 28,000. The generator was itself 0.1 to 0.5 s late in the storms that lasted, so we do not know whose storm it was. It needs a calm host with more cores.
+
+Before the mends, storms like those of the first row did not end in 2 runs of 2 at 130,000 a second through an edge, and nor did a pause of the one-core edge at 12,000.
+
 **The cost.** While a line stands, its oldest connections wait for up to half a second, which callers who would wait that long notice in their p99. That was not measured.
