@@ -18,3 +18,6 @@
 **Tests.** `server.TestAnOldReplicaDoesNotHinderARestoredCluster`, `TestOldMachinesThatCallDoNotDisturbANewCluster` and `TestAReplacedProcessExits`; `peer/card_test.go`; the simulator's `intrude`.
 
 **Cost.** The wire version is 9, and a handshake takes half a round trip more. While two processes claim one id, their peers send everything for it twice. A replica with an empty disk must be able to dial a majority: being called is no longer enough. The effect on speed was not measured.
+
+**The attack.** By reading only: a replica that can be called but cannot dial never learns the name, as said above, and is needed for no majority until it has.
+What is left is an older cluster that [never knew some ids](139-one-restore-erased-a-cluster.md).

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -51,6 +52,20 @@ func TestTwoFastClocksStartWhileTimeLeads(t *testing.T) {
 		c.run(5 * s)
 		if lead := time.Duration(c.stamp(c.machines[0])-noon) - c.elapsed; lead > h+s {
 			return fmt.Errorf("a lead of an hour has become %v", lead)
+		}
+		return nil
+	})
+}
+
+// One fast clock among three looks like two slow ones, and no agreed time limits how wrong a guess would be.
+func TestABareMajorityFoundsAClusterWithAWrongClock(t *testing.T) {
+	knownbug.Expect(t, "A new cluster with a wrong clock may wait for more replicas.", func() error {
+		c := newCluster(t, 5)
+		c.restartAll()
+		c.set(0, h)
+		c.agreed, c.machines[3].down, c.machines[4].down = 0, true, true
+		if c.run(10 * s); !c.machines[0].Known() {
+			return errors.New("three connected replicas have no time")
 		}
 		return nil
 	})
