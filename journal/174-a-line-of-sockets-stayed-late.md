@@ -25,3 +25,7 @@ The last row is close to what those cores could carry: two more runs at that rat
 Before the mends, storms like those of the first row did not end in 2 runs of 2 at 130,000 a second through an edge, and nor did a pause of the one-core edge at 12,000.
 
 **The cost.** While a line stands, its oldest connections wait for up to half a second, which callers who would wait that long notice in their p99. That was not measured.
+
+**The attack.** The model shows a storm that lasts too. It never ends at 98% of a thread's capacity on 4,000 connections, at 95% on 10,000, or at 70% on 40,000.
+The oldest connections are visited within half a second, all too late, and that leaves too few visits for the newest. `TestAStormEndsThoughTheLineIsVeryLong`
+is expected to fail for this, and the README lists it. Whether the real storms above had this cause is not known.

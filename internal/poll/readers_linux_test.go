@@ -1,9 +1,12 @@
 package poll
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // A visit takes this long, however many requests it finds.
@@ -90,6 +93,25 @@ func TestAStormEndsThoughTheUsualLoadIsMostOfTheThread(t *testing.T) {
 		if missed, _ := c.run(time.Second, 0.8); missed > 0 {
 			t.Errorf("on %d connections, %d were missed from two seconds after the storm", connections, missed)
 		}
+	}
+}
+
+// The visits that keep every wait under longestWait are all late, and their callers retry. On
+// so many connections, they leave too few visits for the newest to work the line off.
+func TestAStormEndsThoughTheLineIsVeryLong(t *testing.T) {
+	for connections, load := range map[int]float64{10_000: 0.95, 40_000: 0.7} {
+		knownbug.Expect(t, "Near capacity, a retry storm on thousands of connections can outlast its cause.", func() error {
+			c := newCrowd(connections)
+			if missed, _ := c.run(time.Second/2, load); missed > 0 {
+				t.Fatalf("on %d connections, %d were missed before the storm", connections, missed)
+			}
+			c.run(time.Second, 2.4)
+			c.run(2*time.Second, load)
+			if missed, _ := c.run(time.Second, load); missed > 0 {
+				return fmt.Errorf("on %d connections, %d were missed from two seconds after the storm", connections, missed)
+			}
+			return nil
+		})
 	}
 }
 
