@@ -281,3 +281,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 361: [A stranger kept long headers unpaid](361-a-stranger-kept-long-headers-unpaid.md)
 - 362: [The reserve for replies was outside the bound](362-the-reserve-for-replies-was-outside-the-bound.md)
 - 363: [What is left at the front ends](363-what-is-left-at-the-front-ends.md)
+- 342: [Two tests that waited for room](342-two-tests-that-waited-for-room.md)

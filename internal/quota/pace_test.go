@@ -82,6 +82,9 @@ func TestApplyingReclaimsAsFastAsCommandsAdd(t *testing.T) {
 					if p.run(cmd(i, p.now)) {
 						admitted++
 					} else {
+						if name == "ids" {
+							p.now += idGrace // until then a barrier frees nothing
+						}
 						p.passBarrier()
 					}
 				}

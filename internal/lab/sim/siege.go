@@ -31,6 +31,10 @@ func (s *storm) besiege(attack hostile.Attack) {
 	b := s.newBallast()
 	b.fill()
 	b.remove(spareBatches)
+	// A deleted key keeps its room until a barrier has passed, and the attackers need some to prepare.
+	if !s.runUntil(recoveryLimit, func() bool { return s.fullness() < leastFullness }) {
+		s.failf("the room of the deleted keys does not come back: the fullness is %.2f", s.fullness())
+	}
 	var attackers []*attacker
 	for id := range 2 * s.replicas {
 		// They name no victims, since no front end is here to stop a forgery.
