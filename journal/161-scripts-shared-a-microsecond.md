@@ -9,3 +9,5 @@
 **The test.** `script.TestASlidingLogAdmitsItsLimit`. `sim.TestWatchSeeds` checks the order of `TIME` through faults.
 
 **The cost.** A key's time can be ahead of the stamps by a microsecond for each script of a round. If a hold ends in the middle of a round, the later commits may fail and run again. Not measured.
+
+**The attack.** Somebody else pipelined the script on a real cluster, and the limit was passed as before: see [340](340-a-pipelines-scripts-still-shared-a-microsecond.md). Since then, eight connections with pipelines and transactions through four processes admit exactly 700 under a limit of 700.

@@ -9,3 +9,5 @@
 **The test.** `script.TestARefusalForSizeStandsOnlyWhileTheKeysAreLarge` and `quota.TestReadsThatFitACommitFitItsAbortion`.
 
 **The cost.** Each replica hashes about 512 KiB for such a refusal. Not measured. The names of a call's keys may take about 500 bytes less, of 64 KiB.
+
+**The attack.** Somebody else read the refusal's way to the log, and found no reply that escapes its check. They ran no new case.

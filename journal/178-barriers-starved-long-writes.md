@@ -9,3 +9,5 @@
 **The test.** `script.TestAWriteOfAValueSurvivesABarrier` and `quota.TestOnlyACommitThatUsedTheTimeFailsAtABarrier`. The same pipeline now makes 567 writes a second, against 1,165 under a bound of 1 GiB. With `EX` on each `SET`, which uses the time, it makes 468 against 1,105. Each figure is one run on a busy machine.
 
 **The cost.** A commit is a byte longer.
+
+**The attack.** Somebody else went through each op that a timeless commit may hold, and compared drafted commands with the same run alone, with more watched buckets among them. None depended on the time. The rates were not measured again.

@@ -8,6 +8,6 @@
 
 Reading this code showed one more fault. A refused take at a much faster rate could round a bucket's debt to nothing. That removed the key without a step, perhaps at the very time of its mark, and the watcher missed it. Such a debt is now a nanosecond at least.
 
-**The test.** `quota.TestAReaderOfABucketLeavesItsVersion` and `quota.TestWhatChangesAVersion`.
+**The test.** `quota.TestAReaderOfABucketLeavesItsVersion`, `quota.TestNothingThatAReaderSendsChangesAVersion` and `quota.TestWhatChangesAVersion`.
 
 **The cost.** A `WATCH` of a bucket delays its refill by less than a nanosecond. No record is larger than it could be before.

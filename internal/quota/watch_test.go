@@ -116,6 +116,39 @@ func TestAReaderOfABucketLeavesItsVersion(t *testing.T) {
 	}
 }
 
+func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
+	t.Parallel()
+	watchedKinds := map[EntryKind]int{}
+	for seed := range uint64(2500) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range w.IntN(12) {
+			w.event().applyTo(m)
+		}
+		apply(m, parse(pick(w, "get a", "take a 1 3 100", "window a 1 3 100")), w.stamp())
+		watched, stamp := versionOf(t, m, "watch a 1", w.stamp()), w.stamp()
+		read := w.valid(func() command.Command {
+			c := w.op(pick(w, command.KindInspect, command.KindInspect, command.KindGet, command.KindPTTL, command.KindWatch))
+			return pick(w, c, c.Strict(), groupOf(command.KindMulti, c, w.op(command.KindGet)))
+		})
+		var c cell
+		m.stamp = m.timeOfReads(ReadsOf(read), stamp) // the latest time that the reader can reach
+		m.table.Hash(&m.partKey, spaceKeys, []byte("a"))
+		// A key or a hold that ends by then counts as a write.
+		if m.fetch(&c, &m.partKey); !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) {
+			continue
+		}
+		watchedKinds[c.kind]++
+		if apply(m, read, stamp); versionOf(t, m, "watch a 0", stamp) != watched {
+			t.Fatalf("seed %d: %v changed the version of a %v", seed, read, c.kind)
+		}
+	}
+	for _, kind := range []EntryKind{EntryNothing, EntryCounter, EntryBucket, EntryWindow} {
+		if watchedKinds[kind] == 0 {
+			t.Errorf("no %v was watched", kind)
+		}
+	}
+}
+
 func TestAMarkOutlivesBarriersAndRestarts(t *testing.T) {
 	m := NewMachine(worldConfig)
 	apply(m, parse("set counter 5"), epoch)
