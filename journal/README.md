@@ -282,3 +282,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 362: [The reserve for replies was outside the bound](362-the-reserve-for-replies-was-outside-the-bound.md)
 - 363: [What is left at the front ends](363-what-is-left-at-the-front-ends.md)
 - 342: [Two tests that waited for room](342-two-tests-that-waited-for-room.md)
+- 380: [A held-up command went round for ever](380-a-held-up-command-went-round-for-ever.md)
+- 381: [A command in doubt waited for its own room](381-a-command-in-doubt-waited-for-its-own-room.md)

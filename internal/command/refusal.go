@@ -49,6 +49,9 @@ func (r Reply) IsForShare() bool {
 // sent. Another try may have run meanwhile, and been forgotten.
 var HeldUp = AppendError(nil, CodeTryAgain, "the command was held up for too long to tell whether it is a repeat; it did not run")
 
+// IsHeldUp reports that reply.
+func (r Reply) IsHeldUp() bool { return bytes.Equal(r, HeldUp) }
+
 const textTooLongLived = "ttl_ms is longer than this cluster allows: "
 
 // TooLongLived is a proposer's refusal of an id or a hold that would live longer than a flag allows.

@@ -137,3 +137,13 @@ func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALargeValueThatFitsAShareIsTaken(t *testing.T) {
+	knownbug.Expect(t, "A tenant's large command can get `OOM` though it would fit the share.", func() error {
+		l := newTenantsLanes(sharing(128<<10, "a:"))
+		if reply := l.do(putting(l.m, l.now, "a:k", make([]byte, 40<<10), 0)); reply.IsForShare() {
+			return fmt.Errorf("with nothing used, it gets %v", reply)
+		}
+		return nil
+	})
+}

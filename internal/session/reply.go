@@ -31,6 +31,8 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			code = command.CodeNoPerm // one replica's rule, which another may not have yet
 		} else if command.Reply(reply).IsHurried() {
 			code = command.CodeOOM // one tenant's trouble, and no sign that the replica is shedding
+		} else if command.Reply(reply).IsHeldUp() {
+			code = command.CodeOOM // this command's trouble, which no later try of it can escape
 		}
 		if !command.Reply(reply).IsCrowded() {
 			c.learn(now, l, tag, code)

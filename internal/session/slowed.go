@@ -17,7 +17,10 @@ func (c *Client) onlySlowed(now time.Duration, cmd *pending) bool {
 // would only crowd the others too, so those that are out get the time to be refused.
 func (c *Client) awaitRoom(now time.Duration, cmd *pending) {
 	cmd.holding.Calls.Restart()
-	cmd.awaitsRoom, cmd.giveUpAt = true, now+c.config.Deadline
+	// A command that may have run keeps its number, and with it the room that it waits for. So its time must end.
+	if !cmd.awaitsRoom {
+		cmd.awaitsRoom, cmd.giveUpAt = true, now+c.config.Deadline
+	}
 	if cmd.retryAt = now + c.jitter(timeouts.LongestRetry); cmd.open > 0 {
 		cmd.retryAt += c.config.Timeout
 	}

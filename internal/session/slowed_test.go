@@ -121,3 +121,44 @@ func TestAnOutageFailsOnlyThoseWhosePatienceItOutlasts(t *testing.T) {
 		s.wantAnswer(uint64(tag), command.CodeClusterDown)
 	}
 }
+
+// refuseWhileItsUserIsServed gives every copy of a pipeline's call the same refusal, while
+// another connection of that user has its reads answered. It returns how many copies there were.
+func (s *script) refuseWhileItsUserIsServed(refusal command.Reply, until time.Duration) (copies int) {
+	for other := new(Source); s.answers[0] == nil && s.now < until; s.wait(10 * ms) {
+		s.Submit(s.now, other, submit.Pack(nil).Append(uint64(s.now)+1, get("k")), submit.Terms{})
+		for _, w := range s.take() {
+			if w.command.IsRead() {
+				s.reply(w, ok)
+			} else {
+				copies++
+				s.reply(w, refusal)
+			}
+		}
+	}
+	return copies
+}
+
+// It keeps its time of arrival, so every later try would be held up too.
+func TestADeepPipelineHearsAtOnceThatACommandWasHeldUp(t *testing.T) {
+	s := newScript(t, Config{Replicas: 3})
+	s.submitCalls(1)
+	if copies := s.refuseWhileItsUserIsServed(command.HeldUp, time.Minute); copies > len(s.links) {
+		t.Errorf("it was sent %d times", copies)
+	}
+	s.wantAnswer(0, command.CodeTryAgain)
+	for i := range s.links {
+		if s.links[i].health(s.now) == Shedding {
+			t.Errorf("replica %d is blamed", i)
+		}
+	}
+}
+
+// It keeps its number, which holds back the very acknowledgements that would make room for it.
+func TestACommandInDoubtDoesNotWaitForRoomForEver(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	s.submitCalls(1)
+	s.LinkDown(s.now, s.waitForOne().replica)
+	s.refuseWhileItsUserIsServed(command.SessionsCrowded, s.now+s.config.Deadline+time.Second)
+	s.wantAnswer(0, command.CodeUnknown)
+}
