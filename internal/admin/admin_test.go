@@ -195,3 +195,17 @@ func TestOnlyAnAdminSeesOtherUsersCallers(t *testing.T) {
 		}
 	}
 }
+
+// Only a caller that has every chunk can tell that just the peers' word is missing, and try again.
+func TestABackupThatIsCutShortSendsAllThatItHas(t *testing.T) {
+	r := newVoter(0)
+	r.backupBytes, r.backupErr = 100, replica.ErrUnmatched
+	body, err := status.Client{}.Do(t.Context(), http.MethodPost, listen(t, Config{Replica: r}), "/admin/backup")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	if got, err := io.ReadAll(body); len(got) != r.backupBytes || !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("%d bytes came, and then %v", len(got), err)
+	}
+}

@@ -26,6 +26,9 @@ func oneAtATime(serve http.HandlerFunc) http.HandlerFunc {
 // download gives each write its own deadline.
 type download struct{ http.ResponseWriter }
 
+// Unwrap lets a ResponseController flush it.
+func (d download) Unwrap() http.ResponseWriter { return d.ResponseWriter }
+
 func (d download) Write(p []byte) (int, error) {
 	http.NewResponseController(d.ResponseWriter).SetWriteDeadline(time.Now().Add(timeouts.DownloadStall))
 	return d.ResponseWriter.Write(p)
