@@ -40,12 +40,9 @@ func Restore(dir string, id, replicas int, f format.Number, origin []byte, fill 
 	})
 }
 
-// Inspect shows the saved state in a stopped replica's folder.
+// Inspect shows the saved state in a stopped replica's folder, and writes nothing there.
 func Inspect(dir string, look func(*checkpoint.Store) error) error {
-	if _, err := os.Stat(dir); err != nil { // opening would create it
-		return err
-	}
-	folder, err := disk.OpenOS(dir)
+	folder, err := disk.OpenReadOnly(dir)
 	if err != nil {
 		return err
 	}
@@ -60,7 +57,7 @@ func Inspect(dir string, look func(*checkpoint.Store) error) error {
 // CopyWithLog copies a stopped replica's folder to an empty one, and there saves the commands that
 // only its log holds, for Inspect. The original is left as it is, since it may be all that there is.
 func CopyWithLog(dir, to string) error {
-	source, err := disk.OpenOS(dir)
+	source, err := disk.OpenReadOnly(dir)
 	if err != nil {
 		return err
 	}

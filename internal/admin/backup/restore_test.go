@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -169,5 +170,16 @@ func TestSalvageHasTheCommandsThatOnlyTheLogHolds(t *testing.T) {
 	survivor.Kill()
 	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got.Keys != 2 {
 		t.Errorf("salvaged %v (%v)", got, err)
+	}
+}
+
+func TestSalvageWritesNothingToTheFolder(t *testing.T) {
+	t.Parallel()
+	mistaken := t.TempDir()
+	if _, err := backup.Salvage(mistaken, filepath.Join(t.TempDir(), "salvaged"), unwatched); err == nil {
+		t.Error("an empty folder was salvaged")
+	}
+	if left, err := os.ReadDir(mistaken); err != nil || len(left) > 0 {
+		t.Errorf("it has left %v (%v)", left, err)
 	}
 }

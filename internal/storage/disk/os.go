@@ -65,7 +65,12 @@ func takeLock(dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	return hold(dir, lock, unix.LOCK_EX)
+}
+
+// hold locks an open file, or closes it.
+func hold(dir string, lock *os.File, how int) (*os.File, error) {
+	err := unix.Flock(int(lock.Fd()), how|unix.LOCK_NB)
 	if err == nil {
 		return lock, nil
 	}
