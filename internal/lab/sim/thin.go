@@ -37,7 +37,7 @@ const packetBytes = 512
 
 // transmit is send, by way of whatever limits a frame's size and speed.
 func (w *world) transmit(from, to int, frame []byte, bulk bool) {
-	if w.maxDiskBytes > 0 && w.maxMemoryBytes == 0 && len(frame) > mostFrameBytes {
+	if w.maxDiskBytes > 0 && len(frame) > mostFrameBytes && len(frame) > w.realBounds().PeerQueueBytes {
 		w.failf("replica %d sent a frame of %d bytes", from, len(frame))
 	}
 	t := w.thin
