@@ -18,3 +18,5 @@ the first may fill the last chunks, and the second the first ones.
 
 **The cost.** Compression saves writing, and no longer room. A full store whose keys compress to half now merges
 about twice as often, like one whose keys do not compress. Not measured. No format changed.
+
+**The attack.** Three replicas, from the least bounds to 1 GiB, with all keys in 32 chunks: values of 48 KiB that came, went and changed between random and constant, through wipes, rot, crashes and backups. No folder passed its bound.

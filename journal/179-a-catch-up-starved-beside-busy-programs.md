@@ -10,3 +10,5 @@ peer must outrun. And each step was credited with what it was allowed, which gre
 **The test.** `catchup.TestFoldingCompetesForCoresWhenThePeerWouldNotGain`. Between processes the replica is now back in 3 s.
 
 **The cost.** Under heavy writes a donor competes with commands sooner. It still rests half the time. Not measured.
+
+**The attack.** On crowded cores and under writes of 48 KiB values, a wiped replica was back within 3 s in small stores, and within 14 s in a full one of 1 GiB.

@@ -9,3 +9,5 @@
 **The test.** `sim.TestAReadErrorThatPassesNeedsNoRestart`.
 
 **The cost.** A folder that is truly damaged is read again and again while the majority is missing, for at most half of the time.
+
+**The attack.** Replicas were killed within seconds of rot, under load, and each came back. Reading found no way for a second look to harm a folder. Passing errors were not tried between processes.

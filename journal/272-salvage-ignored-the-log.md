@@ -10,3 +10,5 @@ If the copy or the replay fails, it says so and gives the saved state as before.
 **The test.** `backup.TestSalvageHasTheCommandsThatOnlyTheLogHolds`.
 
 **The cost.** It needs room for a copy of the folder beside the file, and memory for the keys. Not measured.
+
+**The attack.** Folders that were killed under load were salvaged whole, and with one file garbled, halved or removed. No state was wrong, and each that was older said so. But it could [write to the folder](352-salvage-wrote-to-the-folder.md).

@@ -284,3 +284,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 342: [Two tests that waited for room](342-two-tests-that-waited-for-room.md)
 - 380: [A held-up command went round for ever](380-a-held-up-command-went-round-for-ever.md)
 - 381: [A command in doubt waited for its own room](381-a-command-in-doubt-waited-for-its-own-room.md)
+- 350: [A backup that could have been tried again was not](350-a-backup-that-could-be-tried-again-was-not.md)
+- 351: [One tenant could fill a chunk for all](351-one-tenant-could-fill-a-chunk-for-all.md)
+- 352: [Salvage wrote to the folder](352-salvage-wrote-to-the-folder.md)

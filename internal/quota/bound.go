@@ -54,19 +54,6 @@ func (c Config) limitsWithin(room Footprint) limits {
 	}
 }
 
-// crowdedBytes is the size at which one chunk takes nothing new. A chunk is folded, sent and loaded whole,
-// so the bounds hold only while each is a small part of the state. Chance does not come near this, nor does
-// a client with all that SCAN shows. It is for one that has found some other way to tell chunks apart.
-func (c Config) crowdedBytes() int64 {
-	const timesItsShare, leastBytes = 32, 1 << 20
-	if c.Chunks <= timesItsShare || c.MaxMemoryBytes == 0 && c.MaxSnapshotBytes == 0 {
-		return 0
-	}
-	bounds := c.bounds()
-	all := min(bounds.MemoryBytes, bounds.SnapshotBytes)
-	return max(all/int64(c.Chunks)*timesItsShare, min(all/16, leastBytes)) // a few large values are no crowd
-}
-
 // The most memory that a record takes beyond its name, and its reply if it has one.
 const (
 	keyMemoryBytes  = table.SmallRecordOverheadBytes + maxValueBytes + table.IndexBytesPerRecord

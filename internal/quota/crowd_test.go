@@ -1,10 +1,12 @@
 package quota
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // A client has somehow learned which names share a chunk.
@@ -44,5 +46,112 @@ func TestNoChunkBecomesMoreThanASmallPartOfTheState(t *testing.T) {
 		if l.do(c.command(next(false))).Code() == command.CodeOOM || l.do(set([]byte("k"))).Code() == command.CodeOOM {
 			t.Errorf("a chunk that is crowded with %v entries refuses what does not add to it", c.entry(nil).Kind)
 		}
+	}
+}
+
+// crowder makes up names that fall in one chunk.
+type crowder struct {
+	*lanes
+	tried int
+}
+
+// At 64 MiB the commands in flight are as small a part of the bound as they get.
+func newCrowder(t *testing.T, tenants ...string) *crowder {
+	c := &crowder{lanes: newLanes(Config{Chunks: 1024, MaxMemoryBytes: 128 << 20, MaxSnapshotBytes: 64 << 20, OffHeap: true})}
+	t.Cleanup(c.m.Close)
+	if tenants != nil {
+		c.m.SetTenants(sharing(8<<20, tenants...))
+	}
+	return c
+}
+
+func (c *crowder) name(kind EntryKind, prefix string) string {
+	for {
+		c.tried++
+		if name := fmt.Append(nil, prefix, c.tried); c.m.ChunkOf(&Entry{Kind: kind, Key: name}) == 7 {
+			return string(name)
+		}
+	}
+}
+
+// crowd has every proposer admit all the long values that it will, until none does.
+func (c *crowder) crowd(prefix string) (names []string) {
+	next := func() command.Command {
+		names = append(names, c.name(EntryCounter, prefix))
+		return putting(c.m, epoch, names[len(names)-1], make([]byte, 16<<10), 0)
+	}
+	for c.flood(next) > 0 {
+		c.land()
+	}
+	return names
+}
+
+func (c *crowder) isRefused(prefix string) bool {
+	return c.do(parse("add "+c.name(EntryCounter, prefix)+" 1")).Code() == command.CodeOOM
+}
+
+func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"a:", "common:"} {
+		c := newCrowder(t, "a:", "b:")
+		names := c.crowd(prefix)
+		if !c.isRefused(prefix) || c.isRefused("b:") {
+			t.Errorf("after %q has crowded a chunk, it is not the only one to be refused", prefix)
+		}
+		// The counts must follow a change of the tenants, and of who has the chunk.
+		c.m.SetTenants(sharing(8<<20, "b:", "a:"))
+		c.m.SweepAll()
+		for c.m.recount != nil {
+			c.m.recountSome()
+		}
+		if !c.isRefused(prefix) || c.isRefused("b:") {
+			t.Errorf("after the tenants have changed, %q is not the only one to be refused", prefix)
+		}
+		for _, name := range names {
+			c.do(parse("del " + name))
+		}
+		c.m.SweepAll()
+		if c.crowd("b:"); c.isRefused(prefix) || !c.isRefused("b:") {
+			t.Errorf("after %q has left the chunk to another, that is not the only one to be refused", prefix)
+		}
+	}
+}
+
+func TestTenantsThatCrowdAChunkTogetherHurtOnlyThemselves(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "Tenants that act together can get a few of another's new keys refused.", func() error {
+		tenants := []string{"a:", "b:", "c:", "d:", "e:", "victim:"}
+		c := newCrowder(t, tenants...)
+		for _, prefix := range tenants[:5] {
+			c.crowd(prefix)
+		}
+		if c.isRefused("victim:") {
+			return errors.New("a tenant with an empty share gets OOM")
+		}
+		return nil
+	})
+}
+
+func TestAFullChunkStillRepeatsItsIDs(t *testing.T) {
+	t.Parallel()
+	c := newCrowder(t)
+	once := parse("once " + c.name(EntryOnce, "") + " 999999 incrby k 1")
+	first := c.do(once).String()
+	for c.do(putting(c.m, epoch, c.name(EntryCounter, ""), make([]byte, 16<<10), 0)).Code() != command.CodeOOM {
+	}
+	if again := c.do(once).String(); again != first {
+		t.Errorf("an id that gave %s now gives %s", first, again)
+	}
+}
+
+func TestChunksAreLimitedByTheSmallestReplica(t *testing.T) {
+	t.Parallel()
+	c, least := newCrowder(t), Footprint{8 << 20, 8 << 20}
+	c.m.Confine(least)
+	for _, a := range c.admissions {
+		a.Confine(least)
+	}
+	if c.crowd(""); c.m.table.ChunkBytes(7) > least.SnapshotBytes/7 {
+		t.Errorf("one chunk has %d bytes", c.m.table.ChunkBytes(7))
 	}
 }

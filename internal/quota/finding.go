@@ -58,7 +58,7 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 				need = needRenewal // it runs only if the id ends first
 			}
 			m.table.Hash(&key, spaceOnce, id)
-			dst = m.find(append(dst, found{need: m.orCrowded(need, &key)}), command.NewReader(body), stamp, need)
+			dst = m.find(append(dst, found{need: m.orCrowded(need, &key, id)}), command.NewReader(body), stamp, need)
 		case kind.IsGroup():
 			r.Group()
 		default:
@@ -71,24 +71,6 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 		}
 	}
 	return dst
-}
-
-// orCrowded raises the need of a record in a crowded chunk. A renewal counts: another replica may have swept it.
-func (m *Machine) orCrowded(n need, key *table.Key) need {
-	if n > needNothing && m.table.Crowded(key) {
-		return needCrowded
-	}
-	return n
-}
-
-func (m *Machine) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
-	if op.Kind == command.KindReserve && m.table.AnyCrowded() {
-		holdKey := m.holdKey(op.Key, op.Hold)
-		if n = m.orCrowded(n, &holdKey); m.table.Get(key) != nil {
-			return n
-		}
-	}
-	return m.orCrowded(n, key)
 }
 
 func (f Finding) greatest() (most need) {

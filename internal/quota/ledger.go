@@ -61,12 +61,17 @@ func (l *ledger) tenantOf(key []byte) int {
 	return l.tenants.Of(name)
 }
 
-// count adds room to the tenant of a record. A hold belongs to the tenant of its key.
-func (l *ledger) count(space table.Space, name []byte, room Footprint) {
+// tenantOfRecord gives a hold to the tenant of its key.
+func (l *ledger) tenantOfRecord(space table.Space, name []byte) int {
 	if space == spaceHolds {
 		name, _ = splitHoldName(name)
 	}
-	if i := l.tenantOf(name); i != tenant.None {
+	return l.tenantOf(name)
+}
+
+// count adds room to the tenant of a record.
+func (l *ledger) count(space table.Space, name []byte, room Footprint) {
+	if i := l.tenantOfRecord(space, name); i != tenant.None {
 		l.add(i, room)
 	}
 }
@@ -139,6 +144,7 @@ func (m *Machine) SetTenants(tenants *tenant.Set) {
 	default:
 		m.recount = &recount{ledger: emptyLedger(tenants)}
 	}
+	m.crowds.parts = nil
 	if m.table.Watch(nil); tenants != nil {
 		m.table.Watch(m.countRecord)
 	}
@@ -146,6 +152,7 @@ func (m *Machine) SetTenants(tenants *tenant.Set) {
 
 func (m *Machine) countRecord(space table.Space, at table.Position, name []byte, valueBytes int, sign int64) {
 	m.countForTenant(space, at, name, recordFootprint(space, len(name), valueBytes).times(sign))
+	m.countInCrowd(space, at.Chunk(), name, sign*table.Weight(len(name), valueBytes))
 }
 
 // countOpaque counts an opaque value that comes or goes.
@@ -172,7 +179,7 @@ func (m *Machine) recountSome() (more bool) {
 	}
 	for segments := 0; segments < stepSegments && visited < stepRecords; segments++ {
 		if r.position = m.table.Walk(r.position, visit); r.position == 0 {
-			m.ledger, m.recount = r.ledger, nil
+			m.ledger, m.recount, m.crowds.parts = r.ledger, nil, nil
 			return false
 		}
 	}

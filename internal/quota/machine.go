@@ -32,7 +32,7 @@ type Config struct {
 }
 
 func (c Config) table() table.Config {
-	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes, CrowdedBytes: c.crowdedBytes()}
+	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes}
 }
 
 // Machine is the replicated state: keys, holds, TH.ONCE ids and client
@@ -53,6 +53,7 @@ type Machine struct {
 	opaque      Footprint // what opaque values take beyond what any key does
 	ledger      ledger
 	recount     *recount // nil unless the tenants have changed
+	crowds      crowds
 	changes     changeLog
 	writes      writeSums
 	sweeper     sweeper
@@ -90,6 +91,7 @@ func NewMachine(config Config) *Machine {
 		changes:  newChangeLog(config),
 	}
 	m.deadlines.table, m.sweeper.records.paid = m.table, m.fixed
+	m.Confine(config.Room())
 	return m
 }
 

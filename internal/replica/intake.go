@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -47,6 +48,8 @@ type intake struct {
 	// which the executor's worker has. That is left for what lookups cannot take: the question
 	// whether a session has room, and a command that is too large to set aside.
 	awaitsMachine bool
+	// machineRoom is what the machine has been confined to. It is zero while that is its own room.
+	machineRoom quota.Footprint
 }
 
 // propose sends the batches that are due, unless there is an obstacle. It returns when the next is due.
@@ -299,7 +302,14 @@ func (in *intake) countRefusal(refusal command.Reply) {
 }
 
 // confine keeps new keys within the room that every replica has.
-func (in *intake) confine() { in.admission.Confine(in.beacons.LeastRoom(in.Bounds.Machine.Room())) }
+func (in *intake) confine() {
+	room := in.beacons.LeastRoom(in.Bounds.Machine.Room())
+	in.admission.Confine(room)
+	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
+		in.machineRoom = room
+		in.executor.Do(func(m *quota.Machine) { m.Confine(room) }, nil)
+	}
+}
 
 // forgetSettled frees the room that was kept for batches which are now in the base.
 func (in *intake) forgetSettled() { in.unsettled.settle(in.paxos.Settled()) }

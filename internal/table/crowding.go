@@ -1,7 +1,7 @@
 package table
 
-// recordWeight is what a record counts for beyond its own bytes, so that many small ones crowd a chunk too.
-const recordWeight = 32
+// Weight is what a record counts for in its chunk. That is more than its bytes, so that many small ones crowd it too.
+func Weight(nameBytes, valueBytes int) int64 { return int64(headerBytes + nameBytes + valueBytes + 32) }
 
 // crowding counts each chunk's bytes, and the chunks that have too many. The zero value counts nothing.
 type crowding struct {
@@ -10,11 +10,18 @@ type crowding struct {
 	crowded int
 }
 
-func newCrowding(config Config) crowding {
-	if config.CrowdedBytes == 0 {
-		return crowding{}
+// SetCrowdedBytes sets the size at which a chunk counts as crowded. The first call must find the table empty.
+func (t *Table) SetCrowdedBytes(limit int64) {
+	c := &t.crowding
+	if c.bytes == nil {
+		c.bytes = make([]int64, len(t.chunks))
 	}
-	return crowding{bytes: make([]int64, config.Chunks), limit: config.CrowdedBytes}
+	c.limit, c.crowded = limit, 0
+	for _, bytes := range c.bytes {
+		if bytes >= limit {
+			c.crowded++
+		}
+	}
 }
 
 func (c *crowding) reset() {
@@ -36,10 +43,8 @@ func (c *crowding) add(chunk int, bytes int64) {
 	}
 }
 
-// AnyCrowded reports whether some chunk has reached Config.CrowdedBytes.
+// AnyCrowded reports whether some chunk is crowded.
 func (t *Table) AnyCrowded() bool { return t.crowding.crowded > 0 }
 
-// Crowded reports whether the key's chunk has.
-func (t *Table) Crowded(k *Key) bool {
-	return t.AnyCrowded() && t.crowding.bytes[k.Chunk()] >= t.crowding.limit
-}
+// ChunkBytes is the sum of the Weight of a chunk's records. It is known only after SetCrowdedBytes.
+func (t *Table) ChunkBytes(chunk int) int64 { return t.crowding.bytes[chunk] }

@@ -17,6 +17,9 @@ const (
 // ChunkStart is the first position in a chunk.
 func ChunkStart(chunk int) Position { return Position(chunk) << tagBits }
 
+// Chunk is the chunk that it lies in.
+func (p Position) Chunk() int { return p.chunk() }
+
 func (p Position) chunk() int  { return int(p >> tagBits) }
 func (p Position) tag() uint32 { return uint32(p & (1<<tagBits - 1)) }
 

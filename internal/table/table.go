@@ -45,8 +45,6 @@ type Config struct {
 	// ExpectedBytes is a hint for how much address space to reserve off the
 	// heap, and how many zones to have.
 	ExpectedBytes int64
-	// CrowdedBytes is the size at which a chunk counts as crowded. Zero means never.
-	CrowdedBytes int64
 }
 
 // Table maps keys to values.
@@ -79,12 +77,11 @@ func New(config Config) *Table {
 		panic(fmt.Sprintf("table: %d chunks is not a power of two up to 2^24", config.Chunks))
 	}
 	return &Table{
-		arena:    newArena(config),
-		slabs:    newSlabs(config),
-		chunks:   make([]directory, config.Chunks),
-		shift:    uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
-		version:  1,
-		crowding: newCrowding(config),
+		arena:   newArena(config),
+		slabs:   newSlabs(config),
+		chunks:  make([]directory, config.Chunks),
+		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
+		version: 1,
 	}
 }
 
@@ -228,7 +225,7 @@ func (t *Table) move(from, to offset) {
 }
 
 func (t *Table) count(chunk int, r record, sign int64) {
-	t.crowding.add(chunk, sign*int64(r.bytes()+recordWeight))
+	t.crowding.add(chunk, sign*Weight(r.nameBytes(), r.valueBytes()))
 	usage := &t.usage[r.space()]
 	usage.Records += sign
 	usage.NameBytes += sign * int64(r.nameBytes())
