@@ -16,4 +16,4 @@ and `checkpoint.TestALoadGoesInPartsAndEndsAtTheFirstThatIsRefused`.
 **The cost.** The label has a new field. Raised bounds give no room until every replica has run with them, so one that is lost must be replaced first.
 A load waits for its slowest chunk after each part; not measured.
 
-**The attack.** By reading only. The limit on a chunk did not follow the smallest replica: see [entry 351](351-one-tenant-could-fill-a-chunk-for-all.md).
+**The attack.** A start on 340 MiB of keys with `--max-memory 160MiB` refused at 103 MiB, and lost nothing. But the limit on a chunk did not follow the smallest replica: see [entry 351](351-one-tenant-could-fill-a-chunk-for-all.md).
