@@ -13,3 +13,5 @@ That alone still let floods of small commands reach 1.20 times a share, with no 
 **Tests.** `TestLargeCommandsAtEveryProposerCannotPassAShare` and `TestAProposerThatIsARoundAheadCannotPassAShare`. Two older tests no longer allow 4,000 bytes beyond the sixteenth.
 
 **Cost.** No command can take more than a fifth of what is left of a share. So a tenant that sends only large commands gets `OOM` early: with ten keys of 500 bytes in each, at 85% of 128 KiB. A value of 48 KiB needs about 320 KiB free. A loader that takes a large part of a share within half a second gets `TRYAGAIN` sooner than it did.
+
+**The attack.** A tenant is now refused some commands that would fit its share. That is a known issue, and `TestALargeValueThatFitsAShareIsTaken` is expected to fail.

@@ -287,3 +287,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 350: [A backup that could have been tried again was not](350-a-backup-that-could-be-tried-again-was-not.md)
 - 351: [One tenant could fill a chunk for all](351-one-tenant-could-fill-a-chunk-for-all.md)
 - 352: [Salvage wrote to the folder](352-salvage-wrote-to-the-folder.md)
+- 382: [Many guests filled the room for sessions](382-many-guests-filled-the-room-for-sessions.md)

@@ -26,6 +26,8 @@ const (
 	littleBytes = 4 << 10
 	// shortReplyBytes is more than any single op answers, unless it shows a string.
 	shortReplyBytes = 256
+	// Once there are fewGuests, a call alone makes no more. The least bounds have room for dozens of such edges.
+	fewGuests       = 128
 	tendGuestsEvery = time.Second
 	// usualRoomBytes stands for the room of a link whose replica has not told it.
 	usualRoomBytes = 4 << 20
@@ -42,6 +44,14 @@ type guests struct {
 func (c *Client) makeGuest(cmd *pending) {
 	if c.config.HasUsers && cmd.holding.Guest == command.Nobody {
 		cmd.holding.Guest = command.OwnerOf(cmd.source.User())
+	}
+}
+
+// invite is makeGuest for a user who has only sent a call. That may be slow, but so far it has taken little room.
+func (c *Client) invite(cmd *pending) {
+	g := &c.guests
+	if len(g.all) < fewGuests || cmd.holding.Guest == command.Nobody && g.byOwner[command.OwnerOf(cmd.source.User())] != nil {
+		c.makeGuest(cmd)
 	}
 }
 

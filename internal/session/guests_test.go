@@ -180,3 +180,27 @@ func TestSlowScriptsCannotFillALink(t *testing.T) {
 		})
 	}
 }
+
+// Sessions outlast their use by minutes, and enough of them leave no room for anybody's writes.
+func TestACrowdOfLightUsersDoesNotGetASessionEach(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	call := func(user string, reply command.Reply) command.Owner {
+		s.submitAs(user, callOf(10))
+		w := s.waitForOne()
+		s.reply(w, reply)
+		return w.command.Owner()
+	}
+	owners := map[command.Owner]bool{}
+	for i := range 4 * fewGuests {
+		owners[call(fmt.Sprint("user", i), ok)] = true
+	}
+	if len(owners) > fewGuests+1 {
+		t.Errorf("%d users have sessions", len(owners))
+	}
+	if s.wait(time.Minute); call("user0", ok) != command.OwnerOf("user0") {
+		t.Error("a guest does not use the session that it has")
+	}
+	if call("mallory", longString()); call("mallory", ok) != command.OwnerOf("mallory") {
+		t.Error("one who gets long replies takes another's room")
+	}
+}

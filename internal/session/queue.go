@@ -72,8 +72,10 @@ func (c *Client) nextQueued(now time.Duration) *pending {
 		}
 		cmd := c.newCommand(next, runnerBytes)
 		cmd.inCallLimit = inCallLimit
-		if hasCall || cmd.holding.Bytes > littleBytes {
+		if cmd.holding.Bytes > littleBytes {
 			c.makeGuest(cmd)
+		} else if hasCall {
+			c.invite(cmd)
 		}
 		c.queue.Take()
 		return cmd
