@@ -15,7 +15,7 @@ later marks is gone. This holds for any number of replicas and of such disks, an
 `TestRotBesideAGarbledWriteNeverShortensTheLog`; `TestLosingTheEndOfTheRingIsDamage`. `FuzzReplay` no longer lets a log seem shorter.
 The planted bugs are "a rotten last group that is taken for a torn write" and "an end of the log that is acknowledged before it is synced".
 
-**The cost.** The second sync, which the other entry measures.
+**The cost.** The second sync, as in the other entry.
 
 **The attack.** Somebody who had not written this went through a tail file that is old, missing or damaged at each step of a write. No single fault shortens
 the log. It takes two on one disk, such as an old tail file and rot in the very next group.

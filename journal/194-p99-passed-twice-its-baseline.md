@@ -16,3 +16,5 @@ measured runs broke it in that way.
 with folders in memory and with a build that saves nothing.
 
 **The test.** `sim.TestP99StaysWithinTwiceTheUsualDuringACheckpoint`, whose half with the slow disk is expected to fail.
+
+**The cost.** Nothing was changed.
