@@ -22,7 +22,7 @@ const labelFile = "label"
 
 // label says whose folder this is. It is written last when a folder is
 // formatted and removed first when one is given up, so a folder without it
-// counts as empty whatever else it holds.
+// counts as empty, whichever of a replica's other files it holds.
 type label struct {
 	// format is at least that of everything in the folder. It stays first in every format.
 	format       format.Number
