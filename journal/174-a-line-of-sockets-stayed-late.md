@@ -29,3 +29,4 @@ Before the mends, storms like those of the first row did not end in 2 runs of 2 
 **The attack.** The model shows a storm that lasts too. It never ends at 98% of a thread's capacity on 4,000 connections, at 95% on 10,000, or at 70% on 40,000.
 The oldest connections are visited within half a second, all too late, and that leaves too few visits for the newest. `TestAStormEndsThoughTheLineIsVeryLong`
 is expected to fail for this, and the README lists it. Whether the real storms above had this cause is not known.
+Giving the oldest at most a quarter of the visits only moved those limits, and let connections wait for three seconds, so we left that out.

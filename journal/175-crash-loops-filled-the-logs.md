@@ -19,3 +19,6 @@ The first two only delay batches, as a slow network could.
 **Tests.** `TestNoNumberOfFailedStartsFillsALog`, `TestSeed7261`, and those in `paxos/progress_test.go`. One seed in 500 now ends with 250 failed starts, and `TestFailedStartsAtRandom` runs that trial alone. `TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail` adopts an empty extension, so it now expects one extension and not two.
 
 **Cost.** A start that follows a failed one waits for one more extension to be chosen. That was not measured.
+
+**The attack.** 800 failed starts at three stages, by a kill and by a power cut, in a bare majority whose other members had applied a fast command beyond
+their base, filled no log of 32 KiB. The reused opening was argued again: a ballot that adds nothing leaves the history as a slow earlier ballot would.

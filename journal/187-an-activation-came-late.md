@@ -11,3 +11,5 @@
 **Tests.** `TestAnActivationThatWasStrandedNeverComesIntoForce`, `TestAnActivationThatIsOvertakenIsProposedAgain` and `TestAnActivationWhoseAnswerIsLostMayYetComeIntoForce`.
 
 **Cost.** A few bytes in a barrier that carries a format, and in each Join.
+
+**The attack.** It was read for a way in which replicas could disagree on a barrier's era, after a fetched state or a restore too. None was found.

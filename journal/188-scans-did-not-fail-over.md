@@ -9,3 +9,6 @@
 **Tests.** `TestBrowsingLeavesAReplicaThatIsSilent` and `TestBrowsingDoesNotWaitForAReplicaThatIsStuck`.
 
 **Cost.** A page that takes over 50 ms is made by more than one replica. A question that every replica refuses is asked of each before it fails.
+
+**The attack.** Five real replicas were frozen at random, one or two at a time, and one was sometimes killed, under scans of 20,000 keys and flushes of 40,000 through an edge.
+Two replicas had missed half of the keys as each flush began. No key was missed or repeated in 18 scans, and none was left by 18 flushes.

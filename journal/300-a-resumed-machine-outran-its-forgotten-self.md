@@ -20,3 +20,7 @@ for a process that sent something and ended before its next heartbeat.
 nothing, and may take the resumed process's batch for the real one. We considered naming batches by checksum in votes and extensions. If the
 coordinator held the wrong batch, every sound replica would then refuse it, and two such peers could still choose it, as entry 231 proves.
 So that stays under the README's known issue.
+
+**The attack.** A false alarm would cost a sound folder, and the simulator would have taken it for an ordinary rebuild. It now fails on one, and a planted bug shows that.
+Several replicas do stop at once if all five machines are resumed from snapshots of different moments. The last one keeps its folder, nothing is erased, and nobody
+answers (`TestMachinesThatAreAllResumedFromSnapshotsEraseNothing`). The runbook says what to do then.

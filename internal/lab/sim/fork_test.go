@@ -106,7 +106,7 @@ func TestAReplicaThatMeetsAForkKeepsItsFolderUntilAnOperatorDecides(t *testing.T
 func (w *world) resume(m *machine) {
 	m.gained -= w.now - m.w.now // its clocks go on where they were, so that it does not even feel a pause
 	m.w, m.spoiled, m.process.observer, m.process.nextTurn = w, true, blind{}, alarm{}
-	w.machines[m.id] = m
+	w.machines[m.id], m.rewound = m, true
 	m.process.wake(0)
 }
 
@@ -152,6 +152,31 @@ func TestAResumedMachineThatOutrunsItsForgottenSelfStillRejoins(t *testing.T) {
 				t.Error(out)
 			}
 		})
+	}
+}
+
+// No two snapshots are of one moment, so all but the last are found out. Too few are then left to serve.
+func TestMachinesThatAreAllResumedFromSnapshotsEraseNothing(t *testing.T) {
+	t.Parallel()
+	after := func(writes int) *story {
+		s := strictStoryAtRest()
+		for range writes {
+			s.do("ask via 0 INCRBY k 1", "wait 30ms")
+		}
+		return s
+	}
+	s, files := after(6), map[*machine][]string{}
+	s.do("kill *")
+	for id := range s.machines {
+		m := after(1 + id).machines[id]
+		files[m] = slices.DeleteFunc(must(m.disk.List()), func(name string) bool { return name == "label" && id < 4 })
+		s.resume(m)
+	}
+	s.runForked(3 * time.Second)
+	for m, want := range files {
+		if got := must(m.disk.List()); m.ready() || !slices.Equal(got, want) {
+			t.Errorf("replica %d has the files %v, and should have %v:%s", m.id, got, want, s.describe())
+		}
 	}
 }
 

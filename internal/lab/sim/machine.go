@@ -53,6 +53,8 @@ type machine struct {
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
+	// rewound means that it was once resumed from a snapshot.
+	rewound bool
 	// rotten means that it was harmed while it served, so that serving shows nothing.
 	rotten bool
 	// forgetful is set from a start on an empty disk until it has a name again.
@@ -168,6 +170,9 @@ func (m *machine) reach(path string) {
 	}
 	if (path == "saw a peer write something else" || path == "disputed a state" || path == "diverged") && !m.w.memoryFailed {
 		m.w.failf("replica %d %s, and no memory had failed", m.id, path)
+	}
+	if path == "found itself rewound" && !m.rewound {
+		m.w.failf("replica %d %s, and gave up a sound folder", m.id, path)
 	}
 	m.w.rehearsals.note(m, path)
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
