@@ -8,4 +8,4 @@
 
 **Test.** `TestAJumpThatOnlyAMinorityRemembersDoesNotStopItsTime`.
 
-**Cost.** That replica's stamps go back, to the others'. Keys that it wrote before then keep their later time. In a bare majority it cannot tell, and waits for a fourth.
+**Cost.** That replica's stamps go back, to the others'. Keys that it wrote before then keep their later time. In a bare majority it cannot tell, since the two silent ones may share its time. So it waits for a fourth, which is a known issue: `TestOneOfABareMajorityRemembersAFastStart` is expected to fail.

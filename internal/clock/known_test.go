@@ -70,3 +70,25 @@ func TestABareMajorityFoundsAClusterWithAWrongClock(t *testing.T) {
 		return nil
 	})
 }
+
+// With the two silent machines, it might be one of a majority that is at its time.
+func TestOneOfABareMajorityRemembersAFastStart(t *testing.T) {
+	knownbug.Expect(t, "After a start with clocks that were ahead, one replica's time can stand still.", func() error {
+		c := newCluster(t, 5)
+		c.leaderless = true
+		c.set(h, h, h, h, h)
+		c.run(3 * readEvery)
+		c.set(0, 0, 0, 0, 0)
+		c.machines[3].down, c.machines[4].down = true, true
+		for _, m := range c.machines[:2] {
+			m.Clock = New(5, readEvery)
+		}
+		c.run(6 * s)
+		before := c.stamp(c.machines[2])
+		c.run(6 * s)
+		if moved := time.Duration(c.stamp(c.machines[2]) - before); moved < 5*s {
+			return fmt.Errorf("in six seconds its time moved by %v", moved)
+		}
+		return nil
+	})
+}
