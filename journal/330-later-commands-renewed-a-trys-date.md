@@ -19,4 +19,6 @@ a connection has one request at a time, and the Go client dates its own tries.
 `quota.TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters`. The planted bugs are in `repeats.patch`.
 
 **The cost.** Two bytes in each `TH.ONCE` and call, and a goroutine that wakes twenty times a second. After a pause of
-five seconds, every `TH.ONCE` that waited in a socket gets `TRYAGAIN`, even one that came at its end. Speed was not measured.
+five seconds, a `TH.ONCE` that waited in a socket gets `TRYAGAIN`, even one that came at its end, unless its date is certain. Speed was not measured.
+
+**The attack.** It found no second charge. But many short pauses in a row [refused every id](400-a-run-of-pauses-refused-every-id.md), which is mended.

@@ -64,14 +64,14 @@ func (c Command) Doubt() time.Duration {
 	return 0
 }
 
-// SetDoubt is like SetArrival. More than a minute is as good as a minute, since such a try never runs.
-func (c Command) SetDoubt(doubt time.Duration) {
+// AddDoubt adds to the Doubt of each part. More than a minute is as good as a minute, since such a try never runs.
+func (c Command) AddDoubt(doubt time.Duration) {
 	if !c.TakesArrival() {
 		return
 	}
 	for part := range c.Parts() {
 		if field := arrivalField(part); field != nil {
-			le.PutUint16(field[dateBytes:], uint16(min(doubt.Milliseconds(), math.MaxUint16)))
+			le.PutUint16(field[dateBytes:], uint16(min((part.Doubt()+doubt).Milliseconds(), math.MaxUint16)))
 		}
 	}
 }

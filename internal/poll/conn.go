@@ -42,6 +42,7 @@ type link interface {
 	read([]byte) (int, error)
 	// withoutWaiting calls f, in which read fails where it would wait; or else it does nothing.
 	withoutWaiting(f func())
+	isStamped() bool
 	// write needs Conn.writing.
 	write([]byte) error
 	wait(until time.Time)
@@ -150,6 +151,10 @@ func (c *Conn) Age() time.Duration {
 
 // Ages is Age, and the same for the newest of those bytes.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
+
+// IsStamped reports that the kernel has dated the last read, and that the peer has not closed its side,
+// which would have renewed that date. It takes a system call.
+func (c *Conn) IsStamped() bool { return c.isStamped() }
 
 func (c *Conn) Read(p []byte) (int, error) {
 	secure := c.secure.Load()

@@ -31,6 +31,7 @@ func (p *plain) overdue() bool               { return false }
 func (p *plain) giveWay()                    {}
 func (p *plain) chargeTo(string)             {}
 func (p *plain) withoutWaiting(func())       {}
+func (p *plain) isStamped() bool             { return false }
 func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
 func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }

@@ -61,6 +61,11 @@ func (s *socket) age() time.Duration {
 	return max(0, time.Duration(time.Now().UnixNano()-s.control.stamp.Nano()))
 }
 
+func (s *socket) isEstablished() bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+}
+
 // send returns how much of p the kernel had room for.
 func (s *socket) send(p []byte) (int, error) {
 	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)

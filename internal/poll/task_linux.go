@@ -250,6 +250,8 @@ func (t *task) ages() (oldest, newest time.Duration) {
 	return max(newest, now()-t.knownAt), newest
 }
 
+func (t *task) isStamped() bool { return t.socket.age() > 0 && t.socket.isEstablished() }
+
 // took follows a read. One that is short has emptied the socket. A client that
 // is back from an Aside gives up its goroutine here.
 func (t *task) took(full bool) {

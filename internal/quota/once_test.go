@@ -53,7 +53,7 @@ func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
 	} {
 		m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 1000, parse("incrby k 1"))
 		apply(m, order, at(0))
-		order.SetDoubt(c.doubt)
+		order.AddDoubt(c.doubt)
 		if got := apply(m, order, at(c.arrivalMs)).String(); got != c.want {
 			t.Errorf("a try that came at %d ms, or up to %v before, got %s, want %s", c.arrivalMs, c.doubt, got, c.want)
 		}

@@ -340,7 +340,7 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 	}
 	start := len(dst)
 	cmd.SetArrival(w.arrival)
-	cmd.SetDoubt(w.doubt)
+	cmd.AddDoubt(w.doubt)
 	if dst = w.apply(dst, cmd); len(dst)-start > command.MaxCommandBytes {
 		w.abortTooLarge() // the draft has left values out of it
 	}

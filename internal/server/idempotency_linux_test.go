@@ -116,3 +116,39 @@ func TestATryThatWaitedBeforeOtherCommandsChargesOnce(t *testing.T) {
 		})
 	}
 }
+
+// A try with nothing behind it has a certain date. But the kernel renews that date for a close too.
+func TestALoneTryIsDoubtedOnlyIfItsClientHasClosed(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1, Edges: 1})
+	must(t, c.Start(localtest.Context(t)))
+	dial := func() (*net.TCPConn, *bufio.Reader) {
+		conn, err := net.Dial("tcp", c.Edges[0].Addr)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		replies := bufio.NewReader(conn)
+		fmt.Fprint(conn, "PING\r\n")
+		_, err = replies.ReadString('\n')
+		must(t, err)
+		return conn.(*net.TCPConn), replies
+	}
+	early, earlyReplies := dial()
+	late, lateReplies := dial()
+	c.Edges[0].Freeze()
+	eventually(t, "every thread of the edge has stopped", func() bool { return stopped(c.Edges[0].PID()) })
+	fmt.Fprint(early, "TH.ONCE early 500 INCR early\r\n")
+	client := connect(t, c.Replicas[0])
+	for _, id := range []string{"early", "late"} {
+		eventually(t, "the id is used", func() bool { return client.Do(t.Context(), "TH.ONCE", id, 500, "INCR", id).Err() == nil })
+	}
+	time.Sleep(time.Second)
+	must(t, early.CloseWrite())
+	fmt.Fprint(late, "TH.ONCE late 500 INCR late\r\n")
+	c.Edges[0].Thaw()
+	if line, _ := earlyReplies.ReadString('\n'); strings.HasPrefix(line, ":") && line != ":1\r\n" {
+		t.Errorf("a repeat got %q", line)
+	}
+	if line, err := lateReplies.ReadString('\n'); err != nil || strings.Contains(line, "whether it is a repeat") {
+		t.Errorf("a new use of an id got %q, %v", line, err)
+	}
+}

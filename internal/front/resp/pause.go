@@ -60,25 +60,40 @@ func (p *pauses) lastAt(now time.Duration) span {
 
 // notePause takes a read that is dated first. The loop dates every socket with input soon after a pause.
 func (a *admission) notePause(pause span, first time.Duration) {
-	switch {
-	case a.emptiedAt >= pause.until || first <= pause.from || first > pause.until+leastPause:
-	case a.doubted.until > pause.from: // commands of the read before may still be held back
-		a.doubted.until = max(a.doubted.until, first)
-	default:
+	if a.emptiedAt < pause.until && pause.from < first && first <= pause.until+leastPause {
 		a.doubted = span{max(pause.from, a.emptiedAt), first}
 	}
 }
 
-// markDoubt tells commands how much longer they may have been here than their terms say.
-func (a *admission) markDoubt(commands submit.Pack, arrivedAt time.Duration, terms submit.Terms) {
-	var doubt time.Duration
-	if a.doubted.from < arrivedAt && arrivedAt <= a.doubted.until {
-		doubt = arrivedAt - a.doubted.from
+// endIsDated reports that the date of a read which has emptied the socket is that of its last byte. TLS keeps
+// back bytes that may be the dated ones, and a client's close renews the date as a byte would.
+func (c *conn) endIsDated() bool {
+	return c.server.config.TLS == nil && c.socket.IsStamped()
+}
+
+// doubt is how much earlier than their date the commands that are being run may have come.
+func (a *admission) doubt() time.Duration {
+	if a.arrivedAt <= a.doubted.from || a.arrivedAt > a.doubted.until {
+		return 0
 	}
-	if doubt += a.excused(arrivedAt, terms); doubt == 0 {
+	return a.arrivedAt - a.doubted.from
+}
+
+// markDoubt is for a command that has just been read. Were it left until the command is sent, one doubt would
+// have to cover all that are held back, and would grow for as long as pauses follow each other.
+func (c *conn) markDoubt(cmd command.Command) {
+	if doubt := c.admission.doubt(); doubt > 0 && cmd.TakesArrival() && !(c.admission.last && c.endIsDated()) {
+		cmd.AddDoubt(doubt)
+	}
+}
+
+// markExcused tells commands how much longer they have been here than their terms say.
+func (a *admission) markExcused(commands submit.Pack, arrivedAt time.Duration, terms submit.Terms) {
+	excused := a.excused(arrivedAt, terms)
+	if excused == 0 {
 		return
 	}
 	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
-		command.Command(cmd).SetDoubt(doubt)
+		command.Command(cmd).AddDoubt(excused)
 	}
 }

@@ -22,11 +22,12 @@ func TestOnlyWhatMayHaveLainThroughAPauseIsDoubted(t *testing.T) {
 		"input from long after it":      {dated: 14 * s},
 		"input behind long replies":     {dated: 14 * s, slowedAt: 15 * s, want: s},
 	} {
-		a := admission{emptiedAt: c.emptiedAt, slowedAt: c.slowedAt}
+		a := admission{arrivedAt: c.dated, emptiedAt: c.emptiedAt, slowedAt: c.slowedAt}
 		a.notePause(pause, c.dated)
 		once := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 1))
+		command.Command(once).AddDoubt(a.doubt())
 		pack := submit.Pack(nil).Append(0, once)
-		a.markDoubt(pack, c.dated, submit.Terms{})
+		a.markExcused(pack, c.dated, submit.Terms{})
 		if _, marked, _, _ := pack.Next(); command.Command(marked).Doubt() != c.want {
 			t.Errorf("%s is doubted by %v, want %v", what, command.Command(marked).Doubt(), c.want)
 		}
@@ -38,10 +39,29 @@ func TestAPauseInTheMiddleOfOneInputCastsDoubtOnTheNext(t *testing.T) {
 	pause := span{now - 3*time.Second, now}
 	a := admission{lastAt: pause.from}
 	a.end()
-	a.notePause(pause, now-time.Second)
-	a.lastAt = now - time.Second
-	a.end()
-	if a.notePause(pause, now); a.doubted != pause {
-		t.Errorf("it doubts %v, want %v", a.doubted, pause)
+	if doubt := a.readAll(pause, now-time.Second); doubt != 2*time.Second {
+		t.Errorf("the first input is doubted by %v", doubt)
+	}
+	if doubt := a.readAll(pause, now); doubt != time.Second {
+		t.Errorf("the next input is doubted by %v", doubt)
+	}
+}
+
+// readAll is a read that empties the socket. It returns the doubt of its commands.
+func (a *admission) readAll(pause span, dated time.Duration) time.Duration {
+	a.notePause(pause, dated)
+	a.arrivedAt, a.lastAt = dated, dated
+	defer a.end()
+	return a.doubt()
+}
+
+// Pauses with short breaks count as one, as in a container whose share of the processor is used up.
+func TestDoubtDoesNotGrowThroughARunOfPauses(t *testing.T) {
+	const began, every = time.Hour, 200 * time.Millisecond
+	var a admission
+	for now := began + every; now < began+time.Minute; now += every {
+		if doubt := a.readAll(span{began, now}, now-time.Millisecond); doubt <= 0 || doubt > every {
+			t.Fatalf("after %v, input that came since the last is doubted by %v", now-began, doubt)
+		}
 	}
 }

@@ -25,6 +25,7 @@ func (c *conn) secure() error {
 	if config == nil {
 		return nil
 	}
+	c.admission.emptiedAt = sinceStart() // no command can come before the handshake
 	return c.socket.Secure(func(beneath net.Conn) poll.TLS {
 		return limit.ServeTLS(handshakeMeter{beneath, c}, c.place, config)
 	})
@@ -156,6 +157,7 @@ func (c *conn) runFrames(input []byte) []byte {
 			commands++
 			c.activity.ran = true
 			c.admission.surplus = surplus >= 0
+			c.admission.last = len(input) == 0 && len(c.in) < cap(c.in)
 			if c.run(args); commands%commandsPerLook == 0 && c.socket.Overdue() {
 				c.giveWay()
 			}

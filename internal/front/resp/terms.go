@@ -35,6 +35,8 @@ type admission struct {
 	// doubted is the last pause of the process in which input may have lain in the socket.
 	// It ends at the date that the last of that input was given.
 	doubted span
+	// last means that nothing lay behind the command that is being run.
+	last bool
 	// lastAt is the date of the newest byte that has been read, and emptiedAt that of the last input's end.
 	// The time of that end would not do, since a pause may come between the read and it.
 	lastAt, emptiedAt time.Duration
@@ -167,7 +169,7 @@ func (c *conn) submit() {
 		}
 		terms := c.terms(arrivedAt)
 		terms.Refused, c.admission.refused = c.admission.refused, 0
-		c.admission.markDoubt(commands, arrivedAt, terms)
+		c.admission.markExcused(commands, arrivedAt, terms)
 		c.source.Submit(commands, terms)
 	}
 }
