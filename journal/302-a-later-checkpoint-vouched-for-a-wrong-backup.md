@@ -13,3 +13,6 @@ replica's own merge took. `backup` asks the same replica up to three times if on
 and `TestSaveAsksAgainIfOnlyTheEndIsMissing`.
 
 **The cost.** A backup may be sent twice. Of 36 backups in a full store among hostile clients and faults, none had needed a later checkpoint.
+
+**The attack.** Backups were taken back to back under load in a small store: two at once, in a bare majority, and from a replica that had just been rebuilt.
+All of over sixty were whole at the first try.

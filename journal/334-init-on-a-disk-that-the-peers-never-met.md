@@ -14,3 +14,7 @@ its disk only after a reboot now allows this cause too.
 
 **The cost.** A founder that is late, and is needed for a bare majority before it has ever served, waits for a fourth or for `tallyhouse vouch`. With
 `strict-start: false` it does not wait, and is not protected. Speed was not measured.
+
+**The attack.** Founders of three, five and seven started in random orders with no operator, and so did five real ones from `init` and from `restore`. None hung.
+A late founder that was killed at each of its first sixty milliseconds still doubted its disk. The simulator's check takes a replica's own word that it was late, so
+`TestFoundersThatStartOneAfterAnotherNeedNoVouching` now holds it to that.

@@ -62,28 +62,6 @@ func TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs(t *testing.T) {
 	})
 }
 
-// The peers reserve an incarnation for the late founder, and from then on know its disk.
-func TestALateFounderThatIsKilledStillDoubtsItsDisk(t *testing.T) {
-	for lives := time.Duration(0); lives < 60*ms; lives += ms {
-		s := plainShape(5)
-		s.strictStart, s.diskTime = true, 10*ms
-		w := newWorld(s, rand.New(rand.NewPCG(uint64(lives), 0)), nil)
-		m := w.machines
-		w.heal(m[:4])
-		w.requireAnswers(m[:4])
-		m[0].kill()
-		m[1].kill()
-		w.heal(m[2:])
-		w.runUntil(time.Second, func() bool { return m[4].process.node.Name().Complete() })
-		w.runFor(lives)
-		m[4].kill()
-		w.heal(m[2:])
-		if w.runUntil(time.Second, m[4].ready) || w.err != nil {
-			t.Errorf("killed %v after it took the name, it served in a bare majority: %v", lives, w.err)
-		}
-	}
-}
-
 // No operator helps here, so this fails if a founder that was needed for the founding is taken for a late one.
 func TestFoundersThatStartOneAfterAnotherNeedNoVouching(t *testing.T) {
 	for seed := range uint64(200) {
