@@ -72,7 +72,7 @@ fuzz:
 # Real clusters under load and faults, judged against docs/internals/promises.md; about
 # an hour on ten cores. As root it adds power cuts and slow and full disks.
 # Flags go in ARGS: make faults-long ARGS='-clusters 1 -seed 7 -rounds 1'
-faults: faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-upkeep faults-sizes faults-large
+faults: faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large
 
 FAULTS = go test ./test/faults -run TestLong -count 1 -timeout 0 -v -long
 

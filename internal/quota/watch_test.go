@@ -99,6 +99,16 @@ func TestWhatChangesAVersion(t *testing.T) {
 	}
 }
 
+// A key that nobody watches has no mark to keep, and a new time on it would fail the scripts that have read it.
+func TestAReadInATransactionLeavesItsKeyAsItWas(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("set k 5 100000"), epoch)
+	before := m.ChangedBytes()
+	if apply(m, parse("multi get k; ttl k; debit k 0; del missing"), at(1)); m.ChangedBytes() != before {
+		t.Errorf("the changes grew from %d bytes to %d", before, m.ChangedBytes())
+	}
+}
+
 func TestAReaderOfABucketLeavesItsVersion(t *testing.T) {
 	m := NewMachine(worldConfig)
 	apply(m, parse("take k 3 3 1000"), epoch)

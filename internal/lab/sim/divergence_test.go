@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
@@ -223,5 +224,23 @@ func TestABackupEndsThoughThePeersNeverMerge(t *testing.T) {
 		if s.runUntil(69*time.Second, func() bool { _, err = request.Agreed(node); return err != nil }); !errors.Is(err, replica.ErrUnmatched) {
 			s.failf("the backup gave %v", err)
 		}
+	})
+}
+
+func TestAReplicaWhoseMemoryHasFailedGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(3))
+	s.setScene()
+	s.do("miscount 0", "ask via 1 TH.ADD k 5", "wait 100ms")
+	s.out.Reset()
+	s.do("ask via 0 GET k")
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+	knownbug.Expect(t, "A replica whose memory has failed can answer wrongly until that is noticed.", func() error {
+		if got := s.out.String(); strings.Contains(got, `"`) && !strings.Contains(got, `"5"`) {
+			return errors.New(got)
+		}
+		return nil
 	})
 }

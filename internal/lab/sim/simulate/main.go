@@ -36,6 +36,7 @@ func main() {
 		run = sim.RunStrict
 	} else if *losses {
 		run = sim.RunLosses
+		debug.SetGCPercent(100)
 	} else if *scripts {
 		run = sim.RunScripts
 	} else if *watches {
