@@ -13,3 +13,4 @@ behind it has none, since the kernel's date is its own. That excludes TLS, and a
 
 **The cost.** One system call for a lone try after a pause. Speed was not measured. In a run of over five seconds, the first input on a connection that has been
 silent for as long, or is new, can still get `TRYAGAIN` if it is a pipeline. So can the first on an idle connection with TLS. A retry on that connection runs.
+That is a known issue, and `TestAPipelineOnASilentConnectionInARunOfPauses` is expected to fail.

@@ -1,10 +1,12 @@
 package resp
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -64,4 +66,21 @@ func TestDoubtDoesNotGrowThroughARunOfPauses(t *testing.T) {
 			t.Fatalf("after %v, input that came since the last is doubted by %v", now-began, doubt)
 		}
 	}
+}
+
+// Nothing tells whether a break was long enough for the loop to have seen this socket empty.
+func TestAPipelineOnASilentConnectionInARunOfPauses(t *testing.T) {
+	knownbug.Expect(t, "A process that is paused again and again can refuse an id needlessly.", func() error {
+		var p pauses
+		p.latest.Store(&span{})
+		now := time.Hour
+		for end := now + time.Minute; now < end; now += 2 * leastPause {
+			p.awakeAt.Store(int64(now))
+			p.latest.Store(new(p.lastAt(now + 2*leastPause)))
+		}
+		if doubt := new(admission).readAll(*p.latest.Load(), now); doubt >= 5*time.Second {
+			return fmt.Errorf("input that has just come is doubted by %v", doubt)
+		}
+		return nil
+	})
 }
