@@ -22,7 +22,7 @@ by `TCP_INFO`. A pause while it waits for the loop counts too. And an edge no lo
 
 The checker used to excuse a lost try that ran after its id had ended. It no longer does.
 
-**What is left.** Time spent before the store's first process is invisible to it, and so, off Linux, is time in a frozen process's sockets. So is a pause that strikes in the microsecond
+**What is left.** Time spent before the store's first process is invisible to it, and so, off Linux, is the time that a request over HTTP spends in a frozen process's socket. The README lists that. So is a pause that strikes in the microsecond
 between a front end's look at the clock and its backend's. And a settled hold is
 not remembered, so a late `TH.RESERVE` can still open it again. That hold lapses and is given back.
 

@@ -12,8 +12,9 @@ Dating it at the start of the pause would not do, since a new use of an id that 
 The state machine refuses it with `TRYAGAIN` if its id ended within the doubt, or if the doubt takes it past its five seconds.
 Otherwise the answer is the same at either date, and it runs.
 
-**What is left.** A pause of under 100 ms is not noticed, so an id must outlast its tries by that much. HTTP needs none of this, since
-a connection has one request at a time, and the Go client dates its own tries.
+**What is left.** A pause of under 100 ms is not noticed, so an id must outlast its tries by that much. `resp.TestATryThatLayThroughAShortPauseChargesOnce` is expected to fail for that.
+On Linux, HTTP needs none of this, since a connection has one request at a time. The Go client dates its own tries.
+Off Linux no kernel gives a date, so the doubt covers RESP, and nothing covers HTTP. No test runs there.
 
 **Tests.** `server.TestATryThatWaitedBeforeOtherCommandsChargesOnce`, `resp.TestOnlyWhatMayHaveLainThroughAPauseIsDoubted` and
 `quota.TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters`. The planted bugs are in `repeats.patch`.

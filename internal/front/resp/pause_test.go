@@ -2,11 +2,13 @@ package resp
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -80,6 +82,39 @@ func TestAPipelineOnASilentConnectionInARunOfPauses(t *testing.T) {
 		}
 		if doubt := new(admission).readAll(*p.latest.Load(), now); doubt >= 5*time.Second {
 			return fmt.Errorf("input that has just come is doubted by %v", doubt)
+		}
+		return nil
+	})
+}
+
+// A try lies in a socket from 10 ms into a pause, and a PING behind it renews its date at 80 ms.
+// Its repeat runs elsewhere at 20 ms, with an id of 50 ms.
+func TestATryThatLayThroughAShortPauseChargesOnce(t *testing.T) {
+	const ms, pausedAt = time.Millisecond, time.Hour
+	charged := func(unit time.Duration) string {
+		var p pauses
+		p.awakeAt.Store(int64(pausedAt))
+		p.latest.Store(&span{})
+		add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}
+		once := add.Append(command.AppendOnce(nil, []byte("id"), 50*unit.Milliseconds()))
+		late, dated := command.Command(slices.Clone(once)), pausedAt+80*unit
+		late.AddDoubt(new(admission).readAll(p.lastAt(pausedAt+90*unit), dated))
+
+		m, last := quota.NewMachine(quota.Config{Chunks: 1}), ""
+		apply := func(c command.Command, at time.Duration) {
+			m.Apply([]command.Command{c}, command.Time(at), func(_ int, r command.Reply) { last = r.String() })
+		}
+		apply(once, pausedAt+20*unit)
+		apply(late, dated)
+		apply(command.Op{Kind: command.KindGet, Key: add.Key}.Append(nil), dated)
+		return last
+	}
+	if got := charged(2 * ms); got != `"1"` {
+		t.Fatalf("with every time doubled, so that the pause is noticed, the key is %s", got)
+	}
+	knownbug.Expect(t, "`TH.ONCE` can charge twice after a pause that goes unnoticed.", func() error {
+		if got := charged(ms); got != `"1"` {
+			return fmt.Errorf("two tries within the id's life took the key to %s", got)
 		}
 		return nil
 	})
