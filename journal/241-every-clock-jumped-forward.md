@@ -24,7 +24,8 @@ get there. No real suspension was tried.
 
 **The cost.** After a jump that was right, time is behind until the restarts: `TIME`, `EXPIREAT` and the starts
 of windows are out by the jump, and older keys live longer by it. Keys made meanwhile end early by as much when
-it is accepted. Rates are 1% fast while a jump is held. Off Linux, a laptop's sleep counts as such a jump.
+it is accepted, and so do those made while the clocks were behind. The README lists that, and
+`beacon.TestAKeyFromWhileARightJumpIsHeldLivesItsTime` is expected to fail. Rates are 1% fast while a jump is held. Off Linux, a laptop's sleep counts as such a jump.
 
 **The attack.** Jumps of under a second [were followed](332-small-jumps-were-followed.md), which is mended. By reading only: after a resume, an edge's
 time lags until its next pong. Its session may be refused and begin anew, and a `TH.ONCE` may get `TRYAGAIN`, but neither runs twice. A paused machine in a bare
