@@ -14,7 +14,8 @@ Otherwise the answer is the same at either date, and it runs.
 
 **What is left.** A pause of under 100 ms is not noticed, so an id must outlast its tries by that much. `resp.TestATryThatLayThroughAShortPauseChargesOnce` is expected to fail for that.
 On Linux, HTTP needs none of this, since a connection has one request at a time. The Go client dates its own tries.
-Off Linux no kernel gives a date, so the doubt covers RESP, and nothing covers HTTP. No test runs there.
+Off Linux no kernel gives a date, so the doubt covers RESP, and nothing covers HTTP. No test runs there, but with the kernel's dates taken out on Linux,
+the test over RESP passed, and `server.TestARequestThatWaitedInASocketChargesOnce` charged twice.
 
 **Tests.** `server.TestATryThatWaitedBeforeOtherCommandsChargesOnce`, `resp.TestOnlyWhatMayHaveLainThroughAPauseIsDoubted` and
 `quota.TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters`. The planted bugs are in `repeats.patch`.
