@@ -89,7 +89,7 @@ func (net *beaconNet) wantStampsOutBy(want ...time.Duration) {
 }
 
 func TestEchoesKeepGoodClocksExactAndWildOnesWithinADelay(t *testing.T) {
-	for skew, want := range map[time.Duration]time.Duration{0: 0, time.Hour: beaconDelay, -time.Hour: -beaconDelay} {
+	for skew, want := range map[time.Duration]time.Duration{0: 0, time.Hour: -beaconDelay, -time.Hour: -beaconDelay} {
 		net := newBeaconNet(t)
 		net.settle(skew, 0, 0)
 		net.wantStampsOutBy(want, 0, 0)
@@ -105,7 +105,7 @@ func TestBothBoundsFollowClocksThatAreSet(t *testing.T) {
 	net.wantStampsOutBy(h, h, h)
 	net.accept()
 	net.settle(3*h, 2*h, 2*h)
-	net.wantStampsOutBy(2*h+beaconDelay, 2*h, 2*h)
+	net.wantStampsOutBy(2*h-beaconDelay, 2*h, 2*h)
 }
 
 func TestAJumpOfEveryClockIsNotFollowed(t *testing.T) {
@@ -168,7 +168,7 @@ func TestMoreRoomCountsAtOnceAndLessOnlyFromAVoter(t *testing.T) {
 // A replica that has just started reads its first beacons behind a backlog.
 func TestLateBeaconsDoNotHoldAGoodClockBack(t *testing.T) {
 	const out, back = time.Millisecond, 80 * time.Millisecond
-	for own, want := range map[time.Duration]time.Duration{0: 0, time.Hour: out, -time.Hour: -back} {
+	for own, want := range map[time.Duration]time.Duration{0: 0, time.Hour: -back, -time.Hour: -back} {
 		c := &clocks{now: out + back, skew: own}
 		n := NewExchange(Config{Replicas: 5, Clocks: c})
 		n.name = 7

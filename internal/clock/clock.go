@@ -11,7 +11,8 @@
 //     on by the machine's steady clock. It is in floor.go.
 //
 // Normally the two agree. The floor takes over when a calendar falls behind, so
-// that time goes on. calendar.go holds back one that jumps ahead.
+// that time goes on. calendar.go holds back one that jumps ahead, and ceiling.go
+// tells whether a replica may stamp by its own.
 package clock
 
 import (
@@ -36,6 +37,8 @@ type Clock struct {
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	floor floor
+	// ceiling is from the last Advance that had a fresh majority.
+	ceiling ceiling
 	// last is the cluster's time at the last Advance.
 	last command.Time
 	// known is set for good by Consider. Until then, lackedMajorityAt is when it last had no fresh majority.
@@ -153,10 +156,14 @@ func (c *Clock) borrowFloor(now time.Duration, calendars bool) {
 
 // Stamp returns the cluster's time, which is never before the agreed clock.
 //
-// A machine's clock is moved as little as puts it in the bracket of the majority's,
-// so a good one is not spoiled by slow messages.
+// A calendar that the majority's may agree with is believed, so a good one is not spoiled by slow
+// messages. One beyond the ceiling counts for nothing: the ceiling is itself ahead by a message's delay.
 func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time {
-	return max(agreed, c.last, c.vouched(wall, now, 0), min(wall, c.latestWall(wall, now, 0)))
+	stamp := max(agreed, c.last, c.vouched(wall, now, 0))
+	if wall > stamp && wall <= c.ceilingAt(wall, now) {
+		return wall
+	}
+	return stamp
 }
 
 // Estimate is Stamp, but runs on by this machine alone while it hears no majority. It is only to be shown.
@@ -175,6 +182,9 @@ func (c *Clock) Estimate(agreed, wall command.Time, now time.Duration) command.T
 // send to the peers. Call it once in each readEvery.
 func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	c.Consider(wall, now)
+	if c.Fresh(now) {
+		c.ceiling = ceiling{time: c.ceilingAt(wall, now), since: now}
+	}
 	reached, own := agreed, c.floor.at(now)
 	if c.known && c.Fresh(now) {
 		c.forgetIfAlone(agreed, wall, now)

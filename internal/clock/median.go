@@ -28,7 +28,7 @@ func (b *bracket) showedAfter(wall command.Time, sentAt, now time.Duration) {
 
 func (b *bracket) earliest(now time.Duration) command.Time { return command.Time(now) + b.least.value }
 
-// latest is how far a fast clock may take a stamp, so it is limited however slow the link is.
+// latest is how fast a clock may be and still pass for right, so it is limited however slow the link is.
 func (b *bracket) latest(now time.Duration) command.Time {
 	return min(command.Time(now)-b.most.value, b.earliest(now)+command.Time(freshFor))
 }

@@ -91,7 +91,7 @@ func TestSlowEchoesCountUnlessTheyComeInABurst(t *testing.T) {
 		now += readEvery
 		echo()
 	}
-	for own, want := range map[time.Duration]time.Duration{0: 0, time.Hour: freshFor - back} {
+	for own, want := range map[time.Duration]time.Duration{0: 0, freshFor: -back, time.Hour: -back} {
 		if got := time.Duration(c.Stamp(0, noon+command.Time(now+own), now)-noon) - now; got != want || !c.Fresh(now) {
 			t.Errorf("with its clock out by %v, the stamp is out by %v, want %v; is fresh: %v", own, got, want, c.Fresh(now))
 		}
