@@ -377,7 +377,11 @@ func (p *process) turn() {
 func (p *process) Now() time.Duration { return p.w.uptime + p.w.now + p.gain() }
 
 // Wall implements replica.Env.
-func (p *process) Wall() command.Time { return epoch + command.Time(p.w.now+p.skew+p.gain()) }
+
+func (p *process) Wall() command.Time {
+	p.w.leeway.note(p.machine)
+	return epoch + command.Time(p.w.now+p.skew+p.gain())
+}
 
 // Send implements replica.Env.
 func (p *process) Send(to int, frame []byte, bulk bool) { p.w.transmit(p.id, to, frame, bulk) }

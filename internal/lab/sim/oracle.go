@@ -193,7 +193,7 @@ func (o *oracle) checkStamp(stamp command.Time) {
 
 // checkNotAhead holds the cluster's time to what a majority of the clocks have shown.
 func (o *oracle) checkNotAhead(stamp command.Time) {
-	if lead := time.Duration(stamp-o.w.trueTime()) - o.w.leap; lead > clockTolerance {
+	if lead := time.Duration(stamp-o.w.trueTime()) - o.w.leap; lead > o.w.allowedLead() {
 		o.w.failf("a stamp is %v ahead of a majority of the clocks", lead)
 	}
 }

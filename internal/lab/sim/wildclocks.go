@@ -23,6 +23,35 @@ func (m *machine) gain() time.Duration {
 	return m.gained + (m.w.now-m.racesSince)/racing
 }
 
+// leeway is what the clocks have shown that could excuse a stamp for being ahead. A slow message cannot.
+type leeway struct {
+	// subtle is the most that a clock has gained, or has been ahead by so little that it could pass for right.
+	subtle time.Duration
+	// jumpedAt is when one was first further ahead. Its process approaches that 1% fast.
+	jumpedAt time.Duration
+}
+
+func (l *leeway) note(m *machine) {
+	l.subtle = max(l.subtle, m.gain())
+	if lead := m.skew + m.gain(); lead <= 2*clockTolerance {
+		l.subtle = max(l.subtle, lead)
+	} else if l.jumpedAt == 0 {
+		l.jumpedAt = m.w.now
+	}
+}
+
+// allowedLead is how far a stamp may be ahead of what a majority of the clocks have shown.
+func (w *world) allowedLead() time.Duration {
+	if w.leap != 0 {
+		return clockTolerance
+	}
+	allowed := 5*ms + 2*w.leeway.subtle
+	if w.leeway.jumpedAt != 0 {
+		allowed += (w.now - w.leeway.jumpedAt) / 100
+	}
+	return min(allowed, clockTolerance)
+}
+
 // wildMachine draws one of the minority whose clocks may be wrong, if the cluster is large enough to have one.
 func (s *storm) wildMachine() *machine {
 	if s.replicas < 3 {

@@ -40,6 +40,7 @@ type world struct {
 	// leap is how far clocks may have taken the cluster's time ahead, and
 	// clockError how far from true time either way. Only clocks.go sets them.
 	leap, clockError time.Duration
+	leeway           leeway
 	// idleMergesTake is added to the last wait, for a common checkpoint. No command waits for it.
 	idleMergesTake time.Duration
 	// sessionLife, if set, is that of every edge.
