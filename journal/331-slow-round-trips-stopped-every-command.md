@@ -8,7 +8,7 @@ The limit was meant for beacons that a pause has held up, which tell of the time
 
 **The mend.** Those come all at once, and a slow link's keep coming. So an echo of up to three seconds, after which a command
 is given up anyway, counts once such echoes have come for a second. A peer is fresh for a second after an echo arrives.
-A fast clock may still take a stamp no more than a second beyond what its peers have shown.
+A clock that is over a second beyond what its peers have shown [never passes for right](410-slow-echoes-let-fast-clocks-ahead.md).
 
 **Tests.** `sim.TestAMajorityAnswersOverRoundTripsOfMoreThanASecond` and `clock.TestSlowEchoesCountUnlessTheyComeInABurst`. The planted bugs are in `clocks.patch`.
 
