@@ -143,7 +143,7 @@ func (w *world) aftermath() *world {
 	s.strictStart, s.loss, s.duplication = false, 0, 0
 	after := &world{
 		shape: s, rand: w.rehearsals.rand, now: w.now, scheduled: w.scheduled, requests: slices.Clip(w.requests),
-		formerDiskBytes: w.formerDiskBytes, reached: map[string]int{}, trace: w.trace, scripted: w.scripted,
+		formerDiskBytes: w.formerDiskBytes, reached: map[string]int{}, trace: w.trace, scripted: w.scripted, leeway: w.leeway,
 	}
 	after.oracle = w.oracle.copyFor(after)
 	for id := range s.replicas {
