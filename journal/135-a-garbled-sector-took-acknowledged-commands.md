@@ -28,7 +28,7 @@ back from its copy" is caught by both.
 replica's has. Its verb `truncate` also removes the copy, which would undo it. Two of `wal`'s tests damage a longer group than
 before, since damage to the last page is now repaired.
 
-**The cost.** Two syncs for each group in place of one, and 4 KiB of `--max-disk`. The log's format changed.
+**The cost.** Two syncs for each group in place of one, which [raised p50 by 11 to 29%](420-what-the-mends-cost.md), and 4 KiB of `--max-disk`. The log's format changed.
 
 **The attack.** Somebody who had not written this let syncs fail and power cuts garble sectors in the same runs (`TestFailingSyncsAndGarbledSectorsNeverShortenTheLog`),
 and ran the fault suite on real volumes, with failing syncs and lowered bounds. Nothing was lost.

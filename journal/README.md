@@ -175,118 +175,119 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 101: [Separate machines, with the executor](101-separate-machines-with-the-executor.md)
 - 121: [Separate machines again](121-separate-machines-again.md)
 - 133: [The mission again, the disk, and speed in turn](133-the-mission-and-the-disk.md)
+- 420: [What the mends cost](420-what-the-mends-cost.md)
 
 ## Bugs, one by one
 
-Each says how the bug showed, what caused it, how it was mended, which test shows it, and what the mend cost.
+Each says how the bug showed, what caused it, how it was mended, which test shows it, and what the mend cost. The numbers have gaps.
 
-- 146: [A reader replaced redis.call for everybody](146-a-reader-replaced-redis-call.md)
+- 134: [One old disk undid a debit](134-one-old-disk-undid-a-debit.md)
+- 135: [A garbled sector took acknowledged commands](135-a-garbled-sector-took-acknowledged-commands.md)
+- 136: [Rot in the last group read as a torn write](136-rot-in-the-last-group-read-as-a-torn-write.md)
+- 137: [A minority of clocks ended keys](137-a-minority-of-clocks-ended-keys.md)
+- 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
 - 139: [One restore on one machine erased a healthy cluster](139-one-restore-erased-a-cluster.md)
 - 140: [Old machines ruined a new cluster, and a replaced process never exited](140-old-machines-ruined-a-new-cluster.md)
 - 141: [An edge mixed two clusters](141-an-edge-mixed-two-clusters.md)
+- 142: [Copies of a rotten value outvoted the sound replicas](142-copies-of-a-rotten-value-outvoted-the-sound-replicas.md)
+- 143: [`serve` deleted an operator's files](143-serve-deleted-an-operators-files.md)
+- 144: [A spender's keys crashed every replica](144-a-spenders-keys-crashed-every-replica.md)
+- 145: [Two commands had one fingerprint](145-two-commands-had-one-fingerprint.md)
+- 146: [A reader replaced redis.call for everybody](146-a-reader-replaced-redis-call.md)
+- 147: [One transaction stopped the majority](147-one-transaction-stopped-the-majority.md)
+- 148: [A merge kept a second copy of the state](148-a-merge-kept-a-second-copy-of-the-state.md)
 - 149: [One byte skipped every Envoy limit](149-one-byte-skipped-every-envoy-limit.md)
 - 150: [A visitor's trace broke Envoy's connection](150-a-visitors-trace-broke-envoys-connection.md)
 - 151: [A web page drained a budget through the gate](151-a-web-page-drained-a-budget-through-the-gate.md)
 - 152: [Scripts that had ended kept their memory](152-scripts-that-had-ended-kept-their-memory.md)
 - 153: [Scripts without keys had no room for their replies](153-scripts-without-keys-had-no-room-for-replies.md)
 - 154: [Unread HTTP replies passed the memory bound](154-unread-http-replies-passed-the-memory-bound.md)
+- 155: [A cursor showed where the index split](155-a-cursor-showed-where-the-index-split.md)
+- 156: [A loopback address was listened for on every interface](156-a-loopback-address-listened-everywhere.md)
+- 157: [A reader was a writer](157-a-reader-was-a-writer.md)
 - 158: [A short script took a second to compile](158-a-short-script-took-a-second-to-compile.md)
 - 159: [A write passed a transaction](159-a-write-passed-a-transaction.md)
 - 160: [Ordinary Lua was miscompiled](160-ordinary-lua-was-miscompiled.md)
-- 156: [A loopback address was listened for on every interface](156-a-loopback-address-listened-everywhere.md)
+- 161: [Scripts shared a microsecond](161-scripts-shared-a-microsecond.md)
+- 162: [WATCH missed writes](162-watch-missed-writes.md)
+- 163: [A transaction straddled a deadline](163-a-transaction-straddled-a-deadline.md)
 - 164: [The JSON API merged names](164-the-json-api-merged-names.md)
+- 165: [A raised limit locked its user out](165-a-raised-limit-locked-its-user-out.md)
+- 166: [Two windows on one key](166-two-windows-on-one-key.md)
 - 167: [A full store let Envoy admit exhausted users](167-a-full-store-let-envoy-admit-exhausted-users.md)
 - 168: [An unlimited alternative did not count](168-an-unlimited-alternative-did-not-count.md)
 - 169: [Two errors said that nothing had run](169-two-errors-said-that-nothing-had-run.md)
 - 170: [A script past a limit left its transaction half done](170-a-script-past-a-limit-left-its-transaction-half-done.md)
-- 250: [Under the founding overlay, a recreated pod could not start](250-a-recreated-pod-could-not-start.md)
-- 251: [A copy of the folders that ran elsewhere was believed](251-a-copy-that-ran-elsewhere.md)
-- 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
-- 138: [A stranded try charged again](138-a-stranded-try-charged-again.md)
-- 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)
-- 135: [A garbled sector took acknowledged commands](135-a-garbled-sector-took-acknowledged-commands.md)
-- 136: [Rot in the last group read as a torn write](136-rot-in-the-last-group-read-as-a-torn-write.md)
-- 143: [`serve` deleted an operator's files](143-serve-deleted-an-operators-files.md)
-- 261: [Every connection could keep a reply that nobody paid for](261-every-connection-could-keep-a-reply-that-nobody-paid-for.md)
-- 262: [A crowd evicted its own logins](262-a-crowd-evicted-its-own-logins.md)
-- 263: [A gRPC call was charged to another user](263-a-grpc-call-was-charged-to-another-user.md)
-- 264: [A half-close could be forgotten](264-a-half-close-could-be-forgotten.md)
-- 137: [A minority of clocks ended keys](137-a-minority-of-clocks-ended-keys.md)
-- 241: [Every clock jumped forward](241-every-clock-jumped-forward.md)
-- 134: [One old disk undid a debit](134-one-old-disk-undid-a-debit.md)
-- 230: [A fork ended in a panic](230-a-fork-ended-in-a-panic.md)
-- 231: [A machine resumed from a snapshot](231-a-machine-resumed-from-a-snapshot.md)
-- 232: [What was still open about starts](232-what-was-still-open-about-starts.md)
-- 144: [A spender's keys crashed every replica](144-a-spenders-keys-crashed-every-replica.md)
-- 145: [Two commands had one fingerprint](145-two-commands-had-one-fingerprint.md)
-- 155: [A cursor showed where the index split](155-a-cursor-showed-where-the-index-split.md)
-- 165: [A raised limit locked its user out](165-a-raised-limit-locked-its-user-out.md)
-- 166: [Two windows on one key](166-two-windows-on-one-key.md)
-- 172: [Holds in other databases](172-holds-in-other-databases.md)
-- 147: [One transaction stopped the majority](147-one-transaction-stopped-the-majority.md)
-- 157: [A reader was a writer](157-a-reader-was-a-writer.md)
-- 161: [Scripts shared a microsecond](161-scripts-shared-a-microsecond.md)
-- 162: [WATCH missed writes](162-watch-missed-writes.md)
-- 163: [A transaction straddled a deadline](163-a-transaction-straddled-a-deadline.md)
 - 171: [A script was refused for keys that were gone](171-a-script-was-refused-for-deleted-keys.md)
+- 172: [Holds in other databases](172-holds-in-other-databases.md)
+- 173: [Retries made gateways deep](173-retries-made-gateways-deep.md)
+- 174: [A line of sockets stayed late](174-a-line-of-sockets-stayed-late.md)
+- 175: [Crash loops filled the logs](175-crash-loops-filled-the-logs.md)
+- 176: [A useless coordinator stayed](176-a-useless-coordinator-stayed.md)
+- 177: [A candidate that could not win](177-a-candidate-that-could-not-win.md)
 - 178: [Barriers starved long writes](178-barriers-starved-long-writes.md)
-- 142: [Copies of a rotten value outvoted the sound replicas](142-copies-of-a-rotten-value-outvoted-the-sound-replicas.md)
-- 148: [A merge kept a second copy of the state](148-a-merge-kept-a-second-copy-of-the-state.md)
 - 179: [A catch-up starved beside busy programs](179-a-catch-up-starved-beside-busy-programs.md)
 - 180: [A replica passed bounds that its peers had forgotten](180-a-replica-passed-bounds-that-its-peers-had-forgotten.md)
 - 181: [A read error at a start lasted until a restart](181-a-read-error-at-a-start-lasted-until-a-restart.md)
 - 182: [A backup waited for ever on its first replica](182-a-backup-waited-for-ever-on-its-first-replica.md)
-- 270: [A removed log file ended its replica](270-a-removed-log-file-ended-its-replica.md)
-- 175: [Crash loops filled the logs](175-crash-loops-filled-the-logs.md)
-- 176: [A useless coordinator stayed](176-a-useless-coordinator-stayed.md)
-- 177: [A candidate that could not win](177-a-candidate-that-could-not-win.md)
-- 187: [An activation came late](187-an-activation-came-late.md)
-- 188: [Scans did not fail over](188-scans-did-not-fail-over.md)
-- 271: [Rot was not repaired while deltas filled their room](271-rot-was-not-repaired-while-deltas-filled-their-room.md)
-- 272: [Salvage ignored the log](272-salvage-ignored-the-log.md)
-- 310: [An early edge was misread](310-an-early-edge-was-misread.md)
-- 311: [Readers behind an edge shared an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md)
-- 290: [Each lost piece doubled a wait](290-each-lost-piece-doubled-a-wait.md)
-- 291: [A time that one replica remembered](291-a-time-that-one-replica-remembered.md)
-- 292: [Two late beacons lowered the room](292-two-late-beacons-lowered-the-room.md)
-- 293: [What was left about laggards and restarts](293-what-was-left-about-laggards-and-restarts.md)
 - 183: [Limiters that existed failed in a full store](183-limiters-that-existed-failed-in-a-full-store.md)
 - 184: [Plain writes starved a script on a hot key](184-plain-writes-starved-a-script-on-a-hot-key.md)
+- 185: [Deep pipelines were refused for room](185-deep-pipelines-were-refused-for-room.md)
+- 186: [A stall of a bare majority refused patient callers](186-a-stall-of-a-bare-majority-refused-patient-callers.md)
+- 187: [An activation came late](187-an-activation-came-late.md)
+- 188: [Scans did not fail over](188-scans-did-not-fail-over.md)
 - 189: [Large commands passed a tenant's share](189-large-commands-passed-a-tenants-share.md)
 - 190: [Slow scripts filled an edge's link](190-slow-scripts-filled-an-edges-link.md)
 - 191: [One user filled an edge's room for sessions](191-one-user-filled-an-edges-room-for-sessions.md)
 - 192: [Long reads through an edge named no user](192-long-reads-through-an-edge-named-no-user.md)
+- 193: [Large writes starve an edge on shared cores](193-large-writes-starve-an-edge-on-shared-cores.md)
 - 194: [p99 passed twice its baseline](194-p99-passed-twice-its-baseline.md)
-- 173: [Retries made gateways deep](173-retries-made-gateways-deep.md)
-- 174: [A line of sockets stayed late](174-a-line-of-sockets-stayed-late.md)
-- 185: [Deep pipelines were refused for room](185-deep-pipelines-were-refused-for-room.md)
-- 186: [A stall of a bare majority refused patient callers](186-a-stall-of-a-bare-majority-refused-patient-callers.md)
+- 230: [A fork ended in a panic](230-a-fork-ended-in-a-panic.md)
+- 231: [A machine resumed from a snapshot](231-a-machine-resumed-from-a-snapshot.md)
+- 232: [What was still open about starts](232-what-was-still-open-about-starts.md)
+- 240: [A default that was longer than the limit](240-a-default-longer-than-the-limit.md)
+- 241: [Every clock jumped forward](241-every-clock-jumped-forward.md)
+- 250: [Under the founding overlay, a recreated pod could not start](250-a-recreated-pod-could-not-start.md)
+- 251: [A copy of the folders that ran elsewhere was believed](251-a-copy-that-ran-elsewhere.md)
+- 260: [A proxy's client could speak to the gate](260-a-proxys-client-could-speak-to-the-gate.md)
+- 261: [Every connection could keep a reply that nobody paid for](261-every-connection-could-keep-a-reply-that-nobody-paid-for.md)
+- 262: [A crowd evicted its own logins](262-a-crowd-evicted-its-own-logins.md)
+- 263: [A gRPC call was charged to another user](263-a-grpc-call-was-charged-to-another-user.md)
+- 264: [A half-close could be forgotten](264-a-half-close-could-be-forgotten.md)
+- 270: [A removed log file ended its replica](270-a-removed-log-file-ended-its-replica.md)
+- 271: [Rot was not repaired while deltas filled their room](271-rot-was-not-repaired-while-deltas-filled-their-room.md)
+- 272: [Salvage ignored the log](272-salvage-ignored-the-log.md)
+- 273: [A lowered bound wedged a replica after a crash](273-a-lowered-bound-wedged-a-replica-after-a-crash.md)
+- 290: [Each lost piece doubled a wait](290-each-lost-piece-doubled-a-wait.md)
+- 291: [A time that one replica remembered](291-a-time-that-one-replica-remembered.md)
+- 292: [Two late beacons lowered the room](292-two-late-beacons-lowered-the-room.md)
+- 293: [What was left about laggards and restarts](293-what-was-left-about-laggards-and-restarts.md)
 - 300: [A resumed machine outran its forgotten self](300-a-resumed-machine-outran-its-forgotten-self.md)
 - 301: [An outvoted majority gave up the only copy](301-an-outvoted-majority-gave-up-the-only-copy.md)
 - 302: [A later checkpoint vouched for a wrong backup](302-a-later-checkpoint-vouched-for-a-wrong-backup.md)
 - 303: [A fork was fetched over](303-a-fork-was-fetched-over.md)
 - 304: [A closed folder stayed locked](304-a-closed-folder-stayed-locked.md)
-- 273: [A lowered bound wedged a replica after a crash](273-a-lowered-bound-wedged-a-replica-after-a-crash.md)
-- 330: [Later commands renewed a try's date](330-later-commands-renewed-a-trys-date.md)
+- 310: [An early edge was misread](310-an-early-edge-was-misread.md)
+- 311: [Readers behind an edge shared an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md)
 - 312: [A crowd was taken for a storm](312-a-crowd-was-taken-for-a-storm.md)
-- 193: [Large writes starve an edge on shared cores](193-large-writes-starve-an-edge-on-shared-cores.md)
-- 340: [A pipeline's scripts still shared a microsecond](340-a-pipelines-scripts-still-shared-a-microsecond.md)
-- 341: [A reader failed a bucket's watchers](341-a-reader-failed-a-buckets-watchers.md)
-- 335: [A Join has a place](335-a-join-has-a-place.md)
+- 330: [Later commands renewed a try's date](330-later-commands-renewed-a-trys-date.md)
 - 331: [Slow round trips stopped every command](331-slow-round-trips-stopped-every-command.md)
 - 332: [Small jumps were followed](332-small-jumps-were-followed.md)
 - 333: [A start borrowed from fast clocks](333-a-start-borrowed-from-fast-clocks.md)
 - 334: [init on a lost disk that the peers never met](334-init-on-a-disk-that-the-peers-never-met.md)
+- 335: [A Join has a place](335-a-join-has-a-place.md)
+- 340: [A pipeline's scripts still shared a microsecond](340-a-pipelines-scripts-still-shared-a-microsecond.md)
+- 341: [A reader failed a bucket's watchers](341-a-reader-failed-a-buckets-watchers.md)
+- 342: [Two tests that waited for room](342-two-tests-that-waited-for-room.md)
+- 350: [A backup that could have been tried again was not](350-a-backup-that-could-be-tried-again-was-not.md)
+- 351: [One tenant could fill a chunk for all](351-one-tenant-could-fill-a-chunk-for-all.md)
+- 352: [Salvage wrote to the folder](352-salvage-wrote-to-the-folder.md)
 - 360: [A full store lifted bans](360-a-full-store-lifted-bans.md)
 - 361: [A stranger kept long headers unpaid](361-a-stranger-kept-long-headers-unpaid.md)
 - 362: [The reserve for replies was outside the bound](362-the-reserve-for-replies-was-outside-the-bound.md)
 - 363: [What is left at the front ends](363-what-is-left-at-the-front-ends.md)
-- 342: [Two tests that waited for room](342-two-tests-that-waited-for-room.md)
 - 380: [A held-up command went round for ever](380-a-held-up-command-went-round-for-ever.md)
 - 381: [A command in doubt waited for its own room](381-a-command-in-doubt-waited-for-its-own-room.md)
-- 350: [A backup that could have been tried again was not](350-a-backup-that-could-be-tried-again-was-not.md)
-- 351: [One tenant could fill a chunk for all](351-one-tenant-could-fill-a-chunk-for-all.md)
-- 352: [Salvage wrote to the folder](352-salvage-wrote-to-the-folder.md)
 - 382: [Many guests filled the room for sessions](382-many-guests-filled-the-room-for-sessions.md)
 - 400: [A run of pauses refused every id](400-a-run-of-pauses-refused-every-id.md)
 - 410: [Slow echoes let fast clocks ahead](410-slow-echoes-let-fast-clocks-ahead.md)
