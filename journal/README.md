@@ -176,6 +176,7 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 121: [Separate machines again](121-separate-machines-again.md)
 - 133: [The mission again, the disk, and speed in turn](133-the-mission-and-the-disk.md)
 - 420: [What the mends cost](420-what-the-mends-cost.md)
+- 370: [The promises after the mends](370-the-promises-after-the-mends.md)
 
 ## Bugs, one by one
 
