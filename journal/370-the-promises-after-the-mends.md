@@ -9,7 +9,7 @@ No acknowledged command was lost, no replicas diverged, and no process crashed o
 Commands were dated up to 186 ms early, until the other two were back. It is the README's "If replicas with slow clocks start while two others are down, time may lag",
 and has its test. Stamps also lagged once by 258 ms, in a trial build, while two right replicas were frozen for 300 ms at a time beside two slow clocks.
 
-**In a full store a refused gRPC call may not be counted, and no longer says so (P77). Still so at 562bf18, and new.** Since [360](360-a-full-store-lifted-bans.md), a budget
+**In a full store a refused gRPC call may not be counted, and no longer says so (P77). Still so at 562bf18, and new; mended in [421](421-a-refusal-hid-that-it-had-not-counted.md).** Since [360](360-a-full-store-lifted-bans.md), a budget
 under `charge: always` that has no key gets a plain `OVER_LIMIT`, and nothing is charged. Before, the call failed with `RESOURCE_EXHAUSTED`. The verdict is right, and the guide describes it.
 But a report of usage that was lost now looks like one that was counted. The fault suite's clerk takes every verdict for a charge, so four of its rounds failed:
 both of the front ends, the one of backups in a full store, and the upgrade. The last two pass with `lookAtFailed` switched off. So does this, which shows it in 40 seconds:

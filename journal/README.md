@@ -292,3 +292,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 382: [Many guests filled the room for sessions](382-many-guests-filled-the-room-for-sessions.md)
 - 400: [A run of pauses refused every id](400-a-run-of-pauses-refused-every-id.md)
 - 410: [Slow echoes let fast clocks ahead](410-slow-echoes-let-fast-clocks-ahead.md)
+- 421: [A refusal hid that it had not counted](421-a-refusal-hid-that-it-had-not-counted.md)

@@ -160,10 +160,13 @@ func (c *clerk) callAsEnvoy() {
 	}
 	name := strings.TrimPrefix(c.mark().key, booksPrefix+"mark=")
 	var trailer metadata.MD
-	_, err := rls.NewRateLimitServiceClient(c.fronts.grpc).ShouldRateLimit(ctx, &rls.RateLimitRequest{
+	response, err := rls.NewRateLimitServiceClient(c.fronts.grpc).ShouldRateLimit(ctx, &rls.RateLimitRequest{
 		Domain: "books", Descriptors: []*common.RateLimitDescriptor{{Entries: []*common.RateLimitDescriptor_Entry{{Key: "mark", Value: name}}}},
 	}, grpc.Trailer(&trailer))
+	uncounted := response.GetDynamicMetadata().GetFields()["uncounted"].GetStringValue()
 	switch s := status.Convert(err); {
+	case uncounted != "": // a refusal that carries the error of its charge
+		c.enter(transfer{}, c.fateOf("-"+uncounted))
 	case err == nil:
 		c.enter(transfer{}, ran)
 	case len(trailer) == 0: // the library made up this status, even if it is Unavailable

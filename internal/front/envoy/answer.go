@@ -39,7 +39,7 @@ func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, erro
 	if domain != nil && domain.Headers {
 		response.ResponseHeadersToAdd = headers(checks)
 	}
-	response.DynamicMetadata = dynamicMetadata(checks)
+	response.DynamicMetadata = withUncounted(dynamicMetadata(checks), checks)
 	return response, nil
 }
 
@@ -122,6 +122,20 @@ func dynamicMetadata(checks []*check) *structpb.Struct {
 		return nil
 	}
 	return &structpb.Struct{Fields: map[string]*structpb.Value{"metadata": structpb.NewStructValue(merged)}}
+}
+
+// withUncounted tells the caller of hits that were refused and could not be counted, such as a
+// report of usage in a full store. An error would tell that too, but Envoy would admit the request.
+func withUncounted(metadata *structpb.Struct, checks []*check) *structpb.Struct {
+	at := slices.IndexFunc(checks, func(c *check) bool { return c.uncounted != nil })
+	if at < 0 {
+		return metadata
+	}
+	if metadata == nil {
+		metadata = &structpb.Struct{Fields: map[string]*structpb.Value{}}
+	}
+	metadata.Fields["uncounted"] = structpb.NewStringValue(checks[at].uncounted.Error())
+	return metadata
 }
 
 // merge changes only structs that it made, because rules are shared between calls.

@@ -95,6 +95,8 @@ func (c *charging) lookAtFailed(checks []*check, next func()) {
 		for i, one := range failed {
 			if !one.over {
 				one.err = errs[i]
+			} else if one.Rule.Charge == rules.Always {
+				one.uncounted = errs[i]
 			}
 		}
 		next()

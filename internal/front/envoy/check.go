@@ -27,6 +27,9 @@ type check struct {
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
+	// uncounted is why hits that should count even when they are refused did not.
+	uncounted error
+
 	// The outcome, once the check has been charged.
 	verdict ask.Verdict
 	over    bool
