@@ -13,4 +13,8 @@ known issue about Envoy in a full store.
 **The test.** The story `envoy/testdata/full_store`. The fault suite's clerk took every verdict for a charge. It now judges an
 `uncounted` exactly as it judged the same error when that failed the call, and every other verdict as before.
 
+**The attack.** Somebody else found the clerk as strict as before, and the failing seed passed. They pointed out that Envoy seems to
+throw away the reply to a report of usage, so such a check now also has the outcome `error` in the metrics, as
+`envoy.TestHitsThatWereNotCountedShowAsAnError` requires. A rule in shadow mode still says nothing in its reply.
+
 **The cost.** One more field in such a reply.

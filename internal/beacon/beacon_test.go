@@ -219,3 +219,18 @@ func TestAnyNumberOfLateBeaconsLeaveTheRoom(t *testing.T) {
 		}
 	}
 }
+
+// The receiver bounds our calendar by the echo, so it must show ours, and as of when the beacon came.
+func TestAnEchoShowsTheCalendarOfItsSenderWhenItHeard(t *testing.T) {
+	net := newBeaconNet(t)
+	n, c := net.nodes[0], net.clocks[0]
+	c.now, c.skew = time.Second, time.Hour
+	heard, want := sending{name: 7, at: time.Minute}, c.Wall()
+	n.Hear(c.now, 1, &Beacon{time: clock.Reading{Wall: noon}, sent: heard})
+	c.now += beaconDelay
+	n.Send(c.now, News{}, 0, func(to int, b Beacon) {
+		if to == 1 && (b.echo != heard || b.echoWall != want) {
+			t.Errorf("it echoes %v with the time %d, want %v and %d", b.echo, b.echoWall, heard, want)
+		}
+	})
+}

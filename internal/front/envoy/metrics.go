@@ -100,7 +100,7 @@ func (m *metrics) label(c *check) string {
 
 func outcome(c *check) string {
 	switch {
-	case c.err != nil:
+	case c.err != nil, c.uncounted != nil:
 		return "error"
 	case c.refund:
 		return "refund"

@@ -136,3 +136,14 @@ func TestADebtThatCanGrowNoFurtherStillRefuses(t *testing.T) {
 		}
 	}
 }
+
+func TestHitsThatWereNotCountedShowAsAnError(t *testing.T) {
+	f := start(t, "{domain: shop, descriptors: [{key: account, rate_limit: {algorithm: budget, charge: always}}]}", Config{})
+	conn := dial(t, f.listen(t), nil)
+	for range 2 { // the second would overflow the debt
+		callAs(conn, "", "shop", "account=a hits=9223372036854775807")
+	}
+	if got := testutil.ToFloat64(f.server.metrics.checks.WithLabelValues("shop", "account", "error")); got != 1 {
+		t.Errorf("%v checks had the outcome error", got)
+	}
+}
