@@ -1,6 +1,7 @@
 package examples
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -60,5 +61,36 @@ func TestNothingThatAVisitorSendsFailsEnvoysCall(t *testing.T) {
 	}
 	if got := e.get("X-Api-Key: " + long(5000)).status; got != 429 {
 		t.Errorf("a request that is too large to judge got %d", got)
+	}
+}
+
+// Envoy's default is to admit a request whose call fails.
+func TestVisitorsWhoFillTheStoreDoNotSwitchTheLimitsOff(t *testing.T) {
+	needEnvoy(t)
+	rules, _ := filepath.Abs("envoy/rules")
+	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: rules, ServeFlags: []string{"--max-disk=16MiB"}}).Edges[0]
+	e, _ := startEnvoy(t, edge, "failure_mode_deny: true", "failure_mode_deny: false", "timeout: 5s", "timeout: 60s")
+	restOfTheDay()
+	e.get("X-Api-Key: ann").expect(t, 200, "")
+
+	patience := localtest.Context(t)
+	var visitors sync.WaitGroup
+	for visitor := range 32 {
+		visitors.Go(func() {
+			for i := 0; patience.Err() == nil && e.get(fmt.Sprintf("X-Api-Key: %d-%0450d", visitor, i)).status == 200; i++ {
+			}
+		})
+	}
+	visitors.Wait()
+	for _, key := range []string{"ann", "new"} {
+		admitted := 0
+		for range 10 {
+			if e.get("X-Api-Key: "+key).status == 200 {
+				admitted++
+			}
+		}
+		if want := map[string]int{"ann": 4}[key]; admitted != want {
+			t.Errorf("%d requests of %s were admitted, want %d", admitted, key, want)
+		}
 	}
 }

@@ -1,12 +1,7 @@
 # 363. What is left at the front ends
 
-Two known issues, each with a test in `envoy/known_test.go`:
-
-- **A new visitor in a full store.** Its requests cannot be counted, so no answer admits exactly its limit.
-  `OVER_LIMIT` would let whoever fills the store shut out every new visitor, also where the operator has chosen to
-  admit on failure. So the edge says truthfully that it failed, and `failure_mode_deny` chooses.
-- **A flood.** No answer of ours helps once Envoy has stopped waiting, and a call without room is refused before it is
-  read. The test shows the second, which needs no timing.
+Two known issues were left here: a new visitor in a full store, and a flood. See [550](550-a-full-store-switched-envoys-limits-off.md) and
+[551](551-a-call-that-was-shed-let-its-request-in.md).
 
 Four limits that break no promise:
 

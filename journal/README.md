@@ -293,3 +293,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 400: [A run of pauses refused every id](400-a-run-of-pauses-refused-every-id.md)
 - 410: [Slow echoes let fast clocks ahead](410-slow-echoes-let-fast-clocks-ahead.md)
 - 421: [A refusal hid that it had not counted](421-a-refusal-hid-that-it-had-not-counted.md)
+- 550: [A full store switched Envoy's limits off](550-a-full-store-switched-envoys-limits-off.md)
+- 551: [A call that was shed let its request in](551-a-call-that-was-shed-let-its-request-in.md)

@@ -56,6 +56,9 @@ static_resources:
 
   clusters:
     - name: tallyhouse
+      # Left to itself, Envoy fails every call beyond 1,024 at once, and never sends it.
+      circuit_breakers:
+        thresholds: [{max_requests: 100000, max_pending_requests: 100000}]
       typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions

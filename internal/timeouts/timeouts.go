@@ -180,6 +180,9 @@ const (
 	// A client is pinged after GRPCPing of silence, and dropped at GRPCGone, which frees the place of
 	// one that has vanished. The 20 s between them are what gRPC's own keepalive allows.
 	GRPCPing, GRPCGone = time.Minute, GRPCPing + 20*time.Second
+	// EnvoyOutage without any answer from the cluster is an outage, and no longer a flood. It is ten times
+	// the round trip of a cluster that is overloaded. Until then, the calls that are shed refuse their requests.
+	EnvoyOutage = 250 * time.Millisecond
 	// GRPCDrain is how long open calls may go on in a shutdown. It ends within a ShutdownStep.
 	GRPCDrain = 5 * time.Second
 	// GRPCAcceptRetry follows a failed accept. The process is short of files or memory, which passes.

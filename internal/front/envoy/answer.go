@@ -39,8 +39,16 @@ func answer(domain *rules.Domain, checks []*check) (*rls.RateLimitResponse, erro
 	if domain != nil && domain.Headers {
 		response.ResponseHeadersToAdd = headers(checks)
 	}
-	response.DynamicMetadata = withUncounted(dynamicMetadata(checks), checks)
+	response.DynamicMetadata = dynamicMetadata(checks)
+	if at := slices.IndexFunc(checks, (*check).failedQuietly); at >= 0 {
+		response.DynamicMetadata = withUncounted(response.DynamicMetadata, checks[at].err)
+	}
 	return response, nil
+}
+
+// failedQuietly reports whether the check has an error that never fails a call.
+func (c *check) failedQuietly() bool {
+	return c.err != nil && (c.crowdedOut && !c.refund || c.Rule.Shadow)
 }
 
 func (c *check) status() *descriptorStatus {
@@ -124,18 +132,18 @@ func dynamicMetadata(checks []*check) *structpb.Struct {
 	return &structpb.Struct{Fields: map[string]*structpb.Value{"metadata": structpb.NewStructValue(merged)}}
 }
 
-// withUncounted tells the caller of hits that were refused and could not be counted, such as a
-// report of usage in a full store. An error would tell that too, but Envoy would admit the request.
-func withUncounted(metadata *structpb.Struct, checks []*check) *structpb.Struct {
-	at := slices.IndexFunc(checks, func(c *check) bool { return c.uncounted != nil })
-	if at < 0 {
-		return metadata
-	}
+// withUncounted says why a limit was not judged or counted, in a call that does not fail for it.
+func withUncounted(metadata *structpb.Struct, reason error) *structpb.Struct {
 	if metadata == nil {
 		metadata = &structpb.Struct{Fields: map[string]*structpb.Value{}}
 	}
-	metadata.Fields["uncounted"] = structpb.NewStringValue(checks[at].uncounted.Error())
+	metadata.Fields["uncounted"] = structpb.NewStringValue(reason.Error())
 	return metadata
+}
+
+// unjudged refuses a request of which no limit has a verdict.
+func unjudged(reason error) *rls.RateLimitResponse {
+	return &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT, DynamicMetadata: withUncounted(nil, reason)}
 }
 
 // merge changes only structs that it made, because rules are shared between calls.
@@ -154,10 +162,9 @@ func merge(into, from *structpb.Struct) *structpb.Struct {
 	return into
 }
 
-// firstError ignores shadow rules, which must never fail a call.
 func firstError(checks []*check) error {
 	for _, c := range checks {
-		if c.err != nil && !c.Rule.Shadow {
+		if c.err != nil && !c.failedQuietly() {
 			return c.err
 		}
 	}

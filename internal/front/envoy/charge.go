@@ -1,9 +1,12 @@
 package envoy
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
@@ -20,28 +23,31 @@ type round struct {
 
 // charging is one call's way through its rounds.
 type charging struct {
-	line   *ask.Line
-	caller ask.Caller
-	checks []*check
-	done   func(error)
+	line     *ask.Line
+	progress *progress
+	caller   ask.Caller
+	// arrived stays the call's, while the caller's moves on with each round.
+	arrived time.Time
+	checks  []*check
+	done    func(error)
 }
 
-// charge fills in the checks' outcomes, and then calls done, perhaps before it
+// start fills in the checks' outcomes, and then calls done, perhaps before it
 // returns. An error means that the user may not make the call, and that nothing was charged.
-func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)) {
-	all, c := plan(checks), &charging{line, caller, checks, done}
+func (c *charging) start() {
+	all := plan(c.checks)
 	if len(all.together) == 0 {
-		all.run(line, caller, func(err error) {
+		c.ask(all, func(err error) {
 			if err != nil {
-				done(err)
+				c.done(err)
 				return
 			}
-			c.lookAtFailed(all.apart, func() { done(nil) })
+			c.finish()
 		})
 		return
 	}
-	if err := ask.Vet(caller.User, all.commands()...); err != nil {
-		done(err)
+	if err := ask.Vet(c.caller.User, all.commands()...); err != nil {
+		c.done(err)
 		return
 	}
 	if !slices.ContainsFunc(all.apart, (*check).binding) {
@@ -50,7 +56,7 @@ func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)
 	}
 	// Something outside the TH.ALL can refuse the request, so it goes first.
 	c.run(round{apart: all.apart}, func() {
-		wasRefused, inDoubt := refused(checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
+		wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
 		for _, one := range all.together {
 			if one.waitsForOthers() && wasRefused {
 				one.hits = 0
@@ -64,67 +70,99 @@ func charge(line *ask.Line, caller ask.Caller, checks []*check, done func(error)
 // run goes on to next. Should the user have lost a right since the first round, that
 // is the error of this round's checks only, since others may have been charged.
 func (c *charging) run(r round, next func()) {
-	r.run(c.line, c.caller, func(err error) {
+	c.ask(r, func(err error) {
 		if err != nil {
 			for _, one := range slices.Concat(r.apart, r.together) {
 				one.err = err
 			}
 		}
-		c.caller = c.caller.FromNow()
-		c.lookAtFailed(r.apart, next)
+		next()
 	})
 }
 
-// lookAtFailed follows checks that were charged alone. One whose charge failed, say for lack of room
-// for its key, may be a ban or an account that has never paid. A look needs no room, and finds
-// that out. If it finds no reason to refuse, the error stands, since the hits were not counted.
-func (c *charging) lookAtFailed(checks []*check, next func()) {
-	var failed []*check
-	var errs []error
-	for _, one := range checks {
-		if one.binding() && !one.looking && one.hits > 0 && lasts(one.err) {
-			one.looking, failed, errs = true, append(failed, one), append(errs, one.err)
-		}
+func (c *charging) ask(r round, done func(error)) {
+	commands := r.commands()
+	if len(commands) > 0 {
+		c.progress.asked(c.caller.Arrived)
 	}
-	if len(failed) == 0 {
-		next()
-		return
-	}
-	c.caller = c.caller.FromNow()
-	c.run(round{apart: failed}, func() {
-		for i, one := range failed {
-			if !one.over {
-				one.err = errs[i]
-			} else if one.Rule.Charge == rules.Always {
-				one.uncounted = errs[i]
-			}
+	c.line.Ask(c.caller, commands, func(replies []command.Reply, err error) {
+		c.caller = c.caller.FromNow()
+		if err == nil {
+			r.record(replies)
+			c.blame(r.apart)
+			c.blame(r.together)
 		}
-		next()
+		done(err)
 	})
+}
+
+// blame marks the checks whose failure the visitors can have brought about.
+func (c *charging) blame(checks []*check) {
+	now := c.caller.Arrived
+	for _, one := range checks {
+		if one.err == nil || lasts(one.err) {
+			c.progress.answered(now)
+		}
+		one.crowdedOut = lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
+	}
 }
 
 // salvage follows a TH.ALL. One of its checks can fail them all, say by needing a new key in a full
-// store. Envoy would admit that request, and so every other that names something new. So
-// each check is looked at by itself, and then charged unless the request is refused.
+// store. That refuses the request, but the checks that count every hit are still due theirs.
 func (c *charging) salvage(checks []*check) {
-	if len(checks) == 1 || !lasts(checks[0].err) {
-		c.lookAtFailed(checks, func() { c.done(nil) })
+	failure := checks[0].err
+	if len(checks) == 1 || !lasts(failure) {
+		c.finish()
 		return
 	}
-	onlyLooked := slices.ContainsFunc(checks, func(one *check) bool { return one.looking })
 	for _, one := range checks {
-		one.looking = true
+		one.looking = one.waitsForOthers()
 	}
 	c.run(round{apart: checks}, func() {
-		holdBack := onlyLooked || refused(c.checks) || slices.ContainsFunc(checks, (*check).inDoubt)
-		due := slices.DeleteFunc(slices.Clone(checks), func(one *check) bool {
-			return one.err != nil || one.hits == 0 || holdBack && one.waitsForOthers()
-		})
-		for _, one := range due {
-			one.looking = false
+		// Unless another refuses, those that were only looked at must stand for the one that failed.
+		if !refused(c.checks) {
+			for _, one := range checks {
+				if one.looking {
+					one.err, one.crowdedOut = failure, true
+				}
+			}
 		}
-		c.run(round{apart: due}, func() { c.done(nil) })
+		c.finish()
 	})
+}
+
+// finish makes sure of room for the limits that were only looked at, and whose usage will be
+// reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
+func (c *charging) finish() {
+	var untouched []*check
+	var probes []command.Command
+	for _, one := range c.checks {
+		if one.awaitsFirstReport() {
+			untouched, probes = append(untouched, one), append(probes, one.probe().Append(nil))
+		}
+	}
+	if len(probes) == 0 || refused(c.checks) {
+		c.done(nil)
+		return
+	}
+	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
+		for i, reply := range replies {
+			if err := ask.Failure(reply); lasts(err) {
+				untouched[i].err, untouched[i].crowdedOut = err, true
+			}
+		}
+		c.done(nil)
+	})
+}
+
+// wasShed reports whether a command did not run because too many others came with it.
+func wasShed(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	if !ok {
+		return false
+	}
+	reply := command.AppendError(nil, failed.Code, failed.Text)
+	return bytes.Equal(reply, admit.Overloaded) || reply.IsCrowded()
 }
 
 // lasts reports whether a command did not run because of what it names, and not because
@@ -142,7 +180,7 @@ func lasts(err error) bool {
 }
 
 // inDoubt reports whether the check got no verdict this time, though it may the next.
-func (c *check) inDoubt() bool { return c.err != nil && !c.Rule.Shadow && !lasts(c.err) }
+func (c *check) inDoubt() bool { return c.err != nil && !c.Rule.Shadow && !c.crowdedOut }
 
 // plan uses a TH.ALL only if some check must know the others' verdicts.
 func plan(checks []*check) (r round) {
@@ -181,15 +219,6 @@ func (r round) commands() []command.Command {
 		all = c.op().Append(all)
 	}
 	return append(commands, all)
-}
-
-func (r round) run(line *ask.Line, caller ask.Caller, done func(error)) {
-	line.Ask(caller, r.commands(), func(replies []command.Reply, err error) {
-		if err == nil {
-			r.record(replies)
-		}
-		done(err)
-	})
 }
 
 func (r round) record(replies []command.Reply) {

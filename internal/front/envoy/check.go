@@ -27,13 +27,13 @@ type check struct {
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
-	// uncounted is why hits that should count even when they are refused did not.
-	uncounted error
-
 	// The outcome, once the check has been charged.
 	verdict ask.Verdict
 	over    bool
 	err     error
+	// crowdedOut says that err is of a kind that visitors can bring about, by filling the store
+	// or by a flood. It then refuses the request, since Envoy would admit one whose call failed.
+	crowdedOut bool
 }
 
 // makeChecks returns a check for each descriptor. domain is nil if there are
@@ -143,6 +143,27 @@ func (c *check) op() command.Op {
 	return op
 }
 
+// awaitsFirstReport reports whether the check has looked at a rate limit that
+// takes reports of usage, and that may have no key yet.
+func (c *check) awaitsFirstReport() bool {
+	takesReports := c.binding() && c.Rule.Charge == rules.Always && c.Rule.Algorithm != rules.Budget
+	return takesReports && c.hits == 0 && c.err == nil && c.verdict.Left >= c.capacity()
+}
+
+// probe asks for more than the limit can ever grant. So it changes nothing, but needs room like any charge.
+func (c *check) probe() command.Op {
+	op := c.op()
+	op.N = c.capacity() + 1
+	return op
+}
+
+func (c *check) capacity() int64 {
+	if c.Rule.Algorithm == rules.Bucket {
+		return int64(c.Rule.Burst)
+	}
+	return int64(c.Rule.Limit)
+}
+
 func (c *check) record(reply command.Reply) {
 	c.verdict, c.err = ask.ReadVerdict(reply)
 	// An empty budget has room for a debit of nothing. But whoever looks is
@@ -152,7 +173,7 @@ func (c *check) record(reply command.Reply) {
 }
 
 // refuses reports whether the check, taken alone, is against the request.
-func (c *check) refuses() bool { return c.binding() && c.over }
+func (c *check) refuses() bool { return c.binding() && (c.over || c.crowdedOut) }
 
 // refused reports whether the outcomes so far refuse the request. Rules in
 // quota mode offer alternatives: they refuse it only when all are exhausted. A

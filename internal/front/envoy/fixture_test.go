@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
@@ -56,6 +57,8 @@ type faulty struct {
 	broken map[string]command.Code
 	// new are keys for which there is no room. They can be read.
 	new []string
+	// shed are keys whose commands are refused as in a flood.
+	shed []string
 	// noRoom, if set, is the refusal of a new key in place of OOM.
 	noRoom command.Reply
 	// observe, if set, sees the terms of each submission.
@@ -79,13 +82,17 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 	var sound submit.Pack
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
 		var code command.Code
+		var shed bool
 		for op := range command.Command(cmd).Ops() {
+			shed = shed || slices.Contains(p.backend.shed, string(op.Key))
 			code = max(code, p.backend.broken[string(op.Key)])
 			if op.N > 0 && slices.Contains(p.backend.new, string(op.Key)) {
 				code = command.CodeOOM
 			}
 		}
-		if code == 0 {
+		if shed {
+			p.deliver(submit.Pack(nil).Append(tag, admit.Overloaded))
+		} else if code == 0 {
 			sound = sound.Append(tag, cmd)
 		} else if code == command.CodeOOM && p.backend.noRoom != nil {
 			p.deliver(submit.Pack(nil).Append(tag, p.backend.noRoom))

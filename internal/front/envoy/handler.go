@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"sync"
+	"time"
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
@@ -19,7 +21,10 @@ import (
 // Its key comes on top: in the check, in the command, and on the way to the backend.
 const checkBytes, keyCopies = 1 << 10, 4
 
-var errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
+var (
+	errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
+	errNoRoom       = &ask.Error{Code: command.CodeTryAgain, Text: "too many calls are in progress; this one did not run"}
+)
 
 // handler serves the calls of one connection. Its Line does the Flush, Collect
 // and Close of rpc.Handler.
@@ -84,11 +89,17 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.server.metrics.tooLarge.Inc()
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
 		return
+	case err == rpc.ErrNoMemory && h.server.progress.steady(call.Arrived, time.Now()):
+		h.server.metrics.crowdedOut.Inc()
+		h.finish(call, unjudged(errNoRoom), nil)
+		return
 	case err != nil:
 		h.finish(call, nil, err)
 		return
 	}
-	charge(h.Line, ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout}, checks, func(err error) {
+	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout}
+	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
+	c.done = func(err error) {
 		if reason, denied := ask.Denial(err); denied {
 			h.server.config.Audit.Denied(h.caller(user.Name()), reason)
 		}
@@ -99,11 +110,15 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.server.metrics.countChecks(domain, checks)
 		response, err := answer(domain, checks)
 		h.finish(call, response, err)
-	})
+	}
+	c.start()
 }
 
 // read turns a request into checks. The domain is nil if it has no rules.
 func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
+	if call.Shed {
+		return nil, nil, rpc.ErrNoMemory
+	}
 	var request rls.RateLimitRequest
 	err := payFor(call, message, &request)
 	if call.Dropped || err == rpc.ErrNoMemory {

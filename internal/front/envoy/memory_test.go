@@ -8,10 +8,8 @@ import (
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
@@ -26,18 +24,21 @@ func TestCallsThatNeverFinishAreBounded(t *testing.T) {
 
 	ctx, hangUp := context.WithCancel(t.Context())
 	defer hangUp()
-	refused := make(chan error, calls)
+	refused := make(chan string, calls)
 	for range calls {
 		// Headers, and no request.
 		stream, err := hoarder.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, rls.RateLimitService_ShouldRateLimit_FullMethodName)
 		if err != nil {
 			t.Fatal(err)
 		}
-		go func() { refused <- stream.RecvMsg(new(rls.RateLimitResponse)) }()
+		go func() {
+			response := new(rls.RateLimitResponse)
+			refused <- describe(response, stream.RecvMsg(response))
+		}()
 	}
 	eventually(t, "the excess is refused", func() bool { return len(refused) >= calls-room })
-	if err := <-refused; status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("a call over the limit got %v", err)
+	if got := <-refused; !strings.HasPrefix(got, "OVER_LIMIT") || !strings.Contains(got, errNoRoom.Error()) {
+		t.Errorf("a call over the limit got %s", got)
 	}
 
 	pool.For(nil).Overdraw(room * callBytes) // as RESP clients may

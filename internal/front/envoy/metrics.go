@@ -22,6 +22,7 @@ type metrics struct {
 	calls        *prometheus.CounterVec
 	checks       *prometheus.CounterVec
 	tooLarge     prometheus.Counter
+	crowdedOut   prometheus.Counter
 	rulesRefused prometheus.Gauge
 	// private has checks, whose labels name a tenant's rules and customers.
 	private *prometheus.Registry
@@ -45,6 +46,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		tooLarge: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_too_large_total",
 			Help: "Calls from Envoy that got OVER_LIMIT because they were too large to judge.",
+		}),
+		crowdedOut: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_crowded_out_total",
+			Help: "Calls from Envoy that got OVER_LIMIT because a full store or a flood left a limit unjudged.",
 		}),
 		rulesRefused: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tallyhouse_envoy_rules_refused",
@@ -78,6 +83,9 @@ func (m *metrics) countCall(response *rls.RateLimitResponse, err error) {
 }
 
 func (m *metrics) countChecks(domain *rules.Domain, checks []*check) {
+	if slices.ContainsFunc(checks, func(c *check) bool { return c.crowdedOut && c.binding() }) && refused(checks) {
+		m.crowdedOut.Inc()
+	}
 	for _, c := range checks {
 		if c.Rule != nil {
 			m.checks.WithLabelValues(domain.Name, m.label(c), outcome(c)).Inc()
@@ -100,7 +108,7 @@ func (m *metrics) label(c *check) string {
 
 func outcome(c *check) string {
 	switch {
-	case c.err != nil, c.uncounted != nil:
+	case c.err != nil:
 		return "error"
 	case c.refund:
 		return "refund"

@@ -7,8 +7,9 @@
 // statuses from which Envoy makes its headers (answer.go).
 //
 // Envoy admits a request whose call fails, and the values in descriptors come from its
-// visitors. So no value may fail a call: any bytes will do, and a request that is
-// too large to judge is refused.
+// visitors. So nothing that they do may fail a call: any bytes will do, and a request is refused
+// if it is too large to judge, has no room in the store, or is shed in a flood. An outage is
+// not their doing. It does fail calls, and Envoy's failure mode decides (progress.go).
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
@@ -64,9 +65,10 @@ type Config struct {
 
 // Server answers ShouldRateLimit and gRPC's health checks.
 type Server struct {
-	config  Config
-	metrics *metrics
-	health  health
+	config   Config
+	metrics  *metrics
+	health   health
+	progress progress
 }
 
 // New registers the server's metrics, and starts nothing.

@@ -26,6 +26,7 @@ import (
 //	add n=N            tops up the key that follows
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
+//	shed               refuses every command on the keys that follow, as in a flood
 //	full               gives OOM to every charge of the keys that follow
 func TestStoriesOfCalls(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -40,6 +41,7 @@ func TestStoriesOfCalls(t *testing.T) {
 				client = rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
 			case "call":
 				request := makeRequest("shop", strings.Split(d.Input, "\n")...)
+				f.server.progress.asked(time.Now().Add(time.Hour)) // so that a slow machine is no outage
 				d.MaybeScanArgs(t, "domain", &request.Domain)
 				d.MaybeScanArgs(t, "hits", &n)
 				request.HitsAddend = uint32(n)
@@ -54,6 +56,8 @@ func TestStoriesOfCalls(t *testing.T) {
 			case "break":
 				d.ScanArgs(t, "with", &word)
 				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM}[word]
+			case "shed":
+				f.backend.shed = strings.Fields(d.Input)
 			case "full":
 				f.backend.new = strings.Fields(d.Input)
 			default:

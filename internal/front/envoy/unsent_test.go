@@ -62,15 +62,19 @@ func (c rawClient) callAndReset(t *testing.T, number int, request *rls.RateLimit
 	}
 }
 
-func writeCall(frames *http2.Framer, number int, method string, message *rls.RateLimitRequest) {
+func writeHeaders(frames *http2.Framer, number int, method string) {
 	var block bytes.Buffer
 	headers, stream := hpack.NewEncoder(&block), uint32(2*number+1)
 	for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", method}, {"content-type", "application/grpc"}} {
 		headers.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true})
 	}
-	request, _ := proto.Marshal(message)
 	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
-	frames.WriteData(stream, true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
+}
+
+func writeCall(frames *http2.Framer, number int, method string, message *rls.RateLimitRequest) {
+	request, _ := proto.Marshal(message)
+	writeHeaders(frames, number, method)
+	frames.WriteData(uint32(2*number+1), true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
 }
 
 // read takes all that comes, and counts the calls that have begun to answer.

@@ -52,6 +52,9 @@ type Call struct {
 	// dropped as it comes, and Handle gets the call with Dropped set.
 	LargeBytes int
 	Dropped    bool
+	// Nor does such a call fail because others have taken all the room. Handle gets it with Shed
+	// set, perhaps before its request has come, and must end it before it returns.
+	Shed bool
 
 	conn   *Conn
 	stream uint32
@@ -118,6 +121,9 @@ func (call *Call) Abandoned() bool {
 func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
 	request, err := call.gather(data, last)
+	if err == ErrNoMemory && call.shed() {
+		return nil, true
+	}
 	if err != nil {
 		call.refuse(err)
 		return nil, false
@@ -135,6 +141,15 @@ func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte
 	call.forgetPartial()
 	call.stage = handling
 	return request, true
+}
+
+// shed reports whether a call without room is to go to its handler all the same.
+func (call *Call) shed() bool {
+	if call.Shed = call.LargeBytes > 0; call.Shed {
+		call.forgetPartial()
+		call.stage = handling
+	}
+	return call.Shed
 }
 
 // gather returns the request, if data is the last of it.
@@ -207,7 +222,10 @@ func (call *Call) send(message []byte) {
 	out.scratch = append(append(out.scratch[:0], call.unsent...), 0)
 	out.scratch = append(binary.BigEndian.AppendUint32(out.scratch, uint32(len(message))), message...)
 	call.unsent = out.scratch
-	if call.push(); len(call.unsent) > 0 {
+	if call.push(); len(call.unsent) > 0 && call.Shed {
+		out.frames.WriteRSTStream(call.stream, http2.ErrCodeRefusedStream) // there is no room for it to wait in
+		call.end()
+	} else if len(call.unsent) > 0 {
 		call.unsent = slices.Clone(call.unsent)
 		call.overdraw(len(call.unsent))
 		out.stalled.Put(call, struct{}{})
@@ -233,6 +251,9 @@ func (call *Call) push() {
 	out.stalled.Delete(call)
 	if call.stage == sending {
 		out.writeHeaders(call.stream, okTrailers, true)
+		if !call.inputEnded {
+			out.frames.WriteRSTStream(call.stream, http2.ErrCodeNo) // spares the client the rest
+		}
 		call.end()
 	}
 }

@@ -144,7 +144,17 @@ func (in *input) begin(h *headers) error {
 	if refusal == nil && h.endsInput {
 		refusal = errNotOneMessage
 	}
+	if refusal != nil {
+		call.LargeBytes = 0
+	}
+	err := in.open(call, h, refusal)
+	if call.Shed {
+		in.handler.Handle(call, nil)
+	}
+	return err
+}
 
+func (in *input) open(call *Call, h *headers, refusal error) error {
 	c := in.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -156,14 +166,14 @@ func (in *input) begin(h *headers) error {
 	case h.malformed():
 		c.reset(h.stream, http2.ErrCodeProtocol)
 		return nil
-	case c.calls.Len() >= maxCalls || c.phase >= draining:
+	case c.phase >= draining, c.calls.Len() >= maxCalls && !call.shed():
 		c.reset(h.stream, http2.ErrCodeRefusedStream)
 		return nil
 	}
 	if c.calls.Put(h.stream, call); c.account.stranger == nil {
 		call.payer = c.account.portion
 	}
-	if !call.grow(CallBytes + len(h.path)) {
+	if !call.Shed && !call.grow(CallBytes+len(h.path)) && !call.shed() {
 		refusal = ErrNoMemory
 	}
 	if refusal != nil {

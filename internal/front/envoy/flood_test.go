@@ -1,0 +1,140 @@
+package envoy
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+)
+
+// admitsTooMany makes a call more than a limit of five allows. It counts as Envoy
+// does by default, to which a call that fails is an admission.
+func admitsTooMany(conn *grpc.ClientConn, descriptor string) error {
+	var got string
+	for range 6 {
+		if got = callAs(conn, "", "shop", descriptor); strings.HasPrefix(got, "OVER_LIMIT") {
+			return nil
+		}
+	}
+	return fmt.Errorf("the sixth request under a limit of five got %q", got)
+}
+
+func TestAFullStoreLimitsANewVisitor(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	f.backend.new = []string{"shop:user=new#w60000"}
+	conn := dial(t, f.listen(t), nil)
+	if err := admitsTooMany(conn, "user=old"); err != nil {
+		t.Fatal(err)
+	}
+	if err := admitsTooMany(conn, "user=new"); err != nil {
+		t.Error(err)
+	}
+}
+
+// The flood is of calls whose long requests are still to come.
+func TestAFloodOfCallsGetsNobodyPastALimit(t *testing.T) {
+	const room = 1 << 20
+	pool := share.NewPool(room)
+	conn := dial(t, start(t, shopAndBank, Config{Buffers: pool}).listen(t), nil)
+	if err := admitsTooMany(conn, "user=before"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for range 2 * room / callBytes {
+		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := admitsTooMany(conn, "user=during"); err != nil {
+		t.Error(err)
+	}
+}
+
+// Calls that were reset are gone for Envoy, which sends more. Here they count until they are answered.
+func TestACallBeyondTheConnectionsLimitIsRefused(t *testing.T) {
+	const mostCalls = 4096
+	c := dialRaw(t, start(t, shopAndBank, Config{}))
+	go func() {
+		for i := range mostCalls + 1 {
+			writeHeaders(c.frames, i, shouldRateLimit)
+		}
+	}()
+	for {
+		switch frame, err := c.frames.ReadFrame(); f := frame.(type) {
+		case nil, *http2.RSTStreamFrame:
+			t.Fatalf("got %v, %v", frame, err)
+		case *http2.DataFrame:
+			response := new(rls.RateLimitResponse)
+			if proto.Unmarshal(f.Data()[5:], response); response.OverallCode != rls.RateLimitResponse_OVER_LIMIT {
+				t.Errorf("got %v", response)
+			}
+			return
+		}
+	}
+}
+
+// What becomes of requests while the cluster is down is for Envoy's failure mode to say.
+func TestCallsThatAreShedInAnOutageFail(t *testing.T) {
+	const room = 1 << 20
+	pool := share.NewPool(room)
+	f := start(t, shopAndBank, Config{Buffers: pool})
+	f.backend.shed = []string{"shop:user=late#w60000"}
+	conn := dial(t, f.listen(t), nil)
+	f.server.progress.asked(time.Now().Add(-time.Minute))
+	if got := callAs(conn, "", "shop", "user=late"); got != "error Unavailable" {
+		t.Errorf("a call that the queue shed got %s", got)
+	}
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for range 2 * room / callBytes {
+		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := callAs(conn, "", "shop", "user=ann"); got != "error ResourceExhausted" {
+		t.Errorf("a call without room got %s", got)
+	}
+}
+
+func TestACallThatWaitedThroughAStallIsNotBlamedOnAFlood(t *testing.T) {
+	var p progress
+	at := func(ms time.Duration) time.Time { return time.Unix(1, 0).Add(ms * time.Millisecond) }
+	p.asked(at(0))
+	p.answered(at(10))
+	if p.asked(at(5000)); !p.steady(at(5000), at(5100)) {
+		t.Error("an idle time passes for a stall")
+	}
+	if p.asked(at(5900)); p.steady(at(5900), at(5900)) {
+		t.Error("a new question hides a stall")
+	}
+	if p.answered(at(6000)); p.steady(at(5900), at(6001)) || !p.steady(at(6001), at(6002)) {
+		t.Error("the stall's end does not part the calls that waited from later ones")
+	}
+}
+
+// A flood can hold a call up anywhere: in Envoy, in the sockets, or behind the edge.
+func TestACallThatEnvoyGivesUpOnGetsNobodyPastALimit(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	heldUp := make(chan struct{})
+	defer close(heldUp)
+	f.backend.observe = func(submit.Terms) { <-heldUp }
+	client := rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
+	knownbug.Expect(t, "A flood can make Envoy give up on its calls, and admit the requests.", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, err := client.ShouldRateLimit(ctx, makeRequest("shop", "user=ann"))
+		return err
+	})
+}
