@@ -295,3 +295,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 421: [A refusal hid that it had not counted](421-a-refusal-hid-that-it-had-not-counted.md)
 - 550: [A full store switched Envoy's limits off](550-a-full-store-switched-envoys-limits-off.md)
 - 551: [A call that was shed let its request in](551-a-call-that-was-shed-let-its-request-in.md)
+- 570: [A lowered limit locked its user out](570-a-lowered-limit-locked-its-user-out.md)
+- 571: [Checks that failed still changed a period](571-checks-that-failed-still-changed-a-period.md)

@@ -92,10 +92,8 @@ func (all *checks) mixesRates() bool {
 
 // judgeAll judges each check as if those before it that had room were charged.
 func (m *Machine) judgeAll(all *checks) (granted bool) {
-	for i := range all.ops {
-		adoptRate(&all.ops[i], &all.cells[all.cellOf[i]])
-	}
 	all.tentative = append(all.tentative[:0], all.cells...)
+	all.adoptRates(all.tentative) // the command may yet fail, and must then have changed nothing
 	granted = true
 	for i := range all.ops {
 		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
@@ -109,6 +107,12 @@ func (m *Machine) judgeAll(all *checks) (granted bool) {
 		all.verdicts[i], granted = v, granted && v.room()
 	}
 	return granted
+}
+
+func (all *checks) adoptRates(cells []cell) {
+	for i := range all.ops {
+		adoptRate(&all.ops[i], &cells[all.cellOf[i]])
+	}
 }
 
 // repeatsHold reports whether an earlier check would open the same hold.
@@ -141,6 +145,7 @@ func (all *checks) overflows(granted bool) bool {
 }
 
 func (m *Machine) commitAll(all *checks, granted bool) {
+	all.adoptRates(all.cells)
 	for i := range all.ops {
 		if all.verdicts[i].charges(&all.ops[i], granted) {
 			m.charge(&all.ops[i], &all.cells[all.cellOf[i]])

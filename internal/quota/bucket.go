@@ -16,6 +16,7 @@ type bucket struct {
 	ticksPerNs    int64
 	ticksPerToken int64
 	capacity      Int128 // in ticks
+	burst         int64  // the same, in tokens
 	worth         Worth
 }
 
@@ -32,6 +33,11 @@ func worthOf(periodNs, limit int64) Worth {
 // Nanoseconds returns it as a number.
 func (w Worth) Nanoseconds() float64 { return math.Float64frombits(uint64(w) << 8) }
 
+// times is how long so many tokens take to come back, or the longest period.
+func (w Worth) times(tokens int64) command.Time {
+	return command.Time(math.Round(min(w.Nanoseconds()*float64(tokens), float64(command.MaxPeriodMs*command.Millisecond))))
+}
+
 func (w Worth) valid() bool { return w.Nanoseconds() >= 0 && !math.IsInf(w.Nanoseconds(), 0) }
 
 func bucketOf(op *command.Op) bucket {
@@ -39,13 +45,16 @@ func bucketOf(op *command.Op) bucket {
 	if burst == 0 {
 		burst = op.Limit
 	}
-	return bucket{ticksPerNs: op.Limit, ticksPerToken: period, capacity: product(burst, period), worth: worthOf(period, op.Limit)}
+	return bucket{ticksPerNs: op.Limit, ticksPerToken: period, capacity: product(burst, period), burst: burst, worth: worthOf(period, op.Limit)}
 }
 
 // debt is how many ticks the bucket lacks of being full.
 func (b *bucket) debt(c *cell) Int128 {
 	if !c.exists() {
 		return Int128{}
+	}
+	if excess := b.excess(c); excess > 0 {
+		return b.capacity.plus(product(int64(excess), b.ticksPerNs))
 	}
 	if b.changesRate(c) {
 		// As many tokens are lacking as before. With no sum in it, this rounds alike on every processor.
@@ -62,6 +71,17 @@ func (b *bucket) debt(c *cell) Int128 {
 }
 
 func (b *bucket) changesRate(c *cell) bool { return c.worth != b.worth && c.worth != 0 && b.worth != 0 }
+
+// excess is for how long a bucket that is given a slower rate still lacks more than its new burst.
+// Until then it keeps its old rate. At the new one, half of a million a day would take
+// a century to come back at ten a day. Nor can the excess be dropped: while a change is rolled
+// out, callers with the low limit would keep refilling the bucket for those with the high one.
+func (b *bucket) excess(c *cell) command.Time {
+	if !c.exists() || !b.changesRate(c) || b.worth < c.worth {
+		return 0
+	}
+	return max(c.ends-c.now-c.worth.times(b.burst), 0)
+}
 
 func (b *bucket) setDebt(c *cell, debt Int128) {
 	if !debt.positive() {
@@ -98,8 +118,31 @@ func (b *bucket) wait(c *cell, tokens int64) command.Time {
 	return min(wait, command.Never-1)
 }
 
-func (b *bucket) take(c *cell, tokens int64)     { b.setDebt(c, b.debt(c).plus(b.cost(tokens))) }
-func (b *bucket) giveBack(c *cell, tokens int64) { b.setDebt(c, b.debt(c).minus(b.cost(tokens))) }
+func (b *bucket) take(c *cell, tokens int64) {
+	if b.excess(c) > 0 {
+		c.moveEnd(c.worth.times(tokens))
+		return
+	}
+	b.setDebt(c, b.debt(c).plus(b.cost(tokens)))
+}
+
+func (b *bucket) giveBack(c *cell, tokens int64) {
+	if b.excess(c) > 0 {
+		c.moveEnd(-c.worth.times(tokens))
+		return
+	}
+	b.setDebt(c, b.debt(c).minus(b.cost(tokens)))
+}
+
+// moveEnd charges or refunds a bucket at the rate that it has.
+func (c *cell) moveEnd(by command.Time) {
+	c.change()
+	if by > 0 {
+		c.ends = c.ends.Plus(by)
+	} else if c.ends += by; c.ends <= c.now {
+		c.value = value{last: c.last}
+	}
+}
 
 func (b *bucket) remaining(c *cell) int64 {
 	stored := b.capacity.minus(b.debt(c))

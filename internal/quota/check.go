@@ -43,7 +43,7 @@ func adoptRate(op *command.Op, c *cell) {
 	switch {
 	case op.N == 0 || !c.exists():
 	case op.Kind == command.KindTake:
-		if b := bucketOf(op); b.changesRate(c) {
+		if b := bucketOf(op); b.changesRate(c) && b.excess(c) == 0 {
 			b.setDebt(c, b.debt(c))
 		}
 	case op.Kind == command.KindWindow && c.ends != c.now+untilWindowEnds(op, c):
