@@ -35,6 +35,7 @@ func (g gateway) Add(ctx context.Context, key string, n int64) error {
 // load counts without pause, and fails the test at any error or wrong total.
 type load struct {
 	*testing.T
+	ctx     context.Context
 	stop    atomic.Bool
 	workers sync.WaitGroup
 	rounds  []*atomic.Int64 // of each worker
@@ -48,26 +49,23 @@ func (l *load) work(s store) {
 	l.rounds = append(l.rounds, rounds)
 	key := fmt.Sprint("own", len(l.rounds))
 	l.workers.Go(func() {
-		for ; !l.stop.Load(); rounds.Add(1) {
-			if err := l.round(s, key, rounds.Load()+1); err != nil {
-				l.Error(err)
+		for !l.stop.Load() {
+			if got, err := s.Incr(l.ctx, key, 1); err != nil || got != rounds.Load()+1 {
+				l.Errorf("call %d on %s: %d, %v", rounds.Load()+1, key, got, err)
 				return
 			}
+			got, err := s.Incr(l.ctx, "shared", 1)
+			if _, repeated := l.totals.Swap(got, true); err != nil || repeated {
+				l.Errorf("shared counter: %d (seen before: %v), %v", got, repeated, err)
+				return
+			}
+			if err := s.Add(l.ctx, "sum", 1); err != nil {
+				l.Errorf("add: %v", err)
+				return
+			}
+			rounds.Add(1)
 		}
 	})
-}
-
-func (l *load) round(s store, key string, number int64) error {
-	ctx, cancel := context.WithTimeout(l.Context(), localtest.Timeout)
-	defer cancel()
-	if got, err := s.Incr(ctx, key, 1); err != nil || got != number {
-		return fmt.Errorf("call %d on %s: %d, %v", number, key, got, err)
-	}
-	got, err := s.Incr(ctx, "shared", 1)
-	if _, repeated := l.totals.Swap(got, true); err != nil || repeated {
-		return fmt.Errorf("shared counter: %d (seen before: %v), %v", got, repeated, err)
-	}
-	return s.Add(ctx, "sum", 1)
 }
 
 // progress returns once every worker has made some more rounds.
@@ -107,23 +105,22 @@ func check(t *testing.T, err error) {
 
 func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Replicas: 5, Edges: 1})
-	// Each of the many waits has its own time limit.
-	ctx := func() context.Context { return localtest.Context(t) }
-	direct := must[*client.Client](t)(client.Dial(ctx(), cluster.Addrs()))
+	ctx := localtest.Context(t)
+	direct := must[*client.Client](t)(client.Dial(ctx, cluster.Addrs()))
 	defer direct.Close()
-	viaEdge := must[*client.Client](t)(client.Dial(ctx(), []string{cluster.Edges[0].Addr}))
+	viaEdge := must[*client.Client](t)(client.Dial(ctx, []string{cluster.Edges[0].Addr}))
 	defer viaEdge.Close()
 	plain := gateway{redis.NewClient(&redis.Options{Addr: cluster.Edges[0].Addr, MaxRetries: -1, ReadTimeout: time.Minute})}
 	defer plain.Close()
 
-	l := &load{T: t}
+	l := &load{T: t, ctx: ctx}
 	defer l.finish()
 	for range 6 {
 		l.work(direct)
 		l.work(viaEdge)
 		l.work(plain)
 	}
-	coordinator := func() *local.Process { return must[*local.Process](t)(cluster.Coordinator(ctx())) }
+	coordinator := func() *local.Process { return must[*local.Process](t)(cluster.Coordinator(ctx)) }
 	follower := func() *local.Process {
 		if coordinator() == cluster.Replicas[0] {
 			return cluster.Replicas[1]
@@ -133,7 +130,7 @@ func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
 	restart := func(p *local.Process) {
 		l.progress()
 		check(t, p.Start())
-		check(t, p.WaitReady(ctx()))
+		check(t, p.WaitReady(ctx))
 		l.progress()
 	}
 
@@ -147,7 +144,7 @@ func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
 		victim.Freeze()
 		l.progress()
 		victim.Thaw() // and it proposes its stale copies
-		check(t, victim.WaitReady(ctx()))
+		check(t, victim.WaitReady(ctx))
 		l.progress()
 	}
 	for _, replica := range cluster.Replicas {
@@ -157,7 +154,7 @@ func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
 
 	want := l.finish()
 	for _, key := range []string{"shared", "sum"} {
-		if got, _, err := direct.Get(ctx(), key); got != want || err != nil {
+		if got, _, err := direct.Get(ctx, key); got != want || err != nil {
 			t.Errorf("%s is %d, %v; want %d", key, got, err, want)
 		}
 	}

@@ -2,8 +2,6 @@ package server_test
 
 import (
 	"crypto/rand"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -65,8 +63,8 @@ func TestAFullBoundRefusesOnlyWhatIsNew(t *testing.T) {
 	}
 }
 
-// fill sends commands until one gets OOM, and counts those that ran. It passes over TRYAGAIN, and the given errors.
-func fill(t *testing.T, client *redis.Client, create func(name string) []any, excused ...string) (taken int64) {
+// fill sends commands until one gets OOM, and counts those that ran. It passes over TRYAGAIN.
+func fill(t *testing.T, client *redis.Client, create func(name string) []any) (taken int64) {
 	for ctx, full := localtest.Context(t), false; !full; {
 		batch := client.Pipeline()
 		for range fillBatch {
@@ -79,8 +77,7 @@ func fill(t *testing.T, client *redis.Client, create func(name string) []any, ex
 				taken++
 			case redis.IsOOMError(err):
 				full = true
-			case redis.HasErrorPrefix(err, "TRYAGAIN"), slices.Contains(excused, strings.Fields(err.Error())[0]):
-			default:
+			case !redis.HasErrorPrefix(err, "TRYAGAIN"):
 				t.Fatal(reply)
 			}
 		}
@@ -116,8 +113,7 @@ func TestNewKeysNeedRoomOnEveryReplica(t *testing.T) {
 	raise(c.Replicas[1])
 	c.Replicas[2].Kill() // it must find room for all that it has missed
 	client := connect(t, c.Replicas[0])
-	// A replica whose only peer gets no processor for a moment is right to say that it has no majority.
-	fill(t, client, func(name string) []any { return []any{"SET", name, 1} }, "CLUSTERDOWN")
+	fill(t, client, func(name string) []any { return []any{"SET", name, 1} })
 	if status := statusOf(t, c.Replicas[0]); !status.RefusesNewKeys() {
 		t.Errorf("it refuses new keys at a fullness of %.2f", status.Fullness)
 	}

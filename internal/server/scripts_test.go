@@ -36,7 +36,8 @@ return used + 1`)
 // Each place must be given once. A call that ran twice would leave one out, and a lost write would repeat one.
 func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
 	const callers, edges, limit = 64, 4, 30_000
-	c, ctx := startCluster(t, 5, edges), t.Context()
+	c := startCluster(t, 5, edges)
+	ctx := localtest.Context(t)
 	var given [limit + 1]atomic.Int32
 	var admitted atomic.Int64
 	var running sync.WaitGroup
@@ -56,16 +57,12 @@ func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
 			}
 		})
 	}
-	// A slow machine may take long for them all, but it must not stand still.
 	reach := func(n int64) {
-		for next := admitted.Load(); next < n; {
-			next = min(next+limit/10, n)
-			eventually(t, fmt.Sprint(next, " are admitted"), func() bool { return admitted.Load() >= next })
-		}
+		eventually(t, fmt.Sprint(n, " are admitted"), func() bool { return admitted.Load() >= n })
 	}
 	// The follower is the one that has run the most of the key's calls.
 	reach(limit / 4)
-	coordinator, err := c.Coordinator(localtest.Context(t))
+	coordinator, err := c.Coordinator(ctx)
 	must(t, err)
 	followers := slices.DeleteFunc(slices.Clone(c.Replicas), func(p *local.Process) bool { return p == coordinator })
 	follower := slices.MaxFunc(followers, func(a, b *local.Process) int { return int(statusOf(t, a).Calls) - int(statusOf(t, b).Calls) })
@@ -73,7 +70,6 @@ func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
 	coordinator.Kill()
 	reach(limit / 2)
 	follower.Thaw() // and it proposes what it was in the middle of
-	reach(limit)
 	running.Wait()
 	for place := 1; place <= limit; place++ {
 		if n := given[place].Load(); n != 1 {
@@ -134,19 +130,14 @@ func TestAFlushMissesNoKeyThatWasAcknowledged(t *testing.T) {
 		must(t, flusher.Ping(ctx).Err())
 		c.Replicas[0].Freeze()
 		set(t, writer, "first", 1)
-		sets := writer.Pipeline()
-		for i := range names {
-			names[i] = fmt.Sprint("k", i)
-			sets.Set(ctx, names[i], 1, 0)
-		}
-		replies, _ := sets.Exec(ctx)
-		for i, reply := range replies {
-			if err := reply.Err(); err != nil && certainlyDidNotRun(err) {
-				set(t, writer, names[i], 1)
-			} else {
-				must(t, err)
+		_, err := writer.Pipelined(ctx, func(p redis.Pipeliner) error {
+			for i := range names {
+				names[i] = fmt.Sprint("k", i)
+				p.Set(ctx, names[i], 1, 0)
 			}
-		}
+			return nil
+		})
+		must(t, err)
 		c.Replicas[0].Thaw()
 		eventually(t, "the flush succeeds", func() bool { return flusher.FlushAll(ctx).Err() == nil })
 		for some := range slices.Chunk(names, 1000) {
@@ -178,7 +169,7 @@ func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
 	}
 	// A full store still rewrites what it has, and lets values grow, but not without end.
 	kept["k0"] = randomValue(command.MaxValueBytes)
-	run := func(args ...any) error { return untilItRuns(t, func() error { return client.Do(ctx, args...).Err() }) }
+	run := func(args ...any) error { return client.Do(ctx, args...).Err() }
 	must(t, run("SET", "k0", kept["k0"]))
 	for i, grown := 2, 0; ; i += 3 { // these have a quarter of the most
 		key, more := fmt.Sprint("k", i), randomValue(command.MaxValueBytes/2)
@@ -205,8 +196,7 @@ func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
 	must(t, c.Start(ctx))
 	client = connect(t, c.Replicas[2])
 	for key, value := range kept {
-		var got string
-		if err := untilItRuns(t, func() error { return client.Get(ctx, key).Scan(&got) }); got != value {
+		if got, err := client.Get(ctx, key).Result(); got != value {
 			t.Fatalf("%s, of %d keys, has changed (%v)", key, len(kept), err)
 		}
 	}

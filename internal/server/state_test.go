@@ -56,8 +56,8 @@ func TestAFolderOfFormat1IsRefusedUntouched(t *testing.T) {
 func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3, ServeFlags: []string{"--max-disk=1GiB", "--max-memory=512MiB"}})
-	client := connect(t, c.Replicas[0])
-	must(t, client.Do(t.Context(), "TH.WINDOW", "acme:w", 1, 10, command.MaxPeriodMs).Err())
+	ctx, client := localtest.Context(t), connect(t, c.Replicas[0])
+	must(t, client.Do(ctx, "TH.WINDOW", "acme:w", 1, 10, command.MaxPeriodMs).Err())
 	session := command.NewSessionID(command.Time(time.Now().UnixNano()), 1)
 	cmd := func(number uint64) command.Command {
 		return inSession(session, number, 0, wrongTypes(command.Op{Kind: command.KindIncrBy, Key: []byte("acme:n"), N: 1}))
@@ -73,18 +73,18 @@ func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 
 	// Their logs lose their first page, so only the saved state can fill the disk.
 	for _, p := range c.Replicas[:2] {
-		must(t, p.Checkpoint(localtest.Context(t)))
+		must(t, p.Checkpoint(ctx))
 		must(t, p.Stop())
 		log, err := os.OpenFile(filepath.Join(p.Dir, "log-0000000000000000"), os.O_WRONLY, 0)
 		must(t, err)
 		_, err = log.Write(make([]byte, 4<<10))
 		must(t, errors.Join(err, log.Close()))
 		must(t, p.Start())
-		must(t, p.WaitReady(localtest.Context(t)))
+		must(t, p.WaitReady(ctx))
 	}
 	replaced := c.Replicas[2]
 	must(t, replaced.Wipe())
-	must(t, c.Start(localtest.Context(t)))
+	must(t, c.Start(ctx))
 	if statusOf(t, replaced).FetchedBytes == 0 {
 		t.Error("it fetched no state")
 	}

@@ -31,7 +31,7 @@ func listTenants(t *testing.T, path string, count int) {
 func TestTenantsStayInsideTheMemoryBound(t *testing.T) {
 	t.Parallel()
 	const fitting, tooMany = 90, 100
-	ctx, path := t.Context(), filepath.Join(t.TempDir(), "users.yaml")
+	ctx, path := localtest.Context(t), filepath.Join(t.TempDir(), "users.yaml")
 	c := localtest.New(t, local.Config{Binary: plainBinary(t), Replicas: 1, ServeFlags: []string{
 		"--max-disk=256MiB", fmt.Sprintf("--max-memory=%dMiB", leastMemoryMiB), "--users", path,
 	}})
@@ -48,15 +48,12 @@ func TestTenantsStayInsideTheMemoryBound(t *testing.T) {
 		t.Fatalf("with %d tenants, the replica ends with %v", tooMany, err)
 	}
 	listTenants(t, path, fitting)
-	must(t, c.Start(localtest.Context(t)))
+	must(t, c.Start(ctx))
 	root := connect("root")
 	defer root.Close()
 
 	// The keys take all their memory.
-	for made, full := 0, false; !full; {
-		if made > 1_000_000 {
-			t.Fatal("the store does not fill")
-		}
+	for made, full := 0, false; !full && ctx.Err() == nil; {
 		results, _ := root.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
 			for range 500 {
 				made++
