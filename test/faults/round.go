@@ -112,6 +112,8 @@ func Run(ctx context.Context, config Config) (*Tally, error) {
 	defer events.Close()
 	r.events = log.New(events, "", log.Lmicroseconds|log.LUTC)
 
+	parted := watchHostClock(ctx)
+	defer func() { r.tally.blameHostClock(parted()) }()
 	defer r.close()
 	if err := r.found(); err != nil {
 		return r.tally, err

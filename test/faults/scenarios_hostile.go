@@ -33,7 +33,8 @@ func HostileScenarios() (playable []Scenario, skipped []string) {
 func RoomyScenarios() (scenarios []Scenario) {
 	for _, attack := range hostile.Attacks {
 		if attack.Commands > 0 && !attack.Fills {
-			scenarios = append(scenarios, Scenario{attack.Name + ", from one client", func(r *round) { besiegeAlone(r, attack) }})
+			u := loners[len(scenarios)]
+			scenarios = append(scenarios, Scenario{attack.Name + ", from one client", func(r *round) { besiegeAlone(r, attack, u) }})
 		}
 	}
 	return scenarios

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -121,19 +122,22 @@ func (r *round) hoard(attack hostile.Attack) (stop func()) {
 }
 
 // besiegeAlone has one client make a far longer attack, where there is room for it.
-func besiegeAlone(r *round, attack hostile.Attack) {
+func besiegeAlone(r *round, attack hostile.Attack, u user) {
 	roomy := bounds{4 << 30, 4 << 30}
 	r.restartWith(roomy, roomy)
 	r.fault("a hostile client: "+attack.Name, "")
 	attack.Commands *= 20
-	r.withstand([]attacker{{attack.NewClient(rand.New(rand.NewPCG(r.random.Uint64(), 0)), spenderUser.asAttacker(), 1), spenderUser, r.processes[r.cast()[0]]}})
+	client := attack.NewClient(rand.New(rand.NewPCG(r.random.Uint64(), 0)), u.asAttacker(), 1)
+	if ran := r.withstand([]attacker{{client, u, r.processes[r.cast()[0]]}}); ran == 0 {
+		r.must(errors.New("no command of the attack ran, so it shows nothing"))
+	}
 	r.checkpoint()
 	r.restartWith(roomy, roomy) // so that the state is read back from the disks
 	r.rebuildOne()
 }
 
-// withstand requires the tenant to be served during an attack, and after it.
-func (r *round) withstand(attackers []attacker) {
+// withstand requires the tenant to be served during an attack, and after it. It counts the attackers' commands that ran.
+func (r *round) withstand(attackers []attacker) (ran int) {
 	var attacking atomic.Int32
 	var replies replyCounts
 	attacking.Store(int32(len(attackers)))
@@ -154,6 +158,7 @@ func (r *round) withstand(attackers []attacker) {
 		r.tally.Reached["the store was full after an attack"]++
 	}
 	r.expectEdgeAtSpeed()
+	return replies.byPrefix["OK"]
 }
 
 // rebuildOne requires that whatever an attack left behind can be sent to an empty

@@ -29,6 +29,9 @@ var (
 	readerUser, spenderUser = newUser("reader"), newUser("spender")
 	// The clerks' user is confined too, so that its Idempotency-Keys count for its share.
 	clerkUser = newUser("clerk")
+	// Each lone attack has a spender of its own. One that has used up its room for sessions
+	// gets none back for ten minutes, and would have all of a later attack refused.
+	loners = []user{newUser("loner1"), newUser("loner2"), newUser("loner3"), newUser("loner4"), newUser("loner5")}
 )
 
 const usersFile = `users:
@@ -37,6 +40,11 @@ const usersFile = `users:
   - {name: tenant, role: admin, secret_file: tenant.secret}
   - {name: reader, role: read, prefixes: [%[1]q], secret_file: reader.secret}
   - {name: spender, role: spend, prefixes: [%[1]q], secret_file: spender.secret}
+  - {name: loner1, role: spend, prefixes: [%[1]q], secret_file: loner1.secret}
+  - {name: loner2, role: spend, prefixes: [%[1]q], secret_file: loner2.secret}
+  - {name: loner3, role: spend, prefixes: [%[1]q], secret_file: loner3.secret}
+  - {name: loner4, role: spend, prefixes: [%[1]q], secret_file: loner4.secret}
+  - {name: loner5, role: spend, prefixes: [%[1]q], secret_file: loner5.secret}
   - {name: clerk, role: admin, prefixes: [%[2]q], secret_file: clerk.secret}
 %[3]s`
 
@@ -57,7 +65,7 @@ func (r *round) requireUsers() error {
 	}
 	path := filepath.Join(r.Dir, "users.yaml")
 	err := os.WriteFile(path, fmt.Appendf(nil, usersFile, hostile.Prefix, booksPrefix, r.tenantsSection()), 0o600)
-	for _, u := range []user{adminUser, edgeUser, tenantUser, readerUser, spenderUser, clerkUser} {
+	for _, u := range append([]user{adminUser, edgeUser, tenantUser, readerUser, spenderUser, clerkUser}, loners...) {
 		err = errors.Join(err, os.WriteFile(r.secretFile(u), []byte(u.secret), 0o600))
 	}
 	for _, p := range r.processes {
