@@ -297,3 +297,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 551: [A call that was shed let its request in](551-a-call-that-was-shed-let-its-request-in.md)
 - 570: [A lowered limit locked its user out](570-a-lowered-limit-locked-its-user-out.md)
 - 571: [Checks that failed still changed a period](571-checks-that-failed-still-changed-a-period.md)
+- 422: [Tests that had been loosened come back](422-tests-that-had-been-loosened-come-back.md)

@@ -33,13 +33,17 @@ func TestThePartsFitInsideTheBounds(t *testing.T) {
 func claimsAbout(b Bounds, replicas int64) map[string]bool {
 	keysAndMerge := b.Machine.MaxFootprint().SnapshotBytes + b.storeOptions().MergeBytes()
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
+	// The test adds the parts up by itself, so that it notices one which the plan leaves out.
+	memory := programBytes + overseeingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 +
+		b.FrontBytes + b.ReplyReserveBytes + b.TenantBytes + int64(b.QueueBytes) + 3*int64(b.lookupBytes()) +
+		replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 	leastDisk, _ := planBounds(minDiskBytes, b.MemoryBytes, int(replicas))
 	return map[string]bool{
 		"more disk leaves the keys as much memory":              b.Machine.Room().MemoryBytes >= leastDisk.Machine.Room().MemoryBytes,
 		"the state and the log fit on the disk":                 b.StateBytes+b.LogBytes < b.DiskBytes,
 		"the largest delta fits beside the most keys":           keysAndMerge+b.ChangesBytes/2*3 < b.StateBytes,
 		"the keys keep room for what all lanes have unsettled":  replicas*int64(b.laneChangeBytes(int(replicas))) <= b.Machine.UnsettledBytes,
-		"the parts fit in memory":                               b.peakMemoryBytes(replicas) <= b.MemoryBytes,
+		"the parts fit in memory":                               max(memory, b.peakMemoryBytes(replicas)) <= b.MemoryBytes,
 		"the keys have a third of it":                           b.Machine.MaxMemoryBytes >= b.MemoryBytes/3,
 		"the reserve holds all lanes, logged and then restated": 2*unsettled <= b.LogBytes-b.maxUnsavedLogBytes(),
 		"the log is many files of whole pages":                  b.LogFileBytes > 0 && b.LogFileBytes%(4*kib) == 0 && b.LogBytes >= 32*b.LogFileBytes,

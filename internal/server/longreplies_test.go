@@ -89,6 +89,7 @@ func TestLongRepliesThatAreNeverReadStayInsideTheBound(t *testing.T) {
 		requests = fmt.Appendf(requests, "GET max:%d\r\nEVAL \"return redis.call('GET', KEYS[1])\" 1 max:%[1]d\r\n", i)
 	}
 	hoard(t, replica.Addr, 10, "", requests, 100)
+	hoard(t, replica.Addr, 10, "", bytes.Repeat([]byte("EVAL \"return ('x'):rep(48000)\" 0\r\n"), longKeys), 100)
 	pipeIn(t, replica.Addr, "GET max:#", longest, 100)
 	checkPeak(t, replica, leastMemoryMiB)
 }

@@ -154,10 +154,22 @@ func TestOneDoubleChargeIsCaught(t *testing.T) {
 	}
 }
 
+// An answer can only be stale for a request that was sent after another's answer came. So the loop is
+// closed, and ends by a count: after a stall, an open loop would send all its requests at once.
 func TestReplicasThatDisagreeGiveWrongAnswers(t *testing.T) {
-	c := small("conflicts", openFrontEnd(t, submittest.New(submittest.Options{})), openFrontEnd(t, submittest.New(submittest.Options{})))
-	c.Spec.Streams[1].Weight, c.Threads = 1000, 1
-	if report, _ := judged(t, c); report.Wrong == 0 {
+	ctx, enough := context.WithCancel(t.Context())
+	defer enough()
+	var submissions atomic.Int64
+	replica := func() *frontEnd {
+		return openFrontEnd(t, meddler{submittest.New(submittest.Options{}), func(submit.Pack) {
+			if submissions.Add(1) == 2000 {
+				enough()
+			}
+		}})
+	}
+	c := small("conflicts", replica(), replica())
+	c.Spec.Streams[1].Weight, c.Spec.Phases[0].Seconds, c.Threads, c.Depth = 1000, 60, 1, 1
+	if must(workload.Run(ctx, c)).Report().Wrong == 0 {
 		t.Fatal("no answer was found wrong")
 	}
 }
