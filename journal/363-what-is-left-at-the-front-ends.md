@@ -5,8 +5,7 @@ Two known issues were left here: a new visitor in a full store, and a flood. See
 
 Four limits that break no promise:
 
-- **An edge has no `--max-memory`.** The bound is a replica's. An edge's memory is limited by its buffers and by
-  `--max-connections`, as [security](../docs/operating/security.md#what-a-spender-can-still-do) says.
+- **An edge has no `--max-memory`.** It now has [a ceiling](552-an-edges-memory-had-no-ceiling.md).
 - **Handshakes from thousands of addresses delay logins.** Nothing tells them from honest ones before they end. Whoever
   is logged in keeps its place, and the promise about strangers has always named this exception.
 - **A reader can take half of a user's connections,** if that user had them all. Each user is promised an equal

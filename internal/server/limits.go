@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"net"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/tallyhouse/tallyhouse/internal/admin"
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rpc"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 )
@@ -16,6 +18,14 @@ const (
 	// EdgeConnections is the default limit on an edge's connections.
 	EdgeConnections  = 65536
 	edgeRequestBytes = 16 << 20
+	// edgeProgramBytes is for the binary and the Go runtime.
+	edgeProgramBytes = 48 << 20
+	// edgeBackendBytes is for the commands that wait or are in flight (32 MiB), the buffers that are kept
+	// for them (32 MiB), five links that are behind (16 MiB each), and the replies of one turn.
+	edgeBackendBytes = 208 << 20
+	// edgeConnectionBytes is what a gRPC connection, the dearest kind, holds beside the shared buffers:
+	// two stacks, a frame and what was read ahead, HPACK's state, some output, and two calls.
+	edgeConnectionBytes = 160 << 10
 
 	// These are beyond what users may take, so that a full process still answers
 	// its probes, and can say that it is full.
@@ -39,8 +49,25 @@ const (
 	requestGrowth = 16
 )
 
-// limitEdge sets the limits of a process that has no bound on its memory.
-func (n *node) limitEdge() { n.setLimits(EdgeConnections, edgeRequestBytes) }
+// limitEdge sets an edge's limits, and has the collector keep its garbage within their sum.
+func (n *node) limitEdge() {
+	n.setLimits(EdgeConnections, edgeRequestBytes)
+	most := EdgeMemoryBytes(n.Limits.MaxConnections, n.guard.Certs.Server() != nil)
+	debug.SetMemoryLimit(min(most-edgeProgramBytes, debug.SetMemoryLimit(-1)))
+	n.Log.Info("limits", "max_memory_bytes", most)
+}
+
+// EdgeMemoryBytes is the most that an edge takes, if that is its limit on connections.
+func EdgeMemoryBytes(connections int, secure bool) int64 {
+	each, buffers := int64(edgeConnectionBytes), resp.DefaultLimits.MaxBufferBytes
+	if secure {
+		each += limit.TLSBytes
+	}
+	fronts := buffers + resp.ReserveBytes(buffers) + rpc.ReserveBytes
+	// Twice, since a request that has been evicted lives on until its goroutine next runs.
+	fronts += 2 * edgeRequestBytes * requestGrowth
+	return edgeProgramBytes + edgeBackendBytes + fronts + int64(connections)*each
+}
 
 // limitReplica shares out the front ends' part of the memory bound: a fifth for
 // buffers, a fifth for HTTP requests, and the rest for connections. An

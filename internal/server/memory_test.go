@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/server"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -144,7 +145,7 @@ func unfinishedCall(stream int) []byte {
 		bytes.Repeat(http2Frame(kindData, 0, stream, make([]byte, 15<<10)), 4))
 }
 
-// An edge has no --max-memory, but its buffers are limited to 256 MiB.
+// An edge's buffers are limited to 256 MiB.
 func TestUnfinishedGRPCCallsStayInsideTheBuffers(t *testing.T) {
 	t.Parallel()
 	edge := startSmall(t, local.Config{Replicas: 1, Edges: 1, Rules: "../../examples/envoy/rules"}).Edges[0]
@@ -183,4 +184,37 @@ func TestUnreadGRPCResponsesStayInsideTheBuffers(t *testing.T) {
 		}
 	}
 	checkPeak(t, edge, 300)
+}
+
+func TestAnEdgeStaysUnderItsCeiling(t *testing.T) {
+	t.Parallel()
+	const connections, each = 1000, 150
+	edge := startSmall(t, local.Config{
+		Replicas: 1, Edges: 1, Rules: "../../examples/envoy/rules", EdgeFlags: []string{fmt.Sprint("--max-connections=", connections)},
+	}).Edges[0]
+	ctx, redis := localtest.Context(t), connect(t, edge)
+	must(t, redis.Set(ctx, "long", strings.Repeat("x", 48_000), 0).Err())
+	hash, err := redis.ScriptLoad(ctx, "return redis.call('get', KEYS[1]) --"+strings.Repeat("x", 30_000)).Result()
+	must(t, err)
+	var calls, headers []byte
+	for call := range 200 {
+		calls = append(calls, unfinishedCall(2*call+1)...)
+	}
+	for header := range 3500 {
+		headers = fmt.Appendf(headers, "a%d:\r\n", header)
+	}
+	get := command.Op{Kind: command.KindGet, Key: []byte("long")}.Append(nil)
+
+	var attacks sync.WaitGroup
+	attack := func(addr, hello string, request []byte, times int) {
+		attacks.Go(func() { hoard(t, addr, each, hello, request, times) })
+	}
+	attack(edge.Addr, "", []byte("GET long\r\n"), 1000)
+	attack(edge.Addr, "", []byte("EVALSHA "+hash+" 1 long\r\n"), 200)
+	attack(edge.Addr, helloNative, nativeFrame(get, 1<<10), 4)
+	attack(edge.GRPC, helloGRPC, calls, 1)
+	attack(edge.HTTP, "GET / HTTP/1.1\r\n", headers, 1)
+	attack(edge.HTTP, "", []byte("GET /v1/get?key=long HTTP/1.1\r\nHost: localhost\r\n\r\n"), 100)
+	attacks.Wait()
+	checkPeak(t, edge, int(server.EdgeMemoryBytes(connections, false)>>20))
 }

@@ -55,7 +55,7 @@ func TestStoriesOfCalls(t *testing.T) {
 				f.clock.Add(int64(length))
 			case "break":
 				d.ScanArgs(t, "with", &word)
-				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM}[word]
+				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm}[word]
 			case "shed":
 				f.backend.shed = strings.Fields(d.Input)
 			case "full":

@@ -119,6 +119,9 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	if c.transaction.open {
 		return c.queueInTransaction(encoded)
 	}
+	if !c.coverCommand(encoded) {
+		return errNoMemory
+	}
 	c.propose(encoded)
 	return nil
 }

@@ -28,6 +28,8 @@ const (
 	// allowance is starved: it carries on with a short pipeline.
 	allowanceBytes  = 16 << 10
 	starvedPipeline = 16
+
+	argBytes = int(unsafe.Sizeof([]byte{}))
 )
 
 var errNoMemory = errors.New("TRYAGAIN the server is short of memory for large commands")
@@ -57,7 +59,7 @@ func (c *conn) starved() bool {
 func (c *conn) account() {
 	// The inbox and delivered swap places, so they are about the same size.
 	now := c.pipe.memory() + c.pipe.liveBytes/liveStep*liveStep*backendCopies + 2*cap(c.delivered) + c.socket.Unsent() +
-		cap(c.in) + cap(c.args)*int(unsafe.Sizeof([]byte{})) +
+		cap(c.in) + cap(c.args)*argBytes +
 		cap(c.translator.Out) + c.calls.Bytes() + cap(c.reply.buf) + cap(c.transaction.parts)
 	if c.stranger != nil {
 		if !c.stranger.Pay(now, c.handshakeBytes) {
@@ -67,6 +69,14 @@ func (c *conn) account() {
 		c.buffers.Overdraw(now - c.charge)
 		c.overdraft.follow(now-c.charge, c.buffers.Free())
 		c.charge = now
+	}
+}
+
+// spareScratch comes before a wait. A few kilobytes of input can have left a hundred of scratch.
+func (c *conn) spareScratch() {
+	if cap(c.args)*argBytes+c.calls.Bytes()+cap(c.translator.Out) > allowanceBytes && c.starved() {
+		c.trimScratch()
+		c.account()
 	}
 }
 
@@ -91,10 +101,15 @@ func (c *conn) resizeInput(size int) {
 	c.account()
 }
 
-// trim gives back the buffers that are not in use. Only the reader may call it.
-func (c *conn) trim() {
+// trimScratch gives back what only the last command needed. Only the reader may call it.
+func (c *conn) trimScratch() {
 	c.args, c.translator, c.reply.buf = nil, syntax.Translator{}, nil
 	c.calls.Trim()
+}
+
+// trim gives back the buffers that are not in use. Only the reader may call it.
+func (c *conn) trim() {
+	c.trimScratch()
 	if !c.transaction.open {
 		c.transaction = transaction{}
 	}

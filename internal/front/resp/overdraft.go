@@ -1,6 +1,9 @@
 package resp
 
-import "github.com/tallyhouse/tallyhouse/internal/admit/share"
+import (
+	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
 
 // A connection may run one command however short memory is, and RESP can spell a reply at five
 // times its length. So a reply can come for which its user's buffers have no room. Mostly the socket
@@ -10,6 +13,8 @@ const (
 	// reservePart is the size of the reserve, as one in so many of the buffers.
 	reservePart       = 4
 	leastReserveBytes = 16 * maxReplyBytes
+	// commandCopies are kept of a call in flight: in its slot, in the last pack, and by the backend.
+	commandCopies = 2 + backendCopies
 )
 
 // ReserveBytes is what a server may hold beyond its Limits.MaxBufferBytes.
@@ -18,7 +23,9 @@ func ReserveBytes(bufferBytes int64) int64 { return max(bufferBytes/reservePart,
 // overdraft is the part of a connection's charge for which its user had no room.
 type overdraft struct {
 	bytes int
-	// covered is what reserve has given for it.
+	// commandBytes is for the commands in flight that grew beyond their input without room.
+	commandBytes int
+	// covered is what reserve has given for both.
 	covered int
 	reserve *share.Portion
 }
@@ -43,15 +50,36 @@ func (o *overdraft) cover(bytes int, reserve func() *share.Portion) bool {
 	return true
 }
 
+func (c *conn) usersReserve() *share.Portion { return c.server.reserve.For(c.user) }
+
+// coverCommand reports whether there is room for a command. Most are paid for by the input
+// that they came in, but EVALSHA turns a few bytes into a whole script. It needs mu.
+func (c *conn) coverCommand(cmd command.Command) bool {
+	if len(cmd) <= max(smallFrameBytes, cap(c.in)) {
+		return true
+	}
+	o, bytes := &c.overdraft, commandCopies*len(cmd)
+	if c.account(); bytes <= c.buffers.Free() {
+		return true
+	}
+	if !o.cover(o.covered+bytes, c.usersReserve) {
+		return false
+	}
+	o.commandBytes += bytes
+	return true
+}
+
 // coverReplies follows a write. It needs mu.
 func (c *conn) coverReplies() {
-	if !c.writing() && c.pipe.kept == 0 && c.overdraft.covered == 0 {
+	o := &c.overdraft
+	if !c.writing() && c.pipe.kept == 0 && o.covered == 0 {
 		return
 	}
 	c.account()
+	o.commandBytes = min(o.commandBytes, commandCopies*c.pipe.liveBytes)
 	// The connection's place pays for its allowance.
 	due := max(0, min(c.overdraft.bytes, c.outputBytes()+c.pipe.keptBytes)-allowanceBytes)
-	if !c.overdraft.cover(due, func() *share.Portion { return c.server.reserve.For(c.user) }) {
+	if !o.cover(max(due, o.commandBytes), c.usersReserve) {
 		c.server.count.closedStalled.Add(1)
 		c.abort()
 	}

@@ -96,6 +96,7 @@ func (c *conn) consume(n int) bool {
 	} else if c.phase == open {
 		c.growInput()
 	}
+	c.spareScratch()
 	c.dispatchQueued()
 	return c.reading()
 }
@@ -172,6 +173,7 @@ func (c *conn) runFrames(input []byte) []byte {
 // awaitRoom leaves the client's further commands in the socket meanwhile.
 func (c *conn) awaitRoom() bool {
 	defer c.checkAge()
+	c.spareScratch()
 	return c.waitUntil(c.hasRoom)
 }
 

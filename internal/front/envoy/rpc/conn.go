@@ -61,7 +61,7 @@ func newConn(s *Server, socket net.Conn) *Conn {
 		c.refused = func(error) {}
 	}
 	c.out.init(&c.mu)
-	c.account = account{pool: s.Buffers, portion: s.Buffers.For(nil)}
+	c.account = account{pool: s.Buffers, portion: s.Buffers.For(nil), reserves: s.reserve, reserve: s.reserve.For(nil)}
 	if anonymous := s.Users.Anonymous(); anonymous == nil {
 		c.account.stranger = limit.NewStranger(s.StrangersBuffers, socket)
 	} else {

@@ -19,6 +19,11 @@ const (
 	// allowedBytes is what a connection's calls may have when its user's portion of
 	// the pool is used up.
 	allowedBytes = 32 * CallBytes
+	// ownBytes of that are paid for by the connection's place: a watch of our health, and one
+	// call. The rest comes out of ReserveBytes, or thousands of connections could each have it all.
+	ownBytes = 2*CallBytes + 1<<10
+	// ReserveBytes is what a server may hold beyond its Buffers.
+	ReserveBytes = 64 << 20
 	// smallRequestBytes of an unfinished request may come out of that allowance.
 	// Calls seldom use what they are charged, but those bytes are really kept.
 	smallRequestBytes = 1 << 10
@@ -33,6 +38,10 @@ var ErrNoMemory = status.Error(codes.ResourceExhausted, "short of memory; nothin
 type account struct {
 	pool    *share.Pool
 	portion *share.Portion
+	// reserve has lent borrowed, out of its user's part of reserves.
+	reserves *share.Pool
+	reserve  *share.Portion
+	borrowed int
 	// stranger pays in place of portion, until the connection is trusted.
 	stranger *limit.Stranger
 	read     int64
@@ -66,6 +75,9 @@ func (c *Conn) Trust(user *auth.User) error {
 	}
 	a.portion.Return(a.taken)
 	a.portion, a.taken = a.pool.For(user), 0
+	if a.borrowed == 0 {
+		a.reserve = a.reserves.For(user)
+	}
 	c.settle()
 	return nil
 }
@@ -73,7 +85,12 @@ func (c *Conn) Trust(user *auth.User) error {
 // settle brings the payer up to date.
 func (c *Conn) settle() {
 	a := &c.account
-	switch held := a.inCalls - a.byCallers + a.inWrite + growth*c.out.pendingBytes(); {
+	if unused := a.borrowed - max(a.inCalls-ownBytes, 0); a.borrowed > 0 && unused > 0 {
+		a.reserve.Return(unused)
+		a.borrowed -= unused
+	}
+	c.out.short = a.stranger != nil || a.portion.Free() < 0
+	switch held := a.inCalls - a.byCallers + a.inWrite + c.out.pendingMemory(); {
 	case a.released:
 	case a.stranger == nil:
 		if held != a.taken {
@@ -96,6 +113,8 @@ func (c *Conn) release() {
 		c.book(debt{call.payer, -call.charge})
 	}
 	c.phase, c.account.released = closed, true
+	c.account.reserve.Return(c.account.borrowed)
+	c.account.borrowed = 0
 	c.calls.Clear()
 	c.out.stalled.Clear()
 	if c.account.portion.Return(c.account.taken); c.account.stranger != nil {
@@ -115,17 +134,26 @@ func (call *Call) Hold(bytes int) bool {
 // share that portion, and those who send long headers must not use it up for the others.
 func (call *Call) grow(bytes int) bool {
 	a := &call.conn.account
-	allowed := a.inCalls+bytes <= allowedBytes && len(call.partial) <= smallRequestBytes
-	if payer := cmp.Or(call.payer, a.portion); bytes > 0 && a.stranger == nil && !allowed {
+	if payer := cmp.Or(call.payer, a.portion); bytes > 0 && a.stranger == nil {
 		room := payer.Free()
 		if call.charge > 0 {
 			room = payer.Spare()
 		}
-		if room < bytes {
+		if room < bytes && (len(call.partial) > smallRequestBytes || !a.borrow(bytes)) {
 			return false
 		}
 	}
 	call.overdraw(bytes)
+	return true
+}
+
+// borrow reports whether the connection's allowance has room for so many more bytes of calls.
+func (a *account) borrow(bytes int) bool {
+	more := max(a.inCalls+bytes-ownBytes-a.borrowed, 0)
+	if a.inCalls+bytes > allowedBytes || more > 0 && !a.reserve.Take(more) {
+		return false
+	}
+	a.borrowed += more
 	return true
 }
 

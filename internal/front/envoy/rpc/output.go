@@ -19,7 +19,9 @@ import (
 
 const (
 	// maxOutputBytes of frames may wait for the socket before we stop reading.
-	maxOutputBytes   = 64 << 10
+	maxOutputBytes = 64 << 10
+	// leastOutputBytes takes its place while the connection's user has no room.
+	leastOutputBytes = 4 << 10
 	keptScratchBytes = 1 << 10
 	// maxErrorBytes keeps an error within one frame, even if it is all escaped.
 	maxErrorBytes = 1 << 10
@@ -61,6 +63,8 @@ type output struct {
 	window, firstWindow int64
 	// stalled has the calls that wait for a window.
 	stalled limit.Map[*Call, struct{}]
+	// short means that no user has room for a large buffer.
+	short bool
 	// tableResized is a setting that our next headers must acknowledge.
 	tableResized bool
 }
@@ -71,7 +75,9 @@ func (o *output) init(mu *sync.Mutex) {
 }
 
 func (o *output) Write(frame []byte) (int, error) {
-	if o.pending == nil {
+	if o.pending == nil && o.short {
+		o.pending = new(bytes.Buffer)
+	} else if o.pending == nil {
 		o.pending = spareBuffers.Get().(*bytes.Buffer)
 	}
 	return o.pending.Write(frame)
@@ -84,7 +90,17 @@ func (o *output) pendingBytes() int {
 	return o.pending.Len()
 }
 
-func (o *output) full() bool { return o.pendingBytes() > maxOutputBytes }
+// pendingMemory allows for the buffer's growth, and for one that is larger from an earlier use.
+func (o *output) pendingMemory() int {
+	if o.pending == nil {
+		return 0
+	}
+	return max(growth*o.pending.Len(), o.pending.Cap())
+}
+
+func (o *output) full() bool {
+	return o.pendingBytes() > maxOutputBytes || o.short && o.pendingBytes() > leastOutputBytes
+}
 
 // apply takes one of the client's settings.
 func (o *output) apply(setting http2.Setting) error {
@@ -207,7 +223,9 @@ func (c *Conn) takeOutput() (frames *bytes.Buffer, charges []debt, _ phase, idle
 		}
 		call.push()
 	}
-	c.account.inWrite = c.out.pendingBytes()
+	if c.out.pending != nil {
+		c.account.inWrite = c.out.pending.Cap()
+	}
 	frames, charges = c.out.pending, c.out.charges
 	c.out.pending, c.out.charges = nil, nil
 	c.settle()

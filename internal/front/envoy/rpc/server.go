@@ -79,6 +79,8 @@ type Server struct {
 	// of each connection that breaks the protocol. The error is from grpc/status. It must not block.
 	Refused func(error)
 
+	reserve *share.Pool
+
 	mu    sync.Mutex
 	conns map[*Conn]struct{}
 }
@@ -86,7 +88,7 @@ type Server struct {
 // Serve runs until ctx ends or the listener fails. Then it gives the calls in
 // progress a little time to finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
-	s.conns = map[*Conn]struct{}{}
+	s.conns, s.reserve = map[*Conn]struct{}{}, share.NewPool(ReserveBytes)
 	var serving sync.WaitGroup
 	failed := make(chan error, 1)
 	go func() { failed <- s.accept(listener, &serving) }()
