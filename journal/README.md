@@ -299,3 +299,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 571: [Checks that failed still changed a period](571-checks-that-failed-still-changed-a-period.md)
 - 422: [Tests that had been loosened come back](422-tests-that-had-been-loosened-come-back.md)
 - 552: [An edge's memory had no ceiling](552-an-edges-memory-had-no-ceiling.md)
+- 450: [Two old disks undid a debit](450-two-old-disks-undid-a-debit.md)

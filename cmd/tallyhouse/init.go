@@ -65,7 +65,7 @@ func (f *identityFlags) declare(cmd *cobra.Command) {
 // markFounded only warns, since the folder is good without a marker.
 func (f *identityFlags) markFounded() {
 	if err := replica.MarkFoundedAt(marker.Place{Dir: f.markerDir, Folder: f.dir, Replica: f.id}); err != nil {
-		fmt.Fprintf(os.Stderr, "the folder has no marker, so its first start needs one replica more than a majority: %v\n", err)
+		fmt.Fprintf(os.Stderr, "the folder has no marker, so its first start counts as one after a reboot: %v\n", err)
 	}
 }
 

@@ -56,7 +56,7 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	flags.DurationVar(&own.ScrubPeriod, "scrub-every", timeouts.DefaultScrubPeriod, "how often all keys are checked, in memory and on disk")
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
 	flags.DurationVar(&own.Deadline, "deadline", timeouts.DefaultDeadline, deadlineUsage)
-	flags.BoolVar(&own.StrictStart, "strict-start", true, "after a reboot, wait for one replica more than a majority, in case a folder is an old copy")
+	flags.BoolVar(&own.StrictStart, "strict-start", true, "after a reboot, wait for all replicas or a majority that has not rebooted, in case folders are old copies")
 	shared.declare(flags, replica.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd

@@ -18,13 +18,13 @@ func vouchCommand() *cobra.Command {
 	var caller callerFlags
 	cmd := &cobra.Command{
 		Use:   "vouch ADDR..",
-		Short: "Let a bare majority start after a reboot",
+		Short: "Let a majority start without the rest after a reboot",
 		Long: `Tells the replicas with these --http addresses that their folders have not been put back
-to older copies. After a reboot they cannot know that, and wait for one replica more than
-a majority. Your word counts for this boot only. It needs an admin.
+to older copies. After a reboot they cannot know that, and wait for all the other
+replicas. Your word counts for this boot only. It needs an admin.
 
 If one of those folders is an old copy, acknowledged commands may be lost. So start
-another replica instead, if you can.`,
+the missing replicas instead, if you can.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, addrs []string) (failures error) {
 			client, err := caller.Client()

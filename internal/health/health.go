@@ -45,8 +45,9 @@ var explanations = map[Reason]string{
 	Stopping: "it is shutting down",
 	Loading:  "it is reading its folder",
 	Joining:  "it has not joined the others since it started",
-	Unverified: "its folder could be an old copy, as after any reboot, so it waits until one replica more than a majority runs. " +
-		"If none can be started, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
+	Unverified: "its folder could be an old copy, as after any reboot, so it waits for all the other replicas, or for a majority that has not rebooted. " +
+		"Start the missing ones, on an empty folder if theirs is lost. " +
+		"If you cannot, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	StateDiffers:    "its state differs from another replica's, and no majority says which is right",

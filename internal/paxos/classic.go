@@ -28,7 +28,7 @@ func (n *Node) watchCoordinator() {
 // eligible reports whether this replica could do a coordinator's job.
 func (n *Node) eligible() bool {
 	// A replica whose log has long been full leaves the job to others, if a majority of them have room.
-	crowdedOut := n.now-n.health.roomAt > n.cfg.Timeouts.Dead && n.peers.voters(hasRoom).heads >= n.cfg.quorum().majority
+	crowdedOut := n.now-n.health.roomAt > n.cfg.Timeouts.Dead && n.peers.voters(hasRoom).Reaches(n.cfg.quorum().majority)
 	// The others' promises can elect a replica whose own disk has hung, but it
 	// cannot serve them the history that they lack, nor be part of a majority
 	// that could choose anything.

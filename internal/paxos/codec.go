@@ -30,7 +30,7 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 	case kindReserve:
 		return &reserve{Incarnation: rejoin.Incarnation(r.Uint()), Voted: rejoin.Incarnation(r.Uint()), Trusted: r.Bool()}
 	case kindReservations:
-		return &reservations{Yours: rejoin.ReadProgress(r), Reserved: rejoin.ReadIncarnations(r), Unverified: r.Bool()}
+		return &reservations{Yours: rejoin.ReadProgress(r), Reserved: rejoin.ReadIncarnations(r), Needs: rejoin.ReadSet(r)}
 	case kindStatus:
 		return readStatus(r)
 	case kindVote:
@@ -129,7 +129,7 @@ func (m *reserve) write(w *wire.Writer) {
 func (m *reservations) write(w *wire.Writer) {
 	m.Yours.Write(w)
 	m.Reserved.Write(w)
-	w.Bool(m.Unverified)
+	m.Needs.Write(w)
 }
 
 func (s *status) write(w *wire.Writer) {

@@ -142,7 +142,7 @@ func (c *coordinator) votedThrough(l *lane, voters []int) uint64 {
 		if c.lead.eraStart < v.abstainsBefore {
 			through = l.taken()
 		}
-		positions = append(positions, claim{through, v.unverified})
+		positions = append(positions, claim{id, through, v.needs})
 	}
 	return reachedBy(c.cfg.quorum().place, positions)
 }
@@ -175,7 +175,7 @@ func (c *coordinator) maybeChosen(l *lane, voters []int) (picks []pick) {
 // contradict. Nothing is lost by leaving them out: whatever they helped to choose was placed
 // before the barrier that ended their era.
 func (c *coordinator) outdated(id int, v *heardVote) bool {
-	return c.voters[id].unverified && v.base < c.lead.eraStart
+	return c.voters[id].needs != 0 && v.base < c.lead.eraStart
 }
 
 // place adds an extension to the coordinator's history.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/liveness"
+	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 )
 
 // maxElectionDoublings bounds the wait after contested elections, at 32 times the first.
@@ -23,7 +24,7 @@ type election struct {
 	// contests counts the ballots promised since there was last a coordinator.
 	contests int
 	// hadTurn are the rivals that have been given time since this replica last had its own turn.
-	hadTurn peerSet
+	hadTurn rejoin.Set
 	// patience is with a coordinator that is heard, but slow to settle anything.
 	patience patience
 	// campaign is nil unless this replica is a candidate.
@@ -95,10 +96,10 @@ func (e *election) giveTime(now time.Duration, candidate int) {
 	switch {
 	case candidate == e.cfg.ID:
 		e.hadTurn = 0
-	case e.hadTurn.has(candidate):
+	case e.hadTurn.Has(candidate):
 		return
 	default:
-		e.hadTurn.put(candidate, true)
+		e.hadTurn.Put(candidate, true)
 	}
 	wait := e.cfg.Timeouts.Dead << min(e.contests, maxElectionDoublings)
 	e.notBefore = now + wait + time.Duration(e.cfg.Rand.Int64N(int64(wait)))
@@ -122,7 +123,7 @@ func (e *election) count(base *base, gather func(tail []*extension, from int) bo
 		}
 	}
 	var best acceptance
-	var counted headcount
+	var counted rejoin.Headcount
 	for id, p := range c.promises {
 		if p == nil {
 			continue
@@ -142,10 +143,10 @@ func (e *election) count(base *base, gather func(tail []*extension, from int) bo
 		if !gather(tail, id) {
 			continue
 		}
-		counted.add(c.from[id].unverified)
+		counted.Add(id, c.from[id].needs)
 		if a := (acceptance{p.accepted, base.length + uint64(len(tail))}); len(tail) > 0 && best.less(a) {
 			best, adopted = a, tail
 		}
 	}
-	return adopted, counted.heads >= e.cfg.quorum().majority
+	return adopted, counted.Reaches(e.cfg.quorum().majority)
 }

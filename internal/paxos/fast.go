@@ -99,7 +99,7 @@ func (n *Node) gatherTail(tail []*extension, witness int) (all bool) {
 
 // watchFastQuorum abstains while this replica is one of a majority that is too small to choose anything fast.
 func (n *Node) watchFastQuorum() {
-	if n.self.Member() && n.HasMajority() && 1+n.peers.voters(anyStatus).heads < n.cfg.quorum().fast {
+	if n.self.Member() && n.HasMajority() && 1+n.peers.voters(anyStatus).Heads() < n.cfg.quorum().fast {
 		n.acceptor.abstain()
 	}
 }

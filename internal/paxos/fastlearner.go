@@ -36,8 +36,8 @@ func (s voteLogID) less(o voteLogID) bool {
 // voter is what has been heard of one acceptor's vote log: always a gapless
 // prefix, apart from votes on batches that are settled.
 type voter struct {
-	id         voteLogID
-	unverified bool
+	id    voteLogID
+	needs rejoin.Set
 	// next numbers the next vote to arrive, and durable the first not yet synced.
 	next, durable uint64
 	// skippedAt is the voter's base when it last dropped votes that we had not read. Their batches
@@ -72,8 +72,9 @@ func (f *fastLearner) hearVotes(now time.Duration, by sender, m *votes) *resendV
 	}
 	if v.id != id {
 		f.lanes.forgetVotesOf(by.id)
-		*v = voter{id: id, unverified: by.unverified}
+		*v = voter{id: id}
 	}
+	v.needs = by.needs
 	if m.first > v.next && m.first == m.start {
 		v.next, v.skippedAt, v.unread = m.start, m.base, nil
 	}

@@ -12,21 +12,21 @@ import (
 // be lost, repeated or reordered.
 type Frame struct {
 	incarnation rejoin.Incarnation
-	unverified  bool
+	needs       rejoin.Set
 	progress    rejoin.Progress
 	witness     Witness
 	memento     memento
 	messages    []message
 }
 
-// sender is who said something, and whether it was unverified at the time.
+// sender is who said something, and whom it needed at the time (rejoin.Replica.Needs).
 type sender struct {
 	id          int
 	incarnation rejoin.Incarnation
-	unverified  bool
+	needs       rejoin.Set
 }
 
-func (n *Node) sender() sender { return sender{n.cfg.ID, n.self.Incarnation(), n.self.Unverified()} }
+func (n *Node) sender() sender { return sender{n.cfg.ID, n.self.Incarnation(), n.self.Needs()} }
 
 // tell sends a message to any replica. This one gets it at once.
 func (n *Node) tell(to int, m message) {
@@ -49,7 +49,7 @@ type Decoder struct {
 // Frame parses what a Node's Outbox returned, and keeps slices of it.
 func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 	r := wire.NewReader(b)
-	f = &Frame{incarnation: rejoin.Incarnation(r.Uint()), unverified: r.Bool(), progress: rejoin.ReadProgress(r), witness: ReadWitness(r)}
+	f = &Frame{incarnation: rejoin.Incarnation(r.Uint()), needs: rejoin.ReadSet(r), progress: rejoin.ReadProgress(r), witness: ReadWitness(r)}
 	f.memento = readMemento(r)
 	f.messages, err = d.readMessages(r)
 	return f, err
@@ -64,7 +64,7 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	}
 	w := wire.Writer(dst)
 	w.Uint(uint64(n.self.Incarnation()))
-	w.Bool(n.self.Unverified())
+	n.self.Needs().Write(&w)
 	n.log.durable.progress.Write(&w)
 	n.witness(to).Write(&w)
 	n.mementoOf(to).write(&w)

@@ -82,7 +82,7 @@ func (n *Node) hearStatus(by sender, s *status) {
 		return
 	}
 	p := &n.peers.list[by.id]
-	p.status, p.unverified = *s, by.unverified
+	p.status, p.needs = *s, by.needs
 	p.echo.raise(by.incarnation, s.yours)
 	n.self.CheckStale(s.yours)
 	n.stepDownUnlessVoting()
@@ -124,8 +124,8 @@ func (n *Node) Listened() time.Duration { return n.peers.Listened() }
 // majorityWith reports whether this replica and the voters that pass a test make a majority.
 func (n *Node) majorityWith(test func(*status) bool) bool {
 	count := n.peers.voters(test)
-	count.add(n.self.Unverified())
-	return count.heads >= n.cfg.quorum().majority
+	count.Add(n.cfg.ID, n.self.Needs())
+	return count.Reaches(n.cfg.quorum().majority)
 }
 
 // Peer is what a Node's owner may know of another replica.

@@ -67,7 +67,7 @@ type learner struct {
 	// accepted is how much each acceptor has durably accepted.
 	accepted [MaxReplicas]struct {
 		acceptance
-		unverified bool
+		needs rejoin.Set
 	}
 	// known holds extensions that peers have shown to be chosen, by index.
 	known map[uint64]*chosen
@@ -101,7 +101,7 @@ func (l *learner) hearExtend(m *extend) (kept bool) {
 
 func (l *learner) hearAcceptance(from sender, a acceptance) {
 	if last := &l.accepted[from.id]; !a.less(last.acceptance) {
-		last.acceptance, last.unverified = a, from.unverified
+		last.acceptance, last.needs = a, from.needs
 	}
 }
 
@@ -115,9 +115,9 @@ func (l *learner) hearChosen(c *chosen) {
 // chosenThrough is the rule of the classic path: how much of the proposal a majority has durably accepted.
 func (l *learner) chosenThrough() uint64 {
 	lengths := make([]claim, 0, MaxReplicas)
-	for _, a := range l.accepted[:l.cfg.Replicas] {
+	for id, a := range l.accepted[:l.cfg.Replicas] {
 		if a.ballot == l.proposal.ballot {
-			lengths = append(lengths, claim{a.length, a.unverified})
+			lengths = append(lengths, claim{id, a.length, a.needs})
 		}
 	}
 	return reachedBy(l.cfg.quorum().majority, lengths)

@@ -20,7 +20,7 @@ func (n *Node) join() {
 	}
 	wasVoting := n.self.Voting()
 	request := n.self.Tick(n.now, rejoin.Cluster{
-		Joined: n.base.joined, Voters: n.peers.voters(anyStatus).heads, Led: n.peers.voters(isLed).heads, Room: n.room(),
+		Joined: n.base.joined, Voters: n.peers.voters(anyStatus), Led: n.peers.voters(isLed), Room: n.room(),
 	})
 	if request != nil {
 		n.peers.broadcast((*reserve)(request))
@@ -42,7 +42,7 @@ func (n *Node) earlierJoinWaits() bool {
 	own := n.ownLane()
 	isEarlier := func(t lanePosition) bool { return t.position > 0 && n.lanes.opensBefore(t.lane, own) }
 	holdsEarlier := func(s *status) bool { return slices.ContainsFunc(s.taken, isEarlier) }
-	return n.lanes.holdsJoinBefore(own) || n.peers.voters(holdsEarlier) != headcount{}
+	return n.lanes.holdsJoinBefore(own) || n.peers.voters(holdsEarlier).Heads() > 0
 }
 
 // anyoneVotes holds back a Join that nobody could choose yet. If this start

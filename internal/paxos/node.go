@@ -24,7 +24,7 @@ type Config struct {
 	Timeouts   timeouts.Protocol
 	// ExtensionPace is the least time between extensions.
 	ExtensionPace time.Duration
-	// StrictStart makes a quorum that relies on this disk need one replica more,
+	// StrictStart makes a quorum that relies on this disk need all the others,
 	// until its Join or a call of Verify.
 	StrictStart bool
 	// Disk is a random number that was drawn when the folder was formatted.
@@ -147,7 +147,7 @@ func (n *Node) Step(now time.Duration, from int, f *Frame) {
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)
 	n.self.NoteProgress(from, f.progress, n.room())
 	for _, m := range f.messages {
-		n.dispatch(sender{from, f.incarnation, f.unverified}, m)
+		n.dispatch(sender{from, f.incarnation, f.needs}, m)
 	}
 }
 

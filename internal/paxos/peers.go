@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/liveness"
+	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
@@ -18,10 +19,10 @@ type peers struct {
 }
 
 type peer struct {
-	status     status
-	unverified bool
-	echo       echo
-	outbox     wire.Writer
+	status status
+	needs  rejoin.Set
+	echo   echo
+	outbox wire.Writer
 }
 
 func newPeers(cfg *Config) *peers {
@@ -44,10 +45,10 @@ func (ps *peers) nextAlive(from int) int {
 }
 
 // voters counts the other connected replicas that vote, and whose status passes a test.
-func (ps *peers) voters(test func(*status) bool) (count headcount) {
+func (ps *peers) voters(test func(*status) bool) (count rejoin.Headcount) {
 	for id := range ps.list {
 		if p := &ps.list[id]; p.status.voting && ps.connected(id) && test(&p.status) {
-			count.add(p.unverified)
+			count.Add(id, p.needs)
 		}
 	}
 	return count

@@ -30,7 +30,7 @@ func (n *Node) CanPropose() bool {
 	if !n.self.Member() || !n.proposer.hasRoom(n.lanes.find(n.ownLane())) {
 		return false
 	}
-	return 1+n.peers.voters(hasRoom).heads >= n.cfg.quorum().majority
+	return n.majorityWith(hasRoom)
 }
 
 // Propose sends the builder's commands as the next batch, and empties the builder.

@@ -8,8 +8,8 @@ import (
 )
 
 // Under a strict start, a replica that votes from its disk is unverified until its Join
-// (rejoin.Replica.Unverified), and says so in every frame. Every quorum is counted here, so
-// that it is still a quorum if one such disk turns out to have been rolled back.
+// (rejoin.Replica.Unverified), and says so in every frame. Every quorum is a rejoin.Headcount, so
+// that it is still a quorum if some such disks turn out to have been rolled back.
 
 // Verify says, straight after Start, that the disk is known not to have been rolled back.
 func (n *Node) Verify() {
@@ -26,35 +26,33 @@ func (n *Node) Distrust() { n.self.Distrust() }
 // LastVoted returns the last incarnation that has voted, in the log as far as it is sealed or replayed.
 func (n *Node) LastVoted() rejoin.Incarnation { return n.log.progress.Incarnation }
 
-// AwaitsOneMore reports that this replica is unverified, and has too few others around it to make up for that.
-func (n *Node) AwaitsOneMore() bool { return n.State().Unverified && !n.majorityWith(anyStatus) }
+// NoteLost takes a peer's own word on whether its disk is empty, damaged or old.
+func (n *Node) NoteLost(id int, lost bool) { n.self.NoteLost(id, lost) }
 
-// headcount counts the members of a quorum. It leaves out the first that is unverified, and
-// counts any others.
-type headcount struct {
-	heads      int
-	unverified bool
-}
+// AwaitsMore reports that this replica is unverified, and has too few others around it to make up for that.
+func (n *Node) AwaitsMore() bool { return n.State().Unverified && !n.majorityWith(anyStatus) }
 
-func (h *headcount) add(unverified bool) {
-	if !unverified || h.unverified {
-		h.heads++
+// Absent returns the replicas that this one needs, and is not in touch with.
+func (n *Node) Absent() (absent rejoin.Set) {
+	for id := range n.cfg.Replicas {
+		absent.Put(id, id != n.cfg.ID && n.self.Needs().Has(id) && !n.peers.connected(id))
 	}
-	h.unverified = h.unverified || unverified
+	return absent
 }
 
-// claim is how far one replica says that it has got.
+// claim is how far one replica says that it has got, and whom it needs.
 type claim struct {
-	through    uint64
-	unverified bool
+	id      int
+	through uint64
+	needs   rejoin.Set
 }
 
-// reachedBy returns how far a quorum of the given size has got.
-func reachedBy(size int, claims []claim) uint64 {
+// reachedBy returns how far a quorum has got.
+func reachedBy(majority int, claims []claim) uint64 {
 	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.through, a.through) })
-	var count headcount
+	var count rejoin.Headcount
 	for _, c := range claims {
-		if count.add(c.unverified); count.heads >= size {
+		if count.Add(c.id, c.needs); count.Reaches(majority) {
 			return c.through
 		}
 	}

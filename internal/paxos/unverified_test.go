@@ -1,67 +1,58 @@
 package paxos
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 )
 
 func (s *stage) hearUnverified(from int, messages ...message) {
-	s.Step(0, from, &Frame{incarnation: nth(1), unverified: true, messages: messages})
+	s.Step(0, from, &Frame{incarnation: nth(1), needs: rejoin.Everybody(5), messages: messages})
 	s.hear(4)
 }
 
-func TestReachedByHoldsWhicheverUnverifiedClaimIsFalse(t *testing.T) {
-	for range 2000 {
-		claims := make([]claim, rand.IntN(MaxReplicas+1))
-		for i := range claims {
-			claims[i] = claim{rand.Uint64N(6), rand.IntN(3) == 0}
-		}
-		size := 1 + rand.IntN(MaxReplicas)
-		want := plainlyReached(size, claims)
-		for i, c := range claims {
-			if c.unverified {
-				want = min(want, plainlyReached(size, slices.Delete(slices.Clone(claims), i, i+1)))
-			}
-		}
-		if got := reachedBy(size, claims); got != want {
-			t.Fatalf("%d of %v reach %d, not %d", size, claims, want, got)
+func TestAQuorumReachesAsFarAsThoseWhomItNeeds(t *testing.T) {
+	all, withoutLast := rejoin.Everybody(5), rejoin.Everybody(4)
+	for want, claims := range [][]claim{
+		0: {{0, 9, 0}, {1, 9, 0}, {2, 9, all}, {3, 9, all}},
+		1: {{0, 9, 0}, {1, 9, 0}, {2, 9, all}, {3, 1, all}, {4, 9, all}},
+		2: {{0, 9, 0}, {1, 9, 0}, {2, 9, all}, {3, 2, 0}, {4, 1, all}},
+		3: {{0, 3, 0}, {1, 9, 0}, {2, 9, withoutLast}, {3, 9, withoutLast}},
+	} {
+		if got := reachedBy(3, claims); got != uint64(want) {
+			t.Errorf("%v reach %d, not %d", claims, got, want)
 		}
 	}
 }
 
-func plainlyReached(size int, claims []claim) (through uint64) {
-	for len(slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return c.through <= through })) >= size {
-		through++
-	}
-	return through
-}
-
-func TestAnUnverifiedPromiseNeedsAFourth(t *testing.T) {
+func TestAnUnverifiedPromiseNeedsAllTheOthers(t *testing.T) {
 	s := member(t)
 	b := s.standHigh()
 	s.hear(1, &promise{ballot: b})
 	s.hearUnverified(2, &promise{ballot: b})
-	s.require(s.coordinator.lead == nil, "it leads on a promise that may leave out what was chosen")
 	s.hearUnverified(3, &promise{ballot: b})
+	s.require(s.coordinator.lead == nil, "it leads on promises that may leave out what was chosen")
+	s.hearUnverified(4, &promise{ballot: b})
 	s.require(s.coordinator.lead != nil, "it never led")
 }
 
-func TestAnUnverifiedAcceptanceNeedsAFourth(t *testing.T) {
+func TestAnUnverifiedAcceptanceNeedsAllTheOthers(t *testing.T) {
 	s, b := member(t), ballotOf(1, 1)
 	s.hear(1, &extend{b, 1, chain(b, 1)}, &acceptance{b, 1})
 	s.hearUnverified(2, &acceptance{b, 1})
-	s.require(s.Base() == 0, "it learned from an acceptor that may have forgotten a higher promise")
 	s.hearUnverified(3, &acceptance{b, 1})
+	s.require(s.Base() == 0, "it learned from acceptors that may have forgotten a higher promise")
+	s.hearUnverified(4, &acceptance{b, 1})
 	s.require(s.Base() == 1, "it never learned")
 }
 
-func TestAnUnverifiedVoteLogNeedsAFourth(t *testing.T) {
+func TestAnUnverifiedVoteLogNeedsAllTheOthers(t *testing.T) {
 	s, batch := leading(t), debitBy(1)
 	s.hear(1, batch, voteLogOf(uncleanOn(batch)))
 	s.hearUnverified(2, voteLogOf(uncleanOn(batch)))
-	s.require(!s.placed(batch), "it relied on a vote log that may have lost a clean vote")
 	s.hearUnverified(3, voteLogOf(uncleanOn(batch)))
+	s.require(!s.placed(batch), "it relied on vote logs that may have lost a clean vote")
+	s.hearUnverified(4, voteLogOf(uncleanOn(batch)))
 	s.require(s.placed(batch), "it never placed the batch")
 }
 
@@ -87,7 +78,7 @@ func TestAnUnverifiedCleanVoteFromBeforeAJoinIsNotCounted(t *testing.T) {
 		s.hear(1, other, voteLogOf(uncleanOn(join), uncleanOn(other)))
 		fromDisk := &votes{start: 1, first: 1, votes: []vote{cleanOn(batch, base)}}
 		s.hear(4, batch, voteLogOf(cleanOn(batch, base)))
-		s.Step(0, 2, &Frame{incarnation: nth(3), unverified: true, messages: []message{fromDisk}})
+		s.Step(0, 2, &Frame{incarnation: nth(3), needs: rejoin.Everybody(5), messages: []message{fromDisk}})
 		s.hear(3, voteLogOf(uncleanOn(join), uncleanOn(other)))
 		s.require(s.placed(other), "it never extended")
 		if first := !s.lanes.find(batch.Lane).slot(2).placed.empty(); first != counts {

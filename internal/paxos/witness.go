@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
@@ -58,7 +57,7 @@ func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bo
 }
 
 func (n *Node) witness(id int) Witness {
-	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.has(id)}
+	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.Has(id)}
 }
 
 // Contradicts reports that a peer's history lacks this replica's last Join, or that this is a
@@ -82,20 +81,9 @@ func (n *Node) Contradicts(s Witness) bool {
 // testimony is what the peers' last beacons came to.
 type testimony struct {
 	// ignored are the peers that contradict this replica, and ignoring those that it contradicts.
-	ignored, ignoring peerSet
+	ignored, ignoring rejoin.Set
 	// knowSuccessor are those that have applied a later Join with this member's id.
-	knowSuccessor peerSet
-}
-
-type peerSet uint8
-
-func (s peerSet) has(id int) bool { return s&(1<<id) != 0 }
-func (s peerSet) len() int        { return bits.OnesCount8(uint8(s)) }
-
-func (s *peerSet) put(id int, in bool) {
-	if *s &^= 1 << id; in {
-		*s |= 1 << id
-	}
+	knowSuccessor rejoin.Set
 }
 
 // HearWitness stops a member that has been replaced, since it may never be sent its successor's
@@ -103,15 +91,15 @@ func (s *peerSet) put(id int, in bool) {
 // the cluster's. It also stops a replica that a majority ignores, which would wait for ever.
 func (n *Node) HearWitness(from int, s Witness) {
 	t, majority := &n.testimony, n.cfg.quorum().majority
-	t.ignored.put(from, n.Contradicts(s))
-	t.ignoring.put(from, s.Ignored)
-	t.knowSuccessor.put(from, n.self.Member() && s.Joined > n.self.Incarnation())
+	t.ignored.Put(from, n.Contradicts(s))
+	t.ignoring.Put(from, s.Ignored)
+	t.knowSuccessor.Put(from, n.self.Member() && s.Joined > n.self.Incarnation())
 	switch {
 	case n.err != nil:
-	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.len() >= majority:
+	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.Len() >= majority:
 		n.cfg.Trace.Print("was told that it is superseded")
 		n.err = ErrSuperseded
-	case t.ignoring.len() >= majority:
+	case t.ignoring.Len() >= majority:
 		n.cfg.Trace.Print("met a fork")
 		n.err = fmt.Errorf("%w: most of the others find their own Joins missing or overtaken in this one", ErrForked)
 	}

@@ -43,7 +43,8 @@ func (s *stage) sync() { s.Synced(s.Record()) }
 
 // tick is a turn in which three others vote and have a coordinator.
 func (s *stage) tick() {
-	s.Tick(s.now, Cluster{Joined: firstIncarnations, Voters: 3, Led: 3, Room: true})
+	three := Headcount{present: 0b1110}
+	s.Tick(s.now, Cluster{Joined: firstIncarnations, Voters: three, Led: three, Room: true})
 	s.sync()
 }
 
@@ -216,10 +217,22 @@ func TestAnIncarnationThatTheDiskDoesNotKnowEndsItsVerification(t *testing.T) {
 func TestAnUnverifiedGrantNeedsOneMore(t *testing.T) {
 	s := starting(t, Record{})
 	s.tick()
-	s.HearAnswer(1, nth(1), &Answer{Reserved: Incarnations{s.search.wanted, nth(1)}, Unverified: true})
+	s.HearAnswer(1, nth(1), &Answer{Reserved: Incarnations{s.search.wanted, nth(1)}, Needs: Everybody(5)})
 	s.answer(2, s.search.wanted, nth(1))
 	s.answer(3, s.search.wanted, nth(1))
 	s.require(s.incarnation == 0, "it took a name that a predecessor may have had")
 	s.answer(4, s.search.wanted, nth(1))
+	s.require(s.incarnation != 0, "it never took a name")
+}
+
+// Two of three that have rebooted may be old, and the third may never have heard of the count.
+func TestUnverifiedGrantsNeedAllTheOthers(t *testing.T) {
+	s := starting(t, Record{})
+	s.tick()
+	for id := 1; id < 5; id++ {
+		s.require(s.incarnation == 0, "it took a name that a predecessor may have had")
+		s.HearAnswer(id, nth(1), &Answer{Reserved: Incarnations{s.search.wanted, nth(1), nth(1), nth(1), nth(1)}, Needs: Everybody(5)})
+		s.tick()
+	}
 	s.require(s.incarnation != 0, "it never took a name")
 }

@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/liveness"
@@ -21,8 +20,8 @@ type Answer struct {
 	Reserved Incarnations
 	// Yours is the asker's progress, as the sender remembers it.
 	Yours Progress
-	// Unverified means that the sender may have forgotten reservations.
-	Unverified bool
+	// Needs is not empty if the sender may have forgotten reservations.
+	Needs Set
 }
 
 // search is a starting replica's search for an incarnation that is higher than all its earlier
@@ -34,8 +33,8 @@ type search struct {
 	granted [MaxReplicas]signature
 	// shown holds what each peer last had reserved for this replica.
 	shown [MaxReplicas]holding
-	// answered has a bit for each peer that has answered at all.
-	answered uint8
+	// answered are the peers that have answered at all.
+	answered Set
 	// contested holds, for each replica, a count that two of its incarnations asked for.
 	contested [MaxReplicas]uint32
 	ask       liveness.Backoff
@@ -45,8 +44,9 @@ type search struct {
 // by is either an incarnation that it has won, and then named is set, or one that it is still
 // asking for.
 type signature struct {
-	by                Incarnation
-	named, unverified bool
+	by    Incarnation
+	named bool
+	needs Set
 }
 
 // holding is the count that a peer has reserved for this replica, and who said so.
@@ -63,7 +63,7 @@ func (r *Replica) reserve(now time.Duration, c Cluster) *Request {
 	if s.wanted == 0 && r.knowsItsPast() && r.mayRaiseCount(c.Joined[r.cfg.ID]) && c.Room {
 		r.drawIncarnation()
 	}
-	if r.countGrants() >= r.cfg.majority() || r.durable.Reserved[r.cfg.ID] < s.wanted || !s.ask.Attempt(now, r.cfg.Timeouts.Missing()) {
+	if r.sufficeAlone(r.countGrants()) || r.durable.Reserved[r.cfg.ID] < s.wanted || !s.ask.Attempt(now, r.cfg.Timeouts.Missing()) {
 		return nil
 	}
 	return r.request()
@@ -77,15 +77,17 @@ func (r *Replica) request() *Request {
 	return &Request{r.reserved[r.cfg.ID], r.found.Incarnation, r.durable.Trusted}
 }
 
-// knowsItsPast makes a strict start hear from a majority before it draws an incarnation. A disk
+// knowsItsPast makes a strict start hear from a quorum before it draws an incarnation. A disk
 // that was rolled back could otherwise draw a forgotten one again, and take its old grants for
-// new ones. A verified disk is one of that majority.
+// new ones. A disk that is trusted is one of that quorum.
 func (r *Replica) knowsItsPast() bool {
-	heard := bits.OnesCount8(r.search.answered)
-	if !r.Unverified() {
-		heard++
+	var heard Headcount
+	for id, h := range r.search.shown {
+		if r.search.answered.Has(id) {
+			heard.Add(id, h.needs)
+		}
 	}
-	return !r.cfg.Strict || heard >= r.cfg.majority()
+	return !r.cfg.Strict || r.sufficeAlone(heard) || r.sufficeWithOwnDisk(heard)
 }
 
 // mayRaiseCount reports whether this replica may ask for the count after the highest that it
@@ -122,26 +124,24 @@ func (r *Replica) giveUpWanted() {
 	}
 }
 
-// countGrants leaves out one grant that is unverified, as every quorum does.
-func (r *Replica) countGrants() (grants int) {
+func (r *Replica) countGrants() (grants Headcount) {
 	for id, g := range r.search.granted {
 		if r.stillCounts(id, g) {
-			grants++
+			grants.Add(id, g.needs)
 		}
-	}
-	if r.hasUnverifiedGrant() {
-		grants--
 	}
 	return grants
 }
 
-func (r *Replica) hasUnverifiedGrant() bool {
-	for id, g := range r.search.granted {
-		if g.unverified && r.stillCounts(id, g) {
-			return true
-		}
-	}
-	return false
+// sufficeAlone reports whether some peers are a quorum for this replica's reservation. They need not wait
+// for its own disk: either that is one of the bad minority, or it remembers every count that it has had.
+func (r *Replica) sufficeAlone(peers Headcount) bool {
+	return peers.without(r.cfg.ID).Reaches(r.cfg.majority())
+}
+
+func (r *Replica) sufficeWithOwnDisk(peers Headcount) bool {
+	peers.Add(r.cfg.ID, r.Needs())
+	return r.trusted() && peers.Reaches(r.cfg.majority())
 }
 
 // stillCounts reports whether a peer's answer can be relied on. It cannot if the peer may have
@@ -176,7 +176,7 @@ func (r *Replica) TakeAnswer(to int) *Answer {
 		return nil
 	}
 	r.owesAnswer[to] = false
-	return &Answer{r.durable.Reserved, r.seen[to], r.Unverified()}
+	return &Answer{r.durable.Reserved, r.seen[to], r.Needs()}
 }
 
 // HearAnswer takes in the answer of a peer's given incarnation.
@@ -189,7 +189,7 @@ func (r *Replica) HearAnswer(from int, incarnation Incarnation, m *Answer) {
 	r.checkReplaced(theirs)
 	r.checkVerified(theirs)
 	r.mergeReservations(m.Reserved)
-	g := signature{m.Reserved[from], incarnation == m.Reserved[from], m.Unverified}
+	g := signature{m.Reserved[from], incarnation == m.Reserved[from], m.Needs}
 	s.shown[from], s.answered = holding{theirs.Count(), g}, s.answered|1<<from
 	switch {
 	case s.wanted == 0:

@@ -9,7 +9,7 @@
 //
 // That cannot work when too few others are voting, as after a power cut. Only then does a
 // replica rely on its disk, and only if no peer has shown that the disk is out of date. Unless its
-// owner has verified the disk, every quorum that it is part of then needs one member more.
+// owner has verified the disk, every quorum that relies on it then needs all the other disks too (headcount.go).
 //
 //	              too few others vote                   its Join is applied
 //	Recovering ───────────────────────▶ VotingFromDisk ─────────────────────▶ Member
@@ -66,7 +66,7 @@ func (s Standing) String() string {
 type Config struct {
 	ID, Replicas int
 	Timeouts     timeouts.Protocol
-	// Strict makes a quorum that relies on this disk need one replica more, unless the disk is verified.
+	// Strict makes a quorum that relies on this disk need all the others, unless the disk is verified.
 	Strict bool
 	// Disk is a random number that was drawn when the folder was formatted.
 	Disk uint64
@@ -103,8 +103,8 @@ const (
 type Cluster struct {
 	// Joined holds the incarnations whose Joins this replica has applied.
 	Joined Incarnations
-	// Voters counts the other replicas that are connected and vote, and Led those of them that have a coordinator.
-	Voters, Led int
+	// Voters are the other replicas that are connected and vote, and Led those of them that have a coordinator.
+	Voters, Led Headcount
 	// Room reports whether the log can take more.
 	Room bool
 }
@@ -119,6 +119,8 @@ type Replica struct {
 	stale bool
 	// verified means that the owner has evidence that the disk is as this replica last left it.
 	verified bool
+	// lost are the peers whose last word was that their disks are empty, damaged or old.
+	lost Set
 
 	// These are the Record's fields, and how soon their present values must be logged.
 	reserved Incarnations
@@ -177,10 +179,22 @@ func (r *Replica) Incarnation() Incarnation { return r.incarnation }
 // Unverified reports that what this replica says may rest on a disk that was rolled back
 // unnoticed. Peers cannot be relied on to notice: those who knew better may have lost
 // that with their own power. So under a strict start, a quorum must still be one
-// without any single member that is unverified.
+// without any minority of disks that are unverified or lost.
 func (r *Replica) Unverified() bool {
 	return r.cfg.Strict && !r.verified && !r.Member() && r.cfg.Replicas > 1
 }
+
+// Needs returns the replicas that must be in any quorum which relies on this one. That is
+// nobody if it is verified, and otherwise includes itself.
+func (r *Replica) Needs() Set {
+	if !r.Unverified() {
+		return 0
+	}
+	return Everybody(r.cfg.Replicas) &^ r.lost
+}
+
+// NoteLost takes a peer's own word on whether its disk has forgotten something.
+func (r *Replica) NoteLost(id int, lost bool) { r.lost.Put(id, lost) }
 
 // Verify says, straight after Start, that the disk is known not to have been rolled back.
 func (r *Replica) Verify() { r.verified = true }
@@ -225,7 +239,7 @@ func (r *Replica) Tick(now time.Duration, c Cluster) *Request {
 	r.checkReplaced(c.Joined[r.cfg.ID])
 	request := r.reserve(now, c)
 	grants := r.countGrants()
-	if grants >= r.cfg.majority() {
+	if r.sufficeAlone(grants) {
 		r.incarnation = r.search.wanted
 	}
 	r.watchOthers(now, c, grants)
@@ -238,34 +252,29 @@ func (r *Replica) Tick(now time.Duration, c Cluster) *Request {
 }
 
 // watchOthers notes whether the others could let this replica in without its vote.
-func (r *Replica) watchOthers(now time.Duration, c Cluster, grants int) {
-	if c.Voters >= r.cfg.majority() {
+func (r *Replica) watchOthers(now time.Duration, c Cluster, grants Headcount) {
+	if c.Voters.Reaches(r.cfg.majority()) {
 		r.sawMajorityAt = now
 	}
 	// With one grant too few this replica cannot propose its Join, however well the
 	// others are working. So their progress is then no reason to keep waiting.
-	if oneShort := grants == r.cfg.majority()-1; c.Led >= r.cfg.majority() && !oneShort {
+	if oneShort := r.sufficeWithOwnDisk(grants) && !r.sufficeAlone(grants); c.Led.Reaches(r.cfg.majority()) && !oneShort {
 		r.sawCoordinatorAt = now
 	}
 }
 
 // mustVoteFromDisk says yes only if the others cannot let this replica in, since its disk may be stale.
-func (r *Replica) mustVoteFromDisk(now time.Duration, grants int) bool {
+func (r *Replica) mustVoteFromDisk(now time.Duration, grants Headcount) bool {
 	if r.standing != Recovering || r.search.wanted == 0 || r.durable.Reserved[r.cfg.ID] < r.search.wanted {
 		return false
 	}
 	if r.cfg.Replicas == 1 {
 		return true
 	}
-	// Its own disk counts as one of the majority, unless it is the one that countGrants would leave out.
-	needed := r.cfg.majority() - 1
-	if r.Unverified() && !r.hasUnverifiedGrant() {
-		needed++
-	}
 	tooFewVoters := now-r.sawMajorityAt > r.cfg.Timeouts.MajorityAbsent()
 	// Enough others may vote and yet be unable to reach each other.
 	noCoordinator := now-r.sawCoordinatorAt > r.cfg.Timeouts.MajorityLeaderless()
-	return grants >= needed && (tooFewVoters || noCoordinator)
+	return r.sufficeWithOwnDisk(grants) && (tooFewVoters || noCoordinator)
 }
 
 // NoteJoin says that the Join of some replica's incarnation has been applied.

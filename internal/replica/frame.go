@@ -17,7 +17,12 @@ const (
 	kindBeacon
 	kindStreamRequest
 	kindStreamPiece
+	// kindVacancy has no body, so it means the same in every format.
+	kindVacancy
 )
+
+// vacancy is all that a blank Node says: that it has no folder to vote from.
+type vacancy struct{}
 
 // Frame is a parsed frame.
 type Frame struct {
@@ -70,6 +75,11 @@ func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	s.env.Send(to, w, false)
 }
 
+func (s *sender) sendVacancy(to int) {
+	s.frame = s.begin(kindVacancy)
+	s.env.Send(to, s.frame, false)
+}
+
 func (s *sender) sendRequest(to int, m *catchup.Request) {
 	w := s.begin(kindStreamRequest)
 	m.Write(&w)
@@ -82,6 +92,10 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 	r := wire.NewReader(data)
 	kind := r.Byte()
 	f = &Frame{name: lineage.Read(r), format: format.Read(r)}
+	if kind == kindVacancy {
+		f.body = vacancy{}
+		return f, r.End()
+	}
 	if !supported.Has(f.format) {
 		return f, r.Err()
 	}

@@ -41,6 +41,7 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 		n.tellOfCopy(from)
 		return
 	}
+	n.paxos.NoteLost(from, !b.You.Trusted)
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.followRooms()
 	}

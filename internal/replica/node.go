@@ -113,6 +113,7 @@ func (n *Node) Turn() (next time.Duration) {
 	switch {
 	case n.standing == blank:
 		n.clients.tend(n.obstacle(), false)
+		n.tellOfVacancy()
 		n.awaitCluster()
 	case n.err != nil:
 		n.flights.giveUpBefore(never)
@@ -226,6 +227,10 @@ func (n *Node) Receive(from int, f *Frame) {
 		return
 	}
 	n.now = n.env.Now()
+	if _, ok := f.body.(vacancy); ok {
+		n.hearVacancy(from, f.name)
+		return
+	}
 	if readable := n.hearFormat(from, f); !readable {
 		return
 	}

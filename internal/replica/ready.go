@@ -76,7 +76,7 @@ func (r *readiness) obstacle() health.Reason {
 // notReady returns why an ordinary write cannot succeed here now, or health.None.
 func (r *readiness) notReady() health.Reason {
 	obstacle := r.obstacle()
-	if obstacle == health.Joining && r.paxos.AwaitsOneMore() {
+	if obstacle == health.Joining && r.paxos.AwaitsMore() {
 		return health.Unverified
 	}
 	switch obstacle {

@@ -80,13 +80,13 @@ func (r *reporter) reportStall() {
 func (r *reporter) reportWait() {
 	const remindEvery = time.Minute
 	switch {
-	case !r.paxos.AwaitsOneMore():
+	case !r.paxos.AwaitsMore():
 		r.remindAt = 0
 	case r.remindAt == 0:
 		r.remindAt = r.now + timeouts.Overdue
 	case r.now >= r.remindAt:
 		r.remindAt = r.now + remindEvery
-		r.Log.Warn("waiting for more replicas", "reason", health.Unverified.Explain())
+		r.Log.Warn("waiting for more replicas", "absent", r.paxos.Absent().IDs(), "reason", health.Unverified.Explain())
 	}
 }
 

@@ -42,7 +42,7 @@ type Config struct {
 	MaxDiskBytes, MaxMemoryBytes int64
 	// The longest ttl of a TH.ONCE id and of a hold. Zero means any.
 	MaxIDLife, MaxHoldLife time.Duration
-	// StrictStart makes a quorum that relies on this disk need one replica more, unless its marker vouches for it.
+	// StrictStart makes a quorum that relies on this disk need all the others, unless its marker vouches for it.
 	StrictStart bool
 	// MarkerDir holds that marker. Empty means marker.DefaultDir.
 	MarkerDir string

@@ -14,7 +14,7 @@ import "slices"
 type standing int
 
 const (
-	// blank has no usable folder. It only listens to beacons, until it knows which cluster to format one for.
+	// blank has no usable folder. It only says so, and listens to beacons, until it knows which cluster to format one for.
 	blank standing = iota
 	// replaying is reading its own log. There is no loop yet, so background work is done at once.
 	replaying

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
+	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
@@ -61,6 +62,26 @@ func (w *logWriter) marked(write func() error) func() error {
 			return err
 		}
 		return w.Marker.Set(mark)
+	}
+}
+
+// tellOfVacancy lets peers that have rebooted go on without a blank Node. They would otherwise wait
+// for its disk, while it waited for them to vote.
+func (n *Node) tellOfVacancy() {
+	if n.now < n.choresAt || n.err != nil {
+		return
+	}
+	n.choresAt = n.now + n.Protocol.Timeouts.Beacon()
+	for to := range n.Protocol.Replicas {
+		if to != n.Protocol.ID {
+			n.sender.sendVacancy(to)
+		}
+	}
+}
+
+func (n *Node) hearVacancy(from int, name lineage.Name) {
+	if n.standing != blank && !n.Name().Foreign(name) {
+		n.paxos.NoteLost(from, true)
 	}
 }
 

@@ -9,9 +9,10 @@ import (
 func StartScenarios() []Scenario {
 	return []Scenario{
 		{"kill everything", killEverything},
-		{"crash everything, then a fourth returns", func(r *round) { strictCrashEverything(r, startAFourth) }},
+		{"crash everything, then the rest return", func(r *round) { strictCrashEverything(r, startTheRest) }},
+		{"crash everything, then two return empty", func(r *round) { strictCrashEverything(r, startTheRestEmpty) }},
 		{"crash everything, then vouch", func(r *round) { strictCrashEverything(r, vouch) }},
-		{"crash the only holders, then a fourth returns", func(r *round) { strictCrashOnlyHolders(r, startAFourth) }},
+		{"crash the only holders, then the rest return", func(r *round) { strictCrashOnlyHolders(r, startTheRest) }},
 		{"crash the only holders, then vouch", func(r *round) { strictCrashOnlyHolders(r, vouch) }},
 		{"crash just after a rebuild, strictly", strictCrashAfterRebuild},
 		{"an empty disk does not vote, strictly", emptyDiskDoesNotVote},
@@ -19,6 +20,7 @@ func StartScenarios() []Scenario {
 		{"a pile-up with kills", func(r *round) { pileUpWith(r, r.kill) }},
 		{"an old disk after a kill", func(r *round) { oldDiskInAColdStart(r, r.kill) }},
 		{"an old disk after a power cut", func(r *round) { oldDiskInAColdStart(r, r.crash) }},
+		{"two old disks after a power cut", twoOldDisks},
 	}
 }
 
@@ -57,7 +59,7 @@ func strictCrashAfterRebuild(r *round) {
 	c := r.cast()
 	rebuild(r, c[0])
 	r.crash(allReplicas)
-	returnUnverified(r, setOf(c[:majority]...), []func(*round, set){startAFourth, vouch}[r.random.IntN(2)])
+	returnUnverified(r, setOf(c[:majority]...), []func(*round, set){startTheRest, vouch}[r.random.IntN(2)])
 }
 
 // returnUnverified completes a bare majority with rebooted replicas. It must not answer until it is helped, and then must.
@@ -70,7 +72,21 @@ func returnUnverified(r *round, who set, goOn func(*round, set)) {
 	r.observe()
 }
 
-func startAFourth(r *round, _ set) { r.start(setOf((r.now.down & allReplicas).ids()[0])) }
+// startTheRest starts one more first. That must change nothing, since two of the four could be old.
+func startTheRest(r *round, who set) {
+	fourth := setOf((r.now.down & allReplicas).ids()[0])
+	r.now.barred = who | fourth
+	r.start(fourth)
+	r.observeFor(max(r.Hold, 700*time.Millisecond))
+	r.now.barred = 0
+	r.start(r.now.down & allReplicas)
+}
+
+func startTheRestEmpty(r *round, _ set) {
+	rest := r.now.down & allReplicas
+	r.wipe(rest)
+	r.start(rest)
+}
 
 func vouch(r *round, who set) {
 	r.note("vouch for %v", who)
@@ -98,5 +114,22 @@ func oldDiskInAColdStart(r *round, stop func(set)) {
 	putBack()
 	r.now.barred |= setOf(c[0])
 	r.start(setOf(c[0], c[3], c[4]))
+	r.observeFor(max(r.Hold, time.Second))
+}
+
+// twoOldDisks makes four of which none has the last writes.
+func twoOldDisks(r *round) {
+	c := r.cast()
+	r.kill(setOf(c[3:]...))
+	r.observeFor(0)
+	putBackFirst := r.keepCopy(c[0])
+	r.observeFor(0)
+	putBackSecond := r.keepCopy(c[1])
+	r.observe()
+	r.crash(setOf(c[:3]...))
+	putBackFirst()
+	putBackSecond()
+	r.now.barred |= setOf(c[0], c[1])
+	r.start(allReplicas &^ setOf(c[2]))
 	r.observeFor(max(r.Hold, time.Second))
 }

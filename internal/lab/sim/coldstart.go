@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
-// This file is about strict starts: the old disk that they are for, what they may cost, and the operator who ends that.
+// This file is about strict starts: the old disks that they are for, what they may cost, and the operator who ends that.
 
 // oldDiskInAColdStart stops a bare majority that has gone on alone, each by a kill or a power cut. One
 // comes back with an old disk, beside those that were away and missed what it has forgotten. The others
@@ -32,7 +33,42 @@ func (s *storm) oldDiskInAColdStart(m *machine) {
 		}
 		old.Crash(s.rand)
 		m.disk, m.damaged, m.spoiled, s.copies[m.id] = old, true, true, nil
-		s.temptOldDisk(m, side)
+		s.temptOldDisks(side, m)
+	})
+}
+
+// badMinorityInAColdStart is like that, with all but one of the bare majority harmed: each
+// disk is put back, or now and then lost. Only the last to boot has what they acknowledged.
+func (s *storm) badMinorityInAColdStart(m *machine) {
+	harmed := func(other *machine) bool { return other.damaged }
+	if !s.mayDamage(m) || slices.ContainsFunc(s.machines, harmed) {
+		return
+	}
+	side, before := s.bareMajorityWith(m), slices.Clone(s.machines)
+	s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	var victims []*machine
+	var old []*disktest.Memory
+	for _, i := range s.rand.Perm(len(side))[1:] {
+		victim := s.machines[side[i]]
+		victims, old = append(victims, victim), append(old, victim.disk.Clone())
+	}
+	s.collide(m)
+	s.after(s.upTo(pick(s.rand, 30*ms, 200*ms)), func() {
+		if s.over || s.calm || !slices.Equal(s.machines, before) || slices.ContainsFunc(s.machines, harmed) {
+			return
+		}
+		s.reach("had a minority of bad disks in a cold start")
+		for _, other := range s.machines {
+			pick(s.rand, other.kill, other.crash)()
+		}
+		for i, victim := range victims {
+			if victim.wipe(); s.chance(0.8) {
+				old[i].Crash(s.rand)
+				victim.disk, victim.spoiled = old[i], true
+			}
+			s.copies[victim.id] = nil
+		}
+		s.temptOldDisks(side, victims...)
 	})
 }
 
@@ -60,22 +96,24 @@ func (s *storm) copyThatRanElsewhere(m *machine) {
 				pick(s.rand, other.kill, other.kill, other.crash)()
 			}
 			m.disk, m.marker, m.damaged, m.spoiled, s.copies[m.id] = old, oldMarker, true, true, nil
-			s.temptOldDisk(m, side)
+			s.temptOldDisks(side, m)
 		})
 	})
 }
 
-// temptOldDisk starts the machines that are not of the side, and m, twice: a second start must not
-// clear it of doubt. Nothing else strikes meanwhile, and the judge sees any answer that they give.
-func (s *storm) temptOldDisk(m *machine, side []int) {
+// temptOldDisks starts the machines that are not of the side, and the old ones twice: a second start must not
+// clear them of doubt. Nothing else strikes meanwhile, and the judge sees any answer that they give.
+func (s *storm) temptOldDisks(side []int, old ...*machine) {
 	s.eachLink(s.mend)
 	s.calm = true
 	for _, other := range s.machines {
-		if other == m || !slices.Contains(side, other.id) {
+		if slices.Contains(old, other) || !slices.Contains(side, other.id) {
 			other.start()
 		}
 	}
-	s.after(s.upTo(300*ms), func() { m.kill(); m.start() })
+	for _, m := range old {
+		s.after(s.upTo(300*ms), func() { m.kill(); m.start() })
+	}
 	s.after(time.Second, func() {
 		s.calm = false
 		for _, other := range s.machines {
@@ -120,11 +158,16 @@ func (m *machine) vouch() (done bool) {
 	return err == nil
 }
 
-// rehearseStrictly is a rehearsal in which the survivors must wait for the operator, and need nothing else.
+// rehearseStrictly is a rehearsal in which the survivors must wait for the operator, and need nothing
+// else. The operator either vouches for them, or starts the others on empty disks.
 func (w *world) rehearseStrictly(survivors []*machine) {
 	w.heal(survivors)
 	if w.runUntil(300*ms, func() bool { return slices.ContainsFunc(survivors, (*machine).ready) }) {
 		w.failf("a bare majority served after a power cut, and nobody had vouched for it")
 	}
-	w.vouchFor(survivors)
+	if w.chance(0.5) {
+		w.vouchFor(survivors)
+	} else {
+		w.heal(w.machines)
+	}
 }

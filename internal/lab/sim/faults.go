@@ -41,7 +41,7 @@ var faults = []func(*storm, *machine){
 	(*storm).intrude, (*storm).initAgain,
 }
 
-var unseenRollbacks = []func(*storm, *machine){(*storm).rollBackUnseen, (*storm).oldDiskInAColdStart, (*storm).copyThatRanElsewhere}
+var unseenRollbacks = []func(*storm, *machine){(*storm).rollBackUnseen, (*storm).oldDiskInAColdStart, (*storm).copyThatRanElsewhere, (*storm).badMinorityInAColdStart}
 
 func (s *storm) rage(d time.Duration) { s.rageWith(faults, d) }
 
@@ -215,12 +215,9 @@ func (s *storm) stallDisk(m *machine) { m.diskStalledUntil = s.now + s.upTo(200*
 // stallExecutor lets a replica vote and learn while it applies nothing.
 func (s *storm) stallExecutor(m *machine) { m.executorStalledUntil = s.now + s.upTo(500*ms) }
 
-// mayDamage keeps a majority's disks intact, and one more if starts are strict.
+// mayDamage keeps a majority's disks intact.
 func (s *storm) mayDamage(m *machine) bool {
 	damaged := 1
-	if s.strictStart {
-		damaged++
-	}
 	for _, other := range s.machines {
 		if other != m && other.damaged {
 			damaged++

@@ -211,16 +211,17 @@ func strictStoryAtRest() *story {
 
 func TestTwoOldDisksAfterAReboot(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Two old disks after a reboot can undo commands.", func() error {
-		past, s := strictStoryAtRest(), strictStoryAtRest()
-		return undoesACommand(t, s, func() {
-			for _, m := range s.some("12") {
-				m.crash()
-				m.disk, m.spoiled = past.machines[m.id].disk.Clone(), true
-				m.start()
-			}
-		})
+	past, s := strictStoryAtRest(), strictStoryAtRest()
+	err := undoesACommand(t, s, func() {
+		for _, m := range s.some("12") {
+			m.crash()
+			m.disk, m.spoiled = past.machines[m.id].disk.Clone(), true
+			m.start()
+		}
 	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // The copy needs only two others once it is vouched for, so the two that were away never hear of it.
