@@ -113,15 +113,14 @@ func stutter(r *round) {
 	}
 }
 
-// strictColdStart must wait for four replicas, and for no more.
+// strictColdStart must wait for all the replicas, and for nothing else.
 func strictColdStart(r *round) {
 	c := r.cast()
 	r.crash(allReplicas)
 	r.now.barred = allReplicas
 	r.start(setOf(c[:majority]...))
 	r.observeFor(max(r.Hold, 1500*time.Millisecond))
-	r.now.barred = 0
-	r.start(setOf(c[majority]))
+	startTheRest(r, setOf(c[:majority]...))
 	r.observe()
 }
 
