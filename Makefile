@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large soak p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -132,6 +132,12 @@ faults-sizes:
 # The default bounds and 20 million keys. It needs 16 GiB of memory and 20 GiB of disk.
 faults-large:
 	$(FAULTS) -kind large -default-threads -clusters 1 -seed 84000 -rounds 1 $(ARGS)
+
+# An independent check of docs/internals/promised.md: every episode of test/outside, and then the same with users
+# and TLS. It takes 20 minutes, and five calm cores. Flags go in ARGS: make outside ARGS='-seed 7 -for 1h'
+outside: build-hooks
+	go run ./test/outside $(ARGS)
+	go run ./test/outside -secure $(ARGS)
 
 # An hour of key churn, checkpoints and faults, in which nothing may grow. It
 # needs Linux and about three cores. Flags go in ARGS: make soak ARGS='-- --seconds 600'

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"bytes"
+	crypto "crypto/rand"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+)
+
+// These faults parse no file. They assume only that logs are called log-*, that saved states
+// begin with s, and that a short value lies in a log as it was sent.
+
+// Wipe kills replicas, and gives them empty disks.
+func (c *Cluster) Wipe(ids ...int) {
+	c.Kill(ids...)
+	for _, id := range ids {
+		check(os.RemoveAll(c.Data(id)))
+	}
+}
+
+// CopyDisk saves the folder of a replica that is dead or frozen.
+func (c *Cluster) CopyDisk(id int) {
+	for try := 0; ; try++ {
+		check(os.RemoveAll(c.Path("copy", id)))
+		err := os.CopyFS(c.Path("copy", id), os.DirFS(c.Data(id)))
+		if err == nil {
+			return
+		}
+		if !os.IsNotExist(err) || try == 10 { // a rename may have been under way at the freeze
+			panic(err)
+		}
+	}
+}
+
+// PutCopyBack kills replicas, and gives them the folders that CopyDisk saved.
+func (c *Cluster) PutCopyBack(ids ...int) {
+	c.Wipe(ids...)
+	for _, id := range ids {
+		check(os.Rename(c.Path("copy", id), c.Data(id)))
+	}
+}
+
+// Damage flips some bits in one of a replica's files, or cuts the file short, or removes it.
+func (c *Cluster) Damage(id int, dice *rand.Rand) {
+	files := must(filepath.Glob(filepath.Join(c.Data(id), "[ls]*")))
+	file, err := os.OpenFile(files[dice.IntN(len(files))], os.O_RDWR, 0)
+	if err != nil {
+		return // the replica has just removed it
+	}
+	defer file.Close()
+	c.ledger.Count("files damaged", 1)
+	size := must(file.Stat()).Size()
+	switch dice.IntN(5) {
+	case 0:
+		os.Remove(file.Name())
+	case 1:
+		check(file.Truncate(dice.Int64N(size + 1)))
+	default:
+		for range 1 + dice.IntN(20) {
+			b, at := []byte{0}, dice.Int64N(max(1, size))
+			file.ReadAt(b, at)
+			must(file.WriteAt([]byte{b[0] ^ 1<<dice.IntN(8)}, at))
+		}
+	}
+}
+
+// LoseTail flips a bit of a value in a dead replica's log, and zeroes all that follows, so
+// that the damage looks like a write that never finished.
+func (c *Cluster) LoseTail(id int, value string) {
+	for _, path := range must(filepath.Glob(filepath.Join(c.Data(id), "log-*"))) {
+		log := must(os.ReadFile(path))
+		if at := bytes.Index(log, []byte(value)); at >= 0 {
+			log[at] ^= 1
+			clear(log[at+len(value):])
+			check(os.WriteFile(path, log, 0o600))
+			c.ledger.Count("tails of logs lost", 1)
+		}
+	}
+}
+
+// GarbleCopy spoils the sector of the saved copy's log that a replica went on to write first,
+// as a power cut in the middle of that write may.
+func (c *Cluster) GarbleCopy(id int) {
+	const sector = 4096
+	for _, path := range must(filepath.Glob(c.Path("copy", id, "/log-0*"))) {
+		before := must(os.ReadFile(path))
+		after, _ := os.ReadFile(filepath.Join(c.Data(id), filepath.Base(path)))
+		same := 0
+		for same < min(len(before), len(after)) && before[same] == after[same] {
+			same++
+		}
+		if same == len(after) {
+			continue
+		}
+		start := same / sector * sector
+		before = append(before, make([]byte, max(0, start+sector-len(before)))...)
+		crypto.Read(before[start : start+sector])
+		check(os.WriteFile(path, before, 0o600))
+		c.ledger.Count("sectors garbled", 1)
+		return
+	}
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// parse reads lines such as "10-20 SET a 1 => OK", with times in milliseconds. After the times may come a form,
+// "piped" for a request that follows the line before on its connection, or "watched" for the EXEC of the last WATCH.
+// Commands have ";" between them, and keys are single letters up to k.
+func parse(text string) (requests []*Request) {
+	watch := 0
+	for line := range strings.Lines(strings.TrimSpace(text)) {
+		times, rest, _ := strings.Cut(strings.TrimSpace(line), " ")
+		sent, done, _ := strings.Cut(times, "-")
+		asked, reply, _ := strings.Cut(rest, " => ")
+		r := &Request{ID: len(requests) + 1, Form: Plain, Reply: reply, Outcome: OutcomeOf(reply)}
+		r.Sent, r.Done = time.Duration(Int(sent))*time.Millisecond, time.Duration(Int(done))*time.Millisecond
+		r.Keys = slices.DeleteFunc(strings.Fields(asked), func(w string) bool { return len(w) > 1 || w < "a" || w > "k" })
+		switch word, commands, _ := strings.Cut(asked, " "); word {
+		case "piped":
+			asked, r.After = commands, []int{r.ID - 1}
+		case "watch":
+			asked, r.Form, r.WatchID, watch = "", Watch, r.ID, r.ID
+		case "watched":
+			asked, r.Form, r.WatchID = commands, Multi, watch
+		case "multi", "script", "failing-script", "grpc", "backup":
+			asked, r.Form = commands, Form(word)
+		}
+		for command := range strings.SplitSeq(asked, " ; ") {
+			if command != "" {
+				r.Commands = append(r.Commands, strings.Fields(command))
+			}
+		}
+		if r.Form == Backup {
+			r.Restored = []*Request{{Form: Plain, Commands: r.Commands, Keys: r.Keys, Reply: reply, Outcome: Answered, Sent: r.Done, Done: r.Done}}
+			r.Commands = nil
+		}
+		requests = append(requests, r)
+	}
+	return requests
+}
+
+// Each history is right with the first of two replies in place of its "?", and wrong with the second.
+var plantedReplies = []struct {
+	name, history, right, wrong string
+	promise                     int // that is to blame, if one looser rule explains the wrong reply
+}{
+	{"a lost write", "0-1 SET a 1 => OK\n 2-3 GET a => ?", "1", "nil", 0},
+	{"a read from the future", "0-1 GET a => ?\n 2-3 SET a 1 => OK", "nil", "1", 0},
+	{"a read that goes back", "0-9 SET a 1 => OK\n 1-2 GET a => 1\n 3-4 GET a => ?", "1", "nil", 0},
+	{"an overspent budget", "0-1 SET a 100 => OK\n 2-5 TH.DEBIT a 60 => [ 1 40 ]\n 2-5 TH.DEBIT a 60 => ?", "[ 0 40 ]", "[ 1 40 ]", 0},
+	{"a refused command that ran", "0-1 TH.ADD a 5 => -TRYAGAIN\n 2-3 GET a => ?", "nil", "5", 27},
+	{"an unknown command that ran twice", "0-1 TH.ADD a 5 => -UNKNOWN\n 2-3 GET a => nil\n 4-5 GET a => ?", "5", "10", 0},
+	{"a pipeline out of order", "0-5 SET a 1 => OK\n 0-5 piped SET a 2 => OK\n 6-7 GET a => ?", "2", "1", 16},
+	{"half a transaction", "0-5 multi SET a 1 ; SET b 1 => [ OK OK ]\n 1-2 MGET a b => ?", "[ 1 1 ]", "[ 1 nil ]", 0},
+	{
+		"half of TH.ALL", "0-1 SET a 5 => OK\n 2-3 TH.ALL DEBIT a 5 DEBIT b 5 => [ 0 [ 1 5 ] [ 0 0 ] ]\n 4-5 GET a => ?",
+		"5", "0", 0,
+	},
+	{"a limit that is passed", "0-1 TH.TAKE a 2 3 999 => [ 1 1 0 9 ]\n 2-3 TH.TAKE a 2 3 999 => ?", "[ 0 1 9 9 ]", "[ 1 0 0 9 ]", 0},
+	{"a key that ends early", "0-1 SET a 1 PX 100 => OK\n 50-51 GET a => ?", "1", "nil", 22},
+	{"a key that ends late", "0-1 SET a 1 PX 100 => OK\n 150-151 GET a => ?", "nil", "1", 22},
+	{"a key that comes back", "0-9 SET a 1 PX 100 => OK\n 101-102 GET a => nil\n 103-104 GET a => ?", "nil", "1", 0},
+	{"a wrong time to live", "0-1 SET a 1 PX 9000 => OK\n 50-51 PTTL a => ?", "8950", "5000", 0},
+	{
+		"a hold that comes back twice", "0-1 SET a 9 => OK\n 2-3 TH.RESERVE a p 5 100 => [ 1 4 ]\n 4-5 TH.SETTLE a p 0 => [ 1 9 ]\n 200-201 GET a => ?",
+		"9", "14", 0,
+	},
+	{"a hold that never comes back", "0-1 SET a 9 => OK\n 2-3 TH.RESERVE a p 5 100 => [ 1 4 ]\n 5000-5001 GET a => ?", "9", "4", 0},
+	{"an id that runs twice", "0-1 TH.ONCE i 9000 INCRBY a 1 => 1\n 2-3 TH.ONCE i 9000 INCRBY a 1 => ?", "1", "2", 0},
+	{"an id for another command", "0-1 TH.ONCE i 9000 INCRBY a 1 => 1\n 2-3 TH.ONCE i 9000 INCRBY a 2 => ?", "-ERR", "1", 0},
+	{
+		"a change that WATCH misses", "0-1 watch a => OK\n 2-3 SET a 1 => OK\n 4-5 DEL a => 1\n 6-7 watched SET a 2 => ?",
+		"nil", "[ OK ]", 0,
+	},
+	{"a failed script's lost write", "0-1 failing-script SET a 1 => -MINE\n 2-3 GET a => ?", "1", "nil", 0},
+	{"a list out of order", "0-1 script RPUSH a 1 ; RPUSH a 2 => [ 1 2 ]\n 2-3 LPOP a => ?", "1", "2", 0},
+	{"a gRPC call past an empty budget", "0-1 grpc TH.DEBIT a 1 => ?", "0", "1", 0},
+	{"a stale backup", "0-1 SET a 1 => OK\n 2-3 backup GET a => ?", "1", "nil", 65},
+	{"a backup of two moments", "1-2 SET a 1 => OK\n 3-4 SET b 1 => OK\n 0-9 backup MGET a b => ?", "[ 1 nil ]", "[ nil 1 ]", 65},
+}
+
+func TestAPlantedReplyIsCaught(t *testing.T) {
+	for _, c := range plantedReplies {
+		t.Run(c.name, func(t *testing.T) {
+			if right := Judge(parse(strings.Replace(c.history, "?", c.right, 1)), 0); right.Verdict != Held {
+				t.Errorf("the right reply is judged so: %+v", right)
+			}
+			wrong := Judge(parse(strings.Replace(c.history, "?", c.wrong, 1)), 0)
+			if wrong.Verdict != Broken || c.promise != 0 && !slices.Contains(wrong.Promises, c.promise) {
+				t.Errorf("the wrong reply is judged so: %+v", wrong)
+			}
+		})
+	}
+}
+
+func TestASearchThatGivesUpIsNoPass(t *testing.T) {
+	var text strings.Builder
+	for _, n := range strings.Fields("2 4 8 16 32 64 128 256 512 1024 2048 4096 8192 16384 32768 65536 131072 262144") {
+		text.WriteString("0-1 TH.ADD a " + n + " => -UNKNOWN\n")
+	}
+	if finding := Judge(parse(text.String()+"2-3 GET a => 1"), 0); finding.Verdict != Undecided {
+		t.Errorf("%+v", finding)
+	}
+}

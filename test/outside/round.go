@@ -1,0 +1,60 @@
+package main
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
+	"github.com/tallyhouse/tallyhouse/test/outside/episodes"
+	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
+	"github.com/tallyhouse/tallyhouse/test/outside/load"
+)
+
+// A round is the life of one cluster.
+type round struct {
+	cluster  cluster.Config
+	load     load.Config
+	episodes []episodes.Episode // each is played at least once
+	length   time.Duration
+	seed     uint64
+}
+
+// play writes its findings in the ledger. An error means that it could not begin.
+func (r round) play(dir string, l *ledger.Ledger) error {
+	c := cluster.Found(r.cluster, dir, l)
+	defer c.Close()
+	ld, err := load.Start(r.load, c, l)
+	if err != nil {
+		return err
+	}
+	r.playEpisodes(episodes.NewStage(c, ld, l, r.seed))
+	audit(c, ld, l)
+	return nil
+}
+
+func (r round) playEpisodes(stage *episodes.Stage) {
+	end := ledger.Now() + r.length
+	if !stage.Heal() {
+		return
+	}
+	for pass := 0; pass == 0 || ledger.Now() < end; pass++ {
+		for _, e := range stage.Shuffled(r.episodes) {
+			if pass > 0 && ledger.Now() > end || !stage.Play(e) {
+				return
+			}
+		}
+	}
+}
+
+// audit reboots every machine, reads everything back from the cluster and from some backups, and judges the record.
+func audit(c *cluster.Cluster, ld *load.Load, l *ledger.Ledger) {
+	l.Begin("audit")
+	cluster.Eventually(c.Patience, func() bool { return ld.BackUp(load.Pick(cluster.Replicas...)) })
+	ld.Stop()
+	c.Reboot(cluster.Everybody...)
+	c.Start(cluster.Replicas...)
+	ld.ReadBack()
+	c.Kill(cluster.Replicas...)
+	ld.RestoreBackups()
+	c.JudgeLogs()
+	ld.Judge()
+}
