@@ -81,6 +81,7 @@ func TestALossIsCaught(t *testing.T) {
 		t.Fatal(err)
 	}
 	stage := episodes.NewStage(c, ld, l, r.seed)
+	stage.Heal()
 	c.Kill(cluster.Everybody...)
 	for _, id := range cluster.Replicas {
 		c.CopyDisk(id)

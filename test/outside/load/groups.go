@@ -198,7 +198,7 @@ func exchange(conn *talk.Conn, setup [][]string, requests []*history.Request) {
 		replies, _ := conn.Replies(len(encode(r)))
 		r.Sent, r.Done, r.Reply = sent, ledger.Now(), replies[len(replies)-1]
 		r.Outcome = history.OutcomeOf(r.Reply)
-		if r.Form == history.EndlessScript && r.Reply[0] == '-' || r.Reply == "-ERR" && r.Form != history.Plain {
+		if r.Form == history.EndlessScript && r.Reply[0] == '-' || (r.Reply == "-ERR" || r.Reply == "-EXECABORT") && r.Form != history.Plain {
 			r.Outcome = history.Refused // it passed a limit
 		}
 		if talk.IsError(r.Reply) {

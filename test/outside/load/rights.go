@@ -87,7 +87,7 @@ func foreignID(at attempt) {
 	pry()
 	first, second := as(cluster.Spender, at.a.Endpoint).Ask(debit...), as(cluster.Spender, web).Post(debit...)
 	learned := pry()
-	at.ledger.Of(81).Expect(!strings.Contains(learned, "acme:") && !strings.Contains(learned, "76543"), "a rival learned: %s", learned)
+	at.ledger.Of(81).Expect(!strings.Contains(learned, "acme:") && !strings.Contains(learned, "[ 1 7654"), "a rival learned: %s", learned)
 	if talk.Answered(first) && talk.Answered(second) {
 		at.ledger.Of(81).Expect(first == "[ 1 7654300 ]" && second == "[ 1 7654279 ]", "after a rival went for their ids, two debits got %s and %s", first, second)
 	}

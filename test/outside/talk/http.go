@@ -53,7 +53,7 @@ func (e Endpoint) Fetch(method, path string, header http.Header, body string) (s
 
 var errorOfStatus = map[int]string{
 	statusUnsent: history.Unsent, statusLost: history.Lost,
-	400: "-ERR", 401: "-NOAUTH", 403: "-NOPERM", 409: "-WRONGTYPE", 503: "-TRYAGAIN", 504: "-UNKNOWN", 507: "-OOM",
+	400: "-ERR", 401: "-NOAUTH", 403: "-NOPERM", 408: history.Lost, 409: "-WRONGTYPE", 503: "-TRYAGAIN", 504: "-UNKNOWN", 507: "-OOM",
 }
 
 // Post sends TH.ADD, TH.DEBIT or TH.SETTLE to the JSON API, and replies as RESP would.
