@@ -159,16 +159,6 @@ func only(condition bool, results ...string) []string {
 	return results
 }
 
-// sendUntilLoaded repeats a request whose script did not run, because its library
-// loaded it through one process and then called it through another.
-func sendUntilLoaded(url string) response {
-	r := send(url, "")
-	for began := time.Now(); strings.Contains(r.body, "NOSCRIPT") && time.Since(began) < localtest.Timeout; {
-		r = send(url, "")
-	}
-	return r
-}
-
 // story is what a library says, under a limit of five.
 func (l library) story(addr string) (said []string) {
 	const (
@@ -176,7 +166,7 @@ func (l library) story(addr string) (said []string) {
 		crowd       = 64
 	)
 	ask := func(action, key string, seconds int) string {
-		switch r := sendUntilLoaded(fmt.Sprintf("http://%s/%s/%s/%[2]s-%[4]s/%d", addr, l.name, action, key, seconds)); {
+		switch r := send(fmt.Sprintf("http://%s/%s/%s/%[2]s-%[4]s/%d", addr, l.name, action, key, seconds), ""); {
 		case r.status == http.StatusTooManyRequests:
 			return "no"
 		case r.status != http.StatusOK:

@@ -300,3 +300,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 422: [Tests that had been loosened come back](422-tests-that-had-been-loosened-come-back.md)
 - 552: [An edge's memory had no ceiling](552-an-edges-memory-had-no-ceiling.md)
 - 450: [Two old disks undid a debit](450-two-old-disks-undid-a-debit.md)
+- 572: [A script was known only where it was loaded](572-a-script-was-known-only-where-it-was-loaded.md)

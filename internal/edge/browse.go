@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -49,8 +50,27 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 	return int64(p.number), p.err
 }
 
+// SpreadScript tells one replica, which tells the others.
+func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
+	news.Source = bytes.Clone(news.Source)
+	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
+}
+
+// FetchScript asks one replica for the script that has a hash.
+func (e *Edge) FetchScript(ctx context.Context, hash []byte) (source []byte, ok bool) {
+	hash = bytes.Clone(hash)
+	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+		p.items, p.err = c.FindScript(ctx, hash)
+		return p
+	})
+	if len(p.items) == 0 {
+		return nil, false
+	}
+	return p.items[0], true
+}
+
 // browse asks one replica after another, whenever one fails or is slow, and returns the first
-// answer. These questions change nothing, and a cursor is good on any replica.
+// answer. These questions do no harm twice, and a cursor is good on any replica.
 func (e *Edge) browse(ctx context.Context, ask func(context.Context, *upstream.Client) page) page {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

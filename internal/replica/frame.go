@@ -19,6 +19,7 @@ const (
 	kindStreamPiece
 	// kindVacancy has no body, so it means the same in every format.
 	kindVacancy
+	kindScript
 )
 
 // vacancy is all that a blank Node says: that it has no folder to vote from.
@@ -108,6 +109,8 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = catchup.ReadRequest(r)
 	case kindStreamPiece:
 		f.body = catchup.ReadPiece(r)
+	case kindScript:
+		f.body = readScriptMessage(r)
 	default:
 		r.Require(false)
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -63,6 +64,9 @@ type Config struct {
 	// Usage, if set, counts the tenants' verdicts.
 	Usage *usage.Meter
 
+	// HearScript, if set, is told what a peer has passed to SpreadScript. It must not block, nor keep the source.
+	HearScript func(submit.ScriptNews)
+
 	// Loop is shared with the front ends.
 	Loop                 *poll.Loop
 	ServerTLS, ClientTLS *tls.Config
@@ -97,6 +101,9 @@ type Server struct {
 	env      *realEnv
 	mailbox  *mailbox
 	decoders sync.Pool
+	scripts  *scriptExchange
+	// transport is env's, for hearPeer, which may run before env is set.
+	transport atomic.Pointer[peer.Transport]
 
 	// mu is held for each turn. node is nil while the next one is being opened.
 	mu       sync.Mutex
@@ -120,7 +127,7 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
-	s.browsing = make(chan struct{}, 1)
+	s.browsing, s.scripts = make(chan struct{}, 1), newScriptExchange(c)
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
 		return nil, err
@@ -134,6 +141,7 @@ func Start(c Config) (*Server, error) {
 		s.unlock()
 		return nil, err
 	}
+	s.transport.Store(transport)
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
 
 	// The keys live outside Go's heap, which gets what is left. The heap is
@@ -220,6 +228,10 @@ func (s *Server) hearPeer(from int, data []byte) {
 	s.decoders.Put(decoder)
 	if err != nil {
 		s.settings.Log.Warn("dropped a frame", "peer", from, "cause", err)
+		return
+	}
+	if m, ok := frame.body.(*scriptMessage); ok {
+		s.hearScript(from, m)
 		return
 	}
 	s.mailbox.postFrame(from, frame)

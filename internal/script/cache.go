@@ -18,6 +18,9 @@ const (
 // Hash is a script's name: the SHA-1 of its source.
 type Hash [sha1.Size]byte
 
+// HashOf returns a script's name.
+func HashOf(source []byte) Hash { return sha1.Sum(source) }
+
 // ParseHash reads a hash in either case.
 func ParseHash(text []byte) (h Hash, ok bool) {
 	if len(text) != hex.EncodedLen(len(h)) {
@@ -54,7 +57,7 @@ type cached struct {
 
 // Add copies a script, and forgets others if it needs their room.
 func (c *Cache) Add(user string, source []byte) Hash {
-	h := Hash(sha1.Sum(source))
+	h := HashOf(source)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, ok := c.shelves[user].use(h); !ok {

@@ -47,6 +47,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		return err
 	}
 	defer e.Close()
+	n.scripts.Spread, n.scripts.Fetch = e.SpreadScript, e.FetchScript
 	n.collect(func(m admin.Scrape) { scrapeEdge(m, e.Stats()) })
 	b := backend{
 		Backend:  e,

@@ -28,10 +28,12 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.Peer(), n.guard.Certs.Peer()
 	own.Tenants = n.guard.Users.Tenants
 	own.Audit, own.Usage, own.CheckPeerPort = n.audit, n.usage, n.guard.CheckPeerPort
+	own.HearScript = n.scripts.Hear
 	server, err := replica.Start(own)
 	if err != nil {
 		return err
 	}
+	n.scripts.Spread = server.SpreadScript
 	n.limitReplica(server.FrontBytes())
 	n.serve(backend{
 		Backend:  server,

@@ -327,3 +327,28 @@ func contentsOf(t *testing.T, dir string) map[string]string {
 	}
 	return files
 }
+
+// Behind a load balancer, a client loads a script through one process and calls it through another.
+func TestAScriptThatIsLoadedAnywhereIsKnownEverywhere(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, 2), t.Context()
+	var clients []*redis.Client
+	for _, process := range slices.Concat(c.Edges, c.Replicas) {
+		clients = append(clients, connect(t, process))
+	}
+	for from, loader := range clients {
+		source := fmt.Sprintf("return %d -- %s", from, strings.Repeat("long ", 12_000))
+		for to, caller := range clients {
+			// On a busy machine the news may be late. But the caller itself is never sent the script.
+			eventually(t, fmt.Sprintf("process %d knows what %d has loaded", to, from), func() bool {
+				n, err := caller.EvalSha(ctx, loader.ScriptLoad(ctx, source).Val(), nil).Int()
+				return err == nil && n == from
+			})
+		}
+	}
+	hash := clients[0].ScriptLoad(ctx, "return 0").Val()
+	eventually(t, "an edge does not fetch again what it was told to forget", func() bool {
+		must(t, clients[0].ScriptFlush(ctx).Err())
+		return slices.Equal(clients[0].ScriptExists(ctx, hash).Val(), []bool{false})
+	})
+}

@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -81,6 +82,7 @@ type node struct {
 	loop               *poll.Loop
 	resp               *resp.Server
 	native             *native.Server
+	scripts            script.Library
 	http               *http.Server
 	metrics            *prometheus.Registry
 	metricsFor         func(*auth.User) prometheus.Gatherer // nil without gRPC
@@ -143,11 +145,12 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Browsing: browsing, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,
 		Browsing:         browsing,
+		Scripts:          &n.scripts,
 		Loop:             n.loop,
 		Users:            n.guard.Users,
 		Audit:            n.audit,

@@ -94,6 +94,21 @@ type Browser interface {
 	Now() time.Time
 }
 
+// Scripts is the scripts that a process knows by their hashes.
+type Scripts interface {
+	// Announce returns once the replicas that can be reached have the news too.
+	Announce(ctx context.Context, news ScriptNews)
+	// Find takes a hash in hexadecimal. The source must not be changed.
+	Find(ctx context.Context, user string, hash []byte) (source []byte, ok bool)
+}
+
+// ScriptNews is a script that a user has loaded, or else the order to forget them all.
+type ScriptNews struct {
+	User   string
+	Source []byte
+	Flush  bool
+}
+
 // Pack is a run of tagged commands, or of tagged replies.
 type Pack []byte
 

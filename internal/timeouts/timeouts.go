@@ -157,6 +157,10 @@ const (
 	RESPLinger = 500 * time.Millisecond
 	// RESPBrowse ends a SCAN or its like that cannot finish. It allows for GiveUp, since a scan may wait for a barrier.
 	RESPBrowse = 5 * time.Second
+	// SpreadScript is how long a replica waits for its peers to confirm a script. Most likely the client's next command takes longer to reach them.
+	SpreadScript = 250 * time.Millisecond
+	// AskAboutScript is how long an edge waits for a replica to take or find a script. It allows for a few SpreadScript in turn.
+	AskAboutScript = time.Second
 	// RESPPurge is when TH.PURGE stops beginning new pages, so that it answers before clients time out.
 	RESPPurge = time.Second
 	// RESPAcceptRetry follows a failed accept. The process is most likely out of files, which passes, and each failure is logged.

@@ -44,6 +44,20 @@ func (c *Client) Keys(ctx context.Context) (int64, error) {
 	return int64(answer.number), answer.err
 }
 
+// Announce has the server load a script, or forget them all, for the user that the client logged in as.
+func (c *Client) Announce(ctx context.Context, news submit.ScriptNews) error {
+	if news.Flush {
+		return c.ask(ctx, frame.FlushScripts, nil).err
+	}
+	return c.ask(ctx, frame.LoadScript, news.Source).err
+}
+
+// FindScript returns the source that has a hash, or none.
+func (c *Client) FindScript(ctx context.Context, hash []byte) (sources [][]byte, err error) {
+	_, sources, err = c.ask(ctx, frame.FindScript, hash).page()
+	return sources, err
+}
+
 func (c *Client) ask(ctx context.Context, k frame.Kind, tail []byte, arguments ...uint64) browsed {
 	answer := make(chan browsed, 1)
 	c.mu.Lock()

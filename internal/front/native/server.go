@@ -35,6 +35,7 @@ type Server struct {
 	Browser submit.Browser
 	// Browsing, if set, has the turns at the Browser.
 	Browsing *share.Turns
+	Scripts  submit.Scripts
 	// Ready reports whether the backend would take commands now. It must be quick.
 	Ready func() bool
 	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
@@ -183,6 +184,8 @@ func (c *serverConn) receive() error {
 		return c.receiveFailures()
 	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
 		return c.browse(k)
+	case frame.LoadScript, frame.FindScript, frame.FlushScripts:
+		return c.tendScripts(k)
 	}
 	return fmt.Errorf("%w: unknown kind %d", frame.ErrMalformed, k)
 }

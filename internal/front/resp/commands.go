@@ -88,7 +88,7 @@ func init() {
 		called("evalsha", -3, 0, eval(true, false), "sha1"+evalSyntax, "Runs a script that this process has been sent."),
 		called("eval_ro", -3, readOnly, eval(false, true), "script"+evalSyntax, "Runs a script that only reads."),
 		called("evalsha_ro", -3, readOnly, eval(true, true), "sha1"+evalSyntax, "Runs a known script that only reads."),
-		answered("script", -2, 0, (*conn).script, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that this process knows."),
+		answered("script", -2, 0, (*conn).script, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that can be called by their hashes."),
 
 		answered("watch", -2, inMulti|quick, (*conn).watch, "key [key ...]", "Makes the next transaction depend on keys staying unchanged."),
 		answered("unwatch", 1, quick, (*conn).unwatch, "", "Forgets the watched keys."),

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -22,6 +23,8 @@ type Config struct {
 	Browser submit.Browser
 	// Browsing has the turns at the Browser, for a process in which Native takes them too.
 	Browsing *share.Turns
+	// Scripts is for a process that shares them with others.
+	Scripts *script.Library
 	// Loop serves the connections. Without one, each has goroutines of its own.
 	Loop *poll.Loop
 	// Users is nil if no credentials are asked for.

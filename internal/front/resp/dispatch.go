@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/syntax"
@@ -70,13 +71,20 @@ func (c *conn) dispatch(args [][]byte) error {
 // answerAside leaves the loop, which other clients are waiting for. One connection
 // at a time may work there, or a few hundred would leave the loop no core. Users
 // take turns, so one with a long queue delays only itself.
-func (c *conn) answerAside(cmd *commandSpec, args [][]byte) (err error) {
+func (c *conn) answerAside(cmd *commandSpec, args [][]byte) error {
 	turns := c.server.answering
 	if cmd.flags&browses != 0 {
 		turns = c.server.config.Browsing
 	} else if cmd.name == "client" && surveysClients(args) {
 		turns = c.server.surveying
+	} else if cmd.name == "script" {
+		turns = c.server.loading
 	}
+	return c.aside(turns, func() error { return cmd.answer(c, args) })
+}
+
+// aside does work off the loop, in one of the turns.
+func (c *conn) aside(turns *share.Turns, work func() error) (err error) {
 	// Replies that came meanwhile would pile up unpaid for. And a pipeline that
 	// writes and then lists must see what it would unpipelined.
 	if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
@@ -97,7 +105,7 @@ func (c *conn) answerAside(cmd *commandSpec, args [][]byte) (err error) {
 			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			err = cmd.answer(c, args)
+			err = work()
 		})
 	})
 	return err

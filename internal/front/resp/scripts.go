@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -8,7 +9,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/script/lua"
 	"github.com/tallyhouse/tallyhouse/internal/script/values"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 //lint:file-ignore ST1005 The texts are Redis's, full stops included.
@@ -48,7 +51,7 @@ func eval(byHash, readOnly bool) encoder {
 			return nil, errors.New("ERR Number of keys can't be negative")
 		}
 		if byHash {
-			if source, ok = c.cachedScript(source); !ok {
+			if source, ok = c.scriptFor(source); !ok {
 				return nil, errNoScript
 			}
 		}
@@ -60,34 +63,77 @@ func eval(byHash, readOnly bool) encoder {
 	}
 }
 
-func (c *conn) cachedScript(hash []byte) (source []byte, ok bool) {
-	if h, ok := script.ParseHash(hash); ok {
-		return c.server.scripts.Get(c.user.Name(), h)
+// scriptFor is for EVALSHA, which runs on the loop unless it must ask a replica.
+func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
+	h, ok := script.ParseHash(hash)
+	if !ok {
+		return nil, false
 	}
-	return nil, false
+	if source, ok = c.server.scripts.Get(c.user.Name(), h); ok || c.server.scripts.Fetch == nil {
+		return source, ok
+	}
+	_ = c.aside(c.server.loading, func() error { // without a turn, the script is as good as missing
+		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
+		return nil
+	})
+	return source, ok
 }
 
-// script answers SCRIPT, for this process alone.
+// useScripts runs what may wait for other processes.
+func (c *conn) useScripts(use func(ctx context.Context, user string)) {
+	ctx, cancel := context.WithTimeout(c.server.closed, timeouts.AskAboutScript)
+	defer cancel()
+	user := c.user.Name()
+	c.unlocked(func() { use(ctx, user) })
+}
+
+func (c *conn) announce(news submit.ScriptNews) {
+	c.useScripts(func(ctx context.Context, user string) {
+		news.User = user
+		c.server.scripts.Announce(ctx, news)
+	})
+}
+
+// scriptsExist asks the replicas for only so many that are missing here, since others wait for the turn.
+func (c *conn) scriptsExist(hashes [][]byte) error {
+	const mostMissed = 16
+	found := make([]int64, len(hashes))
+	c.useScripts(func(ctx context.Context, user string) {
+		missed := 0
+		for i, hash := range hashes {
+			h, ok := script.ParseHash(hash)
+			if ok && missed < mostMissed {
+				_, ok = c.server.scripts.Find(ctx, user, hash)
+			} else if ok {
+				_, ok = c.server.scripts.Get(user, h)
+			}
+			if ok {
+				found[i] = 1
+			} else {
+				missed++
+			}
+		}
+	})
+	c.reply.array(len(found))
+	for _, n := range found {
+		c.reply.integer(n)
+	}
+	return nil
+}
+
+// script answers SCRIPT.
 func (c *conn) script(args [][]byte) error {
 	switch sub, rest := args[0], args[1:]; {
 	case syntax.Is(sub, "LOAD") && len(rest) == 1:
 		return c.loadScript(rest[0])
 	case syntax.Is(sub, "EXISTS") && len(rest) > 0:
-		c.reply.array(len(rest))
-		for _, hash := range rest {
-			if _, ok := c.cachedScript(hash); ok {
-				c.reply.integer(1)
-			} else {
-				c.reply.integer(0)
-			}
-		}
-		return nil
+		return c.scriptsExist(rest)
 	case syntax.Is(sub, "FLUSH") && isFlushMode(rest):
 		if err := c.user.AllowEverywhere("script|flush"); err != nil {
 			return err
 		}
 		c.auditAction("script flush", "")
-		c.server.scripts.Flush()
+		c.announce(submit.ScriptNews{Flush: true})
 		return c.ok()
 	}
 	return errSubcommand("SCRIPT", args[0], "LOAD, EXISTS and FLUSH")
@@ -106,6 +152,7 @@ func (c *conn) loadScript(source []byte) error {
 	if c.unlocked(func() { mistake = lua.Check(source) }); mistake != nil {
 		return errors.New(mistake.String())
 	}
-	c.reply.text(c.server.scripts.Add(c.user.Name(), source).String())
+	c.announce(submit.ScriptNews{Source: source})
+	c.reply.text(script.HashOf(source).String())
 	return nil
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,12 +37,13 @@ type Server struct {
 
 	// answering has the turns of answerAside. Those who browse wait for the backend
 	// in theirs, so they take Config.Browsing. CLIENT LIST and KILL take surveying.
-	answering, surveying *share.Turns
+	// Those who load or look for a script wait for other processes, and take loading.
+	answering, surveying, loading *share.Turns
 
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool
 
-	scripts script.Cache
+	scripts *script.Library
 	count   counters
 	pauses  pauses
 }
@@ -65,7 +67,8 @@ func NewServer(config Config) *Server {
 		s.config.Browsing = share.NewTurns(1)
 	}
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
-	s.answering, s.surveying = share.NewTurns(1), share.NewTurns(1)
+	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
+	s.scripts = cmp.Or(config.Scripts, new(script.Library))
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
 	s.pauses.watch(s.closed)

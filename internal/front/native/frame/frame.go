@@ -18,6 +18,9 @@
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
 //	holds     the same
+//	load      id, a script                 browsed   id, 0
+//	find      id, a script's hash          browsed   id, 0, a pack with the script or nothing
+//	flush     id                           browsed   id, 0
 //	                                       failed    id, text
 //	                                       goodbye   text
 //
@@ -71,6 +74,9 @@ const (
 	ListIDs
 	ListHolds
 	CommandsFor
+	LoadScript
+	FindScript
+	FlushScripts
 )
 
 const (

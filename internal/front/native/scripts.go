@@ -1,0 +1,58 @@
+package native
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+)
+
+// tendScripts loads, finds or flushes them in the background. That takes the place and the room of a scan.
+func (c *serverConn) tendScripts(k frame.Kind) error {
+	var id uint64
+	if err := c.in.numbers(&id); err != nil {
+		return err
+	}
+	if c.in.left > command.MaxCommandBytes || c.Scripts == nil {
+		return frame.ErrMalformed
+	}
+	room := c.allowance.beginScan(c.in.left)
+	if c.browsers.Add(1) > maxBrowsers || room < c.in.left {
+		c.answerScan(id, room, browsed{err: errors.New("too many scans and commands at once")})
+		return nil
+	}
+	payload := make([]byte, 0, c.in.left)
+	for c.in.left > 0 {
+		piece, err := c.in.peek()
+		if err != nil {
+			return err
+		}
+		payload = append(payload, piece...)
+		if err := c.in.skip(len(piece)); err != nil {
+			return err
+		}
+	}
+	c.background.Go(func() { c.answerScan(id, room, c.useScripts(k, payload)) })
+	return nil
+}
+
+func (c *serverConn) useScripts(k frame.Kind, payload []byte) (answer browsed) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeouts.AskAboutScript)
+	defer cancel()
+	switch user := c.user.Name(); k {
+	case frame.FindScript:
+		if source, ok := c.Scripts.Find(ctx, user, payload); ok {
+			answer.keys = answer.keys.Append(0, source)
+		}
+	case frame.LoadScript:
+		c.Scripts.Announce(ctx, submit.ScriptNews{User: user, Source: payload})
+	case frame.FlushScripts:
+		if answer.err = c.user.AllowEverywhere("script|flush"); answer.err == nil {
+			c.Scripts.Announce(ctx, submit.ScriptNews{User: user, Flush: true})
+		}
+	}
+	return answer
+}

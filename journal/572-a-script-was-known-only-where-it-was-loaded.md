@@ -1,0 +1,15 @@
+# 572. A script was known only where it was loaded
+
+**How it showed.** ulule/limiter loads its scripts once, and after `NOSCRIPT` loads them again and tries once more. Behind a load balancer each of those
+goes to another process, so calls failed, and many callers let traffic through after an error. `TestLimiters` hid that by repeating them. On Redis it never had to.
+
+**The cause.** Each process had its own scripts.
+
+**The mend.** `SCRIPT LOAD` tells the replicas before it answers, and an edge asks a replica for a script that it lacks (`script/library.go`).
+`SCRIPT FLUSH` follows the same way, or the edge would fetch again what it had forgotten. Scripts are still no part of the state, so
+they take none of a tenant's room and need no majority. A replica that restarts has none, as with Redis.
+
+**The tests.** `server.TestAScriptThatIsLoadedAnywhereIsKnownEverywhere`, with two planted bugs in `library.patch`. `TestLimiters` repeats nothing now.
+
+**The cost.** A `SCRIPT LOAD` takes a round trip to the replicas, and the first after a replica has stopped takes 250 ms. At an edge, a `NOSCRIPT` takes a round
+trip too. The native protocol has three more frames and the peers one, so an earlier replica closes the link of an edge that sends one. Speed was not measured.
