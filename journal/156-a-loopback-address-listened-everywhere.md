@@ -9,3 +9,5 @@
 **Tests.** `peer.TestALoopbackAddressWithAZoneIsListenedAtAsItIs` and `replica.TestThePeerPortIsJudgedByTheAddressThatIsBound`.
 
 **Cost.** None.
+
+**The attack.** Somebody else gave 29 odd spellings of a host to each of the five flags that open a port, and read the kernel's list of sockets. Each was refused, or bound to loopback.

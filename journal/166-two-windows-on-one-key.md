@@ -10,3 +10,6 @@ different rates. The state machine says so, and not the validation, so the Envoy
 **Test.** `quota.TestChecksOnOneKeyMustAgreeOnItsRate`.
 
 **The cost.** Such a command, which never worked, now fails. Speed was not measured.
+
+**The attack.** Somebody else sent two rates through `TH.ONCE`, `MULTI`, a script and HTTP, with a look as one of them, and with the key spelled in two ways. All were refused.
+Envoy's keys have the period in them. Separate commands that give a key different periods still undo each other's count, as a changed period must.

@@ -9,3 +9,5 @@
 **Test.** `resp.TestAPrefixFindsHoldsInEveryDatabase`.
 
 **The cost.** Such an item has five fields.
+
+**The attack.** Somebody else listed and purged holds in three databases, at an edge and at a replica, with the longest names and with prefixes that are not text. All was right.

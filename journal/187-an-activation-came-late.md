@@ -13,3 +13,6 @@
 **Cost.** A few bytes in a barrier that carries a format, and in each Join.
 
 **The attack.** It was read for a way in which replicas could disagree on a barrier's era, after a fetched state or a restore too. None was found.
+
+**A second attack.** Somebody else ran 36 activations on 3 and 5 processes, killed the asked replica amid cuts, delays, freezes and restarts, and rolled back.
+Replicas exited only where `activate` had warned and the operator had not then asked `status`.

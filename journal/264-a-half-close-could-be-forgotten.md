@@ -11,3 +11,5 @@ been a false alarm. But the loop may have told it of a real one in between, and 
 **The test.** `poll.TestAnEndThatComesDuringARead`.
 
 **The cost.** One atomic swap for each read. Not measured.
+
+**The attack.** Somebody else half-closed 16,000 connections within 100 µs of their last bytes, which ended around the sizes of the buffers. Each got its replies and its end.

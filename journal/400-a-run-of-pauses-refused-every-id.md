@@ -14,3 +14,6 @@ behind it has none, since the kernel's date is its own. That excludes TLS, and a
 **The cost.** One system call for a lone try after a pause. Speed was not measured. In a run of over five seconds, the first input on a connection that has been
 silent for as long, or is new, can still get `TRYAGAIN` if it is a pipeline. So can the first on an idle connection with TLS. A retry on that connection runs.
 That is a known issue, and `TestAPipelineOnASilentConnectionInARunOfPauses` is expected to fail.
+
+**The attack.** Somebody else left tries in the sockets of a paused edge and a paused replica, in one pause and in a run, with 14 kinds of ending: a close, a reset,
+half a command, an empty line and more. One charged twice: [573](573-an-urgent-byte-renewed-a-trys-date.md).

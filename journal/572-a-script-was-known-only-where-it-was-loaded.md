@@ -9,7 +9,7 @@ goes to another process, so calls failed, and many callers let traffic through a
 `SCRIPT FLUSH` follows the same way, or the edge would fetch again what it had forgotten. Scripts are still no part of the state, so
 they take none of a tenant's room and need no majority. A replica that restarts has none, as with Redis.
 
-**The tests.** `server.TestAScriptThatIsLoadedAnywhereIsKnownEverywhere`, with two planted bugs in `library.patch`. `TestLimiters` repeats nothing now.
+**The tests.** `server.TestAScriptThatIsLoadedAnywhereIsKnownEverywhere`, which failed with either half of the mend taken out. `TestLimiters` repeats nothing now.
 
 **The cost.** A `SCRIPT LOAD` takes a round trip to the replicas, and the first after a replica has stopped takes 250 ms. At an edge, a `NOSCRIPT` takes a round
 trip too. The native protocol has three more frames and the peers one, so an earlier replica closes the link of an edge that sends one. Speed was not measured.

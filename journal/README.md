@@ -301,3 +301,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 552: [An edge's memory had no ceiling](552-an-edges-memory-had-no-ceiling.md)
 - 450: [Two old disks undid a debit](450-two-old-disks-undid-a-debit.md)
 - 572: [A script was known only where it was loaded](572-a-script-was-known-only-where-it-was-loaded.md)
+- 573: [An urgent byte renewed a try's date](573-an-urgent-byte-renewed-a-trys-date.md)
+- 574: [A failed WATCH left its transaction unguarded](574-a-failed-watch-left-its-transaction-unguarded.md)

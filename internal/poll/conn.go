@@ -152,8 +152,8 @@ func (c *Conn) Age() time.Duration {
 // Ages is Age, and the same for the newest of those bytes.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 
-// IsStamped reports that the kernel has dated the last read, and that the peer has not closed its side,
-// which would have renewed that date. It takes a system call.
+// IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
+// nor sent an urgent byte, which would have renewed that date. It takes two system calls.
 func (c *Conn) IsStamped() bool { return c.isStamped() }
 
 func (c *Conn) Read(p []byte) (int, error) {

@@ -53,7 +53,7 @@ func (e *epoll) adopt(conn net.Conn) *Conn {
 	t := newTask(e, newConn(conn), fd)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.closing || e.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP) != nil {
+	if e.closing || e.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI) != nil {
 		unix.Close(fd)
 		return Plain(conn)
 	}

@@ -96,7 +96,8 @@ func (t *task) start(server func()) {
 
 // notice takes epoll's events, and reports whether the task should run.
 func (t *task) notice(events uint32) bool {
-	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+	// As before an end, a short read before an urgent byte has not emptied the socket.
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR|unix.EPOLLPRI) != 0 {
 		t.ended.Store(true)
 	}
 	if events&unix.EPOLLERR != 0 && !t.preferred.Load() {
@@ -250,7 +251,9 @@ func (t *task) ages() (oldest, newest time.Duration) {
 	return max(newest, now()-t.knownAt), newest
 }
 
-func (t *task) isStamped() bool { return t.socket.age() > 0 && t.socket.isEstablished() }
+func (t *task) isStamped() bool {
+	return t.socket.age() > 0 && t.socket.isEstablished() && !t.socket.hasUrgentByte()
+}
 
 // took follows a read. One that is short has emptied the socket. A client that
 // is back from an Aside gives up its goroutine here.

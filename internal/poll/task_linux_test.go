@@ -3,6 +3,7 @@ package poll
 import (
 	"io"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +31,37 @@ func TestAnEndThatComesDuringARead(t *testing.T) {
 	if _, err := task.read(buffer); err != io.EOF {
 		t.Errorf("after the last bytes: %v", err)
 	}
+}
+
+// The kernel joins all three to one buffer, dates that by the last, and reads only up to the urgent one.
+func TestAnUrgentByteHidesNoInputAndVouchesForNoDate(t *testing.T) {
+	onBoth(t, func(t *testing.T, l *Loop) {
+		conn, client := connect(t, l)
+		stamped := make(chan bool, 1)
+		conn.Go(func() {
+			buffer := make([]byte, 16)
+			conn.Write([]byte("?"))
+			conn.Read(buffer[:1])
+			conn.Aside(func() { // the rest piles up meanwhile
+				client.Write([]byte("a"))
+				must(client.SyscallConn()).Control(func(fd uintptr) { unix.Send(int(fd), []byte("!"), unix.MSG_OOB) })
+				client.Write([]byte("b"))
+				time.Sleep(50 * time.Millisecond)
+			})
+			n, _ := conn.Read(buffer)
+			stamped <- conn.IsStamped()
+			conn.Write(buffer[:n])
+			n, _ = conn.Read(buffer)
+			conn.Write(buffer[:n])
+		})
+		got := make([]byte, 2)
+		must(client.Read(got[:1]))
+		must(client.Write(got[:1]))
+		if _, err := io.ReadFull(client, got); err != nil || string(got) != "ab" {
+			t.Errorf("got %q, %v", got, err)
+		}
+		if <-stamped {
+			t.Error("the date of what came before it is trusted")
+		}
+	})
 }

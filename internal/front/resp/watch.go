@@ -51,11 +51,10 @@ func (c *conn) watch(names [][]byte) error {
 			total++
 		}
 	}
-	if total > maxWatched {
-		return fmt.Errorf("ERR a connection may watch at most %d keys", maxWatched)
-	}
-	cmd, err := valid(command.AppendWatch(nil, keys, c.mayTakeRoomToWatch))
+	cmd, err := c.watchCommand(keys, total)
 	if err != nil {
+		// Redis has none of these limits, so a pipeline may have sent its transaction already.
+		c.watched.failed = true
 		return err
 	}
 	if err := c.user.Allow(cmd); err != nil {
@@ -67,6 +66,14 @@ func (c *conn) watch(names [][]byte) error {
 		}
 		return command.AppendOK(nil)
 	})
+}
+
+// watchCommand is for a connection that would then watch total keys.
+func (c *conn) watchCommand(keys [][]byte, total int) (command.Command, error) {
+	if total > maxWatched {
+		return nil, fmt.Errorf("ERR a connection may watch at most %d keys", maxWatched)
+	}
+	return valid(command.AppendWatch(nil, keys, c.mayTakeRoomToWatch))
 }
 
 func (c *conn) mayTakeRoomToWatch(key []byte) bool {

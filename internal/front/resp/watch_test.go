@@ -45,3 +45,13 @@ func TestATransactionRunsOnlyIfItsWatchedKeysAreUnchanged(t *testing.T) {
 		watcher.play("MULTI → OK\nEXISTS n → QUEUED\nEXEC → " + map[string]string{runs: "[1]", fails: "[0]"}[want])
 	}
 }
+
+// A pipeline sends its transaction before it hears that the WATCH has failed.
+func TestATransactionDoesNotRunAfterAWatchThatPassedALimit(t *testing.T) {
+	for _, keys := range []string{"k a b c d e f g h i j l m n o p q", "k " + strings.Repeat("x", 513)} {
+		_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
+		watcher := dial(t, addr)
+		watcher.play("WATCH " + keys + " → -ERR…\nMULTI → OK\nINCR k → QUEUED\nEXEC → nil")
+		watcher.play("MULTI → OK\nINCR k → QUEUED\nEXEC → [1]")
+	}
+}
