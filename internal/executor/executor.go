@@ -36,6 +36,10 @@ type Worker func(work, done func())
 
 // Executor is the loop's end of the queue. It is not safe for concurrent use.
 type Executor struct {
+	// Failed is told when the machine has met damaged memory, before any callback of the tasks that were with it.
+	// From then on no work runs and no command is answered, but each done is still called.
+	Failed func(damage error)
+
 	machine *quota.Machine
 	worker  Worker
 	trace   tracelog.Log
@@ -120,7 +124,11 @@ func (e *Executor) finishJob() {
 	j := e.jobs[0]
 	e.jobs[0] = nil
 	e.jobs, e.running = e.jobs[1:], e.running-1
-	e.summary, j.summary = j.summary, e.summary // each keeps memory of its own
+	if j.damage == nil {
+		e.summary, j.summary = j.summary, e.summary // each keeps memory of its own
+	} else {
+		e.Failed(j.damage)
+	}
 	e.queuedBytes -= j.bytes
 	e.queuedBarriers -= j.barriers
 	j.report()
@@ -149,6 +157,20 @@ func (e *Executor) Borrow() *quota.Machine {
 		return nil
 	}
 	return e.machine
+}
+
+// Guard runs work that may look at the machine which Borrow returns, and reports whether its results can be trusted.
+func (e *Executor) Guard(work func()) bool {
+	m := e.Borrow()
+	if m == nil {
+		work()
+		return true
+	}
+	damage := m.Guard(work)
+	if damage != nil {
+		e.Failed(damage)
+	}
+	return damage == nil
 }
 
 // Idle reports that every task has finished.

@@ -20,6 +20,8 @@ type job struct {
 	replies    []command.Reply
 	replyBytes []byte
 	summary    quota.Summary
+	// damage means that the machine has failed, in this job or before, and that the results are worthless.
+	damage error
 
 	// Only the loop uses these, also while the job runs.
 	bytes    int64
@@ -38,6 +40,10 @@ type task struct {
 
 // run is all that happens on the worker.
 func (j *job) run(m *quota.Machine, trace tracelog.Log) {
+	j.damage = m.Guard(func() { j.runTasks(m, trace) })
+}
+
+func (j *job) runTasks(m *quota.Machine, trace tracelog.Log) {
 	rest, keep := j.commands, j.keepReply
 	for _, t := range j.tasks {
 		if t.work != nil {
@@ -75,7 +81,7 @@ func (j *job) keepReply(_ int, r command.Reply) {
 func (j *job) report() {
 	replies := j.replies
 	for _, t := range j.tasks {
-		if t.answer != nil {
+		if t.answer != nil && j.damage == nil {
 			t.answer(replies[:t.commands])
 			replies = replies[t.commands:]
 		}

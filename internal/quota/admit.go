@@ -132,6 +132,9 @@ func (a *Admission) Consult(m *Machine) {
 	a.m = m
 }
 
+// Consulting reports whether it has been lent the machine, which it keeps until End.
+func (a *Admission) Consulting() bool { return a.m != nil }
+
 // End finishes the batch.
 func (a *Admission) End() {
 	a.closeRun()

@@ -57,7 +57,7 @@ func applyAll(b *testing.B, m *Machine, all []command.Command) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for i := 0; i < b.N; i += benchBatch {
-		m.Apply(all[i%len(all):][:benchBatch], epoch+command.Time(i), nil)
+		m.Guard(func() { m.Apply(all[i%len(all):][:benchBatch], epoch+command.Time(i), nil) })
 		if m.ChangedBytes() > 32<<20 {
 			m.Recycle(m.TakeChanges())
 		}

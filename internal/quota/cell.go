@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -119,6 +121,18 @@ func (m *Machine) put(c *cell) {
 		}
 		m.removedKeys++
 	}
-	tag, size := c.tableLayout()
-	c.encode(m.table.Put(c.key, size), tag)
+	m.putValue(c.key, &c.value)
+}
+
+func (m *Machine) putValue(key *table.Key, v *value) {
+	tag, size := v.tableLayout()
+	b := m.spaceToEncode(size)
+	v.encode(b, tag)
+	m.table.Put(key, b)
+}
+
+// spaceToEncode is valid until the next call.
+func (m *Machine) spaceToEncode(size int) []byte {
+	m.encoded = slices.Grow(m.encoded[:0], size)
+	return m.encoded[:size]
 }

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 
@@ -18,6 +19,7 @@ type Changes struct {
 	// Blocks are in bands, each for a run of chunks. A band is small enough to stay
 	// in the reader's cache while it goes through those chunks.
 	Blocks    [][]byte
+	checks    []uint32
 	bandEnds  [bands]int
 	bandShift int
 	bytes     int64
@@ -27,6 +29,11 @@ const bands = 64
 
 // BlocksThrough returns how many of the blocks hold all changes to a chunk and to those before it.
 func (c *Changes) BlocksThrough(chunk int) int { return c.bandEnds[chunk>>c.bandShift] }
+
+// Intact reports whether a block is as it was written. It may have waited in memory for many minutes.
+func (c *Changes) Intact(block int) bool {
+	return crc32.Checksum(c.Blocks[block], castagnoli) == c.checks[block]
+}
 
 // MaxChangeOffset exceeds the offset of every change in its block.
 const MaxChangeOffset = 1 << 14
@@ -50,6 +57,11 @@ type changeLog struct {
 	band, bandShift int
 	open            []byte
 	bytes           int64 // in all blocks but open
+	// checks are those of the full blocks, and seals of those that are filling.
+	// unsealed has a bit for each band that may have grown beyond its seal.
+	checks   [bands][]uint32
+	seals    [bands]seal
+	unsealed uint64
 	// sessions have changed, and are listed later, all at once. By then most of
 	// their new outcomes are acknowledged, and need not be saved.
 	sessions []*session
@@ -57,6 +69,24 @@ type changeLog struct {
 	sessionBytes int64
 	blockBytes   int
 	spare        [][]byte
+}
+
+// seal is the check of a block's first so many bytes.
+type seal struct {
+	bytes int
+	check uint32
+}
+
+func (s *seal) extend(block []byte) {
+	*s = seal{len(block), crc32.Update(s.check, castagnoli, block[s.bytes:])}
+}
+
+// seal extends the checks over the latest changes.
+func (l *changeLog) seal() {
+	for l.filling[l.band] = l.open; l.unsealed != 0; l.unsealed &= l.unsealed - 1 {
+		band := bits.TrailingZeros64(l.unsealed)
+		l.seals[band].extend(l.filling[band])
+	}
 }
 
 // What is left for a barrier to list takes about a millisecond, at most.
@@ -74,6 +104,7 @@ func newChangeLog(config Config) changeLog {
 // appends that to the result, and stores it in open.
 func (l *changeLog) begin(chunk, entryBytes int) []byte {
 	l.turnTo(chunk >> l.bandShift)
+	l.unsealed |= 1 << l.band
 	if len(l.open)+2+entryBytes > min(cap(l.open), MaxChangeOffset) {
 		l.nextBlock(2 + entryBytes)
 	}
@@ -103,13 +134,16 @@ func (l *changeLog) nextBlock(bytes int) {
 // closeBlock swaps a block that is far from full for one of the right size. Changes
 // are counted by their length, and those of half a block would take twice that.
 func (l *changeLog) closeBlock() {
-	block := l.open
+	block, sealed := l.open, l.seals[l.band]
+	sealed.extend(block)
+	l.seals[l.band] = seal{}
 	if cap(block)-len(block) > l.blockBytes/16 {
 		block = append(l.allocate(len(block)), block...)
 		l.keepSpare(l.open)
 	}
 	if l.open = nil; len(block) > 0 {
 		l.blocks[l.band], l.bytes = append(l.blocks[l.band], block), l.bytes+int64(len(block))
+		l.checks[l.band] = append(l.checks[l.band], sealed.check)
 	}
 }
 
@@ -143,6 +177,7 @@ func (m *Machine) TakeChanges() *Changes {
 		l.turnTo(band)
 		l.closeBlock()
 		taken.Blocks, l.blocks[band] = append(taken.Blocks, l.blocks[band]...), nil
+		taken.checks, l.checks[band] = append(taken.checks, l.checks[band]...), nil
 		taken.bandEnds[band] = len(taken.Blocks)
 	}
 	taken.bytes, l.bytes = l.bytes, 0
@@ -200,6 +235,7 @@ func (m *Machine) changedOutcome(s *session, p *page, logBytes int) {
 		return
 	}
 	p.unlisted += int32(len(p.log) - logBytes)
+	p.seal()
 	m.changes.sessionBytes += int64(2 + outcomeEntryBytes + len(m.out))
 	mayBeLate := p.index < s.acked/pageNumbers // listSession does not look at latePages
 	if unacknowledged := m.sessions.SnapshotBytes - m.sessions.freeableBytes; mayBeLate || unacknowledged > mostUnlistedBytes {
@@ -209,13 +245,17 @@ func (m *Machine) changedOutcome(s *session, p *page, logBytes int) {
 
 // listOutcomes adds a page's new outcomes to the changes, unless the floor has passed them.
 func (m *Machine) listOutcomes(s *session, p *page, floor uint64) {
-	l, recent := &m.changes, page{index: p.index, log: p.log[len(p.log)-int(p.unlisted):]}
-	for o := range recent.outcomes {
+	if p.verify(); p.unlisted == 0 {
+		return
+	}
+	l := &m.changes
+	for o := range p.outcomesFrom(len(p.log) - int(p.unlisted)) {
 		if l.sessionBytes -= 2 + int64(o.chunkBytes()); o.number > floor {
-			l.open = appendOutcomeEntry(l.begin(m.outcomeChunk(&s.id, o.number, o.fingerprint), int(o.chunkBytes())), &s.id, o)
+			l.open = appendOutcomeEntry(l.begin(m.outcomeChunk(&s.id, o.number, o.fingerprint), int(o.chunkBytes())), &s.id, o.verified())
 		}
 	}
 	p.unlisted = 0
+	p.seal()
 }
 
 // remove deletes a hold or an id for a command.
@@ -268,6 +308,7 @@ func (m *Machine) listSession(s *session) {
 
 // appendSessionEntry always takes the longer form, which a Filter shortens.
 func (m *Machine) appendSessionEntry(dst []byte, s *session) []byte {
+	s.verify()
 	var value [sessionValueBytes]byte
 	le.PutUint64(value[0:], uint64(s.lastActive.Plus(m.sessions.horizon)))
 	le.PutUint64(value[8:], s.acked)

@@ -109,6 +109,7 @@ func (m *Machine) digest(op *command.Op) int64 {
 	var c cell
 	m.table.Hash(key, spaceKeys, op.Key)
 	if m.peek(&c, key); op.Kind == command.KindExpectKey {
+		m.table.CheckWhole(key)
 		return m.digestOf(m.appendFacts(facts, &c.value))
 	}
 	holdKey := m.holdKey(op.Key, op.Hold)

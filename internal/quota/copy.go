@@ -113,7 +113,7 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 func (c *Copier) appendOutcomes(dst []byte, s *session, p *page) []byte {
 	for o := range p.outcomes {
 		if o.number > s.floor && c.m.outcomeChunk(&s.id, o.number, o.fingerprint) == c.chunk {
-			dst = appendOutcomeEntry(dst, &s.id, o)
+			dst = appendOutcomeEntry(dst, &s.id, o.verified())
 		}
 	}
 	return dst

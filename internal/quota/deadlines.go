@@ -22,8 +22,8 @@ type node struct {
 	amount      Int128 // of the holds with this deadline
 	sum         Int128 // of the subtree
 	left, right nodeID
-	holds       uint32
-	nextFreed   nodeID
+	holds       uint32 // in a node that is dropped or free, the next such instead
+	check       uint32 // see seal
 }
 
 // priority is a keyed hash, so that no choice of deadlines can unbalance a tree.
@@ -35,7 +35,7 @@ func (t *deadlineTrees) priority(id nodeID) uint64 {
 
 // rises reports whether a child belongs above its parent. Only the node that was just added can.
 func (t *deadlineTrees) rises(child, parent nodeID, added command.Time) bool {
-	return t.node(child).deadline == added && t.priority(child) > t.priority(parent)
+	return t.unchecked(child).deadline == added && t.priority(child) > t.priority(parent)
 }
 
 func (t *deadlineTrees) sum(id nodeID) Int128 {
@@ -59,12 +59,15 @@ func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128) 
 	switch {
 	case deadline == n.deadline:
 		n.amount, n.holds = n.amount.plus(amount), n.holds+1
+		t.seal(id)
 	case deadline < n.deadline:
-		if n.left = t.insert(n.left, deadline, amount); t.rises(n.left, id, deadline) {
+		n.left = t.insert(n.left, deadline, amount)
+		if t.seal(id); t.rises(n.left, id, deadline) {
 			return t.rotate(id, &n.left, &t.node(n.left).right)
 		}
 	default:
-		if n.right = t.insert(n.right, deadline, amount); t.rises(n.right, id, deadline) {
+		n.right = t.insert(n.right, deadline, amount)
+		if t.seal(id); t.rises(n.right, id, deadline) {
 			return t.rotate(id, &n.right, &t.node(n.right).left)
 		}
 	}
@@ -77,6 +80,8 @@ func (t *deadlineTrees) rotate(parent nodeID, child, inner *nodeID) nodeID {
 	p, c := t.node(parent), t.node(lifted)
 	p.sum, c.sum = p.sum.minus(c.sum).plus(t.sum(*inner)), p.sum
 	*child, *inner = *inner, parent
+	t.seal(parent)
+	t.seal(lifted)
 	return lifted
 }
 
@@ -97,9 +102,11 @@ func (t *deadlineTrees) remove(id nodeID, deadline command.Time, amount int64) n
 	default:
 		rest := t.join(n.left, n.right)
 		n.left, n.right = 0, 0
+		t.seal(id)
 		t.free(id)
 		return rest
 	}
+	t.seal(id)
 	return id
 }
 
@@ -111,10 +118,12 @@ func (t *deadlineTrees) join(early, late nodeID) nodeID {
 	if t.priority(early) > t.priority(late) {
 		e.sum = e.sum.plus(l.sum)
 		e.right = t.join(e.right, late)
+		t.seal(early)
 		return early
 	}
 	l.sum = l.sum.plus(e.sum)
 	l.left = t.join(early, l.left)
+	t.seal(late)
 	return late
 }
 
@@ -127,29 +136,32 @@ func (t *deadlineTrees) cut(id nodeID, at command.Time) (root nodeID, lapsed Int
 	if n.deadline > at {
 		n.left, lapsed = t.cut(n.left, at)
 		n.sum = n.sum.minus(lapsed)
+		t.seal(id)
 		return id, lapsed
 	}
 	later, mine := n.right, n.amount.plus(t.sum(n.left))
 	n.right = 0
+	t.seal(id)
 	t.free(id)
 	root, lapsed = t.cut(later, at)
 	return root, lapsed.plus(mine)
 }
 
 // gather moves the node with a deadline down in the pool, if there is one, and returns the new root.
-func (t *deadlineTrees) gather(root nodeID, deadline command.Time) nodeID {
-	for link := &root; *link != 0; {
-		switch n := t.node(*link); {
-		case deadline < n.deadline:
-			link = &n.left
-		case deadline > n.deadline:
-			link = &n.right
-		default:
-			*link = t.moveDown(*link)
-			return root
-		}
+func (t *deadlineTrees) gather(id nodeID, deadline command.Time) nodeID {
+	if id == 0 {
+		return 0
 	}
-	return root
+	switch n := t.node(id); {
+	case deadline < n.deadline:
+		n.left = t.gather(n.left, deadline)
+	case deadline > n.deadline:
+		n.right = t.gather(n.right, deadline)
+	default:
+		return t.moveDown(id)
+	}
+	t.seal(id)
+	return id
 }
 
 // sumUpTo is what cut would return.

@@ -151,6 +151,7 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 		if c.deadline() <= d.loadedAt {
 			c.data = nil
 		}
+		from.table.CheckWhole(&from.partKey)
 		d.loadedBytes += len(c.data)
 		c.data = d.keep(bytes.Clone(c.data))
 	}

@@ -36,6 +36,7 @@ func (m *Machine) SetSecrets(s keyed.Secrets) {
 func (m *Machine) setHashKeys(h *hashKeys) {
 	m.table.SetHashKeys(h.positions)
 	m.hashKeys, m.deadlines.key = *h, h.deadlines
+	m.spareVitals.hashKeys, m.spareVitals.tableKeys = *h, h.positions
 }
 
 // formerBit marks a fingerprint that was made before format 6, with the former hash.

@@ -37,10 +37,11 @@ func decodeHold(b []byte) hold {
 }
 
 func (m *Machine) putHold(key *table.Key, h hold) {
-	b := m.table.Put(key, holdBytes)
+	b := m.spaceToEncode(holdBytes)
 	le.PutUint64(b, uint64(h.deadline))
 	le.PutUint64(b[8:], uint64(h.amount))
 	le.PutUint64(b[16:], h.generation)
+	m.table.Put(key, b)
 }
 
 // holdKey names a hold's record. The result is valid until the next call.

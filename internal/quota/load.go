@@ -17,7 +17,9 @@ type loader struct {
 }
 
 // Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
-func (m *Machine) Resume(at Moment) { m.clock, m.sessions.era = at.Clock, at.Era }
+func (m *Machine) Resume(at Moment) {
+	m.clock, m.sessions.era, m.spareVitals.moment = at.Clock, at.Era, at
+}
 
 // Load adds one chunk of a saved state, which has been through a Filter at the
 // machine's moment and names nothing twice. The first half of the chunks must be
@@ -110,6 +112,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	for _, e := range sessions {
 		s := m.newSession(e.Session)
 		s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
+		s.seal()
 	}
 	return nil
 }

@@ -60,6 +60,10 @@ type Machine struct {
 	contests    Contests
 	loader      loader
 
+	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
+	spareVitals vitals
+	damage      error
+
 	// draft is set in the machine of a Draft.
 	draft *Draft
 
@@ -72,6 +76,7 @@ type Machine struct {
 	hints    hints
 	checks   *checks
 	holdName []byte
+	encoded  []byte
 	opened   []openedHold
 	usage    *usage.Sheet
 	answers  bool // its reply is asked for
@@ -91,6 +96,7 @@ func NewMachine(config Config) *Machine {
 		changes:  newChangeLog(config),
 	}
 	m.deadlines.table, m.sweeper.records.paid = m.table, m.fixed
+	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m
 }
@@ -99,7 +105,7 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) Close() { m.table.Close() }
 
 // SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
-func (m *Machine) SetFormat(f format.Number) { m.format = f }
+func (m *Machine) SetFormat(f format.Number) { m.format, m.spareVitals.format = f, f }
 
 // Clock is the agreed clock.
 func (m *Machine) Clock() command.Time { return m.clock }
@@ -108,8 +114,10 @@ func (m *Machine) Clock() command.Time { return m.clock }
 // agreed clock, raises every session's floor and ends the idle ones. All of
 // that takes effect when something is next looked at, so it costs nothing here.
 func (m *Machine) Barrier(stamp command.Time) {
+	m.checkVitals()
 	m.clock = max(m.clock, min(stamp, command.LatestStamp))
 	m.sessions.era++
+	m.spareVitals.moment = m.Moment()
 	m.sessions.freeableBytes = 0
 	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
 }

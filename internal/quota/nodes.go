@@ -38,6 +38,20 @@ type nodeBlock struct {
 	// used nodes are in trees or dropped. The rest of the first issued are in the list free.
 	used, issued uint16
 	free         nodeID
+	check        uint32
+}
+
+func (b *nodeBlock) sum() uint32 {
+	return table.CheckOfWords(uint64(b.used), uint64(b.issued), uint32(b.free))
+}
+
+// block returns one that has a loan, to be changed. Wrong counts would give out a node that is in use.
+func (p *nodePool) block(i int) *nodeBlock {
+	b := &p.blocks[i]
+	if b.check != b.sum() {
+		panic(table.Damage("a block of deadlines"))
+	}
+	return b
 }
 
 const (
@@ -45,7 +59,36 @@ const (
 	blockNodes = nodeID(table.LoanBytes / nodeBytes)
 )
 
+// node returns one that is as it was sealed.
 func (p *nodePool) node(id nodeID) *node {
+	n := p.unchecked(id)
+	if n.check != n.checkAt(id) {
+		panic(table.Damage("the deadlines of holds"))
+	}
+	return n
+}
+
+// seal must follow every change to a node, before anything looks at it again.
+func (p *nodePool) seal(id nodeID) {
+	n := p.unchecked(id)
+	n.check = n.checkAt(id)
+}
+
+func (n *node) checkAt(id nodeID) uint32 {
+	check := table.CheckOfWords(n.amount.lo, uint64(n.amount.hi), n.holds)
+	check = table.CheckOfWords(n.sum.lo, uint64(n.sum.hi), check)
+	return table.CheckOfWords(uint64(n.deadline), uint64(n.left)<<32|uint64(n.right), check) + uint32(id)
+}
+
+func (p *nodePool) nextFreed(id nodeID) nodeID { return nodeID(p.node(id).holds) }
+
+// push puts a node on a stack of dropped or free ones.
+func (p *nodePool) push(stack *nodeID, id nodeID) {
+	p.node(id).holds, *stack = uint32(*stack), id
+	p.seal(id)
+}
+
+func (p *nodePool) unchecked(id nodeID) *node {
 	page := p.blocks[id.block()].loan.Bytes
 	return &(*[blockNodes]node)(unsafe.Pointer(page))[(id-1)%blockNodes]
 }
@@ -67,17 +110,17 @@ func (p *nodePool) borrowBlock() {
 	}
 	last := len(p.empty) - 1
 	i := p.empty[last]
-	p.blocks[i].loan = p.table.Borrow()
+	p.blocks[i].loan, p.blocks[i].check = p.table.Borrow(), p.blocks[i].sum()
 	p.roomy, p.empty, p.loans = append(p.roomy, i), p.empty[:last], p.loans+1
 }
 
 // place puts a node in the lowest roomy block.
 func (p *nodePool) place(n node) nodeID {
 	i := p.roomy[len(p.roomy)-1]
-	b := &p.blocks[i]
+	b := p.block(i)
 	id := b.free
 	if id != 0 {
-		b.free = p.node(id).nextFreed
+		b.free = p.nextFreed(id)
 	} else {
 		b.issued++
 		id = nodeID(i)*blockNodes + nodeID(b.issued)
@@ -86,14 +129,15 @@ func (p *nodePool) place(n node) nodeID {
 	if b.used++; nodeID(b.used) == blockNodes {
 		p.roomy = p.roomy[:len(p.roomy)-1]
 	}
-	*p.node(id) = n
+	*p.unchecked(id), b.check = n, b.sum()
+	p.seal(id)
 	return id
 }
 
 // free drops a tree, which may be empty.
 func (p *nodePool) free(root nodeID) {
 	if root != 0 {
-		p.node(root).nextFreed, p.dropped = p.dropped, root
+		p.push(&p.dropped, root)
 	}
 }
 
@@ -102,7 +146,7 @@ func (p *nodePool) reclaimNodes(most int) {
 	for ; most > 0 && p.dropped != 0; most-- {
 		id := p.dropped
 		n := p.node(id)
-		p.dropped = n.nextFreed
+		p.dropped = p.nextFreed(id)
 		p.free(n.left)
 		p.free(n.right)
 		p.putBack(id)
@@ -111,13 +155,14 @@ func (p *nodePool) reclaimNodes(most int) {
 
 func (p *nodePool) putBack(id nodeID) {
 	i := id.block()
-	b := &p.blocks[i]
+	b := p.block(i)
 	if nodeID(b.used) == blockNodes {
 		p.roomy = slices.Insert(p.roomy, p.amongRoomy(i), i)
 	}
-	p.node(id).nextFreed, b.free = b.free, id
+	p.push(&b.free, id)
 	p.nodes--
-	if b.used--; b.used == 0 {
+	b.used--
+	if b.check = b.sum(); b.used == 0 {
 		at := p.amongRoomy(i)
 		p.table.GiveBack(b.loan)
 		*b = nodeBlock{}

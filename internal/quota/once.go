@@ -19,6 +19,9 @@ const rememberedBytes = 16 // without the reply
 // maxOnceReplyBytes is the longest reply of a command that TH.ONCE may wrap.
 const maxOnceReplyBytes = groupReplyBytes + command.MaxChecks*partReplyBytes
 
+// The table checks all of an id's record whenever it is read.
+const _ = uint(table.CheckedValueBytes - rememberedBytes - maxOnceReplyBytes)
+
 func decodeRemembered(b []byte) remembered {
 	if b == nil {
 		return remembered{}
@@ -27,7 +30,9 @@ func decodeRemembered(b []byte) remembered {
 }
 
 func (m *Machine) putRemembered(key *table.Key, first remembered) {
-	first.encode(m.table.Put(key, rememberedBytes+len(first.reply)))
+	b := m.spaceToEncode(rememberedBytes + len(first.reply))
+	first.encode(b)
+	m.table.Put(key, b)
 }
 
 func (first remembered) encode(b []byte) {

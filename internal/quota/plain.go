@@ -35,7 +35,9 @@ func (m *Machine) changePlainCounter(j *job) (done bool) {
 		last = max(m.stamp, m.clock, last)
 		m.writes.add(j.key.Name, wide(balance).lo)
 	}
-	encodePlainCounter(m.table.Put(j.key, plainValueBytes), last, balance)
+	b = m.spaceToEncode(plainValueBytes)
+	encodePlainCounter(b, last, balance)
+	m.table.Put(j.key, b)
 	m.changedPlainCounter(j.key, last, balance)
 	return true
 }

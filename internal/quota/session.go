@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
 // session remembers which of a client's numbers have run, and their replies.
@@ -23,18 +24,51 @@ type session struct {
 
 	era     uint64 // in which floor was last raised
 	changed bool   // since it was last listed among the Changes
+	check   uint32 // see seal
 	chunk   int
 	owner   *Footprint // of all its owner's sessions
 	// What its outcomes take in a chunk: those beyond acked, and those that wait for a barrier.
 	liveBytes, ackedBytes int64
 }
 
+func (s *session) sum() uint32 {
+	late := 0
+	if s.late != nil {
+		late = len(s.late.pages)
+	}
+	check := table.CheckOfWords(le.Uint64(s.id[:]), uint64(s.lastActive), le.Uint32(s.id[8:]))
+	check = table.CheckOfWords(s.acked, s.floor, check)
+	return table.CheckOfWords(s.era, uint64(len(s.pages))<<32|uint64(late), check)
+}
+
+// seal must follow every change to what sum covers, and verify must precede it.
+func (s *session) seal() { s.check = s.sum() }
+
+func (s *session) verify() {
+	if s.check != s.sum() {
+		panic(table.Damage("a client session"))
+	}
+}
+
 // latePages began when all their numbers were acknowledged already, and last
 // until the next barrier. They are not sorted in among the others, where a client
 // that counts down would move all of those with each command.
 type latePages struct {
-	pages   []page
-	byIndex map[uint64]int
+	pages []page
+	// Go's maps have no checks, so there are two alike.
+	byIndex, again map[uint64]int
+}
+
+func (l *latePages) find(index uint64) *page {
+	i, found := l.byIndex[index]
+	if j, foundAgain := l.again[index]; j != i || foundAgain != found {
+		panic(table.Damage("the way to a page of outcomes"))
+	}
+	if !found {
+		return nil
+	}
+	l.pages[i].verify()
+	return &l.pages[i]
 }
 
 // page holds the outcomes of a run of numbers.
@@ -44,14 +78,35 @@ type page struct {
 	count     uint16 // of the outcomes that were added
 	liveBytes int32
 	unlisted  int32 // the bytes at the log's end that are not among the Changes yet
-	log       []byte
+	// check is of the fields that an answer depends on, and logCheck of the log: see outcomes.go.
+	check, logCheck uint32
+	log             []byte
+}
+
+func newPage(index uint64, log []byte) page {
+	p := page{index: index, log: log}
+	p.seal()
+	return p
+}
+
+func (p *page) sum() uint32 {
+	return table.CheckOfWords(p.index, uint64(len(p.log))<<16|uint64(p.seen), uint32(p.unlisted))
+}
+
+func (p *page) seal() { p.check = p.sum() }
+
+// verify leaves the log to whoever reads it.
+func (p *page) verify() {
+	if p.check != p.sum() {
+		panic(table.Damage("a page of outcomes"))
+	}
 }
 
 const (
 	pageNumbers  = 16
 	pageLogBytes = 448 // sixteen ordinary outcomes
 	// outcomeLogBytes is the most that an outcome takes in a log beyond its reply.
-	outcomeLogBytes = 1 + 8 + 3
+	outcomeLogBytes = 1 + 8 + 3 + 4
 )
 
 // outcome is one entry of a page's log.
@@ -77,19 +132,12 @@ func (p *page) add(o outcome) {
 	}
 	p.count++
 	p.seen |= 1 << (o.number % pageNumbers)
-	p.log = command.AppendBytes(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), o.reply)
+	p.appendToLog(o)
+	p.seal()
 }
 
 // overfull is one if some number has been given to several commands, for certain, and otherwise zero.
 func (p *page) overfull() int { return int(oneIf(p.count > pageNumbers)) }
-
-func (p *page) outcomes(yield func(outcome) bool) {
-	for r := command.NewReader(p.log); !r.Done(); {
-		if !yield(outcome{p.index*pageNumbers + uint64(r.Byte()), r.Uint64(), r.Bytes()}) {
-			return
-		}
-	}
-}
 
 // find returns the reply of a command that has run, or nil. An outcome with a former fingerprint
 // answers for its number alone, since a commit no longer carries the command that it came from.
@@ -99,7 +147,7 @@ func (p *page) find(number, fingerprint uint64) command.Reply {
 	}
 	for o := range p.outcomes {
 		if o.number == number && (o.fingerprint == fingerprint || o.fingerprint&formerBit != 0) {
-			return o.reply
+			return o.verified().reply
 		}
 	}
 	return nil
@@ -121,16 +169,23 @@ func (s *session) pageOf(number uint64) *page {
 		return &s.pages[i]
 	}
 	if s.late != nil {
-		if i, found := s.late.byIndex[number/pageNumbers]; found {
-			return &s.late.pages[i]
-		}
+		return s.late.find(number / pageNumbers)
 	}
 	return nil
 }
 
-// search finds where the number's page is, or belongs.
+// search finds where the number's page is, or belongs. A damaged index can mislead it, but then it ends beside that page.
 func (s *session) search(number uint64) (i int, found bool) {
-	index := number / pageNumbers
+	if i, found = s.place(number / pageNumbers); i < len(s.pages) {
+		s.pages[i].verify()
+	}
+	if !found && i > 0 {
+		s.pages[i-1].verify()
+	}
+	return i, found
+}
+
+func (s *session) place(index uint64) (i int, found bool) {
 	last := len(s.pages) - 1
 	if last < 0 || s.pages[last].index < index {
 		return last + 1, false
@@ -155,6 +210,7 @@ func (s *session) unacked() []page {
 func (s *session) acknowledge(acked uint64) (freed int64) {
 	pages := s.unacked()
 	s.acked = acked
+	s.seal()
 	for i := 0; i < len(pages) && pages[i].index <= acked/pageNumbers; i++ {
 		p := &pages[i]
 		var live int32

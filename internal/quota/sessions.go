@@ -65,6 +65,7 @@ func (m *Machine) runNumbered(j *job) {
 	onlyAcknowledges := !j.single && string(j.body.Rest()) == command.DoNothing
 	if !onlyAcknowledges {
 		s.lastActive = max(s.lastActive, m.stamp, m.clock)
+		s.seal()
 	}
 	m.sessions.acknowledge(s, j.number.Acked)
 	if m.changedSession(s); onlyAcknowledges {
@@ -93,7 +94,7 @@ func (m *Machine) openSession(n *command.Numbering) (s *session, refusal string)
 		// whether one is known depends on the order of its commands.
 		return nil, textSessionEarly
 	}
-	s = all.find(n.Session)
+	s = m.findSurely(n.Session)
 	switch {
 	case s == nil && all.ended(birth, m.clock), s != nil && all.ended(s.lastActive, m.clock):
 		// A session is never less recent than its birth, so once it has ended it
@@ -117,15 +118,35 @@ func (all *sessions) find(id command.SessionID) *session {
 	if all.recent == nil || all.recent.id != id {
 		all.recent = all.byID[id]
 	}
+	if all.recent != nil {
+		all.recent.verify()
+	}
 	return all.recent
+}
+
+// findSurely takes a second way before it says that there is no such session. Go's maps have
+// no checks, and one that had lost a session would let its commands run again.
+func (m *Machine) findSurely(id command.SessionID) *session {
+	s := m.sessions.find(id)
+	if s != nil && s.id == id {
+		return s
+	}
+	if s != nil || slices.ContainsFunc(m.sessions.byChunk[m.sessionChunk(id)], func(s *session) bool { return s.id == id }) {
+		panic(table.Damage("the way to a client session"))
+	}
+	return nil
+}
+
+func (m *Machine) sessionChunk(id command.SessionID) int {
+	var key table.Key
+	m.table.Hash(&key, spaceSessions, id[:])
+	return key.Chunk()
 }
 
 func (m *Machine) newSession(id command.SessionID) *session {
 	all := &m.sessions
-	s := &session{id: id, lastActive: id.Birth(), era: all.era}
-	var key table.Key
-	m.table.Hash(&key, spaceSessions, s.id[:])
-	s.chunk = key.Chunk()
+	s := &session{id: id, lastActive: id.Birth(), era: all.era, chunk: m.sessionChunk(id)}
+	s.seal()
 	all.byID[id], all.byChunk[s.chunk] = s, append(all.byChunk[s.chunk], s)
 	if s.owner = all.byOwner[id.Owner()]; s.owner == nil {
 		s.owner = new(Footprint)
@@ -138,6 +159,7 @@ func (m *Machine) newSession(id command.SessionID) *session {
 // refreshSession must precede any change. It does what the barriers since the
 // last change have left undone.
 func (m *Machine) refreshSession(s *session) {
+	s.verify()
 	if all := &m.sessions; s.era != all.era {
 		s.era, s.floor = all.era, s.acked
 		all.dropPages(s, len(s.pages)-len(s.unacked()))
@@ -145,6 +167,7 @@ func (m *Machine) refreshSession(s *session) {
 		m.trimFirstPage(s)
 		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
 		s.ackedBytes = 0
+		s.seal()
 	}
 }
 
@@ -157,10 +180,11 @@ func (m *Machine) trimFirstPage(s *session) {
 	m.listOutcomes(s, &s.pages[0], s.floor)
 	old := s.pages[0]
 	// An outcome is shorter in a log than in a chunk, so this is large enough.
-	kept := page{index: old.index, liveBytes: old.liveBytes, log: make([]byte, 0, min(int(old.liveBytes), cap(old.log)))}
+	kept := newPage(old.index, make([]byte, 0, min(int(old.liveBytes), cap(old.log))))
+	kept.liveBytes = old.liveBytes
 	for o := range old.outcomes {
 		if o.number > s.floor {
-			kept.add(o)
+			kept.add(o.verified())
 		}
 	}
 	s.pages[0] = kept
@@ -183,6 +207,7 @@ func (all *sessions) removeSession(chunk, i int) {
 	s, last := list[i], len(list)-1
 	all.dropPages(s, len(s.pages))
 	all.dropLatePages(s)
+	s.seal() // it may yet be listed among the changes
 	all.grow(s, emptySession.plus(Footprint{SnapshotBytes: s.liveBytes + s.ackedBytes}).times(-1))
 	if *s.owner == (Footprint{}) {
 		delete(all.byOwner, s.id.Owner())
@@ -199,22 +224,25 @@ func (all *sessions) page(s *session, number uint64) *page {
 	}
 	index := number / pageNumbers
 	if index >= s.acked/pageNumbers { // so MaxUnacked limits the pages that must move
-		p := page{index: index}
+		p := newPage(index, nil)
 		if len(s.pages) > 1 { // it has filled a page since the last barrier, so may well fill this
 			p.log = all.newLog()
 		}
 		all.grow(s, Footprint{MemoryBytes: pageBytes + int64(cap(p.log))})
 		i, _ := s.search(number)
 		s.pages = slices.Insert(s.pages, i, p)
+		s.seal()
 		return &s.pages[i]
 	}
-	// A late page starts without a log. What is counted for that pays for the map.
+	// A late page starts without a log. What is counted for that pays for the maps.
 	all.grow(s, emptyPage)
 	if s.late == nil {
-		s.late = &latePages{byIndex: map[uint64]int{}}
+		s.late = &latePages{byIndex: map[uint64]int{}, again: map[uint64]int{}}
 	}
 	i := len(s.late.pages)
-	s.late.pages, s.late.byIndex[index] = append(s.late.pages, page{index: index}), i
+	s.late.pages = append(s.late.pages, newPage(index, nil))
+	s.late.byIndex[index], s.late.again[index] = i, i
+	s.seal()
 	return &s.late.pages[i]
 }
 
@@ -230,7 +258,7 @@ func (all *sessions) dropLatePages(s *session) {
 }
 
 // pageBytes is a page in a slice that may be half empty.
-const pageBytes = 2 * 48
+const pageBytes = 2 * 56
 
 func (all *sessions) newLog() []byte {
 	last := len(all.spareLogs) - 1

@@ -130,7 +130,7 @@ func (a *Admission) assumeTheWorst(r *openRun) {
 
 func (a *Admission) lookUp(r *openRun) {
 	all := &a.m.sessions
-	if r.session = all.byID[r.page.session]; r.session != nil {
+	if r.session = all.find(r.page.session); r.session != nil {
 		a.m.refreshSession(r.session) // frees what the last barrier allows
 		a.summary.sessions, r.entry = all.Footprint, emptyPage
 		if p := r.session.pageOf(r.page.index * pageNumbers); p != nil {

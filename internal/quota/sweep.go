@@ -143,13 +143,11 @@ func (m *Machine) visitHolds() {
 		m.table.Prefetch(s.owners[:len(holds)])
 		for i, h := range holds {
 			var owner value
-			record := m.table.Get(&s.owners[i])
-			if owner.decode(record); !owner.owns(h.hold, m.clock) {
+			if owner.decode(m.table.Get(&s.owners[i])); !owner.owns(h.hold, m.clock) {
 				s.add(spaceHolds, h.name)
 			} else if m.deadlines.scattered() {
 				owner.holds.root = m.deadlines.gather(owner.holds.root, h.deadline)
-				tag, _ := owner.tableLayout()
-				owner.encode(record, tag)
+				m.putValue(&s.owners[i], &owner) // of the same size, so no record moves
 			}
 		}
 	}

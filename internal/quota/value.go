@@ -88,8 +88,7 @@ const (
 var le = binary.LittleEndian
 
 // packs reports whether the value is a counter whose balance and expiry fit in
-// ten bytes together, and that has nothing else. The six bytes saved keep such a
-// counter within 48 bytes of its key, like a plain one.
+// ten bytes together, and that has nothing else. That saves six bytes.
 func (v *value) packs() bool {
 	const spareBits = 64 - packedBalanceBits
 	balance := int64(v.balance.lo)
@@ -113,6 +112,7 @@ func decodePlainCounter(b []byte) (last command.Time, balance int64) {
 }
 
 func encodePlainCounter(b []byte, last command.Time, balance int64) {
+	b[0] = byte(EntryCounter)
 	le.PutUint64(b[1:], uint64(last))
 	le.PutUint64(b[9:], uint64(balance))
 }

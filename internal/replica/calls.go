@@ -20,7 +20,7 @@ func (h *runnerHost) Read(work func(*quota.Machine), done func()) {
 		h.executor.Do(work, done)
 		return
 	}
-	work(h.executor.Borrow())
+	h.executor.Guard(func() { work(h.executor.Borrow()) })
 	done()
 }
 

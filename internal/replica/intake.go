@@ -217,13 +217,14 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
 func (in *intake) admit(f *flight, c *admit.Command) bool {
-	d := in.admission.Admit(c.Body)
+	decide := func() quota.Decision { return in.admission.Admit(c.Body) }
+	d := in.guarded(decide)
 	if d.NeedsFinding && in.lookups.add(*c) {
 		in.trace.Print("set a command aside to look up its keys")
 		return true
 	}
 	if d.Unsure && in.consult() {
-		d = in.admission.Admit(c.Body)
+		d = in.guarded(decide)
 	}
 	return in.follow(d, f, c)
 }
@@ -237,9 +238,10 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
-		d := in.admission.AdmitFound(c.Body, c.finding)
+		decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding) }
+		d := in.guarded(decide)
 		if d.Unsure && in.consult() {
-			d = in.admission.AdmitFound(c.Body, c.finding)
+			d = in.guarded(decide)
 		}
 		if !in.follow(d, f, &c.Command) {
 			return false
@@ -247,6 +249,17 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 	}
 	in.lookups.take()
 	return true
+}
+
+// guarded refuses a command if the admission finds the machine's memory damaged.
+func (in *intake) guarded(decide func() quota.Decision) (d quota.Decision) {
+	if !in.admission.Consulting() {
+		return decide()
+	}
+	if sound := in.executor.Guard(func() { d = decide() }); !sound {
+		return quota.Decision{Refusal: replyLoading}
+	}
+	return d
 }
 
 // consult lends the machine to the admission, if the executor's worker can spare it.

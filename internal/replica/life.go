@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
 // ErrReopen ends a Node whose folder has changed under it. Open another.
@@ -115,7 +116,8 @@ func (l *life) rebuild(cause error) {
 	if l.err != nil {
 		return
 	}
-	if l.Totals.manager.Repairs++; errors.Is(cause, checkpoint.ErrMemoryDiffers) {
+	l.Totals.manager.Repairs++
+	if _, damaged := errors.AsType[table.Damage](cause); damaged || errors.Is(cause, checkpoint.ErrMemoryDiffers) {
 		l.trace.Print("found its memory changed")
 	}
 	l.Log.Error("this replica stops answering, and opens its folder again", "cause", cause)

@@ -68,6 +68,7 @@ func (n *Node) wire(f *loadedFolder) {
 	}
 	n.paxos = paxos.New(n.Protocol, f.cover)
 	n.executor = executor.New(f.machine, l.runMachine, l.trace)
+	n.executor.Failed = l.rebuild
 	n.clients = newClients(l, &runnerHost{life: l, executor: n.executor, beacons: beacons})
 	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
 	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}

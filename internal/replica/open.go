@@ -199,7 +199,9 @@ func (n *Node) afterReplayedGroup() error {
 	if err := n.saved.saveDuringReplay(); err != nil {
 		return err
 	}
-	return n.Bounds.holdAtReplay(n.executor.Borrow())
+	var err error
+	n.executor.Guard(func() { err = n.Bounds.holdAtReplay(n.executor.Borrow()) })
+	return err
 }
 
 // awaitCluster is all that a blank Node does. It touches the folder only once a

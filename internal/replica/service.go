@@ -92,19 +92,21 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	done := make(chan struct{})
+	sound := make(chan bool, 1)
 	var joined bool // until then the machine may be empty, or of any age
 	_ = s.look(func(n *Node) {
 		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
 			stamp := n.Stamp()
-			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { close(done) })
+			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { sound <- n.err == nil })
 		}
 	})
 	if !joined {
 		return ErrLoading
 	}
 	s.mailbox.loop.Wake()
-	<-done // a Node finishes its executor's work even if it ends
+	if !<-sound { // a Node finishes its executor's work even if it ends
+		return ErrLoading
+	}
 	return nil
 }
 

@@ -31,6 +31,7 @@ const (
 // Host is the replica around a Runner. Each done is called on its loop.
 type Host interface {
 	// Read calls work with the machine, when that has applied all that is chosen by now.
+	// If the machine fails, work is cut short or left out.
 	Read(work func(*quota.Machine), done func())
 	// Work calls work on one of the Workers' own threads.
 	Work(worker int, work, done func())

@@ -74,6 +74,8 @@ type job struct {
 	// is none, as its reads in tooMany show.
 	loaded  int
 	tooMany quota.Reads
+	// drafted is false if the machine has failed, and the replica is about to refuse everything.
+	drafted bool
 }
 
 // A job ends when it has this many tasks, or has done this much work (a few milliseconds),
@@ -89,13 +91,17 @@ func (j *job) load(w *worker, m *quota.Machine, stamp command.Time) {
 	w.draft.Begin(m, stamp)
 	for ; j.loaded < len(j.tasks); j.loaded++ {
 		if j.tooMany = w.draft.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
-			return
+			break
 		}
 	}
+	j.drafted = true
 }
 
 // run leaves no reply in the tasks that must wait for another job.
 func (j *job) run(w *worker) {
+	if !j.drafted {
+		return
+	}
 	if j.loaded == 0 {
 		w.refuseTooMany(j.tasks[0], j.tooMany)
 	}

@@ -12,6 +12,8 @@ const (
 	// A page begins with a link: to the last item of the slab's previous page,
 	// or to the next free page.
 	linkBytes = 8
+	// linkBits of those are the place, and the rest is its check.
+	linkBits = offsetBits + 2
 
 	offHeapPageBytes = 64 << 10
 	heapPageBytes    = 8 << 10 // a simulator makes thousands of tiny tables
@@ -60,11 +62,20 @@ func (a *arena) ResidentBytes() int64 { return int64(len(a.memory)) }
 
 // link is that of the page whose first item lies at first.
 func (a *arena) link(first offset) offset {
-	return offset(binary.LittleEndian.Uint64(a.memory[first-linkBytes:]))
+	stored := binary.LittleEndian.Uint64(a.memory[first-linkBytes:])
+	to := offset(stored & (1<<linkBits - 1))
+	if stored != sealedLink(to) {
+		panic(Damage("the link of a page"))
+	}
+	return to
+}
+
+func sealedLink(to offset) uint64 {
+	return uint64(CheckOfWords(uint64(to), 0, 0))<<linkBits | uint64(to)
 }
 
 func (a *arena) setLink(first, to offset) {
-	binary.LittleEndian.PutUint64(a.memory[first-linkBytes:], uint64(to))
+	binary.LittleEndian.PutUint64(a.memory[first-linkBytes:], sealedLink(to))
 }
 
 // newPage returns the place of a page's first item. On the heap it may move all memory.

@@ -57,7 +57,7 @@ func TestPositionsDoNotGiveTheHashSeedAway(t *testing.T) {
 		key := binary.LittleEndian.AppendUint64(append([]byte("acme:"), 0, byte(i>>8), byte(i)), xxh3Secret1-seed)
 		var k Key
 		table.Hash(&k, 0, append(key, "the same sixteen"...))
-		table.Put(&k, 0)
+		table.Put(&k, nil)
 	}
 }
 

@@ -1,7 +1,7 @@
 package table
 
 // Weight is what a record counts for in its chunk. That is more than its bytes, so that many small ones crowd it too.
-func Weight(nameBytes, valueBytes int) int64 { return int64(headerBytes + nameBytes + valueBytes + 32) }
+func Weight(nameBytes, valueBytes int) int64 { return int64(nameBytes + valueBytes + 36) }
 
 // crowding counts each chunk's bytes, and the chunks that have too many. The zero value counts nothing.
 type crowding struct {

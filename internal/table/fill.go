@@ -23,7 +23,7 @@ type batchRecord struct {
 // once. No key may be added twice.
 func (b *Batch) Add(k *Key, size int) []byte {
 	class, start := recordClass(k.Name, size), len(b.bytes)
-	b.bytes = append(b.bytes, make([]byte, headerBytes+len(k.Name)+size)...)
+	b.bytes = append(b.bytes, make([]byte, recordBytes(len(k.Name), size))...)
 	b.records = append(b.records, batchRecord{end: int32(len(b.bytes)), class: int32(class), tag: k.position.tag()})
 	r := record(b.bytes[start:])
 	r.init(k.space, k.Name, size)
@@ -64,6 +64,7 @@ func (t *Table) Fill(chunk int, b *Batch) {
 
 	start := int32(0)
 	for _, r := range b.records {
+		record(b.bytes[start:]).seal()
 		copy(memory[r.at:], b.bytes[start:r.end])
 		start = r.end
 	}
@@ -73,7 +74,7 @@ func (t *Table) Fill(chunk int, b *Batch) {
 			if placed := newSlot(s.tag(), b.records[s.offset()/fineStep].at); i < splitAt {
 				g.segment.add(placed)
 			} else {
-				d.spilled = append(d.spilled, placed)
+				d.spilled, d.spilledCheck = append(d.spilled, placed), d.spilledCheck+mix(uint64(placed), 0)
 			}
 		}
 	}

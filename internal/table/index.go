@@ -1,9 +1,6 @@
 package table
 
-import (
-	"fmt"
-	"unsafe"
-)
+import "unsafe"
 
 // Position is the top of a key's hash: its chunk, then its tag. Walks go in
 // this order, which no split or merge disturbs.
@@ -32,11 +29,14 @@ func (s slot) tag() uint32               { return uint32(s >> offsetBits) }
 func (s slot) offset() offset            { return offset(s&(1<<offsetBits-1)) * fineStep }
 
 const (
-	segmentSlots = 509 // sixteen segments and a link fill a page
+	segmentSlots = 493 // sixteen segments and a link fill a page
+	rowSlots     = 16  // share a check, so that a search need not read a whole segment
+	segmentRows  = (segmentSlots + rowSlots - 1) / rowSlots
 	segmentBytes = int(unsafe.Sizeof(segment{}))
+	slotsBegin   = unsafe.Offsetof(segment{}.slots)
 
 	// A growing index thus costs 10 to 20 bytes a record, and a shrinking one up to 24.
-	splitAt = 420
+	splitAt = 410
 	mergeAt = 340 // in two segments together
 )
 
@@ -44,7 +44,9 @@ const (
 // begin with the same depth bits as its first.
 type segment struct {
 	segmentHead
-	slots [segmentSlots]slot
+	headCheck uint32
+	rowChecks [segmentRows]uint32
+	slots     [segmentSlots]slot
 }
 
 type segmentHead struct {
@@ -67,35 +69,92 @@ func (h segmentHead) span() Position { return 1 << (tagBits - h.depth) }
 // end is the tag after the last that it covers.
 func (h segmentHead) end() uint32 { return h.first.tag() + uint32(h.span()) }
 
+func (h segmentHead) check() uint32 {
+	return CheckOfWords(uint64(h.first), uint64(h.depth)<<32|uint64(h.used), 0)
+}
+
+// setHead is for a segment whose head is new, or has just been checked.
+func (s *segment) setHead(first Position, depth, used uint32) {
+	s.segmentHead = segmentHead{first, depth, used}
+	s.headCheck = s.check()
+}
+
+func (s *segment) checkHead() {
+	if s.headCheck != s.check() {
+		panic(Damage("the head of a segment"))
+	}
+}
+
+// set changes a slot. Damage that its row has already will still show.
+func (s *segment) set(i int, to slot) {
+	s.rowChecks[i/rowSlots] += mix(uint64(to), i%rowSlots) - mix(uint64(s.slots[i]), i%rowSlots)
+	s.slots[i] = to
+}
+
+func (s *segment) checkRow(row int) {
+	var check uint32
+	for i, each := range s.slots[row*rowSlots : min((row+1)*rowSlots, segmentSlots)] {
+		check += mix(uint64(each), i)
+	}
+	if check != s.rowChecks[row] {
+		panic(Damage("the index"))
+	}
+}
+
+// checkRun checks the slots from one up to the next that is empty, and returns that.
+func (s *segment) checkRun(i int) (empty int) {
+	for s.checkRow(i / rowSlots); s.slots[i] != 0; {
+		if i = following(i); i%rowSlots == 0 {
+			s.checkRow(i / rowSlots)
+		}
+	}
+	return i
+}
+
+func (s *segment) checkRows() {
+	for row := range segmentRows {
+		s.checkRow(row)
+	}
+}
+
+// all returns every slot, checked.
+func (s *segment) all() *[segmentSlots]slot {
+	s.checkRows()
+	return &s.slots
+}
+
 func (s *segment) add(added slot) {
 	i := home(added.tag())
-	for s.slots[i] != 0 {
-		i = following(i)
+	for left := segmentSlots; s.slots[i] != 0; i, left = following(i), left-1 {
+		if left == 0 {
+			panic(Damage("a segment with no empty slot"))
+		}
 	}
-	s.slots[i] = added
-	s.used++
+	s.set(i, added)
+	s.setHead(s.first, s.depth, s.used+1)
 }
 
 func (s *segment) indexOf(tag uint32, at offset) int {
 	wanted := newSlot(tag, at)
-	for i := home(tag); s.slots[i] != 0; i = following(i) {
+	for i, left := home(tag), segmentSlots; s.slots[i] != 0 && left > 0; i, left = following(i), left-1 {
 		if s.slots[i] == wanted {
 			return i
 		}
 	}
-	panic(fmt.Sprintf("table: the record at %d with tag %#x is not in segment %+v", at, tag, s.segmentHead))
+	panic(Damage("the slot of a record"))
 }
 
 // drop empties a slot, and closes the gap so that no search stops short.
 func (s *segment) drop(gap int) {
 	behind := func(from, to int) int { return (to - from + segmentSlots) % segmentSlots }
-	for i := following(gap); s.slots[i] != 0; i = following(i) {
+	for i, empty := following(gap), s.checkRun(gap); i != empty; i = following(i) {
 		if behind(home(s.slots[i].tag()), i) >= behind(gap, i) {
-			s.slots[gap], gap = s.slots[i], i
+			s.set(gap, s.slots[i])
+			gap = i
 		}
 	}
-	s.slots[gap] = 0
-	s.used--
+	s.set(gap, 0)
+	s.setHead(s.first, s.depth, s.used-1)
 }
 
 // directory finds a chunk's segments by the top bits of a tag, as in
@@ -104,21 +163,28 @@ type directory struct {
 	entries []offset // empty until the chunk's first record
 	shift   uint32   // from a tag to an entry
 	records int
-	spilled []slot // in order; see spill.go
+	// These slots are in order: see spill.go.
+	spilled      []slot
+	spilledCheck uint32
 }
 
 func (t *Table) segment(at offset) *segment { return (*segment)(unsafe.Pointer(&t.memory[at])) }
 
+// segmentOffset returns zero if the chunk has no segment. Anything else is safe to read, but may be the wrong place.
 func (t *Table) segmentOffset(p Position) offset {
 	d := &t.chunks[p.chunk()]
 	if i := int(p.tag() >> (d.shift & 31)); i < len(d.entries) {
-		return d.entries[i]
+		if at := d.entries[i]; at != 0 && at%8 == 0 && at <= offset(len(t.memory)-segmentBytes) {
+			return at
+		}
+	} else if d.records == 0 {
+		return 0
 	}
-	return 0
+	panic(Damage("a directory"))
 }
 
 func slotOffset(segment offset, i int) offset {
-	return segment + offset(unsafe.Sizeof(segmentHead{})) + offset(i)*offset(unsafe.Sizeof(slot(0)))
+	return segment + offset(slotsBegin) + offset(i)*offset(unsafe.Sizeof(slot(0)))
 }
 
 // slotIn reads one slot. Going through a *segment would cost another cache
@@ -129,14 +195,20 @@ func (t *Table) slotIn(segment offset, i int) slot {
 
 // segmentAt returns the segment that covers p, or nil if the chunk has none.
 func (t *Table) segmentAt(p Position) *segment {
-	if at := t.segmentOffset(p); at != 0 {
-		return t.segment(at)
+	at := t.segmentOffset(p)
+	if at == 0 {
+		return nil
 	}
-	return nil
+	s := t.segment(at)
+	if s.checkHead(); p-s.first >= s.span() {
+		panic(Damage("a directory"))
+	}
+	return s
 }
 
 // register points the directory at a segment.
 func (t *Table) register(at offset) {
+	t.segment(at).checkHead()
 	head := t.segment(at).segmentHead
 	d := &t.chunks[head.first.chunk()]
 	if d.entries == nil {
@@ -157,7 +229,8 @@ func (t *Table) register(at offset) {
 
 func (t *Table) newSegment(first Position, depth uint32) *segment {
 	at := t.push(&t.segments, segmentBytes)
-	*t.segment(at) = segment{segmentHead: segmentHead{first: first, depth: depth}}
+	*t.segment(at) = segment{}
+	t.segment(at).setHead(first, depth, 0)
 	t.register(at)
 	return t.segment(at)
 }
@@ -185,9 +258,10 @@ func (t *Table) split(at offset) {
 	middle := old.first + old.span()/2
 	upper := t.newSegment(middle, old.depth+1)
 	lower := t.segment(at)
-	*lower = segment{segmentHead: segmentHead{first: old.first, depth: old.depth + 1}}
+	*lower = segment{}
+	lower.setHead(old.first, old.depth+1, 0)
 	halves, bit := [2]*segment{lower, upper}, tagBits-lower.depth
-	for _, s := range &old.slots {
+	for _, s := range old.all() {
 		if s != 0 {
 			halves[s.tag()>>bit&1].add(s)
 		}
@@ -213,21 +287,22 @@ func (t *Table) merge(s *segment) {
 		return
 	}
 	hole := t.segmentOffset(s.first ^ s.span())
-	other := t.segment(hole)
+	other := t.segmentAt(s.first ^ s.span())
 	if other.depth != s.depth || s.used+other.used > mergeAt {
 		return
 	}
-	for _, moved := range &other.slots {
+	for _, moved := range other.all() {
 		if moved != 0 {
 			s.add(moved)
 		}
 	}
 	at := t.segmentOffset(s.first)
-	s.first, s.depth = min(s.first, other.first), s.depth-1
+	s.setHead(min(s.first, other.first), s.depth-1, s.used)
 	t.register(at)
 	if last := t.segments.last; last != hole {
 		*other = *t.segment(last)
 		t.register(hole)
 	}
+	t.segment(t.segments.last).headCheck++ // so that a damaged directory cannot lead to this copy
 	t.pop(&t.segments, segmentBytes)
 }

@@ -27,10 +27,16 @@ func (t *Table) Prefetch(keys []Key) {
 		if k.likely = t.likelySlot(segments[i], k.position.tag()); k.likely != 0 {
 			k.likelyAt = t.version
 			t.prefetch(k.likely.offset(), headerBytes+len(k.Name)+typicalValueBytes)
-		} else {
-			k.likelyAt = 0
+		} else if k.likelyAt = 0; segments[i] != 0 {
+			t.prefetchChecks(segments[i], home(k.position.tag()))
 		}
 	}
+}
+
+// prefetchChecks asks for what it takes to be sure that a key is absent.
+func (t *Table) prefetchChecks(segment offset, slot int) {
+	t.prefetch(segment, int(slotsBegin))
+	t.prefetch(slotOffset(segment, slot-slot%rowSlots), rowSlots*8)
 }
 
 // PrefetchBytes asks for b, which must not be empty. Of a long one it asks only for
@@ -45,15 +51,16 @@ func (t *Table) likelySlot(segment offset, tag uint32) slot {
 	if segment == 0 {
 		return 0
 	}
-	for i := home(tag); ; i = following(i) {
+	for i, left := home(tag), segmentSlots; left > 0; i, left = following(i), left-1 {
 		if s := t.slotIn(segment, i); s == 0 || s.tag() == tag {
 			return s
 		}
 	}
+	return 0
 }
 
-// prefetch asks for a run of bytes.
+// prefetch asks for a run of bytes, whose place need not have been checked.
 func (a *arena) prefetch(at offset, bytes int) {
 	last := min(int(at)+bytes, len(a.memory)) - 1
-	prefetch(unsafe.Pointer(&a.memory[at]), unsafe.Pointer(&a.memory[last]))
+	prefetch(unsafe.Pointer(&a.memory[min(int(at), last)]), unsafe.Pointer(&a.memory[last]))
 }

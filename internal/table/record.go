@@ -4,42 +4,116 @@ import "encoding/binary"
 
 // record is the memory from a record's start onward: a header, the name, the value.
 //
-// The header is 32 bits: the name's length, the value's length, and the space.
+// The header begins with 32 bits: the space, whether the record is wide, and a check of all
+// the rest. Then come the lengths of the name and the value. They share 16 bits, or in a wide record have 16 each.
 type record []byte
 
 const (
-	headerBytes = 4
+	checkBytes      = 4
+	headerBytes     = checkBytes + 2
+	wideHeaderBytes = checkBytes + 4
 
-	nameBits  = 11
-	valueBits = 16
-	spaceBits = 2
+	spaceMask = Spaces - 1
+	wideBit   = Spaces
+	flagBits  = 3
+	flagsMask = 1<<flagBits - 1
 
-	spaceShift = nameBits + valueBits
+	narrowNameBits  = 10
+	narrowValueBits = 16 - narrowNameBits
 )
 
-func (r record) init(space Space, name []byte, valueBytes int) {
-	binary.LittleEndian.PutUint32(r, uint32(len(name))|uint32(valueBytes)<<nameBits|uint32(space)<<spaceShift)
-	copy(r[headerBytes:], name)
+// CheckedValueBytes is how much of a value is checked whenever its record is read. The rest of a longer
+// one has a check of its own, after it. Otherwise a client could make short commands read megabytes.
+const CheckedValueBytes = 4096
+
+var le = binary.LittleEndian
+
+func isWide(nameBytes, valueBytes int) bool {
+	return nameBytes >= 1<<narrowNameBits || valueBytes >= 1<<narrowValueBits
 }
 
-func (r record) nameBytes() int { return int(binary.LittleEndian.Uint32(r) & (1<<nameBits - 1)) }
-func (r record) valueBytes() int {
-	return int(binary.LittleEndian.Uint32(r) >> nameBits & (1<<valueBits - 1))
+func recordBytes(nameBytes, valueBytes int) int {
+	switch {
+	case valueBytes > CheckedValueBytes:
+		return wideHeaderBytes + nameBytes + valueBytes + checkBytes
+	case isWide(nameBytes, valueBytes):
+		return wideHeaderBytes + nameBytes + valueBytes
+	}
+	return headerBytes + nameBytes + valueBytes
 }
-func (r record) bytes() int { return headerBytes + r.nameBytes() + r.valueBytes() }
-func (r record) space() Space {
-	return Space(binary.LittleEndian.Uint32(r) >> spaceShift & (1<<spaceBits - 1))
+
+func (r record) init(space Space, name []byte, valueBytes int) {
+	if isWide(len(name), valueBytes) {
+		le.PutUint32(r, uint32(space)|wideBit)
+		le.PutUint32(r[checkBytes:], uint32(len(name)|valueBytes<<16))
+	} else {
+		le.PutUint32(r, uint32(space))
+		le.PutUint16(r[checkBytes:], uint16(len(name)|valueBytes<<narrowNameBits))
+	}
+	copy(r.name(), name)
 }
+
+// bounds are where the name begins, and where the value begins and ends.
+func (r record) bounds() (name, value, end int) {
+	lengths := int(le.Uint16(r[checkBytes:]))
+	if r[0]&wideBit != 0 {
+		value = wideHeaderBytes + lengths
+		return wideHeaderBytes, value, value + int(le.Uint16(r[headerBytes:]))
+	}
+	value = headerBytes + lengths&(1<<narrowNameBits-1)
+	return headerBytes, value, value + lengths>>narrowNameBits
+}
+
+func (r record) nameBytes() int  { return len(r.name()) }
+func (r record) valueBytes() int { return len(r.value()) }
+func (r record) bytes() int      { return recordBytes(r.nameBytes(), r.valueBytes()) }
+func (r record) space() Space    { return Space(r[0] & spaceMask) }
 
 func (r record) name() []byte {
-	end := headerBytes + r.nameBytes()
-	return r[headerBytes:end:end]
+	start, end, _ := r.bounds()
+	return r[start:end:end]
 }
 
 func (r record) value() []byte {
-	start := headerBytes + r.nameBytes()
-	end := start + r.valueBytes()
+	_, start, end := r.bounds()
 	return r[start:end:end]
+}
+
+// firstWord is what the header must begin with, given where the value lies.
+func (r record) firstWord(value, end int) uint32 {
+	flags := uint32(r[0] & flagsMask)
+	return (CheckOfBytes(r[checkBytes:min(end, value+CheckedValueBytes)])+flags)<<flagBits | flags
+}
+
+// seal must follow every change.
+func (r record) seal() {
+	_, value, end := r.bounds()
+	if le.PutUint32(r, r.firstWord(value, end)); end-value > CheckedValueBytes {
+		le.PutUint32(r[end:], CheckOfBytes(r[value+CheckedValueBytes:end]))
+	}
+}
+
+// void spoils a copy that is left behind, so that a damaged slot cannot lead to an old value.
+func (r record) void() { le.PutUint32(r, le.Uint32(r)^^uint32(flagsMask)) }
+
+// record returns a record that is as it was sealed, as far as CheckedValueBytes.
+func (t *Table) record(at offset) record {
+	if at+wideHeaderBytes > offset(len(t.memory)) {
+		panic(Damage("the place of a record"))
+	}
+	r := record(t.memory[at:])
+	if _, value, end := r.bounds(); end > len(r) || r.firstWord(value, end) != le.Uint32(r) {
+		panic(Damage("a record"))
+	}
+	return r
+}
+
+// whole also checks the rest of a long value.
+func (r record) whole() record {
+	if _, value, end := r.bounds(); end-value > CheckedValueBytes && CheckOfBytes(r[value+CheckedValueBytes:end]) != le.Uint32(r[end:]) {
+		panic(Damage("a long value"))
+	}
+	return r
 }
 
 // Records are rounded up to a size class: in fine steps as far as the longest

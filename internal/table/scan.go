@@ -15,7 +15,7 @@ const (
 // Scan is Walk for clients. It shows visit the records from a cursor on, until visit
 // has had enough or the call has done enough work, and returns where to go on. Zero starts
 // and ends. A record that stays in the table from zero to zero is shown exactly once.
-// visit must not change the table.
+// visit must not change the table, nor read more of a value than CheckedValueBytes.
 //
 // A client that could see which of its keys are neighbours in a chunk could fill just
 // one, and a chunk is merged and sent whole. So a cursor is a group and a tag, and a call
@@ -23,7 +23,7 @@ const (
 func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) (enough bool)) (next uint64) {
 	groups, shown, enough := min(scanGroups, len(t.chunks)), 0, false
 	for group := cursor >> tagBits; group < uint64(groups); group = cursor >> tagBits {
-		slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), scanRecords)
+		slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), scanRecords, true)
 		slices.Sort(slots)
 		for i, s := range slots {
 			if enough && s.tag() != slots[i-1].tag() {
@@ -49,7 +49,8 @@ func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) 
 // keys. One that used Walk would show them, by the moment at which a key of theirs went, which chunk that was in.
 func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)) (next uint64, part float64) {
 	groups, group := min(scanGroups, len(t.chunks)), cursor>>tagBits
-	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), sweepRecords)
+	// To miss a record does a sweep no harm, so it spares itself the checks of the index.
+	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), sweepRecords, false)
 	for i, s := range slots {
 		if i+lookahead < len(slots) {
 			t.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
@@ -65,7 +66,7 @@ func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)
 // chooses so that they are not too many. until becomes a cursor, so it depends only on the group's
 // tags and the table's size. If it depended on where segments end, a client could see a segment
 // split, and so learn that the key which it had just added belongs to that chunk.
-func (t *Table) slotsFrom(group, groups int, from uint32, about int) (slots []slot, until uint32) {
+func (t *Table) slotsFrom(group, groups int, from uint32, about int, checked bool) (slots []slot, until uint32) {
 	const tags = 1 << tagBits
 	mostSlots := 2 * about
 	chunks, records := len(t.chunks)/groups, max(t.Records()/int64(groups), 1)
@@ -84,6 +85,9 @@ func (t *Table) slotsFrom(group, groups int, from uint32, about int) (slots []sl
 			s := t.segmentAt(ChunkStart(chunk) + Position(tag))
 			if s == nil {
 				break
+			}
+			if checked {
+				s.checkRows()
 			}
 			slots = append(s.appendSlots(slots, from, until), t.chunks[chunk].spilledBetween(tag, min(s.end(), until))...)
 			if tag = s.end(); len(slots) > 2*mostSlots {

@@ -36,7 +36,7 @@ func TestAScanShowsWhatStaysExactlyOnce(t *testing.T) {
 		var k Key
 		for i := range 500 {
 			p.Hash(&k, 0, fmt.Append(nil, "stays", i))
-			p.Put(&k, 0)
+			p.Put(&k, nil)
 		}
 		seen, _ := p.scanAll(300, func() {
 			for range 2000 {
@@ -58,7 +58,7 @@ func TestAScanOfCrowdedTagsIsShort(t *testing.T) {
 	var k Key
 	for i := 0; p.Usage(0).Records < records; i++ {
 		if p.Hash(&k, 0, fmt.Append(nil, i)); k.position.tag()>>(tagBits-3) == 0 {
-			p.Put(&k, 0)
+			p.Put(&k, nil)
 		}
 	}
 	if seen, largest := p.scanAll(records, func() {}); len(seen) != records || largest > 3*scanRecords {
@@ -79,7 +79,7 @@ func TestCursorsDoNotShowWhereTheIndexSplits(t *testing.T) {
 		for i := 0; split.Records() < 30_000; i++ {
 			for _, p := range []*pair{plain, split} {
 				if p.Hash(&k, 0, fmt.Append(nil, i)); keeps(k.position.tag()) {
-					p.Put(&k, 0)
+					p.Put(&k, nil)
 				}
 			}
 		}

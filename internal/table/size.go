@@ -5,8 +5,8 @@ const IndexBytesPerRecord = 20
 
 // Overheads of a record beyond its name and value, without the index.
 const (
-	SmallRecordOverheadBytes = headerBytes + fineStep - 1 // if both together are at most 572 bytes
-	LargeRecordOverheadBytes = headerBytes + coarseStep - 1
+	SmallRecordOverheadBytes = headerBytes + fineStep - 1 // if both together are at most 570 bytes, and the value is under 64
+	LargeRecordOverheadBytes = wideHeaderBytes + coarseStep - 1
 )
 
 // FixedBytes is the most memory that a table takes apart from its records: a
@@ -27,6 +27,6 @@ func (t *Table) IndexBytes() int64 {
 // RecordBytes is the memory that a record of any size takes, with its part of the
 // unused end of its page, and without the index. entryBytes is its name and value.
 func RecordBytes(entryBytes int) int {
-	perPage := (offHeapPageBytes - linkBytes) / classBytes(classOf(headerBytes+entryBytes))
+	perPage := (offHeapPageBytes - linkBytes) / classBytes(classOf(recordBytes(0, entryBytes)))
 	return (offHeapPageBytes + perPage - 1) / perPage
 }

@@ -22,8 +22,10 @@ func deepest(records int) uint32 {
 const spillBytes = 2 * 8
 
 func (t *Table) spill(d *directory, s slot) {
+	d.checkSpilled() // or it might go in the wrong place
 	i, _ := slices.BinarySearch(d.spilled, s)
 	d.spilled = slices.Insert(d.spilled, i, s)
+	d.spilledCheck += mix(uint64(s), 0)
 	t.spilled++
 }
 
@@ -36,12 +38,26 @@ func (t *Table) unspill(d *directory, s slot) bool {
 	if d.spilled = slices.Delete(d.spilled, i, i+1); 2*len(d.spilled) < cap(d.spilled)-8 || len(d.spilled) == 0 {
 		d.spilled = append([]slot(nil), d.spilled...)
 	}
+	d.spilledCheck -= mix(uint64(s), 0)
 	t.spilled--
 	return true
 }
 
+func (d *directory) checkSpilled() {
+	var check uint32
+	for _, s := range d.spilled {
+		check += mix(uint64(s), 0)
+	}
+	if check != d.spilledCheck {
+		panic(Damage("the slots that have spilled"))
+	}
+}
+
 // spilledBetween returns the spilled slots whose tags are from from up to until.
 func (d *directory) spilledBetween(from, until uint32) []slot {
+	if d.checkSpilled(); len(d.spilled) == 0 {
+		return nil
+	}
 	byTag := func(s slot, tag uint32) int { return int(s.tag()) - int(tag) }
 	first, _ := slices.BinarySearchFunc(d.spilled, from, byTag)
 	count, _ := slices.BinarySearchFunc(d.spilled[first:], until, byTag)

@@ -11,6 +11,8 @@
 //     about 4 KiB that split and merge one at a time (index.go). It holds any
 //     number of records with one hash (spill.go).
 //   - An empty table can be filled from several goroutines, a chunk each (fill.go).
+//   - Memory may fail, so all of it has checks (check.go). A record is checked whenever it is
+//     read, and the index whenever it says that a key is absent, or is rearranged.
 //
 // A Table is for one goroutine. Bytes that it returns are valid until it next changes.
 package table
@@ -29,10 +31,10 @@ type Space uint8
 // Limits of a record.
 const (
 	Spaces       = 4
-	MaxNameBytes = 1<<nameBits - 1
+	MaxNameBytes = 1<<11 - 1
 	// MaxEntryBytes is the name and the value together. Off the heap it is MaxHugeEntryBytes.
-	MaxEntryBytes     = coarseBytes - headerBytes
-	MaxHugeEntryBytes = offHeapPageBytes - linkBytes - headerBytes
+	MaxEntryBytes     = coarseBytes - wideHeaderBytes
+	MaxHugeEntryBytes = offHeapPageBytes - linkBytes - wideHeaderBytes - checkBytes
 )
 
 // Config shapes a table.
@@ -103,6 +105,9 @@ func (t *Table) SetHashKeys(keys [Spaces]keyed.Key) {
 	t.hashKeys = keys
 }
 
+// HashKeys are those that were set.
+func (t *Table) HashKeys() [Spaces]keyed.Key { return t.hashKeys }
+
 // Watcher is told of a record that comes, with a sign of 1, or goes, with -1. One
 // whose value changes its size goes and comes. It must not use the table.
 type Watcher func(space Space, at Position, name []byte, valueBytes int, sign int64)
@@ -160,6 +165,7 @@ func (k *Key) Equal(other *Key) bool {
 }
 
 // Get returns the key's value, which the caller must not change, or nil.
+// To read more of it than CheckedValueBytes, call CheckWhole.
 func (t *Table) Get(k *Key) []byte {
 	if !t.locate(k) {
 		return nil
@@ -167,30 +173,41 @@ func (t *Table) Get(k *Key) []byte {
 	return k.value
 }
 
-// Put makes room for a value of the given size, which the caller must fill.
-func (t *Table) Put(k *Key, size int) []byte {
+// CheckWhole checks all of the key's value, if it has one.
+func (t *Table) CheckWhole(k *Key) {
 	if t.locate(k) {
-		if len(k.value) == size {
-			return k.value
+		record(t.memory[k.slot.offset():]).whole()
+	}
+}
+
+// Put stores a copy of the value, which must not point into the table. If the key
+// has a value of that size already, nothing moves.
+func (t *Table) Put(k *Key, value []byte) {
+	if t.locate(k) {
+		if len(k.value) == len(value) {
+			copy(k.value, value)
+			record(t.memory[k.slot.offset():]).seal()
+			return
 		}
 		t.Delete(k)
 	}
 	t.version++
-	class := recordClass(k.Name, size)
+	class := recordClass(k.Name, len(value))
 	at := t.push(t.slabs.of(class, k.Chunk()), classBytes(class))
 	t.insert(k.position, at)
-	r := t.record(at)
-	r.init(k.space, k.Name, size)
+	r := record(t.memory[at:])
+	r.init(k.space, k.Name, len(value))
+	copy(r.value(), value)
+	r.seal()
 	t.count(k.Chunk(), r, 1)
 	t.tell(k, r, 1)
-	return r.value()
 }
 
 func recordClass(name []byte, valueBytes int) int {
 	if len(name) > MaxNameBytes || len(name)+valueBytes > MaxHugeEntryBytes {
 		panic(fmt.Sprintf("table: a name of %d bytes with a value of %d is too large", len(name), valueBytes))
 	}
-	return classOf(headerBytes + len(name) + valueBytes)
+	return classOf(recordBytes(len(name), valueBytes))
 }
 
 // Delete removes the key, if it is there.
@@ -200,14 +217,16 @@ func (t *Table) Delete(k *Key) {
 	}
 	t.version++
 	hole := k.slot.offset()
-	class := classOf(t.record(hole).bytes())
-	t.count(k.Chunk(), t.record(hole), -1)
-	t.tell(k, t.record(hole), -1)
+	r := t.record(hole)
+	class := classOf(r.bytes())
+	t.count(k.Chunk(), r, -1)
+	t.tell(k, r, -1)
 	t.remove(k.position, hole)
 	s := t.slabs.of(class, k.Chunk())
 	if s.last != hole {
 		t.move(s.last, hole)
 	}
+	record(t.memory[s.last:]).void()
 	t.pop(s, classBytes(class))
 }
 
@@ -219,9 +238,9 @@ func (t *Table) move(from, to offset) {
 		t.spill(d, newSlot(position.tag(), to))
 	} else {
 		segment := t.segmentAt(position)
-		segment.slots[segment.indexOf(position.tag(), from)] = newSlot(position.tag(), to)
+		segment.set(segment.indexOf(position.tag(), from), newSlot(position.tag(), to))
 	}
-	copy(t.record(to), r[:r.bytes()])
+	copy(t.memory[to:], r[:r.bytes()])
 }
 
 func (t *Table) count(chunk int, r record, sign int64) {
@@ -237,8 +256,6 @@ func (t *Table) tell(k *Key, r record, sign int64) {
 		t.watcher(r.space(), k.position, r.name(), r.valueBytes(), sign)
 	}
 }
-
-func (t *Table) record(at offset) record { return record(t.memory[at:]) }
 
 // locate brings k's memory of its place up to date, and reports whether it is present.
 func (t *Table) locate(k *Key) bool {
@@ -257,20 +274,24 @@ func (t *Table) search(k *Key) {
 	if segment == 0 {
 		return
 	}
-	for i := home(tag); ; i = following(i) {
-		if s := t.slotIn(segment, i); s == 0 || s.tag() == tag && t.foundIn(s, k) {
+	for i, left := home(tag), segmentSlots; left > 0; i, left = following(i), left-1 {
+		if s := t.slotIn(segment, i); s == 0 {
 			break
+		} else if s.tag() == tag && t.foundIn(s, k) {
+			return // a key has only one sealed record, so the way to it needs no check
 		}
 	}
-	if k.slot == 0 && t.spilled > 0 {
-		t.searchSpilled(k)
-	}
+	t.segmentAt(k.position).checkRun(home(tag))
+	t.searchSpilled(k)
 }
 
 // foundIn reports whether a slot in use is the key's, and if so tells the key.
 func (t *Table) foundIn(s slot, k *Key) bool {
 	r := t.record(s.offset())
 	if r.space() != k.space || !bytes.Equal(r.name(), k.Name) {
+		if t.position(r.space(), r.name()) != k.position {
+			panic(Damage("a slot that leads to another key"))
+		}
 		return false
 	}
 	k.slot, k.value = s, r.value()

@@ -50,7 +50,7 @@ func (p *pair) change(keys int, putChance float64) {
 		size = p.random.IntN(MaxEntryBytes - len(name) + 1)
 	}
 	value := bytes.Repeat([]byte{byte(p.random.Uint32())}, size)
-	copy(p.Put(&k, size), value)
+	p.Put(&k, value)
 	p.plain[plainName(space, name)] = string(value)
 }
 
@@ -103,7 +103,7 @@ func TestAWalkShowsWhatStaysExactlyOnce(t *testing.T) {
 		var k Key
 		for i := range 500 {
 			p.Hash(&k, 0, fmt.Append(nil, "stays", i))
-			p.Put(&k, 0)
+			p.Put(&k, nil)
 		}
 		seen := p.walkAll(func() {
 			for range 2000 {
@@ -162,7 +162,7 @@ func TestMemoryIsDenseAndReusedAcrossSizes(t *testing.T) {
 		for i := range keys {
 			binary.BigEndian.PutUint64(name, uint64(i))
 			table.Hash(&k, 0, name)
-			table.Put(&k, counterBytes)
+			table.Put(&k, make([]byte, counterBytes))
 			peak = max(peak, int64((i+1)*(nameBytes+budget)))
 			if resident := table.ResidentBytes(); resident > peak+4*offHeapPageBytes {
 				t.Fatalf("%d keys of %d bytes take %d bytes", i+1, nameBytes, resident)

@@ -12,7 +12,7 @@ func (t *Table) Walk(from Position, visit func(space Space, name, value []byte))
 	records, next := t.gather(from, &space)
 	for i, at := range records {
 		t.prefetchAhead(records, i)
-		r := t.record(at)
+		r := t.record(at).whole()
 		visit(r.space(), r.name(), r.value())
 	}
 	if next.chunk() == len(t.chunks) {
@@ -33,7 +33,7 @@ func (t *Table) gather(from Position, space *gathered) (records []offset, next P
 	// Whether a slot is in use is a coin toss, so this is written to need no
 	// branch: every slot is copied, and only those in use are counted.
 	first, n := max(newSlot(from.tag(), 0), 1), 0
-	for _, each := range &s.slots {
+	for _, each := range s.all() {
 		space[n] = each.offset()
 		if each >= first {
 			n++

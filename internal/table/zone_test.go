@@ -11,17 +11,21 @@ func TestFixedBytesCoverEveryStartedPage(t *testing.T) {
 	table := New(config)
 	defer table.Close()
 	var key Key
-	var recordBytes int64
+	var usedBytes int64
 	for class := 4; class < classes; class++ {
 		for i := range 32 {
 			name := binary.LittleEndian.AppendUint64(nil, uint64(class<<8|i))
 			table.Hash(&key, 0, name)
-			table.Put(&key, classBytes(class)-headerBytes-len(name))
-			recordBytes += int64(classBytes(class))
+			valueBytes := classBytes(class) - headerBytes - len(name)
+			for recordBytes(len(name), valueBytes) > classBytes(class) {
+				valueBytes--
+			}
+			table.Put(&key, make([]byte, valueBytes))
+			usedBytes += int64(classBytes(class))
 		}
 	}
 	fixed := config.FixedBytes() - warmAheadBytes
-	if spare := table.ResidentBytes() - recordBytes; config.zones() == 1 || spare > fixed {
+	if spare := table.ResidentBytes() - usedBytes; config.zones() == 1 || spare > fixed {
 		t.Fatalf("with %d zones, %d bytes hold no record, and the bound is %d", config.zones(), spare, fixed)
 	}
 }

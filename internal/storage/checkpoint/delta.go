@@ -1,6 +1,8 @@
 package checkpoint
 
 import (
+	"fmt"
+
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -42,6 +44,9 @@ func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
 	until := d.doneBytes + bytes
 	for filter := quota.FilterForChanges(d.cut.Moment); d.chunk < s.Chunks && d.doneBytes < until; {
 		if d.block < d.changes.BlocksThrough(d.chunk) {
+			if !d.changes.Intact(d.block) {
+				return fmt.Errorf("%w: the changes that were to be saved are damaged", ErrMemoryDiffers)
+			}
 			d.list(space.places)
 			d.block++
 		} else {

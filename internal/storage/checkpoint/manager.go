@@ -231,7 +231,9 @@ func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd
 		d.cut.Moment, d.cut.Size, d.changes = m.Moment(), m.SavedBytes(), m.TakeChanges()
 		d.cut.Digester = m.Digester()
 	}, func() {
-		d.taken, k.waitingBytes = true, k.waitingBytes+d.changes.Bytes()
+		if d.taken = d.changes != nil; d.taken { // or else the machine has failed
+			k.waitingBytes += d.changes.Bytes()
+		}
 	})
 	if k.lastCut, k.cutAtLog = id, logEnd; checkpoint {
 		k.mergeFromLog = logEnd
@@ -355,7 +357,10 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	if bytes == 0 || !late && k.mergeIsLate() {
 		return false
 	}
-	k.work(late, func() error { return d.step(k.store, &k.space, bytes) }, func(error) {
+	k.work(late, func() error { return d.step(k.store, &k.space, bytes) }, func(err error) {
+		if errors.Is(err, ErrMemoryDiffers) {
+			k.trouble = err
+		}
 		if d.committed {
 			k.waiting, k.waitingBytes = slices.Delete(k.waiting, 0, 1), k.waitingBytes-d.changes.Bytes()
 			k.machine.Do(func(m *quota.Machine) { m.Recycle(d.changes) }, nil)

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrMemoryDiffers means that a chunk in memory is not what the disk says that it
-// should be. The disk has checksums and memory has none, so load it again.
+// should be. The disk's checksums held, so load it again.
 var ErrMemoryDiffers = errors.New("the keys in memory differ from those on disk")
 
 // errNoRoom puts a repair off until the next cut, whose delta waits for a merge to make room for both.
