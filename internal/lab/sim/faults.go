@@ -37,7 +37,7 @@ var faults = []func(*storm, *machine){
 	(*storm).wipe, (*storm).replace, (*storm).rival, (*storm).corrupt, (*storm).rollBack,
 	(*storm).crashLoop, (*storm).jumpClock, (*storm).raceClock, (*storm).checkpoint,
 	(*storm).ambush, (*storm).duel, (*storm).flicker, (*storm).forget, (*storm).forgetTogether,
-	(*storm).overtake, (*storm).stallSnapshots, (*storm).stallExecutor,
+	(*storm).overtake, (*storm).stallSnapshots, (*storm).stallExecutor, (*storm).flipBit,
 	(*storm).intrude, (*storm).initAgain,
 }
 

@@ -53,6 +53,8 @@ type machine struct {
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
+	// flipped means that a bit has once flipped in its memory.
+	flipped bool
 	// rewound means that it was once resumed from a snapshot.
 	rewound bool
 	// rotten means that it was harmed while it served, so that serving shows nothing.
@@ -165,7 +167,7 @@ func (m *machine) reach(path string) {
 	if path == "voted from disk" && m.forgetful {
 		m.w.failf("replica %d voted from a disk that had been wiped", m.id)
 	}
-	if (path == "found its memory changed" || strings.HasPrefix(path, "repaired")) && !m.spoiled {
+	if (path == "found its memory changed" && !m.flipped || strings.HasPrefix(path, "repaired")) && !m.spoiled {
 		m.w.failf("replica %d %s, and nothing had harmed it", m.id, path)
 	}
 	if (path == "saw a peer write something else" || path == "disputed a state" || path == "diverged") && !m.w.memoryFailed {
