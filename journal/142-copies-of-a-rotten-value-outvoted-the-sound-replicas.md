@@ -19,7 +19,7 @@ with nobody's. Digests were compared only at checkpoints, which in a quiet clust
 
 **What no vote can mend.** Of three replicas, let one rot and another lose its disk before that is seen. Then two witnesses are
 left, one right and one wrong, and nothing tells them apart. They stop, and [an operator decides](../docs/operating/runbook.md#replicas-differ).
-Memory has no checksums, so a rotten replica can answer wrongly until a write, a checkpoint or the scrub shows it.
+What a replica keeps in memory [has since got checks](490-a-flipped-bit-was-answered-from.md), so this is left for faults in what is on its way.
 
 **The test.** `internal/lab/sim/divergence_test.go` has seven, with five planted bugs. Every run of the simulator now fails if sums
 differ, or a state is disputed, when no memory has failed.

@@ -303,3 +303,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 572: [A script was known only where it was loaded](572-a-script-was-known-only-where-it-was-loaded.md)
 - 573: [An urgent byte renewed a try's date](573-an-urgent-byte-renewed-a-trys-date.md)
 - 574: [A failed WATCH left its transaction unguarded](574-a-failed-watch-left-its-transaction-unguarded.md)
+- 490: [A flipped bit was answered from](490-a-flipped-bit-was-answered-from.md)

@@ -9,6 +9,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
 // The loop takes its lock in turn with whoever else waits for it, so it would
@@ -63,4 +65,28 @@ func TestAReplicaThatHasNotJoinedListsNothing(t *testing.T) {
 	if scanErr != ErrLoading || listErr != ErrLoading || keysErr != ErrLoading {
 		t.Errorf("the errors are %v, %v and %v", scanErr, listErr, keysErr)
 	}
+}
+
+// A scan that was cut short must not pass for one that found nothing.
+func TestAScanThatMeetsDamagedMemoryFailsAndTheReplicaReturns(t *testing.T) {
+	loop, dir := poll.Start(), t.TempDir()
+	defer loop.Close()
+	if err := Init(dir, 0, 1); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	waitUntilItLists := func() {
+		for _, err := s.Keys(t.Context()); err != nil; _, err = s.Keys(t.Context()) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	waitUntilItLists()
+	if err := s.browse(t.Context(), func(*quota.Machine, command.Time) { panic(table.Damage("a test")) }); err != ErrLoading {
+		t.Errorf("the scan gave %v", err)
+	}
+	waitUntilItLists()
 }

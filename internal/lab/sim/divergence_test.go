@@ -227,7 +227,7 @@ func TestABackupEndsThoughThePeersNeverMerge(t *testing.T) {
 	})
 }
 
-func TestAReplicaWhoseMemoryHasFailedGivesNoWrongAnswer(t *testing.T) {
+func TestAReplicaThatMisreadsACommandGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	s := newStory(plainShape(3))
 	s.setScene()
@@ -237,7 +237,7 @@ func TestAReplicaWhoseMemoryHasFailedGivesNoWrongAnswer(t *testing.T) {
 	if s.err != nil {
 		t.Fatal(s.err)
 	}
-	knownbug.Expect(t, "A replica whose memory has failed can answer wrongly until that is noticed.", func() error {
+	knownbug.Expect(t, "A bit that flips in a command or a reply on its way can give a wrong answer.", func() error {
 		if got := s.out.String(); strings.Contains(got, `"`) && !strings.Contains(got, `"5"`) {
 			return errors.New(got)
 		}

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -129,9 +128,7 @@ func TestTheScrubFindsAFlippedBitInAColdKey(t *testing.T) {
 		s.do(fmt.Sprint("ask via 1 INCRBY cold ", value), "checkpoint 0", "wait 50ms", "load via 1")
 		m := s.machines[2]
 		m.spoiled = true
-		field := func(of reflect.Value, name string) reflect.Value { return of.Elem().FieldByName(name) }
-		memory := field(field(field(field(reflect.ValueOf(m.process.node), "executor"), "machine"), "table"), "memory").Bytes()
-		memory[bytes.Index(memory, binary.LittleEndian.AppendUint32(nil, value&(1<<32-1)))] ^= 1
+		rewrite(m, "cold", func(b []byte) { b[bytes.Index(b, binary.LittleEndian.AppendUint32(nil, value&(1<<32-1)))] ^= 1 })
 		s.do("until someone found its memory changed", "ask via 2 GET cold")
 	})
 	requireLastLine(t, s, fmt.Sprintf(`GET cold via 2: "%d"`, value))

@@ -31,6 +31,8 @@ func (s *story) parse(words []string) spoken {
 		return spoken{words, (&command.Op{Kind: command.KindSet, Key: []byte(key), TTLMs: number(words[2]), N: number(words[3])}).Append(nil)}
 	case "GET":
 		return get(key)
+	case "scripted": // only a GET
+		return spoken{words[1:], eval("return redis.call('GET', KEYS[1])", words[2:])}
 	case "EXISTS":
 		return spoken{words, (&command.Op{Kind: command.KindExists, Key: []byte(key)}).Append(nil)}
 	}
