@@ -30,6 +30,7 @@ type Cover struct {
 	joined   rejoin.Incarnations
 	joinedAt places
 	parts    []part
+	terms    terms
 	// sinceBarrier counts the extensions after the last barrier.
 	sinceBarrier uint64
 	// chosenIn is any one of the ballots that chose the last extension, or zero if none is known.
@@ -41,6 +42,7 @@ type Cover struct {
 func (n *Node) Cover() Cover {
 	b := n.base
 	c := Cover{Base: b.length, Identity: b.identity, Format: b.format, origin: b.origin, joined: b.joined, joinedAt: b.joinedAt, sinceBarrier: b.length - b.eraStart, chosenIn: b.chosenIn}
+	c.terms = b.terms
 	for _, l := range n.lanes.all {
 		p := part{lane: l.id, through: l.settled}
 		for _, s := range l.slots {
@@ -73,7 +75,7 @@ func (n *Node) AtBase() bool {
 }
 
 func (c Cover) base() *base {
-	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt}
+	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt, terms: c.terms}
 }
 
 // Refounded returns the cover from which a new cluster starts with the same
@@ -104,10 +106,13 @@ func (c Cover) Encode() []byte {
 	w.Uint(c.sinceBarrier)
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
-	// These come last, because a catalog keeps what its covers end with only once.
+	// These seldom change and so come last, because a catalog keeps what its covers end with only once.
 	c.joinedAt.write(&w)
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
+	if len(c.terms) > 0 {
+		c.terms.write(&w)
+	}
 	return w
 }
 
@@ -130,6 +135,9 @@ func ParseCover(b []byte) (Cover, error) {
 	if len(r.Rest()) > 0 {
 		c.joinedAt = readPlaces(r)
 		c.Identity.Secrets.Entries, c.Identity.Secrets.Commands = keyed.Read(r), keyed.Read(r)
+	}
+	if len(r.Rest()) > 0 {
+		c.terms = readTerms(r)
 	}
 	return c, r.End()
 }

@@ -20,6 +20,8 @@ type base struct {
 	// chosenIn is one that chose it, and with it all before.
 	length           uint64
 	origin, chosenIn ballot
+	// terms says which ballots built the latest extensions.
+	terms terms
 	// eraStart is the index of the last extension that held a barrier.
 	eraStart uint64
 	// What its Joins have decided.
@@ -158,6 +160,9 @@ func (l *learner) settle(c *chosen) *settlement {
 				barriers = append(barriers, s.batch)
 			}
 		}
+	}
+	if c.origin != l.base.origin || len(l.base.terms) == 0 {
+		l.base.terms = l.base.terms.begin(c.extension)
 	}
 	l.base.length, l.base.origin, l.base.chosenIn = c.index, c.origin, c.ballot
 	delete(l.known, c.index)

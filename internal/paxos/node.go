@@ -140,8 +140,8 @@ func (n *Node) Tick(now time.Duration) {
 
 // Step takes in a peer's frame.
 func (n *Node) Step(now time.Duration, from int, f *Frame) {
-	n.now = now
-	if n.err != nil || n.Contradicts(f.witness) || n.stopIfRewound(n.hasForgotten(from, f)) {
+	n.now, n.testimony.bases[from] = now, f.witness.Base
+	if n.err != nil || !n.Believes(f.witness) || n.stopIfRewound(n.hasForgotten(from, f)) {
 		return
 	}
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)

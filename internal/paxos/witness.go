@@ -8,8 +8,9 @@ import (
 )
 
 // Copies of a cluster's folders that are run somewhere else keep its name, and go on with another
-// history. If one of them comes back, its longer history must not pass for news. A member can
-// tell, because its own Join is at a known place in the true history, and no later one of its own can be.
+// history. If one of them comes back, its longer history must not pass for news. The terms show
+// that (terms.go). Where they no longer reach, a member can still tell, because its own Join is at a
+// known place in the true history, and no later one of its own can be.
 
 // places holds a length of the base for each replica.
 type places [rejoin.MaxReplicas]uint64
@@ -34,6 +35,9 @@ type Witness struct {
 	JoinedAt, Base uint64
 	// Ignored means that the sender has found the receiver's history to contradict its own.
 	Ignored bool
+	// terms are the sender's, from where it last heard the receiver's base to end. It has earlier ones if trimmed is set.
+	terms   terms
+	trimmed bool
 }
 
 // Write encodes it.
@@ -42,11 +46,13 @@ func (s Witness) Write(w *wire.Writer) {
 	w.Uint(s.JoinedAt)
 	w.Uint(s.Base)
 	w.Bool(s.Ignored)
+	s.terms.write(w)
+	w.Bool(s.trimmed)
 }
 
 // ReadWitness reads what Write wrote.
 func ReadWitness(r *wire.Reader) Witness {
-	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Uint(), r.Bool()}
+	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Uint(), r.Bool(), readTerms(r), r.Bool()}
 }
 
 // Knows returns what this replica's base says of a peer, the last incarnation that the peer has
@@ -57,14 +63,36 @@ func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bo
 }
 
 func (n *Node) witness(id int) Witness {
-	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.Has(id)}
+	terms := n.base.terms.from(n.testimony.bases[id])
+	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.Has(id), terms, len(terms) < len(n.base.terms)}
 }
 
-// Contradicts reports that a peer's history lacks this replica's last Join, or that this is a
+// Believes reports whether what comes with a Witness may be used.
+func (n *Node) Believes(s Witness) bool { return !n.lacksTerms(s) && !n.Contradicts(s) }
+
+// lacksTerms reports that the sender took this base for longer than it is, and left out the term in
+// which it ends. That happens after a power cut, or if the sender has been talking to a copy of this replica.
+func (n *Node) lacksTerms(s Witness) bool {
+	_, ours := n.base.terms.markAt(n.base.length)
+	_, theirs := s.terms.markAt(n.base.length)
+	return ours && !theirs && s.trimmed
+}
+
+// differsInTerms reports that the last extension of the shorter base is known not to be in the longer.
+func (n *Node) differsInTerms(s Witness) bool {
+	shorter := min(s.Base, n.base.length)
+	ours, weKnow := n.base.terms.markAt(shorter)
+	theirs, theyKnow := s.terms.markAt(shorter)
+	return weKnow && theyKnow && ours != theirs
+}
+
+// Contradicts reports that a peer's history has other terms or lacks this replica's last Join, or that this is a
 // member and it has a later one from a copy of its folder. Nothing that such a peer says may be believed.
 func (n *Node) Contradicts(s Witness) bool {
 	own, last := n.self.Incarnation(), n.base.joined[n.cfg.ID]
 	switch {
+	case n.differsInTerms(s):
+		return true
 	case s.Joined == last || own != 0 && s.Joined == own:
 		return false
 	case s.Joined > last && s.JoinedAt <= n.base.length:
@@ -84,6 +112,8 @@ type testimony struct {
 	ignored, ignoring rejoin.Set
 	// knowSuccessor are those that have applied a later Join with this member's id.
 	knowSuccessor rejoin.Set
+	// bases holds where each one's base ended in its last frame, believed or not.
+	bases places
 }
 
 // HearWitness stops a member that has been replaced, since it may never be sent its successor's
@@ -91,6 +121,9 @@ type testimony struct {
 // the cluster's. It also stops a replica that a majority ignores, which would wait for ever.
 func (n *Node) HearWitness(from int, s Witness) {
 	t, majority := &n.testimony, n.cfg.quorum().majority
+	if t.bases[from] = s.Base; n.lacksTerms(s) {
+		return
+	}
 	t.ignored.Put(from, n.Contradicts(s))
 	t.ignoring.Put(from, s.Ignored)
 	t.knowSuccessor.Put(from, n.self.Member() && s.Joined > n.self.Incarnation())
@@ -101,6 +134,6 @@ func (n *Node) HearWitness(from int, s Witness) {
 		n.err = ErrSuperseded
 	case t.ignoring.Len() >= majority:
 		n.cfg.Trace.Print("met a fork")
-		n.err = fmt.Errorf("%w: most of the others find their own Joins missing or overtaken in this one", ErrForked)
+		n.err = fmt.Errorf("%w: most of the others find that theirs and this one have parted", ErrForked)
 	}
 }

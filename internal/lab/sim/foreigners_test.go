@@ -3,11 +3,14 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -46,8 +49,26 @@ func TestFoundersAreNotDrawnIntoAnOlderCluster(t *testing.T) {
 	}
 }
 
+// outliveTerms changes the coordinator until no replica remembers who it was before. Nobody joins meanwhile.
+func (w *world) outliveTerms() {
+	for range paxos.MaxTerms + 1 {
+		if !w.runUntil(recoveryLimit, func() bool { return w.coordinator() != nil }) {
+			return
+		}
+		old := w.coordinator()
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == old })
+		old.process.paused = true
+		w.runUntil(recoveryLimit, func() bool {
+			return slices.ContainsFunc(others, func(m *machine) bool { return m.process.node.Status().Coordinator })
+		})
+		w.requireAnswers(others)
+		old.process.resume()
+		w.requireAnswers(w.machines)
+	}
+}
+
 // runCopies starts copies of a cluster's disks as another, until that has the longer history. It returns what they then say.
-func (w *world) runCopies(disks []*disktest.Memory, beyond uint64, thenRestart bool) (frames []foreignFrame) {
+func (w *world) runCopies(disks []*disktest.Memory, beyond uint64, thenRestart, longAgo bool) (frames []foreignFrame) {
 	other := newWorld(w.shape, w.rand, nil)
 	for id, m := range other.machines {
 		m.disk, m.spoiled = disks[id], true
@@ -58,6 +79,9 @@ func (w *world) runCopies(disks []*disktest.Memory, beyond uint64, thenRestart b
 	for other.err == nil && (!other.allKnowEachOther() || other.machines[4].process.node.Status().Base < beyond) {
 		other.requireAnswers(other.machines)
 		other.runFor(heartbeat)
+	}
+	if longAgo {
+		other.outliveTerms()
 	}
 	if thenRestart {
 		for _, m := range other.machines {
@@ -98,7 +122,7 @@ func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy, copyRestartsLa
 	w.requireAnswers(w.machines)
 	w.runFor(100 * ms)
 	w.machines[4].kill()
-	frames := w.runCopies(copies, w.machines[0].process.node.Status().Base+100, copyRestartsLate)
+	frames := w.runCopies(copies, w.machines[0].process.node.Status().Base+100, copyRestartsLate, false)
 	if restartBesideCopy {
 		restart(w.machines[:4])
 	}
@@ -133,7 +157,10 @@ func TestReplicasThatStartBesideACopyWithAShorterHistoryIgnoreIt(t *testing.T) {
 			w.requireAnswers(w.machines)
 			w.runFor(heartbeat)
 		}
-		frames := w.runCopies(copies, 0, false)
+		if seed == 0 { // so that only the Joins' places tell
+			w.outliveTerms()
+		}
+		frames := w.runCopies(copies, 0, false, false)
 		for _, m := range w.machines {
 			m.kill()
 		}
@@ -149,7 +176,57 @@ func TestReplicasThatStartBesideACopyWithAShorterHistoryIgnoreIt(t *testing.T) {
 }
 
 func TestReplicasThatStartBesideACopyThatRanFurtherAndRestarted(t *testing.T) {
-	knownbug.Expect(t, "A copy of a cluster's folders that has run elsewhere can take over replicas that start beside it.", func() error {
-		return meetCopy(0, false, true, true)
-	})
+	for seed := range uint64(3) {
+		if err := meetCopy(seed, false, true, true); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// bringCopyBack is like meetCopy, with a copy that runs, and so tells the others all that they ask. It reports whether they believe it.
+func bringCopyBack(t *testing.T, originalsRestart, longAgo bool) error {
+	s := newStory(strictShape())
+	s.setScene()
+	var copies []*disktest.Memory
+	for _, m := range s.machines {
+		copies = append(copies, m.disk.Clone())
+	}
+	s.do("ask via 0 INCRBY k 1")
+	for range 30 { // the copies' first Joins are then in places that the originals have passed
+		s.requireAnswers(s.machines)
+	}
+	s.runCopies(copies, s.machines[0].process.node.Status().Base+100, true, longAgo)
+	s.do("crash 4")
+	if s.machines[4].disk = copies[4].Clone(); originalsRestart {
+		s.do("kill 0123")
+	}
+	if s.err != nil {
+		t.Fatal(s.err)
+	}
+	s.unobserved = true
+	s.heal(s.machines)
+	s.runForked(2 * time.Second)
+	if s.reached["found its disk stale"] > 0 || slices.ContainsFunc(s.machines[:4], func(m *machine) bool { return !m.ready() }) {
+		return errors.New("the originals have given way to the copy:" + s.describe())
+	}
+	return nil
+}
+
+func TestACopyThatRunsBesideTheOriginalsIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	if err := bringCopyBack(t, true, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMembersIgnoreACopyThatIsOlderThanAllTerms(t *testing.T) {
+	t.Parallel()
+	if err := bringCopyBack(t, false, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReplicasThatStartBesideACopyThatIsOlderThanAllTerms(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A fork can go unnoticed after sixteen changes of coordinator.", func() error { return bringCopyBack(t, true, true) })
 }
