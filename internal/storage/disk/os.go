@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -142,3 +143,7 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// Home returns a number for where a folder that has been opened is kept. It outlasts a
+// reboot, and differs for a copy as far as the system can tell. It is never zero.
+func Home(dir string) uint64 { return xxh3.HashString(describeHome(filepath.Join(dir, lockName))) | 1 }

@@ -8,7 +8,7 @@ import (
 
 func defaultParent() string { return "/dev/shm" }
 
-// bootOf needs no name for the boot, since it accepts only memory. A marker on a disk could be
+// bootOf names only the virtual machine's generation, since it accepts only memory. A marker on a disk could be
 // put back to an older copy together with its folder, and would then vouch for that.
 func bootOf(dir string) (string, error) {
 	var system unix.Statfs_t
@@ -17,6 +17,9 @@ func bootOf(dir string) (string, error) {
 	}
 	if kind := uint32(system.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
 		return "", fmt.Errorf("%s is not in memory: markers need a tmpfs, such as /run or /dev/shm", dir)
+	}
+	if g := Generation(); g != 0 {
+		return fmt.Sprint(g), nil
 	}
 	return "", nil
 }
