@@ -49,3 +49,5 @@ A copy that ran elsewhere *and was vouched for there* needed only two grants, so
 Strict start allows for **one** old disk among those that have rebooted. Two old disks and the two that were away are four, and by the same proof they look like four sound ones. To allow for two, every cold start would need all five, so that a single dead machine and a power cut would need an operator; and three old disks would beat that too. That price has [since been paid](450-two-old-disks-undid-a-debit.md).
 
 **The attack.** Somebody who had not written this ran 3,000 seeds with every start strict (now `make sim-strict`), with three to seven replicas and power cuts around `vouch` and installs. They also ran the fault suite on volumes that lose unsynced writes. Nothing broke. The empty disk, the stale disk and the pile-up got twins under the default.
+
+**Later.** `vouch` [now refuses a copy](451-a-copy-was-vouched-for.md) that it can tell from its original.

@@ -23,3 +23,5 @@ A folder whose first part differs exits with an error, unchanged, once a majorit
 
 **The attack.** That last could [lose acknowledged commands](334-init-on-a-disk-that-the-peers-never-met.md), which is mended. It can still draw new founders into an older
 cluster, which is now a known issue with a test. `init` on a majority breaks no promise: it takes that majority's disks to be emptied first.
+
+**Later.** Founders that were drawn into an older cluster are [now mended](453-founders-were-drawn-into-an-older-cluster.md).

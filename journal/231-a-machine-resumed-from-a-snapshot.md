@@ -13,3 +13,5 @@
 **What is left.** Let D and E be cut off, and C be snapshotted. In one run C is only paused. In the other A, B and C acknowledge a command, and C is resumed from the snapshot. If C now meets only D and E, the runs are the same to all three. They must answer in the first, since a pause is a fault that a majority has to survive, and must not in the second. Only the hypervisor can tell them apart. `TestASnapshotThatNobodyRemembers` shows it, and the README lists it.
 
 **The attack.** The resumed process may propose before it hears a heartbeat, and so catch up with both counts of its forgotten self. That gave wrong answers, which [entry 300](300-a-resumed-machine-outran-its-forgotten-self.md) mends.
+
+**Later.** A replica [now asks the hypervisor](454-the-hypervisor-knows-of-a-snapshot.md), where it can.

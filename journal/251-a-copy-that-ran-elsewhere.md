@@ -14,3 +14,5 @@
 
 **The attack.** A copy did not need the longer history: any that had been started more often made starting replicas give up their disks.
 A second attempt [mended that](335-a-join-has-a-place.md), and narrowed what is still open.
+
+**Later.** [Terms](452-a-history-remembers-its-terms.md) have since mended most of what was left.

@@ -15,3 +15,5 @@ further on and yet lacks a batch that is settled here. Its own lane stays open u
 **What is left.** A closed lane leaves no trace in a state, and to check any earlier base a replica would need a record that grows with
 every election. So commands that came only through replicas which have restarted since are missed. The fork has lost them already, and what goes
 is the chance to salvage them. `TestAForkInALaneThatHasSinceBeenClosed` shows it, and the README lists it.
+
+**Later.** [Terms](452-a-history-remembers-its-terms.md) have since mended most of what was left.

@@ -16,3 +16,5 @@ To remember them all would take room without bound.
 The planted bug is in `identity.patch`.
 
 **The cost.** Up to five bytes in each frame, and 7 to 35 in each cover, within format 6. Speed was not measured.
+
+**Later.** [Terms](452-a-history-remembers-its-terms.md) have since mended most of what was left.

@@ -304,3 +304,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 573: [An urgent byte renewed a try's date](573-an-urgent-byte-renewed-a-trys-date.md)
 - 574: [A failed WATCH left its transaction unguarded](574-a-failed-watch-left-its-transaction-unguarded.md)
 - 490: [A flipped bit was answered from](490-a-flipped-bit-was-answered-from.md)
+- 451: [A copy was vouched for, and its original served too](451-a-copy-was-vouched-for.md)
+- 452: [A history remembers its terms](452-a-history-remembers-its-terms.md)
+- 453: [Founders were drawn into an older cluster](453-founders-were-drawn-into-an-older-cluster.md)
+- 454: [The hypervisor knows of a snapshot](454-the-hypervisor-knows-of-a-snapshot.md)

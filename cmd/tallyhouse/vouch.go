@@ -22,6 +22,7 @@ func vouchCommand() *cobra.Command {
 		Long: `Tells the replicas with these --http addresses that their folders have not been put back
 to older copies. After a reboot they cannot know that, and wait for all the other
 replicas. Your word counts for this boot only. It needs an admin.
+A folder that was copied or moved since it last served is refused.
 
 If one of those folders is an old copy, acknowledged commands may be lost. So start
 the missing replicas instead, if you can.`,

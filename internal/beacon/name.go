@@ -14,7 +14,7 @@ import (
 // A founder's name is incomplete until it applies the first Join, and by then its peers may
 // have stopped believing it. It must not simply take their name, since they may be what is left
 // of an older cluster that was founded from the same state. It takes it from a peer that has
-// never known another disk with its id, or else from a majority that is voting.
+// known its id by this disk, from a majority that has never known its id, or else from a majority that is voting.
 
 // Acquaintance is what the sender of a beacon knows of the receiver.
 type Acquaintance struct {
@@ -51,6 +51,8 @@ type claim struct {
 type claims struct {
 	// kin is the last that may be of this cluster, and foreign the last that cannot.
 	kin, foreign claim
+	// vacant is the last from a process without a usable folder.
+	vacant claim
 }
 
 // Name returns as much as is known of the name of this replica's cluster.
@@ -75,6 +77,15 @@ func (e *Exchange) HearName(now time.Duration, from int, name lineage.Name, voti
 		e.cfg.Log.Error("refusing a peer that belongs to another cluster", "peer", from, "theirs", name, "ours", e.cluster)
 	}
 	c.foreign = claim{name, voting, now}
+}
+
+// HearVacancy notes that a peer has no usable folder.
+func (e *Exchange) HearVacancy(now time.Duration, from int) { e.claims[from].vacant.at = now }
+
+// MostBear reports whether a majority of the ids is heard with a name, or waits to be given one. No other
+// cluster can then be founded at these addresses.
+func (e *Exchange) MostBear(now time.Duration, name lineage.Name) bool {
+	return e.mostClaims(func(c *claims) bool { return c.kin.name == name && e.recent(now, c.kin) || e.recent(now, c.vacant) })
 }
 
 // AmongForeigners reports whether a majority of the ids is heard only from other clusters.

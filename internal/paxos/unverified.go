@@ -32,10 +32,10 @@ func (n *Node) NoteLost(id int, lost bool) { n.self.NoteLost(id, lost) }
 // AwaitsMore reports that this replica is unverified, and has too few others around it to make up for that.
 func (n *Node) AwaitsMore() bool { return n.State().Unverified && !n.majorityWith(anyStatus) }
 
-// Absent returns the replicas that this one needs, and is not in touch with.
+// Absent returns the replicas that this one is not in touch with, unless they have said that they are lost.
 func (n *Node) Absent() (absent rejoin.Set) {
 	for id := range n.cfg.Replicas {
-		absent.Put(id, id != n.cfg.ID && n.self.Needs().Has(id) && !n.peers.connected(id))
+		absent.Put(id, id != n.cfg.ID && !n.self.Lost().Has(id) && !n.peers.connected(id))
 	}
 	return absent
 }

@@ -193,6 +193,9 @@ func (r *Replica) Needs() Set {
 	return Everybody(r.cfg.Replicas) &^ r.lost
 }
 
+// Lost returns the peers whose disks have forgotten something, by their own last word.
+func (r *Replica) Lost() Set { return r.lost }
+
 // NoteLost takes a peer's own word on whether its disk has forgotten something.
 func (r *Replica) NoteLost(id int, lost bool) { r.lost.Put(id, lost) }
 

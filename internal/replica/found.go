@@ -135,7 +135,8 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, fill fu
 	if err := fill(folder); err != nil {
 		return err
 	}
-	return foundAs(lineage.Founded(replicas, origin), folder, id, replicas, f, rand.Uint64(), 64*kib)
+	l := label{format: f, id: id, replicas: replicas, salt: rand.Uint64(), name: lineage.Founded(replicas, origin), home: disk.Home(dir)}
+	return foundAs(l, folder, 64*kib)
 }
 
 // MarkFoundedAt is MarkFounded for a folder of this machine's.

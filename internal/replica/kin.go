@@ -39,6 +39,8 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	}
 	if n.paxos.HearWitness(from, b.You.Witness); n.paxos.Contradicts(b.You.Witness) {
 		n.tellOfCopy(from)
+	}
+	if !n.paxos.Believes(b.You.Witness) {
 		return
 	}
 	n.paxos.NoteLost(from, !b.You.Trusted)
@@ -67,7 +69,13 @@ func (n *Node) considerName(name lineage.Name, known beacon.Acquaintance) {
 	if known.Reserved == 0 && !n.log.vouched {
 		// Another disk may have voted under this id, with replicas that are silent now. This
 		// one would then be as good as an old copy of that, so it counts as after a reboot.
-		n.trace.Print(tracelog.Late)
+		if !n.cameLate {
+			n.trace.Print(tracelog.Late)
+		}
+		// Or the peer is all that is left of an older cluster, and the other founders are about to start.
+		if n.cameLate = true; n.Protocol.StrictStart && !n.beacons.MostBear(n.now, name) {
+			return
+		}
 		n.paxos.Doubt()
 	}
 	n.trace.Print("took its cluster's name from a peer")

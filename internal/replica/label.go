@@ -38,6 +38,8 @@ type label struct {
 	// rooms is what each replica's bounds leave for keys, as last heard. One that is away will
 	// need room for all that it misses, however often the others start meanwhile.
 	rooms rooms
+	// home is the Settings.Home in which the folder was founded or last served, or zero if that is not known.
+	home uint64
 }
 
 // rooms is by replica id.
@@ -55,6 +57,9 @@ func (l label) write(folder disk.Folder) error {
 		w.Uint(uint64(room.MemoryBytes))
 		w.Uint(uint64(room.SnapshotBytes))
 	}
+	if l.home != 0 {
+		w.Fixed(l.home)
+	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
 
@@ -69,9 +74,12 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}}
+	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0}
 	for id := range l.rooms {
 		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
+	}
+	if len(r.Rest()) > 0 {
+		l.home = r.Fixed()
 	}
 	return l, r.End()
 }
@@ -89,6 +97,7 @@ func openLabel(s *Settings) (*keptLabel, error) {
 	}
 	k := &keptLabel{folder: s.Folder, supported: s.Formats, label: l}
 	k.durable.Raise(l.format)
+	k.home.Store(l.home)
 	return k, nil
 }
 
@@ -101,6 +110,9 @@ type keptLabel struct {
 	// newName and newRooms are what the label has yet to be given.
 	newName  atomic.Pointer[lineage.Name]
 	newRooms atomic.Pointer[rooms]
+	// home is what it has or has yet to be given, and moved tells which.
+	home  atomic.Uint64
+	moved atomic.Bool
 
 	mu sync.Mutex
 	// label is what the disk should say, unless it has been removed.
@@ -132,8 +144,18 @@ func (k *keptLabel) rename(name lineage.Name) { k.newName.Store(&name) }
 // noteRooms is like rename.
 func (k *keptLabel) noteRooms(r rooms) { k.newRooms.Store(&r) }
 
+// settleAt is like rename.
+func (k *keptLabel) settleAt(home uint64) {
+	if k.home.Swap(home) != home {
+		k.moved.Store(true)
+	}
+}
+
+// isAt reports that nothing shows the folder to have come from elsewhere.
+func (k *keptLabel) isAt(home uint64) bool { return k.home.Load() == 0 || k.home.Load() == home }
+
 func (k *keptLabel) writeNews() error {
-	if k.newName.Load() == nil && k.newRooms.Load() == nil {
+	if k.newName.Load() == nil && k.newRooms.Load() == nil && !k.moved.Load() {
 		return nil
 	}
 	k.mu.Lock()
@@ -144,6 +166,9 @@ func (k *keptLabel) writeNews() error {
 	}
 	if rooms := k.newRooms.Swap(nil); rooms != nil {
 		k.label.rooms = *rooms
+	}
+	if k.moved.Swap(false) {
+		k.label.home = k.home.Load()
 	}
 	if k.removed || k.label == before {
 		return nil
@@ -215,11 +240,11 @@ func reformat(folder disk.Folder, l label) error {
 // Found formats an empty folder for one of a cluster's first replicas. f is the format
 // of the state that it has been given, or else the oldest that is supported: the first Join decides the cluster's.
 func Found(folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
-	return foundAs(lineage.Founded(replicas, nil), folder, id, replicas, f, salt, logFileBytes)
+	return foundAs(label{format: f, id: id, replicas: replicas, salt: salt, name: lineage.Founded(replicas, nil)}, folder, logFileBytes)
 }
 
-func foundAs(name lineage.Name, folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
-	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: salt})
+func foundAs(l label, folder disk.Folder, logFileBytes int64) error {
+	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: l.salt})
 	if err != nil {
 		return err
 	}
@@ -230,7 +255,7 @@ func foundAs(name lineage.Name, folder disk.Folder, id, replicas int, f format.N
 	if err := log.Write(0, paxos.Founding()); err != nil {
 		return err
 	}
-	return label{format: f, id: id, replicas: replicas, salt: salt, name: name}.write(folder)
+	return l.write(folder)
 }
 
 func checkMembership(id, replicas int) error {

@@ -28,6 +28,8 @@ type life struct {
 	standing standing
 	// draining means that the process is about to stop, and takes no new commands.
 	draining bool
+	// cameLate means that a founder has heard of a cluster from a peer which had never heard of its id.
+	cameLate bool
 	// label is nil while the Node is blank.
 	label *keptLabel
 	// err is why the Node has ended, if it has.

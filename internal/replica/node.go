@@ -43,6 +43,8 @@ type Node struct {
 	choresAt time.Duration
 	// rereadAt is when a blank Node tries its folder again.
 	rereadAt time.Duration
+	// resumed means that it has ended because its machine was resumed from a snapshot.
+	resumed bool
 	// toldOfOldPeer means that a peer in a format which is too old has been logged.
 	toldOfOldPeer bool
 	// toldOfCopy has a bit for each peer whose other history has been logged.
@@ -111,6 +113,7 @@ func (n *Node) Turn() (next time.Duration) {
 	n.now = n.env.Now()
 	next = n.now + n.Protocol.Timeouts.Turn()
 	n.stopAmongForeigners()
+	n.stopIfResumed()
 	switch {
 	case n.standing == blank:
 		n.clients.tend(n.obstacle(), false)
@@ -174,6 +177,10 @@ func (n *Node) work() (next time.Duration) {
 
 // flush sends and logs what the protocol has produced.
 func (n *Node) flush(evenIfNobodyWaits bool) {
+	// A snapshot may be from the middle of a turn, which would end in other batches than it did the first time.
+	if resumed := n.stopIfResumed(); resumed {
+		return
+	}
 	n.room.tellProtocol()
 	n.paxos.Flush()
 	n.log.write(evenIfNobodyWaits)
@@ -195,6 +202,7 @@ func (n *Node) chores() {
 	n.returnLog()
 	if n.paxos.State().Member {
 		n.Handover.joined = true
+		n.label.settleAt(n.Home)
 	}
 }
 

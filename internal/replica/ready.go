@@ -73,10 +73,15 @@ func (r *readiness) obstacle() health.Reason {
 	return health.None
 }
 
+// awaitsMore reports that only more replicas, or an operator's word, can let this one start.
+func (r *readiness) awaitsMore() bool { return r.paxos.AwaitsMore() || r.awaitsName() }
+
+func (r *readiness) awaitsName() bool { return r.cameLate && !r.beacons.Name().Complete() }
+
 // notReady returns why an ordinary write cannot succeed here now, or health.None.
 func (r *readiness) notReady() health.Reason {
 	obstacle := r.obstacle()
-	if obstacle == health.Joining && r.paxos.AwaitsMore() {
+	if obstacle == health.Joining && r.awaitsMore() {
 		return health.Unverified
 	}
 	switch obstacle {

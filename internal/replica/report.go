@@ -80,7 +80,7 @@ func (r *reporter) reportStall() {
 func (r *reporter) reportWait() {
 	const remindEvery = time.Minute
 	switch {
-	case !r.paxos.AwaitsMore():
+	case !r.readiness.awaitsMore():
 		r.remindAt = 0
 	case r.remindAt == 0:
 		r.remindAt = r.now + timeouts.Overdue

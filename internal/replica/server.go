@@ -132,6 +132,7 @@ func Start(c Config) (*Server, error) {
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
 		return nil, err
 	}
+	s.settings.Home = disk.Home(c.Dir)
 	if err := s.openMarker(c); err != nil {
 		s.unlock()
 		return nil, err
@@ -216,8 +217,8 @@ func (c Config) settings() (Settings, error) {
 		},
 		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
-		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{}, Log: cmp.Or(c.Log, slog.Default()),
-		Calendar: &clock.Calendar{Slept: sleep.Total},
+		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
+		Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},
 	}, err
 }
 

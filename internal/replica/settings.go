@@ -23,6 +23,10 @@ type Settings struct {
 	Folder   disk.Folder
 	// Marker remembers how far the Folder has got.
 	Marker marker.Marker
+	// Generation is like marker.Generation. It may be nil.
+	Generation func() uint64
+	// Home stands for where the Folder is kept, as disk.Home does.
+	Home uint64
 	// Formats are those at which this release can run.
 	Formats format.Range
 
@@ -60,6 +64,8 @@ type Handover struct {
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.
 	vouched bool
+	// generation is the machine's when the Marker was last known to be of this life.
+	generation uint64
 	// damage is what was last logged of a folder that cannot be opened.
 	damage string
 	// borrowedLogBytes, unless it is zero, stands in for Bounds.LogBytes, which is ownLogBytes.

@@ -25,6 +25,10 @@ import (
 var errLoneFolderIsOld = errors.New("the folder is older than when a replica last ran on it, and there is no other replica to catch up from; " +
 	"put the newer one back, or accept the loss by starting once with --strict-start=false")
 
+// errCopy refuses a vouch that would let a copy serve with two peers, while its original serves with the other two.
+var errCopy = errors.New("its folder has been copied or moved since it last served, and the original may still take itself for current; " +
+	"start all the other replicas, on empty folders if theirs are lost")
+
 // markAt describes the folder whose log holds all that the protocol has sealed or replayed.
 func (w *logWriter) markAt(end wal.Position) marker.Mark {
 	return marker.Mark{Folder: w.Protocol.Disk, Incarnation: uint64(w.paxos.LastVoted()), LogEnd: end}
@@ -65,6 +69,21 @@ func (w *logWriter) marked(write func() error) func() error {
 	}
 }
 
+// stopIfResumed makes a machine that has been resumed from a snapshot count as rebooted. It reports whether that is so.
+func (n *Node) stopIfResumed() bool {
+	if n.resumed || n.Generation == nil || n.standing == blank {
+		return n.resumed
+	}
+	if generation := n.Generation(); generation != n.Handover.generation {
+		n.resumed, n.Handover.generation, n.Handover.vouched = true, generation, false
+		n.Log.Warn("this machine has been resumed from a snapshot, which counts as a reboot")
+		n.stop(ErrReopen)
+		// It follows any write that is under way, which would set the marker again.
+		n.background(LogWorker, func() error { return n.Marker.Set(marker.Mark{}) }, nil)
+	}
+	return n.resumed
+}
+
 // tellOfVacancy lets peers that have rebooted go on without a blank Node. They would otherwise wait
 // for its disk, while it waited for them to vote.
 func (n *Node) tellOfVacancy() {
@@ -82,19 +101,23 @@ func (n *Node) tellOfVacancy() {
 func (n *Node) hearVacancy(from int, name lineage.Name) {
 	if n.standing != blank && !n.Name().Foreign(name) {
 		n.paxos.NoteLost(from, true)
+		n.beacons.HearVacancy(n.now, from)
 	}
 }
 
 // Vouch takes an operator's word that the folder has not been put back to an older copy. It
 // reports whether that was needed, and then the Node ends, so that the next starts verified.
 func (n *Node) Vouch() (needed bool, err error) {
-	switch {
-	case n.standing == blank || n.err != nil:
+	if n.standing == blank || n.err != nil {
 		return false, ErrLoading
-	case n.paxos.State().Verified:
+	}
+	switch state := n.paxos.State(); {
+	case state.Verified && !n.readiness.awaitsName():
 		return false, nil
-	case !n.paxos.State().Unverified:
+	case !state.Verified && !state.Unverified:
 		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
+	case !n.label.isAt(n.Home):
+		return false, errCopy
 	}
 	n.Log.Warn("an operator has vouched that the folder is not an old copy")
 	n.Handover.vouched = true

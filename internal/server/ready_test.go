@@ -3,6 +3,7 @@ package server_test
 import (
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -96,6 +97,26 @@ func TestAfterARebootABareMajoritySaysWhatItAwaitsAndGoesOnWhenVouchedFor(t *tes
 		t.Fatalf("%v: %s", err, out)
 	}
 	must(t, a.WaitReady(localtest.Context(t)))
+}
+
+func TestACopiedFolderCannotBeVouchedFor(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 3})
+	for _, p := range c.Replicas {
+		must(t, p.Reboot())
+	}
+	moved, other, lost := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	must(t, os.Rename(moved.Dir, moved.Dir+"-original"))
+	must(t, os.CopyFS(moved.Dir, os.DirFS(moved.Dir+"-original")))
+	must(t, moved.Start())
+	must(t, other.Start())
+	eventuallySays(t, moved, "not ready: unverified")
+	if out, err := exec.Command(moved.Binary, "vouch", moved.HTTP).CombinedOutput(); err == nil || !strings.Contains(string(out), "copied or moved") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	must(t, os.RemoveAll(lost.Dir))
+	must(t, lost.Start())
+	must(t, moved.WaitReady(localtest.Context(t)))
 }
 
 func TestABareMajorityCanFoundACluster(t *testing.T) {

@@ -224,26 +224,52 @@ func TestTwoOldDisksAfterAReboot(t *testing.T) {
 	}
 }
 
-// The copy needs only two others once it is vouched for, so the two that were away never hear of it.
+// vouchForACopy moves replica 2's disk to a machine with the given home, where it would need only
+// two others. So the two that were away never hear of it. It reports whether the original then undoes a command.
+func vouchForACopy(t *testing.T, home uint64) error {
+	s := newStory(strictShape())
+	s.machines[2].home = 1
+	s.setScene()
+	s.do("wait 50ms", "kill 234", "shelve 2", "crash 2")
+	s.machines[2].home = home
+	s.do("start 2")
+	if accepted := s.machines[2].vouch(); !accepted {
+		if s.runFor(time.Second); s.machines[2].ready() {
+			t.Fatal("the copy serves all the same")
+		}
+		// An honest move must still have a way on, and must then count as the folder's home.
+		s.do("wipe 34", "start 34", "until ready 2", "ask via 2 INCRBY k 1", "wait 50ms", "crash *", "start 012", "vouch 012", "until ready 2")
+		return s.err
+	}
+	s.do("until ready 2", "until ready 0")
+	return undoesACommand(t, s, func() {
+		s.machines[2].home = 1
+		s.do("unshelve 2 with its marker", "start 2")
+	})
+}
+
 func TestTheOriginalOfACopyThatWasVouchedFor(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A folder whose copy was vouched for on another machine can undo commands.", func() error {
-		s := strictStoryAtRest()
-		s.do("kill 234", "shelve 2", "crash 2", "start 2", "vouch 2", "until ready 2", "until ready 0")
-		return undoesACommand(t, s, func() { s.do("unshelve 2 with its marker", "start 2") })
-	})
+	if err := vouchForACopy(t, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheOriginalOfAPerfectCloneThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A machine whose perfect clone was vouched for can undo commands.", func() error { return vouchForACopy(t, 1) })
 }
 
 // missesAFork has replicas 0 to 2 acknowledge a command that the others lose by an old disk. The logs have
 // moved on when replica 0 returns. It reports whether that gave up its state, the last with the command.
-func missesAFork(t *testing.T, proposer string) error {
+func missesAFork(t *testing.T, proposer string, restarts int) error {
 	s := newStory(plainShape(5))
 	s.setScene()
 	s.do("shelve 2", "kill 34", "ask via "+proposer+" INCRBY k 5", "wait 20ms", "crash 012", "unshelve 2", "start 234")
 	if s.err != nil {
 		t.Fatal(s.err)
 	}
-	for range 2 { // a member would know where its Join is missing, were that near the fork
+	for range restarts { // a member would know where its Join is missing, were that near the fork
 		s.runForked(time.Second)
 		for _, m := range s.some("234") {
 			askForCheckpoint(m)
@@ -268,20 +294,58 @@ func missesAFork(t *testing.T, proposer string) error {
 
 func TestAReplicaKeepsItsStateIfALaterOneLacksItsBatches(t *testing.T) {
 	t.Parallel()
-	if err := missesAFork(t, "0"); err != nil {
+	if err := missesAFork(t, "0", paxos.MaxTerms+1); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAForkInALaneThatHasSinceBeenClosed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A replica that was away during a fork may not notice it.", func() error { return missesAFork(t, "2") })
+	if err := missesAFork(t, "2", 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAForkThatIsOlderThanAllTerms(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A fork can go unnoticed after sixteen changes of coordinator.", func() error { return missesAFork(t, "2", paxos.MaxTerms+1) })
 }
 
 func TestASnapshotThatNobodyRemembers(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A virtual machine that is resumed from an old snapshot can undo commands.", func() error {
+	knownbug.Expect(t, "A virtual machine that is resumed from an old snapshot, and is not told so, can undo commands.", func() error {
 		past, s := strictStoryAtRest(), strictStoryAtRest()
 		return undoesACommand(t, s, func() { s.resume(past.machines[2]) })
 	})
+}
+
+func TestASnapshotThatOnlyTheHypervisorRemembers(t *testing.T) {
+	t.Parallel()
+	past, s := strictStoryAtRest(), strictStoryAtRest()
+	past.machines[2].generation++
+	if err := undoesACommand(t, s, func() { s.resume(past.machines[2]) }); err != nil {
+		t.Fatal(err)
+	}
+	s.heal(s.machines)
+	s.runForked(2 * time.Second)
+	if s.do("ask via 2 GET k"); !strings.Contains(s.out.String(), `GET k via 2: "5"`) {
+		t.Error(s.out.String(), s.describe())
+	}
+}
+
+// That is how some hosts hibernate. Nothing has been forgotten, so nothing may be given up.
+func TestMachinesThatAreAllResumedFromWhereTheyStoppedGoOn(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 5")
+		for _, m := range s.machines {
+			m.generation, m.rebooted = m.generation+1, true
+			m.process.turn()
+		}
+		s.do("until ready 3", "ask via 3 GET k")
+	})
+	if !strings.Contains(s.out.String(), `GET k via 3: "5"`) {
+		t.Error(s.out.String())
+	}
 }

@@ -3,13 +3,12 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 )
 
 // Replicas 2 and 3 never hear of replica 4's first disk, which acknowledges a write with 0 and 1.
@@ -41,25 +40,49 @@ func TestInitOnALostDiskThatThePeersNeverMetLosesNothing(t *testing.T) {
 	}
 }
 
-// To replicas 3 and 4, this is just what a cluster looks like that was founded without waiting for them.
+// To replicas 3 and 4, one that is left of an older cluster looks like one of a cluster that was founded without waiting for them.
 func TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs(t *testing.T) {
-	knownbug.Expect(t, "A new cluster can be drawn into an older one, some of whose replicas were never started.", func() error {
-		w := newWorld(plainShape(5), rand.New(rand.NewPCG(1, 0)), nil)
+	for _, headStart := range []time.Duration{0, time.Second} {
+		w := newWorld(strictShape(), rand.New(rand.NewPCG(1, 0)), nil)
 		w.heal(w.machines[:3])
 		w.requireAnswers(w.machines[:3])
 		older := w.name
 		for _, m := range w.machines[1:] {
 			w.formatForFounder(m)
 		}
+		w.heal([]*machine{w.machines[0], w.machines[3], w.machines[4]})
+		w.runForked(headStart)
 		w.heal(w.machines)
 		w.runForked(time.Second)
 		for _, m := range w.machines[1:] {
-			if m.process != nil && m.process.node.Name() == older {
-				return fmt.Errorf("founder %d is in the older cluster", m.id)
+			if !m.ready() || m.process.node.Name() == older {
+				t.Errorf("founder %d is in the older cluster, or in none:%s", m.id, w.describe())
 			}
 		}
-		return nil
-	})
+	}
+}
+
+// The one replica that is left may also be of their own cluster.
+func TestLateFoundersJoinAMinorityOnAnOperatorsWordOrBesideEmptyDisks(t *testing.T) {
+	for name, goOn := range map[string]func(*world){
+		"vouch": func(w *world) { w.vouchFor(w.machines[3:]) },
+		"empty": func(w *world) { w.machines[1].wipe(); w.machines[2].wipe(); w.heal(w.machines) },
+	} {
+		w := newWorld(strictShape(), rand.New(rand.NewPCG(1, 0)), nil)
+		w.heal(w.machines[:3])
+		w.requireAnswers(w.machines[:3])
+		w.machines[1].kill()
+		w.machines[2].kill()
+		left := []*machine{w.machines[0], w.machines[3], w.machines[4]}
+		w.heal(left)
+		if w.runFor(time.Second); w.machines[3].process.node.NotReady() != health.Unverified {
+			t.Errorf("%s: a late founder does not say what it waits for", name)
+		}
+		goOn(w)
+		if w.requireAnswers(left); w.err != nil {
+			t.Errorf("%s: %v", name, w.err)
+		}
+	}
 }
 
 // No operator helps here, so this fails if a founder that was needed for the founding is taken for a late one.

@@ -32,6 +32,10 @@ type machine struct {
 	process *process
 	// Both its clocks have gained so much by racing, and still do so from racesSince, unless that is zero.
 	gained, racesSince time.Duration
+	// home changes when its disk is copied to another machine. Zero is one that has nothing to tell a copy by.
+	home uint64
+	// generation counts the snapshots from which its hypervisor says that it was resumed.
+	generation uint64
 	// logBytes and maxDiskBytes, if set, override the shape's.
 	logBytes, maxDiskBytes int64
 	// outgrown is why it stopped, if that was for bounds of its own that are too small.
@@ -143,6 +147,7 @@ func (m *machine) start() {
 	if m.disk.Bytes() == 0 {
 		m.spoiled, m.rotten, m.hollow, m.forgetful = false, false, false, true
 	}
+	firstGeneration := m.generation
 	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: replica.NewDecoder(keyed.Key{})}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
@@ -151,11 +156,12 @@ func (m *machine) start() {
 			ExtensionPace: w.pace, StrictStart: w.strictStart,
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
-		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Formats: m.formats(),
+		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Timeout: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
 		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Calendar: &clock.Calendar{}, Log: p.logger(),
-		Tenants: func() *tenant.Set { return w.tenants },
+		Generation: func() uint64 { return m.generation - firstGeneration },
+		Tenants:    func() *tenant.Set { return w.tenants },
 	}
 	m.process, m.refusal = p, nil
 	p.open()
