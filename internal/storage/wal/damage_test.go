@@ -115,6 +115,28 @@ func TestAnOldTailFileHidesNoGroup(t *testing.T) {
 	}
 }
 
+func TestRotBehindAnOldTailFileIsDamage(t *testing.T) {
+	for _, rotten := range []int{1, 2} {
+		for _, offset := range []int64{0, 8, 12, headerBytes + 50} {
+			m := newModel(1, paged)
+			check(m.open())
+			check(m.write(noise(m.rng, 100)))
+			old, file := make([]byte, pageBytes), must(m.disk.Open(tailName))
+			must(file.ReadAt(old, 0))
+			for range 3 {
+				check(m.write(noise(m.rng, 700)))
+			}
+			must(file.WriteAt(old, 0))
+			ring, b, at := must(m.disk.Open(fileName(0))), []byte{0}, int64(m.entries[rotten].at)+offset
+			must(ring.ReadAt(b, at))
+			must(ring.WriteAt([]byte{b[0] ^ 1}, at))
+			if _, got, _, err := replay(m.disk, paged, 0); !errors.Is(err, ErrDamaged) {
+				t.Errorf("with rot at byte %d of group %d, a start finds %d groups of 4, and %v", offset, rotten, len(got), err)
+			}
+		}
+	}
+}
+
 // badSector is a folder in which one sector cannot be read until it is written, as a drive may leave it.
 type badSector struct {
 	disk.Folder

@@ -95,6 +95,9 @@ func (l *Log) settleEnd(from Position) error {
 	l.lastPage = t.page
 	group, err := s.group(t.end)
 	if isTorn(err) {
+		if err := s.requireLast(t.end, err); err != nil {
+			return err
+		}
 		// The seal replaces the header of a torn group. Otherwise a later torn write
 		// of similar bytes could complete it, after we have acted on its absence.
 		return l.endAt(t.end)
@@ -111,8 +114,29 @@ func (l *Log) settleEnd(from Position) error {
 		return err
 	} else if err == nil || err == errChecksum { // Only one group is ever ahead of the tail file, so that is an old one.
 		return l.endAtSeal(s, from)
+	} else if err := s.requireLast(end, err); err != nil {
+		return err
 	}
 	return l.endAt(end)
+}
+
+// requireLast is for a place where the log seems to end, for the reason given. No group is begun
+// before the last is durable. So if one follows, this is no torn write, but rot behind an old tail file.
+func (s *scanner) requireLast(at Position, reason error) error {
+	if reason == errSeal {
+		return nil
+	}
+	ahead := scanner{files: s.files, secret: s.secret, limit: s.limit, aheadBytes: readAheadBytes}
+	for next := at; ; {
+		var found bool
+		// What cannot be read may be the torn write itself.
+		if next, found, _ = ahead.findMark(next + headerBytes); !found {
+			return nil
+		}
+		if _, err := ahead.group(next); err == nil {
+			return fmt.Errorf("the log has %v at position %d, and a later group at %d: %w", reason, at, next, ErrDamaged)
+		}
+	}
 }
 
 // isTorn reports whether err, met after the last durable group, can be the work of a power cut.
