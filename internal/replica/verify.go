@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
 
 // This file tells a restart from a rollback, with the help of a marker (see package marker).
@@ -76,6 +77,7 @@ func (n *Node) stopIfResumed() bool {
 	}
 	if generation := n.Generation(); generation != n.Handover.generation {
 		n.resumed, n.Handover.generation, n.Handover.vouched = true, generation, false
+		n.trace.Print(tracelog.NewGeneration)
 		n.Log.Warn("this machine has been resumed from a snapshot, which counts as a reboot")
 		n.stop(ErrReopen)
 		// It follows any write that is under way, which would set the marker again.

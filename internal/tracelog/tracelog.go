@@ -32,6 +32,8 @@ const (
 	Drafted = "drafted a commit"
 	// Late says that a founder has found its cluster founded without it, and doubts its disk.
 	Late = "came late to the founding"
+	// NewGeneration says that the hypervisor has resumed the machine from a snapshot.
+	NewGeneration = "was told of a snapshot"
 )
 
 // Log writes lines at Level. The zero Log writes nothing.

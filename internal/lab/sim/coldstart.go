@@ -122,6 +122,14 @@ func (s *storm) temptOldDisks(side []int, old ...*machine) {
 	})
 }
 
+// hibernate resumes a machine from a snapshot of this very moment, and its hypervisor says so.
+func (s *storm) hibernate(m *machine) {
+	if m.process != nil && s.mayStop() {
+		s.reach("was resumed where it had stopped")
+		m.generation++
+	}
+}
+
 // loseMarker is what a reboot does besides losing writes.
 func (m *machine) loseMarker() { m.marker, m.rebooted = marker.Memory{}, true }
 

@@ -53,7 +53,7 @@ func (s *storm) rageWith(faults []func(*storm, *machine), d time.Duration) {
 	// Only a strict start promises to survive these. They are drawn apart from
 	// rollBack, which takes two strikes and would hardly ever get both.
 	if s.strictStart && s.chance(0.2) {
-		drawn = append(drawn, pick(s.rand, unseenRollbacks...))
+		drawn = append(drawn, pick(s.rand, unseenRollbacks...), (*storm).hibernate)
 	}
 	gap := pick(s.rand, 20*ms, 60*ms, 200*ms)
 	s.copies, s.wildClock = make([]*disktest.Memory, s.replicas), s.rand.IntN(s.replicas)

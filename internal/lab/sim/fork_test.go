@@ -340,7 +340,7 @@ func TestMachinesThatAreAllResumedFromWhereTheyStoppedGoOn(t *testing.T) {
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 5")
 		for _, m := range s.machines {
-			m.generation, m.rebooted = m.generation+1, true
+			m.generation++
 			m.process.turn()
 		}
 		s.do("until ready 3", "ask via 3 GET k")

@@ -56,7 +56,7 @@ func (p *process) observe(message string, values []any) {
 		p.observer.merged(values[0].(uint64), values[1].(uint64))
 	case tracelog.Drafted:
 		p.observer.drafted(values[0].(command.Command), values[1].(command.Command))
-	case tracelog.Late:
+	case tracelog.Late, tracelog.NewGeneration:
 		p.rebooted = true
 		p.reach(message)
 	default:
