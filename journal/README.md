@@ -308,3 +308,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 452: [A history remembers its terms](452-a-history-remembers-its-terms.md)
 - 453: [Founders were drawn into an older cluster](453-founders-were-drawn-into-an-older-cluster.md)
 - 454: [The hypervisor knows of a snapshot](454-the-hypervisor-knows-of-a-snapshot.md)
+- 455: [Rot behind an old tail file](455-rot-behind-an-old-tail-file.md)
+- 456: [A lone replica closed its deleted files](456-a-lone-replica-closed-its-deleted-files.md)

@@ -230,9 +230,25 @@ func (n *Node) retire() {
 	n.background(StateWorker, n.label.retire, nil)
 }
 
+// putBackDeleted is a lone replica's last chance at files that were deleted under it: they end when
+// they are closed, and no peer has their contents.
+func (n *Node) putBackDeleted() {
+	if n.Protocol.Replicas > 1 || n.diskFailed.Load() || n.err != ErrReopen && n.err != errClosed {
+		return
+	}
+	err := errors.Join(n.log.wal.PutBack(), n.saved.store.PutBack())
+	if err == nil {
+		_, err = n.label.repair()
+	}
+	if err != nil {
+		n.Log.Error("files were deleted from the folder, and cannot be made again", "cause", err)
+	}
+}
+
 // Close frees a Node that is Idle.
 func (n *Node) Close() {
 	if n.standing != blank {
+		n.putBackDeleted()
 		n.log.wal.Close()
 		n.saved.store.Close()
 		n.executor.Close()

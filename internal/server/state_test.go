@@ -111,6 +111,28 @@ func wantFiles(t *testing.T, dir string, files map[string]string) {
 	}
 }
 
+func TestALoneReplicaOutlivesTheDeletionOfItsFiles(t *testing.T) {
+	t.Parallel()
+	p := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: append([]string{"--scrub-every=1h"}, smallBounds...)}).Replicas[0]
+	ctx, c := localtest.Context(t), connect(t, p)
+	must(t, c.Set(ctx, "saved", "a", 0).Err())
+	must(t, p.Checkpoint(ctx))
+	must(t, c.Set(ctx, "logged", "b", 0).Err())
+	entries, err := os.ReadDir(p.Dir)
+	must(t, err)
+	for _, entry := range entries {
+		if name := entry.Name(); name != "log-draft" && !strings.HasSuffix(name, ".new") { // those may be about to be renamed
+			must(t, os.RemoveAll(filepath.Join(p.Dir, name)))
+		}
+	}
+	must(t, p.Stop())
+	must(t, p.Start())
+	must(t, p.WaitReady(ctx))
+	if c = connect(t, p); c.Get(ctx, "saved").Val()+c.Get(ctx, "logged").Val() != "ab" {
+		t.Error("keys are gone")
+	}
+}
+
 func TestSomebodyElsesFolderIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
 	p := startCluster(t, 3, 0).Replicas[0]

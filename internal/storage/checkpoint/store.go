@@ -148,6 +148,14 @@ func (s *Store) Trim() error {
 	return s.commit(func(*View) {})
 }
 
+// PutBack makes those of its files again that have been deleted. The store must be at rest, and is closed next.
+func (s *Store) PutBack() error {
+	if err := disk.PutBack(s.folder, dataName, s.file); err != nil || !s.saved || !disk.IsMissing(s.folder, catalogName) {
+		return err
+	}
+	return disk.WriteAtomic(s.folder, catalogName, s.View().encode())
+}
+
 // Close closes the state file. There is nothing to flush.
 func (s *Store) Close() error { return s.file.Close() }
 

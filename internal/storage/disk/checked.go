@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/zeebo/xxh3"
 )
@@ -120,4 +121,34 @@ func RemoveAll(f Folder, unwanted func(name string) bool) error {
 		}
 	}
 	return f.Sync()
+}
+
+// IsMissing reports that no file has the name.
+func IsMissing(f Folder, name string) bool {
+	file, err := f.Open(name)
+	if err == nil {
+		file.Close()
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// PutBack makes a file again that was deleted while it was open, if it was. Nothing may write to it
+// meanwhile, or afterwards. An interruption leaves a damaged file, which is no worse than none.
+func PutBack(f Folder, name string, open File) error {
+	if !IsMissing(f, name) {
+		return nil
+	}
+	size, err := open.Size()
+	if err != nil {
+		return err
+	}
+	file, err := f.Create(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(open, 0, size)); err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), f.Sync())
 }

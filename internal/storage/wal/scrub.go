@@ -81,3 +81,18 @@ func (l *Log) checkGroups(from, end Position) error {
 	}
 	return nil
 }
+
+// PutBack makes those of its files again that have been deleted. The log must be at rest, and is closed next.
+func (l *Log) PutBack() (err error) {
+	files, _ := l.view()
+	for _, f := range files {
+		err = errors.Join(err, disk.PutBack(l.folder, fileName(f.start), f.File))
+	}
+	if l.tailFile != nil {
+		err = errors.Join(err, disk.PutBack(l.folder, tailName, l.tailFile))
+	}
+	if l.hasSecretFile && disk.IsMissing(l.folder, secretName) {
+		err = errors.Join(err, disk.WriteAtomic(l.folder, secretName, l.secret.encode()))
+	}
+	return err
+}
