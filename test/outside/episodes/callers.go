@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
@@ -126,6 +125,7 @@ return 0`
 }
 
 // noCoordinator freezes the coordinator where nobody will replace it for seconds. Additions must go on.
+// It takes several tries, since the cluster now and then orders a barrier, with which no command commutes.
 func noCoordinator(s *Stage) {
 	s.killAll()
 	defer s.killAll() // to be rid of the flag
@@ -137,20 +137,28 @@ func noCoordinator(s *Stage) {
 		return
 	}
 	s.load.Lull(true)
+	for range 5 {
+		if s.addsWithoutCoordinator(key) {
+			s.ledger.Of(41).Held()
+			return
+		}
+		s.ledger.Count("freezes of the coordinator that held up additions", 1)
+	}
+	s.ledger.Of(41).Expect(false, "in five tries, additions always waited for a frozen coordinator")
+}
+
+func (s *Stage) addsWithoutCoordinator(key string) bool {
 	time.Sleep(time.Second)
-	if !s.putCoordinatorFirst() {
-		return
+	if !cluster.Eventually(s.Patience, s.putCoordinatorFirst) {
+		return false
 	}
 	s.Freeze(s.r[0])
-	var acknowledged atomic.Int64
-	load.InParallel(4, 4, func(i int) {
-		if s.RESP(s.r[1+i]).Within(2*time.Second).Ask("TH.ADD", key, "1") == "OK" {
-			acknowledged.Add(1)
-		}
-	})
-	if !slices.ContainsFunc(s.r[1:], func(id int) bool { return s.Info(id)["coordinator"] == "1" }) {
-		s.ledger.Of(41).Expect(acknowledged.Load() == 4, "with the coordinator frozen, %d of 4 additions were answered", acknowledged.Load())
-	}
+	defer s.Thaw(s.r[0])
+	others := s.r[1:]
+	replies := make([]string, len(others))
+	load.InParallel(len(others), len(others), func(i int) { replies[i] = s.RESP(others[i]).Within(time.Second).Ask("TH.ADD", key, "1") })
+	replaced := slices.ContainsFunc(others, func(id int) bool { return s.Info(id)["coordinator"] == "1" })
+	return !replaced && !slices.ContainsFunc(replies, talk.IsError)
 }
 
 var roomLine = regexp.MustCompile(`room_for_keys_of_32_bytes=(\d+)`)

@@ -9,7 +9,7 @@ import (
 
 var crashes = []Episode{
 	{"kill", kill}, {"kill-three", killThree}, {"kill-all", killAll}, {"kill-edge", killEdge},
-	{"reboot", reboot}, {"reboot-all", rebootAll}, {"reboot-all-and-vouch", rebootAllAndVouch},
+	{"reboot", reboot}, {"reboot-all", rebootAll}, {"reboot-all-and-lose-one", rebootAllAndLoseOne}, {"reboot-all-and-vouch", rebootAllAndVouch},
 	{"long-absence", longAbsence}, {"rolling-restart", rollingRestart},
 	{"freeze", freeze}, {"freeze-any", freezeAny}, {"stutter", stutter},
 	{"crash-loop", crashLoop}, {"crash-loop-cut-off", crashLoopCutOff}, {"crash-loop-needed", crashLoopNeeded},
@@ -56,11 +56,16 @@ func reboot(s *Stage) {
 }
 
 func rebootAll(s *Stage) {
-	w := s.witness(replicas, 1)
+	w := s.witness(replicas, 1, 97)
+	s.Reboot(replicas...)
+	s.Wipe(s.r[:s.dice.IntN(3)]...)
+	w.mustSurvive()
+}
+
+func rebootAllAndLoseOne(s *Stage) {
 	s.Reboot(replicas...)
 	s.Start(s.r[:4]...)
 	s.mustServe(4, s.aWhile(), s.r[:4]...)
-	w.mustSurvive()
 }
 
 func rebootAllAndVouch(s *Stage) {

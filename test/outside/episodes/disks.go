@@ -112,7 +112,7 @@ func (f forgetting) play(s *Stage) {
 // rollBack is a forgetting by old copies, which are put back after something has stopped the replicas.
 func (s *Stage) rollBack(forgetful []int, stop func()) {
 	forgetting{
-		forgetful: forgetful, promises: []int{1, 3},
+		forgetful: forgetful, promises: []int{1, 3, 97},
 		before: func() { s.snapshot(forgetful...) },
 		forget: func(witness) {
 			stop()

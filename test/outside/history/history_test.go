@@ -74,7 +74,7 @@ var plantedReplies = []struct {
 	{"an id for another command", "0-1 TH.ONCE i 9000 INCRBY a 1 => 1\n 2-3 TH.ONCE i 9000 INCRBY a 2 => ?", "-ERR", "1", 0},
 	{
 		"a change that WATCH misses", "0-1 watch a => OK\n 2-3 SET a 1 => OK\n 4-5 DEL a => 1\n 6-7 watched SET a 2 => ?",
-		"nil", "[ OK ]", 0,
+		"nil", "[ OK ]", 12,
 	},
 	{"a failed script's lost write", "0-1 failing-script SET a 1 => -MINE\n 2-3 GET a => ?", "1", "nil", 0},
 	{"a list out of order", "0-1 script RPUSH a 1 ; RPUSH a 2 => [ 1 2 ]\n 2-3 LPOP a => ?", "1", "2", 0},

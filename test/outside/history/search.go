@@ -36,6 +36,7 @@ func Judge(requests []*Request, tolerance time.Duration) Finding {
 		excuse   string
 		promises []int
 	}{
+		{rules{tolerance: tolerance, watchMayMiss: true}, "WATCH may miss a change", []int{12}},
 		{rules{tolerance: tolerance, ignoreBackups: true}, "a backup may be of no single moment", []int{65, 67}},
 		{rules{tolerance: tolerance, ignorePipelines: true}, "a pipeline may run in any order", []int{16}},
 		{rules{tolerance: tolerance, refusedMayRun: true}, "a refused command may run", []int{27}},
@@ -49,8 +50,8 @@ func Judge(requests []*Request, tolerance time.Duration) Finding {
 }
 
 type rules struct {
-	tolerance                                     time.Duration
-	ignoreBackups, ignorePipelines, refusedMayRun bool
+	tolerance                                                   time.Duration
+	ignoreBackups, ignorePipelines, refusedMayRun, watchMayMiss bool
 }
 
 const (
@@ -72,7 +73,7 @@ func (ru rules) outcomes(s state, r *Request) []state {
 	if r.Outcome != Answered {
 		at.to = never
 	}
-	return slices.DeleteFunc(s.aged(r.Keys, at), func(next state) bool { return !moment{next, at}.apply(r) })
+	return slices.DeleteFunc(s.aged(r.Keys, at), func(next state) bool { return !moment{next, at}.apply(r, ru.watchMayMiss) })
 }
 
 func (ru rules) explainsInTurn(s state, requests []*Request) bool {

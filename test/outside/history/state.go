@@ -128,7 +128,7 @@ func (m moment) after(ms string) span {
 }
 
 // apply changes the state as the request does, and says whether the recorded reply is the model's.
-func (m moment) apply(r *Request) bool {
+func (m moment) apply(r *Request, watchMayMiss bool) bool {
 	if r.WatchID != 0 {
 		name, now := r.Keys[0]+"?"+strconv.Itoa(r.WatchID), entry{kind: "watch", value: m.appearance(r.Keys[0])}
 		if r.Form == Watch {
@@ -140,7 +140,7 @@ func (m moment) apply(r *Request) bool {
 		if r.Reply == "nil" {
 			return true // EXEC may decline needlessly
 		}
-		if then != now {
+		if then != now && !watchMayMiss {
 			return false
 		}
 	}
