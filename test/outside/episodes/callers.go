@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
@@ -20,6 +21,7 @@ var callers = []Episode{
 	{"ids-stranded-in-a-replica", idsStrandedInAReplica}, {"ids-stranded-on-the-way", idsStrandedOnTheWay},
 	{"storm", storm}, {"loaders", loaders}, {"unread-replies", unreadReplies}, {"time-walk", timeWalk},
 	{"no-coordinator", noCoordinator}, {"fill-a-new-store", fillANewStore}, {"flush-a-database", flushADatabase},
+	{"purge-holds", purgeHolds}, {"deadlines-in-an-outage", deadlinesInAnOutage}, {"stop-with-work-in-hand", stopWithWorkInHand},
 }
 
 func idsStrandedInAReplica(s *Stage) {
@@ -218,4 +220,83 @@ func flushADatabase(s *Stage) {
 		left := in(everybody, "EXISTS "+strings.Join(keys, " "))
 		s.ledger.Of(25).Expect(left == "0", "FLUSHDB left %s of %d keys", left, len(keys))
 	}
+}
+
+func purgeHolds(s *Stage) {
+	key := s.load.Key("purged")
+	if s.load.Insist(everybody, "SET", key, "100", "NX", "EX", "3600") != "OK" {
+		return
+	}
+	for i := range 20 {
+		s.load.Insist(everybody, "TH.ONCE", fmt.Sprint(key, "-", i), "60000", "TH.RESERVE", key, fmt.Sprint("h", i), "1", "60000")
+	}
+	s.Kill(s.minority()...)
+	s.mustServe(35, time.Second, s.majority()...) // so that whichever is asked has the holds
+	for cursor := "0"; ; {
+		page := strings.Fields(s.load.Insist(edges, "TH.PURGE", "HOLDS", key, cursor))
+		if !s.ledger.Of(25).Expect(len(page) == 4, "TH.PURGE says %v", page) {
+			return
+		}
+		if cursor = page[1]; cursor == "0" {
+			break
+		}
+	}
+	left := s.load.Insist(edges, "GET", key)
+	s.ledger.Of(19, 25).Expect(left == "100", "after a purge of its holds, a budget of 100 has %s", left)
+}
+
+// deadlinesInAnOutage names deadlines to processes that can do nothing. Whatever they refuse, they must
+// refuse in time and never run. What they have sent on may take longer, and must then end as UNKNOWN.
+func deadlinesInAnOutage(s *Stage) {
+	const deadline = 300 * time.Millisecond
+	key, left := s.load.Key("hurried"), slices.Concat(s.r[3:], edges)
+	if s.load.Insist(everybody, "SET", key, "0", "NX", "EX", "3600") != "OK" {
+		return
+	}
+	s.Kill(s.r[:3]...)
+	time.Sleep(2 * time.Second)
+	var mayRun atomic.Int64
+	load.InParallel(len(left), 5*len(left), func(i int) {
+		conn := s.RESP(left[i%len(left)]).Dial()
+		defer conn.Close()
+		conn.Do("TH.DEADLINE", fmt.Sprint(deadline.Milliseconds()))
+		sent := ledger.Now()
+		reply := conn.Do("INCR", key)
+		if took := ledger.Now() - sent; history.OutcomeOf(reply) != history.Refused {
+			mayRun.Add(1)
+		} else if s.load.Timed {
+			s.ledger.Of(58).Expect(took < deadline+s.load.Tolerance, "process %d took %v to say %s", conn.Process, took, conn.Text)
+		}
+	})
+	s.Heal()
+	ran := s.load.Insist(everybody, "GET", key)
+	s.ledger.Of(27, 58).Expect(history.IsInt(ran) && history.Int(ran) <= int(mayRun.Load()), "%s commands ran, and all but %d were refused", ran, mayRun.Load())
+}
+
+// stopWithWorkInHand stops a process under a stream of additions. What it did not answer, it must not have read.
+func stopWithWorkInHand(s *Stage) {
+	id, key := s.some(1)[0], s.load.Key("drained")
+	if s.load.Insist(everybody, "SET", key, "0", "NX", "EX", "3600") != "OK" {
+		return
+	}
+	var acknowledged, inDoubt atomic.Int64
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			for conn := s.RESP(id).Dial(); !conn.Broken(); {
+				switch reply := conn.Do("TH.ADD", key, "1"); reply {
+				case "OK":
+					acknowledged.Add(1)
+				case "-UNKNOWN":
+					inDoubt.Add(1)
+				}
+			}
+		})
+	}
+	time.Sleep(200*time.Millisecond + s.aWhile()/4)
+	s.ledger.Of(43).Expect(s.Stop(id), "process %d did not stop cleanly", id)
+	callers.Wait()
+	s.Heal()
+	ran := history.Int(s.load.Insist(everybody, "GET", key))
+	s.ledger.Of(43).Expect(ran <= int(acknowledged.Load()+inDoubt.Load()), "process %d ran %d additions, and answered %d", id, ran, acknowledged.Load()+inDoubt.Load())
 }

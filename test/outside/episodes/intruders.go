@@ -18,7 +18,7 @@ import (
 // These episodes need users, tenants and TLS.
 var intruders = []Episode{
 	{"impostor", impostor}, {"flood-of-strangers", floodOfStrangers}, {"user-comes-and-goes", userComesAndGoes},
-	{"greedy-tenant", greedyTenant}, {"counted-tenant", countedTenant},
+	{"greedy-tenant", greedyTenant}, {"counted-tenant", countedTenant}, {"forged-audit-line", forgedAuditLine},
 }
 
 // impostor starts a replica with a certificate that is not a replica's, where its vote would complete a majority.
@@ -186,4 +186,23 @@ func countedTenant(s *Stage) {
 		return counted >= least
 	})
 	s.ledger.Of(76).Expect(least <= counted && counted <= most, "the metrics count %d verdicts, for %d to %d requests", counted, least, most)
+}
+
+var forgedLine = regexp.MustCompile(`(?m)^time=forged|^[^"\n]*user=forged`)
+
+// forgedAuditLine puts the makings of a line in all that a client names, and its secret where a name belongs.
+func forgedAuditLine(s *Stage) {
+	for _, id := range everybody {
+		conn := s.As(cluster.Rival, s.RESP(id)).Dial()
+		defer conn.Close()
+		for _, forgery := range []string{"x\ntime=forged level=INFO msg=audit event=admin", "x\"\r\ntime=forged", "x user=forged"} {
+			conn.Pipeline([]string{"CLIENT", "SETNAME", forgery}, []string{"GET", forgery}, []string{"AUTH", forgery, forgery})
+		}
+		conn.Pipeline([]string{"AUTH", conn.Secret, conn.User}, []string{"AUTH", conn.Secret})
+	}
+	time.Sleep(time.Second)
+	for _, id := range everybody {
+		line := forgedLine.Find(s.Log(id))
+		s.ledger.Of(86).Expect(line == nil, "a client made process %d log: %s", id, line)
+	}
 }

@@ -3,6 +3,8 @@ package episodes
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
@@ -13,7 +15,7 @@ import (
 var mistakes = []Episode{
 	{"init-again", initAgain}, {"init-again-where-needed", initAgainWhereNeeded},
 	{"restore-on-one", restoreOnOne}, {"restore-a-longer-history", restoreALongerHistory},
-	{"edge-to-a-stranger", edgeToAStranger}, {"serve-a-wrong-folder", serveAWrongFolder},
+	{"edge-to-a-stranger", edgeToAStranger}, {"serve-a-wrong-folder", serveAWrongFolder}, {"serve-in-the-open", serveInTheOpen},
 }
 
 // stranger is the one replica of a cluster that was restored from a backup of ours.
@@ -139,5 +141,27 @@ func serveAWrongFolder(s *Stage) {
 	for _, name := range names {
 		text, err := os.ReadFile(filepath.Join(s.Data(victim), name))
 		s.ledger.Of(70).Expect(string(text) == name, "serve has changed somebody's file %s (%v)", name, err)
+	}
+}
+
+// serveInTheOpen gives one port at a time an address that others could reach, without what would protect it.
+// The address is kept for examples, and no machine has it, so nothing opens even if the store tries.
+func serveInTheOpen(s *Stage) {
+	const open = "192.0.2.1:7379"
+	peers := strings.Join([]string{s.PeerAddress(stranger), s.PeerAddress(stranger + 1), s.PeerAddress(stranger + 2)}, ",")
+	serve := []string{"serve", "--id=0", "--peers=" + peers, "--data=" + s.Data(stranger)}
+	edge := []string{"edge", "--replicas=" + s.RESP(stranger+1).Address}
+	closed := []string{"--listen=" + s.RESP(stranger).Address, "--http=" + s.HTTP(stranger).Address, "--tls-ca="}
+	defer s.Wipe(stranger)
+	for _, args := range [][]string{
+		slices.Concat(serve, closed, []string{"--listen=" + open}),
+		slices.Concat(serve, closed, []string{"--http=" + open}),
+		slices.Concat(serve, closed, []string{"--peer-listen=" + open}),
+		slices.Concat(edge, closed, []string{"--listen=" + open}),
+		slices.Concat(edge, closed, []string{"--http=" + open}),
+		slices.Concat(edge, closed, []string{"--grpc=" + open, "--rules=" + s.Path("rules")}),
+	} {
+		out, err := s.Tool(args...)
+		s.ledger.Of(83).Expect(err != nil && strings.Contains(out, "--insecure"), "%v says: %s", args, out)
 	}
 }
