@@ -9,3 +9,5 @@
 **The test.** `admit.TestACrowdThatGathersAtAQuietProcessIsNoStorm`. `TestLimiters` then passed 14 runs of 14.
 
 **The cost.** A storm of slow commands, such as long scripts, is first noticed later: once 1,024 of them are in excess at an edge, or 512 at a replica, or commands wait for credit. That delay was not measured.
+
+**The attack.** Somebody else let crowds of 64 to 3,000 callers ask a quiet edge and a quiet replica, at once and over 20 ms, by a window and by a script. None got an error, and exactly the limit was admitted.

@@ -9,3 +9,5 @@
 **The test.** `admin.TestABackupThatIsCutShortSendsAllThatItHas`.
 
 **The cost.** None.
+
+**The attack.** Somebody else took 30 backups from a store at the least bounds under heavy writes, half of them with one address only. All were whole.

@@ -15,3 +15,5 @@
 **The tests.** `quota.TestATenantThatCrowdsAChunkHurtsOnlyItself`, `TestAFullChunkStillRepeatsItsIDs` and `TestChunksAreLimitedByTheSmallestReplica`.
 
 **The cost.** One walk through a chunk when it is first found crowded, which holds up the executor; not measured. Renewals may make a chunk an eighth larger.
+
+**The attack.** Somebody else compared the tenants' parts of a crowded chunk with a fresh count, after each of 8,000 random writes, sweeps, changes of tenants and changes of room. They always agreed.

@@ -9,3 +9,6 @@
 **The test.** `backup.TestSalvageWritesNothingToTheFolder`. No read-only mount was tried.
 
 **The cost.** None.
+
+**The attack.** Somebody else salvaged a folder that had been killed under load, whole and with each of its files missing in turn, and traced the system calls.
+Nothing there was opened for writing. Each result had every acknowledged write, or said that it lacked the newest, or was an error.

@@ -13,3 +13,6 @@ refuse, it does. Otherwise the error stands.
 **The test.** The story `envoy/testdata/full_store`, and `envoy.TestADebtThatCanGrowNoFurtherStillRefuses`.
 
 **The cost.** One more trip for such a call, and an allocation or two for every call. Not measured.
+
+**The attack.** Somebody else sent 4,000 random calls to a full store and 4,000 to a full share, with 16 kinds of rule. No ban, empty budget or spent limit let one through.
+They found [575](575-a-refused-request-drained-a-budget.md).

@@ -10,3 +10,5 @@ never finished could keep five values of up to 26 KiB each. A stranger pays for 
 **The test.** `rpc.TestABlockOfHeadersKeepsLittle`.
 
 **The cost.** None.
+
+**The attack.** Somebody else left 3,000 strangers' blocks of headers unfinished, in four shapes of about 30 KiB. The edge grew by 86 MiB, and went on answering.

@@ -10,3 +10,5 @@ at the least bound, and by 5 MiB at 1 GiB. No process was seen to do so.
 **The test.** `replica.TestTheReserveForLongRepliesIsInsideTheBound`.
 
 **The cost.** Up to 2% of the keys' memory at bounds of 1 GiB or less. None at the default.
+
+**The attack.** Somebody else left long replies unread on 339 connections to a full store at the least bounds. The replica peaked at 109 MiB of 160.

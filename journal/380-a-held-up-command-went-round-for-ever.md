@@ -9,3 +9,5 @@
 **The test.** `session.TestADeepPipelineHearsAtOnceThatACommandWasHeldUp`, in which the command was sent 526 times in a minute and never answered. The real loader now gets all its replies, 7,490 of them that `TRYAGAIN`.
 
 **The cost.** None.
+
+**The attack.** Somebody else sent deep pipelines with ids through pauses and cuts of up to 6 s. Over 400 tries were refused as held up, none of those had run, and no connection waited for 40 s.

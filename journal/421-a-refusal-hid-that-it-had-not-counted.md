@@ -18,3 +18,5 @@ throw away the reply to a report of usage, so such a check now also has the outc
 `envoy.TestHitsThatWereNotCountedShowAsAnError` requires. A rule in shadow mode still says nothing in its reply.
 
 **The cost.** One more field in such a reply.
+
+**A second attack.** Somebody else ran the calls of [360](360-a-full-store-lifted-bans.md)'s attack, and saw `uncounted` beside both verdicts.

@@ -310,3 +310,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 454: [The hypervisor knows of a snapshot](454-the-hypervisor-knows-of-a-snapshot.md)
 - 455: [Rot behind an old tail file](455-rot-behind-an-old-tail-file.md)
 - 456: [A lone replica closed its deleted files](456-a-lone-replica-closed-its-deleted-files.md)
+- 575: [A refused request drained a budget](575-a-refused-request-drained-a-budget.md)

@@ -42,7 +42,7 @@ func (c *charging) start() {
 				c.done(err)
 				return
 			}
-			c.finish()
+			c.probe(func() { c.done(nil) })
 		})
 		return
 	}
@@ -55,16 +55,19 @@ func (c *charging) start() {
 		return
 	}
 	// Something outside the TH.ALL can refuse the request, so it goes first.
-	c.run(round{apart: all.apart}, func() {
-		wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
-		for _, one := range all.together {
-			if one.waitsForOthers() && wasRefused {
-				one.hits = 0
-			}
-			one.looking = one.waitsForOthers() && inDoubt
+	c.run(round{apart: all.apart}, func() { c.probe(func() { c.runTogether(all) }) })
+}
+
+// runTogether follows the checks that stand apart, and charges only as their verdicts allow.
+func (c *charging) runTogether(all round) {
+	wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
+	for _, one := range all.together {
+		if one.waitsForOthers() && wasRefused {
+			one.hits = 0
 		}
-		c.run(round{together: all.together}, func() { c.salvage(all.together) })
-	})
+		one.looking = one.waitsForOthers() && inDoubt
+	}
+	c.run(round{together: all.together}, func() { c.salvage(all.together) })
 }
 
 // run goes on to next. Should the user have lost a right since the first round, that
@@ -112,7 +115,7 @@ func (c *charging) blame(checks []*check) {
 func (c *charging) salvage(checks []*check) {
 	failure := checks[0].err
 	if len(checks) == 1 || !lasts(failure) {
-		c.finish()
+		c.done(nil)
 		return
 	}
 	for _, one := range checks {
@@ -127,13 +130,13 @@ func (c *charging) salvage(checks []*check) {
 				}
 			}
 		}
-		c.finish()
+		c.done(nil)
 	})
 }
 
-// finish makes sure of room for the limits that were only looked at, and whose usage will be
+// probe makes sure of room for the limits that were only looked at, and whose usage will be
 // reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
-func (c *charging) finish() {
+func (c *charging) probe(next func()) {
 	var untouched []*check
 	var probes []command.Command
 	for _, one := range c.checks {
@@ -142,16 +145,17 @@ func (c *charging) finish() {
 		}
 	}
 	if len(probes) == 0 || refused(c.checks) {
-		c.done(nil)
+		next()
 		return
 	}
 	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
+		c.caller = c.caller.FromNow()
 		for i, reply := range replies {
 			if err := ask.Failure(reply); lasts(err) {
 				untouched[i].err, untouched[i].crowdedOut = err, true
 			}
 		}
-		c.done(nil)
+		next()
 	})
 }
 
@@ -199,7 +203,9 @@ func plan(checks []*check) (r round) {
 
 // fitsInAll reports whether the check refuses the request exactly when it
 // would refuse a TH.ALL.
-func (c *check) fitsInAll() bool { return c.binding() && !c.Rule.Quota && !c.looksAtBudget() }
+func (c *check) fitsInAll() bool {
+	return c.binding() && !c.Rule.Quota && !c.looksAtBudget() && !c.looksAheadOfReport()
+}
 
 // waitsForOthers reports whether the check is charged only if all have room.
 func (c *check) waitsForOthers() bool {

@@ -143,11 +143,14 @@ func (c *check) op() command.Op {
 	return op
 }
 
-// awaitsFirstReport reports whether the check has looked at a rate limit that
-// takes reports of usage, and that may have no key yet.
+// looksAheadOfReport reports whether the check only looks, at a rate limit that takes reports of usage.
+func (c *check) looksAheadOfReport() bool {
+	return c.binding() && c.Rule.Charge == rules.Always && c.Rule.Algorithm != rules.Budget && c.hits == 0
+}
+
+// awaitsFirstReport reports whether such a look has found a limit that may have no key yet.
 func (c *check) awaitsFirstReport() bool {
-	takesReports := c.binding() && c.Rule.Charge == rules.Always && c.Rule.Algorithm != rules.Budget
-	return takesReports && c.hits == 0 && c.err == nil && c.verdict.Left >= c.capacity()
+	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.capacity()
 }
 
 // probe asks for more than the limit can ever grant. So it changes nothing, but needs room like any charge.
