@@ -54,3 +54,5 @@ disagree by as much as a beacon is late, which is the "message's delay" that the
 A second attempt at the known issue asked whether time could make up its lag without ending keys early. Not by a jump, whenever that is made:
 every key that is alive then loses as much. Approaching at 1% ends nothing early, but `TIME` is then wrong for a hundred times the lag with
 four right clocks, and the next restart must either jump after all or ignore every stop from then on. So the jump stays, at the first moment that it can be proved right.
+
+**Since then,** what was left here [no longer ends keys early](471-a-lag-was-made-up-by-a-jump.md).

@@ -30,3 +30,5 @@ it is accepted, and so do those made while the clocks were behind. The README li
 **The attack.** Jumps of under a second [were followed](332-small-jumps-were-followed.md), which is mended. By reading only: after a resume, an edge's
 time lags until its next pong. Its session may be refused and begin anew, and a `TH.ONCE` may get `TRYAGAIN`, but neither runs twice. A paused machine in a bare
 majority holds time back as a slow clock does, and setting that clock right is a jump like any other. The README now says both.
+
+**Since then,** a restart [no longer accepts a jump](470-a-restart-accepted-a-jump.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAJumpThatOnlyAMinorityRemembersDoesNotStopItsTime`.
 
 **Cost.** That replica's stamps go back, to the others'. Keys that it wrote before then keep their later time. In a bare majority it cannot tell, since the two silent ones may share its time. So it waits for a fourth, which is a known issue: `TestOneOfABareMajorityRemembersAFastStart` is expected to fail.
+
+**Since then,** what was left here [no longer ends keys early](471-a-lag-was-made-up-by-a-jump.md).

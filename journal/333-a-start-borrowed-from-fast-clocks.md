@@ -13,3 +13,5 @@ its peers' calendars to make up for the stop. Here it was right, and they were w
 **Tests.** `clock.TestFastClocksLendNothingToARightOneWhenTimeLeads`, and `TestTwoFastClocksStartWhileTimeLeads`, which is expected to fail. The planted bug is in `clocks.patch`.
 
 **The cost.** None.
+
+**Since then,** what was left here [no longer ends keys early](471-a-lag-was-made-up-by-a-jump.md).

@@ -311,3 +311,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 455: [Rot behind an old tail file](455-rot-behind-an-old-tail-file.md)
 - 456: [A lone replica closed its deleted files](456-a-lone-replica-closed-its-deleted-files.md)
 - 575: [A refused request drained a budget](575-a-refused-request-drained-a-budget.md)
+- 470: [A restart accepted a jump](470-a-restart-accepted-a-jump.md)
+- 471: [A lag was made up by a jump](471-a-lag-was-made-up-by-a-jump.md)

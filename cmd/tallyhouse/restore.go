@@ -36,7 +36,7 @@ with the same FILE. The new cluster may be of another size, and is a stranger to
 		},
 	}
 	self.declare(cmd)
-	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward; the same on every replica")
+	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

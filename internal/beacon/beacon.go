@@ -68,7 +68,7 @@ func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Durati
 func (b *Beacon) Write(w *wire.Writer) {
 	w.Fixed(uint64(b.time.Wall))
 	w.Fixed(uint64(b.time.Floor))
-	w.Bool(b.time.Starting)
+	b.writeFlags(w)
 	b.NewestFormat.Write(w)
 	w.Bool(b.Voting)
 	w.Uint(b.AwaitedCut)
@@ -84,7 +84,8 @@ func (b *Beacon) Write(w *wire.Writer) {
 
 // Read reads what Write wrote.
 func Read(r *wire.Reader) *Beacon {
-	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed()), Starting: r.Bool()}}
+	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
+	b.readFlags(r)
 	b.NewestFormat = format.Read(r)
 	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
 	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
@@ -92,4 +93,26 @@ func Read(r *wire.Reader) *Beacon {
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
 	return b
+}
+
+// flags share one number, from its lowest bit on.
+func (b *Beacon) flags() [3]*bool {
+	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse}
+}
+
+func (b *Beacon) writeFlags(w *wire.Writer) {
+	bits := 0
+	for i, flag := range b.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	w.Int(bits)
+}
+
+func (b *Beacon) readFlags(r *wire.Reader) {
+	bits := r.Below(1 << len(b.flags()))
+	for i, flag := range b.flags() {
+		*flag = bits>>i&1 != 0
+	}
 }

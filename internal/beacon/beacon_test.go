@@ -28,6 +28,8 @@ type beaconNet struct {
 	nodes  []*Exchange
 	clocks []*clocks
 	onWay  []sentBeacon
+	voting bool
+	agreed command.Time
 }
 
 type sentBeacon struct {
@@ -46,7 +48,7 @@ func newBeaconNet(t *testing.T) *beaconNet {
 	return net
 }
 
-// accept makes each replica believe its calendar anew, as a restart would, but keeps what it has read of the others'.
+// accept makes each replica believe its calendar anew, as a reboot that moved it would, but keeps what it has read of the others'.
 func (net *beaconNet) accept() {
 	for _, n := range net.nodes {
 		*n.calendar = clock.Calendar{}
@@ -60,7 +62,7 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 			clock := net.clocks[id]
 			clock.now, clock.skew = clock.now+time.Millisecond, skews[id]
 			if n.Due(clock.now) {
-				n.Send(clock.now, News{}, 0, func(to int, b Beacon) {
+				n.Send(clock.now, News{Voting: net.voting}, net.agreed, func(to int, b Beacon) {
 					var w wire.Writer
 					b.Write(&w)
 					net.onWay = append(net.onWay, sentBeacon{id, to, clock.now + beaconDelay, w})

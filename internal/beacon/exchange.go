@@ -81,7 +81,7 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	if e.name == 0 {
 		e.name = e.cfg.Rand.Uint64() | 1
 	}
-	b := Beacon{News: news, time: e.advance(agreed)}
+	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
@@ -89,6 +89,20 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 			send(to, b)
 		}
 	}
+}
+
+// mostVote reports whether a majority of the replicas does.
+func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
+	voting := 0
+	if thisOne {
+		voting++
+	}
+	for id := range e.peers {
+		if p := &e.peers[id]; p.Voting && now-p.heardAt < timeouts.MoreClocks {
+			voting++
+		}
+	}
+	return voting > len(e.peers)/2
 }
 
 // Hear takes in a beacon that bears this replica's own name. It reports whether LeastRoom may have changed.
@@ -105,7 +119,11 @@ func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged boo
 }
 
 func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
-	e.clock.Heard(from, b.time, now)
+	if last := e.peers[from].sent; b.sent.name == last.name && b.sent.at > last.at {
+		e.clock.HeardNewer(from, b.time, now)
+	} else {
+		e.clock.Heard(from, b.time, now)
+	}
 	if b.echo.name != 0 && b.echo.name == e.name {
 		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
 		e.consider()

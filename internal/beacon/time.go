@@ -15,6 +15,11 @@ type timekeeper struct {
 	log      *slog.Logger
 	calendar *clock.Calendar
 	clock    clock.Clock
+	// reckoning and lag are as of the last beacons, once the time is known. saved is the lag that the disk has.
+	reckoning  clock.Reckoning
+	lag, saved clock.Lag
+	// unsaved means that time has been conceded, and a reboot would undo that.
+	unsaved bool
 	// What the log has been told.
 	saidHeld, saidStuck bool
 }
@@ -26,10 +31,15 @@ func newTimekeeper(cfg Config) timekeeper {
 	}
 }
 
-// read takes the calendar first, so that a pause between the two does not look like a jump forward.
+// look takes the calendar first, so that a pause between the two does not look like a jump forward.
+func (t *timekeeper) look() (shown, believed command.Time, now time.Duration) {
+	shown, now = t.clocks.Wall(), t.clocks.Now()
+	return shown, t.calendar.Read(shown, now), now
+}
+
 func (t *timekeeper) read() (wall command.Time, now time.Duration) {
-	wall, now = t.clocks.Wall(), t.clocks.Now()
-	return t.calendar.Read(wall, now), now
+	_, wall, now = t.look()
+	return wall, now
 }
 
 func (t *timekeeper) wall() command.Time {
@@ -37,14 +47,44 @@ func (t *timekeeper) wall() command.Time {
 	return wall
 }
 
-func (t *timekeeper) advance(agreed command.Time) clock.Reading {
-	wall, now := t.read()
+// Recall takes what the folder and the machine remember, before any beacon. After a reboot, r is zero.
+func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
+	now := t.clocks.Now()
+	t.lag, t.saved = lag, lag
+	t.calendar.Recall(lag, r.Calendar, now)
+	if t.clock.Recall(lag); r.Floor != 0 {
+		t.clock.Resume(r.Floor, now)
+	}
+}
+
+// Reckoning returns what the machine should remember of the beacons that have just been sent, or zero.
+func (t *timekeeper) Reckoning() clock.Reckoning { return t.reckoning }
+
+// LagToSave returns what the disk should remember, if it does not yet.
+func (t *timekeeper) LagToSave() (_ clock.Lag, due bool) { return t.lag, t.lag.Differs(t.saved) }
+
+// SavedLag says that the disk has one that LagToSave returned.
+func (t *timekeeper) SavedLag(lag clock.Lag) { t.saved = lag }
+
+func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
+	if t.saidStuck && mayServe && agreed == 0 { // there is no time to lag, and only the calendars can give one
+		t.calendar.ForgetLag()
+	}
+	shown, read, now := t.look()
+	wall := min(read, t.clock.Concede(read, now, mayServe && !t.calendar.JustWoke(now)))
+	t.unsaved = (t.unsaved || clock.Notable(read-wall)) && clock.Notable(shown-wall-t.saved.By) && agreed != 0
+	t.clock.SetUnsaved(t.unsaved)
 	reading := t.clock.Advance(agreed, wall, now)
 	if t.clock.Known() { // until then, a time service may still be setting the clock after a boot
 		t.calendar.Follow(wall, reading.Floor, now)
+		t.reckoning = clock.Reckoning{Calendar: max(wall, reading.Floor), Floor: reading.Floor}
+		if agreed != 0 { // which limits how far back a lag that is out of date can put time
+			t.lag = t.clock.Lag(shown-t.reckoning.Calendar, now)
+		}
 	}
+	reading.Lagging = clock.Notable(shown - wall)
 	if t.calendar.Held() && !t.saidHeld {
-		t.log.Warn("this machine's clock has jumped forward, and is not followed; set it right, or restart this replica if it is right")
+		t.log.Warn("this machine's clock is ahead of the cluster's time, and is not followed; set it right if it is wrong")
 	}
 	t.saidHeld = t.calendar.Held()
 	return reading
@@ -60,8 +100,13 @@ func (t *timekeeper) consider() {
 // KnowsTime reports whether this replica has found the cluster's time since it started.
 func (t *timekeeper) KnowsTime() bool { return t.clock.Known() }
 
-// KeepsTime reports whether it knows the time now. That takes recent beacons from a majority.
-func (t *timekeeper) KeepsTime(now time.Duration) bool { return t.clock.Known() && t.clock.Fresh(now) }
+// FellIn is as in package clock.
+func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
+
+// KeepsTime reports whether it knows the time now. That takes recent beacons from a majority, which will hold to that time.
+func (t *timekeeper) KeepsTime(now time.Duration) bool {
+	return t.clock.Known() && t.clock.Fresh(now) && t.clock.Settled()
+}
 
 // Stamp returns the cluster's time, which is never before agreed.
 func (t *timekeeper) Stamp(agreed command.Time) command.Time {

@@ -13,6 +13,10 @@
 // Normally the two agree. The floor takes over when a calendar falls behind, so
 // that time goes on. calendar.go holds back one that jumps ahead, and ceiling.go
 // tells whether a replica may stamp by its own.
+//
+// A jump forward shortens the life of every key, even one that only makes up a lag. So a
+// machine gives up any time that it has beyond the cluster's (concede.go), and remembers that
+// through restarts and reboots (memory.go). It gets the time back at one part in a hundred.
 package clock
 
 import (
@@ -39,11 +43,23 @@ type Clock struct {
 	floor floor
 	// ceiling is from the last Advance that had a fresh majority.
 	ceiling ceiling
-	// last is the cluster's time at the last Advance.
-	last command.Time
+	// last is the cluster's time at the last Advance, and agreed is the agreed clock then.
+	last, agreed command.Time
 	// known is set for good by Consider. Until then, lackedMajorityAt is when it last had no fresh majority.
 	known            bool
 	lackedMajorityAt time.Duration
+	// unsettled means that the silent machines and some that are heard could still take time forward.
+	// stale means that readings which are late could.
+	unsettled, stale bool
+	fellIn           bool
+	// unsaved and countsUntil are for mayRelapse.
+	unsaved     bool
+	countsUntil time.Duration
+	// inStepAt is when Concede last found nothing to give up, or could not tell.
+	inStepAt time.Duration
+	// resumed means that the floor has run on from an earlier process's. Otherwise there is only lag to go by.
+	resumed bool
+	lag     Lag
 	// readEvery is how often a peer sends its Reading.
 	readEvery time.Duration
 }
@@ -55,7 +71,10 @@ type peer struct {
 	countedAt, echoAt time.Duration
 	// slowSince is when its echoes began to take longer than freshFor, if they do.
 	slowSince time.Duration
-	starting  bool
+	// said is its last Reading.
+	said Reading
+	// most is the most that it vouched for by the last echo, as an offset from our steady clock.
+	most command.Time
 }
 
 func (p *peer) fresh(now time.Duration) bool { return p.wall.known() && now-p.countedAt <= freshFor }
@@ -79,6 +98,9 @@ type Reading struct {
 	Wall, Floor command.Time
 	// Starting means that the sender has not found the time yet.
 	Starting bool
+	// Lagging means that the sender's calendar is well beyond Wall. MayRelapse
+	// means that it has conceded time, and that this is not final yet.
+	Lagging, MayRelapse bool
 }
 
 // New returns a Clock that has heard from nobody.
@@ -90,12 +112,18 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
-	p.starting = r.Starting
+	p.said = r
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
 		p.floor = floor{time: r.Floor, since: now}
 	}
+}
+
+// HeardNewer is Heard for a Reading that was certainly made after the last one.
+func (c *Clock) HeardNewer(from int, r Reading, now time.Duration) {
+	c.Heard(from, r, now)
+	c.peers[from].floor = floor{time: r.Floor, since: now}
 }
 
 // Echoed takes what a peer's calendar showed when it got the message that this
@@ -104,6 +132,7 @@ func (c *Clock) Echoed(from int, wall command.Time, sentAt, now time.Duration) {
 	if p := &c.peers[from]; p.counts(now-sentAt, now) {
 		p.countedAt = now
 		p.wall.showedAfter(wall, sentAt, now)
+		p.most = wall + p.said.floorLead() - command.Time(sentAt)
 	}
 }
 
@@ -125,33 +154,16 @@ func (c *Clock) Known() bool { return c.known }
 // takes patience, and floors: in a cluster that has never agreed on a time, nothing limits how far
 // a slow calendar would put it back. stuck says that only more clocks, or better ones, will help.
 func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
+	defer c.judgeSettled(wall, now)
 	if c.known || !c.Fresh(now) {
 		c.lackedMajorityAt = now
 		return false
 	}
 	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
-	if wall+command.Time(floorSpread) < c.floor.at(now) {
-		c.borrowFloor(now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
-	}
+	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled || waited && c.majorityHasFloors(now)
 	return waited && !c.known
-}
-
-// borrowFloor is for a starting replica whose calendar is behind a time that was agreed. It is then one of
-// the wrong minority, so of the peers that make a majority with it, some are right. It takes their floors
-// at once. It takes the calendars only of those that are starting too, whose floors have
-// lost the stop, and only if no more machines turn up.
-func (c *Clock) borrowFloor(now time.Duration, calendars bool) {
-	theirs := c.byMajority(now, command.Never, 0, func(p *peer) command.Time {
-		if calendars && p.starting {
-			return p.vouches(now, c.readEvery)
-		}
-		return p.floor.seenFromAfar(now, c.readEvery)
-	})
-	if theirs != command.Never && theirs > c.floor.at(now) {
-		c.floor = floor{time: theirs, since: now}
-	}
 }
 
 // Stamp returns the cluster's time, which is never before the agreed clock.
@@ -181,36 +193,31 @@ func (c *Clock) Estimate(agreed, wall command.Time, now time.Duration) command.T
 // Advance brings this replica's floor up to date, and returns the Reading to
 // send to the peers. Call it once in each readEvery.
 func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
+	c.agreed = agreed
 	c.Consider(wall, now)
 	if c.Fresh(now) {
 		c.ceiling = ceiling{time: c.ceilingAt(wall, now), since: now}
 	}
 	reached, own := agreed, c.floor.at(now)
 	if c.known && c.Fresh(now) {
-		c.forgetIfAlone(agreed, wall, now)
 		// Commands carry the time into their keys before any barrier agrees on it.
 		reached, c.last = max(reached, c.vouched(wall, now, 0)), c.Stamp(agreed, wall, now)
-		if !c.hearsStart(now) { // which may hold time back until it has borrowed this floor
-			own = min(own, c.last+command.Time(floorSpread))
-		}
 	}
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
-	return Reading{Wall: wall, Floor: own, Starting: !c.known}
-}
-
-// forgetIfAlone gives up a time that no barrier agreed on, and that a majority is now far behind, whatever
-// the silent machines show. Those that vouched for it have restarted with their clocks put right. This
-// replica's stamps would otherwise stand still until the others got there, and so would its clients' keys.
-func (c *Clock) forgetIfAlone(agreed, wall command.Time, now time.Duration) {
-	if most := c.vouched(wall, now, command.Never); c.last-command.Time(floorSpread) > max(agreed, most) && !c.hearsStart(now) {
-		c.last = most
-	}
+	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now)}
 }
 
 // vouched is the time that a majority has certainly reached, if the silent machines are at silent.
 func (c *Clock) vouched(wall command.Time, now time.Duration, silent command.Time) command.Time {
-	return c.byMajority(now, max(wall, c.floor.at(now)), silent, func(p *peer) command.Time {
+	own := max(wall, c.floor.at(now))
+	if wall == noCalendar {
+		own = max(own, silent)
+	}
+	return c.byMajority(now, own, silent, func(p *peer) command.Time {
+		if p.said.Wall == noCalendar {
+			return max(p.floor.seenFromAfar(now, c.readEvery), silent)
+		}
 		return p.vouches(now, c.readEvery)
 	})
 }
@@ -221,7 +228,7 @@ func (c *Clock) latestWall(wall command.Time, now time.Duration, silent command.
 }
 
 func (c *Clock) hearsStart(now time.Duration) bool {
-	return slices.ContainsFunc(c.peers, func(p peer) bool { return p.starting && p.fresh(now) })
+	return slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Starting && p.fresh(now) })
 }
 
 func (c *Clock) majorityHasFloors(now time.Duration) bool {

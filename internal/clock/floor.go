@@ -12,9 +12,7 @@ const (
 	slowness = 100
 	// A steady clock gains at most one part in mostRacing, when a time service slews it.
 	mostRacing = 8
-	// floorSpread is how far a floor may get ahead of the cluster's time. Without
-	// it, replicas whose steady clocks had each raced at some time would in the
-	// end be a majority. It is far more than a message's delay.
+	// floorSpread is how far the floors of machines that share a time may differ. It is far more than a message's delay.
 	floorSpread = time.Second
 )
 

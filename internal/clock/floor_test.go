@@ -51,6 +51,7 @@ func (c *cluster) run(d time.Duration) {
 			m.steady += readEvery + m.gain
 		}
 		for from, m := range c.machines {
+			m.Concede(c.wall(m), m.steady, true)
 			if reading := m.Advance(c.agreed, c.wall(m), m.steady); !m.down {
 				c.broadcast(from, reading)
 			}
@@ -352,5 +353,54 @@ func TestAPeersFloorGainsNothingByOurClock(t *testing.T) {
 	}
 	if f.seenFromAfar(freshFor, readEvery) != f.seenFromAfar(readEvery, readEvery) {
 		t.Error("it ran on while its owner was silent")
+	}
+}
+
+// The cluster's time leads by an hour, and the first machine's label says so.
+func TestTwoFastClocksStartWhileTimeLeads(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(h, h, h)
+	c.run(3 * s)
+	c.set(0, 3*h, 3*h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.restartAll()
+	c.machines[0].Recall(Lag{By: -command.Time(h)})
+	c.run(5 * s)
+	c.wantLead(h, 100*ms)
+}
+
+func TestOneOfABareMajorityRemembersAFastStart(t *testing.T) {
+	c := newCluster(t, 5)
+	c.leaderless = true
+	c.set(h, h, h, h, h)
+	c.run(3 * readEvery)
+	c.set(0, 0, 0, 0, 0)
+	c.machines[3].down, c.machines[4].down = true, true
+	for _, m := range c.machines[:2] {
+		m.Clock = New(5, readEvery)
+	}
+	if c.run(3 * s / 2); c.machines[2].Settled() {
+		t.Error("it would give commands a time that is an hour beyond the others'")
+	}
+	c.run(5 * s)
+	before := c.stamp(c.machines[2])
+	c.run(6 * s)
+	if moved := time.Duration(c.stamp(c.machines[2]) - before); moved < 5*s || !c.machines[2].Settled() {
+		t.Errorf("in six seconds its time moved by %v; is settled: %v", moved, c.machines[2].Settled())
+	}
+	c.wantLead(0, 100*ms)
+}
+
+// Its peers have kept running, and have not heard that the cluster's time fell behind theirs.
+func TestAClockThatWentBackBorrowsNothingWhileTimeLags(t *testing.T) {
+	c := newCluster(t, 5)
+	c.leaderless, c.agreed = true, c.agreed-command.Time(time.Minute)
+	c.set(-h)
+	c.machines[3].down, c.machines[4].down = true, true
+	c.machines[0].Clock = New(5, readEvery)
+	c.machines[0].Recall(Lag{Anywhere: true})
+	c.run(s)
+	if floor := c.machines[0].floor.time; floor > c.agreed+command.Time(2*s) {
+		t.Errorf("its floor is %v beyond the agreed clock", time.Duration(floor-c.agreed))
 	}
 }

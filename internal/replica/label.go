@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyhouse/tallyhouse/internal/clock"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
@@ -40,6 +42,8 @@ type label struct {
 	rooms rooms
 	// home is the Settings.Home in which the folder was founded or last served, or zero if that is not known.
 	home uint64
+	// lag keeps a reboot from taking the cluster's time forward to this machine's calendar.
+	lag clock.Lag
 }
 
 // rooms is by replica id.
@@ -57,8 +61,12 @@ func (l label) write(folder disk.Folder) error {
 		w.Uint(uint64(room.MemoryBytes))
 		w.Uint(uint64(room.SnapshotBytes))
 	}
-	if l.home != 0 {
+	if l.home != 0 || l.lag != (clock.Lag{}) {
 		w.Fixed(l.home)
+	}
+	if l.lag != (clock.Lag{}) {
+		w.Fixed(uint64(l.lag.By))
+		w.Bool(l.lag.Anywhere)
 	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
@@ -74,12 +82,15 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0}
+	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}}
 	for id := range l.rooms {
 		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
 	}
 	if len(r.Rest()) > 0 {
 		l.home = r.Fixed()
+	}
+	if len(r.Rest()) > 0 {
+		l.lag = clock.Lag{By: command.Time(r.Fixed()), Anywhere: r.Bool()}
 	}
 	return l, r.End()
 }
@@ -176,6 +187,16 @@ func (k *keptLabel) writeNews() error {
 	return k.label.write(k.folder)
 }
 
+// saveLag returns once the label has it.
+func (k *keptLabel) saveLag(lag clock.Lag) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.label.lag = lag; k.removed {
+		return nil
+	}
+	return k.label.write(k.folder)
+}
+
 // repair writes the label again if the disk's is not right.
 func (k *keptLabel) repair() (damaged bool, err error) {
 	k.mu.Lock()
@@ -234,6 +255,7 @@ func reformat(folder disk.Folder, l label) error {
 			return err
 		}
 	}
+	l.lag = clock.UnknownLag
 	return l.write(folder)
 }
 

@@ -49,6 +49,8 @@ type Node struct {
 	toldOfOldPeer bool
 	// toldOfCopy has a bit for each peer whose other history has been logged.
 	toldOfCopy uint8
+	// savingLag means that the label is being given a new one.
+	savingLag bool
 }
 
 // newNode returns a blank Node.
@@ -219,6 +221,7 @@ func (n *Node) sendBeacons() {
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 	}, n.executor.Summary().Clock, n.sendBeacon)
+	n.rememberTime()
 	n.referee.compare()
 }
 
@@ -229,6 +232,9 @@ func (n *Node) Stamp() command.Time {
 	}
 	return n.beacons.Estimate(n.executor.Summary().Clock)
 }
+
+// KeepsTime reports whether this replica would give commands that time.
+func (n *Node) KeepsTime() bool { return n.beacons.KeepsTime(n.env.Now()) }
 
 // Receive takes in a peer's frame.
 func (n *Node) Receive(from int, f *Frame) {

@@ -99,6 +99,7 @@ func (n *Node) load(kept *keptLabel) error {
 	n.Handover.format.Raise(l.format)
 	n.beacons.Adopt(l.name)
 	n.Protocol.Disk = l.salt
+	n.recallTime(l)
 	f := &loadedFolder{label: l}
 	err := f.load(&n.Settings, n.env)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {

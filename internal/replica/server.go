@@ -159,10 +159,14 @@ func Start(c Config) (*Server, error) {
 
 // openMarker does without one if the default place will not serve. That costs no safety.
 func (s *Server) openMarker(c Config) error {
-	file, err := marker.Open(marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID})
+	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID}
+	file, err := marker.Open(place)
+	if err == nil {
+		s.settings.Marker = file
+		s.settings.Stopwatch, err = marker.OpenStopwatch(place)
+	}
 	switch {
 	case err == nil:
-		s.settings.Marker = file
 	case c.MarkerDir != "":
 		return fmt.Errorf("--marker-dir: %w", err)
 	default:
@@ -174,6 +178,9 @@ func (s *Server) openMarker(c Config) error {
 func (s *Server) unlock() {
 	if file, ok := s.settings.Marker.(*marker.File); ok {
 		file.Close()
+	}
+	if s.settings.Stopwatch != nil {
+		s.settings.Stopwatch.Close()
 	}
 	s.lock.Close()
 }

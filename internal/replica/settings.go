@@ -47,8 +47,9 @@ type Settings struct {
 	// Tenants returns those that are configured now. It may be nil.
 	Tenants func() *tenant.Set
 
-	// Calendar outlives the Node, since only a new process may believe a jump. It may be nil.
-	Calendar *clock.Calendar
+	// Calendar outlives the Node, and Stopwatch the process, so that neither's end lets time jump. They may be nil.
+	Calendar  *clock.Calendar
+	Stopwatch *marker.Stopwatch
 
 	// Totals and Handover outlive the Node. All the Nodes of one process share them.
 	Totals   *Totals

@@ -82,15 +82,36 @@ func TestAJumpOfEveryClockEndsNoKey(t *testing.T) {
 	eventually(t, "the key is still there", func() bool { return client.Get(t.Context(), "k").Val() == "1" })
 }
 
+// The machine's own steady clock measures the first stop, and the lag in each label makes up for the second.
+func TestRestartsWithClocksThatAreAheadEndNoKey(t *testing.T) {
+	t.Parallel()
+	c, setClock := withClocks(t)
+	client := connect(t, c.Edges[0])
+	eventually(t, "a key is set", func() bool { return client.Set(t.Context(), "k", 1, time.Hour).Err() == nil })
+	wantTimeToRun(t, c.Processes()...)
+	for _, reboot := range []bool{false, true} {
+		c.Kill()
+		for id, p := range c.Replicas {
+			if setClock(id, 2*time.Hour); reboot {
+				must(t, p.Reboot())
+			}
+		}
+		must(t, c.Start(localtest.Context(t)))
+		wantTimeToRun(t, c.Processes()...)
+		eventually(t, "the key is still there", func() bool { return client.Get(t.Context(), "k").Val() == "1" })
+	}
+}
+
 func TestTimeRunsAfterAJumpForwardIsCorrected(t *testing.T) {
 	t.Parallel()
 	c, setClock := withClocks(t)
 	ctx := localtest.Context(t)
 	wantTimeToRun(t, c.Edges[0])
-	setClock(0, time.Hour)
-	setClock(1, time.Hour)
-	for _, p := range c.Replicas[:2] { // only a new process believes a jump
-		p.Kill()
+	for id, p := range c.Replicas[:2] { // only a jump during a reboot is believed
+		must(t, p.Reboot())
+		setClock(id, time.Hour)
+	}
+	for _, p := range c.Replicas[:2] {
 		must(t, p.Start())
 	}
 	eventually(t, "the cluster's time has jumped", func() bool {

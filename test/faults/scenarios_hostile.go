@@ -229,9 +229,9 @@ func clocksGoBackWhileDown(r *round) {
 
 // clocksAreCorrected goes back too: from a jump forward that the cluster has followed.
 func clocksAreCorrected(r *round) {
+	r.crash(allReplicas) // only a jump during a reboot is believed
 	wrong := r.stepClocks(+1)
-	r.kill(wrong) // only a new process believes a jump
-	r.start(wrong)
+	r.start(allReplicas)
 	r.observeFor(clockSettles)
 	r.note("the clocks are corrected")
 	r.setClocks(wrong, 0)

@@ -62,7 +62,15 @@ func TestABackupOfFormat1RestoresWithTheSameExport(t *testing.T) {
 
 func TestARewindMovesEveryTimeBack(t *testing.T) {
 	t.Parallel()
-	const rewind = 30 * time.Minute
+	wantRewound(t, 30*time.Minute)
+}
+
+func TestANegativeRewindMovesEveryTimeForward(t *testing.T) {
+	t.Parallel()
+	wantRewound(t, -3*time.Hour)
+}
+
+func wantRewound(t *testing.T, rewind time.Duration) {
 	c := localtest.New(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: smallBounds})
 	ctx, p, offset := localtest.Context(t), c.Replicas[0], filepath.Join(t.TempDir(), "offset")
 	must(t, os.WriteFile(offset, []byte(rewind.String()), 0o600))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -24,7 +25,7 @@ type Restore struct {
 	Dir          string
 	ID, Replicas int
 	// Rewind moves every time in the backup back, after the cluster's clock has
-	// jumped forward. Whatever had a minute to live still has. Client sessions are dropped.
+	// jumped forward. A negative one is for a clock that lags. Whatever had a minute to live still has. Client sessions are dropped.
 	Rewind time.Duration
 }
 
@@ -54,8 +55,8 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
 	cover.Format = max(cover.Format, format.Supported.Oldest)
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
-	if cut.Clock -= command.Time(r.Rewind); r.Rewind < 0 || cut.Clock < 0 || r.Rewind%time.Millisecond != 0 {
-		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970",
+	if cut.Clock -= command.Time(r.Rewind); cut.Clock < 0 || cut.Clock > command.LatestStamp || r.Rewind%time.Millisecond != 0 {
+		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
 			summary.Taken.Format(time.RFC3339), r.Rewind)
 	}
 	chunks, err := s.chunks(cover.Identity.Secrets, &cut)
@@ -71,9 +72,14 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 const firstGeneration = 1
 
 func rewind(e *quota.Entry, by time.Duration) (kept bool) {
-	back := func(t command.Time) command.Time { return max(t-command.Time(by), 0) }
+	back := func(t command.Time) command.Time {
+		if by < 0 && t != 0 { // which is no time
+			return t.Plus(command.Time(-by))
+		}
+		return max(min(t, t-command.Time(by)), 0)
+	}
 	if e.Time, e.Deadline = back(e.Time), back(e.Deadline); e.ExpiresMs != 0 {
-		e.ExpiresMs = max(e.ExpiresMs-by.Milliseconds(), 1)
+		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
 	}
 	e.Generation = min(e.Generation, firstGeneration)
 	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome

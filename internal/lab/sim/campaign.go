@@ -103,6 +103,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(slowCoordinatorTrialShare) {
 		w.trySlowCoordinator()
 	}
+	if w.err == nil && w.chance(lagTrialShare) {
+		w.tryLags()
+	}
 }
 
 // finish makes the checks that need the whole run.

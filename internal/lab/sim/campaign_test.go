@@ -60,6 +60,7 @@ var rarePaths = []string{
 	"repaired its disk from memory",
 	"scrubbed every chunk",
 	"resumed a transfer",
+	"served while its time lagged",
 	"was formatted for a founder again",
 	"was rolled back unseen",
 	"had an old disk in a cold start",

@@ -55,9 +55,10 @@ func (w *world) setClocksBack() {
 	if w.chance(0.5) {
 		w.reach("corrected clocks that had jumped forward")
 		w.leap, back = -back, 0
-		s.setClocks(wrong, w.leap)
 		if w.chance(0.7) {
-			s.acceptClocks(wrong)
+			s.rebootWithClocks(wrong, w.leap)
+		} else {
+			s.setClocks(wrong, w.leap)
 		}
 	}
 	w.clockError = max(w.leap, -back)
@@ -84,14 +85,16 @@ func (s *storm) setClocks(ids []int, skew time.Duration) {
 	s.runFor(s.upTo(500 * ms))
 }
 
-// acceptClocks restarts processes, which then believe a jump that they had held back.
-func (s *storm) acceptClocks(ids []int) {
+// rebootWithClocks sets them while their machines are off. If those are a majority, time goes with them.
+func (s *storm) rebootWithClocks(ids []int, skew time.Duration) {
 	for _, id := range ids {
-		if m := s.machines[id]; s.mayStop() {
-			m.kill()
-			m.start()
-		}
+		s.tracef("reboot %d with its clock at %v", id, skew)
+		m := s.machines[id]
+		m.crash()
+		m.skew = skew
+		m.start()
 	}
+	s.clients.burst()
 	s.runFor(s.upTo(time.Second))
 }
 

@@ -131,7 +131,7 @@ func (s *storm) hibernate(m *machine) {
 }
 
 // loseMarker is what a reboot does besides losing writes.
-func (m *machine) loseMarker() { m.marker, m.rebooted = marker.Memory{}, true }
+func (m *machine) loseMarker() { m.marker, m.stopwatch, m.rebooted = marker.Memory{}, nil, true }
 
 // checkDoubt requires that a mere kill costs a replica nothing.
 func (p *process) checkDoubt() {

@@ -27,9 +27,11 @@ type machine struct {
 	id   int
 	disk *disktest.Memory
 	// marker outlasts a kill, and not a power cut.
-	marker  marker.Memory
-	skew    time.Duration
-	process *process
+	marker marker.Memory
+	// stopwatch is lost with it, and is nil until the next start.
+	stopwatch *marker.Stopwatch
+	skew      time.Duration
+	process   *process
 	// Both its clocks have gained so much by racing, and still do so from racesSince, unless that is zero.
 	gained, racesSince time.Duration
 	// home changes when its disk is copied to another machine. Zero is one that has nothing to tell a copy by.
@@ -148,6 +150,9 @@ func (m *machine) start() {
 		m.spoiled, m.rotten, m.hollow, m.forgetful = false, false, false, true
 	}
 	firstGeneration := m.generation
+	if m.stopwatch == nil {
+		m.stopwatch = marker.NewStopwatch(m.uptime)
+	}
 	p := &process{machine: m, folder: countingFolder{Folder: m.disk}, decoder: replica.NewDecoder(keyed.Key{})}
 	p.settings = replica.Settings{
 		Protocol: paxos.Config{
@@ -159,7 +164,7 @@ func (m *machine) start() {
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),
 		BatchPace: w.pace, BarrierEvery: w.barrierEvery, CheckpointBytes: w.checkpointBytes, ScrubPeriod: w.scrubPeriod,
 		Timeout: cmp.Or(w.deadline, 100*ms), GiveUp: 4 * cmp.Or(w.deadline, 100*ms),
-		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Calendar: &clock.Calendar{}, Log: p.logger(),
+		Totals: &replica.Totals{}, Handover: &replica.Handover{}, Calendar: &clock.Calendar{}, Stopwatch: m.stopwatch, Log: p.logger(),
 		Generation: func() uint64 { return m.generation - firstGeneration },
 		Tenants:    func() *tenant.Set { return w.tenants },
 	}
@@ -382,7 +387,9 @@ func (p *process) turn() {
 }
 
 // Now implements replica.Env.
-func (p *process) Now() time.Duration { return p.w.uptime + p.w.now + p.gain() }
+func (p *process) Now() time.Duration { return p.uptime() }
+
+func (m *machine) uptime() time.Duration { return m.w.uptime + m.w.now + m.gain() }
 
 // Wall implements replica.Env.
 

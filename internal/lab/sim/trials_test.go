@@ -32,6 +32,8 @@ func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
 }
 
+func TestALagIsNeverMadeUpByAJump(t *testing.T) { wantTrialToPass(t, (*world).tryLags, 60) }
+
 func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
 	result := w.run(1, func() {

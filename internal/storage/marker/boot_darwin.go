@@ -3,7 +3,11 @@ package marker
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
+
+const sinceBoot = unix.CLOCK_MONOTONIC_RAW
 
 func defaultParent() string { return os.TempDir() }
 

@@ -6,6 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const sinceBoot = unix.CLOCK_BOOTTIME
+
 func defaultParent() string { return "/dev/shm" }
 
 // bootOf names only the virtual machine's generation, since it accepts only memory. A marker on a disk could be

@@ -69,12 +69,18 @@ func Open(p Place) (*File, error) {
 func Remove(p Place) error {
 	path, _, err := p.locate()
 	if err == nil {
-		err = os.Remove(path)
+		err = removeBoth(path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+// removeBoth takes a marker's Stopwatch with it, if it has one.
+func removeBoth(marker string) error {
+	_ = os.Remove(stopwatchBeside(marker))
+	return os.Remove(marker)
 }
 
 // Get implements Marker.
@@ -137,7 +143,7 @@ func sweep(dir string) {
 		path := filepath.Join(dir, entry.Name())
 		_, folder, _ := read(path)
 		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
-			_ = os.Remove(path)
+			_ = removeBoth(path)
 		}
 	}
 }

@@ -1,0 +1,63 @@
+package beacon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/clock"
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// Every clock is an hour behind, and is then set right. That looks like a wrong jump.
+func TestAKeyFromWhileARightJumpIsHeldLivesItsTime(t *testing.T) {
+	const h = time.Hour
+	net, m := newBeaconNet(t), quota.NewMachine(quota.Config{Chunks: 1})
+	apply := func(op command.Op) (reply string) {
+		op.Key = []byte("k")
+		m.Apply([]command.Command{op.Append(nil)}, net.nodes[0].Stamp(0), func(_ int, r command.Reply) { reply = r.String() })
+		return reply
+	}
+	isThere := func() bool { return apply(command.Op{Kind: command.KindGet}) == `"1"` }
+	net.agreed = noon - command.Time(h)
+	net.settle(-h, -h, -h)
+	net.settle(0, 0, 0)
+	apply(command.Op{Kind: command.KindSet, N: 1, TTLMs: (h / 2).Milliseconds()})
+	madeAt := net.clocks[0].now
+	if net.settle(0, 0, 0); !isThere() {
+		t.Fatal("the key is gone while the jump is held")
+	}
+	for _, rebooted := range []bool{false, true} {
+		net.restart(rebooted)
+		if net.settle(0, 0, 0); !isThere() {
+			t.Errorf("a key of half an hour is gone after %v; rebooted: %v", net.clocks[0].now-madeAt, rebooted)
+		}
+	}
+}
+
+// restart replaces every process, which finds what a replica would have left it.
+func (net *beaconNet) restart(rebooted bool) {
+	for id, n := range net.nodes {
+		lag, _ := n.LagToSave()
+		reckoning := n.Reckoning()
+		if rebooted {
+			reckoning = clock.Reckoning{}
+		}
+		net.nodes[id] = NewExchange(n.cfg)
+		net.nodes[id].Recall(lag, reckoning)
+	}
+}
+
+// The steady clocks stand still meanwhile, so each replica's readings of the others look fresh when it wakes.
+func TestASuspensionOfEveryMachineIsNotConceded(t *testing.T) {
+	const h = time.Hour
+	net, slept := newBeaconNet(t), time.Duration(0)
+	for _, n := range net.nodes {
+		n.calendar.Slept = func() time.Duration { return slept }
+	}
+	net.voting = true
+	net.settle(0, 0, 0)
+	slept = h
+	net.settle(h, h, h)
+	net.wantStampsOutBy(h, h, h)
+}

@@ -1,0 +1,80 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
+
+// A process that starts goes on from the time that the last one had, by the best measure that
+// it has of the stop. If the machine has stayed up, that is its steady clock, and the calendar has
+// no say. After a reboot it is how far the calendar has moved.
+
+// Reckoning is what a machine takes the time for. It is kept for as long as the machine stays up.
+type Reckoning struct{ Calendar, Floor command.Time }
+
+// Lag is how a machine's calendar stood to the cluster's time. It is kept on the disk.
+type Lag struct {
+	// By is how far the cluster's time was behind. It is negative if the calendar was.
+	By command.Time
+	// Anywhere means that it was well behind some machine's calendar.
+	Anywhere bool
+}
+
+// UnknownLag is for a replacement of a disk, which may have held any. Its machine vouches for nothing until it has found the time.
+var UnknownLag = Lag{By: command.Never, Anywhere: true}
+
+// noCalendar is what such a machine's is read as. It is as good as silent, and is not taken for slow.
+const noCalendar command.Time = 1
+
+// Differs reports whether a Lag is worth saving in place of another.
+func (l Lag) Differs(saved Lag) bool {
+	return l.Anywhere != saved.Anywhere || l.By-mostJump > saved.By || l.By.Plus(mostJump) < saved.By
+}
+
+// Resume sets the floor to that of an earlier process, which has run on since.
+func (c *Clock) Resume(t command.Time, now time.Duration) {
+	c.floor, c.resumed = floor{time: t, since: now}, true
+}
+
+// Recall takes the Lag that was last saved.
+func (c *Clock) Recall(lag Lag) { c.lag = lag }
+
+// Lag returns the present one, given by how much the calendar is beyond what the machine vouches for.
+func (c *Clock) Lag(by command.Time, now time.Duration) Lag {
+	atPeer := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Lagging && p.fresh(now) })
+	return Lag{By: by, Anywhere: Notable(by) || atPeer}
+}
+
+// Notable reports whether a calendar is further ahead than the clocks of sound machines may differ.
+func Notable(by command.Time) bool { return by > agreement }
+
+// mayBorrow is the most that a starting replica may take from its peers. It takes nothing unless its calendar is behind a time that was agreed.
+func (c *Clock) mayBorrow(wall command.Time, now time.Duration) command.Time {
+	switch measured := wall - min(c.lag.By, 0); {
+	case c.resumed || wall+command.Time(floorSpread) >= c.floor.at(now):
+		return 0
+	case measured+command.Time(floorSpread) >= c.floor.at(now): // it was behind before, and has measured the stop all the same
+		return measured
+	case c.lag.Anywhere: // those peers may not have conceded
+		return 0
+	}
+	// The calendar has gone back. So it is among the wrong, and some of the rest of its majority are right.
+	return command.Never
+}
+
+// borrowFloor raises the floor to what the rest of a majority has, up to most. It takes their floors
+// at once. It takes the calendars only of those that are starting too, whose floors may have
+// lost the stop, and only if no more machines turn up.
+func (c *Clock) borrowFloor(most command.Time, now time.Duration, calendars bool) {
+	theirs := c.byMajority(now, command.Never, 0, func(p *peer) command.Time {
+		if calendars && p.said.Starting {
+			return p.vouches(now, c.readEvery)
+		}
+		return p.floor.seenFromAfar(now, c.readEvery)
+	})
+	if theirs != command.Never && min(theirs, most) > c.floor.at(now) {
+		c.floor = floor{time: min(theirs, most), since: now}
+	}
+}

@@ -1,2 +1,0 @@
-// Package sleep asks the system how long the machine has been suspended, which Go's steady clock leaves out.
-package sleep

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// withLagTrial gives acts five replicas that serve.
+func withLagTrial(t *testing.T, acts func(*lagTrial)) {
+	s := plainShape(5)
+	s.strictStart = false
+	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	w.leap, w.clockError = 3*time.Hour, 3*time.Hour
+	for _, err := range w.run(1, func() { w.healAll(); acts(&lagTrial{world: w}) }).Failures {
+		t.Error(err)
+	}
+}
+
+// stopAll sets the first clocks while every machine is stopped in some way for a minute.
+func (t *lagTrial) stopAll(stop func(*machine), skews ...time.Duration) {
+	t.runFor(500 * ms)
+	for id, m := range t.machines {
+		if stop(m); id < len(skews) {
+			m.skew = skews[id]
+		}
+	}
+	t.runFor(time.Minute)
+}
+
+func (t *lagTrial) wantLead(want time.Duration) {
+	if t.err == nil && (t.mostLead-want).Abs() > 2*time.Second {
+		t.failf("the cluster's time leads by %v, want %v", t.mostLead, want)
+	}
+}
+
+func TestClocksHaveNoSayInAStopWithoutAReboot(t *testing.T) {
+	const h = time.Hour
+	for _, skews := range [][]time.Duration{{h, h, h, h, h}, {-h, -h, -h}, {-30 * time.Second}, {h, 2 * h, -h}} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.stopAll((*machine).kill, skews...)
+			t.serve(t.machines[:3])
+			t.serve(t.machines)
+			t.wantLead(0)
+		})
+	}
+}
+
+func TestAFourthReplicaBringsNoJump(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.stopAll((*machine).crash, -time.Hour, -time.Hour)
+		t.serve(t.machines[:3])
+		t.wantLead(-time.Minute)
+		t.serve(t.machines)
+	})
+}
+
+// The only one of the three that has conceded has rebooted since, or has lost its disk.
+func TestWhatWasConcededStaysSo(t *testing.T) {
+	for _, forget := range []func(*machine){(*machine).kill, (*machine).crash, (*machine).wipe} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.stopAll((*machine).crash, -time.Hour, -time.Hour)
+			t.serve(t.machines[:3])
+			forget(t.machines[2])
+			t.serve(t.machines)
+		})
+	}
+}
+
+func TestRebootsInTurnBringNoJump(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		for _, m := range t.machines {
+			m.crash()
+			m.skew = time.Hour
+			t.serve(t.machines)
+		}
+		t.wantLead(0)
+	})
+}
+
+// While a start waits for a fourth, there is nothing to gain by going with a slow clock.
+func TestReplicasThatCannotServeConcedeNothing(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.stopAll((*machine).crash, -30*time.Second)
+		t.heal(t.machines[:3])
+		t.runFor(10 * time.Second)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// No clock of the frozen machine has moved, so its last readings of the others look fresh.
+func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
+	const frozenFor, life = 300 * ms, 600 * ms
+	var broken error
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		m := t.machines[4]
+		m.process.paused = true
+		t.isolate(m.id) // or beacons might be read first
+		s := say(command.Op{Kind: command.KindSet, Key: []byte("k"), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", "k", life.Milliseconds(), 1)
+		t.runFor(frozenFor)
+		m.gained -= frozenFor
+		m.process.resume()
+		sentAt, r := t.now, t.dial(m).send(s.args, s.command)
+		t.runFor(10 * ms)
+		t.heal(t.machines)
+		if !t.runUntil(life/2, r.ran) {
+			t.failf("the key was not made: %v", r.reply)
+			return
+		}
+		t.runFor(sentAt + life - frozenFor/2 - t.now)
+		t.insist(t.machines[0], func() spoken { return get("k") })
+		if t.requests[len(t.requests)-1].reply.String() == "nil" && t.now < sentAt+life {
+			broken = fmt.Errorf("a key of %v is gone after %v", life, t.now-sentAt)
+		}
+	})
+	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+}

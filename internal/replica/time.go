@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/clock"
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+)
+
+// This file carries the machine's idea of the time from one process to the next. Package clock says why.
+
+// recallTime comes before the first beacon.
+func (n *Node) recallTime(l label) {
+	var kept marker.Times
+	if n.Stopwatch != nil {
+		kept = n.Stopwatch.Get(l.salt)
+	}
+	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor)})
+}
+
+// rememberTime follows each round of beacons.
+func (n *Node) rememberTime() {
+	if r := n.beacons.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
+		if err := n.Stopwatch.Set(marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor)}); err != nil {
+			n.stop(fmt.Errorf("marker: %w", err))
+		}
+	}
+	if lag, due := n.beacons.LagToSave(); due && !n.savingLag {
+		n.savingLag = true
+		n.background(SpareWorker, func() error { return n.label.saveLag(lag) }, func() {
+			n.savingLag = false
+			n.beacons.SavedLag(lag)
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package marker
+
+import (
+	"os"
+	"testing"
+	"time"
+)
+
+func TestAStopwatchRunsOnUntilAReboot(t *testing.T) {
+	dir, err := os.MkdirTemp(defaultParent(), "stopwatch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	place := Place{Dir: dir, Folder: t.TempDir()}
+	open := func() *Stopwatch {
+		s, err := OpenStopwatch(place)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { s.Close() })
+		return s
+	}
+	began := time.Now()
+	if err := open().Set(Times{Folder: 7, Calendar: 2e18, Floor: 1e18}); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(10 * time.Millisecond)
+	got := open().Get(7)
+	if ran := time.Duration(got.Floor - 1e18); ran < 10*time.Millisecond || ran > time.Since(began) || got.Calendar-got.Floor != 1e18 {
+		t.Errorf("after %v it shows %+v", time.Since(began), got)
+	}
+	if got := open().Get(8); got != (Times{}) {
+		t.Errorf("another folder at the same path gets %+v", got)
+	}
+	if err := Remove(place); err != nil || open().Get(7) != (Times{}) {
+		t.Errorf("it has outlasted a reboot: %v", err)
+	}
+}
