@@ -10,7 +10,7 @@ Now an answer says whether its sender is unverified, and grants are counted like
 
 **Two processes with one id count as a lost disk.** That is no further fault. The second process starts on an empty disk, and once the others have admitted it, the first must not count, or one id would have two votes. The simulator's `rival` fault does this among all others and loses nothing, and the loser exits with the reason.
 
-**A strict start stayed down with two disks lost.** Now that is so only after a reboot, where [entry 134](134-one-old-disk-undid-a-debit.md) proves that it must be, and `tallyhouse vouch` ends it. The story `kills-cost-no-fourth` plays both.
+**A strict start stayed down with two disks lost.** Now that is so only after a reboot, where [entry 134](134-one-old-disk-undid-a-debit.md) proves that it must be, and `tallyhouse vouch` ends it. The story `kills-cost-no-fourth` plays both. It [now comes up by itself](450-two-old-disks-undid-a-debit.md) once those two run on empty disks.
 
 **A hollow replica has nothing to salvage.** Salvage is for when a majority of the disks is gone, which no promise covers. The keys may fill 60% of `--max-disk`, so two copies do not fit. To keep the old state a replica would have to pass its bound, or never catch up. For any minority of lost disks, `hollow.pml` and the rehearsals beside a hollow replica show that nothing is lost.
 

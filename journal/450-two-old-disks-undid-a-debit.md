@@ -18,6 +18,7 @@ That is the whole rule (`rejoin/headcount.go`), for grants, promises, acceptance
 **Tests.** `sim.TestTwoOldDisksAfterAReboot`, the story `cold-start-with-bad-disks`, `rejoin/headcount_test.go`, and with real processes "two old disks after a power cut" and
 "crash everything, then two return empty". The simulator has `badMinorityInAColdStart`, and may now harm a whole minority under strict starts, where it spared one disk. Half of its strict rehearsals
 recover by empty disks, with no operator. The planted bugs are in `starting.patch`.
+`ballots.pml` holds with two old disks and one extension, and breaks with `ONE_OLD_DISK_ALLOWED_FOR`. With two extensions it had not finished after three minutes. Excusing a lost disk is not modelled.
 
 **Tests that changed.** Those that asked for service from four with two rebooted now ask that four do not answer, and that five do: the stories `strict-start` and `old-disk-is-not-laundered`,
 three tests in `paxos/unverified_test.go`, and the fault scenarios in which a fourth returned.

@@ -9,6 +9,6 @@
 **What is left.** A kill before then, a file that was cut short, and [a read that fails](271-rot-was-not-repaired-while-deltas-filled-their-room.md) while deltas have no room. To go on past that read, a merge must
 overwrite a copy that may be good, and the repair then needs reads that may fail too. A power cut in between would turn a stop into a loss. `TestAReadErrorIsRepairedWhileDeltasFillTheirRoom` is still expected to fail.
 
-**The test.** `server.TestALoneReplicaOutlivesTheDeletionOfItsFiles`. The planted bug is in `starting.patch`.
+**The tests.** `replica.TestALoneReplicaPutsBackFilesThatWereDeletedUnderIt`, and with a real process `server.TestALoneReplicaOutlivesTheDeletionOfItsFiles`. The planted bug is in `starting.patch`.
 
 **The cost.** The deleted file takes its room twice during the copy. To empty a lone replica's folder, stop it first.

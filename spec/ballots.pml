@@ -33,8 +33,8 @@
 #define IN_TURN 0
 #endif
 /*
- * With ROLLBACK the last restart is strict, and finds an old copy of its disk.
- * The copy is made at any moment, and the process that it was taken from runs on.
+ * The last ROLLBACK restarts are strict, and each finds an old copy of its disk.
+ * A copy is made at any moment, and the process that it was taken from runs on.
  */
 #ifndef ROLLBACK
 #define ROLLBACK 0
@@ -57,6 +57,7 @@
 #define UNVERIFIED_PROMISE_COUNTED	15
 #define UNVERIFIED_ACCEPT_COUNTED	16
 #define UNVERIFIED_ACCEPT_REPEATED	17
+#define ONE_OLD_DISK_ALLOWED_FOR	18
 
 /* Processes: every replica's first, then one for each restart. */
 #define PROCESSES	(N + RESTARTS)
@@ -94,11 +95,11 @@ byte newest;			/* the highest ballot begun */
 int chosen;
 byte chosenIn[LENGTH + 1];	/* the lowest ballot that chose each, which binds appliers least */
 
-/* The process on the old copy is unverified until its JOIN. */
-#define COPY (PROCESSES - 1)
-#define unverified(p) (beforeJoin && (p) == COPY)
-bool beforeJoin;
-byte acceptedUnverified;	/* the length that it accepted last, if that was unverified */
+/* A process on an old copy is unverified until its JOIN. */
+#define onCopy(p) ((p) >= PROCESSES - ROLLBACK)
+#define unverified(p) (beforeJoin >> (p) & 1)
+byte beforeJoin;
+byte acceptedUnverified[PROCESSES];	/* the length that each accepted last, if that was unverified */
 
 /* Working values, zero between steps. */
 byte p, b, n, quorum, newJoins, reuse;
@@ -106,8 +107,9 @@ hidden int i, j, k, v, h, count, best, shown;
 
 #define inQuorum(p) (quorum >> (p) & 1)
 
-/* A quorum with the process unverified needs one member more. */
-#define needed (MAJORITY + (beforeJoin && inQuorum(COPY) && !weak(UNVERIFIED_PROMISE_COUNTED)))
+/* A quorum with a process unverified needs one member more for each disk that may be old. */
+#define spare (weak(ONE_OLD_DISK_ALLOWED_FOR) -> 1 : ROLLBACK)
+#define needed (MAJORITY + (beforeJoin & quorum && !weak(UNVERIFIED_PROMISE_COUNTED) -> spare : 0))
 
 /* Ballot b's coordinator adds an extension, with those of newJoins still due. */
 inline append() {
@@ -174,9 +176,9 @@ inline elect() {
 		newest = (b > newest -> b : newest);
 		for (i : 0 .. PROCESSES - 1) {
 			process[i].promised = (inQuorum(i) || IN_TURN -> b : process[i].promised);
-			process[i].told = (IN_TURN -> 0 : process[i].told)
+			process[i].told = (IN_TURN -> 0 : process[i].told);
+			acceptedUnverified[i] = (IN_TURN -> 0 : acceptedUnverified[i])
 		}
-		acceptedUnverified = (IN_TURN -> 0 : acceptedUnverified);
 		whole[b - 1] = (IN_TURN -> 0 : whole[b - 1])
 	:: else
 	fi
@@ -220,8 +222,8 @@ inline accept() {
 		process[p].promised = b;
 		process[p].accepted = b;
 		process[p].history = prefix(process[p].history, k) | beyond(h, k);
-		/* A majority and one more has a majority without it, so its word adds nothing. */
-		acceptedUnverified = (unverified(p) -> n : acceptedUnverified);
+		/* Such a quorum has a majority without the old disks, so their word adds nothing. */
+		acceptedUnverified[p] = (unverified(p) -> n : acceptedUnverified[p]);
 		tell(b, (unverified(p) && !weak(UNVERIFIED_ACCEPT_COUNTED) -> 0 : n));
 		learn()
 	:: else
@@ -232,14 +234,14 @@ inline accept() {
 inline applyOwnJoin() {
 	b = process[p].accepted;
 	if
-	:: acceptedUnverified > 0 && (b >= process[p].promised || weak(UNVERIFIED_ACCEPT_REPEATED)) ->
-		printf("process %d repeats that it accepted %d extensions in ballot %d\n", p, acceptedUnverified, b);
-		tell(b, acceptedUnverified);
+	:: acceptedUnverified[p] > 0 && (b >= process[p].promised || weak(UNVERIFIED_ACCEPT_REPEATED)) ->
+		printf("process %d repeats that it accepted %d extensions in ballot %d\n", p, acceptedUnverified[p], b);
+		tell(b, acceptedUnverified[p]);
 		learn()
 	:: else
 	fi;
-	beforeJoin = false;
-	acceptedUnverified = 0
+	beforeJoin = beforeJoin & ~(1 << p);
+	acceptedUnverified[p] = 0
 }
 
 /* Process p applies the next chosen extension. */
@@ -295,7 +297,7 @@ inline startOnCopy() {
 	process[p].accepted = process[n].accepted;
 	process[p].base = process[n].base;
 	process[p].history = process[n].history;
-	beforeJoin = true
+	beforeJoin = beforeJoin | 1 << p
 }
 
 /* Replicas that never restart are alike, so one order of them stands for all. */
@@ -318,7 +320,7 @@ inline chooseJoins() { choose(newJoins, 0, (1 << RESTARTS) - 1) }
 
 inline chooseQuorum() {
 	do
-	:: p < PROCESSES && ones(quorum) < MAJORITY + beforeJoin ->
+	:: p < PROCESSES && ones(quorum) < MAJORITY + (beforeJoin -> spare : 0) ->
 		if
 		:: process[p].voting && process[p].promised < b -> quorum = quorum | 1 << p
 		:: skip
@@ -375,7 +377,7 @@ end:	do
 		:: mayApply(p) -> d_step { apply(); skip }
 		:: p >= N && !process[p].voting && process[p].base == 0 && process[previous(p)].voting ->
 			if
-			:: ROLLBACK && p == COPY -> d_step { startOnCopy() }
+			:: onCopy(p) -> d_step { startOnCopy() }
 			:: else -> d_step { takeOverDisk() }
 			fi
 		:: else

@@ -82,3 +82,22 @@ func TestALoneReplicaRefusesAFolderThatIsBehindItsMarker(t *testing.T) {
 		t.Errorf("the operator cannot accept the loss: %v", err)
 	}
 }
+
+// It ends as it does when its scrub misses a file.
+func TestALoneReplicaPutsBackFilesThatWereDeletedUnderIt(t *testing.T) {
+	c, _ := afterSomeSyncs(t, 1)
+	n := c.nodes[0]
+	for !n.Idle() {
+		c.step()
+	}
+	names, err := n.Folder.List()
+	c.check(err)
+	for _, name := range names {
+		c.check(n.Folder.Remove(name))
+	}
+	n.stop(ErrReopen)
+	n.Close()
+	if next, err := c.restart(n.Marker.Get(), true); err != nil || next.log.end != n.log.end {
+		t.Fatalf("after %v were deleted, a start gives %v, or a shorter log", names, err)
+	}
+}
