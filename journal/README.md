@@ -313,3 +313,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 575: [A refused request drained a budget](575-a-refused-request-drained-a-budget.md)
 - 470: [A restart accepted a jump](470-a-restart-accepted-a-jump.md)
 - 471: [A lag was made up by a jump](471-a-lag-was-made-up-by-a-jump.md)
+- 553: [A large command was refused room that was there](553-a-large-command-was-refused-room-that-was-there.md)

@@ -7,6 +7,7 @@
 //   - the name of its cluster, and what it knows of the receiver (name.go);
 //   - the digests of its last checkpoints, so that a state that has diverged is noticed;
 //   - the room that its bounds leave for keys, since a new key must fit on every replica;
+//   - its bids for room in tenants' shares (bids.go);
 //   - the newest format that its release has, since one is activated only when all have it;
 //   - what it can give to a peer that is catching up, and what it is waiting for itself.
 //
@@ -36,6 +37,7 @@ type News struct {
 	Testimony
 	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
+	Bids         []quota.Bid
 }
 
 // Beacon is one message: the News, and what is needed to compare clocks.
@@ -80,6 +82,7 @@ func (b *Beacon) Write(w *wire.Writer) {
 	b.sent.write(w)
 	b.echo.write(w)
 	w.Fixed(uint64(b.echoWall))
+	writeBids(w, b.Bids)
 }
 
 // Read reads what Write wrote.
@@ -92,6 +95,7 @@ func Read(r *wire.Reader) *Beacon {
 	b.Testimony = readTestimony(r)
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
+	b.Bids = readBids(r)
 	return b
 }
 

@@ -54,6 +54,7 @@ type Claim struct {
 	records Footprint
 	runs    []run
 	shares  []shareClaim
+	tenders []*Tender
 }
 
 // Decision says what to do with a command. Without Propose or Refusal it must wait
@@ -63,6 +64,8 @@ type Decision struct {
 	Unsure bool
 	// NeedsFinding says that it is unsure about keys, so that AdmitFound would do as well.
 	NeedsFinding bool
+	// NeedsBid says that the Refusal is only for now: the command may fit after a Bid.
+	NeedsBid bool
 	// Propose is to be added to the batch.
 	Propose command.Command
 	// Refusal, if set, is the client's reply: an error, or the outcome of a command
@@ -151,12 +154,15 @@ func (a *Admission) Release(claim *Claim) {
 	for _, share := range claim.shares {
 		*share.inFlight -= share.bytes
 	}
+	for _, t := range claim.tenders {
+		t.landed = true
+	}
 	*claim = Claim{runs: claim.runs[:0], shares: claim.shares[:0]}
 }
 
 // Admit decides on the batch's next command, which must be valid.
 func (a *Admission) Admit(c command.Command) Decision {
-	a.found = false
+	a.found, a.shares.inHand = false, nil
 	return orWatchWithoutRoom(a.admit(c, false), c)
 }
 
@@ -174,9 +180,9 @@ func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
 // Unreserve ends a reservation, once its command has been admitted or refused.
 func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(reserved) }
 
-// AdmitFound is Admit for a command that has a reservation.
-func (a *Admission) AdmitFound(c command.Command, f Finding) Decision {
-	a.finding, a.found = append(a.finding[:0], f...), true
+// AdmitFound is Admit for a command that has a reservation, and perhaps a tender that has stood for BidSpan.
+func (a *Admission) AdmitFound(c command.Command, f Finding, tender *Tender) Decision {
+	a.finding, a.found, a.shares.inHand = append(a.finding[:0], f...), true, tender
 	return orWatchWithoutRoom(a.admit(c, true), c)
 }
 
@@ -220,14 +226,17 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 	}
 	if isTooLate(inner, a.summary.Clock) {
 		// In the log it would bring on the next barrier, and that would fail the commits behind it.
+		a.shares.keepForNextRun(a.stamp)
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
 	if a.shares.any() && !a.shares.ample(inner) {
 		if !a.find(inner) {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}
-		if refusal := a.shares.judge(inner, a.finding); refusal != nil {
-			return Decision{Refusal: refusal}
+		if d := a.shares.judge(inner, a.finding); d.NeedsBid && !recordsGrowth(inner).within(a.recordsLimit) {
+			return Decision{Refusal: replyTooLarge}
+		} else if d.Refusal != nil {
+			return d
 		}
 	}
 	growth := recordsGrowth(inner)

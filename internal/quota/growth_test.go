@@ -2,6 +2,7 @@ package quota
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,12 +139,90 @@ func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
 	})
 }
 
-func TestALargeValueThatFitsAShareIsTaken(t *testing.T) {
-	knownbug.Expect(t, "A tenant's large command can get `OOM` though it would fit the share.", func() error {
-		l := newTenantsLanes(sharing(128<<10, "a:"))
-		if reply := l.do(putting(l.m, l.now, "a:k", make([]byte, 40<<10), 0)); reply.IsForShare() {
-			return fmt.Errorf("with nothing used, it gets %v", reply)
+// bid offers a command that needs a bid, and lets every other proposer hear that.
+func (l *lanes) bid(t *testing.T, lane int, c command.Command) *Tender {
+	if d := l.offer(lane, c); !d.NeedsBid {
+		t.Fatalf("it gets %v", d.Refusal)
+	}
+	tender := l.admissions[lane].Bid(lane)
+	for hearer, a := range l.admissions {
+		var heard []Bid
+		for bidder, other := range l.admissions {
+			if bidder != hearer {
+				heard = append(heard, other.Bids(l.now)...)
+			}
 		}
-		return nil
-	})
+		a.HearBids(heard)
+	}
+	return tender
+}
+
+// offerAgain follows a bid.
+func (l *lanes) offerAgain(lane int, c command.Command, tender *Tender) Decision {
+	a, claim := l.admissions[lane], new(Claim)
+	a.Begin(claim, l.now, l.m.Summary())
+	d := a.AdmitFound(c, l.m.Find(nil, c, l.now), tender)
+	a.End()
+	if a.Withdraw(tender); d.Propose != nil {
+		l.flying = append(l.flying, proposed{lane, d.Propose, l.now, claim})
+	}
+	return d
+}
+
+func TestALargeValueThatFitsAShareIsTaken(t *testing.T) {
+	config := leastConfig
+	config.OffHeap = true // for values of that size
+	l := newLanes(config)
+	defer l.m.Close()
+	l.m.SetTenants(sharing(128<<10, "a:"))
+	put := putting(l.m, l.now, "a:k", make([]byte, 40<<10), 0)
+	if d := l.offerAgain(0, put, l.bid(t, 0, put)); d.Refusal != nil {
+		t.Fatalf("with nothing used, it gets %v", d.Refusal)
+	}
+	if reply := l.land(); l.usedBytes(0) < 40<<10 {
+		t.Errorf("it gets %v, and the tenant has %d bytes", reply, l.usedBytes(0))
+	}
+	l.admissions[0].Bids(l.now)
+	if left := l.admissions[0].Bids(l.now + hasteSpan); len(left) > 0 {
+		t.Errorf("%v still stand", left)
+	}
+}
+
+func TestBidsAndSmallCommandsTogetherCannotPassAShare(t *testing.T) {
+	const shareBytes = 64 << 10
+	for _, count := range []int{250, 300, 450, 900} {
+		l, i := newTenantsLanes(sharing(shareBytes, "a:")), 0
+		var tenders []*Tender
+		large := func(lane int) command.Command { return manyKeys(fmt.Sprintf("a:%d:", lane), count) }
+		for lane := range l.admissions {
+			tenders = append(tenders, l.bid(t, lane, large(lane)))
+		}
+		for lane, tender := range slices.Backward(tenders) {
+			l.offerAgain(lane, large(lane), tender)
+		}
+		if len(l.flying) == 0 {
+			t.Errorf("no command of %d keys is taken", count)
+		}
+		l.flood(func() command.Command { i++; return grabs["keys"](l.m, "a:", i) })
+		if l.land(); l.usedBytes(0) > ceiling(shareBytes) {
+			t.Errorf("with commands of %d keys, a tenant has %d bytes", count, l.usedBytes(0))
+		}
+	}
+}
+
+func TestACommitThatGoesStaleLeavesItsBidToTheNextRun(t *testing.T) {
+	l := newTenantsLanes(sharing(128<<10, "a:"))
+	run := func() command.Command {
+		return putting(l.m, l.now, "a:k", make([]byte, 40<<10), int64(l.now/command.Millisecond)+60_000)
+	}
+	first := run()
+	tender := l.bid(t, 0, first)
+	l.now += BidSpan
+	l.m.clock = l.now - command.Millisecond // as a barrier does
+	if d := l.offerAgain(0, first, tender); !d.Refusal.NeedsRunner() {
+		t.Fatalf("the first run gets %v", d.Refusal)
+	}
+	if d := l.offer(0, run()); d.Refusal != nil {
+		t.Errorf("the second gets %v", d.Refusal)
+	}
 }

@@ -12,7 +12,8 @@ import (
 // the shares add up to more than there is, they are only limits. The bounds never depend on
 // any of this, since an Admission checks every command against them as well.
 //
-// Nothing here makes a command wait, because other tenants' commands would wait behind it.
+// Nothing here makes a command wait in line, because other tenants' commands would wait behind it.
+// One that needs much of what is left steps aside, and bids for it: see bids.go.
 
 const (
 	// hasteSpan is how long another proposer's commands are allowed to stay unseen.
@@ -33,6 +34,8 @@ type tenantShares struct {
 	notedAt        command.Time
 	// fullReplies are made once, since a tenant at its limit may be refused a million times a second.
 	fullReplies []command.Reply
+
+	bidding
 
 	// Of the batch being filled.
 	ledger        *ledger
@@ -129,7 +132,7 @@ func (s *tenantShares) noteUse(stamp command.Time) {
 // But they do not keep step: what one has seen land, each of the others may be about to add as
 // well. Until that is known, it sends little at a time. Its part of the margin is always safe.
 func (s *tenantShares) allowance(i int) int64 {
-	share, used := s.ledger.shareBytes(i), s.ledger.used[i].MemoryBytes
+	share, used := s.ledger.shareBytes(i), s.spokenFor(i)
 	left, margin := share-used, ceiling(share)-max(share, used)
 	return max(left-(s.proposers-1)*s.grownBytes(i), left/hastyPart, margin) / s.proposers
 }
@@ -143,17 +146,26 @@ func (s *tenantShares) grownBytes(i int) int64 {
 func (s *tenantShares) any() bool { return s.ledger.promised.MemoryBytes > 0 }
 
 // judge decides on a command without a number, for which the room is not ample.
-func (s *tenantShares) judge(c command.Command, f Finding) (refusal command.Reply) {
+func (s *tenantShares) judge(c command.Command, f Finding) (d Decision) {
 	s.gather(c, f)
-	for _, d := range s.demands {
-		if refusal := s.refusal(d); refusal != nil {
-			if d.tenant != tenant.None {
-				s.refusals[d.tenant]++
-			}
-			return refusal
+	for _, each := range s.demands {
+		if s.inHand == nil && s.isLarge(each) {
+			s.takeSpare(each)
 		}
+		refusal := s.refusal(each)
+		if refusal == nil {
+			continue
+		}
+		if refusal.IsHurried() && s.isLarge(each) && s.inHand == nil {
+			d = Decision{Refusal: refusal, NeedsBid: true}
+			continue // another share may have no room at all
+		}
+		if each.tenant != tenant.None {
+			s.refusals[each.tenant]++
+		}
+		return Decision{Refusal: refusal}
 	}
-	return nil
+	return d
 }
 
 // ample reports whether a command without a number fits even if all its records are new. Most
@@ -182,10 +194,12 @@ func (s *tenantShares) refusal(d demand) command.Reply {
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
 	inFlight, unseen := s.inFlight[d.tenant], (s.proposers-1)*s.grownBytes(d.tenant)
 	// A command that goes alone may count on the margin too, so that large ones get nearer to the end of a share.
-	fitsAlone := inFlight == 0 && used+unseen+s.proposers*d.bytes <= ceiling(share)
+	fitsAlone := inFlight == 0 && s.spokenFor(d.tenant)+unseen+s.proposers*d.bytes <= ceiling(share)
 	switch {
-	case used+d.bytes > tenantLimit(share, d.need), used+s.proposers*d.bytes > ceiling(share):
+	case used+d.bytes > tenantLimit(share, d.need):
 		return s.fullReplies[d.tenant]
+	case s.hasWon(d):
+		return nil
 	case !fitsAlone && inFlight+d.bytes > s.allowance(d.tenant):
 		return command.TenantHurried
 	}
@@ -205,8 +219,12 @@ func tenantLimit(shareBytes int64, n need) int64 {
 
 // claim sets aside the demands of the command that was judged last.
 func (s *tenantShares) claim(claim *Claim) {
+	if s.inHand != nil {
+		*s.inHand = Tender{bids: s.inHand.bids, admitted: true}
+		claim.tenders = append(claim.tenders, s.inHand)
+	}
 	for _, d := range s.demands {
-		if d.tenant != tenant.None {
+		if d.tenant != tenant.None && s.bidCovering(d) == nil {
 			s.inFlight[d.tenant] += d.bytes
 			claim.shares = append(claim.shares, shareClaim{&s.inFlight[d.tenant], d.bytes})
 		}

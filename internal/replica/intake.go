@@ -35,6 +35,9 @@ type intake struct {
 	flights  *flights
 	lookups  *lookups
 	yielding yielding
+	bidders  bidders
+	// heardBids is the memory of what the admission was last told.
+	heardBids []quota.Bid
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -89,6 +92,8 @@ func (in *intake) sendLookups() {
 // tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
 func (in *intake) tendLookups(obstacle health.Reason) {
 	in.tendYielding(obstacle)
+	in.hearBids()
+	in.tendBidders(obstacle)
 	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
 		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
 			return
@@ -177,6 +182,10 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	if !ok {
 		return false
 	}
+	if in.bidders.holdsBack(c.Source) {
+		in.queue.Postpone()
+		return true
+	}
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
 	cmd.SetArrival(stamp - command.Time(max(0, in.now-c.ArrivedAt)))
 	hasCall := cmd.HasCall()
@@ -226,6 +235,9 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
 	}
+	if d.NeedsBid && in.bid(c) {
+		return true
+	}
 	return in.follow(d, f, c)
 }
 
@@ -235,13 +247,18 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 	case in.lookups.isLate(c):
 		in.refuseLookedUp(c, health.None)
 		return true
+	case !c.waited && in.bidders.holdsBack(c.Source):
+		in.await(&c.Command, nil)
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
-		decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding) }
+		decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.tender) }
 		d := in.guarded(decide)
 		if d.Unsure && in.consult() {
 			d = in.guarded(decide)
+		}
+		if d.NeedsBid && !c.waited && in.bid(&c.Command) {
+			break
 		}
 		if !in.follow(d, f, &c.Command) {
 			return false

@@ -48,6 +48,9 @@ type lookup struct {
 	admit.Command
 	reserved quota.Footprint
 	finding  quota.Finding
+	// waited means that it has been among the bidders, and tender is what it has brought from there.
+	waited bool
+	tender *quota.Tender
 }
 
 // lookupOverheadBytes is what a command takes here besides its body.
@@ -80,6 +83,9 @@ func (l *lookups) add(c admit.Command) bool {
 	l.count(&c, +1)
 	return true
 }
+
+// newest is the command that was added last.
+func (l *lookups) newest() *lookup { return &l.open.commands[len(l.open.commands)-1] }
 
 func (l *lookups) openGroup() *lookupGroup {
 	if l.open == nil {
@@ -152,6 +158,7 @@ func (l *lookups) next() *lookup {
 func (l *lookups) take() {
 	g, c := l.groups[0], l.next()
 	l.admission.Unreserve(c.reserved)
+	l.admission.Withdraw(c.tender)
 	l.count(&c.Command, -1)
 	if g.taken++; g.taken == len(g.commands) {
 		l.groups[0], l.groups = nil, l.groups[1:]

@@ -150,7 +150,7 @@ func (n *Node) work() (next time.Duration) {
 	n.clients.tend(obstacle, n.fetcher.active())
 	n.intake.tendLookups(obstacle)
 	next = n.intake.propose(obstacle)
-	next = min(next, n.intake.yielding.due(n.now))
+	next = min(next, n.intake.yielding.due(n.now), n.intake.bidders.due())
 	n.flush(false)
 	unnamed := !n.Name().Complete()
 	more := n.applier.learn()
@@ -220,6 +220,7 @@ func (n *Node) sendBeacons() {
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
+		Bids: n.intake.admission.Bids(n.Stamp()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()
 	n.referee.compare()

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
@@ -24,7 +26,9 @@ const edgeUser = "edge"
 
 // ordeal is what a hostile run does in place of an ordinary storm.
 type ordeal struct {
-	name string
+	// deadline replaces the replicas' default, unless it is zero.
+	deadline time.Duration
+	name     string
 	// tiny ordeals keep the shape's own bounds, and so cost little.
 	tiny bool
 	play func(*storm)
@@ -60,6 +64,7 @@ func (o ordeal) run(seed uint64, rng *rand.Rand, trace io.Writer) Result {
 	// As in production. Edges that left their sessions much sooner would use up
 	// their own share of a tiny store, with no hostile client's help.
 	w.sessionLife = s.sessionHorizon / 2
+	w.deadline = cmp.Or(o.deadline, w.deadline)
 	w.tracef("%s", o.name)
 	return w.run(seed, func() {
 		for _, m := range w.machines {

@@ -48,6 +48,17 @@ func pathsOf(o ordeal) []string {
 	return []string{"ran a hostile command", "was full after an attack", "installed a snapshot"}
 }
 
+func TestBidSeeds(t *testing.T) {
+	t.Parallel()
+	result := Campaign(RunBids, 1, 4, 1)
+	for _, err := range result.Failures {
+		t.Error(err)
+	}
+	if result.Reached["took a large command into a share"] == 0 {
+		t.Error("no large command was taken amid the faults")
+	}
+}
+
 func TestTenantSeeds(t *testing.T) {
 	t.Parallel()
 	result := Campaign(RunTenants, 1, 3, 1)

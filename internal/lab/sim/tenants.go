@@ -140,3 +140,79 @@ func (g *grabber) finish() {
 		g.failf("the %s tenant is never refused, after %d commands:%s", g.tenant, g.made, g.describe())
 	}
 }
+
+// RunBids has a tenant with a small share send commands that each take much of it, to every
+// replica and amid faults. Each connection's commands must keep their order, and afterwards one that fits must be taken.
+func RunBids(seed uint64, trace io.Writer) Result {
+	return ordeal{name: "bids", deadline: time.Second, play: (*storm).bidForAShare}.run(seed, rand.New(rand.NewPCG(seed, 2)), trace)
+}
+
+func (s *storm) bidForAShare() {
+	s.configureTenants("greedy", "modest")
+	sending := s.replicas
+	for id := range s.replicas {
+		s.bidAt(id, 0, func() { sending-- })
+	}
+	s.rage(1500 * ms)
+	s.over = true
+	s.healMajority()
+	s.healAll()
+	if !s.runUntil(recoveryLimit, func() bool { return sending == 0 }) {
+		s.failf("a command that bids is never answered:%s", s.describe())
+	}
+	s.agreedRoom("greedy")
+	var last []command.Reply
+	isTaken := func() bool { return len(last) == 1 && last[0].Code() == 0 }
+	var try func()
+	try = func() {
+		s.submitRaw(pick(s.rand, s.machines...), []command.Command{largeSet("modest:")}, func(replies []command.Reply) {
+			if last = replies; !isTaken() {
+				s.after(100*ms, try)
+			}
+		})
+	}
+	if try(); !s.runUntil(recoveryLimit, isTaken) {
+		s.failf("in an empty share, a large command keeps getting %v:%s", last, s.describe())
+	}
+}
+
+// bidAt makes keys and deletes them again, until the storm is over.
+func (s *storm) bidAt(id, round int, done func()) {
+	prefix := fmt.Sprintf("greedy:%d:%d:", id, round)
+	increment := command.Op{Kind: command.KindIncrBy, Key: largeKey(prefix, 0), N: 1}.Append(nil)
+	volley := []command.Command{largeSet(prefix), increment}
+	for i := range largeSetKeys {
+		volley = append(volley, command.Op{Kind: command.KindDel, Key: largeKey(prefix, i)}.Append(nil))
+	}
+	s.submitRaw(s.machines[id], volley, func(replies []command.Reply) {
+		// Replies come in any order. Only the first command says OK, and only the second can say 8.
+		says := func(text string) bool {
+			return slices.ContainsFunc(replies, func(r command.Reply) bool { return r.String() == text })
+		}
+		failed := slices.ContainsFunc(replies, func(r command.Reply) bool { return r.Code() != 0 })
+		if says("OK") {
+			s.reached["took a large command into a share"]++
+			if len(replies) == len(volley) && !failed && !says("8") {
+				s.failf("an increment has passed a large command: %v", replies)
+			}
+		}
+		if s.over {
+			done()
+		} else {
+			s.after(s.upTo(50*ms), func() { s.bidAt(id, round+1, done) })
+		}
+	})
+}
+
+// largeSetKeys take over a third of a share.
+const largeSetKeys = 100
+
+func largeKey(prefix string, i int) []byte { return fmt.Appendf(nil, "%s%0400d", prefix, i) }
+
+func largeSet(prefix string) command.Command {
+	cmd := command.AppendGroup(nil, command.KindMSet, largeSetKeys)
+	for i := range largeSetKeys {
+		cmd = command.Op{Kind: command.KindSet, Key: largeKey(prefix, i), N: 7}.Append(cmd)
+	}
+	return cmd
+}

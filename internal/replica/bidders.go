@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
+// A command that needs much of what is left of its tenant's share waits while its bid stands: see
+// quota.Bid. It leaves the lookups meanwhile, and so do the later commands of a connection that relies on
+// order, so that nobody else waits. They come back by way of the lookups, and then have their one try.
+const (
+	bidSpan = time.Duration(quota.BidSpan)
+	// bidPoll is how often it is asked whether they may go on.
+	bidPoll = 5 * time.Millisecond
+)
+
+// bidders has the commands that wait, oldest first. Their memory counts as the lookups'.
+type bidders struct {
+	commands []bidder
+	// leading counts, by source, those that the source's later commands must not pass.
+	leading  map[*admit.Source]int
+	polledAt time.Duration
+}
+
+type bidder struct {
+	admit.Command
+	// tender is nil for a command that only keeps its place.
+	tender *quota.Tender
+	bidAt  time.Duration
+}
+
+func (b *bidders) holdsBack(s *admit.Source) bool { return len(b.commands) > 0 && b.leading[s] > 0 }
+
+// due is when to look at them.
+func (b *bidders) due() time.Duration {
+	if len(b.commands) == 0 {
+		return never
+	}
+	return b.polledAt + bidPoll
+}
+
+// bid has the command that was judged last wait, and reports false if there is no time or room for that.
+func (in *intake) bid(c *admit.Command) bool {
+	if in.now+bidSpan > in.bidsUntil(c) || in.lookups.bytes > in.Bounds.lookupBytes()/2 {
+		return false
+	}
+	tender := in.admission.Bid(in.Protocol.ID)
+	if tender != nil {
+		in.await(c, tender)
+		in.beacons.Hurry()
+	}
+	return tender != nil
+}
+
+// bidsUntil leaves a quarter of the caller's patience for the command itself.
+func (in *intake) bidsUntil(c *admit.Command) time.Duration {
+	deadline := in.queue.Extend(in.now, c.Source, c.Deadline)
+	return deadline - min(deadline-c.ArrivedAt, time.Second)/4
+}
+
+func (in *intake) await(c *admit.Command, tender *quota.Tender) {
+	b := bidder{*c, tender, in.now}
+	b.Body = slices.Clone(b.Body)
+	in.bidders.commands = append(in.bidders.commands, b)
+	in.countBidder(&b, +1)
+}
+
+func (in *intake) countBidder(b *bidder, sign int) {
+	in.lookups.bytes += sign * (len(b.Body) + lookupOverheadBytes)
+	if in.bidders.leading == nil {
+		in.bidders.leading = map[*admit.Source]int{}
+	}
+	if leading := in.bidders.leading; b.leads() {
+		if leading[b.Source] += sign; leading[b.Source] == 0 {
+			delete(leading, b.Source)
+		}
+	}
+}
+
+func (b *bidder) leads() bool { return leads(b.Body) }
+
+// tendBidders sends on the commands whose wait is over, and refuses those that cannot go on.
+func (in *intake) tendBidders(obstacle health.Reason) {
+	all := &in.bidders
+	if len(all.commands) == 0 || isWaitedOut(obstacle) && in.now < all.due() {
+		return
+	}
+	all.polledAt = in.now
+	// A source's commands must come back in order, and not before those that have yet to join them.
+	stays := map[*admit.Source]bool{}
+	for _, b := range all.commands {
+		stays[b.Source] = in.lookups.holdsBack(b.Source)
+	}
+	all.commands = slices.DeleteFunc(all.commands, func(b bidder) (gone bool) {
+		in.countBidder(&b, -1)
+		if !isWaitedOut(obstacle) || in.lookups.isLate(&lookup{Command: b.Command}) {
+			in.admission.Withdraw(b.tender)
+			in.shed(&b.Command, obstacle)
+			return true
+		}
+		if obstacle == health.None && !stays[b.Source] && in.comeBack(&b) {
+			return true
+		}
+		stays[b.Source] = stays[b.Source] || b.leads()
+		in.countBidder(&b, +1)
+		return false
+	})
+}
+
+// comeBack reports whether a command has stopped waiting, and is in the lookups again.
+func (in *intake) comeBack(b *bidder) bool {
+	// The first beacon after the bid has it for sure, and more follow soon.
+	stood := in.now >= b.bidAt+bidSpan && in.beacons.EchoedByMajority(b.bidAt+bidSpan/4)
+	hopeful := b.tender != nil && (!stood || in.admission.IsContested(b.tender, in.executor.Summary()))
+	if hopeful && in.now < in.bidsUntil(&b.Command) || !in.lookups.add(b.Command) {
+		return false
+	}
+	c := in.lookups.newest()
+	if c.waited = true; stood {
+		c.tender = b.tender
+	} else {
+		in.admission.Withdraw(b.tender)
+	}
+	return true
+}
+
+// hearBids tells the admission what the peers have bid.
+func (in *intake) hearBids() {
+	in.heardBids = in.beacons.AppendBids(in.heardBids[:0], in.now)
+	in.admission.HearBids(in.heardBids)
+}
