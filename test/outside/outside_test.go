@@ -87,7 +87,7 @@ func TestALossIsCaught(t *testing.T) {
 		c.CopyDisk(id)
 	}
 	stage.Heal()
-	for ld.DeepPipeline(0, 1000) > 0 {
+	for len(ld.DeepPipeline(0, 1000)) > 0 {
 		time.Sleep(100 * time.Millisecond)
 	}
 	ld.Stop()

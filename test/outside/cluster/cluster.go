@@ -103,7 +103,7 @@ func (c *Cluster) HTTP(id int) talk.Endpoint { return c.endpoint(id, 40) }
 func (c *Cluster) GRPC(id int) talk.Endpoint { return c.endpoint(id, 55) }
 
 func (c *Cluster) endpoint(id, firstPort int) talk.Endpoint {
-	return c.As(Admin, talk.Endpoint{Process: id, Address: c.address(firstPort + id), TLS: c.tls, Patience: c.Patience})
+	return c.As(Admin, talk.Endpoint{Process: id, Address: c.address(firstPort + id), TLS: c.tls, Patience: c.Patience, Gag: &c.processes[id].gag})
 }
 
 // Info reads a process's INFO, or returns nothing if that takes long.

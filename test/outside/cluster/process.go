@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
+	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
 // A process is a place in the cluster, which is filled by one life after another.
 type process struct {
 	life      atomic.Pointer[life]
+	gag       talk.Gag
 	suspect   atomic.Bool  // an operator's mistake was made here, so it may exit
 	disturbed atomic.Int64 // when it last got a signal
 }

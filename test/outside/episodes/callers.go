@@ -83,7 +83,7 @@ func loaders(s *Stage) {
 	load.InParallel(len(at), len(at), func(i int) {
 		const depth = 100_000
 		failures := s.load.DeepPipeline(at[i], depth)
-		s.ledger.Of(59).Expect(failures == 0, "process %d failed %d commands of a pipeline of %d", at[i], failures, depth)
+		s.ledger.Of(59).Expect(len(failures) == 0, "process %d failed commands of a pipeline of %d: %v", at[i], depth, failures)
 	})
 }
 

@@ -1,6 +1,9 @@
 package episodes
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 var disks = []Episode{
 	{"wipe", wipe}, {"wipe-and-kill-all", wipeAndKillAll}, {"wipe-two-during-catch-up", wipeTwoDuringCatchUp},
@@ -152,14 +155,19 @@ func lostTail(s *Stage) {
 }
 
 // garble cuts the power of all replicas while some are writing their logs. To learn which sector
-// each writes next, it copies the folder and lets the replica run on, where no peer hears it.
+// each writes next, it copies the folder and lets the replica run on, where nobody hears it.
 func (s *Stage) garble(victims []int) {
-	s.Cut(victims, replicas)
-	time.Sleep(300 * time.Millisecond) // until they have synced, and answered, all that their peers had told them
-	s.snapshot(victims...)
+	s.Freeze(victims...)
+	s.CutOneWay(victims, slices.Concat(replicas, proxies))
+	time.Sleep(200 * time.Millisecond) // for the writes that are under way
 	for _, id := range victims {
-		s.RESP(id).Within(100*time.Millisecond).Ask("INCR", "probe")
+		s.RESP(id).Gag.Toggle()
+		defer s.RESP(id).Gag.Toggle()
+		s.CopyDisk(id)
 	}
+	s.load.Lull(false)
+	s.Thaw(victims...)
+	time.Sleep(300 * time.Millisecond)
 	s.rebootAll()
 	for _, id := range victims {
 		s.GarbleCopy(id)
@@ -174,6 +182,7 @@ func garbledSector(s *Stage) {
 
 func garbledSectorsEverywhere(s *Stage) {
 	s.load.Lull(s.coin()) // in a lull, the sector may also hold what was acknowledged
+	time.Sleep(300 * time.Millisecond)
 	w := s.witness(replicas, 1)
 	s.garble(replicas)
 	w.mustSurvive()

@@ -100,6 +100,8 @@ func (s *Stage) allServe() bool {
 	why := ""
 	if !served {
 		why = fmt.Sprint(s.Info(late))
+	} else {
+		s.ledger.Of(37).Expect(cluster.Eventually(s.Patience, s.load.GoClientsAnswer), "all processes serve, but a Go client gets no answer")
 	}
 	return s.ledger.Of(37, 38, 45).Expect(served, "after the faults' end, process %d does not serve or is not ready: %s", late, why)
 }

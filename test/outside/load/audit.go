@@ -91,6 +91,9 @@ func (ld *Load) Judge() {
 		g := ld.groups.all[i]
 		for _, r := range g.record {
 			ld.ledger.Count(fmt.Sprintf("requests to groups, %s: %s", r.Outcome, r.Form), 1)
+			if r.Form != history.Backup && r.WatchID == 0 { // a process may decline an EXEC by itself
+				ld.Probes.judgeSilence(ld.ledger, r.Process, r.Sent, r.Done, !talk.IsError(r.Reply), r)
+			}
 			if ld.Timed && !r.Hurried {
 				ld.Probes.judgeCalm(ld.ledger, r.Process, r.Sent, r.Done, r.Reply, r)
 			}

@@ -53,7 +53,9 @@ func (ld *Load) takeBackups(ctx context.Context) {
 // BackUp takes a backup at a replica, judges its export, and says whether that replica gave one.
 func (ld *Load) BackUp(id int) bool {
 	b := &backup{file: ld.cluster.Path(ld.Key("backup")), from: ledger.Now(), least: read(&ld.tallies.least), promises: []int{65, 66, 67}}
-	if _, err := ld.cluster.Tool("backup", b.file, "--http", ld.cluster.HTTP(id).Address); err != nil {
+	replica := ld.cluster.HTTP(id)
+	heard := replica.Gag.Listen()
+	if _, err := ld.cluster.Tool("backup", b.file, "--http", replica.Address); err != nil || !heard() {
 		ld.ledger.Count("backups that failed", 1)
 		return false
 	}

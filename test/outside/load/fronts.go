@@ -71,6 +71,16 @@ func (f *fronts) close() {
 	}
 }
 
+// GoClientsAnswer says whether a read through each Go client succeeds just now.
+func (ld *Load) GoClientsAnswer() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), ld.cluster.Patience)
+	defer cancel()
+	return !slices.ContainsFunc(ld.fronts.clients, func(c *client.Client) bool {
+		_, _, err := c.Get(ctx, "probe")
+		return err != nil
+	})
+}
+
 // send sends a request, and records the reply as RESP would have it.
 func (f *fronts) send(r *history.Request, patience time.Duration) {
 	command := r.Commands[0]

@@ -95,11 +95,7 @@ func (ps *Probes) LongestGap(process int, last time.Duration) (gap time.Duration
 func (ps *Probes) judge(l *ledger.Ledger, config Config) {
 	ps.judgeCounter(l)
 	for _, p := range ps.all {
-		for _, s := range ps.silences {
-			if s.covers(p.process, p.sent, p.done) {
-				l.Of(s.Promises...).Expect(!p.answered(), "without a majority, a probe was answered: %+v", p)
-			}
-		}
+		ps.judgeSilence(l, p.process, p.sent, p.done, p.answered(), p)
 	}
 	if !config.Timed {
 		return
@@ -109,6 +105,14 @@ func (ps *Probes) judge(l *ledger.Ledger, config Config) {
 	}
 	ps.judgeBucket(l, config.Tolerance)
 	ps.judgeWindow(l, config.Tolerance)
+}
+
+func (ps *Probes) judgeSilence(l *ledger.Ledger, process int, sent, done time.Duration, answered bool, request any) {
+	for _, s := range ps.silences {
+		if s.covers(process, sent, sent) {
+			l.Of(s.Promises...).Expect(!answered || done >= s.To, "this was answered without a majority: %+v", request)
+		}
+	}
 }
 
 func (ps *Probes) judgeCalm(l *ledger.Ledger, process int, sent, done time.Duration, reply string, request any) {

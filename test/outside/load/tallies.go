@@ -78,8 +78,8 @@ func (ld *Load) raiseTallies(conn *talk.Conn) {
 	}
 }
 
-// pipelineTallies returns how many of its commands were not answered.
-func (ld *Load) pipelineTallies(conn *talk.Conn, depth int) (failures int) {
+// pipelineTallies counts the commands that were not answered, by their errors.
+func (ld *Load) pipelineTallies(conn *talk.Conn, depth int) (failures map[string]int) {
 	type step struct {
 		tally        int
 		adds, before int64
@@ -97,8 +97,12 @@ func (ld *Load) pipelineTallies(conn *talk.Conn, depth int) (failures int) {
 		}
 	}
 	conn.Send(commands...)
-	sawOOM := false
-	for _, s := range steps {
+	failures = map[string]int{}
+	answered, sawOOM := 0, false
+	for j, s := range steps {
+		if j%100 == 99 {
+			conn.Wait() // a deep pipeline may take as long as it moves
+		}
 		reply := conn.Read()
 		sawOOM = sawOOM || reply == "-OOM"
 		switch history.OutcomeOf(reply) {
@@ -107,16 +111,17 @@ func (ld *Load) pipelineTallies(conn *talk.Conn, depth int) (failures int) {
 				ld.judgeTally(s.tally, reply, s.before+s.adds, 7, 18)
 			}
 			ld.tallies.least[s.tally].Add(s.adds)
+			answered++
 		case history.Refused:
 			ld.tallies.most[s.tally].Add(-s.adds)
-			failures++
+			failures[conn.Text]++
 		case history.Unknown:
-			failures++
+			failures[conn.Text]++
 		}
 	}
 	ld.ledger.Of(50).Expect(!sawOOM, "a counter that exists got OOM at process %d", conn.Process)
-	ld.ledger.Count("commands on tallies answered", depth-failures)
-	ld.ledger.Count("commands on tallies not answered", failures)
+	ld.ledger.Count("commands on tallies answered", answered)
+	ld.ledger.Count("commands on tallies not answered", depth-answered)
 	return failures
 }
 
@@ -137,9 +142,9 @@ func (ld *Load) Storm(length time.Duration) {
 	})
 }
 
-// DeepPipeline sends so many commands at once, with no deadline, and returns how many were not answered.
-func (ld *Load) DeepPipeline(id, depth int) (failures int) {
-	conn := ld.cluster.RESP(id).Within(6 * ld.cluster.Patience).Dial()
+// DeepPipeline sends so many commands at once, with no deadline, and counts the errors.
+func (ld *Load) DeepPipeline(id, depth int) (failures map[string]int) {
+	conn := ld.cluster.RESP(id).Dial()
 	defer conn.Close()
 	return ld.pipelineTallies(conn, depth)
 }

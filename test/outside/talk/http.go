@@ -45,8 +45,8 @@ func (e Endpoint) Fetch(method, path string, header http.Header, body string) (s
 		return statusLost, err.Error()
 	}
 	all, err := io.ReadAll(response.Body)
-	if err != nil {
-		return statusLost, err.Error()
+	if err != nil || !c.heard() {
+		return statusLost, fmt.Sprint(err)
 	}
 	return response.StatusCode, string(all)
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/history"
@@ -22,6 +23,24 @@ type Endpoint struct {
 	TLS          *tls.Config // nil for none
 	User, Secret string      // empty for none
 	Patience     time.Duration
+	Gag          *Gag // of the process, if it has one
+}
+
+// A Gag makes clients ignore a process that runs on beyond the moment at which its power is to have failed.
+type Gag struct {
+	changes atomic.Int64 // odd while it is on
+}
+
+// Toggle puts the gag on, or takes it off.
+func (g *Gag) Toggle() { g.changes.Add(1) }
+
+// Listen returns a function that says whether the gag has been off ever since.
+func (g *Gag) Listen() (heard func() bool) {
+	if g == nil {
+		return func() bool { return true }
+	}
+	then := g.changes.Load()
+	return func() bool { return then%2 == 0 && g.changes.Load() == then }
 }
 
 // Within returns the endpoint with another limit on connecting, and on each exchange.
@@ -37,13 +56,14 @@ type Conn struct {
 
 	socket net.Conn
 	in     *bufio.Reader
+	heard  func() bool
 	broken bool
 	unsent bool // the last commands came after it broke
 }
 
 // Dial connects and logs in. If it cannot, the connection is broken from the start.
 func (e Endpoint) Dial() *Conn {
-	c := &Conn{Endpoint: e}
+	c := &Conn{Endpoint: e, heard: e.Gag.Listen()}
 	socket, err := net.DialTimeout("tcp", e.Address, e.Patience)
 	if err != nil {
 		c.broken = true
@@ -92,11 +112,18 @@ func (c *Conn) Send(commands ...[]string) {
 			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(word), word)
 		}
 	}
-	c.socket.SetDeadline(time.Now().Add(c.Patience))
+	c.Wait()
 	if len(out) > 16<<10 {
 		go c.socket.Write(out) // the store may stop reading until we take some replies
 	} else {
 		c.socket.Write(out)
+	}
+}
+
+// Wait gives the replies that are still due the whole patience again.
+func (c *Conn) Wait() {
+	if !c.broken {
+		c.socket.SetDeadline(time.Now().Add(c.Patience))
 	}
 }
 
@@ -109,8 +136,8 @@ func (c *Conn) Read() string {
 		return history.Lost
 	}
 	reply, err := c.parse()
-	if err != nil {
-		c.Text = err.Error()
+	if err != nil || !c.heard() {
+		c.Text = fmt.Sprint(err)
 		c.Close()
 		return history.Lost
 	}
