@@ -12,6 +12,7 @@ import (
 	descriptors "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	ratelimit "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -43,10 +44,13 @@ func openFronts(c *cluster.Cluster) (*fronts, error) {
 		options = append(options, client.WithTLS(admin.TLS), client.WithPassword(admin.User, admin.Secret))
 		transport = credentials.NewTLS(admin.TLS)
 	}
+	const pause = 100 * time.Millisecond
+	redial := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: pause, MaxDelay: pause, Multiplier: 1}, MinConnectTimeout: c.Patience}
 	var edges []string
 	for _, id := range cluster.Edges {
 		edges = append(edges, c.RESP(id).Address)
-		channel, err := grpc.NewClient("passthrough:///"+c.GRPC(id).Address, grpc.WithTransportCredentials(transport), grpc.WithDisableRetry(), grpc.WithNoProxy())
+		channel, err := grpc.NewClient("passthrough:///"+c.GRPC(id).Address,
+			grpc.WithTransportCredentials(transport), grpc.WithDisableRetry(), grpc.WithNoProxy(), grpc.WithConnectParams(redial))
 		if err != nil {
 			return nil, err
 		}
@@ -116,11 +120,9 @@ func (f *fronts) askEnvoyService(e talk.Endpoint, hits int, entries ...string) (
 	if e.User != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.User+":"+e.Secret)
 	}
-	channel := f.channels[e.Process]
-	channel.ResetConnectBackoff()
 	var trailer metadata.MD
 	request := &ratelimit.RateLimitRequest{Domain: "shop", HitsAddend: uint32(hits), Descriptors: []*descriptors.RateLimitDescriptor{descriptor}}
-	response, err := ratelimit.NewRateLimitServiceClient(channel).ShouldRateLimit(ctx, request, grpc.Trailer(&trailer))
+	response, err := ratelimit.NewRateLimitServiceClient(f.channels[e.Process]).ShouldRateLimit(ctx, request, grpc.Trailer(&trailer))
 	if reason, ok := response.GetDynamicMetadata().GetFields()["uncounted"]; ok {
 		return "-TRYAGAIN", reason.GetStringValue() // it was turned away, and not by its limit
 	}
