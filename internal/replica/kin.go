@@ -33,6 +33,9 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	}
 	if ours := n.Name(); !ours.Complete() && name.Complete() && !ours.Foreign(name) {
 		n.considerName(name, b.You)
+	} else if ours.Complete() && !name.Complete() && !ours.Foreign(name) {
+		// A founder's folder has voted on no command, so it is as little worth waiting for as an empty one.
+		n.paxos.NoteLost(from, true)
 	}
 	if name != n.Name() {
 		return

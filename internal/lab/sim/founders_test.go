@@ -85,6 +85,17 @@ func TestLateFoundersJoinAMinorityOnAnOperatorsWordOrBesideEmptyDisks(t *testing
 	}
 }
 
+// The others wait for its disk, and it waits for them to vote before it takes their name.
+func TestInitOnALostDiskDoesNotHoldUpAColdStart(t *testing.T) {
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "crash *")
+		s.formatForFounder(s.machines[3])
+		s.formatForFounder(s.machines[4])
+		s.do("start *", "until ready 4")
+	})
+}
+
 // No operator helps here, so this fails if a founder that was needed for the founding is taken for a late one.
 func TestFoundersThatStartOneAfterAnotherNeedNoVouching(t *testing.T) {
 	for seed := range uint64(200) {
