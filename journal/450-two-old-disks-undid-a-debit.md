@@ -12,6 +12,7 @@ That is the whole rule (`rejoin/headcount.go`), for grants, promises, acceptance
 - An unverified replica names in each frame those whom it needs: everybody, less those that have told *it* since its start that they are lost. Had the one who counts kept that
   list, a loss that was repaired long ago could excuse an absence beside two disks that were put back later.
 - An empty or damaged replica used to be silent. It now says that it has no folder, so that a cold start does not wait for it while it waits for the others.
+  A process without a name is heard only at the peer's own address, so that a stray one of another cluster excuses nobody (`peer.TestACallerWithoutANameIsNotHeard`).
   A folder on which `init` was run by mistake is not waited for either (`TestInitOnALostDiskDoesNotHoldUpAColdStart`).
 - The first attempt asked that everybody's needs be met. The simulator found a standstill: an old disk answered, found itself stale, and its last word went on needing a replica that was empty.
   Now whoever needs somebody absent is left out, and the rest may still be a quorum.

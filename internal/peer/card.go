@@ -95,9 +95,10 @@ func (t *Transport) hearCard(r *route, l *link, theirs card) {
 }
 
 // listensTo keeps a replica that has yet to learn its cluster's name from learning it from
-// whoever calls. Its own list of peers says which cluster the operator meant.
+// whoever calls. Its own list of peers says which cluster the operator meant. Nor may a caller
+// without a name say that a peer's disk is lost, since it may be of any cluster. Only the link's reader calls this.
 func (t *Transport) listensTo(r *route, l *link) bool {
-	if l.dialled || t.card.Load().name.Complete() {
+	if l.dialled || t.card.Load().name.Complete() == l.theirs.name.Complete() {
 		return true
 	}
 	r.mu.Lock()
@@ -107,5 +108,5 @@ func (t *Transport) listensTo(r *route, l *link) bool {
 			return true
 		}
 	}
-	return !l.theirs.name.Complete()
+	return false
 }

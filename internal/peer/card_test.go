@@ -72,6 +72,23 @@ func TestAnEmptyReplicaDoesNotLearnItsClusterFromACaller(t *testing.T) {
 	a.reaches(t, empty)
 }
 
+// An empty replica of another cluster may have this one's address by mistake.
+func TestACallerWithoutANameIsNotHeard(t *testing.T) {
+	t.Parallel()
+	empty, a := startPair(t, Config{}, Config{})
+	a.SetName(ourName)
+	intruder := caller(t, a, Config{})
+	a.reaches(t, intruder)
+	intruder.Send(1, []byte("my disk is lost"))
+	eventually(t, "all three links are up", func() bool { return a.links(0) == 3 })
+	intruder.Close()
+	eventually(t, "the caller has gone", func() bool { return a.links(0) == 2 })
+	if got := a.received(0); len(got) > 0 {
+		t.Errorf("it took %q from a caller", got)
+	}
+	empty.reaches(t, a)
+}
+
 func TestALoopbackAddressWithAZoneIsListenedAtAsItIs(t *testing.T) {
 	if at := defaultListen("[::1%lo]:7000"); at != "[::1%lo]:7000" {
 		t.Errorf("it listens at %q", at)

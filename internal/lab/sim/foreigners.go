@@ -75,7 +75,8 @@ func (s *storm) intrude(*machine) {
 		s.after(f.at-start, func() {
 			m := s.machines[f.to]
 			// Two sets of founders with the same state and the same addresses are one set.
-			if m.process == nil || m.process.paused || f.nameless && !m.process.node.Name().Complete() {
+			// And the transport keeps a caller without a name from a replica that has to start.
+			if m.process == nil || m.process.paused || f.nameless && (!m.process.node.Name().Complete() || s.strictStart && !m.ready()) {
 				return
 			}
 			if f.from == s.intruder || m.ready() {
