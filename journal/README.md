@@ -314,3 +314,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 470: [A restart accepted a jump](470-a-restart-accepted-a-jump.md)
 - 471: [A lag was made up by a jump](471-a-lag-was-made-up-by-a-jump.md)
 - 553: [A large command was refused room that was there](553-a-large-command-was-refused-room-that-was-there.md)
+- 576: [WATCH missed two writes that change nothing](576-watch-missed-two-writes-that-change-nothing.md)

@@ -338,11 +338,11 @@ func (d *Draft) copiesOpaque(c command.Command) bool {
 // expireOpaque makes a KindPut of an op that sets an expiry, since a commit must carry what it saves.
 func (d *Draft) expireOpaque(op *command.Op) {
 	c := d.peek(op.Key)
-	before := c.expiresMs
-	switch d.m.execute(op, &c); {
+	d.m.execute(op, &c)
+	switch set, _, _ := d.m.out.CutInt(); {
 	case !c.exists():
 		d.Delete(op.Key)
-	case c.expiresMs != before:
+	case set == 1: // even to what it was, for WATCH
 		d.Put(op.Key, c.kind, d.contentsOf(&c.value), c.expiresMs)
 	}
 }

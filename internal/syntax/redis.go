@@ -70,6 +70,12 @@ func (t *Translator) set() {
 	op := command.Op{Kind: command.KindSet, Key: t.key(), N: t.value()}
 	var unitMs int64
 	var time []byte
+	expires := func(unit int64, at command.Flags) { // Redis lets an option be repeated, but not mixed
+		if unitMs != 0 && (unitMs != unit || op.Flags&command.FlagAt != at) {
+			t.Fail(ErrSyntax)
+		}
+		unitMs, time, op.Flags = unit, t.Bytes(), op.Flags|at
+	}
 	for len(t.Args) > 0 {
 		switch {
 		case t.Word("NX"):
@@ -80,16 +86,14 @@ func (t *Translator) set() {
 			op.Flags |= command.FlagGet
 		case t.Word("KEEPTTL"):
 			op.Flags |= command.FlagKeepTTL
-		case unitMs != 0:
-			t.Fail(ErrSyntax)
 		case t.Word("EX"):
-			unitMs, time = seconds, t.Bytes()
+			expires(seconds, 0)
 		case t.Word("PX"):
-			unitMs, time = milliseconds, t.Bytes()
+			expires(milliseconds, 0)
 		case t.Word("EXAT"):
-			unitMs, time, op.Flags = seconds, t.Bytes(), op.Flags|command.FlagAt
+			expires(seconds, command.FlagAt)
 		case t.Word("PXAT"):
-			unitMs, time, op.Flags = milliseconds, t.Bytes(), op.Flags|command.FlagAt
+			expires(milliseconds, command.FlagAt)
 		default:
 			t.Fail(ErrSyntax)
 		}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -203,5 +204,27 @@ func TestRecordedScripts(t *testing.T) {
 	}
 	if *record {
 		must(t, os.WriteFile(path, []byte(recording.String()), 0o644))
+	}
+}
+
+// Whatever counts as a write in Redis must fail a transaction here too, even if it leaves the key as it was.
+func TestWatchMissesNoWriteThatRedisSees(t *testing.T) {
+	ours, redis := dial(t, tallyhouse(t), 2), dial(t, localtest.Redis(t), 2)
+	g := generator{rand.New(rand.NewPCG(*seed, 4))}
+	for range *rounds / 2 {
+		args := g.command()
+		if args[0] == "set" && (slices.Contains(args, "EXAT") || slices.Contains(args, "PXAT")) {
+			continue // with a time that has passed, it makes no key
+		}
+		runsAfterARepeat := func(c conn) bool {
+			c.do(args...)
+			c.do("WATCH", args[1])
+			c.do(args...)
+			c.do("MULTI")
+			return c.do("EXEC") != "*-1"
+		}
+		if here, there := runsAfterARepeat(ours), runsAfterARepeat(redis); here && !there {
+			t.Errorf("WATCH missed %q", args)
+		}
 	}
 }

@@ -239,6 +239,9 @@ var scripts = map[string]string{
 		TH.ONCE id 1 SET a 1.5    → -ERR value is not an integer or out of range
 		SET a 1 NX XX             → -ERR syntax error
 		SET a 1 EX 1 PX 1         → -ERR syntax error
+		SET a 1 EX 1 EXAT 1       → -ERR syntax error
+		SET twice 1 EX 0 EX 90    → OK
+		DEL twice                 → 1
 		SET a 1 EX                → -ERR syntax error
 		SET a 1 EX 0              → -ERR invalid expire time in 'set' command
 		SETEX a -1 1              → -ERR invalid expire time in 'setex' command

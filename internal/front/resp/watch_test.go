@@ -55,3 +55,10 @@ func TestATransactionDoesNotRunAfterAWatchThatPassedALimit(t *testing.T) {
 		watcher.play("MULTI → OK\nINCR k → QUEUED\nEXEC → [1]")
 	}
 }
+
+func TestAWriteThatChangesNothingFailsATransaction(t *testing.T) {
+	for _, write := range []string{"LTRIM list 0 -1", "PEXPIREAT list 4000000000000"} {
+		_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
+		dial(t, addr).play("RPUSH list a → 1\nPEXPIREAT list 4000000000000 → 1\nWATCH list → OK\n" + write + " → …\nMULTI → OK\nEXEC → nil")
+	}
+}

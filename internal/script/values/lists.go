@@ -137,10 +137,10 @@ func lrange(c *call) error {
 
 func ltrim(c *call) error {
 	length, part, err := c.readRange()
-	if c.ok(); err != nil || len(part) == length {
+	if c.ok(); err != nil || length == 0 {
 		return err
 	}
-	return c.writeItems(List, part)
+	return c.writeItems(List, part) // even if it is the whole list, for WATCH
 }
 
 func lrem(c *call) error {
