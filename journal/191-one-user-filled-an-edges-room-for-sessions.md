@@ -6,7 +6,7 @@
 
 **The mend.** A user who sends a call, has 4 KiB in flight or gets a long reply becomes a guest, with sessions that it owns. Light users still share the edge's, since a session for every user at every edge would fill the room by itself. A guest that falls silent has its last long replies acknowledged within a second. If the replicas do not let the edge act for a user, it goes on in the edge's sessions as before, and under a new number only if no copy can have run.
 
-**Still open.** Such users are not kept apart. To let any client name owners at will would give it any number of shares. `TestGuestsWhomTheReplicasDoNotKnowAreKeptApart` is expected to fail.
+**Left open.** Such users were not kept apart, since to let any client name owners at will would give it any number of shares. See [entry 554](554-users-unknown-to-the-replicas-got-each-other-refused.md).
 
 **Tests.** Those in `session/guests_test.go`, and `TestAnEdgeServesItsBusyUsersWhetherOrNotTheReplicasKnowThem`. In the simulator's seeds with scripts, each edge now has three users.
 

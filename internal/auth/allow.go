@@ -59,7 +59,10 @@ func (u *User) ActFor(claimed command.Owner) command.Owner {
 	if u.IsAdmin() || slices.ContainsFunc(r.owners[claimed], mayStandFor) {
 		return claimed
 	}
-	return r.actFor(claimed)
+	if payer := r.actFor(claimed); payer != claimed {
+		return payer.For(claimed)
+	}
+	return claimed
 }
 
 // actFor returns the owner in whose turns a call runs.

@@ -38,6 +38,13 @@ const DefaultUser = "default"
 // OwnerOf hashes a user's name. Two names with one hash have one share.
 func OwnerOf(user string) Owner { return Owner(1 + xxh3.HashString(user)%ownerMask) }
 
+// For is an owner who sends commands for another, and may not act for it. Such commands take the
+// sender's share, and the result tells them apart within that. It must not own a session.
+func (o Owner) For(other Owner) Owner { return o | other<<ownerBits }
+
+// Payer undoes For.
+func (o Owner) Payer() Owner { return o & ownerMask }
+
 // NewSessionID makes the id of a session of Nobody.
 func NewSessionID(birth Time, random uint64) SessionID { return Nobody.NewSessionID(birth, random) }
 

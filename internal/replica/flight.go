@@ -119,7 +119,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 		case r.NeedsRunner() && !cmd.IsCommit():
 			t.trace.Print("passed a command to the runner")
 			t.runner.Add(script.Request{
-				Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd),
+				Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
 			})
 		default:
 			t.queue.Reply(w.source, w.tag, r)

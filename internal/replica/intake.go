@@ -290,7 +290,7 @@ func (in *intake) consult() bool {
 
 // run hands a command with a call in it to the runner of scripts.
 func (in *intake) run(c *admit.Command) {
-	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline})
+	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline, Caller: c.For})
 	in.queue.Served(c.Cost)
 }
 

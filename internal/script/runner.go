@@ -94,6 +94,7 @@ type userID struct {
 type user struct {
 	userID
 	held
+	callers         callers
 	ready           []*task
 	inLine, running bool
 	// source sends its commits. It is a Source's Owner that says whose a reply is.
@@ -111,18 +112,20 @@ func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) 
 func (r *Runner) Add(request Request) {
 	t := newTask(request)
 	id := userOf(t.source, t.command)
-	id.owner, id.tenant = cmp.Or(id.owner, request.For), request.Tenant
+	id.owner, id.tenant = cmp.Or(id.owner, request.For.Payer()), request.Tenant
 	if t.user = r.users[id]; t.user == nil {
 		t.user = &user{userID: id}
 		t.user.source.Owner = r
 	}
-	if !r.hasRoom(t.user.tasks, r.held.tasks) {
+	t.caller = t.user.callers.find(request.Caller)
+	if !r.hasRoom(t.user.tasks, r.held.tasks) && !r.mayOverdraw(t.user, t.caller) {
 		r.queue.Reply(t.source, t.tag, command.RunnerBusy)
 		return
 	}
 	r.totals.Calls++
 	r.users[id] = t.user
 	t.user.tasks, r.held.tasks = t.user.tasks+t.bytes, r.held.tasks+t.bytes
+	t.user.callers.add(t.caller)
 	r.waiting.add(t)
 }
 
@@ -143,6 +146,12 @@ func userOf(source *admit.Source, cmd command.Command) userID {
 
 // hasRoom lets a user take a share of what the others leave.
 func (r *Runner) hasRoom(own, all int) bool { return own*userShare < r.maxBytes-(all-own) }
+
+// mayOverdraw lets a caller who has few of a user's tasks pass that user's share, by up to a third.
+func (r *Runner) mayOverdraw(u *user, c *caller) bool {
+	leeway := u.tasks / 4
+	return u.callers.isModest(c) && r.hasRoom(u.tasks-leeway, r.held.tasks-leeway)
+}
 
 func (r *Runner) list(t *task) {
 	if !t.listed {
@@ -188,6 +197,7 @@ func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
 // nextJob empties a user's list, unless it fills a job first.
 func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 	j := new(job)
+	u.callers.rotate(u.ready)
 	for len(u.ready) > 0 && len(j.tasks) < jobTasks {
 		t := u.ready[0]
 		u.ready[0], u.ready, t.listed = nil, u.ready[1:], false
@@ -239,6 +249,7 @@ func (r *Runner) propose(u *user, j *job) {
 			continue
 		}
 		t.runs++
+		u.callers.served(t.caller)
 		if t.commit == nil {
 			r.finish(t, t.reply)
 			continue
@@ -291,6 +302,7 @@ func (r *Runner) finish(t *task, reply command.Reply) {
 	r.queue.Reply(t.source, t.tag, reply)
 	r.waiting.release(t, true)
 	u := t.user
+	u.callers.remove(t.caller)
 	if u.tasks, r.held.tasks = u.tasks-t.bytes, r.held.tasks-t.bytes; u.tasks == 0 {
 		delete(r.users, u.userID)
 	}

@@ -116,6 +116,35 @@ func TestOneTenantsReadsThroughAnEdgeLeaveRoomForAnothers(t *testing.T) {
 	}
 }
 
+// To the replica they are all the edge.
+func TestThoseBehindOneUserTakeTurnsAndLeaveEachOtherRoom(t *testing.T) {
+	for name, keyOf := range map[string]func(i int) string{
+		"on many keys": func(i int) string { return fmt.Sprint(i) },
+		"on one key":   func(int) string { return "0" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(64 << 10)
+			call := func(caller, script, key string) {
+				source, cmd := &admit.Source{Owner: caller}, new(Builder).Eval([]byte(script), [][]byte{[]byte(key)}, nil, false)
+				b.queue.Submit(0, source, submit.Pack{}.Append(0, cmd), submit.Terms{User: "edge"})
+				b.queue.Next(0)
+				b.queue.Take()
+				b.runner.Add(Request{Command: cmd, Source: source, Deadline: time.Second, Caller: command.OwnerOf(caller)})
+			}
+			for i := range 1000 {
+				call("mallory", spin, keyOf(i))
+			}
+			call("ann", count, "0")
+			for range 4 {
+				b.step()
+			}
+			if held := b.runner.held.tasks; !slices.Equal(b.replies["ann"], []string{"1"}) || held > 64<<10*2/3 {
+				t.Errorf("the other caller has %v, and %d bytes are held", b.replies["ann"], held)
+			}
+		})
+	}
+}
+
 func TestOneUsersPoisonTakesNeitherAllWorkersNorAllRoom(t *testing.T) {
 	b := newBench(64 << 10)
 	for i := range 1000 {

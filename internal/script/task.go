@@ -21,6 +21,8 @@ type Request struct {
 	// not be allowed to say, so Tenant stands for the caller too. It is that of the first key.
 	For    command.Owner
 	Tenant string
+	// Caller is whom the edge has named, if anybody. See callers.
+	Caller command.Owner
 }
 
 // task is a request, from when a runner takes it until it is answered.
@@ -30,6 +32,7 @@ type task struct {
 	tag      uint64
 	deadline time.Duration
 	user     *user
+	caller   *caller
 	bytes    int
 
 	reads           quota.Reads

@@ -16,7 +16,7 @@ import (
 // round is an even race, and none can keep the others out. Users who want one key take turns.
 type waiting struct {
 	queues map[string]*keyQueue
-	// shared has the queues that more than one user has joined.
+	// shared has the queues that more than one caller has joined.
 	shared []*keyQueue
 	// ready is told of a task that may now be able to start.
 	ready func(*task)
@@ -49,7 +49,7 @@ func (w *waiting) add(t *task) {
 		if q == nil {
 			q = &keyQueue{key: string(read.Key)}
 			w.queues[q.key] = q
-		} else if !q.shared && q.tasks[0].user != t.user {
+		} else if !q.shared && q.tasks[0].caller != t.caller {
 			q.shared, w.shared = true, append(w.shared, q)
 		}
 		q.tasks, t.queues = append(q.tasks, t), append(t.queues, q)
@@ -122,6 +122,7 @@ func (w *waiting) giveWay(u *user) {
 				others = append(others, t)
 			}
 		}
+		u.callers.rotate(own)
 		if q.tasks, own = append(others, own...), own[:0]; q.active == 0 {
 			w.ready(q.tasks[0])
 		}

@@ -44,8 +44,8 @@ type attempts struct {
 	session *session // nil for a read, and for a command that came numbered
 	number  uint64
 	read    bool
-	// readFor is the guest who is named with a read.
-	readFor command.Owner
+	// sentFor is the guest who is named with a read, or with a lodger's write.
+	sentFor command.Owner
 
 	sends    int
 	last     *link  // where the latest copy went

@@ -21,14 +21,20 @@ import (
 // slow. So users share both until one needs more than a little: it sends a call, has much in flight,
 // or gets a long reply. From then on, until it has been idle, it is a guest. Its writes
 // go in sessions that it owns, and its reads in packs that name it.
+//
+// If the replicas do not let the edge act for a guest, it becomes a lodger. It still has sessions to itself,
+// so that its slow commands hold back nobody else's acknowledgements, but they are in the edge's share.
 const (
 	// littleBytes is about 20 ordinary commands in flight.
 	littleBytes = 4 << 10
 	// shortReplyBytes is more than any single op answers, unless it shows a string.
 	shortReplyBytes = 256
 	// Once there are fewGuests, a call alone makes no more. The least bounds have room for dozens of such edges.
-	fewGuests       = 128
-	tendGuestsEvery = time.Second
+	fewGuests = 128
+	// A lodger may have lodgerWrites that are not acknowledged, and of those lodgerLongWrites that may get
+	// long replies. That is at most 17 MiB, or a fifth of what the default bounds allow the edge.
+	lodgerWrites, lodgerLongWrites = 8192, 256
+	tendGuestsEvery                = time.Second
 	// usualRoomBytes stands for the room of a link whose replica has not told it.
 	usualRoomBytes = 4 << 20
 )
@@ -69,7 +75,7 @@ func (c *Client) accountOf(now time.Duration, cmd *pending) *account {
 		g.byOwner[owner], g.all = a, append(g.all, a)
 	}
 	if now < a.refusedUntil {
-		return &c.own
+		return a.lodging
 	}
 	return a
 }
@@ -82,9 +88,13 @@ func (cmd *pending) isCrowdedGuest() bool {
 }
 
 // disowned handles the reply of a replica that does not know a guest, or does not let the edge
-// act for it. The guest is none the less the edge's user, and goes on in the edge's sessions.
+// act for it. The guest is none the less the edge's user, and goes on as a lodger.
 func (c *Client) disowned(now time.Duration, cmd *pending) {
-	cmd.session.account.refusedUntil, cmd.refusal = now+c.config.SessionLife, replyNoSession
+	a := cmd.session.account
+	if a.lodging == nil {
+		a.lodging = &account{owner: c.own.owner, guest: a.guest, isLodging: true}
+	}
+	a.refusedUntil, cmd.refusal = now+c.config.SessionLife, replyNoSession
 	if !cmd.mayRun() {
 		cmd.session.acknowledge(cmd.number)
 		c.number(now, cmd)
@@ -102,16 +112,47 @@ func (c *Client) tendGuests(now time.Duration) {
 	}
 	g.tendedAt = now
 	g.all = slices.DeleteFunc(g.all, func(a *account) bool {
-		c.tendSessions(now, a)
-		for _, s := range a.sessions {
-			c.acknowledgeAlone(now, s)
-		}
-		unused := len(a.sessions) == 0 && now >= a.refusedUntil
+		unused := c.tendAccount(now, a) && now >= a.refusedUntil
+		unused = (a.lodging == nil || c.tendAccount(now, a.lodging)) && unused
 		if unused {
 			delete(g.byOwner, a.owner)
 		}
 		return unused
 	})
+}
+
+func (c *Client) tendAccount(now time.Duration, a *account) (empty bool) {
+	c.tendSessions(now, a)
+	for _, s := range a.sessions {
+		c.acknowledgeAlone(now, s)
+	}
+	return len(a.sessions) == 0
+}
+
+// lodgerHasRoom reports whether a user may send a command. The replicas hold other guests to their
+// shares, but a lodger's replies are kept in the edge's, so the edge must limit them.
+func (c *Client) lodgerHasRoom(now time.Duration, user *admit.Holding, cmd command.Command) bool {
+	a := c.guests.byOwner[user.Guest]
+	if a == nil || now >= a.refusedUntil || cmd.Kind() == command.KindNumbered || cmd.IsRead() {
+		return true
+	}
+	all, long := 0, 0
+	for _, s := range a.lodging.sessions {
+		for len(s.long) > 0 && s.long[0] <= s.finished.first {
+			s.long = s.long[1:]
+		}
+		all, long = all+s.finished.len(), long+len(s.long)
+	}
+	return all < lodgerWrites && (long < lodgerLongWrites || !mayGetLongReply(cmd))
+}
+
+func mayGetLongReply(cmd command.Command) bool {
+	for op := range cmd.Ops() {
+		if op.ShowsValue() {
+			return true
+		}
+	}
+	return len(cmd) > shortBody || cmd.HasCall()
 }
 
 // acknowledgeAlone frees the last long replies of a guest who has fallen silent. They would

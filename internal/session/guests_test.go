@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -90,14 +89,53 @@ func TestAGuestWhomTheReplicasDoNotKnowIsServedAllTheSame(t *testing.T) {
 	}
 }
 
-func TestGuestsWhomTheReplicasDoNotKnowAreKeptApart(t *testing.T) {
-	knownbug.Expect(t, "An edge's users can get each other refused if it may not act for them.", func() error {
-		s := newSharedEdge(t, 1)
+// lodge has the replica disown mallory, whose first script then stays unanswered.
+func (s *script) lodge() (stuck command.Numbering) {
+	s.submitAs("mallory", callOf(10))
+	s.reply(s.takeOne(), command.AppendError(nil, command.CodeNoPerm, "User edge "+command.TextForeignSession))
+	w := s.takeOne()
+	if w.sentFor != command.OwnerOf("mallory") {
+		s.Errorf("its script is sent for %d", w.sentFor)
+	}
+	return w.numbering()
+}
+
+// pileUp answers mallory's scripts until the edge sends no more, and returns how many it has sent.
+func (s *script) pileUp(stuck command.Numbering) (sent int) {
+	for before := -1; sent > before && sent < 2*lodgerLongWrites; {
+		before = sent
 		s.submitAs("mallory", callOf(10))
-		s.reply(s.takeOne(), command.AppendError(nil, command.CodeNoPerm, "User edge "+command.TextForeignSession))
-		stuck := s.takeOne()
-		if s.submitAs("ann", add("k")); s.takeOne().command.Owner() == stuck.command.Owner() {
-			return errors.New("one user's script takes the room for another's write")
+		for _, w := range s.take() {
+			if w.numbering().Number != stuck.Number {
+				s.reply(w, longString())
+				sent++
+			}
+		}
+	}
+	return sent
+}
+
+func TestGuestsWhomTheReplicasDoNotKnowAreKeptApart(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	stuck := s.lodge()
+	if sent := s.pileUp(stuck); sent != lodgerLongWrites-1 {
+		t.Errorf("%d long replies are kept behind one slow script", sent)
+	}
+	for i := range uint64(3) {
+		s.submitAs("ann", add("k"))
+		w := s.takeOne()
+		if s.reply(w, ok); w.numbering().Session == stuck.Session || w.numbering().Acked != i {
+			t.Errorf("another user's write goes as %v", w.command)
+		}
+	}
+}
+
+func TestALodgerCannotFillASmallShare(t *testing.T) {
+	const shareBytes = 2 << 20 // what an edge has under a --max-disk of about 100 MiB
+	knownbug.Expect(t, "Under small bounds, an edge's users can get each other refused if it may not act for them.", func() error {
+		s := newSharedEdge(t, 1)
+		if kept := s.pileUp(s.lodge()) * len(longString()); kept > shareBytes {
+			return fmt.Errorf("one user's replies take %d bytes of the edge's share", kept)
 		}
 		return nil
 	})

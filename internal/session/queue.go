@@ -61,7 +61,8 @@ func (c *Client) nextQueued(now time.Duration) *pending {
 		if hasCall || len(next.Body) > shortBody && command.Command(next.Body).MayNeedRunner() {
 			runnerBytes = len(next.Body) + commandOverhead
 		}
-		if runnerBytes > 0 && !c.linksHaveRoom(next.Holding) {
+		crowdsLodging := next.Holding.Guest != command.Nobody && !c.lodgerHasRoom(now, next.Holding, next.Body)
+		if crowdsLodging || runnerBytes > 0 && !c.linksHaveRoom(next.Holding) {
 			c.queue.Postpone()
 			continue
 		}

@@ -67,7 +67,7 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.crowded(now, cmd, from, reply)
 		return
 	}
-	if cmd.isGuests() && command.Reply(reply).IsForeignSession() {
+	if cmd.isGuests() && !cmd.session.account.isLodging && command.Reply(reply).IsForeignSession() {
 		c.disowned(now, cmd)
 		return
 	}

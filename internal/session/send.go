@@ -72,7 +72,7 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
 		to := cmp.Or(c.home(now, cmd), l)
-		if c.appendCopy(now, cmd, to); to != l || cmd.readFor != command.Nobody {
+		if c.appendCopy(now, cmd, to); to != l || cmd.sentFor != command.Nobody {
 			full -= len(cmd.body)
 		}
 		cmd.retryAt = overdueAt
@@ -95,7 +95,7 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	cmd.asked |= l.bit()
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
-	pack := l.packFor(cmd.readFor)
+	pack := l.packFor(cmd.sentFor)
 	pack.Commands = pack.Commands.Append(tag, c.encode(cmd))
 	l.sent++
 

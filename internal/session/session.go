@@ -21,6 +21,9 @@ type account struct {
 	guest string
 	// refusedUntil is when to try again whether the replicas let the client use a guest's sessions.
 	refusedUntil time.Duration
+	// lodging takes its place until then.
+	lodging   *account
+	isLodging bool
 }
 
 // session numbers writes, and knows which numbers are finished with.
@@ -35,6 +38,8 @@ type session struct {
 	// finished has an entry for each number from the lowest unanswered one on.
 	// Number n is at position n-1, so finished.first is what is acknowledged.
 	finished ring[bool]
+	// long has a lodger's numbers that may get a long reply, in order.
+	long []uint64
 }
 
 // acknowledge lets the replicas forget a number's reply, and refuse its copies
@@ -52,12 +57,17 @@ func (c *Client) number(now time.Duration, cmd *pending) {
 	body := command.Command(cmd.body)
 	switch cmd.read = body.IsRead(); {
 	case cmd.read:
-		if cmd.holding.Guest != command.Nobody && body.MayNeedRunner() && !body.HasCall() {
-			cmd.readFor = cmd.holding.Guest
+		if cmd.holding.Guest != command.Nobody && body.MayNeedRunner() {
+			cmd.sentFor = cmd.holding.Guest
 		}
 	case body.Kind() != command.KindNumbered:
 		cmd.session = c.sessionWithRoom(now, c.accountOf(now, cmd))
 		cmd.number = cmd.session.finished.push(false) + 1
+		if s := cmd.session; s.account.isLodging {
+			if cmd.sentFor = cmd.holding.Guest; mayGetLongReply(body) {
+				s.long = append(s.long, cmd.number)
+			}
+		}
 	}
 }
 
