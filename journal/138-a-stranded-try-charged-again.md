@@ -38,3 +38,5 @@ cluster's time within a second, and until then its tries may be refused so too. 
 Two things are left that break no promise. A try that first reaches the store after its id has ended is outside "within `ttl_ms`", and no bounded
 store could know it. A late `TH.RESERVE` is safe only "while the hold is open", takes nothing for good, and inside `TH.ONCE` takes nothing at all
 (`quota.TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll`). The page on retries now says both. The simulator's trial no longer ends its loss of frames before it requires answers.
+
+**Since then,** a try's date [holds through pauses of any length](472-a-short-pause-charged-twice.md), on every system.

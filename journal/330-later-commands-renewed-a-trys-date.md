@@ -24,3 +24,5 @@ the test over RESP passed, and `server.TestARequestThatWaitedInASocketChargesOnc
 five seconds, a `TH.ONCE` that waited in a socket gets `TRYAGAIN`, even one that came at its end, unless its date is certain. Speed was not measured.
 
 **The attack.** It found no second charge. But many short pauses in a row [refused every id](400-a-run-of-pauses-refused-every-id.md), which is mended.
+
+**Since then,** a try's date [holds through pauses of any length](472-a-short-pause-charged-twice.md), on every system.

@@ -17,3 +17,5 @@ That is a known issue, and `TestAPipelineOnASilentConnectionInARunOfPauses` is e
 
 **The attack.** Somebody else left tries in the sockets of a paused edge and a paused replica, in one pause and in a run, with 14 kinds of ending: a close, a reset,
 half a command, an empty line and more. One charged twice: [573](573-an-urgent-byte-renewed-a-trys-date.md).
+
+**Since then,** a try's date [holds through pauses of any length](472-a-short-pause-charged-twice.md), on every system.

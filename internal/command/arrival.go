@@ -45,13 +45,17 @@ func (c Command) TakesArrival() bool {
 }
 
 // SetArrival dates, in place, each part of a valid command that has no arrival yet.
-func (c Command) SetArrival(at Time) {
+func (c Command) SetArrival(at Time) { c.SetDoubtfulArrival(at, 0) }
+
+// SetDoubtfulArrival is SetArrival, and adds to the Doubt of the parts that it dates.
+func (c Command) SetDoubtfulArrival(at Time, doubt time.Duration) {
 	if !c.TakesArrival() {
 		return
 	}
 	for part := range c.Parts() {
 		if field := arrivalField(part); field != nil && le.Uint64(field) == 0 {
 			le.PutUint64(field, uint64(at))
+			part.AddDoubt(doubt)
 		}
 	}
 }
@@ -64,14 +68,14 @@ func (c Command) Doubt() time.Duration {
 	return 0
 }
 
-// AddDoubt adds to the Doubt of each part. More than a minute is as good as a minute, since such a try never runs.
+// AddDoubt adds to the Doubt of each part, and rounds up. More than a minute is as good as a minute, since such a try never runs.
 func (c Command) AddDoubt(doubt time.Duration) {
 	if !c.TakesArrival() {
 		return
 	}
 	for part := range c.Parts() {
 		if field := arrivalField(part); field != nil {
-			le.PutUint16(field[dateBytes:], uint16(min((part.Doubt()+doubt).Milliseconds(), math.MaxUint16)))
+			le.PutUint16(field[dateBytes:], uint16(min((part.Doubt()+doubt+time.Millisecond-1).Milliseconds(), math.MaxUint16)))
 		}
 	}
 }

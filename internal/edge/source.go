@@ -29,6 +29,9 @@ func (e *Edge) Open(deliver func(replies submit.Pack)) submit.Source {
 }
 
 func (p *source) Submit(commands submit.Pack, terms submit.Terms) {
+	if terms.At.IsZero() {
+		terms.At = time.Now()
+	}
 	refused, refusal := p.edge.inbox.submit(p.edge.now(), event{kind: sourceSubmitted, source: p, terms: terms}, commands)
 	if len(refused) == 0 {
 		return

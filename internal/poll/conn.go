@@ -53,6 +53,7 @@ type link interface {
 	prefer()
 	chargeTo(user string)
 	ages() (oldest, newest time.Duration)
+	notBefore() time.Time
 	setReadDeadline(time.Time)
 	closeWrite() error
 	// interrupt follows the setting of Conn.closed.
@@ -151,6 +152,10 @@ func (c *Conn) Age() time.Duration {
 
 // Ages is Age, and the same for the newest of those bytes.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
+
+// NotBefore returns a time before which none of the bytes that were last read had arrived. Unlike
+// their Age, it holds through any pause. It is zero unless the socket came from Watch.
+func (c *Conn) NotBefore() time.Time { return c.notBefore() }
 
 // IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
 // nor sent an urgent byte, which would have renewed that date. It takes two system calls.

@@ -36,6 +36,13 @@ func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
 func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
 
+func (p *plain) notBefore() time.Time {
+	if w, ok := p.socket.(*Watched); ok {
+		return w.NotBefore()
+	}
+	return time.Time{}
+}
+
 func (p *plain) read(b []byte) (int, error) {
 	n, err := p.socket.Read(b)
 	if err != nil && p.conn.closed.Load() {

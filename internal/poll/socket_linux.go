@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const countUnread = unix.SIOCINQ
+
 // socket makes its system calls without telling Go's scheduler. They cannot
 // block, and telling would wake the thread that watches over calls that do.
 type socket struct {
@@ -23,6 +25,9 @@ type socket struct {
 }
 
 func duplicate(conn net.Conn) (fd int, err error) {
+	if w, ok := conn.(*Watched); ok {
+		conn = w.TCPConn
+	}
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok { // a wrapper would be bypassed
 		return 0, errors.ErrUnsupported

@@ -24,6 +24,8 @@ type epoll struct {
 	tasks   map[int32]*task // by descriptor
 	due     []*task
 	closing bool
+	// lookedAt is when the last look began that took every event.
+	lookedAt time.Duration
 }
 
 func newSystem(l *Loop) system {
@@ -57,6 +59,10 @@ func (e *epoll) adopt(conn net.Conn) *Conn {
 		unix.Close(fd)
 		return Plain(conn)
 	}
+	if w, ok := conn.(*Watched); ok {
+		t.watched, t.emptyAt = true, time.Duration(w.emptyAt.Load())
+	}
+	t.addedAt = now()
 	conn.Close()
 	e.tasks[int32(fd)] = t
 	e.alive.Add(1)
@@ -88,15 +94,22 @@ func (e *epoll) look() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	// It takes every event, or a peer's would wait behind thousands of clients'.
-	seen := 0
-	for more := true; more && seen <= len(e.tasks); {
+	seen, more, began := 0, true, now()
+	for more && seen <= len(e.tasks) {
 		events := e.poll()
 		for _, event := range events {
-			if t := e.tasks[event.Fd]; t != nil && t.notice(event.Events) && t.claim() {
+			t := e.tasks[event.Fd]
+			if t == nil {
+				continue
+			}
+			if t.noteQuiet(event.Events, e.lookedAt); t.notice(event.Events) && t.claim() {
 				e.due = append(e.due, t)
 			}
 		}
 		seen, more = seen+len(events), len(events) == len(e.events)
+	}
+	if !more {
+		e.lookedAt = began
 	}
 	return seen > 0 || len(e.due) > 0 || e.pool.needsHelp()
 }
@@ -153,7 +166,7 @@ func (e *epoll) runOnLoop(tasks []*task) {
 
 // sleep and rest go to the kernel, because Go's timers can be a millisecond late.
 func (e *epoll) sleep(d time.Duration) {
-	timeout := unix.NsecToTimespec(int64(d))
+	timeout := unix.NsecToTimespec(int64(min(d, lookEvery)))
 	unix.Ppoll([]unix.PollFd{{Fd: int32(e.fd), Events: unix.POLLIN}}, &timeout, nil)
 }
 

@@ -56,6 +56,10 @@ type task struct {
 	preferred      atomic.Bool
 	// noticedAt is when the loop first saw input that is still unread, or zero.
 	noticedAt atomic.Int64
+	// quietAt is when the look before that one began, or zero. Looks count from addedAt.
+	quietAt atomic.Int64
+	addedAt time.Duration
+	watched bool
 
 	// These belong to whoever runs the task.
 	resume             func() (struct{}, bool)
@@ -70,7 +74,10 @@ type task struct {
 	hasRead   bool
 	// knownAt is noticedAt for the latest read.
 	knownAt time.Duration
-	user    string
+	// No byte that is unread came before emptyAt, and none of the latest read before readAfter.
+	emptyAt, readAfter time.Duration
+	backlog            backlog
+	user               string
 
 	// deadline is zero if there is none. The alarm may be set for an earlier one.
 	deadline atomic.Int64
@@ -110,6 +117,16 @@ func (t *task) notice(events uint32) bool {
 	t.readable.Store(true)
 	t.stirred.Store(true)
 	return true
+}
+
+// noteQuiet takes epoll's events before notice does, with the start of a look that did not have them.
+func (t *task) noteQuiet(events uint32, lookedAt time.Duration) {
+	if lookedAt <= t.addedAt {
+		lookedAt = 1 // so that no later look is taken for the one before this input
+	}
+	if events&^unix.EPOLLOUT != 0 {
+		t.quietAt.CompareAndSwap(0, int64(lookedAt))
+	}
 }
 
 // claim reports whether the caller is the one to queue the task.
@@ -211,7 +228,7 @@ func (t *task) read(p []byte) (int, error) {
 			continue
 		}
 		t.knownAt = time.Duration(t.noticedAt.Swap(0))
-		switch n, err := t.tryRead(t.receive, p); {
+		switch n, err := t.tryRead(t.receiveDated, p); {
 		case err == unix.EAGAIN:
 		case err != nil:
 			return 0, os.NewSyscallError("read", err)
@@ -223,6 +240,27 @@ func (t *task) read(p []byte) (int, error) {
 		}
 	}
 	return 0, nil
+}
+
+// receiveDated keeps track of when the socket was empty.
+func (t *task) receiveDated(p []byte) (int, error) {
+	if quietAt := time.Duration(t.quietAt.Swap(0)); !t.backlog.exists {
+		t.emptyAt = max(t.emptyAt, quietAt)
+	}
+	at := now()
+	n, err := t.receive(p)
+	if n > 0 {
+		t.readAfter = t.emptyAt
+	}
+	t.emptyAt = max(t.emptyAt, t.backlog.afterRead(t.fd, at, n, len(p)))
+	return n, err
+}
+
+func (t *task) notBefore() time.Time {
+	if !t.watched {
+		return time.Time{}
+	}
+	return epoch.Add(t.readAfter)
 }
 
 // tryRead forgets an end that the socket does not bear out, or read would spin. It does so

@@ -187,7 +187,9 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		return true
 	}
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
-	cmd.SetArrival(stamp - command.Time(max(0, in.now-c.ArrivedAt)))
+	if cmd.TakesArrival() { // the stamp is from later in the turn, and a pause may have come between
+		cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.now-c.ArrivedAt)), in.env.Now()-in.now)
+	}
 	hasCall := cmd.HasCall()
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true

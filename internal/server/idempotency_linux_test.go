@@ -18,12 +18,27 @@ import (
 // The first try waits in a paused edge's socket until the id of the second has ended.
 func TestARequestThatWaitedInASocketChargesOnce(t *testing.T) {
 	t.Parallel()
+	wantChargedOnceOverHTTP(t, "")
+}
+
+// What follows it renews the kernel's date, which leaves no more to go by than on a system that gives none.
+func TestARequestThatWaitedBeforeAnotherChargesOnce(t *testing.T) {
+	t.Parallel()
+	wantChargedOnceOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+}
+
+// wantChargedOnceOverHTTP sends more on the first try's connection once its id has ended.
+func wantChargedOnceOverHTTP(t *testing.T, more string) {
+	var toEdge net.Conn
 	c := localtest.New(t, local.Config{Replicas: 1, Edges: 1})
 	must(t, c.Start(localtest.Context(t)))
 	send := func(p *local.Process) (status func() int) {
 		conn, err := net.Dial("tcp", p.HTTP)
 		must(t, err)
 		t.Cleanup(func() { conn.Close() })
+		if p == c.Edges[0] {
+			toEdge = conn
+		}
 		const body = `{"key":"k","n":1}`
 		_, err = fmt.Fprintf(conn, "POST /v1/add HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
 			"Idempotency-Key: order\r\nIdempotency-TTL-Ms: 1000\r\n\r\n%s", p.HTTP, len(body), body)
@@ -46,6 +61,7 @@ func TestARequestThatWaitedInASocketChargesOnce(t *testing.T) {
 	}
 	eventually(t, "the key is read", read(&before))
 	time.Sleep(1500 * time.Millisecond)
+	fmt.Fprint(toEdge, more)
 	c.Edges[0].Thaw()
 	status := first()
 	var after string

@@ -64,6 +64,8 @@ type Terms struct {
 	Timeout time.Duration
 	// Age is how much of that has passed, as in a socket's buffer.
 	Age time.Duration
+	// At is when Age was right, if the caller says. A try that is dated later gets the difference as doubt.
+	At time.Time
 	// Spread is how long they, and the input that was read with them, took to arrive.
 	// It is zero for a batch that was sent at once, and if it is not known.
 	Spread time.Duration
@@ -133,6 +135,16 @@ func (p Pack) Next() (tag uint64, item []byte, rest Pack, ok bool) {
 	return tag, p[n+m : end : end], p[end:], true
 }
 
+// AddDoubt is Command.AddDoubt for each command.
+func (p Pack) AddDoubt(doubt time.Duration) {
+	if doubt <= 0 {
+		return
+	}
+	for _, cmd, rest, ok := p.Next(); ok; _, cmd, rest, ok = rest.Next() {
+		command.Command(cmd).AddDoubt(doubt)
+	}
+}
+
 // Count returns the number of items.
 func (p Pack) Count() (n int) {
 	for _, _, rest, ok := p.Next(); ok; _, _, rest, ok = rest.Next() {
@@ -145,7 +157,17 @@ func (p Pack) Count() (n int) {
 // process adds to their Age, since the usual wait is the backend's own pace, and no sign of a backlog.
 func (t Terms) After(wait time.Duration) Terms {
 	if wait > timeouts.Paused {
-		t.Age += wait
+		if t.Age += wait; !t.At.IsZero() {
+			t.At = t.At.Add(wait)
+		}
 	}
 	return t
+}
+
+// Overdue is how much Age has missed, at most. Call it after reading the time that Age is taken from.
+func (t Terms) Overdue() time.Duration {
+	if t.At.IsZero() {
+		return 0
+	}
+	return time.Since(t.At)
 }

@@ -85,16 +85,17 @@ func Terms(ctx context.Context, user *auth.User) submit.Terms {
 		terms.Timeout = max(time.Until(deadline), time.Nanosecond)
 	}
 	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
-		terms.Age = time.Since(arrived)
+		terms.At = time.Now()
+		terms.Age = terms.At.Sub(arrived)
 	}
 	return terms
 }
 
 type arrivalKey struct{}
 
-// WithAge says for how long a request has been on this machine already.
-func WithAge(ctx context.Context, age time.Duration) context.Context {
-	return context.WithValue(ctx, arrivalKey{}, time.Now().Add(-age))
+// WithArrival says when a request reached this machine.
+func WithArrival(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, at)
 }
 
 // Failure returns the *Error that a reply is, or nil.

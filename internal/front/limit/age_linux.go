@@ -2,17 +2,16 @@ package limit
 
 import (
 	"net"
-	"net/http"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Age returns how long ago the kernel got the end of a request that has been read, or zero if
-// it does not say. After a pause of the process, that is long before the request was seen.
-func Age(r *http.Request) (age time.Duration) {
-	socket := socketOf(r)
-	if socket == nil {
+// age returns how long ago the kernel last got input on a socket, or zero if it does not say.
+func age(conn net.Conn) (age time.Duration) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
 		return 0
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
@@ -23,14 +22,4 @@ func Age(r *http.Request) (age time.Duration) {
 		})
 	}
 	return age
-}
-
-// socketOf returns nil unless the request came over TCP, through a Meter on a Listener.
-func socketOf(r *http.Request) (socket *net.TCPConn) {
-	if metered, ok := r.Context().Value(connKey{}).(*meteredConn); ok {
-		if counted, ok := metered.Conn.(*countedConn); ok {
-			socket, _ = counted.Conn.(*net.TCPConn)
-		}
-	}
-	return socket
 }

@@ -3,9 +3,9 @@
 package limit
 
 import (
-	"net/http"
+	"net"
 	"time"
 )
 
-// Age would be how long ago the kernel got the end of a request, which only Linux tells.
-func Age(*http.Request) time.Duration { return 0 }
+// age would be how long ago the kernel last got input on a socket, which only Linux tells.
+func age(net.Conn) time.Duration { return 0 }

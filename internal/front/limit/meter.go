@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
@@ -26,10 +27,13 @@ func Meter(inner net.Listener, bytes *share.Room, secure *tls.Config) net.Listen
 	return meter{inner, bytes, secure}
 }
 
-// EndRequest gives back a connection's bytes when it falls idle.
+// EndRequest gives back a connection's bytes when it falls idle, and dates its next request.
 func EndRequest(conn net.Conn, state http.ConnState) {
-	if state == http.StateIdle {
+	switch state {
+	case http.StateIdle:
 		beneathTLS(conn).release()
+	case http.StateActive:
+		beneathTLS(conn).noteHeaders()
 	}
 }
 
@@ -99,6 +103,8 @@ func (c httpsConn) Read(p []byte) (int, error) {
 type meteredConn struct {
 	net.Conn
 	place, bytes *share.Claim
+	// notBefore is a time before which the present request had not arrived, or zero.
+	notBefore time.Time
 
 	mu    sync.Mutex
 	taken int

@@ -25,7 +25,6 @@ func (c *conn) secure() error {
 	if config == nil {
 		return nil
 	}
-	c.admission.emptiedAt = sinceStart() // no command can come before the handshake
 	return c.socket.Secure(func(beneath net.Conn) poll.TLS {
 		return limit.ServeTLS(handshakeMeter{beneath, c}, c.place, config)
 	})
@@ -81,7 +80,7 @@ func (c *conn) consume(n int) bool {
 		c.giveWay()
 	}
 	first, last := c.arrival()
-	c.admission.notePause(c.server.pauses.lastAt(sinceStart()), first)
+	c.admission.doubt = c.doubtOfRead(first)
 	c.admission.begin(first, c.pipe.owed())
 	c.extendInput(n, last)
 	// Before any command is refused, as much as possible must be known of the backlog.
@@ -122,7 +121,7 @@ func (c *conn) arrival() (first, last time.Duration) {
 
 // extendInput takes in n bytes that were just read, of which the last arrived at some time.
 func (c *conn) extendInput(n int, last time.Duration) {
-	c.in, c.admission.lastAt = c.in[:len(c.in)+n], last
+	c.in = c.in[:len(c.in)+n]
 	c.admission.inflow.Add(last, guessCommands(c.in, n), n, len(c.in) == cap(c.in))
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
@@ -45,7 +46,6 @@ type Server struct {
 
 	scripts *script.Library
 	count   counters
-	pauses  pauses
 }
 
 // NewServer returns a server that runs until Shutdown or Close.
@@ -71,13 +71,13 @@ func NewServer(config Config) *Server {
 	s.scripts = cmp.Or(config.Scripts, new(script.Library))
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
-	s.pauses.watch(s.closed)
 	return s
 }
 
 // Serve accepts connections until the server stops, and then returns nil.
 // It closes the listener, which should be a plain one: see Config.TLS.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = poll.Watch(listener)
 	defer listener.Close()
 	s.mu.Lock()
 	s.listeners = append(s.listeners, listener)

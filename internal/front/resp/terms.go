@@ -32,14 +32,10 @@ type admission struct {
 	// a deadline, no command is refused for having waited until then.
 	slowedAt time.Duration
 
-	// doubted is the last pause of the process in which input may have lain in the socket.
-	// It ends at the date that the last of that input was given.
-	doubted span
+	// doubt is how much earlier than arrivedAt that input may have come.
+	doubt time.Duration
 	// last means that nothing lay behind the command that is being run.
 	last bool
-	// lastAt is the date of the newest byte that has been read, and emptiedAt that of the last input's end.
-	// The time of that end would not do, since a pause may come between the read and it.
-	lastAt, emptiedAt time.Duration
 
 	inflow admit.Inflow
 
@@ -62,7 +58,6 @@ func (a *admission) begin(first time.Duration, owed admit.Backlog) {
 
 // end says that the socket is empty, and that all its commands have been run.
 func (a *admission) end() {
-	a.emptiedAt = a.lastAt
 	a.inflow.End(sinceStart())
 }
 
@@ -86,7 +81,8 @@ func (c *conn) setDeadline(args [][]byte) error {
 
 func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
 	a := &c.admission
-	terms := submit.Terms{Timeout: a.deadline, Age: sinceStart() - arrivedAt}
+	now := sinceStart()
+	terms := submit.Terms{Timeout: a.deadline, Age: now - arrivedAt, At: started.Add(now)}
 	a.inflow.Describe(&terms)
 	if c.user != nil {
 		if terms.User = c.user.Name(); terms.Timeout == 0 {

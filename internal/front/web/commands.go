@@ -120,10 +120,12 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 	if err != nil {
 		return nil, err
 	}
-	if head != nil { // its id is judged as of its arrival
-		r = r.WithContext(ask.WithAge(r.Context(), limit.Age(r)))
+	if cmd = append(head, cmd...); head != nil { // its id is judged as of its arrival
+		at, doubt := limit.Arrival(r)
+		cmd.AddDoubt(doubt)
+		r = r.WithContext(ask.WithArrival(r.Context(), at))
 	}
-	return a.run(r, user, append(head, cmd...))
+	return a.run(r, user, cmd)
 }
 
 func (a api) get(r *http.Request, user *auth.User) (any, error) {

@@ -1,0 +1,47 @@
+package poll
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A backlog is measured so often, and remembers so many measures. That covers the seconds for which a try may wait.
+	measureEvery = 200 * time.Millisecond
+	mostMeasures = 32
+)
+
+// backlog dates the input of a socket that is never empty, as a loader's is not. What
+// lies beyond the bytes that it held at some time came after that time.
+type backlog struct {
+	// exists means that the last read may have left something.
+	exists   bool
+	taken    int
+	measures []measure
+}
+
+// measure says that the bytes from end on had not come at some time.
+type measure struct {
+	at  time.Duration
+	end int
+}
+
+// afterRead takes a read that began at some time, and got n bytes of those that it
+// had room for. It returns a time before which no unread byte came, or zero.
+func (b *backlog) afterRead(fd int, at time.Duration, n, room int) (notBefore time.Duration) {
+	if n < room {
+		*b = backlog{}
+		return at
+	}
+	b.exists, b.taken = true, b.taken+n
+	if count := len(b.measures); count == 0 || count < mostMeasures && at-b.measures[count-1].at > measureEvery {
+		if unread, err := unix.IoctlGetInt(fd, countUnread); err == nil {
+			b.measures = append(b.measures, measure{at, b.taken + unread})
+		}
+	}
+	for ; len(b.measures) > 0 && b.measures[0].end <= b.taken; b.measures = b.measures[1:] {
+		notBefore = b.measures[0].at
+	}
+	return notBefore
+}
