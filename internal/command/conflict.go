@@ -1,6 +1,9 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Mode is how a command uses a key.
 type Mode uint8
@@ -128,8 +131,28 @@ func (r *Reader) Mode() Mode {
 // is zero or padded, and Validate refuses padding.
 func endsInZero(debit []byte) bool { return debit[len(debit)-1] == 0 }
 
+// Slot names the place where a valid command's outcome is kept: its session and its number.
+// It is nil for a command that leaves none. Otherwise it points into the command.
+//
+// Commands with one slot conflict, whatever their keys. A session tells them apart by a
+// hash, and if two hashes were equal, each replica would run the one that it met first.
+func (c Command) Slot() []byte {
+	if c.Kind() != KindNumbered || c.Mode() == ModeRead {
+		return nil
+	}
+	const numberAt = 1 + len(SessionID{})
+	_, size := binary.Uvarint(c[numberAt:])
+	return c[1 : numberAt+size]
+}
+
 // Conflicts reports whether the order of two commands can matter.
 func Conflicts(a, b Command) bool {
+	slot := a.Slot()
+	return slot != nil && bytes.Equal(slot, b.Slot()) || ConflictOnAKey(a, b)
+}
+
+// ConflictOnAKey reports whether two commands use a key or an id in ways that do not commute.
+func ConflictOnAKey(a, b Command) bool {
 	var spaceA, spaceB [4]Touch
 	touchesB := b.Touches(spaceB[:0])
 	for _, x := range a.Touches(spaceA[:0]) {

@@ -30,7 +30,16 @@ func keyFrom(b []byte) Key {
 }
 
 // Sum hashes b.
-func (k Key) Sum(b []byte) uint64 { return siphash.Hash(k.low, k.high, b) }
+func (k Key) Sum(b []byte) uint64 { return siphash.Hash(k.low, k.high, b) & keptBits }
+
+var keptBits = ^uint64(0)
+
+// Weaken leaves every hash in the process four bits, so that collisions are the rule, until restore
+// is called. It is for tests, and nothing else may be hashing when either is called.
+func Weaken() (restore func()) {
+	keptBits = 1<<63 | 1<<40 | 1<<2 | 1<<1 // some users take the top of a hash, and some the bottom
+	return func() { keptBits = ^uint64(0) }
+}
 
 // Derive returns the key for one purpose. It tells nothing of k, nor of the keys for other purposes.
 func (k Key) Derive(purpose string) Key {

@@ -1,10 +1,12 @@
 package quota
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 // Nobody can find two commands with one fingerprint, so these tests plant one's in the other's place.
@@ -45,5 +47,38 @@ func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing
 	}
 	if digests := digestsAfter(colliding); digests[0] == digests[1] {
 		t.Error("each replica has run another command, and their digests do not show it")
+	}
+}
+
+// The tests from here on weaken every hash of the process, so none of them may be parallel.
+
+func TestCommandsDeclaredToCommuteDoThoughHashesCollide(t *testing.T) {
+	defer keyed.Weaken()()
+	byNumberAlone := 0
+	for seed := range uint64(10_000) {
+		s := newSwap(seed)
+		switch difference, _, _ := s.difference(t); {
+		case difference == "":
+		case !command.Conflicts(s.a.command, s.b.command):
+			t.Fatalf("seed %d: %v and %v do not commute: %s", seed, s.a.command, s.b.command, difference)
+		case !command.ConflictOnAKey(s.a.command, s.b.command):
+			byNumberAlone++
+		}
+	}
+	if byNumberAlone == 0 {
+		t.Error("no fingerprints collided")
+	}
+}
+
+func TestTheScrubIsRightThoughHashesCollide(t *testing.T) {
+	defer keyed.Weaken()()
+	m := keyedMachine(Config{Chunks: 1})
+	for i := range 100 {
+		apply(m, parse(fmt.Sprint("set k", i, " 1")), epoch)
+	}
+	before := snapshot(m).chunks[0]
+	apply(m, parse("set k7 2"), epoch)
+	if !Agree(before, before) || Agree(snapshot(m).chunks[0], before) {
+		t.Error("a chunk differs from itself, or not from another")
 	}
 }

@@ -56,7 +56,7 @@ func (s swap) difference(t *testing.T) (difference string, replyA, replyB comman
 	return "", replyA, replyB
 }
 
-func shareAKey(a, b command.Command) bool { return command.Conflicts(a.Strict(), b) }
+func shareAKey(a, b command.Command) bool { return command.ConflictOnAKey(a.Strict(), b) }
 
 func TestCommandsDeclaredToCommuteDo(t *testing.T) {
 	t.Parallel()
@@ -68,7 +68,7 @@ func TestCommandsDeclaredToCommuteDo(t *testing.T) {
 		if command.Conflicts(a, b) != command.Conflicts(b, a) {
 			t.Fatalf("seed %d: conflict is not symmetric between %v and %v", seed, a, b)
 		}
-		if command.Conflicts(a, b) {
+		if command.ConflictOnAKey(a, b) { // a shared number alone matters only if fingerprints collide
 			reached["a conflicting pair that does differ"] += int(oneIf(difference != ""))
 			continue
 		}

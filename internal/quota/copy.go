@@ -2,8 +2,8 @@ package quota
 
 import (
 	"slices"
+	"unsafe"
 
-	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
@@ -124,22 +124,22 @@ func (c *Copier) appendOutcomes(dst []byte, s *session, p *page) []byte {
 // still have holds that their keys have dropped, and the two may have forgotten
 // different outcomes.
 func Agree(copied, saved []byte) bool {
-	unmatched := map[uint64]struct{}{}
-	each := func(entries []byte, visit func(space table.Space, hash uint64)) {
+	unmatched := map[string]struct{}{}
+	each := func(entries []byte, visit func(space table.Space, entry string)) {
 		for len(entries) > 0 {
 			name, _, rest := CutEntry(entries)
 			if space := table.Space(name[0]); space != spaceOutcomes {
-				visit(space, keyed.Local(entries[:len(entries)-len(rest)]))
+				visit(space, unsafe.String(&entries[0], len(entries)-len(rest))) // neither chunk changes meanwhile
 			}
 			entries = rest
 		}
 	}
 	agree := true
-	each(copied, func(_ table.Space, hash uint64) { unmatched[hash] = struct{}{} })
-	each(saved, func(space table.Space, hash uint64) {
-		_, found := unmatched[hash]
+	each(copied, func(_ table.Space, entry string) { unmatched[entry] = struct{}{} })
+	each(saved, func(space table.Space, entry string) {
+		_, found := unmatched[entry]
 		agree = agree && (found || space == spaceHolds)
-		delete(unmatched, hash)
+		delete(unmatched, entry)
 	})
 	return agree && len(unmatched) == 0
 }

@@ -20,6 +20,9 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 	for _, t := range q.touches {
 		keys.Use(t.Key, modes[t.Mode])
 	}
+	if slot := command.Command(cmd).Slot(); slot != nil {
+		keys.Use(slot, paxos.Write)
+	}
 	return quota.MaxChangeBytes(cmd), nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/sim"
 )
 
@@ -25,7 +26,11 @@ func main() {
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
+	collide := flag.Bool("collide", false, "leave every hash only four bits")
 	flag.Parse()
+	if *collide {
+		keyed.Weaken()
+	}
 	debug.SetGCPercent(1000) // the live heap is tiny
 
 	run := sim.Run
