@@ -35,6 +35,13 @@ func WithTLS(config *tls.Config) Option {
 	return func(s *settings) { s.edge.TLS = config }
 }
 
+// WithCluster uses only the cluster of that name, which `tallyhouse status --json` shows. The
+// client then starts with any one address that leads there, where otherwise it must reach more
+// than half of them. A cluster that is restored from a backup has a new name.
+func WithCluster(name string) Option {
+	return func(s *settings) { s.edge.Cluster = name }
+}
+
 // WithDialer makes the connections with dial, say through a proxy. TLS is added on top.
 func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
 	return func(s *settings) { s.edge.Dial = dial }

@@ -8,11 +8,14 @@
 
 `status` shows a foreign address as an error. `backup` and `activate` leave it out.
 
-Exactly half of the addresses will do while none of the others has ever been reached. Otherwise a client of two edges could not start with one of them down. So of two addresses, a wrong one is used until the right one first answers.
-
 **Tests.** `session/onecluster_test.go`, `status.TestAViewNeverMixesTwoClusters` and `server.TestAnAddressOfAnotherClusterIsLeftOut`.
 
-**Cost.** An edge or a Go client that starts must reach half of its addresses, where one used to do. `backup` and `activate` first ask every address, which takes as long as `status` if one is silent. Ten bytes in each pong. The effect on speed was not measured.
+**Cost.** An edge or a Go client that starts must reach more than half of its addresses, where one used to do. `backup` and `activate` first ask every address, which takes as long as `status` if one is silent. Ten bytes in each pong. The effect on speed was not measured.
 
-**The attack.** It found no way to mix two clusters. With two addresses, one wrong and one down, a client sees just what it does with one right and one down, when
-it must serve. So that stays, as a known issue with a test.
+**The attack.** It found no way to mix two clusters. With two addresses, one wrong and one down, a client sees just what it does with one right and one down, and
+at first it served in both cases.
+
+**Two addresses.** No rule can serve in the one case and not in the other, so the right answer wins: half is no longer enough, for `backup` and `activate` either.
+What keeps both is to tell the client what it cannot see. With `--cluster` or `WithCluster` it starts with any one address of that cluster, and never uses another.
+The cost is that without a name, a client of two edges cannot start while one is down. `TestHalfOfTheAddressesAreWrongAndTheRestAreDown` failed before, and
+`TestAClientThatKnowsItsClusterNeedsOneAddressAndFollowsNoMajority` tests the name.

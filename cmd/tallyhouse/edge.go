@@ -32,6 +32,7 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&own.Replicas, "replicas", nil, "the replicas' --listen `addresses`")
+	flags.StringVar(&own.Cluster, "cluster", "", "use only the cluster of this `name`, and start with any one address that leads to it (default: the one that most lead to)")
 	flags.StringVar(&own.User, "user", "", "the `name` under which the edge connects to the replicas")
 	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")

@@ -20,6 +20,7 @@ import (
 	"iter"
 	"log/slog"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ import (
 type Config struct {
 	// Replicas are the --listen addresses of the replicas, or of other edges.
 	Replicas []string
+	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it.
+	Cluster string
 	// Loop is shared with the front ends. Without one, the edge starts its own.
 	Loop *poll.Loop
 	// Credentials is asked at every connection, so that secrets can rotate.
@@ -88,6 +91,13 @@ var (
 func New(config Config) (*Edge, error) {
 	if n := len(config.Replicas); n < 1 || n > session.MaxReplicas {
 		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, n)
+	}
+	if config.Cluster != "" {
+		name, err := strconv.ParseUint(config.Cluster, 16, 64)
+		if err != nil || name == 0 {
+			return nil, fmt.Errorf("%q is not a cluster's name, which is 16 hexadecimal digits", config.Cluster)
+		}
+		config.Tuning.Cluster = name
 	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	config.Tuning.Replicas, config.Tuning.Addresses = len(config.Replicas), config.Replicas

@@ -29,7 +29,6 @@ const (
 	linkReplied
 	linkPulsed
 	linkDown
-	linkFailed
 )
 
 // event is one input for the session client.

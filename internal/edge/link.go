@@ -21,7 +21,7 @@ import (
 var (
 	errConnecting = errors.New("still connecting")
 	errNotReady   = errors.New("connected, but it is catching up or has no majority")
-	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster")
+	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster, or another was named")
 )
 
 // link is the way to one replica.
@@ -74,7 +74,6 @@ func (e *Edge) keepConnected(ctx context.Context, l *link) {
 		// An outage is logged once, and not at every attempt.
 		if l.problem.Swap(&err) == nil {
 			log.Warn("no connection to replica; will keep trying", "error", err)
-			e.inbox.post(event{kind: linkFailed, link: l}, nil)
 		}
 		if time.Since(began) > timeouts.LongestReplicaRedial {
 			pause = timeouts.FirstReplicaRedial

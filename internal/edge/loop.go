@@ -70,7 +70,7 @@ func (e *Edge) noteCluster() {
 		}
 		foreign := e.cluster.Foreign(l.replica)
 		if foreign && !l.foreign {
-			e.config.Log.Error("not using an address that leads to another cluster than most do", "replica", l.address)
+			e.config.Log.Error("not using an address that leads to another cluster than the one in use", "replica", l.address)
 		}
 		l.foreign = foreign
 	}
@@ -90,8 +90,6 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 		e.cluster.Receive(now, ev.link.replica, pack)
 	case linkPulsed:
 		e.cluster.Pong(now, ev.link.replica, ev.pong)
-	case linkFailed:
-		e.cluster.Unreachable(now, ev.link.replica)
 	case linkDown:
 		ev.link.client = nil
 		e.cluster.LinkDown(now, ev.link.replica)

@@ -19,6 +19,7 @@ import (
 // EdgeConfig is what only an edge has.
 type EdgeConfig struct {
 	Replicas         []string
+	Cluster          string
 	User, SecretFile string
 	// GRPC is an address for Envoy, and Rules a folder of its rules. Both or neither.
 	GRPC, Rules string
@@ -39,7 +40,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 
 	own.Tuning.HasUsers = n.guard.Users != nil
 	e, err := edge.New(edge.Config{
-		Replicas: own.Replicas, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
+		Replicas: own.Replicas, Cluster: own.Cluster, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
 		Failures: n.usage.TakeFailures,
 		Program:  frame.Program{Version: n.Version, Edge: n.name()},
 	})

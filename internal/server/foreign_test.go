@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -208,4 +209,19 @@ func TestInitIfEmptyLeavesAFolderInUseAlone(t *testing.T) {
 	tallyhouse(t, "init", "--if-empty", "--id=0", "--peers", p.Peer, "--data", p.Dir)
 	must(t, c.Start(localtest.Context(t)))
 	wantBudget(t, 1, p)
+}
+
+func TestAClientThatIsToldItsClusterStartsWithOneOfTwoAddresses(t *testing.T) {
+	t.Parallel()
+	replica := startCluster(t, 1, 0).Replicas[0]
+	said, err := exec.Command(replica.Binary, "status", "--json", "--http", replica.HTTP).Output()
+	must(t, err)
+	name := regexp.MustCompile(`"cluster": "(\w+)"`).FindSubmatch(said)
+	if name == nil {
+		t.Fatalf("the status names no cluster: %s", said)
+	}
+	library, err := client.Dial(localtest.Context(t), []string{"127.0.0.1:1", replica.Addr}, client.WithCluster(string(name[1])))
+	must(t, err)
+	defer library.Close()
+	eventually(t, "the Go client sets a key", func() bool { return library.Set(t.Context(), "k", 2, 0) == nil })
 }

@@ -70,6 +70,8 @@ type Config struct {
 	// SessionLife is how long an idle client session is still used. The default
 	// is half the state machine's horizon; tests of expired sessions set it beyond.
 	SessionLife time.Duration
+	// Cluster, if not zero, is the name of the only cluster to use, however few addresses lead to it.
+	Cluster uint64
 	// HasUsers says that commands come from users who must not be able to hurt each other.
 	HasUsers bool
 }

@@ -6,6 +6,9 @@ import "time"
 // name has moved. Commands that went to both would be judged against two different states. So
 // a client uses only the cluster that most of its addresses lead to, and never simply the first
 // to answer. A link that is down still counts for the cluster that it last led to.
+//
+// Half will not do. With two addresses, one down and one wrong looks just like one down and one
+// right. A client that must start then has to be told its cluster's name.
 
 // Cluster returns the name of the cluster in use, or zero if there is none.
 func (c *Client) Cluster() uint64 { return c.cluster }
@@ -22,18 +25,10 @@ func (c *Client) Outvoted(replica int) bool {
 	return l.up && l.said.Ready && !c.usable(l)
 }
 
-// Unreachable reports that an attempt to connect to a replica has failed.
-func (c *Client) Unreachable(now time.Duration, replica int) {
-	if l := &c.links[replica]; !l.unreachable {
-		l.unreachable = true
-		c.chooseCluster(now)
-	}
-}
-
 // usable reports whether a link's replica says that it is ready, and is of the cluster in use.
 // Servers that name no cluster are used only while no other does.
 func (c *Client) usable(l *link) bool {
-	return l.said.Ready && l.said.Cluster == c.cluster && (c.cluster != 0 || !c.heardName)
+	return l.said.Ready && l.said.Cluster == c.cluster && (c.cluster != 0 || !c.heardName && c.config.Cluster == 0)
 }
 
 // hearPong keeps the name that a link gave earlier, if it gives none now.
@@ -82,19 +77,19 @@ func (c *Client) chooseCluster(now time.Duration) {
 	}
 }
 
-// commonCluster returns the name that more than half of the links hold. Exactly half will do if
-// none of the others has ever been reached, or a client of two edges could not start with one down.
+// commonCluster returns the name that more than half of the links hold, unless the client was given one.
 func (c *Client) commonCluster() uint64 {
+	if c.config.Cluster != 0 {
+		return c.config.Cluster
+	}
 	for i := range c.links {
-		name, holders, absent := c.links[i].said.Cluster, 0, 0
+		name, holders := c.links[i].said.Cluster, 0
 		for j := range c.links {
-			if l := &c.links[j]; l.said.Cluster == name {
+			if c.links[j].said.Cluster == name {
 				holders++
-			} else if l.said.Cluster == 0 && l.unreachable {
-				absent++
 			}
 		}
-		if name != 0 && (2*holders > len(c.links) || 2*holders == len(c.links) && absent == holders) {
+		if name != 0 && 2*holders > len(c.links) {
 			return name
 		}
 	}

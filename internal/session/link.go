@@ -40,10 +40,9 @@ type link struct {
 	// name is what other clients know the same replica by.
 	name      uint64
 	up, ready bool
-	// said is its last pong, which came at saidAt. unreachable means that a connection has failed to open.
-	said        Pong
-	saidAt      time.Duration
-	unreachable bool
+	// said is its last pong, which came at saidAt.
+	said   Pong
+	saidAt time.Duration
 
 	// copies holds what was sent here, oldest first. A position is a tag.
 	// Four cursors move through it, and none moves back:

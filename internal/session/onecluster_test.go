@@ -1,12 +1,10 @@
 package session
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 const ourCluster, theirCluster = 11, 22
@@ -69,17 +67,17 @@ func TestNothingInFlightFollowsTheAddressesToAnotherCluster(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoAddressesIsUsedOnlyWhileTheOtherCannotDisagree(t *testing.T) {
+func TestTwoAddressesAreUsedOnlyWhileTheyAgree(t *testing.T) {
 	s := unlinked(t, 2)
 	for _, step := range []struct {
 		act   func()
 		ready bool
 	}{
 		{func() { s.connectTo(ourCluster, 0) }, false},
-		{func() { s.Unreachable(s.now, 1) }, true},
 		{func() { s.connectTo(theirCluster, 1) }, false},
 		{func() { s.LinkDown(s.now, 1) }, false},
 		{func() { s.connectTo(ourCluster, 1) }, true},
+		{func() { s.LinkDown(s.now, 1) }, true},
 	} {
 		if step.act(); s.Ready() != step.ready {
 			t.Fatalf("ready is %t with %+v and %+v", s.Ready(), s.links[0].said, s.links[1].said)
@@ -87,16 +85,29 @@ func TestOneOfTwoAddressesIsUsedOnlyWhileTheOtherCannotDisagree(t *testing.T) {
 	}
 }
 
-// The client sees just what it would if the first address were right, and must then serve.
 func TestHalfOfTheAddressesAreWrongAndTheRestAreDown(t *testing.T) {
-	knownbug.Expect(t, "A client with two addresses uses a wrong one until the right one first answers.", func() error {
-		s := unlinked(t, 2)
-		s.connectTo(theirCluster, 0)
-		s.Unreachable(s.now, 1)
-		s.submit(add("k"))
-		if s.wait(10 * ms); len(s.wire) > 0 {
-			return errors.New("a command went to the other cluster")
-		}
-		return nil
-	})
+	s := unlinked(t, 2)
+	s.connectTo(theirCluster, 0)
+	s.submit(add("k"))
+	if s.wait(10 * ms); len(s.wire) > 0 {
+		t.Error("a command went to the other cluster")
+	}
+}
+
+func TestAClientThatKnowsItsClusterNeedsOneAddressAndFollowsNoMajority(t *testing.T) {
+	s := unlinked(t, 4)
+	s.config.Cluster = ourCluster
+	s.connectTo(0, 3)
+	if s.Ready() {
+		t.Fatal("it uses a server that names no cluster")
+	}
+	s.connectTo(theirCluster, 0, 1, 3)
+	s.submit(add("k"))
+	if s.wait(10 * ms); len(s.wire) > 0 || !s.Foreign(0) {
+		t.Fatalf("%d commands went to the other cluster", len(s.wire))
+	}
+	s.connectTo(ourCluster, 2)
+	if s.wait(ms); s.takeOne().replica != 2 {
+		t.Error("the command went elsewhere")
+	}
 }

@@ -10,7 +10,6 @@ import (
 var errForeign = errors.New("it is not in the cluster that most of the addresses lead to")
 
 // commonCluster returns the cluster that more than half of the addresses lead to, or "".
-// Exactly half will do if no other address names a cluster.
 func commonCluster(answers []Answer) (name string, named int) {
 	holders := map[string]int{}
 	for _, a := range answers {
@@ -19,7 +18,7 @@ func commonCluster(answers []Answer) (name string, named int) {
 		}
 	}
 	for name, count := range holders {
-		if 2*count > len(answers) || 2*count == len(answers) && len(holders) == 1 {
+		if 2*count > len(answers) {
 			return name, len(holders)
 		}
 	}

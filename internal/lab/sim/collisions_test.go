@@ -16,7 +16,7 @@ import (
 
 func TestSeedsWhoseHashesCollide(t *testing.T) {
 	defer keyed.Weaken()()
-	for _, err := range Campaign(Run, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
+	for _, err := range Campaign(RunColliding, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -trace -seed N", err)
 	}
 }
@@ -27,23 +27,23 @@ func TestReplicasAgreeThoughFingerprintsCollide(t *testing.T) {
 	const numbers = 100
 	s := newStory(plainShape(5))
 	s.setScene()
-	s.do("lag 0 <> 1 2ms")
+	s.do("lag 1 <> 2 2ms")
 	session := command.NewSessionID(epoch+command.Time(s.now), 1)
 	for number := range uint64(numbers) {
-		for _, m := range s.machines[:2] {
-			cmd := command.AppendNumbered(nil, add(fmt.Sprint("k", m.id), 1<<(number%20)+int64(number)).command, session, number+1, 0)
+		for _, m := range s.machines[1:3] {
+			cmd := command.AppendNumbered(nil, add(fmt.Sprint("k", m.id), 1<<(number%20)+int64(number)).command, session, number+1, number)
 			s.oracle.submitted[identity(cmd)] = true
 			m.process.do(func() {
 				m.process.node.Submit(&replica.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(0, cmd), submit.Terms{})
 			})
 		}
-		s.do("wait 10ms")
+		s.do("wait 30ms")
 	}
 	var seen [2]string
 	for i := range seen {
 		s.out.Reset()
-		s.do(fmt.Sprint("ask via ", i, " GET k0"), fmt.Sprint("ask via ", i, " GET k1"))
-		seen[i] = strings.ReplaceAll(s.out.String(), fmt.Sprint("via ", i), "")
+		s.do(fmt.Sprint("ask via ", i+1, " GET k1"), fmt.Sprint("ask via ", i+1, " GET k2"))
+		seen[i] = strings.ReplaceAll(s.out.String(), fmt.Sprint("via ", i+1), "")
 	}
 	if s.err != nil || seen[0] != seen[1] {
 		t.Errorf("one replica says\n%sand the other\n%s%v", seen[0], seen[1], s.err)

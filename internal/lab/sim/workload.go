@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
@@ -67,6 +68,9 @@ func (w *world) randomCommand() spoken {
 	case 4:
 		// Neighbours share an id, and perhaps nothing else.
 		inner, id := incrBy(pick(w.rand, key, other), n), "once"+strconv.FormatInt(n/8, 10)
+		if w.colliding {
+			id = strings.Join(inner.args, "-")
+		}
 		return spoken{append([]string{"TH.ONCE", id, "50"}, inner.args...), append(command.AppendOnce(nil, []byte(id), 50), inner.command...)}
 	case 5:
 		return debit(key, n)
