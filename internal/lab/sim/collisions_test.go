@@ -27,7 +27,7 @@ func TestReplicasAgreeThoughFingerprintsCollide(t *testing.T) {
 	const numbers = 100
 	s := newStory(plainShape(5))
 	s.setScene()
-	s.do("lag 1 <> 2 2ms")
+	s.do("lag 1 <> 2 1ms", "lag 0 <> * 5ms") // the fast path wins, and gives each another order
 	session := command.NewSessionID(epoch+command.Time(s.now), 1)
 	for number := range uint64(numbers) {
 		for _, m := range s.machines[1:3] {
