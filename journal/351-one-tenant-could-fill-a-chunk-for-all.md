@@ -10,7 +10,7 @@
 
 **The mend.** From five eighths of the limit on, a chunk refuses only those who have a large part of it (`quota/crowd.go`). Who has what is counted only for such chunks. Renewals have a second limit, as in a full store. All limits follow the least room of the replicas.
 
-**What is left.** Several tenants together still reach the limit, and so may one under bounds of less than 64 MiB, where more may be in flight. A limit for each tenant would not add up to one for the chunk, since each must be allowed a largest value. The README lists this.
+**What is left.** Several tenants together still reach the limit, and so may one under bounds of less than 64 MiB, where more may be in flight. A limit for each tenant would not add up to one for the chunk, since each must be allowed a largest value. [Entry 492](492-tenants-together-filled-a-chunk-for-all.md) mends that for all but large values.
 
 **The tests.** `quota.TestATenantThatCrowdsAChunkHurtsOnlyItself`, `TestAFullChunkStillRepeatsItsIDs` and `TestChunksAreLimitedByTheSmallestReplica`.
 

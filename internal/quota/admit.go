@@ -79,7 +79,7 @@ type Decision struct {
 // NewAdmission returns the admission of one among that many proposers.
 func (m *Machine) NewAdmission(proposers int) *Admission {
 	a := &Admission{config: m.config, proposers: int64(proposers), byOwner: map[command.Owner]Footprint{}, byPage: map[pageID]int{}}
-	a.fixed, a.shares.proposers = m.fixed, a.proposers
+	a.fixed, a.shares.proposers, m.crowds.proposers = m.fixed, a.proposers, a.proposers
 	a.Confine(m.config.Room())
 	return a
 }

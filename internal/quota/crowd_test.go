@@ -117,15 +117,63 @@ func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
 	}
 }
 
+// crowdedByFive returns a store in which five tenants have filled a chunk, and a sixth has nothing.
+func crowdedByFive(t *testing.T) *crowder {
+	tenants := []string{"a:", "b:", "c:", "d:", "e:", "victim:"}
+	c := newCrowder(t, tenants...)
+	for _, prefix := range tenants[:5] {
+		c.crowd(prefix)
+	}
+	return c
+}
+
 func TestTenantsThatCrowdAChunkTogetherHurtOnlyThemselves(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Tenants that act together can get a few of another's new keys refused.", func() error {
-		tenants := []string{"a:", "b:", "c:", "d:", "e:", "victim:"}
-		c := newCrowder(t, tenants...)
-		for _, prefix := range tenants[:5] {
-			c.crowd(prefix)
-		}
+	c := crowdedByFive(t)
+	// A full share of such counters would put about 100 in each chunk.
+	for i := range 200 {
 		if c.isRefused("victim:") {
+			t.Fatalf("a tenant with %d keys gets OOM", i)
+		}
+		if i%10 == 0 {
+			c.m.Barrier(epoch)
+		}
+	}
+	if c.do(parse("once "+c.name(EntryOnce, "victim:")+" 999 add victim:k 1")).Code() == command.CodeOOM {
+		t.Error("its id gets OOM")
+	}
+}
+
+// Every tenant takes all that it can, with large values and then with small ones, and keeps on through many eras.
+func TestWhatIsKeptForTenantsLeavesAChunkSmall(t *testing.T) {
+	t.Parallel()
+	var tenants []string
+	for i := range 40 {
+		tenants = append(tenants, fmt.Sprint("t", i, ":"))
+	}
+	c := newCrowder(t)
+	c.m.SetTenants(sharing(1<<20, tenants...))
+	for _, prefix := range tenants {
+		c.crowd(prefix)
+	}
+	for range 6 {
+		for _, prefix := range tenants {
+			c.flood(func() command.Command { return putting(c.m, epoch, c.name(EntryCounter, prefix), make([]byte, 500), 0) })
+		}
+		c.land()
+		c.m.Barrier(epoch)
+		c.m.Barrier(epoch)
+	}
+	if bytes, most := c.m.table.ChunkBytes(7), (fullAt+2+2)*c.m.crowds.eighthBytes; bytes > most {
+		t.Errorf("the chunk has %d bytes, and should have at most %d", bytes, most)
+	}
+}
+
+func TestTenantsThatCrowdAChunkTogetherLeaveRoomForALargeValue(t *testing.T) {
+	t.Parallel()
+	c := crowdedByFive(t)
+	knownbug.Expect(t, "Tenants that act together can get a few of another's large values refused.", func() error {
+		if c.do(putting(c.m, epoch, c.name(EntryCounter, "victim:"), make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
 			return errors.New("a tenant with an empty share gets OOM")
 		}
 		return nil

@@ -58,7 +58,8 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 				need = needRenewal // it runs only if the id ends first
 			}
 			m.table.Hash(&key, spaceOnce, id)
-			dst = m.find(append(dst, found{need: m.orCrowded(need, &key, id)}), command.NewReader(body), stamp, need)
+			ofID := m.orCrowded(need, &key, id, rememberedBytes+maxReplyBytes(body))
+			dst = m.find(append(dst, found{need: ofID}), command.NewReader(body), stamp, need)
 		case kind.IsGroup():
 			r.Group()
 		default:

@@ -119,5 +119,6 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.sessions.era++
 	m.spareVitals.moment = m.Moment()
 	m.sessions.freeableBytes = 0
+	m.crowds.beginEra()
 	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
 }
