@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/sim"
 )
 
