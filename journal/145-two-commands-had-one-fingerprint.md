@@ -9,10 +9,10 @@
 - A merge knew a counter's holds by a hash of its key and generation. With two colliding keys, dropped holds stayed in the checkpoints of the replicas whose files still had them.
 - The state's digest was a sum of plain XXH3. A client could have chosen entries whose differences cancel, or used the digest in `INFO` to test guesses at others' keys. A cut now carries that key, so a backup is still verified by itself. With the secrets in each of its cuts, a catalog passed a tiny disk's bound in the simulator, so it keeps them once.
 
-**What is left.** A collision by chance, one in 2⁶³ for each pair of commands that a faulty client gives one number, would still make replicas differ. To rule it out, every outcome would have to keep its whole command, or all copies of a command would have to conflict.
+**A collision by chance** would still have made replicas differ, until [entry 491](491-a-collision-by-chance-did-harm.md).
 
 **Tests.** `quota.TestNoTwoCommandsAreFoundWithOneFingerprint`, `TestADroppedSetOfHoldsCannotPassForAnOpenOne`, and `backup.TestSessionsAndIDsOfFormat5RunNothingTwice`.
 
 **The cost.** That of [the new hash](144-a-spenders-keys-crashed-every-replica.md). A merge also hashes every entry with it, which was not measured. A cluster restored from a backup of format 5 has another digest than that backup.
 
-**The attack.** Clients cannot send a commit, which is the only way to choose a fingerprint. `quota.TestACommandWithTheFingerprintOfAnIDRunsNowhere` and `TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt` force a collision. An id's does no harm. A number's still makes replicas differ, and their digests show it.
+**The attack.** Clients cannot send a commit, which is the only way to choose a fingerprint. `quota.TestACommandWithTheFingerprintOfAnIDRunsNowhere` and `TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt` force a collision. An id's does no harm. A number's made replicas differ if they met the commands in different orders, which they no longer can.

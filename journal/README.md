@@ -318,3 +318,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 554: [Users unknown to the replicas got each other refused](554-users-unknown-to-the-replicas-got-each-other-refused.md)
 - 472: [A short pause charged twice](472-a-short-pause-charged-twice.md)
 - 492: [Tenants together filled a chunk for all](492-tenants-together-filled-a-chunk-for-all.md)
+- 491: [A collision by chance did harm](491-a-collision-by-chance-did-harm.md)

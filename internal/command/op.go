@@ -34,9 +34,9 @@ const (
 // The kinds of Op that are only parts of a call or of a commit.
 const (
 	KindDeclare    Kind = iota + clientKindsEnd // a key that a call may use: N (its caller's Access there)
-	KindExpectKey                               // N (a digest, or zero for any value)
-	KindExpectHold                              // Hold, N (a digest)
-	KindExpectID                                // N (a digest); its Key is a TH.ONCE id
+	KindExpectKey                               // Facts, with FlagFacts; or else N (zero for any value, or a digest)
+	KindExpectHold                              // Hold, and the same
+	KindExpectID                                // the same; its Key is a TH.ONCE id
 	KindPut                                     // an opaque value: Hold (its bytes), N (its type, such as OpaqueHash), TTLMs (a Unix time, or 0)
 
 )
@@ -100,6 +100,8 @@ const (
 	FlagKeepTTL // keep the key's expiry
 	FlagGT      // only if the new expiry is later
 	FlagLT      // only if the new expiry is sooner
+	// FlagFacts says that an expectation has Facts.
+	FlagFacts
 )
 
 // Op is one operation on one key. Fields that its Kind does not use are ignored.
@@ -113,6 +115,8 @@ type Op struct {
 	PeriodMs int64
 	Burst    int64
 	TTLMs    int64
+	// Facts is what an expectation must find, as package quota spells that.
+	Facts []byte
 }
 
 // Fields says which of an Op's fields are encoded.
@@ -159,9 +163,9 @@ var shapes = [kindMask + 1]struct {
 	KindWatch:    {"watch", HasN, 0, ModeWrite, AccessRead},
 
 	KindDeclare:    {"declare", HasN, 0, ModeWrite, AccessRead},
-	KindExpectKey:  {"expect key", HasN, 0, ModeWrite, AccessAdmin},
-	KindExpectHold: {"expect hold", HasHold | HasN, 0, ModeWrite, AccessAdmin},
-	KindExpectID:   {"expect id", HasN, 0, ModeWrite, AccessAdmin},
+	KindExpectKey:  {"expect key", HasN, FlagFacts, ModeWrite, AccessAdmin},
+	KindExpectHold: {"expect hold", HasHold | HasN, FlagFacts, ModeWrite, AccessAdmin},
+	KindExpectID:   {"expect id", HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindPut:        {"put", HasHold | HasN | HasTTL, 0, ModeWrite, AccessAdmin},
 
 	KindExpectVersion: {"expect version", HasN, FlagNX, ModeWrite, AccessAdmin},
@@ -203,7 +207,9 @@ func (op Op) Append(dst []byte) Command {
 	}
 	dst = AppendBytes(append(dst, first), op.Key)
 	if op.Flags != 0 {
-		dst = binary.AppendUvarint(dst, uint64(op.Flags))
+		if dst = binary.AppendUvarint(dst, uint64(op.Flags)); op.Flags.Any(FlagFacts) {
+			dst = AppendBytes(dst, op.Facts)
+		}
 	}
 	if has&HasHold != 0 {
 		dst = AppendBytes(dst, op.Hold)
@@ -230,7 +236,9 @@ func (r *Reader) Op(op *Op) {
 	op.Kind, op.Key = Kind(first&kindMask), r.Bytes()
 	has := shapes[first&kindMask].fields
 	if first&flagsBit != 0 {
-		op.Flags = Flags(min(r.Uvarint(), 1<<16-1))
+		if op.Flags = Flags(min(r.Uvarint(), 1<<16-1)); op.Flags.Any(FlagFacts) {
+			op.Facts = r.Bytes()
+		}
 	}
 	if has&HasHold != 0 {
 		op.Hold = r.Bytes()

@@ -38,7 +38,9 @@ var keptBits = ^uint64(0)
 // is called. It is for tests, and nothing else may be hashing when either is called.
 func Weaken() (restore func()) {
 	keptBits = 1<<63 | 1<<40 | 1<<2 | 1<<1 // some users take the top of a hash, and some the bottom
-	return func() { keptBits = ^uint64(0) }
+	drawn := local
+	local = Key{} // so that the same inputs collide in every run
+	return func() { keptBits, local = ^uint64(0), drawn }
 }
 
 // Derive returns the key for one purpose. It tells nothing of k, nor of the keys for other purposes.

@@ -28,6 +28,7 @@ func TestACommandWithTheFingerprintOfAnIDRunsNowhere(t *testing.T) {
 }
 
 // Two commands on different keys have one number, which only a faulty client gives them, and come in either order.
+// That is why they conflict.
 func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing.T) {
 	session, second := command.NewSessionID(epoch, 1), parse("set b 1")
 	digestsAfter := func(identity uint64) (both [2]uint64) {
@@ -80,5 +81,39 @@ func TestTheScrubIsRightThoughHashesCollide(t *testing.T) {
 	apply(m, parse("set k7 2"), epoch)
 	if !Agree(before, before) || Agree(snapshot(m).chunks[0], before) {
 		t.Error("a chunk differs from itself, or not from another")
+	}
+}
+
+func TestACommitMissesNoChangeThoughHashesCollide(t *testing.T) {
+	defer keyed.Weaken()()
+	reader := groupOf(command.KindMulti, parse("exists k"), parse("set other 1"))
+	for name, change := range map[string]func(m *Machine, n int) command.Command{
+		"a counter": func(_ *Machine, n int) command.Command { return parse(fmt.Sprint("set k ", n-100)) },
+		"a window":  func(*Machine, int) command.Command { return parse("window k 1 999 999999") },
+		"a string": func(m *Machine, n int) command.Command {
+			return putting(m, epoch, "k", fmt.Appendf(nil, "x%0*d", n%40, n), 0)
+		},
+	} {
+		m := keyedMachine(Config{Chunks: 1})
+		for n := range 200 {
+			d := draftOf(m, epoch, reader)
+			d.Start(ReadsOf(reader), 0)
+			commit, _ := d.Commit(nil, reader, nil)
+			if apply(m, change(m, n), epoch); !apply(m, commit, epoch).NeedsRunner() {
+				t.Fatalf("a commit has missed change %d of %s", n, name)
+			}
+		}
+	}
+}
+
+// A log may hold commits that carry digests.
+func TestAnExpectationWithADigestIsStillJudgedByIt(t *testing.T) {
+	m, expected := keyedMachine(Config{Chunks: 1}), command.Op{Kind: command.KindExpectKey, Key: []byte("k")}
+	apply(m, parse("set k 1"), epoch)
+	expected.N = m.digest(&expected)
+	head := command.CommitHead{Stamp: epoch, Timeless: true, Reply: command.AppendOK(nil)}
+	commit := slices.Concat(expected.Append(command.AppendCommit(nil, head, 2)), parse("set k 2"))
+	if first, second := apply(m, commit, epoch), apply(m, commit, epoch); first.NeedsRunner() || !second.NeedsRunner() {
+		t.Errorf("it gave %v, and after the change %v", first, second)
 	}
 }

@@ -59,7 +59,7 @@ func (m *Machine) meets(parts command.Reader) bool {
 func (m *Machine) allows(op *command.Op) bool {
 	switch op.Kind {
 	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:
-		return op.N == anyValue || op.N == m.digest(op)
+		return m.finds(op)
 	case command.KindExpectVersion:
 		m.table.Hash(&m.partKey, spaceKeys, op.Key)
 		same := m.version(&m.partKey).Time == command.Time(op.N)
@@ -93,46 +93,6 @@ func (m *Machine) recordDeadlines(key *table.Key) {
 		m.openForWrite(&c, key)
 		m.store(&c)
 	}
-}
-
-// anyValue is a digest that every record matches.
-const anyValue = 0
-
-// digest covers all that a command could learn from the record that an expectation names.
-func (m *Machine) digest(op *command.Op) int64 {
-	var space [64]byte
-	facts, key := space[:0], &m.partKey
-	if op.Kind == command.KindExpectID {
-		m.table.Hash(key, spaceOnce, op.Key)
-		return m.digestOf(m.appendIDFacts(facts, key))
-	}
-	var c cell
-	m.table.Hash(key, spaceKeys, op.Key)
-	if m.peek(&c, key); op.Kind == command.KindExpectKey {
-		m.table.CheckWhole(key)
-		return m.digestOf(m.appendFacts(facts, &c.value))
-	}
-	holdKey := m.holdKey(op.Key, op.Hold)
-	if h, open := m.findHold(&holdKey, &c); open {
-		facts = le.AppendUint64(le.AppendUint64(facts, uint64(h.deadline)), uint64(h.amount))
-	}
-	return m.digestOf(facts)
-}
-
-// digestOf is secret, like a fingerprint, and never anyValue.
-func (m *Machine) digestOf(facts []byte) int64 { return int64(m.hashKeys.facts.Sum(facts) | 1) }
-
-// appendFacts leaves out a value's time, its mark and its holds.
-func (m *Machine) appendFacts(dst []byte, v *value) []byte {
-	var contents uint64
-	if v.kind.IsOpaque() {
-		contents = m.fingerprint(m.contents(v))
-	}
-	dst = append(dst, byte(v.kind))
-	for _, word := range [...]uint64{v.balance.lo, uint64(v.balance.hi), uint64(v.expiresMs), uint64(v.ends), uint64(v.amount), uint64(v.worth), contents} {
-		dst = le.AppendUint64(dst, word)
-	}
-	return dst
 }
 
 // peek fetches a value as a write would find it, but changes nothing outside the cell.

@@ -262,7 +262,7 @@ func TestTimesMayStepBeyondTheLatestStamp(t *testing.T) {
 func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 	m, abortion := NewMachine(Config{Chunks: 1}), command.AppendError(nil, command.CodeAborted, strings.Repeat("x", 300))
 	outcomes := map[bool]int{}
-	for count := 890; count < 930; count++ {
+	for count := 950; count < 990; count++ {
 		keys := make([][]byte, count)
 		for i := range keys {
 			keys[i] = fmt.Appendf(nil, "%060d", i)

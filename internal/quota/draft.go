@@ -30,6 +30,7 @@ type Draft struct {
 
 	// Of the command in hand, whose time is m.stamp.
 	expected Reads
+	facts    []byte // theirs
 	writes   []write
 	usedTime bool
 	insistMs uint8
@@ -222,9 +223,11 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.lead = command.Time(ticks) * draftStep
 	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
 	d.stamp, d.insistMs = d.stamp+draftStep, 0
+	d.facts = d.facts[:0]
 	for i := range reads {
-		op := &reads[i]
-		if op.N = m.digest(op); op.Kind == command.KindExpectKey {
+		op, start := &reads[i], len(d.facts)
+		d.facts = m.spellFacts(d.facts, op)
+		if op.Flags, op.Facts = command.FlagFacts, d.facts[start:]; op.Kind == command.KindExpectKey {
 			key := d.key(op.Key)
 			d.versions = append(d.versions, m.version(key))
 			m.recordDeadlines(key)
@@ -261,7 +264,7 @@ func (d *Draft) HasVersion(key []byte, watched command.Version) bool {
 	}
 	// Any other version would do as well, so the writers of a busy key cannot keep this commit failing.
 	for i := range d.expected {
-		d.expected[i].N = anyValue
+		d.expected[i].Flags, d.expected[i].Facts = 0, nil
 	}
 	d.watched = Reads{{Kind: command.KindExpectVersion, Flags: command.FlagNX, Key: key, N: int64(watched.Time)}}
 	return false

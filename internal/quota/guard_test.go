@@ -110,7 +110,7 @@ func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 			d.Begin(m, epoch)
 			d.Load(m, ReadsOf(parse("get k")), 0)
 		},
-		"a commit": func(m *Machine) { m.digest(&command.Op{Kind: command.KindExpectKey, Key: []byte("k")}) },
+		"a commit": func(m *Machine) { m.spellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")}) },
 		"a copy":   func(m *Machine) { stateOf(m) },
 	} {
 		m := NewMachine(Config{Chunks: 1, OffHeap: true})

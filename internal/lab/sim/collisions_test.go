@@ -1,3 +1,5 @@
+// The race detector makes these ten times slower, and a cluster here is one
+
 package sim
 
 import (
@@ -18,6 +20,13 @@ func TestSeedsWhoseHashesCollide(t *testing.T) {
 	defer keyed.Weaken()()
 	for _, err := range Campaign(RunColliding, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -trace -seed N", err)
+	}
+}
+
+func TestScriptSeedsWhoseHashesCollide(t *testing.T) {
+	defer keyed.Weaken()()
+	for _, err := range Campaign(RunCollidingScripts, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -scripts -trace -seed N", err)
 	}
 }
 
