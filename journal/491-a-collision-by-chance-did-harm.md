@@ -21,5 +21,5 @@ A merge may keep holds that were dropped, which loading ignores, and which costs
 The seeds give no id to two commands. The hostile seeds and those of tenants cannot run so: all their keys fall in a few chunks, which rightly refuse them. Two planted bugs are in `hashes.patch`.
 
 **The cost.** One more hash and one more entry in the pending set for each numbered write, which was not measured. A hedged add now takes the classic path, as a hedged debit always did.
-In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 23 more, so a command can read fewer of those: about 930 with keys of 32 bytes, where it could read 1,024.
+In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 27 more, so a command can read fewer of those: about 915 with keys of 32 bytes, where it could read 1,024.
 Commits in an older log are still judged by their digests. Replicas from before and after cannot be mixed, and the links refuse that.

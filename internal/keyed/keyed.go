@@ -43,6 +43,9 @@ func Weaken() (restore func()) {
 	return func() { keptBits, local = ^uint64(0), drawn }
 }
 
+// Weakened reports whether Weaken is in force.
+func Weakened() bool { return keptBits != ^uint64(0) }
+
 // Derive returns the key for one purpose. It tells nothing of k, nor of the keys for other purposes.
 func (k Key) Derive(purpose string) Key {
 	var w wire.Writer

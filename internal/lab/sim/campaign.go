@@ -40,14 +40,6 @@ func RunStrict(seed uint64, trace io.Writer) Result {
 	return w.run(seed, w.weatherStorm)
 }
 
-// RunColliding is Run for a process whose hashes are weakened. No id is given to two commands.
-func RunColliding(seed uint64, trace io.Writer) Result {
-	rng := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(randomShape(rng), rng, trace)
-	w.colliding = true
-	return w.run(seed, w.weatherStorm)
-}
-
 func (w *world) run(seed uint64, acts func()) (result Result) {
 	w.tracef("%+v", w.shape)
 	w.rehearsals = newRehearsals(rand.New(rand.NewPCG(seed, 2)))

@@ -1,4 +1,4 @@
-// The race detector makes these ten times slower, and a cluster here is one
+//go:build !race
 
 package sim
 
@@ -18,14 +18,14 @@ import (
 
 func TestSeedsWhoseHashesCollide(t *testing.T) {
 	defer keyed.Weaken()()
-	for _, err := range Campaign(RunColliding, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
+	for _, err := range Campaign(Run, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -trace -seed N", err)
 	}
 }
 
 func TestScriptSeedsWhoseHashesCollide(t *testing.T) {
 	defer keyed.Weaken()()
-	for _, err := range Campaign(RunCollidingScripts, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
+	for _, err := range Campaign(RunScripts, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -scripts -trace -seed N", err)
 	}
 }

@@ -28,14 +28,6 @@ func RunScripts(seed uint64, trace io.Writer) Result {
 	return runScripts(seed, trace, func(*clients) (judge func()) { return func() {} })
 }
 
-// RunCollidingScripts is to RunScripts what RunColliding is to Run.
-func RunCollidingScripts(seed uint64, trace io.Writer) Result {
-	return runScripts(seed, trace, func(c *clients) (judge func()) {
-		c.colliding = true
-		return func() {}
-	})
-}
-
 // runScripts lets more clients join the others, with a judge of their own.
 func runScripts(seed uint64, trace io.Writer, join func(*clients) (judge func())) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 )
 
 // Plain keys get only commands that involve no time and no other key, so that
@@ -68,7 +69,7 @@ func (w *world) randomCommand() spoken {
 	case 4:
 		// Neighbours share an id, and perhaps nothing else.
 		inner, id := incrBy(pick(w.rand, key, other), n), "once"+strconv.FormatInt(n/8, 10)
-		if w.colliding {
+		if keyed.Weakened() { // an id then cannot tell two commands apart
 			id = strings.Join(inner.args, "-")
 		}
 		return spoken{append([]string{"TH.ONCE", id, "50"}, inner.args...), append(command.AppendOnce(nil, []byte(id), 50), inner.command...)}

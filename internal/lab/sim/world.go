@@ -56,8 +56,6 @@ type world struct {
 	releasesDiffer bool
 	// memoryFailed means that a replica has applied a wrong command, so that states may differ. Only stories set it.
 	memoryFailed bool
-	// colliding means that hashes have only a few bits, so that an id cannot tell two commands apart.
-	colliding bool
 
 	// unobserved means that the disks came from another world, so that no oracle knows their history.
 	unobserved bool

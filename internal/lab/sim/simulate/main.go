@@ -26,19 +26,17 @@ func main() {
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
-	collide := flag.Bool("collide", false, "run the plain seeds, or those of -scripts, with hashes of only four bits")
+	collide := flag.Bool("collide", false, "leave hashes only four bits; seeds that fill a store cannot run so")
 	flag.Parse()
+	if *collide {
+		keyed.Weaken()
+	}
 	debug.SetGCPercent(1000) // the live heap is tiny
 
 	run := sim.Run
 	if *hostile {
 		run = sim.RunHostile
 		debug.SetGCPercent(100) // and these hold full stores
-	} else if *collide {
-		if run = sim.RunColliding; *scripts {
-			run = sim.RunCollidingScripts
-		}
-		keyed.Weaken()
 	} else if *strict {
 		run = sim.RunStrict
 	} else if *losses {
