@@ -28,7 +28,7 @@ type reporter struct {
 	overbooked       bool
 	meter            catchup.Meter
 	progressLoggedAt time.Duration
-	// remindAt is when to say that it waits for one replica more. It is zero while it does not.
+	// remindAt is when to say that it waits for more replicas. It is zero while it does not.
 	remindAt time.Duration
 }
 

@@ -122,9 +122,8 @@ func twoOldDisks(r *round) {
 	c := r.cast()
 	r.kill(setOf(c[3:]...))
 	r.observeFor(0)
-	putBackFirst := r.keepCopy(c[0])
-	r.observeFor(0)
-	putBackSecond := r.keepCopy(c[1])
+	r.kill(setOf(c[0], c[1])) // or the later copy would show the earlier to be old
+	putBackFirst, putBackSecond := r.keepCopy(c[0]), r.keepCopy(c[1])
 	r.observe()
 	r.crash(setOf(c[:3]...))
 	putBackFirst()
