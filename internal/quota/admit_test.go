@@ -392,3 +392,15 @@ func BenchmarkAdmit(b *testing.B) {
 		a.Release(&claim)
 	}
 }
+
+// A command whose link broke keeps its number, and no reply behind it can be acknowledged.
+func TestTheCommandThatASessionWaitsForFindsRoom(t *testing.T) {
+	l, id := newLanes(leastConfig), command.OwnerOf("edge").NewSessionID(epoch, 1)
+	l.do(parse("multi window w 1 5 999999; set k 1000000"))
+	send := func(number uint64) command.Reply { return l.do(numbered(longReply(200, number), id, number, 0)) }
+	for number := uint64(3); !send(number).IsCrowded(); number++ {
+	}
+	if second, first := send(2), send(1); !second.IsCrowded() || first.IsCrowded() {
+		t.Errorf("the second is refused: %v; the first: %v", second.IsCrowded(), first.IsCrowded())
+	}
+}

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -77,6 +78,10 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	tooLarge := !adds.times(2).within(all)
 	mustWait := !a.sessions.plus(growth).within(a.sessionsLimit) && a.sessions != (Footprint{})
 	inShare := r.outcomes+r.commands < maxPageOutcomes && used.times(int64(weight)).over(unitWeight).plus(adds).within(free.minus(adds))
+	if !inShare && r.session.waitsFor(n) && r.outcomes+r.commands < maxPageOutcomes {
+		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
+		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner)) == nil
+	}
 	switch {
 	case !tooLarge && !mustWait && inShare:
 		r.commands++
@@ -94,6 +99,15 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 		return Decision{Refusal: slices.Clone(first)}, false
 	}
 	return Decision{Propose: a.acknowledgement(n), Refusal: command.SessionsCrowded}, false
+}
+
+// waitsFor reports whether a number is the lowest that its client has no reply to, and higher ones have run. The session may be nil.
+func (s *session) waitsFor(n *command.Numbering) bool {
+	if s == nil || len(s.pages) == 0 || n.Number != max(n.Acked, s.acked)+1 {
+		return false
+	}
+	last := &s.pages[len(s.pages)-1]
+	return last.seen != 0 && last.index*pageNumbers+uint64(bits.Len16(last.seen))-1 > n.Number
 }
 
 // acknowledgement returns a command that only passes on what a refused one
