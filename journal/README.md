@@ -319,3 +319,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 472: [A short pause charged twice](472-a-short-pause-charged-twice.md)
 - 492: [Tenants together filled a chunk for all](492-tenants-together-filled-a-chunk-for-all.md)
 - 491: [A collision by chance did harm](491-a-collision-by-chance-did-harm.md)
+- 555: [A command in doubt was refused the room that it would have freed](555-a-command-in-doubt-was-refused-the-room-that-it-would-have-freed.md)
+- 556: [Records dodged the sweeper](556-records-dodged-the-sweeper.md)

@@ -114,6 +114,12 @@ func (c Config) MaxFootprint() Footprint {
 	return bounds.plus(bounds.over(shortestLap))
 }
 
+// mostRecords is their part of MaxFootprint, less a little for the commands in hand.
+func (c Config) mostRecords() Footprint {
+	l := c.limits()
+	return l.renewals.plus(l.inFlight).plus(l.records.over(shortestLap))
+}
+
 func (c Config) fixedFootprint() Footprint {
 	return Footprint{c.table().FixedBytes(), 0}
 }

@@ -2,10 +2,12 @@ package quota
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/table"
 )
 
 // shortLived gives the i-th of some commands, each of which adds something that soon ends.
@@ -132,5 +134,43 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 	m.Barrier(at(5) + idGrace)
 	if m.SweepAll(); m.Footprint() != empty {
 		t.Errorf("it holds %+v, and held %+v before", m.Footprint(), empty)
+	}
+}
+
+// Bringing a record back to life adds nothing, and so drives no sweeping. This client knows where the
+// sweeper of a replica with no time to spare is, and keeps alive just the records that it comes to next.
+func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
+	t.Parallel()
+	config := Config{Chunks: 16, MaxMemoryBytes: 4 << 20, MaxSnapshotBytes: 4 << 20}
+	proposer, busy, now := NewMachine(config), NewMachine(config), epoch
+	run := func(text string, args ...any) (admitted bool) {
+		c := parse(fmt.Sprintf(text, args...))
+		if admitted = admits(proposer, c); admitted {
+			apply(proposer, c, now)
+			apply(busy, c, now)
+		}
+		return admitted
+	}
+	for i := 0; proposer.Fullness() < 0.5; i++ {
+		run("window brief%d 1 5 1", i)
+	}
+	for lasting, full := 0, false; !full; {
+		now += 10 * command.Millisecond
+		proposer.clock, busy.clock = now-command.Millisecond, now-command.Millisecond
+		proposer.SweepAll()
+		var next []string
+		at := busy.sweeper.cursor
+		busy.table.Sweep(at, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
+		for _, name := range next {
+			if strings.HasPrefix(name, "brief") {
+				run("window %s 1 5 1", name)
+			}
+		}
+		for ; busy.sweeper.cursor == at && !full; lasting++ {
+			full = !run("set lasting%d 1", lasting)
+			if size := busy.Footprint(); !size.within(config.MaxFootprint()) {
+				t.Fatalf("it holds %+v", size)
+			}
+		}
 	}
 }

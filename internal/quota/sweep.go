@@ -19,6 +19,8 @@ type sweeper struct {
 	sessionChunk int
 
 	records, sessions sweepPace
+	// outrunAt is a size of the records that shows that the pace has failed.
+	outrunAt Footprint
 	// resting is the work, in records, that Sweep has done ahead.
 	resting int
 
@@ -43,9 +45,24 @@ func (m *Machine) keepPace() {
 	s := &m.sweeper
 	if grown := s.records.charge(m.recordsFootprint(), m.roomInUse()); grown.MemoryBytes > 0 {
 		m.sweepNodes(1 + int(grown.MemoryBytes/nodeBytes))
+		m.sweepIfOutrun()
 	}
 	s.sessions.charge(m.sessions.Footprint, m.limits.sessions)
 	m.sweepWhatIsOwed()
+}
+
+// sweepIfOutrun is for records that were brought back to life just as the sweeper passed, lap after
+// lap. None can dodge a lap that is made at one moment. Ordinary garbage never gets this far.
+func (m *Machine) sweepIfOutrun() {
+	s := &m.sweeper
+	if s.outrunAt == (Footprint{}) {
+		s.outrunAt = m.config.mostRecords()
+	}
+	if !m.recordsFootprint().within(s.outrunAt) {
+		m.SweepAll()
+		// What is alive may be beyond a bound that was lowered, and must not cost a lap for each command.
+		s.outrunAt = m.config.mostRecords().atLeast(m.recordsFootprint().plus(m.config.limits().records.over(shortestLap)))
+	}
 }
 
 // roomInUse is the limit on records without the shares that tenants have not used, so that garbage does not fill the common room.

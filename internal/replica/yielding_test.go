@@ -109,3 +109,20 @@ func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAReadersScriptDoesNotSlowAHotKeysWriters(t *testing.T) {
+	knownbug.Expect(t, "A reader's scripts can slow the writers of a hot key.", func() error {
+		h := newHotKey(t, submit.Terms{}, false)
+		for range 100 {
+			for replica := range h.nodes {
+				h.add(replica, "hot")
+			}
+			h.step()
+		}
+		alone := h.longest
+		if h.eval("return redis.call('GET', KEYS[1])", true); h.longest > 2*alone {
+			return fmt.Errorf("an add takes %v, and %v without the script", h.longest, alone)
+		}
+		return nil
+	})
+}
