@@ -280,6 +280,7 @@ func (m *Machine) changedSession(s *session) {
 	}
 	if !s.changed {
 		s.changed, l.sessions, l.sessionBytes = true, append(l.sessions, s), l.sessionBytes+2+sessionEntryBytes
+		s.seal()
 	}
 }
 
@@ -294,7 +295,9 @@ func (m *Machine) listSessions() {
 
 // listSession adds a session and its new outcomes to the changes.
 func (m *Machine) listSession(s *session) {
+	s.verify()
 	s.changed = false
+	s.seal()
 	m.changes.open = m.appendSessionEntry(m.changes.begin(s.chunk, sessionEntryBytes), s)
 	floor := s.floor
 	if s.era != m.sessions.era {

@@ -98,6 +98,11 @@ func TestATenantThatCrowdsAChunkHurtsOnlyItself(t *testing.T) {
 		if !c.isRefused(prefix) || c.isRefused("b:") {
 			t.Errorf("after %q has crowded a chunk, it is not the only one to be refused", prefix)
 		}
+		large := c.name(EntryCounter, "b:")
+		if c.do(putting(c.m, epoch, large, make([]byte, 40<<10), 0)).Code() == command.CodeOOM {
+			t.Errorf("after %q has crowded a chunk, another's large value is refused", prefix)
+		}
+		names = append(names, large)
 		// The counts must follow a change of the tenants, and of who has the chunk.
 		c.m.SetTenants(sharing(8<<20, "b:", "a:"))
 		c.m.SweepAll()

@@ -32,7 +32,7 @@ func keptParts(m *Machine) map[string][][]byte {
 		}
 	}
 	for _, s := range slices.Concat(m.sessions.byChunk...) {
-		add("sessions", s.id[:], memoryOf(&s.lastActive), memoryOf(&s.acked), memoryOf(&s.floor), memoryOf(&s.era))
+		add("sessions", s.id[:], memoryOf(&s.lastActive), memoryOf(&s.acked), memoryOf(&s.floor), memoryOf(&s.era), memoryOf(&s.chunk))
 		for pages := s.pageCursor(); ; {
 			p := pages.next()
 			if p == nil {

@@ -38,6 +38,7 @@ func (s *session) sum() uint32 {
 	}
 	check := table.CheckOfWords(le.Uint64(s.id[:]), uint64(s.lastActive), le.Uint32(s.id[8:]))
 	check = table.CheckOfWords(s.acked, s.floor, check)
+	check = table.CheckOfWords(uint64(s.chunk), uint64(oneIf(s.changed)), check)
 	return table.CheckOfWords(s.era, uint64(len(s.pages))<<32|uint64(late), check)
 }
 
