@@ -322,3 +322,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 555: [A command in doubt was refused the room that it would have freed](555-a-command-in-doubt-was-refused-the-room-that-it-would-have-freed.md)
 - 556: [Records dodged the sweeper](556-records-dodged-the-sweeper.md)
 - 557: [Old suspects at the front ends, tried](557-old-suspects-at-the-front-ends-tried.md)
+- 577: [The limit on pcall did not name itself](577-the-limit-on-pcall-did-not-name-itself.md)

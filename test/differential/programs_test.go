@@ -367,7 +367,7 @@ func (g generator) program() string {
 		"show(n, s, v, unpack(l)) for _, f in ipairs(later) do show(f()) show(f()) end return shown"
 }
 
-var beyondALimit = regexp.MustCompile(`^-ERR.*(it took more than|it allocated more than|reply is larger|is too complex|more than \d+ tokens)`)
+var beyondALimit = regexp.MustCompile(`^-ERR.*(it took more than|it allocated more than|reply is larger|is too complex|pcalls are nested|more than \d+ tokens)`)
 
 func TestProgramsAgainstRedis(t *testing.T) {
 	p := &pair{ours: dial(t, tallyhouse(t), 2), redis: dial(t, localtest.Redis(t), 2)}

@@ -103,7 +103,7 @@ func raiseError(f frame) int {
 // try calls a function on the next thread. It pushes the results, or returns the error.
 func (f frame) try(fn glua.LValue, args ...glua.LValue) (failure glua.LValue) {
 	if f.depth++; f.depth > maxProtectedCalls {
-		f.stopTooDeep()
+		f.stop("ERR script stopped: its pcalls are nested more than %d deep", maxProtectedCalls)
 	}
 	thread := f.thread()
 	thread.Push(fn)
