@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/bits"
+	"time"
 )
 
 // Histogram counts waits in buckets at most 3.2% wide. It stores only the range
@@ -69,6 +70,17 @@ func (h *Histogram) quantileMs(q float64) float64 {
 		}
 	}
 	return 0
+}
+
+// Quantile is the wait that the share q did not pass.
+func (h *Histogram) Quantile(q float64) time.Duration { return time.Duration(h.quantileMs(q) * 1e6) }
+
+// Within counts the waits that were certainly no longer than limit.
+func (h *Histogram) Within(limit time.Duration) (n int64) {
+	for _, count := range h.Counts[:min(max(bucketOf(int64(limit))-h.First, 0), len(h.Counts))] {
+		n += count
+	}
+	return n
 }
 
 // coarsened moves each count up to the next of every fourth bucket.
