@@ -15,7 +15,8 @@ const writersInARow = 4
 //
 // Users take turns of one slice, however many connections each has. Within a user,
 // connections with replies to write go before those with requests to read. That
-// work has been paid for, and what is left unread costs nothing yet.
+// work has been paid for, and what is left unread costs nothing yet. In a long line a writer does not
+// read as well. If each did, and so soon had more to write, all would go round late among the writers.
 type pool struct {
 	// maxWorkers is zero in a process with one thread. There a worker would keep the loop waiting for
 	// milliseconds, and then wait as long itself while the loop rests. So the loop helps instead.
@@ -53,6 +54,27 @@ func (c *pool) post(t *task, at time.Duration) {
 	if c.cost += t.cost; c.workers < c.maxWorkers && (c.workers == 0 || c.cost > time.Duration(c.workers)*slice) {
 		c.workers++
 		go c.work()
+	}
+}
+
+// renew takes connections that have more input, and were queued already.
+func (c *pool) renew(tasks []*task, at time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range tasks {
+		if line := t.reader.among; line != nil {
+			line.renew(t, at)
+		}
+	}
+}
+
+// hasten takes a connection that has replies, and was queued already. In a standing line they could wait for long.
+func (c *pool) hasten(t *task) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if line := t.reader.among; line != nil && line.standing() {
+		line.remove(t)
+		c.byUser[t.user].writers.push(t)
 	}
 }
 
@@ -139,6 +161,7 @@ func (c *pool) take(user string, took, at time.Duration) (t *task) {
 	s := c.line[0]
 	if len(s.writers) > 0 && (s.written < writersInARow || s.readers.len() == 0) {
 		t, s.written = s.writers.pop(), s.written+1
+		t.writesOnly = len(s.writers)+s.readers.len() > shortLine
 	} else {
 		t, s.written = s.readers.pop(at), 0
 	}
@@ -161,12 +184,5 @@ func (f *fifo[T]) pop() (item T) {
 	} else {
 		*f = (*f)[1:]
 	}
-	return item
-}
-
-func (f *fifo[T]) popNewest() (item T) {
-	last := len(*f) - 1
-	item, (*f)[last] = (*f)[last], item
-	*f = (*f)[:last]
 	return item
 }

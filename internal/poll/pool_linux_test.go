@@ -49,3 +49,40 @@ func TestRepliesGoFirstAndStarveNoRequest(t *testing.T) {
 		t.Errorf("a busy writer and 100 readers ran in the order %s", order)
 	}
 }
+
+// If it did, it would soon have more to write, and so all would go round among the writers, in order and late.
+func TestInALongLineAWriterWaitsForItsTurnToRead(t *testing.T) {
+	for others, wantReads := range map[int]int{shortLine / 2: 1, 2 * shortLine: 0} {
+		c, reads, writes := heldPool(), 0, 0
+		busy := newTask(nil, new(Conn), -1)
+		busy.conn.OnWake(func() { writes++ })
+		busy.isReading, busy.resume = true, func() (struct{}, bool) { reads++; return struct{}{}, true }
+		busy.woken.Store(true)
+		busy.stirred.Store(true)
+		c.post(busy, 0)
+		for range others {
+			c.post(new(task), 0)
+		}
+		c.runNext(new(stint))
+		if queued := busy.reader.among != nil; writes != 1 || reads != wantReads || queued != (reads == 0) {
+			t.Errorf("beside %d others it wrote %d times and read %d; waiting to read: %t", others, writes, reads, queued)
+		}
+	}
+}
+
+func TestAReplyDoesNotWaitInAStandingLine(t *testing.T) {
+	e := &epoll{pool: pool{maxWorkers: 1, workers: 1, byUser: map[string]*share{}}}
+	var tasks []*task
+	for range 20_000 {
+		tasks = append(tasks, newTask(e, new(Conn), -1))
+		e.pool.post(tasks[len(tasks)-1], 0)
+	}
+	var now time.Duration
+	for ; !e.pool.byUser[""].readers.standing(); now += 2 * visit {
+		e.pool.take("", 0, now)
+	}
+	answered := tasks[len(tasks)/2]
+	if answered.wake(); e.pool.take("", 0, now) != answered {
+		t.Error("a reader went first")
+	}
+}

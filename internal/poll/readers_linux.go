@@ -1,6 +1,9 @@
 package poll
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// lateWait is all that a gateway has. Whoever has waited longer gains nothing by going first.
@@ -14,53 +17,123 @@ const (
 	shortLine = 256
 	// paceVisits is about how many visits the pace is a mean of.
 	paceVisits = 64
+	// One in overdueShare of the visits is kept for the overdue. That must fit in what the usual load leaves.
+	overdueShare = 32
 )
 
 // readers is one user's connections that have input. They go in order of arrival, unless there
-// are so many that this keeps them all late. Then the newest go first.
+// are so many that this keeps them all late. Then the one with the newest input goes first.
 //
 // A lone request costs about as much to refuse as to serve. Callers that are all answered late
-// all retry, and so can keep the line long for good. But a late connection gathers requests
-// at no cost, and the newest need no retries. So the work falls until the line is gone.
+// all retry, and so can keep the line long for good. But a visit for a new request is in
+// time, needs no retry, and takes the connection's old requests along for next to nothing. So
+// the work falls to the usual load at once, however long the line is.
+//
+// The others get their visit after longestWait, if their callers seem to be waiting for it. One
+// that has sent again is not. Visits to all of those could take all the time, so they have a small share.
 type readers struct {
-	line fifo[reader]
+	// Each connection is in byInput, and in one of the other two, which are in order of arrival.
+	byInput, waiting, overdue chain
+	length                    int
 	// pace is the mean time from one visit to the next.
 	pace, visitedAt time.Duration
 	// lateFor is how long the visits have gone on since the oldest was last in time.
 	lateFor time.Duration
-	// oldestDueAt spreads the visits to the oldest over longestWait.
-	oldestDueAt time.Duration
+	visits  uint
 }
 
+// reader is a connection's place among readers. The pool's lock guards it.
 type reader struct {
-	task  *task
-	since time.Duration
+	// among is nil while it has none.
+	among              *readers
+	byInput, byArrival chainLink
+	since              time.Duration
+	movedOn            bool
 }
 
-func (r *readers) len() int { return len(r.line) }
+func (r *readers) len() int { return r.length }
 
-func (r *readers) push(t *task, now time.Duration) { r.line.push(reader{t, now}) }
+func (r *readers) push(t *task, now time.Duration) {
+	t.reader = reader{among: r, since: now}
+	r.byInput.push(&t.reader.byInput, t)
+	r.waiting.push(&t.reader.byArrival, t)
+	r.length++
+}
+
+// renew takes more input on a connection that is waiting here.
+func (r *readers) renew(t *task, now time.Duration) {
+	t.reader.movedOn = now-t.reader.since > lateWait // any sooner, it may be the same request
+	t.reader.byInput.remove()
+	r.byInput.push(&t.reader.byInput, t)
+}
 
 // pop needs a line that is not empty.
 func (r *readers) pop(now time.Duration) *task {
 	r.measure(now)
-	if r.standing() && now < min(r.oldestDueAt, r.line[0].since+longestWait) {
-		return r.line.popNewest().task
+	t := r.oldest()
+	if r.standing() {
+		t = cmp.Or(r.due(now), r.byInput.last())
 	}
-	r.oldestDueAt = now + longestWait/time.Duration(len(r.line))
-	return r.line.pop().task
+	r.remove(t)
+	return t
+}
+
+func (r *readers) remove(t *task) {
+	t.reader.byInput.remove()
+	t.reader.byArrival.remove()
+	t.reader.among = nil
+	r.length--
+}
+
+func (r *readers) oldest() *task { return cmp.Or(r.overdue.first(), r.waiting.first()) }
+
+// due returns a connection that has waited so long that it goes before the newest, or nil.
+func (r *readers) due(now time.Duration) *task {
+	for t := r.waiting.first(); t != nil && now-t.reader.since >= longestWait; t = r.waiting.first() {
+		if !t.reader.movedOn {
+			return t
+		}
+		t.reader.byArrival.remove()
+		r.overdue.push(&t.reader.byArrival, t)
+	}
+	if r.visits++; r.visits%overdueShare == 0 {
+		return r.overdue.first()
+	}
+	return nil
 }
 
 // measure counts a pause of the process for little, since the line may well get over it.
 func (r *readers) measure(now time.Duration) {
 	took := min(now-r.visitedAt, lateWait)
 	r.visitedAt, r.pace, r.lateFor = now, r.pace+(took-r.pace)/paceVisits, r.lateFor+took
-	if now-r.line[0].since <= lateWait {
+	if now-r.oldest().reader.since <= lateWait {
 		r.lateFor = 0
 	}
 }
 
 // standing reports that the line has long been late, and would still take over half of lateWait.
 func (r *readers) standing() bool {
-	return r.lateFor > standingLine && len(r.line) > shortLine && r.pace*time.Duration(len(r.line)) > lateWait/2
+	return r.lateFor > standingLine && r.length > shortLine && r.pace*time.Duration(r.length) > lateWait/2
 }
+
+// chain is a list of tasks that hold their own links, so that it allocates nothing. Its zero value is empty.
+type chain struct{ ends chainLink }
+
+type chainLink struct {
+	before, after *chainLink
+	task          *task
+}
+
+func (c *chain) push(l *chainLink, t *task) {
+	*l = chainLink{cmp.Or(c.ends.before, &c.ends), &c.ends, t}
+	l.before.after, c.ends.before = l, l
+}
+
+func (l *chainLink) remove() {
+	l.before.after, l.after.before = l.after, l.before
+	*l = chainLink{}
+}
+
+// first and last return nil if the chain is empty.
+func (c *chain) first() *task { return cmp.Or(c.ends.after, &c.ends).task }
+func (c *chain) last() *task  { return cmp.Or(c.ends.before, &c.ends).task }

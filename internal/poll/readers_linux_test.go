@@ -1,12 +1,9 @@
 package poll
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // A visit takes this long, however many requests it finds.
@@ -43,6 +40,8 @@ func (c *crowd) send(try int) {
 	t, a := c.tasks[c.random.IntN(len(c.tasks))], &attempt{at: c.now, try: try}
 	if len(c.unread[t]) == 0 {
 		c.line.push(t, c.now)
+	} else {
+		c.line.renew(t, c.now)
 	}
 	c.unread[t] = append(c.unread[t], a)
 	c.sent.push(a)
@@ -96,22 +95,35 @@ func TestAStormEndsThoughTheUsualLoadIsMostOfTheThread(t *testing.T) {
 	}
 }
 
-// The visits that keep every wait under longestWait are all late, and their callers retry. On
-// so many connections, they leave too few visits for the newest to work the line off.
+// Visits to all of so many connections within longestWait would leave none for new requests.
 func TestAStormEndsThoughTheLineIsVeryLong(t *testing.T) {
-	for connections, load := range map[int]float64{10_000: 0.95, 40_000: 0.7} {
-		knownbug.Expect(t, "Near capacity, a retry storm on thousands of connections can outlast its cause.", func() error {
-			c := newCrowd(connections)
-			if missed, _ := c.run(time.Second/2, load); missed > 0 {
-				t.Fatalf("on %d connections, %d were missed before the storm", connections, missed)
-			}
-			c.run(time.Second, 2.4)
-			c.run(2*time.Second, load)
-			if missed, _ := c.run(time.Second, load); missed > 0 {
-				return fmt.Errorf("on %d connections, %d were missed from two seconds after the storm", connections, missed)
-			}
-			return nil
-		})
+	for _, c := range []struct {
+		connections int
+		load        float64
+	}{{4000, 0.98}, {10_000, 0.95}, {20_000, 0.8}, {40_000, 0.7}, {40_000, 0.8}} {
+		crowd := newCrowd(c.connections)
+		if missed, _ := crowd.run(time.Second/2, c.load); missed > 0 {
+			t.Fatalf("%+v: %d were missed before the storm", c, missed)
+		}
+		crowd.run(time.Second, 2.4)
+		crowd.run(2*time.Second, c.load)
+		if missed, _ := crowd.run(time.Second, c.load); missed > 0 {
+			t.Errorf("%+v: %d were missed from two seconds after the storm", c, missed)
+		}
+	}
+}
+
+// Each sends its next request as soon as it has an answer, so the newest would always be the same few.
+func TestCallersThatWaitAreReadWithinHalfASecond(t *testing.T) {
+	var line readers
+	for _, task := range newCrowd(4000).tasks {
+		line.push(task, 0)
+	}
+	for now := time.Duration(0); now < 3*time.Second; now += visit {
+		if waited := now - line.oldest().reader.since; waited > longestWait+100*time.Millisecond {
+			t.Fatalf("one has waited for %v", waited)
+		}
+		line.push(line.pop(now), now)
 	}
 }
 

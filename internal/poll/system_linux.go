@@ -18,6 +18,7 @@ type epoll struct {
 	events   [256]unix.EpollEvent
 	pool     pool
 	serving  []*task // the spare half of due
+	renewed []*task // for notice
 	alive    sync.WaitGroup
 
 	mu      sync.Mutex
@@ -97,21 +98,34 @@ func (e *epoll) look() bool {
 	seen, more, began := 0, true, now()
 	for more && seen <= len(e.tasks) {
 		events := e.poll()
-		for _, event := range events {
-			t := e.tasks[event.Fd]
-			if t == nil {
-				continue
-			}
-			if t.noteQuiet(event.Events, e.lookedAt); t.notice(event.Events) && t.claim() {
-				e.due = append(e.due, t)
-			}
-		}
+		e.notice(events)
 		seen, more = seen+len(events), len(events) == len(e.events)
 	}
 	if !more {
 		e.lookedAt = began
 	}
 	return seen > 0 || len(e.due) > 0 || e.pool.needsHelp()
+}
+
+func (e *epoll) notice(events []unix.EpollEvent) {
+	for _, event := range events {
+		t := e.tasks[event.Fd]
+		if t == nil {
+			continue
+		}
+		switch t.noteQuiet(event.Events, e.lookedAt); {
+		case !t.notice(event.Events):
+		case t.claim():
+			e.due = append(e.due, t)
+		case event.Events&(unix.EPOLLIN|unix.EPOLLRDHUP) == unix.EPOLLIN:
+			e.renewed = append(e.renewed, t)
+		}
+	}
+	if len(e.renewed) > 0 {
+		e.pool.renew(e.renewed, now())
+		clear(e.renewed)
+		e.renewed = e.renewed[:0]
+	}
 }
 
 func (e *epoll) poll() []unix.EpollEvent {

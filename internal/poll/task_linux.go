@@ -61,11 +61,15 @@ type task struct {
 	addedAt time.Duration
 	watched bool
 
+	reader reader
+
 	// These belong to whoever runs the task.
 	resume             func() (struct{}, bool)
 	yield              func(struct{}) bool
 	isAside, isReading bool
 	mayNotWait         bool
+	// writesOnly is for the next run, which leaves new input unread.
+	writesOnly bool
 	// cost is the mean time of its last few runs.
 	cost time.Duration
 	// These describe the run that is under way.
@@ -133,9 +137,10 @@ func (t *task) noteQuiet(events uint32, lookedAt time.Duration) {
 func (t *task) claim() bool { return t.state.Swap(claimed) == idle }
 
 func (t *task) wake() {
-	t.woken.Store(true)
-	if t.claim() {
+	if wasWoken := t.woken.Swap(true); t.claim() {
 		t.system.enqueue(t)
+	} else if !wasWoken {
+		t.system.pool.hasten(t)
 	}
 }
 
@@ -152,7 +157,12 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 	if moved := t.flush(); t.woken.Swap(false) || moved {
 		t.conn.woken()
 	}
-	if t.stirred.Swap(false) || !t.isReading {
+	writesOnly := t.writesOnly && t.isReading
+	if t.writesOnly = false; writesOnly {
+		if t.stirred.Load() {
+			t.claim() // to wait among the readers
+		}
+	} else if t.stirred.Swap(false) || !t.isReading {
 		t.place, t.overdueAt, t.hasRead = where, overdueAt, false
 		if _, alive := t.resume(); !alive {
 			t.setReadDeadline(time.Time{})
