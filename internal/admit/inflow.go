@@ -42,6 +42,7 @@ type Inflow struct {
 	backlog Backlog
 	input   input
 	pacing  pacing
+	opening opening
 	// The input arrived between first and last.
 	first, last time.Duration
 	// endedAt is when the previous input ended.
@@ -56,6 +57,9 @@ type Inflow struct {
 
 // Begin takes an input that began to arrive at some time, behind what is still owed.
 func (f *Inflow) Begin(first time.Duration, owed Backlog) {
+	if f.endedAt == 0 {
+		f.opening.since = first
+	}
 	prompt := owed.Commands == 0 || max(first, f.endedAt)-owed.Since <= promptReply
 	if owed.Commands > 0 {
 		// What an overflowed socket had no room for seems to come later than it was sent.
@@ -91,6 +95,7 @@ func (f *Inflow) Add(last time.Duration, commands, bytes int, more bool) {
 
 // End follows the input's last command.
 func (f *Inflow) End(now time.Duration) {
+	f.opening.learn(&f.input, f.last)
 	if f.pacing.learn(&f.input, f.last, f.deep); f.backlog.halfLong() || f.input.piledUp() {
 		f.pacing.retriesUntil = now + overloadLasts
 	}
@@ -125,6 +130,7 @@ func (f *Inflow) Spread() time.Duration { return f.last - f.first }
 // Describe adds to terms what is known of the input.
 func (f *Inflow) Describe(terms *submit.Terms) {
 	terms.Spread, terms.Deep = f.Spread(), f.deep || f.unread && f.mayProveDeep()
+	terms.Yields = f.opening.yields
 	terms.Paced = f.pacing.isGateway()
 	terms.MayBeLoader = terms.Paced && f.wasLong && !f.pacing.wasKeptUpWith()
 }

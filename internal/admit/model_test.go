@@ -35,6 +35,8 @@ type model struct {
 	readAt   time.Duration
 	visits   int
 
+	newcomers Newcomers
+
 	groups   []*group
 	attempts []attempt
 	waiting  []flight // for the cluster
@@ -287,6 +289,9 @@ func (m *model) readOnce(g *group, c *conn, commands int) (passed, refused int) 
 	}
 	more := len(c.owed)+commands == m.pipeline && commands < len(c.socket)
 	c.inflow.Add(m.arrival(c, commands-1), commands, commands*len(body), more)
+	if !g.declare {
+		m.newcomers.Judge(m.now, g.user, &c.inflow)
+	}
 	if c.inflow.Describe(&terms); c.Overloaded(terms.Spread) {
 		terms.Refused = int(c.inflow.Surplus(terms) * float64(commands))
 	}

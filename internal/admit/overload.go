@@ -8,9 +8,13 @@ import (
 )
 
 const (
-	// overloadLasts is how long one verdict of overload holds. Refusals bring
-	// retries, so what is asked meanwhile proves nothing, and cannot prolong it.
+	// overloadLasts is how long a connection's retries may go on after it was far behind.
 	overloadLasts = time.Second
+	// verdictLasts is how long one verdict of overload holds. Refusals bring retries, so what is
+	// asked meanwhile proves nothing, and cannot prolong it. A storm may need three to end, in two seconds.
+	verdictLasts = 500 * time.Millisecond
+	// leastExcess is in time at the best rate. It is more than a busy thread's bunches come to.
+	leastExcess = 40 * time.Millisecond
 	// renewalSteps take the place of steadyIntervals right after an overload. Each
 	// costs hurried callers 2% of their answers, and one alone could be a clump.
 	renewalSteps = 2
@@ -34,6 +38,8 @@ const (
 type demand struct {
 	overloaded bool
 	until      time.Duration
+	// outlasted means that the verdict counts from the end of this interval.
+	outlasted bool
 
 	// asked and sent are of this interval. What is asked leaves out deep pipelines.
 	asked, sent int
@@ -128,13 +134,28 @@ func (d *demand) observe(w *interval, beyond, best float64, clump int) {
 	if d.relapsing = d.relapsing && d.steps > 0; !d.relapsing && !w.limited && d.excess < float64(clump) {
 		return
 	}
+	// The best rate is often no more than the usual load, so input that comes in bunches takes steps as well.
+	if d.excess < best*leastExcess.Seconds() {
+		return
+	}
 	// A batch that is slow to be read counts twice, by measureArrivals.
 	if d.steps >= steadyIntervals && d.excess > 2*d.opened || d.steps >= openingSteps {
-		d.overloaded, d.until = true, w.ended+overloadLasts
+		d.overloaded, d.until = true, w.ended+verdictLasts
 	}
 }
 
+// outlast takes a gateway's long backlog that has begun to miss the default deadline. In a stall no interval ends,
+// and afterwards the verdict would take a good part of a second, which would be spent on what nobody waits for.
+func (u *user) outlast() {
+	u.demand.overloaded, u.demand.outlasted = true, true
+	u.calmFor.Store(0)
+}
+
 func (d *demand) awaitEnd(w *interval) {
+	if d.outlasted {
+		d.outlasted, d.until = false, w.ended+verdictLasts
+		return
+	}
 	if w.ended >= d.until || !w.limited && w.prompt && d.unread <= timeouts.OverloadedWait {
 		*d = demand{unread: d.unread, steps: steadyIntervals - renewalSteps, relapsing: true}
 	}

@@ -333,26 +333,42 @@ func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
 	}
 }
 
-// Each sends just what some loader does that must not be refused.
-func TestGatewaysThatLookLikeLoadersGetOutOfAStorm(t *testing.T) {
+// It sends just what the loader above does.
+func TestAGatewayThatLooksLikeALoaderGetsOutOfAStorm(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		conns int
-		rate  func(time.Duration) float64
-	}{
-		"one that is behind from its beginning": {1, during(0, second, 3.0*capacity, 0.7*capacity)},
-		"four that begin with a second's worth": {4, during(0, ms, 700.0*capacity, 0.7*capacity)},
+	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
+		m := newModel(t)
+		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
+		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
+			return fmt.Errorf("it missed %v", g.missed[:40])
+		}
+		return nil
+	})
+}
+
+// They have kept a second's requests, as they do while an edge restarts.
+func TestGatewaysThatBeginWithABacklogGetOutOfAStorm(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{4, 8, 16} {
+		for _, load := range []float64{0.7, 0.8} {
+			m := newModel(t)
+			wantRecovery(t, m, m.add(conns, &group{rate: during(0, ms, 1000*load*capacity, load*capacity), giveUp: 250 * ms}), 0)
+		}
+	}
+}
+
+// One of them goes first, and may get to the end of what it has.
+func TestLoadersThatBeginTogetherAreNotTakenForGateways(t *testing.T) {
+	t.Parallel()
+	for name, loaders := range map[string]*group{
+		"with files": {rate: during(0, ms, 3000.0*capacity, 0)},
+		"windowed":   {depth: 1024},
 	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
-				m := newModel(t)
-				g := m.add(c.conns, &group{rate: c.rate, giveUp: 250 * ms})
-				if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
-					return fmt.Errorf("they missed %v", g.missed[:40])
-				}
-				return nil
-			})
-		})
+		m := newModel(t)
+		m.add(4, loaders)
+		if m.run(5 * second); loaders.refusals > 0 || sum(&loaders.good, 0, 3*second) < 3*capacity*9/10 {
+			t.Errorf("%s: %d were refused, and these answered: %v", name, loaders.refusals, loaders.good[:50])
+		}
 	}
 }
 
@@ -388,5 +404,40 @@ func TestALoneLoaderDoesNotOverloadItsUser(t *testing.T) {
 		if serve(q, now, 100); q.Overloaded() {
 			t.Fatalf("overloaded at %v", now)
 		}
+	}
+}
+
+// The first moments after the stall would otherwise go to serving what nobody waits for.
+func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.speed, m.pipeline = during(second, 3*second, 0.0, 1), 8192
+	m.add(4, &group{rate: steady(0.8 * capacity), giveUp: 250 * ms})
+	if m.run(1900 * ms); m.Overloaded() {
+		t.Error("overloaded before any deadline had passed")
+	}
+	if m.run(3 * second); !m.Overloaded() {
+		t.Error("not overloaded at the end of the stall")
+	}
+}
+
+// A steady load is all that the process has ever been asked for, so it is also the best rate. A
+// verdict would bring refusals and their retries, and the same bunches would renew it.
+func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
+	d := demand{steps: steadyIntervals - renewalSteps, relapsing: true}
+	w := &interval{ended: intervalLength, congested: true}
+	ahead := func(by time.Duration) { d.observe(w, capacity*by.Seconds(), capacity, 128) }
+	for range 50 {
+		for _, by := range []time.Duration{8 * ms, 8 * ms, -16 * ms} {
+			if ahead(by); d.overloaded {
+				t.Fatal("a bunch was taken for a storm")
+			}
+		}
+	}
+	for range 2 * steadyIntervals {
+		ahead(8 * ms)
+	}
+	if !d.overloaded {
+		t.Error("a growing backlog was not")
 	}
 }

@@ -78,6 +78,8 @@ type Terms struct {
 	// MayBeLoader means that it has nevertheless been far behind from its beginning, like a loader
 	// that a slow program feeds. Its caller holds it back, and pays for its memory, as if it were Deep.
 	MayBeLoader bool
+	// Yields is for how long a deep pipeline takes shorter turns, so that another of its user's gets ahead.
+	Yields time.Duration
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int

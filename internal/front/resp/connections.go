@@ -19,8 +19,8 @@ import (
 const maxListedClients = 1000
 
 // surveysClients reports whether the arguments of CLIENT make it look at every connection.
-// That takes milliseconds, so it must not share its turns with the CLIENT SETINFO of each login.
-// Nor may it wait for a SCAN, since it is most needed when the process is in trouble.
+// That takes milliseconds, unlike the CLIENT SETINFO of each login, which is answered on the spot.
+// It must not wait for a SCAN, since it is most needed when the process is in trouble.
 func surveysClients(args [][]byte) bool {
 	return syntax.Is(args[0], "LIST") || syntax.Is(args[0], "KILL")
 }

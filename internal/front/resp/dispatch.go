@@ -62,7 +62,7 @@ func (c *conn) dispatch(args [][]byte) error {
 		return c.forward(cmd, args)
 	case c.transaction.open && cmd.flags&inMulti == 0:
 		return errNotInMulti
-	case cmd.flags&quick == 0:
+	case cmd.flags&quick == 0 && (cmd.name != "client" || surveysClients(args[1:])):
 		return c.answerAside(cmd, args[1:])
 	}
 	return cmd.answer(c, args[1:])
@@ -75,7 +75,7 @@ func (c *conn) answerAside(cmd *commandSpec, args [][]byte) error {
 	turns := c.server.answering
 	if cmd.flags&browses != 0 {
 		turns = c.server.config.Browsing
-	} else if cmd.name == "client" && surveysClients(args) {
+	} else if cmd.name == "client" {
 		turns = c.server.surveying
 	} else if cmd.name == "script" {
 		turns = c.server.loading

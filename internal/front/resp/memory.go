@@ -4,6 +4,7 @@ import (
 	"errors"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/syntax"
 )
 
@@ -45,6 +46,9 @@ func (c *conn) hasRoom() bool {
 	// A stranger is always kept short, or it could pile up errors.
 	if c.starved() || c.user == nil {
 		return p.depth() < starvedPipeline && p.liveBytes+len(p.out) < smallFrameBytes && !c.writing()
+	}
+	if c.admission.inflow.Yields() && p.depth() >= admit.DeepPipeline {
+		return false
 	}
 	return p.depth() < c.server.limits.MaxPipeline && p.liveBytes < maxLiveBytes && c.outputBytes() < maxOutputBytes
 }

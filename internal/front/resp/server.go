@@ -8,15 +8,20 @@ import (
 	"iter"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
+
+// enteringForEachThread new connections, with their greetings, are about a millisecond's work.
+const enteringForEachThread = 4
 
 // Server answers Redis clients. Its methods are safe for concurrent use.
 type Server struct {
@@ -44,6 +49,11 @@ type Server struct {
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool
 
+	// entering has a token for each connection that has been accepted, and has yet to have its first turn. So new
+	// connections wait in the same line as the others, a few at a time, and cannot crowd them out.
+	entering  chan struct{}
+	newcomers admit.Newcomers
+
 	scripts *script.Library
 	count   counters
 }
@@ -69,6 +79,7 @@ func NewServer(config Config) *Server {
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
 	s.scripts = cmp.Or(config.Scripts, new(script.Library))
+	s.entering = make(chan struct{}, enteringForEachThread*runtime.GOMAXPROCS(0))
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
 	return s
@@ -98,25 +109,33 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) admit(accepted net.Conn) {
+	s.entering <- struct{}{}
 	socket := s.config.Loop.Adopt(accepted)
 	place := s.config.Connections.Claim(socket.RemoteAddr(), func() { socket.Close() })
 	if !s.takePlace(place) {
 		place.Close()
 		s.count.rejected.Add(1)
-		socket.Go(func() { io.WriteString(socket, "-ERR "+share.ErrFull.Error()+"\r\n") })
+		s.start(socket, func() { io.WriteString(socket, "-ERR "+share.ErrFull.Error()+"\r\n") })
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.draining.Load() {
 		place.Close()
-		socket.Go(func() {})
+		s.start(socket, func() {})
 		return
 	}
 	c := newConn(s, socket, place, s.count.accepted.Add(1))
 	s.conns[c] = struct{}{}
 	s.speaking.Add(1)
-	socket.Go(c.serve)
+	s.start(socket, c.serve)
+}
+
+func (s *Server) start(socket *poll.Conn, server func()) {
+	socket.Go(func() {
+		<-s.entering
+		server()
+	})
 }
 
 // takePlace lets a stranger into a full room, since its login may make another

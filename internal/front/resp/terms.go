@@ -96,6 +96,13 @@ func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
 	return terms
 }
 
+func (c *conn) judgeNewcomer() {
+	a := &c.admission
+	if c.user != nil && a.deadline == 0 && !a.patient && c.user.Deadline() == 0 && !c.user.Patient() {
+		c.server.newcomers.Judge(sinceStart(), c.user.Name(), &a.inflow)
+	}
+}
+
 // excused is the part of a command's wait that its Age leaves out.
 func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Duration {
 	if terms.Timeout != 0 {
@@ -106,6 +113,7 @@ func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Du
 
 // checkAge comes before any input is run, and after each wait in the middle of it.
 func (c *conn) checkAge() {
+	c.judgeNewcomer()
 	a := &c.admission
 	terms := c.terms(a.arrivedAt)
 	limit := admit.MayWait(terms.Timeout)
