@@ -25,6 +25,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -140,7 +141,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 		listener.Close()
 		return nil, err
 	}
-	return listener, nil
+	return limit.Door(listener), nil
 }
 
 func (n *node) serve(b backend) {

@@ -14,12 +14,20 @@ func age(conn net.Conn) (age time.Duration) {
 	if !ok {
 		return 0
 	}
+	if info := infoOf(socket); info != nil {
+		age = time.Duration(info.Last_data_recv) * time.Millisecond
+	}
+	return age
+}
+
+// infoOf returns nil if the kernel does not say.
+func infoOf(socket syscall.Conn) (info *unix.TCPInfo) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				age = time.Duration(info.Last_data_recv) * time.Millisecond
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = got
 			}
 		})
 	}
-	return age
+	return info
 }

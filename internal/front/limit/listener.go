@@ -25,6 +25,7 @@ type Listener struct {
 // stranger's, and may be evicted, until its Place is trusted.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
+		giveWay(l.Listener)
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err

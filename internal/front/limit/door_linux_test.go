@@ -1,0 +1,110 @@
+package limit
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+)
+
+const crowd = 4 * narrowest
+
+func newDoor(t *testing.T) *door {
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { port.Close() })
+	return Door(port).(*door)
+}
+
+func call(t *testing.T, d *door, request string) *net.TCPConn {
+	conn, err := net.Dial("tcp", d.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	io.WriteString(conn, request)
+	return conn.(*net.TCPConn)
+}
+
+// next returns the request of the next connection that gets in.
+func next(t *testing.T, d *door) string {
+	conn, err := d.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	request := make([]byte, 64)
+	n, _ := conn.Read(request)
+	return string(request[:n])
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for until := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(until) {
+			t.Fatal("never:", what)
+		}
+	}
+}
+
+// backlog is the limit that the kernel has for the queue.
+func backlog(d *door) int { return int(infoOf(d.TCPListener).Sacked) }
+
+func TestCallersThatHaveGivenUpShortenTheQueueUntilItEmpties(t *testing.T) {
+	d := newDoor(t)
+	usual := backlog(d)
+	closes, resets := call(t, d, "given up"), call(t, d, "given up")
+	for range crowd {
+		call(t, d, "waiting")
+	}
+	time.Sleep(4 * leastPatienceMs * time.Millisecond)
+	resets.SetLinger(0)
+	resets.Close()
+	closes.Close()
+	time.Sleep(leastPatienceMs * time.Millisecond)
+
+	if request := next(t, d); request != "waiting" {
+		t.Fatalf("%q got in first", request)
+	}
+	if time.Sleep(2 * widenEvery); backlog(d) != narrowest {
+		t.Errorf("with a crowd outside, the queue may hold %d", backlog(d))
+	}
+	for range crowd - 1 {
+		giveWay(d)
+		next(t, d) // nobody who waits is turned away
+	}
+	await(t, "the queue is as long as it was", func() bool { return backlog(d) == usual && !d.isNarrow() })
+}
+
+// Such as `echo PING | nc`. A busy host can part its write from its close, so it has a few tries.
+func TestAClientThatHasOnlyFinishedWritingGetsIn(t *testing.T) {
+	for range 20 {
+		d, began := newDoor(t), time.Now()
+		call(t, d, "finished").CloseWrite()
+		if time.Since(began) > leastPatienceMs*time.Millisecond/3 {
+			continue
+		}
+		for range crowd {
+			call(t, d, "waiting")
+		}
+		time.Sleep(4 * leastPatienceMs * time.Millisecond)
+		if request := next(t, d); request != "finished" || d.isNarrow() {
+			t.Errorf("%q got in first", request)
+		}
+		return
+	}
+	t.Skip("this host is too busy to write and close at once")
+}
+
+func TestWithoutACrowdEverybodyGetsIn(t *testing.T) {
+	d := newDoor(t)
+	conn := call(t, d, "given up")
+	time.Sleep(4 * leastPatienceMs * time.Millisecond)
+	conn.Close()
+	call(t, d, "waiting")
+	if request := next(t, d); request != "given up" || d.isNarrow() {
+		t.Errorf("%q got in first", request)
+	}
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package limit
+
+import (
+	"net"
+	"runtime"
+)
+
+// Door needs Linux, which tells of a port's queue.
+func Door(port net.Listener) net.Listener { return port }
+
+func giveWay(net.Listener) { runtime.Gosched() }
