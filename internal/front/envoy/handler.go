@@ -24,6 +24,10 @@ const checkBytes, keyCopies = 1 << 10, 4
 var (
 	errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
 	errNoRoom       = &ask.Error{Code: command.CodeTryAgain, Text: "too many calls are in progress; this one did not run"}
+
+	// A storm ends only if shedding a call costs far less than serving it.
+	noRoom           = unjudged(errNoRoom)
+	noRoomEncoded, _ = proto.Marshal(noRoom)
 )
 
 // handler serves the calls of one connection. Its Line does the Flush, Collect
@@ -91,7 +95,8 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		return
 	case err == rpc.ErrNoMemory && h.server.progress.steady(call.Arrived, time.Now()):
 		h.server.metrics.crowdedOut.Inc()
-		h.finish(call, unjudged(errNoRoom), nil)
+		h.server.metrics.countCall(noRoom, nil)
+		call.Reply(noRoomEncoded)
 		return
 	case err != nil:
 		h.finish(call, nil, err)

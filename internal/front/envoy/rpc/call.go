@@ -52,8 +52,8 @@ type Call struct {
 	// dropped as it comes, and Handle gets the call with Dropped set.
 	LargeBytes int
 	Dropped    bool
-	// Nor does such a call fail because others have taken all the room. Handle gets it with Shed
-	// set, perhaps before its request has come, and must end it before it returns.
+	// Nor does such a call fail because others have taken all the room, or all the time (haste.go). Handle
+	// gets it with Shed set, perhaps before its request has come, and must end it before it returns.
 	Shed bool
 
 	conn   *Conn

@@ -39,6 +39,9 @@ type input struct {
 	headers  headers
 	// arrived is when the latest bytes were read.
 	arrived time.Time
+	// resumed is when their turn came.
+	resumed time.Time
+	haste   haste
 	// unbroken is how many have been since this goroutine last let others run.
 	unbroken int
 	// unreturned is the part of the connection's window that we have yet to give back.
@@ -59,6 +62,7 @@ func (in *input) Read(p []byte) (int, error) {
 	c.place.EndTurn()
 	n, err := in.stream.Read(p)
 	in.arrived = time.Now()
+	in.haste.read(in.arrived, n == len(p))
 	c.mu.Lock()
 	c.heard, c.pinged = in.arrived, false
 	c.mu.Unlock()
@@ -66,10 +70,12 @@ func (in *input) Read(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	// A flood never waits, and would keep its thread for 10 ms while the loop queues for one.
-	if in.unbroken += n; in.unbroken >= maxFrameBytes {
+	// A hurried client's wait for the thread also shows how long its input had waited to be read.
+	if in.unbroken += n; in.unbroken >= maxFrameBytes || in.haste.hurried(in.arrived) {
 		in.unbroken = 0
 		runtime.Gosched()
 	}
+	in.resumed = time.Now()
 	return n, err
 }
 
@@ -113,6 +119,8 @@ func (in *input) handle(frame http2.Frame) error {
 		return in.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.DataFrame:
 		return in.readData(f)
+	case *http2.RSTStreamFrame:
+		in.haste.reset()
 	}
 	return in.conn.control(frame)
 }
@@ -162,6 +170,7 @@ func (in *input) open(call *Call, h *headers, refusal error) error {
 		return errProtocol
 	}
 	c.lastStream, c.busy = h.stream, in.arrived
+	stale := in.haste.begin(in.resumed)
 	switch {
 	case h.malformed():
 		c.reset(h.stream, http2.ErrCodeProtocol)
@@ -169,6 +178,9 @@ func (in *input) open(call *Call, h *headers, refusal error) error {
 	case c.phase >= draining, c.calls.Len() >= maxCalls && !call.shed():
 		c.reset(h.stream, http2.ErrCodeRefusedStream)
 		return nil
+	}
+	if stale {
+		call.shed()
 	}
 	if c.calls.Put(h.stream, call); c.account.stranger == nil {
 		call.payer = c.account.portion
