@@ -30,3 +30,5 @@ Before the mends, storms like those of the first row did not end in 2 runs of 2 
 The oldest connections are visited within half a second, all too late, and that leaves too few visits for the newest. `TestAStormEndsThoughTheLineIsVeryLong`
 is expected to fail for this, and the README lists it. Whether the real storms above had this cause is not known.
 Giving the oldest at most a quarter of the visits only moved those limits, and let connections wait for three seconds, so we left that out.
+
+**Since then,** [entry 513](513-a-line-that-went-round-among-the-writers.md) has mended that, and [entry 515](515-twenty-storms.md) has real storms on a calm machine.

@@ -323,3 +323,9 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 556: [Records dodged the sweeper](556-records-dodged-the-sweeper.md)
 - 557: [Old suspects at the front ends, tried](557-old-suspects-at-the-front-ends-tried.md)
 - 577: [The limit on pcall did not name itself](577-the-limit-on-pcall-did-not-name-itself.md)
+- 510: [Callers that dial again](510-callers-that-dial-again.md)
+- 511: [gRPC calls were served after their resets](511-grpc-calls-served-after-their-resets.md)
+- 512: [Gateways that begin with a backlog](512-gateways-that-begin-with-a-backlog.md)
+- 513: [A line that went round among the writers](513-a-line-that-went-round-among-the-writers.md)
+- 514: [A verdict that came late, and renewed itself](514-a-verdict-that-came-late-and-renewed-itself.md)
+- 515: [Twenty storms](515-twenty-storms.md)
