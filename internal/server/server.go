@@ -141,6 +141,9 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 		listener.Close()
 		return nil, err
 	}
+	if flag == "--http" {
+		return limit.HTTPDoor(listener), nil
+	}
 	return limit.Door(listener), nil
 }
 

@@ -17,6 +17,8 @@ const (
 	narrowest = 16
 	// A narrow queue doubles in each widenEvery that finds it under half full. From widest on it is the system's again.
 	widenEvery, widest = 50 * time.Millisecond, 4096
+	// rushLasts is how long a door turns connections away, after it has found one that was given up.
+	rushLasts = 500 * time.Millisecond
 	// inARound new connections are about half a millisecond's work.
 	inARound = 4
 	// leastPatienceMs is more than passes between a request and the close of a client that has only finished writing.
@@ -36,8 +38,22 @@ func Door(port net.Listener) net.Listener {
 	return port
 }
 
+// HTTPDoor keeps the queue short by closing the connections that have waited in it, and ignores no call.
+//
+// While its calls hang, an HTTP client such as Go's hands each free connection to the request that has waited longest.
+// That one is about to give up, and takes the connection with it. And a request costs enough here that closing is cheap beside it.
+func HTTPDoor(port net.Listener) net.Listener {
+	if tcp, ok := port.(*net.TCPListener); ok {
+		return &door{TCPListener: tcp, turnsAway: true}
+	}
+	return port
+}
+
 type door struct {
 	*net.TCPListener
+	turnsAway bool
+	// rushUntil is for a door that turns away. Only Accept and giveWay use it.
+	rushUntil time.Time
 
 	mu sync.Mutex
 	// width is the queue's limit, or zero for the system's.
@@ -50,7 +66,7 @@ type door struct {
 // giveWay comes before each Accept of a server that has a goroutine for each connection. It lets those go first.
 func giveWay(port net.Listener) {
 	runtime.Gosched()
-	if d, ok := port.(*door); ok && d.isNarrow() {
+	if d, ok := port.(*door); ok && d.inRush() {
 		if d.accepted++; d.accepted%inARound == 0 {
 			awaitPoll()
 		}
@@ -75,12 +91,6 @@ func awaitPoll() {
 	}
 }
 
-func (d *door) isNarrow() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.width > 0
-}
-
 // Accept closes the connections that were given up in a crowd, unread.
 func (d *door) Accept() (net.Conn, error) {
 	for {
@@ -88,13 +98,29 @@ func (d *door) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.queued() <= narrowest || !givenUp(conn) {
+		if d.queued() <= narrowest || d.admits(conn) {
 			return conn, nil
 		}
 		conn.Close()
-		d.narrow()
 	}
 }
+
+// admits judges a connection that has come in a crowd.
+func (d *door) admits(conn *net.TCPConn) bool {
+	switch info := infoOf(conn); {
+	case info == nil:
+		return true
+	case !givenUp(info):
+		return !d.inRush() || info.Last_data_recv <= leastPatienceMs
+	case d.turnsAway:
+		d.rushUntil = time.Now().Add(rushLasts)
+	default:
+		d.narrow()
+	}
+	return false
+}
+
+func (d *door) inRush() bool { return time.Now().Before(d.rushUntil) }
 
 func (d *door) queued() int {
 	if info := infoOf(d.TCPListener); info != nil {
@@ -104,16 +130,12 @@ func (d *door) queued() int {
 }
 
 // givenUp reports that the client has waited for an answer, and has then closed the connection or reset it.
-func givenUp(conn *net.TCPConn) bool {
+func givenUp(info *unix.TCPInfo) bool {
 	// The times count back from now, and a close is the last acknowledgement.
-	switch info := infoOf(conn); {
-	case info == nil:
-		return false
-	case info.State == unix.BPF_TCP_CLOSE_WAIT:
+	if info.State == unix.BPF_TCP_CLOSE_WAIT {
 		return info.Last_data_recv > info.Last_ack_recv+leastPatienceMs
-	default:
-		return info.State == unix.BPF_TCP_CLOSE && info.Last_data_recv > leastPatienceMs
 	}
+	return info.State == unix.BPF_TCP_CLOSE && info.Last_data_recv > leastPatienceMs
 }
 
 func (d *door) narrow() {
