@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/edge"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy"
 	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/session"
@@ -96,7 +97,7 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 	if err != nil {
 		return nil, err
 	}
-	listener = n.counted("grpc", listener, false)
+	listener = n.counted("grpc", limit.Door(listener), false)
 	server := envoy.New(envoy.Config{
 		Backend:          b.Backend,
 		Rules:            folder,

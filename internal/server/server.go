@@ -25,7 +25,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
-	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -141,10 +140,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 		listener.Close()
 		return nil, err
 	}
-	if flag == "--http" {
-		return limit.HTTPDoor(listener), nil
-	}
-	return limit.Door(listener), nil
+	return listener, nil
 }
 
 func (n *node) serve(b backend) {

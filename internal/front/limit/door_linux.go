@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,8 +33,8 @@ const (
 // have all been given up. On finding one, the door shortens the queue, and the kernel ignores the calls that
 // do not fit. The few that get in are answered in time, and stay open for the next requests.
 func Door(port net.Listener) net.Listener {
-	if tcp, ok := port.(*net.TCPListener); ok {
-		return &door{TCPListener: tcp}
+	if tcp, ok := port.(kernelPort); ok {
+		return &door{kernelPort: tcp}
 	}
 	return port
 }
@@ -43,14 +44,20 @@ func Door(port net.Listener) net.Listener {
 // While its calls hang, an HTTP client such as Go's hands each free connection to the request that has waited longest.
 // That one is about to give up, and takes the connection with it. And a request costs enough here that closing is cheap beside it.
 func HTTPDoor(port net.Listener) net.Listener {
-	if tcp, ok := port.(*net.TCPListener); ok {
-		return &door{TCPListener: tcp, turnsAway: true}
+	if tcp, ok := port.(kernelPort); ok {
+		return &door{kernelPort: tcp, turnsAway: true}
 	}
 	return port
 }
 
+// kernelPort is a TCP listener, or one around it. Its connections must be syscall.Conns as well.
+type kernelPort interface {
+	net.Listener
+	syscall.Conn
+}
+
 type door struct {
-	*net.TCPListener
+	kernelPort
 	turnsAway bool
 	// rushUntil is for a door that turns away. Only Accept and giveWay use it.
 	rushUntil time.Time
@@ -94,11 +101,11 @@ func awaitPoll() {
 // Accept closes the connections that were given up in a crowd, unread.
 func (d *door) Accept() (net.Conn, error) {
 	for {
-		conn, err := d.AcceptTCP()
+		conn, err := d.kernelPort.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if d.queued() <= narrowest || d.admits(conn) {
+		if d.queued() <= narrowest || d.admits(conn.(syscall.Conn)) {
 			return conn, nil
 		}
 		conn.Close()
@@ -106,7 +113,7 @@ func (d *door) Accept() (net.Conn, error) {
 }
 
 // admits judges a connection that has come in a crowd.
-func (d *door) admits(conn *net.TCPConn) bool {
+func (d *door) admits(conn syscall.Conn) bool {
 	switch info := infoOf(conn); {
 	case info == nil:
 		return true
@@ -123,7 +130,7 @@ func (d *door) admits(conn *net.TCPConn) bool {
 func (d *door) inRush() bool { return time.Now().Before(d.rushUntil) }
 
 func (d *door) queued() int {
-	if info := infoOf(d.TCPListener); info != nil {
+	if info := infoOf(d); info != nil {
 		return int(info.Unacked) // as the kernel calls it for a listener
 	}
 	return 0

@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 const crowd = 4 * narrowest
@@ -15,7 +17,7 @@ func newDoor(t *testing.T) *door {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { port.Close() })
-	return Door(port).(*door)
+	return Door(poll.Watch(port)).(*door)
 }
 
 func call(t *testing.T, d *door, request string) *net.TCPConn {
@@ -50,7 +52,7 @@ func await(t *testing.T, what string, done func() bool) {
 }
 
 // backlog is the limit that the kernel has for the queue.
-func backlog(d *door) int { return int(infoOf(d.TCPListener).Sacked) }
+func backlog(d *door) int { return int(infoOf(d).Sacked) }
 
 func TestCallersThatHaveGivenUpShortenTheQueueUntilItEmpties(t *testing.T) {
 	d := newDoor(t)
@@ -110,7 +112,7 @@ func TestWithoutACrowdEverybodyGetsIn(t *testing.T) {
 
 func TestInARushAnHTTPPortTurnsAwayWhoeverHasWaited(t *testing.T) {
 	for _, rush := range []bool{false, true} {
-		d := HTTPDoor(newDoor(t).TCPListener).(*door)
+		d := HTTPDoor(newDoor(t).kernelPort).(*door)
 		usual, first := backlog(d), call(t, d, "waiting")
 		for range crowd {
 			call(t, d, "waiting")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -88,7 +89,7 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until the server stops, and then returns nil.
 // It closes the listener, which should be a plain one: see Config.TLS.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = poll.Watch(listener)
+	listener = limit.Door(poll.Watch(listener))
 	defer listener.Close()
 	s.mu.Lock()
 	s.listeners = append(s.listeners, listener)
