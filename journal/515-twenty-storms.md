@@ -17,3 +17,5 @@ All try twice more, at once. The causes are a `stall` of all three replicas for 
 These were on a calm machine with 32 cores, and folders in memory.
 
 The first had the mends of entries 510 to 512 in draft, and **9 of 20** ended: 3 of 5 `crowd`, 1 of 5 `gateways`, 4 of 4 `redis`, 0 of 4 `http`, and 1 of 2 `grpc`. The callers were themselves over a second late in two that lasted.
+
+In the second, with entry 513 and the first half of 514, **12 of 20** ended: 5 of 5 `crowd`, 2 of 5 `gateways`, 4 of 4 `redis`, 0 of 4 `http`, and 1 of 2 `grpc`.
