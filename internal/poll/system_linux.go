@@ -18,7 +18,7 @@ type epoll struct {
 	events   [256]unix.EpollEvent
 	pool     pool
 	serving  []*task // the spare half of due
-	renewed []*task // for notice
+	renewed  []*task // for notice
 	alive    sync.WaitGroup
 
 	mu      sync.Mutex
