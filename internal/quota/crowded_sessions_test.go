@@ -1,0 +1,40 @@
+package quota
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// Each user stays inside its share, and keeps one reply that it has not acknowledged.
+func TestALightUserBesideAThousandBusyOnes(t *testing.T) {
+	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+	l.do(parse("window w 1 5 999999999"))
+	shared, number := command.OwnerOf("edge").NewSessionID(l.now, 1), uint64(0)
+	isRefused := func() bool {
+		number++
+		return l.do(numbered(parse("debit k 1"), shared, number, 0)).IsCrowded()
+	}
+	for range 1000 { // the light users' commands that are in flight
+		if isRefused() {
+			t.Fatal("an edge is refused though it is alone")
+		}
+	}
+	knownbug.Expect(t, "Under small bounds, many busy users together can get a light one refused.", func() error {
+		for user := range 1000 {
+			id := command.OwnerOf(fmt.Sprint("user", user)).NewSessionID(l.now, 1)
+			for _, parts := range []int{100, 10, 1} {
+				if !l.do(numbered(longReply(parts, 0), id, 1, 0)).IsCrowded() {
+					break
+				}
+			}
+		}
+		if isRefused() {
+			return errors.New("a debit in the session that light users share was refused")
+		}
+		return nil
+	})
+}
