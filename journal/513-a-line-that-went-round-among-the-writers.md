@@ -11,4 +11,6 @@
 
 **The tests.** `poll.TestAStormEndsThoughTheLineIsVeryLong` was expected to fail, and now has more cases. `TestInALongLineAWriterWaitsForItsTurnToRead`, `TestAReplyDoesNotWaitInAStandingLine` and `TestCallersThatWaitAreReadWithinHalfASecond` are new, as are the `crowd` storms of [`make storms`](515-twenty-storms.md).
 
+**Still open.** The model's storm ends on 40,000 connections at 80% of a thread, and not on 65,536. `TestAStormEndsOnAsManyConnectionsAsAnEdgeTakes` is expected to fail.
+
 **The cost.** In its own user's overload, a connection that keeps sending can wait for seconds, and is then refused. A connection takes 80 bytes more. Speed was not measured.

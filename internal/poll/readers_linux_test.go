@@ -1,9 +1,12 @@
 package poll
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // A visit takes this long, however many requests it finds.
@@ -165,4 +168,19 @@ func TestAFewSlowConnectionsKeepTheirOrder(t *testing.T) {
 		}
 		line.push(tasks[i%len(tasks)], now)
 	}
+}
+
+// On so many, few connections get a second request while they wait. Their callers seem to be
+// waiting still, and the visits to them within longestWait make new requests late.
+func TestAStormEndsOnAsManyConnectionsAsAnEdgeTakes(t *testing.T) {
+	knownbug.Expect(t, "Near capacity, a retry storm can outlast its cause.", func() error {
+		c := newCrowd(65_536)
+		c.run(time.Second/2, 0.8)
+		c.run(time.Second, 2.4)
+		c.run(2*time.Second, 0.8)
+		if missed, _ := c.run(time.Second, 0.8); missed > 0 {
+			return fmt.Errorf("%d were missed from two seconds after the storm", missed)
+		}
+		return nil
+	})
 }
