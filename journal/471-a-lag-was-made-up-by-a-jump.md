@@ -24,9 +24,6 @@ The same choice at a founding has no agreed time to limit it: a clock at 1970 wo
 the harm to a second. Waiting for a fresh echo before every batch would close it, for a round trip more on every command. Acceptors cannot change a stamp.
 `sim.TestAKeyThatIsMadeJustAfterAFreeze` is expected to fail.
 
-By reading only: a barrier that was stamped by one majority, and stranded on a disk, still moves time when it is chosen after another majority has conceded.
-That takes a majority which runs between the stop and the slow start, and fails within a round trip of its first barrier. No seed has shown it.
-
 **Tests.** `sim.TestALagIsNeverMadeUpByAJump` sets any clocks, restarts, reboots, wipes and freezes, and requires that time never gains more than 1% and 100 ms. Its trial is among the
 simulator's seeds. Beside it are `TestAFourthReplicaBringsNoJump`, `TestWhatWasConcededStaysSo`, `clock.TestTwoFastClocksStartWhileTimeLeads` and
 `TestOneOfABareMajorityRemembersAFastStart`. The planted bugs are in `clocks.patch`.

@@ -329,3 +329,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 513: [A line that went round among the writers](513-a-line-that-went-round-among-the-writers.md)
 - 514: [A verdict that came late, and renewed itself](514-a-verdict-that-came-late-and-renewed-itself.md)
 - 515: [Twenty storms](515-twenty-storms.md)
+- 473: [What was stranded came from the future](473-what-was-stranded-came-from-the-future.md)

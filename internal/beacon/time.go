@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // timekeeper reads the machine's clocks for package clock, and tells the operator what needs mending.
@@ -20,6 +21,8 @@ type timekeeper struct {
 	lag, saved clock.Lag
 	// unsaved means that time has been conceded, and a reboot would undo that.
 	unsaved bool
+	// onRecord means that the agreed clock has been close to the time since that was last lost.
+	onRecord bool
 	// What the log has been told.
 	saidHeld, saidStuck bool
 }
@@ -82,6 +85,7 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 			t.lag = t.clock.Lag(shown-t.reckoning.Calendar, now)
 		}
 	}
+	t.onRecord = t.onRecord && t.KeepsTime(now)
 	reading.Lagging = clock.Notable(shown - wall)
 	if t.calendar.Held() && !t.saidHeld {
 		t.log.Warn("this machine's clock is ahead of the cluster's time, and is not followed; set it right if it is wrong")
@@ -106,6 +110,17 @@ func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
 // KeepsTime reports whether it knows the time now. That takes recent beacons from a majority, which will hold to that time.
 func (t *timekeeper) KeepsTime(now time.Duration) bool {
 	return t.clock.Known() && t.clock.Fresh(now) && t.clock.Settled()
+}
+
+// AwaitsBarrier reports that time has been found again after a stop, and that no barrier has agreed on it yet. Commands
+// wait for that. The next majority may go on from the agreed clock, and one that was stranded would then come from its future.
+func (t *timekeeper) AwaitsBarrier(agreed command.Time, now time.Duration) bool {
+	if t.onRecord || !t.KeepsTime(now) {
+		return false
+	}
+	// A majority that goes back to the agreed clock waits for longer than this before it serves.
+	t.onRecord = agreed == 0 || t.Stamp(agreed)-agreed < command.Time(timeouts.MoreClocks)
+	return !t.onRecord
 }
 
 // Stamp returns the cluster's time, which is never before agreed.

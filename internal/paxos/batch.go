@@ -32,10 +32,11 @@ type Batch struct {
 	Stamp int64
 	// format, if not zero, is one that a barrier puts in force. A Join's counts only if none is yet.
 	format format.Number
-	// era is the one in which a format's barrier was proposed, and the only one in which it counts.
-	// Otherwise one that was stranded on a disk could put its format in force long after, when
-	// the operator has given it up and rolled back.
-	era uint64
+	// era, if inEra, is the one in which a barrier was proposed, and the only one in which its format and stamp count.
+	// Otherwise one that was stranded on a disk could put its format in force long after, when the operator
+	// has given it up and rolled back. Or it could make time jump, after the others have gone on from an earlier one.
+	era   uint64
+	inEra bool
 
 	// secret is a Join's offer of an identity. The first one placed wins.
 	secret keyed.Key
@@ -100,7 +101,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 		h.secret.Write(&w)
 	}
 	w.Int(d.count)
-	if h.format != 0 {
+	if h.inEra {
 		h.format.Write(&w)
 		w.Uint(h.era)
 	}
@@ -127,7 +128,7 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	count := r.Below(MaxBatchCommands + 1)
 	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
 	if b.barrier() && len(r.Rest()) > 0 {
-		b.format, b.era = format.Read(r), r.Uint()
+		b.format, b.era, b.inEra = format.Read(r), r.Uint(), true
 	}
 	b.spans, d.keys = make([]span, count), Keys{hash: d.HashKey, uses: make([]use, 0, count)}
 	for i := range b.spans {

@@ -184,7 +184,9 @@ func (out *settlement) add(s *slot, commands Bits) {
 func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 	out.Barrier = &Barrier{Kind: Routine}
 	for _, b := range batches {
-		out.Barrier.Stamp = max(out.Barrier.Stamp, b.Stamp)
+		if !b.inEra || b.era == l.base.eraStart {
+			out.Barrier.Stamp = max(out.Barrier.Stamp, b.Stamp)
+		}
 		if b.Kind == Join {
 			l.base.admit(b)
 			out.joins = append(out.joins, b.Lane)

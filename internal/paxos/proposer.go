@@ -43,13 +43,13 @@ func (n *Node) Propose(d *BatchBuilder, stamp int64) *Batch {
 // zero if one of this replica's is still unsettled. It ignores the lane's cap, because a
 // barrier is what frees room.
 func (n *Node) ProposeBarrier(kind BatchKind, stamp int64) (position uint64) {
-	return n.proposeBarrier(Batch{Kind: kind, Stamp: stamp})
+	return n.proposeBarrier(Batch{Kind: kind, Stamp: stamp, era: n.base.eraStart, inEra: true})
 }
 
 // ProposeFormat is ProposeBarrier for a routine barrier that puts a later format in force,
 // unless another barrier is passed before it.
 func (n *Node) ProposeFormat(f format.Number, stamp int64) (position uint64) {
-	return n.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f, era: n.base.eraStart})
+	return n.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f, era: n.base.eraStart, inEra: true})
 }
 
 func (n *Node) proposeBarrier(header Batch) (position uint64) {

@@ -68,7 +68,7 @@ func (b *barriers) proposeDue() {
 		b.propose(paxos.Checkpoint)
 	case due == checkpoint.NeedDelta:
 		b.propose(paxos.Delta)
-	case routine || b.pressed():
+	case routine || b.pressed() || b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now):
 		b.propose(paxos.Routine)
 	}
 }

@@ -139,6 +139,9 @@ func (in *intake) mayPropose() bool {
 	if !in.beacons.KeepsTime(in.now) {
 		return false // as after a pause, until the next beacons are back
 	}
+	if in.beacons.AwaitsBarrier(in.executor.Summary().Clock, in.now) {
+		return false
+	}
 	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
 }
 

@@ -122,3 +122,32 @@ func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
 	})
 	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
 }
+
+// Three right clocks find the time after the stop, and two of them are cut off before a barrier has agreed on it.
+func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
+	for cutAfter := time.Duration(0); cutAfter < 4*ms; cutAfter += ms {
+		withLagTrial(t, func(t *lagTrial) {
+			t.stopAll((*machine).crash, -time.Hour, -time.Hour)
+			t.heal(t.machines[2:])
+			stranded := t.machines[4]
+			t.runUntil(recoveryLimit, stranded.ready)
+			t.runFor(cutAfter)
+			t.isolate(3)
+			t.isolate(4)
+			stranded.process.do(func() { stranded.process.node.WantCheckpoint() })
+			add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}
+			try := spoken{[]string{"TH.ONCE", "id", "30000", "TH.ADD", "k", "1"}, add.Append(command.AppendOnce(nil, []byte("id"), 30_000))}
+			t.dial(stranded).send(try.args, try.command)
+			t.runFor(2 * time.Second)
+
+			t.serve(t.machines[:3])
+			t.insist(t.machines[2], func() spoken { return try })
+			t.serve(t.machines)
+			t.serve(t.machines)
+			t.insist(t.machines[2], func() spoken { return get("k") })
+			if got := t.requests[len(t.requests)-1].reply; t.err == nil && got.String() != `"1"` {
+				t.failf("two tries with one id took the key to %v", got)
+			}
+		})
+	}
+}
