@@ -27,21 +27,31 @@ type measure struct {
 	end int
 }
 
-// afterRead takes a read that began at some time, and got n bytes of those that it
-// had room for. It returns a time before which no unread byte came, or zero.
-func (b *backlog) afterRead(fd int, at time.Duration, n, room int) (notBefore time.Duration) {
+// afterRead takes a read that began at some time, and got n bytes of those that it had room
+// for. No byte that was unread came before notBefore. It returns the same for those that are now.
+func (b *backlog) afterRead(fd int, notBefore, at time.Duration, n, room int) time.Duration {
 	if n < room {
+		// A read also stops short at an urgent byte. Looking for one is worth it only if much is gained.
 		*b = backlog{}
-		return at
+		if n <= 0 || at-notBefore > lookEvery && !hasUrgentByte(fd) {
+			return at
+		}
+		return notBefore
 	}
 	b.exists, b.taken = true, b.taken+n
 	if count := len(b.measures); count == 0 || count < mostMeasures && at-b.measures[count-1].at > measureEvery {
-		if unread, err := unix.IoctlGetInt(fd, countUnread); err == nil {
+		if unread, err := unix.IoctlGetInt(fd, countUnread); err == nil && !hasUrgentByte(fd) {
 			b.measures = append(b.measures, measure{at, b.taken + unread})
 		}
 	}
 	for ; len(b.measures) > 0 && b.measures[0].end <= b.taken; b.measures = b.measures[1:] {
-		notBefore = b.measures[0].at
+		notBefore = max(notBefore, b.measures[0].at)
 	}
 	return notBefore
+}
+
+// hasUrgentByte reports one that was sent out of band. A read stops short at it, as if the socket were empty.
+func hasUrgentByte(fd int) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, 0)
+	return n > 0 || err != nil
 }

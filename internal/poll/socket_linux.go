@@ -71,12 +71,6 @@ func (s *socket) isEstablished() bool {
 	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
 }
 
-// hasUrgentByte reports one that was sent out of band. A read stops short at it, as if the socket were empty.
-func (s *socket) hasUrgentByte() bool {
-	n, err := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLPRI}}, 0)
-	return n > 0 || err != nil
-}
-
 // send returns how much of p the kernel had room for.
 func (s *socket) send(p []byte) (int, error) {
 	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)

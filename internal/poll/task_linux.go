@@ -60,6 +60,8 @@ type task struct {
 	quietAt atomic.Int64
 	addedAt time.Duration
 	watched bool
+	// mayHaveStopped means that the next read may stop short at an urgent byte.
+	mayHaveStopped atomic.Bool
 
 	reader reader
 
@@ -127,6 +129,9 @@ func (t *task) notice(events uint32) bool {
 func (t *task) noteQuiet(events uint32, lookedAt time.Duration) {
 	if lookedAt <= t.addedAt {
 		lookedAt = 1 // so that no later look is taken for the one before this input
+	}
+	if events&unix.EPOLLPRI != 0 {
+		t.mayHaveStopped.Store(true)
 	}
 	if events&^unix.EPOLLOUT != 0 {
 		t.quietAt.CompareAndSwap(0, int64(lookedAt))
@@ -262,7 +267,8 @@ func (t *task) receiveDated(p []byte) (int, error) {
 	if n > 0 {
 		t.readAfter = t.emptyAt
 	}
-	t.emptyAt = max(t.emptyAt, t.backlog.afterRead(t.fd, at, n, len(p)))
+	t.emptyAt = t.backlog.afterRead(t.fd, t.emptyAt, at, n, len(p))
+	t.backlog.exists = t.backlog.exists || n > 0 && t.mayHaveStopped.Swap(false)
 	return n, err
 }
 
@@ -300,7 +306,7 @@ func (t *task) ages() (oldest, newest time.Duration) {
 }
 
 func (t *task) isStamped() bool {
-	return t.socket.age() > 0 && t.socket.isEstablished() && !t.socket.hasUrgentByte()
+	return t.socket.age() > 0 && t.socket.isEstablished() && !hasUrgentByte(t.fd)
 }
 
 // took follows a read. One that is short has emptied the socket. A client that

@@ -93,7 +93,7 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 		if n > 0 {
 			w.notBefore.Store(emptyAt)
 		}
-		w.emptyAt.Store(max(emptyAt, int64(w.backlog.afterRead(int(fd), at, n, len(p)))))
+		w.emptyAt.Store(int64(w.backlog.afterRead(int(fd), time.Duration(emptyAt), at, n, len(p))))
 		return err != unix.EAGAIN
 	})
 	switch {

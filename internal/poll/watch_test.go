@@ -1,12 +1,15 @@
 package poll
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // watchedPair returns a client, and the server's end as a listener that is watched accepts it.
@@ -88,6 +91,30 @@ func TestABacklogIsDatedAsItMoves(t *testing.T) {
 				send()
 				if conn.Read(make([]byte, 1)); conn.NotBefore().After(cameBy[i]) || i > 10 && conn.NotBefore().Before(sentAt[i-10]) {
 					t.Errorf("byte %d is dated %v before it came; on a loop: %v", i, cameBy[i].Sub(conn.NotBefore()), loop != nil)
+				}
+			}
+		})
+		if loop != nil {
+			loop.Close()
+		}
+	}
+}
+
+func TestInputBehindAnUrgentByteKeepsItsDate(t *testing.T) {
+	for _, loop := range []*Loop{nil, Start()} {
+		client, server := watchedPair(t)
+		raw, _ := client.(*net.TCPConn).SyscallConn()
+		client.Write([]byte("a"))
+		raw.Control(func(fd uintptr) { unix.Sendto(int(fd), []byte("!"), unix.MSG_OOB, nil) })
+		client.Write([]byte("b"))
+		cameBy := time.Now()
+		time.Sleep(2 * lookEvery)
+		conn := loop.Adopt(server)
+		conn.Run(func() {
+			for space := make([]byte, 8); !bytes.Contains(space, []byte("b")); {
+				if _, err := conn.Read(space); err != nil || conn.NotBefore().After(cameBy) {
+					t.Errorf("%q is dated %v after it came (%v); on a loop: %v", space, conn.NotBefore().Sub(cameBy), err, loop != nil)
+					return
 				}
 			}
 		})
