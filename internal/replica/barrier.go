@@ -68,9 +68,14 @@ func (b *barriers) proposeDue() {
 		b.propose(paxos.Checkpoint)
 	case due == checkpoint.NeedDelta:
 		b.propose(paxos.Delta)
-	case routine || b.pressed() || b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now):
+	case routine || b.pressed() || b.timeAwaitsOne():
 		b.propose(paxos.Routine)
 	}
+}
+
+// timeAwaitsOne lets the barriers that are on their way pass first. One that follows another at once is late, and agrees on no time.
+func (b *barriers) timeAwaitsOne() bool {
+	return b.now-b.passedAt >= b.Protocol.Timeouts.Beacon() && b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now)
 }
 
 // propose returns the barrier's position in this replica's lane, or zero if it must be tried again.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
@@ -125,16 +126,19 @@ func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
 
 // Three right clocks find the time after the stop, and two of them are cut off before a barrier has agreed on it.
 func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
-	for cutAfter := time.Duration(0); cutAfter < 4*ms; cutAfter += ms {
+	for _, barrierFirst := range []bool{true, false} {
 		withLagTrial(t, func(t *lagTrial) {
 			t.stopAll((*machine).crash, -time.Hour, -time.Hour)
 			t.heal(t.machines[2:])
 			stranded := t.machines[4]
-			t.runUntil(recoveryLimit, stranded.ready)
-			t.runFor(cutAfter)
+			t.runUntil(recoveryLimit, func() bool { return stranded.process.node.Status().NotReady != health.Joining && stranded.process.node.KeepsTime() })
+			t.runFor(5 * ms)
 			t.isolate(3)
 			t.isolate(4)
-			stranded.process.do(func() { stranded.process.node.WantCheckpoint() })
+			if barrierFirst {
+				stranded.process.do(func() { stranded.process.node.WantCheckpoint() })
+				t.runFor(5 * ms)
+			}
 			add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}
 			try := spoken{[]string{"TH.ONCE", "id", "30000", "TH.ADD", "k", "1"}, add.Append(command.AppendOnce(nil, []byte("id"), 30_000))}
 			t.dial(stranded).send(try.args, try.command)
