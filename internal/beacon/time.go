@@ -21,8 +21,8 @@ type timekeeper struct {
 	lag, saved clock.Lag
 	// unsaved means that time has been conceded, and a reboot would undo that.
 	unsaved bool
-	// onRecord means that the agreed clock has been close to the time since that was last lost.
-	onRecord bool
+	// foundAt is the time when it was found, after it was last lost, or zero.
+	foundAt command.Time
 	// What the log has been told.
 	saidHeld, saidStuck bool
 }
@@ -85,7 +85,9 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 			t.lag = t.clock.Lag(shown-t.reckoning.Calendar, now)
 		}
 	}
-	t.onRecord = t.onRecord && t.KeepsTime(now)
+	if !t.KeepsTime(now) {
+		t.foundAt = 0
+	}
 	reading.Lagging = clock.Notable(shown - wall)
 	if t.calendar.Held() && !t.saidHeld {
 		t.log.Warn("this machine's clock is ahead of the cluster's time, and is not followed; set it right if it is wrong")
@@ -115,12 +117,11 @@ func (t *timekeeper) KeepsTime(now time.Duration) bool {
 // AwaitsBarrier reports that time has been found again after a stop, and that no barrier has agreed on it yet. Commands
 // wait for that. The next majority may go on from the agreed clock, and one that was stranded would then come from its future.
 func (t *timekeeper) AwaitsBarrier(agreed command.Time, now time.Duration) bool {
-	if t.onRecord || !t.KeepsTime(now) {
-		return false
+	if t.foundAt == 0 && t.KeepsTime(now) {
+		t.foundAt = t.Stamp(agreed)
 	}
 	// A majority that goes back to the agreed clock waits for longer than this before it serves.
-	t.onRecord = agreed == 0 || t.Stamp(agreed)-agreed < command.Time(timeouts.MoreClocks)
-	return !t.onRecord
+	return agreed != 0 && t.foundAt-agreed >= command.Time(timeouts.MoreClocks)
 }
 
 // Stamp returns the cluster's time, which is never before agreed.

@@ -101,7 +101,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 		h.secret.Write(&w)
 	}
 	w.Int(d.count)
-	if h.inEra {
+	if h.inEra || h.format != 0 {
 		h.format.Write(&w)
 		w.Uint(h.era)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
@@ -131,7 +130,7 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			t.stopAll((*machine).crash, -time.Hour, -time.Hour)
 			t.heal(t.machines[2:])
 			stranded := t.machines[4]
-			t.runUntil(recoveryLimit, func() bool { return stranded.process.node.Status().NotReady != health.Joining && stranded.process.node.KeepsTime() })
+			t.runUntil(recoveryLimit, stranded.ready)
 			t.runFor(5 * ms)
 			t.isolate(3)
 			t.isolate(4)
