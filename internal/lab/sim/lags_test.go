@@ -132,6 +132,7 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			stranded := t.machines[4]
 			t.runUntil(recoveryLimit, stranded.ready)
 			t.runFor(5 * ms)
+			t.machines[2].kill() // or its own barrier would carry the time over
 			t.isolate(3)
 			t.isolate(4)
 			if barrierFirst {
