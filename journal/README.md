@@ -177,6 +177,7 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 133: [The mission again, the disk, and speed in turn](133-the-mission-and-the-disk.md)
 - 420: [What the mends cost](420-what-the-mends-cost.md)
 - 370: [The promises after the mends](370-the-promises-after-the-mends.md)
+- 430: [A check from outside, in the repository](430-a-check-from-outside.md)
 
 ## Bugs, one by one
 
