@@ -17,6 +17,10 @@ somebody's file. On 59263eb it found the acknowledged write that two old disks l
 **An addition can wait for the coordinator (P41).** With the coordinator frozen and elections put off, about one try in five got no answer. The cluster orders a barrier
 about once a second, and no command commutes with one, so a barrier in flight explains it. That was not traced in each case. The episode now makes up to five tries, and the verdict names the exception.
 
+**A repeat that arrives just after its id has ended gets `TRYAGAIN`,** with no fault. It showed as 16 errors behind edges and the Go client in the last round, which were counted against P36 and P42.
+The store now dates a try only as closely as it last saw the socket empty, and [refuses what it cannot tell](../docs/concepts/retries.md#a-try-that-is-held-up). That is the price of never charging twice after a pause.
+The checker now counts such a refusal apart, if the record shows that the id may have ended within the tolerance.
+
 ## Its own mistakes
 
 Each of these raised a false alarm or hid a fault, and was mended in the checker.
@@ -31,7 +35,20 @@ Each of these raised a false alarm or hid a fault, and was mended in the checker
 
 Every node was its own process, on one machine that was far too crowded to judge speed.
 
-RUNS
+| commits | checker | rounds | episodes | broken, beside P4 |
+|---|---|---|---|---|
+| 59263eb | the one of 370 | 3 | 166 | |
+| b016aa2 to cad00d1 | this one: plain, with TLS, with two releases, at the least bounds, and at 1 GiB | 6 | 404 | only the false alarms above |
+| cad00d1 | the one of 370, with one clock always wrong | 1 | 65 | |
+| 468e0c9 | this one, plain and with TLS | 2 | 91 | the refused repeats |
+
+Four of this checker's rounds were timed. In all eight, the search gave up on 17 groups of some 52,000.
+
+In between, the fault suite passed its strict starts with 25 power cuts on volumes, its upkeep, its sizes, and `TestShort`, `TestHostile` and `TestShares`.
+So did `scripts/power-cuts rehearse`, which kills and cuts no power, and the tests of the documents, of upgrades and against Redis.
+
+A soak of 15 minutes had no wrong answer, but **failed** its test of growth: one replica went from 99 to 115 MiB of memory, and from 9.0 to 10.2 MiB of files.
+It had been wiped just before the first measurement, and a replica took five minutes to level off. The one that was never restarted stayed at 109 MiB for the last ten. The whole hour was not run.
 
 ## Cost
 
