@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -20,6 +21,9 @@ type Summary struct {
 	P99Ms     float64 `json:"p99_ms"`
 	P999Ms    float64 `json:"p999_ms"`
 	MaxMs     float64 `json:"max_ms"`
+	// UsualP99Ms is that of the median second, which a few stalls do not raise.
+	// Only the whole run and its conditions have it.
+	UsualP99Ms float64 `json:"usual_p99_ms,omitempty"`
 }
 
 func (s *Step) summary(seconds float64) Summary {
@@ -101,6 +105,7 @@ func (r *Result) Report() *Report {
 		out.Streams = append(out.Streams, t.Streams[i].summary(seconds).named(r.Spec.Streams[i].Prefix))
 	}
 	out.Overall, out.Timeline = all.summary(seconds).named("all"), t.slices(10)
+	out.Overall.UsualP99Ms = usualP99Ms(t.Timeline)
 	out.WorstMissShare, out.WorstAt = t.worstMissShare()
 	out.Aftermaths = t.aftermaths(out.Marks)
 	gapMs, atMs := t.longestGap()
@@ -118,6 +123,17 @@ func (t *Traffic) slices(steps int) (out []Summary) {
 		out = append(out, sum.summary(float64(len(chunk))/10))
 	}
 	return out
+}
+
+func usualP99Ms(steps []Step) float64 {
+	var each []float64
+	for _, second := range (&Traffic{Timeline: steps}).slices(10) {
+		each = append(each, second.P99Ms)
+	}
+	if slices.Sort(each); len(each) == 0 {
+		return 0
+	}
+	return each[(len(each)-1)/2]
 }
 
 // worstMissShare slides a span of 10 seconds along the timeline, step by step.
@@ -153,15 +169,17 @@ func (r *Result) byCondition() (out []Summary) {
 		{"replica down", func(c Condition) bool { return c&ReplicaDown != 0 }},
 	} {
 		var sum Step
-		steps := 0
+		var steps []Step
 		for i, c := range conditions {
 			if part.holds(c) {
 				sum.merge(&r.Traffic.Timeline[i])
-				steps++
+				steps = append(steps, r.Traffic.Timeline[i])
 			}
 		}
-		if steps > 0 {
-			out = append(out, sum.summary(float64(steps)/10).named(part.name))
+		if len(steps) > 0 {
+			s := sum.summary(float64(len(steps)) / 10).named(part.name)
+			s.UsualP99Ms = usualP99Ms(steps)
+			out = append(out, s)
 		}
 	}
 	return out
@@ -183,23 +201,43 @@ func (r *Report) Err() error {
 	return nil
 }
 
-// SlowdownErr judges the promise that p99 stays within so many times the baseline's during
-// checkpoints and catch-up. A run that lacks one of the three proves nothing, and so fails.
+// SlowdownErr judges the promise that p99 stays within so many times the baseline's during checkpoints
+// and catch-up. A run that lacks one of the three, or whose baseline is spoiled, proves nothing, and so fails.
 func (r *Report) SlowdownErr(most float64) error {
-	var baseline float64
+	var parts []Summary
 	for _, name := range []string{"baseline", "checkpoint", "catch-up"} {
 		i := slices.IndexFunc(r.Conditions, func(s Summary) bool { return s.Name == name && s.Requests > 0 })
 		if i < 0 {
 			return fmt.Errorf("p99 cannot be judged: the watched replicas reported no %s", name)
 		}
-		switch s := r.Conditions[i]; {
-		case s.Failed > s.Requests/100: // the percentiles leave these out
+		s := r.Conditions[i]
+		if s.Failed > s.Requests/100 { // the percentiles leave these out
 			return fmt.Errorf("p99 of the %s is a failure: %d of %d requests failed", name, s.Failed, s.Requests)
-		case name == "baseline":
-			baseline = s.P99Ms
-		case s.P99Ms > most*baseline:
-			return fmt.Errorf("p99 of the %s is %.2f ms, over %g times the baseline's %.2f", name, s.P99Ms, most, baseline)
 		}
+		parts = append(parts, s)
+	}
+	baseline := parts[0]
+	for _, s := range parts[1:] {
+		if err := baseline.spoiled(s); err != nil {
+			return fmt.Errorf("p99 cannot be judged, since the baseline is spoiled: %w", err)
+		}
+		if usual := min(baseline.P99Ms, cmp.Or(baseline.UsualP99Ms, baseline.P99Ms)); s.P99Ms > most*usual {
+			return fmt.Errorf("p99 of the %s is %.2f ms, over %g times the baseline's %.2f", s.Name, s.P99Ms, most, usual)
+		}
+	}
+	return nil
+}
+
+// spoiled says why a baseline is too slow to judge another part of the run by.
+func (s Summary) spoiled(other Summary) error {
+	const mostMissed, mostOverUsual, mostOverOther = 0.01, 1.5, 1.25
+	switch {
+	case s.MissShare > mostMissed:
+		return fmt.Errorf("%.1f%% of its requests missed", 100*s.MissShare)
+	case s.UsualP99Ms > 0 && s.P99Ms > mostOverUsual*s.UsualP99Ms:
+		return fmt.Errorf("stalls raised its p99 from %.2f ms to %.2f", s.UsualP99Ms, s.P99Ms)
+	case s.P99Ms > mostOverOther*other.P99Ms:
+		return fmt.Errorf("its p99 is %.2f ms, and that of the %s only %.2f", s.P99Ms, other.Name, other.P99Ms)
 	}
 	return nil
 }

@@ -154,3 +154,38 @@ func TestSlowdownIsJudgedOnlyOnAWholeRun(t *testing.T) {
 		}
 	}
 }
+
+func TestASpoiledBaselinePassesNothing(t *testing.T) {
+	judge := func(baseline Summary, p99Ms float64) error {
+		baseline.Name, baseline.Requests = "baseline", 1000
+		others := Summary{Requests: 1000, P99Ms: p99Ms}
+		return (&Report{Conditions: []Summary{baseline, others.named("checkpoint"), others.named("catch-up")}}).SlowdownErr(2)
+	}
+	if err := judge(Summary{P99Ms: 10, UsualP99Ms: 9}, 18); err != nil {
+		t.Error(err)
+	}
+	for name, err := range map[string]error{
+		"that was slow throughout":    judge(Summary{P99Ms: 156, UsualP99Ms: 150, MissShare: 0.3}, 160),
+		"with long stalls":            judge(Summary{P99Ms: 16, UsualP99Ms: 9}, 17),
+		"that a short stall flatters": judge(Summary{P99Ms: 12, UsualP99Ms: 9}, 20),
+		"slower than the rest":        judge(Summary{P99Ms: 17.9, UsualP99Ms: 17}, 12.7),
+	} {
+		if err == nil {
+			t.Errorf("a run passed on a baseline %s", name)
+		}
+	}
+}
+
+func TestAStallDoesNotRaiseTheUsualP99(t *testing.T) {
+	steps := make([]Step, 50)
+	for i := range steps {
+		wait := 5 * time.Millisecond
+		if i < 20 {
+			wait = 200 * time.Millisecond
+		}
+		steps[i].Waits.add(int64(wait))
+	}
+	if usual := usualP99Ms(steps); usual < 5 || usual > 5.2 {
+		t.Errorf("with two slow seconds in five, it was %v ms", usual)
+	}
+}
