@@ -67,6 +67,8 @@ type group struct {
 	// By tenth of a second: of the first attempt, and for good that of the answer.
 	asked, failed, missed, good [200]int
 	refusals                    int
+	// longest is the longest wait for an answer, by the tenth of the first attempt.
+	longest [200]time.Duration
 }
 
 type conn struct {
@@ -224,6 +226,7 @@ func (m *model) settle(tag uint64, answered bool) {
 	m.attempts[tag].settled = true
 	switch g := a.group; {
 	case answered:
+		g.longest[tenth(a.firstAt)] = max(g.longest[tenth(a.firstAt)], m.now-a.firstAt)
 		if g.good[tenth(m.now)]++; m.now-a.firstAt > 20*ms {
 			g.missed[tenth(a.firstAt)]++
 		}

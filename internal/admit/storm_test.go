@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -464,5 +465,23 @@ func TestAnOverloadsCreditAllowsForTheUsualRate(t *testing.T) {
 	c := credit{standing: standingIntervals, usual: capacity, rate: capacity / 4}
 	if c.grant(&interval{ended: second, answered: capacity / 4, trips: trip, timed: 1, overloaded: true}); c.limit < inTrip(capacity, trip) {
 		t.Errorf("%d may be in flight", c.limit)
+	}
+}
+
+// Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
+func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{0.3, 0.7} {
+		for _, trip := range []time.Duration{40 * ms, 60 * ms, 120 * ms} {
+			m := newModel(t)
+			m.distance, m.pipeline = during(2*second, 4*second, trip, 5*ms), 8192
+			g := m.add(64, &group{rate: steady(load * capacity)})
+			m.run(5 * second)
+			// What is sent before the first long round trips are back cannot be known to need more credit.
+			first, later := slices.Max(g.longest[:tenth(2500*ms)]), slices.Max(g.longest[tenth(2500*ms):])
+			if first > 2*trip || later > trip+5*ms || g.refusals > 0 {
+				t.Errorf("at a load of %v, round trips of %v gave %d refusals and these waits: %v", load, trip, g.refusals, g.longest[20:45])
+			}
+		}
 	}
 }
