@@ -51,6 +51,7 @@ func (n *Node) takeEarly(l *lane) {
 func (n *Node) take(l *lane, b *Batch) {
 	s := l.append(b, n.log.at)
 	s.takenAt = n.Listened()
+	n.election.patience.probe.consider(s)
 	n.log.record(b)
 	if n.self.Voting() {
 		n.acceptor.vote(s, n.self.Member())

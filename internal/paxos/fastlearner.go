@@ -142,16 +142,19 @@ func (f *fastLearner) readVote(id int, number uint64, v *vote, needAll bool) boo
 
 func (f *fastLearner) noteDurable(s *slot, id int) {
 	s.votes[id].durable = true
-	durable := 0
+	if s.durableVotes() >= f.cfg.quorum().fast && !s.ready {
+		s.ready = true
+		f.ready = append(f.ready, s)
+	}
+}
+
+func (s *slot) durableVotes() (durable int) {
 	for i := range s.votes {
 		if s.votes[i].durable {
 			durable++
 		}
 	}
-	if durable >= f.cfg.quorum().fast && !s.ready {
-		s.ready = true
-		f.ready = append(f.ready, s)
-	}
+	return durable
 }
 
 // tally is the rule of the fast path. It returns a slot's commands that are chosen,

@@ -207,6 +207,7 @@ func (n *Node) Flush() {
 	n.countPromises()
 	n.sendVotes(heartbeat)
 	n.fastLearner.readVotes(n.coordinator.leads() && !n.behind())
+	n.election.patience.probe.countVotes(n.Listened(), n.cfg.quorum().majority)
 	if m := n.coordinator.extend(n.now); m != nil {
 		n.publish(m)
 	}

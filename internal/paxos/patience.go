@@ -6,6 +6,9 @@ import "time"
 // the majority that it reaches may include a replica that accepts nothing. So each replica
 // also watches what it is there for: that batches get settled.
 //
+// Settling may also be slow without ever being overdue. The votes show whose fault that is, since they
+// need no coordinator, and take the same links and disks: see probe.
+//
 // A replica whose patience has ended goes on following. It only says so in its heartbeats, and
 // counts as one without a coordinator in the pre-vote. So nothing happens unless a majority agrees.
 
@@ -23,24 +26,87 @@ type patience struct {
 	// If the whole cluster is slow, another election is no help, and would only slow it more.
 	doublings int
 	slowAt    time.Duration
+	probe     probe
 }
 
-// watchProgress works out whether the oldest batch has waited too long for the present coordinator.
+// probe times one batch after another, from its votes to its settling. With a sound coordinator
+// that takes about twice what the votes did, however slow the cluster is.
+type probe struct {
+	slot *slot
+	// votedAt is when a majority had voted on it, once voted is set.
+	votedAt     time.Duration
+	voted, late bool
+	// The last lateInARow were late, from firstLateAt to lastLateAt.
+	lateInARow              int
+	firstLateAt, lastLateAt time.Duration
+}
+
+const (
+	// A batch is late if it waits for its coordinator so many times as long as for its votes.
+	lateTimesVotes = 4
+	// A stall makes one or two late.
+	leastLateInARow = 3
+)
+
+// consider takes a new batch, if the last one is settled.
+func (p *probe) consider(s *slot) {
+	if p.slot != nil && !p.slot.gone {
+		return
+	}
+	if !p.late {
+		p.lateInARow = 0
+	}
+	p.slot, p.voted, p.late = s, false, false
+}
+
+func (p *probe) countVotes(now time.Duration, majority int) {
+	if p.slot != nil && !p.voted && p.slot.durableVotes() >= majority {
+		p.voted, p.votedAt = true, now
+	}
+}
+
+// lag is how long the batch has waited for the coordinator, or zero as long as its votes would explain that.
+func (p *probe) lag(now time.Duration) time.Duration {
+	if !p.voted || p.slot.gone || now-p.votedAt <= lateTimesVotes*(p.votedAt-p.slot.takenAt) {
+		return 0
+	}
+	return now - p.votedAt
+}
+
+func (p *probe) markLate(now time.Duration) {
+	if p.late {
+		return
+	}
+	if p.lateInARow == 0 {
+		p.firstLateAt = now
+	}
+	p.late, p.lateInARow, p.lastLateAt = true, p.lateInARow+1, now
+}
+
+func (p *probe) lateThroughout(span time.Duration) bool {
+	return p.lateInARow >= leastLateInARow && p.lastLateAt-p.firstLateAt >= span
+}
+
+// watchProgress works out whether batches wait too long for the present coordinator.
 func (n *Node) watchProgress() {
 	p, now, least := &n.election.patience, n.Listened(), n.cfg.Timeouts.Unsettled()
 	if b := n.followedBallot(); b.round > 0 && b != p.ballot {
 		p.beginWith(b, now)
 	}
-	oldest := n.lanes.oldestTakenAt(now)
-	if now-oldest > least/2 {
+	oldest, lag := n.lanes.oldestTakenAt(now), p.probe.lag(now)
+	waitsForOthers := n.learner.next() == nil // or else the delay is this replica's own
+	if lag > n.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
+		p.probe.markLate(now)
+	}
+	if now-oldest > least/2 || lag > n.cfg.Timeouts.Lagging() {
 		p.slowAt = now
 	} else if now-p.slowAt > least<<maxPatienceDoublings {
 		p.doublings = 0
 	}
 	switch {
-	case now-max(p.since, oldest) <= least<<p.doublings:
+	case now-max(p.since, oldest) <= least<<p.doublings && !p.probe.lateThroughout(2*least):
 		p.ended = false
-	case !p.ended && n.election.following != nobody && n.learner.next() == nil: // or else the delay is this replica's own
+	case !p.ended && n.election.following != nobody && waitsForOthers:
 		n.cfg.Trace.Print("lost patience with a coordinator")
 		p.ended, p.hasEnded = true, true
 	}
@@ -51,6 +117,7 @@ func (p *patience) beginWith(b ballot, now time.Duration) {
 		p.doublings = min(p.doublings+1, maxPatienceDoublings)
 	}
 	p.ballot, p.since, p.ended, p.hasEnded = b, now, false, false
+	p.probe = probe{}
 }
 
 // followedBallot is zero while there is no coordinator.

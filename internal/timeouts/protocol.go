@@ -62,6 +62,10 @@ func (p Protocol) Outage() time.Duration { return 5 * p.Dead }
 // By default it leaves a command half of its deadline for the election and the rest of its way.
 func (p Protocol) Unsettled() time.Duration { return 5 * p.Dead }
 
+// Lagging is how long batches that have their votes may keep waiting for a coordinator. By default it
+// is 20 ms, all that a gateway has. A shorter wait is not worth an election.
+func (p Protocol) Lagging() time.Duration { return p.Dead / 5 }
+
 // MajorityAbsent is how long a starting replica waits for a majority of voters before it relies
 // on its own disk. By then every live peer has been heard, however noisy its link.
 func (p Protocol) MajorityAbsent() time.Duration { return p.DeadWhenNoisy() }

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,72 @@ func TestACoordinatorThatGetsNothingChosenIsReplaced(t *testing.T) {
 		s.do("ask via 3 INCRBY k 1")
 	})
 	requireLastLine(t, s, "INCRBY k 1 via 3: 1")
+}
+
+// No batch is ever overdue, and the coordinator is never silent. But each collision waits for its links.
+func TestACoordinatorThatIsSlowForEverythingIsReplaced(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		for _, longest := range []time.Duration{15 * ms, 40 * ms, 70 * ms} {
+			t.Run(fmt.Sprint(replicas, " ", longest), func(t *testing.T) {
+				t.Parallel()
+				s := newStory(plainShape(replicas))
+				s.play(t, func() {
+					slow := s.coordinator()
+					for lag := ms; lag <= longest; lag += ms {
+						s.do(fmt.Sprintf("lag %d <> * %v", slow.id, lag), "wait 10ms")
+					}
+					others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == slow })
+					s.collideFor(3*time.Second, others)
+					before := s.elections()
+					if wait := s.collideFor(10*time.Second, others); wait >= longest || s.elections() > before {
+						s.failf("writes still take up to %v, after %d more elections:%s", wait, s.elections()-before, s.describe())
+					}
+				})
+			})
+		}
+	}
+}
+
+// Its votes are as slow as its settling, so no coordinator is to blame.
+func TestAnEvenlySlowClusterHoldsNoElection(t *testing.T) {
+	for _, slowness := range []string{"links", "disks"} {
+		t.Run(slowness, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(plainShape(5))
+			s.play(t, func() {
+				before := s.elections()
+				for lag := ms; lag <= 30*ms; lag += ms {
+					if slowness == "disks" {
+						s.diskTime = lag
+					} else {
+						s.do("lag * <> * " + lag.String())
+					}
+					s.collideFor(50*ms, s.machines)
+				}
+				if s.collideFor(10*time.Second, s.machines); s.elections() > before {
+					s.failf("there were %d elections", s.elections()-before)
+				}
+			})
+		})
+	}
+}
+
+// collideFor has two machines write one key at once, again and again, and returns the longest wait.
+func (s *story) collideFor(span time.Duration, machines []*machine) (longest time.Duration) {
+	var sent []*request
+	for end := s.now + span; s.now < end && s.err == nil; s.runFor(50 * ms) {
+		for _, m := range machines[:2] {
+			sent = append(sent, s.sendVia(m, []string{"INCRBY", "k", "1"}))
+		}
+	}
+	s.runFor(500 * ms)
+	for _, r := range sent {
+		if !r.ran() {
+			s.failf("%v got %s", r.args, outcome(r))
+		}
+		longest = max(longest, r.answeredAt-r.sentAt)
+	}
+	return longest
 }
 
 // Settling takes longer here than a coordinator is first given. No other would do better.
