@@ -16,6 +16,8 @@ import (
 const (
 	// refusalBytes of refusals are sent together.
 	refusalBytes = leastAllowanceBytes / 4
+	// timedBytes of commands are vetted between two looks at the clock. They may be a thousand operations.
+	timedBytes = 4 << 10
 )
 
 var replyHuge = command.AppendError(nil, command.CodeErr, "the command is too long")
@@ -98,6 +100,9 @@ func (c *serverConn) submit(commands submit.Pack) (rest submit.Pack, err error) 
 		} else {
 			commands = c.submitRun(commands, free)
 		}
+		if len(commands) > 0 {
+			c.takeTurns()
+		}
 	}
 	return commands, err
 }
@@ -106,10 +111,13 @@ func (c *serverConn) submit(commands submit.Pack) (rest submit.Pack, err error) 
 // are sound and fit. That is normally the whole frame, and copies nothing.
 func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack) {
 	_, first, rest, _ := commands.Next()
-	count, total := 1, cost(first)
+	count, total, untimed := 1, cost(first), len(first)
 	for {
 		_, cmd, after, ok := rest.Next()
-		if !ok || total+cost(cmd) > free || c.vet(cmd) != nil {
+		if untimed >= timedBytes && c.out.Conn.Overdue() {
+			break
+		}
+		if untimed = untimed%timedBytes + len(cmd); !ok || total+cost(cmd) > free || c.vet(cmd) != nil {
 			break
 		}
 		count, total, rest = count+1, total+cost(cmd), after
