@@ -80,3 +80,26 @@ func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 		return nil
 	})
 }
+
+// The disks become slow, and then the coordinator is lost too. A command needs a few syncs, one
+// after another. Whatever it waits beyond those is a backlog that the edge or a replica has made.
+func TestAFailoverOnSlowDisksLeavesNoBacklog(t *testing.T) {
+	t.Parallel()
+	const longestSync, perSecond = 40 * ms, 40_000
+	shape := slowShape()
+	shape.replicas, shape.commandCost, shape.diskTime, shape.maxDiskBytes, shape.maxMemoryBytes = 5, us, 2*ms, 4<<30, 4<<30
+	shape.electionTimeout, shape.leastSilence, shape.barrierEvery, shape.checkpointBytes = 100*ms, 8*ms, time.Second, 0
+	s := newStory(shape)
+	s.play(t, func() {
+		front := frontEnd{s.world, s.newEdge()}
+		front.edge.loss = 0
+		g := front.newGateways(12, gateways{})
+		g.offer(0, 1600*ms, perSecond)
+		s.do("wait 600ms")
+		s.diskTime = longestSync
+		s.do("wait 150ms", "kill coordinator", "wait 2s")
+		if sent, _, good := g.outcome(0, s.now, 4*longestSync); good < sent*99/100 {
+			s.failf("only %d of %d commands were answered within four of the longest syncs", good, sent)
+		}
+	})
+}
