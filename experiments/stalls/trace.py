@@ -71,7 +71,7 @@ def sample_calls(root):
 
 def counters(root):
     disk = [int(n) for n in read(glob.glob("/sys/block/[vsn][dv]*/stat")[0]).split()]
-    found = {"MB": disk[6] / 2048, "freed": disk[13] / 2048, "stolen": int(read("/proc/stat").split()[8]) * 10}
+    found = {"MB": disk[6] / 2048, "requests": disk[4], "stolen": int(read("/proc/stat").split()[8]) * 10}
     for task in threads(root):
         times, fields = read(task + "/schedstat").split(), read(task + "/stat").rpartition(")")[2].split()
         if times and fields and int(fields[16]) <= os.nice(0):
@@ -107,7 +107,7 @@ def describe(span):
     mean = lambda name: sum(s[name] for s in span) / len(span)
     longest = {name: max(s.get(name, 0) for s in span) for name in {name for s in span for name in s if name.startswith("in ")}}
     calls = " ".join(f"{name[3:]}={ms:.0f}" for name, ms in sorted(longest.items(), key=lambda c: -c[1])[:3] if ms)
-    return (f"log {1000 * mean('sync_seconds') / max(mean('syncs'), 1):.1f} MB {mean('MB'):.0f}/{mean('state_written_bytes') / 2**20:.0f}/{mean('freed'):.0f} "
+    return (f"log {1000 * mean('sync_seconds') / max(mean('syncs'), 1):.1f} MB {mean('MB'):.0f}/{mean('state_written_bytes') / 2**20:.0f}/{mean('requests') / 1000:.0f}k "
             f"cpu {mean('busy'):.0f}/{mean('queued'):.0f} st {mean('stolen'):.0f}/{max(s['late'] for s in span):.0f} "
             f"el {mean('elections') * len(span):.0f} {calls}")
 
