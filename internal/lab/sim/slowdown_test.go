@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -89,17 +90,17 @@ func TestAFailoverOnSlowDisksLeavesNoBacklog(t *testing.T) {
 	shape := slowShape()
 	shape.replicas, shape.commandCost, shape.diskTime, shape.maxDiskBytes, shape.maxMemoryBytes = 5, us, 2*ms, 4<<30, 4<<30
 	shape.electionTimeout, shape.leastSilence, shape.barrierEvery, shape.checkpointBytes = 100*ms, 8*ms, time.Second, 0
-	s := newStory(shape)
-	s.play(t, func() {
-		front := frontEnd{s.world, s.newEdge()}
-		front.edge.loss = 0
-		g := front.newGateways(12, gateways{})
-		g.offer(0, 1600*ms, perSecond)
-		s.do("wait 600ms")
-		s.diskTime = longestSync
-		s.do("wait 150ms", "kill coordinator", "wait 2s")
-		if sent, _, good := g.outcome(0, s.now, 4*longestSync); good < sent*99/100 {
-			s.failf("only %d of %d commands were answered within four of the longest syncs", good, sent)
-		}
-	})
+	s := &story{world: newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)}
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
+	front := frontEnd{s.world, s.newEdge()}
+	front.edge.loss = 0
+	g := front.newGateways(12, gateways{})
+	g.offer(0, 1600*ms, perSecond)
+	s.do("wait 600ms")
+	s.diskTime = longestSync
+	s.do("wait 150ms", "kill coordinator", "wait 2s")
+	if sent, _, good := g.outcome(0, s.now, 4*longestSync); s.err != nil || good < sent*99/100 {
+		t.Errorf("%d of %d commands were answered within four of the longest syncs: %v", good, sent, s.err)
+	}
 }
