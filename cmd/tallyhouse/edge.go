@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/server"
 	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/thread"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -26,6 +27,7 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 			if err != nil {
 				return err
 			}
+			thread.Hasten() // a request that lies unread for half its deadline is refused
 			return server.RunEdge(cmd.Context(), config, own)
 		},
 	}

@@ -1,7 +1,10 @@
 package thread
 
 import (
+	"os"
 	"runtime"
+	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,3 +25,21 @@ func currentID() int64 { return int64(unix.Gettid()) }
 
 // yield tells Go that it may block, so that a collection does not wait for this thread.
 func yield() { unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
+// Hasten asks for short time slices for all the process's threads, and so for those that they start.
+// They get no more of a busy core than before, but get it sooner after they wake, in place of waiting for
+// others' long slices to end. It needs no privileges, and kernels before 6.12 ignore it.
+func Hasten() {
+	const shortestSlice = 100 * time.Microsecond
+	for range 2 { // a thread may have been started meanwhile, by one that came later in the list
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			// An operator's own policy and nice value stay. If the kernel refuses, only the gain is lost.
+			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+				attr.Runtime = uint64(shortestSlice)
+				_ = unix.SchedSetAttr(id, attr, 0)
+			}
+		}
+	}
+}

@@ -7,3 +7,6 @@ package thread
 func lowerPriority()   {}
 func currentID() int64 { return 0 }
 func yield()           {}
+
+// Hasten does nothing here either.
+func Hasten() {}
