@@ -12,7 +12,7 @@ If the whole cluster is slow, elections only make it slower. So the wait doubles
 
 **Tests.** `TestACoordinatorThatGetsNothingChosenIsReplaced`, `TestSlowCoordinatorsAtRandom`, whose trial also ends one seed in 200, and `TestASlowClusterKeepsItsCoordinator`.
 
-**Cost.** A byte in each heartbeat, and eight for each unsettled batch. When a majority's disks all stall for over half a second, an election now follows that helps nobody. A coordinator that takes just under half a second for everything still stays.
+**Cost.** A byte in each heartbeat, and eight for each unsettled batch. When a majority's disks all stall for over half a second, an election now follows that helps nobody. A coordinator that took just under half a second for everything stayed, until [532](532-a-coordinator-that-was-slow-for-everything.md).
 
 **The attack.** Under colliding writes in the simulator, up to three of 3, 5 or 7 replicas were put behind queues of 0.2 to 1.2 s, one way or both. Then the disks or
 executors of one, three or all five stalled again and again for 0.1 to 0.9 s. None of those 69 cases had more than two further elections, and none had one in its last ten seconds.

@@ -1,6 +1,6 @@
 # 193. Large writes starve an edge on shared cores
 
-**This is still open.**
+**This is still open,** though it is rarer.
 
 **How it showed.** Five replicas and an edge shared two cores. One user sent writes of 1,024 operations, and another sent one debit at a time with a deadline of 20 ms. In our two runs 7 and 9% of the debits were refused.
 
@@ -17,6 +17,20 @@
 
 None came near the 1% that we wanted. Refusing later would not help much either: over half of those debits were past their whole deadline when they were read. What is left is to hold the heavy user below the cores' capacity whenever another is late. That was not built, since any user could then slow all others by naming a deadline that cannot be met.
 
-**The test.** `admit.TestLargeCommandsLeaveAnEdgeTimeToReadOthers` is expected to fail. It runs the real queue on a model of one shared core.
+**A second attempt** found a cause in the edge too. It vetted a whole frame of large commands without giving way, for 10 ms or so, on the one thread that also reads
+the others' sockets. It now gives way after its turn. With that, short time slices do what they could not do alone, and an edge now asks for them.
+These are all the runs on a machine that did nothing else:
 
-**The cost.** Nothing was changed.
+| | refused, % |
+|---|---|
+| before | 8.3, 5.8, 7.4 |
+| giving way | 2.4, 2.6, 3.5, 4.4, 3.8, 7.3 |
+| that, and never more than 7 ms of work in flight | 3.2, 3.6, 4.2 |
+| **giving way, and slices of 0.1 ms** | 0.2, 1.7, 0.8 |
+| all three | 0.2, 1.2, 0.5 |
+
+So it is still over 1% in some runs, and Linux before 6.12 ignores the slices. The credit was left alone.
+
+**The tests.** `native.TestLargeCommandsAreNotVettedPastTheEndOfATurn` and `thread.TestHasteReachesThreadsThatStartLater`. `admit.TestLargeCommandsLeaveAnEdgeTimeToReadOthers` is expected to fail. It runs the real queue on a model of one shared core.
+
+**The cost.** An edge pushes its neighbours on a core aside more often, which [entry 49](49-busy-neighbours.md) found harmful when all processes did so on full cores.

@@ -331,3 +331,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 514: [A verdict that came late, and renewed itself](514-a-verdict-that-came-late-and-renewed-itself.md)
 - 515: [Twenty storms](515-twenty-storms.md)
 - 473: [What was stranded came from the future](473-what-was-stranded-came-from-the-future.md)
+- 530: [The credit multiplied a slow spell](530-the-credit-multiplied-a-slow-spell.md)
+- 531: [A spoiled baseline passed](531-a-spoiled-baseline-passed.md)
+- 532: [A coordinator that was slow for everything stayed](532-a-coordinator-that-was-slow-for-everything.md)
