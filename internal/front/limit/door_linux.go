@@ -18,8 +18,6 @@ const (
 	narrowest = 16
 	// A narrow queue doubles in each widenEvery that finds it under half full. From widest on it is the system's again.
 	widenEvery, widest = 50 * time.Millisecond, 4096
-	// rushLasts is how long a door turns connections away, after it has found one that was given up.
-	rushLasts = 500 * time.Millisecond
 	// inARound new connections are about half a millisecond's work.
 	inARound = 4
 	// leastPatienceMs is more than passes between a request and the close of a client that has only finished writing.
@@ -39,17 +37,6 @@ func Door(port net.Listener) net.Listener {
 	return port
 }
 
-// HTTPDoor keeps the queue short by closing the connections that have waited in it, and ignores no call.
-//
-// While its calls hang, an HTTP client such as Go's hands each free connection to the request that has waited longest.
-// That one is about to give up, and takes the connection with it. And a request costs enough here that closing is cheap beside it.
-func HTTPDoor(port net.Listener) net.Listener {
-	if tcp, ok := port.(kernelPort); ok {
-		return &door{kernelPort: tcp, turnsAway: true}
-	}
-	return port
-}
-
 // kernelPort is a TCP listener, or one around it. Its connections must be syscall.Conns as well.
 type kernelPort interface {
 	net.Listener
@@ -58,9 +45,6 @@ type kernelPort interface {
 
 type door struct {
 	kernelPort
-	turnsAway bool
-	// rushUntil is for a door that turns away. Only Accept and giveWay use it.
-	rushUntil time.Time
 
 	mu sync.Mutex
 	// width is the queue's limit, or zero for the system's.
@@ -73,7 +57,7 @@ type door struct {
 // giveWay comes before each Accept of a server that has a goroutine for each connection. It lets those go first.
 func giveWay(port net.Listener) {
 	runtime.Gosched()
-	if d, ok := port.(*door); ok && d.inRush() {
+	if d, ok := port.(*door); ok && d.isNarrow() {
 		if d.accepted++; d.accepted%inARound == 0 {
 			awaitPoll()
 		}
@@ -105,29 +89,13 @@ func (d *door) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.queued() <= narrowest || d.admits(conn.(syscall.Conn)) {
+		if d.queued() <= narrowest || !givenUp(infoOf(conn.(syscall.Conn))) {
 			return conn, nil
 		}
 		conn.Close()
-	}
-}
-
-// admits judges a connection that has come in a crowd.
-func (d *door) admits(conn syscall.Conn) bool {
-	switch info := infoOf(conn); {
-	case info == nil:
-		return true
-	case !givenUp(info):
-		return !d.inRush() || info.Last_data_recv <= leastPatienceMs
-	case d.turnsAway:
-		d.rushUntil = time.Now().Add(rushLasts)
-	default:
 		d.narrow()
 	}
-	return false
 }
-
-func (d *door) inRush() bool { return time.Now().Before(d.rushUntil) }
 
 func (d *door) queued() int {
 	if info := infoOf(d); info != nil {
@@ -138,11 +106,20 @@ func (d *door) queued() int {
 
 // givenUp reports that the client has waited for an answer, and has then closed the connection or reset it.
 func givenUp(info *unix.TCPInfo) bool {
+	if info == nil {
+		return false
+	}
 	// The times count back from now, and a close is the last acknowledgement.
 	if info.State == unix.BPF_TCP_CLOSE_WAIT {
 		return info.Last_data_recv > info.Last_ack_recv+leastPatienceMs
 	}
 	return info.State == unix.BPF_TCP_CLOSE && info.Last_data_recv > leastPatienceMs
+}
+
+func (d *door) isNarrow() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.width > 0
 }
 
 func (d *door) narrow() {

@@ -74,6 +74,7 @@ func TestCallersThatHaveGivenUpShortenTheQueueUntilItEmpties(t *testing.T) {
 		t.Errorf("with a crowd outside, the queue may hold %d", backlog(d))
 	}
 	for range crowd - 1 {
+		giveWay(d)
 		next(t, d) // nobody who waits is turned away
 	}
 	await(t, "the queue is as long as it was", func() bool { return backlog(d) == usual })
@@ -107,26 +108,5 @@ func TestWithoutACrowdEverybodyGetsIn(t *testing.T) {
 	call(t, d, "waiting")
 	if request := next(t, d); request != "given up" || backlog(d) == narrowest {
 		t.Errorf("%q got in first", request)
-	}
-}
-
-func TestInARushAnHTTPPortTurnsAwayWhoeverHasWaited(t *testing.T) {
-	for _, rush := range []bool{false, true} {
-		d := HTTPDoor(newDoor(t).kernelPort).(*door)
-		usual, first := backlog(d), call(t, d, "waiting")
-		for range crowd {
-			call(t, d, "waiting")
-		}
-		if time.Sleep(4 * leastPatienceMs * time.Millisecond); rush {
-			first.Close()
-		}
-		time.Sleep(leastPatienceMs * time.Millisecond)
-		next(t, d)
-		if left := d.queued(); rush && left > narrowest || !rush && left != crowd || backlog(d) != usual {
-			t.Errorf("with a rush %t, %d are left in a queue for %d", rush, left, backlog(d))
-		}
-		for range inARound {
-			giveWay(d) // it must return, though nothing else happens
-		}
 	}
 }

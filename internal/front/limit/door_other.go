@@ -10,7 +10,4 @@ import (
 // Door needs Linux, which tells of a port's queue.
 func Door(port net.Listener) net.Listener { return port }
 
-// HTTPDoor does too.
-func HTTPDoor(port net.Listener) net.Listener { return port }
-
 func giveWay(net.Listener) { runtime.Gosched() }
