@@ -7,6 +7,6 @@
 **The mend.** A late founder [is unverified anyway](334-init-on-a-disk-that-the-peers-never-met.md), and cannot help a minority to serve. So nothing is lost if it waits for the name until a majority of the ids
 bears it or has no folder, when no other cluster can be founded there, or until an operator vouches. Meanwhile it founds with whichever founders come. With `strict-start: false` it does not wait, and is not protected, since a bare majority must then go on by itself.
 
-**Tests.** `sim.TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs`, which now has the default flags and requires the new cluster to serve, and `TestLateFoundersJoinAMinorityOnAnOperatorsWordOrBesideEmptyDisks`. The planted bug is in `identity.patch`.
+**Tests.** `sim.TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs`, which now has the default flags and requires the new cluster to serve, and `TestLateFoundersJoinAMinorityOnAnOperatorsWord`. The planted bug is in `identity.patch`.
 
 **The cost.** A late founder beside a minority does not catch up while it waits.

@@ -46,8 +46,8 @@ var explanations = map[Reason]string{
 	Loading:  "it is reading its folder",
 	Joining:  "it has not joined the others since it started",
 	Unverified: "its folder could be an old copy, as after any reboot, so it waits for all the other replicas, or for a majority that has not rebooted. " +
-		"Start the missing ones, on an empty folder if theirs is lost. " +
-		"If you cannot, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
+		"Start the missing ones, on an empty folder if theirs is lost, and see that every volume is mounted. " +
+		"If you cannot, or only a bare majority has its folders, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
 	Behind:          "it is catching up with the others",
 	NoMajority:      "it cannot reach a majority of replicas that are able to vote",
 	StateDiffers:    "its state differs from another replica's, and no majority says which is right",

@@ -40,6 +40,9 @@ func (n *Node) Absent() (absent rejoin.Set) {
 	return absent
 }
 
+// LostDisks returns the peers that have said that their disks are empty, damaged or old.
+func (n *Node) LostDisks() rejoin.Set { return n.self.Lost() }
+
 // claim is how far one replica says that it has got, and whom it needs.
 type claim struct {
 	id      int

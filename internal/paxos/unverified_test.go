@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
@@ -18,11 +20,42 @@ func TestAQuorumReachesAsFarAsThoseWhomItNeeds(t *testing.T) {
 		1: {{0, 9, 0}, {1, 9, 0}, {2, 9, all}, {3, 1, all}, {4, 9, all}},
 		2: {{0, 9, 0}, {1, 9, 0}, {2, 9, all}, {3, 2, 0}, {4, 1, all}},
 		3: {{0, 3, 0}, {1, 9, 0}, {2, 9, withoutLast}, {3, 9, withoutLast}},
+		4: {{0, 9, 0}, {1, 9, 0}, {2, 9, rejoin.Everybody(3)}, {3, 4, 0}},
 	} {
 		if got := reachedBy(3, claims); got != uint64(want) {
 			t.Errorf("%v reach %d, not %d", claims, got, want)
 		}
 	}
+}
+
+// That is so whoever is taken for lost.
+func TestReachedByHoldsWhicheverUnverifiedClaimIsFalse(t *testing.T) {
+	for range 2000 {
+		claims := make([]claim, rand.IntN(MaxReplicas+1))
+		for i := range claims {
+			claims[i] = claim{i, rand.Uint64N(6), 0}
+			if rand.IntN(3) == 0 {
+				claims[i].needs = rejoin.Set(rand.IntN(1<<MaxReplicas))&rejoin.Everybody(len(claims)) | 1<<i
+			}
+		}
+		size := 1 + rand.IntN(MaxReplicas)
+		most, least := plainlyReached(size, claims), plainlyReached(size, slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return c.needs != 0 }))
+		for i, c := range claims {
+			if c.needs != 0 {
+				most = min(most, plainlyReached(size, slices.Delete(slices.Clone(claims), i, i+1)))
+			}
+		}
+		if got := reachedBy(size, claims); got < least || got > most {
+			t.Fatalf("%d of %v reach from %d to %d, not %d", size, claims, least, most, got)
+		}
+	}
+}
+
+func plainlyReached(size int, claims []claim) (through uint64) {
+	for len(slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return c.through <= through })) >= size {
+		through++
+	}
+	return through
 }
 
 func TestAnUnverifiedPromiseNeedsAllTheOthers(t *testing.T) {

@@ -11,7 +11,10 @@ import (
 // of those is a quorum. Otherwise all the bad disks may be inside it, and only leaving out no sound
 // one makes sure of a sound majority: it needs every replica, except those known to have lost their disks.
 //
-// Each unverified replica says for itself which those are, from what it has heard since it started. So
+// Lost disks never use up the whole allowance: such a quorum is also one more than a majority. What looks
+// lost may be a volume that is not mounted, and the only sound copy of what one old disk has forgotten.
+//
+// Each unverified replica says for itself which disks are lost, from what it has heard since it started. So
 // a loss that was repaired before its own disk was put back is never taken to excuse an absence.
 
 // Set has a bit for each replica.
@@ -64,9 +67,9 @@ func (h *Headcount) Add(id int, needs Set) {
 // Heads counts all who are present, verified or not.
 func (h Headcount) Heads() int { return h.present.Len() }
 
-// Reaches reports whether a majority is left, whichever minority of the disks is old or lost. It leaves
-// out whoever needs somebody that is absent or left out. So one more voice never spoils a
-// quorum, not even the last word of a replica that has lost its disk since.
+// Reaches reports whether a majority is left, whichever minority of the disks is old or lost, and whichever
+// single disk is old. It leaves out whoever needs somebody that is absent or left out. So one more
+// voice never spoils a quorum, not even the last word of a replica that has lost its disk since.
 func (h Headcount) Reaches(majority int) bool {
 	for counted := h.present; counted.Len() >= majority; {
 		before := counted
@@ -76,10 +79,19 @@ func (h Headcount) Reaches(majority int) bool {
 			}
 		}
 		if counted == before {
-			return true
+			return counted.Len() > majority || h.allVerified(counted)
 		}
 	}
 	return false
+}
+
+func (h Headcount) allVerified(some Set) bool {
+	for id, needs := range h.needs {
+		if some.Has(id) && needs != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // without returns the count in which nobody needs a certain replica.

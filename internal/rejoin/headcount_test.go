@@ -28,7 +28,7 @@ func TestAQuorumIsExactlyWhatKeepsAMajorityWithoutAnyMinorityOfBadDisks(t *testi
 
 func isSafe(replicas int, lost, verified, unverified Set) bool {
 	for old := range Everybody(replicas) + 1 {
-		possible := old == 0 || old&^unverified == 0 && (old|lost).Len() <= replicas/2
+		possible := old&^unverified == 0 && (old.Len() <= 1 || (old|lost).Len() <= replicas/2)
 		if possible && (verified|unverified&^old).Len() <= replicas/2 {
 			return false
 		}
@@ -39,7 +39,7 @@ func isSafe(replicas int, lost, verified, unverified Set) bool {
 // Replica 3 answered before it found that its disk was old, and before anybody knew that replica 4's was empty.
 func TestTheLastWordOfALostReplicaSpoilsNoQuorum(t *testing.T) {
 	var count Headcount
-	for id, needs := range []Set{0, 0, Everybody(3), Everybody(5)} {
+	for id, needs := range []Set{0, 0, 0, Everybody(5)} {
 		count.Add(id, needs)
 	}
 	if !count.Reaches(3) {

@@ -179,7 +179,7 @@ func (r *Replica) Incarnation() Incarnation { return r.incarnation }
 // Unverified reports that what this replica says may rest on a disk that was rolled back
 // unnoticed. Peers cannot be relied on to notice: those who knew better may have lost
 // that with their own power. So under a strict start, a quorum must still be one
-// without any minority of disks that are unverified or lost.
+// without any minority of disks that are unverified or lost, and without any one that is unverified.
 func (r *Replica) Unverified() bool {
 	return r.cfg.Strict && !r.verified && !r.Member() && r.cfg.Replicas > 1
 }

@@ -86,7 +86,7 @@ func (r *reporter) reportWait() {
 		r.remindAt = r.now + timeouts.Overdue
 	case r.now >= r.remindAt:
 		r.remindAt = r.now + remindEvery
-		r.Log.Warn("waiting for more replicas", "absent", r.paxos.Absent().IDs(), "reason", health.Unverified.Explain())
+		r.Log.Warn("waiting for more replicas", "absent", r.paxos.Absent().IDs(), "lost", r.paxos.LostDisks().IDs(), "reason", health.Unverified.Explain())
 	}
 }
 

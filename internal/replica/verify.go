@@ -28,7 +28,7 @@ var errLoneFolderIsOld = errors.New("the folder is older than when a replica las
 
 // errCopy refuses a vouch that would let a copy serve with two peers, while its original serves with the other two.
 var errCopy = errors.New("its folder has been copied or moved since it last served, and the original may still take itself for current; " +
-	"start all the other replicas, on empty folders if theirs are lost")
+	"start all the other replicas, on empty folders if theirs are lost, and vouch again if it still waits")
 
 // markAt describes the folder whose log holds all that the protocol has sealed or replayed.
 func (w *logWriter) markAt(end wal.Position) marker.Mark {
@@ -118,13 +118,19 @@ func (n *Node) Vouch() (needed bool, err error) {
 		return false, nil
 	case !state.Verified && !state.Unverified:
 		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
-	case !n.label.isAt(n.Home):
+	case !n.label.isAt(n.Home) && !n.NoDiskToSpare():
 		return false, errCopy
 	}
 	n.Log.Warn("an operator has vouched that the folder is not an old copy")
 	n.Handover.vouched = true
 	n.stop(ErrReopen)
 	return true, nil
+}
+
+// NoDiskToSpare reports that a whole minority of the replicas says that its disks are lost. Then an unverified
+// folder can only be vouched for. If it is a copy, its original has no other peers to serve with.
+func (n *Node) NoDiskToSpare() bool {
+	return n.standing != blank && n.paxos.LostDisks().Len() >= n.Protocol.Replicas/2
 }
 
 // MarkFounded gives a folder that has just been founded its first marker, so that a bare

@@ -82,10 +82,15 @@ func startTheRest(r *round, who set) {
 	r.start(r.now.down & allReplicas)
 }
 
-func startTheRestEmpty(r *round, _ set) {
+// startTheRestEmpty must not be enough, since one of the three could be old.
+func startTheRestEmpty(r *round, who set) {
 	rest := r.now.down & allReplicas
 	r.wipe(rest)
+	r.now.barred = allReplicas
 	r.start(rest)
+	r.observeFor(max(r.Hold, 700*time.Millisecond))
+	r.now.barred = 0
+	vouch(r, who)
 }
 
 func vouch(r *round, who set) {

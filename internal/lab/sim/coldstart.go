@@ -145,6 +145,15 @@ func (p *process) checkDoubt() {
 	}
 }
 
+// needsAnOperator reports the one wait that starting all machines does not end, if this disk may be vouched for.
+func (p *process) needsAnOperator() bool {
+	if p.w.unattended || p.damaged || !p.node.NoDiskToSpare() || p.node.NotReady() != health.Unverified {
+		return false
+	}
+	harmed := slices.DeleteFunc(slices.Clone(p.w.machines), func(m *machine) bool { return !m.damaged })
+	return len(harmed) >= p.w.replicas/2
+}
+
 // vouchFor is the operator, who knows these disks to be sound, and speaks only for those that cannot know it.
 func (w *world) vouchFor(machines []*machine) {
 	left := slices.Clone(machines)
@@ -167,15 +176,12 @@ func (m *machine) vouch() (done bool) {
 }
 
 // rehearseStrictly is a rehearsal in which the survivors must wait for the operator, and need nothing
-// else. The operator either vouches for them, or starts the others on empty disks.
+// else. They must also wait if the others start on empty disks.
 func (w *world) rehearseStrictly(survivors []*machine) {
-	w.heal(survivors)
+	w.unattended = true
+	w.heal(pick(w.rand, survivors, w.machines))
 	if w.runUntil(300*ms, func() bool { return slices.ContainsFunc(survivors, (*machine).ready) }) {
 		w.failf("a bare majority served after a power cut, and nobody had vouched for it")
 	}
-	if w.chance(0.5) {
-		w.vouchFor(survivors)
-	} else {
-		w.heal(w.machines)
-	}
+	w.vouchFor(survivors)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
 // blind takes the oracle's place where histories are meant to differ.
@@ -224,6 +225,32 @@ func TestTwoOldDisksAfterAReboot(t *testing.T) {
 	}
 }
 
+// A bare majority acknowledges a command. After a power cut one of its disks is old, and the rest are not mounted at first.
+func TestVolumesThatAreNotMountedDoNotLetAnOldDiskUndoACommand(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ unmounted, away string }{{"1", "2"}, {"12", "34"}, {"123", "456"}} {
+		shape := plainShape(1 + 2*len(c.away))
+		shape.strictStart = true
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("wait 50ms", "kill "+c.away, "shelve 0", "ask via 0 INCRBY k 5", "crash *", "unshelve 0")
+			volumes := map[*machine]*disktest.Memory{}
+			for _, m := range s.some(c.unmounted) {
+				volumes[m] = m.disk
+				m.wipe()
+			}
+			s.do("start *", "wait 1s", "ask via 0 GET k", "kill "+c.unmounted)
+			for m, volume := range volumes {
+				m.disk = volume
+			}
+			s.do("start *", "until ready 1", "ask via 1 GET k")
+		})
+		if out := s.out.String(); !strings.Contains(out, "GET k via 0: no answer") || !strings.Contains(out, `GET k via 1: "5"`) {
+			t.Error(out)
+		}
+	}
+}
+
 // vouchForACopy moves replica 2's disk to a machine with the given home, where it would need only
 // two others. So the two that were away never hear of it. It reports whether the original then undoes a command.
 func vouchForACopy(t *testing.T, home uint64) error {
@@ -238,7 +265,7 @@ func vouchForACopy(t *testing.T, home uint64) error {
 			t.Fatal("the copy serves all the same")
 		}
 		// An honest move must still have a way on, and must then count as the folder's home.
-		s.do("wipe 34", "start 34", "until ready 2", "ask via 2 INCRBY k 1", "wait 50ms", "crash *", "start 012", "vouch 012", "until ready 2")
+		s.do("wipe 34", "start 34", "wait 100ms", "vouch 2", "until ready 2", "ask via 2 INCRBY k 1", "wait 50ms", "crash *", "start 012", "vouch 012", "until ready 2")
 		return s.err
 	}
 	s.do("until ready 2", "until ready 0")

@@ -63,10 +63,16 @@ func TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs(t *testing.T) {
 }
 
 // The one replica that is left may also be of their own cluster.
-func TestLateFoundersJoinAMinorityOnAnOperatorsWordOrBesideEmptyDisks(t *testing.T) {
+func TestLateFoundersJoinAMinorityOnAnOperatorsWord(t *testing.T) {
 	for name, goOn := range map[string]func(*world){
 		"vouch": func(w *world) { w.vouchFor(w.machines[3:]) },
-		"empty": func(w *world) { w.machines[1].wipe(); w.machines[2].wipe(); w.heal(w.machines) },
+		"empty": func(w *world) {
+			w.machines[1].wipe()
+			w.machines[2].wipe()
+			w.heal(w.machines)
+			w.runFor(time.Second)
+			w.vouchFor(w.machines[3:])
+		},
 	} {
 		w := newWorld(strictShape(), rand.New(rand.NewPCG(1, 0)), nil)
 		w.heal(w.machines[:3])
@@ -90,9 +96,11 @@ func TestInitOnALostDiskDoesNotHoldUpAColdStart(t *testing.T) {
 	s := newStory(strictShape())
 	s.play(t, func() {
 		s.do("ask via 0 INCRBY k 1", "crash *")
+		s.formatForFounder(s.machines[4])
+		s.do("start *", "until ready 4", "wait 50ms", "crash *")
 		s.formatForFounder(s.machines[3])
 		s.formatForFounder(s.machines[4])
-		s.do("start *", "until ready 4")
+		s.do("start *", "vouch 012", "until ready 4")
 	})
 }
 

@@ -367,7 +367,7 @@ func (p *process) turn() {
 	next := p.node.Turn()
 	p.w.checkName(p.id, p.node.Name())
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
-	if p.checkDoubt(); p.attended && p.rebooted {
+	if p.checkDoubt(); p.attended && p.rebooted || p.needsAnOperator() {
 		p.vouch()
 	}
 	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0

@@ -92,7 +92,9 @@ func newStory(s shape) *story {
 	if *narrate {
 		trace = os.Stdout
 	}
-	return &story{world: newWorld(s, rand.New(rand.NewPCG(1, 1)), trace), named: map[string]*request{}}
+	w := newWorld(s, rand.New(rand.NewPCG(1, 1)), trace)
+	w.unattended = true
+	return &story{world: w, named: map[string]*request{}}
 }
 
 // play founds the cluster and runs the plot. Then it heals everything and makes

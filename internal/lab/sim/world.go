@@ -43,6 +43,8 @@ type world struct {
 	leeway           leeway
 	// idleMergesTake is added to the last wait, for a common checkpoint. No command waits for it.
 	idleMergesTake time.Duration
+	// unattended means that no operator comes unless called, even if only a bare majority has its disks.
+	unattended bool
 	// sessionLife, if set, is that of every edge.
 	sessionLife time.Duration
 
