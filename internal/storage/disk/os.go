@@ -16,11 +16,16 @@ const lockName = "LOCK"
 // ErrInUse means that another process holds the folder.
 var ErrInUse = errors.New("the folder is in use by another process")
 
+// ErrReplaced means that a folder's path has come to lead to another folder, which is not this process's to touch.
+var ErrReplaced = errors.New("another folder has been moved or mounted there since this process started; start it again")
+
 // OS is a folder on a real file system, locked against other processes.
 type OS struct {
 	path string
 	dir  *os.File
 	lock *os.File
+	// identity tells dir from any other that may take its path. It is nil in a folder that is only read.
+	identity fs.FileInfo
 }
 
 // OpenOS creates dir if need be and locks it. The kernel drops the lock when
@@ -29,16 +34,32 @@ func OpenOS(dir string) (*OS, error) {
 	if err := makeDir(filepath.Clean(dir)); err != nil {
 		return nil, err
 	}
-	lock, err := takeLock(dir)
+	handle, err := holdDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	o := &OS{path: dir, dir: handle}
+	if o.identity, err = handle.Stat(); err == nil {
+		o.lock, err = takeLock(dir)
+	}
+	if err != nil {
+		release(handle)
+		return nil, err
+	}
+	return o, nil
+}
+
+// holdDir locks the directory itself, since its lock file goes when an operator empties it.
+// Where a directory cannot be locked, as on NFS, that file has to do.
+func holdDir(dir string) (*os.File, error) {
 	handle, err := os.Open(dir)
 	if err != nil {
-		lock.Close()
 		return nil, err
 	}
-	return &OS{path: dir, dir: handle, lock: lock}, nil
+	if handle, err = hold(dir, handle, unix.LOCK_EX); err == nil || errors.Is(err, ErrInUse) {
+		return handle, err
+	}
+	return os.Open(dir)
 }
 
 // makeDir is os.MkdirAll made durable: synced files are worth nothing in a
@@ -82,10 +103,23 @@ func hold(dir string, lock *os.File, how int) (*os.File, error) {
 	return nil, fmt.Errorf("locking %s: %w", dir, err)
 }
 
-// Close gives up the lock. Files are closed by whoever opened them.
-func (o *OS) Close() error {
-	// Closing alone would leave the lock with any child process that is between its fork and its exec.
-	return errors.Join(unix.Flock(int(o.lock.Fd()), unix.LOCK_UN), o.dir.Close(), o.lock.Close())
+// release closes a file that may be locked. Closing alone would leave the
+// lock with any child process that is between its fork and its exec.
+func release(lock *os.File) error {
+	_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
+	return lock.Close()
+}
+
+// Close gives up the locks. Files are closed by whoever opened them.
+func (o *OS) Close() error { return errors.Join(release(o.lock), release(o.dir)) }
+
+// checkPath comes before each use of a name. A running replica would otherwise put its catalog into
+// a folder that has been restored at its path, or format a volume that was mounted late.
+func (o *OS) checkPath() error {
+	if now, err := os.Stat(o.path); o.identity != nil && err == nil && !os.SameFile(now, o.identity) {
+		return fmt.Errorf("%s: %w", o.path, ErrReplaced)
+	}
+	return nil
 }
 
 // Open implements Folder.
@@ -97,6 +131,9 @@ func (o *OS) Create(name string) (File, error) {
 }
 
 func (o *OS) open(name string, flags int) (File, error) {
+	if err := o.checkPath(); err != nil {
+		return nil, err
+	}
 	file, err := os.OpenFile(filepath.Join(o.path, name), flags, 0o600)
 	if err != nil {
 		return nil, err
@@ -106,15 +143,26 @@ func (o *OS) open(name string, flags int) (File, error) {
 
 // Rename implements Folder.
 func (o *OS) Rename(from, to string) error {
+	if err := o.checkPath(); err != nil {
+		return err
+	}
 	return os.Rename(filepath.Join(o.path, from), filepath.Join(o.path, to))
 }
 
 // Remove implements Folder.
-func (o *OS) Remove(name string) error { return os.Remove(filepath.Join(o.path, name)) }
+func (o *OS) Remove(name string) error {
+	if err := o.checkPath(); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(o.path, name))
+}
 
 // List implements Folder. It leaves out the lock, and directories such as the
 // lost+found of a volume mounted here.
 func (o *OS) List() ([]string, error) {
+	if err := o.checkPath(); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(o.path)
 	var names []string
 	for _, entry := range entries {

@@ -18,7 +18,7 @@ type ReadOnly struct{ files OS }
 func OpenReadOnly(dir string) (*ReadOnly, error) {
 	lock, err := os.Open(filepath.Join(dir, lockName))
 	if errors.Is(err, fs.ErrNotExist) {
-		lock, err = os.Open(dir) // nobody else locks this, but it must exist
+		lock, err = os.Open(dir)
 	}
 	if err != nil {
 		return nil, err
@@ -30,9 +30,7 @@ func OpenReadOnly(dir string) (*ReadOnly, error) {
 }
 
 // Close gives up the lock, as OS.Close does.
-func (r *ReadOnly) Close() error {
-	return errors.Join(unix.Flock(int(r.files.lock.Fd()), unix.LOCK_UN), r.files.lock.Close())
-}
+func (r *ReadOnly) Close() error { return release(r.files.lock) }
 
 // Open implements Folder.
 func (r *ReadOnly) Open(name string) (File, error) { return r.files.open(name, os.O_RDONLY) }
