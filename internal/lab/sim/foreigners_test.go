@@ -50,20 +50,43 @@ func TestFoundersAreNotDrawnIntoAnOlderCluster(t *testing.T) {
 }
 
 // outliveTerms changes the coordinator until no replica remembers who it was before. Nobody joins meanwhile.
-func (w *world) outliveTerms() {
+func (w *world) outliveTerms() { w.outliveTermsAmong(w.machines) }
+
+func (w *world) outliveTermsAmong(running []*machine) {
+	leads := func(m *machine) bool { return m.process.node.Status().Coordinator }
 	for range paxos.MaxTerms + 1 {
-		if !w.runUntil(recoveryLimit, func() bool { return w.coordinator() != nil }) {
+		if !w.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(running, leads) }) {
 			return
 		}
-		old := w.coordinator()
-		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == old })
+		old := running[slices.IndexFunc(running, leads)]
+		others := slices.DeleteFunc(slices.Clone(running), func(m *machine) bool { return m == old })
 		old.process.paused = true
-		w.runUntil(recoveryLimit, func() bool {
-			return slices.ContainsFunc(others, func(m *machine) bool { return m.process.node.Status().Coordinator })
-		})
+		w.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(others, leads) })
 		w.requireAnswers(others)
 		old.process.resume()
-		w.requireAnswers(w.machines)
+		w.requireAnswers(running)
+	}
+}
+
+// A history that is merely behind is no fork, whether or not the terms still reach back to it.
+func TestReplicasThatMissedMoreTermsThanAreRememberedCatchUp(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ away, then string }{{"kill 56", "kill 01"}, {"crash 56", "kill 0"}, {"pause 56", "kill 012"}} {
+		shape := plainShape(7)
+		shape.strictStart = true
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("ask via 0 INCRBY k 1", c.away)
+			s.outliveTermsAmong(s.some("01234"))
+			s.do("checkpoint 01234", "wait 100ms", c.then)
+			for _, m := range s.some("56") {
+				if m.start(); m.process.paused {
+					m.process.resume()
+				}
+			}
+			s.do("until ready 5", "until ready 6", "ask via 6 GET k")
+		})
+		requireLastLine(t, s, `GET k via 6: "1"`)
 	}
 }
 

@@ -241,7 +241,7 @@ func TestVolumesThatAreNotMountedDoNotLetAnOldDiskUndoACommand(t *testing.T) {
 			}
 			s.do("start *", "wait 1s", "ask via 0 GET k", "kill "+c.unmounted)
 			for m, volume := range volumes {
-				m.disk = volume
+				m.disk, m.forgetful = volume, false
 			}
 			s.do("start *", "until ready 1", "ask via 1 GET k")
 		})

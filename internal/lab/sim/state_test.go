@@ -77,6 +77,27 @@ func TestTheScrubRepairsAnyFileOfARunningReplica(t *testing.T) {
 	}
 }
 
+func TestALoneReplicaRepairsAnyFileThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"label", "log-secret", "log-tail", "log-0", "state-catalog", "state-segments", ""} {
+		shape := plainShape(1)
+		shape.scrubPeriod = 300 * ms
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("repeat 100 via 0 TH.ADD key-# 1", "checkpoint 0", "wait 50ms", "repeat 20 via 0 TH.ADD key-# 1")
+			m := s.machines[0]
+			m.spoiled = true
+			for _, name := range must(m.disk.List()) {
+				if strings.HasPrefix(name, prefix) {
+					must(0, must(m.disk.Open(name)).Truncate(0))
+				}
+			}
+			s.do("wait 1s", "restart 0", "ask via 0 GET key-7")
+		})
+		requireLastLine(t, s, `GET key-7 via 0: "2"`)
+	}
+}
+
 // The state's own scrub is not due, so no cut frees the log by chance.
 func TestTheScrubFindsRotInTheLog(t *testing.T) {
 	t.Parallel()

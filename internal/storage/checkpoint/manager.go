@@ -30,6 +30,9 @@ type Config struct {
 	// ScrubPeriod is how long the scrub takes to go round.
 	ScrubPeriod time.Duration
 
+	// OnlyCopy, unless it is nil, reports that nobody else has the state, so that memory must not be given up.
+	OnlyCopy func() bool
+
 	// Go runs work on another goroutine, and then done on the loop. An error
 	// from work must end the replica. Work that is not urgent is on schedule, and
 	// can wait for an idle core.
@@ -80,6 +83,7 @@ type Manager struct {
 
 	merge     *merge
 	mergePace pace
+	reread    reread
 	// awaited is a cut that somebody waits to see merged.
 	awaited uint64
 	// digests are those of the chunks, from the last merge.
@@ -100,6 +104,12 @@ type waitingDelta struct {
 	// taken means that the machine has reached the cut, and given up its changes.
 	taken bool
 }
+
+// reread is a merge's wait at a chunk that it cannot read, while memory holds the only other copy. To pass the
+// chunk destroys it on the disk until the repair is done, so the read gets time to succeed first.
+type reread struct{ failedAt, nextAt time.Duration }
+
+const rereadEvery, rereadFor = time.Second, 30 * time.Second
 
 // pace is where things stood when a delta or a merge began. Its schedule is measured from there.
 type pace struct {
@@ -448,6 +458,9 @@ func (k *Manager) advanceMerge(blocked bool) {
 			return
 		}
 	}
+	if k.now < k.reread.nextAt {
+		return
+	}
 	m, p, share := k.merge, k.mergePace, k.mergeShare()
 	if blocked {
 		share = allDue
@@ -457,13 +470,34 @@ func (k *Manager) advanceMerge(blocked bool) {
 		return
 	}
 	m.passesRot, m.rot = m.spoiled || blocked, nil
+	persists := blocked && k.OnlyCopy != nil && k.OnlyCopy()
+	var unread *Damage
 	k.work(k.late(p, share-mergeLag, m.doneBytes, m.totalBytes), func() error {
 		err := m.step(k.reader, bytes)
-		if err != nil {
+		if persists && errors.As(err, &unread) {
+			return nil
+		} else if err != nil {
 			k.store.abandon(m.writer)
 		}
 		return err
-	}, func(err error) { k.merged(m, blocked, err) })
+	}, func(err error) {
+		k.noteRead(m, unread)
+		k.merged(m, blocked, err)
+	})
+}
+
+// noteRead follows each step of a merge. unread is nil unless that must be tried again.
+func (k *Manager) noteRead(m *merge, unread *Damage) {
+	if unread == nil {
+		k.reread = reread{}
+		return
+	}
+	if k.reread == (reread{}) {
+		k.Log.Error("the saved state cannot be read, and writes must wait; do not stop this replica, whose memory may be the only copy", "cause", unread)
+		k.reread.failedAt = k.now
+	}
+	k.reread.nextAt = k.now + rereadEvery
+	m.passesBadSectors = m.passesBadSectors || k.now-k.reread.failedAt >= rereadFor
 }
 
 func (k *Manager) merged(m *merge, blocked bool, err error) {

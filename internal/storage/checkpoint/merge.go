@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -28,8 +29,9 @@ type merge struct {
 	committed bool
 	// passesRot means that deltas need room, so that it must go on past a chunk that has rotted.
 	// Once it has, it is spoiled, and ends with no digest. rot is what its last step passed.
-	passesRot, spoiled bool
-	rot                *Damage
+	// passesBadSectors means that it may also pass one that cannot be read.
+	passesRot, passesBadSectors, spoiled bool
+	rot                                  *Damage
 }
 
 func newMerge(v *View, cut Cut) *merge {
@@ -55,8 +57,8 @@ func (m *merge) step(r *Reader, bytes int64) error {
 	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
 		chunk := len(m.digests)
 		entries, err := r.Read(chunk, m.cut.ID, m.filter)
-		m.doneBytes += r.found.rawBytes(chunk)
-		if damage, ok := errors.AsType[*Damage](err); ok && m.passesRot && errors.Is(err, errRotten) {
+		rawBytes := r.found.rawBytes(chunk)
+		if damage, ok := errors.AsType[*Damage](err); ok && m.mayPass(r.store, damage) {
 			err = m.pass(r.store, damage)
 		} else if err == nil {
 			err = m.add(r.store, entries)
@@ -64,6 +66,7 @@ func (m *merge) step(r *Reader, bytes int64) error {
 		if err != nil {
 			return err
 		}
+		m.doneBytes += rawBytes
 	}
 	if m.writer == nil {
 		return nil
@@ -75,6 +78,17 @@ func (m *merge) step(r *Reader, bytes int64) error {
 func (m *merge) add(s *Store, entries []byte) error {
 	m.image(s).add(len(m.digests), entries)
 	return m.endChunk(s, m.cut.Digester.Entries(entries))
+}
+
+// mayPass never takes a file that cannot be read at all for a bad sector. Its contents may all be sound.
+func (m *merge) mayPass(s *Store, damage *Damage) bool {
+	readable := func(each *segment) bool {
+		_, err := each.readIndex(s.file, each.dataBytes())
+		return each.indexBytes > 0 && err == nil
+	}
+	size, err := s.file.Size()
+	cutShort := err == nil && size < s.fileBytes.Load()
+	return m.passesRot && (errors.Is(damage, errRotten) || cutShort || m.passesBadSectors && slices.ContainsFunc(s.View().current, readable))
 }
 
 // pass leaves the next chunk for the scrub to write again from memory. Its keys are

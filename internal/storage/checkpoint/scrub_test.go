@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
 // Every image loses most of its chunks, and keeps one. With the larger memory, a
@@ -124,22 +124,27 @@ func TestRotIsRepairedWhileDeltasFillTheirRoom(t *testing.T) {
 		n := newLargeNode(t)
 		n.fillDeltasRoom()
 		n.rot(chunk)
-		for cuts := 0; n.working() && (n.manager.Totals.Repairs == 0 || n.manager.scrub.hurryFor > 0); cuts++ {
-			if cuts > 2000 {
-				t.Fatalf("chunk %d: the repair does not end: %v", chunk, n.reached)
-			}
-			n.history.write(n.history.Perm(largeKeys)[:largeDeltaKeys/4]...)
-			n.apply()
-			n.cut(false)
-			n.stepWhile(func() bool {
-				return n.manager.scrub.copying != nil && !n.manager.Pressed() || n.manager.scrub.checking != nil
-			})
+		n.repairUnderLoad()
+	}
+}
+
+// repairUnderLoad requires damage to be repaired, and the state to be right after a power cut.
+func (n *node) repairUnderLoad() {
+	for cuts := 0; n.working() && (n.manager.Totals.Repairs == 0 || n.manager.scrub.hurryFor > 0); cuts++ {
+		if cuts > 2000 {
+			n.t.Fatalf("the repair does not end: %v", n.reached)
 		}
-		n.verify()
-		h := n.history.write()
-		if n.reopened().merge(h.last()).View().Merged != newNode(t, h).merge(h.last()).View().Merged {
-			t.Errorf("chunk %d: the repaired state has another digest", chunk)
-		}
+		n.history.write(n.history.Perm(largeKeys)[:largeDeltaKeys/4]...)
+		n.apply()
+		n.cut(false)
+		n.stepWhile(func() bool {
+			return n.manager.scrub.copying != nil && !n.manager.Pressed() || n.manager.scrub.checking != nil
+		})
+	}
+	n.verify()
+	h := n.history.write()
+	if n.reopened().merge(h.last()).View().Merged != newNode(n.t, h).merge(h.last()).View().Merged {
+		n.t.Error("the repaired state has another digest")
 	}
 }
 
@@ -159,17 +164,73 @@ func TestAMergeThatPassesRotLeavesItDamagedAndClaimsNoDigest(t *testing.T) {
 	}
 }
 
+// badSector fails the reads of one byte, until that is written again.
+type badSector struct {
+	disk.File
+	at int64
+}
+
+func (f *badSector) touches(p []byte, offset int64) bool {
+	return offset <= f.at && f.at < offset+int64(len(p))
+}
+
+func (f *badSector) ReadAt(p []byte, offset int64) (int, error) {
+	if f.touches(p, offset) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func (f *badSector) WriteAt(p []byte, offset int64) (int, error) {
+	if f.touches(p, offset) {
+		f.at = -1
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func newFullLoneNode(t *testing.T) *node {
+	n := newLargeNode(t)
+	n.manager.OnlyCopy = func() bool { return true }
+	n.fillDeltasRoom()
+	return n
+}
+
 func TestAReadErrorIsRepairedWhileDeltasFillTheirRoom(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A lone replica can stop for damage that its memory could repair.", func() error {
-		n := newLargeNode(t)
-		n.fillDeltasRoom()
-		n.disk.FailReads(dataName, syscall.EIO)
-		for i := 0; i < 100 && n.working(); i++ {
-			n.applyLargeDelta()
-			n.cut(false)
+	for _, chunk := range []int{0, 100, 255} {
+		n := newFullLoneNode(t)
+		found, _ := n.View().current.between(nil, chunk, 0, n.View().Head.ID)
+		image := found[len(found)-1]
+		n.file = &badSector{n.file, image.extents.after(image.offset(chunk))[0].offset}
+		if n.repairUnderLoad(); n.reached["merged past rot"] == 0 {
+			t.Errorf("chunk %d: no merge had to pass it", chunk)
 		}
-		check(t, n.err)
-		return n.manager.Trouble()
-	})
+	}
+}
+
+func TestAFileThatIsCutShortIsRepairedWhileDeltasFillTheirRoom(t *testing.T) {
+	t.Parallel()
+	n := newFullLoneNode(t)
+	check(t, n.file.Truncate(0))
+	n.repairUnderLoad()
+}
+
+// A storage network that is down for a while gives the same error as a bad sector.
+func TestALoneReplicaWaitsForAFileThatCannotBeReadAndDestroysNothing(t *testing.T) {
+	t.Parallel()
+	n := newFullLoneNode(t)
+	n.disk.FailReads(dataName, syscall.EIO)
+	for i := 0; i < 100 && !n.manager.Saving(); i++ {
+		n.applyLargeDelta()
+		n.manager.Cut(n.applied, []byte("cover"), false, 1, 2)
+		until := n.now + 4*rereadFor
+		n.stepWhile(func() bool { return n.manager.Saving() && n.now < until })
+	}
+	if !n.working() || !n.manager.Saving() {
+		t.Fatalf("it does not wait: %v, %v", n.err, n.manager.Trouble())
+	}
+	n.disk.FailReads(dataName, nil)
+	n.stepWhile(n.manager.Saving)
+	n.verify()
+	n.reopened().verify()
 }

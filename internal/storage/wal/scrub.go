@@ -44,6 +44,9 @@ func (l *Log) checkNames() error {
 	defer l.growing.Unlock()
 	files, _ := l.view()
 	for _, f := range files {
+		if err := f.restoreSize(); err != nil {
+			return err
+		}
 		name := fileName(f.start)
 		if size, err := l.sizeOf(name); err != nil {
 			return err
@@ -53,6 +56,14 @@ func (l *Log) checkNames() error {
 	}
 	_, err := l.sizeOf(tailName) // what it holds is written anew with every group
 	return err
+}
+
+// restoreSize fills a file up that has been cut short. What it has lost is then damage like any other, which a checkpoint replaces.
+func (f file) restoreSize() error {
+	if size, err := f.Size(); err != nil || size >= f.bytes() {
+		return err
+	}
+	return errors.Join(f.Truncate(f.bytes()), f.Sync())
 }
 
 func (l *Log) sizeOf(name string) (int64, error) {
