@@ -9,7 +9,7 @@ the chunk stays as damaged as it was, and it claims no digest. While a repair is
 A repair that finds none tries again after the next cut.
 
 **What is left.** A read that fails outright may succeed later. Passing that chunk would destroy a good copy, perhaps on a majority at once,
-so the replica still opens its folder again. So it does if a file is gone. The README lists this.
+so the replica still opens its folder again. So it does if a file is gone. A lone replica [now waits instead](602-a-lone-replica-gave-its-memory-up.md).
 
 **The tests.** `checkpoint.TestRotIsRepairedWhileDeltasFillTheirRoom` and `TestAMergeThatPassesRotLeavesItDamagedAndClaimsNoDigest`.
 `TestEveryUseOfAFullStoreAtOnce` no longer allows a repair to fail.

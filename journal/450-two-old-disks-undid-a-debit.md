@@ -28,3 +28,6 @@ three tests in `paxos/unverified_test.go`, and the fault scenarios in which a fo
 **The cost.** Availability. After a power cut one dead machine keeps the cluster down, until it is replaced by an empty one or the rest are vouched for. So do two reboots at once while one replica is down.
 Kills still cost nothing. In return, five that run come up by themselves with two disks lost, which used to need an operator. That trusts the other three: with two lost disks and an old one, which is beyond
 the promise, they now serve the old state. A process with an empty folder counts as a lost disk even if the real one is only not mounted. The peers' wire version is 10. Speed was not measured.
+
+**The attack.** That trust was a step back, and [has been withdrawn](600-empty-folders-let-an-old-disk-serve.md): with two disks lost the other three need an operator again.
+The same entry lists what else was tried.

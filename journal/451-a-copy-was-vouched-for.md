@@ -14,3 +14,5 @@ A boot id is no help, since an honest reboot changes it too. Nor are network add
 **Tests.** `sim.TestTheOriginalOfACopyThatWasVouchedFor`, `disk.TestAFolderKeepsItsHomeAndACopyHasAnother` and `server.TestACopiedFolderCannotBeVouchedFor`. The planted bug is in `starting.patch`.
 
 **The cost.** If a bare majority is left and one of them has been moved, the other two must be started, on empty folders if need be. Eight bytes at the end of the label, which earlier builds take for damage.
+
+**The attack.** A renamed folder keeps its home. Once two empty folders no longer let the rest serve, a moved folder had no way on, so `vouch` [now accepts it beside them](600-empty-folders-let-an-old-disk-serve.md).

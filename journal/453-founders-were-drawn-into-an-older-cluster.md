@@ -10,3 +10,5 @@ bears it or has no folder, when no other cluster can be founded there, or until 
 **Tests.** `sim.TestFoundersMeetAnOlderClusterThatNeverKnewTheirIDs`, which now has the default flags and requires the new cluster to serve, and `TestLateFoundersJoinAMinorityOnAnOperatorsWord`. The planted bug is in `identity.patch`.
 
 **The cost.** A late founder beside a minority does not catch up while it waits.
+
+**The attack.** Late founders beside two empty folders [now need an operator's word](600-empty-folders-let-an-old-disk-serve.md), as any bare majority with an unverified disk does.

@@ -334,3 +334,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 530: [The credit multiplied a slow spell](530-the-credit-multiplied-a-slow-spell.md)
 - 531: [A spoiled baseline passed](531-a-spoiled-baseline-passed.md)
 - 532: [A coordinator that was slow for everything stayed](532-a-coordinator-that-was-slow-for-everything.md)
+- 600: [Empty folders let an old disk serve](600-empty-folders-let-an-old-disk-serve.md)
+- 601: [A running replica wrote into a restored folder](601-a-running-replica-wrote-into-a-restored-folder.md)
+- 602: [A lone replica gave its memory up](602-a-lone-replica-gave-its-memory-up.md)

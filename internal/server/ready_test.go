@@ -116,6 +116,9 @@ func TestACopiedFolderCannotBeVouchedFor(t *testing.T) {
 	}
 	must(t, os.RemoveAll(lost.Dir))
 	must(t, lost.Start())
+	for _, p := range []*local.Process{moved, other} {
+		eventually(t, p.Name+" accepts the word", func() bool { return exec.Command(p.Binary, "vouch", p.HTTP).Run() == nil })
+	}
 	must(t, moved.WaitReady(localtest.Context(t)))
 }
 

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
@@ -96,6 +97,21 @@ func TestALoneReplicaRepairsAnyFileThatIsCutShort(t *testing.T) {
 		})
 		requireLastLine(t, s, `GET key-7 via 0: "2"`)
 	}
+}
+
+func TestALoneReplicaIsKilledBeforeItMissesAFile(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A lone replica can stop for damage that its memory could repair.", func() error {
+		s := newStory(plainShape(1))
+		s.setScene()
+		if s.do("repeat 100 via 0 TH.ADD key-# 1", "checkpoint 0", "wait 50ms"); s.err != nil {
+			t.Fatal(s.err)
+		}
+		s.machines[0].spoiled = true
+		must(0, s.machines[0].disk.Remove("state-segments"))
+		s.do("kill 0", "start 0", "until ready 0")
+		return s.err
+	})
 }
 
 // The state's own scrub is not due, so no cut frees the log by chance.

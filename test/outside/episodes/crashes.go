@@ -72,14 +72,18 @@ func rebootAllAndVouch(s *Stage) {
 	w := s.witness(replicas, 1)
 	s.Reboot(replicas...)
 	s.Start(s.r[:3]...)
-	for _, id := range s.r[:3] {
+	s.vouch(s.r[:3])
+	s.mustServe(37, s.aWhile(), s.r[:3]...)
+	w.mustSurvive()
+}
+
+func (s *Stage) vouch(ids []int) {
+	for _, id := range ids {
 		cluster.Eventually(s.Patience, func() bool {
 			_, err := s.Tool("vouch", s.HTTP(id).Address)
 			return err == nil || s.isReady(id)
 		})
 	}
-	s.mustServe(37, s.aWhile(), s.r[:3]...)
-	w.mustSurvive()
 }
 
 // longAbsence outlasts the history that the others keep. One of those then fails during the catch-up.

@@ -109,6 +109,11 @@ func (f forgetting) play(s *Stage) {
 	s.Start(ignorant...)
 	w.question(4*time.Second, ignorant...)
 	s.mend()
+	if len(f.forgetful) == 2 { // only a bare majority is left with sound disks, so the runbook asks for an operator
+		s.Start(everybody...)
+		w.question(4*time.Second, replicas...)
+		s.vouch(slices.Concat(s.r[:1], s.r[3:]))
+	}
 	w.mustSurvive()
 }
 
