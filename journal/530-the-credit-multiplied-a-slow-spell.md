@@ -24,7 +24,11 @@ Real processes at 300,000 commands a second, with every sync slowed by 8 ms for 
 
 A write to the log takes about 17 ms there, and a command needs several in a row.
 
-**The tests.** `admit.TestASlowerClusterIsNotMadeSlowerStill` and `sim.TestAFailoverOnSlowDisksLeavesNoBacklog`. Without the mend, under half of the latter's commands are in time.
+**The mend's own bugs.** Where the cluster had really lost capacity, the allowance became a queue: in the model a light user waited 570 ms, where it had waited 176. And
+beside callers that wait for their answers, that queue became the baseline, and the light user stayed at 63 ms for good. So the allowance now goes by one and a half times the present
+rate, and the baseline does not rise while it is in use.
 
-**The cost.** While the cluster is slow, up to 220 ms of commands can be inside it, where they can be neither refused nor overtaken. If it has really lost
-capacity, a light user then waits with the others until a backlog has stood and the allowance has faded, which takes seconds. Real storms and the peak were not measured again.
+**The tests.** `admit.TestASlowerClusterIsNotMadeSlowerStill`, `TestCreditForASlowerClusterDoesNotBecomeAQueue` and `sim.TestAFailoverOnSlowDisksLeavesNoBacklog`. Without the mend, under half of the last one's commands are in time.
+
+**The cost.** In those two cases the light user still waits up to 304 ms, and at 63 ms for seven seconds. A slow spell of over six seconds has one short backlog, when the allowance has faded.
+Real storms and the peak were not measured again.

@@ -485,3 +485,22 @@ func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 		}
 	}
 }
+
+// The cluster had lost capacity, so the longer round trips were a queue after all.
+func TestCreditForASlowerClusterDoesNotBecomeAQueue(t *testing.T) {
+	t.Parallel()
+	beside := func(heavy *group, conns int, from, to time.Duration) *group {
+		m := newModel(t)
+		m.speed, m.pipeline = during(from, to, 0.3, 1), 8192
+		m.add(conns, heavy)
+		light := m.add(8, &group{user: "light", rate: steady(capacity / 20)})
+		m.run(10 * second)
+		return light
+	}
+	if light := beside(&group{rate: steady(0.7 * capacity)}, 64, 2*second, 3*second); slices.Max(light.longest[:]) > 400*ms {
+		t.Errorf("beside a steady load, another user waited %v", light.longest[20:40])
+	}
+	if light := beside(&group{depth: 100}, 12, 100*ms, 300*ms); sum(&light.missed, 9*second, 10*second) > 0 {
+		t.Errorf("beside callers that wait, another user stayed late: %v", light.missed[:100])
+	}
+}
