@@ -6,8 +6,8 @@
 
 **The mend.** A user is overloaded as soon as a gateway's backlog of 500 misses the default deadline. Any other verdict needs an excess of 40 ms of work. A verdict lasts half a second, so that a storm that needs three still ends in time.
 
-That was not enough: such storms still settled at 26 to 85% in time. A verdict could itself hold the rate under the usual load, in two ways. The tight credit allowed half the usual rate, and of input that came in bunches only the last 3 ms were kept. So in an overload the credit now allows for the whole usual rate, and the short wait grows with the bunches while the cluster is underused. Ignoring the first 60 ms after a verdict, which are the echo of its refusals, lost: hurried callers fell under 80% of the capacity.
+**Still open.** Three of five such storms still settled at 26 to 85% in time. We suspect that a verdict holds the rate under the usual load, but have not shown it. Two tries lost. Ignoring the first 60 ms after a verdict took hurried callers under 80% of the capacity in the models. More credit in an overload, with a longer wait while the cluster is underused, did no better in [real storms](515-twenty-storms.md#the-runs).
 
-**The tests.** `admit.TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn`, `TestASteadyLoadThatComesInBunchesIsNoStorm`, `TestAnOverloadThatLeavesTheClusterIdleSparesBunchesOfInput`, `TestAnOverloadsCreditAllowsForTheUsualRate`, and the `gateways` storms of [`make storms`](515-twenty-storms.md).
+**The tests.** `admit.TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn`, `TestASteadyLoadThatComesInBunchesIsNoStorm`, and the `gateways` storms of [`make storms`](515-twenty-storms.md).
 
 **The cost.** From a second into a stall, the commands of a user with such a gateway are refused at once, though the stall might have ended within their deadline. While a storm lasts, callers that give up after 20 ms lose more answers between its verdicts. The models' limits for that still hold; real goodput was not measured.

@@ -14,8 +14,12 @@ All try twice more, at once. The causes are a `stall` of all three replicas for 
 
 ## The runs
 
-These were on a calm machine with 32 cores, and folders in memory.
+These were on a machine with 32 cores that ran nothing else, with folders in memory, two storms at a time, and a build without the profile. **The goal of 20 in 20 is not met.** Results near the capacity differ much from run to run, and a start that was not calm was played again at four fifths of its load.
 
 The first had the mends of entries 510 to 512 in draft, and **9 of 20** ended: 3 of 5 `crowd`, 1 of 5 `gateways`, 4 of 4 `redis`, 0 of 4 `http`, and 1 of 2 `grpc`. The callers were themselves over a second late in two that lasted.
 
-In the second, with entry 513 and the first half of 514, **12 of 20** ended: 5 of 5 `crowd`, 2 of 5 `gateways`, 4 of 4 `redis`, 0 of 4 `http`, and 1 of 2 `grpc`.
+In the second, which had the rules of entries 510 to 514 as they are now, **12 of 20** ended: 5 of 5 `crowd`, 2 of 5 `gateways`, 4 of 4 `redis`, 0 of 4 `http`, and 1 of 2 `grpc`.
+
+In a third, with two further changes and a busier host beneath, **10 of 20** ended: 3 of 5 `crowd`, 3 of 5 `gateways`, 2 of 4 `redis`, 0 of 4 `http`, and 2 of 2 `grpc`. One change closed waiting HTTP connections (entry 510), and the other loosened an overload (entry 514).
+
+Eight storms were then played at fixed rates, each with and without the second change and HTTP's wait for the poller. Nine of those sixteen starts were not calm. With them 0 of 3 ended, and without them 2 of 4; both `redis` and both `http` storms lasted. So both changes were taken out again. The wait for the poller stays, since the one HTTP storm did better with it.

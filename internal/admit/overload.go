@@ -15,9 +15,6 @@ const (
 	verdictLasts = 500 * time.Millisecond
 	// leastExcess is in time at the best rate. It is more than a busy thread's bunches come to.
 	leastExcess = 40 * time.Millisecond
-	// While refusals leave the cluster under busyRate of its best, the slack grows by slackStep
-	// in an interval, up to twice the length of a bunch of input, and to leastExcess.
-	busyRate, slackStep = 0.9, 4 * time.Millisecond
 	// renewalSteps take the place of steadyIntervals right after an overload. Each
 	// costs hurried callers 2% of their answers, and one alone could be a clump.
 	renewalSteps = 2
@@ -41,8 +38,6 @@ const (
 type demand struct {
 	overloaded bool
 	until      time.Duration
-	// slack is added to the short wait of callers that name no deadline.
-	slack time.Duration
 	// outlasted means that the verdict counts from the end of this interval.
 	outlasted bool
 
@@ -96,8 +91,7 @@ func judgeUsers(users []*user, w *interval, best float64, clump int) (overloaded
 			d.observe(w, arrived-share, best, clump)
 		}
 		if d.overloaded {
-			d.adjustSlack(w.rate() < busyRate*best)
-			u.calmFor.Store(int64(d.slack)) // so its front end spares input that came within that time
+			u.calmFor.Store(0)
 		} else {
 			u.calmFor.Add(int64(w.ended - w.began))
 		}
@@ -147,16 +141,6 @@ func (d *demand) observe(w *interval, beyond, best float64, clump int) {
 	// A batch that is slow to be read counts twice, by measureArrivals.
 	if d.steps >= steadyIntervals && d.excess > 2*d.opened || d.steps >= openingSteps {
 		d.overloaded, d.until = true, w.ended+verdictLasts
-	}
-}
-
-// adjustSlack keeps a verdict from feeding itself. A busy thread reads in bunches that are longer than the short
-// wait. It would refuse much of each and then leave the cluster idle, and the retries would bring the next verdict.
-func (d *demand) adjustSlack(underused bool) {
-	if underused {
-		d.slack = min(d.slack+slackStep, 2*d.unread, leastExcess)
-	} else {
-		d.slack = max(d.slack-slackStep/2, 0)
 	}
 }
 

@@ -443,31 +443,6 @@ func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
 	}
 }
 
-// Reads of 15 ms each would otherwise be refused for four fifths, however idle the cluster.
-func TestAnOverloadThatLeavesTheClusterIdleSparesBunchesOfInput(t *testing.T) {
-	const bunch = 15 * ms
-	for served, wantSpared := range map[int]bool{capacity / 4: true, capacity: false} {
-		u := &user{demand: demand{overloaded: true, until: time.Hour, unread: bunch}}
-		var s Source
-		s.calmFor.Store(&u.calmFor)
-		for range 10 {
-			u.demand.ask(&s, 1, 1, submit.Terms{Spread: bunch})
-			judgeUsers([]*user{u}, &interval{ended: second, answered: served}, capacity, 128)
-		}
-		if spared := !s.Overloaded(bunch); spared != wantSpared {
-			t.Errorf("at %d a second, spared is %t", served, spared)
-		}
-	}
-}
-
-func TestAnOverloadsCreditAllowsForTheUsualRate(t *testing.T) {
-	const trip = 2 * tightTrip
-	c := credit{standing: standingIntervals, usual: capacity, rate: capacity / 4}
-	if c.grant(&interval{ended: second, answered: capacity / 4, trips: trip, timed: 1, overloaded: true}); c.limit < inTrip(capacity, trip) {
-		t.Errorf("%d may be in flight", c.limit)
-	}
-}
-
 // Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
 func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
 	t.Parallel()
