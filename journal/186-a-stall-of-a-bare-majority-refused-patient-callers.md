@@ -11,4 +11,4 @@
 **The cost.** A caller straight at a replica that has really been cut off hears so up to a second later, or at its own deadline, and so moves to another replica later. An edge does not wait for that, since it soon sends a copy to another replica.
 
 **The attack.** Somebody else froze, cut off and restarted one of a bare majority of 3, 5 and 7, under reads, writes, scripts, ids, `WATCH` and HTTP, at a replica and at an edge.
-None was refused before its deadline. `DBSIZE` and its like have none, and an edge with no ready replica refuses them at once.
+None was refused before its deadline. `DBSIZE` and its like have none, and an edge with no ready replica refused them at once: see [643](643-a-count-did-not-wait-for-a-replica.md).

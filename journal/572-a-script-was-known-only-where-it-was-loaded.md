@@ -5,7 +5,7 @@ goes to another process, so calls failed, and many callers let traffic through a
 
 **The cause.** Each process had its own scripts.
 
-**The mend.** `SCRIPT LOAD` tells the replicas before it answers, and an edge asks a replica for a script that it lacks (`script/library.go`).
+**The mend.** `SCRIPT LOAD` tells the replicas before it answers, and an edge asks a replica for a script that it lacks (`script/library`).
 `SCRIPT FLUSH` follows the same way, or the edge would fetch again what it had forgotten. Scripts are still no part of the state, so
 they take none of a tenant's room and need no majority. A replica that restarts has none, as with Redis.
 

@@ -337,3 +337,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 600: [Empty folders let an old disk serve](600-empty-folders-let-an-old-disk-serve.md)
 - 601: [A running replica wrote into a restored folder](601-a-running-replica-wrote-into-a-restored-folder.md)
 - 602: [A lone replica gave its memory up](602-a-lone-replica-gave-its-memory-up.md)
+- 640: [An edge's users pushed out each other's scripts](640-an-edges-users-pushed-out-each-others-scripts.md)
+- 641: [A flood of questions about scripts got scans refused](641-a-flood-about-scripts-got-scans-refused.md)
+- 642: [Each call of a missing script took a round trip](642-each-miss-took-a-round-trip.md)
+- 643: [A count did not wait for a replica](643-a-count-did-not-wait-for-a-replica.md)

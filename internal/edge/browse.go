@@ -15,6 +15,8 @@ import (
 
 var errNoReplica = errors.New("no replica is ready")
 
+type question func(context.Context, *upstream.Client) page
+
 // page is what a replica answers to any of the questions here.
 type page struct {
 	number uint64
@@ -53,14 +55,14 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 // SpreadScript tells one replica, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	news.Source = bytes.Clone(news.Source)
-	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
+	e.askReplicas(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
 }
 
 // FetchScript asks one replica for the script that has a hash.
-func (e *Edge) FetchScript(ctx context.Context, hash []byte) (source []byte, ok bool) {
+func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (source []byte, ok bool) {
 	hash = bytes.Clone(hash)
-	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
-		p.items, p.err = c.FindScript(ctx, hash)
+	p := e.askReplicas(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+		p.items, p.err = c.FindScript(ctx, user, hash)
 		return p
 	})
 	if len(p.items) == 0 {
@@ -69,9 +71,24 @@ func (e *Edge) FetchScript(ctx context.Context, hash []byte) (source []byte, ok 
 	return p.items[0], true
 }
 
-// browse asks one replica after another, whenever one fails or is slow, and returns the first
+// browse waits out a time in which no replica is ready, for as long as a command would.
+func (e *Edge) browse(ctx context.Context, ask question) page {
+	for began := time.Now(); ; {
+		p := e.askReplicas(ctx, ask)
+		if p.err != errNoReplica || time.Since(began) >= timeouts.DefaultDeadline {
+			return p
+		}
+		select {
+		case <-time.After(timeouts.BrowseHedge):
+		case <-ctx.Done():
+			return p
+		}
+	}
+}
+
+// askReplicas asks one replica after another, whenever one fails or is slow, and returns the first
 // answer. These questions do no harm twice, and a cursor is good on any replica.
-func (e *Edge) browse(ctx context.Context, ask func(context.Context, *upstream.Client) page) page {
+func (e *Edge) askReplicas(ctx context.Context, ask question) page {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	left := e.browsable()

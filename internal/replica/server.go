@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -16,12 +17,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/clock/sleep"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/peer"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
+	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
@@ -101,7 +104,9 @@ type Server struct {
 	env      *realEnv
 	mailbox  *mailbox
 	decoders sync.Pool
-	scripts  *scriptExchange
+	scripts  *library.Exchange
+	// takeScript is Config.HearScript.
+	takeScript func(submit.ScriptNews)
 	// transport is env's, for hearPeer, which may run before env is set.
 	transport atomic.Pointer[peer.Transport]
 
@@ -127,7 +132,8 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
-	s.browsing, s.scripts = make(chan struct{}, 1), newScriptExchange(c)
+	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(len(c.Peers))
+	s.takeScript = c.HearScript
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
 	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
 		return nil, err
@@ -243,6 +249,17 @@ func (s *Server) hearPeer(from int, data []byte) {
 		return
 	}
 	s.mailbox.postFrame(from, frame)
+}
+
+// SpreadScript returns once the peers have the news, but for those that are down or whose links are busy.
+func (s *Server) SpreadScript(ctx context.Context, news submit.ScriptNews) {
+	s.scripts.Tell(ctx, news.User, func(to int, number uint64) bool {
+		if to == s.settings.Protocol.ID || s.env.BulkBytes(to) > command.MaxCommandBytes {
+			return false
+		}
+		s.env.Send(to, s.scriptFrame(scriptMessage{number: number, news: news}), true)
+		return true
+	})
 }
 
 func (s *Server) run() {

@@ -13,6 +13,8 @@ const (
 	cacheBytes = 2 << 20
 	// cachedBytes is what a script takes in the cache besides its source.
 	cachedBytes = 200
+	// shelfBytes is what a user takes. An edge may name any number of them.
+	shelfBytes = 1 << 10
 )
 
 // Hash is a script's name: the SHA-1 of its source.
@@ -45,6 +47,7 @@ type Cache struct {
 
 // shelf is one user's scripts.
 type shelf struct {
+	user   string
 	byHash map[Hash]*list.Element
 	recent list.List // of cached, the most recently used first
 	bytes  int
@@ -96,8 +99,8 @@ func (c *Cache) keep(user string, script cached) {
 	}
 	own := c.shelves[user]
 	if own == nil {
-		own = &shelf{byHash: map[Hash]*list.Element{}}
-		c.shelves[user] = own
+		own = &shelf{user: user, byHash: map[Hash]*list.Element{}}
+		c.shelves[user], c.bytes = own, c.bytes+shelfBytes
 	}
 	own.byHash[script.hash] = own.recent.PushFront(script)
 	own.bytes, c.bytes = own.bytes+script.bytes(), c.bytes+script.bytes()
@@ -111,6 +114,10 @@ func (c *Cache) keep(user string, script cached) {
 		oldest := largest.recent.Remove(largest.recent.Back()).(cached)
 		delete(largest.byHash, oldest.hash)
 		largest.bytes, c.bytes = largest.bytes-oldest.bytes(), c.bytes-oldest.bytes()
+		if largest.bytes == 0 {
+			delete(c.shelves, largest.user)
+			c.bytes -= shelfBytes
+		}
 	}
 }
 

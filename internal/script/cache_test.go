@@ -23,3 +23,14 @@ func TestOneUserCannotPushOutAnothersScripts(t *testing.T) {
 		t.Errorf("the cache holds %d bytes", c.bytes)
 	}
 }
+
+// An edge may name any number of users.
+func TestACrowdOfUsersStaysInsideTheCache(t *testing.T) {
+	var c Cache
+	for i := range 5000 {
+		c.Add(fmt.Sprint(i), []byte("return 1"))
+	}
+	if len(c.shelves)*shelfBytes > cacheBytes {
+		t.Errorf("the cache has %d shelves", len(c.shelves))
+	}
+}

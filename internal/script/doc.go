@@ -18,5 +18,5 @@
 //   - program.go: what a call carries, and how a front end makes one.
 //   - runner.go, waiting.go: which calls run when, and what becomes of their commits.
 //   - worker.go: one run of one command. keyspace.go: what it may do to its keys.
-//   - cache.go: the scripts that a front end knows by their hashes. library.go: those of other processes.
+//   - cache.go: the scripts that a front end knows by their hashes. Package library adds those of other processes.
 package script

@@ -19,10 +19,12 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/edge"
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
 // limiter returns the caller's place among those admitted, or 0.
@@ -350,5 +352,28 @@ func TestAScriptThatIsLoadedAnywhereIsKnownEverywhere(t *testing.T) {
 	eventually(t, "an edge does not fetch again what it was told to forget", func() bool {
 		must(t, clients[0].ScriptFlush(ctx).Err())
 		return slices.Equal(clients[0].ScriptExists(ctx, hash).Val(), []bool{false})
+	})
+}
+
+// The second route is a native client's, which claims to send for its victim.
+func TestOneUserOfAnEdgeCannotPushOutAnothersScripts(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTenancy(t, "light", "heavy"), t.Context()
+	impostor, err := edge.New(edge.Config{Replicas: c.Addrs(), Credentials: func() (string, string, error) { return "heavy", tenantSecret, nil }})
+	must(t, err)
+	defer impostor.Close()
+	eventually(t, "the impostor is connected", func() bool { _, err := impostor.Keys(ctx); return err == nil })
+
+	loader, caller, heavy := c.connectAs("light", c.Edges[0], 0), c.connectAs("light", c.Edges[1], 0), c.connectAs("heavy", c.Edges[0], 0)
+	round := 0
+	eventually(t, "a script outlasts the other user's", func() bool { // on a busy machine, it may not have been spread
+		round++
+		hash := loader.ScriptLoad(ctx, fmt.Sprint("return ", round)).Val()
+		for i := range 40 {
+			filler := fmt.Sprintf("return %d, %d -- %s", round, i, strings.Repeat("long ", 12_000))
+			heavy.ScriptLoad(ctx, filler)
+			impostor.SpreadScript(ctx, submit.ScriptNews{User: "light", Source: []byte(filler + "too")})
+		}
+		return caller.EvalSha(ctx, hash, nil).Err() == nil
 	})
 }

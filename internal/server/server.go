@@ -29,7 +29,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
-	"github.com/tallyhouse/tallyhouse/internal/script"
+	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -82,7 +82,7 @@ type node struct {
 	loop               *poll.Loop
 	resp               *resp.Server
 	native             *native.Server
-	scripts            script.Library
+	scripts            library.Library
 	http               *http.Server
 	metrics            *prometheus.Registry
 	metricsFor         func(*auth.User) prometheus.Gatherer // nil without gRPC

@@ -44,17 +44,17 @@ func (c *Client) Keys(ctx context.Context) (int64, error) {
 	return int64(answer.number), answer.err
 }
 
-// Announce has the server load a script, or forget them all, for the user that the client logged in as.
+// Announce has the server load a script, or forget them all.
 func (c *Client) Announce(ctx context.Context, news submit.ScriptNews) error {
 	if news.Flush {
 		return c.ask(ctx, frame.FlushScripts, nil).err
 	}
-	return c.ask(ctx, frame.LoadScript, news.Source).err
+	return c.ask(ctx, frame.LoadScript, news.Source, uint64(command.OwnerOf(news.User))).err
 }
 
 // FindScript returns the source that has a hash, or none.
-func (c *Client) FindScript(ctx context.Context, hash []byte) (sources [][]byte, err error) {
-	_, sources, err = c.ask(ctx, frame.FindScript, hash).page()
+func (c *Client) FindScript(ctx context.Context, user string, hash []byte) (sources [][]byte, err error) {
+	_, sources, err = c.ask(ctx, frame.FindScript, hash, uint64(command.OwnerOf(user))).page()
 	return sources, err
 }
 

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
@@ -12,8 +13,12 @@ import (
 
 // tendScripts loads, finds or flushes them in the background. That takes the place and the room of a scan.
 func (c *serverConn) tendScripts(k frame.Kind) error {
-	var id uint64
-	if err := c.in.numbers(&id); err != nil {
+	var id, owner uint64
+	arguments := []*uint64{&id}
+	if k != frame.FlushScripts {
+		arguments = append(arguments, &owner)
+	}
+	if err := c.in.numbers(arguments...); err != nil {
 		return err
 	}
 	if c.in.left > command.MaxCommandBytes || c.Scripts == nil {
@@ -35,14 +40,22 @@ func (c *serverConn) tendScripts(k frame.Kind) error {
 			return err
 		}
 	}
-	c.background.Go(func() { c.answerScan(id, room, c.useScripts(k, payload)) })
+	c.background.Go(func() { c.answerScan(id, room, c.useScripts(k, c.keeperFor(command.Owner(owner)), payload)) })
 	return nil
 }
 
-func (c *serverConn) useScripts(k frame.Kind, payload []byte) (answer browsed) {
+// keeperFor names whose room and turns a script takes: the claimed owner's, if the user may act for it.
+func (c *serverConn) keeperFor(claimed command.Owner) string {
+	if owner := c.user.ActFor(claimed).Payer(); owner != command.OwnerOf(c.user.Name()) {
+		return fmt.Sprint("owner ", uint64(owner))
+	}
+	return c.user.Name()
+}
+
+func (c *serverConn) useScripts(k frame.Kind, user string, payload []byte) (answer browsed) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeouts.AskAboutScript)
 	defer cancel()
-	switch user := c.user.Name(); k {
+	switch k {
 	case frame.FindScript:
 		if source, ok := c.Scripts.Find(ctx, user, payload); ok {
 			answer.keys = answer.keys.Append(0, source)
@@ -51,6 +64,7 @@ func (c *serverConn) useScripts(k frame.Kind, payload []byte) (answer browsed) {
 		c.Scripts.Announce(ctx, submit.ScriptNews{User: user, Source: payload})
 	case frame.FlushScripts:
 		if answer.err = c.user.AllowEverywhere("script|flush"); answer.err == nil {
+			c.Audit.Admin(c.caller(), "script flush", "")
 			c.Scripts.Announce(ctx, submit.ScriptNews{User: user, Flush: true})
 		}
 	}

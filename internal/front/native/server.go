@@ -114,8 +114,12 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 
 func (c *serverConn) auditDenial(err error) {
 	if denied, ok := errors.AsType[*auth.Denied](err); ok {
-		c.Audit.Denied(audit.Caller{FrontEnd: "native", From: audit.AddrOf(c.out.Conn.RemoteAddr()), User: c.user.Name()}, denied.Reason)
+		c.Audit.Denied(c.caller(), denied.Reason)
 	}
+}
+
+func (c *serverConn) caller() audit.Caller {
+	return audit.Caller{FrontEnd: "native", From: audit.AddrOf(c.out.Conn.RemoteAddr()), User: c.user.Name()}
 }
 
 // takeTurns is for pings and refusals, which cost more than their bytes suggest.

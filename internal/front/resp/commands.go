@@ -85,7 +85,7 @@ func init() {
 	const evalSyntax = " numkeys [key ...] [arg ...]"
 	commands = append(commands,
 		called("eval", -3, 0, eval(false, false), "script"+evalSyntax, "Runs a Lua script on the keys that it declares."),
-		called("evalsha", -3, 0, eval(true, false), "sha1"+evalSyntax, "Runs a script that this process has been sent."),
+		called("evalsha", -3, 0, eval(true, false), "sha1"+evalSyntax, "Runs a script that has been loaded."),
 		called("eval_ro", -3, readOnly, eval(false, true), "script"+evalSyntax, "Runs a script that only reads."),
 		called("evalsha_ro", -3, readOnly, eval(true, true), "sha1"+evalSyntax, "Runs a known script that only reads."),
 		answered("script", -2, 0, (*conn).script, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that can be called by their hashes."),

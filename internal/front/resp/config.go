@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
-	"github.com/tallyhouse/tallyhouse/internal/script"
+	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
@@ -24,7 +24,7 @@ type Config struct {
 	// Browsing has the turns at the Browser, for a process in which Native takes them too.
 	Browsing *share.Turns
 	// Scripts is for a process that shares them with others.
-	Scripts *script.Library
+	Scripts *library.Library
 	// Loop serves the connections. Without one, each has goroutines of its own.
 	Loop *poll.Loop
 	// Users is nil if no credentials are asked for.

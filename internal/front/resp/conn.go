@@ -52,14 +52,17 @@ type conn struct {
 	activity  activity
 
 	// Only the reader changes these.
-	in          []byte // read and not yet run
-	admission   admission
-	usage       *usage.Sheet // as of the last read
-	args        [][]byte
-	translator  syntax.Translator
-	reply       output // of the command being answered on the spot
-	database    int
-	calls       script.Builder
+	in         []byte // read and not yet run
+	admission  admission
+	usage      *usage.Sheet // as of the last read
+	args       [][]byte
+	translator syntax.Translator
+	reply      output // of the command being answered on the spot
+	database   int
+	calls      script.Builder
+	// missing has the scripts that no replica has given since the input was read. All of that input
+	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
+	missing     []script.Hash
 	transaction transaction
 	watched     watched
 	user        *auth.User

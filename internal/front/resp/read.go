@@ -165,6 +165,7 @@ func (c *conn) runFrames(input []byte) []byte {
 			c.awaitStrangersTurn()
 		}
 	}
+	c.missing = nil
 	c.server.count.commands.Add(uint64(commands))
 	return input
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/script"
@@ -17,6 +18,9 @@ import (
 //lint:file-ignore ST1005 The texts are Redis's, full stops included.
 
 var errNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
+
+// mostMissed bounds the scripts that a connection remembers as missing, and that one SCRIPT EXISTS asks for in vain.
+const mostMissed = 16
 
 // builder returns what makes this connection's calls.
 func (c *conn) builder() *script.Builder {
@@ -72,10 +76,16 @@ func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
 	if source, ok = c.server.scripts.Get(c.user.Name(), h); ok || c.server.scripts.Fetch == nil {
 		return source, ok
 	}
+	if slices.Contains(c.missing, h) {
+		return nil, false
+	}
 	_ = c.aside(c.server.loading, func() error { // without a turn, the script is as good as missing
 		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
 		return nil
 	})
+	if !ok && len(c.missing) < mostMissed {
+		c.missing = append(c.missing, h)
+	}
 	return source, ok
 }
 
@@ -96,7 +106,6 @@ func (c *conn) announce(news submit.ScriptNews) {
 
 // scriptsExist asks the replicas for only so many that are missing here, since others wait for the turn.
 func (c *conn) scriptsExist(hashes [][]byte) error {
-	const mostMissed = 16
 	found := make([]int64, len(hashes))
 	c.useScripts(func(ctx context.Context, user string) {
 		missed := 0

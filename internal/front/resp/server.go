@@ -17,7 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
-	"github.com/tallyhouse/tallyhouse/internal/script"
+	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -55,7 +55,7 @@ type Server struct {
 	entering  chan struct{}
 	newcomers admit.Newcomers
 
-	scripts *script.Library
+	scripts *library.Library
 	count   counters
 }
 
@@ -79,7 +79,7 @@ func NewServer(config Config) *Server {
 	}
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
-	s.scripts = cmp.Or(config.Scripts, new(script.Library))
+	s.scripts = cmp.Or(config.Scripts, new(library.Library))
 	s.entering = make(chan struct{}, enteringForEachThread*runtime.GOMAXPROCS(0))
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()

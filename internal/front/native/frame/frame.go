@@ -18,13 +18,14 @@
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
 //	holds     the same
-//	load      id, a script                 browsed   id, 0
-//	find      id, a script's hash          browsed   id, 0, a pack with the script or nothing
+//	load      id, an owner, a script       browsed   id, 0
+//	find      id, an owner, a hash         browsed   id, 0, a pack with the script or nothing
 //	flush     id                           browsed   id, 0
 //	                                       failed    id, text
 //	                                       goodbye   text
 //
 // An edge names the owner for whom it sends some reads, since a read has no session that would tell.
+// It does so for scripts too, so that its users do not push out each other's.
 // A pong's room is how many bytes of commands the connection may have unanswered.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
@@ -74,9 +75,11 @@ const (
 	ListIDs
 	ListHolds
 	CommandsFor
+	_ // two that are not in use
+	_
+	FlushScripts
 	LoadScript
 	FindScript
-	FlushScripts
 )
 
 const (

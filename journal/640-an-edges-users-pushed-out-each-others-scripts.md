@@ -1,0 +1,14 @@
+# 640. An edge's users pushed out each other's scripts
+
+**How it showed.** Found by attacking the mend of [572](572-a-script-was-known-only-where-it-was-loaded.md). A reader loaded 50 long scripts through an edge.
+Another user's only script, which had been loaded through that edge too, then got `NOSCRIPT` at every replica.
+
+**The cause.** The replicas kept all that an edge passed on as the scripts of the edge's own user.
+
+**The mend.** The frames name the user, and a replica believes that as far as it does for reads. An edge that it trusts can name any number,
+so each user now counts against the cache's room too. A flush by a native frame is now in the audit log.
+
+**The tests.** `server.TestOneUserOfAnEdgeCannotPushOutAnothersScripts` and `script.TestACrowdOfUsersStaysInsideTheCache`, with planted bugs in `library.patch`.
+
+**The cost.** Two native frames have new numbers, so a process of the build before ends the connection on which it gets one.
+Users for whom an edge may not act still share its room at the replicas. They lose no more than a `NOSCRIPT`.

@@ -1,0 +1,11 @@
+# 643. A count did not wait for a replica
+
+**How it showed.** In the attack on [186](186-a-stall-of-a-bare-majority-refused-patient-callers.md). During a short stall, commands through an edge waited, but `DBSIZE`, `SCAN` and `TH.LIST` got `TRYAGAIN` at once.
+
+**The cause.** They asked the replicas that were ready at that moment, and gave up if there was none.
+
+**The mend.** They look again every 50 ms, for the second that a command would wait.
+
+**The test.** `edge.TestBrowsingWaitsForAReplicaAsLongAsACommandWould`, with a planted bug in `library.patch`.
+
+**The cost.** In an outage each is refused a second later, and they take turns, so a crowd of them waits up to five.
