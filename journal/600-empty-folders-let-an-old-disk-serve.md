@@ -13,6 +13,6 @@ So no start serves where either rule waited. `vouch` accepts a moved folder once
 the survivors to wait beside empty disks, and its operator vouches only when a whole minority is lost. The planted bugs are in `starting.patch`.
 
 **Tests that changed.** Those that asked for service beside a whole minority of empty disks now ask for none, and then vouch: the story `cold-start-with-bad-disks`, two tests of founders, both tests of a copy that
-is vouched for, the scenario "crash everything, then two return empty", and the episode `two-old-disks`. `TestReachedByHoldsWhicheverUnverifiedClaimIsFalse` is back.
+is vouched for, the scenarios "crash everything, then two return empty" and "two old disks after a power cut", and the episode `two-old-disks`. `TestReachedByHoldsWhicheverUnverifiedClaimIsFalse` is back.
 
 **The cost.** Availability. After a reboot with two of five disks lost or found old, or one of three, the rest wait for one `tallyhouse vouch`, as they did before entry 450. No format changes. Speed was not measured.

@@ -136,4 +136,11 @@ func twoOldDisks(r *round) {
 	r.now.barred |= setOf(c[0], c[1])
 	r.start(allReplicas &^ setOf(c[2]))
 	r.observeFor(max(r.Hold, time.Second))
+	// The fifth may show both to be old. The other three are then a bare majority, which needs an operator.
+	r.now.doubtful, r.now.barred = allReplicas, 0
+	r.start(setOf(c[2]))
+	r.observeFor(r.Hold)
+	vouch(r, setOf(c[2:]...))
+	r.now.doubtful = 0
+	r.observe()
 }
