@@ -40,7 +40,10 @@ func (h *Highest) Raise(f Number) {
 
 // First is the format of the first release. Lower numbers were never activated:
 // they are those of the folders of earlier builds.
-const First Number = 6
+const First Number = 7
+
+// FirstKeyed is the earliest whose hashes have secret keys. A backup from before it is given some as it is restored.
+const FirstKeyed Number = 6
 
 // Range is the formats at which a release can run.
 type Range struct{ Oldest, Newest Number }

@@ -49,7 +49,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
 	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, r.Rewind)
-	if s.former = cover.Format < format.First; s.former {
+	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
 	}
 	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
