@@ -13,7 +13,5 @@ Of the five `MSET`s one is now taken, and the tenant has 0.96 of its share.
 **The cost.** Such a command takes 250 ms, and so may the same user's other scripts at that replica. With a deadline of under 350 ms it gets `TRYAGAIN`. A beacon grows by about 20 bytes
 for each bid, and a build without bids refuses such a beacon as malformed. Speed was not measured.
 
-**Why a share can still be passed.** Bids do not help a command that is held up. Its replica may be cut off just after it has proposed, and nobody can tell that from a replica that
-has died. Either the others keep room for it without end, and a tenant loses part of its share whenever a replica is down. Or they use that room, and the command lands on top.
-The state machine cannot refuse it then: what a tenant uses includes garbage, and so differs between replicas, as their users files may. To be exact, that count would have to be replicated
-state, and all of a tenant's new keys would conflict with each other. A silent replica's bids are kept for 5 s. After that the excess can now be one large command for each replica that is cut off.
+**The attack.** Somebody else cut a replica off just after it had won a bid. The others filled the share, and its command landed on top, so the bids had made an old bug worse.
+[Entry 620](620-a-replica-that-was-cut-off-passed-a-share.md) mends that. Reading found no way for a bidder to be passed on its connection, or to run after it was refused.

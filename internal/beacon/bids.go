@@ -5,7 +5,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
@@ -16,6 +15,7 @@ func writeBids(w *wire.Writer, bids []quota.Bid) {
 		w.Uint(uint64(b.Bytes))
 		w.Fixed(uint64(b.MadeAt))
 		w.Int(b.Proposer)
+		w.Bool(b.Landed)
 	}
 }
 
@@ -24,18 +24,9 @@ func readBids(r *wire.Reader) (bids []quota.Bid) {
 	for len(r.Rest()) > 0 && r.Err() == nil {
 		bids = append(bids, quota.Bid{
 			Tenant: string(r.Bytes()), Bytes: int64(r.Below(mostBytes)), MadeAt: command.Time(r.Fixed()), Proposer: r.Below(mostProposers),
+			Landed: r.Bool(),
 		})
-		r.Require(len(bids) <= quota.MaxBids)
-	}
-	return bids
-}
-
-// AppendBids appends those of all peers, but for any that has long been silent.
-func (e *Exchange) AppendBids(bids []quota.Bid, now time.Duration) []quota.Bid {
-	for id := range e.peers {
-		if p := &e.peers[id]; now-p.heardAt < timeouts.SilentBidder {
-			bids = append(bids, p.Bids...)
-		}
+		r.Require(len(bids) <= quota.MaxBids+quota.MaxNotices)
 	}
 	return bids
 }

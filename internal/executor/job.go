@@ -30,9 +30,10 @@ type job struct {
 
 // task either applies the job's next so many commands, or does other work.
 type task struct {
-	commands int
-	stamp    command.Time
-	answer   func([]command.Reply)
+	commands   int
+	stamp      command.Time
+	perishable bool
+	answer     func([]command.Reply)
 
 	work func(*quota.Machine)
 	done func()
@@ -51,7 +52,7 @@ func (j *job) runTasks(m *quota.Machine, trace tracelog.Log) {
 			t.work(m)
 			continue
 		}
-		batch := quota.Batch{Commands: rest[:t.commands], Stamp: t.stamp}
+		batch := quota.Batch{Commands: rest[:t.commands], Stamp: t.stamp, Perishable: t.perishable}
 		if t.answer != nil {
 			batch.Reply = keep
 		}

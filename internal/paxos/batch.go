@@ -22,6 +22,9 @@ const (
 	Join
 )
 
+// perishableBit shares a byte with the kind.
+const perishableBit = 1 << 6
+
 // Batch is one position of a lane. It never changes once it is made.
 type Batch struct {
 	Lane     LaneID
@@ -30,6 +33,8 @@ type Batch struct {
 	// Stamp is the time of its commands, by the owner's clock. A Join has none, because a replica
 	// that is starting has not compared its clock with anybody's.
 	Stamp int64
+	// Perishable, like Stamp, is for the state machine: the commands are not to run if they are applied long after it.
+	Perishable bool
 	// format, if not zero, is one that a barrier puts in force. A Join's counts only if none is yet.
 	format format.Number
 	// era, if inEra, is the one in which a barrier was proposed, and the only one in which its format and stamp count.
@@ -73,6 +78,8 @@ func (b *Batch) logBytes() int { return len(b.encoded) + 128 }
 type BatchBuilder struct {
 	count    int
 	commands wire.Writer
+	// Perishable is for the batch. It is false again once that is made.
+	Perishable bool
 }
 
 // Add copies a command in. The caller keeps Len within MaxBatchCommands.
@@ -95,7 +102,11 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 	w := make(wire.Writer, 0, batchHeaderBytes+len(d.commands))
 	h.Lane.write(&w)
 	w.Uint(h.Position)
-	w.Byte(byte(h.Kind))
+	if d.Perishable {
+		w.Byte(byte(h.Kind) | perishableBit)
+	} else {
+		w.Byte(byte(h.Kind))
+	}
 	w.Fixed(uint64(h.Stamp))
 	if h.Kind == Join {
 		h.secret.Write(&w)
@@ -106,7 +117,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 		w.Uint(h.era)
 	}
 	w = append(w, d.commands...)
-	d.count, d.commands = 0, d.commands[:0]
+	*d = BatchBuilder{commands: d.commands[:0]}
 
 	// Reading it back as a peer will means that nothing is ever proposed that
 	// the other replicas would refuse.
@@ -121,7 +132,8 @@ func (b *Batch) write(w *wire.Writer) { *w = append(*w, b.encoded...) }
 func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
 	b.sum = checksum(b.encoded)
-	b.Kind, b.Stamp = BatchKind(r.Byte()), int64(r.Fixed())
+	kind := r.Byte()
+	b.Kind, b.Perishable, b.Stamp = BatchKind(kind&^perishableBit), kind&perishableBit != 0, int64(r.Fixed())
 	if b.Kind == Join {
 		b.secret = keyed.Read(r)
 	}

@@ -51,11 +51,15 @@ type Admission struct {
 
 // Claim is the room that is set aside for one batch. The zero value is empty.
 type Claim struct {
-	records Footprint
-	runs    []run
-	shares  []shareClaim
-	tenders []*Tender
+	records    Footprint
+	runs       []run
+	shares     []shareClaim
+	tenders    []*Tender
+	perishable bool
 }
+
+// Perishable reports that the batch must be proposed so, since it takes room that the others keep for it only for a while.
+func (c *Claim) Perishable() bool { return c.perishable }
 
 // Decision says what to do with a command. Without Propose or Refusal it must wait
 // until a Claim is released, unless it is Unsure.
@@ -80,6 +84,7 @@ type Decision struct {
 func (m *Machine) NewAdmission(proposers int) *Admission {
 	a := &Admission{config: m.config, proposers: int64(proposers), byOwner: map[command.Owner]Footprint{}, byPage: map[pageID]int{}}
 	a.fixed, a.shares.proposers, m.crowds.proposers = m.fixed, a.proposers, a.proposers
+	a.shares.peers = make([]peerNews, proposers)
 	a.Confine(m.config.Room())
 	return a
 }
@@ -111,6 +116,7 @@ func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
 			a.refused = needEnd
 		}
 	}
+	a.shares.now, a.shares.agreed = stamp, summary.Clock
 	a.shares.begin(&a.summary.ledger, commonRefuses, stamp)
 }
 
@@ -155,7 +161,7 @@ func (a *Admission) Release(claim *Claim) {
 		*share.inFlight -= share.bytes
 	}
 	for _, t := range claim.tenders {
-		t.landed = true
+		t.landed, a.shares.untold = true, true
 	}
 	*claim = Claim{runs: claim.runs[:0], shares: claim.shares[:0]}
 }

@@ -27,11 +27,13 @@ type Batch struct {
 	Commands []command.Command
 	Stamp    command.Time
 	Reply    func(i int, r command.Reply)
+	// Perishable commands do nothing once the agreed clock is perishSpan beyond their stamp. See unseen.go.
+	Perishable bool
 }
 
 // Apply is ApplyBatches for one.
 func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i int, r command.Reply)) {
-	m.ApplyBatches([]Batch{{cmds, stamp, reply}})
+	m.ApplyBatches([]Batch{{Commands: cmds, Stamp: stamp, Reply: reply}})
 }
 
 // ApplyBatches runs commands in order. It also reclaims what has ended, as fast as
@@ -79,7 +81,12 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 		batch := &batches[j.batch]
 		m.stamp, m.out = min(batch.Stamp, command.LatestStamp), m.out[:0]
 		m.answers, m.writes.ordered = batch.Reply != nil, j.mode == command.ModeWrite
-		if m.run(j); m.answers {
+		if batch.Perishable && m.clock > m.stamp+perishSpan {
+			m.out = append(m.out, command.TenantHurried...)
+		} else {
+			m.run(j)
+		}
+		if m.answers {
 			batch.Reply(j.index, m.out)
 		}
 	}

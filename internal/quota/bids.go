@@ -29,6 +29,8 @@ type Bid struct {
 	Bytes    int64
 	MadeAt   command.Time
 	Proposer int
+	// Landed means that its command has been applied there, and soon will be everywhere.
+	Landed bool
 }
 
 func (b *Bid) precedes(other *Bid) bool {
@@ -56,16 +58,24 @@ type ownBid struct {
 type bidding struct {
 	// tenders are oldest first.
 	tenders []*Tender
-	heard   []Bid
+	// peers is by proposer.
+	peers []peerNews
+	// untold means that a command which had a bid has landed since Bids was called.
+	untold bool
 	// inHand is that of the command being judged, if it has one.
 	inHand *Tender
 }
 
-// HearBids replaces what is known of the other proposers' bids. It keeps the slice until the next call.
-func (a *Admission) HearBids(bids []Bid) { a.shares.heard = bids }
-
 // Bids lists those that the other proposers must know of.
-func (a *Admission) Bids(now command.Time) (bids []Bid) {
+func (a *Admission) Bids(now command.Time) []Bid {
+	a.shares.untold = false
+	return a.shares.appendNotices(a.standingBids(now), now)
+}
+
+// HasLanded reports that the others should be told at once, since they count a command both as bid for and as used.
+func (a *Admission) HasLanded() bool { return a.shares.untold }
+
+func (a *Admission) standingBids(now command.Time) (bids []Bid) {
 	s := &a.shares
 	s.tenders = slices.DeleteFunc(s.tenders, func(t *Tender) bool {
 		if t.landed && t.endsAt == 0 {
@@ -75,6 +85,7 @@ func (a *Admission) Bids(now command.Time) (bids []Bid) {
 	})
 	for _, t := range s.tenders {
 		for _, b := range t.bids {
+			b.Landed = t.landed
 			bids = append(bids, b.Bid)
 		}
 	}
@@ -85,12 +96,12 @@ func (a *Admission) Bids(now command.Time) (bids []Bid) {
 // many already. The tender must be withdrawn in the end, whatever becomes of its command.
 func (a *Admission) Bid(proposer int) *Tender {
 	s, t := &a.shares, new(Tender)
-	standing := a.Bids(a.stamp)
+	standing := a.standingBids(a.stamp)
 	for _, d := range s.demands {
 		if !s.isLarge(d) {
 			continue
 		}
-		bid := Bid{s.ledger.tenants.All()[d.tenant].Name, d.bytes, a.stamp, proposer}
+		bid := Bid{Tenant: s.ledger.tenants.All()[d.tenant].Name, Bytes: d.bytes, MadeAt: a.stamp, Proposer: proposer}
 		if standing = append(standing, bid); len(standing) > MaxBids || countBids(standing, bid.Tenant) > maxTenantsBids {
 			return nil
 		}
@@ -117,15 +128,16 @@ func (a *Admission) Withdraw(t *Tender) {
 }
 
 // IsContested reports whether a tender would fit but for earlier bids, or for commands in flight. It then does well to wait.
-func (a *Admission) IsContested(t *Tender, summary *Summary) bool {
+func (a *Admission) IsContested(t *Tender, now command.Time, summary *Summary) bool {
 	s, l := &a.shares, &summary.ledger
+	s.now, s.agreed = now, summary.Clock
 	for i, tenant := range l.tenants.All() {
 		b := t.bidFor(tenant.Name)
 		if b == nil || l.tenants != s.tenants {
 			continue
 		}
 		free := tenantLimit(tenant.ShareBytes, b.need) - l.used[i].MemoryBytes - b.Bytes
-		if free >= 0 && s.inFlight[i]+s.bytesAhead(t, b) > free {
+		if free >= 0 && s.inFlight[i]+s.bytesAhead(t, b, i) > free {
 			return true
 		}
 	}
@@ -179,17 +191,23 @@ func (s *tenantShares) hasWon(d demand) bool {
 		return false
 	}
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
-	after := used + s.inFlight[d.tenant] + s.bytesAhead(s.inHand, b) + d.bytes
+	after := used + s.inFlight[d.tenant] + s.bytesAhead(s.inHand, b, d.tenant) + d.bytes
 	// A tenant that has grown all the same may go on doing so at the others, unseen.
 	unseen := (s.proposers - 1) * min(max(used-b.usedBefore, 0), (ceiling(share)-share)/s.proposers)
 	return after <= tenantLimit(share, d.need) && after+unseen <= ceiling(share)
 }
 
-// bytesAhead sums the bids that come before one of this proposer's.
-func (s *bidding) bytesAhead(t *Tender, b *ownBid) (bytes int64) {
-	for i := range s.heard {
-		if other := &s.heard[i]; other.Tenant == b.Tenant && other.precedes(&b.Bid) {
-			bytes += other.Bytes
+// bytesAhead sums what comes before one of this proposer's bids for tenant i. A silent peer may not have heard it.
+func (s *tenantShares) bytesAhead(t *Tender, b *ownBid, i int) (bytes int64) {
+	for p := range s.livePeers {
+		if s.isSilent(p) {
+			bytes += s.keptFor(p, i)
+			continue
+		}
+		for _, other := range p.bids {
+			if other.Tenant == b.Tenant && other.precedes(&b.Bid) {
+				bytes += other.Bytes
+			}
 		}
 	}
 	for _, earlier := range s.tenders[:max(slices.Index(s.tenders, t), 0)] {
@@ -214,9 +232,11 @@ func (s *bidding) wonBytes(tenant string) (bytes int64) {
 func (s *tenantShares) spokenFor(i int) int64 {
 	name := s.ledger.tenants.All()[i].Name
 	used, bid := s.ledger.used[i].MemoryBytes, s.wonBytes(name)
-	for _, b := range s.heard {
-		if b.Tenant == name {
-			bid += b.Bytes
+	for p := range s.livePeers {
+		for _, b := range p.bids {
+			if b.Tenant == name && b.MadeAt != noticeTime {
+				bid += b.Bytes
+			}
 		}
 	}
 	return max(used, min(used+bid, s.ledger.shareBytes(i)))

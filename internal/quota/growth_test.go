@@ -124,9 +124,11 @@ func TestATenantThatGrewFastMaySoonSendLargeCommandsAgain(t *testing.T) {
 	}
 }
 
+// Here the share fills before anybody can notice that a proposer is silent.
 func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
-	knownbug.Expect(t, "A tenant can pass its share while replicas are cut off or lag.", func() error {
+	knownbug.Expect(t, "A tenant can pass its share in the first moment of a fault, or while replicas lag.", func() error {
 		l, i := newTenantsLanes(sharing(testShareBytes, "a:")), 0
+		l.exchangeBids()
 		l.offer(1, manyKeys("a:late:", 400))
 		heldUp := l.flying
 		for l.flying = nil; l.do(grabs["keys"](l.m, "a:", i)).Code() == 0; i++ {
@@ -145,16 +147,19 @@ func (l *lanes) bid(t *testing.T, lane int, c command.Command) *Tender {
 		t.Fatalf("it gets %v", d.Refusal)
 	}
 	tender := l.admissions[lane].Bid(lane)
+	l.exchangeBids()
+	return tender
+}
+
+func (l *lanes) exchangeBids() {
+	summary := l.m.Summary()
 	for hearer, a := range l.admissions {
-		var heard []Bid
 		for bidder, other := range l.admissions {
 			if bidder != hearer {
-				heard = append(heard, other.Bids(l.now)...)
+				a.Hear(bidder, other.Bids(l.now), l.now, &summary)
 			}
 		}
-		a.HearBids(heard)
 	}
-	return tender
 }
 
 // offerAgain follows a bid.
@@ -218,6 +223,7 @@ func TestACommitThatGoesStaleLeavesItsBidToTheNextRun(t *testing.T) {
 	first := run()
 	tender := l.bid(t, 0, first)
 	l.now += BidSpan
+	l.exchangeBids()
 	l.m.clock = l.now - command.Millisecond // as a barrier does
 	if d := l.offerAgain(0, first, tender); !d.Refusal.NeedsRunner() {
 		t.Fatalf("the first run gets %v", d.Refusal)

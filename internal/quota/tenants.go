@@ -29,6 +29,8 @@ type tenantShares struct {
 	tenants  *tenant.Set
 	inFlight []int64
 	refusals []uint64
+	// boldSince is when its bytes in flight last passed the safe part.
+	boldSince []command.Time
 	// earlier is what each used between one and two hasteSpans ago, and later what it did at notedAt.
 	earlier, later []int64
 	notedAt        command.Time
@@ -39,6 +41,7 @@ type tenantShares struct {
 
 	// Of the batch being filled.
 	ledger        *ledger
+	now, agreed   command.Time
 	commonRefuses need // the least that the common room has no room for
 
 	// demands are those of the command in hand, one for each tenant.
@@ -105,7 +108,7 @@ func (a *Admission) keptForTenants(summary *Summary) Footprint {
 func (s *tenantShares) begin(l *ledger, commonRefuses need, stamp command.Time) {
 	if s.ledger, s.commonRefuses = l, commonRefuses; s.tenants != l.tenants {
 		s.tenants, s.inFlight, s.refusals = l.tenants, make([]int64, len(l.used)), make([]uint64, len(l.used))
-		s.fullReplies, s.notedAt = nil, 0
+		s.fullReplies, s.notedAt, s.boldSince = nil, 0, make([]command.Time, len(l.used))
 		for _, t := range l.tenants.All() {
 			s.fullReplies = append(s.fullReplies, command.TenantFull(t.Name))
 		}
@@ -177,7 +180,7 @@ func (s *tenantShares) ample(c command.Command) bool {
 			return false // it is listed only if the common room is full
 		}
 		share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
-		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant) {
+		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant) || s.takesKeptRoom(d) {
 			return false
 		}
 	}
@@ -200,7 +203,7 @@ func (s *tenantShares) refusal(d demand) command.Reply {
 		return s.fullReplies[d.tenant]
 	case s.hasWon(d):
 		return nil
-	case !fitsAlone && inFlight+d.bytes > s.allowance(d.tenant):
+	case !fitsAlone && inFlight+d.bytes > s.allowance(d.tenant), s.takesKeptRoom(d):
 		return command.TenantHurried
 	}
 	return nil
@@ -221,11 +224,15 @@ func tenantLimit(shareBytes int64, n need) int64 {
 func (s *tenantShares) claim(claim *Claim) {
 	if s.inHand != nil {
 		*s.inHand = Tender{bids: s.inHand.bids, admitted: true}
-		claim.tenders = append(claim.tenders, s.inHand)
+		claim.tenders, claim.perishable = append(claim.tenders, s.inHand), true
 	}
 	for _, d := range s.demands {
 		if d.tenant != tenant.None && s.bidCovering(d) == nil {
+			if !s.isBold(d.tenant) {
+				s.boldSince[d.tenant] = s.now
+			}
 			s.inFlight[d.tenant] += d.bytes
+			claim.perishable = claim.perishable || s.isBold(d.tenant)
 			claim.shares = append(claim.shares, shareClaim{&s.inFlight[d.tenant], d.bytes})
 		}
 	}

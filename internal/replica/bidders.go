@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -115,7 +116,8 @@ func (in *intake) tendBidders(obstacle health.Reason) {
 func (in *intake) comeBack(b *bidder) bool {
 	// The first beacon after the bid has it for sure, and more follow soon.
 	stood := in.now >= b.bidAt+bidSpan && in.beacons.EchoedByMajority(b.bidAt+bidSpan/4)
-	hopeful := b.tender != nil && (!stood || in.admission.IsContested(b.tender, in.executor.Summary()))
+	machine := in.executor.Summary()
+	hopeful := b.tender != nil && (!stood || in.admission.IsContested(b.tender, in.beacons.Estimate(machine.Clock), machine))
 	if hopeful && in.now < in.bidsUntil(&b.Command) || !in.lookups.add(b.Command) {
 		return false
 	}
@@ -128,8 +130,11 @@ func (in *intake) comeBack(b *bidder) bool {
 	return true
 }
 
-// hearBids tells the admission what the peers have bid.
-func (in *intake) hearBids() {
-	in.heardBids = in.beacons.AppendBids(in.heardBids[:0], in.now)
-	in.admission.HearBids(in.heardBids)
+// hearBids tells the admission of a peer's beacon. One that does not vote says nothing of what
+// its replica has proposed before it restarted, which may still land.
+func (in *intake) hearBids(from int, news *beacon.News) {
+	if news.Voting {
+		machine := in.executor.Summary()
+		in.admission.Hear(from, news.Bids, in.beacons.Estimate(machine.Clock), machine)
+	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,8 +57,8 @@ func (s *smallShares) finish() string {
 		s.step()
 	}
 	for _, n := range s.nodes {
-		if bids := n.intake.admission.Bids(n.Stamp()); len(bids)+len(n.intake.heardBids)+len(n.intake.bidders.leading)+n.lookups.bytes != 0 {
-			s.Errorf("replica %d still has the bids %v and %v, and %d bytes", n.Protocol.ID, bids, n.intake.heardBids, n.lookups.bytes)
+		if bids := n.intake.admission.Bids(n.Stamp()); len(bids)+len(n.intake.bidders.leading)+n.lookups.bytes != 0 {
+			s.Errorf("replica %d still has the bids %v, and %d bytes", n.Protocol.ID, bids, n.lookups.bytes)
 		}
 	}
 	return strings.Join(s.replies, ", ")
@@ -111,5 +112,72 @@ func TestACommandWithoutTimeToBidIsToldAtOnce(t *testing.T) {
 	s.send(0, "large", 20*time.Millisecond, manyKeys("a:", 800))
 	if got := s.finish(); got != "large TRYAGAIN" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func (s *smallShares) wait(span time.Duration) {
+	for until := s.now + span; s.now < until; {
+		s.step()
+	}
+}
+
+// fill makes keys one at a time, until one is refused, and returns how.
+func (s *smallShares) fill(replica int) (refusal string) {
+	for {
+		s.replies = nil
+		s.send(replica, "small", 0, manyKeys(fmt.Sprintf("a:%d:", s.now), 1))
+		for !slices.ContainsFunc(s.replies, func(r string) bool { return strings.HasPrefix(r, "small") }) {
+			s.step()
+		}
+		if last := s.replies[len(s.replies)-1]; last != "small OK" {
+			return last
+		}
+	}
+}
+
+func (s *smallShares) usedBytes(replica int) int64 {
+	n := s.nodes[replica]
+	return n.intake.admission.Tenants(n.executor.Summary())[0].UsedBytes
+}
+
+func TestCommandsOfReplicasThatAreCutOffCannotPassAShare(t *testing.T) {
+	propose := map[string]func(*smallShares){
+		"a command that has bid": func(s *smallShares) {
+			s.send(3, "large", 0, manyKeys("a:large:", 700))
+			s.wait(bidSpan - time.Millisecond)
+			s.cutOff = []int{3}
+		},
+		"a fifth at each of two": func(s *smallShares) {
+			s.cutOff = []int{3, 4}
+			for _, replica := range s.cutOff {
+				s.send(replica, "large", 0, manyKeys(fmt.Sprintf("a:large:%d:", replica), 150))
+			}
+		},
+	}
+	for name, propose := range propose {
+		for away, refusal := range map[time.Duration]string{time.Second: "small TRYAGAIN", 7 * time.Second: "small OOM"} {
+			t.Run(fmt.Sprint(name, " ", away), func(t *testing.T) {
+				t.Parallel()
+				s := newSmallShares(t)
+				propose(s)
+				if s.wait(away); s.nodes[3].intake.flights.byPosition[s.nodes[3].intake.flights.newest] == nil {
+					t.Fatal("no command is held up")
+				}
+				if got := s.fill(0); got != refusal {
+					t.Errorf("with %d bytes used, the others say %s", s.usedBytes(0), got)
+				}
+				s.reconnect()
+				s.wait(2 * time.Second)
+				if got := s.fill(0); got != "small OOM" {
+					t.Errorf("afterwards they say %s", got)
+				}
+				s.wait(10 * time.Millisecond)
+				for replica := range s.nodes {
+					if used := s.usedBytes(replica); used > 68*kib || used < 63*kib {
+						t.Errorf("at replica %d the tenant has %d bytes", replica, used)
+					}
+				}
+			})
+		}
 	}
 }

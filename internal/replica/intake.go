@@ -36,8 +36,6 @@ type intake struct {
 	lookups  *lookups
 	yielding yielding
 	bidders  bidders
-	// heardBids is the memory of what the admission was last told.
-	heardBids []quota.Bid
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -92,7 +90,6 @@ func (in *intake) sendLookups() {
 // tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
 func (in *intake) tendLookups(obstacle health.Reason) {
 	in.tendYielding(obstacle)
-	in.hearBids()
 	in.tendBidders(obstacle)
 	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
 		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
@@ -166,7 +163,7 @@ func (in *intake) proposeBatch() (more bool) {
 		in.flights.recycle(f)
 		return more
 	}
-	in.proposedAt = in.now
+	in.proposedAt, in.builder.Perishable = in.now, f.claim.Perishable()
 	batch := in.paxos.Propose(&in.builder, int64(stamp))
 	in.flights.launch(f, batch)
 	in.unsettled.proposed(batch.Position)

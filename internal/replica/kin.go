@@ -50,6 +50,9 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.followRooms()
 	}
+	if n.standing != blank {
+		n.intake.hearBids(from, &b.News)
+	}
 }
 
 func (n *Node) tellOfCopy(peer int) {

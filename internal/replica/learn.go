@@ -119,7 +119,7 @@ func (a *applier) apply(c paxos.Chosen, fast bool) {
 	if f := a.flights.of(b); f != nil {
 		answer = func(replies []command.Reply) { a.flights.answer(f, commands, replies, fast) }
 	}
-	a.executor.Apply(a.commands, changeBytes, command.Time(b.Stamp), answer)
+	a.executor.Apply(a.commands, changeBytes, command.Time(b.Stamp), b.Perishable, answer)
 }
 
 // adopt takes on what the cluster's first Join decided.

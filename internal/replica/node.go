@@ -210,7 +210,7 @@ func (n *Node) chores() {
 
 // sendBeacons tells the peers what the parts have to say, if that is due.
 func (n *Node) sendBeacons() {
-	if !n.beacons.Due(n.now) {
+	if !n.beacons.Due(n.now) && !n.intake.admission.HasLanded() {
 		return
 	}
 	offer := n.donor.offer()

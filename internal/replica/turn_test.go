@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +29,9 @@ type lockstep struct {
 	// While holdsMachine is set, the executor's jobs are held.
 	holdsMachine bool
 	held         []func()
+	// What those who are cutOff send and are sent is delayed, until they reconnect.
+	cutOff  []int
+	delayed []func()
 }
 
 type lockstepEnv struct {
@@ -53,8 +57,15 @@ func (e lockstepEnv) Go(worker Worker, work, done func()) {
 func (e lockstepEnv) Send(to int, data []byte, _ bool) {
 	frame, err := ParseFrame(bytes.Clone(data), e.decoder, format.Supported)
 	e.check(err)
-	e.due = append(e.due, func() { e.nodes[to].Receive(e.id, frame) })
+	receive := func() { e.nodes[to].Receive(e.id, frame) }
+	if slices.Contains(e.cutOff, e.id) || slices.Contains(e.cutOff, to) {
+		e.delayed = append(e.delayed, receive)
+	} else {
+		e.due = append(e.due, receive)
+	}
 }
+
+func (c *lockstep) reconnect() { c.cutOff, c.delayed, c.due = nil, nil, append(c.delayed, c.due...) }
 
 func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
 	c := &lockstep{TB: t, decoder: NewDecoder(keyed.Key{})}

@@ -167,13 +167,6 @@ const (
 	RESPAcceptRetry = 100 * time.Millisecond
 )
 
-// Tenants' shares.
-const (
-	// SilentBidder is how long the room that a replica has bid for is kept once it falls silent. Its command
-	// may land meanwhile. To keep it for longer would let a dead replica take a tenant's room.
-	SilentBidder = 5 * time.Second
-)
-
 // Clients of HTTP.
 const (
 	// HTTPRequest and HTTPResponse are ample for the largest of each on a thin link. Without them, a client
