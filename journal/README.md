@@ -342,3 +342,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 642: [Each call of a missing script took a round trip](642-each-miss-took-a-round-trip.md)
 - 643: [A count did not wait for a replica](643-a-count-did-not-wait-for-a-replica.md)
 - 620: [A replica that was cut off passed a tenant's share](620-a-replica-that-was-cut-off-passed-a-share.md)
+- 621: [A reader's script held up the writers](621-a-readers-script-held-up-the-writers.md)

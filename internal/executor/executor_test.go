@@ -68,7 +68,7 @@ func TestRepliesAreThoseOfAMachineThatNeverLags(t *testing.T) {
 			}
 		default:
 			model.Apply(commands, stamp, func(_ int, r command.Reply) { want = append(want, r.String()) })
-			e.Apply(commands, 0, stamp, func(replies []command.Reply) {
+			e.Apply(commands, 0, stamp, false, func(replies []command.Reply) {
 				for _, r := range replies {
 					got = append(got, r.String())
 				}

@@ -18,11 +18,16 @@ func (m *Machine) identity(cmd command.Command) uint64 {
 // which it took effect. If a barrier or a write to one of its keys has passed that time, the
 // commit fails, unless it is timeless. Then it runs later.
 func (m *Machine) commit(r *command.Reader) {
-	h := commitHead(r.Rest())
+	whole := r.Rest()
+	h := commitHead(whole)
 	r.Group()
 	m.stamp = h.Stamp
 	if m.stamp = m.timeOf(*r, draftStep+h.Lead); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
 		m.endContests(&h, *r)
+		if isGlance(&h) {
+			m.showGlance(whole, h.Lead)
+			m.recordLooks(*r)
+		}
 		m.commitParts(r)
 		m.out = append(m.out, h.Reply...)
 	} else {

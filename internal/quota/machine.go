@@ -58,6 +58,7 @@ type Machine struct {
 	writes      writeSums
 	sweeper     sweeper
 	contests    Contests
+	glances     []awaitedGlance
 	loader      loader
 
 	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.

@@ -130,7 +130,10 @@ func (n *Node) Turn() (next time.Duration) {
 	}
 	n.clients.deliver()
 	if !n.clients.runner.Idle() {
-		n.clients.runCalls(n.obstacle())
+		queued := n.clients.queue.Len()
+		if n.clients.runCalls(n.obstacle()); n.clients.queue.Len() > queued {
+			next = n.now // the runner has something to propose
+		}
 	}
 	// Commands that wait to look at the machine get it as soon as its present work is done.
 	if n.standing != blank && (!n.intake.awaitsMachine || n.err != nil) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,8 +45,10 @@ func (h *hotKey) hear(replies submit.Pack) {
 	}
 }
 
-func (h *hotKey) add(replica int, key string) {
-	tag, cmd := uint64(len(h.sentAt)), command.Op{Kind: command.KindAdd, Key: []byte(key), N: 1}.Append(nil)
+func (h *hotKey) add(replica int, key string) { h.addSome(replica, key, 1) }
+
+func (h *hotKey) addSome(replica int, key string, amount int64) {
+	tag, cmd := uint64(len(h.sentAt)), command.Op{Kind: command.KindAdd, Key: []byte(key), N: amount}.Append(nil)
 	if h.numbered {
 		cmd = command.AppendNumbered(nil, cmd, command.NewSessionID(h.nodes[0].Stamp(), tag), 1, 0)
 	}
@@ -103,26 +106,79 @@ func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
 	knownbug.Expect(t, "Writes with short deadlines can starve a script on a hot key.", func() error {
 		// Here a round trip takes under a millisecond, so this stands for a real gateway's 20.
 		h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
-		if reply := h.eval("return redis.call('GET', KEYS[1])", true); strings.Contains(reply, "TRYAGAIN") {
+		if reply := h.eval("return redis.call('INCRBY', KEYS[1], 1000)", false); strings.Contains(reply, "TRYAGAIN") {
 			return fmt.Errorf("the script gets %s", reply)
 		}
 		return nil
 	})
 }
 
+func TestHurriedWritesToAHotKeyLetAReadersScriptRun(t *testing.T) {
+	h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
+	if reply := h.eval("return redis.call('GET', KEYS[1])", true); strings.Contains(reply, "TRYAGAIN") {
+		t.Errorf("the script gets %s", reply)
+	}
+}
+
+// slowedBy compares the longest wait of an add beside a script that reads the key with that without one.
+func slowedBy(t *testing.T, readOnly bool) error {
+	h := newHotKey(t, submit.Terms{}, false)
+	for range 100 {
+		for replica := range h.nodes {
+			h.add(replica, "hot")
+		}
+		h.step()
+	}
+	alone := h.longest
+	if h.eval("return redis.call('GET', KEYS[1])", readOnly); h.longest > 2*alone {
+		return fmt.Errorf("an add takes %v, and %v without the script", h.longest, alone)
+	}
+	return nil
+}
+
 func TestAReadersScriptDoesNotSlowAHotKeysWriters(t *testing.T) {
-	knownbug.Expect(t, "A reader's scripts can slow the writers of a hot key.", func() error {
-		h := newHotKey(t, submit.Terms{}, false)
-		for range 100 {
-			for replica := range h.nodes {
-				h.add(replica, "hot")
+	if err := slowedBy(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAScriptThatMayWriteDoesNotSlowAHotKeysWriters(t *testing.T) {
+	knownbug.Expect(t, "Scripts that may write can slow the writers of a hot key.", func() error { return slowedBy(t, false) })
+}
+
+// Adds commute, so between two other commands each replica applies them in its own order. A reader must not see that.
+func TestReadersOfAHotKeySeeOneHistory(t *testing.T) {
+	h := newHotKey(t, submit.Terms{}, false)
+	const digit = 1000 // each replica counts in one
+	var seen [][3]int64
+	read := func(replica int) {
+		least := h.answered
+		caller := &Source{Deliver: func(replies submit.Pack) {
+			_, reply, _, _ := replies.Next()
+			sum, _, _ := command.Reply(reply).CutInt()
+			counts := [3]int64{sum % digit, sum / digit % digit, sum / digit / digit}
+			if seen = append(seen, counts); counts[0]+counts[1]+counts[2] < int64(least) {
+				t.Errorf("a script that follows %d adds gets %v", least, command.Reply(reply))
 			}
-			h.step()
+		}}
+		call := new(script.Builder).Eval([]byte("return tonumber(redis.call('GET', KEYS[1]) or 0)"), [][]byte{[]byte("hot")}, nil, true)
+		h.nodes[replica].Submit(caller, submit.Pack(nil).Append(0, call), submit.Terms{})
+	}
+	const steps, every = 600, 10
+	for step := 0; len(seen) < 3*steps/every; step++ {
+		for replica, amount := range []int64{1, digit, digit * digit} {
+			if step < steps {
+				if h.addSome(replica, "hot", amount); step%every == replica {
+					read(replica)
+				}
+			}
 		}
-		alone := h.longest
-		if h.eval("return redis.call('GET', KEYS[1])", true); h.longest > 2*alone {
-			return fmt.Errorf("an add takes %v, and %v without the script", h.longest, alone)
+		h.step()
+	}
+	slices.SortFunc(seen, func(a, b [3]int64) int { return slices.Compare(a[:], b[:]) })
+	for i, b := range seen[1:] {
+		if a := seen[i]; a[1] > b[1] || a[2] > b[2] {
+			t.Errorf("of the three replicas' adds, one script saw %v and another %v", a, b)
 		}
-		return nil
-	})
+	}
 }

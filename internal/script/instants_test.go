@@ -164,7 +164,7 @@ func (in *instants) round() {
 		j.tasks = append(j.tasks, newTask(Request{Command: in.transaction()}))
 	}
 	for len(j.tasks) > 0 {
-		j.load(in.worker, in.drafter, in.stamp())
+		j.load(in.worker.draft, in.drafter, in.stamp())
 		j.run(in.worker)
 		var left []*task
 		for i, t := range j.tasks {

@@ -20,7 +20,7 @@ const (
 	Workers = 2
 	// maxRuns gives up a call whose keys other commands keep changing.
 	maxRuns = 100
-	// After politeRuns that fail, a call asks that other writes to its keys wait: see quota.Contests.
+	// After politeRuns that fail, a call that may write asks that other writes to its keys wait: see quota.Contests.
 	// That takes a run to ask, one while those in flight land, and one to succeed. One is spare.
 	politeRuns, insistRuns  = 2, 4
 	leastInsist, mostInsist = 50 * time.Millisecond, 250 * time.Millisecond
@@ -61,6 +61,7 @@ type Runner struct {
 
 	// committing has the tasks whose commits are on the way, by tag.
 	committing map[uint64]*task
+	glances    glances
 	lastTag    uint64
 	replies    submit.Pack
 	pack       submit.Pack
@@ -104,6 +105,7 @@ type user struct {
 // NewRunner returns a runner that holds about twice maxBytes, besides its workers.
 func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) *Runner {
 	r := &Runner{host: host, queue: queue, trace: trace, maxBytes: maxBytes, users: map[userID]*user{}, committing: map[uint64]*task{}}
+	r.glances.proposed = map[uint64]*glance{}
 	r.waiting = waiting{queues: map[string]*keyQueue{}, ready: r.list}
 	return r
 }
@@ -172,13 +174,14 @@ func (r *Runner) Deliver(replies submit.Pack) { r.replies = append(r.replies, re
 // Turn passes replies on, and starts what can start. If there is a refusal, waiting
 // calls get that instead. It reports whether it may have put replies in the queue.
 func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
-	if r.now = now; len(r.replies) == 0 && len(r.line) == 0 {
+	if r.now = now; len(r.replies) == 0 && len(r.line) == 0 && !r.glances.mayGoOn() {
 		return false
 	}
 	for tag, reply, rest, ok := r.replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 		r.committed(tag, reply)
 	}
 	r.replies = r.replies[:0]
+	r.tendGlances()
 	for i := 0; i < len(r.line); {
 		u, worker := r.line[i], slices.Index(r.busy[:], false)
 		if refusal == nil && (worker < 0 || !r.hasRoom(u.results, r.held.results)) {
@@ -187,7 +190,12 @@ func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
 		}
 		j := r.nextJob(u, refusal)
 		r.line, u.inLine = slices.Delete(r.line, i, i+1), false
-		if len(j.tasks) > 0 {
+		switch {
+		case len(j.tasks) == 0:
+		case j.glances():
+			u.running, r.glances.waiting = true, append(r.glances.waiting, &glance{job: j, user: u})
+			r.tendGlances()
+		default:
 			r.start(u, j, worker)
 		}
 	}
@@ -198,7 +206,7 @@ func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
 func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 	j := new(job)
 	u.callers.rotate(u.ready)
-	for len(u.ready) > 0 && len(j.tasks) < jobTasks {
+	for len(u.ready) > 0 && len(j.tasks) < jobTasks && j.admits(u.ready[0]) {
 		t := u.ready[0]
 		u.ready[0], u.ready, t.listed = nil, u.ready[1:], false
 		t.deadline = r.queue.Extend(r.now, t.source, t.deadline)
@@ -217,22 +225,29 @@ func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 }
 
 func (r *Runner) start(u *user, j *job, worker int) {
-	if r.workers[worker] == nil {
-		r.workers[worker] = newWorker()
-	}
-	w, stamp := r.workers[worker], r.host.Stamp()
-	u.running, r.busy[worker] = true, true
+	w, stamp := r.occupy(worker), r.host.Stamp()
+	u.running = true
 	for _, t := range j.tasks {
 		t.startedAt = r.now
 	}
-	r.host.Read(func(m *quota.Machine) { j.load(w, m, stamp) }, func() {
-		r.host.Work(worker, func() { j.run(w) }, func() {
-			r.propose(u, j)
-			r.waiting.giveWay(u)
-			u.running, r.busy[worker] = false, false
-			r.joinLine(u)
-		})
+	r.host.Read(func(m *quota.Machine) { j.load(w.draft, m, stamp) }, func() {
+		r.host.Work(worker, func() { j.run(w) }, func() { r.end(u, j, worker) })
 	})
+}
+
+func (r *Runner) occupy(worker int) *worker {
+	if r.busy[worker] = true; r.workers[worker] == nil {
+		r.workers[worker] = newWorker()
+	}
+	return r.workers[worker]
+}
+
+// end follows a job's run.
+func (r *Runner) end(u *user, j *job, worker int) {
+	r.propose(u, j)
+	r.waiting.giveWay(u)
+	u.running, r.busy[worker] = false, false
+	r.joinLine(u)
 }
 
 // propose sends a job's commits in one pack, so that they take effect in the order in which they ran.
@@ -281,12 +296,17 @@ func (r *Runner) holdResult(t *task, sign int) {
 }
 
 func (r *Runner) committed(tag uint64, reply command.Reply) {
+	if g := r.glances.proposed[tag]; g != nil {
+		delete(r.glances.proposed, tag)
+		r.glanced(g, reply)
+		return
+	}
 	t := r.committing[tag]
 	delete(r.committing, tag)
 	r.holdResult(t, -1)
 	if reply.NeedsRunner() {
 		r.totals.Conflicts++
-		if t.reply, t.commit = nil, nil; t.runs >= politeRuns {
+		if t.reply, t.commit, t.overtaken = nil, nil, t.command.IsRead(); t.runs >= politeRuns && !t.overtaken {
 			t.insistMs = uint8(min(max(insistRuns*(r.now-t.startedAt), leastInsist), mostInsist).Milliseconds())
 		}
 		r.waiting.release(t, false)

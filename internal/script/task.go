@@ -41,6 +41,8 @@ type task struct {
 	// startedAt is when its latest run began, and insistMs is for the next one's commit.
 	startedAt time.Duration
 	insistMs  uint8
+	// overtaken means that it only reads, and goes on by glances.
+	overtaken bool
 	place
 
 	// What its latest run came to.
@@ -73,6 +75,10 @@ func (t *task) size() int {
 // job is the tasks that run in one draft, in order.
 type job struct {
 	tasks []*task
+	// parts and bytes are the sums of theirs.
+	parts, bytes int
+	// refusal is that of its glance.
+	refusal command.Reply
 	// loaded is how many of them the draft has the records of. The first is too large if that
 	// is none, as its reads in tooMany show.
 	loaded  int
@@ -90,10 +96,10 @@ const (
 )
 
 // load needs the machine.
-func (j *job) load(w *worker, m *quota.Machine, stamp command.Time) {
-	w.draft.Begin(m, stamp)
+func (j *job) load(d *quota.Draft, m *quota.Machine, stamp command.Time) {
+	d.Begin(m, stamp)
 	for ; j.loaded < len(j.tasks); j.loaded++ {
-		if j.tooMany = w.draft.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
+		if j.tooMany = d.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			break
 		}
 	}
@@ -139,7 +145,7 @@ func (l *Local) run(m *quota.Machine, t *task, stamp command.Time) command.Reply
 	}
 	for t.reply == nil {
 		j := job{tasks: []*task{t}}
-		j.load(l.w, m, stamp)
+		j.load(l.w.draft, m, stamp)
 		j.run(l.w)
 	}
 	if t.commit == nil {

@@ -28,7 +28,7 @@ func draft(w *worker, m *quota.Machine, stamp command.Time, commands ...command.
 	for _, c := range commands {
 		j.tasks = append(j.tasks, newTask(Request{Command: c}))
 	}
-	j.load(w, m, stamp)
+	j.load(w.draft, m, stamp)
 	j.run(w)
 	return j.tasks
 }
@@ -177,7 +177,7 @@ func TestAnInvalidCommitFailsItsCommand(t *testing.T) {
 func TestAPanicInARunFailsItsCommand(t *testing.T) {
 	m, w := quota.NewMachine(quota.Config{Chunks: 1}), newWorker()
 	j := job{tasks: []*task{{command: command.Op{Kind: command.KindWatch, Key: []byte("k")}.Append(nil)}}}
-	j.load(w, m, epoch)
+	j.load(w.draft, m, epoch)
 	if j.run(w); !strings.HasPrefix(j.tasks[0].reply.String(), textBroken) {
 		t.Errorf("it gave %v", j.tasks[0].reply)
 	}

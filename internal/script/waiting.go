@@ -78,7 +78,8 @@ func (j *job) take(first *task) {
 }
 
 func (j *job) offer(t *task) {
-	if len(j.tasks) < jobTasks && t.mayJoin(j) {
+	if len(j.tasks) < jobTasks && t.mayJoin(j) && j.admits(t) {
+		j.parts, j.bytes = j.parts+t.parts(), j.bytes+t.bytes
 		t.active, j.tasks = true, append(j.tasks, t)
 		for _, q := range t.queues {
 			q.active, q.job = q.active+1, j

@@ -50,10 +50,12 @@ type worker struct {
 }
 
 func newWorker() *worker {
-	w := &worker{draft: quota.NewDraft()}
-	w.keys.draft = w.draft
+	w := new(worker)
+	w.use(quota.NewDraft())
 	return w
 }
+
+func (w *worker) use(d *quota.Draft) { w.draft, w.keys.draft = d, d }
 
 // run runs a task whose reads have been loaded. It leaves no commit if the task must be read
 // again first, or has no keys. spoiled says that the job must end, as when the draft has writes that no commit will make.
