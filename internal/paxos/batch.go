@@ -22,9 +22,6 @@ const (
 	Join
 )
 
-// perishableBit shares a byte with the kind.
-const perishableBit = 1 << 6
-
 // Batch is one position of a lane. It never changes once it is made.
 type Batch struct {
 	Lane     LaneID
@@ -93,6 +90,9 @@ func (d *BatchBuilder) Len() int { return d.count }
 
 // Bytes returns their size.
 func (d *BatchBuilder) Bytes() int { return len(d.commands) }
+
+// perishableBit shares a byte with the kind.
+const perishableBit = 1 << 6
 
 // batchHeaderBytes is the most that precedes a batch's commands.
 const batchHeaderBytes = 56
