@@ -23,13 +23,16 @@ func Arrival(r *http.Request) (at time.Time, doubt time.Duration) {
 	return at, max(0, at.Sub(conn.notBefore))
 }
 
-// noteHeaders follows the read that has ended a request's headers. Later reads may be of
-// what follows the request. One that needed no read keeps the time of the one before.
-func (c *meteredConn) noteHeaders() {
-	if socket, ok := c.socket().(watchedSocket); ok {
-		c.notBefore = socket.NotBefore()
+// noteRead follows each read by net/http, which asks for more only when it needs more. The exception is one byte
+// that it reads during each request, to see if the client has gone. Older requests may lie in its buffer then.
+func (c *meteredConn) noteRead(room int) {
+	if socket, ok := c.socket().(watchedSocket); ok && room > 1 {
+		c.readAfter = socket.NotBefore()
 	}
 }
+
+// noteHeaders follows the end of a request's headers. Later reads may be of what follows the request.
+func (c *meteredConn) noteHeaders() { c.notBefore = c.readAfter }
 
 func (c *meteredConn) socket() net.Conn {
 	if counted, ok := c.Conn.(*countedConn); ok {

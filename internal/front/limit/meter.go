@@ -82,6 +82,7 @@ func (m meter) Accept() (net.Conn, error) {
 	if m.secure == nil {
 		return metered, nil
 	}
+	metered.hasTLS = true
 	return httpsConn{ServeTLS(metered, metered.place, m.secure), metered}, nil
 }
 
@@ -93,6 +94,7 @@ type httpsConn struct {
 // Read tells a client that does not speak TLS what is wrong, as net/http does for a *tls.Conn.
 func (c httpsConn) Read(p []byte) (int, error) {
 	n, err := c.TLSConn.Read(p)
+	c.beneath.noteRead(len(p))
 	if first, ok := errors.AsType[tls.RecordHeaderError](err); ok && first.Conn != nil {
 		io.WriteString(c.beneath, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
 		return 0, io.EOF
@@ -103,8 +105,10 @@ func (c httpsConn) Read(p []byte) (int, error) {
 type meteredConn struct {
 	net.Conn
 	place, bytes *share.Claim
+	hasTLS       bool
 	// notBefore is a time before which the present request had not arrived, or zero.
-	notBefore time.Time
+	// readAfter is the same for all requests that net/http has in its buffer.
+	notBefore, readAfter time.Time
 
 	mu    sync.Mutex
 	taken int
@@ -117,6 +121,9 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := c.Conn.Read(p)
+	if !c.hasTLS {
+		c.noteRead(len(p))
+	}
 	if err := c.take(n); err != nil {
 		return 0, err
 	}
