@@ -17,9 +17,8 @@ somebody's file. On 59263eb it found the acknowledged write that two old disks l
 **An addition can wait for the coordinator (P41).** With the coordinator frozen and elections put off, about one try in five got no answer. The cluster orders a barrier
 about once a second, and no command commutes with one, so a barrier in flight explains it. That was not traced in each case. The episode now makes up to five tries, and the verdict names the exception.
 
-**A repeat that arrives just after its id has ended gets `TRYAGAIN`,** with no fault. It showed as 16 errors behind edges and the Go client in the last round, which were counted against P36 and P42.
-The store now dates a try only as closely as it last saw the socket empty, and [refuses what it cannot tell](../docs/concepts/retries.md#a-try-that-is-held-up). That is the price of never charging twice after a pause.
-The checker now counts such a refusal apart, if the record shows that the id may have ended within the tolerance.
+**A repeat that arrives just after its id has ended got `TRYAGAIN`,** with no fault. It showed as 16 errors behind edges and the Go client in the last round, which were counted against P36 and P42.
+That [is mended](680-a-repeat-was-refused-as-its-id-ended.md), and the checker counts such a refusal as any other.
 
 ## Its own mistakes
 

@@ -19,7 +19,7 @@ A wait of under 50 ms for the backend's loop was left out of the date too.
 and `edge.TestAShortWaitInTheInboxIsDoubt`. `resp.TestATryThatWaitedToBeAcceptedIsDatedNoLaterThanItCame` runs the way of other systems on Linux. The planted bugs are in `repeats.patch`.
 The simulator has no sockets, so it cannot show this.
 
-**The cost.** An id that is used anew within about 25 ms of its end can get `TRYAGAIN`: over HTTP, over TLS, or in a pipeline. Otherwise that is a few milliseconds.
+**The cost.** An id [can hold for up to 50 ms too long](680-a-repeat-was-refused-as-its-id-ended.md).
 All of a try's wait in a socket now counts toward its five seconds, where a backlog used to renew its date.
 An idle process wakes 40 times a second for its loop, each listener and its HTTP connections, and polls all of those. There are two more readings of the clock for each read.
 Speed was not measured, and nothing was run on macOS.

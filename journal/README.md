@@ -343,3 +343,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 643: [A count did not wait for a replica](643-a-count-did-not-wait-for-a-replica.md)
 - 620: [A replica that was cut off passed a tenant's share](620-a-replica-that-was-cut-off-passed-a-share.md)
 - 621: [A reader's script held up the writers](621-a-readers-script-held-up-the-writers.md)
+- 680: [A repeat was refused as its id ended](680-a-repeat-was-refused-as-its-id-ended.md)
+- 681: [A request in an HTTP pipeline was dated by the next](681-a-pipelined-request-was-dated-by-the-next.md)

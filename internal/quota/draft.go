@@ -326,7 +326,8 @@ func (d *Draft) remembers(once command.Command) bool {
 	r := command.NewReader(once)
 	id, _ := r.Once()
 	m.table.Hash(&m.partKey, spaceOnce, id)
-	return decodeRemembered(m.table.Get(&m.partKey)).deadline > m.arrivalOf(once)
+	earliest, _ := m.arrivalOf(once)
+	return decodeRemembered(m.table.Get(&m.partKey)).deadline > earliest
 }
 
 func (d *Draft) copiesOpaque(c command.Command) bool {

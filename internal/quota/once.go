@@ -48,12 +48,17 @@ const textOtherCommand = "this TH.ONCE id was used for another command"
 // It is as long as an edge waits for an outcome, and must be the same on every replica.
 const idGrace = 5 * command.Second
 
+// idLeeway is how long after its end an id still holds for a try that may have come before that. It
+// covers the doubt that tries have without any fault, and must be the same on every replica.
+const idLeeway = 50 * command.Second / 1000
+
 // idKept reports whether the record of an id with that deadline is still needed at some time.
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
 
 // arrivalOf trusts no date beyond the stamp, since a client may have made it up.
-func (m *Machine) arrivalOf(once command.Command) command.Time {
-	return min(cmp.Or(once.Arrival(), m.stamp), m.stamp)
+func (m *Machine) arrivalOf(once command.Command) (earliest, latest command.Time) {
+	latest = min(cmp.Or(once.Arrival(), m.stamp), m.stamp)
+	return latest - command.Time(once.Doubt()), latest
 }
 
 // isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late
@@ -62,12 +67,11 @@ func (m *Machine) isHeldUp(part command.Command) bool {
 	if kind := part.Kind(); kind != command.KindOnce && kind != command.KindReserve {
 		return false
 	}
-	latest := m.arrivalOf(part)
-	earliest := latest - command.Time(part.Doubt())
-	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
+	earliest, latest := m.arrivalOf(part)
+	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest-idLeeway && m.idEndedBetween(part, earliest, latest-idLeeway)
 }
 
-// idEndedBetween reports that a TH.ONCE is a repeat if it arrived at one time, and is none if at the other.
+// idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.
 func (m *Machine) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
 	r := command.NewReader(once)
 	id, _ := r.Once()
@@ -92,14 +96,14 @@ func (m *Machine) hasHeldUpPart(cmd command.Command) bool {
 
 // once runs a TH.ONCE that is not held up.
 func (m *Machine) once(r *command.Reader) {
-	arrival := m.arrivalOf(r.Rest())
+	earliest, _ := m.arrivalOf(r.Rest())
 	id, ttlMs := r.Once()
 	body := command.NewReader(r.OnceBody())
 	cmd, now := body.Rest(), max(m.stamp, m.clock)
 	var key table.Key
 	m.table.Hash(&key, spaceOnce, id)
 	switch first := decodeRemembered(m.table.Get(&key)); {
-	case first.reply == nil || first.deadline <= arrival:
+	case first.reply == nil || first.deadline <= earliest:
 		start := len(m.out)
 		m.write(&body)
 		if len(m.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one

@@ -46,6 +46,10 @@ func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
 		want      string
 	}{
 		{900, 800 * time.Millisecond, "1"},
+		{1020, 25 * time.Millisecond, "1"},
+		{1020, 20 * time.Millisecond, "2"},
+		{1049, 900 * time.Millisecond, "1"},
+		{1050, 51 * time.Millisecond, command.HeldUp.String()},
 		{1500, 600 * time.Millisecond, command.HeldUp.String()},
 		{1500, 500 * time.Millisecond, "2"},
 		{9000, 5 * time.Second, command.HeldUp.String()},

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/history"
@@ -95,28 +94,13 @@ func (ld *Load) Judge() {
 			if r.Form != history.Backup && r.WatchID == 0 { // a process may decline an EXEC by itself
 				ld.Probes.judgeSilence(ld.ledger, r.Process, r.Sent, r.Done, !talk.IsError(r.Reply), r)
 			}
-			if r.Reply == "-TRYAGAIN" && g.metItsIDsEnd(r, ld.Tolerance) {
-				ld.ledger.Count("repeats that were refused as their ids ended", 1)
-			} else if ld.Timed && !r.Hurried {
+			if ld.Timed && !r.Hurried {
 				ld.Probes.judgeCalm(ld.ledger, r.Process, r.Sent, r.Done, r.Reply, r)
 			}
 		}
 		if ld.ledger.Counted("groups broken") < maxUnexplained {
 			ld.judgeGroup(g, ld.cluster.Path("group", i, "-", g.name, ".json"))
 		}
-	})
-}
-
-// metItsIDsEnd is true of a TH.ONCE whose id may have ended just as it arrived. The store cannot tell whether that
-// is a repeat, and refuses it with or without a fault, as docs/concepts/retries.md says.
-func (g *group) metItsIDsEnd(r *history.Request, tolerance time.Duration) bool {
-	hasID := func(r *history.Request) bool { return len(r.Commands) == 1 && r.Commands[0][0] == "TH.ONCE" }
-	return hasID(r) && slices.ContainsFunc(g.record, func(first *history.Request) bool {
-		if first == r || first.Outcome == history.Refused || !hasID(first) || first.Commands[0][1] != r.Commands[0][1] {
-			return false
-		}
-		life := time.Duration(history.Int(first.Commands[0][2])) * time.Millisecond
-		return first.Sent+life-tolerance <= r.Done && r.Sent <= first.Done+life+tolerance
 	})
 }
 
