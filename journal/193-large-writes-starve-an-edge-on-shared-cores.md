@@ -26,11 +26,11 @@ These are all the runs on a machine that did nothing else:
 | before | 8.3, 5.8, 7.4 |
 | giving way | 2.4, 2.6, 3.5, 4.4, 3.8, 7.3 |
 | that, and never more than 7 ms of work in flight | 3.2, 3.6, 4.2 |
-| **giving way, and slices of 0.1 ms** | 0.2, 1.7, 0.8 |
+| **giving way, and slices of 0.1 ms** | 0.2, 1.7, 0.8, 0.4, 1.5, 1.4 |
 | all three | 0.2, 1.2, 0.5 |
 
-So it is still over 1% in some runs, and Linux before 6.12 ignores the slices. The credit was left alone.
+So it is still over 1% in half of the runs, and Linux before 6.12 ignores the slices. The credit was left alone.
 
 **The tests.** `native.TestLargeCommandsAreNotVettedPastTheEndOfATurn` and `thread.TestHasteReachesThreadsThatStartLater`. `admit.TestLargeCommandsLeaveAnEdgeTimeToReadOthers` is expected to fail. It runs the real queue on a model of one shared core.
 
-**The cost.** An edge pushes its neighbours on a core aside more often, which [entry 49](49-busy-neighbours.md) found harmful when all processes did so on full cores.
+**The cost.** An edge pushes its neighbours on a core aside more often, which [entry 49](49-busy-neighbours.md) found harmful when all processes did so on full cores. With everything on eight cores, which is about all that they can do at 300,000 commands a second, p99 was 737, 250 and 43 ms without the slices, and 123, 80 and 88 with them. Commands were refused in two runs of each.

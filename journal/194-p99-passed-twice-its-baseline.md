@@ -45,6 +45,8 @@ The last three pairs had the mended credit. Each of the four bad runs was sound 
 requests a second, in place of 21,000, so we suppose a limit on this virtual disk that allows bursts. With two cores a replica, the one pair went the other way:
 102 during merges and 131 during a backup as they are, with the old credit, and 19.5 and 27 with small pieces. The pieces stay as they were.
 
+**With the mends,** one run of `make p99` passed: p99 was 1.08 times the baseline's during checkpoints, and 1.19 during the catch-ups and the failover. That baseline's p99 was 19 ms, which is close to being refused.
+
 **What is left.** A full store must merge as fast as it is written to, or pass its bound, so cleanup cannot wait for a disk that stays slow.
 Writing less would take another design. We did not try pieces that follow the disk's measured speed, nor a disk for each replica.
 

@@ -20,7 +20,8 @@ Real processes at 300,000 commands a second, with every sync slowed by 8 ms for 
 |---|---|---|
 | before | 1,016; 655; 606 | 7,772; 0; 0 |
 | the first try | 188; 1,180; 786 | 0; 96,850; 21,662 |
-| now | 117; 102; 100; 100; 106; 100 | none |
+| the mend | 117; 102; 100; 100; 106; 100 | none |
+| now, with the limits below | 113; 104; 258, with two elections | none |
 
 A write to the log takes about 17 ms there, and a command needs several in a row.
 
