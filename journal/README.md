@@ -345,3 +345,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 621: [A reader's script held up the writers](621-a-readers-script-held-up-the-writers.md)
 - 680: [A repeat was refused as its id ended](680-a-repeat-was-refused-as-its-id-ended.md)
 - 681: [A request in an HTTP pipeline was dated by the next](681-a-pipelined-request-was-dated-by-the-next.md)
+- 720: [A slight overload was taken for bunches](720-a-slight-overload-was-taken-for-bunches.md)

@@ -15,6 +15,9 @@ const (
 	verdictLasts = 500 * time.Millisecond
 	// leastExcess is in time at the best rate. It is more than a busy thread's bunches come to.
 	leastExcess = 40 * time.Millisecond
+	// A user that has been ahead in each of unbrokenIntervals needs no such excess, since a bunch has a lull
+	// beside it. A slight overload is slow to build one up, and hurried callers would all be late meanwhile.
+	unbrokenIntervals = steadyIntervals + 1
 	// renewalSteps take the place of steadyIntervals right after an overload. Each
 	// costs hurried callers 2% of their answers, and one alone could be a clump.
 	renewalSteps = 2
@@ -52,6 +55,8 @@ type demand struct {
 	// that it passes its high-water mark, and level counts the intervals since the last.
 	excess, highWater float64
 	steps, level      int
+	// unbroken counts the latest intervals in a row in which it asked for more than its share.
+	unbroken int
 	// opened is how much of the excess may have come as batches on idle connections.
 	opened float64
 	// relapsing means that it has been taking steps ever since its last overload.
@@ -129,13 +134,16 @@ func (d *demand) observe(w *interval, beyond, best float64, clump int) {
 	case d.level >= levelIntervals:
 		d.steps, d.opened = 0, d.opened/2
 	}
+	if d.unbroken++; beyond <= 0 {
+		d.unbroken = 0
+	}
 	// A quiet process has measured only the rate that it was asked for, which a few dozen callers can
 	// outgrow for some intervals. While they are no more than a clump, all of them can be answered.
 	if d.relapsing = d.relapsing && d.steps > 0; !d.relapsing && !w.limited && d.excess < float64(clump) {
 		return
 	}
 	// The best rate is often no more than the usual load, so input that comes in bunches takes steps as well.
-	if d.excess < best*leastExcess.Seconds() {
+	if d.excess < best*leastExcess.Seconds() && d.unbroken < unbrokenIntervals {
 		return
 	}
 	// A batch that is slow to be read counts twice, by measureArrivals.
