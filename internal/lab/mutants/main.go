@@ -32,6 +32,7 @@ const (
 	simDir     = labDir + "sim"
 	storiesDir = simDir + "/testdata"
 	bugsDir    = labDir + "mutants/bugs"
+	outsideDir = "test/outside"
 	// nextReleaseFile holds one patch that is no bug. It is kept up to date like the others.
 	nextReleaseFile = "test/upgrade/next.patch"
 )

@@ -55,6 +55,15 @@ func (s simulator) goTest(dir string, flags ...string) (output string, passed bo
 	return string(out), err == nil
 }
 
+// testFromOutside runs a test of the check from outside. That builds a store of its own, which
+// only the environment can give the overlay, and of which Go's cache of results knows nothing.
+func (s simulator) testFromOutside(pattern string) (output string, passed bool) {
+	cmd := exec.Command("go", "test", "./"+outsideDir, "-vet=off", "-count=1", "-run", pattern)
+	cmd.Dir, cmd.Env = s.root, append(os.Environ(), fmt.Sprintf("GOFLAGS=%s '-overlay=%s'", os.Getenv("GOFLAGS"), s.overlay))
+	out, err := cmd.CombinedOutput()
+	return string(out), err == nil
+}
+
 // test runs some of the simulator's tests on one core, so that seeds run in order.
 func (s simulator) test(pattern string, flags ...string) (output string, passed bool) {
 	cmd := exec.Command(s.program(), append(flags, "-test.run", pattern, "-test.timeout", "30m")...)

@@ -93,6 +93,8 @@ func (t *trials) test(s simulator, name string, lossSeeds int) (output string, p
 		return err.Error(), false
 	case dir == storiesDir:
 		return s.test("^TestStories$/^" + name + "$")
+	case dir == outsideDir:
+		return s.testFromOutside("^" + name + "$")
 	case dir != simDir:
 		return s.goTest(dir, "-run", "^"+name+"$")
 	case name == "TestLossSeeds":
@@ -174,16 +176,20 @@ var testFunction = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 
 func findTests(root string) (testHomes, error) {
 	homes := testHomes{}
-	return homes, fs.WalkDir(os.DirFS(root), "internal", func(name string, _ fs.DirEntry, err error) error {
+	return homes, errors.Join(homes.add(root, "internal"), homes.add(root, outsideDir))
+}
+
+func (h testHomes) add(root, tree string) error {
+	return fs.WalkDir(os.DirFS(root), tree, func(name string, _ fs.DirEntry, err error) error {
 		if story, ok := strings.CutSuffix(path.Base(name), ".txt"); ok && path.Dir(name) == storiesDir {
-			homes[story] = []string{storiesDir}
+			h[story] = []string{storiesDir}
 		}
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		source, err := os.ReadFile(filepath.Join(root, name))
 		for _, found := range testFunction.FindAllStringSubmatch(string(source), -1) {
-			homes[found[1]] = append(homes[found[1]], path.Dir(name))
+			h[found[1]] = append(h[found[1]], path.Dir(name))
 		}
 		return err
 	})
