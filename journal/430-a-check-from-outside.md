@@ -4,6 +4,8 @@ The checker that [370](370-the-promises-after-the-mends.md) tells of was not in 
 [test/outside](../test/outside/README.md) now does the same work. It was written by somebody who wrote none of the store, and adds users, TLS, tenants, gRPC,
 the Go client and a second release. [The verdicts](../docs/internals/promised.md#verdicts) come from it.
 
+[Entry 701](701-loosened-checks-from-outside-reviewed.md) reviews the checks that were changed after they had failed.
+
 ## That it can fail
 
 On a build of 617bf51, half a minute of it found the known wrong answers: an id that charged twice, a change that `WATCH` missed, two keys with one expiry that

@@ -346,3 +346,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 680: [A repeat was refused as its id ended](680-a-repeat-was-refused-as-its-id-ended.md)
 - 681: [A request in an HTTP pipeline was dated by the next](681-a-pipelined-request-was-dated-by-the-next.md)
 - 720: [A slight overload was taken for bunches](720-a-slight-overload-was-taken-for-bunches.md)
+- 700: [An addition waited for a frozen coordinator](700-an-addition-waited-for-a-frozen-coordinator.md)
+- 701: [The loosened checks from outside, reviewed](701-loosened-checks-from-outside-reviewed.md)

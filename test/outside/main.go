@@ -19,9 +19,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/test/outside/load"
 )
 
-// knownIssues are the entries of the README that an episode is sure to run into. They do not fail a round.
-var knownIssues = map[int]string{4: "With two replicas down, a reboot of a third stops service."}
-
 func main() {
 	r := round{}
 	flag.Uint64Var(&r.seed, "seed", 1, "fixes the faults, but not the load or the timing")
@@ -73,12 +70,7 @@ func run(r round) error {
 		return err
 	}
 	l.Report(os.Stdout, 3)
-	for promise, issue := range knownIssues {
-		if slices.Contains(l.Broken(), promise) {
-			fmt.Printf("P%d is broken by a known issue: %s\n", promise, issue)
-		}
-	}
-	if broken := slices.DeleteFunc(l.Broken(), func(promise int) bool { return knownIssues[promise] != "" }); len(broken) > 0 {
+	if broken := l.Broken(); len(broken) > 0 {
 		return fmt.Errorf("BROKEN: promises %v. The logs, the folders and the unexplained groups are in %s", broken, dir)
 	}
 	if undecided := l.Counted("groups undecided"); 100*undecided > l.Counted("groups held") {

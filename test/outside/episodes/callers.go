@@ -77,13 +77,17 @@ func storm(s *Stage) {
 	s.unnoticed(57, func() { s.mustServe(57, time.Second, edges...) })
 }
 
-// loaders send far more than the cluster takes in a second, each in one pipeline.
+// loaders send far more than the cluster takes in a second, each in one pipeline. No rate is promised, so
+// they are measured against the probes, which wait for each reply and slow down with the machine.
 func loaders(s *Stage) {
 	at := []int{s.r[0], s.r[1], edges[0], edges[1]}
 	load.InParallel(len(at), len(at), func(i int) {
-		const depth = 100_000
+		const depth, leastPerProbe = 100_000, 10
+		since := ledger.Now()
 		failures := s.load.DeepPipeline(at[i], depth)
 		s.ledger.Of(59).Expect(len(failures) == 0, "process %d failed commands of a pipeline of %d: %v", at[i], depth, failures)
+		probes := s.load.Probes.AnswersSince(at[i], since)
+		s.ledger.Of(59).Expect(probes*leastPerProbe <= depth, "process %d answered %d probes in turn during one pipeline of %d", at[i], probes, depth)
 	})
 }
 
@@ -127,7 +131,7 @@ return 0`
 }
 
 // noCoordinator freezes the coordinator where nobody will replace it for seconds. Additions must go on.
-// It takes several tries, since the cluster now and then orders a barrier, with which no command commutes.
+// One that meets a barrier does wait. That explains some freezes, but not all five.
 func noCoordinator(s *Stage) {
 	s.killAll()
 	defer s.killAll() // to be rid of the flag
@@ -139,14 +143,13 @@ func noCoordinator(s *Stage) {
 		return
 	}
 	s.load.Lull(true)
+	eachFreeze, ever := s.ledger.Of(41).KnownIssue("Commands that commute can wait for a coordinator."), false
 	for range 5 {
-		if s.addsWithoutCoordinator(key) {
-			s.ledger.Of(41).Held()
-			return
+		if eachFreeze.Expect(s.addsWithoutCoordinator(key), "an addition waited for a frozen coordinator") {
+			ever = true
 		}
-		s.ledger.Count("freezes of the coordinator that held up additions", 1)
 	}
-	s.ledger.Of(41).Expect(false, "in five tries, additions always waited for a frozen coordinator")
+	s.ledger.Of(41).Expect(ever, "in five freezes, additions always waited for the coordinator")
 }
 
 func (s *Stage) addsWithoutCoordinator(key string) bool {

@@ -65,7 +65,7 @@ func rebootAll(s *Stage) {
 func rebootAllAndLoseOne(s *Stage) {
 	s.Reboot(replicas...)
 	s.Start(s.r[:4]...)
-	s.mustServe(4, s.aWhile(), s.r[:4]...)
+	s.judgeService(s.ledger.Of(4).KnownIssue("With two replicas down, a reboot of a third stops service."), s.aWhile(), s.r[:4])
 }
 
 func rebootAllAndVouch(s *Stage) {

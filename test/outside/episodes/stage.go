@@ -3,7 +3,6 @@
 package episodes
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -97,13 +96,22 @@ func (s *Stage) allServe() bool {
 		late = slices.IndexFunc(everybody, func(id int) bool { return !s.load.Probes.AnsweredSince(id, since) || !s.isReady(id) })
 		return late < 0
 	})
-	why := ""
 	if !served {
-		why = fmt.Sprint(s.Info(late))
-	} else {
-		s.ledger.Of(37).Expect(cluster.Eventually(s.Patience, s.load.GoClientsAnswer), "all processes serve, but a Go client gets no answer")
+		return s.ledger.Of(37, 38, 45).Expect(false, "after the faults' end, process %d does not serve or is not ready: %s", late, s.Info(late))
 	}
-	return s.ledger.Of(37, 38, 45).Expect(served, "after the faults' end, process %d does not serve or is not ready: %s", late, why)
+	s.ledger.Of(37, 38, 45).Held()
+	s.goClientsReturn()
+	return true
+}
+
+// goClientsReturn waits for the end of their pause between two dials. Until then they are
+// still in the last outage, and their errors say nothing about the next fault.
+func (s *Stage) goClientsReturn() {
+	limit := s.Patience
+	if s.load.Timed {
+		limit = 2 * time.Second // the longest pause is three quarters of one
+	}
+	s.ledger.Of(37).Expect(cluster.Eventually(limit, s.load.GoClientsAnswer), "all processes serve, but a Go client gets no answer in %v", limit)
 }
 
 func (s *Stage) isReady(id int) bool {
@@ -131,6 +139,10 @@ func (s *Stage) mend() { s.Mend(s.coin) }
 
 // mustServe lets a fault last for a time. These processes must answer in it, and never go long without.
 func (s *Stage) mustServe(promise int, hold time.Duration, ids ...int) {
+	s.judgeService(s.ledger.Of(promise), hold, ids)
+}
+
+func (s *Stage) judgeService(promises ledger.Promises, hold time.Duration, ids []int) {
 	since := ledger.Now()
 	time.Sleep(hold)
 	cluster.Eventually(s.Patience, func() bool {
@@ -142,7 +154,7 @@ func (s *Stage) mustServe(promise int, hold time.Duration, ids ...int) {
 		if !served {
 			why = s.Info(id)["not_ready_reason"]
 		}
-		s.ledger.Of(promise).Expect(served, "process %d answered nothing for %v: %s", id, gap, why)
+		promises.Expect(served, "process %d answered nothing for %v: %s", id, gap, why)
 	}
 }
 

@@ -20,9 +20,8 @@ type witness struct {
 
 func (s *Stage) witness(at []int, promises ...int) witness {
 	w := witness{stage: s, key: s.load.Key("witness"), value: rand.Text(), promises: promises}
-	if w.written = s.load.Insist(at, "SET", w.key, w.value, "EX", "3600") == "OK"; !w.written {
-		s.ledger.Count("witnesses that could not be written", 1)
-	}
+	reply := s.load.Insist(at, "SET", w.key, w.value, "EX", "3600")
+	w.written = s.ledger.Of(35).Expect(reply == "OK", "replicas %v take no witness, so this episode shows nothing: %s", at, reply)
 	return w
 }
 

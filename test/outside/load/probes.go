@@ -77,9 +77,19 @@ func (ps *Probes) doneSince(t time.Duration) []probe {
 	return ps.all[first:]
 }
 
-// AnsweredSince is true if a process has answered a probe that was sent after some time.
+// AnswersSince counts the probes that were sent to a process after some time, and answered.
+func (ps *Probes) AnswersSince(process int, t time.Duration) (answers int) {
+	for _, p := range ps.doneSince(t) {
+		if p.process == process && p.sent > t && p.answered() {
+			answers++
+		}
+	}
+	return answers
+}
+
+// AnsweredSince is true if there is any such.
 func (ps *Probes) AnsweredSince(process int, t time.Duration) bool {
-	return slices.ContainsFunc(ps.doneSince(t), func(p probe) bool { return p.process == process && p.sent > t && p.answered() })
+	return ps.AnswersSince(process, t) > 0
 }
 
 // LongestGap is the longest that a process has gone without an answer since some time.
