@@ -18,5 +18,4 @@ All four attacks now get nobody refused.
 **The cost.** The attacker's own scripts fell from about 1,600 a second to 450. A frame more in a pack for each guest with scripts that only read. One client that makes up callers
 can take two thirds of the runner's memory, where it took half. Speed was not measured otherwise.
 
-**Still open.** 256 of the longest replies are 16 MiB, which is more than small bounds allow an edge. The edge is not told its room, and a limit that suited the least bounds
-would allow eight scripts at once. `session.TestALodgerCannotFillASmallShare` is expected to fail.
+**The attack.** 256 of the longest replies are more than small bounds allow an edge. [Entry 622](622-one-lodger-filled-an-edges-share.md) mends that.

@@ -12,9 +12,10 @@ import (
 //	 1  set
 //	43  its birth, in milliseconds
 //	20  its owner
-//	32  random
+//	 1  whether it is a lodging
+//	31  random
 //
-// The session of Nobody has 48 bits of birth instead, and then 48 random ones.
+// The session of Nobody has 48 bits of birth instead, and 16 more random ones.
 type SessionID [12]byte
 
 // Owner stands for the user whose share of the bound a session takes. The client
@@ -27,9 +28,10 @@ type Owner uint32
 const Nobody Owner = 0
 
 const (
-	ownerBits = 20
-	ownerMask = 1<<ownerBits - 1
-	ownedBit  = 1 << 63
+	ownerBits  = 20
+	ownerMask  = 1<<ownerBits - 1
+	ownedBit   = 1 << 63
+	lodgingBit = 1 << 31
 )
 
 // DefaultUser is the user meant by a secret that comes without a name.
@@ -56,9 +58,18 @@ func (o Owner) NewSessionID(birth Time, random uint64) (id SessionID) {
 		head = ms<<16 | random>>32&0xffff
 	}
 	binary.BigEndian.PutUint64(id[:8], head)
-	binary.BigEndian.PutUint32(id[8:], uint32(random))
+	binary.BigEndian.PutUint32(id[8:], uint32(random)&^lodgingBit)
 	return id
 }
+
+// AsLodging marks a session that its owner keeps for another user, who should get only a part of the owner's share.
+func (id SessionID) AsLodging() SessionID {
+	id[8] |= lodgingBit >> 24
+	return id
+}
+
+// IsLodging reports that mark.
+func (id SessionID) IsLodging() bool { return id == id.AsLodging() }
 
 // Birth is when the session began, to the millisecond.
 func (id SessionID) Birth() Time {

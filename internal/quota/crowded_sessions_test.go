@@ -38,3 +38,22 @@ func TestALightUserBesideAThousandBusyOnes(t *testing.T) {
 		return nil
 	})
 }
+
+// A slow script keeps a lodger from acknowledging anything.
+func TestALodgerCannotFillASmallShare(t *testing.T) {
+	for _, parts := range []int{1, 10, 200} {
+		l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
+		l.do(parse("window w 1 5 999999999"))
+		edge, number := command.OwnerOf("edge"), uint64(2)
+		for _, parts := range []int{parts, 1} {
+			for !l.do(numbered(longReply(parts, 0), edge.NewSessionID(l.now, 1).AsLodging(), number, 0)).IsCrowded() {
+				number++
+			}
+		}
+		for name, id := range map[string]command.SessionID{"the edge": edge.NewSessionID(l.now, 2), "another lodger": edge.NewSessionID(l.now, 3).AsLodging()} {
+			if reply := l.do(numbered(longReply(150, 0), id, 1, 0)); reply.Code() != 0 {
+				t.Errorf("beside %d replies of %d parts, %s gets %v", number, parts, name, reply)
+			}
+		}
+	}
+}

@@ -19,6 +19,8 @@ import (
 //
 // Inside an owner's share, long replies and new sessions are refused first. An
 // edge's clients all use the edge's share, and this keeps its short commands going.
+// A session that an edge keeps for one of them, a lodging, counts against itself several
+// times more. So it leaves room even for the long replies of the others.
 
 const (
 	// An owner's use is weighed in these units: singly for the shortest reply,
@@ -27,6 +29,8 @@ const (
 	// newSessionWeight leaves the last fifth of a share to the sessions that exist.
 	newSessionWeight = unitWeight * 3 / 2
 	heavyReplyBytes  = 8 << 10
+	// lodgingWeight gives a lodging a sixth or a seventh of what is free. That is still enough to bring a barrier forward.
+	lodgingWeight = 4
 
 	// maxPageOutcomes limits what a client can pile up by giving one number to many
 	// commands, since a page is searched from end to end. It counts copies in flight too.
@@ -54,6 +58,8 @@ type openRun struct {
 	// The page's outcomes and the owner's use, with what is in flight outside this run.
 	outcomes int
 	used     Footprint
+	// lodged is what the session has, if it is a lodging.
+	lodged Footprint
 }
 
 // admitNumber claims room for a command's outcome, or says what to do instead.
@@ -77,7 +83,8 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	free := all.minus(a.summary.sessions).minus(a.sessions.times(a.proposers))
 	tooLarge := !adds.times(2).within(all)
 	mustWait := !a.sessions.plus(growth).within(a.sessionsLimit) && a.sessions != (Footprint{})
-	inShare := r.outcomes+r.commands < maxPageOutcomes && used.times(int64(weight)).over(unitWeight).plus(adds).within(free.minus(adds))
+	weighed := used.times(int64(weight)).over(unitWeight).plus(r.lodged.times(lodgingWeight))
+	inShare := r.outcomes+r.commands < maxPageOutcomes && weighed.plus(adds).within(free.minus(adds))
 	if !inShare && r.session.waitsFor(n) && r.outcomes+r.commands < maxPageOutcomes {
 		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
 		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner)) == nil
@@ -136,7 +143,9 @@ func (a *Admission) openRun(page pageID) {
 
 // assumeTheWorst takes the session to be new, all others to be its owner's, and its page to be as long as any.
 func (a *Admission) assumeTheWorst(r *openRun) {
-	r.used = r.used.plus(a.summary.sessions)
+	if r.used = r.used.plus(a.summary.sessions); r.page.session.IsLodging() {
+		r.lodged = a.summary.sessions
+	}
 	if r.outcomes += pageNumbers; a.summary.overfullPages > 0 {
 		r.outcomes = maxPageOutcomes
 	}
@@ -147,6 +156,9 @@ func (a *Admission) lookUp(r *openRun) {
 	if r.session = all.find(r.page.session); r.session != nil {
 		a.m.refreshSession(r.session) // frees what the last barrier allows
 		a.summary.sessions, r.entry = all.Footprint, emptyPage
+		if bytes := r.session.liveBytes + r.session.ackedBytes; r.page.session.IsLodging() {
+			r.lodged = Footprint{int64(withSlack(int(bytes))), bytes}
+		}
 		if p := r.session.pageOf(r.page.index * pageNumbers); p != nil {
 			r.entry, r.outcomes = Footprint{}, r.outcomes+int(p.count)
 		}

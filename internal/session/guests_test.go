@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -130,15 +129,13 @@ func TestGuestsWhomTheReplicasDoNotKnowAreKeptApart(t *testing.T) {
 	}
 }
 
-func TestALodgerCannotFillASmallShare(t *testing.T) {
-	const shareBytes = 2 << 20 // what an edge has under a --max-disk of about 100 MiB
-	knownbug.Expect(t, "Under small bounds, an edge's users can get each other refused if it may not act for them.", func() error {
-		s := newSharedEdge(t, 1)
-		if kept := s.pileUp(s.lodge()) * len(longString()); kept > shareBytes {
-			return fmt.Errorf("one user's replies take %d bytes of the edge's share", kept)
-		}
-		return nil
-	})
+// The replicas then hold it to a part of the edge's share.
+func TestOnlyALodgersSessionIsMarked(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	lodging := s.lodge().Session
+	if s.submitAs("ann", add("k")); !lodging.IsLodging() || s.takeOne().numbering().Session.IsLodging() {
+		t.Errorf("the lodger has the session %v", lodging)
+	}
 }
 
 func TestAGuestsCommandThatMayHaveRunKeepsItsNumber(t *testing.T) {

@@ -84,6 +84,9 @@ func (c *Client) sessionWithRoom(now time.Duration, a *account) *session {
 	// session that is already past the horizon, or that never reaches it.
 	born := c.Clock(now)
 	s := &session{id: a.owner.NewSessionID(command.Time(born.UnixNano()), c.random.Uint64()), account: a, activeAt: born}
+	if a.isLodging {
+		s.id = s.id.AsLodging()
+	}
 	a.sessions = append(a.sessions, s)
 	c.stats.Sessions++
 	return s
