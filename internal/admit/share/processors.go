@@ -35,20 +35,36 @@ func newProcessors() processors {
 	return p
 }
 
+// familiar has the addresses from which somebody has lately logged in. A flood from thousands of others looks
+// like as many honest clients, so these have half of the strangers' turns to themselves if they want them.
+type familiar struct{ newer, older map[string]bool }
+
+// familiarAddresses are remembered at least, and at most twice as many.
+const familiarAddresses = 2048
+
+func (f *familiar) has(address string) bool { return f.newer[address] || f.older[address] }
+
+func (f *familiar) add(address string) {
+	if f.newer == nil || len(f.newer) == familiarAddresses {
+		f.newer, f.older = map[string]bool{}, f.newer
+	}
+	f.newer[address] = true
+}
+
 // BeginTurn waits until the connection may compute. It must not block before
 // EndTurn. It reports false if the claim ends first.
 //
 // One goroutine at a time may use a claim's turns.
 func (c *Claim) BeginTurn() bool {
 	c.room.mu.Lock()
-	party, turns := c.party, c.room.processors.users
+	party, turns, favoured := c.party, c.room.processors.users, false
 	if c.user == nil {
-		turns = c.room.processors.strangers
+		turns, favoured = c.room.processors.strangers, c.room.familiar.has(party)
 	}
 	c.room.mu.Unlock()
 	c.turnsBegun++
 	underWay := c.turnsBegun > 1 && c.turnsBegun <= loginTurns
-	if c.EndTurn(); !turns.take(party, underWay, c.ended) {
+	if c.EndTurn(); !turns.take(party, favoured, underWay, c.ended) {
 		return false
 	}
 	if c.turn.Store(turns); c.turnsBegun == 1 {

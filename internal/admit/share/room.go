@@ -50,6 +50,7 @@ type Room struct {
 	// These list the claims that hold something.
 	strangers []*Claim
 	byUser    map[string][]*Claim
+	familiar  familiar
 
 	strangersEvicted, usersEvicted uint64
 }
@@ -173,7 +174,9 @@ func (c *Claim) Trust(user *auth.User, most int) (err error) {
 		case c.user == nil && !r.evictUsers(name, held, evict):
 			err = ErrFull
 		default:
-			c.set(0)
+			if c.set(0); c.user == nil {
+				r.familiar.add(c.party)
+			}
 			c.user, c.party = user, name
 			c.set(held)
 		}

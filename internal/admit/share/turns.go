@@ -17,16 +17,19 @@ type Turns struct {
 
 	mu   sync.Mutex
 	free int
-	// rotation has the queues that are not empty, next one first.
-	rotation list.List
-	queues   map[string]*queue
+	// The rotations have the queues that are not empty, next one first. The second is
+	// for favoured parties, and the two take turns. last is the one that was served last.
+	rotations [2]list.List
+	last      int
+	queues    map[string]*queue
 }
 
 // queue is one party's waiters, next one first.
 type queue struct {
-	party   string
-	waiters list.List
-	place   *list.Element // in the rotation
+	party    string
+	waiters  list.List
+	rotation *list.List
+	place    *list.Element // in that
 }
 
 type waiter struct {
@@ -39,10 +42,12 @@ func NewTurns(atOnce int) *Turns { return &Turns{free: atOnce, queues: map[strin
 
 // Take waits for a turn, which must be released. It reports false, and has none,
 // if giveUp is closed first.
-func (t *Turns) Take(party string, giveUp <-chan struct{}) bool { return t.take(party, false, giveUp) }
+func (t *Turns) Take(party string, giveUp <-chan struct{}) bool {
+	return t.take(party, false, false, giveUp)
+}
 
 // take goes ahead of the party's other waiters if it is urgent.
-func (t *Turns) take(party string, urgent bool, giveUp <-chan struct{}) bool {
+func (t *Turns) take(party string, favoured, urgent bool, giveUp <-chan struct{}) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.free > 0 {
@@ -51,8 +56,10 @@ func (t *Turns) take(party string, urgent bool, giveUp <-chan struct{}) bool {
 	}
 	q := t.queues[party]
 	if q == nil {
-		q = &queue{party: party}
-		t.queues[party], q.place = q, t.rotation.PushBack(q)
+		if q = (&queue{party: party, rotation: &t.rotations[0]}); favoured {
+			q.rotation = &t.rotations[1]
+		}
+		t.queues[party], q.place = q, q.rotation.PushBack(q)
 	}
 	granted := make(chan struct{})
 	place := q.waiters.PushBack(waiter{time.Now(), granted})
@@ -80,12 +87,15 @@ func (t *Turns) take(party string, urgent bool, giveUp <-chan struct{}) bool {
 func (t *Turns) Release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	next := t.rotation.Front()
+	if t.rotations[1-t.last].Len() > 0 {
+		t.last = 1 - t.last
+	}
+	next := t.rotations[t.last].Front()
 	if next == nil {
 		t.free++
 		return
 	}
-	t.rotation.MoveToBack(next)
+	t.rotations[t.last].MoveToBack(next)
 	q := next.Value.(*queue)
 	place := q.waiters.Front()
 	if t.staleAfter > 0 && time.Since(place.Value.(waiter).since) > t.staleAfter {
@@ -97,7 +107,7 @@ func (t *Turns) Release() {
 
 func (t *Turns) remove(q *queue, place *list.Element) {
 	if q.waiters.Remove(place); q.waiters.Len() == 0 {
-		t.rotation.Remove(q.place)
+		q.rotation.Remove(q.place)
 		delete(t.queues, q.party)
 	}
 }

@@ -1,11 +1,14 @@
 package share
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func TestPartiesRotateHoweverLongTheirQueues(t *testing.T) {
@@ -90,5 +93,50 @@ func TestACrowdLogsInOneAfterAnother(t *testing.T) {
 			t.Errorf("after half of the work, %d of %d are in", done.Load(), crowd)
 		}
 		time.Sleep(crowd * steps * step)
+	})
+}
+
+// loginInAFlood returns how long a handshake takes, beside one from each of 2,000 other addresses.
+func loginInAFlood(t *testing.T, cameBefore bool) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRoom(10, 10)
+		r.processors.strangers = NewTurns(1)
+		shakeHands := func(ip string) {
+			g := arrive(r, ip)
+			g.BeginTurn()
+			time.Sleep(time.Millisecond)
+			g.EndTurn()
+		}
+		if cameBefore {
+			earlier := arrive(r, "192.0.2.1")
+			if err := earlier.Trust(someUsers(t)[0], 0); err != nil {
+				t.Fatal(err)
+			}
+			earlier.Close()
+		}
+		for i := range 2000 {
+			go shakeHands(fmt.Sprintf("10.0.%d.%d", i/250, i%250))
+		}
+		synctest.Wait()
+		began := time.Now()
+		shakeHands("192.0.2.1")
+		took = time.Since(began)
+		time.Sleep(time.Minute)
+	})
+	return took
+}
+
+func TestAFloodOfHandshakesDoesNotDelayAFamiliarAddress(t *testing.T) {
+	if took := loginInAFlood(t, true); took > 5*time.Millisecond {
+		t.Errorf("its handshake took %v", took)
+	}
+}
+
+func TestAFloodOfHandshakesDoesNotDelayANewAddress(t *testing.T) {
+	knownbug.Expect(t, "A flood of handshakes from thousands of addresses delays a first login.", func() error {
+		if took := loginInAFlood(t, false); took > time.Second {
+			return fmt.Errorf("its handshake took %v", took)
+		}
+		return nil
 	})
 }
