@@ -16,3 +16,5 @@ fails as before, and Envoy's failure mode decides. A call without room in the bu
 The edge failed 3 of 106,000 calls, all of them past their deadline. But Envoy admitted up to 84% of the requests by itself. With 2,000 connections and its default `timeout`,
 it gave up on 16,536 calls. With 3,000 and its default circuit breaker, it never sent 12,978. The example now raises the breaker. To refuse every call that is about
 to be late would not reach those, and would turn each slow sync into 429s. This stays a known issue.
+
+**The attack.** Somebody else found that it refused requests in shadow mode too: see [624](624-a-flood-refused-requests-in-shadow-mode.md). Both checkers read `uncounted` before they take a verdict.

@@ -62,6 +62,26 @@ func TestAFloodOfCallsGetsNobodyPastALimit(t *testing.T) {
 	}
 }
 
+func TestAFloodRefusesNobodyWhileAllRulesAreInShadowMode(t *testing.T) {
+	const room, trial = 1 << 20, `
+domain: shop
+descriptors:
+  - {key: user, shadow_mode: true, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: staff, rate_limit: {unlimited: true}}
+`
+	conn := dial(t, start(t, trial, Config{Buffers: share.NewPool(room)}).listen(t), nil)
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for range 2 * room / callBytes {
+		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := callAs(conn, "", "shop", "user=ann"); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
+		t.Errorf("a call without room got %s", got)
+	}
+}
+
 // Calls that were reset are gone for Envoy, which sends more. Here they count until they are answered.
 func TestACallBeyondTheConnectionsLimitIsRefused(t *testing.T) {
 	const mostCalls = 4096

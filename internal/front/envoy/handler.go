@@ -89,6 +89,9 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
 	domain, checks, err := h.read(call, message)
 	switch {
+	case (err == errTooLarge || err == rpc.ErrNoMemory) && h.server.config.Rules.Rules().IsTrial():
+		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK, DynamicMetadata: withUncounted(nil, err)}, nil)
+		return
 	case err == errTooLarge:
 		h.server.metrics.tooLarge.Inc()
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)

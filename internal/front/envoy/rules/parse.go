@@ -33,6 +33,9 @@ func Parse(files ...File) (*Set, error) {
 			return nil, err
 		}
 	}
+	for _, domain := range set.domains {
+		set.noteRules(&domain.root)
+	}
 	return set, nil
 }
 

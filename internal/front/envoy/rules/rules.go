@@ -60,6 +60,21 @@ type Rule struct {
 // Set is the rules of all domains. It never changes once loaded.
 type Set struct {
 	domains map[string]*Domain
+	// These say whether it has a limit in shadow mode, and one that is not.
+	shadows, enforces bool
+}
+
+// IsTrial reports that it has limits, and that all are in shadow mode. A request
+// then has nothing to get past, even if it is not known which limits it names.
+func (s *Set) IsTrial() bool { return s.shadows && !s.enforces }
+
+func (s *Set) noteRules(n *node) {
+	if r := n.rule; r != nil && !r.Unlimited {
+		s.shadows, s.enforces = s.shadows || r.Shadow, s.enforces || !r.Shadow
+	}
+	for _, child := range n.children {
+		s.noteRules(child)
+	}
 }
 
 // Domain returns nil if no file names it.
