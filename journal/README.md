@@ -348,3 +348,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 720: [A slight overload was taken for bunches](720-a-slight-overload-was-taken-for-bunches.md)
 - 700: [An addition waited for a frozen coordinator](700-an-addition-waited-for-a-frozen-coordinator.md)
 - 701: [The loosened checks from outside, reviewed](701-loosened-checks-from-outside-reviewed.md)
+- 622: [One user filled its edge's share under small bounds](622-one-lodger-filled-an-edges-share.md)
+- 623: [A flood of handshakes delayed every login](623-a-flood-of-handshakes-delayed-every-login.md)
+- 624: [A flood refused requests in shadow mode](624-a-flood-refused-requests-in-shadow-mode.md)

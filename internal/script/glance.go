@@ -113,6 +113,7 @@ func (r *Runner) glanced(g *glance, reply command.Reply) {
 }
 
 func (r *Runner) runGlance(g *glance, worker int) {
+	r.trace.Print("ran calls on a glance")
 	w := r.occupy(worker)
 	r.host.Work(worker, func() {
 		if g.refusal == nil {
