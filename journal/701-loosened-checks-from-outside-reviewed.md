@@ -27,6 +27,7 @@ With one `GET` in ten commands, that makes about 50 commands a round trip, and r
 
 - A known issue excused every failure of its promise. It now excuses only the one check that runs into it.
 - An episode whose witness could not be written passed without having shown anything. That now breaks P35.
+- So did one whose backup or salvage failed. That now breaks P66 or P68.
 - The short round passed however many groups the search gave up on. It must now decide most.
 
 ## That it can fail

@@ -48,7 +48,8 @@ func (r round) playEpisodes(stage *episodes.Stage) {
 // audit reboots every machine, reads everything back from the cluster and from some backups, and judges the record.
 func audit(c *cluster.Cluster, ld *load.Load, l *ledger.Ledger) {
 	l.Begin("audit")
-	cluster.Eventually(c.Patience, func() bool { return ld.BackUp(load.Pick(cluster.Replicas...)) })
+	backedUp := cluster.Eventually(c.Patience, func() bool { return ld.BackUp(load.Pick(cluster.Replicas...)) })
+	l.Of(66).Expect(backedUp, "no fault is left, but backups fail")
 	ld.Stop()
 	c.Reboot(cluster.Everybody...)
 	c.Start(cluster.Replicas...)

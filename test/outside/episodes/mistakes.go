@@ -49,8 +49,13 @@ func (s *Stage) outlive(w witness) {
 // backUp saves a process's cluster, in place of the last that it saved.
 func (s *Stage) backUp(id int) (file string, ok bool) {
 	file = s.Path("mistaken.backup")
-	_, err := s.Tool("backup", file, "--http", s.HTTP(id).Address)
-	return file, err == nil
+	var out string
+	ok = cluster.Eventually(s.Patience, func() bool {
+		var err error
+		out, err = s.Tool("backup", file, "--http", s.HTTP(id).Address)
+		return err == nil
+	})
+	return file, s.ledger.Of(66).Expect(ok, "process %d gives no backup, so this episode shows nothing: %s", id, out)
 }
 
 func (s *Stage) startStranger() bool {

@@ -75,7 +75,8 @@ func (ld *Load) BackUp(id int) bool {
 // Salvage saves the state of a stopped replica. It must have the tallies of some moment so far.
 func (ld *Load) Salvage(id int) {
 	b := &backup{file: ld.cluster.Path(ld.Key("salvaged")), to: ledger.Now(), least: &reading{}, most: read(&ld.tallies.most), promises: []int{67, 68}}
-	if _, err := ld.cluster.Tool("backup", b.file, "--salvage", ld.cluster.Data(id)); err == nil {
+	out, err := ld.cluster.Tool("backup", b.file, "--salvage", ld.cluster.Data(id))
+	if ld.ledger.Of(68).Expect(err == nil, "the folder of replica %d, which was sound, cannot be salvaged: %s", id, out) {
 		ld.backups.salvaged = b
 	}
 }
