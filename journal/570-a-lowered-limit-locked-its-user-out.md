@@ -11,3 +11,5 @@ to the burst would have been simpler. But while some callers still have the high
 **The test.** `quota.TestALoweredRateLocksNobodyOut`, with two planted bugs in `rates.patch`.
 
 **The cost.** Until the new rate is adopted, `retry_after_ms` is enough but may be more than is needed. Speed was not measured.
+
+**The attack.** Somebody else drew limits, periods and bursts at random, with forced charges and refunds, and checked what each reply said against the next command. That held. A caller who only looks did not get a raised rate: see [644](644-a-raised-rate-missed-whoever-only-looked.md).

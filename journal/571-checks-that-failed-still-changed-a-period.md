@@ -10,3 +10,5 @@ A window among its checks had taken the command's shorter period all the same, a
 **The test.** `quota.TestChecksThatFailAdoptNoPeriod`, with a planted bug in `rates.patch`.
 
 **The cost.** One more look at each check. Not measured.
+
+**The attack.** Somebody else compared 60,000 random checks under changing rates with the same check in a `TH.ALL`. All agreed.

@@ -11,3 +11,5 @@ was trusted. For the same reason, input behind such a byte lay unread until more
 **The test.** `poll.TestAnUrgentByteHidesNoInputAndVouchesForNoDate`, with a planted bug in `repeats.patch`. With real processes, 8 of 8 such tries had charged twice, and now none does.
 
 **The cost.** One more system call for a lone try after a pause.
+
+**The attack.** Somebody else read the mend and its test, and found no fault. It was not tried again with real processes.

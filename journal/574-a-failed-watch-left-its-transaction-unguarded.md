@@ -10,3 +10,5 @@ transaction already, and that ran though none of the keys was watched. Redis has
 **The test.** `resp.TestATransactionDoesNotRunAfterAWatchThatPassedALimit`, with a planted bug in `watching.patch`.
 
 **The cost.** A client that goes on after that error must send `UNWATCH`, or its next `EXEC` answers nil.
+
+**The attack.** Somebody else read the mend and its test. A `WATCH` that is denied still leaves the transaction unguarded, as in Redis.

@@ -11,3 +11,5 @@ It got `OVER_LIMIT`, and the budget was charged all the same, at every retry.
 **The test.** The story `envoy/testdata/full_store`, which failed without the mend.
 
 **The cost.** One more trip for a call that has both such a look and a limit that is all or nothing. Not measured.
+
+**The attack.** Somebody else planted the old order, in `fronts.patch`, and the story caught it. Reading the probe found [645](645-a-probe-counted-as-a-refusal.md).

@@ -10,3 +10,5 @@ expiry that it had, let a watcher's transaction run. In Redis it fails. No updat
 **The tests.** `resp.TestAWriteThatChangesNothingFailsATransaction`, with a planted bug in `watching.patch`, and `differential.TestWatchMissesNoWriteThatRedisSees`.
 
 **The cost.** Such a command now rewrites its value. Not measured.
+
+**The attack.** Somebody else read the mend and its tests, and found no fault.

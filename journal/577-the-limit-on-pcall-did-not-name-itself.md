@@ -10,3 +10,6 @@ a user nor the test could tell.
 **The test.** That one, with `-rounds 25000` and the seeds 7302 and 7303. Both programs now get the new error.
 
 **The cost.** None.
+
+**The attack.** Somebody else checked that the comparison passes over only this error, and added `lua.TestProtectedCallsNestEightDeepAndNoMore`, so that it cannot come too soon unseen.
+The limit stays. Each level has a stack of its own, which can grow to 375 KiB and is not charged to the script, so Redis's 200 would let one script take over 70 MiB.

@@ -8,7 +8,8 @@ Another user's only script, which had been loaded through that edge too, then go
 **The mend.** The frames name the user, and a replica believes that as far as it does for reads. An edge that it trusts can name any number,
 so each user now counts against the cache's room too. A flush by a native frame is now in the audit log.
 
-**The tests.** `server.TestOneUserOfAnEdgeCannotPushOutAnothersScripts` and `script.TestACrowdOfUsersStaysInsideTheCache`, with planted bugs in `library.patch`.
+**The tests.** `edge.TestAnEdgesUsersHaveRoomOfTheirOwnForScripts` and `script.TestACrowdOfUsersStaysInsideTheCache`, with planted bugs in `library.patch`.
+`server.TestOneUserOfAnEdgeCannotPushOutAnothersScripts` adds a client that claims another's name. Planted bugs do not reach the processes that it starts, so that one was planted by hand.
 
 **The cost.** Two native frames have new numbers, so a process of the build before ends the connection on which it gets one.
 Users for whom an edge may not act still share its room at the replicas. They lose no more than a `NOSCRIPT`.

@@ -351,3 +351,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 622: [One user filled its edge's share under small bounds](622-one-lodger-filled-an-edges-share.md)
 - 623: [A flood of handshakes delayed every login](623-a-flood-of-handshakes-delayed-every-login.md)
 - 624: [A flood refused requests in shadow mode](624-a-flood-refused-requests-in-shadow-mode.md)
+- 644: [A raised rate missed whoever only looked](644-a-raised-rate-missed-whoever-only-looked.md)
+- 645: [A probe counted as a refusal](645-a-probe-counted-as-a-refusal.md)

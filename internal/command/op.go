@@ -104,6 +104,10 @@ const (
 	FlagFacts
 )
 
+// Probe is an amount that asks a bucket or a window for nothing, but as a charge does: it needs
+// room for the key, and sets its rate. It is refused, and that is not counted as a verdict.
+const Probe = 1<<63 - 1
+
 // Op is one operation on one key. Fields that its Kind does not use are ignored.
 type Op struct {
 	Kind     Kind

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,10 +10,26 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/script/library"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
+
+func TestAnEdgesUsersHaveRoomOfTheirOwnForScripts(t *testing.T) {
+	e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: new(library.Library)})}})
+	waitUntilUsable(t, e)
+	source := []byte("return 1")
+	e.SpreadScript(t.Context(), submit.ScriptNews{User: "light", Source: source})
+	for i := range 100 {
+		e.SpreadScript(t.Context(), submit.ScriptNews{User: "heavy", Source: fmt.Appendf(nil, "return %30000d", i)})
+	}
+	own := library.Library{Fetch: e.FetchScript}
+	if _, ok := own.Find(t.Context(), "light", []byte(script.HashOf(source).String())); !ok {
+		t.Error("the script is gone")
+	}
+}
 
 func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 	const flood = 64

@@ -14,9 +14,10 @@ import (
 // tallies reports whether the command in hand is counted.
 func (m *Machine) tallies() bool { return m.usage != nil && m.answers }
 
-// asksForQuota leaves out looks and refunds.
+// asksForQuota leaves out looks, probes and refunds.
 func asksForQuota(op *command.Op) bool {
-	return spent(op) > 0 || op.Kind == command.KindReserve
+	probes := op.N == command.Probe && op.Flags == 0 && (op.Kind == command.KindTake || op.Kind == command.KindWindow)
+	return spent(op) > 0 && !probes || op.Kind == command.KindReserve
 }
 
 // tally counts a check that stands alone.

@@ -102,3 +102,14 @@ func BenchmarkTally(b *testing.B) {
 		}
 	}
 }
+
+func TestAProbeIsNoVerdict(t *testing.T) {
+	meter := meterOf("a")
+	m := NewMachine(Config{Chunks: 1, Usage: meter})
+	for _, kind := range []command.Kind{command.KindTake, command.KindWindow} {
+		apply(m, command.Op{Kind: kind, Key: []byte("a:k"), N: command.Probe, Limit: 5, PeriodMs: 1000}.Append(nil), epoch)
+	}
+	if got := tallied(meter) + apply(m, parse("exists a:k"), epoch).String(); got != "a 0/0, 0" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -136,23 +136,25 @@ func (c *charging) salvage(checks []*check) {
 
 // probe makes sure of room for the limits that were only looked at, and whose usage will be
 // reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
+// It also gives the rule's rate to the buckets that refused such a look.
 func (c *charging) probe(next func()) {
-	var untouched []*check
+	var probed []*check
 	var probes []command.Command
+	mayAdmit := !refused(c.checks)
 	for _, one := range c.checks {
-		if one.awaitsFirstReport() {
-			untouched, probes = append(untouched, one), append(probes, one.probe().Append(nil))
+		if mayAdmit && one.awaitsFirstReport() || one.isOverdrawnBucket() {
+			probed, probes = append(probed, one), append(probes, one.probe().Append(nil))
 		}
 	}
-	if len(probes) == 0 || refused(c.checks) {
+	if len(probes) == 0 {
 		next()
 		return
 	}
 	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
 		c.caller = c.caller.FromNow()
 		for i, reply := range replies {
-			if err := ask.Failure(reply); lasts(err) {
-				untouched[i].err, untouched[i].crowdedOut = err, true
+			if err := ask.Failure(reply); lasts(err) && !probed[i].over {
+				probed[i].err, probed[i].crowdedOut = err, true
 			}
 		}
 		next()

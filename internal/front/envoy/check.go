@@ -153,10 +153,16 @@ func (c *check) awaitsFirstReport() bool {
 	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.capacity()
 }
 
-// probe asks for more than the limit can ever grant. So it changes nothing, but needs room like any charge.
+// isOverdrawnBucket reports whether such a look was refused by a bucket. No report
+// will follow, so nothing else would tell the bucket that its rate has been raised.
+func (c *check) isOverdrawnBucket() bool {
+	return c.looksAheadOfReport() && c.Rule.Algorithm == rules.Bucket && c.over
+}
+
+// probe asks for more than the limit can ever grant. So it charges nothing, but needs room and sets a rate like any charge.
 func (c *check) probe() command.Op {
 	op := c.op()
-	op.N = c.capacity() + 1
+	op.N = command.Probe
 	return op
 }
 

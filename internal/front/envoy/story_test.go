@@ -24,6 +24,7 @@ import (
 //	call [hits=N] [domain=D]
 //	                   one descriptor a line: a=1,b=2 [hits=N] [refund] [limit=N/UNIT]
 //	add n=N            tops up the key that follows
+//	spend n=N daily=L  charges the bucket that follows, as an earlier rule of L a day did
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
 //	shed               refuses every command on the keys that follow, as in a flood
@@ -49,13 +50,18 @@ func TestStoriesOfCalls(t *testing.T) {
 			case "add":
 				d.ScanArgs(t, "n", &n)
 				f.backend.Do(command.Op{Kind: command.KindAdd, Key: []byte(d.Input), N: int64(n)}.Append(nil))
+			case "spend":
+				op := command.Op{Kind: command.KindTake, Flags: command.FlagForce, Key: []byte(d.Input), PeriodMs: (24 * time.Hour).Milliseconds()}
+				d.ScanArgs(t, "n", &op.N)
+				d.ScanArgs(t, "daily", &op.Limit)
+				f.backend.Do(op.Append(nil))
 			case "wait":
 				var length time.Duration
 				d.ScanArgs(t, "for", &length)
 				f.clock.Add(int64(length))
 			case "break":
 				d.ScanArgs(t, "with", &word)
-				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm}[word]
+				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm, "UNKNOWN": command.CodeUnknown}[word]
 			case "shed":
 				f.backend.shed = strings.Fields(d.Input)
 			case "full":

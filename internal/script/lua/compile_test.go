@@ -1,6 +1,7 @@
 package lua
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -105,5 +106,16 @@ func TestEveryLimitAborts(t *testing.T) {
 		if result := eval(New(), mistake); result.Aborted || result.Reply.Code() == 0 {
 			t.Errorf("%s gave %+v, and not an ordinary error", mistake, result)
 		}
+	}
+}
+
+// The comparison with Redis passes over programs that get this error, so it must come no sooner.
+func TestProtectedCallsNestEightDeepAndNoMore(t *testing.T) {
+	const nest = "local function f(n) if n == 0 then return 7 end return select(2, pcall(f, n - 1)) end for _ = 1, 20 do pcall(error) f(%d) end return f(%[1]d)"
+	if got := eval(New(), fmt.Sprintf(nest, 8)).Reply.String(); got != "7" {
+		t.Errorf("at 8 it gave %s", got)
+	}
+	if got := eval(New(), fmt.Sprintf(nest, 9)).Reply.String(); !strings.Contains(got, "pcalls are nested") {
+		t.Errorf("at 9 it gave %s", got)
 	}
 }
