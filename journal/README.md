@@ -353,3 +353,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 624: [A flood refused requests in shadow mode](624-a-flood-refused-requests-in-shadow-mode.md)
 - 644: [A raised rate missed whoever only looked](644-a-raised-rate-missed-whoever-only-looked.md)
 - 645: [A probe counted as a refusal](645-a-probe-counted-as-a-refusal.md)
+- 646: [Old suspects, one by one](646-old-suspects-one-by-one.md)

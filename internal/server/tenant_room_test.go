@@ -123,9 +123,7 @@ var (
 	}
 )
 
-// grab sends pipelines until a pipeline's worth of commands in a row have had the tenant's OOM, and
-// counts what was granted. It passes over those for which the machine was too busy: an edge
-// sends one key's refused commands one by one, and the last may be past their deadline.
+// grab sends pipelines until one has had nothing but the tenant's OOM, and counts what was granted.
 func (g grabbing) grab(t *testing.T, client *redis.Client, names, granted *atomic.Int64) {
 	const depth = 100
 	for ctx, refused := localtest.Context(t), 0; refused < depth && !t.Failed(); {
@@ -136,17 +134,14 @@ func (g grabbing) grab(t *testing.T, client *redis.Client, names, granted *atomi
 			}
 		}
 		pipeline.Exec(ctx)
+		refused = 0
 		for _, last := range lasts {
 			switch err := last.Err(); {
 			case err == nil:
 				granted.Add(1)
-				refused = 0
 			case strings.HasPrefix(err.Error(), "OOM tenant '"+g.tenant+"'"):
 				refused++
-			case isBusy(err):
-			case strings.HasPrefix(err.Error(), "TRYAGAIN"):
-				refused = 0
-			default:
+			case !strings.HasPrefix(err.Error(), "TRYAGAIN") && !isBusy(err):
 				t.Errorf("%s: %v", g.tenant, err)
 				return
 			}
