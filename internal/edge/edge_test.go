@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/session"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
@@ -38,7 +39,7 @@ func serve(t testing.TB, backend browsingBackend, ready func() bool, config resp
 	config.Backend, config.Browser = backend, backend
 	config.Native = (&native.Server{Backend: backend, Browser: backend, Scripts: config.Scripts, Ready: ready, Buffers: share.NewPool(256 << 20)}).Serve
 	server := resp.NewServer(config)
-	go server.Serve(listener)
+	go server.Serve(poll.Watch(listener))
 	t.Cleanup(func() {
 		ended, cancel := context.WithCancel(context.Background())
 		cancel()

@@ -21,7 +21,8 @@ import (
 // lookEvery is how often a socket that waits is seen to be empty. It limits no pause, only the doubt without one.
 const lookEvery = 25 * time.Millisecond
 
-// Watch returns a listener whose connections know how old their input can be. It returns one that is not TCP as it is.
+// Watch returns a listener whose connections know how old their input can be. It returns one that is
+// not TCP, or is watched already, as it is. Whoever dials before this call may be as old as the process.
 func Watch(l net.Listener) net.Listener {
 	tcp, ok := l.(*net.TCPListener)
 	if !ok {
@@ -31,7 +32,9 @@ func Watch(l net.Listener) net.Listener {
 	if err != nil {
 		return l
 	}
-	return &watchedListener{TCPListener: tcp, raw: raw}
+	watched := &watchedListener{TCPListener: tcp, raw: raw}
+	watched.look()
+	return watched
 }
 
 // watchedListener is for one goroutine that accepts.
@@ -42,14 +45,18 @@ type watchedListener struct {
 	emptyAt time.Duration
 }
 
+func (l *watchedListener) look() {
+	at := now()
+	l.raw.Control(func(fd uintptr) {
+		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); n == 0 && err == nil {
+			l.emptyAt = at
+		}
+	})
+}
+
 func (l *watchedListener) Accept() (net.Conn, error) {
 	for {
-		at := now()
-		l.raw.Control(func(fd uintptr) {
-			if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); n == 0 && err == nil {
-				l.emptyAt = at
-			}
-		})
+		l.look()
 		l.SetDeadline(time.Now().Add(lookEvery))
 		switch conn, err := l.AcceptTCP(); {
 		case err == nil:

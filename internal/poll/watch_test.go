@@ -123,3 +123,25 @@ func TestInputBehindAnUrgentByteKeepsItsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionThatBeatsTheFirstAcceptIsNoOlderThanTheWatch(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inner.Close()
+	began, watched := now(), Watch(inner)
+	client, err := net.Dial("tcp", inner.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server, err := watched.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	if early := began - time.Duration(server.(*Watched).emptyAt.Load()); early > 0 {
+		t.Errorf("it may have come %v before anybody dialed", early)
+	}
+}

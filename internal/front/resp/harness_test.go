@@ -49,7 +49,7 @@ func start(t testing.TB, config Config) (s *Server, addr string) {
 	config.Loop = poll.Start()
 	t.Cleanup(config.Loop.Close)
 	s = NewServer(config)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := poll.Watch(must(net.Listen("tcp", "127.0.0.1:0"))) // before the test can dial
 	served := make(chan error)
 	go func() { served <- s.Serve(listener) }()
 	t.Cleanup(func() {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
 )
 
@@ -57,7 +58,7 @@ func TestModelAcceptsTheStore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go server.Serve(listener)
+	go server.Serve(poll.Watch(listener))
 	defer server.Shutdown(context.Background())
 	client, err := workload.Dial(t.Context(), listener.Addr().String(), "", "")
 	if err != nil {
