@@ -354,3 +354,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 644: [A raised rate missed whoever only looked](644-a-raised-rate-missed-whoever-only-looked.md)
 - 645: [A probe counted as a refusal](645-a-probe-counted-as-a-refusal.md)
 - 646: [Old suspects, one by one](646-old-suspects-one-by-one.md)
+- 721: [A busy edge let few connections in](721-a-busy-edge-let-few-connections-in.md)
+- 722: [A first connection was as old as the process](722-a-first-connection-was-as-old-as-the-process.md)

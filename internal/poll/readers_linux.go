@@ -19,6 +19,9 @@ const (
 	paceVisits = 64
 	// One in overdueShare of the visits is kept for the overdue. That must fit in what the usual load leaves.
 	overdueShare = 32
+	// firstWait is the most that a new connection waits for its first turn. A server lets in only a few at a time, so
+	// a slow line would hold up all who dial. With four for each thread, 500 a second get in, for a tenth of its time.
+	firstWait = 8 * time.Millisecond
 )
 
 // readers is one user's connections that have input. They go in order of arrival, unless there
@@ -35,6 +38,8 @@ type readers struct {
 	// Each connection is in byInput, and in one of the other two, which are in order of arrival.
 	byInput, waiting, overdue chain
 	length                    int
+	// entering has those that came for their first turn. Some may have had it since.
+	entering fifo[*task]
 	// pace is the mean time from one visit to the next.
 	pace, visitedAt time.Duration
 	// lateFor is how long the visits have gone on since the oldest was last in time.
@@ -48,13 +53,16 @@ type reader struct {
 	among              *readers
 	byInput, byArrival chainLink
 	since              time.Duration
-	movedOn            bool
+	movedOn, isNew     bool
 }
 
 func (r *readers) len() int { return r.length }
 
 func (r *readers) push(t *task, now time.Duration) {
-	t.reader = reader{among: r, since: now}
+	t.reader = reader{among: r, since: now, isNew: t.isNew}
+	if t.isNew {
+		r.entering.push(t)
+	}
 	r.byInput.push(&t.reader.byInput, t)
 	r.waiting.push(&t.reader.byArrival, t)
 	r.length++
@@ -71,11 +79,28 @@ func (r *readers) renew(t *task, now time.Duration) {
 func (r *readers) pop(now time.Duration) *task {
 	r.measure(now)
 	t := r.oldest()
-	if r.standing() {
+	if entrant := r.keptOut(now); entrant != nil {
+		t = entrant
+	} else if r.standing() {
 		t = cmp.Or(r.due(now), r.byInput.last())
 	}
 	r.remove(t)
 	return t
+}
+
+// keptOut returns a new connection that has waited for firstWait, or nil.
+func (r *readers) keptOut(now time.Duration) *task {
+	for ; len(r.entering) > 0; r.entering.pop() {
+		t := r.entering[0]
+		if t.reader.among != r || !t.reader.isNew {
+			continue
+		}
+		if now-t.reader.since >= firstWait {
+			return t
+		}
+		break
+	}
+	return nil
 }
 
 func (r *readers) remove(t *task) {

@@ -184,3 +184,27 @@ func TestAStormEndsOnAsManyConnectionsAsAnEdgeTakes(t *testing.T) {
 		return nil
 	})
 }
+
+// Each of the others brings a slice of work. As a server would, this lets the next one in when one has had its turn.
+func TestASlowLineLetsNewConnectionsIn(t *testing.T) {
+	for _, others := range []int{shortLine / 4, shortLine / 2} {
+		var line readers
+		for _, task := range newCrowd(others).tasks {
+			line.push(task, 0)
+		}
+		for range 4 {
+			line.push(&task{isNew: true}, 0)
+		}
+		entered, visits := 0, 0
+		for now := time.Duration(0); now < time.Second; now += slice {
+			next := line.pop(now)
+			if visits++; next.isNew {
+				entered, next = entered+1, &task{isNew: true}
+			}
+			line.push(next, now)
+		}
+		if entered < 400 || entered > visits/3 {
+			t.Errorf("beside %d others, %d new connections had a turn in a second of %d", others, entered, visits)
+		}
+	}
+}

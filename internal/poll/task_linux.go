@@ -70,6 +70,8 @@ type task struct {
 	yield              func(struct{}) bool
 	isAside, isReading bool
 	mayNotWait         bool
+	// isNew means that it has never run.
+	isNew bool
 	// writesOnly is for the next run, which leaves new input unread.
 	writesOnly bool
 	// cost is the mean time of its last few runs.
@@ -104,6 +106,7 @@ func (t *task) start(server func()) {
 		t.yield = yield
 		server()
 	})
+	t.isNew = true
 	t.system.enqueue(t)
 }
 
@@ -159,6 +162,7 @@ func (t *task) interrupt() {
 // run returns when it ended, and whether the caller must queue the task again.
 func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Duration, again bool) {
 	t.state.Store(running)
+	t.isNew = false
 	if moved := t.flush(); t.woken.Swap(false) || moved {
 		t.conn.woken()
 	}
