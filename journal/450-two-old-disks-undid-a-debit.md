@@ -30,4 +30,5 @@ Kills still cost nothing. In return, five that run come up by themselves with tw
 the promise, they now serve the old state. A process with an empty folder counts as a lost disk even if the real one is only not mounted. The peers' wire version is 10. Speed was not measured.
 
 **The attack.** That trust was a step back, and [has been withdrawn](600-empty-folders-let-an-old-disk-serve.md): with two disks lost the other three need an operator again.
-The same entry lists what else was tried.
+Under load, clusters of one, three, five and seven came through rolling and full reboots by themselves. A stray empty process with the fifth's id excused nobody.
+With the stricter rule, 5,000 fresh strict seeds passed, as did 1,200 hostile ones and 1,000 with losses.

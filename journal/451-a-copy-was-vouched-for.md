@@ -15,4 +15,4 @@ A boot id is no help, since an honest reboot changes it too. Nor are network add
 
 **The cost.** If a bare majority is left and one of them has been moved, the other two must be started, on empty folders if need be. Eight bytes at the end of the label, which earlier builds take for damage.
 
-**The attack.** A renamed folder keeps its home. Once two empty folders no longer let the rest serve, a moved folder had no way on, so `vouch` [now accepts it beside them](600-empty-folders-let-an-old-disk-serve.md).
+**The attack.** A folder keeps its home when it is renamed, linked to or bind-mounted. It was refused when its files were newly put behind an overlay file system, which hides the drive. Once two empty folders no longer let the rest serve, a moved folder had no way on, so `vouch` [now accepts it beside them](600-empty-folders-let-an-old-disk-serve.md).

@@ -18,3 +18,4 @@ would be wrong too: two replicas that were long away, and the one current replic
 **The cost.** About ten bytes in each frame, and about 110 at the end of each cover. A catalog shares those between cuts only if no election lies between them. Older covers and backups are read as having no terms. Speed was not measured.
 
 **The attack.** Two of seven were killed, rebooted or paused for seventeen terms, and came back to make a majority (`TestReplicasThatMissedMoreTermsThanAreRememberedCatchUp`). No sound history was taken for a fork.
+Seven processes with `--max-disk 16MiB` changed coordinator 151 times under load. The largest catalog seen had 36 KB of its 320 KiB, and the one that had missed it all caught up.

@@ -20,3 +20,5 @@ and whatever was acknowledged after the last snapshot is on none. Any answer cou
 **Tests.** `sim.TestASnapshotThatOnlyTheHypervisorRemembers`, `TestMachinesThatAreAllResumedFromWhereTheyStoppedGoOn`, and `marker.TestAMarkerDoesNotOutlastASnapshot`, in which a file stands in for the device. No real hypervisor was tried. The planted bugs are in `starting.patch`.
 
 **The cost.** Three loads from memory in each turn. A resumption counts as a reboot even if nothing was forgotten, and so does the first restart after it. Speed was not measured.
+
+**The attack.** Somebody who had not written this read it, and checked that the runbook gets the device past the supplied unit's `PrivateDevices`. They had no hypervisor either.

@@ -12,3 +12,5 @@ reboot it is one of [the minority that a start allows for](450-two-old-disks-und
 **The test.** `wal.TestRotBehindAnOldTailFileIsDamage`. The planted bug is in `starting.patch`.
 
 **The cost.** A start after a torn write reads the rest of the log's files. Not measured.
+
+**The attack.** Somebody who had not written this looked for a sound log that it would refuse, in 7,200 fresh seeds with power cuts and garbled sectors. They found none.
