@@ -46,6 +46,8 @@ type Beacon struct {
 	// You differs for each receiver.
 	You  Acquaintance
 	time clock.Reading
+	// wantsEcho means that the sender's commands wait for one.
+	wantsEcho bool
 	// sent names this beacon. echo names the receiver's last to reach the
 	// sender, whose clock then showed echoWall.
 	sent, echo sending
@@ -100,8 +102,8 @@ func Read(r *wire.Reader) *Beacon {
 }
 
 // flags share one number, from its lowest bit on.
-func (b *Beacon) flags() [3]*bool {
-	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse}
+func (b *Beacon) flags() [4]*bool {
+	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.wantsEcho}
 }
 
 func (b *Beacon) writeFlags(w *wire.Writer) {

@@ -43,7 +43,7 @@ type Exchange struct {
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	timekeeper
-	dueAt time.Duration
+	sentAt, dueAt time.Duration
 	// name is in each sending. It is zero until the first.
 	name uint64
 }
@@ -70,7 +70,9 @@ func NewExchange(cfg Config) *Exchange {
 }
 
 // Due reports whether it is time to Send.
-func (e *Exchange) Due(now time.Duration) bool { return now >= e.dueAt }
+func (e *Exchange) Due(now time.Duration) bool {
+	return now >= e.dueAt || e.sentAt <= e.clock.SteppedAt() && now > e.clock.SteppedAt()
+}
 
 // Hurry makes the next beacons due at once.
 func (e *Exchange) Hurry() { e.dueAt = 0 }
@@ -83,9 +85,10 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	}
 	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
+	e.sentAt = b.sent.at
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
-			b.echo, b.echoWall = p.sent, p.heardWall
+			b.echo, b.echoWall, b.wantsEcho = p.sent, p.heardWall, e.clock.Outdated(to)
 			send(to, b)
 		}
 	}
@@ -128,8 +131,8 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
 		e.consider()
 	}
-	if b.sent.name != e.peers[from].sent.name {
-		e.Hurry() // the peer has just started, and cannot serve until it has an echo
+	if b.sent.name != e.peers[from].sent.name || b.wantsEcho {
+		e.Hurry() // the peer has just started or woken, and cannot serve until it has an echo
 	}
 }
 

@@ -37,6 +37,9 @@ func newTimekeeper(cfg Config) timekeeper {
 // look takes the calendar first, so that a pause between the two does not look like a jump forward.
 func (t *timekeeper) look() (shown, believed command.Time, now time.Duration) {
 	shown, now = t.clocks.Wall(), t.clocks.Now()
+	if t.calendar.Steps(shown, now) {
+		t.clock.Stepped(now)
+	}
 	return shown, t.calendar.Read(shown, now), now
 }
 
@@ -111,6 +114,7 @@ func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
 
 // KeepsTime reports whether it knows the time now. That takes recent beacons from a majority, which will hold to that time.
 func (t *timekeeper) KeepsTime(now time.Duration) bool {
+	t.look() // the machine may just have woken
 	return t.clock.Known() && t.clock.Fresh(now) && t.clock.Settled()
 }
 

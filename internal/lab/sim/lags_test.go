@@ -96,8 +96,19 @@ func TestReplicasThatCannotServeConcedeNothing(t *testing.T) {
 
 // No clock of the frozen machine has moved, so its last readings of the others look fresh.
 func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
+	broken := makeKeyAfterAFreeze(t, false)
+	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+}
+
+// Its calendar has moved, as after a suspension, or where a hypervisor puts that right at once.
+func TestAKeyThatIsMadeJustAfterASuspensionLivesItsTime(t *testing.T) {
+	if err := makeKeyAfterAFreeze(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func makeKeyAfterAFreeze(t *testing.T, calendarRuns bool) (broken error) {
 	const frozenFor, life = 300 * ms, 600 * ms
-	var broken error
 	withLagTrial(t, func(t *lagTrial) {
 		t.serve(t.machines)
 		m := t.machines[4]
@@ -105,7 +116,9 @@ func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
 		t.isolate(m.id) // or beacons might be read first
 		s := say(command.Op{Kind: command.KindSet, Key: []byte("k"), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", "k", life.Milliseconds(), 1)
 		t.runFor(frozenFor)
-		m.gained -= frozenFor
+		if m.gained -= frozenFor; calendarRuns {
+			m.skew += frozenFor
+		}
 		m.process.resume()
 		sentAt, r := t.now, t.dial(m).send(s.args, s.command)
 		t.runFor(10 * ms)
@@ -120,7 +133,7 @@ func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
 			broken = fmt.Errorf("a key of %v is gone after %v", life, t.now-sentAt)
 		}
 	})
-	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+	return broken
 }
 
 // Three right clocks find the time after the stop, and two of them are cut off before a barrier has agreed on it.
@@ -154,4 +167,19 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A clock that is set looks like a suspension, and the peers are asked at once which it was.
+func TestAClockThatIsSetDelaysCommandsByARoundTrip(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		for _, m := range t.machines {
+			m.skew = time.Hour
+			s := get("k")
+			if r := t.dial(m).send(s.args, s.command); !t.runUntil(15*ms, r.ran) {
+				t.failf("replica %d has not answered", m.id)
+			}
+			t.runFor(7 * ms)
+		}
+	})
 }
