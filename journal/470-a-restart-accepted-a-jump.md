@@ -23,3 +23,6 @@ and `beacon.TestAKeyFromWhileARightJumpIsHeldLivesItsTime`. The planted bugs are
 **The cost.** A restart no longer puts a lagging `TIME` right. That takes a hundred times the lag, or a restore with a negative `--rewind`, which keeps
 every key's life. A clock that was ahead, and is set right during a reboot, measures that stop short. There is one write to memory for each round of beacons, and
 one of the label whenever the lag has changed by 30 ms. A label with a lag is up to 17 bytes longer. Speed was not measured, and the clocks of macOS were only compiled.
+
+**The attack.** Somebody else followed the runbook on five processes: a founding in 1971, clocks set right, restarts, reboots, a wipe, and restores with
+a negative and a positive `--rewind`. A key, a hold and an id kept their lives, except in the reboot that is a known issue.

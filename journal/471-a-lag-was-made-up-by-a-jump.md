@@ -30,3 +30,7 @@ simulator's seeds. Beside it are `TestAFourthReplicaBringsNoJump`, `TestWhatWasC
 
 **The cost.** A lag lasts a hundred times its size, where the next replica used to end it. A bare majority that disagrees after a reboot or a freeze, or with a racing clock back from
 a partition, serves after three seconds. A beacon has two more flags in the same byte. Speed was not measured.
+
+**The attack.** Somebody else found that [a suspension](682-a-suspended-machine-stamped-the-past.md) ended keys early too, which is mended. Concessions did not add up through kills, pauses, reboots and
+jitter (`sim.TestTimeKeepsUpWithRightClocks`). But a bare majority goes at the pace of a clock that runs slow, and keeps that lag (`TestAClockThatRunsSlowInABareMajority`, expected to fail).
+With a calendar that is behind in a bare majority, and 50 ms of jitter, commands had to wait for a sixth of the time.

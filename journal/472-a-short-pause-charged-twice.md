@@ -23,3 +23,6 @@ The simulator has no sockets, so it cannot show this.
 All of a try's wait in a socket now counts toward its five seconds, where a backlog used to renew its date.
 An idle process wakes 40 times a second for its loop, each listener and its HTTP connections, and polls all of those. There are two more readings of the clock for each read.
 Speed was not measured, and nothing was run on macOS.
+
+**The attack.** Somebody else found [a second charge in an HTTP pipeline](681-a-pipelined-request-was-dated-by-the-next.md), and that
+[loaders are refused sooner](683-loaders-of-ids-are-refused.md). Idle connections were refused nothing. But 18,000 of them cost an edge 27% of a core over HTTP, against 4% over RESP.

@@ -356,3 +356,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 646: [Old suspects, one by one](646-old-suspects-one-by-one.md)
 - 721: [A busy edge let few connections in](721-a-busy-edge-let-few-connections-in.md)
 - 722: [A first connection was as old as the process](722-a-first-connection-was-as-old-as-the-process.md)
+- 682: [A suspended machine stamped the past](682-a-suspended-machine-stamped-the-past.md)
+- 683: [Loaders of ids are refused](683-loaders-of-ids-are-refused.md)
