@@ -183,3 +183,21 @@ func TestAClockThatIsSetDelaysCommandsByARoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// The right clock is an hour behind the cluster's time, and only its label says that it has not gone back.
+func TestTwoFastClocksRebootWhileTimeLeads(t *testing.T) {
+	const h = time.Hour
+	withLagTrial(t, func(t *lagTrial) {
+		t.rehearsals.rand = nil // their clocks know of no leap
+		t.stopAll((*machine).crash, h, h, h)
+		t.mostLead = h
+		t.serve(t.machines)
+		for _, m := range t.machines {
+			m.skew = 0
+		}
+		t.runFor(3 * time.Second)
+		t.stopAll((*machine).crash, 0, 3*h, 3*h)
+		t.serve(t.machines[:3])
+		t.wantLead(h)
+	})
+}
