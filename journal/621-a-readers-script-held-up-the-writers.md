@@ -7,7 +7,7 @@
 **The mend.** A call that may only read needs no such thing. After one failure it commits first, with a glance that cannot fail. The machine hands its keys to the runner
 at that very command, and the script runs on the copy. A copy from just afterwards would not do: adds commute, so two readers could each see an add that the other missed.
 
-**The test.** `replica.TestAReadersScriptDoesNotSlowAHotKeysWriters`, `TestHurriedWritesToAHotKeyLetAReadersScriptRun` and `quota.TestAGlanceShowsItsOwnPlaceAndRecordsWhatWasSeen`, which have planted bugs.
+**The test.** `replica.TestAReadersScriptDoesNotSlowAHotKeysWriters`, `TestHurriedWritesToAHotKeyLetAReadersScriptRun` and `quota.TestAGlanceShowsItsOwnPlaceAndLeavesNoTrace`, which have planted bugs.
 `replica.TestReadersOfAHotKeySeeOneHistory` and the simulator's scripts check the answers.
 
 **The cost.** Up to two more drafts on a replica, of at most 512 KiB of values each. A user's other scripts at that replica wait for its glance, which is one round trip. Speed was not measured.

@@ -24,10 +24,7 @@ func (m *Machine) commit(r *command.Reader) {
 	m.stamp = h.Stamp
 	if m.stamp = m.timeOf(*r, draftStep+h.Lead); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
 		m.endContests(&h, *r)
-		if isGlance(&h) {
-			m.showGlance(whole, h.Lead)
-			m.recordLooks(*r)
-		}
+		m.showGlance(whole, h.Lead)
 		m.commitParts(r)
 		m.out = append(m.out, h.Reply...)
 	} else {

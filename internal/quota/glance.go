@@ -49,22 +49,3 @@ func (m *Machine) showGlance(commit []byte, lead command.Time) {
 		}
 	}
 }
-
-// isGlance goes by this: any other commit has a lead only because it has used its time.
-func isGlance(h *command.CommitHead) bool { return h.Timeless && h.Lead > 0 }
-
-// recordLooks has buckets and windows remember a glance's time, as they do that of any look at them.
-func (m *Machine) recordLooks(parts command.Reader) {
-	for op := (command.Op{}); parts.NextOp(&op); {
-		if op.Kind != command.KindExpectKey {
-			continue
-		}
-		var c cell
-		m.table.Hash(&m.partKey, spaceKeys, op.Key)
-		if m.peek(&c, &m.partKey); c.kind == EntryBucket || c.kind == EntryWindow {
-			c = cell{}
-			m.openForWrite(&c, &m.partKey)
-			m.store(&c)
-		}
-	}
-}

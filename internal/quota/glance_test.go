@@ -6,7 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
-func TestAGlanceShowsItsOwnPlaceAndRecordsWhatWasSeen(t *testing.T) {
+func TestAGlanceShowsItsOwnPlaceAndLeavesNoTrace(t *testing.T) {
 	m, draft := NewMachine(leastConfig), NewDraft()
 	for _, c := range []string{"set n 10", "take b 5 5 60000 5", "window w 1 5 60000"} {
 		apply(m, parse(c), epoch)
@@ -25,8 +25,8 @@ func TestAGlanceShowsItsOwnPlaceAndRecordsWhatWasSeen(t *testing.T) {
 		t.Errorf("between the adds the counter is %q", n)
 	}
 	for _, key := range []string{"b", "w"} {
-		if at := m.timeOfKey([]byte(key)); at < draft.Now() {
-			t.Errorf("a later command on %s may run %v before the look", key, draft.Now()-at)
+		if at := m.timeOfKey([]byte(key)); at >= later {
+			t.Errorf("a reader has written the time of %s", key)
 		}
 	}
 	m.ForgetGlance(glance)
