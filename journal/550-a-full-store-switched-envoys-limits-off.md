@@ -16,3 +16,5 @@ A fixed set of overflow counters was considered. Whoever filled the store would 
 
 **The cost.** In a full store new visitors get 429, also where Envoy is set to admit on failure. A ban that has no key has the status `UNKNOWN`, and
 no time of reset. A look at an untouched limit takes one more trip, as a write. If the store fills between a look and its report, the report is still lost.
+
+**The attack.** Somebody else took the mend out, and the test with real Envoy failed.

@@ -22,3 +22,6 @@ The script cache, sessions, listings, status pages and TLS were read, and each a
 and `TestAClientWithoutRoomCannotPileUpAnswers`. `server.TestAnEdgeStaysUnderItsCeiling` attacks every front end of a real edge at once.
 
 **The cost.** Only for a user whose buffers are full: more allocations, smaller writes, and those refusals. Not measured.
+
+**The attack.** Somebody else took the mend out, and `TestAnEdgeStaysUnderItsCeiling` still passed, at 318 of 1,308 MiB. It now also requires the collector's limit.
+Its peak proves little, so the four other tests carry the rest. No test comes near the ceiling.

@@ -11,3 +11,5 @@ copy was refused for that, until it was given up after five seconds. [381](381-a
 **The test.** `quota.TestTheCommandThatASessionWaitsForFindsRoom`.
 
 **The cost.** Short commands of the same user have one long reply less room meanwhile. Speed was not measured.
+
+**The attack.** Somebody else read it for a way past an owner's share. Each such command must still leave as much free as its owner has, so there is none.

@@ -192,6 +192,9 @@ func TestAnEdgeStaysUnderItsCeiling(t *testing.T) {
 	edge := startSmall(t, local.Config{
 		Replicas: 1, Edges: 1, Rules: "../../examples/envoy/rules", EdgeFlags: []string{fmt.Sprint("--max-connections=", connections)},
 	}).Edges[0]
+	var limit float64
+	_, figure, _ := strings.Cut(httpAs(t, edge, "", "GET /metrics"), "\ngo_gc_gomemlimit_bytes ")
+	fmt.Sscan(figure, &limit)
 	ctx, redis := localtest.Context(t), connect(t, edge)
 	must(t, redis.Set(ctx, "long", strings.Repeat("x", 48_000), 0).Err())
 	hash, err := redis.ScriptLoad(ctx, "return redis.call('get', KEYS[1]) --"+strings.Repeat("x", 30_000)).Result()
@@ -216,5 +219,9 @@ func TestAnEdgeStaysUnderItsCeiling(t *testing.T) {
 	attack(edge.HTTP, "GET / HTTP/1.1\r\n", headers, 1)
 	attack(edge.HTTP, "", []byte("GET /v1/get?key=long HTTP/1.1\r\nHost: localhost\r\n\r\n"), 100)
 	attacks.Wait()
-	checkPeak(t, edge, int(server.EdgeMemoryBytes(connections, false)>>20))
+	// So few connections stay far below the ceiling. Many would pass it with garbage, unless the collector knows it.
+	ceiling := server.EdgeMemoryBytes(connections, false)
+	if checkPeak(t, edge, int(ceiling>>20)); limit > float64(ceiling) || limit == 0 {
+		t.Errorf("the collector lets it grow to %.0f bytes", limit)
+	}
 }
