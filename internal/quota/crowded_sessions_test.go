@@ -57,3 +57,19 @@ func TestALodgerCannotFillASmallShare(t *testing.T) {
 		}
 	}
 }
+
+// No barrier passes, so all its replies are still kept.
+func TestALodgerThatAcknowledgesHasAsMuchRoomAsItsEdge(t *testing.T) {
+	served := func(id command.SessionID) (number uint64) {
+		l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 16 << 20})
+		l.do(parse("window w 1 5 999999999"))
+		for l.do(numbered(longReply(20, 0), id, number+1, number)).Code() == 0 {
+			number++
+		}
+		return number
+	}
+	id := command.OwnerOf("edge").NewSessionID(epoch, 1)
+	if edge, lodger := served(id), served(id.AsLodging()); edge == 0 || lodger < edge*9/10 {
+		t.Errorf("the edge is served %d times, and a lodger %d", edge, lodger)
+	}
+}

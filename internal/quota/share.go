@@ -29,7 +29,8 @@ const (
 	// newSessionWeight leaves the last fifth of a share to the sessions that exist.
 	newSessionWeight = unitWeight * 3 / 2
 	heavyReplyBytes  = 8 << 10
-	// lodgingWeight gives a lodging a sixth or a seventh of what is free. That is still enough to bring a barrier forward.
+	// lodgingWeight gives a lodging a sixth or a seventh of what is free. It is not for
+	// replies that only wait for a barrier, or a user who acknowledges promptly would be refused.
 	lodgingWeight = 4
 
 	// maxPageOutcomes limits what a client can pile up by giving one number to many
@@ -58,7 +59,7 @@ type openRun struct {
 	// The page's outcomes and the owner's use, with what is in flight outside this run.
 	outcomes int
 	used     Footprint
-	// lodged is what the session has, if it is a lodging.
+	// lodged is what the session has not acknowledged, if it is a lodging.
 	lodged Footprint
 }
 
@@ -156,7 +157,7 @@ func (a *Admission) lookUp(r *openRun) {
 	if r.session = all.find(r.page.session); r.session != nil {
 		a.m.refreshSession(r.session) // frees what the last barrier allows
 		a.summary.sessions, r.entry = all.Footprint, emptyPage
-		if bytes := r.session.liveBytes + r.session.ackedBytes; r.page.session.IsLodging() {
+		if bytes := r.session.liveBytes; r.page.session.IsLodging() {
 			r.lodged = Footprint{int64(withSlack(int(bytes))), bytes}
 		}
 		if p := r.session.pageOf(r.page.index * pageNumbers); p != nil {
