@@ -25,4 +25,4 @@ every key's life. A clock that was ahead, and is set right during a reboot, meas
 one of the label whenever the lag has changed by 30 ms. A label with a lag is up to 17 bytes longer. Speed was not measured, and the clocks of macOS were only compiled.
 
 **The attack.** Somebody else followed the runbook on five processes: a founding in 1971, clocks set right, restarts, reboots, a wipe, and restores with
-a negative and a positive `--rewind`. A key, a hold and an id kept their lives, except in the reboot that is a known issue.
+a negative and a positive `--rewind`. A key, a hold and an id kept their lives, except in the reboot that is a known issue. But [a container's own uptime](684-a-containers-uptime-moved-the-time.md) misled the stopwatch, which is mended.

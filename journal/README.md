@@ -358,3 +358,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 722: [A first connection was as old as the process](722-a-first-connection-was-as-old-as-the-process.md)
 - 682: [A suspended machine stamped the past](682-a-suspended-machine-stamped-the-past.md)
 - 683: [Loaders of ids are refused](683-loaders-of-ids-are-refused.md)
+- 684: [A container's uptime moved the time](684-a-containers-uptime-moved-the-time.md)

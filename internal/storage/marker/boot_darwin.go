@@ -3,11 +3,14 @@ package marker
 import (
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const sinceBoot = unix.CLOCK_MONOTONIC_RAW
+
+func uptimeOffset() time.Duration { return 0 }
 
 func defaultParent() string { return os.TempDir() }
 

@@ -2,11 +2,29 @@ package marker
 
 import (
 	"fmt"
+	"os"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const sinceBoot = unix.CLOCK_BOOTTIME
+
+// offsetsFile is missing where the kernel has no time namespaces.
+var offsetsFile = "/proc/self/timens_offsets"
+
+// uptimeOffset is what a container's time namespace adds to the machine's uptime. The next container's may add something else.
+func uptimeOffset() time.Duration {
+	offsets, _ := os.ReadFile(offsetsFile)
+	for line := range strings.Lines(string(offsets)) {
+		var seconds, rest time.Duration
+		if _, err := fmt.Sscanf(line, "boottime %d %d", &seconds, &rest); err == nil {
+			return seconds*time.Second + rest
+		}
+	}
+	return 0
+}
 
 func defaultParent() string { return "/dev/shm" }
 

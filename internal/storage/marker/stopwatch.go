@@ -39,7 +39,8 @@ func OpenStopwatch(p Place) (*Stopwatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := NewStopwatch(uptime)
+	offset := uptimeOffset()
+	s := NewStopwatch(func() time.Duration { return uptime() - offset })
 	if s.file, err = os.OpenFile(stopwatchBeside(path), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}

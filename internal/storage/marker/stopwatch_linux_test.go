@@ -2,6 +2,7 @@ package marker
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -35,5 +36,28 @@ func TestAStopwatchRunsOnUntilAReboot(t *testing.T) {
 	}
 	if err := Remove(place); err != nil || open().Get(7) != (Times{}) {
 		t.Errorf("it has outlasted a reboot: %v", err)
+	}
+}
+
+// Only root can make a time namespace, so this one only claims to add to the uptime.
+func TestAStopwatchLeavesOutAContainersOffset(t *testing.T) {
+	const offset = 2*time.Hour + time.Second/2
+	dir, err := os.MkdirTemp(defaultParent(), "stopwatch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	defer func(path string) { offsetsFile = path }(offsetsFile)
+	offsetsFile = filepath.Join(dir, "offsets")
+	if err := os.WriteFile(offsetsFile, []byte("monotonic          60         0\nboottime         7200 500000000\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, err := OpenStopwatch(Place{Dir: dir, Folder: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if before, got, after := uptime(), s.uptime(), uptime(); got+offset < before || got+offset > after {
+		t.Errorf("it leaves out %v, want %v", after-got, offset)
 	}
 }
