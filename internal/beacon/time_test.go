@@ -60,4 +60,7 @@ func TestASuspensionOfEveryMachineIsNotConceded(t *testing.T) {
 	slept = h
 	net.settle(h, h, h)
 	net.wantStampsOutBy(h, h, h)
+	slept = 2 * h // too soon for the readings to be outdated again
+	net.settle(2*h, 2*h, 2*h)
+	net.wantStampsOutBy(2*h, 2*h, 2*h)
 }
