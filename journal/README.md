@@ -359,3 +359,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 682: [A suspended machine stamped the past](682-a-suspended-machine-stamped-the-past.md)
 - 683: [Loaders of ids are refused](683-loaders-of-ids-are-refused.md)
 - 684: [A container's uptime moved the time](684-a-containers-uptime-moved-the-time.md)
+- 723: [Idle HTTP connections took a quarter of a core](723-idle-http-connections-took-a-quarter-of-a-core.md)

@@ -134,6 +134,7 @@ type watchlist struct {
 	sockets     []*Watched
 	descriptors []unix.PollFd
 	places      map[*Watched]int
+	probe       probe
 	running     bool
 }
 
@@ -142,6 +143,7 @@ func (l *watchlist) add(w *Watched, fd int32) {
 	defer l.mu.Unlock()
 	l.places[w] = len(l.sockets)
 	l.sockets, l.descriptors = append(l.sockets, w), append(l.descriptors, unix.PollFd{Fd: fd, Events: unix.POLLIN})
+	l.probe.add(fd)
 	if !l.running {
 		l.running = true
 		go func() {
@@ -158,6 +160,7 @@ func (l *watchlist) remove(w *Watched) {
 	if !ok {
 		return
 	}
+	l.probe.remove(l.descriptors[place].Fd)
 	last := len(l.sockets) - 1
 	l.sockets[place], l.descriptors[place], l.places[l.sockets[last]] = l.sockets[last], l.descriptors[last], place
 	l.sockets, l.descriptors = slices.Delete(l.sockets, last, last+1), l.descriptors[:last]
@@ -166,30 +169,28 @@ func (l *watchlist) remove(w *Watched) {
 
 // look reports whether there is anything left to watch.
 func (l *watchlist) look() bool {
-	for from := 0; l.lookFrom(from); from += lookedAtOnce {
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if at := now(); l.probe.poll(l.descriptors) == nil {
+		for i := range l.descriptors {
+			if l.descriptors[i].Revents == 0 {
+				l.sockets[i].emptyAt.Store(int64(at))
+			}
+		}
+	}
 	l.running = len(l.sockets) > 0
 	return l.running
 }
 
-// lookedAtOnce keeps the lock from being held for long, and is within what every system can poll.
-const lookedAtOnce = 256
+// polledAtOnce is within what every system can poll.
+const polledAtOnce = 256
 
-func (l *watchlist) lookFrom(from int) (found bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if from >= len(l.sockets) {
-		return false
-	}
-	some, at := l.descriptors[from:min(from+lookedAtOnce, len(l.sockets))], now()
-	if _, err := unix.Poll(some, 0); err == nil {
-		for i := range some {
-			if some[i].Revents == 0 {
-				l.sockets[from+i].emptyAt.Store(int64(at))
-			}
+// pollEach takes up to a microsecond for each socket, however idle.
+func pollEach(descriptors []unix.PollFd) error {
+	for some := range slices.Chunk(descriptors, polledAtOnce) {
+		if _, err := unix.Poll(some, 0); err != nil {
+			return err
 		}
 	}
-	return true
+	return nil
 }
