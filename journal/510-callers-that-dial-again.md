@@ -17,3 +17,5 @@ A first draft emptied the kernel's queue into a stack of its own, and let the ne
 **The tests.** `limit.TestCallersThatHaveGivenUpShortenTheQueueUntilItEmpties`, `resp.TestABusyLoopTakesFewNewConnections`, `TestAGreetingWaitsForNoSlowCommand`, and the `redis` and `http` storms of [`make storms`](515-twenty-storms.md). Only those show how HTTP gives way.
 
 **The cost.** While the queue is short, any caller's attempt to connect may be ignored, and its kernel repeats that after a second. That goes for other users, probes and edges too, as it did when the long queue was full. A client that writes a command, waits over 15 ms and half-closes, all before a crowded port has accepted it, is cut off, and the command does not run. Each accept takes one system call more. All this needs Linux.
+
+**The attack.** Somebody else had 200 clients half-close at a paused edge. Those that did so at once were all served. Of those that did so after 100 ms, 183 got a reset and were not counted, and 17 were served: none was lost in silence. An HTTP client that half-closes got a 504, as it did before. But the few at a time [kept most callers out of a busy edge](721-a-busy-edge-let-few-connections-in.md), which is mended. A stranger's flood against the short queue was not tried.

@@ -22,3 +22,13 @@ So two sets are left, and each has a test that is expected to fail.
 |---|---|---|
 | a loader at a pace that the cluster has kept up with, or several at once; and gateways | the gateways | A storm must end. The loader can declare its patience. |
 | one lone connection that is far behind from its beginning, or always sends over 100,000 commands a second; and a plain `redis-cli --pipe` | the loader | Otherwise every bulk load that is faster than the cluster would be refused, with no storm anywhere. The gateway can name a deadline. |
+
+**The attack.** Somebody else started eight or nine `redis-cli --pipe` together, fed by files, `gunzip` and `awk`, at an edge with one thread, also while pausing it five times. None of 5 million commands was refused.
+
+### A second reader's view
+
+**I agree that the two promises cannot both hold as they are worded.** The store sees only what is sent and when, and the two callers can agree in all of that.
+
+**I do not agree that this settles the second row.** The proof needs a loader that sends again what has been slow to be answered. A plain `redis-cli --pipe` never does, so it has not been shown that this one loader cannot be told from a gateway. It has been shown that we know no way: the gateway's excess is its retries, and to the store they look like more of a file.
+
+**The choice there is right, though it goes against the rule that the storm's promise comes first.** The other choice would refuse parts of ordinary bulk loads on a healthy cluster, with a tool that does not retry and so leaves them undone. This one costs time only, for a rare caller who can name a deadline. But for that caller the storm's promise is broken, and not excused. It stays a known issue.

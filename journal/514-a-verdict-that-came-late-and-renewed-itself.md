@@ -11,3 +11,5 @@
 **The tests.** `admit.TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn`, `TestASteadyLoadThatComesInBunchesIsNoStorm`, and the `gateways` storms of [`make storms`](515-twenty-storms.md).
 
 **The cost.** From a second into a stall, the commands of a user with such a gateway are refused at once, though the stall might have ended within their deadline. While a storm lasts, callers that give up after 20 ms lose more answers between its verdicts. The models' limits for that still hold; real goodput was not measured.
+
+**The attack.** The least excess [made a slight overload late to be noticed](720-a-slight-overload-was-taken-for-bunches.md), which an existing test showed. That is mended.

@@ -23,3 +23,11 @@ In the second, which had the rules of entries 510 to 514 as they are now, **12 o
 In a third, with two further changes and a busier host beneath, **10 of 20** ended: 3 of 5 `crowd`, 3 of 5 `gateways`, 2 of 4 `redis`, 0 of 4 `http`, and 2 of 2 `grpc`. One change closed waiting HTTP connections (entry 510), and the other loosened an overload (entry 514).
 
 Eight storms were then played at fixed rates, each with and without the second change and HTTP's wait for the poller. Nine of those sixteen starts were not calm. With them 0 of 3 ended, and without them 2 of 4; both `redis` and both `http` storms lasted. So both changes were taken out again. The wait for the poller stays, since the one HTTP storm did better with it.
+
+## For whoever goes on
+
+Entries [720](720-a-slight-overload-was-taken-for-bunches.md), [721](721-a-busy-edge-let-few-connections-in.md) and [723](723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at about 4,500 a second.
+
+One of the HTTP storms was watched. The edge used 55% of its core before the stall, and never over 86% after it. The port's queue was short for three seconds. The edge had about 300 connections before, 384 a second into the short queue, and 2,500 a second later. So **the edge had time to spare while calls were late**, and a tenth as many connections as the callers wanted. That points at the short queue itself: the kernel ignores a dial for a second, its caller gives up after 100 ms, and the ignored dials come back together. This is one sample, and no proof. A door that widens as soon as the thread has time to spare is worth a try. The gateways' storms were not profiled.
+
+No test in CI shows these real storms. It would need a calm machine to find the capacity, and even there the same storm may end or last. A test that is expected to fail would then fail by chance. `make storms ARGS='-only http'` has shown the bug in every run.
