@@ -26,8 +26,8 @@ Eight storms were then played at fixed rates, each with and without the second c
 
 ## For whoever goes on
 
-Entries [720](720-a-slight-overload-was-taken-for-bunches.md), [721](721-a-busy-edge-let-few-connections-in.md) and [723](723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at about 4,500 a second.
+Entries [720](720-a-slight-overload-was-taken-for-bunches.md), [721](721-a-busy-edge-let-few-connections-in.md) and [723](723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at 4,000 to 4,500 a second.
 
-One of the HTTP storms was watched. The edge used 55% of its core before the stall, and never over 86% after it. The port's queue was short for three seconds. The edge had about 300 connections before, 384 a second into the short queue, and 2,500 a second later. So **the edge had time to spare while calls were late**, and a tenth as many connections as the callers wanted. That points at the short queue itself: the kernel ignores a dial for a second, its caller gives up after 100 ms, and the ignored dials come back together. This is one sample, and no proof. A door that widens as soon as the thread has time to spare is worth a try. The gateways' storms were not profiled.
+One of the HTTP storms was watched. The edge used 55% of its core before the stall, and never over 86% after it. The port's queue was short for about three seconds, in which the edge went from under 400 connections to 2,900. So **the edge had time to spare while calls were late**, and its callers were short of connections. That points at the short queue itself: the kernel ignores a dial for a second, its caller gives up after 100 ms, and the ignored dials come back together. This is one sample, with callers that were short of time themselves, and no proof. A door that widens as soon as the thread has time to spare is worth a try. The gateways' storms were not profiled.
 
 No test in CI shows these real storms. It would need a calm machine to find the capacity, and even there the same storm may end or last. A test that is expected to fail would then fail by chance. `make storms ARGS='-only http'` has shown the bug in every run.
