@@ -20,8 +20,7 @@ A merge may keep holds that were dropped, which loading ignores, and which costs
 **Tests.** `sim.TestReplicasAgreeThoughFingerprintsCollide`, `TestSeedsWhoseHashesCollide` and `TestScriptSeedsWhoseHashesCollide`, and the three in `quota/collisions_test.go` that weaken the hashes.
 The seeds give no id to two commands. The hostile seeds and those of tenants cannot run so: all their keys fall in a few chunks, which rightly refuse them. Two planted bugs are in `hashes.patch`.
 
-One of about 1,800 such seeds failed with no wrong answer, and is not traced. In its crowded cluster, whose scrub goes round five times a second, the replicas cut at nearly every barrier
-and never merged the checkpoint that was asked for.
+One of about 1,800 such seeds failed with no wrong answer. It had found [a repair that never ended](660-a-repair-waited-for-room-that-nobody-made.md).
 
 **The cost.** One more hash and one more entry in the pending set for each numbered write, which was not measured. A hedged add now takes the classic path, as a hedged debit always did.
 In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 27 more, so a command can read fewer of those: about 915 with keys of 32 bytes, where it could read 1,024.

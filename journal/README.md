@@ -360,3 +360,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 683: [Loaders of ids are refused](683-loaders-of-ids-are-refused.md)
 - 684: [A container's uptime moved the time](684-a-containers-uptime-moved-the-time.md)
 - 723: [Idle HTTP connections took a quarter of a core](723-idle-http-connections-took-a-quarter-of-a-core.md)
+- 660: [A repair waited for room that nobody made](660-a-repair-waited-for-room-that-nobody-made.md)

@@ -302,7 +302,7 @@ func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
 func (k *Manager) fits(d *waitingDelta) bool {
 	bytes := d.changes.Bytes() + d.changes.Bytes()/8 // with its index
 	if k.scrub.hurryFor > 0 {
-		bytes += 2 * k.store.segmentBytes() // for the repair that follows it
+		bytes += k.store.segmentBytes() + max(k.store.segmentBytes(), k.scrub.lackedBytes) // for the repair that follows it
 	}
 	u := &k.store.View().usage
 	return d.writer != nil || k.store.mayAdd(u, bytes) && !k.store.tooMuchToFold(u.fullestChunkBytes/2)

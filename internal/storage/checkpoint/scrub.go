@@ -29,6 +29,8 @@ type scrub struct {
 	// damage was found. That is all of them: an image is freed only once all its chunks are
 	// replaced, so replacing some here and there would in the end take a second copy.
 	hurryFor int
+	// lackedBytes is the image that last found no room. One large chunk can make that far more than usual.
+	lackedBytes int64
 	// copying has yet to meet a cut, and checking has met one and awaits its delta.
 	copying, checking *memoryCopy
 	// The round began with checked at zero. The one before ended at endedAt.
@@ -46,6 +48,8 @@ type memoryCopy struct {
 	bytes    int64
 	// copier is nil between two chunks.
 	copier *quota.Copier
+	// lackedBytes is set by its check, if its image finds no room.
+	lackedBytes int64
 }
 
 func (s *scrub) wantsCut() bool { return s.copying != nil && s.copying.complete }
@@ -120,7 +124,7 @@ func (k *Manager) check(c *memoryCopy) {
 		if errors.Is(err, errNoRoom) {
 			k.Suspect(&Damage{c.first, err})
 		}
-		if err != nil {
+		if s.lackedBytes = c.lackedBytes; err != nil {
 			return // the deltas since the copy are gone or damaged, or there is no room, so copy again
 		}
 		if k.Totals.Repairs += uint64(repairs); repairs > 0 && s.hurryFor == 0 {
@@ -177,6 +181,7 @@ func (r *Reader) check(c *memoryCopy, rewrite bool) (repairs int, err error) {
 		w.add(c.first+i, entries)
 	}
 	if !s.mayAdd(&v.usage, w.roomBytes()) {
+		c.lackedBytes = w.roomBytes()
 		s.abandon(w)
 		return repairs, errNoRoom
 	}

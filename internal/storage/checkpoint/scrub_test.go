@@ -2,10 +2,12 @@ package checkpoint
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
 
@@ -233,4 +235,30 @@ func TestALoneReplicaWaitsForAFileThatCannotBeReadAndDestroysNothing(t *testing.
 	n.stepWhile(n.manager.Saving)
 	n.verify()
 	n.reopened().verify()
+}
+
+// One chunk is many times what a repair usually writes at once. Nothing is written after the rot, so
+// only the repair itself can make room for that. It is tried with the deltas at every stage of filling theirs.
+func TestALargeChunkIsRepairedInAnIdleStore(t *testing.T) {
+	t.Parallel()
+	const chunk, largeKeys = 3, 120
+	var keys []int
+	for i, m := 0, quota.NewMachine(machineConfig); len(keys) < largeKeys; i++ {
+		if m.ChunkOf(&quota.Entry{Kind: quota.EntryCounter, Key: keyName(i)}) == chunk {
+			keys = append(keys, i)
+		}
+	}
+	for cuts := range 24 {
+		h := newHistory(1).fill(0, 200)
+		for some := range slices.Chunk(keys, 30) {
+			h.write(some...)
+		}
+		n := newNode(t, h).merge(h.last()).follow(h.churn(cuts, 200).last())
+		n.rot(chunk)
+		if n.scrub(); n.manager.Totals.Repairs == 0 {
+			t.Errorf("after %d cuts nothing was repaired", cuts)
+		}
+		n.verify()
+		n.reopened().verify()
+	}
 }
