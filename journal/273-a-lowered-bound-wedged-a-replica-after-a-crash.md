@@ -10,4 +10,4 @@
 
 **The cost.** Such a start loads its state three times, and refuses commands for a moment after it has joined. Not measured.
 
-**Still open.** A lane passes its cap by its last command ([entry 74](74-sectors-reads-and-sizes.md)). Refusing such a command would break valid clients, and raising the least bounds would keep existing folders from starting. `replica.TestTheLargestCommandFitsALaneUnderTheLeastBounds` is expected to fail.
+A lane also passed its cap by its last command, which [has an entry of its own](661-a-lane-passed-its-part-by-its-last-command.md).

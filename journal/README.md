@@ -361,3 +361,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 684: [A container's uptime moved the time](684-a-containers-uptime-moved-the-time.md)
 - 723: [Idle HTTP connections took a quarter of a core](723-idle-http-connections-took-a-quarter-of-a-core.md)
 - 660: [A repair waited for room that nobody made](660-a-repair-waited-for-room-that-nobody-made.md)
+- 661: [A lane passed its part by its last command](661-a-lane-passed-its-part-by-its-last-command.md)

@@ -10,6 +10,11 @@ var (
 	replyTooLarge = command.AppendError(nil, command.CodeOOM, "the command is too large for the configured bound; split it, or raise the bound")
 )
 
+// TooLarge refuses a command that the bounds could not take, however empty the store.
+func TooLarge(c command.Command) Decision {
+	return orWatchWithoutRoom(Decision{Refusal: replyTooLarge}, c)
+}
+
 // Admission keeps one proposer's commands inside the bounds. The machine itself
 // never refuses for lack of room: that would depend on other keys, and so on the
 // order of commands that are meant to commute.

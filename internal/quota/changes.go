@@ -338,13 +338,44 @@ func MaxChangeBytes(c command.Command) int {
 		growth := recordsGrowth(r.Rest()).SnapshotBytes
 		return bytes + int(growth) + touchedBytes(&r)
 	}
-	// Each part may change a key, and a hold that repeats its name or an id
-	// that repeats its reply.
-	bytes += 2*len(r.Rest()) + maxReplyBytes(r.Rest())
+	const worthDecodingBytes = 16 << 10
+	if rough := roughChangeBytes(r); rough < worthDecodingBytes {
+		return bytes + rough
+	}
+	return bytes + itemizedChangeBytes(r)
+}
+
+// roughChangeBytes lets each of the remaining parts change a key, and a hold that
+// repeats its name or an id that repeats its reply.
+func roughChangeBytes(r command.Reader) int {
+	const chunkBytes = 2
+	bytes := 2*len(r.Rest()) + maxReplyBytes(r.Rest())
 	if r.Kind() == command.KindMulti {
 		bytes += droppedBytes(r)
 	}
 	return bytes + r.CountOps()*(3*chunkBytes+keyEntryBytes+holdEntryBytes+onceEntryBytes)
+}
+
+// itemizedChangeBytes counts only what each part can change, so that a large command can fit a small bound.
+func itemizedChangeBytes(r command.Reader) (bytes int) {
+	const chunkBytes = 2
+	for !r.Done() {
+		switch kind := r.Kind(); {
+		case kind == command.KindOnce:
+			id, _ := r.Once()
+			bytes += chunkBytes + int(onceGrowth(id, r).SnapshotBytes)
+		case kind.IsGroup():
+			r.Group()
+		default:
+			var op command.Op
+			r.Op(&op)
+			bytes += chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes
+			if kind == command.KindReserve || kind == command.KindSettle { // its hold may be written, and removed
+				bytes += 2 * (chunkBytes + len(op.Key) + len(op.Hold) + holdEntryBytes)
+			}
+		}
+	}
+	return bytes
 }
 
 // touchedBytes bounds the changes of the remaining ops, apart from the records that they add.

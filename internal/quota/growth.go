@@ -4,6 +4,23 @@ import "github.com/tallyhouse/tallyhouse/internal/command"
 
 // What a command can add at most, whatever state and stamp it meets.
 
+// MostAddedBytes exceeds the [MaxAddedBytes] of every valid command.
+const MostAddedBytes = 1 << 20
+
+// MaxAddedBytes is the most that a command can add to a machine's Changes, or to its Footprint of either kind.
+func MaxAddedBytes(c command.Command) int {
+	changes := MaxChangeBytes(c)
+	if changes == 0 {
+		return 0
+	}
+	_, inner, numbered := c.Numbering()
+	growth := recordsGrowth(inner)
+	if numbered {
+		growth = growth.plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
+	}
+	return max(changes, int(growth.MemoryBytes), int(growth.SnapshotBytes))
+}
+
 // mayCreate reports whether the op can make a record where there was none.
 func mayCreate(op *command.Op) bool {
 	switch op.Kind {

@@ -94,6 +94,9 @@ func TestCleanupIsInvisible(t *testing.T) {
 			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command)) {
 				t.Fatalf("seed %d: %v made %d bytes of changes", seed, e.command, added)
 			}
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(itemizedAsIfLarge(e.command)) {
+				t.Fatalf("seed %d: %v made %d bytes of changes, which is more than its parts can", seed, e.command, added)
+			}
 			if busy.since = append(busy.since, e); e.command == nil && w.IntN(2) == 0 || w.IntN(40) == 0 {
 				busy.cut()
 				want, got := stateOf(still), busy.read(FilterForState(busy.at), w.IntN(3) == 0)

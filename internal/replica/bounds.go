@@ -39,6 +39,8 @@ type Bounds struct {
 	LaneBytes int
 	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
 	ChangesBytes int64
+	// LooseLanes lets a lane's last command pass its part of that. It is for a simulator, whose parts may be smaller than any command.
+	LooseLanes bool
 	// ChunkChangesBytes is checkpoint.Options.ChunkChangesBytes.
 	ChunkChangesBytes int64
 	// QueueBytes caps the commands waiting to be proposed.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
 
@@ -98,7 +97,7 @@ func TestABoundThatCannotWorkIsRefusedByName(t *testing.T) {
 	}
 }
 
-// A lane's last command is not held to its cap, so the plan holds only if one command fits in that.
+// A command that did not would be refused.
 func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 	const replicas = 5
 	b, err := planBounds(minDiskBytes, minMemoryBytes, replicas)
@@ -112,10 +111,7 @@ func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 	if err := largest.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "Near the least bounds, the largest commands can take more memory than is set aside for them.", func() error {
-		if bytes, lane := quota.MaxChangeBytes(largest), b.laneChangeBytes(replicas); bytes > lane {
-			return fmt.Errorf("one command may change %d bytes, and its lane has room for %d", bytes, lane)
-		}
-		return nil
-	})
+	if bytes, lane := max(quota.MaxChangeBytes(largest), quota.MaxAddedBytes(largest)), b.laneChangeBytes(replicas); bytes > lane || b.LooseLanes {
+		t.Errorf("one command may add %d bytes, and its lane has room for %d", bytes, lane)
+	}
 }

@@ -228,6 +228,9 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
 func (in *intake) admit(f *flight, c *admit.Command) bool {
+	if d, held := in.unsettled.holdBack(c.Body); held {
+		return in.follow(d, f, c)
+	}
 	decide := func() quota.Decision { return in.admission.Admit(c.Body) }
 	d := in.guarded(decide)
 	if d.NeedsFinding && in.lookups.add(*c) {
@@ -254,11 +257,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
-		decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.tender) }
-		d := in.guarded(decide)
-		if d.Unsure && in.consult() {
-			d = in.guarded(decide)
-		}
+		d := in.admitFound(c)
 		if d.NeedsBid && !c.waited && in.bid(&c.Command) {
 			break
 		}
@@ -268,6 +267,18 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 	}
 	in.lookups.take()
 	return true
+}
+
+func (in *intake) admitFound(c *lookup) quota.Decision {
+	if d, held := in.unsettled.holdBack(c.Body); held {
+		return d
+	}
+	decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.tender) }
+	d := in.guarded(decide)
+	if d.Unsure && in.consult() {
+		d = in.guarded(decide)
+	}
+	return d
 }
 
 // guarded refuses a command if the admission finds the machine's memory damaged.

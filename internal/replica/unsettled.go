@@ -1,5 +1,10 @@
 package replica
 
+import (
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
+)
+
 // unsettledChanges counts what this replica's unsettled batches may add to the
 // changes or the keys of a replica that has yet to apply them. A tiny command can
 // change a large value, or start a session.
@@ -9,6 +14,8 @@ type unsettledChanges struct {
 	bytes, fillingBytes int
 	// laneBytes is the lane's part of what the changes may run over by.
 	laneBytes int
+	// loose is Bounds.LooseLanes.
+	loose bool
 }
 
 type batchChanges struct {
@@ -32,3 +39,16 @@ func (u *unsettledChanges) proposed(position uint64) {
 // A batch may take a quarter of the lane's part, so one is begun only if that much is left.
 func (u *unsettledChanges) mayBeginBatch() bool { return u.bytes < u.laneBytes/4*3 }
 func (u *unsettledChanges) batchFull() bool     { return u.fillingBytes >= u.laneBytes/4 }
+
+// holdBack refuses a command that is larger than the lane's part, and has one wait that is larger than what is left of it.
+func (u *unsettledChanges) holdBack(c command.Command) (instead quota.Decision, held bool) {
+	left := u.laneBytes - u.bytes - u.fillingBytes
+	if left >= quota.MostAddedBytes || u.loose {
+		return instead, false
+	}
+	bytes := quota.MaxAddedBytes(c)
+	if bytes > u.laneBytes {
+		return quota.TooLarge(c), true
+	}
+	return instead, bytes > left
+}
