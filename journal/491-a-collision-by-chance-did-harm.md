@@ -23,5 +23,5 @@ The seeds give no id to two commands. The hostile seeds and those of tenants can
 One of about 1,800 such seeds failed with no wrong answer. It had found [a repair that never ended](660-a-repair-waited-for-room-that-nobody-made.md).
 
 **The cost.** One more hash and one more entry in the pending set for each numbered write, which was not measured. A hedged add now takes the classic path, as a hedged debit always did.
-In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 27 more, so a command can read fewer of those: about 915 with keys of 32 bytes, where it could read 1,024.
+In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 27 more, which [at first refused large commands](662-what-a-command-could-read-depended-on-the-values.md).
 Commits in an older log are still judged by their digests. Replicas from before and after cannot be mixed, and the links refuse that.

@@ -362,3 +362,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 723: [Idle HTTP connections took a quarter of a core](723-idle-http-connections-took-a-quarter-of-a-core.md)
 - 660: [A repair waited for room that nobody made](660-a-repair-waited-for-room-that-nobody-made.md)
 - 661: [A lane passed its part by its last command](661-a-lane-passed-its-part-by-its-last-command.md)
+- 662: [What a command could read depended on the values](662-what-a-command-could-read-depended-on-the-values.md)

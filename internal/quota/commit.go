@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"bytes"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/table"
 )
@@ -49,15 +51,21 @@ func isTooLate(c command.Command, clock command.Time) bool {
 
 // meets checks a commit's expectations. It changes nothing, or rivals would fail each other for ever.
 func (m *Machine) meets(parts command.Reader) bool {
+	var pool []byte
 	for op := (command.Op{}); parts.NextOp(&op); {
-		if !m.allows(&op) {
+		if isPooled(&op) {
+			pool = m.addToPool(pool, &op)
+			if op.Flags.Any(command.FlagFacts) && !bytes.Equal(op.Facts, spellBytes(nil, pool)) {
+				return false
+			}
+		} else if !m.allows(&op) {
 			return false
 		}
 	}
 	return true
 }
 
-// allows reports whether one part of a commit lets it run.
+// allows reports whether one part of a commit lets it run. One that is pooled cannot be judged alone, and does not.
 func (m *Machine) allows(op *command.Op) bool {
 	switch op.Kind {
 	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:

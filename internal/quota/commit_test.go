@@ -265,7 +265,7 @@ func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 	for count := 950; count < 990; count++ {
 		keys := make([][]byte, count)
 		for i := range keys {
-			keys[i] = fmt.Appendf(nil, "%060d", i)
+			keys[i] = fmt.Appendf(nil, "%064d", i)
 		}
 		call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
 		d, reads := draftOf(m, epoch, call), ReadsOf(call)
@@ -277,5 +277,35 @@ func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
 	}
 	if len(outcomes) != 2 {
 		t.Errorf("no count is near the limit: %v", outcomes)
+	}
+}
+
+// What a commit spells out is longer for some values than for others, and a replica that lags may have any.
+func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
+	keys := make([][]byte, command.MaxOps)
+	m := NewMachine(Config{Chunks: 1})
+	for i := range keys {
+		keys[i] = fmt.Appendf(nil, "%048d", i)
+		apply(m, putting(m, epoch, string(keys[i]), make([]byte, 100), 0), epoch)
+	}
+	call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
+	commit := func() command.Command {
+		d := draftOf(m, epoch, call)
+		d.Start(ReadsOf(call), 0)
+		commit, fits := d.Commit(nil, call, command.AppendNil(nil))
+		if _, err := commit.ValidTouches(nil); !fits || err != nil {
+			t.Fatalf("the commit has %d bytes: %v", len(commit), err)
+		}
+		return commit
+	}
+	for _, changed := range []int{0, 500, len(keys) - 1} {
+		stale := commit()
+		apply(m, putting(m, epoch, string(keys[changed]), make([]byte, 101), 0), epoch)
+		if !apply(m, stale, epoch).NeedsRunner() {
+			t.Fatalf("it has missed a change of key %d", changed)
+		}
+	}
+	if reply := apply(m, commit(), epoch); reply.NeedsRunner() {
+		t.Error("it fails though nothing has changed")
 	}
 }

@@ -448,7 +448,16 @@ const (
 	errorReplyBytes = 512
 )
 
+// appendCommit pools the facts if there is no room to spell them out. So whether
+// reads are too many, which no commit could check, does not depend on a draft that may be old.
 func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
+	if commit, ok = d.appendParts(dst, c, reply, reads, writes); ok {
+		return commit, true
+	}
+	return d.appendParts(dst, c, reply, reads.pooled(), writes)
+}
+
+func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
 	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, InsistMs: d.insistMs, Reply: command.AppendOK(nil)}
 	if d.usedTime {
 		head.Lead = d.lead

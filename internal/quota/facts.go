@@ -4,12 +4,43 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 // anyValue is the N of an expectation without facts that every record meets.
 const anyValue = 0
+
+// inPool is the N of expectations that have no room for their own facts. The last of them has one hash
+// for all. It is even, and so no digest.
+const inPool = 2
+
+func isPooled(op *command.Op) bool {
+	return op.N == inPool && (op.Kind == command.KindExpectKey || op.Kind == command.KindExpectHold || op.Kind == command.KindExpectID)
+}
+
+func (m *Machine) addToPool(pool []byte, op *command.Op) []byte {
+	var space [64]byte
+	return command.AppendBytes(pool, m.spellFacts(space[:0], op))
+}
+
+// pooled returns the same expectations in a form whose size does not depend on what was read.
+func (reads Reads) pooled() Reads {
+	reads = slices.Clone(reads)
+	var pool []byte
+	var last *command.Op
+	for i := range reads {
+		if op := &reads[i]; op.Flags.Any(command.FlagFacts) {
+			pool, last = command.AppendBytes(pool, op.Facts), op
+			op.Flags, op.Facts, op.N = 0, nil, inPool
+		}
+	}
+	if last != nil {
+		last.Flags, last.Facts = command.FlagFacts, spellBytes(nil, pool)
+	}
+	return reads
+}
 
 // finds reports whether a record is as an expectation says.
 func (m *Machine) finds(op *command.Op) bool {
