@@ -19,3 +19,5 @@ at first it served in both cases.
 What keeps both is to tell the client what it cannot see. With `--cluster` or `WithCluster` it starts with any one address of that cluster, and never uses another.
 The cost is that without a name, a client of two edges cannot start while one is down. `TestHalfOfTheAddressesAreWrongAndTheRestAreDown` failed before, and
 `TestAClientThatKnowsItsClusterNeedsOneAddressAndFollowsNoMajority` tests the name.
+
+**A second attack** read the rule for even lists, and found no document, example or deployment that gives a client two addresses.

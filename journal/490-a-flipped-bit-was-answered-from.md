@@ -37,3 +37,6 @@ No format changed. These are the microbenchmarks of `quota`, on a million keys a
 | a step of the sweep | 15,900 | 15,600 |
 
 A page of `SCAN` takes a quarter to two thirds longer. A whole cluster was not measured.
+
+**The attack.** Somebody else looked for a change without a seal, and for work that goes on with the results of a failed job, and found neither. No false alarm came in some thousands of fresh seeds, which fail on one, in the fuzzers,
+or on real processes under faults. Full backups from before this change restore, with their holds and ids. Damage that is met during a load or in a script's draft ends the process, and not only its work.

@@ -25,3 +25,5 @@ One of about 1,800 such seeds failed with no wrong answer. It had found [a repai
 **The cost.** One more hash and one more entry in the pending set for each numbered write, which was not measured. A hedged add now takes the classic path, as a hedged debit always did.
 In a commit, a missing key takes 5 bytes less and a counter about the same, but a rate limit or a long value takes up to 27 more, which [at first refused large commands](662-what-a-command-could-read-depended-on-the-values.md).
 Commits in an older log are still judged by their digests. Replicas from before and after cannot be mixed, and the links refuse that.
+
+**The attack.** It found the two bugs that are linked above. A stronger fingerprint is not cheap: it would add 16 bytes to every id and outcome, in memory and in backups, and a SHA-256 to every numbered write.

@@ -15,3 +15,5 @@ The README lists it.
 **The tests.** `quota.TestTenantsThatCrowdAChunkTogetherHurtOnlyThemselves`, which used to be expected to fail, and `TestWhatIsKeptForTenantsLeavesAChunkSmall`.
 
 **The cost.** Nothing while no chunk is crowded. Whoever crowds one is stopped a quarter sooner.
+
+**The attack.** Somebody else read the grants and the tests, and found no way past the chunk's limit. A crowded chunk could [stall a repair](660-a-repair-waited-for-room-that-nobody-made.md).

@@ -3,12 +3,15 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -160,4 +163,44 @@ func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
 	if result.Reached["borrowed room for its log"] == 0 {
 		t.Error("the crash left too little unsettled")
 	}
+}
+
+// What was admitted under the old bounds must be applied, and a replica can save only between two extensions.
+func TestCommandsFromBeforeACrashKeepToALoweredBound(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(12, 1))
+	shape := randomShape(rng).withRealBounds(rng)
+	shape.replicas, shape.scrubPeriod, shape.loss, shape.deadline = 1, time.Hour, 0, time.Second
+	shape.maxDiskBytes, shape.maxMemoryBytes = 256*leastDiskBytes, 4<<30
+	w := newWorld(shape, rng, nil)
+	result := w.run(1, func() {
+		s, m, b := &storm{world: w, copies: make([]*disktest.Memory, 1)}, w.machines[0], w.newBallast()
+		m.start()
+		s.requireAnswers(w.machines)
+		b.add(100)
+		sent, stopped := 0, false
+		var send func([]command.Reply)
+		send = func([]command.Reply) {
+			if sent++; !stopped {
+				w.submitRaw(m, []command.Command{b.command(command.KindMSet, command.KindSet, sent%100)}, send)
+			}
+		}
+		for range 250 {
+			send(nil)
+		}
+		w.runUntil(time.Second, func() bool { return sent > 1000 })
+		stopped = true
+		w.runFor(20 * ms)
+		m.crash()
+		w.formerDiskBytes, w.maxDiskBytes = w.maxDiskBytes, leastDiskBytes
+		s.heal(w.machines)
+		s.requireAnswers(w.machines)
+		w.finish()
+	})
+	for _, err := range result.Failures {
+		if !strings.Contains(err.Error(), "bytes of changes, and their bound is") {
+			t.Error(err)
+		}
+	}
+	knownbug.Expect(t, "A start with lowered bounds can take more memory than is set aside, for a moment.", func() error { return errors.Join(result.Failures...) })
 }
