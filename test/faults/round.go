@@ -256,7 +256,7 @@ func (r *round) play(s Scenario) {
 	r.observeFor(r.upTo(r.Hold / 2))
 }
 
-var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*differs from).*`)
+var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*differs from|.*memory has changed by itself|.*to be saved are damaged).*`)
 
 func (r *round) judge() error {
 	audited := r.going()

@@ -59,7 +59,7 @@ func Context(t testing.TB) context.Context {
 func reviewLogs(t testing.TB, c *local.Cluster) {
 	for _, p := range c.Processes() {
 		log, _ := os.ReadFile(p.LogPath)
-		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "memory has changed by itself"} {
 			if _, after, found := strings.Cut("\n"+string(log), sign); found {
 				t.Errorf("%s: %s%.6000s", p.Name, sign, after)
 			}
