@@ -363,3 +363,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 660: [A repair waited for room that nobody made](660-a-repair-waited-for-room-that-nobody-made.md)
 - 661: [A lane passed its part by its last command](661-a-lane-passed-its-part-by-its-last-command.md)
 - 662: [What a command could read depended on the values](662-what-a-command-could-read-depended-on-the-values.md)
+- 663: [A peer's old batches filled a lowered log](663-a-peers-old-batches-filled-a-lowered-log.md)

@@ -51,6 +51,8 @@ type Node struct {
 	toldOfCopy uint8
 	// savingLag means that the label is being given a new one.
 	savingLag bool
+	// wedgedAt is zero unless it has been wedged since then: see borrowLogIfWedged.
+	wedgedAt time.Duration
 }
 
 // newNode returns a blank Node.
@@ -204,6 +206,7 @@ func (n *Node) chores() {
 	n.log.prepareSpare()
 	n.scrubber.scrub()
 	n.reporter.report()
+	n.borrowLogIfWedged()
 	n.returnLog()
 	if n.paxos.State().Member {
 		n.Handover.joined = true

@@ -66,11 +66,29 @@ func (b Bounds) holdAtReplay(m *quota.Machine) error {
 func (n *Node) borrowLog() {
 	bytes := int64(n.paxos.RestatementBytes())
 	if n.Handover.borrowedLogBytes == 0 && bytes > n.Bounds.LogBytes/4 && n.log.wal.Bytes() > n.Bounds.LogBytes {
-		n.trace.Print("borrowed room for its log")
-		n.Log.Warn("--max-disk is too low for the commands that are unsettled; it holds once they are settled")
-		n.Handover.borrowedLogBytes, n.Handover.ownLogBytes = 8*bytes, n.Bounds.LogBytes
-		n.stop(ErrReopen)
+		n.reopenWithLog(8 * bytes)
 	}
+}
+
+// borrowLogIfWedged is for a Node whose log had shrunk, and was then filled by a peer's batches from before the bound was
+// lowered. It has no room to vote, and no cut frees any, so a majority that needs it would never settle them.
+func (n *Node) borrowLogIfWedged() {
+	bytes := int64(n.paxos.RestatementBytes())
+	if bytes <= n.Bounds.LogBytes/4 || n.standing != whole || n.paxos.State().Member || n.saved.manager.Saving() || n.room.forBatch() {
+		n.wedgedAt = 0
+	} else if n.wedgedAt = cmp.Or(n.wedgedAt, n.now); n.now-n.wedgedAt > n.Protocol.Timeouts.Stuck() && n.err == nil {
+		n.reopenWithLog(8 * bytes)
+	}
+}
+
+func (n *Node) reopenWithLog(bytes int64) {
+	n.trace.Print("borrowed room for its log")
+	n.Log.Warn("--max-disk is too low for the commands that are unsettled; it holds once they are settled")
+	if n.Handover.borrowedLogBytes == 0 {
+		n.Handover.ownLogBytes = n.Bounds.LogBytes
+	}
+	n.Handover.borrowedLogBytes = bytes
+	n.stop(ErrReopen)
 }
 
 // returnLog ends a Node that no longer needs what was borrowed.

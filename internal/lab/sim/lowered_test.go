@@ -114,6 +114,17 @@ func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
 // The crash leaves more unsettled batches than the whole of the new log holds.
 func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
 	t.Parallel()
+	lowerAfterACrash(t)
+}
+
+// One of the two has none of those batches, so nothing at its start tells it that it will need room for them.
+func TestABareMajorityStartsWithALoweredBoundAfterACrash(t *testing.T) {
+	t.Parallel()
+	lowerAfterACrash(t, 0, 2)
+}
+
+// lowerAfterACrash requires an answer from the given replicas, if any, before it starts the others.
+func lowerAfterACrash(t *testing.T, first ...int) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	shape := randomShape(rng).withRealBounds(rng)
 	shape.replicas, shape.scrubPeriod, shape.loss = 3, time.Hour, 0
@@ -148,6 +159,14 @@ func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
 			m.diskStalledUntil = 0
 		}
 		w.formerDiskBytes, w.maxDiskBytes = w.maxDiskBytes, leastDiskBytes
+		var some []*machine
+		for _, id := range first {
+			some = append(some, w.machines[id])
+		}
+		if some != nil {
+			s.heal(some)
+			s.requireAnswers(some)
+		}
 		s.heal(w.machines)
 		s.requireAnswers(w.machines)
 		over := func(m *machine) bool { return m.disk.Bytes() > leastDiskBytes }
