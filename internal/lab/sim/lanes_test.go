@@ -6,26 +6,27 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
-func manyParts(kind command.Kind, parts int, op command.Op) command.Command {
-	cmd := command.AppendGroup(nil, kind, parts)
-	for i := range parts {
-		op.Key = fmt.Appendf(nil, "%050d", i)
-		cmd = op.Append(cmd)
+// settling returns a transaction that is short, and may yet change much.
+func settling(holds int) command.Command {
+	cmd := command.AppendGroup(nil, command.KindMulti, holds)
+	for i := range holds {
+		cmd = command.Op{Kind: command.KindSettle, Key: fmt.Appendf(nil, "%08d", i), Hold: []byte("h")}.Append(cmd)
 	}
 	return cmd
 }
 
-// Every replica is sent, all at once, commands that each take most of a lane's part, and one that takes more.
+// Every replica is sent, all at once, commands that each take half of a lane's part, and one that takes more.
 func TestNoLanePassesItsPartUnderTheLeastBounds(t *testing.T) {
 	t.Parallel()
-	large := manyParts(command.KindMDel, 900, command.Op{Kind: command.KindDel})
-	tooLarge := manyParts(command.KindMulti, 1000, command.Op{Kind: command.KindSettle, Hold: []byte("h")})
+	const many = 12 // a replica dares to have several in flight only after a while
+	large, tooLarge := settling(500), settling(command.MaxOps)
 	for _, replicas := range []int{5, 7} {
 		rng := rand.New(rand.NewPCG(1, 1))
 		shape := randomShape(rng).withRealBounds(rng)
@@ -38,7 +39,7 @@ func TestNoLanePassesItsPartUnderTheLeastBounds(t *testing.T) {
 			(&storm{world: w}).requireAnswers(w.machines)
 			codes, answered := map[command.Code]int{}, 0
 			for _, m := range w.machines {
-				w.submitRaw(m, []command.Command{large, large, tooLarge, large}, func(replies []command.Reply) {
+				w.submitRaw(m, append(slices.Repeat([]command.Command{large}, many), tooLarge), func(replies []command.Reply) {
 					for _, reply := range replies {
 						codes[reply.Code()]++
 					}
@@ -54,7 +55,7 @@ func TestNoLanePassesItsPartUnderTheLeastBounds(t *testing.T) {
 				}
 				return answered == replicas
 			})
-			if codes[0] != 3*replicas || codes[command.CodeOOM] != replicas {
+			if codes[0] != many*replicas || codes[command.CodeOOM] != replicas {
 				w.failf("the replies of %d replicas had the codes %v", replicas, codes)
 			}
 			w.finish()
