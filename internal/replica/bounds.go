@@ -39,8 +39,8 @@ type Bounds struct {
 	LaneBytes int
 	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
 	ChangesBytes int64
-	// LooseLanes lets a lane's last command pass its part of that. It is for a simulator, whose parts may be smaller than any command.
-	LooseLanes bool
+	// LaneAddedBytes is the most that one lane's unsettled commands may add to the changes or the keys. Zero means no limit.
+	LaneAddedBytes int
 	// ChunkChangesBytes is checkpoint.Options.ChunkChangesBytes.
 	ChunkChangesBytes int64
 	// QueueBytes caps the commands waiting to be proposed.
@@ -77,6 +77,7 @@ func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
 	// the disk, and count as on the largest, so that raising --max-disk never leaves less room for keys.
 	b, largest := shareOut(diskBytes, memoryBytes, replicas), shareOut(1<<50, memoryBytes, replicas)
 	b.Machine.MaxMemoryBytes -= max(largest.peakMemoryBytes(int64(replicas))-memoryBytes, 0)
+	b.LaneAddedBytes = b.laneChangeBytes(replicas)
 	return b, nil
 }
 

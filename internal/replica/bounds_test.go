@@ -111,7 +111,7 @@ func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 	if err := largest.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	if bytes, lane := max(quota.MaxChangeBytes(largest), quota.MaxAddedBytes(largest)), b.laneChangeBytes(replicas); bytes > lane || b.LooseLanes {
+	if bytes, lane := max(quota.MaxChangeBytes(largest), quota.MaxAddedBytes(largest)), b.laneChangeBytes(replicas); bytes > lane || b.LaneAddedBytes != lane {
 		t.Errorf("one command may add %d bytes, and its lane has room for %d", bytes, lane)
 	}
 }

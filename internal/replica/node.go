@@ -86,7 +86,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
-		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), loose: n.Bounds.LooseLanes},
+		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
 	}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}

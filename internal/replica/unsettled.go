@@ -14,8 +14,8 @@ type unsettledChanges struct {
 	bytes, fillingBytes int
 	// laneBytes is the lane's part of what the changes may run over by.
 	laneBytes int
-	// loose is Bounds.LooseLanes.
-	loose bool
+	// mostBytes is Bounds.LaneAddedBytes.
+	mostBytes int
 }
 
 type batchChanges struct {
@@ -42,12 +42,12 @@ func (u *unsettledChanges) batchFull() bool     { return u.fillingBytes >= u.lan
 
 // holdBack refuses a command that is larger than the lane's part, and has one wait that is larger than what is left of it.
 func (u *unsettledChanges) holdBack(c command.Command) (instead quota.Decision, held bool) {
-	left := u.laneBytes - u.bytes - u.fillingBytes
-	if left >= quota.MostAddedBytes || u.loose {
+	left := u.mostBytes - u.bytes - u.fillingBytes
+	if left >= quota.MostAddedBytes || u.mostBytes == 0 {
 		return instead, false
 	}
 	bytes := quota.MaxAddedBytes(c)
-	if bytes > u.laneBytes {
+	if bytes > u.mostBytes {
 		return quota.TooLarge(c), true
 	}
 	return instead, bytes > left

@@ -101,6 +101,6 @@ func (s shape) bounds() replica.Bounds {
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
 		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32, ReadAheadBytes: cmp.Or(s.readAheadBytes, int(s.logBytes)/4),
-		ChangesBytes: s.changesBytes, LooseLanes: true, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
+		ChangesBytes: s.changesBytes, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
 	}
 }
