@@ -15,4 +15,4 @@ they take none of a tenant's room and need no majority. A replica that restarts 
 trip too. The native protocol has three more frames and the peers one, so an earlier replica closes the link of an edge that sends one. Speed was not measured.
 
 **The attack.** Somebody else sent floods and 3,000 random frames as a reader, at an edge and a replica, and froze the replicas. No process failed, and a reader's `SCRIPT FLUSH` is refused.
-But see [640](640-an-edges-users-pushed-out-each-others-scripts.md), [641](641-a-flood-about-scripts-got-scans-refused.md) and [642](642-each-miss-took-a-round-trip.md). Any user who knows a hash can now fetch the source, which the reference says.
+But see [640](640-an-edges-users-pushed-out-each-others-scripts.md), [641](641-a-flood-about-scripts-got-scans-refused.md) and [642](642-each-miss-took-a-round-trip.md). And a hash was enough to fetch the source: see [760](760-a-hash-gave-away-a-scripts-source.md).

@@ -364,3 +364,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 661: [A lane passed its part by its last command](661-a-lane-passed-its-part-by-its-last-command.md)
 - 662: [What a command could read depended on the values](662-what-a-command-could-read-depended-on-the-values.md)
 - 663: [A peer's old batches filled a lowered log](663-a-peers-old-batches-filled-a-lowered-log.md)
+- 760: [A hash gave away a script's source](760-a-hash-gave-away-a-scripts-source.md)

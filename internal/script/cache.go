@@ -56,17 +56,38 @@ type shelf struct {
 type cached struct {
 	hash   Hash
 	source []byte
+	// sender is a user who sent the source itself, or "" if none is known. Calling a script makes nobody that.
+	sender string
 }
 
 // Add copies a script, and forgets others if it needs their room.
-func (c *Cache) Add(user string, source []byte) Hash {
+func (c *Cache) Add(user string, source []byte) Hash { return c.add(user, user, source) }
+
+// Lend is Add for a user who has only named the script by its hash.
+func (c *Cache) Lend(user string, source []byte) { c.add(user, "", source) }
+
+func (c *Cache) add(user, sender string, source []byte) Hash {
 	h := HashOf(source)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, ok := c.shelves[user].use(h); !ok {
-		c.keep(user, cached{h, slices.Clone(source)})
+	if kept, ok := c.shelves[user].use(h); !ok {
+		c.keep(user, cached{h, slices.Clone(source), sender})
+	} else if e := c.shelves[user].byHash[h]; sender != "" && e.Value.(cached).sender != sender {
+		e.Value = cached{h, kept, sender}
 	}
 	return h
+}
+
+// Senders lists users who have sent a script's source, and may name one twice.
+func (c *Cache) Senders(h Hash) (users []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.shelves {
+		if e := s.byHash[h]; e != nil && e.Value.(cached).sender != "" {
+			users = append(users, e.Value.(cached).sender)
+		}
+	}
+	return users
 }
 
 // Get returns a script's source, which must not be changed.

@@ -104,6 +104,8 @@ type Scripts interface {
 	Announce(ctx context.Context, news ScriptNews)
 	// Find takes a hash in hexadecimal. The source must not be changed.
 	Find(ctx context.Context, user string, hash []byte) (source []byte, ok bool)
+	// SentBy lists the users who are known to have sent a script's source, and not just its hash.
+	SentBy(hash []byte) (users []string)
 }
 
 // ScriptNews is a script that a user has loaded, or else the order to forget them all.

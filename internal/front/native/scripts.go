@@ -3,7 +3,9 @@ package native
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
@@ -44,12 +46,32 @@ func (c *serverConn) tendScripts(k frame.Kind) error {
 	return nil
 }
 
+// ownerPrefix begins the name of a keeper who is known only as an owner. No user's name has a space.
+const ownerPrefix = "owner "
+
 // keeperFor names whose room and turns a script takes: the claimed owner's, if the user may act for it.
 func (c *serverConn) keeperFor(claimed command.Owner) string {
 	if owner := c.user.ActFor(claimed).Payer(); owner != command.OwnerOf(c.user.Name()) {
-		return fmt.Sprint("owner ", uint64(owner))
+		return ownerPrefix + strconv.FormatUint(uint64(owner), 10)
 	}
 	return c.user.Name()
+}
+
+// ownerOf undoes keeperFor.
+func ownerOf(keeper string) command.Owner {
+	if number, ok := strings.CutPrefix(keeper, ownerPrefix); ok {
+		owner, _ := strconv.ParseUint(number, 10, 64)
+		return command.Owner(owner)
+	}
+	return command.OwnerOf(keeper)
+}
+
+// mayReadScript reports whether the user may have a script's source. Its hash is only enough to call it.
+func (c *serverConn) mayReadScript(hash []byte) bool {
+	return c.user.IsAdmin() || slices.ContainsFunc(c.Scripts.SentBy(hash), func(sender string) bool {
+		owner := ownerOf(sender)
+		return c.user.ActFor(owner) == owner
+	})
 }
 
 func (c *serverConn) useScripts(k frame.Kind, user string, payload []byte) (answer browsed) {
@@ -57,7 +79,7 @@ func (c *serverConn) useScripts(k frame.Kind, user string, payload []byte) (answ
 	defer cancel()
 	switch k {
 	case frame.FindScript:
-		if source, ok := c.Scripts.Find(ctx, user, payload); ok {
+		if source, ok := c.Scripts.Find(ctx, user, payload); ok && c.mayReadScript(payload) {
 			answer.keys = answer.keys.Append(0, source)
 		}
 	case frame.LoadScript:

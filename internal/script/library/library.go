@@ -57,10 +57,18 @@ func (l *Library) Find(ctx context.Context, user string, hash []byte) (source []
 	}
 	l.inTurn(ctx, user, func() {
 		if source, ok := l.Fetch(ctx, user, hash); ok {
-			l.Add(user, source)
+			l.Lend(user, source)
 		}
 	})
 	return l.Get(user, h)
+}
+
+// SentBy implements submit.Scripts.
+func (l *Library) SentBy(hash []byte) (users []string) {
+	if h, ok := script.ParseHash(hash); ok {
+		return l.Senders(h)
+	}
+	return nil
 }
 
 // inTurn runs an errand to other processes, unless ctx ends before its user's turn.

@@ -1,0 +1,104 @@
+package edge
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/script"
+	"github.com/tallyhouse/tallyhouse/internal/script/library"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+)
+
+// serveScripts serves a library to two tenants, a gateway that may act for both, and an admin. It returns how to log in.
+func serveScripts(t *testing.T, scripts *library.Library) (login func(user string) *Edge) {
+	const secret = "a secret that is long enough"
+	text := "users:\n"
+	for name, rights := range map[string]string{
+		"root":    "role: admin",
+		"gateway": "role: spend, prefixes: ['acme:', 'globex:']",
+		"acme":    "role: spend, prefixes: ['acme:']",
+		"globex":  "role: spend, prefixes: ['globex:']",
+	} {
+		text += fmt.Sprintf("- {name: %s, %s, secret_sha256: ['%x']}\n", name, rights, sha256.Sum256([]byte(secret)))
+	}
+	path := filepath.Join(t.TempDir(), "users.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	users, err := auth.LoadUsers(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: scripts, Users: users})
+	return func(user string) *Edge {
+		e := start(t, Config{Replicas: []string{address}, Credentials: func() (string, string, error) { return user, secret, nil }})
+		waitUntilUsable(t, e)
+		return e
+	}
+}
+
+// fetches reports whether a client gets a source for its hash, when it claims to ask for a user.
+func fetches(t *testing.T, client *Edge, claimed string, source []byte) bool {
+	_, ok := client.FetchScript(t.Context(), claimed, []byte(script.HashOf(source).String()))
+	return ok
+}
+
+func TestAScriptsHashDoesNotGiveAwayItsSource(t *testing.T) {
+	scripts := new(library.Library)
+	login := serveScripts(t, scripts)
+	acme, globex, gateway, root := login("acme"), login("globex"), login("gateway"), login("root")
+	direct, relayed := []byte("return 'direct'"), []byte("return 'relayed'")
+	acme.SpreadScript(t.Context(), submit.ScriptNews{User: "acme", Source: direct})
+	gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "acme", Source: relayed})
+	for _, source := range [][]byte{direct, relayed} {
+		if _, ok := scripts.Get("globex", script.HashOf(source)); !ok {
+			t.Errorf("another tenant cannot call %q", source)
+		}
+		if fetches(t, globex, "globex", source) || fetches(t, globex, "acme", source) {
+			t.Errorf("another tenant has read %q", source)
+		}
+		if !fetches(t, acme, "acme", source) || !fetches(t, gateway, "globex", source) || !fetches(t, root, "root", source) {
+			t.Errorf("%q is kept from its sender, or from one who may act for that", source)
+		}
+		if globex.SpreadScript(t.Context(), submit.ScriptNews{User: "globex", Source: source}); !fetches(t, globex, "globex", source) {
+			t.Errorf("%q is kept from a tenant who has sent it too", source)
+		}
+	}
+}
+
+// An edge fetches with its own rights, whoever asks it.
+func TestAnEdgeDoesNotGiveAwayASourceThatItHasFetched(t *testing.T) {
+	login, source := serveScripts(t, new(library.Library)), []byte("return 1")
+	login("acme").SpreadScript(t.Context(), submit.ScriptNews{User: "acme", Source: source})
+	edges := &library.Library{Fetch: login("gateway").FetchScript}
+	if _, ok := edges.Find(t.Context(), "globex", []byte(script.HashOf(source).String())); !ok {
+		t.Error("another tenant cannot call the script")
+	}
+	if fetches(t, serveScripts(t, edges)("globex"), "globex", source) {
+		t.Error("another tenant has read the script")
+	}
+}
+
+func TestUsersWhomOnlyTheirEdgeKnowsHaveRoomOfTheirOwnForScripts(t *testing.T) {
+	gateway, source := serveScripts(t, new(library.Library))("gateway"), []byte("return 1")
+	if gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "light", Source: source}); !fetches(t, gateway, "light", source) {
+		t.Fatal("the script was not loaded")
+	}
+	knownbug.Expect(t, "One user of an edge can push another's scripts out of the replicas.", func() error {
+		for i := range 100 {
+			gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "heavy", Source: fmt.Appendf(nil, "return %30000d", i)})
+		}
+		if !fetches(t, gateway, "light", source) {
+			return errors.New("the light user's only script is gone")
+		}
+		return nil
+	})
+}
