@@ -9,3 +9,6 @@
 **The test.** `edge.TestBrowsingWaitsForAReplicaAsLongAsACommandWould`, with a planted bug in `library.patch`.
 
 **The cost.** In an outage each is refused a second later, and they take turns, so a crowd of them waits up to five.
+
+**The attack.** Somebody else sent twelve `DBSIZE` to an edge whose replicas were all frozen. All were refused within about five seconds, `INFO` and `PING` did not wait behind them,
+and the next count after the outage was right. But scripts had been left out: see [761](761-a-short-stall-gave-noscript.md).

@@ -55,13 +55,13 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 // SpreadScript tells one replica, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	news.Source = bytes.Clone(news.Source)
-	e.askReplicas(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
+	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
 }
 
 // FetchScript asks one replica for the script that has a hash.
 func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (source []byte, ok bool) {
 	hash = bytes.Clone(hash)
-	p := e.askReplicas(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
 		p.items, p.err = c.FindScript(ctx, user, hash)
 		return p
 	})

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
@@ -15,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // serveScripts serves a library to two tenants, a gateway that may act for both, and an admin. It returns how to log in.
@@ -101,4 +104,29 @@ func TestUsersWhomOnlyTheirEdgeKnowsHaveRoomOfTheirOwnForScripts(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A limiter that gets NOSCRIPT twice gives up, where a plain command would have waited out the stall.
+func TestScriptsWaitForAReplicaAsLongAsACommandWould(t *testing.T) {
+	source := []byte("return 1")
+	for name, succeeds := range map[string]func(*Edge, *library.Library) bool{
+		"a load": func(e *Edge, replicas *library.Library) bool {
+			e.SpreadScript(t.Context(), submit.ScriptNews{User: "ann", Source: source})
+			_, ok := replicas.Get("ann", script.HashOf(source))
+			return ok
+		},
+		"a fetch": func(e *Edge, replicas *library.Library) bool {
+			replicas.Add("ann", source)
+			return fetches(t, e, "ann", source)
+		},
+	} {
+		var ready atomic.Bool
+		replicas := new(library.Library)
+		e := start(t, Config{Replicas: []string{serve(t, submittest.New(submittest.Options{}), ready.Load, resp.Config{Scripts: replicas})}})
+		began := time.Now()
+		time.AfterFunc(100*time.Millisecond, func() { ready.Store(true) })
+		if !succeeds(e, replicas) && time.Since(began) < timeouts.DefaultDeadline {
+			t.Errorf("%s gave up after %v", name, time.Since(began))
+		}
+	}
 }
