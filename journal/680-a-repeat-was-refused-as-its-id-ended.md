@@ -12,3 +12,6 @@ Only a doubt that reaches from the id's life to beyond those 50 ms is refused, a
 
 **The cost.** An id that is used anew within about 25 ms of its end, and at most 50, can get the first reply, or the error for another command.
 The same log now gives another state, so replicas with and without this must not be mixed. Speed was not measured.
+
+**The attack.** Somebody else read every use of a try's two dates, and found no double charge, and no repeat later than 50 ms after the end. But whether a new use within those
+runs depends on the way that it takes, which breaks P95. It is a known issue now, shown by `quota.TestAnIDEndsAtOneMomentWhereverItIsAsked`. The choice is only between that, a refusal and a double charge.

@@ -10,3 +10,5 @@ meanwhile. The second then had the third's date, so its `Idempotency-Key` would 
 **Test.** `limit.TestARequestInAPipelineIsNotDatedByTheNext`, with a planted bug in `repeats.patch`.
 
 **The cost.** A request that waits for five seconds behind others on its connection now always gets `TRYAGAIN` if it has a key. Speed was not measured.
+
+**The attack.** Somebody else went through the ways in which `net/http` and TLS read ahead, by reading only, and found none that dates a request too late.

@@ -10,3 +10,5 @@ longer. The cluster's time jumped by that, and a key with an hour to live was go
 **Test.** `marker.TestAStopwatchLeavesOutAContainersOffset`, with a planted bug in `clocks.patch`. It makes no real namespace, which takes root. That was tried by hand, with `unshare --time`.
 
 **The cost.** One small file is read at a start.
+
+**The attack.** By reading only. The offset is read once, so a process that is checkpointed and restored into another time namespace goes on with the old one. That was not tried.

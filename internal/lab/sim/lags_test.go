@@ -107,11 +107,23 @@ func TestAKeyThatIsMadeJustAfterASuspensionLivesItsTime(t *testing.T) {
 	}
 }
 
-func makeKeyAfterAFreeze(t *testing.T, calendarRuns bool) (broken error) {
+// Its clock was set a little a second before, so the second jump of its calendar goes unheeded.
+func TestAKeyThatIsMadeJustAfterASecondJump(t *testing.T) {
+	broken := makeKeyAfterAFreeze(t, true, func(t *lagTrial, m *machine) {
+		m.skew += 40 * ms
+		t.runFor(time.Second)
+	})
+	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+}
+
+func makeKeyAfterAFreeze(t *testing.T, calendarRuns bool, before ...func(*lagTrial, *machine)) (broken error) {
 	const frozenFor, life = 300 * ms, 600 * ms
 	withLagTrial(t, func(t *lagTrial) {
 		t.serve(t.machines)
 		m := t.machines[4]
+		for _, act := range before {
+			act(t, m)
+		}
 		m.process.paused = true
 		t.isolate(m.id) // or beacons might be read first
 		s := say(command.Op{Kind: command.KindSet, Key: []byte("k"), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", "k", life.Milliseconds(), 1)
@@ -199,5 +211,26 @@ func TestTwoFastClocksRebootWhileTimeLeads(t *testing.T) {
 		t.stopAll((*machine).crash, 0, 3*h, 3*h)
 		t.serve(t.machines[:3])
 		t.wantLead(h)
+	})
+}
+
+// Each jump comes before the echo that the last one asked for, and the majority needs that replica.
+func TestACalendarThatKeepsJumpingStopsNoCommands(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.machines[3].kill()
+		t.machines[4].kill()
+		t.serve(t.machines[:3])
+		m, s := t.machines[0], get("k")
+		for range 10 {
+			r := t.dial(m).send(s.args, s.command)
+			for range 100 {
+				m.skew += 500 * ms
+				t.runFor(ms)
+			}
+			if !r.ran() {
+				t.failf("a command has waited for 100 ms")
+			}
+		}
 	})
 }
