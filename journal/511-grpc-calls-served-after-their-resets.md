@@ -10,4 +10,4 @@
 
 **The cost.** What is shed is not counted, and that includes other calls on the same connection, such as reports of usage. Each read looks at the clock once more. That was not measured.
 
-**The attack,** by reading only. Visitors who cause resets do not get through uncounted, since what is shed is refused. While the edge is over 10 ms behind, they can get the other visitors of the same Envoy refused, and reports of usage lost.
+**The attack,** by reading only. Visitors who cause resets do not get through uncounted, since what is shed is refused while the cluster is answering. While the edge is over 10 ms behind, they can get the other visitors of the same Envoy refused, and reports of usage lost.
