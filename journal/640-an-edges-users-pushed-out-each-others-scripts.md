@@ -17,3 +17,4 @@ A shelf for each name that a client claims would let any client fill the cache w
 
 **The attack.** Somebody else loaded and called 13,000 new scripts through two edges, while each replica in turn was frozen, and one was killed and caught up from an empty folder. None was missed.
 Waking all three at once found [761](761-a-short-stall-gave-noscript.md).
+The peers' message about scripts was also read and heard 300,000 times, most of them garbled or cut short, with no panic.

@@ -366,3 +366,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 663: [A peer's old batches filled a lowered log](663-a-peers-old-batches-filled-a-lowered-log.md)
 - 760: [A hash gave away a script's source](760-a-hash-gave-away-a-scripts-source.md)
 - 761: [A short stall gave NOSCRIPT](761-a-short-stall-gave-noscript.md)
+- 762: [A test looked before the server gave back](762-a-test-looked-before-the-server-gave-back.md)

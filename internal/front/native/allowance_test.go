@@ -195,6 +195,7 @@ func TestAClumpOfLongRepliesBorrowsWhatItsUserCanSpare(t *testing.T) {
 			}
 			synctest.Wait()
 			l.exchange(0, nil)
+			synctest.Wait() // the server gives back after it has answered
 			if taken := s.Buffers.Taken(); taken > poolBytes/allowanceShare*allowanceOverhead {
 				t.Errorf("%d bytes are still taken", taken)
 			}
