@@ -11,3 +11,6 @@ have been late, for a second. As before, it takes a majority, and the 20 ms doub
 **The tests.** `sim.TestACoordinatorThatIsSlowForEverythingIsReplaced`, and `TestAnEvenlySlowClusterHoldsNoElection` for the other side.
 
 **The cost.** An election where the coordinator alone is over 20 ms away, or overworked. A bare majority does not vote, so only the half second holds there. It needs every one of its members anyway.
+
+**The attack.** Ninety layouts of uneven links, for three, five and seven replicas, showed elections without end in two: see [741](741-distant-candidates-deposed-each-other.md) and
+[742](742-three-sites-held-elections-after-every-lull.md). At the peak, real processes held no more elections than before. Uneven disks were not tried.

@@ -164,6 +164,10 @@ func (n *Node) serveProposal(to int, m *fetchProposal) {
 // yieldTo abandons any ballot of this replica's that is lower than b.
 func (n *Node) yieldTo(b ballot) {
 	lead, campaign := n.coordinator.lead, n.election.campaign
+	if lead != nil && lead.ballot.less(b) {
+		// A near peer may tell of the ballot before its far owner can. Standing again at once would begin a duel.
+		n.election.giveTime(n.now, b.owner.Replica)
+	}
 	if lead != nil && lead.ballot.less(b) || campaign != nil && campaign.ballot.less(b) {
 		n.stepDown()
 	}

@@ -15,6 +15,9 @@ import "time"
 // maxPatienceDoublings bounds the wait at sixteen times the first.
 const maxPatienceDoublings = 4
 
+// lagRemembered is how long the lag that elections could not end stays allowed for, once it is no longer seen.
+const lagRemembered = time.Hour
+
 // patience is how long this replica goes on waiting for one coordinator.
 type patience struct {
 	// The coordinator of this ballot has been followed since then, by the Listened clock.
@@ -27,6 +30,9 @@ type patience struct {
 	doublings int
 	slowAt    time.Duration
 	probe     probe
+	// lagDoublings are the same for the probe, and outlast a lull. Between distant sites a batch
+	// arrives together with its site's votes, so it looks late whoever coordinates.
+	lagDoublings int
 }
 
 // probe times one batch after another, from its votes to its settling. With a sound coordinator
@@ -95,13 +101,16 @@ func (n *Node) watchProgress() {
 	}
 	oldest, lag := n.lanes.oldestTakenAt(now), p.probe.lag(now)
 	waitsForOthers := n.learner.next() == nil // or else the delay is this replica's own
-	if lag > n.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
+	if lag > n.cfg.Timeouts.Lagging()<<p.lagDoublings && waitsForOthers {
 		p.probe.markLate(now)
 	}
 	if now-oldest > least/2 || lag > n.cfg.Timeouts.Lagging() {
 		p.slowAt = now
 	} else if now-p.slowAt > least<<maxPatienceDoublings {
 		p.doublings = 0
+	}
+	if now-p.slowAt > lagRemembered {
+		p.lagDoublings = 0
 	}
 	switch {
 	case now-max(p.since, oldest) <= least<<p.doublings && !p.probe.lateThroughout(2*least):
@@ -115,6 +124,7 @@ func (n *Node) watchProgress() {
 func (p *patience) beginWith(b ballot, now time.Duration) {
 	if p.hasEnded {
 		p.doublings = min(p.doublings+1, maxPatienceDoublings)
+		p.lagDoublings = min(p.lagDoublings+1, maxPatienceDoublings)
 	}
 	p.ballot, p.since, p.ended, p.hasEnded = b, now, false, false
 	p.probe = probe{}
