@@ -33,3 +33,6 @@ rate, and the baseline does not rise while it is in use.
 
 **The cost.** In those two cases the light user still waits up to 304 ms, and at 63 ms for seven seconds. A slow spell of over six seconds has one short backlog, when the allowance has faded.
 Real storms and the peak were not measured again.
+
+**The attack.** The peak was [measured again](740-what-the-later-mends-cost.md), with no refusal, and a replica's resident memory reached 1,965 MiB, against 1,929 before all mends.
+A loss of capacity in the middle of a storm was not tried.

@@ -11,3 +11,5 @@ cores' time. `make p99` and `scripts/cleanup` both do so.
 **The tests.** `workload.TestASpoiledBaselinePassesNothing` and `TestAStallDoesNotRaiseTheUsualP99`. The scripts' own checks have none.
 
 **The cost.** `bench --max-slowdown` cannot pass where the usual p99 is over 20 ms. The report has a new field, `usual_p99_ms`.
+
+**The attack.** With the check of the baseline taken out, `TestASpoiledBaselinePassesNothing` fails in three of its cases.

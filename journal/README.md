@@ -367,3 +367,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 760: [A hash gave away a script's source](760-a-hash-gave-away-a-scripts-source.md)
 - 761: [A short stall gave NOSCRIPT](761-a-short-stall-gave-noscript.md)
 - 762: [A test looked before the server gave back](762-a-test-looked-before-the-server-gave-back.md)
+- 740: [What the later mends cost](740-what-the-later-mends-cost.md)
+- 741: [Distant candidates deposed each other](741-distant-candidates-deposed-each-other.md)
+- 742: [Three sites held elections after every lull](742-three-sites-held-elections-after-every-lull.md)
