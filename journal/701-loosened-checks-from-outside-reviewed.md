@@ -30,6 +30,11 @@ With one `GET` in ten commands, that makes about 50 commands a round trip, and r
 - So did one whose backup or salvage failed. That now breaks P66 or P68.
 - The short round passed however many groups the search gave up on. It must now decide most.
 
+## What a later round found
+
+After a reboot of all five with two folders lost, the other three now wait for an operator's word. `reboot-all` still wanted them to serve, so it broke P37, and the round ended there.
+That wait is the price of a mend, and the README's entry on reboots has it. The episode now reports P37 and P97 as broken by that issue, vouches, and then wants the witness as before.
+
 ## That it can fail
 
 The short round was run on nine of the [planted bugs](../internal/lab/mutants/bugs/README.md) that lose data or answer wrongly. Each broke a promise.

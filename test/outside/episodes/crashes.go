@@ -55,17 +55,26 @@ func reboot(s *Stage) {
 	s.mustHide(s.aWhile(), s.majority())
 }
 
+// waitsForMore is the README's entry for a majority that has rebooted, and cannot prove its disks current.
+const waitsForMore = "With two replicas down, a reboot of a third stops service."
+
 func rebootAll(s *Stage) {
 	w := s.witness(replicas, 1, 97)
 	s.Reboot(replicas...)
-	s.Wipe(s.r[:s.dice.IntN(3)]...)
+	lost := s.dice.IntN(3)
+	s.Wipe(s.r[:lost]...)
+	if lost == 2 {
+		s.Start(replicas...)
+		s.judgeService(s.ledger.Of(37, 97).KnownIssue(waitsForMore), 0, s.r[2:])
+		s.vouch(s.r[2:])
+	}
 	w.mustSurvive()
 }
 
 func rebootAllAndLoseOne(s *Stage) {
 	s.Reboot(replicas...)
 	s.Start(s.r[:4]...)
-	s.judgeService(s.ledger.Of(4).KnownIssue("With two replicas down, a reboot of a third stops service."), s.aWhile(), s.r[:4])
+	s.judgeService(s.ledger.Of(4).KnownIssue(waitsForMore), s.aWhile(), s.r[:4])
 }
 
 func rebootAllAndVouch(s *Stage) {
