@@ -370,3 +370,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 740: [What the later mends cost](740-what-the-later-mends-cost.md)
 - 741: [Distant candidates deposed each other](741-distant-candidates-deposed-each-other.md)
 - 742: [Three sites held elections after every lull](742-three-sites-held-elections-after-every-lull.md)
+- 702: [What grew in the soak](702-what-grew-in-the-soak.md)

@@ -1,0 +1,29 @@
+# 702. What grew in the soak
+
+A soak of 15 minutes [failed](430-a-check-from-outside.md#what-was-run) because one replica went from 99 to 115 MiB of memory, and from 9.0 to 10.2 MiB of files.
+One of 35 minutes was then run at 6279c1e, with heap profiles every four minutes. It shared four cores with other work, so its waits mean nothing.
+Of 21 million commands 15,211 got `TRYAGAIN`. No answer was wrong, and no digests differed. **It failed too, for the edge.**
+
+| median in the second quarter → in the last | memory, MiB | files, MiB |
+|---|---|---|
+| the replica that is never restarted | 121 → 121 | 10.4 → 10.4 |
+| the other four | 114 → 117, 110 → 112, 128 → 112, 114 → 114 | 9.0 to 11.7 throughout |
+| the edge | **54 → 76** | |
+
+## The replicas: the test was wrong
+
+No replica leaks. The steady one's live heap was 14 MB after 10 minutes, and after 26. But buffers and the state's file keep their largest size, and the collector lets the heap grow to five times
+what is live. So each restart begins near 100 MiB and climbs to between 121 and 128 in about five minutes, and each wipe begins the files at 9.5 MiB again.
+That is more than the 10% that the test allows, and so its verdict depended on where the faults fell.
+
+For memory and files, a replica that was restarted in the first half is now held to 10% above the warmest replica of the second quarter. That allows it more than before.
+Its other gauges are judged as before, and so are the edge and the steady replica, which are there to show leaks. `TestARestartedReplicaMayWarmUpButNotLeak` shows what still fails.
+
+## The edge: open
+
+It was level at 54 MiB until the run's longest gap, of 1.1 s, in the fifteenth minute. It then rose to 72 within two minutes, and to 76 in the next twenty.
+Its live heap went from 14 to 23 MB in that step, and was no larger eight minutes later. The difference was in the queue's spare buffers,
+the session's spare commands, and the connections' pipelines and gates. Each has a bound, but is kept while the edge is in use.
+
+Giving them back means a rule for each of those four on the busiest path, which was not tried. The test stays as it is for the edge, so a soak with such a stall fails.
+It is a [known issue](../README.md#known-issues), and `session.TestWhatABacklogTookIsGivenBack` is expected to fail.
