@@ -16,3 +16,6 @@ the survivors to wait beside empty disks, and its operator vouches only when a w
 is vouched for, the scenarios "crash everything, then two return empty" and "two old disks after a power cut", and the episode `two-old-disks`. `TestReachedByHoldsWhicheverUnverifiedClaimIsFalse` is back.
 
 **The cost.** Availability. After a reboot with two of five disks lost or found old, or one of three, the rest wait for one `tallyhouse vouch`, as they did before entry 450. No format changes. Speed was not measured.
+
+**The attack.** On real processes, two volumes were mounted late, with and without a `vouch`, and three folders were put behind an overlay file system. The runbook led on each time, and nothing was lost.
+In the simulator, accepting a moved folder [did lose a command](770-lost-disks-turned-up-again.md). `TestAColdStartBesideTwoEmptyDisksNeedsNoOperator` shows the cost, and is expected to fail.

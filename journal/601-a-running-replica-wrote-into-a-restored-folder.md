@@ -14,3 +14,6 @@ still leads to the directory that it locked. If not it stops, and its supervisor
 **Tests.** `disk.TestAFolderStaysLockedWhenItIsEmptied` and `TestAFolderThatTakesThePathOfAnOpenOneIsLeftAlone`. The planted bugs are in `starting.patch`.
 
 **The cost.** One `stat` for each file that is opened, renamed or removed. Not measured.
+
+**The attack.** A symbolic link, a renamed parent with its link renewed, and an overlay file system caused no false stop. `restore` and `backup --salvage` were refused beside a running replica, and a volume that was
+mounted late was left untouched. A lone replica whose folder is moved away or deleted goes on acknowledging into its open files, and stops at its next use of a name.

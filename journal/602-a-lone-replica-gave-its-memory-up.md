@@ -17,3 +17,6 @@ A state file that is cut short is passed at once, since waiting cannot help. A l
 The planted bugs are in `saving.patch`. No real failing drive was tried.
 
 **The cost.** Writes stop for 30 s. A sector that would have been readable after that is given up, which matters only if the process ends during the repair.
+
+**The attack.** A real lone replica with a full store had every read of its state fail for 42 s under load. It refused writes, and after a kill had exactly what it had acknowledged.
+Files were cut short in 24 ways before a kill. Each start had everything or refused the folder, and none answered wrongly.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
@@ -45,11 +46,25 @@ func (w *logWriter) verify() error {
 		return errLoneFolderIsOld
 	case w.behindMarker && !lone:
 		w.paxos.Distrust()
+		if err := w.disownMarker(); err != nil {
+			return err
+		}
 	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
 		w.paxos.Verify()
 	}
 	// The replay has made the last group durable, and the protocol will now rely on it.
 	return w.marked(func() error { return nil })()
+}
+
+// disownMarker comes before a replica says that its disk is lost. Its peers may then accept a copy of another's folder,
+// so the disk must not pass for verified if it turns up again. The marker still shows an older one to be old.
+func (s *Settings) disownMarker() error {
+	mark := s.Marker.Get()
+	if mark == (marker.Mark{}) || !s.Protocol.StrictStart {
+		return nil
+	}
+	mark.Incarnation = math.MaxUint64
+	return s.Marker.Set(mark)
 }
 
 // marked wraps the write of what has just been sealed, so that the marker follows it.
