@@ -9,3 +9,5 @@
 **The test.** `envoy.TestAFloodRefusesNobodyWhileAllRulesAreInShadowMode`, which has a planted bug.
 
 **The cost.** In such a trial, a flood also gets past a limit that Envoy itself sends with a descriptor. Beside rules that are enforced an unread call is still refused, whatever it names: to read it is what there is no room for.
+
+**Still open.** That last cost is a known issue. `envoy.TestAFloodRefusesNobodyWhoseOwnRulesCannotRefuse` is expected to fail.

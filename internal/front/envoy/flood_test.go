@@ -82,6 +82,35 @@ descriptors:
 	}
 }
 
+func TestAFloodRefusesNobodyWhoseOwnRulesCannotRefuse(t *testing.T) {
+	const room, mixed = 1 << 20, `
+domain: shop
+descriptors:
+  - {key: login, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: user, shadow_mode: true, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: staff, rate_limit: {unlimited: true}}
+`
+	conn := dial(t, start(t, mixed, Config{Buffers: share.NewPool(room)}).listen(t), nil)
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for range 2 * room / callBytes {
+		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Expect(t, "A flood can get Envoy's requests refused, though their rules never refuse.", func() error {
+		for _, descriptor := range []string{"user=ann", "staff=bob"} {
+			switch got := callAs(conn, "", "shop", descriptor); {
+			case strings.HasPrefix(got, "OVER_LIMIT"):
+				return fmt.Errorf("a call for %s got %s", descriptor, got)
+			case !strings.HasPrefix(got, "OK"):
+				t.Fatalf("a call for %s got %s", descriptor, got)
+			}
+		}
+		return nil
+	})
+}
+
 // Calls that were reset are gone for Envoy, which sends more. Here they count until they are answered.
 func TestACallBeyondTheConnectionsLimitIsRefused(t *testing.T) {
 	const mostCalls = 4096
