@@ -13,3 +13,4 @@ cores' time. `make p99` and `scripts/cleanup` both do so.
 **The cost.** `bench --max-slowdown` cannot pass where the usual p99 is over 20 ms. The report has a new field, `usual_p99_ms`.
 
 **The attack.** With the check of the baseline taken out, `TestASpoiledBaselinePassesNothing` fails in three of its cases.
+One round of `scripts/cleanup`, with few keys on an overloaded machine, ran to its end, called its baseline spoiled, and failed as it should. No passing round was run.

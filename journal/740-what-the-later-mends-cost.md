@@ -45,3 +45,17 @@ A search for the cause was spoiled by the host. These are its runs, of ten secon
 | 1ee7bf4 | 88 | 0 | 1 |
 
 The refusals are verdicts of overload. Over half of an edge's time goes to system calls, in both builds, and no new function stands out. One edge hedged 1,100 to 8,100 commands in a run, where the old build's hedged one.
+
+A second search had a calmer host, and a peak of four seconds before each run:
+
+| build | p99, ms | refused | core-seconds lost to the host |
+|---|---|---|---|
+| 1ee7bf4 | 164 | **41%**, evenly in every second | 4 |
+| 617bf51 | 88 | 0 | 13 |
+| without short time slices | 242 | 4.7%, all in the first three seconds | 3 |
+| without credit for a slower cluster | 131 | 0.08% | 4 |
+| 1ee7bf4 | 129 | 0.11% | 5 |
+| 617bf51 | 54 | 0 | 1 |
+
+The same build either answers nearly all or goes on refusing, although nobody retries, and the bad run hedged nothing to speak of. So we suspect that a verdict renews itself:
+refusing lowers the measured best rate, which the usual load then passes. That is a guess, and single runs clear neither of the two mends that were taken out.
