@@ -11,3 +11,7 @@ Then it took its peer's batches until they and their restatement filled the log.
 **The test.** `sim.TestABareMajorityStartsWithALoweredBoundAfterACrash`, with a planted bug in `saving.patch`. Of twelve such crashes two stayed down before, and of 24 none does now.
 
 **The cost.** Until it has joined, such a replica's folder can pass the new bound again.
+The README lists that, and `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` is expected to fail.
+
+**The attack.** Somebody else repeated such crashes with bounds that nobody had lowered. Among equal bounds, none of four borrowed. Beside peers with 256 times its bound, a full replica did in two of 14, and passed its bound by up to 1 MiB.
+With no crash at all, [such a majority could stop](795-a-large-replica-filled-a-small-ones-log.md).

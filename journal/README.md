@@ -371,4 +371,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 741: [Distant candidates deposed each other](741-distant-candidates-deposed-each-other.md)
 - 742: [Three sites held elections after every lull](742-three-sites-held-elections-after-every-lull.md)
 - 702: [What grew in the soak](702-what-grew-in-the-soak.md)
+- 795: [A large replica filled a small one's log](795-a-large-replica-filled-a-small-ones-log.md)
 - 770: [Lost disks turned up again](770-lost-disks-turned-up-again.md)

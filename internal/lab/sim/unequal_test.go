@@ -1,0 +1,113 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+)
+
+const raisedDiskBytes = 256 * leastDiskBytes
+
+// underLeastDisk runs a story on three replicas that answer.
+func underLeastDisk(seed uint64, story func(s *storm)) error {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	shape := randomShape(rng).withRealBounds(rng)
+	shape.replicas, shape.scrubPeriod, shape.loss, shape.strictStart = 3, time.Hour, 0, false
+	shape.maxDiskBytes, shape.maxMemoryBytes = leastDiskBytes, 4<<30
+	shape.deadline, shape.delay = time.Second, 2*ms
+	w := newWorld(shape, rng, nil)
+	return errors.Join(w.run(seed, func() {
+		s := &storm{world: w, copies: make([]*disktest.Memory, w.replicas)}
+		s.heal(w.machines)
+		s.requireAnswers(w.machines)
+		story(s)
+		w.finish()
+	}).Failures...)
+}
+
+// outrunPeers has the first replica propose all that it may, while the others' disks stall.
+func (s *storm) outrunPeers() {
+	b, sent, stopped := s.newBallast(), 0, false
+	var send func([]command.Reply)
+	send = func([]command.Reply) {
+		if sent++; !stopped {
+			s.submitRaw(s.machines[0], []command.Command{b.command(command.KindMDel, command.KindDel, mostBatches+sent)}, send)
+		}
+	}
+	for range 250 {
+		send(nil)
+	}
+	s.runUntil(time.Second, func() bool { return sent > 500 })
+	for _, m := range s.machines[1:] {
+		m.diskStalledUntil = s.now + time.Second
+	}
+	s.runFor(50 * ms)
+	stopped = true
+	s.runFor(20 * ms)
+}
+
+// firstFailure tries seeds until one fails, which must be in the expected way.
+func firstFailure(t *testing.T, symptom string, try func(seed uint64) error) error {
+	for seed := range uint64(40) {
+		if err := try(seed); err != nil {
+			if !strings.Contains(err.Error(), symptom) {
+				t.Error(err)
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
+	t.Parallel()
+	try := func(seed uint64) error {
+		return underLeastDisk(seed, func(s *storm) {
+			large, small := s.machines[0], s.machines[2]
+			small.maxDiskBytes = leastDiskBytes
+			s.restartWith(raisedDiskBytes)
+			s.machines[1].kill()
+			s.outrunPeers()
+			s.requireAnswers([]*machine{large, small})
+		})
+	}
+	knownbug.Expect(t, "While the bounds differ widely, a bare majority can stop answering.", func() error { return firstFailure(t, "does not answer", try) })
+}
+
+func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
+	t.Parallel()
+	try := func(seed uint64) (passed error) {
+		err := underLeastDisk(seed, func(s *storm) {
+			s.newBallast().add(mostBatches)
+			s.saveCheckpoint()
+			s.restartWith(raisedDiskBytes)
+			s.outrunPeers()
+			for _, m := range s.machines {
+				m.crash()
+				m.diskStalledUntil = 0
+			}
+			s.formerDiskBytes, s.maxDiskBytes = raisedDiskBytes, leastDiskBytes
+			s.machines[0].start()
+			m, shrunk := s.machines[2], false
+			m.start()
+			s.runUntil(5*time.Second, func() bool {
+				bytes := m.disk.Bytes()
+				if shrunk = shrunk || bytes <= leastDiskBytes; shrunk && bytes > leastDiskBytes {
+					passed = fmt.Errorf("seed %d: the folder has grown again, to %d bytes", seed, bytes)
+				}
+				return passed != nil
+			})
+		})
+		return errors.Join(err, passed)
+	}
+	knownbug.Expect(t, "A folder can pass `--max-disk` while it settles commands from under a larger bound.", func() error { return firstFailure(t, "has grown again", try) })
+}
