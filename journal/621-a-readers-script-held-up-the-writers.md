@@ -14,3 +14,6 @@ at that very command, and the script runs on the copy. A copy from just afterwar
 
 **Still open.** A script that may write must still find its keys unchanged, even if it then writes nothing, since another copy of it might. So it still insists.
 `TestAScriptThatMayWriteDoesNotSlowAHotKeysWriters` is expected to fail.
+
+**The attack.** A second reader found that calls which share a glance [could miss a hold's end](790-readers-that-shared-a-glance-missed-a-holds-end.md).
+Fresh seeds of the simulator's scripts and watches found nothing. The drafts, like the workers', have no line in the plan of the bounds, and come out of the 48 MiB for the program.

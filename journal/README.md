@@ -373,3 +373,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 702: [What grew in the soak](702-what-grew-in-the-soak.md)
 - 795: [A large replica filled a small one's log](795-a-large-replica-filled-a-small-ones-log.md)
 - 770: [Lost disks turned up again](770-lost-disks-turned-up-again.md)
+- 790: [Readers that shared a glance missed a hold's end](790-readers-that-shared-a-glance-missed-a-holds-end.md)

@@ -31,6 +31,22 @@ func Glance(serial uint64, stamp command.Time, reads Reads, steps int) command.C
 	return commit
 }
 
+// HoldEndsWithin reports whether a hold on one of those keys ends after the stamp, within so many ticks and starts.
+func (m *Machine) HoldEndsWithin(reads Reads, stamp command.Time, steps int) bool {
+	for i := range reads {
+		if reads[i].Kind != command.KindExpectKey {
+			continue
+		}
+		var c cell
+		m.table.Hash(&m.partKey, spaceKeys, reads[i].Key)
+		m.fetch(&c, &m.partKey)
+		if m.deadlines.sumUpTo(c.holds.root, stamp+command.Time(steps)*draftStep) != m.deadlines.sumUpTo(c.holds.root, stamp) {
+			return true
+		}
+	}
+	return false
+}
+
 // AwaitGlance has see called when that glance is applied. It may Begin a Draft at the stamp, and Load it.
 func (m *Machine) AwaitGlance(commit command.Command, see func(stamp command.Time)) {
 	m.glances = append(m.glances, awaitedGlance{commit, see})

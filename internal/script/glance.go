@@ -54,6 +54,19 @@ func (j *job) admits(t *task) bool {
 
 func (j *job) glances() bool { return j.tasks[0].overtaken }
 
+// runnable is how many tasks may run in a draft that begins at the stamp. A draft has holds as they stand for its
+// first task. No commit checks what a glance's later tasks saw, so they wait for the next if one of theirs has ended by then.
+func (j *job) runnable(m *quota.Machine, stamp command.Time) int {
+	steps := 0
+	for i, t := range j.tasks {
+		if steps += t.ticks; i > 0 && j.glances() && m.HoldEndsWithin(t.reads, stamp, steps) {
+			return i
+		}
+		steps++
+	}
+	return len(j.tasks)
+}
+
 // parts bounds both the records that a task adds to a glance, and its steps of time.
 func (t *task) parts() int { return max(len(t.reads), t.ticks+1) }
 

@@ -98,7 +98,7 @@ const (
 // load needs the machine.
 func (j *job) load(d *quota.Draft, m *quota.Machine, stamp command.Time) {
 	d.Begin(m, stamp)
-	for ; j.loaded < len(j.tasks); j.loaded++ {
+	for n := j.runnable(m, stamp); j.loaded < n; j.loaded++ {
 		if j.tooMany = d.Load(m, j.tasks[j.loaded].reads, j.tasks[j.loaded].ticks); j.tooMany != nil {
 			break
 		}
