@@ -14,6 +14,6 @@ Then it took its peer's batches until they and their restatement filled the log.
 The README lists that, and `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` is expected to fail.
 
 **The attack.** Somebody else repeated such crashes with bounds that nobody had lowered. Among equal bounds, none of four borrowed. Beside peers with 256 times its bound, a full replica did in two of 14, and passed its bound by up to 1 MiB.
-With no crash at all, [such a majority could stop](795-a-large-replica-filled-a-small-ones-log.md).
+With no crash at all, [such a majority could stop](795-a-large-replica-filled-a-small-ones-log.md). That entry's mend is for both.
 
 Borrowing also got a log out of a heap of Joins, and so hid a planted bug from `TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins`. That test now fails if any replica borrows.

@@ -5,4 +5,8 @@
 **The cause.** New keys are judged by the smallest replica's bounds, but each lane was capped by its own proposer's. So one lane could hold more than the small replica's whole log.
 That replica [borrows a larger log](663-a-peers-old-batches-filled-a-lowered-log.md) only before it has joined.
 
-**Still open.** The README lists it, and `sim.TestABareMajorityWithUnequalBoundsKeepsAnswering` is expected to fail.
+**The mend.** A proposer that knows of a peer with less room caps its lane as a replica would whose bounds were only that room (`replica/bounds.go`). Among equal bounds nothing changes.
+
+**The test.** `sim.TestABareMajorityWithUnequalBoundsKeepsAnswering`, with a planted bug in `progress.patch`.
+
+**The cost.** While the bounds differ, a larger replica may have about half as much in flight as the smallest. Speed was not measured.

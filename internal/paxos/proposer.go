@@ -8,12 +8,20 @@ type proposer struct {
 	decoder Decoder
 	// barrier is the position of the last barrier that it proposed.
 	barrier uint64
+	// narrowedBytes, unless it is zero, is a second cap beside Config.LaneBytes.
+	narrowedBytes int
 }
 
 // hasRoom reports whether the lane is under its caps.
 func (p *proposer) hasRoom(own *lane) bool {
+	if p.narrowedBytes != 0 && own.slotBytes >= p.narrowedBytes {
+		return false
+	}
 	return own.slotBytes < p.cfg.LaneBytes && len(own.slots) < maxLaneBatches
 }
+
+// NarrowLane holds this replica's lane to what a peer with smaller bounds can take. Zero lifts that.
+func (n *Node) NarrowLane(bytes int) { n.proposer.narrowedBytes = bytes }
 
 // next turns a builder's commands into the lane's next batch.
 func (p *proposer) next(own *lane, d *BatchBuilder, header Batch) *Batch {

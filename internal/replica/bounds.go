@@ -160,6 +160,15 @@ func (b Bounds) lookupBytes() int { return b.QueueBytes / 4 }
 // laneChangeBytes is one lane's part of what the changes can run over by, and of Machine.UnsettledBytes.
 func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
 
+// laneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
+// are larger than its room. It is zero if that room is this replica's own.
+func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
+	if room == b.Machine.Room() {
+		return 0
+	}
+	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+programBytes, replicas).LaneBytes, 1)
+}
+
 // maxUnsavedLogBytes is how much of the log new commands may fill. The rest is kept
 // for what frees it again: every lane's unsettled batches, the way to the next
 // barrier, and the restatement there.

@@ -344,10 +344,11 @@ func (in *intake) countRefusal(refusal command.Reply) {
 	}
 }
 
-// confine keeps new keys within the room that every replica has.
+// confine keeps new keys, and unsettled batches, within the room that every replica has.
 func (in *intake) confine() {
 	room := in.beacons.LeastRoom(in.Bounds.Machine.Room())
 	in.admission.Confine(room)
+	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
 	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
 		in.machineRoom = room
 		in.executor.Do(func(m *quota.Machine) { m.Confine(room) }, nil)

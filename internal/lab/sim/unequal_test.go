@@ -68,10 +68,11 @@ func firstFailure(t *testing.T, symptom string, try func(seed uint64) error) err
 	return nil
 }
 
+// The large replica could propose more at once than the whole of the small one's log.
 func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 	t.Parallel()
-	try := func(seed uint64) error {
-		return underLeastDisk(seed, func(s *storm) {
+	for seed := range uint64(6) {
+		err := underLeastDisk(seed, func(s *storm) {
 			large, small := s.machines[0], s.machines[2]
 			small.maxDiskBytes = leastDiskBytes
 			s.restartWith(raisedDiskBytes)
@@ -79,8 +80,10 @@ func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 			s.outrunPeers()
 			s.requireAnswers([]*machine{large, small})
 		})
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
-	knownbug.Expect(t, "While the bounds differ widely, a bare majority can stop answering.", func() error { return firstFailure(t, "does not answer", try) })
 }
 
 func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
