@@ -374,3 +374,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 795: [A large replica filled a small one's log](795-a-large-replica-filled-a-small-ones-log.md)
 - 770: [Lost disks turned up again](770-lost-disks-turned-up-again.md)
 - 790: [Readers that shared a glance missed a hold's end](790-readers-that-shared-a-glance-missed-a-holds-end.md)
+- 423: [A time was found, and lost again](423-a-time-was-found-and-lost-again.md)

@@ -189,6 +189,10 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled || waited && c.majorityHasFloors(now)
+	// The peers that gave the time may lose it before the next Advance, and this machine may have none of its own.
+	if found := c.vouched(wall, now, 0); c.known && found > max(wall, c.floor.at(now)) {
+		c.floor = floor{time: found, since: now}
+	}
 	return waited && !c.known
 }
 

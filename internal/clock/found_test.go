@@ -1,0 +1,30 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
+
+// A replica on a new disk has no calendar, and finds the time from three peers.
+// Before its own next Reading, one of those returns on a new disk too.
+func TestATimeThatHasBeenFoundOutlastsThePeersThatGaveIt(t *testing.T) {
+	const today, now = 1_800_000_000 * command.Second, time.Second
+	c := New(5, 5*time.Millisecond)
+	hear := func(peer int, r Reading, at time.Duration) {
+		c.HeardNewer(peer, r, at)
+		c.Echoed(peer, r.Wall, at, at)
+	}
+	for peer := 1; peer <= 3; peer++ {
+		hear(peer, Reading{Wall: today, Floor: today}, now)
+	}
+	if c.Consider(noCalendar, now); !c.Known() {
+		t.Fatal("it has not found the time")
+	}
+	later := now + time.Millisecond
+	hear(3, Reading{Wall: noCalendar, Starting: true}, later)
+	if stamp := c.Stamp(0, noCalendar, later); stamp < today {
+		t.Errorf("its time has gone back by %v", time.Duration(today-stamp))
+	}
+}
