@@ -479,3 +479,27 @@ func TestCreditForASlowerClusterDoesNotBecomeAQueue(t *testing.T) {
 		t.Errorf("beside callers that wait, another user stayed late: %v", light.missed[:100])
 	}
 }
+
+// Nobody retries, so only its own refusals could keep the verdict coming.
+func TestAVerdictOnASuddenLoadDoesNotRenewItself(t *testing.T) {
+	t.Parallel()
+	for _, quiet := range []float64{0.15, 0.2} {
+		for _, trip := range []time.Duration{10 * ms, 15 * ms} {
+			wantCalm(t, suddenLoad(t, quiet, trip), 4*second, 6*second)
+		}
+	}
+}
+
+func TestALeapKeepsTheStartingCreditForASecond(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.credit.starting = 1024
+	g := m.add(200, &group{rate: during(2*second, 5*second, 3.0*capacity, capacity/20), giveUp: 20 * ms})
+	if m.run(2700 * ms); m.Limit() < m.credit.starting {
+		t.Errorf("only %d may be in flight", m.Limit())
+	}
+	// That is 50 ms of work here, which must not keep these callers late.
+	if m.run(5 * second); sum(&g.good, 4*second, 5*second) < capacity*8/10 {
+		t.Errorf("these were answered in time: %v", g.good[20:50])
+	}
+}
