@@ -375,3 +375,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 770: [Lost disks turned up again](770-lost-disks-turned-up-again.md)
 - 790: [Readers that shared a glance missed a hold's end](790-readers-that-shared-a-glance-missed-a-holds-end.md)
 - 423: [A time was found, and lost again](423-a-time-was-found-and-lost-again.md)
+- 800: [A sudden load kept being refused](800-a-sudden-load-kept-being-refused.md)
