@@ -257,3 +257,20 @@ func TestADiskThatAppliesItsReplacementsJoinIsDistrusted(t *testing.T) {
 		}
 	}
 }
+
+// An empty vote log would say that its replica has voted on nothing, though it may have helped to choose commands.
+func TestAnEmptyDiskOffersNoVoteLogBeforeItsJoin(t *testing.T) {
+	s := starting(t)
+	s.self = selfAs(s.cfg, rejoin.Untrusted, 2)
+	s.hear(1, debitBy(1))
+	s.require(told[*votes](s, 1) == nil, "it voted, and has forgotten its earlier votes")
+}
+
+func TestADiskThatAPeerRemembersMoreOfIsDistrusted(t *testing.T) {
+	for remembered, stale := range map[rejoin.Progress]bool{{}: false, {Incarnation: nth(1), Syncs: 9}: true} {
+		s := starting(t, Founding())
+		if s.hear(1, &status{yours: remembered}); s.State().Stale != stale || (s.self.Standing() == rejoin.Untrusted) != stale {
+			t.Fatalf("a peer remembers %v of it, and it is %v", remembered, s.self.Standing())
+		}
+	}
+}

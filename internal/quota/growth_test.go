@@ -215,6 +215,20 @@ func TestBidsAndSmallCommandsTogetherCannotPassAShare(t *testing.T) {
 	}
 }
 
+// What one bid leaves of a share is enough for any one proposer's small commands, but not for all of theirs.
+func TestSmallCommandsDivideWhatABidLeavesOfAShare(t *testing.T) {
+	const shareBytes = 64 << 10
+	l, i := newTenantsLanes(sharing(shareBytes, "a:")), 0
+	large := manyKeys("a:large:", 700)
+	if d := l.offerAgain(0, large, l.bid(t, 0, large)); d.Refusal != nil {
+		t.Fatalf("the only bidder gets %v", d.Refusal)
+	}
+	l.flood(func() command.Command { i++; return grabs["keys"](l.m, "a:", i) })
+	if l.land(); l.usedBytes(0) > ceiling(shareBytes) {
+		t.Errorf("the tenant has %d bytes of %d", l.usedBytes(0), shareBytes)
+	}
+}
+
 func TestACommitThatGoesStaleLeavesItsBidToTheNextRun(t *testing.T) {
 	l := newTenantsLanes(sharing(128<<10, "a:"))
 	run := func() command.Command {
