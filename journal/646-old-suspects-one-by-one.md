@@ -22,9 +22,9 @@ The runs were on four cores of a very busy machine. *Listed* means in the README
 | 500 commands that come one by one no longer make a pipeline deep. | The old test cannot come back, since a gateway in a storm sends just that: see [512](512-gateways-that-begin-with-a-backlog.md). Listed, as a loader that sends at its own pace. |
 | `TestAHostileTenantStopsAtItsShare` excused late refusals. | It is as it was, and runs alone. It passed three times of three with the race detector. |
 | The fault suite spreads its hot limiters. | `make faults-sizes` keeps them. It passed for 1, 3 and 7 replicas, with 8,686 of 523,416 commands lost and nothing undecided. Its `TH.ALL`s are on 2,000 pairs, so **hot ones with lost replies are still not judged** there. By hand, 24 callers sent `TH.ALL` to the same keys for a minute, with ids, holds and a window whose limit and period changed, through 39 kills and pauses of up to all five replicas. 1,415 replies were lost. Every repeat agreed with the first reply, and every total was exact. |
-| The fault suite missed "gRPC says `Unavailable` for an unknown outcome". | **It still does:** its clerk gives up after 2 s, and the edge after 3. A story of `envoy` now catches it, as a planted bug. |
-| It missed "no room is kept for unused shares". | **It still does.** `quota.TestAFullStoreKeepsEveryShare` catches it, as a planted bug. |
-| It missed "neither deadlines nor overload are noticed". | **It still does,** and so did one storm of `make storms`. The two lines that were planted do not switch off the front ends' own shedding. Each is a planted bug that a test of `admit` catches. |
+| The fault suite missed "gRPC says `Unavailable` for an unknown outcome". | It did until [810](810-checks-that-could-not-fail.md): its clerk gave up after 2 s, before the edge. A story of `envoy` now catches it, as a planted bug. |
+| It missed "no room is kept for unused shares". | It did until [810](810-checks-that-could-not-fail.md). `quota.TestAFullStoreKeepsEveryShare` catches it, as a planted bug. |
+| It missed "neither deadlines nor overload are noticed". | It did until [810](810-checks-that-could-not-fail.md), and so did one storm of `make storms`. The two lines that were planted do not switch off the front ends' own shedding. Each is a planted bug that a test of `admit` catches. |
 
 ## Failures that were never traced
 

@@ -376,3 +376,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 790: [Readers that shared a glance missed a hold's end](790-readers-that-shared-a-glance-missed-a-holds-end.md)
 - 423: [A time was found, and lost again](423-a-time-was-found-and-lost-again.md)
 - 800: [A sudden load kept being refused](800-a-sudden-load-kept-being-refused.md)
+- 810: [Checks that could not fail](810-checks-that-could-not-fail.md)
+- 811: [An edge cut long deadlines short](811-an-edge-cut-long-deadlines-short.md)

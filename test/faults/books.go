@@ -93,13 +93,19 @@ func (r *round) openBooks() *books {
 		jobs = append(jobs, job{"a write before a backup", (*clerk).backUp, r.Hold, nil})
 	}
 	jobs = append(jobs, job{"a change that WATCH must see", (*clerk).watchAnUndoneChange, 5 * clerkPace, nil})
-	for i, j := range jobs {
-		c := &clerk{books: b, job: j, ctx: ctx, dice: rand.New(rand.NewPCG(r.Seed, uint64(100+i))), seen: map[string]int{}}
-		c.newMark()
-		b.clerks = append(b.clerks, c)
-		working.Go(c.work)
+	for _, j := range jobs {
+		working.Go(b.hire(ctx, j, witnessTimeout).work)
 	}
 	return b
+}
+
+// hire makes a clerk, who works until the context ends.
+func (b *books) hire(ctx context.Context, j job, givesUp time.Duration) *clerk {
+	dice := rand.New(rand.NewPCG(b.Seed, uint64(100+len(b.clerks))))
+	c := &clerk{books: b, job: j, ctx: ctx, dice: dice, givesUp: givesUp, seen: map[string]int{}}
+	c.newMark()
+	b.clerks = append(b.clerks, c)
+	return c
 }
 
 // audit reads every mark and account. It comes after the round's last crash.

@@ -36,6 +36,8 @@ type clerk struct {
 	ctx  context.Context
 	dice *rand.Rand
 	conn *workload.Client
+	// givesUp is how long it waits at the front ends other than RESP.
+	givesUp time.Duration
 
 	// The last of the marks is in use.
 	marks []*mark

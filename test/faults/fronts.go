@@ -89,7 +89,7 @@ func (c *clerk) patience() time.Duration {
 	if c.dice.IntN(4) == 0 {
 		return c.deadline()
 	}
-	return witnessTimeout
+	return c.givesUp
 }
 
 func (c *clerk) post() { c.enter(transfer{}, c.addOverHTTP(http.Header{})) }
@@ -116,7 +116,7 @@ var httpErrors = map[int]string{
 }
 
 func (c *clerk) addOverHTTP(header http.Header) fate {
-	ctx, cancel := context.WithTimeout(c.round.ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(c.round.ctx, c.givesUp)
 	defer cancel()
 	url, body := c.fronts.scheme+"://"+c.anywhere().HTTP+"/v1/add", fmt.Sprintf(`{"key": %q, "n": 1}`, c.mark().key)
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
@@ -148,7 +148,7 @@ func (c *clerk) callAsEnvoy() {
 	}
 	// The deadline is named only now and then. Otherwise we would always give up before the edge does.
 	ctx, cancel := context.WithCancel(c.round.ctx)
-	defer time.AfterFunc(witnessTimeout, cancel).Stop()
+	defer time.AfterFunc(c.givesUp, cancel).Stop()
 	defer cancel()
 	if c.dice.IntN(4) == 0 {
 		var expire context.CancelFunc

@@ -33,6 +33,10 @@ func TestEveryFrontEnd(t *testing.T) {
 		"an HTTP request ran", "an Idempotency-Key ran", "a gRPC call ran", "a Go client's call ran")
 }
 
+func TestEveryFrontEndInAnOutage(t *testing.T) {
+	playShort(t, Config{Scenarios: OutageScenarios(), Books: true}, "a patient gRPC call may have run")
+}
+
 func TestBackups(t *testing.T) {
 	scenarios := named("kill a minority", "crash everything", "partition", "long absence", "wipe")
 	playShort(t, Config{Scenarios: scenarios, Books: true, Backups: true}, "a backup was taken")
@@ -43,8 +47,16 @@ func TestShares(t *testing.T) {
 		"a tenant was refused for its share", "a tenant took its share of a full store")
 }
 
+func TestSharesThatLieUnused(t *testing.T) {
+	playShort(t, Config{Scenarios: UnusedShareScenarios(), Hostile: true, Shares: true}, "a tenant took its share of a full store")
+}
+
 func TestStorms(t *testing.T) {
 	playShort(t, Config{Scenarios: StormScenarios(), Hostile: true}, "a storm brought retries")
+}
+
+func TestStormsAreShedByTheRules(t *testing.T) {
+	playShort(t, Config{Scenarios: SheddingScenarios(), Hostile: true})
 }
 
 func TestUpgrade(t *testing.T) {

@@ -256,7 +256,8 @@ func (r *round) play(s Scenario) {
 	r.observeFor(r.upTo(r.Hold / 2))
 }
 
-var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*differs from|.*memory has changed by itself|.*to be saved are damaged).*`)
+// alarms are what no process may log. A replica whose state or memory has gone wrong mends itself, so only its log may show it.
+var alarms = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(?i:differs? from)|.*memory has changed by itself|.*to be saved are damaged|.*has written something else).*`)
 
 func (r *round) judge() error {
 	audited := r.going()

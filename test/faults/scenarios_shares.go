@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,9 +23,10 @@ const (
 	mostOfShare = replicas * shareBytes * 17 / 16
 	// greedyBatches would take twice as much.
 	greedyBatches = 2*mostOfShare/floodKeyBytes/floodBatch + 1
-	// modestBatches would take a little more than a share and its sixteenth.
-	modestBatches = shareBytes*17/16/floodKeyBytes/floodBatch + 1
 )
+
+// batchesBeyond would take a little more than a share and its sixteenth.
+func batchesBeyond(share int64) int { return int(share*17/16/floodKeyBytes/floodBatch + 1) }
 
 func (r *round) tenantsSection() string {
 	if !r.Shares {
@@ -48,13 +51,37 @@ func ShareScenarios(faults []Scenario) (scenarios []Scenario) {
 	return scenarios
 }
 
+// UnusedShareScenarios need a round with Shares.
+func UnusedShareScenarios() []Scenario {
+	return []Scenario{{"a large share lies unused", unusedShare}}
+}
+
+// unusedShare lets the store fill before a tenant has made a key. The other shares are so
+// small that they would fit in what a full store has to spare, even if nothing were kept for them.
+func unusedShare(r *round) {
+	const share = maxDiskBytes / 8
+	path := filepath.Join(r.Dir, "users.yaml")
+	users, err := os.ReadFile(path)
+	r.must(err)
+	r.fault("a share is given", share)
+	r.replaceFile(path, fmt.Appendf(users, "  - {name: late, prefixes: [\"late:\"], share: %dB}\n", share))
+	r.expectRoomCounted("late", 0)
+	inFullStore(func(r *round) {
+		troubleMinority(r)
+		r.observe()
+		r.mend()
+		r.observeFor(0)
+		r.expectRoomCounted("late", r.takeShare("late:", share))
+	})(r)
+}
+
 func amidGreed(r *round, story func(*round)) {
 	stop := r.startGreed()
 	story(r)
 	r.mend()
 	r.observeFor(0)
 	r.fillStore()
-	modest := r.takeShare()
+	modest := r.takeShare("modest:", shareBytes)
 	stop()
 	r.expectRoomCounted("modest", modest)
 
@@ -67,7 +94,7 @@ func amidGreed(r *round, story func(*round)) {
 		r.tally.Reached["a tenant got 35% beyond its share"]++
 	}
 	r.forEachBatch("DEL", "greedy:", greedyBatches)
-	r.forEachBatch("DEL", "modest:", modestBatches)
+	r.forEachBatch("DEL", "modest:", batchesBeyond(shareBytes))
 	r.expectRoomCounted("modest", 0)
 }
 
@@ -138,13 +165,13 @@ func (r *round) grab(ctx context.Context, p *local.Process, dice *rand.Rand) (re
 	return refusals
 }
 
-// takeShare makes keys for the modest tenant, a few at a time, until they get OOM.
+// takeShare makes keys for a tenant, a few at a time, until they get OOM.
 // That must be near the end of its share. It returns how many there are.
-func (r *round) takeShare() int64 {
+func (r *round) takeShare(prefix string, share int64) int64 {
 	const atOnce = 10
 	p, full := r.processes[r.random.IntN(len(r.processes))], false
-	for batch := 0; batch < modestBatches && !full; batch++ {
-		for keys := range slices.Chunk(tenantsKeys("modest:", batch), atOnce) {
+	for batch := 0; batch < batchesBeyond(share) && !full; batch++ {
+		for keys := range slices.Chunk(tenantsKeys(prefix, batch), atOnce) {
 			command := []string{"MSET"}
 			for _, key := range keys {
 				command = append(command, key, "1")
@@ -156,9 +183,9 @@ func (r *round) takeShare() int64 {
 			full = full || reply != "+OK\r\n"
 		}
 	}
-	keys := r.forEachBatch("EXISTS", "modest:", modestBatches)
-	if r.going() && ((keys+atOnce)*mostKeyBytes < shareBytes || keys*leastKeyBytes > shareBytes*17/16) {
-		r.broken("a tenant gets its share in a full store, and little more: it got %d keys of %d bytes in a share of %d", keys, floodKeyBytes, shareBytes)
+	keys := r.forEachBatch("EXISTS", prefix, batchesBeyond(share))
+	if r.going() && ((keys+atOnce)*mostKeyBytes < share || keys*leastKeyBytes > share*17/16) {
+		r.broken("a tenant gets its share in a full store, and little more: it got %d keys of %d bytes in a share of %d", keys, floodKeyBytes, share)
 	}
 	r.tally.Reached["a tenant took its share of a full store"]++
 	return keys

@@ -71,6 +71,61 @@ func storm(r *round, declare bool) {
 	}
 }
 
+// SheddingScenarios ask who is refused, and not only whether service returns.
+func SheddingScenarios() []Scenario {
+	return []Scenario{{"a storm is noticed", noticedStorm}, {"a deadline outlasts an outage", patientDeadline}}
+}
+
+// noticedStorm lasts until the edge says that it sheds load. Its deadlines alone would end it
+// too, but only after the edge had kept every command waiting for as long as it could.
+func noticedStorm(r *round) {
+	front := r.processes[edge]
+	r.fault("storm", "until it is noticed")
+	f := newFleet(r.tenant, "noticed:", true)
+	r.insist(r.processes[0], f.funding())
+	defer f.start(r.ctx, []string{front.Addr})()
+	time.Sleep(r.Hold)
+	f.storming.Store(true)
+	// On a starved machine the storm may be too weak, or the edge too slow to say anything. Then there is no verdict.
+	const leastDenials = 10
+	denials := 0
+	noticed := r.await(func() bool {
+		sent, refused := f.sent.Load(), f.refused.Load()
+		time.Sleep(gatewayGivesUp / 2)
+		says := r.admin.info(r.ctx, front.Addr)["overloaded"]
+		sent, refused = f.sent.Load()-sent, f.refused.Load()-refused
+		r.note("the edge refused %d of %d, and says overloaded:%s", refused, sent, says)
+		if says == "0" && refused > sent/10 {
+			denials++
+		}
+		return says == "1"
+	})
+	if !noticed && denials >= leastDenials {
+		r.broken("an overload is noticed: in %v the edge never said so, though %d times it was refusing over a tenth", timeout, denials)
+	}
+}
+
+// patientDeadline names a deadline that is far beyond the default, to a replica that has no majority.
+// It does so as the admin, since a user who has just been overloaded may wait for less.
+func patientDeadline(r *round) {
+	const deadline, outage = 6 * timeout, 2 * time.Second
+	c := r.cast()
+	left := r.processes[c[0]]
+	conn, err := r.admin.dial(r.ctx, left.Addr)
+	if r.must(err); err != nil {
+		return
+	}
+	defer conn.Close()
+	r.kill(setOf(c[1:]...))
+	if !r.await(func() bool { return r.admin.info(r.ctx, left.Addr)["not_ready_reason"] == "no_majority" }) {
+		r.broken("a process says why it is not ready: %s does not miss its majority", left.Name)
+	}
+	replies, _ := exchange(conn, outage, [][]string{{"TH.DEADLINE", fmt.Sprint(deadline.Milliseconds())}, {"TH.DEBIT", tenantKey(0), "1"}})
+	if len(replies) == 2 {
+		r.broken("a stall fails only those whose deadlines pass: with one of %v, a command got %q within %v", deadline, replies[1], outage)
+	}
+}
+
 func troubleMinority(r *round) {
 	troubles := []func(){func() { r.crash(r.some(2)) }, func() { r.pause(r.some(2)) }, func() { partition(r) }, func() { r.wipe(r.some(1)) }}
 	troubles[r.random.IntN(len(troubles))]()
