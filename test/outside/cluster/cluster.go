@@ -121,6 +121,14 @@ func (c *Cluster) Info(id int) map[string]string {
 	return fields
 }
 
+// Name is what a replica calls its cluster.
+func (c *Cluster) Name(id int) string {
+	out, _ := c.Tool("status", "--json", "--http", c.HTTP(id).Address)
+	_, rest, _ := strings.Cut(out, `"cluster":`)
+	name, _, _ := strings.Cut(rest, ",")
+	return strings.Trim(name, `" `)
+}
+
 // Tool runs a command of the binary to its end, as an admin.
 func (c *Cluster) Tool(args ...string) (output string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 6*c.Patience)

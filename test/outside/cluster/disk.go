@@ -3,6 +3,8 @@ package cluster
 import (
 	"bytes"
 	crypto "crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -41,9 +43,40 @@ func (c *Cluster) PutCopyBack(ids ...int) {
 	}
 }
 
+// Overwrite copies the chosen files of one folder over those of another, in place, as cp does.
+func (c *Cluster) Overwrite(to, from string, chosen func() bool) {
+	for _, file := range must(os.ReadDir(from)) {
+		if contents, err := os.ReadFile(filepath.Join(from, file.Name())); err == nil && chosen() {
+			check(os.WriteFile(filepath.Join(to, file.Name()), contents, 0o600))
+			c.ledger.Count("files overwritten", 1)
+		}
+	}
+}
+
+// SwapDisks kills two replicas, and gives each the other's folder.
+func (c *Cluster) SwapDisks(a, b int) {
+	c.Kill(a, b)
+	check(os.Rename(c.Data(a), c.Path("swapped")))
+	check(os.Rename(c.Data(b), c.Data(a)))
+	check(os.Rename(c.Path("swapped"), c.Data(b)))
+}
+
+// Fingerprint changes if any file in a replica's folder does.
+func (c *Cluster) Fingerprint(id int) string {
+	sum := sha256.New()
+	for _, file := range must(os.ReadDir(c.Data(id))) {
+		contents, _ := os.ReadFile(filepath.Join(c.Data(id), file.Name()))
+		fmt.Fprintf(sum, "%s %x\n", file.Name(), sha256.Sum256(contents))
+	}
+	return string(sum.Sum(nil))
+}
+
 // Damage flips some bits in one of a replica's files, or cuts the file short, or removes it.
 func (c *Cluster) Damage(id int, dice *rand.Rand) {
 	files := must(filepath.Glob(filepath.Join(c.Data(id), "[ls]*")))
+	if len(files) == 0 {
+		return // it is about to fetch a state
+	}
 	file, err := os.OpenFile(files[dice.IntN(len(files))], os.O_RDWR, 0)
 	if err != nil {
 		return // the replica has just removed it

@@ -73,6 +73,16 @@ func (c *Cluster) StartSpare(id int, members []int, flags ...string) {
 	c.spawn(id, slices.Concat([]string{"serve"}, c.placeFlags(id, members, c.PeerAddress), flags))
 }
 
+// StartAs starts a process that takes itself for one replica among these peers, on the folder and machine of its own place.
+func (c *Cluster) StartAs(place, id int, peers []string) {
+	flags := []string{
+		"serve", "--id", fmt.Sprint(id), "--peers", strings.Join(peers, ","), "--peer-listen", c.PeerAddress(place),
+		"--data", c.Data(place), "--marker-dir", c.markerDir(place),
+		"--max-disk", fmt.Sprint(c.MaxDisk, "MiB"), "--max-memory", fmt.Sprint(c.MaxMemory, "MiB"),
+	}
+	c.spawn(place, slices.Concat(flags, c.serverCredentials(id), c.Flags))
+}
+
 func (c *Cluster) spawn(id int, args []string) {
 	if c.Running(id) {
 		return

@@ -72,7 +72,7 @@ func (c *Cluster) compareDigest(id int, digests *sync.Map) {
 
 var (
 	crashLine      = regexp.MustCompile(`(?m)^(panic|fatal error):.*`)
-	divergenceLine = regexp.MustCompile(`differs from the majority.*`)
+	divergenceLine = regexp.MustCompile(`(?i)(differs? from|memory has changed by itself|has written something else).*`)
 )
 
 // Log is all that a process has printed, in all its lives.
@@ -87,7 +87,7 @@ func (c *Cluster) JudgeLogs() {
 		log := c.Log(id)
 		crash, divergence := crashLine.Find(log), divergenceLine.Find(log)
 		c.ledger.Of(44, 84).Expect(crash == nil, "process %d says: %s", id, crash)
-		c.ledger.Of(8).Expect(divergence == nil, "process %d says that it %s", id, divergence)
+		c.ledger.Of(8).Expect(divergence == nil, "process %d says: ... %s", id, divergence)
 		for user, secret := range c.secrets {
 			c.ledger.Of(86).Expect(!bytes.Contains(log, []byte(secret)), "process %d logs the secret of %s", id, user)
 		}

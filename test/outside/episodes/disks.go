@@ -94,6 +94,7 @@ type forgetting struct {
 	forgetful []int // the last one or two of the three
 	before    func()
 	forget    func(witness)
+	after     func() // when the ignorant have been questioned
 	promises  []int
 }
 
@@ -109,6 +110,9 @@ func (f forgetting) play(s *Stage) {
 	s.Start(ignorant...)
 	w.question(4*time.Second, ignorant...)
 	s.mend()
+	if f.after != nil {
+		f.after()
+	}
 	if len(f.forgetful) == 2 { // only a bare majority is left with sound disks, so the runbook asks for an operator
 		s.Start(everybody...)
 		w.question(4*time.Second, replicas...)

@@ -21,7 +21,7 @@ type Episode struct {
 
 // All returns the episodes that suit a cluster.
 func All(secure bool) []Episode {
-	all := slices.Concat(crashes, cuts, disks, clocks, mistakes, callers)
+	all := slices.Concat(crashes, cuts, disks, clocks, mistakes, mixups, pairs, junk, callers)
 	if secure {
 		all = append(all, intruders...)
 	}
