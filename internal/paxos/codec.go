@@ -146,6 +146,7 @@ func (s *status) write(w *wire.Writer) {
 	s.promised.write(w)
 	s.leads.write(w)
 	s.yours.Write(w)
+	w.Uint(s.base - s.loggedBase)
 	w.Int(len(s.taken))
 	for _, t := range s.taken {
 		t.lane.write(w)
@@ -157,8 +158,10 @@ func readStatus(r *wire.Reader) *status {
 	s := &status{
 		voting: r.Bool(), eligible: r.Bool(), room: r.Bool(), follows: r.Bool(), impatient: r.Bool(), fetching: r.Bool(), hears: r.Byte(),
 		base: r.Uint(), baseOrigin: readBallot(r), chosenIn: readBallot(r), promised: readBallot(r),
-		leads: acceptance{readBallot(r), r.Uint()}, yours: rejoin.ReadProgress(r), taken: make([]lanePosition, r.Count(3)),
+		leads: acceptance{readBallot(r), r.Uint()}, yours: rejoin.ReadProgress(r),
 	}
+	s.loggedBase = s.base - r.Uint()
+	s.taken = make([]lanePosition, r.Count(3))
 	for i := range s.taken {
 		s.taken[i] = lanePosition{readLaneID(r), r.Uint()}
 	}

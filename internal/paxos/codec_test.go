@@ -30,7 +30,7 @@ func someParts() []part {
 func everyMessage() []message {
 	lane := LaneID{2, 3<<32 | 77}
 	b1, b2 := ballot{4, lane}, ballot{5, LaneID{1, 8 << 32}}
-	run := []*extension{{21, b2, b1, someParts()}, {22, b2, b2, []part{}}}
+	run := []*extension{{21, b2, b1, someParts(), 0b10}, {22, b2, b2, []part{}, 0b1000101}}
 	incarnations, far := rejoin.Incarnations{1, 2, 3, 4, 5, 6, 7}, rejoin.Progress{Incarnation: 9 << 32, Syncs: 1000}
 	v := vote{lane, 14, 15, firstBits(70), false}
 	return []message{
@@ -47,7 +47,7 @@ func everyMessage() []message {
 		&reserve{Incarnation: lane.Incarnation, Voted: lane.Incarnation / 2, Trusted: true},
 		&reservations{Reserved: incarnations, Yours: far},
 		&status{
-			voting: true, room: true, hears: 0b101, base: 24, promised: b1,
+			voting: true, room: true, hears: 0b101, base: 24, loggedBase: 22, promised: b1,
 			leads: acceptance{b2, 25}, yours: far, taken: []lanePosition{{lane, 26}},
 		},
 		&status{voting: true, eligible: true, taken: []lanePosition{}},

@@ -55,7 +55,7 @@ func (c *coordinator) begin(b ballot, adopted []*extension) *extend {
 	// each added its own, ballots that choose nothing would lengthen the tails without end.
 	run := slices.Clone(adopted)
 	if len(run) == 0 || len(run[len(run)-1].parts) > 0 {
-		run = append(run, c.append(nil))
+		run = append(run, c.append(nil, 0))
 	} else {
 		c.cfg.Trace.Print("opened a ballot with an earlier one's opening")
 	}
@@ -72,7 +72,7 @@ func (c *coordinator) nextExtensionAt() time.Duration {
 }
 
 // extend returns phase 2a for whatever the votes now allow, or nil.
-func (c *coordinator) extend(now time.Duration) *extend {
+func (c *coordinator) extend(now time.Duration, holders rejoin.Set) *extend {
 	if c.lead == nil || c.lead.length >= c.base.length+maxPipeline || now < c.nextExtensionAt() {
 		return nil
 	}
@@ -81,11 +81,11 @@ func (c *coordinator) extend(now time.Duration) *extend {
 		return nil
 	}
 	c.lead.extendedAt = now
-	return &extend{c.lead.ballot, c.lead.whole, []*extension{c.append(parts)}}
+	return &extend{c.lead.ballot, c.lead.whole, []*extension{c.append(parts, holders)}}
 }
 
-func (c *coordinator) append(parts []part) *extension {
-	e := &extension{index: c.lead.length + 1, origin: c.lead.ballot, previous: c.lead.lastOrigin, parts: parts}
+func (c *coordinator) append(parts []part, holders rejoin.Set) *extension {
+	e := &extension{index: c.lead.length + 1, origin: c.lead.ballot, previous: c.lead.lastOrigin, parts: parts, holders: holders}
 	c.place(e)
 	return e
 }

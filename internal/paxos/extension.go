@@ -15,6 +15,8 @@ type extension struct {
 	// the same index and origin end the same whole history.
 	origin, previous ballot
 	parts            []part // in lane order
+	// holders are the replicas whose disks had reached an earlier extension of this origin (terms.go).
+	holders rejoin.Set
 }
 
 // part is an extension's share of one lane.
@@ -48,11 +50,16 @@ func (e *extension) noteJoins(joined *rejoin.Incarnations) {
 	}
 }
 
+// opensTerm is the lowest bit of a number whose others are an extension's holders.
+const opensTerm = 1
+
 func (e *extension) write(w *wire.Writer) {
 	w.Uint(e.index)
 	e.origin.write(w)
-	w.Bool(e.previous != e.origin)
-	if e.previous != e.origin {
+	if e.previous == e.origin {
+		w.Int(int(e.holders) << 1)
+	} else {
+		w.Int(int(e.holders)<<1 | opensTerm)
 		e.previous.write(w)
 	}
 	writeParts(w, e.parts)
@@ -60,8 +67,9 @@ func (e *extension) write(w *wire.Writer) {
 
 func readExtension(r *wire.Reader) *extension {
 	e := &extension{index: r.Uint(), origin: readBallot(r)}
-	e.previous = e.origin
-	if r.Bool() {
+	flags := r.Below(2 << MaxReplicas)
+	e.previous, e.holders = e.origin, rejoin.Set(flags>>1)
+	if flags&opensTerm != 0 {
 		e.previous = readBallot(r)
 	}
 	e.parts = readParts(r)

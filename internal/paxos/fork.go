@@ -12,6 +12,9 @@ import (
 // ErrForked ends a replica that has been shown another history than its own.
 var ErrForked = errors.New("the replicas hold different histories")
 
+// ErrCopyWentOn ends a replica whose disk is no old one, and which the others have yet seen further on.
+var ErrCopyWentOn = fmt.Errorf("%w, or may: a copy of this folder went on among the others, too long ago to compare them", ErrForked)
+
 // stopIfForked stops this replica if a chosen extension cannot follow its base, and reports whether it has stopped.
 func (n *Node) stopIfForked(e *extension) (stopped bool) {
 	if err := n.learner.contradiction(e); err != nil && n.err == nil {

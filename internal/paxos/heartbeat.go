@@ -57,7 +57,7 @@ func (n *Node) heartbeat() {
 	s := status{
 		voting: n.self.Voting() && !n.stuck(), eligible: n.eligible(), follows: n.election.following != nobody,
 		impatient: n.election.patience.ended, room: n.room(), fetching: n.health.fetching, promised: n.acceptor.promised,
-		base: n.base.length, baseOrigin: n.base.origin, chosenIn: n.base.chosenIn,
+		base: n.base.length, baseOrigin: n.base.origin, chosenIn: n.base.chosenIn, loggedBase: n.log.durable.base,
 	}
 	if lead := n.coordinator.lead; lead != nil {
 		s.leads = acceptance{lead.ballot, lead.length}

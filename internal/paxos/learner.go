@@ -20,7 +20,7 @@ type base struct {
 	// chosenIn is one that chose it, and with it all before.
 	length           uint64
 	origin, chosenIn ballot
-	// terms says which ballots built the latest extensions.
+	// terms says which ballots built the latest extensions, and those at which each replica was last seen.
 	terms terms
 	// eraStart is the index of the last extension that held a barrier.
 	eraStart uint64
@@ -164,6 +164,7 @@ func (l *learner) settle(c *chosen) *settlement {
 	if c.origin != l.base.origin || len(l.base.terms) == 0 {
 		l.base.terms = l.base.terms.begin(c.extension)
 	}
+	l.base.terms = l.base.terms.reachedBy(c.holders)
 	l.base.length, l.base.origin, l.base.chosenIn = c.index, c.origin, c.ballot
 	delete(l.known, c.index)
 	delete(l.proposal.extensions, c.index)

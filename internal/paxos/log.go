@@ -31,6 +31,7 @@ type logBuffer struct {
 
 // durability is what this replica may announce, once the log is synced up to some point.
 type durability struct {
+	base     uint64
 	votesEnd uint64
 	promised ballot
 	accepted acceptance
@@ -55,7 +56,7 @@ func (l *logBuffer) recordAct(m message) {
 
 func (n *Node) written() durability {
 	a := &n.acceptor
-	return durability{a.votes.end(), a.promised, a.through, n.log.progress, n.self.Record(), n.self.Unverified()}
+	return durability{n.base.length, a.votes.end(), a.promised, a.through, n.log.progress, n.self.Record(), n.self.Unverified()}
 }
 
 func (n *Node) recordState() {

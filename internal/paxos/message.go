@@ -103,7 +103,9 @@ type status struct {
 	// base and baseOrigin name the last extension applied, and chosenIn is a ballot that chose it.
 	base                 uint64
 	baseOrigin, chosenIn ballot
-	promised             ballot
+	// loggedBase is how much of that base would outlast a power cut.
+	loggedBase uint64
+	promised   ballot
 	// leads is the sender's ballot and history, if it is the coordinator.
 	leads acceptance
 	// yours is how far the sender remembers the receiver's disk to have got.

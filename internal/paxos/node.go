@@ -208,7 +208,7 @@ func (n *Node) Flush() {
 	n.sendVotes(heartbeat)
 	n.fastLearner.readVotes(n.coordinator.leads() && !n.behind())
 	n.election.patience.probe.countVotes(n.Listened(), n.cfg.quorum().majority)
-	if m := n.coordinator.extend(n.now); m != nil {
+	if m := n.coordinator.extend(n.now, n.holders()); m != nil {
 		n.publish(m)
 	}
 	n.accept()

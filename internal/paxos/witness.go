@@ -9,8 +9,9 @@ import (
 
 // Copies of a cluster's folders that are run somewhere else keep its name, and go on with another
 // history. If one of them comes back, its longer history must not pass for news. The terms show
-// that (terms.go). Where they no longer reach, a member can still tell, because its own Join is at a
-// known place in the true history, and no later one of its own can be.
+// that (terms.go), unless a copy of this very replica went on in it. A member can then still tell, because its
+// own Join is at a known place in the true history, and no later one of its own can be. A replica that is
+// starting cannot, since its disk may be an old one. It goes by the majority.
 
 // places holds a length of the base for each replica.
 type places [rejoin.MaxReplicas]uint64
@@ -68,7 +69,39 @@ func (n *Node) witness(id int) Witness {
 }
 
 // Believes reports whether what comes with a Witness may be used.
-func (n *Node) Believes(s Witness) bool { return !n.lacksTerms(s) && !n.Contradicts(s) }
+func (n *Node) Believes(s Witness) bool {
+	return !n.lacksTerms(s) && !n.Contradicts(s) && (n.outnumbered() || !n.unproven(s))
+}
+
+func (n *Node) outnumbered() bool { return n.testimony.unproven.Len() >= n.cfg.quorum().majority }
+
+// forgetsBase reports that the sender's history is the longer, and no longer knows the term in which this base ends.
+func (n *Node) forgetsBase(s Witness) bool {
+	_, ours := n.base.terms.markAt(n.base.length)
+	_, theirs := s.terms.markAt(n.base.length)
+	return ours && !theirs && !s.trimmed && s.Base > n.base.length
+}
+
+// unproven reports that such a history has seen this replica's disk further on than it is. Either the disk
+// is an old one, or the history is a copy's. Only a minority of disks may be old, so in the first case
+// a majority comes to say the same. Until then the sender is not heard, which is as safe as a partition.
+func (n *Node) unproven(s Witness) bool {
+	return !n.self.Member() && n.forgetsBase(s) && s.terms.whereabouts(n.cfg.ID).last.first > n.base.length
+}
+
+// differsInWhereabouts reports that such a history last saw some replica before this base ends, and
+// at another place than this one did.
+func (n *Node) differsInWhereabouts(s Witness) bool {
+	if !n.forgetsBase(s) {
+		return false
+	}
+	for id := range n.cfg.Replicas {
+		if theirs := s.terms.whereabouts(id); theirs.last.first <= n.base.length && theirs != n.base.terms.whereabouts(id) {
+			return true
+		}
+	}
+	return false
+}
 
 // lacksTerms reports that the sender took this base for longer than it is, and left out the term in
 // which it ends. That happens after a power cut, or if the sender has been talking to a copy of this replica.
@@ -91,7 +124,7 @@ func (n *Node) differsInTerms(s Witness) bool {
 func (n *Node) Contradicts(s Witness) bool {
 	own, last := n.self.Incarnation(), n.base.joined[n.cfg.ID]
 	switch {
-	case n.differsInTerms(s):
+	case n.differsInTerms(s) || n.differsInWhereabouts(s):
 		return true
 	case s.Joined == last || own != 0 && s.Joined == own:
 		return false
@@ -110,6 +143,8 @@ func (n *Node) Contradicts(s Witness) bool {
 type testimony struct {
 	// ignored are the peers that contradict this replica, and ignoring those that it contradicts.
 	ignored, ignoring rejoin.Set
+	// unproven are those whose history may be this replica's future, or a copy's.
+	unproven rejoin.Set
 	// knowSuccessor are those that have applied a later Join with this member's id.
 	knowSuccessor rejoin.Set
 	// bases holds where each one's base ended in its last frame, believed or not.
@@ -118,7 +153,7 @@ type testimony struct {
 
 // HearWitness stops a member that has been replaced, since it may never be sent its successor's
 // Join. If that came from a copy of its own folder, only a majority can say which history is
-// the cluster's. It also stops a replica that a majority ignores, which would wait for ever.
+// the cluster's. It also stops a replica that has parted from a majority, which would wait for ever.
 func (n *Node) HearWitness(from int, s Witness) {
 	t, majority := &n.testimony, n.cfg.quorum().majority
 	if t.bases[from] = s.Base; n.lacksTerms(s) {
@@ -126,14 +161,18 @@ func (n *Node) HearWitness(from int, s Witness) {
 	}
 	t.ignored.Put(from, n.Contradicts(s))
 	t.ignoring.Put(from, s.Ignored)
+	t.unproven.Put(from, n.unproven(s) && !t.ignored.Has(from))
 	t.knowSuccessor.Put(from, n.self.Member() && s.Joined > n.self.Incarnation())
 	switch {
 	case n.err != nil:
 	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.Len() >= majority:
 		n.cfg.Trace.Print("was told that it is superseded")
 		n.err = ErrSuperseded
-	case t.ignoring.Len() >= majority:
+	case (t.ignoring | t.ignored).Len() >= majority:
 		n.cfg.Trace.Print("met a fork")
-		n.err = fmt.Errorf("%w: most of the others find that theirs and this one have parted", ErrForked)
+		n.err = fmt.Errorf("%w: this one has parted from that of most of the others", ErrForked)
+	case n.outnumbered() && t.unproven.Has(from) && n.self.KnownCurrent() && s.Joined.OnDisk(n.cfg.Disk):
+		n.cfg.Trace.Print("met a fork")
+		n.err = ErrCopyWentOn
 	}
 }

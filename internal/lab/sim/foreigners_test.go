@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
@@ -54,7 +53,7 @@ func (w *world) outliveTerms() { w.outliveTermsAmong(w.machines) }
 
 func (w *world) outliveTermsAmong(running []*machine) {
 	leads := func(m *machine) bool { return m.process.node.Status().Coordinator }
-	for range paxos.MaxTerms + 1 {
+	for range paxos.RecentTerms + 1 {
 		if !w.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(running, leads) }) {
 			return
 		}
@@ -251,5 +250,7 @@ func TestMembersIgnoreACopyThatIsOlderThanAllTerms(t *testing.T) {
 
 func TestReplicasThatStartBesideACopyThatIsOlderThanAllTerms(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A fork can go unnoticed after sixteen changes of coordinator.", func() error { return bringCopyBack(t, true, true) })
+	if err := bringCopyBack(t, true, true); err != nil {
+		t.Error(err)
+	}
 }

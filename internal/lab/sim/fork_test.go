@@ -321,7 +321,7 @@ func missesAFork(t *testing.T, proposer string, restarts int) error {
 
 func TestAReplicaKeepsItsStateIfALaterOneLacksItsBatches(t *testing.T) {
 	t.Parallel()
-	if err := missesAFork(t, "0", paxos.MaxTerms+1); err != nil {
+	if err := missesAFork(t, "0", paxos.RecentTerms+1); err != nil {
 		t.Error(err)
 	}
 }
@@ -335,7 +335,9 @@ func TestAForkInALaneThatHasSinceBeenClosed(t *testing.T) {
 
 func TestAForkThatIsOlderThanAllTerms(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A fork can go unnoticed after sixteen changes of coordinator.", func() error { return missesAFork(t, "2", paxos.MaxTerms+1) })
+	if err := missesAFork(t, "2", paxos.RecentTerms+1); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASnapshotThatNobodyRemembers(t *testing.T) {

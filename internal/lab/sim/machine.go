@@ -59,6 +59,8 @@ type machine struct {
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
+	// copied means that a copy of its disk has once run elsewhere.
+	copied bool
 	// flipped means that a bit has once flipped in its memory.
 	flipped bool
 	// rewound means that it was once resumed from a snapshot.
@@ -223,6 +225,9 @@ func (p *process) exit(err error) {
 		p.w.reach("lost its id to the machine that it had replaced")
 		p.kill()
 		p.disk = disktest.NewMemory() // as the error tells the operator to
+		p.w.after(p.w.upTo(50*ms), p.start)
+	case p.copied && errors.Is(err, paxos.ErrCopyWentOn):
+		p.wipe() // as the operator does, who knows that only the copy has served
 		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed() && p.w.syncsFail:
 		p.w.reach("exited after its disk failed")
