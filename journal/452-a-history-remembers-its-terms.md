@@ -19,3 +19,5 @@ would be wrong too: two replicas that were long away, and the one current replic
 
 **The attack.** Two of seven were killed, rebooted or paused for seventeen terms, and came back to make a majority (`TestReplicasThatMissedMoreTermsThanAreRememberedCatchUp`). No sound history was taken for a fork.
 Seven processes with `--max-disk 16MiB` changed coordinator 151 times under load. The largest catalog seen had 36 KB of its 320 KiB, and the one that had missed it all caught up.
+
+**Later.** A history now [keeps the terms that each replica will ask about](840-a-history-remembers-where-it-saw-each-replica.md).

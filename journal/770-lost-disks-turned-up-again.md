@@ -15,3 +15,5 @@ Refusing the copy would leave an honest move with no way on. `TestACopyIsVouched
 **Tests.** `sim.TestACopyIsVouchedForBesideDisksThatTurnUpAgain`. The planted bugs are in `starting.patch`.
 
 **The cost.** Availability. A start without the volume, or with one that cannot be read, counts as a reboot. That matters only if fewer than three others have stayed up and one is missing. No format changes. Speed was not measured.
+
+**Later.** `vouch` [no longer accepts the copy](841-a-copy-was-vouched-for-beside-new-machines.md), and this mend has gone with its cost.

@@ -56,9 +56,6 @@ func Open(s Settings, env Env) (*Node, error) {
 	default:
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
 	}
-	if err := s.disownMarker(); err != nil {
-		return nil, err
-	}
 	waiting := newNode(s, env)
 	waiting.beacons.Adopt(n.Name())
 	if damaged { // a large folder is slow to read, and the peers must be heard in between

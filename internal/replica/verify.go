@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/format"
 	"github.com/tallyhouse/tallyhouse/internal/lineage"
@@ -28,8 +27,9 @@ var errLoneFolderIsOld = errors.New("the folder is older than when a replica las
 	"put the newer one back, or accept the loss by starting once with --strict-start=false")
 
 // errCopy refuses a vouch that would let a copy serve with two peers, while its original serves with the other two.
+// It does so even if those two say that their disks are lost: they may be new machines, and the old ones may return.
 var errCopy = errors.New("its folder has been copied or moved since it last served, and the original may still take itself for current; " +
-	"start all the other replicas, on empty folders if theirs are lost, and vouch again if it still waits")
+	"start all the other replicas, on empty folders if theirs are lost. If it still waits, see \"A start waits for the others\" in the runbook")
 
 // markAt describes the folder whose log holds all that the protocol has sealed or replayed.
 func (w *logWriter) markAt(end wal.Position) marker.Mark {
@@ -46,25 +46,11 @@ func (w *logWriter) verify() error {
 		return errLoneFolderIsOld
 	case w.behindMarker && !lone:
 		w.paxos.Distrust()
-		if err := w.disownMarker(); err != nil {
-			return err
-		}
 	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
 		w.paxos.Verify()
 	}
 	// The replay has made the last group durable, and the protocol will now rely on it.
 	return w.marked(func() error { return nil })()
-}
-
-// disownMarker comes before a replica says that its disk is lost. Its peers may then accept a copy of another's folder,
-// so the disk must not pass for verified if it turns up again. The marker still shows an older one to be old.
-func (s *Settings) disownMarker() error {
-	mark := s.Marker.Get()
-	if mark == (marker.Mark{}) || !s.Protocol.StrictStart {
-		return nil
-	}
-	mark.Incarnation = math.MaxUint64
-	return s.Marker.Set(mark)
 }
 
 // marked wraps the write of what has just been sealed, so that the marker follows it.
@@ -133,7 +119,7 @@ func (n *Node) Vouch() (needed bool, err error) {
 		return false, nil
 	case !state.Verified && !state.Unverified:
 		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
-	case !n.label.isAt(n.Home) && !n.NoDiskToSpare():
+	case !n.label.isAt(n.Home):
 		return false, errCopy
 	}
 	n.Log.Warn("an operator has vouched that the folder is not an old copy")
@@ -143,7 +129,7 @@ func (n *Node) Vouch() (needed bool, err error) {
 }
 
 // NoDiskToSpare reports that a whole minority of the replicas says that its disks are lost. Then an unverified
-// folder can only be vouched for. If it is a copy, its original has no other peers to serve with.
+// folder can only be vouched for.
 func (n *Node) NoDiskToSpare() bool {
 	return n.standing != blank && n.paxos.LostDisks().Len() >= n.Protocol.Replicas/2
 }

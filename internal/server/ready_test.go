@@ -116,9 +116,14 @@ func TestACopiedFolderCannotBeVouchedFor(t *testing.T) {
 	}
 	must(t, os.RemoveAll(lost.Dir))
 	must(t, lost.Start())
-	for _, p := range []*local.Process{moved, other} {
-		eventually(t, p.Name+" accepts the word", func() bool { return exec.Command(p.Binary, "vouch", p.HTTP).Run() == nil })
+	eventually(t, "the other accepts the word", func() bool { return exec.Command(other.Binary, "vouch", other.HTTP).Run() == nil })
+	eventuallySays(t, lost, "not ready: joining")
+	if err := exec.Command(moved.Binary, "vouch", moved.HTTP).Run(); err == nil {
+		t.Fatal("the copy is accepted beside an empty folder")
 	}
+	must(t, moved.Stop())
+	moved.Flags = append(moved.Flags, "--strict-start=false")
+	must(t, moved.Start())
 	must(t, moved.WaitReady(localtest.Context(t)))
 }
 

@@ -265,7 +265,10 @@ func vouchForACopy(t *testing.T, home uint64) error {
 			t.Fatal("the copy serves all the same")
 		}
 		// An honest move must still have a way on, and must then count as the folder's home.
-		s.do("wipe 34", "start 34", "wait 100ms", "vouch 2", "until ready 2", "ask via 2 INCRBY k 1", "wait 50ms", "crash *", "start 012", "vouch 012", "until ready 2")
+		s.strictStart = false
+		s.do("kill 2", "start 2")
+		s.strictStart = true
+		s.do("until ready 2", "ask via 2 INCRBY k 1", "wait 50ms", "crash *", "start 012", "vouch 012", "until ready 2")
 		return s.err
 	}
 	s.do("until ready 2", "until ready 0")

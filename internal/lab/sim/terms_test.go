@@ -14,9 +14,9 @@ import (
 
 // These tests are about histories that have outlived their recent terms.
 
-// forgetTerms has some machines go on until neither their recent terms nor their logs reach back to now.
-func (w *world) forgetTerms(running []*machine) {
-	for range paxos.RecentTerms + 3 {
+// changeCoordinator restarts it so many times.
+func (w *world) changeCoordinator(running []*machine, times int) {
+	for range times {
 		w.requireAnswers(running)
 		for _, m := range running {
 			if m.process.node.Status().Coordinator {
@@ -26,6 +26,11 @@ func (w *world) forgetTerms(running []*machine) {
 		}
 	}
 	w.requireAnswers(running)
+}
+
+// forgetTerms has some machines go on until neither their recent terms nor their logs reach back to now.
+func (w *world) forgetTerms(running []*machine) {
+	w.changeCoordinator(running, paxos.RecentTerms+3)
 	for _, m := range running {
 		askForCheckpoint(m)
 	}
@@ -79,8 +84,14 @@ func TestDisksThatAreOlderThanAllTermsCatchUp(t *testing.T) {
 // givesWayToCopies copies some folders, and runs them elsewhere for long. Replica 0 acknowledges a command meanwhile, and
 // then finds the copies of 2, 3 and 4 at its peers' addresses. It reports whether that gives up its state.
 func givesWayToCopies(t *testing.T, copied, meanwhile string) error {
+	return givesWayAfter(t, copied, meanwhile, func(*story) {})
+}
+
+// givesWayAfter is like that, and has something happen just before the copies are made.
+func givesWayAfter(t *testing.T, copied, meanwhile string, before func(*story)) error {
 	s := strictStoryAtRest()
 	s.do("ask via 0 INCRBY other 1", "wait 50ms", "ask via 0 INCRBY other 1")
+	before(s)
 	other := newWorld(s.shape, s.rand, nil)
 	other.unobserved = true
 	var running []*machine
@@ -91,7 +102,8 @@ func givesWayToCopies(t *testing.T, copied, meanwhile string) error {
 	}
 	other.heal(running)
 	other.forgetTerms(running)
-	s.do("ask via 0 INCRBY k 5", "wait 20ms", "kill 1234", meanwhile)
+	s.heal(s.machines)
+	s.do("until ready 0", "ask via 0 INCRBY other 1", "wait 50ms", "ask via 0 INCRBY k 5", "wait 20ms", "kill 1234", meanwhile)
 	if err := errors.Join(s.err, other.err); err != nil {
 		t.Fatal(err)
 	}
@@ -120,6 +132,20 @@ func TestAReplicaThatWasNotCopiedKeepsItsStateBesideMostlyCopies(t *testing.T) {
 		if err := givesWayToCopies(t, "234", meanwhile); err != nil {
 			t.Errorf("after %s, %v", meanwhile, err)
 		}
+	}
+}
+
+// It is away for a few terms when the copies are made, so the terms that they keep for it are also its own.
+func TestAReplicaThatWasSeenLaterInItsOwnHistoryKeepsIt(t *testing.T) {
+	t.Parallel()
+	err := givesWayAfter(t, "234", "crash 0", func(s *story) {
+		s.do("kill 0")
+		s.changeCoordinator(s.some("1234"), 4)
+		s.do("kill 1")
+		s.changeCoordinator(s.some("234"), 4)
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

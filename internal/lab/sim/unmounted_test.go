@@ -11,8 +11,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
-// vouchForACopyBeside has replicas 3 and 4 say that their disks are lost, so that a copy of replica 2's may be vouched for.
-// Their disks then come back with no reboot, and so does the original. It reports whether those three undo a command.
+// vouchForACopyBeside has replicas 3 and 4 say that their disks are lost, and an operator vouch for a copy of replica 2's.
+// Their disks then come back with no reboot, and so does the original. It reports whether those three undo a command, or do not serve.
 func vouchForACopyBeside(t *testing.T, hide func(m *machine, old *disktest.Memory) (bringBack func())) error {
 	s := newStory(strictShape())
 	s.machines[2].home = 1
@@ -25,7 +25,10 @@ func vouchForACopyBeside(t *testing.T, hide func(m *machine, old *disktest.Memor
 	first()
 	second()
 	if accepted := s.machines[2].vouch(); !accepted {
-		t.Fatal("the copy is refused", s.err)
+		s.machines[2].home = 1
+		s.do("kill 012", "unshelve 2 with its marker", "start 234", "until ready 2", "ask via 2 GET other")
+		requireLastLine(t, s, `GET other via 2: "1"`)
+		return s.err
 	}
 	s.do("until ready 2", "until ready 0")
 	return undoesACommand(t, s, func() {
@@ -60,13 +63,30 @@ func TestACopyIsVouchedForBesideDisksThatTurnUpAgain(t *testing.T) {
 // The empty folders are on other machines, so a majority of the first ones is left that has heard nothing.
 func TestACopyIsVouchedForBesideReplacementsOfMachinesThatReturn(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "A machine whose perfect clone was vouched for can undo commands.", func() error {
-		return vouchForACopyBeside(t, func(m *machine, _ *disktest.Memory) func() {
-			volume, marker := m.disk, m.marker
-			m.disk = disktest.NewMemory()
-			return func() { m.disk, m.marker, m.forgetful = volume, marker, false }
-		})
+	err := vouchForACopyBeside(t, func(m *machine, _ *disktest.Memory) func() {
+		volume, marker := m.disk, m.marker
+		m.disk = disktest.NewMemory()
+		return func() { m.disk, m.marker, m.forgetful = volume, marker, false }
 	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A start without the volume is no reboot, so the marker still verifies that.
+func TestABareMajorityServesOnceAVolumeIsMounted(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "crash 34", "kill 2")
+		m := s.machines[2]
+		volume := m.disk
+		m.disk = disktest.NewMemory()
+		s.do("start 2", "wait 200ms", "kill 2")
+		m.disk, m.forgetful = volume, false
+		s.do("start 2", "until ready 2", "ask via 2 GET k")
+	})
+	requireLastLine(t, s, `GET k via 2: "1"`)
 }
 
 func TestAColdStartBesideTwoEmptyDisksNeedsNoOperator(t *testing.T) {
