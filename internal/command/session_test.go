@@ -10,3 +10,11 @@ func TestASessionIDKeepsItsBirthAndOwner(t *testing.T) {
 		}
 	}
 }
+
+// One that said more would throw away a reply that a retry still needs.
+func TestAnAcknowledgementSaysOnlyWhatItsClientDid(t *testing.T) {
+	c := Acknowledgement(NewSessionID(Second, 1), 7)
+	if n, _, _ := c.Numbering(); n.Acked != 7 || !c.IsAcknowledgement() || c.Validate() != nil {
+		t.Errorf("it is %+v", n)
+	}
+}
