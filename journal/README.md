@@ -381,3 +381,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 840: [A history remembers where it saw each replica](840-a-history-remembers-where-it-saw-each-replica.md)
 - 841: [A copy was vouched for beside new machines](841-a-copy-was-vouched-for-beside-new-machines.md)
 - 842: [Which starts must wait](842-which-starts-must-wait.md)
+- 820: [A time that a bare majority gave was lost](820-a-time-that-a-bare-majority-gave-was-lost.md)

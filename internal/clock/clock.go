@@ -189,11 +189,20 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled || waited && c.majorityHasFloors(now)
-	// The peers that gave the time may lose it before the next Advance, and this machine may have none of its own.
-	if found := c.vouched(wall, now, 0); c.known && found > max(wall, c.floor.at(now)) {
-		c.floor = floor{time: found, since: now}
+	if c.known {
+		c.keepFound(wall, now)
 	}
 	return waited && !c.known
+}
+
+// keepFound keeps the time at once, since the peers that gave it may lose it before the next Advance.
+// Stamps do not go back from it, and a machine that had no time of its own vouches for it from now on.
+func (c *Clock) keepFound(wall command.Time, now time.Duration) {
+	found := c.vouched(wall, now, 0)
+	c.last = max(c.last, found)
+	if found > max(wall, c.floor.at(now)) {
+		c.floor = floor{time: found, since: now}
+	}
 }
 
 // Stamp returns the cluster's time, which is never before the agreed clock.
