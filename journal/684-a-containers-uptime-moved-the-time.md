@@ -11,4 +11,4 @@ longer. The cluster's time jumped by that, and a key with an hour to live was go
 
 **The cost.** One small file is read at a start.
 
-**The attack.** By reading only. The offset is read once, so a process that is checkpointed and restored into another time namespace goes on with the old one. That was not tried.
+**The attack.** By reading only. The offset is read once, so a process that is checkpointed and restored into another time namespace goes on with the old one. That was not tried, and [has since been mended](821-a-containers-offset-was-read-only-once.md).

@@ -10,7 +10,7 @@ import (
 
 const sinceBoot = unix.CLOCK_MONOTONIC_RAW
 
-func uptimeOffset() time.Duration { return 0 }
+func uptimeOffset(time.Duration) time.Duration { return 0 }
 
 func defaultParent() string { return os.TempDir() }
 

@@ -15,7 +15,8 @@ const sinceBoot = unix.CLOCK_BOOTTIME
 var offsetsFile = "/proc/self/timens_offsets"
 
 // uptimeOffset is what a container's time namespace adds to the machine's uptime. The next container's may add something else.
-func uptimeOffset() time.Duration {
+// If that cannot be read, it returns the last that was.
+func uptimeOffset(last time.Duration) time.Duration {
 	offsets, _ := os.ReadFile(offsetsFile)
 	for line := range strings.Lines(string(offsets)) {
 		var seconds, rest time.Duration
@@ -23,7 +24,7 @@ func uptimeOffset() time.Duration {
 			return seconds*time.Second + rest
 		}
 	}
-	return 0
+	return last
 }
 
 func defaultParent() string { return "/dev/shm" }

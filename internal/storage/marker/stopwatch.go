@@ -39,8 +39,11 @@ func OpenStopwatch(p Place) (*Stopwatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	offset := uptimeOffset()
-	s := NewStopwatch(func() time.Duration { return uptime() - offset })
+	offset := uptimeOffset(0)
+	s := NewStopwatch(func() time.Duration {
+		offset = uptimeOffset(offset) // a process that is checkpointed is restored into a new namespace
+		return uptime() - offset
+	})
 	if s.file, err = os.OpenFile(stopwatchBeside(path), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}

@@ -57,7 +57,23 @@ func TestAStopwatchLeavesOutAContainersOffset(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	if before, got, after := uptime(), s.uptime(), uptime(); got+offset < before || got+offset > after {
-		t.Errorf("it leaves out %v, want %v", after-got, offset)
+	leavesOut := func(want time.Duration) {
+		t.Helper()
+		if before, got, after := uptime(), s.uptime(), uptime(); got+want < before || got+want > after {
+			t.Errorf("it leaves out %v, want %v", after-got, want)
+		}
 	}
+	leavesOut(offset)
+
+	// The process is checkpointed, and restored into another namespace.
+	if err := os.WriteFile(offsetsFile, []byte("boottime          -60         0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	leavesOut(-time.Minute)
+
+	// It cannot read the file for a moment, as when it has too many open.
+	if err := os.Remove(offsetsFile); err != nil {
+		t.Fatal(err)
+	}
+	leavesOut(-time.Minute)
 }
