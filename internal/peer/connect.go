@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
@@ -21,31 +23,89 @@ const (
 	maxHandshakeBytes = 32 << 10
 )
 
-func (t *Transport) keepDialling(r *route) {
+// patience is how long the two steps of a call may take.
+type patience struct{ connect, handshake time.Duration }
+
+// A fresh call gets through a healed network soonest, and only a long one reaches a distant peer.
+// Nothing tells which of the two a silence needs, so after a timeout a route makes both kinds.
+var (
+	hasty   = patience{timeouts.PeerConnect, timeouts.PeerHandshake}
+	patient = patience{timeouts.FarPeerConnect, timeouts.FarPeerHandshake}
+)
+
+// A dialler keeps one link of a route open from this end.
+type dialler struct {
+	*Transport
+	route *route
+	addr  string
+	log   *slog.Logger
+	// linked is held while that link lasts.
+	linked sync.Mutex
+	// timedOut wakes the patient calls.
+	timedOut chan struct{}
+}
+
+func (t *Transport) startDialling(r *route) {
 	addr := t.config.Addrs[r.peer]
 	log := t.config.Log.With("peer", r.peer, "addr", addr, "class", r.class.String())
+	d := &dialler{Transport: t, route: r, addr: addr, log: log, timedOut: make(chan struct{})}
+	t.running.Go(d.keepDialling)
+	t.running.Go(d.dialPatiently)
+}
+
+func (d *dialler) keepDialling() {
+	defer close(d.timedOut)
 	for backoff := timeouts.FirstPeerRedial; ; backoff = min(2*backoff, timeouts.LongestPeerRedial) {
-		// Being unreachable is the normal state of a peer that is down, and was
-		// logged when the link was lost.
-		if socket, err := t.connect(addr); err != nil {
-			log.Debug("cannot reach peer", "error", err)
-		} else if ended, err := t.call(socket, r); err != nil {
-			t.refused("handshake with peer failed", addr, err)
-		} else {
-			if t.ctx.Err() == nil && r.class == live {
-				log.Info("lost the connection to a peer", "error", ended)
-			}
+		if err := d.dial(hasty); err == nil {
 			backoff = timeouts.FirstPeerRedial
+		} else if isTimeout(err) {
+			select {
+			case d.timedOut <- struct{}{}:
+			default: // a patient call is under way
+			}
 		}
-		if !t.pause(backoff) {
+		if !d.pause(backoff) {
 			return
 		}
 	}
 }
 
+func (d *dialler) dialPatiently() {
+	for range d.timedOut {
+		d.dial(patient)
+	}
+}
+
+func isTimeout(err error) bool {
+	var failure net.Error
+	return errors.As(err, &failure) && failure.Timeout()
+}
+
+// dial makes one call, and serves its link to the end. It returns why there was none.
+func (d *dialler) dial(p patience) error {
+	d.awaitUnlinked()
+	socket, err := d.connect(d.addr, p.connect)
+	if err != nil {
+		// Being unreachable is the normal state of a peer that is down, and was
+		// logged when the link was lost.
+		d.log.Debug("cannot reach peer", "error", err)
+		return err
+	}
+	conn := d.config.Loop.Adopt(socket)
+	if conn.Run(func() { err = d.call(conn, p.handshake) }); err != nil {
+		d.refused("handshake with peer failed", d.addr, err)
+	}
+	return err
+}
+
+func (d *dialler) awaitUnlinked() {
+	d.linked.Lock()
+	defer d.linked.Unlock()
+}
+
 // connect looks the name up every time, since a replacement may have taken it,
-// and separately, since a slow resolver must not use up timeouts.PeerConnect.
-func (t *Transport) connect(addr string) (socket net.Conn, err error) {
+// and separately, since a slow resolver must not use up the limit.
+func (t *Transport) connect(addr string, limit time.Duration) (socket net.Conn, err error) {
 	host, port, _ := net.SplitHostPort(addr)
 	if host == "" {
 		host = "localhost"
@@ -53,7 +113,7 @@ func (t *Transport) connect(addr string) (socket net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeouts.PeerLookup)
 	defer cancel()
 	ips, err := net.DefaultResolver.LookupHost(ctx, host)
-	dialer := net.Dialer{Timeout: timeouts.PeerConnect}
+	dialer := net.Dialer{Timeout: limit}
 	for _, ip := range ips {
 		if socket, err = dialer.DialContext(t.ctx, "tcp", net.JoinHostPort(ip, port)); err == nil {
 			break
@@ -62,23 +122,26 @@ func (t *Transport) connect(addr string) (socket net.Conn, err error) {
 	return socket, err
 }
 
-// call returns why a link ended, or else why it never began.
-func (t *Transport) call(socket net.Conn, r *route) (ended, err error) {
-	conn := t.config.Loop.Adopt(socket)
-	conn.Run(func() {
-		var shown cards
-		if shown, err = t.greet(conn, r); err == nil {
-			ended = t.serve(r, conn, true, shown)
-		} else if errors.Is(err, errForeign) && r.class == live && t.config.Foreign != nil {
-			t.config.Foreign(r.peer, shown.theirs.name)
-		}
-	})
-	return ended, err
+// call returns why the handshake failed, or nil once the link has ended.
+func (d *dialler) call(conn *poll.Conn, limit time.Duration) error {
+	r, began := d.route, time.Now()
+	shown, err := d.greet(conn, r, limit)
+	if errors.Is(err, errForeign) && r.class == live && d.config.Foreign != nil {
+		d.config.Foreign(r.peer, shown.theirs.name)
+	}
+	if err != nil || !d.linked.TryLock() { // the other kind of call was quicker
+		return err
+	}
+	ended := d.serve(r, conn, true, shown, time.Since(began))
+	if d.linked.Unlock(); d.ctx.Err() == nil && r.class == live {
+		d.log.Info("lost the connection to a peer", "error", ended)
+	}
+	return nil
 }
 
 // greet is the dialler's half of the handshake.
-func (t *Transport) greet(conn *poll.Conn, r *route) (cards, error) {
-	defer t.limitHandshake(conn)()
+func (t *Transport) greet(conn *poll.Conn, r *route, limit time.Duration) (cards, error) {
+	defer t.limitHandshake(conn, limit)()
 	if config := t.config.ClientTLS; config != nil {
 		if config.ServerName == "" {
 			config = config.Clone()
@@ -140,9 +203,10 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 	var err error
 	conn.Run(func() {
 		var shown cards
+		began := time.Now()
 		r, shown, err = t.answer(conn, place)
 		if place.Close(); err == nil {
-			err = t.serve(r, conn, false, shown)
+			err = t.serve(r, conn, false, shown, time.Since(began))
 		}
 	})
 	if r == nil {
@@ -156,7 +220,7 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 // answer is the listener's half of the handshake. It replies even to a hello
 // that it refuses, so that both ends can log what is wrong.
 func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, error) {
-	defer t.limitHandshake(conn)()
+	defer t.limitHandshake(conn, t.patienceWithCallers())()
 	if config := t.config.ServerTLS; config != nil {
 		paced := &share.Paced{Claim: place}
 		limited := &limitedConn{Conn: paced, left: maxHandshakeBytes}
@@ -187,10 +251,20 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, 
 	return t.peers[theirs.from].routes[theirs.class], shown, nil
 }
 
-// limitHandshake makes I/O on socket fail after timeouts.PeerHandshake or on Close,
+// patienceWithCallers is long only while a caller may be a distant peer that has no other way in.
+func (t *Transport) patienceWithCallers() time.Duration {
+	for r := range t.allRoutes {
+		if r.down() {
+			return patient.handshake
+		}
+	}
+	return hasty.handshake
+}
+
+// limitHandshake makes I/O on socket fail after the limit or on Close,
 // until lift is called.
-func (t *Transport) limitHandshake(socket net.Conn) (lift func()) {
-	socket.SetDeadline(time.Now().Add(timeouts.PeerHandshake))
+func (t *Transport) limitHandshake(socket net.Conn, limit time.Duration) (lift func()) {
+	socket.SetDeadline(time.Now().Add(limit))
 	stop := context.AfterFunc(t.ctx, func() { socket.Close() })
 	return func() {
 		stop()

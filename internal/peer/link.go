@@ -44,6 +44,11 @@ type link struct {
 	// The rest is guarded by the route's mutex.
 	cards
 	unheardTicks int
+	// tripTicks is at least a round trip. The link may be silent for that much longer, since a caller's
+	// first bytes take one, and so do any that TCP must send again. It begins as the time that the
+	// handshake took. A frozen peer draws that out, so a caller then goes by those first bytes.
+	tripTicks int
+	timed     bool
 }
 
 // cards are the last that each end of a link has shown.
@@ -52,11 +57,12 @@ type cards struct {
 }
 
 // serve carries a route's frames over conn until it fails, and returns why.
-func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards) error {
+func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards, handshake time.Duration) error {
 	ctx, fail := context.WithCancelCause(t.ctx)
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	l := &link{conn: conn, dialled: dialled, preferred: dialled == (t.config.ID < r.peer), fail: fail, cards: shown}
+	l.tripTicks, l.timed = int(handshake/tickInterval), !dialled
 	conn.Prefer()
 	conn.OnWake(r.flush)
 	r.add(l)
@@ -105,8 +111,11 @@ func (l *link) Read(p []byte) (int, error) {
 func (l *link) tick() {
 	// While Deliver or a large frame holds up the reader, the silence is our own doing.
 	if l.heard.Swap(false) || l.busy.Load() {
+		if !l.timed {
+			l.tripTicks, l.timed = min(l.tripTicks, l.unheardTicks), true
+		}
 		l.unheardTicks = 0
-	} else if l.unheardTicks++; l.unheardTicks >= deadTicks {
+	} else if l.unheardTicks++; l.unheardTicks >= deadTicks+l.tripTicks {
 		l.fail(errSilent)
 	}
 }

@@ -141,7 +141,7 @@ func Start(c Config) (*Transport, error) {
 		}
 	}
 	for r := range t.allRoutes {
-		t.running.Go(func() { t.keepDialling(r) })
+		t.startDialling(r)
 	}
 	t.running.Go(t.keepAccepting)
 	t.running.Go(t.keepWatch)

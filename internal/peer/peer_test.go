@@ -320,7 +320,7 @@ func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {
 		if hangsUp {
 			theirs.Close()
 		}
-		if cause := a.serve(a.peers[1].routes[live], poll.Plain(ours), true, cards{}); lost != hangsUp {
+		if cause := a.serve(a.peers[1].routes[live], poll.Plain(ours), true, cards{}, 0); lost != hangsUp {
 			t.Errorf("the link ended with %q, and lost is %t", cause, lost)
 		}
 	}
