@@ -11,4 +11,5 @@ site's votes, so they seem to take no time, and any coordinator seems late. The 
 **The test.** `sim.TestThreeSitesStopLookingForABetterCoordinator`. Without the mend, eight elections follow the first seven.
 
 **The cost.** After some changes of coordinator for slowness, the next may lag by up to 320 ms before it is replaced. And such a cluster still tries several coordinators
-at first: up to nine elections in these layouts, during which one command in one layout got `TRYAGAIN`. Telling distance from slowness would take the links' round trips, which replicas do not keep.
+at first: up to nine elections in these layouts, during which one command in one layout got `TRYAGAIN`. Telling distance from slowness would take the links' round trips, which replicas did not keep.
+[Now they do](921-a-coordinator-was-blamed-for-the-distance.md), and that has replaced this mend and its test.

@@ -383,3 +383,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 842: [Which starts must wait](842-which-starts-must-wait.md)
 - 820: [A time that a bare majority gave was lost](820-a-time-that-a-bare-majority-gave-was-lost.md)
 - 821: [A container's offset was read only once](821-a-containers-offset-was-read-only-once.md)
+- 920: [Replicas a second apart could not connect](920-replicas-a-second-apart-could-not-connect.md)
+- 921: [A coordinator was blamed for the distance](921-a-coordinator-was-blamed-for-the-distance.md)

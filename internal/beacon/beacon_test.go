@@ -236,3 +236,15 @@ func TestAnEchoShowsTheCalendarOfItsSenderWhenItHeard(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDistanceLeavesOutHowLongAnEchoWasKept(t *testing.T) {
+	net := newBeaconNet(t)
+	net.settle(0, time.Hour, 0)
+	n, now := net.nodes[0], net.clocks[0].now
+	if got := n.Distance(now); got != 2*beaconDelay {
+		t.Errorf("it is %v", got)
+	}
+	if got := n.Distance(now + 2*tripSpan); got != 0 {
+		t.Errorf("with nobody heard, it is %v", got)
+	}
+}

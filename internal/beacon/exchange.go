@@ -57,6 +57,7 @@ type peer struct {
 	// is away, since that will need room for all that it misses.
 	knownRoom quota.Footprint
 	writeGap  writeGap
+	trips     trips
 	// former is the process that was heard before the last beacon's. returned means that
 	// the two have changed places, at changedAt, so that one of them is gone and only late.
 	former    uint64
@@ -129,6 +130,7 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 	}
 	if b.echo.name != 0 && b.echo.name == e.name {
 		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
+		e.peers[from].trips.add(b.roundTrip(now), now)
 		e.consider()
 	}
 	if b.sent.name != e.peers[from].sent.name || b.wantsEcho {

@@ -74,3 +74,22 @@ func TestARightClockIsBelievedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Nothing tells its calendar from a fast one, and the peers' readings are too old to stamp by.
+func TestAStartBehindVerySlowLinksWaitsUntilItsCalendarIsBelieved(t *testing.T) {
+	l, far := newListener(0), link{0, 1500 * ms, 1500 * ms}
+	if _, last := l.listen(5*s, far, far, far, far); l.Settled() {
+		t.Errorf("it would use stamps that are out by %v", last)
+	}
+	if _, last := l.listen(time.Minute, far, far, far, far); last != 0 || !l.Settled() {
+		t.Errorf("after a minute its stamps are out by %v; it would use them: %v", last, l.Settled())
+	}
+}
+
+// The cluster's time is that of the middle calendar, and links are quick. So there is nothing to wait for.
+func TestWrongCalendarsAreNotTakenForSlowLinks(t *testing.T) {
+	l, fast, right := newListener(-h), link{h, ms, ms}, link{0, ms, ms}
+	if _, last := l.listen(5*s, fast, fast, right, right); last < -ms || last > 0 || !l.Settled() {
+		t.Errorf("its stamps are out by %v; it would use them: %v", last, l.Settled())
+	}
+}

@@ -92,7 +92,7 @@ func (p *peer) counts(trip, now time.Duration) bool {
 		p.slowSince = now
 	}
 	p.echoAt = now
-	return trip <= freshFor || trip <= timeouts.GiveUp && now-p.slowSince >= freshFor
+	return trip <= freshFor || trip <= timeouts.FarthestPeer && now-p.slowSince >= freshFor
 }
 
 func (p *peer) vouches(now, readEvery time.Duration) command.Time {

@@ -52,7 +52,7 @@ func (c *Clock) judgeSettled(wall command.Time, now time.Duration) {
 	runOn := c.byMajority(now, max(wall, c.floor.at(now)), 0, func(p *peer) command.Time {
 		return min(p.wall.earliest(now)+p.said.floorLead(), p.most+command.Time(now))
 	})
-	c.stale = runOn > c.Stamp(c.agreed, wall, now).Plus(mostJump)
+	c.stale = runOn > c.Stamp(c.agreed, wall, now).Plus(mostJump) || c.mayLagFar(wall, now)
 }
 
 func (r Reading) floorLead() command.Time { return max(0, r.Floor-r.Wall) }

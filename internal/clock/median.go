@@ -28,9 +28,11 @@ func (b *bracket) showedAfter(wall command.Time, sentAt, now time.Duration) {
 
 func (b *bracket) earliest(now time.Duration) command.Time { return command.Time(now) + b.least.value }
 
-// latest is how fast a clock may be and still pass for right, so it is limited however slow the link is.
+func (b *bracket) top(now time.Duration) command.Time { return command.Time(now) - b.most.value }
+
+// latest is how fast a clock may be and pass for right at once, so it is limited however slow the link is.
 func (b *bracket) latest(now time.Duration) command.Time {
-	return min(command.Time(now)-b.most.value, b.earliest(now)+command.Time(freshFor))
+	return min(b.top(now), b.earliest(now)+command.Time(freshFor))
 }
 
 func (b *bracket) known() bool { return b.least.known && b.most.known }

@@ -98,8 +98,9 @@ func (d *Detector) Alive(id int) bool {
 
 func (p *peer) usualSilence() time.Duration { return 2 * p.worstGap }
 
-// Silent reports that a peer has been quiet for too long to coordinate.
-func (d *Detector) Silent(id int) bool {
+// Silent reports that a peer has been quiet for too long to coordinate. That is never less than the
+// round trip to a majority: what the others last said is that old, and an election would take longer.
+func (d *Detector) Silent(id int, distance time.Duration) bool {
 	quiet := d.listened - max(d.peers[id].listenedAt, d.idleAt)
-	return quiet >= max(d.waits.CoordinatorSilent, d.coordinatorGap*3/2)
+	return quiet >= max(d.waits.CoordinatorSilent, d.coordinatorGap*3/2, distance)
 }

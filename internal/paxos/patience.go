@@ -15,9 +15,6 @@ import "time"
 // maxPatienceDoublings bounds the wait at sixteen times the first.
 const maxPatienceDoublings = 4
 
-// lagRemembered is how long the lag that elections could not end stays allowed for, once it is no longer seen.
-const lagRemembered = time.Hour
-
 // patience is how long this replica goes on waiting for one coordinator.
 type patience struct {
 	// The coordinator of this ballot has been followed since then, by the Listened clock.
@@ -30,9 +27,6 @@ type patience struct {
 	doublings int
 	slowAt    time.Duration
 	probe     probe
-	// lagDoublings are the same for the probe, and outlast a lull. Between distant sites a batch
-	// arrives together with its site's votes, so it looks late whoever coordinates.
-	lagDoublings int
 }
 
 // probe times one batch after another, from its votes to its settling. With a sound coordinator
@@ -72,8 +66,9 @@ func (p *probe) countVotes(now time.Duration, majority int) {
 }
 
 // lag is how long the batch has waited for the coordinator, or zero as long as its votes would explain that.
-func (p *probe) lag(now time.Duration) time.Duration {
-	if !p.voted || p.slot.gone || now-p.votedAt <= lateTimesVotes*(p.votedAt-p.slot.takenAt) {
+// A batch from another site arrives together with that site's votes, so they count as taking at least the distance.
+func (p *probe) lag(now, distance time.Duration) time.Duration {
+	if !p.voted || p.slot.gone || now-p.votedAt <= lateTimesVotes*max(p.votedAt-p.slot.takenAt, distance) {
 		return 0
 	}
 	return now - p.votedAt
@@ -95,22 +90,19 @@ func (p *probe) lateThroughout(span time.Duration) bool {
 
 // watchProgress works out whether batches wait too long for the present coordinator.
 func (n *Node) watchProgress() {
-	p, now, least := &n.election.patience, n.Listened(), n.cfg.Timeouts.Unsettled()
+	p, now, least := &n.election.patience, n.Listened(), max(n.cfg.Timeouts.Unsettled(), lateTimesVotes*n.election.distance)
 	if b := n.followedBallot(); b.round > 0 && b != p.ballot {
 		p.beginWith(b, now)
 	}
-	oldest, lag := n.lanes.oldestTakenAt(now), p.probe.lag(now)
+	oldest, lag := n.lanes.oldestTakenAt(now), p.probe.lag(now, n.election.distance)
 	waitsForOthers := n.learner.next() == nil // or else the delay is this replica's own
-	if lag > n.cfg.Timeouts.Lagging()<<p.lagDoublings && waitsForOthers {
+	if lag > n.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
 		p.probe.markLate(now)
 	}
 	if now-oldest > least/2 || lag > n.cfg.Timeouts.Lagging() {
 		p.slowAt = now
 	} else if now-p.slowAt > least<<maxPatienceDoublings {
 		p.doublings = 0
-	}
-	if now-p.slowAt > lagRemembered {
-		p.lagDoublings = 0
 	}
 	switch {
 	case now-max(p.since, oldest) <= least<<p.doublings && !p.probe.lateThroughout(2*least):
@@ -124,7 +116,6 @@ func (n *Node) watchProgress() {
 func (p *patience) beginWith(b ballot, now time.Duration) {
 	if p.hasEnded {
 		p.doublings = min(p.doublings+1, maxPatienceDoublings)
-		p.lagDoublings = min(p.lagDoublings+1, maxPatienceDoublings)
 	}
 	p.ballot, p.since, p.ended, p.hasEnded = b, now, false, false
 	p.probe = probe{}

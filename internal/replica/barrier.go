@@ -75,7 +75,8 @@ func (b *barriers) proposeDue() {
 
 // timeAwaitsOne lets the barriers that are on their way pass first. One that follows another at once is late, and agrees on no time.
 func (b *barriers) timeAwaitsOne() bool {
-	return b.now-b.passedAt >= b.Protocol.Timeouts.Beacon() && b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now)
+	onTheirWay := b.Protocol.Timeouts.Beacon() + classicTrips*b.paxos.Distance()
+	return b.now-b.passedAt >= onTheirWay && b.beacons.AwaitsBarrier(b.executor.Summary().Clock, b.now)
 }
 
 // propose returns the barrier's position in this replica's lane, or zero if it must be tried again.

@@ -196,13 +196,18 @@ func (n *Node) flush(evenIfNobodyWaits bool) {
 	}
 }
 
+// classicTrips is the most round trips that a command takes when nothing has failed.
+const classicTrips = 2
+
 // chores need not be done in every turn.
 func (n *Node) chores() {
 	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
 	n.applier.samples.count(n.now)
 	n.applier.sweep()
 	n.sendBeacons()
-	n.flights.giveUpBefore(n.now - n.GiveUp)
+	distance := n.beacons.Distance(n.now)
+	n.paxos.SetDistance(distance)
+	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
 	n.log.prepareSpare()
 	n.scrubber.scrub()
 	n.reporter.report()

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 func TestFailedStartsAtRandom(t *testing.T) { wantTrialToPass(t, (*world).tryFailedStarts, 12) }
@@ -144,13 +142,23 @@ func (s *story) collideFor(span time.Duration, machines []*machine) (longest tim
 
 // Settling takes longer here than a coordinator is first given. No other would do better.
 func TestASlowClusterKeepsItsCoordinator(t *testing.T) {
+	keepsItsCoordinator(t, func(s *story, lag time.Duration) { s.do("lag * <> * " + lag.String()) })
+}
+
+// The distance does not explain that, so only the doubling of the wait ends the elections.
+func TestAClusterWithSlowDisksKeepsItsCoordinator(t *testing.T) {
+	keepsItsCoordinator(t, func(s *story, lag time.Duration) { s.diskTime = lag })
+}
+
+func keepsItsCoordinator(t *testing.T, slowDown func(s *story, lag time.Duration)) {
 	t.Parallel()
 	shape := plainShape(5)
 	shape.barrierEvery = 200 * ms
 	s := newStory(shape)
 	s.play(t, func() {
 		for lag := ms; lag <= 400*ms; lag += ms {
-			s.do("lag * <> * "+lag.String(), "wait 10ms")
+			slowDown(s, lag)
+			s.do("wait 10ms")
 		}
 		s.do("wait 30s")
 		before := s.elections()
@@ -163,7 +171,9 @@ func TestASlowClusterKeepsItsCoordinator(t *testing.T) {
 
 func (s *story) elections() (won uint64) {
 	for _, m := range s.machines {
-		won += m.process.node.Status().Elections
+		if m.process != nil {
+			won += m.process.node.Status().Elections
+		}
 	}
 	return won
 }
@@ -186,24 +196,18 @@ func TestACandidateThatIsBehindDoesNotBlockElections(t *testing.T) {
 	requireLastLine(t, s, `GET k via 0: "5"`)
 }
 
-// Beyond three seconds, a reading of a peer's clock is too old by the time that it arrives.
 func TestReplicasThatAreOverASecondApart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "Replicas that are over a second's round trip apart may not answer.", func() (broken error) {
-		shape := plainShape(3)
-		shape.electionTimeout, shape.leastSilence, shape.deadline = 2*time.Second, 2*time.Second, 10*time.Second
-		s := newStory(shape)
-		s.heal(s.machines)
-		s.requireAnswers(s.machines)
-		for _, lag := range []string{"400ms", "600ms", "1600ms"} {
-			s.do("lag * <> * "+lag, "wait 5s")
-			r := s.sendVia(s.machines[0], []string{"INCRBY", "k", "1"})
-			if s.runFor(15 * time.Second); s.err != nil || !r.ran() && lag != "1600ms" {
-				t.Fatalf("at %s each way a write got %v: %v", lag, r.reply, s.err)
-			} else if !r.ran() {
-				broken = fmt.Errorf("at %s each way a write got %v", lag, r.reply)
-			}
+	shape := plainShape(3)
+	shape.electionTimeout, shape.leastSilence, shape.deadline = 2*time.Second, 2*time.Second, 10*time.Second
+	s := newStory(shape)
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
+	for _, lag := range []string{"400ms", "600ms", "1600ms"} {
+		s.do("lag * <> * "+lag, "wait 5s")
+		r := s.sendVia(s.machines[0], []string{"INCRBY", "k", "1"})
+		if s.runFor(15 * time.Second); s.err != nil || !r.ran() {
+			t.Fatalf("at %s each way a write got %v: %v", lag, r.reply, s.err)
 		}
-		return broken
-	})
+	}
 }

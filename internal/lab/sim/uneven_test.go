@@ -39,21 +39,20 @@ func TestDistantCandidatesDoNotDeposeEachOtherForEver(t *testing.T) {
 	}
 }
 
-// No coordinator is near to all three sites. The replicas may try some, but not again after every lull.
-func TestThreeSitesStopLookingForABetterCoordinator(t *testing.T) {
+// No coordinator is near to all three sites, so an election is no help.
+func TestThreeSitesDoNotLookForABetterCoordinator(t *testing.T) {
 	t.Parallel()
 	s := newStory(plainShape(5))
 	s.play(t, func() {
 		s.stretch(39*ms, "01 <> 234", "24 <> 3")
-		burst := func() (elections uint64) {
-			before := s.elections()
+		s.runFor(2 * time.Second)
+		before := s.elections()
+		for range 4 {
 			s.collideFor(10*time.Second, s.machines[2:])
 			s.runFor(9 * time.Second)
-			return s.elections() - before
 		}
-		first := burst() + burst()
-		if later := burst() + burst(); first == 0 || later > 0 {
-			s.failf("%d elections followed the first %d", later, first)
+		if s.elections() > before {
+			s.failf("there were %d elections", s.elections()-before)
 		}
 	})
 }

@@ -1,0 +1,115 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// farApart is a cluster with the default timeouts, whose links have all just become that slow.
+func farApart(replicas int, oneWay time.Duration) *story {
+	shape := plainShape(replicas)
+	shape.deadline, shape.electionTimeout, shape.barrierEvery = time.Second, 100*ms, time.Second
+	s := newStory(shape)
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
+	s.do("lag * <> * " + oneWay.String())
+	return s
+}
+
+// answersFromAfar sends colliding writes to every replica that runs, and requires them to need no election.
+func (s *story) answersFromAfar(oneWay time.Duration) error {
+	var sent []*request
+	before := s.elections()
+	for range 3 {
+		for _, m := range s.machines {
+			if m.process != nil {
+				sent = append(sent, s.sendVia(m, []string{"INCRBY", "k", "1"}))
+			}
+		}
+		s.runFor(oneWay)
+	}
+	s.runFor(time.Second + 4*oneWay)
+	for _, r := range sent {
+		if !r.ran() {
+			return fmt.Errorf("%v got %s", r.args, outcome(r))
+		}
+	}
+	if s.elections() > before {
+		return fmt.Errorf("there were %d elections", s.elections()-before)
+	}
+	return s.err
+}
+
+func TestADistantMajorityAnswersAndOutlivesItsCoordinator(t *testing.T) {
+	for _, oneWay := range []time.Duration{600 * ms, 2500 * ms} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := farApart(5, oneWay)
+			s.runFor(20 * oneWay)
+			if err := s.answersFromAfar(oneWay); err != nil {
+				t.Fatal(err)
+			}
+			s.coordinator().crash()
+			s.runFor(8 * oneWay)
+			if err := s.answersFromAfar(oneWay); err != nil {
+				t.Fatal("after the failover:", err)
+			}
+		})
+	}
+}
+
+func TestAnEmptyReplicaCatchesUpFromAfar(t *testing.T) {
+	t.Parallel()
+	const oneWay = 900 * ms
+	s := farApart(3, oneWay)
+	s.runFor(10 * oneWay)
+	s.machines[2].wipe()
+	s.machines[2].crash()
+	s.machines[2].start()
+	s.runFor(30 * oneWay)
+	if err := s.answersFromAfar(oneWay); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAKeyThatIsMadeOverSlowLinksLastsWhenTheyHeal(t *testing.T) {
+	t.Parallel()
+	const oneWay, life = 1400 * ms, 20 * time.Second
+	s := farApart(3, oneWay)
+	s.runFor(12 * oneWay)
+	set := s.sendVia(s.machines[0], []string{"PSETEX", "brief", fmt.Sprint(life.Milliseconds()), "1"})
+	s.runFor(5 * oneWay)
+	s.do("mend * <> *")
+	s.runFor(set.sentAt + life - 100*ms - s.now)
+	if s.do("ask via 1 GET brief"); !set.ran() || s.err != nil {
+		t.Fatal(outcome(set), s.err)
+	}
+	requireLastLine(t, s, `GET brief via 1: "1"`)
+}
+
+func TestReplicasThatAreManySecondsApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		oneWay  time.Duration
+		restart bool
+	}{"a start": {1600 * ms, true}, "beyond every deadline": {5500 * ms, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "Replicas that are seconds apart may not answer.", func() error {
+				s := farApart(3, c.oneWay)
+				if c.restart {
+					s.machines[2].crash()
+					s.machines[2].start()
+				}
+				if s.runFor(20 * c.oneWay); s.err != nil {
+					t.Fatal(s.err)
+				}
+				return s.answersFromAfar(c.oneWay)
+			})
+		})
+	}
+}
