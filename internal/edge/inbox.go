@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/session"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 const (
@@ -49,13 +50,14 @@ type event struct {
 type mail struct {
 	events []event
 	bytes  submit.Pack
+	madeAt time.Duration
 }
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
 
-func (m *mail) reset() {
-	if m.size() > keptInboxBytes {
-		*m = mail{}
+func (m *mail) reset(now time.Duration) {
+	if m.size() > keptInboxBytes || now-m.madeAt >= timeouts.GiveBack {
+		*m = mail{madeAt: now}
 	}
 	clear(m.events)
 	m.events, m.bytes = m.events[:0], m.bytes[:0]
@@ -107,8 +109,8 @@ func (in *inbox) add(ev event, pack submit.Pack) {
 }
 
 // swap trades the loop's finished mail for all that has gathered.
-func (in *inbox) swap(m *mail) {
-	m.reset()
+func (in *inbox) swap(m *mail, now time.Duration) {
+	m.reset(now)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*m, in.mail = in.mail, *m

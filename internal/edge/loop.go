@@ -24,7 +24,7 @@ func (e *Edge) drive(ctx context.Context) {
 func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.inbox.swap(m)
+	e.inbox.swap(m, e.now())
 	now := e.now()
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)

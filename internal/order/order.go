@@ -22,6 +22,8 @@
 package order
 
 import (
+	"unsafe"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
@@ -141,5 +143,15 @@ func (g *Gate) vacate(p *place) {
 }
 
 // Bytes is the gate's memory. Tickets and queues are reused, so it is that of
-// the deepest pipeline so far; replace an idle gate to free it.
+// the deepest pipeline since Shrink.
 func (g *Gate) Bytes() int { return g.bytes + g.queues.bytes() }
+
+// Shrink gives back the memory that is kept for reuse.
+func (g *Gate) Shrink() {
+	for g.spare != nil {
+		t := g.spare
+		g.bytes -= int(unsafe.Sizeof(*t)) + t.sliceBytes()
+		g.spare, t.next = t.next, nil // an old pointer to one must not keep the rest
+	}
+	g.queues.shrink()
+}

@@ -2,8 +2,11 @@ package order
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"unsafe"
 )
+
+const leastBuckets = 4
 
 // queue is that of one key. It knows only its end: each place names the ticket
 // behind it. Between calls it is never empty.
@@ -32,7 +35,7 @@ func (t *queueTable) bucket(hash uint64) **queue { return &t.buckets[hash&uint64
 // get adds an empty queue if the key has none.
 func (t *queueTable) get(key []byte) *queue {
 	if 2*t.count >= len(t.buckets) {
-		t.grow()
+		t.resize(max(leastBuckets, 2*len(t.buckets)))
 	}
 	hash := maphash.Bytes(seed, key)
 	bucket := t.bucket(hash)
@@ -62,9 +65,20 @@ func (t *queueTable) remove(q *queue) {
 	t.count--
 }
 
-func (t *queueTable) grow() {
+func (t *queueTable) shrink() {
+	for t.spare != nil {
+		q := t.spare
+		t.spare, *q = q.next, queue{}
+		t.made--
+	}
+	if size := leastBuckets << bits.Len(uint(t.count)); size < len(t.buckets) {
+		t.resize(size)
+	}
+}
+
+func (t *queueTable) resize(buckets int) {
 	old := t.buckets
-	t.buckets = make([]*queue, max(4, 2*len(old)))
+	t.buckets = make([]*queue, buckets)
 	for _, q := range old {
 		for q != nil {
 			bucket, next := t.bucket(q.hash), q.next

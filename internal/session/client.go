@@ -113,6 +113,7 @@ type Client struct {
 	spare       *pending
 	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
 	sweptAt     time.Duration
+	givenBackAt time.Duration
 
 	pace   bucket
 	budget bucket

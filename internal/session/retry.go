@@ -54,6 +54,7 @@ func (c *Client) sweep(now time.Duration) {
 		}
 	}
 	c.flying = unanswered
+	c.giveBack(now)
 }
 
 func (c *Client) review(now time.Duration, cmd *pending) {

@@ -1,5 +1,9 @@
 package session
 
+import "math/bits"
+
+const leastRing = 16
+
 // ring is a queue whose items keep the position they were pushed at.
 type ring[T any] struct {
 	items      []T // a power of two long
@@ -14,11 +18,7 @@ func (r *ring[T]) at(position uint64) *T { return &r.items[position&uint64(len(r
 
 func (r *ring[T]) push(item T) (position uint64) {
 	if r.len() == len(r.items) {
-		old := *r
-		r.items = make([]T, max(16, 2*len(old.items)))
-		for p := r.first; p < r.end; p++ {
-			*r.at(p) = *old.at(p)
-		}
+		r.resize(max(leastRing, 2*len(r.items)))
 	}
 	*r.at(r.end) = item
 	r.end++
@@ -32,4 +32,19 @@ func (r *ring[T]) pop() T {
 	*slot = zero
 	r.first++
 	return item
+}
+
+func (r *ring[T]) resize(size int) {
+	old := *r
+	r.items = make([]T, size)
+	for p := r.first; p < r.end; p++ {
+		*r.at(p) = *old.at(p)
+	}
+}
+
+// shrink gives back the room that is not in use.
+func (r *ring[T]) shrink() {
+	if size := max(leastRing, 1<<bits.Len(uint(r.len()))); size < len(r.items) {
+		r.resize(size)
+	}
 }

@@ -130,6 +130,24 @@ func (c *conn) trimPipeline() {
 	c.account()
 }
 
+// shrink is for a connection that is never quiet for long enough to be trimmed.
+func (c *conn) shrink() {
+	if c.pipe.shrink() {
+		c.delivered, c.activity.inputOversized = nil, true
+		c.inbox.shrink()
+		c.account()
+	}
+}
+
+// shrinkInput follows a read of n bytes that did not fill the buffer. Only the reader may call it.
+func (c *conn) shrinkInput(n int) {
+	if size := len(c.in) + max(2*n, smallFrameBytes); size < cap(c.in) {
+		c.trimScratch()
+		c.resizeInput(size)
+	}
+	c.activity.inputOversized = false
+}
+
 // release gives back everything, at the end.
 func (c *conn) release() {
 	c.in, c.args, c.translator, c.reply, c.transaction = nil, nil, syntax.Translator{}, output{}, transaction{}

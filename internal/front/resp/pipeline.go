@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 	"unsafe"
 
@@ -27,6 +28,8 @@ type pipeline struct {
 	// slots is a ring, a power of two long, that holds the tags in [head, tail).
 	slots      []slot
 	head, tail uint64
+	// deepest is the greatest depth since shrink was called.
+	deepest int
 	// liveBytes sums the slots' sizes, and keptBytes their buffers' capacities.
 	liveBytes, keptBytes int
 
@@ -195,11 +198,12 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 
 func (p *pipeline) push(size int) (tag uint64, s *slot) {
 	if p.depth() == len(p.slots) {
-		p.grow()
+		p.resize(max(2, 2*len(p.slots)))
 	}
 	tag, s = p.tail, p.slot(p.tail)
 	s.size, s.answered, s.room = int32(size), false, slotRoom{}
 	p.tail++
+	p.deepest = max(p.deepest, p.depth())
 	p.liveBytes += size
 	return tag, s
 }
@@ -221,12 +225,26 @@ func (p *pipeline) keep(s *slot, data []byte) {
 	s.data = data
 }
 
-func (p *pipeline) grow() {
-	bigger := make([]slot, max(2, 2*len(p.slots)))
+func (p *pipeline) resize(size int) {
+	slots := make([]slot, size)
+	p.keptBytes = 0
 	for tag := p.head; tag < p.tail; tag++ {
-		bigger[tag&uint64(len(bigger)-1)] = *p.slot(tag)
+		slots[tag&uint64(size-1)] = *p.slot(tag)
+		p.keptBytes += cap(p.slot(tag).data)
 	}
-	p.slots = bigger
+	p.slots = slots
+}
+
+// shrink gives back what a deeper pipeline has left behind, and reports whether there was any. The pipeline may be busy.
+func (p *pipeline) shrink() bool {
+	size := 2 << bits.Len(uint(p.deepest))
+	if p.deepest = p.depth(); size >= len(p.slots) {
+		return false
+	}
+	p.resize(size)
+	p.gate.Shrink()
+	p.ready, p.out = nil, append([]byte(nil), p.out...)
+	return true
 }
 
 // reset frees the memory, and forgets whatever is queued.

@@ -91,7 +91,9 @@ func (c *conn) consume(n int) bool {
 	filled := len(c.in) == cap(c.in)
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
 	if !filled {
-		c.admission.end()
+		if c.admission.end(); c.activity.inputOversized {
+			c.shrinkInput(n)
+		}
 	} else if c.phase == open {
 		c.growInput()
 	}

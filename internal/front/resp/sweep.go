@@ -1,6 +1,10 @@
 package resp
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+)
 
 // leastProgressBytes tells a client that reads slowly from one that has stopped.
 const leastProgressBytes = 256 << 10
@@ -10,6 +14,9 @@ const leastProgressBytes = 256 << 10
 type activity struct {
 	// ran is set by each command, and untrimmed by each read.
 	ran, untrimmed bool
+	// shrunkAt is its age when it last gave memory back, and inputOversized asks the reader to follow.
+	shrunkAt       time.Duration
+	inputOversized bool
 	// The time since the start, since the last command, and since the client took its replies.
 	age, quietFor, blockedFor time.Duration
 	// sent is the socket's count when blockedFor was last zero.
@@ -52,6 +59,10 @@ func (c *conn) sweep(interval time.Duration) {
 	}
 	if c.writing() {
 		a.blockedFor += interval
+	}
+	if a.age-a.shrunkAt >= timeouts.GiveBack {
+		a.shrunkAt = a.age
+		c.shrink()
 	}
 	switch {
 	case c.stalled(interval):

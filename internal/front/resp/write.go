@@ -30,6 +30,12 @@ func (i *inbox) take(spare submit.Pack) submit.Pack {
 	return replies
 }
 
+func (i *inbox) shrink() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.replies = append(submit.Pack(nil), i.replies...)
+}
+
 // writeReplies moves replies from the inbox to the socket.
 func (c *conn) writeReplies() {
 	c.mu.Lock()
