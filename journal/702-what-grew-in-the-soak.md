@@ -19,11 +19,20 @@ That is more than the 10% that the test allows, and so its verdict depended on w
 For memory and files, a replica that was restarted in the first half is now held to 10% above the warmest replica of the second quarter. That allows it more than before.
 Its other gauges are judged as before, and so are the edge and the steady replica, which are there to show leaks. `TestARestartedReplicaMayWarmUpButNotLeak` shows what still fails.
 
-## The edge: open
+## The edge
 
 It was level at 54 MiB until the run's longest gap, of 1.1 s, in the fifteenth minute. It then rose to 72 within two minutes, and to 76 in the next twenty.
 Its live heap went from 14 to 23 MB in that step, and was no larger eight minutes later. The difference was in the queue's spare buffers,
 the session's spare commands, and the connections' pipelines and gates. Each has a bound, but is kept while the edge is in use.
 
-Giving them back means a rule for each of those four on the busiest path, which was not tried. The test stays as it is for the edge, so a soak with such a stall fails.
-It is a [known issue](../README.md#known-issues), and `session.TestWhatABacklogTookIsGivenBack` is expected to fail.
+**The mend.** Every ten seconds the queue and the session client let go of all their spares, and cut their rings to what is in use (`session/memory.go`). So does a RESP connection whose
+pipeline has been far shallower than its ring for that long, and it need not be idle for it. A replica's queue and connections do the same.
+
+**The tests.** `session.TestWhatABacklogTookIsGivenBack`, which used to be expected to fail, `admit.TestSpareBuffersAreGivenBack` and `resp.TestABusyPipelineGivesBackWhatABacklogTook`.
+The gate's model test now shrinks it at random. The soak's load also ran for eight minutes on three replicas, which were all frozen for 1.5 s in the third minute, once with each build.
+The edge's median went from 42 to 54 MiB without the mend, and from 36 to 36 with it, after a peak of 44.
+
+## The cost
+
+Every ten seconds an edge allocates again what it has in flight, and each command updates its pipeline's greatest depth. Speed was not measured.
+The soak's looser rule can miss a leak in a restarted replica, of up to its distance from the warmest one.

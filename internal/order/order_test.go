@@ -183,6 +183,7 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 				live = append(live, u)
 				g.Admit(tags, cmd)
 			},
+			"shrink": func(*rapid.T) { g.Shrink() },
 			"answer": func(t *rapid.T) {
 				if i := rapid.IntRange(0, len(live)).Draw(t, "which"); i < len(live) && live[i].ticket != nil {
 					ticket, placeholder := live[i].ticket, live[i].placeholder

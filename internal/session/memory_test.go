@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
-// The queue's spare buffers and a busy connection's pipeline keep their size in the same way.
 func TestWhatABacklogTookIsGivenBack(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	answerAll := func() {
@@ -36,14 +34,11 @@ func TestWhatABacklogTookIsGivenBack(t *testing.T) {
 		answerAll()
 		s.wait(time.Second)
 	}
-	knownbug.Expect(t, "An edge keeps the memory that its worst backlog took.", func() error {
-		spares := 0
-		for cmd := s.spare; cmd != nil; cmd = cmd.next {
-			spares++
-		}
-		if spares > 100 {
-			return fmt.Errorf("after ten minutes of one command at a time, it keeps room for %d", spares)
-		}
-		return nil
-	})
+	spares := 0
+	for cmd := s.spare; cmd != nil; cmd = cmd.next {
+		spares++
+	}
+	if most := max(spares, cap(s.flying), len(s.links[0].copies.items)); most > 100 {
+		t.Errorf("after ten minutes of one command at a time, it keeps room for %d", most)
+	}
 }

@@ -152,9 +152,12 @@ const (
 	NativeBrowse = 10 * time.Second
 )
 
-// GiveBack is how often memory that is kept for reuse is let go, or a process would stay as large
-// as its worst backlog made it. To allocate what is needed again that often costs next to nothing.
-const GiveBack = 10 * time.Second
+// Memory.
+const (
+	// GiveBack is how often memory that is kept for reuse is let go, or a process would stay as large
+	// as its worst backlog made it. To allocate what is needed again that often costs next to nothing.
+	GiveBack = 10 * time.Second
+)
 
 // Clients of Redis's protocol.
 const (
