@@ -12,8 +12,7 @@ so each user now counts against the cache's room too. A flush by a native frame 
 `server.TestOneUserOfAnEdgeCannotPushOutAnothersScripts` adds a client that claims another's name. Planted bugs do not reach the processes that it starts, so that one was planted by hand.
 
 **The cost.** Two native frames have new numbers, so a process of the build before ends the connection on which it gets one.
-Users for whom an edge may not act still share its room at the replicas. They lose no more than a `NOSCRIPT`. That is a known issue, which `edge.TestUsersWhomOnlyTheirEdgeKnowsHaveRoomOfTheirOwnForScripts` shows.
-A shelf for each name that a client claims would let any client fill the cache with shelves, which every miss walks under one lock.
+Users for whom an edge may not act still shared its room at the replicas: see [entry 901](901-unknown-users-shared-a-shelf.md).
 
 **The attack.** Somebody else loaded and called 13,000 new scripts through two edges, while each replica in turn was frozen, and one was killed and caught up from an empty folder. None was missed.
 Waking all three at once found [761](761-a-short-stall-gave-noscript.md).

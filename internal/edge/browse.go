@@ -54,7 +54,7 @@ func (e *Edge) Keys(ctx context.Context) (int64, error) {
 
 // SpreadScript tells one replica, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
-	news.Source = bytes.Clone(news.Source)
+	news.User, news.Source = submit.PayerOf(news.User), bytes.Clone(news.Source) // the edge vouches only for its own users
 	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
 }
 
@@ -62,7 +62,7 @@ func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (source []byte, ok bool) {
 	hash = bytes.Clone(hash)
 	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
-		p.items, p.err = c.FindScript(ctx, user, hash)
+		p.items, p.err = c.FindScript(ctx, submit.PayerOf(user), hash)
 		return p
 	})
 	if len(p.items) == 0 {

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
@@ -95,15 +93,24 @@ func TestUsersWhomOnlyTheirEdgeKnowsHaveRoomOfTheirOwnForScripts(t *testing.T) {
 	if gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "light", Source: source}); !fetches(t, gateway, "light", source) {
 		t.Fatal("the script was not loaded")
 	}
-	knownbug.Expect(t, "One user of an edge can push another's scripts out of the replicas.", func() error {
-		for i := range 100 {
-			gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "heavy", Source: fmt.Appendf(nil, "return %30000d", i)})
-		}
-		if !fetches(t, gateway, "light", source) {
-			return errors.New("the light user's only script is gone")
-		}
-		return nil
-	})
+	for i := range 100 {
+		gateway.SpreadScript(t.Context(), submit.ScriptNews{User: "heavy", Source: fmt.Appendf(nil, "return %30000d", i)})
+	}
+	if !fetches(t, gateway, "light", source) {
+		t.Error("the light user's only script is gone")
+	}
+}
+
+func TestAClientThatMakesUpUsersPushesOutOnlyItsOwnScripts(t *testing.T) {
+	login, source := serveScripts(t, new(library.Library)), fmt.Appendf(nil, "return %40000d", 1)
+	acme, globex := login("acme"), login("globex")
+	acme.SpreadScript(t.Context(), submit.ScriptNews{User: "acme", Source: source})
+	for i := range 100 {
+		globex.SpreadScript(t.Context(), submit.ScriptNews{User: fmt.Sprint("made-up", i), Source: fmt.Appendf(nil, "return %30000d", i)})
+	}
+	if !fetches(t, acme, "acme", source) {
+		t.Error("another user's only script is gone")
+	}
 }
 
 // A limiter that gets NOSCRIPT twice gives up, where a plain command would have waited out the stall.

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"slices"
 	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
 const (
@@ -39,18 +41,21 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 //
 // Any user may call any script, but each pays for those that it uses, and the one who
 // holds the most makes room. So nobody can push out the scripts of a user who has few.
+// The same holds among the users behind one payer: see [submit.KeeperFor].
 type Cache struct {
 	mu      sync.Mutex
 	shelves map[string]*shelf // by user
-	bytes   int
+	// paid is the bytes of each payer's shelves.
+	paid  map[string]int
+	bytes int
 }
 
 // shelf is one user's scripts.
 type shelf struct {
-	user   string
-	byHash map[Hash]*list.Element
-	recent list.List // of cached, the most recently used first
-	bytes  int
+	user, payer string
+	byHash      map[Hash]*list.Element
+	recent      list.List // of cached, the most recently used first
+	bytes       int
 }
 
 type cached struct {
@@ -111,34 +116,49 @@ func (c *Cache) Get(user string, h Hash) (source []byte, ok bool) {
 func (c *Cache) Flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shelves, c.bytes = nil, 0
+	c.shelves, c.paid, c.bytes = nil, nil, 0
 }
 
 func (c *Cache) keep(user string, script cached) {
 	if c.shelves == nil {
-		c.shelves = map[string]*shelf{}
+		c.shelves, c.paid = map[string]*shelf{}, map[string]int{}
 	}
 	own := c.shelves[user]
 	if own == nil {
-		own = &shelf{user: user, byHash: map[Hash]*list.Element{}}
-		c.shelves[user], c.bytes = own, c.bytes+shelfBytes
+		own = &shelf{user: user, payer: submit.PayerOf(user), byHash: map[Hash]*list.Element{}}
+		c.shelves[user] = own
+		c.charge(own, shelfBytes)
 	}
 	own.byHash[script.hash] = own.recent.PushFront(script)
-	own.bytes, c.bytes = own.bytes+script.bytes(), c.bytes+script.bytes()
-	for c.bytes > cacheBytes {
-		largest := own
-		for _, other := range c.shelves {
-			if other.bytes > largest.bytes {
-				largest = other
-			}
+	for c.charge(own, script.bytes()); c.bytes > cacheBytes; {
+		c.forgetOldest(c.largest())
+	}
+}
+
+func (c *Cache) charge(s *shelf, bytes int) {
+	s.bytes, c.bytes = s.bytes+bytes, c.bytes+bytes
+	if c.paid[s.payer] += bytes; c.paid[s.payer] == 0 {
+		delete(c.paid, s.payer)
+	}
+}
+
+// largest returns the fullest shelf of the payer who holds the most.
+func (c *Cache) largest() (largest *shelf) {
+	mostPaid := 0
+	for _, s := range c.shelves {
+		if paid := c.paid[s.payer]; paid > mostPaid || paid == mostPaid && s.bytes > largest.bytes {
+			largest, mostPaid = s, paid
 		}
-		oldest := largest.recent.Remove(largest.recent.Back()).(cached)
-		delete(largest.byHash, oldest.hash)
-		largest.bytes, c.bytes = largest.bytes-oldest.bytes(), c.bytes-oldest.bytes()
-		if largest.bytes == 0 {
-			delete(c.shelves, largest.user)
-			c.bytes -= shelfBytes
-		}
+	}
+	return largest
+}
+
+func (c *Cache) forgetOldest(s *shelf) {
+	oldest := s.recent.Remove(s.recent.Back()).(cached)
+	delete(s.byHash, oldest.hash)
+	if c.charge(s, -oldest.bytes()); s.recent.Len() == 0 {
+		c.charge(s, -s.bytes)
+		delete(c.shelves, s.user)
 	}
 }
 

@@ -49,16 +49,20 @@ func (c *serverConn) tendScripts(k frame.Kind) error {
 // ownerPrefix begins the name of a keeper who is known only as an owner. No user's name has a space.
 const ownerPrefix = "owner "
 
-// keeperFor names whose room and turns a script takes: the claimed owner's, if the user may act for it.
+// keeperFor names whose room and turns a script takes: the claimed owner's if the user may act for it, and else a part of the user's.
 func (c *serverConn) keeperFor(claimed command.Owner) string {
-	if owner := c.user.ActFor(claimed).Payer(); owner != command.OwnerOf(c.user.Name()) {
-		return ownerPrefix + strconv.FormatUint(uint64(owner), 10)
+	switch owner := c.user.ActFor(claimed); {
+	case owner.Payer() != command.OwnerOf(c.user.Name()):
+		return ownerPrefix + strconv.FormatUint(uint64(owner.Payer()), 10)
+	case owner != owner.Payer():
+		return submit.KeeperFor(c.user.Name(), uint64(claimed))
 	}
 	return c.user.Name()
 }
 
-// ownerOf undoes keeperFor.
+// ownerOf returns who pays for a keeper.
 func ownerOf(keeper string) command.Owner {
+	keeper = submit.PayerOf(keeper)
 	if number, ok := strings.CutPrefix(keeper, ownerPrefix); ok {
 		owner, _ := strconv.ParseUint(number, 10, 64)
 		return command.Owner(owner)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
@@ -27,7 +28,7 @@ func NewExchange(replicas int) *Exchange {
 // Tell numbers a user's news, and returns once the peers to which send could give it have confirmed that.
 // It does not wait for one that has yet to confirm the last, so a peer that is down delays only one caller.
 func (x *Exchange) Tell(ctx context.Context, user string, send func(peer int, number uint64) bool) {
-	if !x.turns.Take(user, ctx.Done()) {
+	if !x.turns.Take(submit.PayerOf(user), ctx.Done()) {
 		return
 	}
 	defer x.turns.Release()

@@ -74,7 +74,7 @@ func (l *Library) SentBy(hash []byte) (users []string) {
 // inTurn runs an errand to other processes, unless ctx ends before its user's turn.
 func (l *Library) inTurn(ctx context.Context, user string, errand func()) {
 	l.begin.Do(func() { l.errands = share.NewTurns(errandsAtOnce) })
-	if l.errands.Take(user, ctx.Done()) {
+	if l.errands.Take(submit.PayerOf(user), ctx.Done()) {
 		defer l.errands.Release()
 		errand()
 	}
