@@ -13,5 +13,4 @@
 A lane also passed its cap by its last command, which [has an entry of its own](661-a-lane-passed-its-part-by-its-last-command.md).
 
 **The attack.** Somebody else tried 24 such crashes, in clusters of one, three and five, with writes through every replica, and with up to three more crashes while the log was borrowed. None wedged a replica, but [starting only a bare majority did](663-a-peers-old-batches-filled-a-lowered-log.md).
-And in eight the unsaved changes passed their new room, by up to 2 MiB: an extension that was chosen under the old bounds is applied whole, and no cut can fall inside one. To refuse that start would bring this bug back,
-so the README lists it, and `sim.TestCommandsFromBeforeACrashKeepToALoweredBound` is expected to fail.
+And in eight the unsaved changes passed their new room, by up to 2 MiB: an extension that was chosen under the old bounds is applied whole, and no cut can fall inside one. [Entry 900](900-lowered-bounds-were-passed.md) mends that, and replaces the borrowing.

@@ -11,9 +11,9 @@ Then it took its peer's batches until they and their restatement filled the log.
 **The test.** `sim.TestABareMajorityStartsWithALoweredBoundAfterACrash`, with a planted bug in `saving.patch`. Of twelve such crashes two stayed down before, and of 24 none does now.
 
 **The cost.** Until it has joined, such a replica's folder can pass the new bound again.
-The README lists that, and `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` is expected to fail.
+So it has since been made to [stop instead](900-lowered-bounds-were-passed.md), and borrows nothing.
 
 **The attack.** Somebody else repeated such crashes with bounds that nobody had lowered. Among equal bounds, none of four borrowed. Beside peers with 256 times its bound, a full replica did in two of 14, and passed its bound by up to 1 MiB.
 With no crash at all, [such a majority could stop](795-a-large-replica-filled-a-small-ones-log.md). That entry's mend is for both.
 
-Borrowing also got a log out of a heap of Joins, and so hid a planted bug from `TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins`. That test now fails if any replica borrows.
+Borrowing also got a log out of a heap of Joins, and so hid a planted bug from `TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins`. Without borrowing, it shows again.

@@ -385,3 +385,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 821: [A container's offset was read only once](821-a-containers-offset-was-read-only-once.md)
 - 920: [Replicas a second apart could not connect](920-replicas-a-second-apart-could-not-connect.md)
 - 921: [A coordinator was blamed for the distance](921-a-coordinator-was-blamed-for-the-distance.md)
+- 900: [Lowered bounds were passed](900-lowered-bounds-were-passed.md)
+- 901: [Users unknown to the replicas shared one shelf of scripts](901-unknown-users-shared-a-shelf.md)

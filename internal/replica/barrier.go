@@ -111,7 +111,8 @@ func (b *barriers) pass(kind paxos.BatchKind) {
 // end fill the log with records that nothing can free. And a hollow peer that is
 // needed to choose one would wait for ever for a cut to fetch.
 func (b *barriers) cutBetween() {
-	if b.standing != whole || !b.pressed() || b.orderly() && b.room.forBatch() && !b.saved.manager.Full() {
+	// A Node that has ended may have a base that its machine never got.
+	if b.err != nil || b.standing != whole || !b.pressed() || b.orderly() && b.room.forBatch() && !b.saved.manager.Full() {
 		return
 	}
 	restate := b.log.bytesSinceRestatement() >= b.Bounds.LogBytes/8 && b.log.fitsRestatement()

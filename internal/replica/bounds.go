@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sort"
 
 	"github.com/tallyhouse/tallyhouse/internal/audit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -19,6 +20,8 @@ const (
 
 	minDiskBytes   = 16 * mib
 	minMemoryBytes = 160 * mib
+	// The unsaved changes are at most one part in changesInDisk of the disk, which must have room for them.
+	changesInDisk = 10
 	// programBytes is set aside for the binary and the Go runtime.
 	programBytes = 48 * mib
 	// overseeingBytes is set aside for the audit log, and for the one CLIENT LIST that is being written.
@@ -92,7 +95,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	lane := min(log/20, buffers/32) / int64(replicas)
 	// The transport can hold four times its limit for each peer.
 	peerQueue := min(max(buffers/20/int64(replicas), mib), 32*mib)
-	changes := min(buffers/8, diskBytes/10, 512*mib)
+	changes := min(buffers/8, diskBytes/changesInDisk, 512*mib)
 	// What unsettled commands add to the keys comes out of the room for buffers and deltas.
 	unsettled := changes / 2
 	front := min(free/10, buffers/3)
@@ -168,6 +171,29 @@ func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
 	}
 	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+programBytes, replicas).LaneBytes, 1)
 }
+
+// laneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
+func (b Bounds) laneAddedBytesWithin(room quota.Footprint, replicas int) int {
+	if room == b.Machine.Room() {
+		return b.LaneAddedBytes
+	}
+	roomOf := func(diskBytes, memoryBytes int64) quota.Footprint {
+		plan, _ := planBounds(diskBytes, memoryBytes, replicas)
+		return plan.Machine.Room()
+	}
+	diskBytes := leastThat(minDiskBytes, b.DiskBytes, func(bytes int64) bool { return roomOf(bytes, b.MemoryBytes).SnapshotBytes >= room.SnapshotBytes })
+	memoryBytes := leastThat(minMemoryBytes, b.MemoryBytes, func(bytes int64) bool { return roomOf(diskBytes, bytes).MemoryBytes >= room.MemoryBytes })
+	return shareOut(diskBytes, memoryBytes, replicas).laneChangeBytes(replicas)
+}
+
+// leastThat searches from least to most in whole mebibytes, and rounds down.
+func leastThat(least, most int64, suffices func(bytes int64) bool) int64 {
+	steps := sort.Search(int((most-least)/mib), func(i int) bool { return suffices(least + int64(i+1)*mib - 1) })
+	return least + int64(steps)*mib
+}
+
+// arePlanned is false for the simulator's toy sizes, which are smaller than one command.
+func (b Bounds) arePlanned() bool { return b.LaneAddedBytes != 0 }
 
 // maxUnsavedLogBytes is how much of the log new commands may fill. The rest is kept
 // for what frees it again: every lane's unsettled batches, the way to the next

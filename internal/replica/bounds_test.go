@@ -115,3 +115,15 @@ func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 		t.Errorf("one command may add %d bytes, and its lane has room for %d", bytes, lane)
 	}
 }
+
+func TestALargeReplicaWorksOutWhatASmallOnesLanesMayAdd(t *testing.T) {
+	large, _ := planBounds(64<<30, 64<<30, 5)
+	for _, diskBytes := range []int64{minDiskBytes, 33*mib + 5, 900 * mib, 4 << 30, 64 << 30} {
+		for _, memoryBytes := range []int64{minMemoryBytes, 200*mib + 5, 1 << 30, 4 << 30, 64 << 30} {
+			small, _ := planBounds(diskBytes, memoryBytes, 5)
+			if got, want := large.laneAddedBytesWithin(small.Machine.Room(), 5), small.LaneAddedBytes; got > want || got < want/100*95 {
+				t.Errorf("for %d of disk and %d of memory it allows %d, and not %d", diskBytes, memoryBytes, got, want)
+			}
+		}
+	}
+}

@@ -349,6 +349,9 @@ func (in *intake) confine() {
 	room := in.beacons.LeastRoom(in.Bounds.Machine.Room())
 	in.admission.Confine(room)
 	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
+	if in.Bounds.arePlanned() {
+		in.unsettled.limit(in.Bounds.laneAddedBytesWithin(room, in.Protocol.Replicas))
+	}
 	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
 		in.machineRoom = room
 		in.executor.Do(func(m *quota.Machine) { m.Confine(room) }, nil)

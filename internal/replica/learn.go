@@ -69,7 +69,7 @@ func (a *applier) learnOrdered() (more bool) {
 		if !ok {
 			return false
 		}
-		a.applyExtension(learned)
+		a.applyIfItFits(learned)
 		settled += learned.Settled
 	}
 	return true

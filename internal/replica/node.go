@@ -211,8 +211,7 @@ func (n *Node) chores() {
 	n.log.prepareSpare()
 	n.scrubber.scrub()
 	n.reporter.report()
-	n.borrowLogIfWedged()
-	n.returnLog()
+	n.stopIfLogIsWedged()
 	if n.paxos.State().Member {
 		n.Handover.joined = true
 		n.label.settleAt(n.Home)

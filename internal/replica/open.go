@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -66,9 +67,6 @@ func Open(s Settings, env Env) (*Node, error) {
 
 // complete fills in the settings that follow from others.
 func (s *Settings) complete() {
-	if bytes := s.Handover.borrowedLogBytes; bytes != 0 {
-		s.Bounds.LogBytes, s.Bounds.LogFileBytes = bytes, logFileBytes(bytes)
-	}
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace
 	s.Protocol.Commands = new(quotaCommands)
@@ -174,15 +172,20 @@ func (f *loadedFolder) close() {
 func (n *Node) replayLog() error {
 	head := n.paxos.Base()
 	n.room.tellProtocol()
-	err := n.log.replay(n.applier.applyExtension, n.afterReplayedGroup)
+	if n.Bounds.arePlanned() {
+		n.log.wal.LimitReplay(n.Bounds.replayBytes(n.executor.Summary().Footprint(), n.Protocol.Replicas))
+	}
+	err := n.log.replay(n.applier.replayExtension, n.afterReplayedGroup)
+	if errors.Is(err, wal.ErrTooLarge) {
+		return errMemoryLowered
+	}
 	if err == nil {
 		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.hold(m) }, nil)
 		n.executor.Flush()
 	}
-	if err != nil {
+	if err = cmp.Or(err, n.checkLogAtStart()); err != nil {
 		return err
 	}
-	n.borrowLog()
 	n.standing.become(n.saved.standingAtRest())
 	n.now = n.env.Now()
 	n.saved.releaseLog()
@@ -202,7 +205,7 @@ func (n *Node) afterReplayedGroup() error {
 	}
 	var err error
 	n.executor.Guard(func() { err = n.Bounds.holdAtReplay(n.executor.Borrow()) })
-	return err
+	return cmp.Or(err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
 }
 
 // awaitCluster is all that a blank Node does. It touches the folder only once a

@@ -69,8 +69,6 @@ type Handover struct {
 	generation uint64
 	// damage is what was last logged of a folder that cannot be opened.
 	damage string
-	// borrowedLogBytes, unless it is zero, stands in for Bounds.LogBytes, which is ownLogBytes.
-	borrowedLogBytes, ownLogBytes int64
 	// history is shared, so that a stream goes on while a fetched state is loaded.
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold

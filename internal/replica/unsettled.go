@@ -14,7 +14,7 @@ type unsettledChanges struct {
 	bytes, fillingBytes int
 	// laneBytes is the lane's part of what the changes may run over by.
 	laneBytes int
-	// mostBytes is Bounds.LaneAddedBytes.
+	// mostBytes is the least Bounds.LaneAddedBytes of the replicas.
 	mostBytes int
 }
 
@@ -22,6 +22,8 @@ type batchChanges struct {
 	position uint64
 	bytes    int
 }
+
+func (u *unsettledChanges) limit(bytes int) { u.laneBytes, u.mostBytes = bytes, bytes }
 
 // settle does not wait for the executor. Until that has caught up with the base, whatever
 // is admitted keeps its claim, since it can be applied only afterwards.

@@ -34,10 +34,6 @@ func TestStartsThatEndBeforeAnyoneVotesLeaveNoJoins(t *testing.T) {
 		s.do("start 012", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
-	// A larger log would get them out of it too, but only by passing the bound.
-	if s.reached["borrowed room for its log"] > 0 {
-		t.Error("the Joins filled a log")
-	}
 }
 
 // Whoever sees a rebuilt replica answer may count on its disk again.

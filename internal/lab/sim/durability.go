@@ -141,6 +141,9 @@ func (w *world) aftermath() *world {
 	s := w.shape
 	// A strict start waits for more than a majority, until the operator lifts it.
 	s.strictStart, s.loss, s.duplication = false, 0, 0
+	if w.mayBeTooLow { // the operator does as the replica's error says
+		s.maxDiskBytes = w.formerDiskBytes
+	}
 	after := &world{
 		shape: s, rand: w.rehearsals.rand, now: w.now, scheduled: w.scheduled, requests: slices.Clip(w.requests),
 		formerDiskBytes: w.formerDiskBytes, reached: map[string]int{}, trace: w.trace, scripted: w.scripted, leeway: w.leeway,

@@ -3,15 +3,12 @@
 package sim
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -123,6 +120,31 @@ func TestABareMajorityStartsWithALoweredBoundAfterACrash(t *testing.T) {
 	lowerAfterACrash(t, 0, 2)
 }
 
+// lowerInTwoTries starts some replicas with the least disk. Each must serve or say that it is too low, and
+// keep to its bounds meanwhile. It then does as the error says, and all must serve with the least disk.
+func (s *storm) lowerInTwoTries(some []*machine) {
+	before := s.maxDiskBytes
+	s.formerDiskBytes, s.maxDiskBytes, s.mayBeTooLow = before, leastDiskBytes, true
+	for _, m := range some {
+		m.start()
+	}
+	refused := func(m *machine) bool { return m.outgrown != nil }
+	if !s.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(some, refused) }) {
+		s.requireAnswers(some)
+	}
+	s.runFor(time.Second)
+	for _, m := range some {
+		m.kill()
+	}
+	s.maxDiskBytes, s.mayBeTooLow = before, false
+	s.heal(some)
+	s.requireAnswers(some)
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
+	s.saveCheckpoint()
+	s.restartWith(leastDiskBytes)
+}
+
 // lowerAfterACrash requires an answer from the given replicas, if any, before it starts the others.
 func lowerAfterACrash(t *testing.T, first ...int) {
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -158,17 +180,14 @@ func lowerAfterACrash(t *testing.T, first ...int) {
 			m.crash()
 			m.diskStalledUntil = 0
 		}
-		w.formerDiskBytes, w.maxDiskBytes = w.maxDiskBytes, leastDiskBytes
-		var some []*machine
-		for _, id := range first {
-			some = append(some, w.machines[id])
+		some := w.machines
+		if first != nil {
+			some = nil
+			for _, id := range first {
+				some = append(some, w.machines[id])
+			}
 		}
-		if some != nil {
-			s.heal(some)
-			s.requireAnswers(some)
-		}
-		s.heal(w.machines)
-		s.requireAnswers(w.machines)
+		s.lowerInTwoTries(some)
 		over := func(m *machine) bool { return m.disk.Bytes() > leastDiskBytes }
 		if !w.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(w.machines, over) }) {
 			w.failf("a folder is still beyond the bound:%s", w.describe())
@@ -179,7 +198,7 @@ func lowerAfterACrash(t *testing.T, first ...int) {
 	for _, err := range result.Failures {
 		t.Error(err)
 	}
-	if result.Reached["borrowed room for its log"] == 0 {
+	if result.Reached["refused bounds that were too low"] == 0 {
 		t.Error("the crash left too little unsettled")
 	}
 }
@@ -211,15 +230,10 @@ func TestCommandsFromBeforeACrashKeepToALoweredBound(t *testing.T) {
 		stopped = true
 		w.runFor(20 * ms)
 		m.crash()
-		w.formerDiskBytes, w.maxDiskBytes = w.maxDiskBytes, leastDiskBytes
-		s.heal(w.machines)
-		s.requireAnswers(w.machines)
+		s.lowerInTwoTries(w.machines)
 		w.finish()
 	})
 	for _, err := range result.Failures {
-		if !strings.Contains(err.Error(), "bytes of changes, and their bound is") {
-			t.Error(err)
-		}
+		t.Error(err)
 	}
-	knownbug.Expect(t, "A start with lowered bounds can take more memory than is set aside, for a moment.", func() error { return errors.Join(result.Failures...) })
 }

@@ -219,6 +219,10 @@ func (p *process) exit(err error) {
 	case p.maxDiskBytes != 0 && strings.HasSuffix(err.Error(), ": raise it"):
 		p.outgrown = err
 		p.kill()
+	case p.w.mayBeTooLow && errors.Is(err, replica.ErrLowered):
+		p.w.reach("refused bounds that were too low")
+		p.outgrown = err
+		p.kill()
 	case p.zombie && (p.disk.Failed() || errors.Is(err, paxos.ErrSuperseded)):
 		p.kill()
 	case p.rivalled && errors.Is(err, paxos.ErrSuperseded):

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -55,19 +53,6 @@ func (s *storm) outrunPeers() {
 	s.runFor(20 * ms)
 }
 
-// firstFailure tries seeds until one fails, which must be in the expected way.
-func firstFailure(t *testing.T, symptom string, try func(seed uint64) error) error {
-	for seed := range uint64(40) {
-		if err := try(seed); err != nil {
-			if !strings.Contains(err.Error(), symptom) {
-				t.Error(err)
-			}
-			return err
-		}
-	}
-	return nil
-}
-
 // The large replica could propose more at once than the whole of the small one's log.
 func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 	t.Parallel()
@@ -98,7 +83,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 				m.crash()
 				m.diskStalledUntil = 0
 			}
-			s.formerDiskBytes, s.maxDiskBytes = raisedDiskBytes, leastDiskBytes
+			s.formerDiskBytes, s.maxDiskBytes, s.mayBeTooLow = raisedDiskBytes, leastDiskBytes, true
 			s.machines[0].start()
 			m, shrunk := s.machines[2], false
 			m.start()
@@ -112,5 +97,49 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 		})
 		return errors.Join(err, passed)
 	}
-	knownbug.Expect(t, "A folder can pass `--max-disk` while it settles commands from under a larger bound.", func() error { return firstFailure(t, "has grown again", try) })
+	for seed := range uint64(40) {
+		if err := try(seed); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// floodWithChanges has the first two replicas propose all that they may of commands that are small, and may change much.
+func (s *storm) floodWithChanges() {
+	cmd, sent := command.AppendGroup(nil, command.KindMulti, 100), 0
+	for i := range 100 {
+		cmd = command.Op{Kind: command.KindSet, Key: []byte{0xff, byte(i)}, N: 1}.Append(cmd)
+	}
+	for _, m := range s.machines[:2] {
+		var send func([]command.Reply)
+		send = func([]command.Reply) {
+			if sent++; sent < 4000 {
+				s.submitRaw(m, []command.Command{cmd}, send)
+			}
+		}
+		for range 250 {
+			send(nil)
+		}
+	}
+	s.runFor(2 * time.Second)
+}
+
+func TestALargeReplicaKeepsToASmallOnesMemoryForChanges(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		err := underLeastDisk(seed, func(s *storm) {
+			small := s.machines[2]
+			small.maxDiskBytes = leastDiskBytes
+			s.restartWith(raisedDiskBytes)
+			s.runFor(time.Second)
+			s.floodWithChanges()
+			s.requireAnswers(s.machines)
+			if small.outgrown != nil {
+				s.failf("%v", small.outgrown)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -52,7 +52,9 @@ type world struct {
 	// been replaced. With syncsFail, a disk that fails does not lose its power.
 	thin            *thinWay
 	formerDiskBytes int64
-	syncsFail       bool
+	// mayBeTooLow means that bounds were lowered beneath what was in flight, so that a replica may refuse them.
+	mayBeTooLow bool
+	syncsFail   bool
 
 	// releasesDiffer means that a process may rightly stop for a format. Only formats_test.go sets it.
 	releasesDiffer bool

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 )
 
@@ -77,6 +78,8 @@ type scanner struct {
 	secret     secret
 	limit      Position
 	aheadBytes int
+	// mostBytes, unless it is zero, is the largest group that it may hold in memory.
+	mostBytes int
 
 	buffer   []byte
 	bufferAt Position
@@ -108,6 +111,9 @@ func (s *scanner) group(at Position) ([]byte, error) {
 		return nil, errSeal
 	}
 	size := headerBytes + int(header(p).length())
+	if s.mostBytes != 0 && size > s.mostBytes {
+		return nil, s.checkInPieces(at, header(p), size)
+	}
 	if p, err = s.peek(at, size); err != nil {
 		return nil, err
 	}
@@ -116,6 +122,26 @@ func (s *scanner) group(at Position) ([]byte, error) {
 		return nil, errChecksum
 	}
 	return body, nil
+}
+
+// checkInPieces tells a group that is too large from one whose length is damaged.
+func (s *scanner) checkInPieces(at Position, h header, size int) error {
+	want, sum, end := h.sum(), h.sumWith(nil), at+Position(size)
+	if end > s.limit {
+		return errOverrun
+	}
+	for at += headerBytes; at < end; {
+		n := min(int(end-at), readAheadBytes)
+		p, err := s.peek(at, n)
+		if err != nil {
+			return err
+		}
+		sum, at = crc32.Update(sum, castagnoli, p[:n]), at+Position(n)
+	}
+	if sum != want {
+		return errChecksum
+	}
+	return ErrTooLarge
 }
 
 // findMark looks for a mark at from or anywhere after it.

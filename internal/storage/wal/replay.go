@@ -35,6 +35,9 @@ func (l *Log) Replay(from Position, each func(at Position, group []byte) error) 
 	return end, nil
 }
 
+// LimitReplay makes Replay fail with ErrTooLarge rather than read a larger group into memory.
+func (l *Log) LimitReplay(groupBytes int) { l.mostReplayBytes = groupBytes }
+
 func (l *Log) scan(from Position, each func(Position, []byte) error) (end Position, err error) {
 	if err := l.checkFiles(from); err != nil {
 		return 0, err
@@ -43,7 +46,7 @@ func (l *Log) scan(from Position, each func(Position, []byte) error) (end Positi
 	if err := l.settleEnd(from); err != nil {
 		return 0, err
 	}
-	s := scanner{files: l.ring, secret: l.secret, limit: l.end, aheadBytes: readAheadBytes}
+	s := scanner{files: l.ring, secret: l.secret, limit: l.end, aheadBytes: readAheadBytes, mostBytes: l.mostReplayBytes}
 	for end = from; end < s.limit; {
 		group, err := s.group(end)
 		if isNoGroup(err) {
@@ -85,7 +88,7 @@ func (l *Log) settleEnd(from Position) error {
 		return err
 	}
 	// It does not read ahead, since a sector beyond the end may have been left unreadable.
-	s := &scanner{files: l.ring, secret: l.secret, limit: l.ring.end()}
+	s := &scanner{files: l.ring, secret: l.secret, limit: l.ring.end(), mostBytes: l.mostReplayBytes}
 	if !intact || t.end < from {
 		return l.endAtSeal(s, from)
 	}

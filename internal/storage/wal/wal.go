@@ -49,6 +49,8 @@ var (
 	ErrDamaged = disk.ErrDamaged
 	// ErrFull means that a group does not fit until more is released.
 	ErrFull = errors.New("the log is full")
+	// ErrTooLarge means that a sound group is larger than LimitReplay allows.
+	ErrTooLarge = errors.New("a group in the log is too large")
 	// ErrGone means that the log holds no group at a position.
 	ErrGone = errors.New("that part of the log is gone")
 )
@@ -75,11 +77,12 @@ type Log struct {
 	secret    secret
 
 	// These belong to the writer.
-	hasSecretFile bool
-	tailFile      disk.File
-	lastPage      []byte // the page that holds end, up to end; a write appends its group here
-	tailBuffer    []byte
-	failure       error // once a write has failed, what is on disk is unknown
+	mostReplayBytes int
+	hasSecretFile   bool
+	tailFile        disk.File
+	lastPage        []byte // the page that holds end, up to end; a write appends its group here
+	tailBuffer      []byte
+	failure         error // once a write has failed, what is on disk is unknown
 
 	// growing is held, across I/O, by whoever changes the set of files.
 	growing     sync.Mutex

@@ -215,3 +215,26 @@ func TestAFileThatIsRemovedOnceItIsReleasedIsMadeAgain(t *testing.T) {
 		t.Errorf("it has %d bytes: %v", m.log.Bytes(), err)
 	}
 }
+
+// A length that has rotted must not be taken for a group that needs more memory, or nothing would repair it.
+func TestAReplayTellsALargeGroupFromADamagedOne(t *testing.T) {
+	m := newModel(1, small)
+	check(m.open())
+	for _, bytes := range []int{100, 600, 200, 200, 200} {
+		check(m.write(noise(m.rng, bytes)))
+	}
+	replayWithin := func(bytes int) error {
+		l := must(Open(m.disk, small))
+		defer l.Close()
+		l.LimitReplay(bytes)
+		_, err := l.Replay(0, func(Position, []byte) error { return nil })
+		return err
+	}
+	if fits, not := replayWithin(700), replayWithin(300); fits != nil || not != ErrTooLarge {
+		t.Errorf("with room it gets %v, and without %v", fits, not)
+	}
+	must(must(m.disk.Open(fileName(0))).WriteAt([]byte{1}, 9))
+	if err := replayWithin(300); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a damaged length gets %v", err)
+	}
+}
