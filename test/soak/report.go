@@ -20,17 +20,14 @@ type gauge struct {
 	of   func(*sample) float64
 	// bound is the most that a replica may have, if there is a limit.
 	bound *int
-	// warms means that it follows the busiest moment so far, as buffers and files keep their
-	// size. It then takes some minutes to level off, and does so again after a restart or a wipe.
-	warms bool
 }
 
 var gauges = []gauge{
-	{"disk MiB", func(s *sample) float64 { return s.DiskMiB }, diskMiB, true},
-	{"resident MiB", func(s *sample) float64 { return s.ResidentMiB }, memoryMiB, true},
-	{"open files", func(s *sample) float64 { return s.OpenFiles }, nil, false},
-	{"goroutines", func(s *sample) float64 { return s.Goroutines }, nil, false},
-	{"keys", func(s *sample) float64 { return s.Keys }, nil, false},
+	{"disk MiB", func(s *sample) float64 { return s.DiskMiB }, diskMiB},
+	{"resident MiB", func(s *sample) float64 { return s.ResidentMiB }, memoryMiB},
+	{"open files", func(s *sample) float64 { return s.OpenFiles }, nil},
+	{"goroutines", func(s *sample) float64 { return s.Goroutines }, nil},
+	{"keys", func(s *sample) float64 { return s.Keys }, nil},
 }
 
 const (
@@ -53,7 +50,7 @@ func report() error {
 	printLevels(processes)
 	var verdicts []error
 	for _, p := range processes {
-		verdicts = append(verdicts, p.checkBounds(), p.checkLevel(processes))
+		verdicts = append(verdicts, p.checkBounds(), p.checkLevel())
 	}
 	result, err := workload.LoadResult(inOut(resultFile))
 	if err == nil {
@@ -131,41 +128,13 @@ func (p series) checkBounds() error {
 	return nil
 }
 
-// checkLevel holds a process to its own second quarter. But a replica that had been restarted by
-// then was not warm, so where that matters it is held to the warmest of all the replicas.
-func (p series) checkLevel(all []series) (err error) {
+func (p series) checkLevel() (err error) {
 	for _, g := range gauges {
-		second, last := p.secondAndLastQuarter(g)
-		if g.warms && p[:len(p)/2].restarted() {
-			second = warmest(all, g)
-		}
-		if len(p) >= leastSamplesForLevel && last > second*levelWithin {
+		if second, last := p.secondAndLastQuarter(g); len(p) >= leastSamplesForLevel && last > second*levelWithin {
 			err = errors.Join(err, fmt.Errorf("%s: %s grew from %.1f to %.1f", p.name(), g.name, second, last))
 		}
 	}
 	return err
-}
-
-// restarted is true if the process's count of checkpoints has begun again.
-func (p series) restarted() bool {
-	most := 0.0
-	for _, s := range p {
-		if s.Checkpoints > 0 && s.Checkpoints < most {
-			return true
-		}
-		most = max(most, s.Checkpoints)
-	}
-	return false
-}
-
-// warmest is the highest median that a replica had in the second quarter.
-func warmest(all []series, g gauge) (level float64) {
-	for _, p := range all {
-		if second, _ := p.secondAndLastQuarter(g); p.isReplica() {
-			level = max(level, second)
-		}
-	}
-	return level
 }
 
 func printLevels(processes []series) {
