@@ -10,14 +10,14 @@ Of 21 million commands 15,211 got `TRYAGAIN`. No answer was wrong, and no digest
 | the other four | 114 → 117, 110 → 112, 128 → 112, 114 → 114 | 9.0 to 11.7 throughout |
 | the edge | **54 → 76** | |
 
-## The replicas: the test was wrong
+## The replicas
 
 No replica leaks. The steady one's live heap was 14 MB after 10 minutes, and after 26. But buffers and the state's file keep their largest size, and the collector lets the heap grow to five times
 what is live. So each restart begins near 100 MiB and climbs to between 121 and 128 in about five minutes, and each wipe begins the files at 9.5 MiB again.
 That is more than the 10% that the test allows, and so its verdict depended on where the faults fell.
 
-For memory and files, a replica that was restarted in the first half is now held to 10% above the warmest replica of the second quarter. That allows it more than before.
-Its other gauges are judged as before, and so are the edge and the steady replica, which are there to show leaks. `TestARestartedReplicaMayWarmUpButNotLeak` shows what still fails.
+For memory and files, a replica that was restarted in the first half was then held to 10% above the warmest replica of the second quarter.
+That could miss a leak, so it has been taken back: every process is held to its own second quarter.
 
 ## The edge
 
@@ -35,4 +35,3 @@ The edge's median went from 42 to 54 MiB without the mend, and from 36 to 36 wit
 ## The cost
 
 Every ten seconds an edge allocates again what it has in flight, and each command updates its pipeline's greatest depth. Speed was not measured.
-The soak's looser rule can miss a leak in a restarted replica, of up to its distance from the warmest one.

@@ -2,7 +2,7 @@
 
 Does anything grow with time, and do the bounds hold when the store is full? [test/soak](../test/soak) starts real replicas and an edge, runs [`bench`](../docs/reference/bench.md) through the edge, and measures every process from outside: its folder ten times a second, and once a second its resident memory and open files from `/proc`, and its goroutines and keys from `/metrics`. Peak memory is the kernel's own high-water mark.
 
-A run fails on a wrong answer or counter, a digest mismatch, a process that ends by itself, a replica that is not back within two minutes, or a bound that is passed. One of 500 s or more also fails if a process's median disk, memory, open files, goroutines or keys in the last quarter is more than 10% above that in the second. For its disk and memory, a replica that has been restarted is [held to the warmest replica](702-what-grew-in-the-soak.md).
+A run fails on a wrong answer or counter, a digest mismatch, a process that ends by itself, a replica that is not back within two minutes, or a bound that is passed. One of 500 s or more also fails if a process's median disk, memory, open files, goroutines or keys in the last quarter is more than 10% above that in the second.
 
 **Every run here shared a 32-core machine with other heavy work**, at the load averages given. The waits say more about that than about Tallyhouse; [entry 80](80-runs-on-one-machine.md) has the real ones. Each was run once, unless it says otherwise.
 

@@ -3,6 +3,8 @@
 **How it showed.** After a crash under load, a replica with a far lower `--max-disk` [borrowed a larger log](663-a-peers-old-batches-filled-a-lowered-log.md), and its folder grew past the bound.
 And an extension from under the old bounds was [applied whole](273-a-lowered-bound-wedged-a-replica-after-a-crash.md), whatever memory its changes took.
 
+Found by a reviewer's attack, in the simulator.
+
 **The cause.** Such commands may be chosen, so they cannot be dropped. To free any log they must be written twice, and no cut can fall inside an extension. So they need room that the new bounds do not have.
 A replica can pass the bound, hang, or stop. It used to do the first.
 
@@ -19,7 +21,7 @@ Among equal bounds none of these can happen, since the lanes are capped far lowe
 
 **The tests.** `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` and `TestCommandsFromBeforeACrashKeepToALoweredBound` used to be expected to fail. The second, and the two tests of
 entries 273 and 663, now accept the refusal, do as it says, and require service under the lowered bound with no command lost. `TestALargeReplicaKeepsToASmallOnesMemoryForChanges`
-and `wal.TestAReplayTellsALargeGroupFromADamagedOne` are new. The planted bugs are in `saving.patch`. No test has a replica refuse for the memory of its batches.
+and `wal.TestAReplayTellsALargeGroupFromADamagedOne` are new. `replica.TestNoBoundsRefuseTheLogThatTheyWrote` checks that the old bounds always start. The planted bugs are in `saving.patch`. No test has a replica refuse for the memory of its batches.
 
 **The cost.** A start that used to go through by passing a bound now needs an operator. An extension is weighed at the most that it could change, so one that would have fitted may be refused.
 While the bounds differ, every replica refuses the commands that are [too large for the smallest](661-a-lane-passed-its-part-by-its-last-command.md). No format changed. Speed was not measured.

@@ -1,6 +1,6 @@
 # 901. Users unknown to the replicas shared one shelf of scripts
 
-**How it showed.** Where an edge may not act for its users, one of them loaded 100 long scripts, and another's only script got `NOSCRIPT` at the replicas.
+**How it showed.** Where an edge may not act for its users, one of them loaded 100 long scripts, and another's only script got `NOSCRIPT` at the replicas. Found by a review of the code.
 
 **The cause.** [Entry 640](640-an-edges-users-pushed-out-each-others-scripts.md) gave a shelf only to a user whom the replicas know. A shelf for every claimed name would have let any client take the whole cache.
 

@@ -157,6 +157,10 @@ func (b Bounds) roomFor(size quota.Footprint) error {
 // ride out a pause of its thread, and few enough that a replica which cannot keep up is soon behind.
 func (b Bounds) executorBytes() int64 { return min(b.ChangesBytes/4, 4*mib) }
 
+// groupBytes limits the batches in one write to the log. So much gathers only if
+// the disk has stalled: it is twice what an acceptor takes of all lanes.
+func (b Bounds) groupBytes(replicas int) int { return 4 * replicas * b.LaneBytes }
+
 // lookupBytes limits the commands that are set aside for a look at their keys.
 func (b Bounds) lookupBytes() int { return b.QueueBytes / 4 }
 

@@ -127,3 +127,19 @@ func TestALargeReplicaWorksOutWhatASmallOnesLanesMayAdd(t *testing.T) {
 		}
 	}
 }
+
+// A start refuses only bounds that were lowered. The worst is a full store, and a group that also has a restatement.
+func TestNoBoundsRefuseTheLogThatTheyWrote(t *testing.T) {
+	for _, replicas := range []int{1, 3, 5, 7} {
+		for diskBytes := int64(minDiskBytes); diskBytes < 1<<42; diskBytes += diskBytes / 2 {
+			for memoryBytes := int64(minMemoryBytes); memoryBytes < 1<<40; memoryBytes += memoryBytes / 4 {
+				b, _ := planBounds(diskBytes, memoryBytes, replicas)
+				unsettled := 2 * replicas * b.LaneBytes
+				group, room := b.groupBytes(replicas)+unsettled+b.PieceBytes, b.replayBytes(b.Machine.MaxFootprint(), replicas)
+				if group > room || int64(unsettled) > b.LogBytes/4 {
+					t.Fatalf("%d replicas with %d of disk and %d of memory may write %d bytes at once, and replay %d", replicas, diskBytes, memoryBytes, group, room)
+				}
+			}
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 // ErrLowered ends a replica that cannot settle such commands. Larger bounds can.
 var ErrLowered = errors.New("too low for commands that were in flight under larger bounds. Nothing is lost: " +
-	"start with those bounds, take a backup once the replica serves, and then lower them")
+	"start with those bounds or larger ones, take a backup once the replica serves, and then lower them")
 
 var (
 	errDiskLowered   = fmt.Errorf("--max-disk is %w", ErrLowered)

@@ -30,8 +30,7 @@ func (r *room) capacity() paxos.Capacity {
 		return paxos.Capacity{GroupBytes: math.MaxInt, LogBytes: math.MaxInt}
 	}
 	c := paxos.Capacity{
-		// So much gathers only if the disk has stalled: twice what an acceptor takes of all lanes.
-		GroupBytes: 4 * r.Protocol.Replicas * r.Bounds.LaneBytes,
+		GroupBytes: r.Bounds.groupBytes(r.Protocol.Replicas),
 		LogBytes:   wal.LargestGroup(r.log.end, r.log.wal.Limit()) - int(r.Bounds.LogBytes/32),
 		Replacing:  r.standing != whole,
 	}
