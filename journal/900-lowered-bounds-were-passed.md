@@ -20,7 +20,7 @@ Among equal bounds none of these can happen, since the lanes are capped far lowe
 - [A large replica's lane](795-a-large-replica-filled-a-small-ones-log.md) was narrowed in bytes, but not in what it may add. It now goes by the least bounds that have its smallest peer's room.
 
 **The tests.** `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` and `TestCommandsFromBeforeACrashKeepToALoweredBound` used to be expected to fail. The second, and the two tests of
-entries 273 and 663, now accept the refusal, do as it says, and require service under the lowered bound with no command lost. `TestALargeReplicaKeepsToASmallOnesMemoryForChanges`
+entries 273 and 663, now accept the refusal, do as it says, and require service under the lowered bound with no command lost. `TestALargeReplicaKeepsToASmallOnesMemoryForChanges`, `replica.TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor`
 and `wal.TestAReplayTellsALargeGroupFromADamagedOne` are new. `replica.TestNoBoundsRefuseTheLogThatTheyWrote` checks that the old bounds always start. The planted bugs are in `saving.patch`. No test has a replica refuse for the memory of its batches.
 
 **The cost.** A start that used to go through by passing a bound now needs an operator. An extension is weighed at the most that it could change, so one that would have fitted may be refused.

@@ -143,3 +143,16 @@ func TestNoBoundsRefuseTheLogThatTheyWrote(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
+	n, large := newLockstep(t, 3, nil).nodes[0], manyKeys(strings.Repeat("k", 50), 1000)
+	small, _ := planBounds(minDiskBytes, minMemoryBytes, 3)
+	n.beacons.AssumeRoom(2, small.Machine.Room())
+	n.followRooms()
+	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large) {
+		if _, held := u.holdBack(large); held {
+			return
+		}
+	}
+	t.Errorf("it may add over %d bytes", small.LaneAddedBytes)
+}

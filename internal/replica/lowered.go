@@ -25,6 +25,7 @@ var (
 // checkLogAtStart fails if a crash has left more unsettled batches than the log could restate, which it must to free anything.
 func (n *Node) checkLogAtStart() error {
 	if n.restatementCrowdsLog() && n.log.wal.Bytes() > n.Bounds.LogBytes {
+		n.trace.Print("refused a log at its start")
 		return errDiskLowered
 	}
 	return nil
@@ -40,6 +41,7 @@ func (n *Node) stopIfLogIsWedged() {
 	if !n.restatementCrowdsLog() || n.standing != whole || n.paxos.State().Member || n.saved.manager.Saving() || n.room.forBatch() {
 		n.wedgedAt = 0
 	} else if n.wedgedAt = cmp.Or(n.wedgedAt, n.now); n.now-n.wedgedAt > n.Protocol.Timeouts.Stuck() {
+		n.trace.Print("refused a wedged log")
 		n.stop(errDiskLowered)
 	}
 }

@@ -114,7 +114,7 @@ func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
 	lowerAfterACrash(t)
 }
 
-// One of the two has none of those batches, so nothing at its start tells it that it will need room for them.
+// One of the two has none of those batches.
 func TestABareMajorityStartsWithALoweredBoundAfterACrash(t *testing.T) {
 	t.Parallel()
 	lowerAfterACrash(t, 0, 2)
@@ -129,7 +129,7 @@ func (s *storm) lowerInTwoTries(some []*machine) {
 		m.start()
 	}
 	refused := func(m *machine) bool { return m.outgrown != nil }
-	if !s.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(some, refused) }) {
+	if !s.runUntil(2*time.Second, func() bool { return slices.ContainsFunc(some, refused) }) {
 		s.requireAnswers(some)
 	}
 	s.runFor(time.Second)
@@ -200,6 +200,9 @@ func lowerAfterACrash(t *testing.T, first ...int) {
 	}
 	if result.Reached["refused bounds that were too low"] == 0 {
 		t.Error("the crash left too little unsettled")
+	}
+	if result.Reached["refused a log at its start"] == 0 {
+		t.Error("the replica that has the batches did not refuse at once")
 	}
 }
 

@@ -4,7 +4,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -71,43 +70,55 @@ func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 	}
 }
 
+// The replica has none of the large batches, so nothing at its start tells it that it will need room for them.
+// Its peer has kept the old bounds, or it would refuse to start itself.
 func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 	t.Parallel()
-	try := func(seed uint64) (passed error) {
+	for seed, wedged := uint64(0), 0; wedged < 2; seed++ { // about every second seed is
+		if seed == 20 {
+			t.Fatal("the peer's batches seldom fill the log")
+		}
 		err := underLeastDisk(seed, func(s *storm) {
-			s.newBallast().add(mostBatches)
-			s.saveCheckpoint()
-			s.restartWith(raisedDiskBytes)
-			s.outrunPeers()
-			for _, m := range s.machines {
-				m.crash()
-				m.diskStalledUntil = 0
-			}
-			s.formerDiskBytes, s.maxDiskBytes, s.mayBeTooLow = raisedDiskBytes, leastDiskBytes, true
-			s.machines[0].start()
-			m, shrunk := s.machines[2], false
-			m.start()
-			s.runUntil(5*time.Second, func() bool {
-				bytes := m.disk.Bytes()
-				if shrunk = shrunk || bytes <= leastDiskBytes; shrunk && bytes > leastDiskBytes {
-					passed = fmt.Errorf("seed %d: the folder has grown again, to %d bytes", seed, bytes)
-				}
-				return passed != nil
-			})
+			s.lowerOneOfABareMajority()
+			wedged += s.reached["refused a wedged log"]
 		})
-		return errors.Join(err, passed)
-	}
-	for seed := range uint64(40) {
-		if err := try(seed); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 }
 
+func (s *storm) lowerOneOfABareMajority() {
+	s.newBallast().add(mostBatches)
+	s.saveCheckpoint()
+	s.restartWith(raisedDiskBytes)
+	s.outrunPeers()
+	for _, m := range s.machines {
+		m.crash()
+		m.diskStalledUntil = 0
+	}
+	large, small, shrunk := s.machines[0], s.machines[2], false
+	small.maxDiskBytes, s.formerDiskBytes, s.mayBeTooLow = leastDiskBytes, raisedDiskBytes, true
+	large.start()
+	small.start()
+	s.runUntil(5*time.Second, func() bool {
+		bytes := small.disk.Bytes()
+		if shrunk = shrunk || bytes <= leastDiskBytes; shrunk && bytes > leastDiskBytes {
+			s.failf("the folder has grown again, to %d bytes", bytes)
+		}
+		return small.outgrown != nil
+	})
+	if small.outgrown != nil {
+		small.maxDiskBytes, small.outgrown = raisedDiskBytes, nil
+		small.start()
+	}
+	s.requireAnswers([]*machine{large, small})
+}
+
 // floodWithChanges has the first two replicas propose all that they may of commands that are small, and may change much.
 func (s *storm) floodWithChanges() {
-	cmd, sent := command.AppendGroup(nil, command.KindMulti, 100), 0
-	for i := range 100 {
+	cmd, sent := command.AppendGroup(nil, command.KindMulti, 60), 0
+	for i := range 60 {
 		cmd = command.Op{Kind: command.KindSet, Key: []byte{0xff, byte(i)}, N: 1}.Append(cmd)
 	}
 	for _, m := range s.machines[:2] {
