@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhouse/tallyhouse/internal/settings"
+	"github.com/tallyhouse/tallyhouse/internal/spool"
 )
 
 // version is set by the Makefile.
@@ -48,8 +49,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tallyhouse:", err)
+	err := root.ExecuteContext(ctx)
+	if err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "tallyhouse:", err)
+	}
+	if log, ok := root.ErrOrStderr().(*spool.Writer); ok {
+		log.Flush()
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

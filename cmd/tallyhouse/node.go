@@ -2,14 +2,18 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/pflag"
 
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/server"
+	"github.com/tallyhouse/tallyhouse/internal/spool"
 	"github.com/tallyhouse/tallyhouse/internal/thread"
 	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
@@ -66,14 +70,29 @@ func (n *nodeFlags) resolve() (server.Config, error) {
 	if n.logLevel != "trace" && level.UnmarshalText([]byte(n.logLevel)) != nil {
 		return n.config, fmt.Errorf("--log-level is trace, debug, info, warn or error, not %q", n.logLevel)
 	}
-	switch options := (&slog.HandlerOptions{Level: level, ReplaceAttr: tracelog.NameLevel}); n.logFormat {
-	case "text":
-		n.config.Log = slog.New(slog.NewTextHandler(os.Stderr, options))
-	case "json":
-		n.config.Log = slog.New(slog.NewJSONHandler(os.Stderr, options))
-	default:
+	if n.logFormat != "text" && n.logFormat != "json" {
 		return n.config, fmt.Errorf("--log-format is text or json, not %q", n.logFormat)
 	}
+	n.startLog(level)
 	n.config.Version = version
 	return n.config, nil
+}
+
+// startLog sees to it that the reader of standard error can neither end the process, nor hold it up.
+func (n *nodeFlags) startLog(level slog.Level) {
+	signal.Ignore(syscall.SIGPIPE)
+	direct := n.logHandler(os.Stderr, level)
+	spooled := spool.New(os.Stderr, func(lines int) {
+		slog.New(direct).Error("lines were dropped here, since the log was not read in time", "lines", lines)
+	})
+	root.SetErr(spooled)
+	n.config.Log, n.config.Audit = slog.New(n.logHandler(spooled, level)), direct // the audit log has a queue of its own
+}
+
+func (n *nodeFlags) logHandler(out io.Writer, level slog.Level) slog.Handler {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: tracelog.NameLevel}
+	if n.logFormat == "json" {
+		return slog.NewJSONHandler(out, options)
+	}
+	return slog.NewTextHandler(out, options)
 }

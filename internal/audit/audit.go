@@ -18,6 +18,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // Event is the kind of a line.
@@ -87,9 +89,13 @@ func Start(out slog.Handler) *Log {
 }
 
 // Close writes the lines that are waiting, and the counts of those that were dropped.
+// It gives up on an output that has stalled.
 func (l *Log) Close() {
 	close(l.stop)
-	<-l.ended
+	select {
+	case <-l.ended:
+	case <-time.After(timeouts.LastLogLines):
+	}
 }
 
 // LoginFailed records a credential that was missing or refused. The caller's User

@@ -11,6 +11,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type Config struct {
 	Limits       resp.Limits
 	Version      string
 	Log          *slog.Logger
+	// Audit takes the audit log, if that is not to go to Log. It may wait for its output, and should drop nothing.
+	Audit slog.Handler
 }
 
 // backend is what stands behind the front ends.
@@ -115,7 +118,7 @@ func open(config Config, tenantBytes int64) (_ *node, err error) {
 	}
 	n.loop = poll.Start()
 	n.life, n.end = context.WithCancel(context.Background())
-	n.audit = audit.Start(n.Log.Handler())
+	n.audit = audit.Start(cmp.Or(config.Audit, n.Log.Handler()))
 	n.usage = usage.NewMeter(n.guard.Users.Tenants)
 	go n.usage.Run(n.life)
 	go auth.Watch(n.life, n.Log, n.audit, reloadEvery, n.guard.Users, n.guard.Certs)

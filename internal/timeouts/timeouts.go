@@ -48,6 +48,11 @@ const (
 	// ShutdownStep is what each step of a shutdown gets: more than a command's deadline,
 	// and together less than a service manager waits.
 	ShutdownStep = 6 * time.Second
+	// LogLine is how long whoever logs a line waits for it to be written: far more than
+	// that takes, and too little for the peers to miss a replica.
+	LogLine = 2 * time.Millisecond
+	// LastLogLines is how long a process that ends waits for the reader of its log.
+	LastLogLines = time.Second
 	// DonorStarved is how far a donor's work at low priority may fall behind before it gets normal
 	// priority. Otherwise the peer of a busy donor could wait without end.
 	DonorStarved = 250 * time.Millisecond
