@@ -25,12 +25,18 @@ func WithPassword(user, password string) Option {
 
 // WithCredentials logs in with what get returns. It is called for every new
 // connection, perhaps concurrently, so a secret can be rotated without a restart.
+//
+// Logging in is off because only the caller has the secret; turn it on if the cluster has users. The gain was not measured
+// (journal/96).
 func WithCredentials(get func() (user, password string, err error)) Option {
 	return func(s *settings) { s.edge.Credentials = get }
 }
 
 // WithTLS encrypts the connections. Without a ServerName in config, each
 // certificate must name the host that was dialled.
+//
+// It is off because it needs the cluster's authority; turn it on if the cluster has certificates. Its gain has no figure. With
+// users, it cost a cluster at most 8% of processor time (journal/64).
 func WithTLS(config *tls.Config) Option {
 	return func(s *settings) { s.edge.TLS = config }
 }
@@ -38,6 +44,9 @@ func WithTLS(config *tls.Config) Option {
 // WithCluster uses only the cluster of that name, which `tallyhouse status --json` shows. The
 // client then starts with any one address that leads there, where otherwise it must reach more
 // than half of them. A cluster that is restored from a backup has a new name.
+//
+// That is why it is off. Turn it on if there are only two addresses, or they may lead to another cluster. The gain was not
+// measured (journal/141).
 func WithCluster(name string) Option {
 	return func(s *settings) { s.edge.Cluster = name }
 }
@@ -49,6 +58,9 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 
 // WithLogger reports connections as they are made and lost. By default the
 // client logs nothing.
+//
+// A library should not write to its program's output unasked; turn it on to see failovers. There is no gain to measure, and no
+// journal entry.
 func WithLogger(log *slog.Logger) Option {
 	return func(s *settings) { s.edge.Log = log }
 }
@@ -69,6 +81,8 @@ func WithHedgeDelay(d time.Duration) Option {
 
 // WithoutWaiting makes Dial return at once, for a program that must start
 // even when the cluster is away. Calls fail with [ErrUnavailable] until it is back.
+//
+// It is off so that a wrong address or secret shows at Dial. The gain was not measured, and no journal entry covers it.
 func WithoutWaiting() Option {
 	return func(s *settings) { s.lazy = true }
 }

@@ -24,6 +24,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/syntax"
 )
 
+// This is off because the test would then accept any change; turn it on after changing a flag or a metric. There is no gain to
+// measure (journal/84).
 var update = flag.Bool("update", false, "rewrite the generated parts of the reference")
 
 var generatedPart = regexp.MustCompile(`(?s)^(.*<!-- Generated [^\n]*\n)(.*)(<!-- End of the generated part.*)$`)

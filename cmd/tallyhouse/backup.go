@@ -44,8 +44,13 @@ Given several replicas, it tries each in turn until one gives a whole backup.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&addrs, "http", []string{"127.0.0.1:8380"}, "replicas' --http `addresses`")
+	// This checks a file without a cluster. It is off because it saves nothing; turn it on after a backup has been copied or
+	// stored. There is no gain to measure; journal/24 says what the digest covers.
 	flags.BoolVar(&verify, "verify", false, "only verify FILE, which exists already")
+	// This gets a state out of one folder. It is off because that may lack acknowledged commands; turn it on only when the
+	// majority is lost. The gain was not measured (journal/272).
 	flags.StringVar(&salvage, "salvage", "", "when the majority is lost: save the newest state in this stopped replica's `folder`")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)
 	cmd.MarkFlagsMutuallyExclusive("verify", "salvage")

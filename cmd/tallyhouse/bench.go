@@ -44,6 +44,7 @@ func declareBench(f *pflag.FlagSet, b *bench.Bench) {
 	f.StringSliceVar(&c.Addresses, "addrs", []string{"127.0.0.1:7379"}, "RESP `addresses` of edges or replicas")
 	f.StringVar(&c.User, "user", "", "user to log in as")
 	f.StringVar(&b.SecretFile, "secret-file", "", "`file` with that user's secret")
+	// TLS is off as it is on the servers; turn it on when they have it. There is no gain to measure (journal/23).
 	f.StringVar(&b.CA, "tls-ca", "", "`file` of the authority that signed the servers' certificates; turns TLS on")
 	f.StringVar(&b.Workload, "workload", "norrland", "a standard workload's name, or a file")
 	f.Float64Var(&b.Rate, "rate", 0, "commands a second in the first phase, over all generators")
@@ -51,25 +52,45 @@ func declareBench(f *pflag.FlagSet, b *bench.Bench) {
 	f.Float64Var(&b.KeyScale, "key-scale", 1, "multiplies the number of keys")
 	f.IntVar(&b.Connections, "connections", 0, "connections, over all generators")
 	f.Float64Var(&b.Conflicts, "conflicts", 0, "`share` of the conflicting streams, from 0 to 1")
+	// A closed loop finds the peak. It is off because it slows down with the store, and so hides waits; turn it on to measure
+	// capacity. Against the echo it sent 9.9 million commands a second (journal/23).
 	f.IntVar(&c.Depth, "depth", 0, "close the loop: keep this many in flight on each connection")
+	// A warm-up keeps the first seconds out of the figures. It is off so that nothing is hidden; turn it on to compare steady
+	// states. The gain was not measured, and no journal entry covers it.
 	f.DurationVar(&c.Warmup, "warmup", 0, "unmeasured traffic before the start")
 	f.IntVar(&c.Threads, "threads", 0, "sending threads (default: to suit the rate)")
+	// A tick gathers requests into fewer writes. It is off because gateways send each at once; turn it on to imitate clients
+	// that batch, or to reach a million commands a second. The gain was not measured alone; journal/81 has such runs.
 	f.DurationVar(&c.Tick, "tick", 0, "write only this often, as a batching client does")
 	f.DurationVar(&c.Timeout, "timeout", 10*time.Second, "drop a connection that owes a reply for this long")
+	// The next three make the generator a hurried gateway: it gives up, says when, and tries again. They are off because they
+	// change the load that is offered; turn them on to make a retry storm. With a declared deadline, 0 to 3% of a pipelined
+	// storm were late (journal/96); the other two have no gain to measure (journal/62).
 	f.DurationVar(&c.GiveUp, "give-up", 0, "stop waiting for a request after this long")
 	f.BoolVar(&c.Declare, "declare", false, "tell the store of --give-up, with TH.DEADLINE")
 	f.IntVar(&c.Retries, "retries", 0, "times to resend what was shed, lost or given up")
+	// The next two keep a record decidable under faults: each address keeps its callers, and few requests are lost at once.
+	// They are off because real gateways move, and queue; turn them on with --record. The gain was not measured; journal/35
+	// tells of a record with many lost replies.
 	f.BoolVar(&c.Stay, "stay", false, "never move a connection to another address")
 	f.IntVar(&c.Backlog, "backlog", 0, "fail a request unsent if its connection owes this many replies")
+	// This measures the generator and the network alone. It is off because no answer is then checked; turn it on only against
+	// "bench echo". The entry journal/23 has its figures.
 	f.BoolVar(&c.Echo, "echo", false, `the server is "bench echo": check nothing`)
 	f.StringVar(&c.RunID, "run-id", "", "names the keys, to share or reuse them (default: fresh keys)")
 	f.StringSliceVar(&b.Steps, "steps", []string{"load", "send", "audit"}, "some of load, count, send and audit; count replaces load on keys that exist")
 	f.IntVar(&c.Generator, "generator", 0, "this generator's number, from 0")
 	f.IntVar(&c.Generators, "generators", 1, "how many generators share the step")
 	f.Float64Var(&b.StartAt, "start-at", 0, "Unix time in `seconds` at which to start measuring")
+	// Watching splits the waits by what the replicas were doing. It is off because it needs their addresses; turn it on for
+	// --max-slowdown. There is no gain to measure (journal/130).
 	f.StringSliceVar(&c.Watch, "watch", nil, "replicas' RESP `addresses`, to split the waits by checkpoints and catch-up")
+	// A record lets "check" judge every answer. It is off because the file grows with each command; turn it on in fault tests.
+	// Its cost to the generator was not measured here; journal/22 has the judging.
 	f.StringVar(&b.Record, "record", "", "write every command and reply to this `file`, for check")
 	f.DurationVar(&b.Uncertainty, "clock-uncertainty", 0, "how far this machine's clock may be from true, for the record")
+	// This is off because people want to see progress; turn it on in scripts. There is no gain to measure, and no journal
+	// entry.
 	f.BoolVar(&b.Quiet, "quiet", false, "show no progress")
 }
 
@@ -77,7 +98,10 @@ func declareBenchOutput(f *pflag.FlagSet, o *bench.Output) {
 	f.StringVar(&o.Marks, "marks", "", "`file` of events to mark, read at the end: a Unix time and a label on each line")
 	f.StringVar(&o.Out, "out", "", "save the raw result to this `file`, for bench merge")
 	f.StringVar(&o.Plot, "plot", "", "draw the waits over time to this SVG `file`")
+	// This makes a run a test of the promise on p99. It is off because the verdict depends on the host; turn it on where that
+	// is calm, as "make p99" does. There is no gain to measure (journal/130).
 	f.Float64Var(&o.MaxSlowdown, "max-slowdown", 0, "with --watch, fail unless p99 during checkpoints and during catch-up is within this `factor` of the baseline")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	f.BoolVar(&o.JSON, "json", false, "print the report as JSON")
 }
 
@@ -107,6 +131,8 @@ func benchEchoCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:7379", "`address` to listen on")
+	// This lets generators on other machines reach the echo. It is off because the echo asks nobody who they are; turn it on
+	// in a closed test network. There is no gain to measure; journal/81 has such runs.
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "allow an address that others can reach")
 	return cmd
 }

@@ -51,6 +51,7 @@ explains every reply. A search that gives up is not a pass.`,
 	f.IntVar(&options.Workers, "workers", 0, "shards to judge at once (default: one a core, up to 8)")
 	f.StringVar(&options.TempDir, "temp", "", "`folder` for about 40 bytes a command")
 	f.StringVar(&key, "show", "", "judge nothing, and print the commands on this `key`")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	f.BoolVar(&asJSON, "json", false, "print the verdict as JSON")
 	return cmd
 }

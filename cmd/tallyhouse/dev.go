@@ -29,6 +29,8 @@ Kill a replica to see what happens: it is started again after ten seconds.`,
 	flags.IntVar(&config.Replicas, "replicas", 5, "1, 3, 5 or 7")
 	flags.StringVar(&config.Dir, "data", "data", "`folder` for the replicas' files and logs")
 	flags.IntVar(&config.Port, "port", 7379, "the edge's port; the replicas take the next ones, and HTTP is 1000 higher (0: any free ones)")
+	// As on an edge, Envoy's protocol is off because it needs rules; turn it on to try some. There is no gain to measure
+	// (journal/25).
 	flags.StringVar(&config.Rules, "rules", "", "`folder` of Envoy rate limit rules, to serve over gRPC")
 	flags.StringVar(&config.Backup, "restore", "", "found the cluster from this backup `file`, if --data is new")
 	return cmd

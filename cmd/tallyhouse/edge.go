@@ -34,9 +34,14 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&own.Replicas, "replicas", nil, "the replicas' --listen `addresses`")
+	// A name lets the edge start while most of its addresses are down, and keeps it from any other cluster. It is off because
+	// a restore changes the name; turn it on if the edge has only two addresses, or they may lead elsewhere. The gain was not
+	// measured (journal/141).
 	flags.StringVar(&own.Cluster, "cluster", "", "use only the cluster of this `name`, and start with any one address that leads to it (default: the one that most lead to)")
 	flags.StringVar(&own.User, "user", "", "the `name` under which the edge connects to the replicas")
 	flags.StringVar(&own.SecretFile, "secret-file", "", "`file` with that user's secret")
+	// This serves Envoy's rate limit protocol. It is off because it needs rules, and opens a port; turn it on for Envoy.
+	// The entry journal/63 has what a call costs; there is no gain to measure.
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
 	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", timeouts.DefaultHedge, "the least `time` that a replica gets before its commands also go to another")

@@ -28,6 +28,8 @@ func exportCommand() *cobra.Command {
 			return export.WriteFile(os.Stdout, args[0])
 		},
 	}
+	// JSON lines are off because spreadsheets read CSV; turn them on for programs. There is no gain to measure, and no journal
+	// entry.
 	cmd.Flags().BoolVar(&export.JSON, "json", false, "write JSON lines instead of CSV")
 	cmd.Flags().StringVar(&export.Prefix, "prefix", "", "only the keys that begin with this `text`")
 	return cmd

@@ -37,20 +37,35 @@ func (n *nodeFlags) declare(flags *pflag.FlagSet, leastThreads int) {
 	flags.StringVar(&c.HTTP, "http", defaultHTTP, "`address` for the JSON API, the status page, metrics and probes")
 	flags.StringSliceVar(&c.ReplicasHTTP, "replicas-http", nil, "every replica's --http `addresses`, by id, for the status page to show them all")
 
+	// Users keep callers to their own keys and shares. They are off because only the operator can make the file; turn them on,
+	// with TLS, before a port leaves loopback. Their gain was not measured alone; journal/96 has the attacks that they held
+	// off.
 	flags.StringVar(&c.UsersFile, "users", "", "`file` of users and their rights; without it, no credentials are asked for")
+	// TLS hides secrets and proves who a peer is. It is off because it needs certificates; turn it on before a port leaves
+	// loopback. Its gain has no figure. With users, it cost at most 8% of processor time (journal/64).
 	flags.StringVar(&c.Certs.Cert, "tls-cert", "", "this process's certificate `file`; turns TLS on")
 	flags.StringVar(&c.Certs.Key, "tls-key", "", "the certificate's key `file`")
 	flags.StringVar(&c.Certs.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates")
+	// This spares the certificates and the users file. It is off because anybody who reaches a port can then spend or delete
+	// everything; turn it on only in a closed test network. It saves the 8% or less that TLS and users cost (journal/64);
+	// journal/156 has the check that it lifts.
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback even without credentials")
 
 	flags.IntVar(&c.Limits.MaxConnections, "max-connections", 0,
 		fmt.Sprintf("open connections, on all ports together (default: %d on an edge; on a replica, what --max-memory has room for)", server.EdgeConnections))
+	// This frees the connections of callers that have left them open. It is off because gateways keep quiet pools on purpose;
+	// turn it on if leaked connections near --max-connections. The gain was not measured; journal/83 checks that it works.
 	flags.DurationVar(&c.Limits.IdleTimeout, "idle-timeout", 0, "close a RESP or gRPC connection that is silent for this long (default: never)")
 	flags.IntVar(&c.Limits.MaxFrameBytes, "max-frame-bytes", resp.DefaultLimits.MaxFrameBytes, "size of one RESP command")
 
 	flags.IntVar(&n.threads, "threads", thread.Default(leastThreads), "threads that run at once; raise it for much TLS or gRPC")
+	// The level trace tells each step of a replica. It is off because a busy one then writes thousands of lines a second; turn
+	// it on briefly, to follow a bug. Neither gain nor cost was measured (journal/128).
 	flags.StringVar(&n.logLevel, "log-level", "info", "trace, debug, info, warn or error")
 	flags.StringVar(&n.logFormat, "log-format", "text", "text or json")
+	// This leaves no process behind when its parent is killed. It is off because a service manager gives no open standard
+	// input, so the process would end at once; turn it on where a program starts it and holds that pipe. The gain was not
+	// measured (journal/112).
 	flags.BoolVar(&n.exitWithParent, "exit-with-parent", false, "exit when standard input closes, as the processes of dev and demo do")
 }
 

@@ -36,7 +36,10 @@ with the same FILE. The new cluster may be of another size, and is a stranger to
 		},
 	}
 	self.declare(cmd)
+	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
+	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
 	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

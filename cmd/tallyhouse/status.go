@@ -59,7 +59,10 @@ It fails if no majority is voting. With --wait it fails unless all are.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&addrs, "http", []string{defaultHTTP}, "the --http `addresses` to ask")
+	// Waiting is off so that a person gets the state at once; turn it on in a script that restarts replicas in turn. There is
+	// no gain to measure, and no journal entry.
 	flags.DurationVar(&wait, "wait", 0, "wait this long for every replica to vote")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)
 	return cmd

@@ -15,6 +15,9 @@ import (
 
 // declareTestHooks gives serve the flags that only the fault tests need.
 // They exist only in a binary that was built with -tags testhooks.
+//
+// The tag is off so that no flag can bend a clock or freeze a disk in a release. Turn it on only for the fault tests, with
+// "make build-hooks". There is no gain to measure (journal/112).
 func declareTestHooks(flags *pflag.FlagSet, config *replica.Config) {
 	flags.Func("clock-offset-file", "`file` with an offset for the clock, for fault tests", func(path string) error {
 		config.System.WallClock = wrongclock.Follow(path)

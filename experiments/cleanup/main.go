@@ -41,6 +41,8 @@ var (
 	firstPort  = flag.Int("port", 7600, "the first of 70 ports")
 	serveFlags = flag.String("serve", "", "flags for the replicas")
 	keyScale   = flag.String("key-scale", "1", "multiplies the number of keys")
+	// This counts and limits a catch-up's bytes. It is off because the proxy takes processor time; turn it on for thin links.
+	// The entry journal/59 has those runs; there is no gain to measure.
 	withLink   = flag.Bool("link", false, "put a proxy before the last replica, to count and limit what it receives")
 	otherCores = flag.String("other-cores", "", "where pin puts the edges and the generator")
 	patience   = flag.Duration("patience", 10*time.Minute, "how long to wait for a replica")

@@ -50,6 +50,8 @@ var (
 	connections = flag.Int("connections", 8, "HTTP/2 connections; Envoy opens one for each of its workers")
 	length      = flag.Duration("for", 5*time.Second, "how long to measure")
 	timeout     = flag.Duration("timeout", 2*time.Second, "each call's deadline")
+	// This is off so that the plain cost shows; turn it on to see what TLS and users add. The entry journal/63 has both; there is no
+	// gain to measure.
 	secure      = flag.Bool("secure", false, "turn on TLS and users everywhere")
 	replicas    = flag.Int("replicas", 5, "replicas, which share this program's cores")
 	edgeCores   = flag.String("edge-cores", "", "a list of cores for the edge, as taskset takes it")

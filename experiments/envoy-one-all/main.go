@@ -35,6 +35,8 @@ const (
 
 var (
 	binary = flag.String("binary", "bin/tallyhouse", "the build to measure")
+	// This makes every call conflict. It is off so that the plain case shows; turn it on for a global limit. It made no
+	// difference beyond the noise (journal/25).
 	shared = flag.Bool("shared", false, "make one of the three descriptors the same on every call")
 )
 

@@ -26,12 +26,15 @@ import (
 )
 
 var (
-	binary      = flag.String("binary", "bin/tallyhouse", "the executable")
-	fault       = flag.String("fault", "none", "none, kill, freeze or rolling")
+	binary = flag.String("binary", "bin/tallyhouse", "the executable")
+	fault  = flag.String("fault", "none", "none, kill, freeze or rolling")
+	// This is off because most replicas are followers; turn it on for the harder case. The entry journal/19 has both; there is no gain
+	// to measure.
 	coordinator = flag.Bool("coordinator", false, "strike the coordinator, not a follower")
 	edgeFlags   = flag.String("edge", "", "flags for the edge")
 	cores       = flag.String("cores", "", "confine all the replicas to these cores, with taskset")
-	timeline    = flag.Bool("timeline", false, "also print each second and each stream")
+	// This is off to keep the report short; turn it on to see when the waits came. There is no gain to measure (journal/19).
+	timeline = flag.Bool("timeline", false, "also print each second and each stream")
 )
 
 func main() {

@@ -30,8 +30,10 @@ var (
 	connections = flag.Int("connections", 15000, "open connections")
 	rate        = flag.Int("rate", 40000, "requests a second, in all")
 	duration    = flag.Duration("duration", 5*time.Second, "how long to measure")
-	plainReads  = flag.Bool("plain-reads", false, "read with net.Conn.Read")
-	target      = flag.String("target", "", "be the load, against this address")
+	// This is the simpler design, which lost: skipping its empty read saved 7 to 12% of processor time. Turn it on only to
+	// repeat that comparison (journal/17).
+	plainReads = flag.Bool("plain-reads", false, "read with net.Conn.Read")
+	target     = flag.String("target", "", "be the load, against this address")
 )
 
 func main() {

@@ -31,6 +31,12 @@ type fileSpec struct {
 }
 
 // userSpec is one user as the operator writes it.
+//
+// Two of its fields are off if left out. Deadline lets the store drop what a caller has given up on: 0 to 3% of a pipelined
+// storm that named one were late (journal/96). Only the operator knows how long callers wait; turn it on for gateways that
+// retry, or as none for a loader. MaxConnections keeps a user from taking connections from one that needs most of them. It is
+// off because users share them fairly without it; turn it on for those that are not trusted. That gain was not measured
+// (journal/77).
 type userSpec struct {
 	Name           string    `yaml:"name"`
 	Role           string    `yaml:"role"`

@@ -11,6 +11,10 @@ import (
 )
 
 // tenantSpec is one tenant as the operator writes it.
+//
+// A Share keeps a tenant from filling the store, and keeps its room from others. It is off if left out, since room that is
+// kept may lie unused; turn it on where tenants must not hurt each other. The gain has no figure.
+// Tenants cost a replica 13 to 20% of its peak (journal/107).
 type tenantSpec struct {
 	Name     string   `yaml:"name"`
 	Prefixes []string `yaml:"prefixes"`

@@ -26,6 +26,8 @@ import (
 var (
 	rounds = flag.Int("rounds", 1000, "random programs; and random commands and scripts, for each version of RESP")
 	seed   = flag.Uint64("seed", 1, "of the random choices")
+	// This is off because it replaces what the test compares with; turn it on after adding a case. There is no gain to
+	// measure, and no journal entry.
 	record = flag.Bool("record", false, "write Redis's replies to testdata/scripts.txt")
 )
 

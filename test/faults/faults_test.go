@@ -20,6 +20,8 @@ import (
 )
 
 var (
+	// This plays long rounds of faults. It is off because "make faults" takes about an hour on ten cores; turn it on before a
+	// release. The entry journal/83 has what the rounds found.
 	long     = flag.Bool("long", false, "run TestLong, which the flags below describe")
 	seed     = flag.Uint64("seed", 1, "the first round's seed; each later round takes the next")
 	clusters = flag.Int("clusters", 3, "rounds to play at once; each keeps about three cores busy")
@@ -32,11 +34,16 @@ var (
 	kind     = flag.String("kind", "faults", "the scenarios to draw from: faults, hostile, mixed (both), roomy, large, clocks, shares, starts, storms, upgrade or upkeep")
 	repeat   = flag.Int("repeat", 1, "times to play each scenario in a round")
 
-	scripts        = flag.Bool("scripts", false, "add scripts and hashes to the load")
-	withBooks      = flag.Bool("books", false, "add clerks to the load, who use every front end and name deadlines")
-	withBackups    = flag.Bool("backups", false, "with -books, take backups throughout")
-	withTLS        = flag.Bool("tls", false, "use TLS on every port")
-	volumes        = flag.Bool("volumes", true, "give each replica a file system of its own, if that is possible here")
+	// Each of the next four brings more of the store under the faults. They are off so that the plain rounds keep their rate;
+	// turn each on after a change to what it names, as the "make faults-" targets do. Their gain was not measured; journal/115
+	// has rounds with them.
+	scripts     = flag.Bool("scripts", false, "add scripts and hashes to the load")
+	withBooks   = flag.Bool("books", false, "add clerks to the load, who use every front end and name deadlines")
+	withBackups = flag.Bool("backups", false, "with -books, take backups throughout")
+	withTLS     = flag.Bool("tls", false, "use TLS on every port")
+	volumes     = flag.Bool("volumes", true, "give each replica a file system of its own, if that is possible here")
+	// This tests the threads that a release would choose. It is off so that several clusters fit on one machine; turn it on
+	// where there are cores to spare. The gain was not measured; journal/83 has such rounds.
 	defaultThreads = flag.Bool("default-threads", false, "let each process choose its threads, and not hold it to two")
 )
 

@@ -28,6 +28,8 @@ func main() {
 	flag.IntVar(&r.cluster.Port, "port", 7400, "the first of 120 ports, on a loopback address of the round's own")
 	flag.Int64Var(&r.cluster.MaxDisk, "max-disk", 32, "in MiB")
 	flag.Int64Var(&r.cluster.MaxMemory, "max-memory", 256, "in MiB")
+	// This also checks the promises on users, tenants and TLS. It is off so that the default settings are checked; "make
+	// outside" runs both. The gain was not measured (journal/430).
 	flag.BoolVar(&r.cluster.Secure, "secure", false, "with users, tenants and TLS")
 	flag.DurationVar(&r.cluster.Patience, "patience", 10*time.Second, "how long a process that must answer may go without")
 	flag.BoolVar(&r.load.Timed, "timed", true, "also judge when things happen, which needs about five calm cores")

@@ -34,6 +34,8 @@ var (
 	memoryMiB  = flag.Int("memory", 192, "each replica's --max-memory, in MiB")
 	serveFlags = flag.String("serve", "--threads 2 --checkpoint-every 1MiB", "more flags for the replicas")
 	faultEvery = flag.Duration("fault-every", 30*time.Second, "time between faults; 0 for none")
+	// This saves the hour of a new run. It is off because it tests nothing anew; turn it on after a change to the judging or
+	// the plots (journal/34).
 	reportOnly = flag.Bool("report", false, "run nothing: judge and plot the run that is in -out")
 )
 

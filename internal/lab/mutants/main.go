@@ -38,8 +38,10 @@ const (
 )
 
 var (
-	only     = flag.String("only", "", "plant only the bugs whose names match this pattern")
-	seeds    = flag.Int("seeds", 0, "try this many seeds instead of each bug's own bound")
+	only  = flag.String("only", "", "plant only the bugs whose names match this pattern")
+	seeds = flag.Int("seeds", 0, "try this many seeds instead of each bug's own bound")
+	// The next two are off because they write to the patches. Turn the first on when the run has grown slow, and the second
+	// when code around a planted bug has moved. The time that they save was not measured; journal/29 is about planting bugs.
 	remember = flag.Bool("remember", false, "note in the patches which seeds caught the bugs, to be tried first next time")
 	updating = flag.Bool("update", false, "plant nothing, and rewrite the patches from today's code")
 	nextDir  = flag.String("next", "", "plant nothing, write the made-up next release into this `folder`, and print its overlay's path")

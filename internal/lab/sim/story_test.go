@@ -18,6 +18,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
 )
 
+// This is off because it prints every step; turn it on to follow a story that has failed. There is no gain to measure, and no
+// journal entry.
 var narrate = flag.Bool("narrate", false, "narrate the stories")
 
 // TestStories runs the races in testdata. testdata/README.md has the verbs.

@@ -113,8 +113,12 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	m := p.mapping(n, "key", "value", "descriptors", "rate_limit", "shadow_mode", "quota_mode",
 		"detailed_metric", "value_to_metric", "share_threshold", "metadata")
 	child := &node{
-		Entry:    Entry{Key: m.text("key"), Value: m.text("value")},
-		pooled:   m.flag("share_threshold"),
+		Entry: Entry{Key: m.text("key"), Value: m.text("value")},
+		// This gives all values of a pattern one count. It is off, as in Envoy's own service, so that each has its own; turn
+		// it on for a limit on all together. There is no gain to measure, and no journal entry.
+		pooled: m.flag("share_threshold"),
+		// The next two show in the metrics which values are limited. They are off because visitors then choose the labels;
+		// turn them on where the values are few. There is no gain to measure; journal/51 says who may see them.
 		detailed: m.flag("detailed_metric"),
 		labelled: m.flag("value_to_metric"),
 	}
@@ -124,6 +128,9 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	if child.pooled && !strings.Contains(child.Value, "*") {
 		m.refuse("share_threshold", "needs a value with a * in it")
 	}
+	// Shadow mode counts and never refuses, and quota mode makes rules alternatives. Both are off because they admit what a
+	// plain rule would refuse. Turn the first on to try a new limit, and the second where any of several budgets may pay.
+	// There is no gain to measure (journal/51 and journal/168).
 	rule := &Rule{Shadow: m.flag("shadow_mode"), Quota: m.flag("quota_mode"), Metadata: metadata(m)}
 	if limit := m.get("rate_limit"); limit != nil {
 		p.rateLimit(rule, limit)
@@ -150,6 +157,8 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 		"algorithm", "period", "burst", "charge")
 	rule.Name = m.text("name")
 	rule.Replaces = replaces(m, rule.Name)
+	// This spares a rule its command. It is off because the rule then limits nobody; turn it on to exempt a value from a wider
+	// rule. The gain was not measured (journal/168).
 	if rule.Unlimited = m.flag("unlimited"); rule.Unlimited {
 		if Units[strings.ToUpper(m.text("unit"))] != 0 {
 			m.refuse("unit", "has no meaning in an unlimited rule")

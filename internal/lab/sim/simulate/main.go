@@ -19,13 +19,20 @@ func main() {
 	seed := flag.Uint64("seed", 1, "the first seed")
 	seeds := flag.Int("seeds", 1, "how many seeds to run")
 	failures := flag.Int("failures", 1, "stop after this many failures")
+	// This is off because it prints every step; turn it on to follow a seed that has failed. There is no gain to measure, and
+	// no journal entry.
 	trace := flag.Bool("trace", false, "narrate the first seed, and run no other")
+	// Each of the next six reaches faults or commands that plain seeds seldom do. They are off because a run is of one kind;
+	// turn each on after a change to what it names, as the "make sim-" targets do. Their gain was not measured; journal/29
+	// says how we know what the simulator catches.
 	hostile := flag.Bool("hostile", false, "run the seeds with hostile clients, thin links, changing bounds and failing syncs")
 	losses := flag.Bool("losses", false, "run the seeds with a full store, power cuts, and disks that are lost for good")
 	scripts := flag.Bool("scripts", false, "run the seeds whose clients send scripts and use hashes")
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
+	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
+	// after a change to what is hashed. The entry journal/491 has what it found.
 	collide := flag.Bool("collide", false, "leave hashes only four bits; seeds that fill a store cannot run so")
 	flag.Parse()
 	if *collide {
