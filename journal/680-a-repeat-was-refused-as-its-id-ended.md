@@ -15,3 +15,5 @@ The same log now gives another state, so replicas with and without this must not
 
 **The attack.** Somebody else read every use of a try's two dates, and found no double charge, and no repeat later than 50 ms after the end. But whether a new use within those
 runs depends on the way that it takes, which breaks P95. It is a known issue now, shown by `quota.TestAnIDEndsAtOneMomentWhereverItIsAsked`. The choice is only between that, a refusal and a double charge.
+
+**Later.** [860](860-an-id-outlived-its-end.md) took the doubt away, and the 50 ms with it.

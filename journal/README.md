@@ -388,3 +388,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 921: [A coordinator was blamed for the distance](921-a-coordinator-was-blamed-for-the-distance.md)
 - 900: [Lowered bounds were passed](900-lowered-bounds-were-passed.md)
 - 901: [Users unknown to the replicas shared one shelf of scripts](901-unknown-users-shared-a-shelf.md)
+- 860: [An id outlived its end](860-an-id-outlived-its-end.md)

@@ -10,6 +10,8 @@ import (
 // client got it. Its id is judged as of then, however long it is held up afterwards.
 // A call carries one too, for the ids in its script. Zero means that none was set.
 //
+// Until then a front end may keep a correction there, as a negative number: see Backdate.
+//
 // With the arrival goes its doubt: how much earlier the command may have come, in milliseconds.
 const (
 	dateBytes    = 8
@@ -17,6 +19,10 @@ const (
 	// Where it lies in each.
 	onceArrivalAt, callArrivalAt = 1, 1 + 4 + 1
 )
+
+// DatePrecision is a doubt that is too small to count. The replicas' clocks may differ by as much, and a try
+// may take as long to reach the store. Within it a try has its latest date, which is never before it was sent.
+const DatePrecision = 2 * time.Millisecond
 
 // arrivalField returns the bytes of a part's arrival, or nil if it has none.
 func arrivalField(part Command) []byte {
@@ -32,7 +38,7 @@ func arrivalField(part Command) []byte {
 // Arrival returns that of a TH.ONCE or a call without a number, and otherwise zero.
 func (c Command) Arrival() Time {
 	if field := arrivalField(c); field != nil {
-		return Time(le.Uint64(field))
+		return max(0, Time(le.Uint64(field)))
 	}
 	return 0
 }
@@ -53,11 +59,33 @@ func (c Command) SetDoubtfulArrival(at Time, doubt time.Duration) {
 		return
 	}
 	for part := range c.Parts() {
-		if field := arrivalField(part); field != nil && le.Uint64(field) == 0 {
-			le.PutUint64(field, uint64(at))
+		if field := arrivalField(part); field != nil && part.Arrival() == 0 {
+			le.PutUint64(field, uint64(max(0, at-Time(correctionIn(field)))))
 			part.AddDoubt(doubt)
 		}
 	}
+}
+
+// Backdate says that each part which has no arrival yet came so much earlier than SetArrival will say. Calls add up.
+func (c Command) Backdate(by time.Duration) {
+	if by == 0 || !c.TakesArrival() {
+		return
+	}
+	for part := range c.Parts() {
+		if field := arrivalField(part); field != nil && part.Arrival() == 0 {
+			le.PutUint64(field, uint64(noCorrection+correctionIn(field)+by))
+		}
+	}
+}
+
+// noCorrection is in the middle of the negative numbers, since a correction has either sign.
+const noCorrection = math.MinInt64 / 2
+
+func correctionIn(field []byte) time.Duration {
+	if stored := time.Duration(le.Uint64(field)); stored != 0 {
+		return stored - noCorrection
+	}
+	return 0
 }
 
 // Doubt returns how long before its Arrival a TH.ONCE or a call may have come.
@@ -68,9 +96,10 @@ func (c Command) Doubt() time.Duration {
 	return 0
 }
 
-// AddDoubt adds to the Doubt of each part, and rounds up. More than a minute is as good as a minute, since such a try never runs.
+// AddDoubt adds to the Doubt of each part, if that counts, and rounds up.
+// More than a minute is as good as a minute, since such a try never runs.
 func (c Command) AddDoubt(doubt time.Duration) {
-	if !c.TakesArrival() {
+	if doubt <= DatePrecision || !c.TakesArrival() {
 		return
 	}
 	for part := range c.Parts() {

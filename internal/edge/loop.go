@@ -79,6 +79,7 @@ func (e *Edge) noteCluster() {
 func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
 	case sourceSubmitted:
+		ev.terms.Epoch = e.start
 		e.cluster.Submit(now, &ev.source.queue, pack, ev.terms.After(now-ev.postedAt))
 	case sourceClosed:
 		e.cluster.Close(&ev.source.queue)

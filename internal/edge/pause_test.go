@@ -30,18 +30,19 @@ func TestATryIsDatedBeforeAPauseInTheInbox(t *testing.T) {
 	}
 }
 
-func TestAShortWaitInTheInboxIsDoubt(t *testing.T) {
+func TestAShortWaitInTheInboxDoesNotMoveADate(t *testing.T) {
 	const wait = 30 * time.Millisecond
-	e := &Edge{cluster: session.New(session.Config{Replicas: 1})}
-	e.cluster.LinkUp(0, 0, session.Pong{Clock: time.Unix(1_800_000_000, 0), Ready: true})
+	zero := time.Unix(1_800_000_000, 0)
+	e := &Edge{cluster: session.New(session.Config{Replicas: 1}), start: time.Now()}
+	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
 	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 10))
 	e.inbox.hold.Store(int64(time.Second))
-	terms := submit.Terms{At: time.Now().Add(-wait)}
+	terms := submit.Terms{At: e.start}
 	e.inbox.submit(0, event{kind: sourceSubmitted, source: &source{}, terms: terms}, submit.Pack(nil).Append(1, try))
 
 	e.handle(wait, &e.inbox.mail.events[0], &e.inbox.mail)
 	_, sent, _, _ := e.cluster.Flush(wait).Sends[0].Commands.Next()
-	if _, inner, _ := command.Command(sent).Numbering(); inner.Doubt() < wait {
-		t.Errorf("it is dated %v late, and doubted by %v", wait, inner.Doubt())
+	if _, inner, _ := command.Command(sent).Numbering(); int64(inner.Arrival()) != zero.UnixNano() || inner.Doubt() != 0 {
+		t.Errorf("it is dated %v late, and doubted by %v", time.Unix(0, int64(inner.Arrival())).Sub(zero), inner.Doubt())
 	}
 }

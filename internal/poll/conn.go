@@ -54,6 +54,7 @@ type link interface {
 	chargeTo(user string)
 	ages() (oldest, newest time.Duration)
 	notBefore() time.Time
+	arrival() Arrival
 	setReadDeadline(time.Time)
 	closeWrite() error
 	// interrupt follows the setting of Conn.closed.
@@ -153,9 +154,12 @@ func (c *Conn) Age() time.Duration {
 // Ages is Age, and the same for the newest of those bytes.
 func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
 
-// NotBefore returns a time before which none of the bytes that were last read had arrived. Unlike
-// their Age, it holds through any pause. It is zero unless the socket came from Watch.
+// NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
 func (c *Conn) NotBefore() time.Time { return c.notBefore() }
+
+// Arrival returns that of the bytes that were last read. It is zero unless the socket came from Watch.
+// From the first call on, each read takes two more system calls.
+func (c *Conn) Arrival() Arrival { return c.arrival() }
 
 // IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
 // nor sent an urgent byte, which would have renewed that date. It takes two system calls.

@@ -38,9 +38,16 @@ func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
 
 func (p *plain) notBefore() time.Time {
 	if w, ok := p.socket.(*Watched); ok {
-		return w.NotBefore()
+		return w.Arrival().Earliest
 	}
 	return time.Time{}
+}
+
+func (p *plain) arrival() Arrival {
+	if w, ok := p.socket.(*Watched); ok {
+		return w.Need(w.Arrival())
+	}
+	return Arrival{}
 }
 
 func (p *plain) read(b []byte) (int, error) {

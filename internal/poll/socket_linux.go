@@ -22,7 +22,11 @@ type socket struct {
 		header unix.Cmsghdr
 		stamp  unix.Timespec
 	}
+	packets packets
 }
+
+// askForDates has the kernel date what a socket receives. A listener passes that on to its connections.
+func askForDates(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }
 
 func duplicate(conn net.Conn) (fd int, err error) {
 	if w, ok := conn.(*Watched); ok {
@@ -38,7 +42,7 @@ func duplicate(conn net.Conn) (fd int, err error) {
 	}
 	var failure error
 	err = raw.Control(func(original uintptr) {
-		unix.SetsockoptInt(int(original), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		askForDates(original)
 		fd, failure = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 3)
 	})
 	return fd, cmp.Or(err, failure)
@@ -56,19 +60,17 @@ func (s *socket) receive(p []byte) (int, error) {
 	if message.Controllen == 0 {
 		s.control.stamp = unix.Timespec{}
 	}
+	if n > 0 {
+		s.packets.count(int(n), len(p))
+	}
 	return int(n), nil
 }
 
-func (s *socket) age() time.Duration {
+func (s *socket) ageAt(at time.Time) time.Duration {
 	if s.control.stamp.Sec == 0 {
 		return 0
 	}
-	return max(0, time.Duration(time.Now().UnixNano()-s.control.stamp.Nano()))
-}
-
-func (s *socket) isEstablished() bool {
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+	return max(0, time.Duration(at.UnixNano()-s.control.stamp.Nano()))
 }
 
 // send returns how much of p the kernel had room for.

@@ -20,6 +20,7 @@ type epoll struct {
 	serving  []*task // the spare half of due
 	renewed  []*task // for notice
 	alive    sync.WaitGroup
+	vigil    vigil
 
 	mu      sync.Mutex
 	tasks   map[int32]*task // by descriptor
@@ -61,7 +62,7 @@ func (e *epoll) adopt(conn net.Conn) *Conn {
 		return Plain(conn)
 	}
 	if w, ok := conn.(*Watched); ok {
-		t.watched, t.emptyAt = true, time.Duration(w.emptyAt.Load())
+		t.watched, t.emptyAt = w, time.Duration(w.emptyAt.Load())
 	}
 	t.addedAt = now()
 	conn.Close()
@@ -180,7 +181,7 @@ func (e *epoll) runOnLoop(tasks []*task) {
 
 // sleep and rest go to the kernel, because Go's timers can be a millisecond late.
 func (e *epoll) sleep(d time.Duration) {
-	timeout := unix.NsecToTimespec(int64(min(d, lookEvery)))
+	timeout := unix.NsecToTimespec(int64(min(d, e.vigil.interval())))
 	unix.Ppoll([]unix.PollFd{{Fd: int32(e.fd), Events: unix.POLLIN}}, &timeout, nil)
 }
 

@@ -59,7 +59,8 @@ type task struct {
 	// quietAt is when the look before that one began, or zero. Looks count from addedAt.
 	quietAt atomic.Int64
 	addedAt time.Duration
-	watched bool
+	// watched is what it was accepted as, or nil.
+	watched *Watched
 	// mayHaveStopped means that the next read may stop short at an urgent byte.
 	mayHaveStopped atomic.Bool
 
@@ -85,7 +86,10 @@ type task struct {
 	// No byte that is unread came before emptyAt, and none of the latest read before readAfter.
 	emptyAt, readAfter time.Duration
 	backlog            backlog
-	user               string
+	// arrived is that of the latest read, if it is known. Once anybody has asked for one, each is found out at once.
+	arrived    Arrival
+	datesReads bool
+	user       string
 
 	// deadline is zero if there is none. The alarm may be set for an earlier one.
 	deadline atomic.Int64
@@ -269,7 +273,9 @@ func (t *task) receiveDated(p []byte) (int, error) {
 	at := now()
 	n, err := t.receive(p)
 	if n > 0 {
-		t.readAfter = t.emptyAt
+		if t.readAfter = t.emptyAt; t.datesReads {
+			t.arrived = t.socket.arrival(t.readAfter)
+		}
 	}
 	t.emptyAt = t.backlog.afterRead(t.fd, t.emptyAt, at, n, len(p))
 	t.backlog.exists = t.backlog.exists || n > 0 && t.mayHaveStopped.Swap(false)
@@ -277,10 +283,21 @@ func (t *task) receiveDated(p []byte) (int, error) {
 }
 
 func (t *task) notBefore() time.Time {
-	if !t.watched {
+	if t.watched == nil {
 		return time.Time{}
 	}
 	return epoch.Add(t.readAfter)
+}
+
+func (t *task) arrival() Arrival {
+	if t.watched == nil {
+		return Arrival{}
+	}
+	if !t.datesReads {
+		t.arrived, t.datesReads = t.socket.arrival(t.readAfter), true
+	}
+	t.watched.needOfListener(t.arrived)
+	return t.system.vigil.note(t.arrived)
 }
 
 // tryRead forgets an end that the socket does not bear out, or read would spin. It does so
@@ -303,14 +320,15 @@ func (t *task) withoutWaiting(f func()) {
 // ages knows the oldest bytes by when the loop first saw them. The kernel tells only of
 // the newest, so a busy connection would look fresh however long it had waited.
 func (t *task) ages() (oldest, newest time.Duration) {
-	if newest = t.socket.age(); t.knownAt == 0 {
+	if newest = t.ageAt(time.Now()); t.knownAt == 0 {
 		return newest, newest
 	}
 	return max(newest, now()-t.knownAt), newest
 }
 
 func (t *task) isStamped() bool {
-	return t.socket.age() > 0 && t.socket.isEstablished() && !hasUrgentByte(t.fd)
+	info, age := t.info(), t.ageAt(time.Now())
+	return age > 0 && info != nil && agrees(info, age) && info.State == unix.BPF_TCP_ESTABLISHED && !hasUrgentByte(t.fd)
 }
 
 // took follows a read. One that is short has emptied the socket. A client that

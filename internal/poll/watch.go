@@ -18,9 +18,6 @@ import (
 // arrive. But input came after the last moment at which its socket was seen to be empty, whatever
 // has happened since. A loop sees that in each round. This file does so for all other sockets.
 
-// lookEvery is how often a socket that waits is seen to be empty. It limits no pause, only the doubt without one.
-const lookEvery = 25 * time.Millisecond
-
 // Watch returns a listener whose connections know how old their input can be. It returns one that is
 // not TCP, or is watched already, as it is. Whoever dials before this call may be as old as the process.
 func Watch(l net.Listener) net.Listener {
@@ -33,6 +30,7 @@ func Watch(l net.Listener) net.Listener {
 		return l
 	}
 	watched := &watchedListener{TCPListener: tcp, raw: raw}
+	raw.Control(askForDates)
 	watched.look()
 	return watched
 }
@@ -43,6 +41,7 @@ type watchedListener struct {
 	raw syscall.RawConn
 	// emptyAt is when no connection was waiting. At first that is the start of the process.
 	emptyAt time.Duration
+	vigil   vigil
 }
 
 func (l *watchedListener) look() {
@@ -57,10 +56,10 @@ func (l *watchedListener) look() {
 func (l *watchedListener) Accept() (net.Conn, error) {
 	for {
 		l.look()
-		l.SetDeadline(time.Now().Add(lookEvery))
+		l.SetDeadline(time.Now().Add(l.vigil.interval()))
 		switch conn, err := l.AcceptTCP(); {
 		case err == nil:
-			return newWatched(conn, l.emptyAt)
+			return l.watch(conn)
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, err
 		}
@@ -70,35 +69,56 @@ func (l *watchedListener) Accept() (net.Conn, error) {
 // Watched is a connection from a listener that Watch returned.
 type Watched struct {
 	*net.TCPConn
-	raw syscall.RawConn
-	// No byte that is unread came before emptyAt, and none of the last read before notBefore.
-	emptyAt, notBefore atomic.Int64
-	enlist             sync.Once
-	backlog            backlog
+	raw      syscall.RawConn
+	listener *watchedListener
+	// No byte that is unread came before emptyAt. It is acceptedAfter at first.
+	emptyAt       atomic.Int64
+	acceptedAfter time.Duration
+	enlist        sync.Once
+
+	// These belong to whoever reads.
+	socket  socket
+	backlog backlog
+	arrived Arrival
 }
 
-func newWatched(conn *net.TCPConn, emptyAt time.Duration) (net.Conn, error) {
+func (l *watchedListener) watch(conn *net.TCPConn) (net.Conn, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	w := &Watched{TCPConn: conn, raw: raw}
-	w.emptyAt.Store(int64(emptyAt))
+	w := &Watched{TCPConn: conn, raw: raw, listener: l, acceptedAfter: l.emptyAt}
+	w.emptyAt.Store(int64(l.emptyAt))
 	return w, nil
 }
 
-// NotBefore returns a time before which none of the bytes that were last read had arrived.
-func (w *Watched) NotBefore() time.Time { return epoch.Add(time.Duration(w.notBefore.Load())) }
+// Arrival returns that of the bytes that were last read. Only the reader may call it.
+func (w *Watched) Arrival() Arrival { return w.arrived }
+
+// Need says that something depends on one of its arrivals, and returns that. If it is in doubt, later ones will be less so.
+func (w *Watched) Need(a Arrival) Arrival {
+	w.needOfListener(a)
+	return watcher.vigil.note(a)
+}
+
+func (w *Watched) needOfListener(a Arrival) {
+	if a.Earliest.Sub(epoch) == w.acceptedAfter {
+		w.listener.vigil.note(a)
+	}
+}
 
 func (w *Watched) Read(p []byte) (n int, err error) {
-	w.enlist.Do(func() { w.raw.Control(func(fd uintptr) { watcher.add(w, int32(fd)) }) })
+	if len(p) == 0 {
+		return 0, nil
+	}
+	w.enlist.Do(func() { w.raw.Control(w.beginWatch) })
 	waitErr := w.raw.Read(func(fd uintptr) (done bool) {
 		at, emptyAt := now(), w.emptyAt.Load() // once the input has been taken, the watcher will move it
-		for err = unix.EINTR; err == unix.EINTR; {
-			n, err = unix.Read(int(fd), p)
+		for w.socket.fd, err = int(fd), unix.EINTR; err == unix.EINTR; {
+			n, err = w.socket.receive(p)
 		}
 		if n > 0 {
-			w.notBefore.Store(emptyAt)
+			w.arrived = w.socket.arrival(time.Duration(emptyAt))
 		}
 		w.emptyAt.Store(int64(w.backlog.afterRead(int(fd), time.Duration(emptyAt), at, n, len(p))))
 		return err != unix.EAGAIN
@@ -108,10 +128,15 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 		return 0, w.readError(errors.Unwrap(waitErr))
 	case err != nil:
 		return 0, w.readError(os.NewSyscallError("read", err))
-	case n == 0 && len(p) > 0:
+	case n == 0:
 		return 0, io.EOF
 	}
 	return n, nil
+}
+
+func (w *Watched) beginWatch(fd uintptr) {
+	askForDates(fd)
+	watcher.add(w, int32(fd))
 }
 
 func (w *Watched) readError(cause error) error {
@@ -136,6 +161,7 @@ type watchlist struct {
 	places      map[*Watched]int
 	probe       probe
 	running     bool
+	vigil       vigil
 }
 
 func (l *watchlist) add(w *Watched, fd int32) {
@@ -146,10 +172,19 @@ func (l *watchlist) add(w *Watched, fd int32) {
 	l.probe.add(fd)
 	if !l.running {
 		l.running = true
-		go func() {
-			for time.Sleep(lookEvery); l.look(); time.Sleep(lookEvery) {
-			}
-		}()
+		go l.keepLooking()
+	}
+}
+
+// restPerLook keeps a close watch of thousands of sockets from taking much of a thread.
+const restPerLook = 20
+
+func (l *watchlist) keepLooking() {
+	for took, more := time.Duration(0), true; more; {
+		time.Sleep(min(lookEvery, max(l.vigil.interval(), restPerLook*took)))
+		began := now()
+		more = l.look()
+		took = now() - began
 	}
 }
 

@@ -46,8 +46,8 @@ func TestInputIsNeverDatedAfterItCameAndSilenceIsSeen(t *testing.T) {
 	cameBy := time.Now()
 	for range 2 {
 		time.Sleep(3 * lookEvery)
-		if server.Read(one); server.NotBefore().After(cameBy) || server.NotBefore().Before(epoch.Add(silentAt)) {
-			t.Errorf("%q is dated %v after it came", one, server.NotBefore().Sub(cameBy))
+		if server.Read(one); server.Arrival().Earliest.After(cameBy) || server.Arrival().Earliest.Before(epoch.Add(silentAt)) {
+			t.Errorf("%q is dated %v after it came", one, server.Arrival().Earliest.Sub(cameBy))
 		}
 	}
 }
@@ -89,8 +89,8 @@ func TestABacklogIsDatedAsItMoves(t *testing.T) {
 			send()
 			for i := range 20 {
 				send()
-				if conn.Read(make([]byte, 1)); conn.NotBefore().After(cameBy[i]) || i > 10 && conn.NotBefore().Before(sentAt[i-10]) {
-					t.Errorf("byte %d is dated %v before it came; on a loop: %v", i, cameBy[i].Sub(conn.NotBefore()), loop != nil)
+				if conn.Read(make([]byte, 1)); conn.Arrival().Earliest.After(cameBy[i]) || i > 10 && conn.Arrival().Earliest.Before(sentAt[i-10]) {
+					t.Errorf("byte %d is dated %v before it came; on a loop: %v", i, cameBy[i].Sub(conn.Arrival().Earliest), loop != nil)
 				}
 			}
 		})
@@ -112,8 +112,8 @@ func TestInputBehindAnUrgentByteKeepsItsDate(t *testing.T) {
 		conn := loop.Adopt(server)
 		conn.Run(func() {
 			for space := make([]byte, 8); !bytes.Contains(space, []byte("b")); {
-				if _, err := conn.Read(space); err != nil || conn.NotBefore().After(cameBy) {
-					t.Errorf("%q is dated %v after it came (%v); on a loop: %v", space, conn.NotBefore().Sub(cameBy), err, loop != nil)
+				if _, err := conn.Read(space); err != nil || conn.Arrival().Earliest.After(cameBy) {
+					t.Errorf("%q is dated %v after it came (%v); on a loop: %v", space, conn.Arrival().Earliest.Sub(cameBy), err, loop != nil)
 					return
 				}
 			}

@@ -48,10 +48,6 @@ const textOtherCommand = "this TH.ONCE id was used for another command"
 // It is as long as an edge waits for an outcome, and must be the same on every replica.
 const idGrace = 5 * command.Second
 
-// idLeeway is how long after its end an id still holds for a try that may have come before that. It
-// covers the doubt that tries have without any fault, and must be the same on every replica.
-const idLeeway = 50 * command.Second / 1000
-
 // idKept reports whether the record of an id with that deadline is still needed at some time.
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
 
@@ -68,7 +64,7 @@ func (m *Machine) isHeldUp(part command.Command) bool {
 		return false
 	}
 	earliest, latest := m.arrivalOf(part)
-	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest-idLeeway && m.idEndedBetween(part, earliest, latest-idLeeway)
+	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
 }
 
 // idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.

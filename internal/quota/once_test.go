@@ -46,9 +46,11 @@ func TestATryOfDoubtfulDateIsRefusedOnlyIfThatMatters(t *testing.T) {
 		want      string
 	}{
 		{900, 800 * time.Millisecond, "1"},
-		{1020, 25 * time.Millisecond, "1"},
+		{1020, 25 * time.Millisecond, command.HeldUp.String()},
+		{1001, command.DatePrecision, "2"},
 		{1020, 20 * time.Millisecond, "2"},
-		{1049, 900 * time.Millisecond, "1"},
+		{999, 900 * time.Millisecond, "1"},
+		{1000, 900 * time.Millisecond, command.HeldUp.String()},
 		{1050, 51 * time.Millisecond, command.HeldUp.String()},
 		{1500, 600 * time.Millisecond, command.HeldUp.String()},
 		{1500, 500 * time.Millisecond, "2"},

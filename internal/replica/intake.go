@@ -36,6 +36,8 @@ type intake struct {
 	lookups  *lookups
 	yielding yielding
 	bidders  bidders
+	// The latest stamp was read between these times. A pause may have come between.
+	stamping struct{ from, to time.Duration }
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -145,7 +147,9 @@ func (in *intake) mayPropose() bool {
 // proposeBatch fills one batch, first with the commands that are back from their lookup, and then
 // as far as the credit goes. It reports false if the next command must wait for those in flight.
 func (in *intake) proposeBatch() (more bool) {
+	in.stamping.from = in.env.Now()
 	f, stamp := in.flights.take(), in.beacons.Stamp(in.executor.Summary().Clock)
+	in.stamping.to = in.env.Now()
 	in.admission.Begin(&f.claim, stamp, *in.executor.Summary())
 	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
 		more = in.addLookedUp(f, in.lookups.next())
@@ -187,9 +191,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		return true
 	}
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
-	if cmd.TakesArrival() { // the stamp is from later in the turn, and a pause may have come between
-		cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.now-c.ArrivedAt)), in.env.Now()-in.now)
-	}
+	cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-c.ArrivedAt)), in.stamping.to-in.stamping.from)
 	hasCall := cmd.HasCall()
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true

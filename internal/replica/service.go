@@ -41,6 +41,7 @@ type serverSource struct {
 }
 
 func (p *serverSource) Submit(commands submit.Pack, terms submit.Terms) {
+	terms.Epoch = p.server.env.start
 	p.server.mailbox.postCommands(&p.source, commands, terms)
 }
 

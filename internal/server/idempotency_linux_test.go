@@ -168,3 +168,41 @@ func TestALoneTryIsDoubtedOnlyIfItsClientHasClosed(t *testing.T) {
 		t.Errorf("a new use of an id got %q, %v", line, err)
 	}
 }
+
+// Each use is sent just after the last one's id has certainly ended, on a connection that was silent meanwhile.
+func TestAnIDEndsAtOneMomentWhereverItIsAsked(t *testing.T) {
+	t.Parallel()
+	c := localtest.New(t, local.Config{Replicas: 1})
+	must(t, c.Start(localtest.Context(t)))
+	const body = `{"key":"http","n":1}`
+	for _, way := range []struct{ key, addr, request, lastLine string }{
+		{"lone", c.Replicas[0].Addr, "TH.ONCE lone 15 INCR lone\r\n", ""},
+		{"pipeline", c.Replicas[0].Addr, "TH.ONCE pipeline 15 INCR pipeline\r\nPING\r\n", "+PONG"},
+		{"http", c.Replicas[0].HTTP, fmt.Sprintf("POST /v1/add HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+			"Idempotency-Key: order\r\nIdempotency-TTL-Ms: 15\r\n\r\n%s", len(body), body), "{"},
+	} {
+		conn, err := net.Dial("tcp", way.addr)
+		must(t, err)
+		defer conn.Close()
+		replies, ran := bufio.NewScanner(conn), 0
+		for range 20 {
+			fmt.Fprint(conn, way.request)
+			var reply string
+			for replies.Scan() {
+				if reply += replies.Text(); strings.HasPrefix(replies.Text(), way.lastLine) {
+					break
+				}
+			}
+			switch {
+			case strings.Contains(reply, "whether it is a repeat"):
+				t.Errorf("%s: a new use got %s", way.key, reply)
+			case strings.HasPrefix(reply, ":") || strings.HasPrefix(reply, "HTTP/1.1 200"):
+				ran++
+			}
+			time.Sleep(16 * time.Millisecond)
+		}
+		if got, err := connect(t, c.Replicas[0]).Get(t.Context(), way.key).Int(); err != nil || got < ran {
+			t.Errorf("%s: of %d new uses that were acknowledged, %d ran (%v)", way.key, ran, got, err)
+		}
+	}
+}

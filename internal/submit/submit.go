@@ -64,8 +64,9 @@ type Terms struct {
 	Timeout time.Duration
 	// Age is how much of that has passed, as in a socket's buffer.
 	Age time.Duration
-	// At is when Age was right, if the caller says. A try that is dated later gets the difference as doubt.
-	At time.Time
+	// At is when Age was right, if the caller says. Epoch is when the backend's clock
+	// read zero, which the backend fills in. They keep a try's date exact: see Missed.
+	At, Epoch time.Time
 	// Spread is how long they, and the input that was read with them, took to arrive.
 	// It is zero for a batch that was sent at once, and if it is not known.
 	Spread time.Duration
@@ -139,13 +140,10 @@ func (p Pack) Next() (tag uint64, item []byte, rest Pack, ok bool) {
 	return tag, p[n+m : end : end], p[end:], true
 }
 
-// AddDoubt is Command.AddDoubt for each command.
-func (p Pack) AddDoubt(doubt time.Duration) {
-	if doubt <= 0 {
-		return
-	}
+// Backdate is Command.Backdate for each command.
+func (p Pack) Backdate(by time.Duration) {
 	for _, cmd, rest, ok := p.Next(); ok; _, cmd, rest, ok = rest.Next() {
-		command.Command(cmd).AddDoubt(doubt)
+		command.Command(cmd).Backdate(by)
 	}
 }
 
@@ -168,10 +166,10 @@ func (t Terms) After(wait time.Duration) Terms {
 	return t
 }
 
-// Overdue is how much Age has missed, at most. Call it after reading the time that Age is taken from.
-func (t Terms) Overdue() time.Duration {
-	if t.At.IsZero() {
+// Missed is what Age leaves out at some time on the backend's clock.
+func (t Terms) Missed(now time.Duration) time.Duration {
+	if t.At.IsZero() || t.Epoch.IsZero() {
 		return 0
 	}
-	return time.Since(t.At)
+	return now - t.At.Sub(t.Epoch)
 }

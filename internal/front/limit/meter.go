@@ -8,10 +8,10 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
 // ErrNoRoom ends a request whose bytes did not fit beside those of the others.
@@ -106,9 +106,8 @@ type meteredConn struct {
 	net.Conn
 	place, bytes *share.Claim
 	hasTLS       bool
-	// notBefore is a time before which the present request had not arrived, or zero.
-	// readAfter is the same for all requests that net/http has in its buffer.
-	notBefore, readAfter time.Time
+	// arrived dates the present request, or is zero. buffered dates all that net/http has in its buffer.
+	arrived, buffered poll.Arrival
 
 	mu    sync.Mutex
 	taken int

@@ -149,7 +149,7 @@ func (c *conn) encode(cmd *commandSpec, args [][]byte) (command.Command, error) 
 }
 
 func (c *conn) propose(cmd command.Command) {
-	c.markDoubt(cmd)
+	c.markArrival(cmd)
 	if held := c.pipe.add(cmd, c.usage.For(cmd), c.reply.resp3, c.admission.arrivedAt); held {
 		c.server.count.held.Add(1)
 	}

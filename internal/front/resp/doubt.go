@@ -1,23 +1,33 @@
 package resp
 
 import (
-	"time"
-
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
-// An id is judged as of its try's arrival. But the kernel dates all that waits in a socket by
-// its last byte, and while the process is paused nobody sees the first. So a try may have come
-// at any time since its socket was last seen to be empty, and it goes on with that doubt.
+// An id is judged as of its try's arrival. The kernel dates all that waits in a socket by its last packet.
+// That is the try's own date if there was no other, or if nothing lies behind the try. Otherwise it
+// may have come at any time since its socket was last seen to be empty, and it goes on with that doubt.
 
-// doubtOfRead is how much earlier than its date the input that was just read may have come.
-func (c *conn) doubtOfRead(dated time.Duration) time.Duration {
-	notBefore := c.socket.NotBefore()
-	if notBefore.IsZero() {
-		return 0
+// markArrival dates a command that has just been read, for now as if its terms would say that it came at zero.
+func (c *conn) markArrival(cmd command.Command) {
+	if !cmd.TakesArrival() {
+		return
 	}
-	return max(0, dated-notBefore.Sub(started))
+	a, arrived := &c.admission, c.socket.Arrival()
+	if arrived.Latest.IsZero() {
+		cmd.Backdate(-a.arrivedAt)
+		return
+	}
+	cmd.Backdate(-arrived.Latest.Sub(started))
+	doubt := arrived.Doubt()
+	if !a.firstRead.IsZero() {
+		doubt = arrived.Latest.Sub(a.firstRead)
+	}
+	// The least doubt is not worth a system call to be rid of.
+	if doubt > command.DatePrecision && !(a.last && c.endIsDated()) {
+		cmd.AddDoubt(doubt)
+	}
 }
 
 // endIsDated reports that the date of a read which has emptied the socket is that of its last byte. TLS keeps
@@ -26,14 +36,7 @@ func (c *conn) endIsDated() bool {
 	return c.server.config.TLS == nil && c.socket.IsStamped()
 }
 
-// markDoubt is for a command that has just been read. The least doubt is not worth a system call to be rid of.
-func (c *conn) markDoubt(cmd command.Command) {
-	if a := &c.admission; cmd.TakesArrival() && !(a.last && a.doubt > time.Millisecond && c.endIsDated()) {
-		cmd.AddDoubt(a.doubt)
-	}
-}
-
-// markExcused tells commands how much longer they have been here than their terms say.
-func (a *admission) markExcused(commands submit.Pack, arrivedAt time.Duration, terms submit.Terms) {
-	commands.AddDoubt(a.excused(arrivedAt, terms))
+// keepArrivals makes up for what the terms say, which are shared by a pack and leave some waits out.
+func keepArrivals(commands submit.Pack, terms submit.Terms) {
+	commands.Backdate(terms.At.Sub(started) - terms.Age)
 }

@@ -29,10 +29,17 @@ func (d datings) Open(deliver func(submit.Pack)) submit.Source {
 func (s datingSource) Submit(commands submit.Pack, terms submit.Terms) {
 	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
 		if cmd := command.Command(cmd); cmd.Kind() == command.KindOnce {
-			s.earliest <- terms.At.Add(-terms.Age - cmd.Doubt())
+			s.earliest <- earliestOf(cmd, terms)
 		}
 	}
 	s.Source.Submit(commands, terms)
+}
+
+func earliestOf(cmd command.Command, terms submit.Terms) time.Time {
+	const someTime = 1e6 * command.Second
+	cmd = slices.Clone(cmd)
+	cmd.SetArrival(someTime)
+	return terms.At.Add(-terms.Age - time.Duration(someTime-cmd.Arrival()) - cmd.Doubt())
 }
 
 // pausable is a server whose loop a test can hold still, as a pause of the process would.
@@ -90,7 +97,10 @@ func TestAPipelineOnASilentConnectionInARunOfPauses(t *testing.T) {
 	for range 10 {
 		p.pause(func() { time.Sleep(10 * time.Millisecond); ends = append(ends, time.Now()) })
 	}
-	p.pause(func() { w.Write([]byte("TH.ONCE id 50 INCR k\r\nPING\r\n")) })
+	p.pause(func() { // in two packets, since the kernel would date one
+		w.Write([]byte("TH.ONCE id 50 INCR k\r\n"))
+		w.Write([]byte("PING\r\n"))
+	})
 	// A doubt is in whole milliseconds.
 	if earliest, lastBreak := <-p.earliest, slices.MaxFunc(ends, time.Time.Compare); earliest.Before(lastBreak.Add(-2 * time.Millisecond)) {
 		t.Errorf("input that came after the last break is doubted until %v before that", lastBreak.Sub(earliest))
@@ -118,12 +128,13 @@ func TestATryThatWaitedToBeAcceptedIsDatedNoLaterThanItCame(t *testing.T) {
 	}
 }
 
-func TestTimeBehindLongRepliesIsDoubt(t *testing.T) {
-	a := admission{arrivedAt: 14 * time.Second, slowedAt: 15 * time.Second}
+func TestTimeBehindLongRepliesDoesNotMoveADate(t *testing.T) {
+	c := conn{admission: admission{arrivedAt: sinceStart() - time.Second, slowedAt: sinceStart()}, socket: poll.Plain(&net.TCPConn{})}
 	once := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 1))
-	pack := submit.Pack(nil).Append(0, once)
-	a.markExcused(pack, a.arrivedAt, submit.Terms{})
-	if _, marked, _, _ := pack.Next(); command.Command(marked).Doubt() != time.Second {
-		t.Errorf("it is doubted by %v", command.Command(marked).Doubt())
+	c.markArrival(once)
+	pack, terms := submit.Pack(nil).Append(0, once), c.terms(c.admission.arrivedAt)
+	keepArrivals(pack, terms)
+	if _, marked, _, _ := pack.Next(); earliestOf(marked, terms).Sub(started) != c.admission.arrivedAt {
+		t.Errorf("it is dated %v, and came at %v", earliestOf(marked, terms).Sub(started), c.admission.arrivedAt)
 	}
 }

@@ -80,7 +80,7 @@ func (c *conn) consume(n int) bool {
 		c.giveWay()
 	}
 	first, last := c.arrival()
-	c.admission.doubt = c.doubtOfRead(first)
+	c.admission.firstRead = time.Time{}
 	c.admission.begin(first, c.pipe.owed())
 	c.extendInput(n, last)
 	// Before any command is refused, as much as possible must be known of the backlog.
@@ -106,6 +106,9 @@ func (c *conn) consume(n int) bool {
 func (c *conn) readMore() bool {
 	if len(c.in) == cap(c.in) && cap(c.in) < fullReadBytes && !c.starved() {
 		c.resizeInput(2 * cap(c.in))
+	}
+	if c.admission.firstRead.IsZero() { // even if nothing comes of it, TLS may read from the socket
+		c.admission.firstRead = c.socket.NotBefore()
 	}
 	n := 0
 	c.unlocked(func() { n = c.socket.ReadArrived(c.in[len(c.in):cap(c.in)]) })

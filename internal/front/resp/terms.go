@@ -32,8 +32,8 @@ type admission struct {
 	// a deadline, no command is refused for having waited until then.
 	slowedAt time.Duration
 
-	// doubt is how much earlier than arrivedAt that input may have come.
-	doubt time.Duration
+	// firstRead is the earliest at which that input may have come, if the socket has been read again since.
+	firstRead time.Time
 	// last means that nothing lay behind the command that is being run.
 	last bool
 
@@ -173,7 +173,7 @@ func (c *conn) submit() {
 		}
 		terms := c.terms(arrivedAt)
 		terms.Refused, c.admission.refused = c.admission.refused, 0
-		c.admission.markExcused(commands, arrivedAt, terms)
+		keepArrivals(commands, terms)
 		c.source.Submit(commands, terms)
 	}
 }
