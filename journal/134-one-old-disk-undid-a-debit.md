@@ -51,3 +51,5 @@ Strict start allows for **one** old disk among those that have rebooted. Two old
 **The attack.** Somebody who had not written this ran 3,000 seeds with every start strict (now `make sim-strict`), with three to seven replicas and power cuts around `vouch` and installs. They also ran the fault suite on volumes that lose unsynced writes. Nothing broke. The empty disk, the stale disk and the pile-up got twins under the default.
 
 **Later.** `vouch` [now refuses a copy](451-a-copy-was-vouched-for.md) that it can tell from its original.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

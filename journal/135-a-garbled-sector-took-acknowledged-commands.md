@@ -32,3 +32,5 @@ before, since damage to the last page is now repaired.
 
 **The attack.** Somebody who had not written this let syncs fail and power cuts garble sectors in the same runs (`TestFailingSyncsAndGarbledSectorsNeverShortenTheLog`),
 and ran the fault suite on real volumes, with failing syncs and lowered bounds. Nothing was lost.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -20,3 +20,5 @@ The planted bugs are "a rotten last group that is taken for a torn write" and "a
 **The attack.** Somebody who had not written this went through a tail file that is old, missing or damaged at each step of a write. No single fault shortens
 the log. It takes two on one disk, such as an old tail file and rot in the very next group.
 That is [now noticed](455-rot-behind-an-old-tail-file.md), or else counts as an old disk.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -56,3 +56,5 @@ every key that is alive then loses as much. Approaching at 1% ends nothing early
 four right clocks, and the next restart must either jump after all or ignore every stop from then on. So the jump stays, at the first moment that it can be proved right.
 
 **Since then,** what was left here [no longer ends keys early](471-a-lag-was-made-up-by-a-jump.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

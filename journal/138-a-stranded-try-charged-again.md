@@ -40,3 +40,5 @@ store could know it. A late `TH.RESERVE` is safe only "while the hold is open", 
 (`quota.TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll`). The page on retries now says both. The simulator's trial no longer ends its loss of frames before it requires answers.
 
 **Since then,** a try's date [holds through pauses of any length](472-a-short-pause-charged-twice.md), on every system.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -25,3 +25,5 @@ A folder whose first part differs exits with an error, unchanged, once a majorit
 cluster, which is now a known issue with a test. `init` on a majority breaks no promise: it takes that majority's disks to be emptied first.
 
 **Later.** Founders that were drawn into an older cluster are [now mended](453-founders-were-drawn-into-an-older-cluster.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -21,3 +21,5 @@
 
 **The attack.** By reading only: a replica that can be called but cannot dial never learns the name, as said above, and is needed for no majority until it has.
 What is left is an older cluster that [never knew some ids](139-one-restore-erased-a-cluster.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

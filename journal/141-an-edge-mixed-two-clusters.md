@@ -21,3 +21,5 @@ The cost is that without a name, a client of two edges cannot start while one is
 `TestAClientThatKnowsItsClusterNeedsOneAddressAndFollowsNoMajority` tests the name.
 
 **A second attack** read the rule for even lists, and found no document, example or deployment that gives a client two addresses.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -31,3 +31,5 @@ wrongly. Beacons and the catalog changed their format.
 **The attack.** Somebody who had not written this found two holes. [Three outvoted replicas gave up commands that the sound ones lacked](301-an-outvoted-majority-gave-up-the-only-copy.md),
 and [a later checkpoint vouched for a wrong backup](302-a-later-checkpoint-vouched-for-a-wrong-backup.md). Real processes in a full store, with hostile clients and
 140 faults, gave over a hundred backups, and no digests differed.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -15,3 +15,5 @@ holds any other file is refused before anything is written to it but its empty l
 
 **The attack.** A stranger's file that happened to be named `label` passed for a damaged label, so the folder was taken over and that file replaced. Without
 a log beside it, such a folder is now refused too (`TestSomebodyElsesLabelIsNotTakenForADamagedOne`).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

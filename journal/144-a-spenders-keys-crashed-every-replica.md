@@ -21,3 +21,5 @@ Old seeds count as leaked, so folders of format 5 are refused, and `restore` giv
 **The cost.** The format is 6, so an earlier cluster must go by way of a backup. A Join and a cover are longer, by about 7 and 32 bytes. SipHash takes about as long as the old pair of hashes for a short key, and some 26 µs for 48 KB, where XXH3 took under one. The benchmarks of `Apply` showed no loss, but ran on a machine too busy to show a small one. A whole cluster was not measured.
 
 **The attack.** The old build was backed up under load, with 7,900 ids around 36 forms of command, some in scripts, transactions and other databases, and with holds and every type. Restored on five replicas, each id gave its first reply: also from a replica that was wiped, and after a second backup and restore. But [an old edge was misread](310-an-early-edge-was-misread.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -16,3 +16,5 @@
 **The cost.** That of [the new hash](144-a-spenders-keys-crashed-every-replica.md). A merge also hashes every entry with it, which was not measured. A cluster restored from a backup of format 5 has another digest than that backup.
 
 **The attack.** Clients cannot send a commit, which is the only way to choose a fingerprint. `quota.TestACommandWithTheFingerprintOfAnIDRunsNowhere` and `TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt` force a collision. An id's does no harm. A number's made replicas differ if they met the commands in different orders, which they no longer can.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -17,3 +17,5 @@ Compiled code is still shared, since nothing writes to it. A new interpreter for
 **The cost.** A limiter's script takes 7.1 µs where it took 6.6. Each of the two workers keeps 16 interpreters, of about 100 KiB. With more pairs of user and script in use than that, a user's turn begins by making one, which took 140 µs on a very busy machine.
 
 **The attack.** A second reading of all that outlives a run found no way to change it. [Users behind an edge could still share an interpreter](311-readers-behind-an-edge-shared-an-interpreter.md), which is mended.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

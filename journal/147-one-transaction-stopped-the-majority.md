@@ -11,3 +11,5 @@
 **The cost.** A proposer validates each command once more. Not measured.
 
 **The attack.** Somebody else fuzzed the instants again, ran commands on values that a draft had already let go, and tried to drive a key's time ahead with transactions of 480 scripts through three replicas and an edge. Nothing panicked, and the key's time stayed with the clocks.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -20,3 +20,5 @@ the first may fill the last chunks, and the second the first ones.
 about twice as often, like one whose keys do not compress. Not measured. No format changed.
 
 **The attack.** Three replicas, from the least bounds to 1 GiB, with all keys in 32 chunks: values of 48 KiB that came, went and changed between random and constant, through wipes, rot, crashes and backups. No folder passed its bound.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

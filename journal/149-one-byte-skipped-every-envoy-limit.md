@@ -25,3 +25,5 @@ flood still makes a third of the calls outlast a timeout of 2 s on four shared c
 
 **The attack.** Somebody who did not write the mend went through every error that a call can get. A huge number of hits on an account
 in debt still failed it ([360](360-a-full-store-lifted-bans.md)). Floods are [a known issue](363-what-is-left-at-the-front-ends.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

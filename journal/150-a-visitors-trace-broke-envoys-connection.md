@@ -18,3 +18,5 @@ short of 1,024 frames. What the transport refuses is counted in `tallyhouse_envo
 
 **The attack.** Somebody who did not write the mend read the filter against HPACK's rules, and found no way to part the two tables.
 But the headers that we keep had lost their limit ([361](361-a-stranger-kept-long-headers-unpaid.md)).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -14,3 +14,5 @@ it on a page's behalf.
 
 **The attack.** Somebody who did not write the mend had Chromium load a page with manifests, icons, media, pings, reports, beacons,
 forms, WebSockets, redirects, a proxy's headers and posts to the RESP ports. The budget was untouched. No other browser was tried.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** Part of the half microsecond in [entry 146](146-a-reader-replaced-redis-call.md). A script that nests `pcall` makes its deeper threads again at each run; that was not measured.
 
 **The attack.** A reader sent scripts that allocate 3.8 MB, and ones that are costly to compile, by `EVAL` and `SCRIPT LOAD` on up to 200 connections. Under a bound of 160 MiB the replica took 112 at most.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** Such a script counts as a read: a long reply that finds no room is thrown away, and the script is run again when there is room. The loss of speed was not measured.
 
 **The attack.** Long replies that were never read were asked for inside `MULTI`, as errors, as statuses, after short ones, and on 200 connections. Under a bound of 160 MiB the replica took 92 at most.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

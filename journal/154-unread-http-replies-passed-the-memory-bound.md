@@ -16,3 +16,5 @@ same attack now peaks at under 390 MiB.
 
 **The attack.** Somebody who did not write the mend read every endpoint for a long reply that is not paid for, and found none.
 The like mend for RESP had left its reserve outside the plan ([362](362-the-reserve-for-replies-was-outside-the-bound.md)).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

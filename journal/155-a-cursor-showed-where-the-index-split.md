@@ -35,3 +35,5 @@ With a build that puts every key in one chunk, three replicas under 128 and 256 
 **The attack.** Reading found nothing more in the cursor. But `fullness` in `INFO` counts the index, so it jumps when a segment splits, and rounding it would leave the edge of `OOM` to show the same. We did not try that out. It is one more reason why no bound may rest on chunks being even.
 
 **A second attack.** The load of entry 148's attack, with up to 32 chunks at their limit, peaked at 140 MiB of memory under a bound of 160, and at 919 under 1,024. But the limit itself could be turned on other tenants: see [entry 351](351-one-tenant-could-fill-a-chunk-for-all.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

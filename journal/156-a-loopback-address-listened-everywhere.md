@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **The attack.** Somebody else gave 29 odd spellings of a host to each of the five flags that open a port, and read the kernel's list of sockets. Each was refused, or bound to loopback.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A reader's script that is sent again runs again.
 
 **The attack.** Somebody else sent a reader's commands to watched keys of each kind. `TH.INSPECT` with a rate still failed a bucket's watchers: see [341](341-a-reader-failed-a-buckets-watchers.md). `quota.TestNothingThatAReaderSendsChangesAVersion` now draws such commands at random.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A script that is near the limit on tokens, and has hundreds of locals in nested functions, may now be "too complex".
 
 **The attack.** A reader sent a script of 120 functions and 2,200 statements again and again on 900 connections, to be run and to be loaded. On a very busy machine another user's p99 stayed under 40 ms, against 24 beside a flood of `ECHO`s of that size, and none of its commands failed.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** Commands on such a transaction's keys wait for its reply, as they do for any other script's.
 
 **The attack.** 3,000 random pipelines of transactions, scripts with and without keys, and plain commands on a few keys were sent to replicas, to an edge and to Redis. All replies agreed.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -21,3 +21,5 @@ The first difference that it found was Redis's mistake: Lua 5.1 miscompiles a `f
 **The cost.** We keep 10,000 lines of somebody else's code, and a patch of 500 that must be carried to each new release. A script that worked only because it was miscompiled now gives Redis's answer.
 
 **The attack.** 10,000 functions with nested `and`, `or` and `not` in 17 contexts agreed with Redis, and so did functions with up to 515 constants. Some 250 cases by hand found only small differences, which the reference now lists: the line of an error in a long statement, `next` with a key that is absent, and the second argument of `__unm`.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

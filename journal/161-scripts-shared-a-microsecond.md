@@ -11,3 +11,5 @@
 **The cost.** A key's time can be ahead of the stamps by a microsecond for each script of a round. If a hold ends in the middle of a round, the later commits may fail and run again. Not measured.
 
 **The attack.** Somebody else pipelined the script on a real cluster, and the limit was passed as before: see [340](340-a-pipelines-scripts-still-shared-a-microsecond.md). Since then, eight connections with pipelines and transactions through four processes admit exactly 700 under a limit of 700.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

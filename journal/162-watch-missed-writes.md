@@ -11,3 +11,5 @@
 **The cost.** A watched key that is missing takes a key's room for a minute. Without that room, any barrier between `WATCH` and `EXEC` fails the transaction. An opaque value takes 8 bytes more on the disk. There are two new kinds of op, and entries have a new bit; older entries read as before. Speed was not measured.
 
 **The attack.** Somebody else put `FLUSHDB`, `RENAME`, expiry, a returning hold and keys that came and went between `WATCH` and `EXEC` on a real cluster, and each failed the transaction. Reading the code showed one removal that a watcher could miss: see [341](341-a-reader-failed-a-buckets-watchers.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A command on several keys hashes and looks up each of them once more. Not measured.
 
 **The attack.** A check from outside raced transactions and `MGET`s against deadlines on five replicas and two edges, under load. It saw no command at two times.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -14,3 +14,5 @@ altered a string that is not UTF-8.
 
 **The attack.** Somebody who did not write the mend tried malformed queries, which get 400, and read how the gate's keys and
 `Idempotency-Key` are made. No two names became one.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -18,3 +18,5 @@ The checker no longer takes a refusal to change nothing, on a key that is given 
 A take does one more division. Speed was not measured.
 
 **The attack.** Somebody else lowered limits, mixed two rates on a key, and made `TH.ALL` fail. That found [570](570-a-lowered-limit-locked-its-user-out.md) and [571](571-checks-that-failed-still-changed-a-period.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

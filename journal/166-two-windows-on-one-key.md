@@ -13,3 +13,5 @@ different rates. The state machine says so, and not the validation, so the Envoy
 
 **The attack.** Somebody else sent two rates through `TH.ONCE`, `MULTI`, a script and HTTP, with a look as one of them, and with the key spelled in two ways. All were refused.
 Envoy's keys have the period in them. Separate commands that give a key different periods still undo each other's count, as a changed period must.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

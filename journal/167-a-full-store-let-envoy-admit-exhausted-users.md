@@ -19,3 +19,5 @@ been charged, and says `UNKNOWN`.
 
 **The attack.** Somebody who did not write the mend named new keys that should have refused: a ban, and an account that had never
 paid. Both got through ([360](360-a-full-store-lifted-bans.md)). A race in the charges can waste one, but admits nobody, since each is judged again.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -13,3 +13,5 @@ has none.
 
 **The attack.** Somebody who did not write the mend tried an alternative that allows nothing in a full store. It failed the
 call in place of refusing it ([360](360-a-full-store-lifted-bans.md)).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -20,3 +20,5 @@ and `TH.ONCE`. None that a client can bring about follows a charge.
 
 **A second attack.** About a million commands of some 20 kinds went over RESP, HTTP, gRPC and the Go client, each with an effect of its own that was counted afterwards. Processes were
 killed, stopped and frozen, links cut one way and reset, and one store was full. Over 500,000 were told that they had not run, and none had. None ran twice.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A script that decodes JSON from strangers can no longer catch nesting beyond 200 with `pcall`: the command fails, and writes nothing.
 
 **The attack.** Every limit in the reference's table was traced to an abortion. The errors that `pcall` can still catch, such as too many results to unpack, are Lua's own, and can be caught in Redis too.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** Each replica hashes about 512 KiB for such a refusal. Not measured. The names of a call's keys may take about 500 bytes less, of 64 KiB.
 
 **The attack.** Somebody else read the refusal's way to the log, and found no reply that escapes its check. They ran no new case.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** Such an item has five fields.
 
 **The attack.** Somebody else listed and purged holds in three databases, at an edge and at a replica, with the longest names and with prefixes that are not text. All was right.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

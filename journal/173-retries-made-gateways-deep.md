@@ -33,3 +33,5 @@ The same proof leaves gateways that send just what a plain `redis-cli --pipe` do
 The worst is real. After an edge was killed and restarted, each of thirty gateways began its new connection with some 9,000 requests that it had kept, as thirty loaders would with their files. Of three such storms one took 4 s to end, and two had not ended after 5 s. Only reading a connection to its end would show that it then goes on at its own pace. So a mend might serve one of several new deep connections first, and judge the others by it. [Entry 512](512-gateways-that-begin-with-a-backlog.md) built that.
 
 **The cost.** A loader of under 100,000 commands a second that the cluster has kept up with, and several such loaders at once, can now be refused unless they declare their patience. The README lists that, and `TestLoadersThatPaceThemselvesAreNotRefused` is expected to fail. Before, that line was at 10,000. `TH.DEADLINE 0` means more than it did. A connection takes about 120 bytes more. The time for each read was not measured.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -32,3 +32,5 @@ is expected to fail for this, and the README lists it. Whether the real storms a
 Giving the oldest at most a quarter of the visits only moved those limits, and let connections wait for three seconds, so we left that out.
 
 **Since then,** [entry 513](513-a-line-that-went-round-among-the-writers.md) has mended that, and [entry 515](515-twenty-storms.md) has real storms on a calm machine.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -22,3 +22,5 @@ The first two only delay batches, as a slow network could.
 
 **The attack.** 800 failed starts at three stages, by a kill and by a power cut, in a bare majority whose other members had applied a fast command beyond
 their base, filled no log of 32 KiB. The reused opening was argued again: a ballot that adds nothing leaves the history as a slow earlier ballot would.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

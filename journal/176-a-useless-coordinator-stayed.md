@@ -16,3 +16,5 @@ If the whole cluster is slow, elections only make it slower. So the wait doubles
 
 **The attack.** Under colliding writes in the simulator, up to three of 3, 5 or 7 replicas were put behind queues of 0.2 to 1.2 s, one way or both. Then the disks or
 executors of one, three or all five stalled again and again for 0.1 to 0.9 s. None of those 69 cases had more than two further elections, and none had one in its last ten seconds.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -14,3 +14,5 @@ Neither changes what is promised or accepted.
 **Tests.** `TestACandidateThatIsBehindDoesNotBlockElections` and `TestARivalThatKeepsCampaigningDoesNotPutOffOurTurn`.
 
 **Cost.** A rival's second attempt can now be cut short by another candidate. Waits still double with each contest. That was not measured.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A commit is a byte longer.
 
 **The attack.** Somebody else went through each op that a timeless commit may hold, and compared drafted commands with the same run alone, with more watched buckets among them. None depended on the time. The rates were not measured again.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

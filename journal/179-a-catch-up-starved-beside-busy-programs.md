@@ -12,3 +12,5 @@ peer must outrun. And each step was credited with what it was allowed, which gre
 **The cost.** Under heavy writes a donor competes with commands sooner. It still rests half the time. Not measured.
 
 **The attack.** On crowded cores and under writes of 48 KiB values, a wiped replica was back within 3 s in small stores, and within 14 s in a full one of 1 GiB.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -17,3 +17,5 @@ and `checkpoint.TestALoadGoesInPartsAndEndsAtTheFirstThatIsRefused`.
 A load waits for its slowest chunk after each part; not measured.
 
 **The attack.** A start on 340 MiB of keys with `--max-memory 160MiB` refused at 103 MiB, and lost nothing. But the limit on a chunk did not follow the smallest replica: see [entry 351](351-one-tenant-could-fill-a-chunk-for-all.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A folder that is truly damaged is read again and again while the majority is missing, for at most half of the time.
 
 **The attack.** Replicas were killed within seconds of rot, under load, and each came back. Reading found no way for a second look to harm a folder. Passing errors were not tried between processes.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

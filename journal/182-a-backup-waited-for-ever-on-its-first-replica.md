@@ -13,3 +13,5 @@ minute in which it neither merges nor sends.
 **The cost.** One request for a status each second. A backup from a single address fails if that replica is unready for 10 s, where it used to wait.
 
 **The attack.** Backups of up to 1 GiB under heavy writes on crowded cores were never given up for being slow. Some failed for [another reason](350-a-backup-that-could-be-tried-again-was-not.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -9,3 +9,5 @@
 **Tests.** `TestValuesThatExistCanGrowWhenThereIsNoRoomForNewOnes` and `TestEndlessGrowthStaysInsideTheBound`.
 
 **Cost.** Renewals, and new records in flight, have half the room that they had, except under small bounds. Bounds that leave keys under 64 MiB hold up to 1 MiB less. Speed was not measured.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

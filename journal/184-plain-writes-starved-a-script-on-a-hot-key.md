@@ -13,3 +13,5 @@
 **Cost.** One byte in each commit. Writes to such a key, and what follows them on their connections, wait about three round trips for each round of scripts. Throughput was not measured.
 
 **The attack.** Somebody who did not write the mend had eight readers run scripts on a hot key, beside pipelines of writes to it at three replicas and an edge. No write was refused or passed by a later command on its own key, but the pipelines took about four times as long. With slow scripts and 10,000 writes a second, their p99 rose from about 15 ms to 50 ms. [Entry 621](621-a-readers-script-held-up-the-writers.md) mends that for scripts that may only read. A client cannot send a commit of its own, and so cannot choose how long it insists.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **The cost.** A script whose reply finds no room is run again, and its result thrown away, until there is some. Those 3,000 took 40 s.
 
 **The attack.** Somebody who did not write the mend piped 1,500 scripts with long replies and `INCR`s on 100 keys through an edge, while each replica in turn was killed. None ran twice, out of order or after its refusal, but 94 got `TRYAGAIN` and 18 `UNKNOWN`. `TestNoNewNumberLetsACallRunTwiceOrAfterItsRefusal` mixes refusals and broken links at random. Two ways to wait for ever were found and mended: entries [380](380-a-held-up-command-went-round-for-ever.md) and [381](381-a-command-in-doubt-waited-for-its-own-room.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

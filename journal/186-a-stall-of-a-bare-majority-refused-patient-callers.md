@@ -12,3 +12,5 @@
 
 **The attack.** Somebody else froze, cut off and restarted one of a bare majority of 3, 5 and 7, under reads, writes, scripts, ids, `WATCH` and HTTP, at a replica and at an edge.
 None was refused before its deadline. `DBSIZE` and its like have none, and an edge with no ready replica refused them at once: see [643](643-a-count-did-not-wait-for-a-replica.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -16,3 +16,5 @@
 
 **A second attack.** Somebody else ran 36 activations on 3 and 5 processes, killed the asked replica amid cuts, delays, freezes and restarts, and rolled back.
 Replicas exited only where `activate` had warned and the operator had not then asked `status`.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

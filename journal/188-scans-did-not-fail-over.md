@@ -12,3 +12,5 @@
 
 **The attack.** Five real replicas were frozen at random, one or two at a time, and one was sometimes killed, under scans of 20,000 keys and flushes of 40,000 through an edge.
 Two replicas had missed half of the keys as each flush began. No key was missed or repeated in 18 scans, and none was left by 18 flushes.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -15,3 +15,5 @@ That alone still let floods of small commands reach 1.20 times a share, with no 
 **Cost.** No command can take more than a fifth of what is left of a share. So a tenant that sends only large commands gets `OOM` early: with ten keys of 500 bytes in each, at 85% of 128 KiB. A value of 48 KiB needs about 320 KiB free. A loader that takes a large part of a share within half a second gets `TRYAGAIN` sooner than it did.
 
 **The attack.** A tenant was now refused some commands that would fit its share. [Entry 553](553-a-large-command-was-refused-room-that-was-there.md) mends that.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

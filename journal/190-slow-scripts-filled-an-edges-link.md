@@ -9,3 +9,5 @@
 **Tests.** `TestSlowScriptsCannotFillALink`.
 
 **Cost.** One user has at most 512 KiB of calls in flight at an edge or in a Go client, and less if the replicas have little memory. What that does to throughput was not measured.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

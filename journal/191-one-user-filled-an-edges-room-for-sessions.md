@@ -13,3 +13,5 @@
 **Cost.** One session for each guest at each edge, for ten minutes. A guest whom the replicas do not know costs a denial and a round trip every five minutes.
 
 **The attack.** Somebody who did not write the mend had replicas disown guests at random while links broke, and ran the lost copies afterwards. No call ran twice or after its refusal. Thousands of light guests did stop all writes: see [entry 382](382-many-guests-filled-the-room-for-sessions.md).
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -11,3 +11,5 @@
 **Cost.** A new kind of frame, and one more frame in a pack for each guest who reads. Speed was not measured.
 
 **The attack.** Somebody who did not write the mend traced the owner that the frame names. It picks only the turn and the memory in the runner, and never any rights. A sender that may not act for that owner is charged itself.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

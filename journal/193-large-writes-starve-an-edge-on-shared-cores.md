@@ -36,3 +36,5 @@ So it is still over 1% in half of the runs, and Linux before 6.12 ignores the sl
 **The cost.** An edge pushes its neighbours on a core aside more often, which [entry 49](49-busy-neighbours.md) found harmful when all processes did so on full cores. With everything on eight cores, which is about all that they can do at 300,000 commands a second, p99 was 737, 250 and 43 ms without the slices, and 123, 80 and 88 with them. Commands were refused in two runs of each.
 
 **The attack.** On 40,000 connections and a busy host, [one run](740-what-the-later-mends-cost.md) without the short slices was no better than one with them.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -51,3 +51,5 @@ requests a second, in place of 21,000, so we suppose a limit on this virtual dis
 Writing less would take another design. We did not try pieces that follow the disk's measured speed, nor a disk for each replica.
 
 **The test.** `sim.TestP99StaysWithinTwiceTheUsualDuringACheckpoint`, whose half with the slow disk is expected to fail.
+
+**Who found it.** The review of the whole store at 617bf51, which these mends began with.

@@ -6,3 +6,5 @@ and at once after that. The replica that was left kept it for twenty. The page o
 **The cause.** `session.Client.Submit` cuts the caller's timeout to the time after which a command that was sent is given up.
 
 **It is open.** The refusal is true: the command did not run. `faults.TestAnEdgeKeepsALongDeadline` shows it, and is expected to fail.
+
+**Who found it.** An independent check of the promises, on real processes.
