@@ -36,8 +36,7 @@ func twin(s *Stage) {
 	s.mend()
 	s.mustServe(98, 2*time.Second, s.r[1:]...)
 	w := s.witness(s.r[1:], 2, 98)
-	s.Wipe(double)
-	s.Kill(old)
+	s.Wipe(double, old) // the old process has retired its folder, if it has heard of the other
 	s.Suspect(old, false)
 	s.Suspect(double, false)
 	w.mustSurvive()
