@@ -30,7 +30,8 @@ var mathLibrary = []function{
 	{"random", random},
 	{"randomseed", func(f frame) int {
 		f.allocate(bytesPerClosure)
-		f.random = rand.New(rand.NewPCG(uint64(f.int(1)), 0))
+		seed := uint32(truncate(f.number(1))) // as C does: a time in milliseconds does not fit, and wraps around
+		f.random = rand.New(rand.NewPCG(uint64(seed), 0))
 		return 0
 	}},
 }
