@@ -379,6 +379,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 810: [Checks that could not fail](810-checks-that-could-not-fail.md)
 - 811: [An edge cut long deadlines short](811-an-edge-cut-long-deadlines-short.md)
 - 812: [The reader of the log could stop the store](812-the-reader-of-the-log-could-stop-the-store.md)
+- 813: [go-redis resent what had run](813-go-redis-resent-what-had-run.md)
+- 814: [Every time was one seed](814-every-time-was-one-seed.md)
 - 840: [A history remembers where it saw each replica](840-a-history-remembers-where-it-saw-each-replica.md)
 - 841: [A copy was vouched for beside new machines](841-a-copy-was-vouched-for-beside-new-machines.md)
 - 842: [Which starts must wait](842-which-starts-must-wait.md)

@@ -44,7 +44,7 @@ func certainlyDidNotRun(err error) bool {
 		return true
 	}
 	prefix, _, _ := strings.Cut(err.Error(), " ")
-	return slices.Contains([]string{"TRYAGAIN", "LOADING", "CLUSTERDOWN"}, prefix)
+	return slices.Contains([]string{"TRYAGAIN", "LOADING", "CLUSTERDOWN"}, strings.TrimSuffix(prefix, ":"))
 }
 
 func eventually(t *testing.T, what string, done func() bool) {

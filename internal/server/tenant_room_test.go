@@ -73,7 +73,7 @@ func insist(t *testing.T, client *redis.Client, args ...any) (err error) {
 
 func isBusy(err error) bool {
 	return err != nil && !strings.Contains(err.Error(), "tenant") &&
-		slices.Contains([]string{"TRYAGAIN", "UNKNOWN", "LOADING", "CLUSTERDOWN"}, strings.Fields(err.Error())[0])
+		slices.Contains([]string{"TRYAGAIN", "UNKNOWN", "LOADING", "CLUSTERDOWN"}, strings.TrimSuffix(strings.Fields(err.Error())[0], ":"))
 }
 
 // room waits until all replicas give a tenant the same figures, and those are as wanted.

@@ -41,6 +41,7 @@ type pipeline struct {
 	out      []byte
 
 	longReplies
+	batch batch
 
 	// sawError is given each of the backend's replies that is an error, and whose command it answers.
 	sawError func(*usage.Account, command.Reply)
@@ -127,7 +128,7 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 // addAnswered queues a reply that needed no backend.
 func (p *pipeline) addAnswered(reply []byte) {
 	if p.depth() == 0 {
-		p.out = append(p.out, reply...)
+		p.out = p.batch.guard(append(p.out, reply...), len(p.out), false)
 		return
 	}
 	_, s := p.push(len(reply))
@@ -190,7 +191,7 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 		p.keep(s, appendReply(s.data[:0], reply, s.resp3))
 		return
 	}
-	p.out = appendReply(p.out, reply, s.resp3)
+	p.out = p.batch.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
 	for p.pop(); p.depth() > 0 && p.slot(p.head).answered; p.pop() {
 		p.out = append(p.out, p.slot(p.head).data...)
 	}
