@@ -78,7 +78,7 @@ type Decision struct {
 	// Propose is to be added to the batch.
 	Propose command.Command
 	// Refusal, if set, is the client's reply: an error, or the outcome of a command
-	// of which this is a copy. Nobody then waits for Propose.
+	// of which this is a copy. Nobody then waits for Propose. Or it says that the command needs a runner.
 	Refusal command.Reply
 	// GrowthBytes is the most that Propose can add to the machine's Footprint, of
 	// either kind. The proposer counts it against Config.UnsettledBytes.
@@ -232,7 +232,10 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 	}
 	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {
 		if refusal := a.config.checkLives(inner); refusal != nil {
-			return Decision{Refusal: refusal}
+			if !a.find(inner) {
+				return Decision{Unsure: true, NeedsFinding: true}
+			}
+			return a.unlessRepeat(inner, Decision{Refusal: refusal})
 		}
 	}
 	if isTooLate(inner, a.summary.Clock) {
@@ -245,9 +248,9 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}
 		if d := a.shares.judge(inner, a.finding); d.NeedsBid && !recordsGrowth(inner).within(a.recordsLimit) {
-			return Decision{Refusal: replyTooLarge}
+			return a.unlessRepeat(inner, Decision{Refusal: replyTooLarge})
 		} else if d.Refusal != nil {
-			return d
+			return a.unlessRepeat(inner, d)
 		}
 	}
 	growth := recordsGrowth(inner)
@@ -256,7 +259,7 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}
 		if refusal := a.lacksRoom(tooLarge); refusal != nil {
-			return Decision{Refusal: refusal}
+			return a.unlessRepeat(inner, Decision{Refusal: refusal})
 		}
 	}
 	// A command that is too large ever to fit has all its records. It goes alone.
@@ -275,6 +278,16 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 	a.records, a.claim.records = a.records.plus(growth), a.claim.records.plus(growth)
 	growth = growth.plus(a.sessions.minus(sessionsBefore))
 	return Decision{Propose: c, GrowthBytes: int(max(growth.MemoryBytes, growth.SnapshotBytes))}
+}
+
+// unlessRepeat keeps a refusal from telling a caller that what it has charged did not run. A repeat cannot just
+// be proposed, since its id may be forgotten first, and it would then take room that is not there. Nor can the
+// machine here answer it, which may be behind. So it goes to a runner, whose commit only checks that it is one.
+func (a *Admission) unlessRepeat(inner command.Command, refused Decision) Decision {
+	if inner.Kind() == command.KindCommit || !a.finding.hasRepeat() {
+		return refused
+	}
+	return Decision{Refusal: command.AppendNeedsRunner(nil)}
 }
 
 func (a *Admission) lacksRoom(tooLarge bool) (refusal command.Reply) {

@@ -33,6 +33,8 @@ type Draft struct {
 	facts    []byte // theirs
 	writes   []write
 	usedTime bool
+	// repeated means that the part which was applied last was a repeat.
+	repeated bool
 	insistMs uint8
 	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
 	lead, leadLeft command.Time
@@ -222,7 +224,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
 	d.lead = command.Time(ticks) * draftStep
 	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
-	d.stamp, d.insistMs = d.stamp+draftStep, 0
+	d.stamp, d.insistMs, d.repeated = d.stamp+draftStep, 0, false
 	d.facts = d.facts[:0]
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
@@ -293,9 +295,10 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	}
 	c = c.WithoutStrict()
 	d.noteDependence(c)
+	d.repeated = d.isRepeat(c)
 	j := &m.jobs[0]
 	switch m.prepare(j, &m.keys[0], c); {
-	case j.mode == command.ModeRead:
+	case j.mode == command.ModeRead, d.repeated:
 		m.write(&j.body) // which changes nothing, since Start has dealt with all that has ended
 	case j.single && j.op.SetsExpiry() && d.copiesOpaque(c):
 		d.expireOpaque(&j.op)
@@ -318,6 +321,23 @@ func (d *Draft) noteDependence(c command.Command) {
 			d.expectVersion(op.Key)
 		}
 	}
+}
+
+// isRepeat reports whether a command only gives again the reply of an id, or of holds that are open.
+// The commit leaves such a one out, and so needs no room for it.
+func (d *Draft) isRepeat(c command.Command) bool {
+	if c.Kind() == command.KindOnce {
+		return d.remembers(c)
+	}
+	for op := range c.Ops() {
+		if op.Kind != command.KindReserve {
+			return false
+		}
+		if key := d.peek(op.Key); !d.m.isOpen(&op, &key) {
+			return false
+		}
+	}
+	return true
 }
 
 // remembers reports whether a TH.ONCE is a repeat.
@@ -422,7 +442,12 @@ func (d *Draft) applySilently(op command.Op) {
 // Commit appends the command's commit, or reports false if that would be too large.
 // A commit has its command's number, and then its reply. Otherwise it answers OK.
 func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (commit command.Command, ok bool) {
-	return d.appendCommit(dst, c, reply, d.expected, d.writes)
+	reads := d.expected
+	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindOnce && d.repeated {
+		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
+		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID })
+	}
+	return d.appendCommit(dst, c, reply, reads, d.writes)
 }
 
 // Abort is Commit without the writes. They stay in the draft, which is then wrong about

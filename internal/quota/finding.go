@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"cmp"
+	"slices"
 	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -34,6 +36,8 @@ type Finding []found
 
 type found struct {
 	need need
+	// repeat means that its id or its hold is there, so that it may have nothing to do but give a reply.
+	repeat bool
 	// paidBytes is how much of the most that the op could add is counted already, since its key exists.
 	paidBytes int32
 }
@@ -52,14 +56,17 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 	for !r.Done() {
 		switch kind := r.Kind(); {
 		case kind == command.KindOnce:
+			once, now := command.Command(r.Rest()), max(m.clock, stamp)
 			id, _ := r.Once()
-			body, need := r.OnceBody(), needNew
-			if m.remembers(id, body, stamp) {
+			m.table.Hash(&key, spaceOnce, id)
+			body, need, earliest := r.OnceBody(), needNew, min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
+			first := decodeRemembered(m.table.Get(&key))
+			repeat := first.reply != nil && first.deadline > earliest && m.isFingerprintOf(first.fingerprint, body)
+			if repeat && first.deadline > now {
 				need = needRenewal // it runs only if the id ends first
 			}
-			m.table.Hash(&key, spaceOnce, id)
 			ofID := m.orCrowded(need, &key, id, rememberedBytes+maxReplyBytes(body))
-			dst = m.find(append(dst, found{need: ofID}), command.NewReader(body), stamp, need)
+			dst = m.find(append(dst, found{need: ofID, repeat: repeat}), command.NewReader(body), stamp, need)
 		case kind.IsGroup():
 			r.Group()
 		default:
@@ -81,6 +88,10 @@ func (f Finding) greatest() (most need) {
 	return most
 }
 
+func (f Finding) hasRepeat() bool {
+	return slices.ContainsFunc(f, func(each found) bool { return each.repeat })
+}
+
 // next takes the first need. An empty Finding assumes the worst.
 func (f *Finding) next() found {
 	if len(*f) == 0 {
@@ -89,14 +100,6 @@ func (f *Finding) next() found {
 	first := (*f)[0]
 	*f = (*f)[1:]
 	return first
-}
-
-// remembers reports whether an id is there at that stamp, and was used for that command.
-func (m *Machine) remembers(id, body []byte, stamp command.Time) bool {
-	var key table.Key
-	m.table.Hash(&key, spaceOnce, id)
-	first := decodeRemembered(m.table.Get(&key))
-	return first.deadline > max(m.clock, stamp) && m.isFingerprintOf(first.fingerprint, body)
 }
 
 // needOf looks for the key even if it finds the hold, whose record may outlive its key's.
@@ -119,7 +122,7 @@ func (m *Machine) needOf(op *command.Op, key *table.Key) found {
 		live = v.owns(decodeHold(b), m.clock)
 	}
 	if live {
-		return found{need: needNothing}
+		return found{need: needNothing, repeat: op.Kind == command.KindReserve}
 	}
 	return found{need: needRenewal}
 }

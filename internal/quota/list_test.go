@@ -41,8 +41,8 @@ func TestLivesAreLimitedHoweverTheyAreWrapped(t *testing.T) {
 	l := newLanes(Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
 	for line, tooLong := range map[string]bool{
 		"once id 1000 get k": false, "reserve k h 1 60000": false, "set k 1 99999999": false,
-		"once id 1001 get k": true, "reserve k h 1 60001": true, "0#1/0 multi get k; once id 1001 get k": true,
-		"all debit k 1, reserve k h 1 60001": true, "once other 5 reserve k h 1 60001": true,
+		"once new 1001 get k": true, "reserve k new 1 60001": true, "0#1/0 multi get k; once new 1001 get k": true,
+		"all debit k 1, reserve k new 1 60001": true, "once other 5 reserve k new 1 60001": true,
 	} {
 		if reply := l.do(parse(line)); reply.IsTooLongLived() != tooLong {
 			t.Errorf("%s gets %v", line, reply)

@@ -107,3 +107,19 @@ func TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCommitOfARepeatRestsOnItsIDAlone(t *testing.T) {
+	for meanwhile, stands := range map[string]bool{"debit budget 1": true, "forget id": false} {
+		m, d, once := NewMachine(Config{Chunks: 1}), NewDraft(), parse("once id 999999 debit budget 1")
+		apply(m, parse("set budget 10"), epoch)
+		apply(m, once, epoch)
+		d.Begin(m, at(100))
+		d.Load(m, ReadsOf(once), 0)
+		d.Start(ReadsOf(once), 0)
+		commit, _ := d.Commit(nil, once, d.Apply(nil, once))
+		apply(m, parse(meanwhile), at(50))
+		if reply := apply(m, commit, at(100)); reply.NeedsRunner() == stands {
+			t.Errorf("after %s the commit gets %v", meanwhile, reply)
+		}
+	}
+}

@@ -101,6 +101,13 @@ func (t *flights) of(b *paxos.Batch) *flight {
 	return t.byPosition[b.Position]
 }
 
+func (t *flights) passToRunner(cmd command.Command, w *waiter) {
+	t.trace.Print("passed a command to the runner")
+	t.runner.Add(script.Request{
+		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
+	})
+}
+
 // answer passes on the replies to commands of this replica's own, which have been applied.
 func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply, fast bool) {
 	if t.err != nil {
@@ -117,10 +124,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 			t.trace.Print("sent a command again as a write")
 			t.queue.Resubmit(t.now, w.source, submit.Pack(nil).Append(w.tag, cmd.Strict()))
 		case r.NeedsRunner() && !cmd.IsCommit():
-			t.trace.Print("passed a command to the runner")
-			t.runner.Add(script.Request{
-				Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
-			})
+			t.passToRunner(cmd, w)
 		default:
 			t.queue.Reply(w.source, w.tag, r)
 			t.Totals.observe(t.now - w.arrivedAt)

@@ -317,6 +317,9 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 		in.trace.Print("waited to look at the machine")
 		in.awaitsMachine = true
 		return false
+	case d.Refusal.NeedsRunner() && !command.Command(c.Body).IsCommit():
+		in.flights.passToRunner(c.Body, &w)
+		in.queue.Served(c.Cost)
 	case d.Refusal != nil:
 		in.countRefusal(d.Refusal)
 		in.queue.Reply(c.Source, c.Tag, d.Refusal)
