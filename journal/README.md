@@ -392,3 +392,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 901: [Users unknown to the replicas shared one shelf of scripts](901-unknown-users-shared-a-shelf.md)
 - 860: [An id outlived its end](860-an-id-outlived-its-end.md)
 - 902: [A repeat was refused, as if nothing had been charged](902-a-repeat-was-refused.md)
+- 903: [Deleted keys kept the bounds up](903-deleted-keys-kept-the-bounds-up.md)

@@ -60,7 +60,7 @@ func (b *barriers) proposeDue() {
 	}
 	due, routine := checkpoint.NeedNothing, false
 	if b.paxos.State().Coordinator {
-		due = b.saved.manager.Due()
+		due = b.saved.due()
 		routine = b.now-b.passedAt >= b.BarrierEvery || int64(b.log.end-b.passedInLog) >= b.Bounds.LogBytes/16 || b.executor.WantsBarrier()
 	}
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 )
 
 func TestThePartsFitInsideTheBounds(t *testing.T) {
@@ -155,4 +156,32 @@ func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 		}
 	}
 	t.Errorf("it may add over %d bytes", small.LaneAddedBytes)
+}
+
+// Otherwise a start would have to load keys that are gone, and its bounds could not be lowered.
+func TestTheSavedStateFollowsTheKeysDown(t *testing.T) {
+	const count, valueBytes = 1000, 30_000
+	for name, ttlMs := range map[string]int{"deleted": hourMs, "ended": 5000} {
+		s := &smallShares{lockstep: newLockstep(t, 1, nil)}
+		n, keys := s.nodes[0], make([][]byte, count)
+		for i := range keys {
+			keys[i] = fmt.Append(nil, i)
+			source := fmt.Appendf(nil, "redis.call('set', KEYS[1], string.rep('x', %d), 'PX', %d)", valueBytes, ttlMs)
+			s.ask(0, new(script.Builder).Eval(source, keys[i:i+1], nil, false))
+		}
+		saved := func() int64 { return n.saved.store.View().Head.Size.Owners }
+		n.barriers.wantCheckpoint()
+		if s.wait(2 * time.Second); saved() < count*valueBytes {
+			t.Fatalf("only %d bytes are saved", saved())
+		}
+		merges := n.Totals.manager.Merges
+		for _, key := range keys {
+			if name == "deleted" {
+				s.ask(0, command.Op{Kind: command.KindDel, Key: key}.Append(nil))
+			}
+		}
+		if s.wait(20 * time.Second); saved() > 5*mib || n.Totals.manager.Merges == merges {
+			t.Errorf("the keys have %s, and a start would load %d bytes", name, saved())
+		}
+	}
 }

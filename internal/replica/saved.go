@@ -25,6 +25,8 @@ type savedState struct {
 	// offer is what peers can fetch from the store, and merged its last two checkpoints, newest first.
 	offer  checkpoint.Offer
 	merged []checkpoint.Name
+	// cutBytes is the keys' footprint at the last cut, and mostBytes the largest since the last checkpoint.
+	cutBytes, mostBytes int64
 }
 
 // start begins to keep the executor's state, which has been loaded from the store.
@@ -39,6 +41,31 @@ func (s *savedState) start() {
 		Saved:    s.noteSaved, Trace: s.trace, Log: s.Log, Totals: &s.Totals.manager,
 	}, s.store, s.executor, s.now)
 	s.noteSaved(s.store.View())
+	s.noteSize(true)
+}
+
+func (s *savedState) keysBytes() int64 { return s.executor.Summary().Footprint().SnapshotBytes }
+
+func (s *savedState) noteSize(isCheckpoint bool) {
+	if s.cutBytes = s.keysBytes(); isCheckpoint || s.cutBytes > s.mostBytes {
+		s.mostBytes = s.cutBytes
+	}
+}
+
+// due is the manager's Due, and also has the saved state follow the keys down. It takes hardly any log to
+// delete them, and none to let them end. Yet a start must load what was saved, whatever its bounds are by then.
+func (s *savedState) due() checkpoint.Need {
+	// The least sizes keep a small store, whose keys come and go, from saving all the time.
+	const leastForDelta, leastForCheckpoint = 4 * mib, 16 * mib
+	need := s.manager.Due()
+	switch bytes := s.keysBytes(); {
+	case s.manager.Saving():
+	case s.mostBytes-bytes > max(s.mostBytes/2, leastForCheckpoint):
+		return checkpoint.NeedCheckpoint
+	case s.cutBytes-bytes > max(s.cutBytes/16, leastForDelta):
+		return max(need, checkpoint.NeedDelta)
+	}
+	return need
 }
 
 // hollow reports that the folder has given up its state for one that it is still fetching.
@@ -62,6 +89,7 @@ func (s *savedState) cut(isCheckpoint bool) {
 	}
 	s.trace.Print(tracelog.Cutting, slog.Uint64("base", cover.Base))
 	s.manager.Cut(cover.Base, cover.Encode(), isCheckpoint, logStart, s.log.end)
+	s.noteSize(isCheckpoint)
 }
 
 // advance moves the saving on, and ends the Node if that has met trouble.
