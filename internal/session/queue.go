@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // startingCredit is two full packs, and a few milliseconds of a cluster's work.
@@ -17,7 +18,7 @@ type Source = admit.Source
 
 // Submit copies valid commands. Each gets exactly one answer under its tag.
 func (c *Client) Submit(now time.Duration, source *Source, commands submit.Pack, terms submit.Terms) {
-	terms.Timeout = min(terms.Timeout, c.config.Deadline)
+	terms.Timeout = min(terms.Timeout, timeouts.LongestDeadline)
 	c.queue.Submit(now, source, commands, terms)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
 var refusals = []command.Code{command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown, command.CodeOOM, command.CodeNoPerm}
@@ -109,6 +110,23 @@ func TestCommandsWaitOutAShortOutageAndFailFastInALongOne(t *testing.T) {
 	late := s.submit(add("k"))
 	s.wait(sweepEvery)
 	s.wantAnswer(late, command.CodeClusterDown)
+}
+
+func TestALongDeadlineIsKeptInAnOutage(t *testing.T) {
+	const deadline = 20 * time.Second
+	for _, sent := range []bool{false, true} {
+		s := newScript(t, Config{Replicas: 1})
+		if !sent {
+			s.LinkDown(s.now, 0)
+		}
+		began := s.now
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, add("k")), submit.Terms{Timeout: deadline})
+		s.flush()
+		s.refuseAll(1, command.CodeClusterDown)
+		if s.wantAnswer(1, command.CodeClusterDown); (s.now - began - deadline).Abs() > time.Second {
+			t.Errorf("sent %v: it was refused after %v", sent, s.now-began)
+		}
+	}
 }
 
 func TestAbandonTellsTheTruth(t *testing.T) {

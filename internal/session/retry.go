@@ -25,7 +25,7 @@ func (c *Client) reroute(now time.Duration, cmd *pending, from *link) {
 	if cmd.open > 0 && cmd.last != from {
 		return
 	}
-	if !cmd.mayRun() && cmd.refusal != nil && now > cmd.patientUntil {
+	if c.waitOutOutage(now, cmd); !cmd.mayRun() && cmd.refusal != nil && now > cmd.patientUntil {
 		c.giveUp(now, cmd)
 	} else if target := c.pick(now, cmd.asked, Slow); target != nil {
 		c.stats.Reroutes++
@@ -58,6 +58,7 @@ func (c *Client) sweep(now time.Duration) {
 }
 
 func (c *Client) review(now time.Duration, cmd *pending) {
+	c.waitOutOutage(now, cmd)
 	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
 	switch {
 	case cmd.source.Closed() && cmd.runnerBytes > 0 && cmd.open > 0 && now < cmd.giveUpAt:
@@ -72,6 +73,17 @@ func (c *Client) review(now time.Duration, cmd *pending) {
 		c.giveUp(now, cmd)
 	case now >= cmd.retryAt:
 		c.retry(now, cmd)
+	}
+}
+
+// waitOutOutage gives a command that no replica could take as long as its caller has. An overload does
+// not count, since a command that keeps its number holds back the acknowledgement of all that follow.
+func (c *Client) waitOutOutage(now time.Duration, cmd *pending) {
+	if cmd.open > 0 || cmd.mayRun() {
+		return
+	}
+	if code := command.Reply(cmd.refusal).Code(); !c.Ready() || code == command.CodeClusterDown || code == command.CodeLoading {
+		cmd.giveUpAt = max(cmd.giveUpAt, min(now+c.config.Deadline, cmd.patientUntil))
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	// LeastCommitWait is what a script's commit may wait in the queue, however late its call is.
 	// The work is done by then, and should not be wasted.
 	LeastCommitWait = 10 * time.Millisecond
+	// LongestDeadline is the most that a caller can name. It is far below the life of an idle client session.
+	LongestDeadline = time.Minute
 	// GiveUp is how long a proposed command may be without an outcome before its answer is
 	// UNKNOWN. That answer helps nobody, so it allows for several elections and a slow sync.
 	GiveUp = 3 * time.Second

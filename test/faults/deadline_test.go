@@ -1,11 +1,9 @@
 package faults
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
@@ -23,10 +21,7 @@ func TestAnEdgeKeepsALongDeadline(t *testing.T) {
 			t.Fatal("the edge does not miss its replica")
 		}
 	}
-	knownbug.Expect(t, "An edge waits out an outage for five seconds at most.", func() error {
-		if replies, _ := exchange(conn, 3*timeout, [][]string{{"TH.DEADLINE", "60000"}, {"INCR", "a"}}); len(replies) == 2 {
-			return fmt.Errorf("a command with a deadline of a minute got %q", replies[1])
-		}
-		return nil
-	})
+	if replies, _ := exchange(conn, 3*timeout, [][]string{{"TH.DEADLINE", "60000"}, {"INCR", "a"}}); len(replies) == 2 {
+		t.Errorf("a command with a deadline of a minute got %q", replies[1])
+	}
 }
