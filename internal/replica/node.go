@@ -102,7 +102,7 @@ func (n *Node) wire(f *loadedFolder) {
 		life: l, beacons: beacons, log: n.log, saved: n.saved, barriers: n.barriers,
 		streams: catchup.NewDonor(n.catchUpConfig(), f.wal, f.store),
 	}
-	n.scrubber = &scrubber{life: l, wal: f.wal, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
+	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
 	n.readiness = &readiness{
 		life: l, paxos: n.paxos, beacons: beacons, log: n.log, saved: n.saved, room: n.room, flights: n.flights, intake: n.intake, barriers: n.barriers,
 		referee: n.referee,
@@ -207,6 +207,7 @@ func (n *Node) chores() {
 	n.sendBeacons()
 	distance := n.beacons.Distance(n.now)
 	n.paxos.SetDistance(distance)
+	n.scrubber.callRoll()
 	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
 	n.log.prepareSpare()
 	n.scrubber.scrub()

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // scrubber checks the label and the log, which are read only at a start. Damage
@@ -18,6 +21,42 @@ type scrubber struct {
 
 	dueAt     time.Duration
 	scrubbing bool
+
+	// These are for callRoll.
+	store      *checkpoint.Store
+	rollCallAt time.Duration
+	calling    bool
+	// lacking is acted on only at the next call. Whoever deletes files is done by then, and takes none that has just been closed.
+	lacking bool
+}
+
+var errFileDeleted = errors.New("a file has been deleted from the folder")
+
+// callRoll has a lone replica look for all its files. One that was deleted ends with the process, and takes
+// along whatever has been acknowledged since. So that cannot wait for a scrub: see putBackDeleted.
+func (s *scrubber) callRoll() {
+	if s.Protocol.Replicas > 1 || s.now < s.rollCallAt || s.calling {
+		return
+	}
+	if s.lacking {
+		s.rebuild(errFileDeleted)
+		return
+	}
+	s.rollCallAt, s.calling = s.now+timeouts.RollCallEvery, true
+	s.lookFor(LogWorker, s.wal.LacksFile, func() {
+		s.lookFor(StateWorker, func() bool { return s.store.LacksFile() || disk.IsMissing(s.Folder, labelFile) }, func() { s.calling = false })
+	})
+}
+
+func (s *scrubber) lookFor(worker Worker, lacksFile func() bool, allThere func()) {
+	var lacks bool
+	s.background(worker, func() error { lacks = lacksFile(); return nil }, func() {
+		if lacks {
+			s.lacking, s.calling, s.rollCallAt = true, false, s.now+timeouts.RollCallEvery
+		} else {
+			allThere()
+		}
+	})
 }
 
 // scrub begins a round, if one is due.

@@ -82,15 +82,18 @@ type Config struct {
 type System struct {
 	// WallClock tells the time of day, and may be wrong or jump.
 	WallClock func() time.Time
-	// OpenFolder locks a folder against other processes, until the lock is closed.
-	OpenFolder func(dir string) (folder disk.Folder, lock io.Closer, err error)
+	// OpenFolder locks a folder against other processes, until the lock is closed. onlyCopy is for a lone replica.
+	OpenFolder func(dir string, onlyCopy bool) (folder disk.Folder, lock io.Closer, err error)
 }
 
 // OS is the System of the machine that the process runs on.
 var OS = System{
 	WallClock: time.Now,
-	OpenFolder: func(dir string) (disk.Folder, io.Closer, error) {
+	OpenFolder: func(dir string, onlyCopy bool) (disk.Folder, io.Closer, error) {
 		folder, err := disk.OpenOS(dir)
+		if err == nil {
+			folder.OnlyCopy = onlyCopy
+		}
 		return folder, folder, err
 	},
 }
@@ -135,7 +138,7 @@ func Start(c Config) (*Server, error) {
 	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(len(c.Peers))
 	s.takeScript = c.HearScript
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
-	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir); err != nil {
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, len(c.Peers) == 1); err != nil {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)

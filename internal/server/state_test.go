@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -129,6 +130,36 @@ func TestALoneReplicaOutlivesTheDeletionOfItsFiles(t *testing.T) {
 	must(t, p.Start())
 	must(t, p.WaitReady(ctx))
 	if c = connect(t, p); c.Get(ctx, "saved").Val()+c.Get(ctx, "logged").Val() != "ab" {
+		t.Error("keys are gone")
+	}
+}
+
+func TestALoneReplicaOutlivesTheDeletionOfItsFolderAndAKill(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere a deleted directory looks like one that was moved")
+	}
+	t.Parallel()
+	p := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: append([]string{"--scrub-every=1h"}, smallBounds...)}).Replicas[0]
+	ctx, c := localtest.Context(t), connect(t, p)
+	must(t, c.Set(ctx, "saved", "a", 0).Err())
+	must(t, p.Checkpoint(ctx))
+	must(t, c.Set(ctx, "logged", "b", 0).Err())
+	// The whole folder is to be gone before it misses a file. It may make one more before the signal comes.
+	p.Freeze()
+	for os.RemoveAll(p.Dir) != nil {
+		must(t, ctx.Err())
+	}
+	p.Thaw()
+	for _, err := os.Stat(filepath.Join(p.Dir, "label")); err != nil; _, err = os.Stat(filepath.Join(p.Dir, "label")) {
+		must(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(t, p.WaitReady(ctx))
+	must(t, connect(t, p).Set(ctx, "later", "c", 0).Err())
+	p.Kill()
+	must(t, p.Start())
+	must(t, p.WaitReady(ctx))
+	if c = connect(t, p); c.Get(ctx, "saved").Val()+c.Get(ctx, "logged").Val()+c.Get(ctx, "later").Val() != "abc" {
 		t.Error("keys are gone")
 	}
 }

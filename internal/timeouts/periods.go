@@ -12,6 +12,8 @@ const (
 	BarrierEvery = time.Second
 	// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
 	DefaultScrubPeriod = 6 * time.Hour
+	// RollCallEvery is how often a lone replica looks for its files. One that is deleted is lost by a kill within about twice that.
+	RollCallEvery = 250 * time.Millisecond
 	// LogProgressEvery is for a replica that is catching up, and suits a person who watches its log.
 	LogProgressEvery = 2 * time.Second
 	// CountHotKeysEvery is how long one count of the sampled keys serves all who ask.

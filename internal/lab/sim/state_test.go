@@ -99,6 +99,28 @@ func TestALoneReplicaRepairsAnyFileThatIsCutShort(t *testing.T) {
 	}
 }
 
+// No scrub is due, and no write needs a name.
+func TestALoneReplicaSoonMissesAnyFile(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"label", "log-secret", "log-tail", "log-0", "state-catalog", "state-segments", ""} {
+		shape := plainShape(1)
+		shape.scrubPeriod = time.Hour
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("repeat 100 via 0 TH.ADD key-# 1", "checkpoint 0", "wait 50ms")
+			m := s.machines[0]
+			m.spoiled = true
+			for _, name := range must(m.disk.List()) {
+				if strings.HasPrefix(name, prefix) {
+					must(0, m.disk.Remove(name))
+				}
+			}
+			s.do("repeat 20 via 0 TH.ADD key-# 1", "wait 700ms", "crash 0", "start 0", "ask via 0 GET key-7")
+		})
+		requireLastLine(t, s, `GET key-7 via 0: "2"`)
+	}
+}
+
 func TestALoneReplicaIsKilledBeforeItMissesAFile(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "A lone replica can stop for damage that its memory could repair.", func() error {

@@ -148,6 +148,11 @@ func (s *Store) Trim() error {
 	return s.commit(func(*View) {})
 }
 
+// LacksFile reports that PutBack has something to do. It is for the writer to call.
+func (s *Store) LacksFile() bool {
+	return disk.IsMissing(s.folder, dataName) || s.saved && disk.IsMissing(s.folder, catalogName)
+}
+
 // PutBack makes those of its files again that have been deleted. The store must be at rest, and is closed next.
 func (s *Store) PutBack() error {
 	if err := disk.PutBack(s.folder, dataName, s.file); err != nil || !s.saved || !disk.IsMissing(s.folder, catalogName) {

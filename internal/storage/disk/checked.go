@@ -37,13 +37,21 @@ func WriteAtomic(f Folder, name string, data []byte) error {
 	contents = append(append(contents, checkedVersion), data...)
 	binary.LittleEndian.PutUint64(contents, xxh3.Hash(contents[8:]))
 	temporary := name + newSuffix
-	if err := writeSynced(f, temporary, contents); err != nil {
-		return err
+	err := writeAndRename(f, temporary, name, contents)
+	if errors.Is(err, fs.ErrNotExist) { // somebody has just emptied the folder; a failure would end the process, which can repair that
+		err = writeAndRename(f, temporary, name, contents)
 	}
-	if err := f.Rename(temporary, name); err != nil {
+	if err != nil {
 		return err
 	}
 	return f.Sync()
+}
+
+func writeAndRename(f Folder, temporary, name string, contents []byte) error {
+	if err := writeSynced(f, temporary, contents); err != nil {
+		return err
+	}
+	return f.Rename(temporary, name)
 }
 
 func writeSynced(f Folder, name string, contents []byte) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -65,5 +66,55 @@ func TestAFolderThatTakesThePathOfAnOpenOneIsLeftAlone(t *testing.T) {
 	}
 	if data, err := os.ReadFile(label); string(data) != "theirs" {
 		t.Errorf("the other folder's file holds %q, %v", data, err)
+	}
+}
+
+func TestOnlyAFolderThatWasDeletedIsMadeAgain(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	folder, err := OpenOS(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	folder.OnlyCopy = true
+	if err := os.Rename(dir, dir+".moved"); err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteAtomic(folder, "label", nil); !errors.Is(err, ErrMoved) {
+		t.Fatalf("after a move, a write gives %v", err)
+	}
+	if runtime.GOOS != "linux" {
+		return // elsewhere a deleted directory looks like one that was moved
+	}
+	if err := errors.Join(os.RemoveAll(dir+".moved"), WriteAtomic(folder, "label", nil)); err != nil {
+		t.Fatalf("after a deletion, a write gives %v", err)
+	}
+	if _, err := OpenOS(dir); !errors.Is(err, ErrInUse) {
+		t.Errorf("a second owner gets %v", err)
+	}
+}
+
+// emptiedOnce loses the first file that is to be renamed.
+type emptiedOnce struct {
+	Folder
+	emptied bool
+}
+
+func (e *emptiedOnce) Rename(from, to string) error {
+	if !e.emptied {
+		e.emptied = e.Remove(from) == nil
+	}
+	return e.Folder.Rename(from, to)
+}
+
+func TestAnAtomicWriteOutlastsTheEmptyingOfItsFolder(t *testing.T) {
+	folder, err := OpenOS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	err = WriteAtomic(&emptiedOnce{Folder: folder}, "label", []byte("a"))
+	if data, _ := ReadChecked(folder, "label"); err != nil || string(data) != "a" {
+		t.Errorf("it holds %q, after %v", data, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -19,9 +20,17 @@ var ErrInUse = errors.New("the folder is in use by another process")
 // ErrReplaced means that a folder's path has come to lead to another folder, which is not this process's to touch.
 var ErrReplaced = errors.New("another folder has been moved or mounted there since this process started; start it again")
 
+// ErrMoved means that a folder that is the only copy is no longer at its path. Its files are whole, wherever it is.
+var ErrMoved = errors.New("the folder has been moved away; move it back, or start on its new place")
+
 // OS is a folder on a real file system, locked against other processes.
 type OS struct {
+	// OnlyCopy has the folder made again if it is deleted, so that PutBack has a place for its files. Set it before any use.
+	OnlyCopy bool
+
 	path string
+	// mu guards the rest, which changes when the folder is made again.
+	mu   sync.Mutex
 	dir  *os.File
 	lock *os.File
 	// identity tells dir from any other that may take its path. It is nil in a folder that is only read.
@@ -111,14 +120,44 @@ func release(lock *os.File) error {
 }
 
 // Close gives up the locks. Files are closed by whoever opened them.
-func (o *OS) Close() error { return errors.Join(release(o.lock), release(o.dir)) }
+func (o *OS) Close() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return errors.Join(release(o.lock), release(o.dir))
+}
 
 // checkPath comes before each use of a name. A running replica would otherwise put its catalog into
 // a folder that has been restored at its path, or format a volume that was mounted late.
 func (o *OS) checkPath() error {
-	if now, err := os.Stat(o.path); o.identity != nil && err == nil && !os.SameFile(now, o.identity) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now, err := os.Stat(o.path)
+	if o.identity != nil && err == nil && !os.SameFile(now, o.identity) {
 		return fmt.Errorf("%s: %w", o.path, ErrReplaced)
 	}
+	if o.OnlyCopy && errors.Is(err, fs.ErrNotExist) {
+		return o.makeAgain()
+	}
+	return nil
+}
+
+// makeAgain is only for a folder that has been deleted. If it was moved, or its volume was, there would then be two.
+func (o *OS) makeAgain() error {
+	var held unix.Stat_t
+	if err := unix.Fstat(int(o.dir.Fd()), &held); err != nil || held.Nlink > 0 {
+		return fmt.Errorf("%s: %w", o.path, ErrMoved)
+	}
+	made, err := OpenOS(o.path)
+	if err != nil {
+		return err
+	}
+	if names, err := made.List(); err != nil || len(names) > 0 { // somebody else was quicker
+		made.Close()
+		return fmt.Errorf("%s: %w", o.path, ErrReplaced)
+	}
+	release(o.lock)
+	release(o.dir)
+	o.dir, o.lock, o.identity = made.dir, made.lock, made.identity
 	return nil
 }
 
@@ -135,6 +174,9 @@ func (o *OS) open(name string, flags int) (File, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(o.path, name), flags, 0o600)
+	if flags&os.O_CREATE != 0 && errors.Is(err, fs.ErrNotExist) && o.checkPath() == nil { // the folder went just after the check
+		file, err = os.OpenFile(filepath.Join(o.path, name), flags, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +216,20 @@ func (o *OS) List() ([]string, error) {
 }
 
 // Sync implements Folder.
-func (o *OS) Sync() error { return o.dir.Sync() }
+func (o *OS) Sync() error {
+	for {
+		dir := o.directory()
+		if err := dir.Sync(); err == nil || dir == o.directory() { // or else it was closed meanwhile
+			return err
+		}
+	}
+}
+
+func (o *OS) directory() *os.File {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.dir
+}
 
 // isUnreadable reports a bad sector, or data that fails the file system's own checks.
 func isUnreadable(err error) bool {

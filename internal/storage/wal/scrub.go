@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
 )
@@ -91,6 +92,17 @@ func (l *Log) checkGroups(from, end Position) error {
 		at = After(at, len(group))
 	}
 	return nil
+}
+
+// LacksFile reports that PutBack has something to do. It is for the writer to call, and says no rather than wait for the ring to grow.
+func (l *Log) LacksFile() bool {
+	if !l.growing.TryLock() {
+		return false
+	}
+	defer l.growing.Unlock()
+	files, _ := l.view()
+	return slices.ContainsFunc(files, func(f file) bool { return disk.IsMissing(l.folder, fileName(f.start)) }) ||
+		l.tailFile != nil && disk.IsMissing(l.folder, tailName) || l.hasSecretFile && disk.IsMissing(l.folder, secretName)
 }
 
 // PutBack makes those of its files again that have been deleted. The log must be at rest, and is closed next.
