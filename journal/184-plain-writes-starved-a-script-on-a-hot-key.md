@@ -6,7 +6,7 @@
 
 **The mend.** After two failures a commit insists, for four times as long as its last try took, within 50 to 250 ms. Every replica applies it. If it fails, they all list the keys that were written meanwhile, and hold back plain writes to those until an insisting commit succeeds or the time is up. In the second case the writers have the key for as long again. A connection that relies on order waits in the queue, and an edge's writes wait aside. All this is advice to proposers, and no result depends on it.
 
-**Still open.** A write waits for at most a quarter of its caller's deadline, or a reader's script could get writers refused. So writes whose deadline is under about twelve round trips can still starve a script, and so can any if a round trip takes over about 80 ms. `TestHurriedWritesToAHotKeyLetAScriptRun` is expected to fail.
+**Still open.** A write waits for at most a quarter of its caller's deadline, or a reader's script could get writers refused. So writes whose deadline is under about twelve round trips can still starve a script, and so could any if a round trip took over about 80 ms, until [923](923-a-distant-script-insisted-too-briefly.md). `TestHurriedWritesToAHotKeyLetAScriptRun` is expected to fail.
 
 **Tests.** `TestWritesToAHotKeyYieldToAScript`.
 

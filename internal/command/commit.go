@@ -1,6 +1,9 @@
 package command
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // CommitHead starts a commit, which is what a runner made of a command: these writes
 // and this reply, if those records are still as they were read. Otherwise it does nothing,
@@ -14,12 +17,34 @@ type CommitHead struct {
 	// Timeless says that neither the writes nor the reply depend on that time,
 	// so that they hold at any later one at which the records are the same.
 	Timeless bool
-	// InsistMs, if not zero, says that earlier runs have failed. Should this one fail too, it asks the
+	// Insists, if not zero, says that earlier runs have failed. Should this one fail too, it asks the
 	// proposers to keep other writes from the keys for so long after its Stamp. No result depends on that.
-	InsistMs uint8
+	Insists Insistence
 	// Lead is by how much the time that its first script was told comes before Stamp.
 	Lead  Time
 	Reply Reply
+}
+
+// Insistence is a time in one byte: milliseconds up to 250, and beyond that each step doubles it, to eight seconds.
+type Insistence uint8
+
+const exactInsistence = 250
+
+// InsistFor returns the least Insistence that lasts so many milliseconds, or else the longest.
+func InsistFor(ms int64) Insistence {
+	i := Insistence(min(max(ms, 0), exactInsistence))
+	for i.Ms() < ms && i < math.MaxUint8 {
+		i++
+	}
+	return i
+}
+
+// Ms is how long it lasts.
+func (i Insistence) Ms() int64 {
+	if i <= exactInsistence {
+		return int64(i)
+	}
+	return exactInsistence << (i - exactInsistence)
 }
 
 // AppendCommit starts a commit. The caller then appends exactly that many parts.
@@ -29,14 +54,14 @@ func AppendCommit(dst []byte, h CommitHead, parts int) Command {
 	if h.Timeless {
 		timeless = 1
 	}
-	dst = binary.AppendUvarint(append(dst, timeless, h.InsistMs), uint64(h.Lead))
+	dst = binary.AppendUvarint(append(dst, timeless, byte(h.Insists)), uint64(h.Lead))
 	return binary.AppendUvarint(AppendBytes(dst, h.Reply), uint64(parts))
 }
 
 // CommitHead reads what lies between a commit's kind and its count.
 func (r *Reader) CommitHead() CommitHead {
 	const longestLead = uint64(MaxOps * Microsecond)
-	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, r.Byte(), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
+	return CommitHead{r.Uint64(), min(max(Time(r.Uint64()), 0), LatestStamp), r.Byte() != 0, Insistence(r.Byte()), Time(min(r.Uvarint(), longestLead)), r.Bytes()}
 }
 
 // IsCommit reports whether the command is a commit, numbered or not.

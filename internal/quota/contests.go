@@ -52,11 +52,11 @@ func (m *Machine) setContests(byKey []contest) {
 
 // beginContests follows a commit that has failed. It takes only the keys that were written meanwhile.
 func (m *Machine) beginContests(h *command.CommitHead, parts command.Reader) {
-	if h.InsistMs == 0 {
+	if h.Insists == 0 {
 		return
 	}
 	byKey := slices.DeleteFunc(slices.Clone(m.contests.byKey), func(c contest) bool { return c.rested <= h.Stamp })
-	ends, rested := h.Stamp.PlusMs(int64(h.InsistMs)), h.Stamp.PlusMs(2*int64(h.InsistMs))
+	ends, rested := h.Stamp.PlusMs(h.Insists.Ms()), h.Stamp.PlusMs(2*h.Insists.Ms())
 	for op := (command.Op{}); parts.NextOp(&op) && len(byKey) < maxContests; {
 		if i, found := searchContests(byKey, op.Key); !found && m.wasOvertaken(h, &op) {
 			byKey = slices.Insert(byKey, i, contest{bytes.Clone(op.Key), ends, rested})
@@ -78,7 +78,7 @@ func (m *Machine) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
 
 // endContests is for a commit that succeeds.
 func (m *Machine) endContests(h *command.CommitHead, parts command.Reader) {
-	if h.InsistMs == 0 || len(m.contests.byKey) == 0 {
+	if h.Insists == 0 || len(m.contests.byKey) == 0 {
 		return
 	}
 	byKey := slices.Clone(m.contests.byKey)

@@ -35,7 +35,7 @@ type Draft struct {
 	usedTime bool
 	// repeated means that the part which was applied last was a repeat.
 	repeated bool
-	insistMs uint8
+	insists  command.Insistence
 	// lead is by how much the time of its first script comes before its own, and leadLeft that of the next.
 	lead, leadLeft command.Time
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
@@ -224,7 +224,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
 	d.lead = command.Time(ticks) * draftStep
 	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
-	d.stamp, d.insistMs, d.repeated = d.stamp+draftStep, 0, false
+	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
 	d.facts = d.facts[:0]
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
@@ -237,8 +237,8 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	}
 }
 
-// Insist sets the InsistMs of the command's commit.
-func (d *Draft) Insist(ms uint8) { d.insistMs = ms }
+// Insist sets how long the command's commit insists.
+func (d *Draft) Insist(i command.Insistence) { d.insists = i }
 
 // Now is the command's time. Once that has been asked for, its commit can run at no other.
 func (d *Draft) Now() command.Time {
@@ -483,7 +483,7 @@ func (d *Draft) appendCommit(dst []byte, c command.Command, reply command.Reply,
 }
 
 func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, reads Reads, writes []write) (commit command.Command, ok bool) {
-	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, InsistMs: d.insistMs, Reply: command.AppendOK(nil)}
+	head := command.CommitHead{Stamp: d.m.stamp, Timeless: !d.usedTime, Insists: d.insists, Reply: command.AppendOK(nil)}
 	if d.usedTime {
 		head.Lead = d.lead
 	}

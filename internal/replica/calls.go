@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
@@ -33,3 +35,5 @@ func (h *runnerHost) Work(worker int, work, done func()) {
 }
 
 func (h *runnerHost) Stamp() command.Time { return h.beacons.Stamp(h.executor.Summary().Clock) }
+
+func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }

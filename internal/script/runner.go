@@ -24,6 +24,8 @@ const (
 	// That takes a run to ask, one while those in flight land, and one to succeed. One is spare.
 	politeRuns, insistRuns  = 2, 4
 	leastInsist, mostInsist = 50 * time.Millisecond, 250 * time.Millisecond
+	// commitTrips is the round trips of a commit that collides.
+	commitTrips = 2
 	// userShare is the part of the runner's memory that one user may take, as one in so many.
 	userShare = 2
 )
@@ -37,6 +39,8 @@ type Host interface {
 	Work(worker int, work, done func())
 	// Stamp is the cluster's time.
 	Stamp() command.Time
+	// Distance is the round trip to a majority.
+	Distance() time.Duration
 }
 
 // Runner gets calls run and committed. It is not safe for concurrent use.
@@ -307,12 +311,18 @@ func (r *Runner) committed(tag uint64, reply command.Reply) {
 	if reply.NeedsRunner() {
 		r.totals.Conflicts++
 		if t.reply, t.commit, t.overtaken = nil, nil, t.command.IsRead(); t.runs >= politeRuns && !t.overtaken {
-			t.insistMs = uint8(min(max(insistRuns*(r.now-t.startedAt), leastInsist), mostInsist).Milliseconds())
+			t.insists = r.insistence(r.now - t.startedAt)
 		}
 		r.waiting.release(t, false)
 		return
 	}
 	r.finish(t, t.answer(reply))
+}
+
+// insistence follows from how long a run has taken. A slow script gains nothing beyond mostInsist, but a distant one does.
+func (r *Runner) insistence(took time.Duration) command.Insistence {
+	most := max(mostInsist, insistRuns*commitTrips*r.host.Distance())
+	return command.InsistFor(min(max(insistRuns*took, leastInsist), most).Milliseconds())
 }
 
 func (r *Runner) finish(t *task, reply command.Reply) {

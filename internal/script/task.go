@@ -38,9 +38,9 @@ type task struct {
 	reads           quota.Reads
 	runs, lateReads int
 	ticks           int // see ticker
-	// startedAt is when its latest run began, and insistMs is for the next one's commit.
+	// startedAt is when its latest run began, and insists is for the next one's commit.
 	startedAt time.Duration
-	insistMs  uint8
+	insists   command.Insistence
 	// overtaken means that it only reads, and goes on by glances.
 	overtaken bool
 	place

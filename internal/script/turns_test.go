@@ -29,6 +29,8 @@ func (h *promptHost) Work(_ int, work, done func()) {
 	h.due = append(h.due, done)
 }
 
+func (h *promptHost) Distance() time.Duration { return 0 }
+
 func (h *promptHost) Stamp() command.Time { return 1 }
 
 func TestUsersTakeTurnsAtAKey(t *testing.T) {

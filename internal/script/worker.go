@@ -62,7 +62,7 @@ func (w *worker) use(d *quota.Draft) { w.draft, w.keys.draft = d, d }
 func (w *worker) run(t *task) (spoiled bool) {
 	w.task, w.steps, w.keys.work, w.abortion, w.unread = t, 0, 0, nil, false
 	w.draft.Start(t.reads, t.ticks)
-	w.draft.Insist(t.insistMs)
+	w.draft.Insist(t.insists)
 	w.out = w.runParts(w.out[:0])
 	if w.abortion == nil && len(w.out) > command.MaxCommandBytes {
 		w.abortTooLarge()

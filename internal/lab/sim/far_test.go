@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
@@ -110,6 +111,33 @@ func TestReplicasThatAreManySecondsApart(t *testing.T) {
 				}
 				return s.answersFromAfar(c.oneWay)
 			})
+		})
+	}
+}
+
+// The writers would wait for long enough, but only if the script asks them to.
+func TestAScriptGetsItsTurnOnAHotKeyFromAfar(t *testing.T) {
+	for _, oneWay := range []time.Duration{100 * ms, 300 * ms} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			t.Parallel()
+			shape := plainShape(3)
+			shape.deadline, shape.electionTimeout = 20*time.Second, 100*ms
+			s := newStory(shape)
+			s.heal(s.machines)
+			s.requireAnswers(s.machines)
+			s.do("lag * <> * "+oneWay.String(), "wait 4s")
+			var script *request
+			for began := s.now; s.err == nil && (script == nil || script.reply == nil); s.runFor(oneWay / 4) {
+				for _, m := range s.machines {
+					s.sendVia(m, []string{"TH.ADD", "k", "1"})
+				}
+				if script == nil && s.now > began+4*oneWay {
+					script = s.dial(s.machines[1]).send([]string{"INCRBY", "k", "1000"}, eval(check.IncrScript, []string{"k"}, "1000"))
+				}
+			}
+			if s.err != nil || !script.ran() {
+				t.Fatalf("the script got %s: %v", outcome(script), s.err)
+			}
 		})
 	}
 }
