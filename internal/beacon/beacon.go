@@ -11,6 +11,8 @@
 //   - the newest format that its release has, since one is activated only when all have it;
 //   - what it can give to a peer that is catching up, and what it is waiting for itself.
 //
+// Between beacons, a replica may ask its peers for the time (question.go).
+//
 // A beacon may be lost, repeated or late. An [Exchange] keeps the last one from each
 // peer, and answers questions about them. It does no I/O of its own.
 package beacon
@@ -46,8 +48,6 @@ type Beacon struct {
 	// You differs for each receiver.
 	You  Acquaintance
 	time clock.Reading
-	// wantsEcho means that the sender's commands wait for one.
-	wantsEcho bool
 	// sent names this beacon. echo names the receiver's last to reach the
 	// sender, whose clock then showed echoWall.
 	sent, echo sending
@@ -102,8 +102,8 @@ func Read(r *wire.Reader) *Beacon {
 }
 
 // flags share one number, from its lowest bit on.
-func (b *Beacon) flags() [4]*bool {
-	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.wantsEcho}
+func (b *Beacon) flags() [3]*bool {
+	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse}
 }
 
 func (b *Beacon) writeFlags(w *wire.Writer) {

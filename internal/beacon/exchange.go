@@ -43,7 +43,7 @@ type Exchange struct {
 	// peers is by replica id. The replica's own entry stays empty.
 	peers []peer
 	timekeeper
-	sentAt, dueAt time.Duration
+	dueAt time.Duration
 	// name is in each sending. It is zero until the first.
 	name uint64
 }
@@ -71,9 +71,7 @@ func NewExchange(cfg Config) *Exchange {
 }
 
 // Due reports whether it is time to Send.
-func (e *Exchange) Due(now time.Duration) bool {
-	return now >= e.dueAt || e.sentAt <= e.clock.SteppedAt() && now > e.clock.SteppedAt()
-}
+func (e *Exchange) Due(now time.Duration) bool { return now >= e.dueAt }
 
 // Hurry makes the next beacons due at once.
 func (e *Exchange) Hurry() { e.dueAt = 0 }
@@ -86,10 +84,9 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	}
 	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
-	e.sentAt = b.sent.at
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
-			b.echo, b.echoWall, b.wantsEcho = p.sent, p.heardWall, e.clock.Outdated(to)
+			b.echo, b.echoWall = p.sent, p.heardWall
 			send(to, b)
 		}
 	}
@@ -133,8 +130,8 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 		e.peers[from].trips.add(b.roundTrip(now), now)
 		e.consider()
 	}
-	if b.sent.name != e.peers[from].sent.name || b.wantsEcho {
-		e.Hurry() // the peer has just started or woken, and cannot serve until it has an echo
+	if b.sent.name != e.peers[from].sent.name {
+		e.Hurry() // the peer has just started, and cannot serve until it has an echo
 	}
 }
 

@@ -23,6 +23,8 @@ type timekeeper struct {
 	unsaved bool
 	// foundAt is the time when it was found, after it was last lost, or zero.
 	foundAt command.Time
+	// jumpedAt is when the calendar last jumped forward, or zero.
+	jumpedAt time.Duration
 	// What the log has been told.
 	saidHeld, saidStuck bool
 }
@@ -38,7 +40,7 @@ func newTimekeeper(cfg Config) timekeeper {
 func (t *timekeeper) look() (shown, believed command.Time, now time.Duration) {
 	shown, now = t.clocks.Wall(), t.clocks.Now()
 	if t.calendar.Steps(shown, now) {
-		t.clock.Stepped(now)
+		t.jumpedAt = now
 	}
 	return shown, t.calendar.Read(shown, now), now
 }
@@ -109,12 +111,14 @@ func (t *timekeeper) consider() {
 // KnowsTime reports whether this replica has found the cluster's time since it started.
 func (t *timekeeper) KnowsTime() bool { return t.clock.Known() }
 
+// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
+func (t *timekeeper) JumpedAt() time.Duration { return t.jumpedAt }
+
 // FellIn is as in package clock.
 func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
 
 // KeepsTime reports whether it knows the time now. That takes recent beacons from a majority, which will hold to that time.
 func (t *timekeeper) KeepsTime(now time.Duration) bool {
-	t.look() // the machine may just have woken
 	return t.clock.Known() && t.clock.Fresh(now) && t.clock.Settled()
 }
 

@@ -17,6 +17,9 @@
 // A jump forward shortens the life of every key, even one that only makes up a lag. So a
 // machine gives up any time that it has beyond the cluster's (concede.go), and remembers that
 // through restarts and reboots (memory.go). It gets the time back at one part in a hundred.
+//
+// A machine that was frozen cannot know that its time is old, so it asks (confirm.go).
+// Nor does it know for how long a command has waited in it, until the time leaps (leap.go).
 package clock
 
 import (
@@ -57,8 +60,6 @@ type Clock struct {
 	countsUntil time.Duration
 	// inStepAt is when Concede last found nothing to give up, or could not tell.
 	inStepAt time.Duration
-	// steppedAt is when Stepped last had an effect, or zero.
-	steppedAt time.Duration
 	// resumed means that the floor has run on from an earlier process's. Otherwise there is only lag to go by.
 	resumed bool
 	lag     Lag
@@ -71,18 +72,17 @@ type peer struct {
 	floor floor
 	// countedAt is when the last echo came that counted, and echoAt the last of all.
 	countedAt, echoAt time.Duration
-	// outdated means that no echo has come of what was sent after steppedAt.
-	outdated bool
 	// slowSince is when its echoes began to take longer than freshFor, if they do.
 	slowSince time.Duration
 	// said is its last Reading.
 	said Reading
 	// most is the most that it vouched for by the last echo, as an offset from our steady clock.
-	most command.Time
+	most    command.Time
+	answers answers
 }
 
 func (p *peer) fresh(now time.Duration) bool {
-	return p.wall.known() && !p.outdated && now-p.countedAt <= freshFor
+	return p.wall.known() && now-p.countedAt <= freshFor
 }
 
 // counts takes an echo. Slow ones count if they keep coming, as over a slow link. Those that
@@ -136,31 +136,12 @@ func (c *Clock) HeardNewer(from int, r Reading, now time.Duration) {
 // replica sent at sentAt. It follows Heard.
 func (c *Clock) Echoed(from int, wall command.Time, sentAt, now time.Duration) {
 	p := &c.peers[from]
-	if p.outdated = p.outdated && sentAt <= c.steppedAt; p.counts(now-sentAt, now) {
+	if p.counts(now-sentAt, now) {
 		p.countedAt = now
 		p.wall.showedAfter(wall, sentAt, now)
 		p.most = wall + p.said.floorLead() - command.Time(sentAt)
 	}
 }
-
-// Stepped says that the calendar has jumped forward. It may have been set, or else the steady clock has stood
-// still while the machine slept. Then the peers' readings are older than they look, so they count no longer.
-func (c *Clock) Stepped(now time.Duration) {
-	// A calendar that jumps all the time must leave room to serve, and to concede.
-	if !c.known || c.steppedAt != 0 && now-c.steppedAt < 2*timeouts.MoreClocks {
-		return
-	}
-	c.steppedAt = now
-	for id := range c.peers {
-		c.peers[id].outdated = true
-	}
-}
-
-// Outdated reports that a peer's reading does not count until it has echoed something from after a step.
-func (c *Clock) Outdated(peer int) bool { return c.peers[peer].outdated }
-
-// SteppedAt returns when the readings were last outdated, or zero.
-func (c *Clock) SteppedAt() time.Duration { return c.steppedAt }
 
 // Fresh reports whether this replica has lately read a majority's clocks. Otherwise its stamps stand still.
 func (c *Clock) Fresh(now time.Duration) bool {

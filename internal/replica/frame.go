@@ -20,6 +20,7 @@ const (
 	// kindVacancy has no body, so it means the same in every format.
 	kindVacancy
 	kindScript
+	kindQuestion
 )
 
 // vacancy is all that a blank Node says: that it has no folder to vote from.
@@ -41,6 +42,9 @@ func (f *Frame) Protocol() *paxos.Frame {
 	body, _ := f.body.(*paxos.Frame)
 	return body
 }
+
+// IsQuestion reports whether a frame asks for the time, or answers that.
+func IsQuestion(frame []byte) bool { return len(frame) > 0 && frame[0] == kindQuestion }
 
 func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number) wire.Writer {
 	w := wire.Writer(dst)
@@ -73,6 +77,20 @@ func (s *sender) sendProtocol(to int, p *paxos.Node) {
 func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	w := s.begin(kindBeacon)
 	b.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+func (s *sender) sendQuestion(q beacon.Question) {
+	for to := range s.Protocol.Replicas {
+		if to != s.Protocol.ID {
+			s.sendQuestionTo(to, &q)
+		}
+	}
+}
+
+func (s *sender) sendQuestionTo(to int, q *beacon.Question) {
+	w := s.begin(kindQuestion)
+	q.Write(&w)
 	s.env.Send(to, w, false)
 }
 
@@ -111,6 +129,8 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = catchup.ReadPiece(r)
 	case kindScript:
 		f.body = readScriptMessage(r)
+	case kindQuestion:
+		f.body = beacon.ReadQuestion(r)
 	default:
 		r.Require(false)
 	}

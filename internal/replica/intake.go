@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -38,6 +39,9 @@ type intake struct {
 	bidders  bidders
 	// The latest stamp was read between these times. A pause may have come between.
 	stamping struct{ from, to time.Duration }
+
+	confirmation confirmation
+	leaps        clock.Leaps
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -144,12 +148,27 @@ func (in *intake) mayPropose() bool {
 	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
 }
 
+// stamp returns the cluster's time, which this replica must be keeping, and notes whether it has leapt.
+func (in *intake) stamp() command.Time {
+	in.stamping.from = in.env.Now()
+	stamp := in.beacons.Stamp(in.executor.Summary().Clock)
+	in.stamping.to = in.env.Now()
+	in.leaps.Look(stamp, in.stamping.from, in.stamping.to)
+	return stamp
+}
+
+// watchTime sees a leap when it happens, so that it casts no doubt on a command that comes later.
+func (in *intake) watchTime() {
+	if in.beacons.KeepsTime(in.now) {
+		in.stamp()
+	}
+}
+
 // proposeBatch fills one batch, first with the commands that are back from their lookup, and then
 // as far as the credit goes. It reports false if the next command must wait for those in flight.
 func (in *intake) proposeBatch() (more bool) {
-	in.stamping.from = in.env.Now()
-	f, stamp := in.flights.take(), in.beacons.Stamp(in.executor.Summary().Clock)
-	in.stamping.to = in.env.Now()
+	f, stamp := in.flights.take(), in.stamp()
+	in.confirmation.update(stamp)
 	in.admission.Begin(&f.claim, stamp, *in.executor.Summary())
 	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
 		more = in.addLookedUp(f, in.lookups.next())
@@ -191,13 +210,19 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		return true
 	}
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
-	cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-c.ArrivedAt)), in.stamping.to-in.stamping.from)
 	hasCall := cmd.HasCall()
+	refusal := in.checkValid(cmd, hasCall)
+	if refusal == nil && in.confirmation.holdsBack(&c, hasCall) {
+		in.queue.Postpone()
+		return true
+	}
+	doubt := in.stamping.to - in.stamping.from + in.leaps.Since(c.ArrivedAt)
+	cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-c.ArrivedAt)), doubt)
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true
 	}
 	taken := true
-	switch refusal := in.checkValid(cmd, hasCall); {
+	switch {
 	case refusal != nil:
 		in.queue.Reply(c.Source, c.Tag, refusal)
 		in.queue.Served(c.Cost)

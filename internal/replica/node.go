@@ -87,6 +87,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
+		confirmation: confirmation{life: l, beacons: beacons, sender: n.sender, queue: n.clients.queue},
 	}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
@@ -155,7 +156,7 @@ func (n *Node) work() (next time.Duration) {
 	n.clients.tend(obstacle, n.fetcher.active())
 	n.intake.tendLookups(obstacle)
 	next = n.intake.propose(obstacle)
-	next = min(next, n.intake.yielding.due(n.now), n.intake.bidders.due())
+	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.bidders.due())
 	n.flush(false)
 	unnamed := !n.Name().Complete()
 	more := n.applier.learn()
@@ -204,6 +205,7 @@ func (n *Node) chores() {
 	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
 	n.applier.samples.count(n.now)
 	n.applier.sweep()
+	n.intake.watchTime()
 	n.sendBeacons()
 	distance := n.beacons.Distance(n.now)
 	n.paxos.SetDistance(distance)
@@ -272,6 +274,10 @@ func (n *Node) Receive(from int, f *Frame) {
 	case *paxos.Frame:
 		n.room.tellProtocol()
 		n.paxos.Step(n.now, from, m)
+	case *beacon.Question:
+		if answered := n.beacons.HearQuestion(n.now, from, m); answered {
+			n.sender.sendQuestionTo(from, m)
+		}
 	case *catchup.Request:
 		n.donor.hear(from, m)
 	case *catchup.Piece:

@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// lagTrialShare of the seeds end with another cluster, whose time falls behind its clocks in every way.
@@ -18,7 +15,8 @@ type lagTrial struct {
 	*world
 	// mostLead is how far the cluster's time could be ahead at leadAt, given all that has been seen of it.
 	mostLead, leadAt time.Duration
-	frozen           *machine
+	frozen           []*machine
+	probes           []probe
 }
 
 // tryLags runs such a cluster, and reports as this one.
@@ -38,20 +36,21 @@ func (t *lagTrial) run() {
 	t.leap, t.clockError = time.Hour, time.Hour
 	t.healAll()
 	for range 5 {
-		pick(t.rand, t.setAnyClocks, t.restartAll, t.rebootAll, t.rebootAMinority, t.rebootInTurn, t.freezeOne)()
+		pick(t.rand, t.setAnyClocks, t.restartAll, t.rebootAll, t.rebootAMinority, t.rebootInTurn, t.freezeSome)()
 		if t.chance(0.6) {
 			t.serve(t.leaveOnly(t.replicas/2 + 1))
 		}
 		t.serve(t.machines)
+		t.checkProbes(t.machines[0])
 	}
 	t.finish()
 }
 
 // serve has some machines answer, and checks their time.
 func (t *lagTrial) serve(machines []*machine) {
-	if t.heal(machines); t.frozen != nil && slices.Contains(machines, t.frozen) {
-		t.frozen = nil
-		t.runFor(1300 * ms) // nothing tells it of the freeze before its peers do, which is a known issue
+	thawed := t.thaw(machines)
+	if t.heal(machines); thawed {
+		t.runFor(1300 * ms) // until then, the time that checkLead reads is not one that it would give to a key
 	}
 	t.requireAnswers(machines)
 	t.checkLead(machines)
@@ -160,21 +159,5 @@ func (t *lagTrial) rebootInTurn() {
 		t.heal(t.machines)
 		t.requireAnswers(t.machines)
 		t.runFor(200 * ms)
-	}
-}
-
-// freezeOne stops both clocks of a machine with its process, as a hypervisor may. Its calendar is put right afterwards.
-func (t *lagTrial) freezeOne() {
-	m, frozenFor := pick(t.rand, t.machines...), t.upTo(10*time.Second)
-	t.tracef("freeze machine %d", m.id)
-	t.frozen, m.process.paused = m, true
-	for _, other := range t.machines {
-		if other != m && t.chance(0.5) {
-			other.kill()
-		}
-	}
-	t.runFor(frozenFor)
-	if m.gained -= frozenFor; t.chance(0.5) {
-		m.skew += frozenFor
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // withLagTrial gives acts five replicas that serve.
@@ -96,8 +95,9 @@ func TestReplicasThatCannotServeConcedeNothing(t *testing.T) {
 
 // No clock of the frozen machine has moved, so its last readings of the others look fresh.
 func TestAKeyThatIsMadeJustAfterAFreeze(t *testing.T) {
-	broken := makeKeyAfterAFreeze(t, false)
-	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+	if err := makeKeyAfterAFreeze(t, false); err != nil {
+		t.Error(err)
+	}
 }
 
 // Its calendar has moved, as after a suspension, or where a hypervisor puts that right at once.
@@ -107,13 +107,15 @@ func TestAKeyThatIsMadeJustAfterASuspensionLivesItsTime(t *testing.T) {
 	}
 }
 
-// Its clock was set a little a second before, so the second jump of its calendar goes unheeded.
+// Its clock was set a little a second before, so the suspension is the second jump of its calendar.
 func TestAKeyThatIsMadeJustAfterASecondJump(t *testing.T) {
-	broken := makeKeyAfterAFreeze(t, true, func(t *lagTrial, m *machine) {
+	err := makeKeyAfterAFreeze(t, true, func(t *lagTrial, m *machine) {
 		m.skew += 40 * ms
 		t.runFor(time.Second)
 	})
-	knownbug.Expect(t, "Keys that are made just after a virtual machine was frozen can end a second early.", func() error { return broken })
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func makeKeyAfterAFreeze(t *testing.T, calendarRuns bool, before ...func(*lagTrial, *machine)) (broken error) {
@@ -160,6 +162,7 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			t.machines[2].kill() // or its own barrier would carry the time over
 			t.isolate(3)
 			t.isolate(4)
+			t.cutLate()
 			if barrierFirst {
 				stranded.process.do(func() { stranded.process.node.WantCheckpoint() })
 				t.runFor(5 * ms)

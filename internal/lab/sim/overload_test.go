@@ -110,8 +110,10 @@ type gateways struct {
 	hangUp bool
 	// Loaders send another command for each answer, and for each refusal if they insist.
 	loaders, insist bool
-	lines           []*line
-	tries           []*try
+	// expiring has each try set its key for an hour instead.
+	expiring bool
+	lines    []*line
+	tries    []*try
 }
 
 type try struct {
@@ -156,6 +158,9 @@ func (g *gateways) send(next try) {
 	t := &next
 	g.scheduled++
 	t.command, t.sentAt = add(fmt.Sprint(g.terms.User, g.scheduled%50), int64(g.scheduled)).command, g.now
+	if g.expiring {
+		t.command = command.Op{Kind: command.KindSet, Key: fmt.Append(nil, g.scheduled%500), N: int64(g.scheduled), TTLMs: time.Hour.Milliseconds()}.Append(nil)
+	}
 	g.oracle.submitted[identity(t.command)] = true
 	g.tries = append(g.tries, t)
 	t.line.submit(submit.Pack(nil).Append(uint64(len(g.tries)-1), t.command), g.terms)
@@ -282,6 +287,24 @@ func TestARetryStormKeepsGoodputAndEnds(t *testing.T) {
 					t.Errorf("callers %d on %d lines: of a capacity of %.0f, %d in time at first and %d later; afterwards %d of %d", i, lines, capacity, first, later, prompt, sent)
 				}
 			}
+		}
+	})
+}
+
+// Each command waits for a round trip before it may leave the queue, which is longer than an overloaded user's may wait for their turn.
+func TestAStormOfCommandsThatGoByTheTimeKeepsGoodputAndEnds(t *testing.T) {
+	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
+		d := newFrontEnd(t, 1, viaEdge)
+		d.delay = 4 * ms
+		g, start := d.newGateways(16, gateways{giveUp: 100 * ms, expiring: true}), d.now+500*ms
+		g.offer(0, 2800*ms, capacity*0.5)
+		g.offer(500*ms, 1800*ms, capacity*2.4)
+		d.runFor(2900 * ms)
+		g.checkCharges()
+		_, _, during := g.outcome(start+300*ms, start+1300*ms, g.giveUp)
+		sent, _, prompt := g.outcome(start+1900*ms, start+2300*ms, g.giveUp)
+		if float64(during) < 0.7*capacity || prompt < sent {
+			t.Errorf("of a capacity of %.0f, %d were in time; afterwards %d of %d", capacity, during, prompt, sent)
 		}
 	})
 }

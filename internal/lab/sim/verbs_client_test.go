@@ -29,6 +29,8 @@ func (s *story) parse(words []string) spoken {
 		return spoken{words, (&command.Op{Kind: command.KindSettle, Key: []byte(key), Hold: []byte(words[2]), N: number(words[3])}).Append(nil)}
 	case "PSETEX":
 		return spoken{words, (&command.Op{Kind: command.KindSet, Key: []byte(key), TTLMs: number(words[2]), N: number(words[3])}).Append(nil)}
+	case "SET":
+		return spoken{words, (&command.Op{Kind: command.KindSet, Key: []byte(key), N: number(words[2])}).Append(nil)}
 	case "GET":
 		return get(key)
 	case "scripted": // only a GET

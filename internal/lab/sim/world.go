@@ -79,7 +79,9 @@ type world struct {
 	trace       io.Writer
 	// tap, if set, sees every frame as it is sent.
 	tap func(from, to int, frame []byte)
-	err error
+	// questionsPassUntil is from cutLate.
+	questionsPassUntil time.Duration
+	err                error
 }
 
 func newWorld(s shape, rng *rand.Rand, trace io.Writer) *world {

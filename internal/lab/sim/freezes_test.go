@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/check"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+)
+
+func psetex(key string, life time.Duration) spoken {
+	return say(command.Op{Kind: command.KindSet, Key: []byte(key), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", key, life.Milliseconds(), 1)
+}
+
+// freeze stops some machines with all their clocks. They wake cut off from the rest.
+func (t *lagTrial) freeze(frozenFor time.Duration, machines ...*machine) {
+	for _, m := range machines {
+		m.process.paused = true
+		t.isolate(m.id)
+	}
+	t.runFor(frozenFor)
+	for _, m := range machines {
+		m.gained -= frozenFor
+	}
+	t.heal(machines)
+}
+
+// sendFirst has a machine that is cut off get a command before it hears from the others.
+func (t *lagTrial) sendFirst(m *machine, s spoken) command.Reply {
+	r := t.dial(m).send(s.args, s.command)
+	t.runFor(10 * ms)
+	if t.heal(t.machines); !t.runUntil(time.Second, r.ran) {
+		t.failf("%v got %v", s.args, r.reply)
+	}
+	return r.reply
+}
+
+func (t *lagTrial) replyTo(s spoken) command.Reply {
+	t.insist(t.machines[2], func() spoken { return s })
+	return t.requests[len(t.requests)-1].reply
+}
+
+// Two machines are frozen together, so each bears out the other's old time. One of them coordinates.
+func TestNoKindOfEndComesEarlyAfterAFreeze(t *testing.T) {
+	const frozenFor, life = 400 * ms, 600 * ms
+	k, lifeMs, set := []byte("k"), life.Milliseconds(), psetex("k", life)
+	once := spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), lifeMs), incrBy("k", 1).command...)}
+	take := say(command.Op{Kind: command.KindTake, Key: []byte("b"), N: 1, Limit: 1, PeriodMs: lifeMs}, "TH.TAKE", "b", 1, lifeMs)
+	for name, c := range map[string]struct {
+		first, then spoken
+		want        string
+	}{
+		"key":         {set, get("k"), `"1"`},
+		"expiry":      {say(command.Op{Kind: command.KindExpire, Key: k, TTLMs: lifeMs}, "PEXPIRE", "k", lifeMs), get("k"), `"5"`},
+		"script":      {spoken{set.args, eval(check.RelayScript, []string{"k"}, set.args...)}, get("k"), `"1"`},
+		"transaction": {spoken{set.args, append(command.AppendGroup(nil, command.KindMulti, 1), set.command...)}, get("k"), `"1"`},
+		"hold":        {say(command.Op{Kind: command.KindReserve, Key: k, Hold: k, N: 2, TTLMs: lifeMs}, "TH.RESERVE", "k", "k", 2, lifeMs), get("k"), `"3"`},
+		"id":          {once, once, "6"},
+		"bucket":      {take, take, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLagTrial(t, func(t *lagTrial) {
+				t.scripted = true
+				t.replyTo(incrBy("k", 5))
+				t.freeze(frozenFor, t.machines[:2]...)
+				sentAt := t.now
+				first := t.sendFirst(t.machines[0], c.first)
+				t.runFor(sentAt + life - frozenFor/2 - t.now)
+				got := t.replyTo(c.then).String()
+				if c.want == "" && got == first.String() || c.want != "" && got != c.want {
+					t.failf("after %v, %v gets %s", t.now-sentAt, c.then.args, got)
+				}
+			})
+		})
+	}
+}
+
+// The freeze begins as a question leaves. By the machine's clock, the next command comes at that very moment.
+func TestAQuestionFromBeforeAFreezeConfirmsNothingAfterIt(t *testing.T) {
+	const frozenFor, life = 400 * ms, 600 * ms
+	withLagTrial(t, func(t *lagTrial) {
+		m, first, askedAt := t.machines[4], psetex("first", life), time.Duration(0)
+		t.tap = func(from, _ int, frame []byte) {
+			if from == m.id && askedAt == 0 && replica.IsQuestion(frame) {
+				askedAt, m.process.paused = t.now, true
+			}
+		}
+		t.dial(m).send(first.args, first.command)
+		t.runFor(5 * ms)
+		t.isolate(m.id)
+		t.runFor(frozenFor)
+		m.gained -= t.now - askedAt
+		sentAt, s := t.now, psetex("k", life)
+		m.process.resume()
+		t.sendFirst(m, s)
+		t.runFor(sentAt + life - frozenFor/2 - t.now)
+		if got := t.replyTo(get("k")); got.String() != `"1"` {
+			t.failf("a key of %v is gone after %v", life, t.now-sentAt)
+		}
+	})
+}
+
+func TestOnlyCommandsThatGoByTheTimeAskForIt(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		asked := false
+		t.tap = func(_, _ int, frame []byte) { asked = asked || replica.IsQuestion(frame) }
+		for _, s := range []spoken{add("k", 2), debit("k", 1), incrBy("k", 1), get("k"), all(debit("k", 1), debit("j", 1)), psetex("k", time.Hour)} {
+			if t.replyTo(s); asked != (s.args[0] == "PSETEX") {
+				t.failf("%v asked for the time: %v", s.args, asked)
+			}
+		}
+	})
+}
+
+func TestAnEndedKeyIsNotFoundJustAfterASuspension(t *testing.T) {
+	if err := readAfterAFreeze(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEndedKeyIsNotFoundJustAfterAFreeze(t *testing.T) {
+	broken := readAfterAFreeze(t, false)
+	knownbug.Expect(t, "Just after a virtual machine was frozen, a key can outlast its end by a second.", func() error { return broken })
+}
+
+func readAfterAFreeze(t *testing.T, calendarRuns bool) (broken error) {
+	const frozenFor, life = 300 * ms, 100 * ms
+	withLagTrial(t, func(t *lagTrial) {
+		m := t.machines[4]
+		t.replyTo(psetex("k", life))
+		endsBy := t.now + life
+		if t.freeze(frozenFor, m); calendarRuns {
+			m.skew += frozenFor
+		}
+		if late := t.now - endsBy; t.sendFirst(m, get("k")).String() != "nil" {
+			broken = fmt.Errorf("a key is found %v after its end", late)
+		}
+	})
+	return broken
+}
+
+// The try has come in its id's life, and waits in a machine that is frozen until after that.
+func TestATryThatWaitedThroughAFreezeIsNoNewCommand(t *testing.T) {
+	for _, frozenFor := range []time.Duration{900 * ms, 3 * time.Second, 20 * time.Second} {
+		withLagTrial(t, func(t *lagTrial) {
+			m := t.machines[4]
+			try := spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)}
+			t.replyTo(try)
+			t.isolate(m.id)
+			t.dial(m).send(try.args, try.command)
+			t.runFor(ms)
+			t.freeze(frozenFor, m)
+			t.heal(t.machines)
+			t.runFor(2 * time.Second)
+			if got := t.replyTo(get("k")); got.String() != `"1"` {
+				t.failf("after a freeze of %v, two tries with one id took the key to %v", frozenFor, got)
+			}
+		})
+	}
+}
+
+// The question alone takes longer than a command may otherwise wait in the queue.
+func TestAKeyWithAnEndIsMadeOverRoundTripsOfMoreThanASecond(t *testing.T) {
+	for _, oneWay := range []time.Duration{300 * ms, 550 * ms, 1200 * ms} {
+		s := plainShape(3)
+		s.deadline = time.Second // as in production
+		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+		result := w.run(1, func() {
+			w.healAll()
+			w.eachLink(func(from, to int) { w.links[from][to].slow = oneWay })
+			w.runFor(10 * time.Second)
+			for _, m := range w.machines {
+				w.insist(m, func() spoken { return psetex(fmt.Sprint("k", len(w.requests)), time.Hour) })
+			}
+		})
+		for _, err := range result.Failures {
+			t.Errorf("%v each way: %v", oneWay, err)
+		}
+	}
+}
+
+func TestAFreezeCastsNoDoubtOnALaterTry(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		m := t.machines[4]
+		t.serve(t.machines)
+		t.freeze(10*time.Second, m)
+		t.heal(t.machines)
+		t.runFor(2 * time.Second)
+		t.sendFirst(m, spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)})
+	})
+}
