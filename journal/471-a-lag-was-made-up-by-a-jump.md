@@ -34,3 +34,5 @@ a partition, serves after three seconds. A beacon has two more flags in the same
 **The attack.** Somebody else found that [a suspension](682-a-suspended-machine-stamped-the-past.md) ended keys early too, which is mended. Concessions did not add up through kills, pauses, reboots and
 jitter (`sim.TestTimeKeepsUpWithRightClocks`). But a bare majority goes at the pace of a clock that runs slow, and keeps that lag (`TestAClockThatRunsSlowInABareMajority`, expected to fail).
 With a calendar that is behind in a bare majority, and 50 ms of jitter, commands had to wait for a sixth of the time.
+
+**Since then,** a machine that was frozen [asks for the time](822-a-frozen-machine-asks-for-the-time.md).

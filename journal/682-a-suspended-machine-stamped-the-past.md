@@ -21,3 +21,5 @@ Each batch reads the clocks once more, and a beacon has one more flag in the sam
 **The attack.** Somebody else stepped one and three calendars every 1 ms, 100 ms and 4 s, forward and to and fro, with five and three replicas up. No simulated read took over 17 ms
 (`TestACalendarThatKeepsJumpingStopsNoCommands` keeps one case). But a step of 40 ms also hides a suspension in the next four seconds, and a key of 600 ms is then gone after 456.
 That is open, as `TestAKeyThatIsMadeJustAfterASecondJump`. Heeding every step was tried, and a calendar that keeps jumping then stops its replica's commands.
+
+**Since then,** both are [mended](822-a-frozen-machine-asks-for-the-time.md), in a way that replaces this one.
