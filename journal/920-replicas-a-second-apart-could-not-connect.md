@@ -17,7 +17,10 @@ The waits for outcomes and barriers allow for the measured round trip. A calenda
 **The tests.** `peer.TestADistantPeerIsReached` uses real sockets and TLS. `sim.TestADistantMajorityAnswersAndOutlivesItsCoordinator`, `TestAnEmptyReplicaCatchesUpFromAfar`,
 `TestAKeyThatIsMadeOverSlowLinksLastsWhenTheyHeal` and `TestReplicasThatAreOverASecondApart` cover the rest. The planted bugs are in `clocks.patch` and `progress.patch`.
 
-**The cost.** A peer that is silent gets one more call at a time on each route. While any peer is out of reach, a stranger at the peer port keeps its place for 22 s, unless somebody else needs it.
+**A second bug.** At first a listener was patient only while it lacked a link. Three real processes behind delays of 1.4 s then took over 100 s to found a cluster: each had the links that it had
+dialled, and so closed the others' calls just before their last message came. Now it is always patient. `peer.TestDistantPeersThatCallEachOtherKeepTheirLinks` shows it.
+
+**The cost.** A peer that is silent gets one more call at a time on each route. A stranger at the peer port keeps its place for 22 s, where it had two, unless somebody else needs it.
 Over a round trip of one to three seconds, a replica whose clock is wrong now refuses commands, where it stamped them late. Over slow links, a clock that is fast by less than a message's delay is believed in the end.
 
 **What is left.** Nothing tells a right calendar from one that is fast by a message's delay. So beyond two seconds, a replica that starts comes to believe its own at only 1%, and waits meanwhile.

@@ -220,7 +220,8 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 // answer is the listener's half of the handshake. It replies even to a hello
 // that it refuses, so that both ends can log what is wrong.
 func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, error) {
-	defer t.limitHandshake(conn, t.patienceWithCallers())()
+	// Its half ends after the caller's. With less patience, it would close links that the caller has begun to use.
+	defer t.limitHandshake(conn, patient.handshake)()
 	if config := t.config.ServerTLS; config != nil {
 		paced := &share.Paced{Claim: place}
 		limited := &limitedConn{Conn: paced, left: maxHandshakeBytes}
@@ -249,16 +250,6 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, 
 		return nil, cards{}, err
 	}
 	return t.peers[theirs.from].routes[theirs.class], shown, nil
-}
-
-// patienceWithCallers is long only while a caller may be a distant peer that has no other way in.
-func (t *Transport) patienceWithCallers() time.Duration {
-	for r := range t.allRoutes {
-		if r.down() {
-			return patient.handshake
-		}
-	}
-	return hasty.handshake
 }
 
 // limitHandshake makes I/O on socket fail after the limit or on Close,

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,5 +89,22 @@ func TestASlowHandshakeWithANearPeerExcusesNoSilence(t *testing.T) {
 	}
 	if !closed {
 		t.Error("the silent link stays open")
+	}
+}
+
+// A caller's half of the handshake takes one round trip here, which is within the usual limit.
+// The listener's takes one and a half, which is not, and by then its own call has given it a link.
+func TestDistantPeersThatCallEachOtherKeepTheirLinks(t *testing.T) {
+	t.Parallel()
+	const roundTrip = timeouts.PeerHandshake * 3 / 4
+	listenerA, addrA := listen()
+	listenerB, addrB := listen()
+	addrs := []string{farAway(t, addrA, roundTrip), farAway(t, addrB, roundTrip)}
+	var lost atomic.Int64
+	count := func(int) { lost.Add(1) }
+	start(t, Config{Addrs: addrs, Listener: listenerA, Lost: count})
+	start(t, Config{ID: 1, Addrs: addrs, Listener: listenerB, Lost: count})
+	if time.Sleep(5 * roundTrip); lost.Load() > 0 {
+		t.Errorf("they lost each other %d times", lost.Load())
 	}
 }

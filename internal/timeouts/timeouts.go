@@ -66,12 +66,12 @@ const (
 	PeerLookup = 5 * time.Second
 	// PeerConnect is short because a fresh attempt gets through a healed network sooner than TCP's own retries do.
 	PeerConnect = time.Second
-	// PeerHandshake covers TLS and the greeting between continents, and soon frees the place of a stranger who says nothing.
+	// PeerHandshake covers TLS and the greeting between continents.
 	PeerHandshake = 2 * time.Second
 	// FarthestPeer is the longest round trip that replicas allow for. A command can take two, and no client waits longer.
 	FarthestPeer = LongestOutcome / 2
 	// When a call times out, another with these limits runs beside the next ones. TLS and the greeting
-	// take two round trips. A replica that lacks a link waits as long for its callers.
+	// take two round trips. A replica waits as long for any caller, unless another needs its place.
 	FarPeerConnect, FarPeerHandshake = PeerConnect + FarthestPeer, PeerHandshake + 2*FarthestPeer
 	// The wait before a peer is dialled again doubles from FirstPeerRedial to LongestPeerRedial.
 	// A broken connection is back within a heartbeat, and a peer that is down costs ten attempts a second.
