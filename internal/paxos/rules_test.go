@@ -53,6 +53,16 @@ func TestPhaseOneAdoptsTheHighestBallotAndNotTheLongestTail(t *testing.T) {
 	s.require(s.acceptor.accepted == b && len(s.acceptor.tail) == 1 && s.acceptor.tail[0].origin == high, "it did not continue the highest ballot's history")
 }
 
+func TestAPromiseFromBeyondTheBaseIsNotCounted(t *testing.T) {
+	s := member(t)
+	b := s.standHigh()
+	s.hear(1, &promise{ballot: b})
+	s.hear(2, &promise{ballot: b, base: 1})
+	s.require(s.coordinator.lead == nil, "it leads without an extension that replica 2 knows to be chosen")
+	s.hear(3, &promise{ballot: b})
+	s.require(s.coordinator.lead != nil, "it never led")
+}
+
 func TestASupersededPromiseIsNotCounted(t *testing.T) {
 	s := member(t)
 	b := s.standHigh()

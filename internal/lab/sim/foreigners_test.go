@@ -48,6 +48,25 @@ func TestFoundersAreNotDrawnIntoAnOlderCluster(t *testing.T) {
 	}
 }
 
+// Most of its peers' addresses have gone to another cluster. Its own folder is still the right one.
+func TestAMemberStaysAmongForeigners(t *testing.T) {
+	w := calmWorld(0)
+	frames := w.recordForeigners()
+	w.heal(w.machines)
+	w.requireAnswers(w.machines)
+	member := w.machines[0].process
+	for _, m := range w.machines[1:] {
+		m.kill()
+	}
+	w.runFor(time.Second)
+	for from := 1; from < len(w.machines); from++ {
+		w.replay(frames, from)
+	}
+	if w.runFor(2 * time.Second); w.err != nil || w.machines[0].process != member {
+		t.Fatalf("it has ended: %v", w.err)
+	}
+}
+
 // outliveTerms changes the coordinator until no replica remembers who it was before. Nobody joins meanwhile.
 func (w *world) outliveTerms() { w.outliveTermsAmong(w.machines) }
 
