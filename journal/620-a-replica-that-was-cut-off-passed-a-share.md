@@ -16,7 +16,7 @@ One bit in a batch, and the peers' wire version is 12. Each beacon copies a numb
 
 **Still open.** A share that fills within those 100 ms, a replica that lags, and one that never heard the bid. To keep a fifth for every peer all the time would close the first two,
 but then no tenant could take more than a fifth of what is left between two beacons. To cap what is in flight at the margin would make every value over an eightieth
-of a share wait for a bid. `quota.TestCommandsThatAreHeldUpCannotPassAShare` is still expected to fail.
+of a share wait for a bid. [Entry 904](904-a-share-in-the-first-moment-of-a-fault.md) takes the first way.
 
 **The attack.** A second reader found no way for replicas to decide differently: the agreed clock moves only at barriers, and is saved with the state.
 A session does not take a perished copy's `TRYAGAIN` for the answer while another copy may have run. That is from reading, and no test was aimed at it.

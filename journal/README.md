@@ -396,3 +396,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 922: [A lone replica wrote into deleted files for hours](922-a-lone-replica-wrote-into-deleted-files-for-hours.md)
 - 923: [A distant script insisted too briefly](923-a-distant-script-insisted-too-briefly.md)
 - 822: [A frozen machine asks for the time](822-a-frozen-machine-asks-for-the-time.md)
+- 904: [A share was passed in the first moment of a fault](904-a-share-in-the-first-moment-of-a-fault.md)

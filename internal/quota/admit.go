@@ -75,6 +75,8 @@ type Decision struct {
 	NeedsFinding bool
 	// NeedsBid says that the Refusal is only for now: the command may fit after a Bid.
 	NeedsBid bool
+	// NeedsNews says likewise that it may fit once the Admission HasNews.
+	NeedsNews bool
 	// Propose is to be added to the batch.
 	Propose command.Command
 	// Refusal, if set, is the client's reply: an error, or the outcome of a command

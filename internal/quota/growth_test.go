@@ -124,20 +124,44 @@ func TestATenantThatGrewFastMaySoonSendLargeCommandsAgain(t *testing.T) {
 	}
 }
 
+// fillThenLand fills a share from the first lane, and then lands commands that were held up.
+func (l *lanes) fillThenLand(heldUp []proposed) error {
+	for i := 0; l.do(grabs["keys"](l.m, "a:", i)).Code() == 0; i++ {
+	}
+	l.flying = heldUp
+	if l.land(); l.usedBytes(0) > ceiling(testShareBytes) {
+		return fmt.Errorf("it has %d bytes of %d", l.usedBytes(0), testShareBytes)
+	}
+	return nil
+}
+
 // Here the share fills before anybody can notice that a proposer is silent.
 func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
-	knownbug.Expect(t, "A tenant can pass its share in the first moment of a fault, or while replicas lag.", func() error {
-		l, i := newTenantsLanes(sharing(testShareBytes, "a:")), 0
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.exchangeBids()
+	l.offer(1, manyKeys("a:late:", 400))
+	heldUp := l.flying
+	l.flying = nil
+	if err := l.fillThenLand(heldUp); err != nil || len(heldUp) != 1 {
+		t.Errorf("beside %d commands: %v", len(heldUp), err)
+	}
+}
+
+// The proposer is heard all the time, but has yet to apply what filled the share.
+func TestAProposerThatLagsCannotPassAShare(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	old := l.m.Summary()
+	for i := 0; l.do(grabs["keys"](l.m, "a:", i)).Code() != command.CodeOOM; i++ {
 		l.exchangeBids()
-		l.offer(1, manyKeys("a:late:", 400))
-		heldUp := l.flying
-		for l.flying = nil; l.do(grabs["keys"](l.m, "a:", i)).Code() == 0; i++ {
+	}
+	knownbug.Expect(t, "A tenant can pass its share while a replica lags or is not heard.", func() error {
+		a, claim := l.admissions[1], new(Claim)
+		a.Begin(claim, l.now, old)
+		d := a.Admit(manyKeys("a:late:", 300))
+		if a.End(); d.Propose == nil {
+			return nil
 		}
-		l.flying = heldUp
-		if l.land(); l.usedBytes(0) > ceiling(testShareBytes) {
-			return fmt.Errorf("it has %d bytes of %d", l.usedBytes(0), testShareBytes)
-		}
-		return nil
+		return l.fillThenLand([]proposed{{1, d.Propose, l.now, claim}})
 	})
 }
 

@@ -157,6 +157,9 @@ func (s *tenantShares) judge(c command.Command, f Finding) (d Decision) {
 		}
 		refusal := s.refusal(each)
 		if refusal == nil {
+			if d.Refusal == nil && each.tenant != tenant.None && s.outrunsNews(each) && !s.hasWon(each) {
+				d = Decision{Refusal: command.TenantHurried, NeedsNews: true}
+			}
 			continue
 		}
 		if refusal.IsHurried() && s.isLarge(each) && s.inHand == nil {
@@ -180,7 +183,7 @@ func (s *tenantShares) ample(c command.Command) bool {
 			return false // it is listed only if the common room is full
 		}
 		share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
-		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant) || s.takesKeptRoom(d) {
+		if used+d.bytes > share || 2*(s.inFlight[d.tenant]+d.bytes) > s.allowance(d.tenant) || s.takesKeptRoom(d) || s.outrunsNews(d) {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -12,7 +13,7 @@ import (
 //
 // A proposer's part of a share's margin is safe: it may land at any time. One that has more in flight is
 // bold, and the others must not fill the room that it counts on. So they keep what it has bid for, and what
-// it says has been in flight for long. If it falls silent, they also keep its equal part of what was left.
+// it says has been in flight for long. They also keep its equal part of what was left when it was last heard.
 //
 // Nobody can tell whether it has died, and a dead one must not have a tenant's room for ever. So a bold
 // proposer's batches are perishable. Once the agreed clock has passed them, none can run, and the room is free again.
@@ -111,4 +112,23 @@ func (s *tenantShares) takesKeptRoom(d demand) bool {
 	// Those that win fit in the share together, so values that exist can go on growing into the margin.
 	kept = min(kept, tenantLimit(share, needLargeGrowth)-least)
 	return kept > 0 && used+kept+s.wonBytes(s.tenants.All()[d.tenant].Name)+s.inFlight[d.tenant]+d.bytes > tenantLimit(share, d.need)
+}
+
+// outrunsNews reports whether a demand fits only if the peers have sent less than they may, since they were last heard.
+// Any of them may have been cut off just then, and it is too soon to tell.
+func (s *tenantShares) outrunsNews(d demand) bool {
+	most, used := ceiling(s.ledger.shareBytes(d.tenant)), s.ledger.used[d.tenant].MemoryBytes
+	after := used + s.inFlight[d.tenant] + d.bytes
+	for p := range s.livePeers {
+		if p.tenants == s.tenants && !s.isSilent(p) {
+			p.used[d.tenant] = min(p.used[d.tenant], used) // what is deleted is room for the peer too
+			after += max(most-p.used[d.tenant], 0) / s.proposers
+		}
+	}
+	return after > most
+}
+
+// HasNews reports whether each peer has been heard since a time, or has fallen silent.
+func (a *Admission) HasNews(since, now command.Time) bool {
+	return !slices.ContainsFunc(a.shares.peers, func(p peerNews) bool { return p.heardAt <= since && now <= p.heardAt+silenceSpan })
 }

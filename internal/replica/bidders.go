@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
 )
@@ -13,6 +14,7 @@ import (
 // A command that needs much of what is left of its tenant's share waits while its bid stands: see
 // quota.Bid. It leaves the lookups meanwhile, and so do the later commands of a connection that relies on
 // order, so that nobody else waits. They come back by way of the lookups, and then have their one try.
+// One that has outrun the peers' beacons waits here too, for their next.
 const (
 	bidSpan = time.Duration(quota.BidSpan)
 	// bidPoll is how often it is asked whether they may go on.
@@ -29,9 +31,11 @@ type bidders struct {
 
 type bidder struct {
 	admit.Command
-	// tender is nil for a command that only keeps its place.
+	// tender is nil for a command that makes no bid.
 	tender *quota.Tender
 	bidAt  time.Duration
+	// newsSince, unless it is zero, means that it waits for beacons from after that time.
+	newsSince command.Time
 }
 
 func (b *bidders) holdsBack(s *admit.Source) bool { return len(b.commands) > 0 && b.leading[s] > 0 }
@@ -44,9 +48,15 @@ func (b *bidders) due() time.Duration {
 	return b.polledAt + bidPoll
 }
 
-// bid has the command that was judged last wait, and reports false if there is no time or room for that.
-func (in *intake) bid(c *admit.Command) bool {
-	if in.now+bidSpan > in.bidsUntil(c) || in.lookups.bytes > in.Bounds.lookupBytes()/2 {
+// putsOff has the command that was judged last wait, if that may help, and there is time and room for it.
+func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
+	switch {
+	case !d.NeedsBid && !d.NeedsNews, in.lookups.bytes > in.Bounds.lookupBytes()/2:
+		return false
+	case d.NeedsNews:
+		in.await(c, nil).newsSince = in.beacons.Estimate(in.executor.Summary().Clock)
+		return true
+	case in.now+bidSpan > in.bidsUntil(c):
 		return false
 	}
 	tender := in.admission.Bid(in.Protocol.ID)
@@ -63,11 +73,12 @@ func (in *intake) bidsUntil(c *admit.Command) time.Duration {
 	return deadline - min(deadline-c.ArrivedAt, time.Second)/4
 }
 
-func (in *intake) await(c *admit.Command, tender *quota.Tender) {
-	b := bidder{*c, tender, in.now}
+func (in *intake) await(c *admit.Command, tender *quota.Tender) *bidder {
+	b := bidder{Command: *c, tender: tender, bidAt: in.now}
 	b.Body = slices.Clone(b.Body)
 	in.bidders.commands = append(in.bidders.commands, b)
 	in.countBidder(&b, +1)
+	return &in.bidders.commands[len(in.bidders.commands)-1]
 }
 
 func (in *intake) countBidder(b *bidder, sign int) {
@@ -117,7 +128,9 @@ func (in *intake) comeBack(b *bidder) bool {
 	// The first beacon after the bid has it for sure, and more follow soon.
 	stood := in.now >= b.bidAt+bidSpan && in.beacons.EchoedByMajority(b.bidAt+bidSpan/4)
 	machine := in.executor.Summary()
-	hopeful := b.tender != nil && (!stood || in.admission.IsContested(b.tender, in.beacons.Estimate(machine.Clock), machine))
+	stamp := in.beacons.Estimate(machine.Clock)
+	hopeful := b.tender != nil && (!stood || in.admission.IsContested(b.tender, stamp, machine)) ||
+		b.newsSince != 0 && !in.admission.HasNews(b.newsSince, stamp)
 	if hopeful && in.now < in.bidsUntil(&b.Command) || !in.lookups.add(b.Command) {
 		return false
 	}

@@ -181,3 +181,19 @@ func TestCommandsOfReplicasThatAreCutOffCannotPassAShare(t *testing.T) {
 		}
 	}
 }
+
+// The share would be full long before the others could notice the silence.
+func TestAShareHoldsInTheFirstMomentOfAFault(t *testing.T) {
+	s := newSmallShares(t)
+	s.cutOff = []int{3, 4}
+	for _, replica := range s.cutOff {
+		s.send(replica, "large", 0, manyKeys(fmt.Sprintf("a:large:%d:", replica), 150))
+	}
+	for until := s.now + 80*time.Millisecond; s.now < until; s.step() {
+		s.send(0, "small", 0, manyKeys(fmt.Sprintf("a:%d:", s.now), 2))
+	}
+	s.reconnect()
+	if s.wait(2 * time.Second); s.usedBytes(0) > 68*kib || strings.Count(strings.Join(s.replies, ","), "large OK") != 2 {
+		t.Errorf("the tenant has %d bytes, after %d replies", s.usedBytes(0), len(s.replies))
+	}
+}

@@ -267,7 +267,7 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
 	}
-	if d.NeedsBid && in.bid(c) {
+	if in.putsOff(d, c) {
 		return true
 	}
 	return in.follow(d, f, c)
@@ -285,7 +285,7 @@ func (in *intake) addLookedUp(f *flight, c *lookup) bool {
 		in.run(&c.Command)
 	default:
 		d := in.admitFound(c)
-		if d.NeedsBid && !c.waited && in.bid(&c.Command) {
+		if !c.waited && in.putsOff(d, &c.Command) {
 			break
 		}
 		if !in.follow(d, f, &c.Command) {
