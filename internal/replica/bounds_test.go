@@ -158,17 +158,43 @@ func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 	t.Errorf("it may add over %d bytes", small.LaneAddedBytes)
 }
 
+const valueBytes = 30_000
+
+func (s *smallShares) storeValues(count, ttlMs int) (keys [][]byte) {
+	source := fmt.Appendf(nil, "redis.call('set', KEYS[1], string.rep('x', %d), 'PX', %d)", valueBytes, ttlMs)
+	for i := range count {
+		keys = append(keys, fmt.Append(nil, i))
+		s.ask(0, new(script.Builder).Eval(source, keys[i:], nil, false))
+	}
+	return keys
+}
+
+func TestAReplayDoesNotSaveKeysThatAreBeyondTheBound(t *testing.T) {
+	s := &smallShares{lockstep: newLockstep(t, 1, nil)}
+	s.storeValues(1000, hourMs)
+	s.nodes[0].barriers.wantCheckpoint()
+	s.wait(2 * time.Second)
+	s.storeValues(200, hourMs)
+	old := s.nodes[0].Settings
+	lowered := old
+	lowered.Totals, lowered.Handover = new(Totals), new(Handover)
+	lowered.Bounds, _ = planBounds(minDiskBytes, old.Bounds.MemoryBytes, 1)
+	s.nodes[0].Close()
+	if _, err := Open(lowered, lockstepEnv{s.lockstep, 0}); err == nil || lowered.Totals.manager.Deltas+lowered.Totals.manager.Merges > 0 {
+		t.Errorf("it gets %v, after %+v", err, lowered.Totals.manager)
+	}
+	n, err := Open(old, lockstepEnv{s.lockstep, 0})
+	if s.check(err); n.executor.Summary().Keys != 1000 {
+		t.Errorf("under the old bounds it has %d keys", n.executor.Summary().Keys)
+	}
+}
+
 // Otherwise a start would have to load keys that are gone, and its bounds could not be lowered.
 func TestTheSavedStateFollowsTheKeysDown(t *testing.T) {
-	const count, valueBytes = 1000, 30_000
+	const count = 1000
 	for name, ttlMs := range map[string]int{"deleted": hourMs, "ended": 5000} {
 		s := &smallShares{lockstep: newLockstep(t, 1, nil)}
-		n, keys := s.nodes[0], make([][]byte, count)
-		for i := range keys {
-			keys[i] = fmt.Append(nil, i)
-			source := fmt.Appendf(nil, "redis.call('set', KEYS[1], string.rep('x', %d), 'PX', %d)", valueBytes, ttlMs)
-			s.ask(0, new(script.Builder).Eval(source, keys[i:i+1], nil, false))
-		}
+		n, keys := s.nodes[0], s.storeValues(count, ttlMs)
 		saved := func() int64 { return n.saved.store.View().Head.Size.Owners }
 		n.barriers.wantCheckpoint()
 		if s.wait(2 * time.Second); saved() < count*valueBytes {

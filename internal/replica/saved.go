@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
@@ -110,7 +111,12 @@ func (s *savedState) saveDuringReplay() error {
 		s.trace.Print("cut during a replay")
 		s.cut(false)
 	}
-	return s.saveWhile(func() bool { return s.manager.Saving() && s.manager.Full() })
+	mustSave := func() bool { return s.manager.Saving() && s.manager.Full() }
+	if bytes := s.keysBytes(); s.Bounds.arePlanned() && bytes > s.Bounds.DiskBytes && mustSave() {
+		// The log may yet delete them. But until then each delta would pass the bound, after a merge of them all.
+		return fmt.Errorf("the keys took %d bytes when they were last saved, so --max-disk is too low until the replica has saved fewer: raise it", bytes)
+	}
+	return s.saveWhile(mustSave)
 }
 
 // saveWhile is for a replay, in which no loop moves the saving on.

@@ -44,7 +44,13 @@ func (e lockstepEnv) Wall() command.Time                    { return command.Tim
 func (e lockstepEnv) BulkBytes(int) int                     { return 0 }
 func (e lockstepEnv) AtLowPriority(work func() error) error { return work() }
 func (lockstepEnv) GiveWay()                                {}
-func (e lockstepEnv) Each(int, func(int) error) error       { panic("a new cluster loads nothing") }
+
+func (lockstepEnv) Each(n int, work func(int) error) (err error) {
+	for i := 0; i < n && err == nil; i++ {
+		err = work(i)
+	}
+	return err
+}
 
 func (e lockstepEnv) Go(worker Worker, work, done func()) {
 	if worker == MachineWorker && e.holdsMachine {
