@@ -79,7 +79,7 @@ func wantRewound(t *testing.T, rewind time.Duration) {
 	const hour = 3_600_000
 	for _, command := range [][]any{
 		{"SET", "budget", 100, "PX", 2 * hour}, {"TH.RESERVE", "budget", "call", 30, hour},
-		{"TH.ONCE", "id", hour, "INCR", "once"}, {"TH.TAKE", "bucket", 1, 1, hour},
+		{"TH.ONCE", "id", hour, "INCR", "once"}, {"TH.TAKE", "bucket", 1, 1, hour}, {"TH.WINDOW", "window", 1, 1, 2 * hour},
 	} {
 		must(t, connect(t, c.Edges[0]).Do(ctx, command...).Err())
 	}
@@ -102,6 +102,9 @@ func wantRewound(t *testing.T, rewind time.Duration) {
 	}
 	if got, err := client.Do(ctx, "TH.TAKE", "bucket", 1, 1, hour).Int64Slice(); err != nil || got[0] != 0 || got[2] > hour {
 		t.Errorf("an empty bucket gave %v (%v)", got, err)
+	}
+	if got, err := client.Do(ctx, "TH.WINDOW", "window", 1, 1, 2*hour).Int64Slice(); err != nil || rewind < -2*time.Hour && got[0] != 1 {
+		t.Errorf("a window that was spent three hours ago gave %v (%v)", got, err)
 	}
 	if got, err := client.Do(ctx, "TH.SETTLE", "budget", "call", 10).Int64Slice(); !slices.Equal(got, []int64{1, 90}) {
 		t.Errorf("settling a hold gave %v (%v)", got, err)

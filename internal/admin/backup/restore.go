@@ -25,7 +25,7 @@ type Restore struct {
 	Dir          string
 	ID, Replicas int
 	// Rewind moves every time in the backup back, after the cluster's clock has
-	// jumped forward. A negative one is for a clock that lags. Whatever had a minute to live still has. Client sessions are dropped.
+	// jumped forward. A negative one is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is put past. Client sessions are dropped.
 	Rewind time.Duration
 }
 
@@ -78,7 +78,11 @@ func rewind(e *quota.Entry, by time.Duration) (kept bool) {
 		}
 		return max(min(t, t-command.Time(by)), 0)
 	}
-	if e.Time, e.Deadline = back(e.Time), back(e.Deadline); e.ExpiresMs != 0 {
+	// A window ends by the calendar. An end that is put forward may lie in the next one, and its use would count for all of that.
+	if e.Kind != quota.EntryWindow || by > 0 {
+		e.Deadline = back(e.Deadline)
+	}
+	if e.Time = back(e.Time); e.ExpiresMs != 0 {
 		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
 	}
 	e.Generation = min(e.Generation, firstGeneration)
