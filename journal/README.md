@@ -397,3 +397,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 923: [A distant script insisted too briefly](923-a-distant-script-insisted-too-briefly.md)
 - 822: [A frozen machine asks for the time](822-a-frozen-machine-asks-for-the-time.md)
 - 904: [A share was passed in the first moment of a fault](904-a-share-in-the-first-moment-of-a-fault.md)
+- 905: [A rewind carried a window into the next](905-a-rewind-carried-a-window-into-the-next.md)
+- 906: [A bound was accepted, and then refused](906-a-bound-was-accepted-and-then-refused.md)

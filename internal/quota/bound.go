@@ -106,6 +106,11 @@ func (f Footprint) partOf(limit Footprint) float64 {
 // Footprint bounds the machine's memory, apart from its Changes, and the size of its chunks together.
 func (m *Machine) Footprint() Footprint { return m.recordsFootprint().plus(m.sessions.Footprint) }
 
+// FootprintWithFullSessions is what the Footprint can become while no new record is taken.
+func (m *Machine) FootprintWithFullSessions() Footprint {
+	return m.recordsFootprint().plus(m.sessions.Footprint.atLeast(m.limits.sessions))
+}
+
 // MaxFootprint is the most that a machine holds between calls: the bounds, and what
 // has ended and is not swept yet. A proposer counts its own garbage before it admits
 // a command, but cannot count that of the others who will apply it.

@@ -135,12 +135,13 @@ func (b Bounds) storeOptions() checkpoint.Options {
 }
 
 // hold fails if a bound has been lowered beneath what a machine holds already.
-// What has ended does not count.
+// What has ended does not count. Sessions count at the most that they may take, or a start that
+// was let through could serve until they had grown, and the next one would fail.
 func (b Bounds) hold(m *quota.Machine) error {
-	if b.roomFor(m.Footprint()) != nil {
+	if b.roomFor(m.FootprintWithFullSessions()) != nil {
 		m.SweepAll()
 	}
-	return b.roomFor(m.Footprint())
+	return b.roomFor(m.FootprintWithFullSessions())
 }
 
 func (b Bounds) roomFor(size quota.Footprint) error {

@@ -87,6 +87,19 @@ func TestOnlyWhatIsAliveCountsAgainstAStart(t *testing.T) {
 	}
 }
 
+// Otherwise a replica could serve under a lowered bound, and refuse the same one at its next start.
+func TestAStartLeavesRoomForSessions(t *testing.T) {
+	b, _ := planBounds(minDiskBytes, 1<<30, 5)
+	m := quota.NewMachine(b.Machine)
+	defer m.Close()
+	for i := 0; b.hold(m) == nil; i++ {
+		m.Apply([]command.Command{manyKeys(fmt.Sprintf("%0400d:", i), 100)}, command.Time(time.Hour), nil)
+	}
+	if left := b.Machine.MaxSnapshotBytes - m.Footprint().SnapshotBytes; left < 512*kib || m.Fullness() < 1.1 {
+		t.Errorf("it starts up to a fullness of %.2f, which leaves %d bytes", m.Fullness(), left)
+	}
+}
+
 func TestABoundThatCannotWorkIsRefusedByName(t *testing.T) {
 	for flag, bounds := range map[string][2]int64{
 		"--max-disk":   {minDiskBytes - 1, minMemoryBytes},
