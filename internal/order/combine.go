@@ -41,12 +41,17 @@ func (t *Ticket) absorbAdd(cmd command.Command) bool {
 	}
 	first, _ := t.cmd.Op()
 	both, _ := cmd.Op()
-	sum := first.N + both.N
 	// The keys are compared because queues go by hash alone.
-	if overflows := (sum > first.N) != (both.N > 0); overflows || !bytes.Equal(first.Key, both.Key) {
+	if overflows(first.N, both.N) || !bytes.Equal(first.Key, both.Key) {
 		return false
 	}
-	both.N = sum
+	if len(t.amounts) == 0 {
+		t.amounts = append(t.amounts, first.N)
+	}
+	t.amounts = append(t.amounts, both.N)
+	both.N += first.N
 	t.cmd = both.Append(t.cmd[:0])
 	return true
 }
+
+func overflows(a, b int64) bool { return (a+b > a) != (b > 0) }

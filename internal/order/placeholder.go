@@ -7,11 +7,11 @@ package order
 // backend keeps in order, and its ticket serves the next command while warm.
 type Placeholder struct{ queue *queue }
 
-// Swap ends a released ticket, if it stands for one command and waits on one
+// Swap ends a released ticket, if it is one command as it came, and waits on one
 // key at most. That command's reply is then the backend's, as it comes, and
 // Redeem takes the place of Done.
 func (g *Gate) Swap(t *Ticket) (s Placeholder, ok bool) {
-	if !t.released || len(t.tags) > 1 || len(t.places) > 1 {
+	if !t.released || len(t.tags) > 1 || len(t.ends) > 0 || len(t.places) > 1 {
 		return s, false
 	}
 	if len(t.places) == 1 {

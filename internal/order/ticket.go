@@ -17,6 +17,7 @@ type Ticket struct {
 	places   []place // one for each distinct key
 	tags     []uint64
 	cmd      command.Command
+	amounts  []int64 // of each add, if several were combined
 
 	// number orders tickets by arrival, and touches counts its first command's.
 	number  uint64
@@ -78,13 +79,13 @@ func (g *Gate) recycle(t *Ticket) {
 		g.bytes += t.sliceBytes() - before
 	}
 	g.spare, t.next, t.released = t, g.spare, false
-	t.transaction = transaction{ends: t.ends[:0]}
+	t.transaction, t.amounts = transaction{ends: t.ends[:0]}, t.amounts[:0]
 }
 
 func (t *Ticket) useOwnSpace() {
-	t.places, t.tags, t.cmd, t.ends = t.onePlace[:0], t.oneTag[:0], t.shortCmd[:0], nil
+	t.places, t.tags, t.cmd, t.ends, t.amounts = t.onePlace[:0], t.oneTag[:0], t.shortCmd[:0], nil, nil
 }
 
 func (t *Ticket) sliceBytes() int {
-	return cap(t.places)*int(unsafe.Sizeof(place{})) + (cap(t.tags)+cap(t.ends))*8 + cap(t.cmd)
+	return cap(t.places)*int(unsafe.Sizeof(place{})) + (cap(t.tags)+cap(t.ends)+cap(t.amounts))*8 + cap(t.cmd)
 }

@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -45,6 +46,8 @@ type pipeline struct {
 
 	// sawError is given each of the backend's replies that is an error, and whose command it answers.
 	sawError func(*usage.Account, command.Reply)
+	// isExpired, if set, reports whether a command that came at some time has no more claim to be sent.
+	isExpired func(arrivedAt time.Duration) bool
 	// edit, if set, changes the reply under editTag.
 	edit    func(command.Reply) command.Reply
 	editTag uint64
@@ -169,10 +172,33 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.answer(tag, reply)
 		return
 	}
+	if p.refuseOnlyExpired(t, reply) {
+		return
+	}
 	for tag, reply := range t.Replies(reply) {
 		p.answer(tag, reply)
 	}
 	p.gate.Done(t)
+}
+
+// refuseOnlyExpired is for commands that went as one, under the deadline of the oldest. If
+// that has got them refused, those that still have time go again. It reports whether any do.
+func (p *pipeline) refuseOnlyExpired(t *order.Ticket, reply command.Reply) bool {
+	if code := reply.Code(); code != command.CodeTryAgain && code != command.CodeClusterDown && code != command.CodeLoading || p.isExpired == nil {
+		return false
+	}
+	n := slices.IndexFunc(t.Tags(), func(tag uint64) bool { return !p.isExpired(p.slot(tag).arrivedAt) })
+	if n <= 0 {
+		return false
+	}
+	expired := slices.Clone(t.Tags()[:n])
+	if !p.gate.Trim(t, n) {
+		return false
+	}
+	for _, tag := range expired {
+		p.answer(tag, reply)
+	}
+	return true
 }
 
 func (p *pipeline) answer(tag uint64, reply command.Reply) {
@@ -250,7 +276,7 @@ func (p *pipeline) shrink() bool {
 
 // reset frees the memory, and forgets whatever is queued.
 func (p *pipeline) reset() {
-	*p = pipeline{gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget}, sawError: p.sawError}
+	*p = pipeline{gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget}, sawError: p.sawError, isExpired: p.isExpired}
 }
 
 func (p *pipeline) memory() int {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 var (
@@ -121,6 +122,15 @@ func (c *conn) checkAge() {
 		limit = terms.Timeout / freshShare
 	}
 	a.stale = terms.Timeout > 0 && terms.Age > limit
+}
+
+// isExpired says so of every command in an overload, since to send one again would feed that.
+func (c *conn) isExpired(arrivedAt time.Duration) bool {
+	terms := c.terms(arrivedAt)
+	if terms.Timeout == 0 {
+		return c.overloaded() || terms.Age >= timeouts.DefaultDeadline
+	}
+	return c.overloaded() || terms.Age >= admit.MayWait(terms.Timeout)
 }
 
 // overloaded reports whether the user has been while the input was arriving. What a
