@@ -400,3 +400,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 905: [A rewind carried a window into the next](905-a-rewind-carried-a-window-into-the-next.md)
 - 906: [A bound was accepted, and then refused](906-a-bound-was-accepted-and-then-refused.md)
 - 861: [A command took its neighbour's date](861-a-command-took-its-neighbours-date.md)
+- 862: [One replica spoke for all about a script](862-one-replica-spoke-for-all-about-a-script.md)

@@ -58,17 +58,42 @@ func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
 }
 
-// FetchScript asks one replica for the script that has a hash.
+// FetchScript asks for the script that has a hash. One replica may lack what the others have, as after a restart.
 func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (source []byte, ok bool) {
 	hash = bytes.Clone(hash)
-	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
+	find := func(ctx context.Context, c *upstream.Client) (p page) {
 		p.items, p.err = c.FindScript(ctx, submit.PayerOf(user), hash)
 		return p
-	})
+	}
+	p := e.browse(ctx, find)
+	if p.err == nil && len(p.items) == 0 {
+		p.items = e.askAll(ctx, find)
+	}
 	if len(p.items) == 0 {
 		return nil, false
 	}
 	return p.items[0], true
+}
+
+// askAll returns the first items that any replica has. Once most have answered with none, the
+// rest get only a moment more, so that a frozen replica does not hold up every miss.
+func (e *Edge) askAll(ctx context.Context, ask question) [][]byte {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := e.browsable()
+	answers := make(chan page, len(replicas))
+	for _, r := range replicas {
+		go func() { answers <- ask(ctx, r.client) }()
+	}
+	for answered := range replicas {
+		if answered == len(replicas)/2+1 {
+			defer time.AfterFunc(timeouts.BrowseHedge, cancel).Stop()
+		}
+		if p := <-answers; len(p.items) > 0 {
+			return p.items
+		}
+	}
+	return nil
 }
 
 // browse waits out a time in which no replica is ready, for as long as a command would.

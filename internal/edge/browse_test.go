@@ -33,7 +33,7 @@ func TestAnEdgesUsersHaveRoomOfTheirOwnForScripts(t *testing.T) {
 
 func TestAFloodOfQuestionsAboutScriptsGetsNoCountRefused(t *testing.T) {
 	const flood = 64
-	asked, answer := make(chan struct{}, flood), make(chan struct{})
+	asked, answer := make(chan struct{}, 2*flood), make(chan struct{}) // each miss is asked about twice
 	slow := &library.Library{Fetch: func(context.Context, string, []byte) ([]byte, bool) {
 		asked <- struct{}{}
 		<-answer

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -135,5 +136,42 @@ func TestScriptsWaitForAReplicaAsLongAsACommandWould(t *testing.T) {
 		if !succeeds(e, replicas) && time.Since(began) < timeouts.DefaultDeadline {
 			t.Errorf("%s gave up after %v", name, time.Since(began))
 		}
+	}
+}
+
+// edgeOfLibraries returns an edge that has heard from a replica for each.
+func edgeOfLibraries(t *testing.T, libraries ...*library.Library) *Edge {
+	var addresses []string
+	for _, l := range libraries {
+		addresses = append(addresses, serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: l}))
+	}
+	e := start(t, Config{Replicas: addresses})
+	for deadline := time.Now().Add(20 * time.Second); len(e.browsable()) < len(libraries); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("some replicas are never reached")
+		}
+	}
+	return e
+}
+
+// The first replica has restarted since the script was loaded.
+func TestAReplicaThatLacksAScriptDoesNotSpeakForTheOthers(t *testing.T) {
+	source, loaded := []byte("return 1"), new(library.Library)
+	loaded.Add("ann", source)
+	if e := edgeOfLibraries(t, new(library.Library), loaded, loaded); !fetches(t, e, "ann", source) {
+		t.Error("a script that most replicas have is not found")
+	}
+}
+
+func TestAMissingScriptDoesNotWaitForAFrozenReplica(t *testing.T) {
+	frozen := &library.Library{Fetch: func(context.Context, string, []byte) ([]byte, bool) {
+		<-t.Context().Done()
+		return nil, false
+	}}
+	e := edgeOfLibraries(t, new(library.Library), new(library.Library), frozen)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, ok := e.FetchScript(ctx, "ann", []byte(script.HashOf(nil).String())); ok || ctx.Err() != nil {
+		t.Errorf("it is found: %t; %v", ok, ctx.Err())
 	}
 }
