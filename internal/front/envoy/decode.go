@@ -37,10 +37,14 @@ func decode(call *rpc.Call, message []byte, request proto.Message) error {
 // payFor charges the call for decoding a message of the request's type, and checks its form.
 func payFor(call *rpc.Call, message []byte, request proto.Message) error {
 	parts, err := countParts(message, request.ProtoReflect().Descriptor())
-	if err == nil && !call.Hold(requestGrowth*len(message)+partBytes*parts) {
+	if err == nil && !call.Hold(bytesToDecode(message, parts)) {
 		return rpc.ErrNoMemory
 	}
 	return undecodable(err)
+}
+
+func bytesToDecode(message []byte, parts int) int {
+	return requestGrowth*len(message) + partBytes*parts
 }
 
 func undecodable(err error) error {

@@ -77,35 +77,52 @@ descriptors:
 			t.Fatal(err)
 		}
 	}
-	if got := callAs(conn, "", "shop", "user=ann"); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
-		t.Errorf("a call without room got %s", got)
+	for _, name := range []string{"ann", strings.Repeat("x", 20_000)} { // the second is not read
+		if got := callAs(conn, "", "shop", "user="+name); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
+			t.Errorf("a call without room got %s", got)
+		}
 	}
 }
 
-func TestAFloodRefusesNobodyWhoseOwnRulesCannotRefuse(t *testing.T) {
+// dialFlooded returns a connection on which no call has room, to an edge that enforces some of its rules.
+func dialFlooded(t *testing.T) *grpc.ClientConn {
 	const room, mixed = 1 << 20, `
 domain: shop
 descriptors:
-  - {key: login, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: login, rate_limit: {name: logins, unit: minute, requests_per_unit: 5}}
   - {key: user, shadow_mode: true, rate_limit: {unit: minute, requests_per_unit: 5}}
   - {key: staff, rate_limit: {unlimited: true}}
+  - {key: robot, rate_limit: {unlimited: true, replaces: [{name: logins}]}}
 `
 	conn := dial(t, start(t, mixed, Config{Buffers: share.NewPool(room)}).listen(t), nil)
-	ctx, hangUp := context.WithCancel(t.Context())
-	defer hangUp()
 	for range 2 * room / callBytes {
-		if _, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+		if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
 			t.Fatal(err)
 		}
 	}
+	return conn
+}
+
+func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {
+	conn := dialFlooded(t)
+	for descriptors, want := range map[string]string{
+		"user=ann": "OK", "staff=bob": "OK", "unknown=cy": "OK", "login=di,robot=di": "OK",
+		"login=ann": "OVER_LIMIT", "staff=bob,login=bob": "OVER_LIMIT",
+	} {
+		if got := callAs(conn, "", "shop", strings.Split(descriptors, ",")...); !strings.HasPrefix(got, want) {
+			t.Errorf("a call for %s got %s", descriptors, got)
+		}
+	}
+}
+
+func TestAFloodRefusesNoLongRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
+	conn := dialFlooded(t)
 	knownbug.Expect(t, "A flood can get Envoy's requests refused, though their rules never refuse.", func() error {
-		for _, descriptor := range []string{"user=ann", "staff=bob"} {
-			switch got := callAs(conn, "", "shop", descriptor); {
-			case strings.HasPrefix(got, "OVER_LIMIT"):
-				return fmt.Errorf("a call for %s got %s", descriptor, got)
-			case !strings.HasPrefix(got, "OK"):
-				t.Fatalf("a call for %s got %s", descriptor, got)
-			}
+		switch got := callAs(conn, "", "shop", "staff="+strings.Repeat("x", 20_000)); {
+		case strings.HasPrefix(got, "OVER_LIMIT"):
+			return fmt.Errorf("a call for an unlimited rule got %s", got)
+		case !strings.HasPrefix(got, "OK"):
+			t.Fatalf("it got %s", got)
 		}
 		return nil
 	})

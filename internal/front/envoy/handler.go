@@ -89,6 +89,9 @@ func (h *handler) Handle(call *rpc.Call, message []byte) {
 func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
 	domain, checks, err := h.read(call, message)
 	switch {
+	case call.Shed && err == nil:
+		h.shed(call, domain, checks)
+		return
 	case (err == errTooLarge || err == rpc.ErrNoMemory) && h.server.config.Rules.Rules().IsTrial():
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK, DynamicMetadata: withUncounted(nil, err)}, nil)
 		return
@@ -96,10 +99,8 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.server.metrics.tooLarge.Inc()
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
 		return
-	case err == rpc.ErrNoMemory && h.server.progress.steady(call.Arrived, time.Now()):
-		h.server.metrics.crowdedOut.Inc()
-		h.server.metrics.countCall(noRoom, nil)
-		call.Reply(noRoomEncoded)
+	case err == rpc.ErrNoMemory:
+		h.crowdOut(call)
 		return
 	case err != nil:
 		h.finish(call, nil, err)
@@ -122,10 +123,51 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	c.start()
 }
 
+// shed answers a call of which no check will be run, by what its rules make of that.
+func (h *handler) shed(call *rpc.Call, domain *rules.Domain, checks []*check) {
+	for _, c := range checks {
+		if c.limited() {
+			c.err, c.crowdedOut = errNoRoom, true
+		}
+	}
+	if refused(checks) || firstError(checks) != nil {
+		h.crowdOut(call)
+		return
+	}
+	response, err := answer(domain, checks)
+	h.finish(call, response, err)
+}
+
+// crowdOut refuses a call that has been shed. In an outage it fails the call instead.
+func (h *handler) crowdOut(call *rpc.Call) {
+	if !h.server.progress.steady(call.Arrived, time.Now()) {
+		h.finish(call, nil, rpc.ErrNoMemory)
+		return
+	}
+	h.server.metrics.crowdedOut.Inc()
+	h.server.metrics.countCall(noRoom, nil)
+	call.Reply(noRoomEncoded)
+}
+
+// readShed is read for a call that can pay for nothing. Its checks must be forgotten at once.
+func (h *handler) readShed(message []byte) (*rules.Domain, []*check, error) {
+	var request rls.RateLimitRequest
+	parts, err := countParts(message, request.ProtoReflect().Descriptor())
+	if err != nil || bytesToDecode(message, parts) > 2*rpc.CallBytes || decodeRequest(message, &request) != nil {
+		return nil, nil, rpc.ErrNoMemory
+	}
+	domain := h.server.config.Rules.Rules().Domain(request.Domain)
+	checks, err := makeChecks(domain, &request)
+	if err != nil {
+		return nil, nil, rpc.ErrNoMemory
+	}
+	return domain, checks, nil
+}
+
 // read turns a request into checks. The domain is nil if it has no rules.
 func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
 	if call.Shed {
-		return nil, nil, rpc.ErrNoMemory
+		return h.readShed(message)
 	}
 	var request rls.RateLimitRequest
 	err := payFor(call, message, &request)

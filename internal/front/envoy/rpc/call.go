@@ -53,7 +53,7 @@ type Call struct {
 	LargeBytes int
 	Dropped    bool
 	// Nor does such a call fail because others have taken all the room, or all the time (haste.go). Handle
-	// gets it with Shed set, perhaps before its request has come, and must end it before it returns.
+	// gets it with Shed set, and must end it before it returns. The request is nil unless it came at once, in one frame.
 	Shed bool
 
 	conn   *Conn
@@ -120,6 +120,12 @@ func (call *Call) Abandoned() bool {
 // receive takes a frame's data, and returns the request once it is whole.
 func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
+	if call.Shed {
+		if call.stage = handling; checkMessage(data, true, maxFrameBytes) == nil {
+			request = data[prefixBytes:]
+		}
+		return request, true
+	}
 	request, err := call.gather(data, last)
 	if err == ErrNoMemory && call.shed() {
 		return nil, true

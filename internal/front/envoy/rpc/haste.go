@@ -11,7 +11,7 @@ const (
 	staleWait = 10 * time.Millisecond
 )
 
-// haste says when a connection's calls are to be shed before they are decoded.
+// haste says when a connection's calls are to be shed before they reach the backend.
 //
 // Most of a call's cost comes before the backend can refuse it. So if a client retries what it gives up, its calls can
 // wait in the socket for good, each to be served after its reset was sent. That takes both a client that is giving up, and

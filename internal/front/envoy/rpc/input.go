@@ -42,6 +42,8 @@ type input struct {
 	// resumed is when their turn came.
 	resumed time.Time
 	haste   haste
+	// shed is the latest call, if that was shed at its headers. Its request is most likely in the next frame.
+	shed *Call
 	// unbroken is how many have been since this goroutine last let others run.
 	unbroken int
 	// unreturned is the part of the connection's window that we have yet to give back.
@@ -144,6 +146,7 @@ func (in *input) readHeaders(fragment []byte, last bool) error {
 
 // begin starts a call, or refuses it.
 func (in *input) begin(h *headers) error {
+	in.endShed()
 	call := &Call{Method: h.path, Arrived: in.arrived, conn: in.conn, stream: h.stream, inputEnded: h.endsInput}
 	refusal := h.check(call)
 	if refusal == nil && !h.malformed() {
@@ -157,9 +160,40 @@ func (in *input) begin(h *headers) error {
 	}
 	err := in.open(call, h, refusal)
 	if call.Shed {
-		in.handler.Handle(call, nil)
+		in.awaitRequest(call)
 	}
 	return err
+}
+
+// awaitRequest lets a call that is shed stay until the next begins, unless its connection has too many.
+func (in *input) awaitRequest(call *Call) {
+	c := in.conn
+	c.mu.Lock()
+	in.shed, call.stage = call, receiving
+	tooMany := c.calls.Len() > maxCalls
+	c.mu.Unlock()
+	if tooMany {
+		in.endShed()
+	}
+}
+
+// endShed has the call that was shed answered without its request, if it still waits for that. Such
+// a request is held up behind others, and a client that gave up on it would take no answer at all.
+func (in *input) endShed() {
+	call := in.shed
+	if call == nil {
+		return
+	}
+	in.shed = nil
+	in.conn.mu.Lock()
+	waits := call.stage == receiving
+	if waits {
+		call.stage = handling
+	}
+	in.conn.mu.Unlock()
+	if waits {
+		in.handler.Handle(call, nil)
+	}
 }
 
 func (in *input) open(call *Call, h *headers, refusal error) error {
