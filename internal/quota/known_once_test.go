@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
@@ -15,6 +17,21 @@ func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
 		order.AddDoubt(6 * time.Second)
 		if got := apply(m, order, at(10_000)).String(); got != "1" {
 			return fmt.Errorf("the first use of an id got %s", got)
+		}
+		return nil
+	})
+}
+
+// With hashes of four bits, one of a few commands has the first's fingerprint.
+func TestAnIDIsRefusedForEveryOtherCommand(t *testing.T) {
+	defer keyed.Weaken()()
+	m := keyedMachine(Config{Chunks: 1})
+	apply(m, parse("once id 1000 incrby a 7"), epoch)
+	knownbug.Expect(t, "An id that is reused for another command can get the first reply, once in 2⁶³.", func() error {
+		for n := range 1000 {
+			if reply := apply(m, parse(fmt.Sprint("once id 1000 incrby b ", n)), at(1)); reply.Code() != command.CodeErr {
+				return fmt.Errorf("an add of %d to another key got %v", n, reply)
+			}
 		}
 		return nil
 	})
