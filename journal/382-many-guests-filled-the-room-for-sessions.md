@@ -12,4 +12,4 @@
 
 **The attack.** Somebody else sent scripts of 1,000 users through one edge at the least bounds, a fifth of them with long replies, while replicas were killed in turn.
 Every count was right and in order. But those users filled nine tenths of the room for sessions. They were then often refused, and so was one of a light user's 1,806 debits.
-That is a known issue, and `quota.TestALightUserBesideAThousandBusyOnes` is expected to fail. No mend was tried.
+[Entry 907](907-a-crowd-left-no-room-for-short-replies.md) mends that.

@@ -9,12 +9,13 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
-// Each user stays inside its share, and keeps one reply that it has not acknowledged.
-func TestALightUserBesideAThousandBusyOnes(t *testing.T) {
-	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+// besideAThousand has each of so many users keep one reply that it has not acknowledged, inside its share.
+// isRefused sends a debit in the session that an edge's light users share.
+func besideAThousand(t *testing.T) (l *lanes, isRefused func() bool) {
+	l = newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
 	l.do(parse("window w 1 5 999999999"))
 	shared, number := command.OwnerOf("edge").NewSessionID(l.now, 1), uint64(0)
-	isRefused := func() bool {
+	isRefused = func() bool {
 		number++
 		return l.do(numbered(parse("debit k 1"), shared, number, 0)).IsCrowded()
 	}
@@ -23,15 +24,33 @@ func TestALightUserBesideAThousandBusyOnes(t *testing.T) {
 			t.Fatal("an edge is refused though it is alone")
 		}
 	}
-	knownbug.Expect(t, "Under small bounds, many busy users together can get a light one refused.", func() error {
-		for user := range 1000 {
-			id := command.OwnerOf(fmt.Sprint("user", user)).NewSessionID(l.now, 1)
-			for _, parts := range []int{100, 10, 1} {
-				if !l.do(numbered(longReply(parts, 0), id, 1, 0)).IsCrowded() {
-					break
-				}
+	for user := range 1000 {
+		for _, parts := range []int{100, 10, 1} {
+			if !l.do(numbered(longReply(parts, 0), sessionOfUser(l, user), 1, 0)).IsCrowded() {
+				break
 			}
 		}
+	}
+	return l, isRefused
+}
+
+func sessionOfUser(l *lanes, user int) command.SessionID {
+	return command.OwnerOf(fmt.Sprint("user", user)).NewSessionID(l.now, 1)
+}
+
+func TestALightUserBesideAThousandBusyOnes(t *testing.T) {
+	if _, isRefused := besideAThousand(t); isRefused() {
+		t.Error("a debit in the session that light users share was refused")
+	}
+}
+
+func TestALightUserBesideAThousandWhoPileUpShortReplies(t *testing.T) {
+	l, isRefused := besideAThousand(t)
+	for user := range 1000 {
+		for n := uint64(2); !l.do(numbered(parse("debit k 1"), sessionOfUser(l, user), n, 0)).IsCrowded(); n++ {
+		}
+	}
+	knownbug.Expect(t, "Many users who acknowledge nothing can get a light one refused.", func() error {
 		if isRefused() {
 			return errors.New("a debit in the session that light users share was refused")
 		}

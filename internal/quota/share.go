@@ -21,6 +21,9 @@ import (
 // edge's clients all use the edge's share, and this keeps its short commands going.
 // A session that an edge keeps for one of them, a lodging, counts against itself several
 // times more. So it leaves room even for the long replies of the others.
+//
+// A crowd of owners would leave next to nothing, however little each took. So some room
+// is kept for each, which only short replies in sessions that exist can take.
 
 const (
 	// An owner's use is weighed in these units: singly for the shortest reply,
@@ -32,6 +35,9 @@ const (
 	// lodgingWeight gives a lodging a sixth or a seventh of what is free. It is not for
 	// replies that only wait for a barrier, or a user who acknowledges promptly would be refused.
 	lodgingWeight = 4
+
+	// keptForOwnerBytes is kept from replies that may be longer than shortReplyBytes, and half as much from new sessions.
+	keptForOwnerBytes, shortReplyBytes = 1 << 10, 256
 
 	// maxPageOutcomes limits what a client can pile up by giving one number to many
 	// commands, since a page is searched from end to end. It counts copies in flight too.
@@ -86,6 +92,11 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	mustWait := !a.sessions.plus(growth).within(a.sessionsLimit) && a.sessions != (Footprint{})
 	weighed := used.times(int64(weight)).over(unitWeight).plus(r.lodged.times(lodgingWeight))
 	inShare := r.outcomes+r.commands < maxPageOutcomes && weighed.plus(adds).within(free.minus(adds))
+	if replyBytes > shortReplyBytes {
+		inShare = inShare && a.keptForOwners(&a.summary).plus(adds).within(free)
+	} else if r.session == nil {
+		inShare = inShare && a.keptForOwners(&a.summary).over(2).plus(adds).within(free)
+	}
 	if !inShare && r.session.waitsFor(n) && r.outcomes+r.commands < maxPageOutcomes {
 		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
 		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner)) == nil
@@ -107,6 +118,10 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 		return Decision{Refusal: slices.Clone(first)}, false
 	}
 	return Decision{Propose: a.acknowledgement(n), Refusal: command.SessionsCrowded}, false
+}
+
+func (a *Admission) keptForOwners(summary *Summary) Footprint {
+	return Footprint{keptForOwnerBytes, keptForOwnerBytes}.times(summary.sessionOwners).AtMost(a.limits.sessions.over(4))
 }
 
 // waitsFor reports whether a number is the lowest that its client has no reply to, and higher ones have run. The session may be nil.
@@ -198,7 +213,7 @@ func (a *Admission) releaseRun(r *run) {
 // start one for a single op.
 func (a *Admission) RefusesNewSessions(summary Summary) bool {
 	adds := emptySession.plus(emptyPage).plus(outcomeGrowth(opReplyBytes)).times(a.proposers)
-	return !summary.sessions.plus(adds.times(2)).within(a.limits.sessions)
+	return !summary.sessions.plus(adds).plus(a.keptForOwners(&summary).over(2).atLeast(adds)).within(a.limits.sessions)
 }
 
 // SessionsFullness is how much of their part of the bound all client sessions take.

@@ -23,6 +23,7 @@ type Summary struct {
 
 	// For an Admission.
 	records, sessions Footprint
+	sessionOwners     int64
 	overfullPages     int
 	anyCrowded        bool
 	ledger            ledger
@@ -46,7 +47,7 @@ func (m *Machine) Summarize(s *Summary) {
 		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
 		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
-		anyCrowded: m.table.AnyCrowded(),
-		ledger:     s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
+		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
+		ledger: s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
 	}
 }
