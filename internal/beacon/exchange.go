@@ -63,6 +63,9 @@ type peer struct {
 	former    uint64
 	returned  bool
 	changedAt time.Duration
+	// rejected names its last beacon, if that told of another history. It came at rejectedWall.
+	rejected     sending
+	rejectedWall command.Time
 }
 
 // NewExchange returns an Exchange that has heard from nobody.
@@ -87,6 +90,9 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
 			b.echo, b.echoWall = p.sent, p.heardWall
+			if p.rejected.name != 0 {
+				b.echo, b.echoWall = p.rejected, p.rejectedWall
+			}
 			send(to, b)
 		}
 	}
@@ -106,9 +112,18 @@ func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
 	return voting > len(e.peers)/2
 }
 
+// Reject takes nothing from a beacon but what is needed to echo it. Its sender can then tell that a verdict is meant for it.
+func (e *Exchange) Reject(from int, b *Beacon) {
+	e.peers[from].rejected, e.peers[from].rejectedWall = b.sent, e.wall()
+}
+
+// Echoes reports that a beacon answers this process, and not another that has had its id.
+func (e *Exchange) Echoes(b *Beacon) bool { return b.echo.name != 0 && b.echo.name == e.name }
+
 // Hear takes in a beacon that bears this replica's own name. It reports whether LeastRoom may have changed.
 func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged bool) {
 	p := &e.peers[from]
+	p.rejected = sending{}
 	e.hearClock(now, from, b)
 	sameProcess := b.sent.name == p.sent.name
 	if !sameProcess {
@@ -125,7 +140,7 @@ func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
 	} else {
 		e.clock.Heard(from, b.time, now)
 	}
-	if b.echo.name != 0 && b.echo.name == e.name {
+	if e.Echoes(b) {
 		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
 		e.peers[from].trips.add(b.roundTrip(now), now)
 		e.consider()

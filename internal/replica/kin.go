@@ -40,7 +40,10 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if name != n.Name() {
 		return
 	}
-	if n.paxos.HearWitness(from, b.You.Witness); n.paxos.Contradicts(b.You.Witness) {
+	witness := b.You.Witness
+	witness.Ignored = witness.Ignored && n.beacons.Echoes(b) // or else that is about another process's folder
+	if n.paxos.HearWitness(from, witness); n.paxos.Contradicts(witness) {
+		n.beacons.Reject(from, b)
 		n.tellOfCopy(from)
 	}
 	if !n.paxos.Believes(b.You.Witness) {

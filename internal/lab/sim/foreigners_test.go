@@ -273,3 +273,40 @@ func TestReplicasThatStartBesideACopyThatIsOlderThanAllTerms(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The peers' verdict on the copy stands until they hear the next process, whose own messages are slow.
+func TestAVerdictOnACopyDoesNotStopTheNextProcess(t *testing.T) {
+	for _, next := range []string{"an empty folder", "the original"} {
+		t.Run(next, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(plainShape(5))
+			s.setScene()
+			var copies []*disktest.Memory
+			for _, m := range s.machines {
+				copies = append(copies, m.disk.Clone())
+			}
+			for range 30 {
+				s.requireAnswers(s.machines)
+			}
+			s.runCopies(copies, s.machines[0].process.node.Status().Base+100, true, false)
+			s.do("crash 4")
+			m := s.machines[4]
+			original := m.disk
+			m.disk, s.unobserved = copies[4].Clone(), true
+			if m.start(); len(s.runForked(time.Second)) != 1 {
+				t.Fatal("the copy has not stopped:", s.describe())
+			}
+			m.crash()
+			if m.disk = original; next == "an empty folder" {
+				m.wipe()
+			}
+			s.do("hold 4 > *")
+			m.start()
+			exits := s.runForked(time.Second)
+			s.do("mend * <> *")
+			if exits = append(exits, s.runForked(2*time.Second)...); len(exits) > 0 || !m.ready() {
+				t.Fatal(exits, s.describe())
+			}
+		})
+	}
+}
