@@ -33,6 +33,9 @@ const maxContests = 256
 // Any reports whether some key may be contested at that time.
 func (c Contests) Any(now command.Time) bool { return now < c.ends }
 
+// Empty reports that none is, at any time.
+func (c Contests) Empty() bool { return len(c.byKey) == 0 }
+
 // Has reports whether that key is.
 func (c Contests) Has(key []byte, now command.Time) bool {
 	i, found := searchContests(c.byKey, key)

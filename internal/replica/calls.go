@@ -37,3 +37,5 @@ func (h *runnerHost) Work(worker int, work, done func()) {
 func (h *runnerHost) Stamp() command.Time { return h.beacons.Stamp(h.executor.Summary().Clock) }
 
 func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }
+
+func (h *runnerHost) Contests() quota.Contests { return h.executor.Summary().Contests }

@@ -7,18 +7,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 )
 
 // A write to a key that a script is contesting yields to it: see quota.Contests. If its connection
 // relies on order, that waits in the queue. An edge's does not, and carries other users'
 // commands too. So its write is taken out, and comes back by way of the lookups.
-const (
-	// yieldShare is the part of its caller's patience for which a write yields, as one in so many.
-	// That is never enough to get it refused.
-	yieldShare = 4
-	// yieldPoll is how often it is asked whether they may go on.
-	yieldPoll = time.Millisecond
-)
+
+// yieldPoll is how often it is asked whether they may go on.
+const yieldPoll = time.Millisecond
 
 // yielding has the writes that were taken out of the queue. They use up to half of the lookups' memory.
 type yielding struct {
@@ -35,7 +32,7 @@ type yieldingWrite struct {
 }
 
 func yieldsUntil(c *admit.Command) time.Duration {
-	return c.ArrivedAt + (c.Deadline-c.ArrivedAt)/yieldShare
+	return c.ArrivedAt + (c.Deadline-c.ArrivedAt)/script.YieldShare
 }
 
 // yield reports whether the queue's next command, whose touches are in hand, has been made to wait.

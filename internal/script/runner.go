@@ -39,6 +39,8 @@ type Host interface {
 	Work(worker int, work, done func())
 	// Stamp is the cluster's time.
 	Stamp() command.Time
+	// Contests are those of the machine.
+	Contests() quota.Contests
 	// Distance is the round trip to a majority.
 	Distance() time.Duration
 }
@@ -56,7 +58,9 @@ type Runner struct {
 	held     held
 
 	waiting waiting
-	users   map[userID]*user
+	// yielding has the tasks that could start, and let another replica's go first.
+	yielding []*task
+	users    map[userID]*user
 	// line has the users who may have something ready, in the order of their turns.
 	line []*user
 	// workers are made when first needed.
@@ -117,6 +121,7 @@ func NewRunner(host Host, queue *admit.Queue, maxBytes int, trace tracelog.Log) 
 // Add copies a valid command that has been taken from the queue, and sees that it gets its reply.
 func (r *Runner) Add(request Request) {
 	t := newTask(request)
+	t.yieldsUntil = r.now + (t.deadline-r.now)/YieldShare
 	id := userOf(t.source, t.command)
 	id.owner, id.tenant = cmp.Or(id.owner, request.For.Payer()), request.Tenant
 	if t.user = r.users[id]; t.user == nil {
@@ -178,7 +183,8 @@ func (r *Runner) Deliver(replies submit.Pack) { r.replies = append(r.replies, re
 // Turn passes replies on, and starts what can start. If there is a refusal, waiting
 // calls get that instead. It reports whether it may have put replies in the queue.
 func (r *Runner) Turn(now time.Duration, refusal command.Reply) (replied bool) {
-	if r.now = now; len(r.replies) == 0 && len(r.line) == 0 && !r.glances.mayGoOn() {
+	r.now = now
+	if r.tendYielding(refusal); len(r.replies) == 0 && len(r.line) == 0 && !r.glances.mayGoOn() {
 		return false
 	}
 	for tag, reply, rest, ok := r.replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
@@ -218,9 +224,12 @@ func (r *Runner) nextJob(u *user, refusal command.Reply) *job {
 		if r.now > t.deadline || t.runs >= maxRuns || t.source.Closed() {
 			reason = command.RunnerBusy
 		}
-		if reason == nil {
+		switch {
+		case reason == nil && r.yields(t):
+			r.setAside(t)
+		case reason == nil:
 			j.take(t)
-		} else if t.mayJoin(nil) {
+		case t.mayJoin(nil):
 			new(job).offer(t)
 			r.finish(t, reason)
 		}

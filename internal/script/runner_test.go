@@ -40,6 +40,7 @@ func newBench(maxBytes int) *bench {
 func (b *bench) Read(work func(*quota.Machine), done func()) { work(b.machine); done() }
 func (b *bench) Work(_ int, work, done func())               { b.jobs = append(b.jobs, work, done) }
 func (b *bench) Distance() time.Duration                     { return 0 }
+func (b *bench) Contests() quota.Contests                    { return quota.Contests{} }
 func (b *bench) Stamp() command.Time                         { return epoch }
 
 func (b *bench) send(user, source string, keys ...string) {

@@ -41,6 +41,9 @@ type task struct {
 	// startedAt is when its latest run began, and insists is for the next one's commit.
 	startedAt time.Duration
 	insists   command.Insistence
+	// Until yieldsUntil it may wait for a contest, and yielding says that it does.
+	yieldsUntil time.Duration
+	yielding    bool
 	// overtaken means that it only reads, and goes on by glances.
 	overtaken bool
 	place

@@ -31,6 +31,8 @@ func (h *promptHost) Work(_ int, work, done func()) {
 
 func (h *promptHost) Distance() time.Duration { return 0 }
 
+func (h *promptHost) Contests() quota.Contests { return quota.Contests{} }
+
 func (h *promptHost) Stamp() command.Time { return 1 }
 
 func TestUsersTakeTurnsAtAKey(t *testing.T) {

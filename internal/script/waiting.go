@@ -13,7 +13,7 @@ import (
 // Meanwhile more tasks gather behind, so the hotter a key is, the more each job does for it.
 //
 // A runner does not run ahead of its commits. So when several replicas want one key, each
-// round is an even race, and none can keep the others out. Users who want one key take turns.
+// round is a new race, and one that keeps losing gets its turn: see yielding.go. Users who want one key take turns.
 type waiting struct {
 	queues map[string]*keyQueue
 	// shared has the queues that more than one caller has joined.

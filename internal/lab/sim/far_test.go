@@ -141,3 +141,38 @@ func TestAScriptGetsItsTurnOnAHotKeyFromAfar(t *testing.T) {
 		})
 	}
 }
+
+// The coordinator always has another call ready. So it would win every race.
+func TestADistantReplicasScriptIsNotStarvedByANearOnes(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(5)
+	shape.deadline, shape.electionTimeout = time.Second, 100*ms
+	s := newStory(shape)
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
+	near := s.coordinator()
+	far := s.machines[(near.id+1)%5]
+	s.do(fmt.Sprintf("lag %d <> * 10ms", far.id), "wait 2s")
+	incr := func(m *machine) *request {
+		return s.dial(m).send([]string{"INCRBY", "k", "1"}, eval(check.IncrScript, []string{"k"}, "1"))
+	}
+	var all []*request
+	var gateways [4]*request
+	for range 5 {
+		lone := incr(far)
+		for all = append(all, lone); lone.reply == nil && s.err == nil; s.runFor(ms / 4) {
+			for i, r := range gateways {
+				if r == nil || r.reply != nil {
+					gateways[i] = incr(near)
+					all = append(all, gateways[i])
+				}
+			}
+		}
+	}
+	s.runFor(time.Second)
+	for _, r := range all {
+		if !r.ran() || s.err != nil {
+			t.Fatalf("a script got %s: %v", outcome(r), s.err)
+		}
+	}
+}
