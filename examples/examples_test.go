@@ -74,6 +74,9 @@ func testPython(t *testing.T, edge *local.Process) {
 	e.post(call).expect(t, 200, `"cost": 9, "balance": 101`)
 	e.post(call).expect(t, 402, `"balance": 101`)
 
+	// A negative limit would reserve too little.
+	e.post(`{"account": "ann", "prompt": "say it twice", "max_tokens": -3}`).expect(t, 400, "negative")
+
 	// A call that fails gives back what it reserved.
 	e.post(`{"account": "ann", "prompt": "", "max_tokens": 100}`).expect(t, 400, "empty")
 	send("http://"+edge.HTTP+"/v1/get?key=tokens:ann", "").expect(t, 200, `"value":101`)

@@ -29,6 +29,8 @@ def call_model(prompt, max_tokens):
 
 
 def complete(account, prompt, max_tokens):
+    if not isinstance(max_tokens, int) or max_tokens < 0:
+        raise ValueError("max_tokens must be a whole number, and not negative")
     key = f"tokens:{account}"
     estimate = len(prompt.split()) + max_tokens
     # The hold's name makes both commands safe for redis-py to resend.
