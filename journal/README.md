@@ -381,6 +381,10 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 812: [The reader of the log could stop the store](812-the-reader-of-the-log-could-stop-the-store.md)
 - 813: [go-redis resent what had run](813-go-redis-resent-what-had-run.md)
 - 814: [Every time was one seed](814-every-time-was-one-seed.md)
+- 815: [django-redis overwrote its counter](815-django-redis-overwrote-its-counter.md)
+- 816: [A wide counter became a string](816-a-wide-counter-became-a-string.md)
+- 817: [An example reserved too little](817-an-example-reserved-too-little.md)
+- 818: [A fraction dropped a hold](818-a-fraction-dropped-a-hold.md)
 - 840: [A history remembers where it saw each replica](840-a-history-remembers-where-it-saw-each-replica.md)
 - 841: [A copy was vouched for beside new machines](841-a-copy-was-vouched-for-beside-new-machines.md)
 - 842: [Which starts must wait](842-which-starts-must-wait.md)

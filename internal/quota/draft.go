@@ -41,6 +41,8 @@ type Draft struct {
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
 	versions []command.Version
 	watched  Reads
+	// held is what each of its keys' open holds had taken when it began.
+	held []Int128
 	scratch  []byte
 }
 
@@ -169,7 +171,8 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 func (d *Draft) summarizeHolds(from *Machine, v *value) {
 	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
 	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
-	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.add(0, command.Never, 0)
+	open := from.deadlines.sum(v.holds.root).minus(past).minus(ending)
+	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.insert(0, command.Never, open)
 	if ending.positive() {
 		v.holds.root = d.m.deadlines.insert(v.holds.root, d.loadedAt, ending)
 	}
@@ -181,6 +184,7 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	source, key := from.holdKey(op.Key, op.Hold), d.m.holdKey(op.Key, op.Hold)
 	if h, open := from.findHold(&source, &c); open && d.m.table.Get(&key) == nil {
 		d.m.putHold(&key, h)
+		c.holds.root = d.m.deadlines.add(c.holds.root, command.Never, -h.amount) // it leaves the node for the rest
 		c.holds.root = d.m.deadlines.add(c.holds.root, h.deadline, h.amount)
 		d.m.put(&c)
 	}
@@ -225,7 +229,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.lead = command.Time(ticks) * draftStep
 	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
-	d.facts = d.facts[:0]
+	d.facts, d.held = d.facts[:0], d.held[:0]
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -233,6 +237,8 @@ func (d *Draft) Start(reads Reads, ticks int) {
 			key := d.key(op.Key)
 			d.versions = append(d.versions, m.version(key))
 			m.recordDeadlines(key)
+			c := d.peek(op.Key)
+			d.held = append(d.held, m.held(&c))
 		}
 	}
 }
@@ -272,9 +278,24 @@ func (d *Draft) HasVersion(key []byte, watched command.Version) bool {
 	return false
 }
 
-func (d *Draft) firstVersion(key []byte) command.Version {
+func (d *Draft) firstVersion(key []byte) command.Version { return d.versions[d.placeOf(key)] }
+
+func (d *Draft) placeOf(key []byte) int {
 	i, _ := slices.BinarySearchFunc(d.expected, command.Op{Kind: command.KindExpectKey, Key: key}, compareReads)
-	return d.versions[i]
+	return i
+}
+
+// WouldDropHolds reports whether a Put of that string would end a counter whose open holds have taken something.
+func (d *Draft) WouldDropHolds(key, data []byte) bool {
+	c := d.peek(key)
+	if _, staysCounter := spelledInt(data); staysCounter || c.kind != EntryCounter {
+		return false
+	}
+	if !slices.ContainsFunc(d.watched, func(op command.Op) bool { return op.Flags.Any(command.FlagHeld) && bytes.Equal(op.Key, key) }) {
+		facts := spellHeld(nil, d.held[d.placeOf(key)])
+		d.watched = append(d.watched, command.Op{Kind: command.KindExpectKey, Flags: command.FlagFacts | command.FlagHeld, Key: bytes.Clone(key), Facts: facts})
+	}
+	return d.m.held(&c).positive()
 }
 
 func (d *Draft) expectVersion(key []byte) {
@@ -395,6 +416,10 @@ func (d *Draft) Put(key []byte, kind EntryKind, data []byte, expiresMs int64) {
 			d.putCounter(key, n, expiresMs)
 			return
 		}
+		if c := d.peek(key); d.IsWideCounter(key) && bytes.Equal(data, c.balance.AppendDecimal(nil)) {
+			d.keepCounter(key, c.expiresMs, expiresMs)
+			return
+		}
 	}
 	// No write depends on what an earlier one put, so only a key's last value need be sent.
 	for i := range d.writes {
@@ -427,6 +452,25 @@ func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 		}
 	}
 	d.applySilently(set)
+}
+
+// IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.
+func (d *Draft) IsWideCounter(key []byte) bool {
+	c := d.peek(key)
+	return c.kind == EntryCounter && c.balance.hi != int64(c.balance.lo)>>63
+}
+
+// keepCounter writes to a counter, and changes at most its expiry.
+func (d *Draft) keepCounter(key []byte, oldMs, expiresMs int64) {
+	switch expiresMs {
+	case oldMs:
+		d.applySilently(command.Op{Kind: command.KindAdd, Key: key})
+	case 0:
+		d.applySilently(command.Op{Kind: command.KindPersist, Key: key})
+	default:
+		d.usedTime = true
+		d.applySilently(command.Op{Kind: command.KindExpire, Key: key, Flags: command.FlagAt, TTLMs: expiresMs})
+	}
 }
 
 // Delete removes a key.

@@ -62,7 +62,8 @@ func (k *keyspace) Get(name []byte) values.Value {
 	kind, data, expiresMs := k.draft.Get(k.stored(name))
 	k.work += len(data)
 	if t := slices.Index(entryKinds[:], kind); t >= 0 {
-		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs}
+		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
+		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide}
 	}
 	return values.Value{Type: values.Other}
 }
@@ -74,6 +75,10 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 		return
 	}
 	k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
+}
+
+func (k *keyspace) WouldDropHolds(name, data []byte) bool {
+	return k.draft.WouldDropHolds(k.stored(name), data)
 }
 
 func (k *keyspace) Delete(name []byte) { k.draft.Delete(k.stored(name)) }

@@ -42,7 +42,7 @@ type pipeline struct {
 	out      []byte
 
 	longReplies
-	batch batch
+	quirks quirks
 
 	// sawError is given each of the backend's replies that is an error, and whose command it answers.
 	sawError func(*usage.Account, command.Reply)
@@ -131,7 +131,7 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 // addAnswered queues a reply that needed no backend.
 func (p *pipeline) addAnswered(reply []byte) {
 	if p.depth() == 0 {
-		p.out = p.batch.guard(append(p.out, reply...), len(p.out), false)
+		p.out = p.quirks.guard(append(p.out, reply...), len(p.out), false)
 		return
 	}
 	_, s := p.push(len(reply))
@@ -217,7 +217,7 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 		p.keep(s, appendReply(s.data[:0], reply, s.resp3))
 		return
 	}
-	p.out = p.batch.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
+	p.out = p.quirks.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
 	for p.pop(); p.depth() > 0 && p.slot(p.head).answered; p.pop() {
 		p.out = append(p.out, p.slot(p.head).data...)
 	}

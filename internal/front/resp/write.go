@@ -63,7 +63,10 @@ func (c *conn) dispatchQueued() {
 		return
 	}
 	c.submit()
-	if c.writeOutput(); c.phase < handedOver {
+	if c.writeOutput(); c.pipe.quirks.hangUp {
+		c.abort()
+	}
+	if c.phase < handedOver {
 		c.coverReplies()
 	}
 }

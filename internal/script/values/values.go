@@ -32,6 +32,8 @@ type Value struct {
 	Type      Type
 	Data      []byte // never changed in place
 	ExpiresMs int64  // Unix time; zero is never
+	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
+	Wide bool
 }
 
 // Keyspace is the keys that a command runs against.
@@ -40,6 +42,8 @@ type Keyspace interface {
 	Get(key []byte) Value
 	// Put keeps v.Data. A value that has already expired deletes the key.
 	Put(key []byte, v Value)
+	// WouldDropHolds reports whether that string would take the place of a counter with open holds.
+	WouldDropHolds(key, data []byte) bool
 	Delete(key []byte)
 	NowMs() int64
 	MaxValueBytes() int
@@ -144,6 +148,9 @@ func (c *call) write(t Type, data []byte) error {
 	if len(data) > c.ks.MaxValueBytes() {
 		return errTooLarge
 	}
+	if t == String && c.ks.WouldDropHolds(c.key, data) {
+		return errWrongType
+	}
 	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs})
 	return nil
 }
@@ -195,7 +202,7 @@ func rename(c *call) error {
 	switch {
 	case v.Type == None:
 		return errNoSuchKey
-	case v.Type == Other:
+	case v.Type == Other, v.Wide:
 		return errWrongType
 	case onlyNew && c.ks.Get(target).Type != None:
 		return c.count(0)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,7 +81,7 @@ func TestGoRedisStillResendsALoneCommand(t *testing.T) {
 // Such a refusal never reaches the backend, and is written before the next command has been parsed.
 func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.batch.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false)
+	p.quirks.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false)
 	if p.addAnswered(replyOverloaded); !strings.HasPrefix(string(p.out), "-TRYAGAIN: ") {
 		t.Errorf("it is %q", p.out)
 	}
@@ -99,4 +101,26 @@ func TestAnUnknownClientDoesNotResendWhatHasRun(t *testing.T) {
 			return unnamed{conn}, err
 		}})
 	})
+}
+
+func TestDjangoRedisNeverOverwritesACounter(t *testing.T) {
+	const python, program = "../../../.tools/limiters-python/bin/python", `
+import sys, django.conf
+django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": "redis://" + sys.argv[1]}})
+from django.core.cache import cache
+try:
+    cache.incr("k", ignore_key_check=sys.argv[2] == "true")
+except Exception as error:
+    print(type(error).__name__)`
+	if _, err := os.Stat(python); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("it needs django-redis: make tools")
+	}
+	for i, code := range []command.Code{command.CodeTryAgain, command.CodeClusterDown, command.CodeUnknown} {
+		backend := &refusingOnce{code: code}
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(python, "-c", program, addr, fmt.Sprint(i == 1)).CombinedOutput()
+		if seen := backend.seen.Load(); err != nil || seen != 1 || !strings.HasSuffix(string(output), "Error\n") {
+			t.Errorf("after an error of code %d, it had sent %d commands, and said %s (%v)", code, seen, output, err)
+		}
+	}
 }

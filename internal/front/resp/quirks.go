@@ -1,0 +1,85 @@
+package resp
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/syntax"
+)
+
+// quirks keeps two clients from doing harm with errors that a lone Redis does not give them.
+// Each sends only when it is owed nothing, so the reply that matters never waits behind another.
+type quirks struct {
+	// resendsPipelines is true of go-redis, which judges a whole pipeline by its first reply.
+	resendsPipelines bool
+	// more says that input lay behind the latest command.
+	more bool
+	// overwrites says that the latest command is django-redis's increment. That takes
+	// any error for an overflow, and then adds by GET and SET, which undoes others' increments.
+	overwrites bool
+	// hangUp says that a reply has been left out, so that the connection must end.
+	hangUp bool
+}
+
+// retriedPrefixes are those for which go-redis tries again by itself.
+var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte("-LOADING "), []byte("-CLUSTERDOWN ")}
+
+// see comes before a command is run.
+func (q *quirks) see(args [][]byte, last bool) {
+	q.more, q.resendsPipelines, q.overwrites = !last, q.resendsPipelines || isGoRedis(args), isDjangosIncrement(args)
+}
+
+// isGoRedis knows it by its name or, since that can be turned off, by the lower case of its greeting.
+func isGoRedis(args [][]byte) bool {
+	return string(args[0]) == "hello" ||
+		len(args) == 4 && syntax.Is(args[0], "CLIENT") && syntax.Is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte("go-redis"))
+}
+
+// djangosScripts are the SHA-1 hashes of its two. The library names itself in no other way.
+var djangosScripts = []string{"f4a7da3e5d8ea3b46642af08427151cae0190400", "4d15273b16b10c15e1d9202cbe93c959ab7d250b"}
+
+func isDjangosIncrement(args [][]byte) bool {
+	const indent = "\n                    " // with which both begin, so that hardly any other is hashed
+	if len(args) != 5 || !bytes.HasPrefix(args[1], []byte(indent)) || !syntax.Is(args[0], "EVAL") {
+		return false
+	}
+	return slices.Contains(djangosScripts, fmt.Sprintf("%x", sha1.Sum(args[1])))
+}
+
+// guard may change the reply that begins at start, and ends out. followed says that later commands have been taken.
+func (q *quirks) guard(out []byte, start int, followed bool) []byte {
+	switch alone := !followed && !q.more; {
+	case q.overwrites && alone:
+		return q.asLostConnection(out, start)
+	case q.resendsPipelines && !alone:
+		if end := endOfRetriedPrefix(out[start:]); end > 0 {
+			return slices.Insert(out, start+end, ':') // a prefix that go-redis does not know
+		}
+	}
+	return out
+}
+
+// asLostConnection gives redis-py what it takes for a failed connection: LOADING
+// for a command that did not run, and a real end for one that may have.
+func (q *quirks) asLostConnection(out []byte, start int) []byte {
+	if end := endOfRetriedPrefix(out[start:]); end > 0 {
+		return slices.Replace(out, start, start+end, []byte("-LOADING")...)
+	}
+	if bytes.HasPrefix(out[start:], []byte("-UNKNOWN ")) {
+		q.hangUp = true
+		return out[:start]
+	}
+	return out
+}
+
+// endOfRetriedPrefix is zero if the reply has none.
+func endOfRetriedPrefix(reply []byte) int {
+	for _, prefix := range retriedPrefixes {
+		if bytes.HasPrefix(reply, prefix) {
+			return len(prefix) - 1
+		}
+	}
+	return 0
+}
