@@ -385,6 +385,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 816: [A wide counter became a string](816-a-wide-counter-became-a-string.md)
 - 817: [An example reserved too little](817-an-example-reserved-too-little.md)
 - 818: [A fraction dropped a hold](818-a-fraction-dropped-a-hold.md)
+- 819: [Two mistakes of an operator were accepted](819-two-mistakes-of-an-operator-were-accepted.md)
 - 840: [A history remembers where it saw each replica](840-a-history-remembers-where-it-saw-each-replica.md)
 - 841: [A copy was vouched for beside new machines](841-a-copy-was-vouched-for-beside-new-machines.md)
 - 842: [Which starts must wait](842-which-starts-must-wait.md)

@@ -36,6 +36,9 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 			if min(own.MaxIDLife, own.MaxHoldLife) < time.Millisecond {
 				return errors.New("--max-id-life and --max-hold-life must be at least 1ms")
 			}
+			if own.ElectionTimeout != 0 && own.ElectionTimeout < time.Millisecond {
+				return errors.New("--election-timeout must be at least 1ms")
+			}
 			config, err := shared.resolve()
 			if err != nil {
 				return err

@@ -61,6 +61,10 @@ func OpenAuthority(dir string) (*Authority, error) {
 }
 
 func (a *Authority) found() error {
+	key := a.files("ca").Key
+	if _, err := os.Stat(key); err == nil {
+		return fmt.Errorf("%s has no ca.crt beside it: put that back, or move the key away to make a new authority", key)
+	}
 	if err := os.MkdirAll(a.dir, 0o700); err != nil {
 		return err
 	}
