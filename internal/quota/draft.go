@@ -42,8 +42,8 @@ type Draft struct {
 	versions []command.Version
 	watched  Reads
 	// held is what each of its keys' open holds had taken when it began.
-	held []Int128
-	scratch  []byte
+	held    []Int128
+	scratch []byte
 }
 
 // write is an ordinary command, or else a KindPut.
