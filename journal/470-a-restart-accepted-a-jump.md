@@ -26,3 +26,5 @@ one of the label whenever the lag has changed by 30 ms. A label with a lag is up
 
 **The attack.** Somebody else followed the runbook on five processes: a founding in 1971, clocks set right, restarts, reboots, a wipe, and restores with
 a negative and a positive `--rewind`. A key, a hold and an id kept their lives, except in the reboot that is a known issue. But [a container's own uptime](684-a-containers-uptime-moved-the-time.md) misled the stopwatch, which is mended.
+
+**Since then,** [one machine that stays up](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md) is enough to prevent the jump.

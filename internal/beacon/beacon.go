@@ -102,8 +102,8 @@ func Read(r *wire.Reader) *Beacon {
 }
 
 // flags share one number, from its lowest bit on.
-func (b *Beacon) flags() [3]*bool {
-	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse}
+func (b *Beacon) flags() [4]*bool {
+	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.time.Anchor}
 }
 
 func (b *Beacon) writeFlags(w *wire.Writer) {

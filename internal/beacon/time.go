@@ -85,9 +85,12 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 	reading := t.clock.Advance(agreed, wall, now)
 	if t.clock.Known() { // until then, a time service may still be setting the clock after a boot
 		t.calendar.Follow(wall, reading.Floor, now)
-		t.reckoning = clock.Reckoning{Calendar: max(wall, reading.Floor), Floor: reading.Floor}
+		believed := max(wall, reading.Floor)
+		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
+			t.reckoning = clock.Reckoning{Calendar: believed, Floor: reading.Floor}
+		}
 		if agreed != 0 { // which limits how far back a lag that is out of date can put time
-			t.lag = t.clock.Lag(shown-t.reckoning.Calendar, now)
+			t.lag = t.clock.Lag(shown-believed, now)
 		}
 	}
 	if !t.KeepsTime(now) {

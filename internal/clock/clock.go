@@ -18,6 +18,8 @@
 // machine gives up any time that it has beyond the cluster's (concede.go), and remembers that
 // through restarts and reboots (memory.go). It gets the time back at one part in a hundred.
 //
+// After a reboot only the calendar measures the stop, unless some machine has stayed up (anchor.go).
+//
 // A machine that was frozen cannot know that its time is old, so it asks (confirm.go).
 // Nor does it know for how long a command has waited in it, until the time leaps (leap.go).
 package clock
@@ -55,6 +57,7 @@ type Clock struct {
 	// stale means that readings which are late could.
 	unsettled, stale bool
 	fellIn           bool
+	anchoring        anchoring
 	// unsaved and countsUntil are for mayRelapse.
 	unsaved     bool
 	countsUntil time.Duration
@@ -74,8 +77,9 @@ type peer struct {
 	countedAt, echoAt time.Duration
 	// slowSince is when its echoes began to take longer than freshFor, if they do.
 	slowSince time.Duration
-	// said is its last Reading.
-	said Reading
+	// said is its last Reading, which came at saidAt.
+	said   Reading
+	saidAt time.Duration
 	// most is the most that it vouched for by the last echo, as an offset from our steady clock.
 	most    command.Time
 	answers answers
@@ -107,6 +111,8 @@ type Reading struct {
 	// Lagging means that the sender's calendar is well beyond Wall. MayRelapse
 	// means that it has conceded time, and that this is not final yet.
 	Lagging, MayRelapse bool
+	// Anchor means that the sender has had the cluster's time since its machine booted.
+	Anchor bool
 }
 
 // New returns a Clock that has heard from nobody.
@@ -118,7 +124,7 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
-	p.said = r
+	p.said, p.saidAt = r, now
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
@@ -169,7 +175,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
-	c.known = settled || waited && c.majorityHasFloors(now)
+	c.known = settled && !c.mayMissAnchor(now) || waited && c.majorityHasFloors(now)
 	if c.known {
 		c.keepFound(wall, now)
 	}
@@ -179,7 +185,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 // keepFound keeps the time at once, since the peers that gave it may lose it before the next Advance.
 // Stamps do not go back from it, and a machine that had no time of its own vouches for it from now on.
 func (c *Clock) keepFound(wall command.Time, now time.Duration) {
-	found := c.vouched(wall, now, 0)
+	found := c.reached(wall, now)
 	c.last = max(c.last, found)
 	if found > max(wall, c.floor.at(now)) {
 		c.floor = floor{time: found, since: now}
@@ -191,7 +197,10 @@ func (c *Clock) keepFound(wall command.Time, now time.Duration) {
 // A calendar that the majority's may agree with is believed, so a good one is not spoiled by slow
 // messages. One beyond the ceiling counts for nothing: the ceiling is itself ahead by a message's delay.
 func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time {
-	stamp := max(agreed, c.last, c.vouched(wall, now, 0))
+	stamp := max(agreed, c.last, c.reached(wall, now))
+	if wall > c.anchored(wall, now, c.vouchedBy(now)) {
+		return stamp
+	}
 	if wall > stamp && wall <= c.ceilingAt(wall, now) {
 		return wall
 	}
@@ -221,11 +230,20 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	reached, own := agreed, c.floor.at(now)
 	if c.known && c.Fresh(now) {
 		// Commands carry the time into their keys before any barrier agrees on it.
-		reached, c.last = max(reached, c.vouched(wall, now, 0)), c.Stamp(agreed, wall, now)
+		reached, c.last = max(reached, c.reached(wall, now)), c.Stamp(agreed, wall, now)
 	}
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
-	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now)}
+	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now), Anchor: c.isAnchor()}
+}
+
+// reached is the time that a majority and an anchor, if there is one, have certainly reached.
+func (c *Clock) reached(wall command.Time, now time.Duration) command.Time {
+	return min(c.vouched(wall, now, 0), c.anchored(wall, now, c.vouchedBy(now)))
+}
+
+func (c *Clock) vouchedBy(now time.Duration) func(*peer) command.Time {
+	return func(p *peer) command.Time { return p.vouches(now, c.readEvery) }
 }
 
 // vouched is the time that a majority has certainly reached, if the silent machines are at silent.

@@ -18,7 +18,7 @@ func (c *cluster) checkTrueTime() error {
 
 // No replica can tell this from an hour for which all were down.
 func TestMostClocksAreAheadAtAStart(t *testing.T) {
-	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys end early.", func() error {
+	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {
 		c := newCluster(t, 5)
 		c.set(h, h, h)
 		c.restartAll()
@@ -29,7 +29,7 @@ func TestMostClocksAreAheadAtAStart(t *testing.T) {
 
 // No replica can tell this from a short stop after which two clocks are a minute ahead.
 func TestASlowClockStartsInABareMajority(t *testing.T) {
-	knownbug.Expect(t, "A slow or frozen clock in a bare majority can make keys end late.", func() error {
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
 		c := newCluster(t, 5)
 		c.restartAll()
 		c.elapsed += time.Minute

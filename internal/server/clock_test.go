@@ -102,16 +102,37 @@ func TestRestartsWithClocksThatAreAheadEndNoKey(t *testing.T) {
 	}
 }
 
+func TestAMachineThatStaysUpHoldsBackClocksThatRebootAhead(t *testing.T) {
+	t.Parallel()
+	c, setClock := withClocks(t)
+	client := connect(t, c.Edges[0])
+	eventually(t, "a key is set", func() bool { return client.Set(t.Context(), "k", 1, time.Hour).Err() == nil })
+	must(t, c.Replicas[2].Checkpoint(localtest.Context(t))) // which agrees on a time
+	wantTimeToRun(t, c.Processes()...)
+	for id, p := range c.Replicas[:2] {
+		must(t, p.Reboot())
+		setClock(id, 2*time.Hour)
+	}
+	for _, p := range c.Replicas[:2] {
+		must(t, p.Start())
+	}
+	for _, p := range c.Replicas {
+		eventually(t, p.Name+" has the key", func() bool { return connect(t, p).Get(t.Context(), "k").Val() == "1" })
+	}
+	wantTimeToRun(t, c.Processes()...)
+}
+
 func TestTimeRunsAfterAJumpForwardIsCorrected(t *testing.T) {
 	t.Parallel()
 	c, setClock := withClocks(t)
 	ctx := localtest.Context(t)
 	wantTimeToRun(t, c.Edges[0])
-	for id, p := range c.Replicas[:2] { // only a jump during a reboot is believed
+	for _, p := range c.Replicas { // only a jump during a reboot of all is believed
 		must(t, p.Reboot())
-		setClock(id, time.Hour)
 	}
-	for _, p := range c.Replicas[:2] {
+	setClock(0, time.Hour)
+	setClock(1, time.Hour)
+	for _, p := range c.Replicas {
 		must(t, p.Start())
 	}
 	eventually(t, "the cluster's time has jumped", func() bool {

@@ -85,7 +85,7 @@ func (s *storm) setClocks(ids []int, skew time.Duration) {
 	s.runFor(s.upTo(500 * ms))
 }
 
-// rebootWithClocks sets them while their machines are off. If those are a majority, time goes with them.
+// rebootWithClocks sets them while their machines are off. If none stays up, time goes with most of them.
 func (s *storm) rebootWithClocks(ids []int, skew time.Duration) {
 	for _, id := range ids {
 		s.tracef("reboot %d with its clock at %v", id, skew)

@@ -10,7 +10,7 @@ const (
 )
 
 // lagTrial holds a cluster to one rule: its time never passes faster than true time, give or take 1%.
-// Only most calendars moving during a reboot may break that, so nothing here does so.
+// Only most calendars moving while no machine stays up may break that, so nothing here does so.
 type lagTrial struct {
 	*world
 	// mostLead is how far the cluster's time could be ahead at leadAt, given all that has been seen of it.
@@ -36,7 +36,7 @@ func (t *lagTrial) run() {
 	t.leap, t.clockError = time.Hour, time.Hour
 	t.healAll()
 	for range 5 {
-		pick(t.rand, t.setAnyClocks, t.restartAll, t.rebootAll, t.rebootAMinority, t.rebootInTurn, t.freezeSome)()
+		pick(t.rand, t.setAnyClocks, t.restartAll, t.rebootAll, t.rebootAMinority, t.rebootAllButOne, t.rebootInTurn, t.freezeSome)()
 		if t.chance(0.6) {
 			t.serve(t.leaveOnly(t.replicas/2 + 1))
 		}
@@ -148,6 +148,23 @@ func (t *lagTrial) rebootAMinority() {
 		}
 	}
 	t.runFor(t.upTo(10 * time.Second))
+}
+
+// rebootAllButOne sets any clocks meanwhile. The machine that stays up may lose its process.
+func (t *lagTrial) rebootAllButOne() {
+	t.serve(t.machines)
+	t.runFor(1500 * ms)
+	for i, id := range t.rand.Perm(t.replicas) {
+		m := t.machines[id]
+		if i > 0 {
+			m.crash()
+		} else if t.chance(0.5) {
+			m.kill()
+		}
+		t.setClock(m)
+	}
+	t.runFor(t.upTo(10 * time.Second))
+	t.serve(t.machines)
 }
 
 // rebootInTurn may set every clock, and replace every disk.

@@ -1,0 +1,44 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
+)
+
+// Its peers still have readings and echoes of its earlier time, and would take those for an anchor's.
+func TestAMachineIsNoAnchorJustAfterItsTimeHasGoneBack(t *testing.T) {
+	c := newCluster(t, 5)
+	c.set(h, h, h)
+	for _, m := range c.machines[:3] {
+		m.Clock = New(5, readEvery)
+		m.Advance(c.agreed, c.wall(m), m.steady) // no echo comes before its first beacon
+	}
+	c.leaderless = true
+	c.run(3 * readEvery)
+	c.set(0)
+	m := c.machines[0]
+	if c.run(freshFor / 2); m.isAnchor() {
+		t.Error("it is an anchor at once")
+	}
+	if c.run(freshFor); !m.isAnchor() {
+		t.Error("it has not become an anchor")
+	}
+	if lead := c.stamp(m) - noon - command.Time(c.elapsed); time.Duration(lead).Abs() > 100*ms {
+		t.Errorf("its time leads by %v", time.Duration(lead))
+	}
+}
+
+func TestALateBeaconMakesNoAnchorOfTheNextProcess(t *testing.T) {
+	const now, ahead = time.Minute, noon + command.Time(h)
+	c := New(3, readEvery)
+	c.Advance(noon, ahead, now)
+	c.Heard(1, Reading{Wall: ahead, Floor: noon, Starting: true}, now)
+	c.Echoed(1, ahead, now, now)
+	c.Heard(1, Reading{Wall: noon, Floor: noon, Anchor: true}, now)
+	c.Consider(ahead, now)
+	if lead := c.Stamp(noon, ahead, now) - noon; lead > command.Second {
+		t.Errorf("its time leads by %v", time.Duration(lead))
+	}
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// rebootMost moves the clocks of all but the last machines forward by an hour, during a reboot of a minute.
+func (t *lagTrial) rebootMost(rebooted int, rest func(*machine)) {
+	t.serve(t.machines)
+	t.runFor(2 * time.Second)
+	for id, m := range t.machines {
+		if id < rebooted {
+			m.crash()
+			m.skew = time.Hour
+		} else {
+			rest(m)
+		}
+	}
+	t.runFor(time.Minute)
+}
+
+func TestAMachineThatStayedUpHoldsBackRebootedClocks(t *testing.T) {
+	for name, rest := range map[string]func(*machine){
+		"it runs":              func(*machine) {},
+		"its process restarts": (*machine).kill,
+		"its clock moves too":  func(m *machine) { m.skew = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, rebooted := range []int{3, 4} {
+				withLagTrial(t, func(t *lagTrial) {
+					t.strictStart = rebooted == 4
+					t.rebootMost(rebooted, rest)
+					t.serve(t.machines)
+					t.stopAll((*machine).crash) // their disks remember it
+					t.serve(t.machines)
+					t.wantLead(0)
+				})
+			}
+		})
+	}
+}
+
+func TestRebootedClocksWaitForAMachineThatMayHaveStayedUp(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.rebootMost(4, (*machine).kill)
+		t.heal(t.machines[:4])
+		t.runFor(time.Second)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// Readings of the anchors are late, so a time that is held to them must not look as if it were about to jump.
+func TestRebootedMachinesServeBesideDistantAnchors(t *testing.T) {
+	for _, skew := range []time.Duration{0, 200 * ms, time.Hour} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.rebootMost(3, func(*machine) {})
+			for _, m := range t.machines[:3] {
+				m.skew = skew
+			}
+			t.heal(t.machines)
+			t.eachLink(func(from, to int) { t.links[from][to].slow = 100 * ms })
+			for _, m := range t.machines {
+				t.insist(m, func() spoken { return psetex(fmt.Sprint("k", len(t.requests)), time.Hour) })
+			}
+			t.mostLead = time.Second
+			t.checkLead(t.machines)
+		})
+	}
+}
+
+// Its stopwatch is two minutes slow, and the others have agreed on later times since.
+func TestAMachineThatIsKnownToBeBehindIsNoAnchor(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.runFor(2 * time.Second)
+		m := t.machines[4]
+		m.kill()
+		t.runFor(2 * time.Minute)
+		m.gained -= 2 * time.Minute
+		t.machines[0].process.do(func() { t.machines[0].process.node.WantCheckpoint() }) // which agrees on a time
+		t.runFor(2 * time.Second)
+		for _, other := range t.machines[:4] {
+			other.crash()
+		}
+		t.runFor(time.Minute)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// The slow one has found a time, but nobody has served at it. Then its process restarts.
+func TestARestartMakesNoAnchorOfARebootedClock(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.stopAll((*machine).crash, -30*time.Second)
+		t.heal(t.machines[:3])
+		t.runFor(10 * time.Second)
+		t.machines[0].kill()
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// No replica can tell this from a short stop in which the other four clocks were put forward.
+func TestTheOnlyMachineThatStayedUpWasFrozen(t *testing.T) {
+	var lag time.Duration
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.runFor(2 * time.Second)
+		for _, m := range t.machines[:4] {
+			m.crash()
+		}
+		t.freeze(time.Minute, t.machines[4])
+		t.serve(t.machines)
+		lag = -t.mostLead
+	})
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
+		if lag > mostGain {
+			return fmt.Errorf("time lags by %v", lag)
+		}
+		return nil
+	})
+}
+
+// The reboots are so brief that beacons of the earlier processes may still be on their way.
+func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
+	wantTrialToPass(t, func(w *world) {
+		s := randomShape(w.rand)
+		s.replicas, s.strictStart = max(s.replicas, 3), w.chance(0.5)
+		trial := &lagTrial{world: newWorld(s, w.rand, w.trace)}
+		if trial.rebootMostBriefly(); trial.err != nil {
+			w.failf("%w", trial.err)
+		}
+	}, 250)
+}
+
+func (t *lagTrial) rebootMostBriefly() {
+	t.leap, t.clockError = time.Hour, time.Hour
+	t.healAll()
+	t.runFor(time.Second)
+	ids := t.rand.Perm(t.replicas)[:t.replicas/2+1+t.rand.IntN(t.replicas/2)]
+	skew := t.upTo(pick(t.rand, 5*time.Second, time.Hour))
+	for _, id := range ids {
+		t.machines[id].crash()
+		t.machines[id].skew = skew
+	}
+	t.runFor(t.upTo(pick(t.rand, 10*ms, 3*time.Second)))
+	for _, id := range ids {
+		t.machines[id].start()
+		t.runFor(t.upTo(20 * ms))
+	}
+	if t.runFor(t.upTo(500 * ms)); t.chance(0.5) {
+		for _, id := range ids {
+			t.machines[id].skew = 0
+			t.runFor(t.upTo(100 * ms))
+		}
+	}
+	t.serve(t.machines)
+}
