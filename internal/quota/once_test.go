@@ -90,6 +90,19 @@ func TestWhatIsHeldUpChangesNothing(t *testing.T) {
 }
 
 // A settled hold is not remembered, so a try that comes after that is a new one.
+func TestAStrandedReserveDoesNotRunAmongOtherChecks(t *testing.T) {
+	debit := command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1}
+	reserve := command.Op{Kind: command.KindReserve, Key: []byte("j"), Hold: []byte("h"), N: 60, TTLMs: 60_000}
+	for heldUp, second := range map[bool]command.Op{true: reserve, false: debit} {
+		m := NewMachine(Config{Chunks: 1})
+		m.Barrier(at(7000))
+		all := second.Append(debit.Append(command.AppendGroup(nil, command.KindAll, 2)))
+		if reply := apply(m, all, at(0)); reply.IsHeldUp() != heldUp {
+			t.Errorf("%v got %v", all, reply)
+		}
+	}
+}
+
 func TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll(t *testing.T) {
 	op := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 30, TTLMs: 1000}
 	settle := command.Op{Kind: command.KindSettle, Key: op.Key, Hold: op.Hold, N: 10}.Append(nil)
