@@ -284,3 +284,14 @@ func TestADiskThatAPeerRemembersMoreOfIsDistrusted(t *testing.T) {
 		}
 	}
 }
+
+// The peer has forgotten the term in which this base ends, so only the whereabouts tell.
+func TestAHistoryThatLastSawAReplicaElsewhereIsAnother(t *testing.T) {
+	s := starting(t, Founding())
+	s.base.length, s.base.terms = 8, terms{{first: 1, mark: 1}, {first: 3, mark: 2}, {first: 5, mark: 3, holders: 1}}
+	theirs := Witness{Joined: s.base.joined[0], Base: 60}
+	theirs.terms = terms{{first: 1, mark: 1, holders: 1}, {first: 3, mark: 2}, {first: 5}, {first: 50, mark: 9}}
+	s.require(s.Contradicts(theirs), "it takes a history that has not seen it since the first term for its own future")
+	s.base.terms = terms{{first: 1, mark: 1, holders: 1}, {first: 3, mark: 2}, {first: 5, mark: 3}}
+	s.require(!s.Contradicts(theirs), "it rejects a history that last saw it where its own did")
+}
