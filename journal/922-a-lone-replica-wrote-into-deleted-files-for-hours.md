@@ -12,6 +12,9 @@ A small file that is deleted between its writing and its renaming is written aga
 **The tests.** `sim.TestALoneReplicaSoonMissesAnyFile`, `disk.TestOnlyAFolderThatWasDeletedIsMadeAgain`, `TestAnAtomicWriteOutlastsTheEmptyingOfItsFolder`, and with a real process
 `server.TestALoneReplicaOutlivesTheDeletionOfItsFolderAndAKill`. The planted bugs are in `starting.patch`.
 
+**The attack.** A tester still lost all keys with a folder behind a symbolic link, and by making an empty one in its place at once. The link's target is now made again, and an empty folder is taken over.
+One that holds anything is left alone, and the keys are then lost. `disk.TestADeletedFolderIsMadeAgainHoweverItsPathHasChanged` has all three.
+
 **The cost.** A lone replica opens each of its files four times a second, and its log's writer waits for that. The time was not measured. A folder that is deleted on purpose comes back, unless the replica is stopped first.
 
 **What is left.** Somebody may destroy the only durable copy and the process at the same moment. Nothing is then left to repair from, so no mend is possible.

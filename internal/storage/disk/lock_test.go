@@ -118,3 +118,36 @@ func TestAnAtomicWriteOutlastsTheEmptyingOfItsFolder(t *testing.T) {
 		t.Errorf("it holds %q, after %v", data, err)
 	}
 }
+
+func TestADeletedFolderIsMadeAgainHoweverItsPathHasChanged(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere a deleted directory looks like one that was moved")
+	}
+	for name, c := range map[string]struct {
+		then func(dir string) error
+		want error
+	}{
+		"its link leads nowhere": {func(string) error { return nil }, nil},
+		"an empty one is there":  {func(dir string) error { return os.Mkdir(dir, 0o700) }, nil},
+		"a restored one is there": {func(dir string) error {
+			return errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "label"), nil, 0o600))
+		}, ErrReplaced},
+	} {
+		dir, link := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "link")
+		if err := errors.Join(os.Mkdir(dir, 0o700), os.Symlink(dir, link)); err != nil {
+			t.Fatal(err)
+		}
+		folder, err := OpenOS(link)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer folder.Close()
+		folder.OnlyCopy = true
+		if err := errors.Join(os.RemoveAll(dir), c.then(dir)); err != nil {
+			t.Fatal(err)
+		}
+		if err := WriteAtomic(folder, "label", nil); !errors.Is(err, c.want) {
+			t.Errorf("if %s, a write gives %v", name, err)
+		}
+	}
+}

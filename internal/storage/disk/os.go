@@ -28,7 +28,8 @@ type OS struct {
 	// OnlyCopy has the folder made again if it is deleted, so that PutBack has a place for its files. Set it before any use.
 	OnlyCopy bool
 
-	path string
+	// target is where path led when it was opened, through any symbolic links.
+	path, target string
 	// mu guards the rest, which changes when the folder is made again.
 	mu   sync.Mutex
 	dir  *os.File
@@ -49,6 +50,9 @@ func OpenOS(dir string) (*OS, error) {
 	}
 	o := &OS{path: dir, dir: handle}
 	if o.identity, err = handle.Stat(); err == nil {
+		o.target, err = filepath.EvalSymlinks(dir)
+	}
+	if err == nil {
 		o.lock, err = takeLock(dir)
 	}
 	if err != nil {
@@ -133,6 +137,9 @@ func (o *OS) checkPath() error {
 	defer o.mu.Unlock()
 	now, err := os.Stat(o.path)
 	if o.identity != nil && err == nil && !os.SameFile(now, o.identity) {
+		if o.OnlyCopy && o.wasDeleted() && isEmpty(o.path) {
+			return o.makeAgain()
+		}
 		return fmt.Errorf("%s: %w", o.path, ErrReplaced)
 	}
 	if o.OnlyCopy && errors.Is(err, fs.ErrNotExist) {
@@ -141,11 +148,25 @@ func (o *OS) checkPath() error {
 	return nil
 }
 
+func (o *OS) wasDeleted() bool {
+	var held unix.Stat_t
+	return unix.Fstat(int(o.dir.Fd()), &held) == nil && held.Nlink == 0
+}
+
+func isEmpty(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && len(entries) == 0
+}
+
 // makeAgain is only for a folder that has been deleted. If it was moved, or its volume was, there would then be two.
 func (o *OS) makeAgain() error {
-	var held unix.Stat_t
-	if err := unix.Fstat(int(o.dir.Fd()), &held); err != nil || held.Nlink > 0 {
+	if !o.wasDeleted() {
 		return fmt.Errorf("%s: %w", o.path, ErrMoved)
+	}
+	if _, err := os.Stat(o.path); err != nil { // it may be a link that leads nowhere now
+		if err := makeDir(o.target); err != nil {
+			return err
+		}
 	}
 	made, err := OpenOS(o.path)
 	if err != nil {
