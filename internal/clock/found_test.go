@@ -52,3 +52,21 @@ func TestATimeThatABareMajorityGaveIsKeptToo(t *testing.T) {
 		t.Errorf("its time has gone back by %v", time.Duration(today-stamp))
 	}
 }
+
+// Its peers' clocks are right, and only their readings are late.
+func TestWhatOnlyDelaysHideIsNotConceded(t *testing.T) {
+	const sentAt, delay = time.Second, 100 * time.Millisecond
+	const now, heard = sentAt + 2*delay, noon + command.Time(delay)
+	c := New(3, readEvery)
+	for peer := 1; peer <= 2; peer++ {
+		c.HeardNewer(peer, Reading{Wall: heard}, now)
+		c.Echoed(peer, heard, sentAt, now)
+	}
+	wall := heard + command.Time(delay)
+	if c.Consider(wall, now); !c.Known() {
+		t.Fatal("it has not found the time")
+	}
+	if limit := c.Concede(wall, now, true); limit < wall {
+		t.Errorf("it concedes %v", time.Duration(wall-limit))
+	}
+}

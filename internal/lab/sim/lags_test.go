@@ -155,11 +155,18 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 	for _, barrierFirst := range []bool{true, false} {
 		withLagTrial(t, func(t *lagTrial) {
 			t.stopAll((*machine).crash, -time.Hour, -time.Hour)
+			// They get their wait for an anchor over before they may vote. Otherwise a barrier would follow it at once.
+			t.strictStart = true
+			t.heal(t.machines[2:])
+			t.runFor(3 * time.Second)
+			for _, m := range t.machines[2:] {
+				m.kill()
+			}
+			t.strictStart = false
 			t.heal(t.machines[2:])
 			stranded := t.machines[4]
 			t.runUntil(recoveryLimit, stranded.ready)
 			t.runFor(5 * ms)
-			t.machines[2].kill() // or its own barrier would carry the time over
 			t.isolate(3)
 			t.isolate(4)
 			t.cutLate()
@@ -170,6 +177,8 @@ func TestWhatWasStrandedBeforeALagEndsNothing(t *testing.T) {
 			add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}
 			try := spoken{[]string{"TH.ONCE", "id", "30000", "TH.ADD", "k", "1"}, add.Append(command.AppendOnce(nil, []byte("id"), 30_000))}
 			t.dial(stranded).send(try.args, try.command)
+			t.runFor(3 * ms)     // in which it answers the question
+			t.machines[2].kill() // or its own barrier would carry the time over
 			t.runFor(2 * time.Second)
 
 			t.serve(t.machines[:3])

@@ -38,17 +38,21 @@ func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
 	result := w.run(1, func() {
 		w.healAll()
+		w.insist(w.machines[0], func() spoken { return psetex("ended", time.Second) })
 		for _, m := range w.machines {
 			m.process.paused = true
 		}
 		w.runFor(5 * time.Second)
+		read := w.dial(w.machines[0]).send(get("ended").args, get("ended").command) // which asks nobody for the time
 		s := say(command.Op{Kind: command.KindSet, Key: []byte("k"), N: 1, TTLMs: 2000}, "PSETEX", "k", 2000, 1)
 		r := w.dial(w.machines[0]).send(s.args, s.command)
 		w.heal(w.machines)
 		if !w.runUntil(time.Second, r.ran) {
 			w.failf("a command that was sent in the pause got %v", r.reply)
 		}
-		w.runFor(500 * ms)
+		if w.runFor(500 * ms); read.reply.String() != "nil" {
+			w.failf("a key that ended in the pause reads %v", read.reply)
+		}
 		w.insist(w.machines[1], func() spoken { return get("k") })
 		if got := w.requests[len(w.requests)-1].reply; w.err == nil && got.String() != `"1"` {
 			w.failf("a key that was just given two seconds reads %v", got)
