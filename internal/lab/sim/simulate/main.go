@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -38,7 +39,10 @@ func main() {
 	if *collide {
 		keyed.Weaken()
 	}
-	debug.SetGCPercent(1000) // the live heap is tiny
+	debug.SetGCPercent(1000) // the live heap is mostly tiny
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) << 29) // so that a large one is not let grow tenfold
+	}
 
 	run := sim.Run
 	if *hostile {
