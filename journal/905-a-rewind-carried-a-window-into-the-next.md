@@ -10,4 +10,4 @@
 
 **The cost.** Such a window ends sooner after the restore than it would have. No format changed.
 When the time is put back, the end still moves with it, or a window could last as long as the jump. If that is longer than the period, the use may count once more, in the window after the restore's.
-A backup does not hold the period, so a restore cannot do better.
+A backup does not hold the period, so a restore alone cannot do better. [Entry 940](940-a-rewound-window-counted-again.md) mends that.

@@ -414,3 +414,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 925: [The nearest replica won every race for a key](925-the-nearest-replica-won-every-race-for-a-key.md)
 - 823: [A machine that stayed up was outvoted on the time](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md)
 - 926: [A cold start needs every link](926-a-cold-start-needs-every-link.md)
+- 940: [A rewound window counted again](940-a-rewound-window-counted-again.md)

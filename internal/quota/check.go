@@ -117,7 +117,7 @@ func (m *Machine) report(op *command.Op, c *cell, v verdict) {
 		b := bucketOf(op)
 		m.out = command.AppendInts(m.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
 	case command.KindWindow:
-		m.out = command.AppendInts(m.out, granted, max(op.Limit-c.amount, 0), retryAfterMs, ceilMs(windowReset(op, c)))
+		m.out = command.AppendInts(m.out, granted, max(op.Limit-windowUse(op, c), 0), retryAfterMs, ceilMs(windowReset(op, c)))
 	default:
 		m.out = appendVerdict(m.out, v.room(), int64(c.balance.lo))
 	}

@@ -30,8 +30,8 @@ func (m *Machine) inspect(op *command.Op, c *cell) {
 	case c.kind.IsOpaque():
 		reply.number("bytes", wide(int64(len(c.data))))
 	case c.kind == EntryWindow:
-		if reply.number("used", wide(c.amount)); op.Limit > 0 {
-			reply.number("remaining", wide(max(op.Limit-c.amount, 0)))
+		if reply.number("used", wide(windowUse(op, c))); op.Limit > 0 {
+			reply.number("remaining", wide(max(op.Limit-windowUse(op, c), 0)))
 		}
 	case op.Limit > 0: // A missing key is a full bucket.
 		b := bucketOf(op)

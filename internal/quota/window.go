@@ -20,7 +20,7 @@ func windowWait(op *command.Op, c *cell) command.Time {
 	switch {
 	case op.N > op.Limit:
 		return command.Never
-	case c.amount <= op.Limit-op.N:
+	case windowUse(op, c) <= op.Limit-op.N:
 		return 0
 	}
 	return windowReset(op, c)
@@ -28,19 +28,29 @@ func windowWait(op *command.Op, c *cell) command.Time {
 
 // windowReset is how long until nothing counts as used.
 func windowReset(op *command.Op, c *cell) command.Time {
-	if c.exists() {
-		return c.ends - c.now
+	if ends := useEnds(op, c); ends > c.now {
+		return ends - c.now
 	}
 	return untilWindowEnds(op, c)
 }
 
+// windowUse is what counts against the op's limit.
+func windowUse(op *command.Op, c *cell) int64 {
+	if useEnds(op, c) > c.now {
+		return c.amount
+	}
+	return 0
+}
+
 // useWindow adds n, of either sign, to the use.
 func useWindow(op *command.Op, c *cell, n int64) {
-	used := c.amount + min(n, math.MaxInt64-c.amount)
-	if used <= 0 {
+	used := windowUse(op, c)
+	if used += min(n, math.MaxInt64-used); used <= 0 {
 		c.value = value{last: c.last}
 		return
 	}
 	c.become(EntryWindow)
-	c.amount, c.ends = used, c.now+untilWindowEnds(op, c)
+	if c.amount = used; n > 0 || !isRewound(c.ends) {
+		c.ends = c.now + untilWindowEnds(op, c)
+	}
 }

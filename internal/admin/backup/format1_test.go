@@ -80,6 +80,7 @@ func wantRewound(t *testing.T, rewind time.Duration) {
 	for _, command := range [][]any{
 		{"SET", "budget", 100, "PX", 2 * hour}, {"TH.RESERVE", "budget", "call", 30, hour},
 		{"TH.ONCE", "id", hour, "INCR", "once"}, {"TH.TAKE", "bucket", 1, 1, hour}, {"TH.WINDOW", "window", 1, 1, 2 * hour},
+		{"TH.WINDOW", "turned", 1, 1, 2 * hour},
 	} {
 		must(t, connect(t, c.Edges[0]).Do(ctx, command...).Err())
 	}
@@ -105,6 +106,10 @@ func wantRewound(t *testing.T, rewind time.Duration) {
 	}
 	if got, err := client.Do(ctx, "TH.WINDOW", "window", 1, 1, 2*hour).Int64Slice(); err != nil || rewind < -2*time.Hour && got[0] != 1 {
 		t.Errorf("a window that was spent three hours ago gave %v (%v)", got, err)
+	}
+	// A period of a millisecond has certainly turned since the backup.
+	if got, err := client.Do(ctx, "TH.WINDOW", "turned", 1, 1, 1).Int64Slice(); err != nil || got[0] != 1 {
+		t.Errorf("a window counted in a later period than the backup's: %v (%v)", got, err)
 	}
 	if got, err := client.Do(ctx, "TH.SETTLE", "budget", "call", 10).Int64Slice(); !slices.Equal(got, []int64{1, 90}) {
 		t.Errorf("settling a hold gave %v (%v)", got, err)

@@ -31,7 +31,7 @@ type Restore struct {
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
 func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
-	var s restored
+	s := restored{rewound: r.Rewind > 0}
 	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
 		if r.Rewind == 0 || rewind(e, r.Rewind) {
 			s.add(e)
@@ -94,6 +94,8 @@ type restored struct {
 	blocks [][]byte
 	// former means that they are of format 5 or less.
 	former bool
+	// rewound means that their times have been put back.
+	rewound bool
 	// format1Holds are by key. Their counters have yet to be told of them.
 	format1Holds map[string][]quota.Entry
 }
@@ -143,6 +145,9 @@ func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks []
 			s.attachFormat1Holds(e)
 			if s.former {
 				e.MarkFormer()
+			}
+			if s.rewound {
+				e.MarkRewound(cut.Clock)
 			}
 			chunk := machine.ChunkOf(e)
 			chunks[chunk] = e.Append(chunks[chunk])
