@@ -415,3 +415,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 823: [A machine that stayed up was outvoted on the time](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md)
 - 926: [A cold start needs every link](926-a-cold-start-needs-every-link.md)
 - 940: [A rewound window counted again](940-a-rewound-window-counted-again.md)
+- 941: [A held-up try took its neighbours along](941-a-held-up-try-took-its-neighbours-along.md)

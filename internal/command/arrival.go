@@ -24,6 +24,22 @@ const (
 // may take as long to reach the store. Within it a try has its latest date, which is never before it was sent.
 const DatePrecision = 2 * time.Millisecond
 
+// Grace is how long a command with an id or a hold may take from its arrival to its turn.
+const Grace = 5 * Second
+
+// CanBeHeldUp reports whether a command that is no transaction has an id or opens a hold, or is a call, which may.
+func (c Command) CanBeHeldUp() bool {
+	if arrivalField(c) != nil {
+		return true
+	}
+	for op := range c.Ops() {
+		if op.Kind == KindReserve {
+			return true
+		}
+	}
+	return false
+}
+
 // arrivalField returns the bytes of a part's arrival, or nil if it has none.
 func arrivalField(part Command) []byte {
 	switch part.Kind() {

@@ -35,6 +35,35 @@ func (g *Gate) Trim(t *Ticket, n int) bool {
 	return true
 }
 
+// Sift takes the place of Done for a transaction of the gate's own that some of its parts have got refused. It takes out the
+// suspects, and returns their tags. Release returns the ticket again for the rest: as one, or in turn if none was suspect.
+// It reports false, and changes nothing, if the ticket is no such transaction or nothing would be left.
+func (g *Gate) Sift(t *Ticket, isSuspect func(tag uint64, part command.Command) bool) (removed []uint64, ok bool) {
+	if t.apart || len(t.ends) == 0 {
+		return nil, false
+	}
+	var parts []command.Command
+	shared := t.Copies() - 1
+	tags := slices.Clone(t.tags[:shared])
+	for i, part := range t.parts() {
+		if tag := t.tags[shared+i]; (i > 0 || shared == 0) && isSuspect(tag, part) {
+			removed = append(removed, tag)
+		} else {
+			parts, tags = append(parts, part), append(tags, tag)
+		}
+	}
+	if len(parts) == 0 {
+		return nil, false
+	}
+	before := t.sliceBytes()
+	t.setParts(parts)
+	t.tags, t.apart, t.at = append(t.tags[:0], tags...), len(removed) == 0, 0
+	g.bytes += t.sliceBytes() - before
+	t.next, t.released = nil, false
+	g.pushReady(t)
+	return removed, true
+}
+
 func (t *Ticket) parts() (parts []command.Command) {
 	if len(t.ends) == 0 {
 		return []command.Command{t.cmd}

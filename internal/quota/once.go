@@ -46,7 +46,7 @@ const textOtherCommand = "this TH.ONCE id was used for another command"
 // idGrace is how long a TH.ONCE may take from its arrival to its turn. An id's record is kept for
 // so long after its end, so a try that arrived in the id's life finds it, or else does not run.
 // It is as long as an edge waits for an outcome, and must be the same on every replica.
-const idGrace = 5 * command.Second
+const idGrace = command.Grace
 
 // idKept reports whether the record of an id with that deadline is still needed at some time.
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }

@@ -1,14 +1,18 @@
 package resp
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 )
 
 // stalled is a store that runs nothing until its stall has ended, and then refuses what is past its deadline.
@@ -77,5 +81,66 @@ func TestACommandKeepsItsDeadlineBesideAnOlderOne(t *testing.T) {
 				t.Errorf("%s got %q; with a GET behind them, want %s", c.late, got, c.want)
 			}
 		})
+	}
+}
+
+func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
+	op := func(kind command.Kind, key string) command.Command {
+		return command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)
+	}
+	once := func(id string) command.Command {
+		return append(command.AppendOnce(nil, []byte(id), 1000), op(command.KindDebit, "k")...)
+	}
+	commands := map[rune]command.Command{
+		'a': op(command.KindAdd, "k"), 'd': op(command.KindDebit, "k"), 'o': once("fresh"), 'H': once("held up"),
+		'R': command.Op{Kind: command.KindReserve, Key: []byte("k"), N: 1, Hold: []byte("hold")}.Append(nil),
+	}
+	// Capitals must be refused, though the backend refuses only H.
+	for _, c := range []struct {
+		old, fresh string
+		trips      int
+	}{
+		{"ddHRd", "do", 3},
+		{"dHd", "o", 3},
+		{"daaH", "d", 3},
+		{"dHHHH", "", 2},
+		{"", "daaHod", 6}, // it is in doubt, which only the backend can tell
+	} {
+		p, trips := pipeline{sawError: func(*usage.Account, command.Reply) {}}, 0
+		for i, letter := range c.old + c.fresh {
+			arrivedAt := sinceStart() + time.Hour // however slowly this runs
+			if i < len(c.old) {
+				arrivedAt = -6 * time.Second
+			}
+			p.add(commands[letter], nil, false, arrivedAt)
+		}
+		for pack, _ := p.takeReady(); len(pack) > 0; pack, _ = p.takeReady() {
+			var replies submit.Pack
+			for tag, cmd, rest, ok := pack.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+				var reply command.Reply
+				parts := slices.Collect(command.Command(cmd).Parts())
+				if command.Command(cmd).Kind() == command.KindMulti {
+					reply = command.AppendArray(nil, len(parts))
+				}
+				for range parts {
+					reply = command.AppendOK(reply)
+				}
+				if bytes.Contains(cmd, []byte("held up")) {
+					reply = command.HeldUp
+				}
+				replies = replies.Append(tag, reply)
+			}
+			p.completeAll(replies)
+			trips++
+		}
+		got := strings.Split(string(p.out), "\r\n")
+		for i, letter := range c.old + c.fresh {
+			if i >= len(got) || (got[i] == "+OK") == unicode.IsUpper(letter) {
+				t.Fatalf("%s %s got %q", c.old, c.fresh, got)
+			}
+		}
+		if trips != c.trips || p.depth() > 0 {
+			t.Errorf("%s %s took %d round trips, want %d, and %d are unanswered", c.old, c.fresh, trips, c.trips, p.depth())
+		}
 	}
 }

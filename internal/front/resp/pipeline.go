@@ -172,6 +172,9 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.answer(tag, reply)
 		return
 	}
+	if reply.IsHeldUp() && p.refuseOnlyHeldUp(t) {
+		return
+	}
 	if p.refuseOnlyExpired(t, reply) {
 		return
 	}
@@ -199,6 +202,19 @@ func (p *pipeline) refuseOnlyExpired(t *order.Ticket, reply command.Reply) bool 
 		p.answer(tag, reply)
 	}
 	return true
+}
+
+// refuseOnlyHeldUp is for commands that went as one, of which some came too late for an id or a hold. It reports whether others go again.
+// Those that are plainly too old are refused here. To ask for each would cost a round trip, and leave a connection that is far behind no way to catch up.
+func (p *pipeline) refuseOnlyHeldUp(t *order.Ticket) bool {
+	now := sinceStart()
+	late, ok := p.gate.Sift(t, func(tag uint64, part command.Command) bool {
+		return part.CanBeHeldUp() && now-p.slot(tag).arrivedAt+part.Doubt() >= time.Duration(command.Grace)
+	})
+	for _, tag := range late {
+		p.answer(tag, command.HeldUp)
+	}
+	return ok
 }
 
 func (p *pipeline) answer(tag uint64, reply command.Reply) {
