@@ -416,3 +416,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 926: [A cold start needs every link](926-a-cold-start-needs-every-link.md)
 - 940: [A rewound window counted again](940-a-rewound-window-counted-again.md)
 - 941: [A held-up try took its neighbours along](941-a-held-up-try-took-its-neighbours-along.md)
+- 942: [redis-py resent what had run](942-redis-py-resent-what-had-run.md)

@@ -16,7 +16,7 @@ import (
 
 // run gives one command its place in the pipeline, with or without an answer.
 func (c *conn) run(args [][]byte) {
-	c.pipe.quirks.see(args, c.admission.last)
+	c.pipe.quirks.see(args, c.admission.last, c.pipe.depth() > 0)
 	err := c.dispatch(args)
 	if err != nil {
 		c.server.count.refused.Add(1)

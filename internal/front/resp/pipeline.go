@@ -86,6 +86,7 @@ func (p *pipeline) owed() admit.Backlog {
 func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, arrivedAt time.Duration) (held bool) {
 	tag, s := p.push(len(cmd))
 	s.account, s.resp3, s.arrivedAt = account, resp3, arrivedAt
+	p.quirks.proposed++
 	if cmd.MayNeedRunner() {
 		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
 	}
@@ -227,6 +228,7 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	}
 	if reply.Code() != 0 {
 		p.sawError(s.account, reply)
+		reply = p.quirks.withoutLoading(reply)
 	}
 	if tag != p.head {
 		s.answered = true

@@ -6,14 +6,19 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/syntax"
 )
 
-// quirks keeps two clients from doing harm with errors that a lone Redis does not give them.
+// quirks keeps three clients from doing harm with errors that a lone Redis does not give them.
 // Each sends only when it is owed nothing, so the reply that matters never waits behind another.
 type quirks struct {
 	// resendsPipelines is true of go-redis, which judges a whole pipeline by its first reply.
 	resendsPipelines bool
+	// resendsIfLoading is true of redis-py, which sends a whole pipeline again if any reply is LOADING.
+	resendsIfLoading bool
+	// proposed counts the commands for the backend since the client was last owed nothing.
+	proposed int
 	// more says that input lay behind the latest command.
 	more bool
 	// overwrites says that the latest command is django-redis's increment. That takes
@@ -26,15 +31,22 @@ type quirks struct {
 // retriedPrefixes are those for which go-redis tries again by itself.
 var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte("-LOADING "), []byte("-CLUSTERDOWN ")}
 
-// see comes before a command is run.
-func (q *quirks) see(args [][]byte, last bool) {
+// see comes before a command is run. owed says that earlier ones are unanswered.
+func (q *quirks) see(args [][]byte, last, owed bool) {
+	if !owed && !q.more {
+		q.proposed = 0
+	}
+	q.resendsIfLoading = q.resendsIfLoading || namesLibrary(args, "redis-py")
 	q.more, q.resendsPipelines, q.overwrites = !last, q.resendsPipelines || isGoRedis(args), isDjangosIncrement(args)
 }
 
 // isGoRedis knows it by its name or, since that can be turned off, by the lower case of its greeting.
 func isGoRedis(args [][]byte) bool {
-	return string(args[0]) == "hello" ||
-		len(args) == 4 && syntax.Is(args[0], "CLIENT") && syntax.Is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte("go-redis"))
+	return string(args[0]) == "hello" || namesLibrary(args, "go-redis")
+}
+
+func namesLibrary(args [][]byte, name string) bool {
+	return len(args) == 4 && syntax.Is(args[0], "CLIENT") && syntax.Is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte(name))
 }
 
 // djangosScripts are the SHA-1 hashes of its two. The library names itself in no other way.
@@ -46,6 +58,15 @@ func isDjangosIncrement(args [][]byte) bool {
 		return false
 	}
 	return slices.Contains(djangosScripts, fmt.Sprintf("%x", sha1.Sum(args[1])))
+}
+
+// withoutLoading gives redis-py TRYAGAIN in place of LOADING, if other commands of its pipeline may run.
+func (q *quirks) withoutLoading(refusal command.Reply) command.Reply {
+	if !q.resendsIfLoading || refusal.Code() != command.CodeLoading || q.proposed <= 1 && !q.more {
+		return refusal
+	}
+	v, _, _ := refusal.Next()
+	return command.AppendError(nil, command.CodeTryAgain, string(v.Bytes))
 }
 
 // guard may change the reply that begins at start, and ends out. followed says that later commands have been taken.

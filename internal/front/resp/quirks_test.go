@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
 )
 
 // refusingOnce refuses the first command, and counts the others.
@@ -81,7 +83,7 @@ func TestGoRedisStillResendsALoneCommand(t *testing.T) {
 // Such a refusal never reaches the backend, and is written before the next command has been parsed.
 func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.quirks.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false)
+	p.quirks.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false, false)
 	if p.addAnswered(replyOverloaded); !strings.HasPrefix(string(p.out), "-TRYAGAIN: ") {
 		t.Errorf("it is %q", p.out)
 	}
@@ -104,7 +106,7 @@ func TestAnUnknownClientDoesNotResendWhatHasRun(t *testing.T) {
 }
 
 func TestDjangoRedisNeverOverwritesACounter(t *testing.T) {
-	const python, program = "../../../.tools/limiters-python/bin/python", `
+	const program = `
 import sys, django.conf
 django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": "redis://" + sys.argv[1]}})
 from django.core.cache import cache
@@ -112,15 +114,65 @@ try:
     cache.incr("k", ignore_key_check=sys.argv[2] == "true")
 except Exception as error:
     print(type(error).__name__)`
-	if _, err := os.Stat(python); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("it needs django-redis: make tools")
-	}
 	for i, code := range []command.Code{command.CodeTryAgain, command.CodeClusterDown, command.CodeUnknown} {
 		backend := &refusingOnce{code: code}
 		_, addr := start(t, Config{Backend: backend})
-		output, err := exec.Command(python, "-c", program, addr, fmt.Sprint(i == 1)).CombinedOutput()
+		output, err := exec.Command(stockPython(t), "-c", program, addr, fmt.Sprint(i == 1)).CombinedOutput()
 		if seen := backend.seen.Load(); err != nil || seen != 1 || !strings.HasSuffix(string(output), "Error\n") {
 			t.Errorf("after an error of code %d, it had sent %d commands, and said %s (%v)", code, seen, output, err)
 		}
+	}
+}
+
+func TestRedisPyDoesNotResendWhatHasRun(t *testing.T) {
+	const program = `
+import sys, redis
+host, port = sys.argv[1].split(":")
+client = redis.Redis(host, int(port), socket_timeout=60)
+pipe = client.pipeline(transaction=False)
+for key in sys.argv[2]:
+    pipe.incr(key)
+print(sum(reply == 1 for reply in pipe.execute(raise_on_error=False)))`
+	for _, c := range []struct {
+		keys          string
+		before, acked int
+	}{{"abc", 0, 2}, {"abc", 1, 2}, {"abc", 2, 2}, {"a", 0, 1}} {
+		backend := &refusingOnce{code: command.CodeLoading}
+		backend.seen.Store(int64(-c.before))
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(stockPython(t), "-c", program, addr, c.keys).CombinedOutput()
+		if ran := int(backend.seen.Load()) + c.before - 1; err != nil || ran != c.acked || string(output) != fmt.Sprintln(c.acked) {
+			t.Errorf("with a refusal after %d of %s, %d ran, and it counted %s (%v)", c.before, c.keys, ran, output, err)
+		}
+	}
+}
+
+func stockPython(t *testing.T) string {
+	const python = "../../../.tools/limiters-python/bin/python"
+	if _, err := os.Stat(python); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("it needs Python's libraries: make tools")
+	}
+	return python
+}
+
+// This needs no Python. The refused command is answered first, or last.
+func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
+	loading, ok := command.AppendError(nil, command.CodeLoading, "no"), command.AppendOK(nil)
+	p := pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	send := func(keys ...string) {
+		for i, key := range keys {
+			p.quirks.see([][]byte{[]byte("GET")}, i == len(keys)-1, p.depth() > 0)
+			p.add(command.Op{Kind: command.KindGet, Key: []byte(key)}.Append(nil), nil, false, 0)
+		}
+		p.takeReady()
+	}
+	p.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME redis-py")), true, false)
+	send("a", "b", "c")
+	p.complete(1, loading)
+	p.complete(0, ok)
+	p.complete(2, loading)
+	send("a")
+	if p.complete(3, loading); string(p.out) != "+OK\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n-LOADING no\r\n" {
+		t.Errorf("it got %q", p.out)
 	}
 }
