@@ -130,14 +130,14 @@ func (n *Node) majorityWith(test func(*status) bool) bool {
 
 // Peer is what a Node's owner may know of another replica.
 type Peer struct {
-	Connected, Voting, Coordinator bool
-	Base                           uint64
+	Connected, Voting, Coordinator, Fetching bool
+	Base                                     uint64
 }
 
 // Peer describes another replica.
 func (n *Node) Peer(id int) Peer {
 	s := &n.peers.list[id].status
-	return Peer{n.peers.connected(id), s.voting, n.election.following == id, s.base}
+	return Peer{n.peers.connected(id), s.voting, n.election.following == id, s.fetching, s.base}
 }
 
 // FurthestBase returns the highest base among this replica and its live peers.

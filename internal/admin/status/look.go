@@ -76,19 +76,18 @@ func (c Client) advice(err error) string {
 	return ""
 }
 
-// AwaitHealthy looks until every replica votes, full or not. If ctx ends first, it returns
+// AwaitHealthy looks until every replica votes, full or not, and has caught up. If ctx ends first, it returns
 // an error with the last view that it completed. A mistake in the caller's settings ends it at once.
 func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) {
 	view, err := c.Look(ctx, addrs)
-	// Peers may still vouch for a replica that has only just stopped.
-	missing := func(m Member) bool { return !m.Voting() || m.Error != "" }
-	for len(view.Replicas) == 0 || slices.ContainsFunc(view.Replicas, missing) {
+	var wanted goal
+	for !wanted.isMet(view) {
 		if isMistake(err) {
 			return view, err
 		}
 		select {
 		case <-ctx.Done():
-			return view, errors.Join(fmt.Errorf("not every replica votes: %w", ctx.Err()), err)
+			return view, errors.Join(fmt.Errorf("not every replica votes and has caught up: %w", ctx.Err()), err)
 		case <-time.After(timeouts.StatusRetry):
 		}
 		if next, nextErr := c.Look(ctx, addrs); ctx.Err() == nil {
@@ -96,4 +95,27 @@ func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) 
 		}
 	}
 	return view, nil
+}
+
+// goal is how far the cluster had got when all its replicas were first seen to vote. A peer knows only
+// that a replica votes, which one that is far behind does too. Under load they are never quite level.
+type goal struct{ base uint64 }
+
+func (g *goal) isMet(view View) bool {
+	// Peers may still vouch for a replica that has only just stopped.
+	missing := func(m Member) bool { return !m.Voting() || m.Error != "" }
+	if len(view.Replicas) == 0 || slices.ContainsFunc(view.Replicas, missing) {
+		g.base = 0
+		return false
+	}
+	var highest uint64
+	for _, m := range view.Replicas {
+		if m.Report != nil {
+			highest = m.Report.Base + m.Lag
+		}
+	}
+	if g.base == 0 {
+		g.base = highest
+	}
+	return !slices.ContainsFunc(view.Replicas, func(m Member) bool { return highest < g.base+m.Lag })
 }

@@ -1,17 +1,21 @@
 package status
 
 import (
+	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/auth"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
 func TestACallersMistakeIsNotAnOutage(t *testing.T) {
@@ -67,5 +71,22 @@ func TestACallersMistakeIsNotAnOutage(t *testing.T) {
 	}
 	if view, err := NewClient(trust).Look(t.Context(), []string{dead, dead, dead}); len(view.Replicas) != 3 || !errors.Is(err, ErrUnavailable) {
 		t.Errorf("a dead cluster gave %d replicas and %v", len(view.Replicas), err)
+	}
+}
+
+func TestTheWaitLastsUntilAVoterHasCaughtUp(t *testing.T) {
+	var looks atomic.Uint64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		// The peer gains 500 with each look, and is never level.
+		n := looks.Add(1)
+		ahead := 1000 + 10*n
+		peer := replica.PeerStatus{ID: 1, Reachable: true, Voter: true, Base: min(500*(n-1), ahead-1)}
+		json.NewEncoder(w).Encode(Combine([]Answer{{Report: voter(0, ahead, peer)}}))
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := NewClient(nil).AwaitHealthy(ctx, []string{server.Listener.Addr().String()}); err != nil || looks.Load() != 4 {
+		t.Errorf("it ended after %d looks, want 4 (%v)", looks.Load(), err)
 	}
 }
