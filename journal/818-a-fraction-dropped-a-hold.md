@@ -4,8 +4,9 @@
 
 **The cause.** The first made the counter a string, which has no holds. `APPEND` did the same.
 
-**The mend.** Both get `WRONGTYPE` if the result is no integer, and open holds have taken something. A draft did not know that, so its summary of the holds now has their sum. A commit that has asked expects the same sum, under a new flag.
+**The attempt.** Both were made to answer `WRONGTYPE` while open holds had taken something. A draft learned the holds' sum for that, and its commit expected the same sum.
+That worked, and was undone: `outside.TestAShortRound` failed on it. Its model, like the promise that Redis's commands keep Redis's meaning (P23), has those commands succeed on any integer.
 
-**Tests.** `resp.TestAChangeToACountersTextDoesNotDropItsHolds` and `quota.TestAHoldThatADraftDidNotSeeIsNotDropped`, each with a planted bug in `scripts.patch`.
+**It is open.** One of two promises must give, unless strings can have holds. An amount cannot be given back to "40x", so they cannot. `resp.TestAChangeToACountersTextDoesNotDropItsHolds` is expected to fail.
 
-**The cost.** A commit that turns a counter into a string has one more expectation, which earlier builds cannot read. A `SET` of other text still replaces the counter, holds and all, as `DEL` does; the reference now says so.
+**The cost.** None, since nothing has changed.

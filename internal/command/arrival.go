@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -132,4 +133,14 @@ func (c Command) WithoutArrival() Command {
 		clear(arrivalField(part))
 	}
 	return c
+}
+
+// MayReserve reports whether a valid command can open a hold. Of a script it can only tell that the word is in it.
+func (c Command) MayReserve() bool {
+	for op := range c.Ops() {
+		if op.Kind == KindReserve {
+			return true
+		}
+	}
+	return c.HasCall() && bytes.Contains(bytes.ToUpper(c), []byte("RESERVE"))
 }

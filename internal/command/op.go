@@ -102,8 +102,6 @@ const (
 	FlagLT      // only if the new expiry is sooner
 	// FlagFacts says that an expectation has Facts.
 	FlagFacts
-	// FlagHeld says that those are of what the key's open holds have taken, and not of its value.
-	FlagHeld
 )
 
 // Probe is an amount that asks a bucket or a window for nothing, but as a charge does: it needs
@@ -169,7 +167,7 @@ var shapes = [kindMask + 1]struct {
 	KindWatch:    {"watch", HasN, 0, ModeWrite, AccessRead},
 
 	KindDeclare:    {"declare", HasN, 0, ModeWrite, AccessRead},
-	KindExpectKey:  {"expect key", HasN, FlagFacts | FlagHeld, ModeWrite, AccessAdmin},
+	KindExpectKey:  {"expect key", HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindExpectHold: {"expect hold", HasHold | HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindExpectID:   {"expect id", HasN, FlagFacts, ModeWrite, AccessAdmin},
 	KindPut:        {"put", HasHold | HasN | HasTTL, 0, ModeWrite, AccessAdmin},

@@ -157,6 +157,13 @@ func (e *Edge) WaitReady(ctx context.Context) error {
 	return fmt.Errorf("no replica is ready: %w", errors.Join(problems...))
 }
 
+// Leave comes first when the process is to end, so that callers who would wait out an outage get their replies in time.
+func (e *Edge) Leave() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.cluster.Leave()
+}
+
 // Drain refuses new commands with LOADING, and returns when those already
 // submitted have been answered, or when ctx ends.
 func (e *Edge) Drain(ctx context.Context) error {

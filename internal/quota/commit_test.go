@@ -309,30 +309,3 @@ func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
 		t.Error("it fails though nothing has changed")
 	}
 }
-
-// The hold is opened, and its amount added again, so the balance is what the draft saw.
-func TestAHoldThatADraftDidNotSeeIsNotDropped(t *testing.T) {
-	const stamp = command.Second
-	key := []byte("k")
-	add := command.Op{Kind: command.KindAdd, Key: key, N: 5}.Append(nil)
-	for _, disturbed := range []bool{false, true} {
-		m := NewMachine(worldConfig)
-		apply(m, add, stamp)
-		d := draftOf(m, 2*stamp, add)
-		if d.Start(ReadsOf(add), 0); d.WouldDropHolds(key, []byte("5.5")) {
-			t.Fatal("it sees holds where there are none")
-		}
-		d.Put(key, EntryString, []byte("5.5"), 0)
-		commit, _ := d.Commit(nil, add, nil)
-		if _, err := commit.ValidTouches(nil); err != nil {
-			t.Fatal(err)
-		}
-		if disturbed {
-			apply(m, command.Op{Kind: command.KindReserve, Key: key, Hold: []byte("h"), N: 5, TTLMs: 60_000}.Append(nil), stamp)
-			apply(m, add, stamp)
-		}
-		if reply := apply(m, commit, 2*stamp); bytes.Equal(reply, command.AppendNeedsRunner(nil)) != disturbed {
-			t.Errorf("disturbed %v: the commit got %v", disturbed, reply)
-		}
-	}
-}

@@ -41,9 +41,7 @@ type Draft struct {
 	// versions are those that its keys began with, and watched expects the ones that it depends on.
 	versions []command.Version
 	watched  Reads
-	// held is what each of its keys' open holds had taken when it began.
-	held    []Int128
-	scratch []byte
+	scratch  []byte
 }
 
 // write is an ordinary command, or else a KindPut.
@@ -171,8 +169,7 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 func (d *Draft) summarizeHolds(from *Machine, v *value) {
 	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
 	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
-	open := from.deadlines.sum(v.holds.root).minus(past).minus(ending)
-	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.insert(0, command.Never, open)
+	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.add(0, command.Never, 0)
 	if ending.positive() {
 		v.holds.root = d.m.deadlines.insert(v.holds.root, d.loadedAt, ending)
 	}
@@ -184,7 +181,6 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	source, key := from.holdKey(op.Key, op.Hold), d.m.holdKey(op.Key, op.Hold)
 	if h, open := from.findHold(&source, &c); open && d.m.table.Get(&key) == nil {
 		d.m.putHold(&key, h)
-		c.holds.root = d.m.deadlines.add(c.holds.root, command.Never, -h.amount) // it leaves the node for the rest
 		c.holds.root = d.m.deadlines.add(c.holds.root, h.deadline, h.amount)
 		d.m.put(&c)
 	}
@@ -229,7 +225,7 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	d.lead = command.Time(ticks) * draftStep
 	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
-	d.facts, d.held = d.facts[:0], d.held[:0]
+	d.facts = d.facts[:0]
 	for i := range reads {
 		op, start := &reads[i], len(d.facts)
 		d.facts = m.spellFacts(d.facts, op)
@@ -237,8 +233,6 @@ func (d *Draft) Start(reads Reads, ticks int) {
 			key := d.key(op.Key)
 			d.versions = append(d.versions, m.version(key))
 			m.recordDeadlines(key)
-			c := d.peek(op.Key)
-			d.held = append(d.held, m.held(&c))
 		}
 	}
 }
@@ -278,24 +272,9 @@ func (d *Draft) HasVersion(key []byte, watched command.Version) bool {
 	return false
 }
 
-func (d *Draft) firstVersion(key []byte) command.Version { return d.versions[d.placeOf(key)] }
-
-func (d *Draft) placeOf(key []byte) int {
+func (d *Draft) firstVersion(key []byte) command.Version {
 	i, _ := slices.BinarySearchFunc(d.expected, command.Op{Kind: command.KindExpectKey, Key: key}, compareReads)
-	return i
-}
-
-// WouldDropHolds reports whether a Put of that string would end a counter whose open holds have taken something.
-func (d *Draft) WouldDropHolds(key, data []byte) bool {
-	c := d.peek(key)
-	if _, staysCounter := spelledInt(data); staysCounter || c.kind != EntryCounter {
-		return false
-	}
-	if !slices.ContainsFunc(d.watched, func(op command.Op) bool { return op.Flags.Any(command.FlagHeld) && bytes.Equal(op.Key, key) }) {
-		facts := spellHeld(nil, d.held[d.placeOf(key)])
-		d.watched = append(d.watched, command.Op{Kind: command.KindExpectKey, Flags: command.FlagFacts | command.FlagHeld, Key: bytes.Clone(key), Facts: facts})
-	}
-	return d.m.held(&c).positive()
+	return d.versions[i]
 }
 
 func (d *Draft) expectVersion(key []byte) {

@@ -69,9 +69,6 @@ func (m *Machine) spellFacts(dst []byte, op *command.Op) []byte {
 		}
 		return dst
 	}
-	if op.Flags.Any(command.FlagHeld) {
-		return spellHeld(dst, m.held(&c))
-	}
 	low := int64(c.balance.lo)
 	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth))
 	if c.kind.IsOpaque() {
@@ -80,13 +77,6 @@ func (m *Machine) spellFacts(dst []byte, op *command.Op) []byte {
 	}
 	return dst
 }
-
-// held is what the open holds of a cell from peek have taken.
-func (m *Machine) held(c *cell) Int128 {
-	return m.deadlines.sum(c.holds.root).minus(m.deadlines.sumUpTo(c.holds.root, c.now))
-}
-
-func spellHeld(dst []byte, held Int128) []byte { return spellNumbers(dst, int64(held.lo), held.hi) }
 
 // spellNumbers appends a bit for each of up to eight that is not zero, and then those.
 func spellNumbers(dst []byte, numbers ...int64) []byte {

@@ -61,21 +61,12 @@ func (m *Machine) arrivalOf(once command.Command) (earliest, latest command.Time
 // TH.RESERVE would open again a hold that its retry has opened and settled.
 func (m *Machine) isHeldUp(part command.Command) bool {
 	if kind := part.Kind(); kind == command.KindAll {
-		return !idKept(m.stamp, max(m.stamp, m.clock)) && reserves(part)
+		return !idKept(m.stamp, max(m.stamp, m.clock)) && part.MayReserve()
 	} else if kind != command.KindOnce && kind != command.KindReserve {
 		return false
 	}
 	earliest, latest := m.arrivalOf(part)
 	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
-}
-
-func reserves(all command.Command) bool {
-	for op := range all.Ops() {
-		if op.Kind == command.KindReserve {
-			return true
-		}
-	}
-	return false
 }
 
 // idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.

@@ -77,10 +77,6 @@ func (k *keyspace) Put(name []byte, v values.Value) {
 	k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
 }
 
-func (k *keyspace) WouldDropHolds(name, data []byte) bool {
-	return k.draft.WouldDropHolds(k.stored(name), data)
-}
-
 func (k *keyspace) Delete(name []byte) { k.draft.Delete(k.stored(name)) }
 func (k *keyspace) NowMs() int64       { return int64(k.draft.Now()) / 1e6 }
 func (k *keyspace) MaxValueBytes() int { return k.draft.MaxValueBytes() }

@@ -70,6 +70,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	}
 	// The front ends shut first, so that what they have read is still carried out.
 	n.Log.Info("stopping")
+	e.Leave()
 	stopGRPC()
 	n.shutFrontEnds()
 	patiently(func(ctx context.Context) { e.Drain(ctx) })

@@ -103,6 +103,8 @@ const MaxReplicas = 64
 // since any fixed moment on a clock that never goes back. Inputs take effect
 // at the next Flush.
 type Client struct {
+	leaving bool // see Leave
+
 	config Config
 	random *rand.Rand
 

@@ -29,7 +29,9 @@ func (c *Client) Close(source *Source) { c.queue.Close(source) }
 func (c *Client) tendQueue(now time.Duration) {
 	c.queue.Tend(now, c.refusal())
 	if now-c.readyAt > c.config.Timeout && !c.Ready() {
-		c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica)
+		if c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica); c.leaving {
+			c.queue.RefuseAll(replyNoReplica)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 var refusals = []command.Code{command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown, command.CodeOOM, command.CodeNoPerm}
@@ -127,6 +128,36 @@ func TestALongDeadlineIsKeptInAnOutage(t *testing.T) {
 			t.Errorf("sent %v: it was refused after %v", sent, s.now-began)
 		}
 	}
+}
+
+func TestAClientThatLeavesWaitsOutNoOutage(t *testing.T) {
+	for _, sent := range []bool{false, true} {
+		s := newScript(t, Config{Replicas: 1})
+		if !sent {
+			s.LinkDown(s.now, 0)
+		}
+		began := s.now
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, add("k")), submit.Terms{Timeout: time.Minute})
+		s.flush()
+		s.Leave()
+		s.refuseAll(1, command.CodeClusterDown)
+		if s.wantAnswer(1, command.CodeClusterDown); s.now-began >= timeouts.ShutdownStep {
+			t.Errorf("sent %v: it was refused after %v", sent, s.now-began)
+		}
+	}
+}
+
+func TestAReserveDoesNotOutwaitItsRetry(t *testing.T) {
+	reserve := command.Op{Kind: command.KindReserve, Key: []byte("j"), Hold: []byte("h"), N: 1, TTLMs: 1000}.Append(nil)
+	s := newScript(t, Config{Replicas: 1})
+	s.LinkDown(s.now, 0)
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve).Append(2, add("k")), submit.Terms{Timeout: 20 * time.Second})
+	s.wait(7 * time.Second)
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now), Ready: true})
+	s.flush()
+	s.wantAnswer(1, command.CodeTryAgain)
+	s.reply(s.takeOne(), ok)
+	s.wantAnswer(2, 0)
 }
 
 func TestAbandonTellsTheTruth(t *testing.T) {

@@ -79,7 +79,7 @@ func (c *Client) review(now time.Duration, cmd *pending) {
 // waitOutOutage gives a command that no replica could take as long as its caller has. An overload does
 // not count, since a command that keeps its number holds back the acknowledgement of all that follow.
 func (c *Client) waitOutOutage(now time.Duration, cmd *pending) {
-	if cmd.open > 0 || cmd.mayRun() {
+	if cmd.open > 0 || cmd.mayRun() || cmd.patientUntil <= cmd.giveUpAt || c.leaving || command.Command(cmd.body).MayReserve() {
 		return
 	}
 	if code := command.Reply(cmd.refusal).Code(); !c.Ready() || code == command.CodeClusterDown || code == command.CodeLoading {
@@ -121,6 +121,9 @@ func (c *Client) giveUp(now time.Duration, cmd *pending) {
 	}
 	c.finish(cmd, cmd.refusal)
 }
+
+// Leave says that the process is ending. From now on no command waits out an outage for longer than one that names no deadline.
+func (c *Client) Leave() { c.leaving = true }
 
 // Abandon answers every command at the next Flush, for a caller that is about
 // to stop. All links are taken to be down.

@@ -158,6 +158,8 @@ func (a api) audited(r *http.Request, user *auth.User, err error) error {
 }
 
 func respond(w http.ResponseWriter, status int, body any) {
+	// The server's own limit counts from the request, and a command may wait for longer.
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeouts.HTTPResponse))
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)

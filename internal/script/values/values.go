@@ -42,8 +42,6 @@ type Keyspace interface {
 	Get(key []byte) Value
 	// Put keeps v.Data. A value that has already expired deletes the key.
 	Put(key []byte, v Value)
-	// WouldDropHolds reports whether that string would take the place of a counter with open holds.
-	WouldDropHolds(key, data []byte) bool
 	Delete(key []byte)
 	NowMs() int64
 	MaxValueBytes() int
@@ -147,9 +145,6 @@ func (c *call) exists() bool { return c.value.Type != None }
 func (c *call) write(t Type, data []byte) error {
 	if len(data) > c.ks.MaxValueBytes() {
 		return errTooLarge
-	}
-	if t == String && c.ks.WouldDropHolds(c.key, data) {
-		return errWrongType
 	}
 	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs})
 	return nil

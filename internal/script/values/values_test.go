@@ -15,12 +15,11 @@ type keyspace map[string]Value
 
 const testLimit = 64
 
-func (k keyspace) Get(key []byte) Value            { return k[string(key)] }
-func (k keyspace) Put(key []byte, v Value)         { k[string(key)] = v }
-func (k keyspace) Delete(key []byte)               { delete(k, string(key)) }
-func (k keyspace) NowMs() int64                    { return 1000 }
-func (k keyspace) WouldDropHolds(_, _ []byte) bool { return false }
-func (k keyspace) MaxValueBytes() int              { return testLimit }
+func (k keyspace) Get(key []byte) Value    { return k[string(key)] }
+func (k keyspace) Put(key []byte, v Value) { k[string(key)] = v }
+func (k keyspace) Delete(key []byte)       { delete(k, string(key)) }
+func (k keyspace) NowMs() int64            { return 1000 }
+func (k keyspace) MaxValueBytes() int      { return testLimit }
 
 func (k keyspace) do(line string) string {
 	args := bytes.Fields([]byte(line))
