@@ -8,4 +8,6 @@
 
 **The test.** `resp.TestDjangoRedisNeverOverwritesACounter` runs the real library, with a planted bug in `fronts.patch`. It will also fail if a newer release changes the scripts. The first case was exact in two runs after the mend.
 
+**The attack.** Another tester found that a command which exactly filled the input buffer was taken for the first of several, and got the usual error. That no longer matters, and the test uses such a command.
+
 **The cost.** `incr` now raises in an overload, and redis-py dials again after each such error. Other programs that overwrite after an error are not helped.

@@ -29,7 +29,8 @@ func (c *Client) Close(source *Source) { c.queue.Close(source) }
 func (c *Client) tendQueue(now time.Duration) {
 	c.queue.Tend(now, c.refusal())
 	if now-c.readyAt > c.config.Timeout && !c.Ready() {
-		if c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica); c.leaving {
+		c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica)
+		if c.leaving {
 			c.queue.RefuseAll(replyNoReplica)
 		}
 	}

@@ -19,7 +19,7 @@ type quirks struct {
 	resendsIfLoading bool
 	// proposed counts the commands for the backend since the client was last owed nothing.
 	proposed int
-	// more says that input lay behind the latest command.
+	// more says that input may lie behind the latest command.
 	more bool
 	// overwrites says that the latest command is django-redis's increment. That takes
 	// any error for an overflow, and then adds by GET and SET, which undoes others' increments.
@@ -71,10 +71,10 @@ func (q *quirks) withoutLoading(refusal command.Reply) command.Reply {
 
 // guard may change the reply that begins at start, and ends out. followed says that later commands have been taken.
 func (q *quirks) guard(out []byte, start int, followed bool) []byte {
-	switch alone := !followed && !q.more; {
-	case q.overwrites && alone:
+	switch {
+	case q.overwrites && !followed:
 		return q.asLostConnection(out, start)
-	case q.resendsPipelines && !alone:
+	case q.resendsPipelines && (followed || q.more):
 		if end := endOfRetriedPrefix(out[start:]); end > 0 {
 			return slices.Insert(out, start+end, ':') // a prefix that go-redis does not know
 		}

@@ -105,13 +105,14 @@ func TestAnUnknownClientDoesNotResendWhatHasRun(t *testing.T) {
 	})
 }
 
+// With a key of that length, the usual script exactly fills a connection's first buffer.
 func TestDjangoRedisNeverOverwritesACounter(t *testing.T) {
 	const program = `
 import sys, django.conf
 django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": "redis://" + sys.argv[1]}})
 from django.core.cache import cache
 try:
-    cache.incr("k", ignore_key_check=sys.argv[2] == "true")
+    cache.incr("k" * 225, ignore_key_check=sys.argv[2] == "true")
 except Exception as error:
     print(type(error).__name__)`
 	for i, code := range []command.Code{command.CodeTryAgain, command.CodeClusterDown, command.CodeUnknown} {
