@@ -14,6 +14,8 @@
 
 **Tests.** `resp.TestGoRedisDoesNotResendWhatHasRun`, with a planted bug in `fronts.patch`. The first case was exact in two runs after the mend, and wrong in one without it. Two tests of package `server` that read the prefix now allow the colon.
 
+**The attack.** Another tester saw by reading that a second command which waits aside was not counted as company. It is now: `TestARefusalBeforeACommandThatWaitsIsGuardedToo`.
+
 **The cost.** go-redis no longer retries such a pipeline by itself, also where all of it was refused. `redis.IsTryAgainError` is false for those replies, while `redis.HasErrorPrefix` holds. Any other client that greets with `hello` in lower case gets the colon too.
 A lone command, and a transaction whose `EXEC` is refused, are retried as before.
 

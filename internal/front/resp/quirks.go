@@ -19,8 +19,8 @@ type quirks struct {
 	resendsIfLoading bool
 	// proposed counts the commands for the backend since the client was last owed nothing.
 	proposed int
-	// more says that input may lie behind the latest command.
-	more bool
+	// more says that input may lie behind the latest command, and behind says that it followed an unanswered one.
+	more, behind bool
 	// overwrites says that the latest command is django-redis's increment. That takes
 	// any error for an overflow, and then adds by GET and SET, which undoes others' increments.
 	overwrites bool
@@ -36,6 +36,7 @@ func (q *quirks) see(args [][]byte, last, owed bool) {
 	if !owed && !q.more {
 		q.proposed = 0
 	}
+	q.behind = owed
 	q.resendsIfLoading = q.resendsIfLoading || namesLibrary(args, "redis-py")
 	q.more, q.resendsPipelines, q.overwrites = !last, q.resendsPipelines || isGoRedis(args), isDjangosIncrement(args)
 }
@@ -74,7 +75,7 @@ func (q *quirks) guard(out []byte, start int, followed bool) []byte {
 	switch {
 	case q.overwrites && !followed:
 		return q.asLostConnection(out, start)
-	case q.resendsPipelines && (followed || q.more):
+	case q.resendsPipelines && (followed || q.more || q.behind):
 		if end := endOfRetriedPrefix(out[start:]); end > 0 {
 			return slices.Insert(out, start+end, ':') // a prefix that go-redis does not know
 		}

@@ -89,6 +89,16 @@ func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
 	}
 }
 
+// The second command is one that waits aside for the first one's reply, and so has no place in the pipeline yet.
+func TestARefusalBeforeACommandThatWaitsIsGuardedToo(t *testing.T) {
+	backend := &refusingOnce{code: command.CodeTryAgain}
+	_, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.play("CLIENT SETINFO LIB-NAME go-redis → OK")
+	w.send("INCR a", "INFO")
+	w.expect("-TRYAGAIN: …")
+}
+
 // unnamed hides go-redis's greeting, which its older versions do not send.
 type unnamed struct{ net.Conn }
 
