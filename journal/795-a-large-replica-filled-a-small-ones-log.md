@@ -8,5 +8,6 @@ That replica [borrows a larger log](663-a-peers-old-batches-filled-a-lowered-log
 **The mend.** A proposer that knows of a peer with less room caps its lane as a replica would whose bounds were only that room (`replica/bounds.go`). Among equal bounds nothing changes.
 
 **The test.** `sim.TestABareMajorityWithUnequalBoundsKeepsAnswering`, with a planted bug in `progress.patch`.
+A later limit on what a lane may change also holds that test's deletions back. Reads change nothing, so the planted bug now rests on `TestReadsOfLongKeysDoNotFillASmallerPeersLog`.
 
 **The cost.** While the bounds differ, a larger replica may have about half as much in flight as the smallest. Speed was not measured.

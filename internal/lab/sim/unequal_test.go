@@ -32,12 +32,14 @@ func underLeastDisk(seed uint64, story func(s *storm)) error {
 }
 
 // outrunPeers has the first replica propose all that it may, while the others' disks stall.
-func (s *storm) outrunPeers() {
+func (s *storm) outrunPeers() { s.outrunPeersWith(command.KindMDel, command.KindDel) }
+
+func (s *storm) outrunPeersWith(group, kind command.Kind) {
 	b, sent, stopped := s.newBallast(), 0, false
 	var send func([]command.Reply)
 	send = func([]command.Reply) {
 		if sent++; !stopped {
-			s.submitRaw(s.machines[0], []command.Command{b.command(command.KindMDel, command.KindDel, mostBatches+sent)}, send)
+			s.submitRaw(s.machines[0], []command.Command{b.command(group, kind, mostBatches+sent)}, send)
 		}
 	}
 	for range 250 {
@@ -55,13 +57,23 @@ func (s *storm) outrunPeers() {
 // The large replica could propose more at once than the whole of the small one's log.
 func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 	t.Parallel()
+	outrunASmallPeer(t, command.KindMDel, command.KindDel)
+}
+
+// Reads change nothing, so only the cap on a lane's bytes holds them back.
+func TestReadsOfLongKeysDoNotFillASmallerPeersLog(t *testing.T) {
+	t.Parallel()
+	outrunASmallPeer(t, command.KindMGet, command.KindGet)
+}
+
+func outrunASmallPeer(t *testing.T, group, kind command.Kind) {
 	for seed := range uint64(6) {
 		err := underLeastDisk(seed, func(s *storm) {
 			large, small := s.machines[0], s.machines[2]
 			small.maxDiskBytes = leastDiskBytes
 			s.restartWith(raisedDiskBytes)
 			s.machines[1].kill()
-			s.outrunPeers()
+			s.outrunPeersWith(group, kind)
 			s.requireAnswers([]*machine{large, small})
 		})
 		if err != nil {
