@@ -414,7 +414,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 924: [A verdict on a copy stopped the next process](924-a-verdict-on-a-copy-stopped-the-next-process.md)
 - 925: [The nearest replica won every race for a key](925-the-nearest-replica-won-every-race-for-a-key.md)
 - 823: [A machine that stayed up was outvoted on the time](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md)
-- 926: [A cold start needs every link](926-a-cold-start-needs-every-link.md)
+- 926: [A cold start needed every link](926-a-cold-start-needed-every-link.md)
 - 940: [A rewound window counted again](940-a-rewound-window-counted-again.md)
 - 941: [A held-up try took its neighbours along](941-a-held-up-try-took-its-neighbours-along.md)
 - 942: [redis-py resent what had run](942-redis-py-resent-what-had-run.md)

@@ -51,7 +51,7 @@
 //	fast.go          a batch, from its arrival to its votes
 //	classic.go       a ballot, from its campaign to its acceptances
 //	learn.go         what the owner must apply
-//	membership.go    starting, with package rejoin
+//	membership.go    starting, with package rejoin; detour.go gets round a broken link
 //	heartbeat.go     who is alive and caught up, with package liveness
 //
 // # Driving a Node

@@ -63,14 +63,18 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 		return dst, false
 	}
 	w := wire.Writer(dst)
-	w.Uint(uint64(n.self.Incarnation()))
-	n.self.Needs().Write(&w)
-	n.log.durable.progress.Write(&w)
-	n.witness(to).Write(&w)
-	n.mementoOf(to).write(&w)
+	n.writeHeader(&w, to)
 	w = append(w, p.outbox...)
 	p.outbox = p.outbox[:0]
 	return w, true
+}
+
+func (n *Node) writeHeader(w *wire.Writer, to int) {
+	w.Uint(uint64(n.self.Incarnation()))
+	n.self.Needs().Write(w)
+	n.log.durable.progress.Write(w)
+	n.witness(to).Write(w)
+	n.mementoOf(to).write(w)
 }
 
 // appendMessage writes an envelope of four bytes, the kind and the length,

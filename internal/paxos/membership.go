@@ -24,6 +24,7 @@ func (n *Node) join() {
 	})
 	if request != nil {
 		n.peers.broadcast((*reserve)(request))
+		n.detours.request = (*reserve)(request)
 	}
 	if n.self.Voting() && !wasVoting {
 		n.beginVoting()
@@ -71,6 +72,10 @@ func (n *Node) sendReservations() {
 	for id := range n.cfg.Replicas {
 		if answer := n.self.TakeAnswer(id); answer != nil {
 			n.peers.send(id, (*reservations)(answer))
+			if d := &n.detours; d.asked.Has(id) {
+				d.asked.Put(id, false)
+				d.answers[id] = (*reservations)(answer)
+			}
 		}
 	}
 }

@@ -79,6 +79,7 @@ type Node struct {
 	// joinedAt is the base that ended in this replica's Join.
 	joinedAt  uint64
 	testimony testimony
+	detours   detours
 }
 
 // New returns a Node whose base is the cover. The caller replays the log into
@@ -140,8 +141,7 @@ func (n *Node) Tick(now time.Duration) {
 
 // Step takes in a peer's frame.
 func (n *Node) Step(now time.Duration, from int, f *Frame) {
-	n.now, n.testimony.bases[from] = now, f.witness.Base
-	if n.err != nil || !n.Believes(f.witness) || n.stopIfRewound(n.hasForgotten(from, f)) {
+	if n.now = now; !n.admits(from, f) {
 		return
 	}
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)
@@ -149,6 +149,15 @@ func (n *Node) Step(now time.Duration, from int, f *Frame) {
 	for _, m := range f.messages {
 		n.dispatch(sender{from, f.incarnation, f.needs}, m)
 	}
+}
+
+// admits acts on a frame's header, and reports whether the rest may be used.
+func (n *Node) admits(from int, f *Frame) bool {
+	n.testimony.bases[from] = f.witness.Base
+	if n.err != nil || !n.Believes(f.witness) || n.stopIfRewound(n.hasForgotten(from, f)) {
+		return false
+	}
+	return true
 }
 
 func (n *Node) dispatch(by sender, m message) {

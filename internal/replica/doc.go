@@ -42,7 +42,8 @@
 //	              logWriter, and the peers
 //
 // standing.go says what a Node can hold, bounds.go how --max-disk and --max-memory are
-// shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade.
+// shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
+// and detour.go takes its start round a broken link.
 //
 // The shell around a Node is server.go, service.go, mailbox.go and realenv.go.
 package replica

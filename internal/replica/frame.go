@@ -21,6 +21,7 @@ const (
 	kindVacancy
 	kindScript
 	kindQuestion
+	kindDetour
 )
 
 // vacancy is all that a blank Node says: that it has no folder to vote from.
@@ -45,6 +46,9 @@ func (f *Frame) Protocol() *paxos.Frame {
 
 // IsQuestion reports whether a frame asks for the time, or answers that.
 func IsQuestion(frame []byte) bool { return len(frame) > 0 && frame[0] == kindQuestion }
+
+// IsDetour reports whether a frame goes from one replica to another through a third.
+func IsDetour(frame []byte) bool { return len(frame) > 0 && frame[0] == kindDetour }
 
 func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number) wire.Writer {
 	w := wire.Writer(dst)
@@ -131,6 +135,8 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = readScriptMessage(r)
 	case kindQuestion:
 		f.body = beacon.ReadQuestion(r)
+	case kindDetour:
+		f.body, err = readDetour(r, data, decoder)
 	default:
 		r.Require(false)
 	}

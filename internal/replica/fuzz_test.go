@@ -28,8 +28,12 @@ func sampleFrames() [][]byte {
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)
 	(&catchup.Piece{StreamID: 9, Next: catchup.Cursor{Unit: 100, Offset: 5}, Data: paxos.Founding(), LogEnd: 200}).Write(&piece)
 
+	// From 0 to 1, with the ticket 9.
+	round := append(appendHeader(nil, kindDetour, name, format.First), 0, 1, byte(purposeRequest), 9)
+	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First)):]...)
+
 	return [][]byte{
-		protocol, news, request, piece,
+		protocol, news, request, piece, round,
 	}
 }
 

@@ -40,6 +40,7 @@ type Node struct {
 	readiness *readiness
 	reporter  *reporter
 
+	detours  detours
 	choresAt time.Duration
 	// rereadAt is when a blank Node tries its folder again.
 	rereadAt time.Duration
@@ -194,6 +195,7 @@ func (n *Node) flush(evenIfNobodyWaits bool) {
 	n.log.write(evenIfNobodyWaits)
 	for to := range n.Protocol.Replicas {
 		n.sender.sendProtocol(to, n.paxos)
+		n.answerByDetour(to)
 	}
 }
 
@@ -207,6 +209,7 @@ func (n *Node) chores() {
 	n.applier.sweep()
 	n.intake.watchTime()
 	n.sendBeacons()
+	n.askUnreached()
 	distance := n.beacons.Distance(n.now)
 	n.paxos.SetDistance(distance)
 	n.scrubber.callRoll()
@@ -265,6 +268,10 @@ func (n *Node) Receive(from int, f *Frame) {
 	}
 	if b, ok := f.body.(*beacon.Beacon); ok {
 		n.hearBeacon(from, f.name, b)
+		return
+	}
+	if m, ok := f.body.(*detour); ok {
+		n.hearDetour(from, f, m)
 		return
 	}
 	if n.standing == blank || f.name != n.Name() {

@@ -64,6 +64,8 @@ var rarePaths = []string{
 	"was formatted for a founder again",
 	"was rolled back unseen",
 	"had an old disk in a cold start",
+	"heard of a lost disk by a detour",
+	"was answered by a detour",
 	"came back after its copy had run elsewhere",
 	"was vouched for",
 	"was told that it is superseded",

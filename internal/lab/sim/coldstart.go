@@ -105,7 +105,9 @@ func (s *storm) copyThatRanElsewhere(m *machine) {
 // temptOldDisks starts the machines that are not of the side, and the old ones twice: a second start must not
 // clear them of doubt. Nothing else strikes meanwhile, and the judge sees any answer that they give.
 func (s *storm) temptOldDisks(side []int, old ...*machine) {
-	s.eachLink(s.mend)
+	if s.eachLink(s.mend); s.chance(0.25) {
+		s.cutAround(pick(s.rand, s.machines...))
+	}
 	s.calm = true
 	for _, other := range s.machines {
 		if slices.Contains(old, other) || !slices.Contains(side, other.id) {
@@ -121,6 +123,54 @@ func (s *storm) temptOldDisks(side []int, old ...*machine) {
 			s.startLater(other)
 		}
 	})
+}
+
+// cutAround breaks some links, one way or both, but none of the hub's.
+func (s *storm) cutAround(hub *machine) {
+	share := pick(s.rand, 0.1, 0.4, 1)
+	s.eachLink(func(from, to int) {
+		if from != hub.id && to != hub.id && s.chance(share) {
+			s.links[from][to].cut = true
+		}
+	})
+}
+
+// coldStartAroundAHub stops all machines and breaks links, after a bare majority has gone on alone. One disk
+// may be put back or lost. A connected majority must then answer with no operator, if one of it reaches all the others.
+func (s *storm) coldStartAroundAHub(hub *machine) {
+	victim := s.machines[(hub.id+1+s.rand.IntN(s.replicas-1))%s.replicas]
+	side, old := s.bareMajorityWith(victim), victim.disk.Clone()
+	s.cutAlso(func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	s.collide(victim)
+	s.runFor(s.upTo(200 * ms))
+	for _, m := range s.machines {
+		pick(s.rand, m.kill, m.crash, m.crash)()
+	}
+	if s.chance(0.6) {
+		if victim.wipe(); s.chance(0.5) {
+			old.Crash(s.rand)
+			victim.disk, victim.spoiled = old, true
+		}
+	}
+	s.eachLink(s.mend)
+	s.cutAround(hub)
+	majority := []*machine{hub}
+	for _, i := range s.rand.Perm(s.replicas) {
+		if m := s.machines[i]; m != hub && m != victim && len(majority) <= s.replicas/2 {
+			majority = append(majority, m)
+		}
+	}
+	s.eachLink(func(from, to int) {
+		if slices.Contains(majority, s.machines[from]) && slices.Contains(majority, s.machines[to]) {
+			s.mend(from, to)
+		}
+	})
+	s.unattended = true
+	for _, m := range s.machines {
+		s.after(s.upTo(200*ms), m.start)
+	}
+	s.requireAnswers(majority)
+	s.unattended = false
 }
 
 // hibernate resumes a machine from a snapshot of this very moment, and its hypervisor says so.

@@ -1,10 +1,16 @@
+//go:build !race
+
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
 // This is the price of allowing for an old disk. Journal 134 shows that both cannot be had.
@@ -25,22 +31,86 @@ func TestABareMajorityServesAgainAfterAReboot(t *testing.T) {
 	})
 }
 
-// A replica that has rebooted needs every peer's own answer, and none passes on another's.
-func TestAColdStartServesThoughOneLinkIsBroken(t *testing.T) {
+func TestAColdStartServesThoughLinksAreBroken(t *testing.T) {
 	t.Parallel()
-	shape := plainShape(5)
-	shape.strictStart = true
-	s := newStory(shape)
+	for name, c := range map[string]struct {
+		replicas int
+		faults   []string
+	}{
+		"one link":               {5, []string{"crash *", "cut 0 <> 1"}},
+		"one way":                {5, []string{"crash *", "cut 0 > 1"}},
+		"all but the hub's":      {5, []string{"crash *", "cut 0134 <> 0134"}},
+		"three replicas":         {3, []string{"crash *", "cut 0 <> 1"}},
+		"seven replicas":         {7, []string{"crash *", "cut 013 <> 456"}},
+		"its ends stayed up":     {5, []string{"kill 01", "crash 234", "cut 0 <> 1"}},
+		"one end is empty":       {5, []string{"crash *", "wipe 0", "cut 0 <> 1"}},
+		"one end is an old disk": {5, []string{"shelve 0", "ask via 0 INCRBY other 1", "kill 0", "unshelve 0", "crash 1234", "cut 0 <> 1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := plainShape(c.replicas)
+			shape.strictStart = true
+			s := newStory(shape)
+			s.play(t, func() {
+				s.unattended = true
+				s.do("ask via 0 INCRBY k 1")
+				s.do(c.faults...)
+				s.do("start *", "until ready 2", "ask via 2 GET k")
+			})
+			requireLastLine(t, s, `GET k via 2: "1"`)
+		})
+	}
+}
+
+// The other four are told that 0 has lost its disk, by frames that have waited since before it was rebuilt.
+// If they believed that, the old disks of 1 and 2 would make a quorum with the two that were away.
+func TestALostDiskIsNotBelievedOnAWordFromBeforeTheStart(t *testing.T) {
+	t.Parallel()
+	s := strictStoryAtRest()
+	var late []func()
+	s.tap = func(from, to int, frame []byte) {
+		if frame := bytes.Clone(frame); from != 0 && replica.IsDetour(frame) {
+			late = append(late, func() { s.machines[to].inbox(from, frame)() })
+		}
+	}
+	s.do("crash *", "wipe 0", "cut 0 <> 123", "start *", "until ready 4", "mend * <> *", "until ready 0")
+	s.do("crash *", "wipe 0", "cut 0 <> 234", "start *", "until ready 1", "mend * <> *", "until ready 0")
+	s.tap = nil
+	s.requireAnswers(s.machines)
+	if len(late) == 0 {
+		t.Fatal("nothing made a detour")
+	}
+	old := map[int]*disktest.Memory{1: s.machines[1].disk.Clone(), 2: s.machines[2].disk.Clone()}
+	err := undoesACommand(t, s, func() {
+		for _, m := range s.some("12") {
+			m.crash()
+			m.disk, m.spoiled = old[m.id], true
+			m.start()
+		}
+		s.after(time.Second, func() {
+			for _, deliver := range late {
+				deliver()
+			}
+		})
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Only requests and grants make a detour. The coordinator needs every vote, and gets none that way.
+func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
 	s.play(t, func() {
-		s.do("ask via 0 INCRBY k 1", "crash 01234", "cut 0 <> 1", "start 01234")
+		s.do("ask via 0 INCRBY k 1", "crash *", "cut 01 <> 3", "cut 2 <> 4", "start *")
 		serves := s.waitFor(s.machines[2].ready)
-		knownbug.Expect(t, "After all replicas have rebooted, one broken link keeps them down.", func() error {
+		knownbug.Expect(t, "After all replicas have rebooted, one of them must reach all the others.", func() error {
 			if !serves {
-				return errors.New("three sound replicas reach all five, and answer nothing")
+				return errors.New("all five run on sound disks, three of them are connected, and they answer nothing")
 			}
 			return nil
 		})
-		s.do("mend * <> *", "ask via 2 GET k")
+		s.do("mend 2 <> 4", "until ready 2", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }

@@ -30,6 +30,9 @@ func (w *world) rollBackInTurn() {
 		w.runUntil(400*ms, func() bool { return s.calm })
 		w.runUntil(2*time.Second, func() bool { return !s.calm })
 	}
+	w.heal(w.machines)
+	w.requireAnswers(w.machines)
+	s.coldStartAroundAHub(pick(w.rand, w.machines...))
 	s.over, s.clients.stopped = true, true
 	w.healAll()
 	w.finish()
