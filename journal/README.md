@@ -419,3 +419,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 941: [A held-up try took its neighbours along](941-a-held-up-try-took-its-neighbours-along.md)
 - 942: [redis-py resent what had run](942-redis-py-resent-what-had-run.md)
 - 943: [`status` did not wait for a catch-up](943-status-did-not-wait-for-a-catch-up.md)
+- 944: [A write overtook a repeat](944-a-write-overtook-a-repeat.md)

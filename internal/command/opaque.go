@@ -35,5 +35,19 @@ func (c Command) MayNeedRunner() bool {
 	return c.HasCall()
 }
 
+// MayBeOvertaken reports whether a write can take effect after writes that were submitted later. Besides those that may
+// need a runner, that is any with an id or a hold: a runner checks a repeat for which its replica has no room.
+func (c Command) MayBeOvertaken() bool {
+	switch c.Kind() {
+	case KindOnce, KindReserve, KindAll, KindMulti:
+		for part := range c.Parts() {
+			if part.CanBeHeldUp() {
+				return true
+			}
+		}
+	}
+	return c.MayNeedRunner()
+}
+
 // AppendNeedsRunner appends the reply that NeedsRunner recognises.
 func AppendNeedsRunner(dst []byte) Reply { return append(dst, byte(TypeNeedsRunner)) }

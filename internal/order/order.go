@@ -121,7 +121,7 @@ func (g *Gate) pushReady(t *Ticket) {
 // answered, since the backend may send them a second time. So does a transaction
 // of the gate's own, which may have to go again in parts, and whatever may go to a runner.
 func (g *Gate) leaveIfOrdered(t *Ticket) {
-	if g.OrdersWrites && t.mode == command.ModeWrite && len(t.ends) == 0 && len(t.places) > 0 && !t.cmd.MayNeedRunner() {
+	if g.OrdersWrites && t.mode == command.ModeWrite && len(t.ends) == 0 && len(t.places) > 0 && !t.cmd.MayBeOvertaken() {
 		g.leave(t)
 	}
 }

@@ -58,7 +58,7 @@ func mustWait(commands []*unanswered, ordersWrites bool) bool {
 	return slices.ContainsFunc(commands[:len(commands)-1], func(earlier *unanswered) bool {
 		sent := earlier.ticket != nil
 		together := sent && earlier.ticket == last.ticket
-		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == command.ModeWrite && len(earlier.ticket.ends) == 0
+		keptInOrder := sent && ordersWrites && earlier.cmd.Mode() == command.ModeWrite && len(earlier.ticket.ends) == 0 && earlier.cmd.Kind() != command.KindOnce
 		return shareAKey(earlier.cmd, last.cmd) && !together && !keptInOrder
 	})
 }
@@ -317,6 +317,30 @@ func BenchmarkGate(b *testing.B) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// A replica may pass any of them to its runner, if it is a repeat for which there is no room.
+func TestNoWritePassesWhatMayBeARepeat(t *testing.T) {
+	debit := op(command.KindDebit, "a")
+	once := slices.Concat(command.AppendOnce(nil, []byte("id"), 1000), debit)
+	reserve := command.Op{Kind: command.KindReserve, Key: []byte("a"), N: 1, Hold: []byte("hold"), TTLMs: 1000}.Append(nil)
+	group := func(kind command.Kind, part command.Command) command.Command {
+		return slices.Concat(command.AppendGroup(nil, kind, 2), op(command.KindDebit, "b"), part)
+	}
+	for _, c := range []struct {
+		first command.Command
+		waits bool
+	}{
+		{once, true}, {reserve, true}, {group(command.KindAll, reserve), true}, {group(command.KindMulti, once), true},
+		{group(command.KindMulti, group(command.KindAll, reserve)), true},
+		{debit, false}, {group(command.KindAll, debit), false}, {group(command.KindMulti, debit), false},
+	} {
+		g := Gate{OrdersWrites: true}
+		g.Admit(0, c.first)
+		if g.Release(); g.Admit(1, debit) != c.waits {
+			t.Errorf("whether a debit waits for %q should be %v", c.first, c.waits)
 		}
 	}
 }

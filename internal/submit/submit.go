@@ -30,7 +30,7 @@ type Backend interface {
 	// them. Even then a caller must wait for an unanswered read or blind add
 	// before it submits anything on the same key. Those are not ordered among
 	// themselves, and may be sent again behind its back when they meet an
-	// expired key. The same goes for a command that may need a runner.
+	// expired key. The same goes for a command that MayBeOvertaken.
 	// Package order does this waiting.
 	OrdersWrites() bool
 }

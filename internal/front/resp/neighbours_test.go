@@ -93,7 +93,7 @@ func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
 	}
 	commands := map[rune]command.Command{
 		'a': op(command.KindAdd, "k"), 'd': op(command.KindDebit, "k"), 'o': once("fresh"), 'H': once("held up"),
-		'R': command.Op{Kind: command.KindReserve, Key: []byte("k"), N: 1, Hold: []byte("hold")}.Append(nil),
+		'R': command.Op{Kind: command.KindReserve, Key: []byte("k"), N: 1, Hold: []byte("hold"), TTLMs: 1000}.Append(nil),
 	}
 	// Capitals must be refused, though the backend refuses only H.
 	for _, c := range []struct {

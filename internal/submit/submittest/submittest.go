@@ -108,7 +108,7 @@ func (p *source) runLate(tag uint64, cmd command.Command) {
 		reply := p.backend.Do(cmd)
 		later(func() { p.send(submit.Pack{}.Append(tag, reply)) })
 	}
-	if p.backend.OrdersWrites() && cmd.Mode() == command.ModeWrite && !cmd.MayNeedRunner() {
+	if p.backend.OrdersWrites() && cmd.Mode() == command.ModeWrite && !cmd.MayBeOvertaken() {
 		run()
 	} else {
 		later(run)
