@@ -420,3 +420,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 942: [redis-py resent what had run](942-redis-py-resent-what-had-run.md)
 - 943: [`status` did not wait for a catch-up](943-status-did-not-wait-for-a-catch-up.md)
 - 944: [A write overtook a repeat](944-a-write-overtook-a-repeat.md)
+- 880: [A sudden load was taken for an overload](880-a-sudden-load-was-taken-for-an-overload.md)

@@ -58,27 +58,3 @@ func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
 		return nil
 	})
 }
-
-// suddenLoad leaps after two seconds from a part of the capacity to four fifths of it, and nobody retries. The
-// host is busy from then on: input is read in bunches, and round trips are long however little is sent.
-func suddenLoad(t *testing.T, quiet float64, trip time.Duration) *group {
-	m, bunch := newModel(t), during(0, 5*ms, 4*0.8*capacity, 0)
-	m.distance = func(now time.Duration) time.Duration {
-		return during(0, 2*second, 3*ms, during(0, 2200*ms, 45*ms, trip)(now))(now)
-	}
-	g := m.add(200, &group{rate: func(now time.Duration) float64 {
-		return during(0, 2*second, quiet*capacity, bunch(now%(20*ms)))(now)
-	}})
-	m.run(6 * second)
-	return g
-}
-
-func TestASuddenLoadBelowCapacityIsNotRefused(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "A busy edge can refuse a sudden load that the cluster could answer.", func() error {
-		if g := suddenLoad(t, 0.15, 10*ms); g.refusals > 0 {
-			return fmt.Errorf("these were refused: %v", g.failed[20:60])
-		}
-		return nil
-	})
-}

@@ -13,7 +13,10 @@ const (
 	// verdictLasts is how long one verdict of overload holds. Refusals bring retries, so what is
 	// asked meanwhile proves nothing, and cannot prolong it. A storm may need three to end, in two seconds.
 	verdictLasts = 500 * time.Millisecond
-	// leastExcess is in time at the best rate. It is more than a busy thread's bunches come to.
+	// firstExcess is what a first verdict needs, in time at the best rate. It is more than a busy host's hiccups
+	// leave. A storm has three tries for each request, and gets there in little over a tenth of a second.
+	firstExcess = 200 * time.Millisecond
+	// leastExcess is what a verdict needs right after another. It is more than a busy thread's bunches come to.
 	leastExcess = 40 * time.Millisecond
 	// A user that has been ahead in each of unbrokenIntervals needs no such excess, since a bunch has a lull
 	// beside it. A slight overload is slow to build one up, and hurried callers would all be late meanwhile.
@@ -77,9 +80,9 @@ func (d *demand) ask(s *Source, commands, cost int, terms submit.Terms) {
 }
 
 // judgeUsers takes an interval that has ended, and reports whether any user is
-// overloaded, and whether any is at least ahead of its share. clump is the cost that may always be in flight.
-func judgeUsers(users []*user, w *interval, best float64, clump int) (overloaded, pressed bool) {
-	active, sent := 0, 0
+// overloaded, and whether any is at least ahead of its share.
+func judgeUsers(users []*user, w *interval, c *credit) (overloaded, pressed bool) {
+	best, active, sent := c.best(), 0, 0
 	for _, u := range users {
 		if sent += u.demand.sent; u.demand.sent > 0 || u.queued > 0 {
 			active++
@@ -93,7 +96,8 @@ func judgeUsers(users []*user, w *interval, best float64, clump int) (overloaded
 		if arrived := d.measureArrivals(w); d.overloaded {
 			d.awaitEnd(w)
 		} else {
-			d.observe(w, arrived-share, best, clump)
+			d.observe(w, arrived-share, best)
+			d.judge(w, c)
 		}
 		if d.overloaded {
 			u.calmFor.Store(0)
@@ -120,7 +124,7 @@ func (d *demand) measureArrivals(w *interval) float64 {
 }
 
 // observe takes what the user has asked beyond its share.
-func (d *demand) observe(w *interval, beyond, best float64, clump int) {
+func (d *demand) observe(w *interval, beyond, best float64) {
 	// Only a stall can make the excess negative. If it was this process's own, that
 	// pays for the requests that are then read all at once.
 	stalled := w.seconds() - intervalLength.Seconds()
@@ -137,19 +141,35 @@ func (d *demand) observe(w *interval, beyond, best float64, clump int) {
 	if d.unbroken++; beyond <= 0 {
 		d.unbroken = 0
 	}
-	// A quiet process has measured only the rate that it was asked for, which a few dozen callers can
-	// outgrow for some intervals. While they are no more than a clump, all of them can be answered.
-	if d.relapsing = d.relapsing && d.steps > 0; !d.relapsing && !w.limited && d.excess < float64(clump) {
-		return
+	d.relapsing = d.relapsing && d.steps > 0
+}
+
+// judge asks more of a first verdict than of the next, since its refusals bring retries, and so can begin a storm.
+func (d *demand) judge(w *interval, c *credit) {
+	if !d.relapsing {
+		// A few dozen callers can outgrow the best rate of a quiet process, and still all be in flight at once.
+		needed := float64(max(c.starting, inTrip(c.best(), firstExcess)))
+		if d.steps < steadyIntervals-1 || d.excess < needed/2 {
+			return
+		}
+		// The trial begins early, so that it delays a right verdict little. After a reprieve the backlog must be growing still.
+		if c.try(w); !c.trial.foundFull(w) || d.excess < needed || d.level > 0 {
+			return
+		}
 	}
-	// The best rate is often no more than the usual load, so input that comes in bunches takes steps as well.
-	if d.excess < best*leastExcess.Seconds() && d.unbroken < unbrokenIntervals {
-		return
-	}
-	// A batch that is slow to be read counts twice, by measureArrivals.
-	if d.steps >= steadyIntervals && d.excess > 2*d.opened || d.steps >= openingSteps {
+	if d.outgrows(c.best()) {
 		d.overloaded, d.until = true, w.ended+verdictLasts
 	}
+}
+
+// outgrows reports that the excess has kept growing.
+func (d *demand) outgrows(best float64) bool {
+	// The best rate is often no more than the usual load, so input that comes in bunches takes steps as well.
+	if d.excess < best*leastExcess.Seconds() && d.unbroken < unbrokenIntervals {
+		return false
+	}
+	// A batch that is slow to be read counts twice, by measureArrivals.
+	return d.steps >= steadyIntervals && d.excess > 2*d.opened || d.steps >= openingSteps
 }
 
 // outlast takes a gateway's long backlog that has begun to miss the default deadline. In a stall no interval ends,

@@ -212,6 +212,8 @@ func TestBelowCapacityNothingIsRefused(t *testing.T) {
 		"a network that slows": func(m *model, _ *group) { m.distance = during(second, time.Hour, 80*ms, 2*ms) },
 		"a stall":              func(m *model, _ *group) { m.speed = during(second, 1300*ms, 0.0, 1) },
 		"a slow spell":         func(m *model, _ *group) { m.speed = during(second, 1600*ms, 0.3, 1) },
+		"a long slow spell":    func(m *model, _ *group) { m.speed = during(second, 2100*ms, 0.3, 1) },
+		"a swell":              func(_ *model, g *group) { g.rate = during(second, 1200*ms, 1.5*capacity, capacity/2) },
 		"a clump":              func(_ *model, g *group) { g.rate = during(second, 1040*ms, 4.0*capacity, capacity/2) },
 		"a step":               func(_ *model, g *group) { g.rate = during(0, second, 100, 0.8*capacity) },
 		"a step with deadlines": func(_ *model, g *group) {
@@ -427,7 +429,10 @@ func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
 func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
 	d := demand{steps: steadyIntervals - renewalSteps, relapsing: true}
 	w := &interval{ended: intervalLength, congested: true}
-	ahead := func(by time.Duration) { d.observe(w, capacity*by.Seconds(), capacity, 128) }
+	ahead := func(by time.Duration) {
+		d.observe(w, capacity*by.Seconds(), capacity)
+		d.overloaded = d.outgrows(capacity)
+	}
 	for range 50 {
 		for _, by := range []time.Duration{8 * ms, 8 * ms, -16 * ms} {
 			if ahead(by); d.overloaded {
@@ -485,7 +490,12 @@ func TestAVerdictOnASuddenLoadDoesNotRenewItself(t *testing.T) {
 	t.Parallel()
 	for _, quiet := range []float64{0.15, 0.2} {
 		for _, trip := range []time.Duration{10 * ms, 15 * ms} {
-			wantCalm(t, suddenLoad(t, quiet, trip), 4*second, 6*second)
+			m, g := suddenLoad(t, quiet, trip)
+			m.credit.trial.fullUntil = 3 * second // a trial can be wrong
+			if m.run(6 * second); g.refusals == 0 {
+				t.Error("there was no verdict")
+			}
+			wantCalm(t, g, 4*second, 6*second)
 		}
 	}
 }
@@ -501,5 +511,18 @@ func TestALeapKeepsTheStartingCreditForASecond(t *testing.T) {
 	// That is 50 ms of work here, which must not keep these callers late.
 	if m.run(5 * second); sum(&g.good, 4*second, 5*second) < capacity*8/10 {
 		t.Errorf("these were answered in time: %v", g.good[20:50])
+	}
+}
+
+// The other user has what was sent on, as its large commands can for a while.
+func TestAUserThatAsksForLessThanAnEqualPartIsNeverOverloaded(t *testing.T) {
+	light, heavy, c := &user{queued: 1}, &user{queued: 1}, &credit{rate: capacity}
+	all := inTrip(capacity, intervalLength)
+	for now := time.Duration(0); now < 2*second; now += intervalLength {
+		light.demand.asked, heavy.demand.sent = all*4/10, all
+		w := &interval{began: now, ended: now + intervalLength, answered: all, congested: true}
+		if overloaded, _ := judgeUsers([]*user{light, heavy}, w, c); overloaded {
+			t.Fatalf("overloaded at %v", now)
+		}
 	}
 }

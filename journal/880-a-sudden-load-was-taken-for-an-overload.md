@@ -1,0 +1,19 @@
+# 880. A sudden load was taken for an overload
+
+**How it showed.** 14 to 21% of 300,000 commands a second on 40,000 connections were refused, though nobody retried. Found by a benchmark, on real processes ([entry 740](740-what-the-later-mends-cost.md#on-40000-connections)).
+[Entry 800](800-a-sudden-load-kept-being-refused.md) kept the verdict of overload from renewing itself, but the first one still came.
+
+**The cause.** A verdict says that a user asks for more than the cluster can do, and it rested on the best rate that the process had seen. A quiet process has seen only the quiet rate.
+On a busy host round trips are long, so its starting credit held the rate down, and the backlog grew just as it does before a full cluster. Also, 40 ms of excess was enough, which one hiccup of a busy host leaves.
+
+**The mend.** A first verdict needs 200 ms of excess, and a [trial](../internal/admit/trial.go). The credit is cut to a third for one round trip. If the rate holds, the cluster is full.
+If it falls, the credit was the limit: it is allowed to grow, and the verdict is put off for half a second. Cutting, unlike raising, makes no queue for other users, and is what a right verdict would do next.
+
+**Tries that lost.** A first draft guessed from the rate: under 1.3 or over 4 times the usual one, the verdict was put off. It passed the one known case, and refused up to 22,000 in 16 of 55 like it, with other quiet rates and round trips.
+A cut all the way to the tight limit left a full cluster idle between packs, so that real storms were let off.
+
+**The tests.** `admit.TestASuddenLoadBelowCapacityIsNotRefused` was expected to fail, and now has 36 cases. `TestAReprieveOnlyPutsOffTheVerdictOnAStorm`, `TestATrialEndsThoughMoreThanItsLimitStaysInFlight`
+and two cases of `TestBelowCapacityNothingIsRefused` are new, with four planted bugs. Entry 800's test now forces the wrong verdict that it is about.
+
+**The cost.** A real overload is noticed later, and its callers wait meanwhile. At three times the capacity that is 160 ms in a model. A slight one must first build up its 200 ms, which takes a second at a fifth over the capacity.
+A trial that is wrong adds half a second, in which other users can be late. A trial itself loses up to two thirds of one round trip's answers, if the credit was the limit.
