@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -149,6 +149,10 @@ soak: build
 # cause. It takes ten minutes, and needs Linux and 20 calm cores. For some: make storms ARGS='-only http'
 storms: build
 	go run ./test/storms $(ARGS)
+
+# One of those that still last, as a test that is expected to fail. It takes a minute, and needs a calm machine.
+storms-known:
+	go test -tags calm -count 1 -v ./test/storms
 
 # Fails unless p99 stays within twice the baseline's through a checkpoint and two catch-ups, at 300,000
 # commands a second on 20 million keys. It takes three minutes, and needs a calm machine, redis-cli and curl.

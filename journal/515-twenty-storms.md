@@ -24,6 +24,11 @@ In a third, with two further changes and a busier host beneath, **10 of 20** end
 
 Eight storms were then played at fixed rates, each with and without the second change and HTTP's wait for the poller. Nine of those sixteen starts were not calm. With them 0 of 3 ended, and without them 2 of 4; both `redis` and both `http` storms lasted. So both changes were taken out again. The wait for the poller stays, since the one HTTP storm did better with it.
 
+## The cost
+
+The storms changed nothing in the store, and each mend's entry has its own cost. [Entry 740](740-what-the-later-mends-cost.md) measured them together with others: p99 rose by about a tenth, and the peak fell by 6%.
+Playing all twenty takes about ten minutes of a calm machine with 20 cores, so CI does not. [Entry 881](881-http-callers-were-kept-short-of-connections.md) follows up the suspicion below.
+
 ## For whoever goes on
 
 Entries [720](720-a-slight-overload-was-taken-for-bunches.md), [721](721-a-busy-edge-let-few-connections-in.md) and [723](723-idle-http-connections-took-a-quarter-of-a-core.md) came after those runs, and the twenty have not been played since. Two were, on four cores of a busy host, with callers that were 50 to 330 ms late. `redis/edge1/stall` ended four times in four after entry 721, twice only at a lower load after a start that was not calm; before it, twice in three. `http/edge1/stall` lasted three times in three, at 4,000 to 4,500 a second.

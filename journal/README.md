@@ -421,3 +421,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 943: [`status` did not wait for a catch-up](943-status-did-not-wait-for-a-catch-up.md)
 - 944: [A write overtook a repeat](944-a-write-overtook-a-repeat.md)
 - 880: [A sudden load was taken for an overload](880-a-sudden-load-was-taken-for-an-overload.md)
+- 881: [HTTP callers were kept short of connections](881-http-callers-were-kept-short-of-connections.md)

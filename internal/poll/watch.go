@@ -59,7 +59,7 @@ func (l *watchedListener) Accept() (net.Conn, error) {
 		l.SetDeadline(time.Now().Add(l.vigil.interval()))
 		switch conn, err := l.AcceptTCP(); {
 		case err == nil:
-			return l.watch(conn)
+			return l.watch(conn, l.emptyAt)
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, err
 		}
@@ -82,13 +82,13 @@ type Watched struct {
 	arrived Arrival
 }
 
-func (l *watchedListener) watch(conn *net.TCPConn) (net.Conn, error) {
+func (l *watchedListener) watch(conn *net.TCPConn, emptyAt time.Duration) (net.Conn, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	w := &Watched{TCPConn: conn, raw: raw, listener: l, acceptedAfter: l.emptyAt}
-	w.emptyAt.Store(int64(l.emptyAt))
+	w := &Watched{TCPConn: conn, raw: raw, listener: l, acceptedAfter: emptyAt}
+	w.emptyAt.Store(int64(emptyAt))
 	return w, nil
 }
 

@@ -27,7 +27,7 @@ func (n *node) serveHTTP(b backend) {
 		ConnContext:    limit.WithConn,
 		ErrorLog:       slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
-	port := limit.Meter(n.counted("http", limit.Door(poll.Watch(n.httpPort)), true), n.requestBytes, n.guard.Certs.Server())
+	port := limit.Meter(n.counted("http", limit.Lobby(poll.Watch(n.httpPort), lobbySize()), true), n.requestBytes, n.guard.Certs.Server())
 	n.collect(func(m admin.Scrape) {
 		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
 	})

@@ -35,6 +35,9 @@ const (
 	// ownFiles is for what is not a client's connection: the log, snapshots, and
 	// the peer port with its strangers.
 	ownFiles = 512
+	// largestLobby holds a tenth of a second of the dials that can swamp a thread, which is as long as their callers wait.
+	// It takes at most a lobbysPart of the files.
+	largestLobby, lobbysPart = 4096, 8
 
 	// strangersPart of the connections and of the buffers is kept for clients that
 	// have yet to log in, so that a fleet can do so at once beside a user who has
@@ -110,18 +113,25 @@ func (n *node) setLimits(defaultConnections, requestBytes int) {
 // fitOpenFiles makes the limit on connections come before the system's on open
 // files. That one would stop every port from accepting, and evict nobody.
 func (n *node) fitOpenFiles(connections int) int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return connections
-	}
-	allowed := int(min(files.Cur, math.MaxInt32))
-	room := max(allowed-ownFiles, allowed/2)
+	allowed := allowedFiles()
+	room := max(allowed-ownFiles, allowed/2) - lobbySize()
 	if connections > room {
 		n.Log.Warn("the limit on open files lowers the limit on connections; raise it with ulimit -n",
 			"open_files", allowed, "wanted", connections, "max_connections", room)
 	}
 	return min(connections, room)
 }
+
+func allowedFiles() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return math.MaxInt32
+	}
+	return int(min(files.Cur, math.MaxInt32))
+}
+
+// lobbySize is how many new HTTP connections may be open before they are counted.
+func lobbySize() int { return min(largestLobby, allowedFiles()/lobbysPart) }
 
 // counted puts a port's connections under the process's limit.
 func (n *node) counted(name string, port net.Listener, servesProbes bool) net.Listener {

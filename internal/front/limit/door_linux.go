@@ -57,8 +57,13 @@ type door struct {
 // giveWay comes before each Accept of a server that has a goroutine for each connection. It lets those go first.
 func giveWay(port net.Listener) {
 	runtime.Gosched()
-	if d, ok := port.(*door); ok && d.isNarrow() {
-		if d.accepted++; d.accepted%inARound == 0 {
+	switch p := port.(type) {
+	case *door:
+		if p.accepted++; p.accepted%inARound == 0 && p.isNarrow() {
+			awaitPoll()
+		}
+	case *lobby:
+		if p.turns%inARound == 0 && p.len() > narrowest {
 			awaitPoll()
 		}
 	}
@@ -97,8 +102,11 @@ func (d *door) Accept() (net.Conn, error) {
 	}
 }
 
-func (d *door) queued() int {
-	if info := infoOf(d); info != nil {
+func (d *door) queued() int { return queuedAt(d) }
+
+// queuedAt returns how many connections wait in the kernel's queue.
+func queuedAt(port kernelPort) int {
+	if info := infoOf(port); info != nil {
 		return int(info.Unacked) // as the kernel calls it for a listener
 	}
 	return 0

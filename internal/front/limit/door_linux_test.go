@@ -20,7 +20,7 @@ func newDoor(t *testing.T) *door {
 	return Door(poll.Watch(port)).(*door)
 }
 
-func call(t *testing.T, d *door, request string) *net.TCPConn {
+func call(t *testing.T, d net.Listener, request string) *net.TCPConn {
 	conn, err := net.Dial("tcp", d.Addr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -31,7 +31,7 @@ func call(t *testing.T, d *door, request string) *net.TCPConn {
 }
 
 // next returns the request of the next connection that gets in.
-func next(t *testing.T, d *door) string {
+func next(t *testing.T, d net.Listener) string {
 	conn, err := d.Accept()
 	if err != nil {
 		t.Fatal(err)

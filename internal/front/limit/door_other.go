@@ -10,4 +10,7 @@ import (
 // Door needs Linux, which tells of a port's queue.
 func Door(port net.Listener) net.Listener { return port }
 
+// Lobby does too.
+func Lobby(port net.Listener, _ int) net.Listener { return port }
+
 func giveWay(net.Listener) { runtime.Gosched() }
