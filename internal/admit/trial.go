@@ -38,7 +38,7 @@ func (c *credit) try(w *interval) {
 	case mayBeShort && w.trip() < c.slowed*5/4:
 		c.reprieve(w) // such round trips are known to be no queue
 	case mayBeShort && w.trip() > c.tight():
-		*t = trial{limit: max(leastCredit, inTrip(c.rate, max(c.tight(), w.trip()/trialCut))), rate: c.rate, earlier: c.inFlight}
+		*t = trial{limit: max(leastCredit, c.inFlight/trialCut, inTrip(c.rate, c.tight())), rate: c.rate, earlier: c.inFlight}
 	default:
 		t.fullUntil = w.ended
 	}
