@@ -24,7 +24,7 @@ The code before all mends took turns with this, three times, on a 32-core virtua
 
 At 617bf51 nothing was in time in any of them. One surge of each build ran out of time before its verdict. The gateways do not use the lobby.
 
-Against the short queue it was played only on four busy cores, with the edge slowed to a third or a sixth of one. After a stall, 0 of 6 storms ended with the short queue, and 5 of 6 with the lobby, two of those at a fifth less load or more.
+Against the short queue it was played only on four busy cores, with the edge slowed to a third or a sixth of one. After a stall, 0 of 6 storms ended with the short queue, and 5 of 6 with the lobby, some of those at up to a fifth less load.
 At a third of a core and a tenth more load, 0 of 4 ended with the lobby. No surge ended with either.
 
 **Still open.** To accept and close a connection costs about a fifth of a request even so, and a storm brings three for each. Near the capacity that leaves too little to serve the newest. After a surge, which was not traced, the lobby does not help.
