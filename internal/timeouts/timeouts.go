@@ -203,6 +203,9 @@ const (
 const (
 	// GRPCHandshake and GRPCRequest are for a connection's preface and for a call's body. They have HTTPRequest's reason.
 	GRPCHandshake, GRPCRequest = HTTPRequest, HTTPRequest
+	// GRPCShedRequest is the longest that a call which is shed waits for its body. A quarter of
+	// its own timeout is the limit if that is less, so that the refusal is back in time.
+	GRPCShedRequest = time.Second
 	// A client is pinged after GRPCPing of silence, and dropped at GRPCGone, which frees the place of
 	// one that has vanished. The 20 s between them are what gRPC's own keepalive allows.
 	GRPCPing, GRPCGone = time.Minute, GRPCPing + 20*time.Second

@@ -2,6 +2,7 @@ package envoy
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -85,7 +87,7 @@ descriptors:
 }
 
 // dialFlooded returns a connection on which no call has room, to an edge that enforces some of its rules.
-func dialFlooded(t *testing.T) *grpc.ClientConn {
+func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
 	const room, mixed = 1 << 20, `
 domain: shop
 descriptors:
@@ -94,7 +96,7 @@ descriptors:
   - {key: staff, rate_limit: {unlimited: true}}
   - {key: robot, rate_limit: {unlimited: true, replaces: [{name: logins}]}}
 `
-	conn := dial(t, start(t, mixed, Config{Buffers: share.NewPool(room)}).listen(t), nil)
+	conn := dial(t, start(t, mixed, Config{Buffers: share.NewPool(room), TLS: server}).listen(t), client)
 	for range 2 * room / callBytes {
 		if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
 			t.Fatal(err)
@@ -104,7 +106,7 @@ descriptors:
 }
 
 func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {
-	conn := dialFlooded(t)
+	conn := dialFlooded(t, nil, nil)
 	for descriptors, want := range map[string]string{
 		"user=ann": "OK", "staff=bob": "OK", "unknown=cy": "OK", "login=di,robot=di": "OK",
 		"login=ann": "OVER_LIMIT", "staff=bob,login=bob": "OVER_LIMIT",
@@ -115,8 +117,26 @@ func TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse(t *testing.T) {
 	}
 }
 
+func TestAShedCallWhoseRequestNeverComesIsRefused(t *testing.T) {
+	own := authtest.NewCertificate(t)
+	for _, secure := range [][2]*tls.Config{{}, {own.Server, own.Client}} {
+		conn := dialFlooded(t, secure[0], secure[1])
+		stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var response rls.RateLimitResponse
+		if got := describe(&response, stream.RecvMsg(&response)); !strings.HasPrefix(got, "OVER_LIMIT") {
+			t.Errorf("it got %s", got)
+		}
+		if got := callAs(conn, "", "shop", "staff=bob"); !strings.HasPrefix(got, "OK") {
+			t.Errorf("the next call got %s", got)
+		}
+	}
+}
+
 func TestAFloodRefusesNoLongRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
-	conn := dialFlooded(t)
+	conn := dialFlooded(t, nil, nil)
 	knownbug.Expect(t, "A flood can get Envoy's requests refused, though their rules never refuse.", func() error {
 		switch got := callAs(conn, "", "shop", "staff="+strings.Repeat("x", 20_000)); {
 		case strings.HasPrefix(got, "OVER_LIMIT"):

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 const (
@@ -62,7 +64,7 @@ func (in *input) Read(p []byte) (int, error) {
 	c := in.conn
 	in.handler.Flush()
 	c.place.EndTurn()
-	n, err := in.stream.Read(p)
+	n, err := in.readStream(p)
 	in.arrived = time.Now()
 	in.haste.read(in.arrived, n == len(p))
 	c.mu.Lock()
@@ -81,6 +83,49 @@ func (in *input) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// readStream does not let a call that is shed wait for its request until its client gives up, and admits it.
+func (in *input) readStream(p []byte) (int, error) {
+	if in.shed == nil || !in.conn.limitWait(in.shed) {
+		return in.stream.Read(p)
+	}
+	n, err := in.stream.Read(p)
+	isOpen := in.conn.liftLimit()
+	if failure, failed := errors.AsType[net.Error](err); !isOpen || !failed || !failure.Timeout() {
+		return n, err
+	}
+	in.endShed()
+	if in.handler.Flush(); n > 0 {
+		return n, nil
+	}
+	return in.stream.Read(p)
+}
+
+// limitWait has a read end when a call that is shed must be answered. It reports false if that has been.
+func (c *Conn) limitWait(shed *Call) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if shed.stage != receiving || c.phase == closed {
+		return false
+	}
+	wait := timeouts.GRPCShedRequest
+	if shed.Timeout > 0 {
+		wait = min(wait, shed.Timeout/4)
+	}
+	c.socket.SetReadDeadline(shed.Arrived.Add(wait))
+	return true
+}
+
+// liftLimit undoes limitWait, and reports false if the deadline has become that of hangUp.
+func (c *Conn) liftLimit() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.phase == closed {
+		return false
+	}
+	c.socket.SetReadDeadline(time.Time{})
+	return true
+}
+
 // readLoop returns an http2.ConnectionError if the client broke the protocol.
 func (in *input) readLoop() error {
 	frames := http2.NewFramer(nil, bufio.NewReaderSize(in, maxFrameBytes))
@@ -88,6 +133,7 @@ func (in *input) readLoop() error {
 	frames.SetReuseFrames()
 	for {
 		if !in.conn.mayRead() {
+			in.endShed()
 			in.handler.Flush()
 			if in.conn.place.EndTurn(); !in.conn.awaitRoom() || !in.conn.place.BeginTurn() {
 				return io.ErrClosedPipe
@@ -165,7 +211,7 @@ func (in *input) begin(h *headers) error {
 	return err
 }
 
-// awaitRequest lets a call that is shed stay until the next begins, unless its connection has too many.
+// awaitRequest lets a call that is shed stay until the next begins or it is due, unless its connection has too many.
 func (in *input) awaitRequest(call *Call) {
 	c := in.conn
 	c.mu.Lock()

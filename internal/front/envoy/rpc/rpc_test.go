@@ -26,8 +26,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
-// fixture is a server with three methods. /echo replies with the request, /fail
-// fails with it as the text, and /hold leaves the call to the test.
+// fixture is a server with four methods. /echo replies with the request, and so does /large, which
+// can be shed. /fail fails with it as the text, and /hold leaves the call to the test.
 type fixture struct {
 	*Server
 	listener *bufconn.Listener
@@ -36,10 +36,16 @@ type fixture struct {
 	stopped  chan struct{}
 }
 
-func (f *fixture) Screen(*Call, string) error { return nil }
-func (f *fixture) Flush()                     {}
-func (f *fixture) Collect()                   {}
-func (f *fixture) Close()                     {}
+func (f *fixture) Screen(call *Call, _ string) error {
+	if call.Method == "/large" {
+		call.LargeBytes = MaxRequestBytes
+	}
+	return nil
+}
+
+func (f *fixture) Flush()   {}
+func (f *fixture) Collect() {}
+func (f *fixture) Close()   {}
 
 func (f *fixture) Handle(call *Call, request []byte) {
 	switch call.Method {
@@ -500,6 +506,36 @@ func TestARequestThatNeverComesEndsItsCall(t *testing.T) {
 		(<-f.held).Reply(nil) // one that waits for us is not the client's fault
 		c.expect(t, `data "\x00\x00\x00\x00\x00"`, "OK")
 	})
+}
+
+// Envoy admits a request whose call fails, or is not answered in time.
+func TestAShedCallIsAnsweredInTimeThoughItsRequestNeverComes(t *testing.T) {
+	for timeout, limit := range map[string]time.Duration{"20m": 10 * time.Millisecond, "1H": 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c, stream := start(t, 1).dial(t), uint32(1)
+			for ; stream < 2*allowedBytes/CallBytes+3; stream += 2 { // until there is no room
+				c.call(stream, "/hold", "")
+			}
+			c.WritePing(false, [8]byte{})
+			for c.next() != "ping" {
+			}
+			began := time.Now()
+			c.begin(stream, "/large", "grpc-timeout", timeout)
+			c.expect(t, `data "\x00\x00\x00\x00\x00"`, "OK", "reset NO_ERROR")
+			if took := time.Since(began); took > limit {
+				t.Errorf("with a timeout of %s, it was answered after %v", timeout, took)
+			}
+
+			// The connection goes on, and a request that comes soon is still read.
+			c.begin(stream+2, "/large", "grpc-timeout", timeout)
+			time.Sleep(time.Millisecond)
+			c.WriteData(stream+2, true, prefixed("a"))
+			c.expect(t, `data "\x00\x00\x00\x00\x01a"`, "OK")
+			time.Sleep(3 * time.Second)
+			c.call(stream+4, "/large", "b")
+			c.expect(t, `data "\x00\x00\x00\x00\x01b"`, "OK")
+		})
+	}
 }
 
 // A busy Envoy uses up a connection's stream numbers within a day, and then opens another.
