@@ -422,3 +422,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 944: [A write overtook a repeat](944-a-write-overtook-a-repeat.md)
 - 880: [A sudden load was taken for an overload](880-a-sudden-load-was-taken-for-an-overload.md)
 - 881: [HTTP callers were kept short of connections](881-http-callers-were-kept-short-of-connections.md)
+- 1000: [A frozen edge charged twice](1000-a-frozen-edge-charged-twice.md)
+- 1001: [A shed call waited too long](1001-a-shed-call-waited-too-long.md)

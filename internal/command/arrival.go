@@ -95,6 +95,14 @@ func (c Command) Backdate(by time.Duration) {
 	}
 }
 
+// Lead returns the most by which a part that has no arrival yet may have come before SetArrival will say.
+func (c Command) Lead() time.Duration {
+	if field := arrivalField(c); field != nil && c.Arrival() == 0 {
+		return correctionIn(field) + c.Doubt()
+	}
+	return 0
+}
+
 // noCorrection is in the middle of the negative numbers, since a correction has either sign.
 const noCorrection = math.MinInt64 / 2
 

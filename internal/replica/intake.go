@@ -157,6 +157,17 @@ func (in *intake) stamp() command.Time {
 	return stamp
 }
 
+// date gives a command's tries their arrival. Each may have waited in its socket before that was read.
+func (in *intake) date(cmd command.Command, arrivedAt time.Duration, stamp command.Time) {
+	if !cmd.TakesArrival() {
+		return
+	}
+	for part := range cmd.Parts() {
+		doubt := in.stamping.to - in.stamping.from + in.leaps.Since(arrivedAt-part.Lead())
+		part.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-arrivedAt)), doubt)
+	}
+}
+
 // watchTime sees a leap when it happens, so that it casts no doubt on a command that comes later.
 func (in *intake) watchTime() {
 	if in.beacons.KeepsTime(in.now) {
@@ -216,8 +227,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Postpone()
 		return true
 	}
-	doubt := in.stamping.to - in.stamping.from + in.leaps.Since(c.ArrivedAt)
-	cmd.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-c.ArrivedAt)), doubt)
+	in.date(cmd, c.ArrivedAt, stamp)
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true
 	}

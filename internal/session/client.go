@@ -12,6 +12,7 @@
 //     ones if there are any. A script goes to its key's replica instead (home.go).
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
+//   - dates.go: a try with an id is dated too, by the cluster's time when it came.
 //   - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
 //     goes to one of those, under a budget.
@@ -134,6 +135,7 @@ type Client struct {
 	own         account
 	guests      guests
 	clockAtZero time.Time // the cluster's time when now was 0
+	readings    readings
 	scratch     []byte
 
 	out   Effects

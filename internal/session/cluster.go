@@ -57,6 +57,9 @@ func (c *Client) believe(now time.Duration, l *link) {
 func (c *Client) setClock(l *link) {
 	said := l.said.Clock.Add(-l.saidAt)
 	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > l.distance.mostDelay(l.saidAt) {
+		if !c.clockAtZero.IsZero() {
+			c.readings.add(reading{c.clockAtZero, l.saidAt})
+		}
 		c.clockAtZero = said
 	}
 }

@@ -82,9 +82,7 @@ func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 	cmd.source, cmd.tag, cmd.cost, cmd.holding, cmd.patientUntil = queued.Source, queued.Tag, queued.Cost, queued.Holding, queued.Deadline
 	cmd.arrivedAt, cmd.unhurried = queued.ArrivedAt, queued.Unhurried
 	c.setBody(cmd, append(cmd.body, queued.Body...))
-	if body := command.Command(cmd.body); body.TakesArrival() && !c.clockAtZero.IsZero() {
-		body.SetArrival(command.Time(c.Clock(queued.ArrivedAt).UnixNano()))
-	}
+	c.date(cmd.body, queued.ArrivedAt)
 	cmd.runnerBytes = runnerBytes
 	c.hold(cmd, +1)
 	return cmd

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
 func psetex(key string, life time.Duration) spoken {
@@ -161,6 +162,29 @@ func TestATryThatWaitedThroughAFreezeIsNoNewCommand(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The replica reads its socket only after it has heard the time, and the kernel dates the try from before the freeze.
+func TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		const unread = 400 * ms
+		m := t.machines[4]
+		try := spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)}
+		t.replyTo(try)
+		t.runFor(2 * ms)
+		t.freeze(900*ms, m)
+		t.heal(t.machines)
+		t.runFor(unread)
+		late := append(command.Command(nil), try.command...)
+		late.Backdate(unread + ms)
+		m.process.do(func() {
+			m.process.node.Submit(&replica.Source{Deliver: func(submit.Pack) {}}, submit.Pack(nil).Append(1, late), submit.Terms{})
+		})
+		t.runFor(time.Second)
+		if got := t.replyTo(get("k")); got.String() != `"1"` {
+			t.failf("two tries with one id took the key to %v", got)
+		}
+	})
 }
 
 // The question alone takes longer than a command may otherwise wait in the queue.
