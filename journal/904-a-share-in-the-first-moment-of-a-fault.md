@@ -12,6 +12,6 @@ The first try refused what did not fit, and so gave `TRYAGAIN` to a lone client 
 **The cost.** Between two beacons a tenant can take only a fifth of what is left with the margin. That slows only one that would be full within 150 ms. Its commands wait up to 30 ms, and some get `TRYAGAIN`.
 No format changed. Speed was not measured.
 
-**Still open.** The others take a peer to have applied as much as they had when they heard it. One that lags sees more room than that, and `quota.TestAProposerThatLagsCannotPassAShare` is expected to fail.
-To close it, beacons would have to say what their sender sees of each tenant, or how far it has applied. That was not built. Nor is the room for a silent peer added to that for the others,
+**Still open.** The others take a peer to have applied as much as they had when they heard it. One that lags sees more room than that.
+To close it, beacons would have to say what their sender sees of each tenant, or how far it has applied. [Entry 945](945-a-replica-that-lagged-saw-room-that-was-gone.md) built that. Nor is the room for a silent peer added to that for the others,
 since half of what is left would then be refused for six seconds after each crash.

@@ -424,3 +424,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 881: [HTTP callers were kept short of connections](881-http-callers-were-kept-short-of-connections.md)
 - 1000: [A frozen edge charged twice](1000-a-frozen-edge-charged-twice.md)
 - 1001: [A shed call waited too long](1001-a-shed-call-waited-too-long.md)
+- 945: [A replica that lagged saw room that was gone](945-a-replica-that-lagged-saw-room-that-was-gone.md)

@@ -39,6 +39,7 @@ type News struct {
 	Testimony
 	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
+	Sight        quota.Sight
 	Bids         []quota.Bid
 }
 
@@ -84,6 +85,7 @@ func (b *Beacon) Write(w *wire.Writer) {
 	b.sent.write(w)
 	b.echo.write(w)
 	w.Fixed(uint64(b.echoWall))
+	writeSight(w, b.Sight)
 	writeBids(w, b.Bids)
 }
 
@@ -97,6 +99,7 @@ func Read(r *wire.Reader) *Beacon {
 	b.Testimony = readTestimony(r)
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
+	b.Sight = readSight(r)
 	b.Bids = readBids(r)
 	return b
 }

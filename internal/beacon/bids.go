@@ -1,14 +1,40 @@
 package beacon
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/quota"
+	"github.com/tallyhouse/tallyhouse/internal/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/wire"
 )
 
 // writeBids comes last in a beacon, and writes nothing for none.
+func writeSight(w *wire.Writer, sight quota.Sight) {
+	if w.Int(len(sight.Used)); len(sight.Used) > 0 {
+		w.Uint(uint64(sight.Order))
+	}
+	for _, bytes := range sight.Used {
+		w.Uint(uint64(bytes))
+	}
+}
+
+func readSight(r *wire.Reader) (sight quota.Sight) {
+	const mostBytes = 1 << 50
+	count := r.Below(tenant.MaxTenants + 1)
+	if count == 0 {
+		return sight
+	}
+	order := r.Uint()
+	r.Require(order <= math.MaxUint32)
+	sight = quota.Sight{Order: uint32(order), Used: make([]int64, count)}
+	for i := range sight.Used {
+		sight.Used[i] = int64(min(r.Uint(), mostBytes))
+	}
+	return sight
+}
+
 func writeBids(w *wire.Writer, bids []quota.Bid) {
 	for _, b := range bids {
 		w.Bytes([]byte(b.Tenant))

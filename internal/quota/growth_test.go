@@ -147,22 +147,52 @@ func TestCommandsThatAreHeldUpCannotPassAShare(t *testing.T) {
 	}
 }
 
+// fillBeside offers keys for some time, while the second proposer says that the share is as it was at first. It returns that view.
+func (l *lanes) fillBeside(span command.Time) Summary {
+	const steps = 10_000
+	old, i := l.m.Summary(), 0
+	for range steps {
+		l.now += span / steps
+		l.exchangeBids()
+		summary := l.m.Summary()
+		l.admissions[0].Hear(1, old.Sight(), nil, l.now, &summary)
+		if l.do(grabs["keys"](l.m, "a:", i)).Code() == 0 {
+			i++
+		}
+	}
+	return old
+}
+
+func TestAProposerThatHasSweptMoreCostsATenantNothing(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.fillBeside(30 * command.Second)
+	if l.usedBytes(0) < testShareBytes*99/100 {
+		t.Errorf("the tenant has %d bytes of %d", l.usedBytes(0), testShareBytes)
+	}
+}
+
 // The proposer is heard all the time, but has yet to apply what filled the share.
 func TestAProposerThatLagsCannotPassAShare(t *testing.T) {
 	l := newTenantsLanes(sharing(testShareBytes, "a:"))
-	old := l.m.Summary()
-	for i := 0; l.do(grabs["keys"](l.m, "a:", i)).Code() != command.CodeOOM; i++ {
-		l.exchangeBids()
+	old := l.fillBeside(lagSpan)
+	a, claim := l.admissions[1], new(Claim)
+	a.Begin(claim, l.now, old)
+	d := a.Admit(manyKeys("a:late:", 300))
+	if a.End(); d.Propose == nil || l.usedBytes(0) < testShareBytes/2 {
+		t.Fatalf("it gets %v, and the others have made %d bytes", d.Refusal, l.usedBytes(0))
 	}
-	knownbug.Expect(t, "A tenant can pass its share while a replica lags or is not heard.", func() error {
-		a, claim := l.admissions[1], new(Claim)
-		a.Begin(claim, l.now, old)
-		d := a.Admit(manyKeys("a:late:", 300))
-		if a.End(); d.Propose == nil {
-			return nil
-		}
-		return l.fillThenLand([]proposed{{1, d.Propose, l.now, claim}})
-	})
+	l.flying = []proposed{{1, d.Propose, l.now, claim}}
+	if l.land(); l.usedBytes(0) > ceiling(testShareBytes) {
+		t.Errorf("the tenant has %d bytes of %d", l.usedBytes(0), testShareBytes)
+	}
+}
+
+func TestAProposerThatWasNeverHeardCannotPassAShare(t *testing.T) {
+	l := newTenantsLanes(sharing(testShareBytes, "a:"))
+	l.offer(1, manyKeys("a:late:", 400))
+	heldUp := l.flying
+	l.flying = nil
+	knownbug.Expect(t, "A tenant can pass its share while a replica is not heard.", func() error { return l.fillThenLand(heldUp) })
 }
 
 // bid offers a command that needs a bid, and lets every other proposer hear that.
@@ -180,7 +210,7 @@ func (l *lanes) exchangeBids() {
 	for hearer, a := range l.admissions {
 		for bidder, other := range l.admissions {
 			if bidder != hearer {
-				a.Hear(bidder, other.Bids(l.now), l.now, &summary)
+				a.Hear(bidder, summary.Sight(), other.Bids(l.now), l.now, &summary)
 			}
 		}
 	}

@@ -13,7 +13,8 @@ import (
 //
 // A proposer's part of a share's margin is safe: it may land at any time. One that has more in flight is
 // bold, and the others must not fill the room that it counts on. So they keep what it has bid for, and what
-// it says has been in flight for long. They also keep its equal part of what was left when it was last heard.
+// it says has been in flight for long. They also keep its equal part of what was left when it was last heard,
+// or of what it then thought was left, if it lags.
 //
 // Nobody can tell whether it has died, and a dead one must not have a tenant's room for ever. So a bold
 // proposer's batches are perishable. Once the agreed clock has passed them, none can run, and the room is free again.
@@ -26,26 +27,61 @@ const (
 	// silenceSpan is three beacons, and noticeSpan many round trips.
 	silenceSpan, noticeSpan = 100 * command.Millisecond, 50 * command.Millisecond
 
+	// lagSpan is more than a replica can lag and still propose. Beyond that, one that sees less in use
+	// has merely swept more away, and to keep room for it would cost the tenant half of its share.
+	lagSpan = command.Second
+
 	// MaxNotices is how many more bids than MaxBids a proposer may list, for commands that are in flight already.
 	MaxNotices = 64
 	// noticeTime puts those before all other bids.
 	noticeTime command.Time = 0
 )
 
-// peerNews is another proposer's last word, and what these tenants used when it came.
+// Sight is what a proposer takes its tenants to use, in memory. The zero value says nothing.
+type Sight struct {
+	// Order is that of its tenants.
+	Order uint32
+	Used  []int64
+}
+
+// Sight returns that of a proposer which goes by this summary.
+func (s *Summary) Sight() Sight {
+	sight := Sight{s.ledger.tenants.Order(), make([]int64, len(s.ledger.used))}
+	for i, used := range s.ledger.used {
+		sight.Used[i] = used.MemoryBytes
+	}
+	return sight
+}
+
+// peerNews is another proposer's last word, and what these tenants used when it came: as seen here or there, whichever is less.
 type peerNews struct {
 	bids    []Bid
 	heardAt command.Time
 	tenants *tenant.Set
 	used    []int64
+	// earlier is the least that they have used here in the last one or two lagSpans, and later since notedAt.
+	earlier, later []int64
+	notedAt        command.Time
 }
 
-// Hear takes in a proposer's Bids, and keeps the slice.
-func (a *Admission) Hear(proposer int, bids []Bid, now command.Time, summary *Summary) {
+// Hear takes in a proposer's Sight and its Bids, and keeps the slice of those.
+func (a *Admission) Hear(proposer int, sight Sight, bids []Bid, now command.Time, summary *Summary) {
 	p := &a.shares.peers[proposer]
-	*p = peerNews{bids, now, summary.ledger.tenants, p.used[:0]}
+	p.used = p.used[:0]
 	for _, used := range summary.ledger.used {
 		p.used = append(p.used, used.MemoryBytes)
+	}
+	if p.tenants != summary.ledger.tenants {
+		p.earlier, p.later, p.notedAt = slices.Clone(p.used), slices.Clone(p.used), now
+	} else if now >= p.notedAt+lagSpan {
+		p.earlier, p.later, p.notedAt = p.later, append(p.earlier[:0], p.used...), now
+	}
+	p.bids, p.heardAt, p.tenants = bids, now, summary.ledger.tenants
+	alike := sight.Order == p.tenants.Order() && len(sight.Used) == len(p.used)
+	for i, here := range p.used {
+		if p.earlier[i], p.later[i] = min(p.earlier[i], here), min(p.later[i], here); alike {
+			p.used[i] = min(here, max(sight.Used[i], p.earlier[i]))
+		}
 	}
 }
 

@@ -148,6 +148,6 @@ func (in *intake) comeBack(b *bidder) bool {
 func (in *intake) hearBids(from int, news *beacon.News) {
 	if news.Voting {
 		machine := in.executor.Summary()
-		in.admission.Hear(from, news.Bids, in.beacons.Estimate(machine.Clock), machine)
+		in.admission.Hear(from, news.Sight, news.Bids, in.beacons.Estimate(machine.Clock), machine)
 	}
 }

@@ -197,3 +197,26 @@ func TestAShareHoldsInTheFirstMomentOfAFault(t *testing.T) {
 		t.Errorf("the tenant has %d bytes, after %d replies", s.usedBytes(0), len(s.replies))
 	}
 }
+
+func TestAShareHoldsWhileAReplicaLags(t *testing.T) {
+	s := newSmallShares(t)
+	s.lag = 600 * time.Millisecond
+	s.wait(2 * time.Second)
+	for until := s.now + 500*time.Millisecond; s.now < until; s.step() {
+		if s.unanswered < 4 {
+			s.send(0, "small", 0, manyKeys(fmt.Sprintf("a:%d:", s.now), 2))
+		}
+	}
+	s.send(4, "large", 5*time.Second, manyKeys("a:large:", 150))
+	if s.wait(2 * time.Second); s.usedBytes(0) > 68*kib || !slices.Contains(s.replies, "large OK") {
+		t.Errorf("the tenant has %d bytes, after %q", s.usedBytes(0), s.replies[len(s.replies)-3:])
+	}
+	// The tenant is slowed to what that replica has seen, but gets all of its share.
+	for range 5 {
+		s.fill(0)
+		s.wait(time.Second)
+	}
+	if refusal := s.fill(0); refusal != "small OOM" || s.usedBytes(0) < 63*kib {
+		t.Errorf("in the end it gets %s, with %d bytes", refusal, s.usedBytes(0))
+	}
+}

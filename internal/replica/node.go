@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/quota"
 	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -233,10 +234,15 @@ func (n *Node) sendBeacons() {
 	if n.referee.outvoted {
 		offer.Offer = checkpoint.Offer{}
 	}
+	// One that proposes nothing needs no room kept for it, however far behind it is.
+	var sight quota.Sight
+	if n.obstacle() == health.None {
+		sight = n.executor.Summary().Sight()
+	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
-		Bids: n.intake.admission.Bids(n.Stamp()),
+		Sight: sight, Bids: n.intake.admission.Bids(n.Stamp()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()
 	n.referee.compare()

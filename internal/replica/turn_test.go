@@ -32,6 +32,14 @@ type lockstep struct {
 	// What those who are cutOff send and are sent is delayed, until they reconnect.
 	cutOff  []int
 	delayed []func()
+	// What the last replica is sent takes so much longer.
+	lag     time.Duration
+	lagging []lateFrame
+}
+
+type lateFrame struct {
+	at      time.Duration
+	receive func()
 }
 
 type lockstepEnv struct {
@@ -66,6 +74,8 @@ func (e lockstepEnv) Send(to int, data []byte, _ bool) {
 	receive := func() { e.nodes[to].Receive(e.id, frame) }
 	if slices.Contains(e.cutOff, e.id) || slices.Contains(e.cutOff, to) {
 		e.delayed = append(e.delayed, receive)
+	} else if e.lag > 0 && to == len(e.nodes)-1 {
+		e.lagging = append(e.lagging, lateFrame{e.now + e.lag, receive})
 	} else {
 		e.due = append(e.due, receive)
 	}
@@ -99,6 +109,9 @@ func (c *lockstep) step() {
 	due := c.due
 	if c.due = nil; !c.holdsMachine {
 		due, c.held = append(c.held, due...), nil
+	}
+	for ; len(c.lagging) > 0 && c.lagging[0].at <= c.now; c.lagging = c.lagging[1:] {
+		due = append(due, c.lagging[0].receive)
 	}
 	for _, happen := range due {
 		happen()
