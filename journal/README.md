@@ -425,3 +425,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1000: [A frozen edge charged twice](1000-a-frozen-edge-charged-twice.md)
 - 1001: [A shed call waited too long](1001-a-shed-call-waited-too-long.md)
 - 945: [A replica that lagged saw room that was gone](945-a-replica-that-lagged-saw-room-that-was-gone.md)
+- 980: [Time fell behind although every clock was right](980-right-clocks-lost-time.md)
+- 981: [An anchor was forgotten, and a slow clock became one](981-an-anchor-was-forgotten.md)
+- 982: [Two fast clocks were taken for a lag, and a power cut was lost](982-fast-clocks-were-taken-for-a-lag.md)

@@ -30,6 +30,8 @@ type beaconNet struct {
 	onWay  []sentBeacon
 	voting bool
 	agreed command.Time
+	// mute sends nothing, and abstains does not vote, if they are set.
+	mute, abstains *Exchange
 }
 
 type sentBeacon struct {
@@ -61,8 +63,8 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 		for id, n := range net.nodes {
 			clock := net.clocks[id]
 			clock.now, clock.skew = clock.now+time.Millisecond, skews[id]
-			if n.Due(clock.now) {
-				n.Send(clock.now, News{Voting: net.voting}, net.agreed, func(to int, b Beacon) {
+			if n.Due(clock.now) && n != net.mute {
+				n.Send(clock.now, News{Voting: net.voting && n != net.abstains}, net.agreed, func(to int, b Beacon) {
 					var w wire.Writer
 					b.Write(&w)
 					net.onWay = append(net.onWay, sentBeacon{id, to, clock.now + beaconDelay, w})

@@ -86,6 +86,9 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 		e.name = e.cfg.Rand.Uint64() | 1
 	}
 	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
+	if news.Voting {
+		e.noteVoting()
+	}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {
@@ -98,14 +101,15 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	}
 }
 
-// mostVote reports whether a majority of the replicas does.
+// mostVote reports whether a majority of the replicas does, among those whose clocks are read.
+// Otherwise time would be conceded to a replica that has just started, and may not have it yet.
 func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
 	voting := 0
 	if thisOne {
 		voting++
 	}
 	for id := range e.peers {
-		if p := &e.peers[id]; p.Voting && now-p.heardAt < timeouts.MoreClocks {
+		if e.peers[id].Voting && e.clock.Reads(id, now) {
 			voting++
 		}
 	}

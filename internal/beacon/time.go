@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
 
 // timekeeper reads the machine's clocks for package clock, and tells the operator what needs mending.
@@ -18,7 +19,10 @@ type timekeeper struct {
 	clock    clock.Clock
 	// reckoning and lag are as of the last beacons, once the time is known. saved is the lag that the disk has.
 	reckoning  clock.Reckoning
+	reckonedAt time.Duration
 	lag, saved clock.Lag
+	// blank means that the disk is new, and that the calendar has yet to be compared with a majority of the others.
+	blank bool
 	// unsaved means that time has been conceded, and a reboot would undo that.
 	unsaved bool
 	// foundAt is the time when it was found, after it was last lost, or zero.
@@ -26,7 +30,7 @@ type timekeeper struct {
 	// jumpedAt is when the calendar last jumped forward, or zero.
 	jumpedAt time.Duration
 	// What the log has been told.
-	saidHeld, saidStuck bool
+	saidHeld, saidStuck, saidUnchecked bool
 }
 
 func newTimekeeper(cfg Config) timekeeper {
@@ -50,23 +54,31 @@ func (t *timekeeper) read() (wall command.Time, now time.Duration) {
 	return wall, now
 }
 
+// wall is what the peers are told that the calendar shows.
 func (t *timekeeper) wall() command.Time {
-	wall, _ := t.read()
-	return wall
+	wall, now := t.read()
+	return min(wall, t.clock.MostToTell(now))
 }
 
 // Recall takes what the folder and the machine remember, before any beacon. After a reboot, r is zero.
 func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
 	now := t.clocks.Now()
-	t.lag, t.saved = lag, lag
+	t.lag, t.saved, t.blank = lag, lag, lag == clock.UnknownLag
 	t.calendar.Recall(lag, r.Calendar, now)
 	if t.clock.Recall(lag); r.Floor != 0 {
 		t.clock.Resume(r.Floor, now)
 	}
 }
 
-// Reckoning returns what the machine should remember of the beacons that have just been sent, or zero.
-func (t *timekeeper) Reckoning() clock.Reckoning { return t.reckoning }
+// Reckoning returns what the machine should remember, or zero. It has run on since the last beacons:
+// the next process would be behind by any pause in sending them.
+func (t *timekeeper) Reckoning() clock.Reckoning {
+	if t.reckoning.Floor == 0 {
+		return clock.Reckoning{}
+	}
+	since := command.Time(t.clocks.Now() - t.reckonedAt)
+	return clock.Reckoning{Calendar: t.reckoning.Calendar + since, Floor: t.reckoning.Floor + since}
+}
 
 // LagToSave returns what the disk should remember, if it does not yet.
 func (t *timekeeper) LagToSave() (_ clock.Lag, due bool) { return t.lag, t.lag.Differs(t.saved) }
@@ -79,6 +91,12 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 		t.calendar.ForgetLag()
 	}
 	shown, read, now := t.look()
+	if t.blank {
+		verdict := t.clock.Judge(shown, now)
+		if t.blank = verdict == clock.Undecided; verdict == clock.Plausible {
+			read = shown
+		}
+	}
 	wall := min(read, t.clock.Concede(read, now, mayServe && !t.calendar.JustWoke(now)))
 	t.unsaved = (t.unsaved || clock.Notable(read-wall)) && clock.Notable(shown-wall-t.saved.By) && agreed != 0
 	t.clock.SetUnsaved(t.unsaved)
@@ -87,9 +105,9 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 		t.calendar.Follow(wall, reading.Floor, now)
 		believed := max(wall, reading.Floor)
 		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
-			t.reckoning = clock.Reckoning{Calendar: believed, Floor: reading.Floor}
+			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor}, now
 		}
-		if agreed != 0 { // which limits how far back a lag that is out of date can put time
+		if agreed != 0 && !t.blank { // which limits how far back a lag that is out of date can put time
 			t.lag = t.clock.Lag(shown-believed, now)
 		}
 	}
@@ -101,7 +119,17 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 		t.log.Warn("this machine's clock is ahead of the cluster's time, and is not followed; set it right if it is wrong")
 	}
 	t.saidHeld = t.calendar.Held()
-	return reading
+	return reading.NoLaterThan(t.clock.MostToTell(now))
+}
+
+// VotesUnchecked is traced by a replica that votes with a time that may be behind, so that the cluster's may come to lag.
+const VotesUnchecked = "voted on a new disk, before it could check its clock"
+
+func (t *timekeeper) noteVoting() {
+	if t.blank && t.clock.Known() && !t.saidUnchecked {
+		t.saidUnchecked = true
+		tracelog.New(t.log).Print(VotesUnchecked)
+	}
 }
 
 func (t *timekeeper) consider() {

@@ -64,3 +64,25 @@ func TestASuspensionOfEveryMachineIsNotConceded(t *testing.T) {
 	net.settle(2*h, 2*h, 2*h)
 	net.wantStampsOutBy(2*h, 2*h, 2*h)
 }
+
+func TestAPauseAfterTheBeaconsTakesNothingFromTheNextProcess(t *testing.T) {
+	net := newBeaconNet(t)
+	net.settle(0, 0, 0)
+	net.clocks[0].now += time.Second
+	if behind := net.clocks[0].Wall() - net.nodes[0].Reckoning().Calendar; behind != 0 {
+		t.Errorf("it would start %v behind", time.Duration(behind))
+	}
+}
+
+// The vote of one whose clock no longer counts must not make the other two look like a majority that could serve.
+func TestNothingIsConcededToAReplicaThatDoesNotVote(t *testing.T) {
+	net := newBeaconNet(t)
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	net.nodes[2] = NewExchange(net.nodes[2].cfg)
+	net.mute, net.abstains = net.nodes[1], net.nodes[2]
+	net.settle(0, 0, -200*time.Millisecond)
+	if behind := net.clocks[0].Wall() - net.nodes[0].wall(); behind != 0 {
+		t.Errorf("a right clock gave up %v", time.Duration(behind))
+	}
+}

@@ -18,6 +18,8 @@ type anchoring struct {
 	offset command.Time
 	// Until readUntil, its peers may have readings from before its time went back, and would take those for an anchor's.
 	readUntil time.Duration
+	// least and most bracket the time of the anchors that were last heard.
+	least, most floor
 }
 
 // judge takes the machine's time, and whether that is the cluster's, and settled.
@@ -32,31 +34,74 @@ func (a *anchoring) judge(own command.Time, now time.Duration, inStep bool) {
 // isAnchor is false until a time has been agreed, which limits how far back a frozen anchor can put it.
 func (c *Clock) isAnchor() bool { return c.agreed != 0 && (c.resumed || c.anchoring.done) }
 
-// anchored is the latest time of any anchor that is heard, or Never if there is none.
-func (c *Clock) anchored(wall command.Time, now time.Duration, of func(*peer) command.Time) command.Time {
-	latest := command.Time(0)
-	if c.isAnchor() {
-		latest = max(wall, c.floor.at(now))
+// span is the least and the most that a time can be. The zero value knows of none.
+type span struct{ least, most command.Time }
+
+func (s span) join(o span) span { return span{max(s.least, o.least), max(s.most, o.most)} }
+
+// anchored brackets the latest time of any anchor. Both ends are Never if none has been heard.
+func (c *Clock) anchored(wall command.Time, now time.Duration) span {
+	latest := c.anchorsHeard(now)
+	if own := max(wall, c.floor.at(now)); c.isAnchor() {
+		latest = latest.join(span{own, own})
+	} else if latest == (span{}) { // a pause or a broken link does not undo what one has said
+		latest = span{c.anchoring.least.at(now), c.anchoring.most.at(now)}
 	}
+	return span{c.unlessBehind(latest.least), c.unlessBehind(latest.most)}
+}
+
+// unlessBehind rules out an anchor that is well behind the agreed clock. It has been away, and is known to be wrong.
+func (c *Clock) unlessBehind(t command.Time) command.Time {
+	if t == 0 || t.Plus(command.Time(floorSpread)) < c.agreed {
+		return command.Never
+	}
+	return t
+}
+
+func (c *Clock) anchorsHeard(now time.Duration) (latest span) {
 	for id := range c.peers {
 		if p := &c.peers[id]; p.said.Anchor && p.fresh(now) {
-			latest = max(latest, p.asAnchor(of(p), now, c.readEvery))
+			latest = latest.join(p.asAnchor(now, c.readEvery))
 		}
-	}
-	// One that is well behind the agreed clock has been away, and is known to be wrong.
-	if latest == 0 || latest+command.Time(floorSpread) < c.agreed {
-		return command.Never
 	}
 	return latest
 }
 
-// asAnchor goes by the anchor's own Reading alone, if the others that have come under its id are further on.
-// It may be a late one, of a process from before a reboot.
-func (p *peer) asAnchor(t command.Time, now, readEvery time.Duration) command.Time {
-	if said := max(p.said.Wall, p.said.Floor) + command.Time(now-p.saidAt); p.vouches(now, readEvery) > said.Plus(mostJump) {
-		return said
+// rememberAnchors keeps their time running by this machine's steady clock, for when they fall silent.
+func (c *Clock) rememberAnchors(now time.Duration) {
+	if a, heard := &c.anchoring, c.anchorsHeard(now); heard != (span{}) {
+		a.least = floor{time: min(max(a.least.at(now), heard.least), heard.most), since: now}
+		a.most = floor{time: heard.most, since: now}
 	}
-	return t
+}
+
+// asAnchor goes by the anchor's own Reading alone, if the others that have come under its id are further on.
+// It may be a late one, of a process from before a reboot. Or the link may just have become slow.
+func (p *peer) asAnchor(now, readEvery time.Duration) span {
+	said := max(p.said.Wall, p.said.Floor) + command.Time(now-p.saidAt)
+	if p.vouches(now, readEvery) <= said.Plus(mostJump) {
+		return span{p.vouches(now, readEvery), p.atMost(now, readEvery)}
+	}
+	if p.saidEchoed {
+		return span{said, max(said, p.most+command.Time(now))}
+	}
+	return span{said, said}
+}
+
+// MostToTell is the latest time that this machine may tell its peers. It tells none beyond the anchors', even before
+// it concedes. So one that misses the anchors is held back too, unless a whole majority has missed them.
+func (c *Clock) MostToTell(now time.Duration) command.Time {
+	if c.isAnchor() {
+		return command.Never
+	}
+	return c.anchored(0, now).most.Plus(leeway)
+}
+
+// NoLaterThan returns the Reading with its times cut down.
+func (r Reading) NoLaterThan(most command.Time) Reading {
+	r.MayRelapse = r.MayRelapse || max(r.Wall, r.Floor)-most > mostJump-leeway
+	r.Wall, r.Floor = min(r.Wall, most), min(r.Floor, most)
+	return r
 }
 
 // mayMissAnchor reports that no anchor is heard, and that a silent machine could be one.

@@ -42,3 +42,19 @@ func TestALateBeaconMakesNoAnchorOfTheNextProcess(t *testing.T) {
 		t.Errorf("its time leads by %v", time.Duration(lead))
 	}
 }
+
+// The anchor's second beacon looks like one from before a reboot, but its echo shows that it is only late.
+func TestNothingIsConcededToAnAnchorsDelay(t *testing.T) {
+	const sent, came = time.Minute, time.Minute + 200*ms
+	c := New(3, readEvery)
+	c.Advance(noon, noon, sent)
+	for _, now := range []time.Duration{sent, came} {
+		c.Heard(1, Reading{Wall: noon, Floor: noon, Anchor: true}, now)
+		c.Echoed(1, noon, sent, now)
+	}
+	c.known = true
+	wall := noon + command.Time(came-sent)
+	if limit := min(c.Concede(wall, came, true), c.MostToTell(came)); limit < wall {
+		t.Errorf("a right clock gave up %v", time.Duration(wall-limit))
+	}
+}

@@ -19,6 +19,7 @@
 // through restarts and reboots (memory.go). It gets the time back at one part in a hundred.
 //
 // After a reboot only the calendar measures the stop, unless some machine has stayed up (anchor.go).
+// On a new disk the calendar counts only once the others have borne it out (blank.go).
 //
 // A machine that was frozen cannot know that its time is old, so it asks (confirm.go).
 // Nor does it know for how long a command has waited in it, until the time leaps (leap.go).
@@ -66,6 +67,7 @@ type Clock struct {
 	// resumed means that the floor has run on from an earlier process's. Otherwise there is only lag to go by.
 	resumed bool
 	lag     Lag
+	fast    fastOnes
 	// readEvery is how often a peer sends its Reading.
 	readEvery time.Duration
 }
@@ -80,6 +82,8 @@ type peer struct {
 	// said is its last Reading, which came at saidAt.
 	said   Reading
 	saidAt time.Duration
+	// saidEchoed means that most is from the same message.
+	saidEchoed bool
 	// most is the most that it vouched for by the last echo, as an offset from our steady clock.
 	most    command.Time
 	answers answers
@@ -103,6 +107,11 @@ func (p *peer) vouches(now, readEvery time.Duration) command.Time {
 	return max(p.wall.earliest(now), p.floor.seenFromAfar(now, readEvery))
 }
 
+// atMost is the most that it can vouch for, whatever the delays.
+func (p *peer) atMost(now, readEvery time.Duration) command.Time {
+	return max(p.vouches(now, readEvery), p.most+command.Time(now))
+}
+
 // Reading is what a replica tells its peers of its clocks.
 type Reading struct {
 	Wall, Floor command.Time
@@ -124,7 +133,7 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
-	p.said, p.saidAt = r, now
+	p.said, p.saidAt, p.saidEchoed = r, now, false
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
@@ -143,11 +152,14 @@ func (c *Clock) HeardNewer(from int, r Reading, now time.Duration) {
 func (c *Clock) Echoed(from int, wall command.Time, sentAt, now time.Duration) {
 	p := &c.peers[from]
 	if p.counts(now-sentAt, now) {
-		p.countedAt = now
+		p.countedAt, p.saidEchoed = now, true
 		p.wall.showedAfter(wall, sentAt, now)
 		p.most = wall + p.said.floorLead() - command.Time(sentAt)
 	}
 }
+
+// Reads reports whether a peer's clocks count at present.
+func (c *Clock) Reads(peer int, now time.Duration) bool { return c.peers[peer].fresh(now) }
 
 // Fresh reports whether this replica has lately read a majority's clocks. Otherwise its stamps stand still.
 func (c *Clock) Fresh(now time.Duration) bool {
@@ -168,11 +180,13 @@ func (c *Clock) Known() bool { return c.known }
 // a slow calendar would put it back. stuck says that only more clocks, or better ones, will help.
 func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	defer c.judgeSettled(wall, now)
+	c.rememberAnchors(now)
 	if c.known || !c.Fresh(now) {
 		c.lackedMajorityAt = now
 		return false
 	}
 	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
+	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
 	c.known = settled && !c.mayMissAnchor(now) || waited && c.majorityHasFloors(now)
@@ -198,7 +212,7 @@ func (c *Clock) keepFound(wall command.Time, now time.Duration) {
 // messages. One beyond the ceiling counts for nothing: the ceiling is itself ahead by a message's delay.
 func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time {
 	stamp := max(agreed, c.last, c.reached(wall, now))
-	if wall > c.anchored(wall, now, c.vouchedBy(now)) {
+	if wall > c.anchored(wall, now).least {
 		return stamp
 	}
 	if wall > stamp && wall <= c.ceilingAt(wall, now) {
@@ -239,11 +253,7 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 
 // reached is the time that a majority and an anchor, if there is one, have certainly reached.
 func (c *Clock) reached(wall command.Time, now time.Duration) command.Time {
-	return min(c.vouched(wall, now, 0), c.anchored(wall, now, c.vouchedBy(now)))
-}
-
-func (c *Clock) vouchedBy(now time.Duration) func(*peer) command.Time {
-	return func(p *peer) command.Time { return p.vouches(now, c.readEvery) }
+	return min(c.vouched(wall, now, 0), c.anchored(wall, now).least)
 }
 
 // vouched is the time that a majority has certainly reached, if the silent machines are at silent.

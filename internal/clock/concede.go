@@ -53,17 +53,17 @@ func (c *Clock) judgeSettled(wall command.Time, now time.Duration) {
 		return min(p.wall.earliest(now)+p.said.floorLead(), p.most+command.Time(now))
 	})
 	c.stale = runOn > c.Stamp(c.agreed, wall, now).Plus(mostJump) || c.mayLagFar(wall, now)
-	c.anchoring.judge(max(wall, c.floor.at(now)), now, c.known && c.Fresh(now) && !c.unsettled && own <= utmost.Plus(agreement))
+	// An anchor that was behind would hold the others back, and so never catch up.
+	inStep := own <= utmost.Plus(agreement) && own.Plus(mostJump) >= c.reached(wall, now)
+	c.anchoring.judge(max(wall, c.floor.at(now)), now, c.known && c.Fresh(now) && !c.unsettled && inStep)
 }
 
 func (r Reading) floorLead() command.Time { return max(0, r.Floor-r.Wall) }
 
 // utmost is the latest that the cluster's time can be by the machines that are heard, whatever the delays.
 func (c *Clock) utmost(wall command.Time, now time.Duration) command.Time {
-	most := func(p *peer) command.Time {
-		return max(p.vouches(now, c.readEvery), p.most+command.Time(now))
-	}
-	return max(c.agreed, min(c.byMajority(now, max(wall, c.floor.at(now)), 0, most), c.anchored(wall, now, most)))
+	most := func(p *peer) command.Time { return p.atMost(now, c.readEvery) }
+	return max(c.agreed, min(c.byMajority(now, max(wall, c.floor.at(now)), 0, most), c.anchored(wall, now).most))
 }
 
 // Concede gives up what this machine has beyond the cluster's time, and returns the most that its calendar

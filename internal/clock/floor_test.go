@@ -404,3 +404,33 @@ func TestAClockThatWentBackBorrowsNothingWhileTimeLags(t *testing.T) {
 		t.Errorf("its floor is %v beyond the agreed clock", time.Duration(floor-c.agreed))
 	}
 }
+
+func TestOnlyAMinorityThatIsKnownToBeFastIsNoSignOfALag(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// The peers from 1 up to these lag, first while so many are heard, and then while two are.
+		first, heard, then int
+		want               bool
+	}{
+		{"two are fast", 2, 4, 2, false},
+		{"most are ahead", 3, 4, 2, true},
+		{"one has not been heard", 2, 3, 2, true},
+		{"another has come to lag", 1, 4, 2, true},
+	} {
+		clock := New(5, readEvery)
+		lag := func(lagging, heard int, now time.Duration) Lag {
+			wall := noon + command.Time(now)
+			for peer := 1; peer <= heard; peer++ {
+				clock.Heard(peer, Reading{Wall: wall, Floor: wall, Lagging: peer <= lagging}, now)
+				clock.Echoed(peer, wall, now, now)
+			}
+			clock.Advance(noon, wall, now)
+			return clock.Lag(0, now)
+		}
+		clock.Resume(noon, 0)
+		lag(c.first, c.heard, s)
+		if got := lag(c.then, 2, 3*s).Anywhere; got != c.want {
+			t.Errorf("%s: it says that time lags: %v", c.name, got)
+		}
+	}
+}

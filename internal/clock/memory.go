@@ -1,7 +1,7 @@
 package clock
 
 import (
-	"slices"
+	"math/bits"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
@@ -18,7 +18,7 @@ type Reckoning struct{ Calendar, Floor command.Time }
 type Lag struct {
 	// By is how far the cluster's time was behind. It is negative if the calendar was.
 	By command.Time
-	// Anywhere means that it was well behind some machine's calendar.
+	// Anywhere means that it was well behind some machine's calendar, other than a few that are known to be fast.
 	Anywhere bool
 }
 
@@ -41,10 +41,38 @@ func (c *Clock) Resume(t command.Time, now time.Duration) {
 // Recall takes the Lag that was last saved.
 func (c *Clock) Recall(lag Lag) { c.lag = lag }
 
+// fastOnes are a minority whose calendars were ahead while all machines were heard, and had the cluster's time.
+// That is their own fault, and no sign that time lags, or that anybody has more of it to concede.
+type fastOnes struct {
+	// peers has a bit for each id. ownBy is how far this machine's calendar was ahead.
+	peers uint
+	ownBy command.Time
+}
+
 // Lag returns the present one, given by how much the calendar is beyond what the machine vouches for.
 func (c *Clock) Lag(by command.Time, now time.Duration) Lag {
-	atPeer := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Lagging && p.fresh(now) })
-	return Lag{By: by, Anywhere: Notable(by) || atPeer}
+	var lagging uint
+	inStep := 0
+	for id := range c.peers {
+		if p := &c.peers[id]; p.fresh(now) {
+			if p.said.Lagging {
+				lagging |= 1 << id
+			}
+			if !p.said.Starting && !p.said.MayRelapse && p.vouches(now, c.readEvery) <= c.last.Plus(agreement) {
+				inStep++
+			}
+		}
+	}
+	fast := bits.OnesCount(lagging)
+	if Notable(by) {
+		fast++
+	}
+	if inStep == len(c.peers)-1 && !c.mayRelapse(now) {
+		if c.fast = (fastOnes{}); fast <= len(c.peers)/2 {
+			c.fast = fastOnes{lagging, max(by, 0)}
+		}
+	}
+	return Lag{By: by, Anywhere: Notable(by-c.fast.ownBy) || lagging&^c.fast.peers != 0}
 }
 
 // Notable reports whether a calendar is further ahead than the clocks of sound machines may differ.
@@ -62,6 +90,15 @@ func (c *Clock) mayBorrow(wall command.Time, now time.Duration) command.Time {
 	}
 	// The calendar has gone back. So it is among the wrong, and some of the rest of its majority are right.
 	return command.Never
+}
+
+// ifPutRight is what the calendar shows without its Lag, if it was one of a few fast ones and has certainly
+// been set back since. Up to there it may borrow at once, since it is itself the last of the majority.
+func (c *Clock) ifPutRight(wall command.Time, now time.Duration) command.Time {
+	if !Notable(c.lag.By) || c.mayBorrow(wall, now) != command.Never {
+		return 0
+	}
+	return wall.Plus(c.lag.By)
 }
 
 // borrowFloor raises the floor to what the rest of a majority has, up to most. It takes their floors

@@ -162,3 +162,47 @@ func (t *lagTrial) rebootMostBriefly() {
 	}
 	t.serve(t.machines)
 }
+
+// None of them votes before the last machine is heard, so none has conceded.
+func TestAnAnchorCountsThoughItIsNotAlwaysHeard(t *testing.T) {
+	for name, mishap := range map[string]func(*lagTrial){
+		"one machine misses it": func(t *lagTrial) {
+			t.links[0][4].cut, t.links[4][0].cut = true, true
+		},
+		"it falls silent": func(t *lagTrial) {
+			t.runFor(4 * time.Second)
+			t.machines[4].kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLagTrial(t, func(t *lagTrial) {
+				t.strictStart = true
+				t.rebootMost(4, func(*machine) {})
+				for _, m := range t.machines[:3] {
+					m.start()
+				}
+				mishap(t)
+				t.runFor(5 * time.Second)
+				t.serve(t.machines)
+				t.wantLead(0)
+			})
+		})
+	}
+}
+
+// The slow one has found its time among three. Then it is the first to hear enough machines to settle the time.
+func TestASlowClockIsNoAnchorBeforeItHasCaughtUp(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.stopAll((*machine).crash, -time.Minute)
+		t.isolate(3)
+		t.heal(t.machines[:3])
+		t.runFor(4 * time.Second)
+		t.heal([]*machine{t.machines[0], t.machines[3]})
+		t.runFor(4 * time.Second)
+		t.heal([]*machine{t.machines[0], t.machines[4]})
+		t.runFor(4 * time.Second)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}

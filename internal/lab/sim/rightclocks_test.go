@@ -1,0 +1,158 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+)
+
+// mostLoss is how far time may be behind right clocks once all is well again. A jump of less is allowed for anyway.
+const mostLoss = 30 * ms
+
+func TestRightClocksLoseNoTime(t *testing.T) {
+	wantTrialToPass(t, func(w *world) {
+		s := plainShape(pick(w.rand, 3, 5, 5, 7))
+		s.barrierEvery = time.Second
+		trial := &lagTrial{world: newWorld(s, w.rand, w.trace)}
+		if trial.harmAllButClocks(); trial.err != nil {
+			w.failf("%w", trial.err)
+		}
+	}, 100)
+}
+
+func (t *lagTrial) harmAllButClocks() {
+	t.healAll()
+	t.runFor(time.Second)
+	for range 30 {
+		m := pick(t.rand, t.machines...)
+		pick(t.rand, t.restartOne, t.rebootOne, t.replaceDisk, t.replaceDisk, t.pauseOne, t.harmItsLinks, t.harmItsLinks, t.harmItsLinks, t.mendAll)(m)
+		t.runFor(t.upTo(pick(t.rand, 100*ms, time.Second, 2*time.Second)))
+	}
+	t.mendAll(nil)
+	t.heal(t.machines)
+	t.requireAnswers(t.machines)
+	t.runFor(100 * ms) // for those that have just started to judge their calendars
+	// The README's known issues have that case.
+	if t.reached[beacon.VotesUnchecked] == 0 {
+		t.wantNoLoss()
+	}
+}
+
+func (t *lagTrial) wantNoLoss() {
+	t.serve(t.machines)
+	if t.err == nil && t.mostLead < -mostLoss {
+		t.failf("every clock is right, and time lags by %v", -t.mostLead)
+	}
+}
+
+func (t *lagTrial) startSoon(m *machine) {
+	t.after(t.upTo(pick(t.rand, 10*ms, 3*time.Second)), m.start)
+}
+
+func (t *lagTrial) restartOne(m *machine) {
+	m.kill()
+	t.startSoon(m)
+}
+
+func (t *lagTrial) rebootOne(m *machine) {
+	m.crash()
+	t.startSoon(m)
+}
+
+// replaceDisk always takes one of the same minority.
+func (t *lagTrial) replaceDisk(m *machine) {
+	m = t.machines[m.id%(t.replicas/2)]
+	t.tracef("wipe %d", m.id)
+	m.wipe()
+	t.startSoon(m)
+}
+
+func (t *lagTrial) pauseOne(m *machine) {
+	if p := m.process; p != nil {
+		t.tracef("pause %d", m.id)
+		p.paused = true
+		t.after(t.upTo(pick(t.rand, 300*ms, 3*time.Second)), p.resume)
+	}
+}
+
+func (t *lagTrial) harmItsLinks(m *machine) {
+	slow := pick(t.rand, 0, t.upTo(300*ms))
+	t.eachLink(func(from, to int) {
+		if (from == m.id || to == m.id) && (slow > 0 || t.chance(0.6)) {
+			t.tracef("link %d to %d: %v", from, to, slow)
+			t.links[from][to].cut, t.links[from][to].slow = slow == 0, slow
+		}
+	})
+}
+
+func (t *lagTrial) mendAll(*machine) {
+	t.tracef("mend all")
+	t.eachLink(t.mend)
+}
+
+func TestANewDiskBehindSlowLinksLosesNoTime(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		m := t.machines[0]
+		m.wipe()
+		for from := 1; from < t.replicas; from++ {
+			t.links[from][0].slow = 150 * ms
+		}
+		m.start()
+		t.runUntil(time.Minute, m.ready)
+		t.machines[3].kill()
+		t.machines[4].kill()
+		t.runFor(1200 * ms)
+		t.serve(t.machines[:3])
+		t.runFor(500 * ms)
+		t.wantNoLoss()
+	})
+}
+
+// Their labels say that they are an hour ahead, so they take their right clocks for slow ones.
+func TestFastClocksThatBootRightLoseNoTime(t *testing.T) {
+	for name, last := range map[string]func(*machine){
+		"a disk is lost":    (*machine).wipe,
+		"a clock goes back": func(m *machine) { m.skew = -time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLagTrial(t, func(t *lagTrial) {
+				t.serve(t.machines)
+				t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+				t.runFor(2 * time.Second)
+				for _, m := range t.machines[2:] { // as their batteries run out
+					m.crash()
+					t.runFor(1500 * ms)
+				}
+				t.stopAll((*machine).crash, 0, 0)
+				last(t.machines[4])
+				t.serve(t.machines)
+				t.wantLead(0)
+			})
+		})
+	}
+}
+
+// No replica can tell this from a stop that was ten seconds shorter, in which the other two clocks were put forward.
+func TestFastClocksThatAreSetBackByLessThanTheStop(t *testing.T) {
+	var lag time.Duration
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.machines[0].skew, t.machines[1].skew = 10*time.Second, 10*time.Second
+		t.stopAll((*machine).crash, 0, 0)
+		t.machines[4].wipe()
+		t.serve(t.machines)
+		lag = -t.mostLead
+	})
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
+		if lag > mostGain {
+			return fmt.Errorf("time lags by %v", lag)
+		}
+		return nil
+	})
+}
