@@ -428,3 +428,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 980: [Time fell behind although every clock was right](980-right-clocks-lost-time.md)
 - 981: [An anchor was forgotten, and a slow clock became one](981-an-anchor-was-forgotten.md)
 - 982: [Two fast clocks were taken for a lag, and a power cut was lost](982-fast-clocks-were-taken-for-a-lag.md)
+- 946: [An idle connection forgot its client](946-an-idle-connection-forgot-its-client.md)

@@ -292,9 +292,12 @@ func (p *pipeline) shrink() bool {
 	return true
 }
 
-// reset frees the memory, and forgets whatever is queued.
+// reset frees the memory, and forgets whatever is queued, but not who the client is.
 func (p *pipeline) reset() {
-	*p = pipeline{gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget}, sawError: p.sawError, isExpired: p.isExpired}
+	*p = pipeline{
+		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget},
+		quirks: p.quirks, sawError: p.sawError, isExpired: p.isExpired,
+	}
 }
 
 func (p *pipeline) memory() int {

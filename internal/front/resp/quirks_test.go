@@ -187,3 +187,14 @@ func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
 		t.Errorf("it got %q", p.out)
 	}
 }
+
+// A connection that has been quiet for a second or two gives its memory back.
+func TestAClientIsStillKnownAfterItsConnectionWasIdle(t *testing.T) {
+	c := pipeline{}
+	for _, library := range []string{"go-redis", "redis-py"} {
+		c.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME "+library)), true, false)
+	}
+	if c.reset(); !c.quirks.resendsPipelines || !c.quirks.resendsIfLoading {
+		t.Errorf("what is left is %+v", c.quirks)
+	}
+}
