@@ -67,6 +67,16 @@ func (n *Node) proposeBarrier(header Batch) (position uint64) {
 	return n.propose(&BatchBuilder{}, header).Position
 }
 
+// HoldsLateBarrier reports an unsettled barrier, in any lane, whose era has ended.
+func (n *Node) HoldsLateBarrier() bool {
+	for s := range n.lanes.slots {
+		if s.batch.inEra && s.batch.era < n.base.eraStart {
+			return true
+		}
+	}
+	return false
+}
+
 // Settled returns the last position of this replica's own lane that is in the base.
 func (n *Node) Settled() uint64 {
 	if l := n.lanes.find(n.ownLane()); l != nil {

@@ -97,6 +97,9 @@ type fence struct {
 }
 
 // advance proposes the barrier if that is still to do, and reports whether it has been passed.
+//
+// It lets late barriers pass first, since they would make it late too. Those agree on no time,
+// so fences that followed each other at several replicas could stop the agreed clock.
 func (f *fence) advance(n *Node) (passed bool) {
 	if f.node != n {
 		*f = fence{node: n}
@@ -104,7 +107,7 @@ func (f *fence) advance(n *Node) (passed bool) {
 	if n.standing == blank || n.err != nil {
 		return false
 	}
-	if f.position == 0 && n.barriers.orderly() {
+	if f.position == 0 && n.barriers.orderly() && !n.paxos.HoldsLateBarrier() {
 		f.position = n.barriers.propose(paxos.Routine)
 	}
 	return f.position != 0 && n.paxos.Settled() >= f.position
