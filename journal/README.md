@@ -429,3 +429,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 981: [An anchor was forgotten, and a slow clock became one](981-an-anchor-was-forgotten.md)
 - 982: [Two fast clocks were taken for a lag, and a power cut was lost](982-fast-clocks-were-taken-for-a-lag.md)
 - 946: [An idle connection forgot its client](946-an-idle-connection-forgot-its-client.md)
+- 960: [Scans at every replica stopped the agreed clock](960-scans-at-every-replica-stopped-the-agreed-clock.md)
+- 961: [A replay refused what would have fitted](961-a-replay-refused-what-would-have-fitted.md)

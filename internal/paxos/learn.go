@@ -16,6 +16,13 @@ type Chosen struct {
 	Commands Bits
 }
 
+// Only returns one of its commands alone.
+func (c Chosen) Only(i int) Chosen {
+	one := Chosen{Batch: c.Batch}
+	one.Commands.set(i)
+	return one
+}
+
 // LogValue names the batch, and which of its commands these are.
 func (c Chosen) LogValue() slog.Value {
 	return slog.StringValue(fmt.Sprintf("%v/%d %v", c.Batch.Lane, c.Batch.Position, slices.Collect(c.Commands.All())))

@@ -96,9 +96,35 @@ func (a *applier) replayExtension(learned paxos.Learned) {
 }
 
 func (a *applier) applyIfItFits(learned paxos.Learned) {
-	if err := a.checkChanges(learned); err != nil {
-		a.stop(err)
-	} else {
+	switch err := a.checkChanges(learned); {
+	case err == nil:
 		a.applyExtension(learned)
+	case a.standing == replaying && errors.Is(err, ErrLowered):
+		if err := a.applyWhileItFits(learned, err); err != nil {
+			a.stop(err)
+		}
+	default:
+		a.stop(err)
 	}
+}
+
+// applyWhileItFits goes by what each command has really changed, which is mostly far less than it might have.
+// Only a replay can, since it waits for the machine. If it gives up half way, nothing of that is saved.
+func (a *applier) applyWhileItFits(learned paxos.Learned, refusal error) (err error) {
+	a.executor.Flush()
+	for _, c := range learned.Commands {
+		for i := range c.Commands.All() {
+			if int64(c.Batch.Weight(i)) > a.saved.manager.RoomBytes()+a.Bounds.ChangesBytes/2 {
+				return refusal
+			}
+			a.apply(c.Only(i), false)
+			a.executor.Flush()
+		}
+		a.executor.Guard(func() { err = a.Bounds.holdAtReplay(a.executor.Borrow()) })
+		if err = cmp.Or(a.err, err); err != nil {
+			return err
+		}
+	}
+	a.applyExtension(paxos.Learned{Barrier: learned.Barrier})
+	return nil
 }
