@@ -15,7 +15,7 @@ The answer comes back the same way. A peer whose disk is empty, damaged or old s
 - A detour does not make its sender count as connected. Nobody then expects votes or history from it.
 
 **The tests.** `sim.TestAColdStartServesThoughLinksAreBroken` has three, five and seven replicas, and empty and old disks. `TestALostDiskIsNotBelievedOnAWordFromBeforeTheStart` undoes a command if the ticket is ignored.
-Both have planted bugs in `starting.patch`. Every strict seed now ends with a cold start in which links are broken, and a connected majority must answer if one of it reaches everybody. Links also break in a quarter of the starts that tempt old disks.
+Both have planted bugs in `starting.patch`. The fault suite has "crash everything, and a link breaks". Every strict seed now ends with a cold start in which links are broken, and a connected majority must answer if one of it reaches everybody. Links also break in a quarter of the starts that tempt old disks.
 That showed two mistakes in the first version: a replica with no folder answered in a format that nobody reads, and one that had not rebooted asked nobody, although the others needed its vote.
 
 At first the seeds also asked a replica to answer whose peers reached nobody else. One in 870 did not: all had joined, but they had to [concede time](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md), and only one that hears a majority does. That is no connected majority, so nothing is promised there.

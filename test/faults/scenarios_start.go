@@ -21,6 +21,7 @@ func StartScenarios() []Scenario {
 		{"an old disk after a kill", func(r *round) { oldDiskInAColdStart(r, r.kill) }},
 		{"an old disk after a power cut", func(r *round) { oldDiskInAColdStart(r, r.crash) }},
 		{"two old disks after a power cut", twoOldDisks},
+		{"crash everything, and a link breaks", coldStartWithABrokenLink},
 	}
 }
 
@@ -38,6 +39,14 @@ func (r *round) turnStrictStartOff() { r.addFlags(allReplicas, "--strict-start=f
 func killEverything(r *round) {
 	r.kill(allReplicas)
 	r.start(setOf(r.cast()[:majority]...))
+	r.observe()
+}
+
+// coldStartWithABrokenLink needs the votes of the two that cannot reach each other.
+func coldStartWithABrokenLink(r *round) {
+	r.crash(allReplicas)
+	brokenLink(r)
+	r.start(allReplicas)
 	r.observe()
 }
 
