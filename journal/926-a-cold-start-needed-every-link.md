@@ -20,6 +20,9 @@ That showed two mistakes in the first version: a replica with no folder answered
 
 At first the seeds also asked a replica to answer whose peers reached nobody else. One in 870 did not: all had joined, but they had to [concede time](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md), and only one that hears a majority does. That is no connected majority, so nothing is promised there.
 
+**The attack.** A tester, on real processes, found that a folder from `init` at one end of the broken link still kept the cluster down. Its beacons count as the word that it is lost, but it ignored a detour
+that bore a name which it lacked. It now answers as an empty one does. `TestAColdStartServesThoughAFounderIsCutOffFromOne` shows it, and the seeds draw such folders.
+
 **The cost.** The peers' wire version is 16. Such a start takes up to two election timeouts longer than one with all its links. While a start waits, it sends a few small frames in each election timeout.
 
 **What is left.** The coordinator needs every vote, so some replica with a sound disk must reach all the others. That is a [known issue](../README.md#known-issues), which `TestAColdStartServesThoughNobodyReachesAll` shows.

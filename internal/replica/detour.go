@@ -120,7 +120,9 @@ func (n *Node) hearDetour(via int, f *Frame, m *detour) {
 }
 
 func (n *Node) hearDetouredRequest(f *Frame, m *detour) {
-	if n.standing != blank {
+	// A founder's folder is lost to a cluster that has a name, as in hearBeacon.
+	founder := !n.Name().Complete() && f.name.Complete()
+	if n.standing != blank && !founder {
 		if f.name != n.Name() {
 			return
 		}

@@ -136,7 +136,7 @@ func (s *storm) cutAround(hub *machine) {
 }
 
 // coldStartAroundAHub stops all machines and breaks links, after a bare majority has gone on alone. One disk
-// may be put back or lost. A connected majority must then answer with no operator, if one of it reaches all the others.
+// may be put back, lost or formatted anew. A connected majority must then answer with no operator, if one of it reaches all the others.
 func (s *storm) coldStartAroundAHub(hub *machine) {
 	victim := s.machines[(hub.id+1+s.rand.IntN(s.replicas-1))%s.replicas]
 	side, old := s.bareMajorityWith(victim), victim.disk.Clone()
@@ -150,6 +150,8 @@ func (s *storm) coldStartAroundAHub(hub *machine) {
 		if victim.wipe(); s.chance(0.5) {
 			old.Crash(s.rand)
 			victim.disk, victim.spoiled = old, true
+		} else if s.chance(0.5) {
+			s.formatForFounder(victim)
 		}
 	}
 	s.eachLink(s.mend)

@@ -61,6 +61,18 @@ func TestAColdStartServesThoughLinksAreBroken(t *testing.T) {
 	}
 }
 
+// A folder from init never learns its cluster's name before the others serve, so it is lost to them.
+func TestAColdStartServesThoughAFounderIsCutOffFromOne(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "crash *")
+		s.formatForFounder(s.machines[0])
+		s.do("cut 0 <> 1", "start *", "until ready 2", "ask via 2 GET k")
+	})
+	requireLastLine(t, s, `GET k via 2: "1"`)
+}
+
 // The other four are told that 0 has lost its disk, by frames that have waited since before it was rebuilt.
 // If they believed that, the old disks of 1 and 2 would make a quorum with the two that were away.
 func TestALostDiskIsNotBelievedOnAWordFromBeforeTheStart(t *testing.T) {
