@@ -152,3 +152,30 @@ func (c Command) MayReserve() bool {
 	}
 	return c.HasCall() && bytes.Contains(bytes.ToUpper(c), []byte("RESERVE"))
 }
+
+// MayHaveID reports whether a valid command without a number has a TH.ONCE. Of a script it can only tell that the word is in it.
+func (c Command) MayHaveID() bool {
+	if !c.TakesArrival() {
+		return false
+	}
+	for part := range c.Parts() {
+		if kind := part.Kind(); kind == KindOnce || kind == KindCall && mentionsOnce(part) {
+			return true
+		}
+	}
+	return false
+}
+
+func mentionsOnce(call []byte) bool {
+	const word = ".once"
+	for {
+		dot := bytes.IndexByte(call, '.')
+		if dot < 0 || len(call)-dot < len(word) {
+			return false
+		}
+		if bytes.EqualFold(call[dot:][:len(word)], []byte(word)) {
+			return true
+		}
+		call = call[dot+1:]
+	}
+}

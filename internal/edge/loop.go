@@ -98,6 +98,9 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 }
 
 func (e *Edge) perform(out *session.Effects) {
+	for _, replica := range out.Questions {
+		e.links[replica].client.Ping()
+	}
 	for _, send := range out.Sends {
 		if client := e.links[send.Replica].client; send.For == command.Nobody {
 			client.Send(send.Commands, send.Timeout)

@@ -171,9 +171,11 @@ func New(config Config) *Client {
 
 // Effects is what the caller must do. It is valid until the client's next call.
 type Effects struct {
-	Sends   []Send
-	Pings   []int // replicas to ask for a Pong
-	Answers []Answer
+	// Questions names the replicas to ping before the Sends go to them.
+	Questions []int
+	Sends     []Send
+	Pings     []int // replicas to ask for a Pong
+	Answers   []Answer
 	// Next is when to call Flush again, if no input comes first.
 	Next time.Duration
 	// Hold is a time before which new commands would only wait for the pace or
@@ -199,7 +201,7 @@ type Answer struct {
 // Flush does all that is due. Call it after any run of inputs, and at Next.
 func (c *Client) Flush(now time.Duration) *Effects {
 	out := &c.out
-	out.Sends, out.Pings, out.Answers = out.Sends[:0], out.Pings[:0], out.Answers[:0]
+	out.Questions, out.Sends, out.Pings, out.Answers = out.Questions[:0], out.Sends[:0], out.Pings[:0], out.Answers[:0]
 
 	c.tendQueue(now)
 	c.hedge(now)
@@ -207,7 +209,7 @@ func (c *Client) Flush(now time.Duration) *Effects {
 	out.Hold = c.dispatch(now)
 	out.Next = min(c.ping(now), c.nextDue(out.Hold))
 	c.queue.Resume() // only a reply makes room for what was passed over, so it needs no wake-up
-	c.collect()
+	c.collect(now)
 	return out
 }
 
@@ -230,9 +232,13 @@ func (c *Client) nextDue(hold time.Duration) time.Duration {
 }
 
 // collect moves what has piled up in links and sources into the effects.
-func (c *Client) collect() {
+func (c *Client) collect(now time.Duration) {
 	for i := range c.links {
 		l := &c.links[i]
+		if l.carriesID {
+			c.out.Questions = append(c.out.Questions, i)
+			l.distance.pinged(now)
+		}
 		if len(l.outgoing.Commands) > 0 {
 			c.out.Sends = append(c.out.Sends, l.outgoing)
 		}

@@ -55,8 +55,9 @@ func (c *Client) believe(now time.Duration, l *link) {
 // setClock takes the time of a link's last pong, unless its delay explains why that is behind.
 // Otherwise a pong that a partition had held up would date new commands before they were sent.
 func (c *Client) setClock(l *link) {
-	said := l.said.Clock.Add(-l.saidAt)
-	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > l.distance.mostDelay(l.saidAt) {
+	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
+	c.noteLeap(l, said, mostDelay)
+	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > mostDelay {
 		if !c.clockAtZero.IsZero() {
 			c.readings.add(reading{c.clockAtZero, l.saidAt})
 		}

@@ -157,7 +157,7 @@ func (w *world) flush() {
 		commands, connection := bytes.Clone(send.Commands), w.replicas[send.Replica].connection
 		w.travel(send.Replica, func() { w.propose(send.Replica, connection, commands) })
 	}
-	for _, i := range out.Pings {
+	for _, i := range append(out.Questions, out.Pings...) {
 		connection := w.replicas[i].connection
 		w.travel(i, func() { w.tell(i, connection, func() { w.Pong(w.now, i, w.pong(i)) }) })
 	}

@@ -35,6 +35,9 @@ type pending struct {
 	inCallLimit bool
 	// runnerBytes is its length if it counts against its user's part of the links.
 	runnerBytes int
+	// hasID means that its reply may depend on its date, and misdated that the time has leapt since it got that.
+	hasID, misdated bool
+	datedBy         time.Time // the clock at zero
 
 	attempts
 }
@@ -47,10 +50,10 @@ type attempts struct {
 	// sentFor is the guest who is named with a read, or with a lodger's write.
 	sentFor command.Owner
 
-	sends    int
-	last     *link  // where the latest copy went
-	asked    uint64 // the links that were given a copy
-	inFlight bool   // it counts against the credit
+	sends       int
+	first, last *link  // where those copies went
+	asked       uint64 // the links that were given a copy
+	inFlight    bool   // it counts against the credit
 
 	// A copy can have run, or still run, if it is open (no reply yet) or ended
 	// in doubt (its link broke, or its replica said UNKNOWN).
@@ -83,6 +86,7 @@ func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 	cmd.arrivedAt, cmd.unhurried = queued.ArrivedAt, queued.Unhurried
 	c.setBody(cmd, append(cmd.body, queued.Body...))
 	c.date(cmd.body, queued.ArrivedAt)
+	cmd.hasID, cmd.datedBy = command.Command(cmd.body).MayHaveID(), c.clockAtZero
 	cmd.runnerBytes = runnerBytes
 	c.hold(cmd, +1)
 	return cmd

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -11,26 +10,31 @@ import (
 // A try is dated by the cluster's time, which the client has from its last pong and its own steady clock. If the
 // machine is frozen from outside, that clock stands still, and only the next pong shows it: the time leaps.
 // Nothing says on which side of the freeze a try came, if it came before that pong.
+//
+// One that has left by then has the old time, and could get the reply of an id that ended in the freeze. So a ping
+// goes ahead of each pack with an id, and its pong is back before the replies. If that shows a leap, they are UNKNOWN.
 
 const (
 	// mostJitter is how far the time may gain without that being a leap. Pongs take
 	// unequal times, and replicas' clocks differ a little. A replica allows as much.
 	mostJitter = 30 * time.Millisecond
+	// driftPart allows for a time service, which may slow a steady clock by a twelfth.
+	driftPart = 10
 	// readingsKept outlasts every try that can still run.
 	readingsKept = 2 * time.Duration(command.Grace)
 )
 
-// reading is what the client took for the cluster's time at zero, until a pong changed that.
+// reading is what the client took for the cluster's time at zero, as of a moment.
 type reading struct {
 	clockAtZero time.Time
 	until       time.Duration
 }
 
-// readings are those of the recent past, oldest first.
+// readings are those that pongs have lately replaced, oldest first.
 type readings []reading
 
 func (r *readings) add(ended reading) {
-	*r = append(slices.Delete(*r, 0, r.indexAt(ended.until-readingsKept)), ended)
+	*r = append((*r)[r.indexAt(ended.until-readingsKept):], ended)
 }
 
 func (r readings) indexAt(moment time.Duration) int {
@@ -58,4 +62,23 @@ func (c *Client) date(body command.Command, arrivedAt time.Duration) {
 		}
 		part.SetDoubtfulArrival(command.Time(latest.UnixNano()), gain)
 	}
+}
+
+// noteLeap takes a pong's account of the cluster's time at zero, which its delay may have put behind. It is a leap
+// only if neither drift nor the last one's delay explains the gain. Replicas may differ, so each is compared with itself.
+func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
+	if last := l.latest; !last.clockAtZero.IsZero() && said.Sub(last.clockAtZero) > mostJitter+(l.saidAt-last.until)/driftPart {
+		for _, r := range c.flying {
+			if cmd := r.command; r.live() && cmd.awaitsTimeFrom(l) && said.Sub(cmd.datedBy) > mostJitter {
+				cmd.misdated = true
+			}
+		}
+	}
+	l.latest, l.timeAskedAt = reading{said.Add(mostDelay), l.saidAt}, l.saidAt-mostDelay
+}
+
+// awaitsTimeFrom reports whether a try has gone to a link, and no pong has yet borne out its date. One that left
+// before a freeze must get its reply: its caller may have been frozen too, and would retry after the id's end.
+func (cmd *pending) awaitsTimeFrom(l *link) bool {
+	return cmd.hasID && cmd.asked&l.bit() != 0 && cmd.first.timeAskedAt < cmd.sentAt
 }

@@ -1,10 +1,12 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -101,4 +103,123 @@ func TestOldReadingsAreForgotten(t *testing.T) {
 	if len(s.readings) > int(readingsKept/time.Second)+1 {
 		t.Errorf("%d are kept", len(s.readings))
 	}
+}
+
+// The try leaves with the time from before the freeze, when its id may still have been alive.
+func TestATryJustAfterAFreezeGetsNoReplyOfAnEndedID(t *testing.T) {
+	script := command.Call{Program: []byte("return redis.call('th.Once', 'id', 1000, 'INCR', KEYS[1])")}.Append(nil, [][]byte{[]byte("k")})
+	for _, cmd := range []command.Command{try(), script} {
+		s := newScript(t, Config{Replicas: 1})
+		s.wait(100 * ms)
+		plain := s.submit(callOf(10))
+		s.leap = time.Second
+		tag := s.submit(cmd)
+		s.wait(ms)
+		for _, sent := range s.take() {
+			s.reply(sent, ok)
+		}
+		s.wantAnswer(tag, command.CodeUnknown)
+		s.wantAnswer(plain, ok.Code())
+
+		tag = s.submit(cmd)
+		s.reply(s.waitForOne(), ok)
+		s.wantAnswer(tag, ok.Code())
+	}
+}
+
+func TestALatePongIsNoLeap(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.LinkDown(s.now, 0)
+	s.now = 500 * ms
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(time.Hour), Ready: true}) // a greeting that was held up
+	s.leap = time.Hour
+	tag := s.submit(try())
+	s.reply(s.waitForOne(), ok)
+	s.wantAnswer(tag, ok.Code())
+}
+
+// With a ping always unanswered, each pong's delay is still known well enough.
+func TestAFreezeIsSeenOverALongAndBusyLink(t *testing.T) {
+	const gap, oneWay = 10 * ms, 25 * ms
+	s := newScript(t, Config{Replicas: 1})
+	s.frozen[0] = true // the test answers
+	l := &s.links[0]
+	for range 5 {
+		l.distance.pinged(s.now)
+		s.now += gap
+	}
+	for range 200 {
+		s.Pong(s.now, 0, Pong{Clock: epoch.Add(s.now - oneWay), Ready: true})
+		l.distance.pinged(s.now)
+		s.now += gap
+	}
+	last := s.submit(try())
+	s.Pong(s.now, 0, Pong{Clock: epoch.Add(s.now - oneWay + 200*ms), Ready: true})
+	s.reply(s.waitForOne(), ok)
+	s.wantAnswer(last, command.CodeUnknown)
+}
+
+func TestNeitherDriftNorReplicasThatDifferMakeALeap(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	s.frozen[0], s.frozen[1] = true, true // the test answers
+	answer := func(replica int, ahead time.Duration) {
+		for l := &s.links[replica]; l.distance.unanswered.len() > 0; {
+			s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + s.now/12 + ahead), Ready: true})
+		}
+	}
+	for i := range 10 {
+		s.now += time.Second
+		tag := s.submit(try())
+		sent := s.waitForOne()
+		answer(i%2, time.Duration(i%2)*200*ms)
+		answer(1-i%2, time.Duration(1-i%2)*200*ms)
+		s.reply(sent, ok)
+		s.wantAnswer(tag, ok.Code())
+	}
+}
+
+func TestOneFreezeIsNotHeldAgainstALaterTryByEachReplica(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	s.wait(100 * ms)
+	s.hearOfGain(time.Second)
+	for range 2 {
+		s.wait(ms)
+		tag := s.submit(try())
+		s.reply(s.waitForOne(), ok)
+		s.wantAnswer(tag, ok.Code())
+	}
+}
+
+func TestATryThatLeftBeforeAFreezeGetsItsReply(t *testing.T) {
+	for _, unread := range []bool{false, true} {
+		s := newScript(t, Config{Replicas: 2})
+		s.wait(100 * ms)
+		s.frozen[0], s.frozen[1] = unread, unread
+		tag := s.submit(try())
+		sent, before := s.takeOne(), Pong{Clock: epoch.Add(s.now), Ready: true}
+		after := Pong{Clock: before.Clock.Add(time.Second), Ready: true}
+		s.now += ms / 10
+		if s.Pong(s.now, 1-sent.replica, after); unread {
+			s.Pong(s.now, sent.replica, before)
+		}
+		s.links[sent.replica].distance.pinged(s.now)
+		s.Pong(s.now, sent.replica, after)
+		s.reply(sent, ok)
+		s.wantAnswer(tag, ok.Code())
+	}
+}
+
+func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.wait(900 * ms)
+	s.leap = 100 * ms
+	tag := s.submit(try())
+	sent := s.takeOne()
+	s.reply(sent, ok)
+	knownbug.Expect(t, "After an edge was frozen, an id can outlast its end by about a tenth of a second.", func() error {
+		if _, once, _ := sent.command.Numbering(); time.Unix(0, int64(once.Arrival())).Before(epoch.Add(s.now+s.leap)) && s.answers[tag].Code() == ok.Code() {
+			return errors.New("a try that was dated before the freeze got its reply")
+		}
+		return nil
+	})
 }

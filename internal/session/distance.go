@@ -19,35 +19,37 @@ type distance struct {
 	// far means that a ready replica is much nearer.
 	far bool
 
-	// Only a ping that has none before it is timed, for answers are not numbered.
-	unanswered int
+	// unanswered has the times of pings. Only one that has none before it is timed, for answers are not numbered.
+	unanswered ring[time.Duration]
 	timing     bool
-	pingedAt   time.Duration
 }
 
 func (d *distance) pinged(now time.Duration) {
-	if d.unanswered++; d.unanswered == 1 {
-		d.timing, d.pingedAt = true, now
-	}
+	d.timing = d.timing || d.unanswered.len() == 0
+	d.unanswered.push(now)
 }
 
 // mostDelay is how old a pong that comes now can be. One that no ping asked for greets a new connection.
 func (d *distance) mostDelay(now time.Duration) time.Duration {
-	if d.unanswered == 0 {
+	if d.unanswered.len() == 0 {
 		return timeouts.ReplicaDial
 	}
-	return now - d.pingedAt
+	return now - *d.unanswered.at(d.unanswered.first)
 }
 
 func (d *distance) answered(now time.Duration) {
+	if d.unanswered.len() == 0 {
+		return
+	}
+	pingedAt := d.unanswered.pop()
 	if d.timing {
-		sample := max(now-d.pingedAt, 1)
+		sample := max(now-pingedAt, 1)
 		if d.trip > 0 {
 			sample = min(sample, d.trip+d.trip/4+farMargin/8)
 		}
 		d.trip = sample
 	}
-	d.timing, d.unanswered = false, max(d.unanswered-1, 0)
+	d.timing = false
 }
 
 // compareDistances marks the replicas in other zones, where a command would

@@ -43,6 +43,9 @@ type link struct {
 	// said is its last pong, which came at saidAt.
 	said   Pong
 	saidAt time.Duration
+	// latest is the most that the time can have been, by its last pong that was believed. That was asked for at timeAskedAt.
+	latest      reading
+	timeAskedAt time.Duration
 
 	// copies holds what was sent here, oldest first. A position is a tag.
 	// Four cursors move through it, and none moves back:
@@ -75,6 +78,8 @@ type link struct {
 	outgoing Send
 	named    []Send
 	sent     uint64
+	// carriesID means that one of them has a try with an id.
+	carriesID bool
 }
 
 // keptPacks is how many named packs keep their memory between uses.
@@ -82,6 +87,7 @@ const keptPacks = 8
 
 func (l *link) emptyOutgoing() {
 	l.outgoing.Commands, l.outgoing.Timeout, l.named = l.outgoing.Commands[:0], 0, l.named[:0]
+	l.carriesID = false
 	if cap(l.named) > keptPacks {
 		l.named = nil
 	}

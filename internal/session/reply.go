@@ -13,6 +13,7 @@ var (
 	replyNoAnswer  = command.AppendError(nil, command.CodeTryAgain, "no replica answered the read in time")
 	replyNoSession = command.AppendError(nil, command.CodeTryAgain, "the client session expired; the command did not run")
 	replyNoReplica = command.AppendError(nil, command.CodeClusterDown, "no replica is ready; the command did not run")
+	replyMisdated  = command.AppendError(nil, command.CodeUnknown, "the clock leapt, so the reply may be that of an id which has ended; the command takes effect at most once")
 	replyUnknown   = command.AppendError(nil, command.CodeUnknown, "no outcome in time; the command takes effect at most once")
 )
 
@@ -59,6 +60,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		if cmd.session != nil {
 			cmd.session.activeAt, cmd.session.hasLongReplies = c.Clock(cmd.sentAt), cmd.session.hasLongReplies || long
 			c.failures = failures{}
+		}
+		if cmd.misdated {
+			c.stats.Unknown++
+			reply = replyMisdated
 		}
 		c.finish(cmd, reply)
 		return

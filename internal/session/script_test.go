@@ -75,7 +75,7 @@ func (s *script) flush() (next time.Duration) {
 			s.answers[tag] = slices.Clone(reply)
 		}
 	}
-	for _, replica := range out.Pings {
+	for _, replica := range slices.Concat(out.Questions, out.Pings) {
 		if !s.frozen[replica] {
 			s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
 		}

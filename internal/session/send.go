@@ -91,13 +91,14 @@ func (c *Client) send(now time.Duration, cmd *pending, l *link) {
 func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	cmd.sends++
 	cmd.open++
-	cmd.last = l
+	cmd.first, cmd.last = cmp.Or(cmd.first, l), l
 	cmd.asked |= l.bit()
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
 	pack := l.packFor(cmd.sentFor)
 	pack.Commands = pack.Commands.Append(tag, c.encode(cmd))
 	l.sent++
+	l.carriesID = l.carriesID || cmd.hasID
 
 	// A pack has one timeout, and no command may be dropped for another's haste.
 	until := cmd.patientUntil

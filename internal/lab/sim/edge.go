@@ -102,9 +102,22 @@ func (e *edge) dial() *conn {
 
 func (e *edge) wake(delay time.Duration) { e.nextFlush.set(e.w, delay, e.flush) }
 
+func (e *edge) ping(replicas []int) {
+	for _, id := range replicas {
+		l := e.links[id]
+		e.w.after(e.w.delay, func() {
+			l.process.do(func() {
+				pong := l.process.pong()
+				e.travel(l, func() { e.cluster.Pong(e.w.now, id, pong) })
+			})
+		})
+	}
+}
+
 func (e *edge) flush() {
 	w := e.w
 	effects := e.cluster.Flush(w.now)
+	e.ping(effects.Questions)
 	for _, s := range effects.Sends {
 		l, commands, timeout := e.links[s.Replica], submit.Pack(bytes.Clone(s.Commands)), s.Timeout
 		for _, command, rest, ok := commands.Next(); ok; _, command, rest, ok = rest.Next() {
@@ -119,15 +132,7 @@ func (e *edge) flush() {
 			l.process.do(func() { l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Timeout: timeout}) })
 		})
 	}
-	for _, id := range effects.Pings {
-		l := e.links[id]
-		w.after(w.delay, func() {
-			l.process.do(func() {
-				pong := l.process.pong()
-				e.travel(l, func() { e.cluster.Pong(w.now, id, pong) })
-			})
-		})
-	}
+	e.ping(effects.Pings)
 	for _, a := range effects.Answers {
 		hear, replies := a.Source.Owner.(func(submit.Pack)), bytes.Clone(a.Replies)
 		w.after(0, func() { hear(replies) })
