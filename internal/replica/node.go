@@ -53,7 +53,7 @@ type Node struct {
 	toldOfCopy uint8
 	// savingLag means that the label is being given a new one.
 	savingLag bool
-	// wedgedAt is zero unless it has been wedged since then: see borrowLogIfWedged.
+	// wedgedAt is zero unless it has been wedged since then: see lowered.go.
 	wedgedAt time.Duration
 }
 
