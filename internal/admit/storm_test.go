@@ -427,21 +427,25 @@ func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
 // A steady load is all that the process has ever been asked for, so it is also the best rate. A
 // verdict would bring refusals and their retries, and the same bunches would renew it.
 func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
-	d := demand{steps: steadyIntervals - renewalSteps, relapsing: true}
+	// The growth shows after suspectedAfter intervals. A first verdict also needs the excess to last.
+	const suspectedAfter, judgedAfter = 2 * steadyIntervals, 25
+	d, c := demand{steps: steadyIntervals - renewalSteps, relapsing: true}, &credit{rate: capacity}
 	w := &interval{ended: intervalLength, congested: true}
 	ahead := func(by time.Duration) {
 		d.observe(w, capacity*by.Seconds(), capacity)
-		d.overloaded = d.outgrows(capacity)
+		d.judge(w, c)
 	}
 	for range 50 {
 		for _, by := range []time.Duration{8 * ms, 8 * ms, -16 * ms} {
-			if ahead(by); d.overloaded {
+			if ahead(by); d.overloaded || d.outgrows(capacity) {
 				t.Fatal("a bunch was taken for a storm")
 			}
 		}
 	}
-	for range 2 * steadyIntervals {
-		ahead(8 * ms)
+	for i := 1; i <= judgedAfter; i++ {
+		if ahead(8 * ms); i == suspectedAfter && !d.outgrows(capacity) {
+			t.Error("a growing backlog was not suspected")
+		}
 	}
 	if !d.overloaded {
 		t.Error("a growing backlog was not")

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/rejoin"
@@ -294,4 +295,15 @@ func TestAHistoryThatLastSawAReplicaElsewhereIsAnother(t *testing.T) {
 	s.require(s.Contradicts(theirs), "it takes a history that has not seen it since the first term for its own future")
 	s.base.terms = terms{{first: 1, mark: 1, holders: 1}, {first: 3, mark: 2}, {first: 5, mark: 3}}
 	s.require(!s.Contradicts(theirs), "it rejects a history that last saw it where its own did")
+}
+
+// The terms show nearly every fork first. This is for one that they miss.
+func TestAReplicaStopsIfALaterStateLacksItsBatches(t *testing.T) {
+	s, id := member(t), LaneID{Replica: 2, Incarnation: 9 << 32}
+	s.lanes.open(id).settled = 5
+	peer := &s.peers.list[1].status
+	peer.base, peer.taken = s.base.length+100, []lanePosition{{id, 5}}
+	s.require(!s.StopIfLeftOut(), "it stops for a peer that has all its batches")
+	peer.taken[0].position = 4
+	s.require(s.StopIfLeftOut() && errors.Is(s.err, ErrForked), "it would give up the only copy of a batch")
 }

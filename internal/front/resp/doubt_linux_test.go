@@ -39,6 +39,12 @@ func (s interruptedSource) Overloaded(time.Duration) bool {
 
 // In an overload the server reads ahead. TLS takes the start of a record from the socket, and passes nothing on.
 func TestATryIsNotDatedByTheStartOfALaterRecord(t *testing.T) {
+	for range 20 { // only about every other time does the kernel date that byte exactly
+		t.Run("", sendAByteBehindATry)
+	}
+}
+
+func sendAByteBehindATry(t *testing.T) {
 	backend := interrupted{datings{constant(command.AppendOK(nil)), make(chan time.Time, 1)}, make(chan func(), 1)}
 	certs := newCerts(t)
 	s, addr := start(t, Config{Backend: backend, TLS: certs.Server()})
