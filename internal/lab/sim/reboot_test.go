@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
@@ -123,6 +124,28 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 			return nil
 		})
 		s.do("mend 2 <> 4", "until ready 2", "ask via 2 GET k")
+	})
+	requireLastLine(t, s, `GET k via 2: "1"`)
+}
+
+// It believes a history that has forgotten its terms only on a majority's beacons, and those make no detour.
+func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "shelve 0")
+		for range 2 * paxos.RecentTerms {
+			s.do("kill *", "start *", "until ready 0", "until ready 2", "wait 200ms", "ask via 0 INCRBY other 1", "wait 200ms", "ask via 0 INCRBY other 1")
+		}
+		s.do("crash *", "unshelve 0", "cut 0 <> 12", "start *")
+		serves := s.waitFor(s.machines[3].ready)
+		knownbug.Expect(t, "A very old disk must reach a majority itself before a cold start can go on.", func() error {
+			if !serves {
+				return errors.New("two sound replicas reach all five, and answer nothing")
+			}
+			return nil
+		})
+		s.do("mend 0 <> 1", "until ready 2", "ask via 2 GET k")
 	})
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }
