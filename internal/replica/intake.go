@@ -227,6 +227,9 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Postpone()
 		return true
 	}
+	if refusal == nil && c.ReservesLate(in.now, in.leaps.Since(c.ArrivedAt)) {
+		refusal = command.HeldUp
+	}
 	in.date(cmd, c.ArrivedAt, stamp)
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true

@@ -223,3 +223,38 @@ func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 		return nil
 	})
 }
+
+func reserve() command.Command {
+	return command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 1, TTLMs: 1000}.Append(nil)
+}
+
+func TestAReserveThatWaitsThroughALongFreezeIsNotSent(t *testing.T) {
+	for frozen, want := range map[time.Duration]command.Kind{time.Second: command.KindReserve, 7 * time.Second: command.KindAdd} {
+		s := newScript(t, Config{Replicas: 1})
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()), submit.Terms{})
+		if s.hearOfGain(frozen); want == command.KindAdd {
+			s.Submit(s.now, &s.source, submit.Pack(nil).Append(2, add("other")), submit.Terms{})
+		}
+		s.flush()
+		if _, sent, _ := s.takeOne().command.Numbering(); sent.Kind() != want {
+			t.Errorf("after a freeze of %v it sent %v", frozen, sent)
+		}
+	}
+}
+
+// The reply for which it waited comes before the first pong after the freeze.
+func TestAReserveThatHasWaitedDoesNotLeaveBeforeAFreezeIsKnown(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.wait(100 * ms)
+	s.leap += 7 * time.Second
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()).Append(2, add("other")), submit.Terms{Age: 50 * ms})
+	s.flush()
+	knownbug.Expect(t, "A `TH.RESERVE` that waits in a frozen edge can open a settled hold again.", func() error {
+		for _, sent := range s.take() {
+			if sent.command.MayReserve() {
+				return errors.New("it was sent")
+			}
+		}
+		return nil
+	})
+}

@@ -217,3 +217,26 @@ func TestAFreezeCastsNoDoubtOnALaterTry(t *testing.T) {
 		t.sendFirst(m, spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)})
 	})
 }
+
+func TestAReserveThatWaitedThroughALongFreezeDoesNotRun(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		const waited = 400 * ms
+		m := t.machines[4]
+		t.replyTo(incrBy("k", 100))
+		t.freeze(7*time.Second, m)
+		t.heal(t.machines)
+		t.runFor(waited)
+		var got command.Reply
+		source := &replica.Source{Deliver: func(replies submit.Pack) {
+			_, reply, _, _ := replies.Next()
+			got = append(got, reply...)
+		}}
+		reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(nil)
+		m.process.do(func() {
+			m.process.node.Submit(source, submit.Pack(nil).Append(1, reserve), submit.Terms{Age: waited + ms, Timeout: 3 * time.Second})
+		})
+		if t.runFor(time.Second); !got.IsHeldUp() {
+			t.failf("it got %v", got)
+		}
+	})
+}
