@@ -68,6 +68,9 @@ func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
 	if t.clock.Recall(lag); r.Floor != 0 {
 		t.clock.Resume(r.Floor, now)
 	}
+	if r.Anchor {
+		t.clock.ResumeAsAnchor()
+	}
 }
 
 // Reckoning returns what the machine should remember, or zero. It has run on since the last beacons:
@@ -77,7 +80,7 @@ func (t *timekeeper) Reckoning() clock.Reckoning {
 		return clock.Reckoning{}
 	}
 	since := command.Time(t.clocks.Now() - t.reckonedAt)
-	return clock.Reckoning{Calendar: t.reckoning.Calendar + since, Floor: t.reckoning.Floor + since}
+	return clock.Reckoning{Calendar: t.reckoning.Calendar + since, Floor: t.reckoning.Floor + since, Anchor: t.reckoning.Anchor}
 }
 
 // LagToSave returns what the disk should remember, if it does not yet.
@@ -105,7 +108,7 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 		t.calendar.Follow(wall, reading.Floor, now)
 		believed := max(wall, reading.Floor)
 		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
-			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor}, now
+			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor}, now
 		}
 		if agreed != 0 && !t.blank { // which limits how far back a lag that is out of date can put time
 			t.lag = t.clock.Lag(shown-believed, now)

@@ -13,7 +13,8 @@ import (
 
 // anchoring is how a machine that has rebooted becomes an anchor.
 type anchoring struct {
-	done bool
+	// inherited means that an earlier process was one.
+	done, inherited bool
 	// offset is how far its time was beyond the steady clock at the last look, or zero.
 	offset command.Time
 	// Until readUntil, its peers may have readings from before its time went back, and would take those for an anchor's.
@@ -32,7 +33,9 @@ func (a *anchoring) judge(own command.Time, now time.Duration, inStep bool) {
 }
 
 // isAnchor is false until a time has been agreed, which limits how far back a frozen anchor can put it.
-func (c *Clock) isAnchor() bool { return c.agreed != 0 && (c.resumed || c.anchoring.done) }
+func (c *Clock) isAnchor() bool {
+	return c.anchoring.inherited || c.agreed != 0 && (c.resumed || c.anchoring.done)
+}
 
 // span is the least and the most that a time can be. The zero value knows of none.
 type span struct{ least, most command.Time }

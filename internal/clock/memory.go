@@ -12,7 +12,11 @@ import (
 // no say. After a reboot it is how far the calendar has moved.
 
 // Reckoning is what a machine takes the time for. It is kept for as long as the machine stays up.
-type Reckoning struct{ Calendar, Floor command.Time }
+type Reckoning struct {
+	Calendar, Floor command.Time
+	// Anchor is as in a Reading.
+	Anchor bool
+}
 
 // Lag is how a machine's calendar stood to the cluster's time. It is kept on the disk.
 type Lag struct {
@@ -37,6 +41,9 @@ func (l Lag) Differs(saved Lag) bool {
 func (c *Clock) Resume(t command.Time, now time.Duration) {
 	c.floor, c.resumed = floor{time: t, since: now}, true
 }
+
+// ResumeAsAnchor says that the earlier process was one. This one is too, even if its folder is new and has no agreed time.
+func (c *Clock) ResumeAsAnchor() { c.anchoring.inherited = true }
 
 // Recall takes the Lag that was last saved.
 func (c *Clock) Recall(lag Lag) { c.lag = lag }

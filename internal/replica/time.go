@@ -16,13 +16,20 @@ func (n *Node) recallTime(l label) {
 	if n.Stopwatch != nil {
 		kept = n.Stopwatch.Get(l.salt)
 	}
-	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor)})
+	if n.Stopwatch != nil && kept.Floor == 0 {
+		kept = n.Stopwatch.OfCluster(l.name.Cluster)
+	}
+	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0})
 }
 
 // rememberTime follows each round of beacons.
 func (n *Node) rememberTime() {
 	if r := n.beacons.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
-		if err := n.Stopwatch.Set(marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor)}); err != nil {
+		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor)}
+		if r.Anchor {
+			times.Cluster = n.Name().Cluster
+		}
+		if err := n.Stopwatch.Set(times); err != nil {
 			n.stop(fmt.Errorf("marker: %w", err))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
 // rebootMost moves the clocks of all but the last machines forward by an hour, during a reboot of a minute.
@@ -27,7 +28,11 @@ func TestAMachineThatStayedUpHoldsBackRebootedClocks(t *testing.T) {
 	for name, rest := range map[string]func(*machine){
 		"it runs":              func(*machine) {},
 		"its process restarts": (*machine).kill,
-		"its clock moves too":  func(m *machine) { m.skew = time.Hour },
+		"it loses its folder": func(m *machine) {
+			m.kill()
+			m.disk, m.damaged = disktest.NewMemory(), true
+		},
+		"its clock moves too": func(m *machine) { m.skew = time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, rebooted := range []int{3, 4} {

@@ -18,6 +18,8 @@ type Times struct {
 	// Folder is as in a Mark.
 	Folder          uint64
 	Calendar, Floor int64
+	// Cluster, unless it is zero, is the one whose settled time they are.
+	Cluster uint64
 }
 
 // Stopwatch lets Times run on while no process does, by a clock that nobody can set. Like a
@@ -65,6 +67,14 @@ func (s *Stopwatch) Get(folder uint64) Times {
 	return s.atBoot.plus(s.uptime())
 }
 
+// OfCluster is like Get, for a folder that has replaced another of the same cluster.
+func (s *Stopwatch) OfCluster(cluster uint64) Times {
+	if cluster == 0 || s.atBoot.Cluster != cluster {
+		return Times{}
+	}
+	return s.atBoot.plus(s.uptime())
+}
+
 // Set starts the Stopwatch anew.
 func (s *Stopwatch) Set(t Times) error {
 	s.atBoot = t.plus(-s.uptime())
@@ -91,7 +101,7 @@ func (s *Stopwatch) write() error {
 }
 
 func (t Times) plus(d time.Duration) Times {
-	return Times{t.Folder, t.Calendar + int64(d), t.Floor + int64(d)}
+	return Times{t.Folder, t.Calendar + int64(d), t.Floor + int64(d), t.Cluster}
 }
 
 func stopwatchBeside(marker string) string {
