@@ -19,3 +19,5 @@ diverged says so in capitals. **Neither search could ever have found a divergenc
 Each of those four bugs was planted by hand, and failed its test. `make mutants` does not run the fault suite.
 
 **The cost** is about a minute more of tests.
+
+**Who found it.** An independent check of the promises.

@@ -31,3 +31,5 @@ copies, and bare majorities and old disks that must come back. Five planted bugs
 
 **The cost.** A byte in each heartbeat, a byte in some terms, and about twenty in a cover for each replica that is long away. The peers' wire version is 13. Earlier folders and backups are read as they are.
 An original that has not rebooted, and whose copy has served for over sixteen terms in its place, now waits to be emptied. Speed was not measured.
+
+**Who found it.** The author of [452](452-a-history-remembers-its-terms.md), who left it as a known issue.

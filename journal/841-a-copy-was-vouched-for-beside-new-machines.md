@@ -23,3 +23,5 @@ since C was killed. They see just what they would if A and B had been destroyed,
 **Tests that changed.** Three required that the copy be accepted beside lost disks. They now require a refusal, and then service by the other way, or by the originals.
 
 **The cost.** A moved folder in a bare majority needs a restart with a flag, where it needed two empty folders. So does one whose machine has been given another network card. A start without the volume no longer counts as a reboot.
+
+**Who found it.** The author of [770](770-lost-disks-turned-up-again.md), who left it as a known issue.
