@@ -132,18 +132,6 @@ func TestTheOnlyMachineThatStayedUpWasFrozen(t *testing.T) {
 	})
 }
 
-// The reboots are so brief that beacons of the earlier processes may still be on their way.
-func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
-	wantTrialToPass(t, func(w *world) {
-		s := randomShape(w.rand)
-		s.replicas, s.strictStart = max(s.replicas, 3), w.chance(0.5)
-		trial := &lagTrial{world: newWorld(s, w.rand, w.trace)}
-		if trial.rebootMostBriefly(); trial.err != nil {
-			w.failf("%w", trial.err)
-		}
-	}, 250)
-}
-
 func (t *lagTrial) rebootMostBriefly() {
 	t.leap, t.clockError = time.Hour, time.Hour
 	t.healAll()

@@ -77,3 +77,15 @@ func TestAMajorityAnswersOverRoundTripsOfMoreThanASecond(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The reboots are so brief that beacons of the earlier processes may still be on their way.
+func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
+	wantTrialToPass(t, func(w *world) {
+		s := randomShape(w.rand)
+		s.replicas, s.strictStart = max(s.replicas, 3), w.chance(0.5)
+		trial := &lagTrial{world: newWorld(s, w.rand, w.trace)}
+		if trial.rebootMostBriefly(); trial.err != nil {
+			w.failf("%w", trial.err)
+		}
+	}, 250)
+}
