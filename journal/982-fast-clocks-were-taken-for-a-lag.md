@@ -13,6 +13,9 @@ A machine that was one of them, and has certainly been set back, borrows at once
 
 **What cannot be mended.** Say that the two were ten seconds fast, the power is off for a minute, and the fifth machine is absent or blank. They boot right, and nothing shows that they were set.
 The disks, clocks and messages are the same if the cut took fifty seconds and the other two clocks were put forward by ten. The replicas choose the earlier time, which ends nothing early.
-`sim.TestFastClocksThatAreSetBackByLessThanTheStop` is expected to fail. Nor is a clock noted as merely fast unless the process has heard all machines since it was.
+`sim.TestFastClocksThatAreSetBackByLessThanTheStop` is expected to fail.
+
+**What is left.** A clock is noted as merely fast only once all machines have been heard. So the cut is still lost if the disk died before the clocks went fast, as a tester showed on real processes.
+`sim.TestFastClocksThatBootRightAfterADiskWasLost` is expected to fail. No mend was tried: an absent machine may have time that it has not conceded, and borrowing that would end keys early.
 
 **The cost.** None that is known. No format changes.

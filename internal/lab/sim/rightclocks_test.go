@@ -156,3 +156,23 @@ func TestFastClocksThatAreSetBackByLessThanTheStop(t *testing.T) {
 		return nil
 	})
 }
+
+// The fifth machine is never heard while they are fast, so nothing shows that it has no time left to concede.
+func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
+	var lag time.Duration
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.machines[4].wipe()
+		t.runFor(2 * time.Second)
+		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+		t.stopAll((*machine).crash, 0, 0)
+		t.serve(t.machines)
+		lag = -t.mostLead
+	})
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
+		if lag > mostGain {
+			return fmt.Errorf("time lags by %v", lag)
+		}
+		return nil
+	})
+}
