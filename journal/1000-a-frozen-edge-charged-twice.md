@@ -14,4 +14,4 @@ A gain of up to 30 ms is jitter, which neither moves a date nor casts doubt on i
 **Tests.** `session.TestATryThatWaitsThroughAFreezeIsNotDatedAfterIt` and the others in `dates_test.go`, and `sim.TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand`. The planted bugs are in `repeats.patch`.
 The tester's case charged twice in three rounds of four, and now in none.
 
-**The cost.** After a freeze of five seconds, every try that was waiting gets `TRYAGAIN`. Commands that went as one with a refused try go again, and some can then miss their deadline. An edge that is frozen before it has ever heard the time has nothing to compare its first pong with. Speed was not measured.
+**The cost.** After a freeze of five seconds, every try that was waiting gets `TRYAGAIN`. Commands that went as one with a refused try go again, and some can then miss their deadline. An edge that is frozen before it has ever heard the time has [nothing to compare](1010-an-edge-was-frozen-before-it-knew-the-time.md) its first pong with. Speed was not measured.

@@ -434,3 +434,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1002: [A thawed edge revived an id](1002-a-thawed-edge-revived-an-id.md)
 - 947: [A reserve outwaited a freeze](947-a-reserve-outwaited-a-freeze.md)
 - 983: [An anchor was lost with its folder](983-an-anchor-was-lost-with-its-folder.md)
+- 1010: [An edge was frozen before it knew the time](1010-an-edge-was-frozen-before-it-knew-the-time.md)

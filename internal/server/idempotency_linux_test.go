@@ -206,3 +206,36 @@ func TestAnIDEndsAtOneMomentWhereverItIsAsked(t *testing.T) {
 		}
 	}
 }
+
+// The edge cannot know whether its machine was frozen while the try waited.
+func TestATryThatCameBeforeAnEdgeWasFirstReadyDoesNotRun(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, Edges: 1})
+	c.Edges[0].Kill()
+	c.Replicas[0].Freeze()
+	eventually(t, "every thread of the replica has stopped", func() bool { return stopped(c.Replicas[0].PID()) })
+	must(t, c.Edges[0].Start())
+	var conn net.Conn
+	eventually(t, "the edge listens", func() bool {
+		conn, _ = net.Dial("tcp", c.Edges[0].Addr)
+		return conn != nil
+	})
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	receive := func() string {
+		line, err := replies.ReadString('\n')
+		must(t, err)
+		return line
+	}
+	fmt.Fprint(conn, "TH.DEADLINE 60000\r\n")
+	receive()
+	fmt.Fprint(conn, "INCR before\r\nTH.ONCE order 1000 INCR k\r\nINCR after\r\n")
+	eventually(t, "the edge has read them", func() bool {
+		text := says(t, c.Edges[0])
+		return strings.Contains(text, "\nqueued:") && !strings.Contains(text, "\nqueued:0")
+	})
+	c.Replicas[0].Thaw()
+	if before, try, after := receive(), receive(), receive(); try[0] != '-' || strings.Contains(before+after, "held up") {
+		t.Errorf("the replies are %q, %q and %q", before, try, after)
+	}
+}

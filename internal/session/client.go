@@ -75,6 +75,10 @@ type Config struct {
 	Cluster uint64
 	// HasUsers says that commands come from users who must not be able to hurt each other.
 	HasUsers bool
+	// Relays says that commands come from other machines, which go on and retry while this one is frozen. It has
+	// a try refused that came before the time was first heard (journal/1010). Every edge turns it on. It is off in
+	// the Go client, where it would fail every first call with an id after a Dial that does not wait.
+	Relays bool
 }
 
 // DefaultPace is used if Config.Pace is zero.
@@ -134,7 +138,8 @@ type Client struct {
 
 	own         account
 	guests      guests
-	clockAtZero time.Time // the cluster's time when now was 0
+	clockAtZero time.Time     // the cluster's time when now was 0
+	clockSince  time.Duration // when that was first heard
 	readings    readings
 	scratch     []byte
 

@@ -58,7 +58,9 @@ func (c *Client) setClock(l *link) {
 	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
 	c.noteLeap(l, said, mostDelay)
 	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > mostDelay {
-		if !c.clockAtZero.IsZero() {
+		if c.clockAtZero.IsZero() {
+			c.clockSince = l.saidAt
+		} else {
 			c.readings.add(reading{c.clockAtZero, l.saidAt})
 		}
 		c.clockAtZero = said

@@ -64,6 +64,19 @@ func (c *Client) date(body command.Command, arrivedAt time.Duration) {
 	}
 }
 
+// cameBeforeTheTime reports a try that no pong can date, since a freeze before the first one leaves no trace.
+func (c *Client) cameBeforeTheTime(body command.Command, arrivedAt time.Duration) bool {
+	if !body.TakesArrival() {
+		return false
+	}
+	for part := range body.Parts() {
+		if latest := arrivedAt - part.Lead() + part.Doubt(); latest < c.clockSince && part.MayHaveID() {
+			return true
+		}
+	}
+	return false
+}
+
 // noteLeap takes a pong's account of the cluster's time at zero, which its delay may have put behind. It is a leap
 // only if neither drift nor the last one's delay explains the gain. Replicas may differ, so each is compared with itself.
 func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {

@@ -224,6 +224,48 @@ func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	})
 }
 
+// thawBeforeTheTime has a try and a plain write come to a client that has never heard the time, and is then frozen.
+func thawBeforeTheTime(t *testing.T, config Config) (s *script, tryTag uint64) {
+	s = &script{T: t, Client: New(config), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
+	s.wait(100 * ms)
+	tryTag = s.submit(try())
+	s.submit(add("other"))
+	s.wait(ms)
+	s.leap = 1600 * ms
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
+	s.flush()
+	return s, tryTag
+}
+
+func TestATryThatCameBeforeAnEdgeKnewTheTimeIsNotSent(t *testing.T) {
+	s, tag := thawBeforeTheTime(t, Config{Replicas: 1, Relays: true})
+	if _, sent, _ := s.takeOne().command.Numbering(); sent.Kind() != command.KindAdd || !s.answers[tag].IsHeldUp() {
+		t.Fatalf("it sent %v, and answered %q", sent, s.answers[tag])
+	}
+
+	s.wait(ms)
+	unread := try()
+	unread.Backdate(2 * ms)
+	if tag = s.submit(unread); !s.answers[tag].IsHeldUp() {
+		t.Fatal("one that lay in its socket was not refused")
+	}
+
+	s.submit(try())
+	s.wantDates(s.now+s.leap, s.now+s.leap)
+}
+
+func TestAGoClientThatIsFrozenBeforeItKnowsTheTimeDatesNoTryLate(t *testing.T) {
+	s, _ := thawBeforeTheTime(t, Config{Replicas: 1})
+	knownbug.Expect(t, "A Go client that is frozen before it has first connected can charge an id twice.", func() error {
+		for _, sent := range s.take() {
+			if _, once, _ := sent.command.Numbering(); once.Kind() == command.KindOnce && time.Unix(0, int64(once.Arrival())).Add(-once.Doubt()).After(epoch.Add(s.leap)) {
+				return errors.New("a try that came before the freeze is dated after it")
+			}
+		}
+		return nil
+	})
+}
+
 func reserve() command.Command {
 	return command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 1, TTLMs: 1000}.Append(nil)
 }
