@@ -18,6 +18,6 @@ One seed in ten failed, also before the latest changes to the clock. There were 
 `clock.TestNothingIsConcededToAnAnchorsDelay` and `beacon.TestAPauseAfterTheBeaconsTakesNothingFromTheNextProcess`. Each fails with its bug planted, from `clocks.patch`.
 
 **What is left.** A replica on a new disk may get to vote while it has read only the rest of a bare majority. Those may have been away while its former disk conceded an hour, so it cannot believe a calendar that agrees with theirs.
-It goes on from the agreed clock, which is up to about a second old. The trial met that once in some 1,300 seeds, and does not judge a run in which it happens. It is in the known issue of slow clocks.
+It goes on from the agreed clock, which is up to about a second old, or older after a stop. The trial met that once in some 1,300 seeds, and does not judge a run in which it happens. It is [a known issue of its own](1042-a-new-disk-put-time-behind.md).
 
 **The cost.** If time lags by less than a message's delay, a machine on a new disk is ahead by that much until quicker messages show it, as any that has rebooted may be. No format changes.

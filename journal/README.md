@@ -435,3 +435,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 947: [A reserve outwaited a freeze](947-a-reserve-outwaited-a-freeze.md)
 - 983: [An anchor was lost with its folder](983-an-anchor-was-lost-with-its-folder.md)
 - 1010: [An edge was frozen before it knew the time](1010-an-edge-was-frozen-before-it-knew-the-time.md)
+- 1040: [A reserve behind a pipeline opened a settled hold](1040-a-reserve-behind-a-pipeline.md)
+- 1041: [One broken link stopped FLUSHDB and backups at a replica](1041-one-broken-link-stopped-flushdb.md)
+- 1042: [A new disk put a bare majority behind](1042-a-new-disk-put-time-behind.md)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -296,6 +297,26 @@ func TestAReserveThatHasWaitedDoesNotLeaveBeforeAFreezeIsKnown(t *testing.T) {
 			if sent.command.MayReserve() {
 				return errors.New("it was sent")
 			}
+		}
+		return nil
+	})
+}
+
+// The terms are those of a connection that is taken for a loader, or has declared its patience, after a pause of the process.
+func TestAReserveInADeepPipelineDoesNotOutwaitItsRetry(t *testing.T) {
+	isSent := func(deep bool) bool {
+		s := newScript(t, Config{Replicas: 1})
+		s.wait(8 * time.Second)
+		s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()), submit.Terms{Age: 7 * time.Second, Deep: deep})
+		s.flush()
+		return slices.ContainsFunc(s.take(), func(w wired) bool { return w.command.MayReserve() })
+	}
+	if isSent(false) {
+		t.Fatal("it was sent even from a connection that is no loader")
+	}
+	knownbug.Expect(t, "A `TH.RESERVE` in a deep pipeline can open a settled hold again.", func() error {
+		if isSent(true) {
+			return errors.New("it was sent after seven seconds")
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func (t *lagTrial) harmAllButClocks() {
 	t.heal(t.machines)
 	t.requireAnswers(t.machines)
 	t.runFor(100 * ms) // for those that have just started to judge their calendars
-	// The README's known issues have that case.
+	// TestANewDiskThatHasReadFewClocksLosesNoTime has that case, which is a known issue.
 	if t.reached[beacon.VotesUnchecked] == 0 {
 		t.wantNoLoss()
 	}
@@ -175,4 +176,50 @@ func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Its messages to two of the others are too slow for it to read their clocks. Those two stop once it has joined, and it restarts.
+func TestANewDiskThatHasReadFewClocksLosesNoTime(t *testing.T) {
+	lagAfter := func(slow, away time.Duration) time.Duration {
+		s := plainShape(5)
+		s.barrierEvery = time.Second
+		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+		trial := &lagTrial{world: w}
+		for _, err := range w.run(1, func() { trial.joinAndRestart(slow, away) }).Failures {
+			t.Fatal(err)
+		}
+		if unchecked := w.reached[beacon.VotesUnchecked] > 0; unchecked != (slow > 0) {
+			t.Fatalf("with a delay of %v, that it voted unchecked is %t", slow, unchecked)
+		}
+		return -trial.mostLead
+	}
+	if lag := lagAfter(0, 5*time.Second); lag > mostLoss {
+		t.Fatalf("time lags by %v even if it has read every clock", lag)
+	}
+	for _, away := range []time.Duration{0, 5 * time.Second} {
+		lag := lagAfter(1200*ms, away)
+		knownbug.Expect(t, "A replica on a new disk can put a bare majority behind, though every clock is right.", func() error {
+			if lag > mostLoss {
+				return fmt.Errorf("after a stop of %v, time lags by %v", away, lag)
+			}
+			return nil
+		})
+	}
+}
+
+func (t *lagTrial) joinAndRestart(slow, away time.Duration) {
+	t.healAll()
+	t.runFor(time.Second)
+	m := t.machines[0]
+	m.wipe()
+	t.runFor(2500 * ms)
+	t.links[0][3].slow, t.links[0][4].slow = slow, slow
+	m.start()
+	t.runUntil(time.Minute, func() bool { return m.process.node.Status().Incarnation > 0 })
+	t.runFor(150 * ms)
+	for _, id := range []int{0, 3, 4} {
+		t.machines[id].kill()
+	}
+	t.runFor(away)
+	t.serve(t.machines[:3])
 }
