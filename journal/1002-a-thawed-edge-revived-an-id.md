@@ -15,6 +15,8 @@ For that the client now remembers when each unanswered ping was sent.
 The first form said `UNKNOWN` to every try in flight. A review of the code found the harm: a caller that was frozen with its Go client would have retried after its id's end, and been charged twice.
 A try whose own ping was answered before the freeze now keeps its reply.
 
+This mend had [a hole](1030-a-try-went-round-a-silent-replica.md) and caused [a regression](1031-an-edges-time-went-to-and-fro.md).
+
 **What is left.** The client learns nothing from a freeze within that allowance, which is up to 130 ms if it is idle, or before its first ping on a connection is answered, or from a server that was frozen too.
 And a script is taken to have an id only if `.ONCE` is in its text or arguments. `session.TestAnEndedIDIsNotFoundAfterAShortFreeze` is expected to fail.
 

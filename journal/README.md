@@ -438,3 +438,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1040: [A reserve behind a pipeline opened a settled hold](1040-a-reserve-behind-a-pipeline.md)
 - 1041: [One broken link stopped FLUSHDB and backups at a replica](1041-one-broken-link-stopped-flushdb.md)
 - 1042: [A new disk put a bare majority behind](1042-a-new-disk-put-time-behind.md)
+- 1030: [A try went round a silent replica](1030-a-try-went-round-a-silent-replica.md)
+- 1031: [An edge's time went to and fro](1031-an-edges-time-went-to-and-fro.md)

@@ -43,7 +43,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 		e.notReady.Store(reason)
 	}
 	e.ready.Store(e.cluster.Ready())
-	if clock := e.cluster.Clock(0); !clock.IsZero() {
+	if clock := e.cluster.LatestClock(0); !clock.IsZero() {
 		e.clockOffset.Store(clock.UnixNano())
 	}
 	if out.Hold > now {

@@ -50,6 +50,22 @@ func TestAShortWaitInTheInboxDoesNotMoveADate(t *testing.T) {
 	}
 }
 
+func TestAnEdgeTellsOneTimeThoughItsReplicasDiffer(t *testing.T) {
+	zero := time.Unix(1_800_000_000, 0)
+	ahead := zero.Add(80 * time.Millisecond)
+	e := &Edge{cluster: session.New(session.Config{Replicas: 2}), start: time.Now()}
+	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
+	e.cluster.LinkUp(0, 1, session.Pong{Clock: zero, Ready: true})
+	const later = time.Hour // so that no ping falls due in the turn, for which there is no link
+	e.cluster.Flush(later)
+	e.cluster.Pong(later, 0, session.Pong{Clock: ahead.Add(later), Ready: true})
+	e.cluster.Pong(later, 1, session.Pong{Clock: zero.Add(later), Ready: true})
+	e.turn(new(mail), false)
+	if got := time.Unix(0, e.clockOffset.Load()); !got.Equal(ahead) {
+		t.Errorf("its time went back by %v", ahead.Sub(got))
+	}
+}
+
 // leapingClock is what an edge sees if it is frozen between any two pongs.
 type leapingClock struct {
 	browsingBackend

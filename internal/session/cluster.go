@@ -57,6 +57,9 @@ func (c *Client) believe(now time.Duration, l *link) {
 func (c *Client) setClock(l *link) {
 	said, mostDelay := l.said.Clock.Add(-l.saidAt), l.distance.mostDelay(l.saidAt)
 	c.noteLeap(l, said, mostDelay)
+	if lag := l.clockAtZero.Sub(said); lag < 0 || lag > mostDelay {
+		l.clockAtZero = said
+	}
 	if behind := c.clockAtZero.Sub(said); behind < 0 || behind > mostDelay {
 		if c.clockAtZero.IsZero() {
 			c.clockSince = l.saidAt

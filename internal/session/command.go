@@ -37,6 +37,7 @@ type pending struct {
 	runnerBytes int
 	// hasID means that its reply may depend on its date, and misdated that the time has leapt since it got that.
 	hasID, misdated bool
+	sawLeap         bool      // on any link, though it may have left before that
 	datedBy         time.Time // the clock at zero
 
 	attempts

@@ -82,8 +82,8 @@ func (c *Client) cameBeforeTheTime(body command.Command, arrivedAt time.Duration
 func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
 	if last := l.latest; !last.clockAtZero.IsZero() && said.Sub(last.clockAtZero) > mostJitter+(l.saidAt-last.until)/driftPart {
 		for _, r := range c.flying {
-			if cmd := r.command; r.live() && cmd.awaitsTimeFrom(l) && said.Sub(cmd.datedBy) > mostJitter {
-				cmd.misdated = true
+			if cmd := r.command; r.live() && cmd.hasID && said.Sub(cmd.datedBy) > mostJitter {
+				cmd.sawLeap, cmd.misdated = true, cmd.misdated || cmd.awaitsTimeFrom(l)
 			}
 		}
 	}
@@ -94,4 +94,22 @@ func (c *Client) noteLeap(l *link, said time.Time, mostDelay time.Duration) {
 // before a freeze must get its reply: its caller may have been frozen too, and would retry after the id's end.
 func (cmd *pending) awaitsTimeFrom(l *link) bool {
 	return cmd.hasID && cmd.asked&l.bit() != 0 && cmd.first.timeAskedAt < cmd.sentAt
+}
+
+// mayBeMisdated reports whether a try's reply must be withheld. A link shows each leap only once,
+// and may have done so before it was given a copy of a try whose first link has stayed silent.
+func (cmd *pending) mayBeMisdated() bool {
+	return cmd.misdated || cmd.sawLeap && cmd.awaitsTimeFrom(cmd.first)
+}
+
+// LatestClock is the cluster's time by the ready replica that is furthest ahead. It is what an edge tells its clients.
+// Clock moves to and fro between replicas that differ, and they would take each move forward for a leap.
+func (c *Client) LatestClock(now time.Duration) time.Time {
+	latest := c.Clock(now)
+	for i := range c.links {
+		if l := &c.links[i]; l.up && l.ready && l.clockAtZero.Add(now).After(latest) {
+			latest = l.clockAtZero.Add(now)
+		}
+	}
+	return latest
 }

@@ -210,6 +210,42 @@ func TestATryThatLeftBeforeAFreezeGetsItsReply(t *testing.T) {
 	}
 }
 
+func TestATryThatGoesRoundASilentReplicaAfterAFreezeGetsNoReplyOfAnEndedID(t *testing.T) {
+	for leftBefore, want := range map[bool]command.Code{false: command.CodeUnknown, true: ok.Code()} {
+		s := newScript(t, Config{Replicas: 2})
+		s.wait(100 * ms)
+		s.frozen[0], s.frozen[1] = !leftBefore, !leftBefore
+		tag := s.submit(try())
+		silent := s.takeOne().replica
+		s.frozen[silent], s.frozen[1-silent] = true, false
+		s.now, s.leap = s.now+ms/10, 2*time.Second
+		s.Pong(s.now, 1-silent, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
+		s.reply(s.waitForOne(), ok)
+		s.wantAnswer(tag, want)
+	}
+}
+
+func TestTheLatestClockDoesNotMoveBetweenReplicasThatDiffer(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	hear := func(replica int, ahead, want time.Duration) {
+		t.Helper()
+		s.now += ms
+		s.links[replica].distance.pinged(s.now)
+		s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + ahead), Ready: true})
+		if got := s.LatestClock(s.now).Sub(epoch.Add(s.now)); got != want {
+			t.Fatalf("once replica %d is %v ahead, the latest clock is %v ahead; want %v", replica, ahead, got, want)
+		}
+	}
+	for range 3 {
+		hear(1, 80*ms, 80*ms)
+		hear(0, 0, 80*ms)
+	}
+	hear(0, time.Second, time.Second) // one pong is enough after a freeze
+	hear(0, 0, 80*ms)
+	s.Pong(s.now, 1, Pong{})
+	hear(0, 0, 0)
+}
+
 func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	s.wait(900 * ms)

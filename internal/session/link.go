@@ -46,6 +46,8 @@ type link struct {
 	// latest is the most that the time can have been, by its last pong that was believed. That was asked for at timeAskedAt.
 	latest      reading
 	timeAskedAt time.Duration
+	// clockAtZero is as in Client, by this link's pongs alone.
+	clockAtZero time.Time
 
 	// copies holds what was sent here, oldest first. A position is a tag.
 	// Four cursors move through it, and none moves back:

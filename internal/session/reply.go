@@ -61,7 +61,7 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 			cmd.session.activeAt, cmd.session.hasLongReplies = c.Clock(cmd.sentAt), cmd.session.hasLongReplies || long
 			c.failures = failures{}
 		}
-		if cmd.misdated {
+		if cmd.mayBeMisdated() {
 			c.stats.Unknown++
 			reply = replyMisdated
 		}
