@@ -6,7 +6,8 @@ Found by testers, on real processes, in attacks on [851](851-long-deadlines-outl
 
 **The cause.** Such a connection is taken for a loader, and a loader's commands are not refused for their wait. The documents admitted that only of declared patience.
 
-**It is open.** No mend was built. To refuse every reserve that has waited for five seconds would break the promise that a loader is never refused, as `TH.ONCE` already does.
-A mend that keeps both must remember the holds that were settled.
+**The mend.** A queue refuses every reserve that has waited for five seconds, whoever sent it.
 
-**The test.** `session.TestAReserveInADeepPipelineDoesNotOutwaitItsRetry` is expected to fail. It gives an edge's queue the terms of such a connection, and uses no socket.
+**The test.** `session.TestAReserveInADeepPipelineDoesNotOutwaitItsRetry`, which was expected to fail. It gives an edge's queue the terms of such a connection, and uses no socket.
+
+**The cost.** A loader's reserves can now be refused, as [its ids](683-loaders-of-ids-are-refused.md) can, and that known issue says so. Keeping both promises would take a memory of settled holds.

@@ -10,4 +10,4 @@
 
 **Tests.** `session.TestAReserveDoesNotOutwaitItsRetry`, with a planted bug in `repeats.patch`, `TestAClientThatLeavesWaitsOutNoOutage`, and `web.TestAReplyIsSentHoweverLongItsCommandWaited`.
 
-**The cost.** A command that reserves waits for at most five seconds in each queue, whatever deadline it names, and then gets `TRYAGAIN`. A deep pipeline's still waits, since a loader does not retry.
+**The cost.** A command that reserves waits for at most five seconds in each queue, whatever deadline it names, and then gets `TRYAGAIN`. A deep pipeline's was spared, until [1040](1040-a-reserve-behind-a-pipeline.md).

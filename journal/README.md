@@ -391,6 +391,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 842: [Which starts must wait](842-which-starts-must-wait.md)
 - 850: [A stranded check opened a settled hold](850-a-stranded-check-opened-a-settled-hold.md)
 - 851: [Long deadlines outlived other limits](851-long-deadlines-outlived-other-limits.md)
+- 852: [A replica that caught up refused a loader](852-a-replica-that-caught-up-refused-a-loader.md)
 - 820: [A time that a bare majority gave was lost](820-a-time-that-a-bare-majority-gave-was-lost.md)
 - 821: [A container's offset was read only once](821-a-containers-offset-was-read-only-once.md)
 - 920: [Replicas a second apart could not connect](920-replicas-a-second-apart-could-not-connect.md)

@@ -88,6 +88,10 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 		// At the peak the slowest replica falls behind for moments. It catches up
 		// once it stops proposing, so its commands wait as long as they are willing.
 		c.queue.Tend(c.now, replyBehind)
+	case obstacle == health.Behind:
+		// That takes longer, so all but loaders had better go elsewhere.
+		c.queue.RefuseHurried(replyBehind)
+		c.queue.Tend(c.now, replyBehind)
 	case obstacle == health.NoMajority:
 		// In a bare majority one peer's stall looks like this, and it is soon over.
 		c.queue.Tend(c.now, replyNoMajority)

@@ -350,10 +350,7 @@ func TestAReserveInADeepPipelineDoesNotOutwaitItsRetry(t *testing.T) {
 	if isSent(false) {
 		t.Fatal("it was sent even from a connection that is no loader")
 	}
-	knownbug.Expect(t, "A `TH.RESERVE` in a deep pipeline can open a settled hold again.", func() error {
-		if isSent(true) {
-			return errors.New("it was sent after seven seconds")
-		}
-		return nil
-	})
+	if isSent(true) {
+		t.Error("it was sent after seven seconds")
+	}
 }

@@ -21,7 +21,7 @@ const (
 	LeastCommitWait = 10 * time.Millisecond
 	// LongestDeadline is the most that a caller can name. It is far below the life of an idle client session.
 	LongestDeadline = time.Minute
-	// LateReserve is how long a command that opens a hold may wait in a queue, however long a deadline it names.
+	// LateReserve is how long a command that opens a hold may wait in a queue, however patient its caller is.
 	// It has no date of its own, and a retry may meanwhile have opened that hold and settled it.
 	LateReserve = 5 * time.Second
 	// GiveUp is how long a proposed command may be without an outcome before its answer is
