@@ -43,11 +43,19 @@ func (c *Cluster) PutCopyBack(ids ...int) {
 	}
 }
 
-// Overwrite copies the chosen files of one folder over those of another, in place, as cp does.
-func (c *Cluster) Overwrite(to, from string, chosen func() bool) {
+// Overwrite copies the chosen files of a folder over a replica's, in place, as cp does.
+// It leaves out any that would take the replica past its bound, for which the replica would be blamed.
+func (c *Cluster) Overwrite(id int, from string, chosen func() bool) {
 	for _, file := range must(os.ReadDir(from)) {
 		if contents, err := os.ReadFile(filepath.Join(from, file.Name())); err == nil && chosen() {
-			check(os.WriteFile(filepath.Join(to, file.Name()), contents, 0o600))
+			path, growth := filepath.Join(c.Data(id), file.Name()), int64(len(contents))
+			if old, err := os.Stat(path); err == nil {
+				growth -= old.Size()
+			}
+			if c.folderSize(id)+growth > c.MaxDisk<<20 {
+				continue
+			}
+			check(os.WriteFile(path, contents, 0o600))
 			c.ledger.Count("files overwritten", 1)
 		}
 	}

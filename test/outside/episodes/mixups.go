@@ -113,7 +113,7 @@ func (s *Stage) overwritten(before func(), from string) {
 		if s.coin() {
 			stop()
 		}
-		s.Overwrite(s.Data(victim), from, s.coin)
+		s.Overwrite(victim, from, s.coin)
 		time.Sleep(s.aWhile() / 8)
 		stop()
 	}}.play(s)
