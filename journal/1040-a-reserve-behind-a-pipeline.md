@@ -11,3 +11,6 @@ Found by testers, on real processes, in attacks on [851](851-long-deadlines-outl
 **The test.** `session.TestAReserveInADeepPipelineDoesNotOutwaitItsRetry`, which was expected to fail. It gives an edge's queue the terms of such a connection, and uses no socket.
 
 **The cost.** A loader's reserves can now be refused, as [its ids](683-loaders-of-ids-are-refused.md) can, and that known issue says so. Keeping both promises would take a memory of settled holds.
+
+**What is left.** Another tester found on real processes that one `PING` behind the reserve makes it look fresh, since the kernel dates a socket's input by its last packet. An id carries that doubt, and a reserve does not.
+The front ends could refuse one whose socket has not been seen empty for five seconds; that has not been built. `faults.TestAStrandedReserveDoesNotRunThoughMoreIsSentBehindIt` is expected to fail.
