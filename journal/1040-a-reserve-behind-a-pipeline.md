@@ -12,5 +12,7 @@ Found by testers, on real processes, in attacks on [851](851-long-deadlines-outl
 
 **The cost.** A loader's reserves can now be refused, as [its ids](683-loaders-of-ids-are-refused.md) can, and that known issue says so. Keeping both promises would take a memory of settled holds.
 
+**The attack.** A tester found that a loader's `SET` of "All rights reserved" was now refused too, since the word alone was looked for. It now takes the command's whole name: `command.TestACallMayReserveOnlyIfItNamesTheCommand`.
+
 **What is left.** Another tester found on real processes that one `PING` behind the reserve makes it look fresh, since the kernel dates a socket's input by its last packet. An id carries that doubt, and a reserve does not.
 The front ends could refuse one whose socket has not been seen empty for five seconds; that has not been built. `faults.TestAStrandedReserveDoesNotRunThoughMoreIsSentBehindIt` is expected to fail.

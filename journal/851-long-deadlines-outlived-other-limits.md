@@ -4,7 +4,7 @@
 
 | with a deadline of 20 s or more | the cause | the mend |
 |---|---|---|
-| A `TH.RESERVE` that had waited for 7 s opened a hold again that its retry had settled. | It is judged by its stamp, which it gets as it leaves the queue. | A queue refuses one that has waited for 5 s, if only its deadline let it. So it does a script with the word `RESERVE` in it. |
+| A `TH.RESERVE` that had waited for 7 s opened a hold again that its retry had settled. | It is judged by its stamp, which it gets as it leaves the queue. | A queue refuses one that has waited for 5 s, if only its deadline let it. So it does a script that names that command. |
 | An edge that was stopped in an outage closed its connections with no reply. | Its front ends get 6 s. | An edge that is ending waits out no outage. |
 | An HTTP command that had waited for 30 s ran, and its reply was thrown away. | The time for the response counted from the request. | It counts from the reply. |
 

@@ -143,14 +143,18 @@ func (c Command) WithoutArrival() Command {
 	return c
 }
 
-// MayReserve reports whether a valid command can open a hold. Of a script it can only tell that the word is in it.
+// MayReserve reports whether a valid command can open a hold. Of a call it can only tell that the command is named in it.
 func (c Command) MayReserve() bool {
 	for op := range c.Ops() {
 		if op.Kind == KindReserve {
 			return true
 		}
 	}
-	return c.HasCall() && bytes.Contains(bytes.ToUpper(c), []byte("RESERVE"))
+	if !c.HasCall() {
+		return false
+	}
+	text := bytes.ToUpper(c)
+	return bytes.Contains(text, []byte("TH.RESERVE")) || bytes.Contains(text, []byte("TH.ALL")) && bytes.Contains(text, []byte("RESERVE"))
 }
 
 // MayHaveID reports whether a valid command without a number has a TH.ONCE. Of a script it can only tell that the word is in it.
