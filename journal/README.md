@@ -441,3 +441,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1042: [A new disk put a bare majority behind](1042-a-new-disk-put-time-behind.md)
 - 1030: [A try went round a silent replica](1030-a-try-went-round-a-silent-replica.md)
 - 1031: [An edge's time went to and fro](1031-an-edges-time-went-to-and-fro.md)
+- 1045: [The planted bugs filled the disk](1045-planted-bugs-filled-the-disk.md)

@@ -33,6 +33,7 @@ const (
 	storiesDir = simDir + "/testdata"
 	bugsDir    = labDir + "mutants/bugs"
 	outsideDir = "test/outside"
+	storeDir   = "cmd/tallyhouse"
 	// nextReleaseFile holds one patch that is no bug. It is kept up to date like the others.
 	nextReleaseFile = "test/upgrade/next.patch"
 )
@@ -102,7 +103,16 @@ func tryAll(p *product, bugs []*bug) (err error) {
 	if t.homes, err = findTests(p.root); err != nil {
 		return err
 	}
-	t.sound, err = build(p.root, nil)
+	dir, err := os.MkdirTemp("", "sound")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	t.compiled = buildCache(dir)
+	if err := t.compiled.warm(p.root, t.homes.packages(bugs)); err != nil {
+		return err
+	}
+	t.sound, err = build(p.root, t.compiled, nil)
 	defer t.sound.remove()
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,8 +26,9 @@ const (
 // trials is what the trials of all bugs share.
 type trials struct {
 	*product
-	sound simulator // without any bug
-	homes testHomes
+	sound    simulator  // without any bug
+	compiled buildCache // the same, for each bug to begin with
+	homes    testHomes
 	// controls holds the run of each test without a bug, by its name.
 	controls sync.Map
 	// cores holds one token for each core that is in use.
@@ -40,7 +42,7 @@ func (t *trials) try(b *bug) (verdict string, err error) {
 	if err != nil {
 		return "", err
 	}
-	s, err := build(t.root, found.sources())
+	s, err := build(t.root, t.compiled, found.sources())
 	defer s.remove()
 	if err != nil {
 		return "", err
@@ -193,6 +195,21 @@ func (h testHomes) add(root, tree string) error {
 		}
 		return err
 	})
+}
+
+// packages lists the folders whose tests these bugs run.
+func (h testHomes) packages(bugs []*bug) []string {
+	dirs := []string{simDir}
+	for _, b := range bugs {
+		for _, name := range b.tests {
+			dirs = append(dirs, h[name]...)
+		}
+	}
+	if slices.Contains(dirs, outsideDir) {
+		dirs = append(dirs, storeDir)
+	}
+	slices.Sort(dirs)
+	return slices.DeleteFunc(slices.Compact(dirs), func(dir string) bool { return dir == storiesDir })
 }
 
 func (h testHomes) of(name string) (dir string, err error) {
