@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,19 +54,33 @@ func TestAFolderOfFormat1IsRefusedUntouched(t *testing.T) {
 	}
 }
 
+// sessionClient sends a numbered command again if a stall has made it late, as an edge would.
+// It returns any other reply, and so also the refusal of a session that is full.
+func sessionClient(t *testing.T, p *local.Process) func(command.Command) command.Reply {
+	send := rawClient(t, p, "")
+	return func(c command.Command) (reply command.Reply) {
+		eventually(t, "a command is answered in time", func() bool {
+			reply = send(c)[0]
+			passing := []command.Code{command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown, command.CodeUnknown}
+			return !slices.Contains(passing, reply.Code()) || strings.Contains(string(reply), "sessions have overloaded their share")
+		})
+		return reply
+	}
+}
+
 // The session's replies are several times what a replica queues for a peer.
 func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3, ServeFlags: []string{"--max-disk=1GiB", "--max-memory=512MiB"}})
 	ctx, client := localtest.Context(t), connect(t, c.Replicas[0])
-	must(t, client.Do(ctx, "TH.WINDOW", "acme:w", 1, 10, command.MaxPeriodMs).Err())
+	eventually(t, "the window is made", func() bool { return client.Do(ctx, "TH.WINDOW", "acme:w", 1, 10, command.MaxPeriodMs).Err() == nil })
 	session := command.NewSessionID(command.Time(time.Now().UnixNano()), 1)
 	cmd := func(number uint64) command.Command {
 		return inSession(session, number, 0, wrongTypes(command.Op{Kind: command.KindIncrBy, Key: []byte("acme:n"), N: 1}))
 	}
-	send, stored, numbers := rawClient(t, c.Replicas[0], ""), 0, uint64(0)
-	first := send(cmd(1))[0]
-	for reply := first; reply.Code() == 0; reply = send(cmd(numbers + 1))[0] {
+	send, stored, numbers := sessionClient(t, c.Replicas[0]), 0, uint64(0)
+	first := send(cmd(1))
+	for reply := first; reply.Code() == 0; reply = send(cmd(numbers + 1)) {
 		stored, numbers = stored+len(reply), numbers+1
 	}
 	if stored < 4<<20 {
@@ -89,7 +104,7 @@ func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 	if statusOf(t, replaced).FetchedBytes == 0 {
 		t.Error("it fetched no state")
 	}
-	if again := rawClient(t, replaced, "")(cmd(1))[0]; string(again) != string(first) || get(t, connect(t, replaced), "acme:n") != int64(numbers) {
+	if again := sessionClient(t, replaced)(cmd(1)); string(again) != string(first) || get(t, connect(t, replaced), "acme:n") != int64(numbers) {
 		t.Errorf("a retry there ran again, or got %.100v", again)
 	}
 }
