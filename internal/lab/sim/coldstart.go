@@ -96,7 +96,7 @@ func (s *storm) copyThatRanElsewhere(m *machine) {
 				pick(s.rand, other.kill, other.kill, other.crash)()
 			}
 			m.disk, m.marker, m.damaged, m.spoiled, s.copies[m.id] = old, oldMarker, true, true, nil
-			m.copied = true
+			m.original = old
 			s.temptOldDisks(side, m)
 		})
 	})

@@ -296,6 +296,11 @@ func missesAFork(t *testing.T, proposer string, restarts int) error {
 	s := newStory(plainShape(5))
 	s.setScene()
 	s.do("shelve 2", "kill 34", "ask via "+proposer+" INCRBY k 5", "wait 20ms", "crash 012", "unshelve 2", "start 234")
+	return returnsToAFork(t, s, restarts)
+}
+
+// returnsToAFork lets replicas 2 to 4 go on until their logs have moved on, and then starts replica 0.
+func returnsToAFork(t *testing.T, s *story, restarts int) error {
 	if s.err != nil {
 		t.Fatal(s.err)
 	}
@@ -325,6 +330,25 @@ func missesAFork(t *testing.T, proposer string, restarts int) error {
 func TestAReplicaKeepsItsStateIfALaterOneLacksItsBatches(t *testing.T) {
 	t.Parallel()
 	if err := missesAFork(t, "0", paxos.RecentTerms+1); err != nil {
+		t.Error(err)
+	}
+}
+
+// One ballot has built both histories, as after a coordinator is resumed from a snapshot. So the terms agree, and only the lanes differ.
+func TestAReplicaKeepsItsStateInAForkWithinOneTerm(t *testing.T) {
+	t.Parallel()
+	lost, s := newStory(plainShape(5)), newStory(plainShape(5))
+	lost.setScene()
+	s.setScene()
+	if lost.do("ask via 0 INCRBY k 5", "wait 50ms", "crash 0"); lost.err != nil {
+		t.Fatal(lost.err)
+	}
+	for range 10 {
+		s.do("ask via 2 INCRBY other 1", "wait 50ms")
+	}
+	s.do("crash 01")
+	s.machines[0].disk = lost.machines[0].disk
+	if err := returnsToAFork(t, s, 2); err != nil {
 		t.Error(err)
 	}
 }

@@ -104,6 +104,18 @@ func TestInitOnALostDiskDoesNotHoldUpAColdStart(t *testing.T) {
 	})
 }
 
+// The others hear of the lost disk by a detour through replica 0. That has no detour itself, and must go by the founder's beacons.
+func TestAColdStartServesThoughOnlyOneReplicaReachesAFounder(t *testing.T) {
+	t.Parallel()
+	s := newStory(strictShape())
+	s.play(t, func() {
+		s.do("ask via 0 INCRBY k 1", "crash *")
+		s.formatForFounder(s.machines[4])
+		s.do("cut 4 <> 123", "start *", "until ready 0", "ask via 0 GET k")
+	})
+	requireLastLine(t, s, `GET k via 0: "1"`)
+}
+
 // No operator helps here, so this fails if a founder that was needed for the founding is taken for a late one.
 func TestFoundersThatStartOneAfterAnotherNeedNoVouching(t *testing.T) {
 	for seed := range uint64(200) {

@@ -3,12 +3,15 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
 )
 
@@ -108,16 +111,56 @@ func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
 	})
 }
 
+// expectRefusal is for the tests that require service under a lowered bound. They may fail in no other way.
+func expectRefusal(t *testing.T, failures ...error) {
+	t.Helper()
+	for _, err := range failures {
+		if err != nil && !errors.Is(err, replica.ErrLowered) {
+			t.Error(err)
+		}
+	}
+	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", func() error { return errors.Join(failures...) })
+}
+
 // The crash leaves more unsettled batches than the whole of the new log holds.
 func TestABoundCanBeLoweredAfterACrashUnderLoad(t *testing.T) {
 	t.Parallel()
-	lowerAfterACrash(t)
+	expectRefusal(t, lowerAfterACrash((*storm).lowerAtOnce).Failures...)
 }
 
-// One of the two has none of those batches.
+// One of the two has none of those batches, so nothing at its start tells it that it will need room for them.
 func TestABareMajorityStartsWithALoweredBoundAfterACrash(t *testing.T) {
 	t.Parallel()
-	lowerAfterACrash(t, 0, 2)
+	expectRefusal(t, lowerAfterACrash((*storm).lowerAtOnce, 0, 2).Failures...)
+}
+
+func TestABoundThatIsRefusedAfterACrashCanBeLoweredAfterASave(t *testing.T) {
+	for name, first := range map[string][]int{"all": nil, "a bare majority": {0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := lowerAfterACrash((*storm).lowerInTwoTries, first...)
+			for _, err := range result.Failures {
+				t.Error(err)
+			}
+			if result.Reached["refused bounds that were too low"] == 0 {
+				t.Error("the crash left too little unsettled")
+			}
+			if result.Reached["refused a log at its start"] == 0 {
+				t.Error("the replica that has the batches did not refuse at once")
+			}
+		})
+	}
+}
+
+// lowerAtOnce starts some replicas with the least disk, and then the others. All must serve.
+func (s *storm) lowerAtOnce(some []*machine) {
+	s.formerDiskBytes, s.maxDiskBytes = s.maxDiskBytes, leastDiskBytes
+	if len(some) < s.replicas {
+		s.heal(some)
+		s.requireAnswers(some)
+	}
+	s.heal(s.machines)
+	s.requireAnswers(s.machines)
 }
 
 // lowerInTwoTries starts some replicas with the least disk. Each must serve or say that it is too low, and
@@ -146,14 +189,14 @@ func (s *storm) lowerInTwoTries(some []*machine) {
 }
 
 // lowerAfterACrash requires an answer from the given replicas, if any, before it starts the others.
-func lowerAfterACrash(t *testing.T, first ...int) {
+func lowerAfterACrash(lower func(*storm, []*machine), first ...int) Result {
 	rng := rand.New(rand.NewPCG(1, 1))
 	shape := randomShape(rng).withRealBounds(rng)
 	shape.replicas, shape.scrubPeriod, shape.loss = 3, time.Hour, 0
 	shape.maxDiskBytes, shape.maxMemoryBytes = 256*leastDiskBytes, 4<<30
 	shape.deadline, shape.delay = time.Second, 2*ms
 	w := newWorld(shape, rng, nil)
-	result := w.run(1, func() {
+	return w.run(1, func() {
 		s := &storm{world: w, copies: make([]*disktest.Memory, w.replicas)}
 		for _, m := range w.machines {
 			m.start()
@@ -187,7 +230,7 @@ func lowerAfterACrash(t *testing.T, first ...int) {
 				some = append(some, w.machines[id])
 			}
 		}
-		s.lowerInTwoTries(some)
+		lower(s, some)
 		over := func(m *machine) bool { return m.disk.Bytes() > leastDiskBytes }
 		if !w.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(w.machines, over) }) {
 			w.failf("a folder is still beyond the bound:%s", w.describe())
@@ -195,26 +238,29 @@ func lowerAfterACrash(t *testing.T, first ...int) {
 		s.requireAnswers(w.machines)
 		w.finish()
 	})
-	for _, err := range result.Failures {
-		t.Error(err)
-	}
-	if result.Reached["refused bounds that were too low"] == 0 {
-		t.Error("the crash left too little unsettled")
-	}
-	if result.Reached["refused a log at its start"] == 0 {
-		t.Error("the replica that has the batches did not refuse at once")
-	}
 }
 
 // What was admitted under the old bounds must be applied, and a replica can save only between two extensions.
 func TestCommandsFromBeforeACrashKeepToALoweredBound(t *testing.T) {
 	t.Parallel()
+	expectRefusal(t, lowerAfterWrites((*storm).lowerAtOnce).Failures...)
+}
+
+func TestAReplicaRefusesRatherThanPassItsMemoryForChanges(t *testing.T) {
+	t.Parallel()
+	for _, err := range lowerAfterWrites((*storm).lowerInTwoTries).Failures {
+		t.Error(err)
+	}
+}
+
+// lowerAfterWrites crashes a lone replica just after a burst of large writes.
+func lowerAfterWrites(lower func(*storm, []*machine)) Result {
 	rng := rand.New(rand.NewPCG(12, 1))
 	shape := randomShape(rng).withRealBounds(rng)
 	shape.replicas, shape.scrubPeriod, shape.loss, shape.deadline = 1, time.Hour, 0, time.Second
 	shape.maxDiskBytes, shape.maxMemoryBytes = 256*leastDiskBytes, 4<<30
 	w := newWorld(shape, rng, nil)
-	result := w.run(1, func() {
+	return w.run(1, func() {
 		s, m, b := &storm{world: w, copies: make([]*disktest.Memory, 1)}, w.machines[0], w.newBallast()
 		m.start()
 		s.requireAnswers(w.machines)
@@ -233,10 +279,7 @@ func TestCommandsFromBeforeACrashKeepToALoweredBound(t *testing.T) {
 		stopped = true
 		w.runFor(20 * ms)
 		m.crash()
-		s.lowerInTwoTries(w.machines)
+		lower(s, w.machines)
 		w.finish()
 	})
-	for _, err := range result.Failures {
-		t.Error(err)
-	}
 }

@@ -59,8 +59,8 @@ type machine struct {
 	damaged bool
 	// spoiled means that this disk was once corrupted or rolled back.
 	spoiled bool
-	// copied means that a copy of its disk has once run elsewhere.
-	copied bool
+	// original is a disk whose copy has run elsewhere, from when it comes back until the machine serves again.
+	original *disktest.Memory
 	// flipped means that a bit has once flipped in its memory.
 	flipped bool
 	// rewound means that it was once resumed from a snapshot.
@@ -230,7 +230,7 @@ func (p *process) exit(err error) {
 		p.kill()
 		p.disk = disktest.NewMemory() // as the error tells the operator to
 		p.w.after(p.w.upTo(50*ms), p.start)
-	case p.copied && errors.Is(err, paxos.ErrCopyWentOn):
+	case p.disk == p.original && errors.Is(err, paxos.ErrCopyWentOn):
 		p.wipe() // as the operator does, who knows that only the copy has served
 		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed() && p.w.syncsFail:
@@ -376,6 +376,9 @@ func (p *process) turn() {
 	next := p.node.Turn()
 	p.w.checkName(p.id, p.node.Name())
 	p.damaged = p.damaged && (p.rivalled || p.rotten || !p.node.Ready())
+	if p.original != nil && p.node.Ready() {
+		p.original = nil
+	}
 	if p.checkDoubt(); p.attended && p.rebooted || p.needsAnOperator() {
 		p.vouch()
 	}

@@ -82,9 +82,24 @@ func outrunASmallPeer(t *testing.T, group, kind command.Kind) {
 	}
 }
 
+// Both of a bare majority are lowered. Neither may stop.
+func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := uint64(0); seed < 40 && err == nil; seed++ {
+		err = underLeastDisk(seed, func(s *storm) {
+			s.crashUnderARaisedBound()
+			s.formerDiskBytes, s.maxDiskBytes = raisedDiskBytes, leastDiskBytes
+			s.machines[0].start()
+			s.startAndWatchFolder(s.machines[2])
+		})
+	}
+	expectRefusal(t, err)
+}
+
 // The replica has none of the large batches, so nothing at its start tells it that it will need room for them.
 // Its peer has kept the old bounds, or it would refuse to start itself.
-func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
+func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
 	t.Parallel()
 	for seed, wedged := uint64(0), 0; wedged < 2; seed++ { // about every second seed is
 		if seed == 20 {
@@ -100,7 +115,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 	}
 }
 
-func (s *storm) lowerOneOfABareMajority() {
+func (s *storm) crashUnderARaisedBound() {
 	s.newBallast().add(mostBatches)
 	s.saveCheckpoint()
 	s.restartWith(raisedDiskBytes)
@@ -109,17 +124,27 @@ func (s *storm) lowerOneOfABareMajority() {
 		m.crash()
 		m.diskStalledUntil = 0
 	}
-	large, small, shrunk := s.machines[0], s.machines[2], false
-	small.maxDiskBytes, s.formerDiskBytes, s.mayBeTooLow = leastDiskBytes, raisedDiskBytes, true
-	large.start()
-	small.start()
+}
+
+// startAndWatchFolder requires that a folder which has once been within the least bound stays there.
+func (s *storm) startAndWatchFolder(m *machine) {
+	m.start()
+	shrunk := false
 	s.runUntil(5*time.Second, func() bool {
-		bytes := small.disk.Bytes()
+		bytes := m.disk.Bytes()
 		if shrunk = shrunk || bytes <= leastDiskBytes; shrunk && bytes > leastDiskBytes {
 			s.failf("the folder has grown again, to %d bytes", bytes)
 		}
-		return small.outgrown != nil
+		return m.outgrown != nil
 	})
+}
+
+func (s *storm) lowerOneOfABareMajority() {
+	s.crashUnderARaisedBound()
+	large, small := s.machines[0], s.machines[2]
+	small.maxDiskBytes, s.formerDiskBytes, s.mayBeTooLow = leastDiskBytes, raisedDiskBytes, true
+	large.start()
+	s.startAndWatchFolder(small)
 	if small.outgrown != nil {
 		small.maxDiskBytes, small.outgrown = raisedDiskBytes, nil
 		small.start()
