@@ -21,7 +21,7 @@ Among equal bounds none of these can happen, since the lanes are capped far lowe
 
 **The tests.** `sim.TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt` and `TestCommandsFromBeforeACrashKeepToALoweredBound` used to be expected to fail. The second, and the two tests of
 entries 273 and 663, now accept the refusal, do as it says, and require service under the lowered bound with no command lost. `TestALargeReplicaKeepsToASmallOnesMemoryForChanges`, `replica.TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor`
-and `wal.TestAReplayTellsALargeGroupFromADamagedOne` are new. `replica.TestNoBoundsRefuseTheLogThatTheyWrote` checks that the old bounds always start. The planted bugs are in `saving.patch`. No test has a replica refuse for the memory of its batches.
+and `wal.TestAReplayTellsALargeGroupFromADamagedOne` are new. `replica.TestNoBoundsRefuseTheLogThatTheyWrote` checks that the old bounds always start. The planted bugs are in `saving.patch`. No test has a replica refuse for the memory of its batches. The four tests have since been [made strict again](1110-strict-tests-had-been-loosened.md).
 
 **The cost.** A start that used to go through by passing a bound now needs an operator. An extension is weighed at the most that it could change, so one that would have fitted may be refused. A replay [no longer does that](961-a-replay-refused-what-would-have-fitted.md).
 While the bounds differ, every replica refuses the commands that are [too large for the smallest](661-a-lane-passed-its-part-by-its-last-command.md). No format changed. Speed was not measured.

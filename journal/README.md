@@ -442,3 +442,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1030: [A try went round a silent replica](1030-a-try-went-round-a-silent-replica.md)
 - 1031: [An edge's time went to and fro](1031-an-edges-time-went-to-and-fro.md)
 - 1045: [The planted bugs filled the disk](1045-planted-bugs-filled-the-disk.md)
+- 1110: [Strict tests had been loosened](1110-strict-tests-had-been-loosened.md)
+- 1111: [A test took a stall for a full session](1111-a-test-took-a-stall-for-a-full-session.md)

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -427,9 +428,27 @@ func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
 // A steady load is all that the process has ever been asked for, so it is also the best rate. A
 // verdict would bring refusals and their retries, and the same bunches would renew it.
 func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
-	// The growth shows after suspectedAfter intervals. A first verdict also needs the excess to last.
-	const suspectedAfter, judgedAfter = 2 * steadyIntervals, 25
-	d, c := demand{steps: steadyIntervals - renewalSteps, relapsing: true}, &credit{rate: capacity}
+	d := growAfterBunches(t, 2*steadyIntervals)
+	if !d.outgrows(capacity) {
+		t.Error("a growing backlog was not suspected")
+	}
+	knownbug.Expect(t, "A slight overload is noticed late.", func() error {
+		if !d.overloaded {
+			return errors.New("a growing backlog was not taken for one in eight intervals")
+		}
+		return nil
+	})
+}
+
+func TestAGrowingBacklogIsAnOverloadWithinHalfASecond(t *testing.T) {
+	if d := growAfterBunches(t, 25); !d.overloaded {
+		t.Error("there is no verdict")
+	}
+}
+
+// growAfterBunches requires that bunches are no overload, and then asks for two fifths too much in some intervals.
+func growAfterBunches(t *testing.T, intervals int) *demand {
+	d, c := &demand{steps: steadyIntervals - renewalSteps, relapsing: true}, &credit{rate: capacity}
 	w := &interval{ended: intervalLength, congested: true}
 	ahead := func(by time.Duration) {
 		d.observe(w, capacity*by.Seconds(), capacity)
@@ -442,14 +461,10 @@ func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
 			}
 		}
 	}
-	for i := 1; i <= judgedAfter; i++ {
-		if ahead(8 * ms); i == suspectedAfter && !d.outgrows(capacity) {
-			t.Error("a growing backlog was not suspected")
-		}
+	for range intervals {
+		ahead(8 * ms)
 	}
-	if !d.overloaded {
-		t.Error("a growing backlog was not")
-	}
+	return d
 }
 
 // Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
