@@ -35,4 +35,14 @@ The peers' wire version is 14.
 | its peak there, in two runs | 371,000 and 497,000 a second | 384,000 and 410,000 |
 | share of the capacity that is answered in time, in a simulated storm of such commands through an edge | 94 to 100% | 83 to 97% |
 
-Those storms end as before. The full load was not measured.
+Those storms end as before.
+
+The full load was measured later: the commit before this mend took turns with the mend, three times, on a 32-core machine, with `SERIES=steady:norrland:20 scripts/scenario series`.
+
+| | before | now |
+|---|---|---|
+| p50, ms | 8.7, 7.3, 7.4 | 9.0, 8.5, 9.0 |
+| p99, ms | 19.5, 16.9, 17.9 | 21.5, 20.0, 19.5 |
+| miss share | 0.9, 0.6, 0.6% | 1.5, 1.7, 0.9% |
+
+The host was busy in the first run without the mend. So it costs about 2 ms of p99, and doubles the miss share.

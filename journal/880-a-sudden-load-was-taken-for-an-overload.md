@@ -37,7 +37,7 @@ SERIES="steady:norrland:20 peak:norrland:8 crowd:norrland:15" scripts/scenario s
 
 So no more is refused than before all mends. The 0.4% were all in the first second: a trial can be wrong, and this machine is at its limit. No answer was wrong.
 
-The steady p99 is higher than in entry 740. That is not this mend's cost: a build of the same hour without it gave 18.4 and 19.5 ms, and 46 on a busy host. We did not trace it.
+The steady p99 is higher than in entry 740. That is not this mend's cost: a build of the same hour without it gave 18.4 and 19.5 ms, and 46 on a busy host. About 2 ms of the rise were later traced to [entry 822](822-a-frozen-machine-asks-for-the-time.md).
 In three earlier turns the first draft refused 1.7%, 0 and 0, and 617bf51 refused 27%, 40% and 0, while the host took 4, 8 and 1.5%.
 
 **A limit that was raised.** `TestASteadyLoadThatComesInBunchesIsNoStorm` required a verdict after 8 intervals. It now requires the suspicion by then, and the verdict after 25. No load can be judged after 8 and yet be waited out for 200 ms. It has since [got its limit back](1110-strict-tests-had-been-loosened.md), and is expected to fail.
