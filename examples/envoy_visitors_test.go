@@ -94,3 +94,14 @@ func TestVisitorsWhoFillTheStoreDoNotSwitchTheLimitsOff(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestThatIsTooLargeIsRefusedOnlyIfItsRulesCan(t *testing.T) {
+	needEnvoy(t)
+	rules, _ := filepath.Abs("envoy/rules")
+	edge := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, Rules: rules}).Edges[0]
+	e, _ := startEnvoy(t, edge, "stat_prefix: shop", "stat_prefix: shop\n                max_request_headers_kb: 8192", "timeout: 5s", "timeout: 60s",
+		"route: {cluster: service}", "route: {cluster: service}\n                          request_headers_to_remove: [x-api-key]")
+	long := strings.Repeat("x", 5<<20)
+	e.get("X-Api-Key: staff-"+long).expect(t, 200, "")
+	e.get("X-Api-Key: guest-"+long).expect(t, 429, "")
+}

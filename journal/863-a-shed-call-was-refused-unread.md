@@ -10,7 +10,7 @@ Its checks count as crowded out, and the usual rules say whether that refuses it
 **An attempt that failed.** At first all shed calls waited for their requests, in a pool of their own. `TestCallsThatNeverFinishAreBounded` showed the harm: a call whose request is held up
 got no answer until it expired. Long headers hold requests up just so, behind HTTP/2's window, and Envoy admits a request whose call has no answer. That is worse than the bug.
 
-**Tests.** `envoy.TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse`, with two planted bugs in `fronts.patch`. `TestAFloodRefusesNoLongRequestWhoseOwnRulesCannotRefuse` is expected to fail.
+**Tests.** `envoy.TestAFloodRefusesOnlyThoseWhoseOwnRulesCanRefuse`, with two planted bugs in `fronts.patch`. Long requests came [later](1090-a-long-request-was-refused-unread.md).
 
 **The cost.** To shed a call takes about 1.7 µs more, where a whole call takes 29 with its client. `make storms` was not run again.
 

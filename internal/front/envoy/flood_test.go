@@ -86,16 +86,21 @@ descriptors:
 	}
 }
 
-// dialFlooded returns a connection on which no call has room, to an edge that enforces some of its rules.
-func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
-	const room, mixed = 1 << 20, `
+const mixed = `
 domain: shop
 descriptors:
   - {key: login, rate_limit: {name: logins, unit: minute, requests_per_unit: 5}}
   - {key: user, shadow_mode: true, rate_limit: {unit: minute, requests_per_unit: 5}}
   - {key: staff, rate_limit: {unlimited: true}}
   - {key: robot, rate_limit: {unlimited: true, replaces: [{name: logins}]}}
+  - {key: path, value: "/free/*.png", rate_limit: {unlimited: true}}
+  - {key: path, rate_limit: {unit: minute, requests_per_unit: 5}}
+  - {key: agent, value: "*bot*", rate_limit: {unit: minute, requests_per_unit: 5}}
 `
+
+// dialFlooded returns a connection on which no call has room, to an edge that enforces some of its rules.
+func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
+	const room = 1 << 20
 	conn := dial(t, start(t, mixed, Config{Buffers: share.NewPool(room), TLS: server}).listen(t), client)
 	for range 2 * room / callBytes {
 		if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
@@ -135,10 +140,56 @@ func TestAShedCallWhoseRequestNeverComesIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFloodRefusesNoLongRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
+func TestAFloodJudgesALongRequestByItsOwnRules(t *testing.T) {
+	own := authtest.NewCertificate(t)
+	for _, secure := range [][2]*tls.Config{{}, {own.Server, own.Client}} {
+		conn := dialFlooded(t, secure[0], secure[1])
+		for _, bytes := range []int{6000, 20_000} { // in one frame, and in two
+			requireOwnRulesDecide(t, conn, bytes)
+		}
+	}
+}
+
+func TestARequestThatIsTooLargeIsJudgedByItsOwnRules(t *testing.T) {
+	pool := share.NewPool(1 << 20)
+	conn := dial(t, start(t, mixed, Config{Buffers: pool}).listen(t), nil)
+	for _, bytes := range []int{120 << 10, 1 << 20, largeRequestBytes} { // no room to decode, none to receive, and too long
+		requireOwnRulesDecide(t, conn, bytes)
+	}
+	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
+}
+
+// requireOwnRulesDecide sends requests with a value of that length, for which there must be no room.
+func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes int) {
+	t.Helper()
+	half := strings.Repeat("x", bytes/2)
+	for descriptors, want := range map[string]string{
+		"staff=~~": "OK", "user=~~": "OK", "unknown=~~": "OK", "login=~~,robot=di": "OK", "path=/free/~~.png": "OK",
+		"login=~~": "OVER_LIMIT", "staff=~~,login=bob": "OVER_LIMIT", "path=/free/~.png~": "OVER_LIMIT", "agent=~bot~": "OVER_LIMIT",
+	} {
+		call := func() string {
+			return callAs(conn, "", "shop", strings.Split(strings.ReplaceAll(descriptors, "~", half), ",")...)
+		}
+		if want == "OK" { // on a busy machine the request may be held up, and then it is refused
+			eventually(t, fmt.Sprint(descriptors, " of ", bytes, " bytes is admitted"), func() bool { return strings.HasPrefix(call(), want) })
+		} else if got := call(); !strings.HasPrefix(got, want) {
+			t.Errorf("a call for %s of %d bytes got %s", descriptors, bytes, got)
+		}
+	}
+}
+
+// Such a request waits behind HTTP/2's window, while other calls begin.
+func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	conn := dialFlooded(t, nil, nil)
+	stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	callAs(conn, "", "shop", "staff=bob")
+	stream.SendMsg(makeRequest("shop", "staff=ann"))
 	knownbug.Expect(t, "A flood can get Envoy's requests refused, though their rules never refuse.", func() error {
-		switch got := callAs(conn, "", "shop", "staff="+strings.Repeat("x", 20_000)); {
+		var response rls.RateLimitResponse
+		switch got := describe(&response, stream.RecvMsg(&response)); {
 		case strings.HasPrefix(got, "OVER_LIMIT"):
 			return fmt.Errorf("a call for an unlimited rule got %s", got)
 		case !strings.HasPrefix(got, "OK"):

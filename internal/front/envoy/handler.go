@@ -96,8 +96,7 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK, DynamicMetadata: withUncounted(nil, err)}, nil)
 		return
 	case err == errTooLarge:
-		h.server.metrics.tooLarge.Inc()
-		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
+		h.tooLarge(call, message)
 		return
 	case err == rpc.ErrNoMemory:
 		h.crowdOut(call)
@@ -125,17 +124,33 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 
 // shed answers a call of which no check will be run, by what its rules make of that.
 func (h *handler) shed(call *rpc.Call, domain *rules.Domain, checks []*check) {
-	for _, c := range checks {
-		if c.limited() {
-			c.err, c.crowdedOut = errNoRoom, true
-		}
-	}
-	if refused(checks) || firstError(checks) != nil {
+	if forgo(checks, errNoRoom); refused(checks) || firstError(checks) != nil {
 		h.crowdOut(call)
 		return
 	}
 	response, err := answer(domain, checks)
 	h.finish(call, response, err)
+}
+
+// tooLarge is like shed, but refuses the call in an outage too, and if its rules cannot be told.
+func (h *handler) tooLarge(call *rpc.Call, message []byte) {
+	domain, checks, err := h.readShed(call, message)
+	if forgo(checks, errTooLarge); err != nil || refused(checks) || firstError(checks) != nil {
+		h.server.metrics.tooLarge.Inc()
+		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
+		return
+	}
+	response, err := answer(domain, checks)
+	h.finish(call, response, err)
+}
+
+// forgo ends the checks without running them.
+func forgo(checks []*check, reason error) {
+	for _, c := range checks {
+		if c.limited() {
+			c.err, c.crowdedOut = reason, true
+		}
+	}
 }
 
 // crowdOut refuses a call that has been shed. In an outage it fails the call instead.
@@ -150,28 +165,44 @@ func (h *handler) crowdOut(call *rpc.Call) {
 }
 
 // readShed is read for a call that can pay for nothing. Its checks must be forgotten at once.
-func (h *handler) readShed(message []byte) (*rules.Domain, []*check, error) {
+func (h *handler) readShed(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
 	var request rls.RateLimitRequest
-	parts, err := countParts(message, request.ProtoReflect().Descriptor())
-	if err != nil || bytesToDecode(message, parts) > 2*rpc.CallBytes || decodeRequest(message, &request) != nil {
+	cheap, isGist := isCheap(message), call.Skimmed
+	if !cheap && !isGist {
+		message, isGist = skimmed(message), true
+		cheap = isCheap(message)
+	}
+	if !cheap || decodeRequest(message, &request) != nil {
 		return nil, nil, rpc.ErrNoMemory
 	}
 	domain := h.server.config.Rules.Rules().Domain(request.Domain)
 	checks, err := makeChecks(domain, &request)
-	if err != nil {
+	if err != nil || isGist && lacksAMiddle(domain, &request) {
 		return nil, nil, rpc.ErrNoMemory
 	}
 	return domain, checks, nil
 }
 
+// isCheap reports whether a request is well formed, and may be decoded for a call without room.
+func isCheap(message []byte) bool {
+	if len(message) > maxGistBytes {
+		return false
+	}
+	parts, err := countParts(message, (*rls.RateLimitRequest)(nil).ProtoReflect().Descriptor())
+	return err == nil && bytesToDecode(message, parts) <= 2*rpc.CallBytes
+}
+
 // read turns a request into checks. The domain is nil if it has no rules.
 func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
 	if call.Shed {
-		return h.readShed(message)
+		return h.readShed(call, message)
+	}
+	if call.Dropped {
+		return nil, nil, errTooLarge
 	}
 	var request rls.RateLimitRequest
 	err := payFor(call, message, &request)
-	if call.Dropped || err == rpc.ErrNoMemory {
+	if err == rpc.ErrNoMemory {
 		return nil, nil, errTooLarge
 	} else if err != nil {
 		return nil, nil, err

@@ -8,8 +8,9 @@
 //
 // Envoy admits a request whose call fails, and the values in descriptors come from its
 // visitors. So nothing that they do may fail a call: any bytes will do, and a request is refused
-// if it is too large to judge, has no room in the store, or is shed in a flood. An outage is
-// not their doing. It does fail calls, and Envoy's failure mode decides (progress.go).
+// if it is too large to judge, has no room in the store, or is shed in a flood, unless its own
+// rules cannot refuse it (skim.go). An outage is not their doing. It does fail calls, and Envoy's
+// failure mode decides (progress.go).
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
@@ -83,7 +84,7 @@ func New(config Config) *Server {
 // gives the calls in progress a little time to finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := rpc.Server{
-		NewHandler: s.newHandler, TLS: s.config.TLS, Users: s.config.Users,
+		NewHandler: s.newHandler, NewSkimmer: func() rpc.Skimmer { return new(skimmer) }, TLS: s.config.TLS, Users: s.config.Users,
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
 		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}

@@ -53,8 +53,11 @@ type Call struct {
 	LargeBytes int
 	Dropped    bool
 	// Nor does such a call fail because others have taken all the room, or all the time (haste.go). Handle
-	// gets it with Shed set, and must end it before it returns. The request is nil unless it came at once, in one frame.
+	// gets it with Shed set, and must end it before it returns. The request is nil if it was held up.
 	Shed bool
+	// Skimmed means that Handle gets only the request's gist (skim.go), or nil if there is
+	// none. That is so for one that is dropped, and one that is shed and takes several frames.
+	Skimmed bool
 
 	conn   *Conn
 	stream uint32
@@ -66,6 +69,7 @@ type Call struct {
 	// partial is a request that came in several frames, and unsent the part of a
 	// response that flow control holds back.
 	partial, unsent []byte
+	skimming        *skimming
 	// credit is what the client has added to the call's first window, less what we have sent.
 	credit int64
 	// charge is the call's part of its connection's account.
@@ -121,10 +125,7 @@ func (call *Call) Abandoned() bool {
 func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
 	if call.Shed {
-		if call.stage = handling; checkMessage(data, true, maxFrameBytes) == nil {
-			request = data[prefixBytes:]
-		}
-		return request, true
+		return call.receiveShed(data, last)
 	}
 	request, err := call.gather(data, last)
 	if err == ErrNoMemory && call.shed() {
@@ -149,6 +150,19 @@ func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte
 	return request, true
 }
 
+// receiveShed waits for no more than the message.
+func (call *Call) receiveShed(data []byte, last bool) (request []byte, whole bool) {
+	if call.skimming == nil && checkMessage(data, true, maxFrameBytes) == nil {
+		call.stage = handling
+		return data[prefixBytes:], true
+	}
+	if call.skim(data); !last && call.skimming.missing() > 0 {
+		return nil, false
+	}
+	call.stage = handling
+	return call.gist(), true
+}
+
 // shed reports whether a call without room is to go to its handler all the same.
 func (call *Call) shed() bool {
 	if call.Shed = call.LargeBytes > 0; call.Shed {
@@ -161,7 +175,7 @@ func (call *Call) shed() bool {
 // gather returns the request, if data is the last of it.
 func (call *Call) gather(data []byte, last bool) (request []byte, err error) {
 	if call.Dropped {
-		return nil, nil
+		return call.drop(data, last), nil
 	}
 	if call.partial != nil || !last {
 		before := cap(call.partial)
@@ -181,11 +195,19 @@ func (call *Call) gather(data []byte, last bool) (request []byte, err error) {
 	case tooLarge && call.LargeBytes > 0:
 		call.Dropped = true
 		call.forgetPartial()
-		return nil, nil
+		return call.drop(data, last), nil
 	case err != nil || !last:
 		return nil, err
 	}
 	return data[prefixBytes:], nil
+}
+
+// drop returns the request's gist, if data is the last of it.
+func (call *Call) drop(data []byte, last bool) []byte {
+	if call.skim(data); !last {
+		return nil
+	}
+	return call.gist()
 }
 
 func (call *Call) forgetPartial() {
@@ -294,7 +316,7 @@ func (call *Call) silenced() bool { return call.cancelled || call.conn.phase == 
 // end forgets the call. Its charge stays until the next write is done.
 func (call *Call) end() {
 	c := call.conn
-	call.stage, call.partial, call.unsent = ended, nil, nil
+	call.stage, call.partial, call.unsent, call.skimming = ended, nil, nil, nil
 	c.calls.Delete(call.stream)
 	c.out.stalled.Delete(call)
 	c.out.charges = append(c.out.charges, debt{call.payer, call.charge})

@@ -36,6 +36,8 @@ type Conn struct {
 	place   *share.Claim
 	wake    chan struct{}
 	refused func(error)
+	// newSkimmer may be nil.
+	newSkimmer func() Skimmer
 
 	// mu guards the rest, and the state of every call. It is never held during a
 	// read, a write or a call to the handler.
@@ -56,7 +58,7 @@ var farewellPing = [8]byte{'f', 'a', 'r', 'e', 'w', 'e', 'l', 'l'}
 
 func newConn(s *Server, socket net.Conn) *Conn {
 	now := time.Now()
-	c := &Conn{socket: socket, place: limit.Place(socket), wake: make(chan struct{}, 1), heard: now, busy: now}
+	c := &Conn{socket: socket, place: limit.Place(socket), wake: make(chan struct{}, 1), newSkimmer: s.NewSkimmer, heard: now, busy: now}
 	if c.refused = s.Refused; c.refused == nil {
 		c.refused = func(error) {}
 	}

@@ -44,7 +44,7 @@ type input struct {
 	// resumed is when their turn came.
 	resumed time.Time
 	haste   haste
-	// shed is the latest call, if that was shed at its headers. Its request is most likely in the next frame.
+	// shed is the latest call, if that was shed at its headers. Its request is most likely in the next frames.
 	shed *Call
 	// unbroken is how many have been since this goroutine last let others run.
 	unbroken int

@@ -35,6 +35,7 @@ func Parse(files ...File) (*Set, error) {
 	}
 	for _, domain := range set.domains {
 		set.noteRules(&domain.root)
+		domain.noteValues(&domain.root)
 	}
 	return set, nil
 }

@@ -13,6 +13,7 @@
 package rules
 
 import (
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -86,6 +87,26 @@ type Domain struct {
 	// Headers asks Envoy to add RateLimit-* headers to its response.
 	Headers bool
 	root    node
+	// readsMiddle is by an entry's key.
+	readsMiddle map[string]bool
+}
+
+// EndBytes at each end of a long value are enough for most rules.
+const EndBytes = 64
+
+// ReadsMiddle reports whether a long value of that key may pick another child than its two ends would, put together.
+func (d *Domain) ReadsMiddle(key string) bool { return d.readsMiddle[key] }
+
+func (d *Domain) noteValues(n *node) {
+	if stars := strings.Count(n.Value, "*"); stars > 1 || stars == 1 && len(n.Value) > EndBytes || len(n.Value) >= 2*EndBytes {
+		if d.readsMiddle == nil {
+			d.readsMiddle = map[string]bool{}
+		}
+		d.readsMiddle[n.Key] = true
+	}
+	for _, child := range n.children {
+		d.noteValues(child)
+	}
 }
 
 // Entry is one step of a descriptor.
