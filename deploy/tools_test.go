@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -67,4 +68,41 @@ func TestBackupWorksWithTheRunbooksSettings(t *testing.T) {
 	os.WriteFile(settings, []byte(text), 0o600)
 	tallyhouse(t, "backup", backup, "--config", settings)
 	tallyhouse(t, "backup", backup, "--verify")
+}
+
+// runRestoreSteps runs the runbook's steps on a folder that is in use, and reports whether they start the replica.
+// restore is the command that stands in for tallyhouse restore.
+func runRestoreSteps(t *testing.T, data, restore string) (started bool) {
+	steps := regexp.MustCompile("(?s)give each replica the same file:\n\n```sh\n(.*?)```").FindStringSubmatch(read(t, "../docs/operating/runbook.md"))
+	if steps == nil {
+		t.Fatal("the runbook no longer has steps for a restore")
+	}
+	standIns := "systemctl() { echo systemctl $1; }; chown() { :; }; tallyhouse() { " + restore + "; }\n"
+	out, _ := exec.Command("bash", "-c", standIns+strings.ReplaceAll(steps[1], "/var/lib/tallyhouse", data)).CombinedOutput()
+	t.Logf("%s", out)
+	return strings.Contains(string(out), "systemctl start")
+}
+
+func TestTheRunbooksRestoreWorksOnADiskOfItsOwn(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the runbook is for Linux")
+	}
+	data := filepath.Join(t.TempDir(), "data")
+	founding := []string{"init", "--id=0", "--peers=127.0.0.1:1", "--data=" + data, "--marker-dir=" + t.TempDir()}
+	tallyhouse(t, founding...)
+	os.Mkdir(filepath.Join(data, "lost+found"), 0o700)
+	before, _ := os.Stat(data)
+	// init refuses the same folders as restore.
+	if started := runRestoreSteps(t, data, localtest.Binary(t)+" "+strings.Join(founding, " ")); !started {
+		t.Error("the replica is not started")
+	}
+	if after, _ := os.Stat(data); !os.SameFile(before, after) {
+		t.Error("the folder was moved, which a mount point cannot be")
+	}
+	if kept, _ := filepath.Glob(data + ".old.*/label"); len(kept) != 1 {
+		t.Error("the old files were not kept")
+	}
+	if started := runRestoreSteps(t, data, "false"); started {
+		t.Error("the replica is started though the restore has failed")
+	}
 }
