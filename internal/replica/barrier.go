@@ -33,6 +33,9 @@ type barriers struct {
 
 // pressed reports that this replica cannot wait for the others to want a cut.
 func (b *barriers) pressed() bool {
+	if b.saved.parting && !b.saved.manager.Saving() {
+		return true
+	}
 	return b.saved.manager.Pressed() || !b.saved.manager.Saving() && (b.log.pressed() || b.peerAwaitsCut())
 }
 
@@ -115,7 +118,7 @@ func (b *barriers) cutBetween() {
 	if b.err != nil || b.standing != whole || !b.pressed() || b.orderly() && b.room.forBatch() && !b.saved.manager.Full() {
 		return
 	}
-	restate := b.log.bytesSinceRestatement() >= b.Bounds.LogBytes/8 && b.log.fitsRestatement()
+	restate := (b.saved.parting || b.log.bytesSinceRestatement() >= b.Bounds.LogBytes/8) && b.log.fitsRestatement()
 	switch {
 	case !restate && !b.saved.manager.Pressed() && !b.peerAwaitsCut(): // it would free nothing
 	case b.paxos.AtBase():

@@ -22,6 +22,29 @@ var (
 	errMemoryLowered = fmt.Errorf("--max-memory is %w", ErrLowered)
 )
 
+// alwaysReplayableBytes is so little log, and so few changes, that even the least bounds have room for them.
+const alwaysReplayableBytes = minDiskBytes / changesInDisk / 2
+
+// lastSave saves the state before a stop in good order, so that the next start need not replay what its bounds may be too low for.
+type lastSave struct{ node *Node }
+
+// advance reports that there is nothing to wait for. It gives up where only a coordinator could help, and there is none.
+func (l *lastSave) advance(n *Node) (done bool) {
+	if n.err != nil || n.standing != whole || !n.paxos.State().Member || l.node != nil && l.node != n {
+		return true
+	}
+	if l.node == nil {
+		if max(n.log.unsavedBytes(), n.saved.manager.Status().ChangesBytes) <= alwaysReplayableBytes {
+			return true
+		}
+		l.node, n.saved.parting = n, true
+	}
+	if n.saved.parting {
+		return !n.barriers.orderly() && !n.paxos.AtBase()
+	}
+	return !n.saved.manager.Saving()
+}
+
 // checkLogAtStart fails if a crash has left more unsettled batches than the log could restate, which it must to free anything.
 func (n *Node) checkLogAtStart() error {
 	if n.restatementCrowdsLog() && n.log.wal.Bytes() > n.Bounds.LogBytes {

@@ -28,6 +28,8 @@ type savedState struct {
 	merged []checkpoint.Name
 	// cutBytes is the keys' footprint at the last cut, and mostBytes the largest since the last checkpoint.
 	cutBytes, mostBytes int64
+	// parting asks for one more cut, because the process is about to stop: see lastSave.
+	parting bool
 }
 
 // start begins to keep the executor's state, which has been loaded from the store.
@@ -91,6 +93,7 @@ func (s *savedState) cut(isCheckpoint bool) {
 	s.trace.Print(tracelog.Cutting, slog.Uint64("base", cover.Base))
 	s.manager.Cut(cover.Base, cover.Encode(), isCheckpoint, logStart, s.log.end)
 	s.noteSize(isCheckpoint)
+	s.parting = false
 }
 
 // advance moves the saving on, and ends the Node if that has met trouble.
@@ -98,7 +101,7 @@ func (s *savedState) advance() {
 	if s.standing != whole {
 		return
 	}
-	s.manager.Advance(s.now, s.log.state(), s.log.pressed())
+	s.manager.Advance(s.now, s.log.state(), s.log.pressed() || s.draining)
 	if trouble := s.manager.Trouble(); trouble != nil {
 		s.rebuild(trouble)
 	}

@@ -242,15 +242,16 @@ func (s *Server) Backup(ctx context.Context, w io.Writer) error {
 }
 
 // Drain refuses new commands, hands coordination over, and waits until the
-// commands in flight are answered and another replica coordinates.
+// commands in flight are answered and another replica coordinates. Then it saves the state.
 func (s *Server) Drain(ctx context.Context) {
 	s.mu.Lock()
 	s.draining = true
 	s.mu.Unlock()
 	s.mailbox.loop.Wake()
-	ctx, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
+	briefly, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
 	defer cancel()
-	_ = s.await(ctx, (*Node).drained) // it stops either way
+	_ = s.await(briefly, (*Node).drained) // it stops either way
+	_ = s.await(ctx, new(lastSave).advance)
 }
 
 func (n *Node) drained() bool {
