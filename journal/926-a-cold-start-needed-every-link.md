@@ -29,4 +29,4 @@ that bore a name which it lacked. It now answers as an empty one does. `TestACol
 Passing on all traffic would mend it. That was not tried: elections, catch-up and the clocks all go by who is connected and how far away.
 
 The same tester found that a very old disk with two broken links never learns that it is old: that takes a majority's beacons. Counting detours as such would change the defence against copies that ran elsewhere, and was not tried.
-It is a second known issue, which `TestAColdStartServesThoughAVeryOldDiskReachesFew` shows.
+It has since been [mended in another way](1112-a-very-old-disk-held-up-a-cold-start.md).

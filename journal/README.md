@@ -445,3 +445,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1110: [Strict tests had been loosened](1110-strict-tests-had-been-loosened.md)
 - 1111: [A test took a stall for a full session](1111-a-test-took-a-stall-for-a-full-session.md)
 - 1090: [A long request was refused unread](1090-a-long-request-was-refused-unread.md)
+- 1112: [A very old disk held up a cold start](1112-a-very-old-disk-held-up-a-cold-start.md)

@@ -30,6 +30,18 @@ func (n *Node) Unreached() (unreached rejoin.Set) {
 	return unreached
 }
 
+// LooksVeryOld reports that this history has seen a peer further on than it last said, and has forgotten the term in
+// which it ends. Such a peer may believe nothing from here. That is a reason to ask it, and no proof: the frame may have been late.
+func (n *Node) LooksVeryOld(id int) bool {
+	base := n.testimony.bases[id]
+	_, known := n.base.terms.markAt(base)
+	return base > 0 && !known && n.base.terms.whereabouts(id).last.first > base
+}
+
+// LostTo reports that a frame's history has seen this replica further on than it is, though too few say so to be believed.
+// Whether that history is the true one or a copy's, this disk is an old one to it, and must not be waited for there.
+func (n *Node) LostTo(f *Frame) bool { return n.unproven(f.witness) && !n.outnumbered() }
+
 // DetourRequest appends to dst a frame for a peer that is Unreached.
 func (n *Node) DetourRequest(dst []byte, to int) []byte {
 	return n.appendLone(dst, to, n.detours.request)

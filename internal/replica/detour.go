@@ -65,7 +65,10 @@ func (n *Node) askUnreached() {
 		if d.ticket == 0 {
 			d.ticket = n.rand().Uint64() | 1
 		}
-		n.sendRound(to, n.paxos.DetourRequest(n.beginDetour(to, purposeRequest, d.ticket), to))
+		request := n.paxos.DetourRequest(n.beginDetour(to, purposeRequest, d.ticket), to)
+		if n.sendRound(to, request); n.paxos.LooksVeryOld(to) {
+			n.env.Send(to, request, false) // the link may be sound, and the only one
+		}
 	}
 }
 
@@ -108,7 +111,7 @@ func (n *Node) hearDetour(via int, f *Frame, m *detour) {
 			n.env.Send(m.to, m.whole, false)
 		}
 	case m.purpose == purposeRequest:
-		n.hearDetouredRequest(f, m)
+		n.hearDetouredRequest(via, f, m)
 	case n.standing == blank || m.ticket != n.detours.ticket:
 	case m.purpose == purposeLost:
 		n.trace.Print("heard of a lost disk by a detour")
@@ -119,14 +122,14 @@ func (n *Node) hearDetour(via int, f *Frame, m *detour) {
 	}
 }
 
-func (n *Node) hearDetouredRequest(f *Frame, m *detour) {
+func (n *Node) hearDetouredRequest(via int, f *Frame, m *detour) {
 	// A founder's folder is lost to a cluster that has a name, as in hearBeacon.
 	founder := !n.Name().Complete() && f.name.Complete()
 	if n.standing != blank && !founder {
 		if f.name != n.Name() {
 			return
 		}
-		if _, _, trusted := n.paxos.Knows(m.from); trusted {
+		if _, _, trusted := n.paxos.Knows(m.from); trusted && !n.paxos.LostTo(m.protocol) {
 			n.detours.theirs[m.from] = m.ticket
 			n.room.tellProtocol()
 			n.paxos.StepDetour(m.from, m.protocol)
@@ -134,5 +137,8 @@ func (n *Node) hearDetouredRequest(f *Frame, m *detour) {
 		}
 	}
 	// A blank Node has no format of its own.
-	n.sendRound(m.from, n.address(appendHeader(nil, kindDetour, n.Name(), f.format), m.from, purposeLost, m.ticket))
+	answer := n.address(appendHeader(nil, kindDetour, n.Name(), f.format), m.from, purposeLost, m.ticket)
+	if n.sendRound(m.from, answer); via == m.from {
+		n.env.Send(via, answer, false)
+	}
 }

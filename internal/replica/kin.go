@@ -49,7 +49,10 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if !n.paxos.Believes(b.You.Witness) {
 		return
 	}
-	n.paxos.NoteLost(from, !b.You.Trusted)
+	// A very old disk may trust itself still. Then only its answer to a detour says that it is lost.
+	if !b.You.Trusted || !n.paxos.LooksVeryOld(from) {
+		n.paxos.NoteLost(from, !b.You.Trusted)
+	}
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.followRooms()
 	}

@@ -129,23 +129,28 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 }
 
 // It believes a history that has forgotten its terms only on a majority's beacons, and those make no detour.
+// So it keeps its folder, and yet tells that history not to wait for it.
 func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
-	t.Parallel()
-	s := newStory(strictShape())
-	s.play(t, func() {
-		s.do("ask via 0 INCRBY k 1", "shelve 0")
-		for range 2 * paxos.RecentTerms {
-			s.do("kill *", "start *", "until ready 0", "until ready 2", "wait 200ms", "ask via 0 INCRBY other 1", "wait 200ms", "ask via 0 INCRBY other 1")
-		}
-		s.do("crash *", "unshelve 0", "cut 0 <> 12", "start *")
-		serves := s.waitFor(s.machines[3].ready)
-		knownbug.Expect(t, "A very old disk must reach a majority itself before a cold start can go on.", func() error {
-			if !serves {
-				return errors.New("two sound replicas reach all five, and answer nothing")
-			}
-			return nil
+	for _, unreached := range []string{"12", "124"} {
+		t.Run(unreached, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(strictShape())
+			s.play(t, func() {
+				s.do("ask via 0 INCRBY k 1", "shelve 0")
+				s.outliveAllTerms()
+				s.do("crash *", "unshelve 0", "cut 0 <> "+unreached, "start *", "until ready 3", "ask via 3 INCRBY k 1")
+				if s.reached["found its disk stale"] > 0 {
+					s.failf("it has believed a minority")
+				}
+				s.do("mend 0 <> 124", "until ready 0", "ask via 0 GET k")
+			})
+			requireLastLine(t, s, `GET k via 0: "2"`)
 		})
-		s.do("mend 0 <> 1", "until ready 2", "ask via 2 GET k")
-	})
-	requireLastLine(t, s, `GET k via 2: "1"`)
+	}
+}
+
+func (s *story) outliveAllTerms() {
+	for range 2 * paxos.RecentTerms {
+		s.do("kill *", "start *", "until ready 0", "until ready 2", "wait 200ms", "ask via 0 INCRBY other 1", "wait 200ms", "ask via 0 INCRBY other 1")
+	}
 }
