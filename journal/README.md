@@ -446,3 +446,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1111: [A test took a stall for a full session](1111-a-test-took-a-stall-for-a-full-session.md)
 - 1090: [A long request was refused unread](1090-a-long-request-was-refused-unread.md)
 - 1112: [A very old disk held up a cold start](1112-a-very-old-disk-held-up-a-cold-start.md)
+- 1113: [A stop in good order saved nothing](1113-a-stop-in-good-order-saved-nothing.md)
+- 1114: [The runbook's restore started the old cluster](1114-the-runbooks-restore-started-the-old-cluster.md)
