@@ -131,14 +131,19 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 // It believes a history that has forgotten its terms only on a majority's beacons, and those make no detour.
 // So it keeps its folder, and yet tells that history not to wait for it.
 func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
-	for _, unreached := range []string{"12", "124"} {
-		t.Run(unreached, func(t *testing.T) {
+	// On slow links its beacons come between its word and the end of the start.
+	for name, c := range map[string]struct {
+		unreached string
+		slower    time.Duration
+	}{"two": {"12", 0}, "one": {"124", 0}, "two, slowly": {"12", 20 * ms}, "one, slowly": {"124", 20 * ms}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newStory(strictShape())
 			s.play(t, func() {
 				s.do("ask via 0 INCRBY k 1", "shelve 0")
 				s.outliveAllTerms()
-				s.do("crash *", "unshelve 0", "cut 0 <> "+unreached, "start *", "until ready 3", "ask via 3 INCRBY k 1")
+				s.delay += c.slower
+				s.do("crash *", "unshelve 0", "cut 0 <> "+c.unreached, "start *", "until ready 3", "ask via 3 INCRBY k 1")
 				if s.reached["found its disk stale"] > 0 {
 					s.failf("it has believed a minority")
 				}
