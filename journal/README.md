@@ -448,3 +448,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1112: [A very old disk held up a cold start](1112-a-very-old-disk-held-up-a-cold-start.md)
 - 1113: [A stop in good order saved nothing](1113-a-stop-in-good-order-saved-nothing.md)
 - 1114: [The runbook's restore started the old cluster](1114-the-runbooks-restore-started-the-old-cluster.md)
+- 1046: [An acknowledgement was taken for a read](1046-an-acknowledgement-was-taken-for-a-read.md)

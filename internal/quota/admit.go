@@ -229,7 +229,7 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		r.Numbering(&n)
 	}
 	inner := command.Command(r.Rest())
-	if r.IsRead() {
+	if acknowledges := n.Acked > 0 && c.IsAcknowledgement(); !acknowledges && r.IsRead() {
 		return Decision{Propose: inner} // without a number, so that it stores nothing
 	}
 	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {

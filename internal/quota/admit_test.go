@@ -274,6 +274,22 @@ func TestAnOwnerThatFilledItsShareCanEmptyIt(t *testing.T) {
 	}
 }
 
+func TestAnAcknowledgementAloneFreesALongReply(t *testing.T) {
+	l, id := newLanes(leastConfig), command.OwnerOf("silent").NewSessionID(epoch, 1)
+	l.do(parse("window w 1 5 999999"))
+	reply := l.do(numbered(longReply(100, 0), id, 1, 0))
+	l.m.Barrier(epoch)
+	before := l.m.Footprint().MemoryBytes
+	l.do(command.Acknowledgement(id, 1))
+	l.m.Barrier(epoch)
+	for range leastConfig.Chunks {
+		l.m.sweepSessions()
+	}
+	if freed := before - l.m.Footprint().MemoryBytes; reply.Code() != 0 || freed < int64(len(reply)) {
+		t.Errorf("%d bytes were freed, of a reply of %d", freed, len(reply))
+	}
+}
+
 func TestTheLongestRepliesFitTheLeastBoundsOneAfterAnother(t *testing.T) {
 	l, id := newLanes(leastConfig), command.OwnerOf("bulk").NewSessionID(epoch, 1)
 	l.do(parse("window w 1 5 999999"))
