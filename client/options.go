@@ -81,6 +81,8 @@ func WithHedgeDelay(d time.Duration) Option {
 
 // WithoutWaiting makes Dial return at once, for a program that must start
 // even when the cluster is away. Calls fail with [ErrUnavailable] until it is back.
+// So does a call with an id or a reserve that is made before the client is first
+// [Client.Ready], even if that is a moment later, since it cannot be dated.
 //
 // It is off so that a wrong address or secret shows at Dial. The gain was not measured, and no journal entry covers it.
 func WithoutWaiting() Option {

@@ -449,3 +449,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1113: [A stop in good order saved nothing](1113-a-stop-in-good-order-saved-nothing.md)
 - 1114: [The runbook's restore started the old cluster](1114-the-runbooks-restore-started-the-old-cluster.md)
 - 1046: [An acknowledgement was taken for a read](1046-an-acknowledgement-was-taken-for-a-read.md)
+- 1050: [A reserve gets a date](1050-a-reserve-gets-a-date.md)
+- 1051: [A reserve takes its date along](1051-a-reserve-takes-its-date-along.md)
+- 1052: [No try is dated before the time is known](1052-no-try-is-dated-before-the-time-is-known.md)
+- 1053: [A held-up script took others along](1053-a-held-up-script-took-others-along.md)

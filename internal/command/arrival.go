@@ -145,12 +145,15 @@ func (c Command) WithoutArrival() Command {
 
 // MayReserve reports whether a valid command can open a hold. Of a call it can only tell that the command is named in it.
 func (c Command) MayReserve() bool {
+	if kind := c.Kind(); kind == KindAdd || kind == KindDebit || kind == KindGet { // most traffic, and not worth decoding
+		return false
+	}
 	for op := range c.Ops() {
 		if op.Kind == KindReserve {
 			return true
 		}
 	}
-	if !c.HasCall() {
+	if !c.HasCall() || !mentions(c, ".reserve") && !mentions(c, ".all") {
 		return false
 	}
 	text := bytes.ToUpper(c)
@@ -163,15 +166,15 @@ func (c Command) MayHaveID() bool {
 		return false
 	}
 	for part := range c.Parts() {
-		if kind := part.Kind(); kind == KindOnce || kind == KindCall && mentionsOnce(part) {
+		if kind := part.Kind(); kind == KindOnce || kind == KindCall && mentions(part, ".once") {
 			return true
 		}
 	}
 	return false
 }
 
-func mentionsOnce(call []byte) bool {
-	const word = ".once"
+// mentions looks for a word that begins with a dot, in either case.
+func mentions(call []byte, word string) bool {
 	for {
 		dot := bytes.IndexByte(call, '.')
 		if dot < 0 || len(call)-dot < len(word) {

@@ -76,6 +76,9 @@ type Edge struct {
 	notReady    atomic.Value // a health.Reason
 	clusterName atomic.Uint64
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
+	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
+	// socket since before that, and be refused, so the edge does not yet say that it is ready.
+	datesFrom atomic.Int64
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -140,7 +143,11 @@ func (e *Edge) NotReady() health.Reason {
 	if e.inbox.refusing.Load() {
 		return health.Stopping
 	}
-	return e.notReady.Load().(health.Reason)
+	reason := e.notReady.Load().(health.Reason)
+	if reason == health.None && e.now() < time.Duration(e.datesFrom.Load()) {
+		return health.NoReplica
+	}
+	return reason
 }
 
 // WaitReady returns once a replica can serve. It gives up when ctx ends, or

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // drive has the loop run the session client until ctx ends.
@@ -39,6 +39,9 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	}
 
 	e.noteCluster()
+	if e.cluster.Ready() && e.datesFrom.Load() == 0 {
+		e.datesFrom.Store(int64(now + timeouts.SocketDoubt))
+	}
 	if reason := e.cluster.NotReady(now); reason != e.notReady.Load() {
 		e.notReady.Store(reason)
 	}
@@ -102,11 +105,7 @@ func (e *Edge) perform(out *session.Effects) {
 		e.links[replica].client.Ping()
 	}
 	for _, send := range out.Sends {
-		if client := e.links[send.Replica].client; send.For == command.Nobody {
-			client.Send(send.Commands, send.Timeout)
-		} else {
-			client.SendFor(send.For, send.Commands, send.Timeout)
-		}
+		e.links[send.Replica].client.SendFor(send.For, send.Date, send.Commands, send.Timeout)
 	}
 	for _, replica := range out.Pings {
 		if client := e.links[replica].client; e.config.Failures == nil {

@@ -313,6 +313,9 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 // IsHeldUp reports whether a command that is no transaction comes too late to be applied.
 func (d *Draft) IsHeldUp(c command.Command) bool { return d.m.isHeldUp(c) }
 
+// IsPastGrace reports whether a command of that date comes too late for an id or a hold.
+func (d *Draft) IsPastGrace(date command.Time) bool { return !idKept(date, max(d.m.stamp, d.m.clock)) }
+
 // noteDependence sees what a command depends on, besides the values of its keys.
 func (d *Draft) noteDependence(c command.Command) {
 	d.usedTime = d.usedTime || c.Kind() == command.KindOnce

@@ -182,7 +182,7 @@ func (in *intake) proposeBatch() (more bool) {
 	in.confirmation.update(stamp)
 	in.admission.Begin(&f.claim, stamp, *in.executor.Summary())
 	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
-		more = in.addLookedUp(f, in.lookups.next())
+		more = in.addLookedUp(f, in.lookups.next(), stamp)
 	}
 	// A command that is set aside is in flight at once, and one that is added only with its batch.
 	mostInFlight := in.queue.InFlight() + in.credit()
@@ -227,7 +227,8 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Postpone()
 		return true
 	}
-	if refusal == nil && c.ReservesLate(in.now, in.leaps.Since(c.ArrivedAt)) {
+	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.leaps.Since(c.Earliest)))
+	if refusal == nil && c.ReservesLate(stamp) {
 		refusal = command.HeldUp
 	}
 	in.date(cmd, c.ArrivedAt, stamp)
@@ -287,11 +288,13 @@ func (in *intake) admit(f *flight, c *admit.Command) bool {
 }
 
 // addLookedUp is addNext for a command that was set aside.
-func (in *intake) addLookedUp(f *flight, c *lookup) bool {
+func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 	switch {
 	case in.lookups.isLate(c):
 		in.refuseLookedUp(c, health.None)
 		return true
+	case c.ReservesLate(stamp):
+		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
 	case !c.waited && in.bidders.holdsBack(c.Source):
 		in.await(&c.Command, nil)
 	case command.Command(c.Body).HasCall():
@@ -343,7 +346,7 @@ func (in *intake) consult() bool {
 
 // run hands a command with a call in it to the runner of scripts.
 func (in *intake) run(c *admit.Command) {
-	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline, Caller: c.For})
+	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline, Date: c.Date, Caller: c.For})
 	in.queue.Served(c.Cost)
 }
 

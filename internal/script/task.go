@@ -17,6 +17,8 @@ type Request struct {
 	Tag     uint64
 	// Deadline is when to stop trying.
 	Deadline time.Duration
+	// Date, unless zero, is as in admit.Command.
+	Date command.Time
 	// For is the user for whom an edge has sent a command that is no call. An edge may
 	// not be allowed to say, so Tenant stands for the caller too. It is that of the first key.
 	For    command.Owner
@@ -31,6 +33,7 @@ type task struct {
 	source   *admit.Source
 	tag      uint64
 	deadline time.Duration
+	date     command.Time
 	user     *user
 	caller   *caller
 	bytes    int
@@ -54,7 +57,7 @@ type task struct {
 }
 
 func newTask(r Request) *task {
-	t := &task{command: slices.Clone(r.Command), source: r.Source, tag: r.Tag, deadline: r.Deadline}
+	t := &task{command: slices.Clone(r.Command), source: r.Source, tag: r.Tag, deadline: r.Deadline, date: r.Date}
 	if t.command.IsRead() {
 		_, t.command, _ = t.command.Numbering() // so that it stores nothing
 	}

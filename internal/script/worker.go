@@ -207,12 +207,12 @@ func ticksOf(cmd command.Command) (ticks int) {
 
 func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply {
 	defer w.keepLimits()
+	w.arrival, w.doubt = part.Arrival(), part.Doubt()
 	call, ok := part.Call()
 	if !ok {
 		return w.apply(dst, part) // its sender's rights were checked on the way
 	}
 	w.keys.open(call)
-	w.arrival, w.doubt = part.Arrival(), part.Doubt()
 	var kind byte
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
@@ -226,11 +226,17 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 
 // apply gives up the whole command if a part of it is held up.
 func (w *worker) apply(dst command.Reply, cmd command.Command) command.Reply {
-	if w.abortion == nil && w.draft.IsHeldUp(cmd) {
+	if w.abortion == nil && (w.draft.IsHeldUp(cmd) || w.reservesLate(cmd)) {
 		w.abortion = command.HeldUp
 		return dst
 	}
 	return w.draft.Apply(dst, cmd)
+}
+
+// reservesLate counts the task's wait here. It goes by a script's own date too, since that need not spell out what it calls.
+func (w *worker) reservesLate(cmd command.Command) bool {
+	isLate := func(date command.Time) bool { return date > 0 && w.draft.IsPastGrace(date) }
+	return (isLate(w.task.date) || isLate(w.arrival-command.Time(w.doubt))) && cmd.MayReserve()
 }
 
 func (w *worker) callerOf(call command.Call) lua.Caller {

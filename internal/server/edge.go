@@ -39,7 +39,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	defer n.close()
 	n.limitEdge()
 
-	own.Tuning.HasUsers, own.Tuning.Relays = n.guard.Users != nil, true
+	own.Tuning.HasUsers = n.guard.Users != nil
 	e, err := edge.New(edge.Config{
 		Replicas: own.Replicas, Cluster: own.Cluster, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
 		Failures: n.usage.TakeFailures,

@@ -12,7 +12,7 @@
 //     ones if there are any. A script goes to its key's replica instead (home.go).
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
-//   - dates.go: a try with an id is dated too, by the cluster's time when it came.
+//   - dates.go: a try with an id or a hold is dated too, by the cluster's time when it came.
 //   - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
 //     goes to one of those, under a budget.
@@ -75,10 +75,6 @@ type Config struct {
 	Cluster uint64
 	// HasUsers says that commands come from users who must not be able to hurt each other.
 	HasUsers bool
-	// Relays says that commands come from other machines, which go on and retry while this one is frozen. It has
-	// a try refused that came before the time was first heard (journal/1010). Every edge turns it on. It is off in
-	// the Go client, where it would fail every first call with an id after a Dial that does not wait.
-	Relays bool
 }
 
 // DefaultPace is used if Config.Pace is zero.
@@ -191,8 +187,9 @@ type Effects struct {
 // Send is a pack of commands for one replica. Its replies go to Receive.
 type Send struct {
 	Replica int
-	// For is as in submit.Terms.
+	// For and Date are as in submit.Terms.
 	For      command.Owner
+	Date     command.Time
 	Commands submit.Pack
 	Timeout  time.Duration
 }

@@ -39,6 +39,8 @@ type pending struct {
 	hasID, misdated bool
 	sawLeap         bool      // on any link, though it may have left before that
 	datedBy         time.Time // the clock at zero
+	// date is as in submit.Terms if it may reserve, and otherwise zero.
+	date command.Time
 
 	attempts
 }
@@ -88,7 +90,7 @@ func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 	c.setBody(cmd, append(cmd.body, queued.Body...))
 	c.date(cmd.body, queued.ArrivedAt)
 	cmd.hasID, cmd.datedBy = command.Command(cmd.body).MayHaveID(), c.clockAtZero
-	cmd.runnerBytes = runnerBytes
+	cmd.runnerBytes, cmd.date = runnerBytes, queued.Date
 	c.hold(cmd, +1)
 	return cmd
 }

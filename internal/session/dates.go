@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
@@ -13,6 +14,9 @@ import (
 //
 // One that has left by then has the old time, and could get the reply of an id that ended in the freeze. So a ping
 // goes ahead of each pack with an id, and its pong is back before the replies. If that shows a leap, they are UNKNOWN.
+//
+// A command that may reserve has no room for a date, so its pack carries one. The replica goes by that, and so counts
+// every wait on the way, and a freeze that the client has yet to learn of.
 
 const (
 	// mostJitter is how far the time may gain without that being a leap. Pongs take
@@ -22,6 +26,8 @@ const (
 	driftPart = 10
 	// readingsKept outlasts every try that can still run.
 	readingsKept = 2 * time.Duration(command.Grace)
+	// reserveDateStep is what the date of a reserve is rounded down to, so that many can share a pack.
+	reserveDateStep = command.Time(100 * time.Millisecond)
 )
 
 // reading is what the client took for the cluster's time at zero, as of a moment.
@@ -64,13 +70,25 @@ func (c *Client) date(body command.Command, arrivedAt time.Duration) {
 	}
 }
 
-// cameBeforeTheTime reports a try that no pong can date, since a freeze before the first one leaves no trace.
+// dateOfReserve returns zero for a command that cannot reserve. For one that may, ok is false if it is too late or cannot be dated.
+func (c *Client) dateOfReserve(now time.Duration, next admit.Command) (date command.Time, ok bool) {
+	if !command.Command(next.Body).MayReserve() {
+		return 0, true
+	}
+	if next.Date == 0 && next.Earliest < c.clockSince {
+		return 0, false
+	}
+	next.DateBy(command.Time(c.Clock(next.Earliest).Add(-c.gainSince(next.Earliest)).UnixNano()))
+	return next.Date - next.Date%reserveDateStep, !next.ReservesLate(command.Time(c.Clock(now).UnixNano()))
+}
+
+// cameBeforeTheTime reports a try that may have come before the first pong. None can date it, since a freeze until then leaves no trace.
 func (c *Client) cameBeforeTheTime(body command.Command, arrivedAt time.Duration) bool {
 	if !body.TakesArrival() {
 		return false
 	}
 	for part := range body.Parts() {
-		if latest := arrivedAt - part.Lead() + part.Doubt(); latest < c.clockSince && part.MayHaveID() {
+		if arrivedAt-part.Lead() < c.clockSince && part.MayHaveID() {
 			return true
 		}
 	}

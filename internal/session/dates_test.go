@@ -261,23 +261,17 @@ func TestAnEndedIDIsNotFoundAfterAShortFreeze(t *testing.T) {
 	})
 }
 
-// thawBeforeTheTime has a try and a plain write come to a client that has never heard the time, and is then frozen.
-func thawBeforeTheTime(t *testing.T, config Config) (s *script, tryTag uint64) {
-	s = &script{T: t, Client: New(config), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
+func TestATryThatMayHaveComeBeforeTheTimeWasKnownIsNotSent(t *testing.T) {
+	s := &script{T: t, Client: New(Config{Replicas: 1}), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
 	s.wait(100 * ms)
-	tryTag = s.submit(try())
+	tag, reserveTag := s.submit(try()), s.submit(reserve())
 	s.submit(add("other"))
 	s.wait(ms)
 	s.leap = 1600 * ms
 	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
 	s.flush()
-	return s, tryTag
-}
-
-func TestATryThatCameBeforeAnEdgeKnewTheTimeIsNotSent(t *testing.T) {
-	s, tag := thawBeforeTheTime(t, Config{Replicas: 1, Relays: true})
-	if _, sent, _ := s.takeOne().command.Numbering(); sent.Kind() != command.KindAdd || !s.answers[tag].IsHeldUp() {
-		t.Fatalf("it sent %v, and answered %q", sent, s.answers[tag])
+	if _, sent, _ := s.takeOne().command.Numbering(); sent.Kind() != command.KindAdd || !s.answers[tag].IsHeldUp() || !s.answers[reserveTag].IsHeldUp() {
+		t.Fatalf("it sent %v, and answered %q and %q", sent, s.answers[tag], s.answers[reserveTag])
 	}
 
 	s.wait(ms)
@@ -286,21 +280,14 @@ func TestATryThatCameBeforeAnEdgeKnewTheTimeIsNotSent(t *testing.T) {
 	if tag = s.submit(unread); !s.answers[tag].IsHeldUp() {
 		t.Fatal("one that lay in its socket was not refused")
 	}
+	renewed := try()
+	renewed.AddDoubt(3 * ms)
+	if tag = s.submit(renewed); !s.answers[tag].IsHeldUp() {
+		t.Fatal("one whose date a later packet had renewed was not refused")
+	}
 
 	s.submit(try())
 	s.wantDates(s.now+s.leap, s.now+s.leap)
-}
-
-func TestAGoClientThatIsFrozenBeforeItKnowsTheTimeDatesNoTryLate(t *testing.T) {
-	s, _ := thawBeforeTheTime(t, Config{Replicas: 1})
-	knownbug.Expect(t, "A Go client that is frozen before it has first connected can charge an id twice.", func() error {
-		for _, sent := range s.take() {
-			if _, once, _ := sent.command.Numbering(); once.Kind() == command.KindOnce && time.Unix(0, int64(once.Arrival())).Add(-once.Doubt()).After(epoch.Add(s.leap)) {
-				return errors.New("a try that came before the freeze is dated after it")
-			}
-		}
-		return nil
-	})
 }
 
 func reserve() command.Command {
@@ -321,21 +308,50 @@ func TestAReserveThatWaitsThroughALongFreezeIsNotSent(t *testing.T) {
 	}
 }
 
-// The reply for which it waited comes before the first pong after the freeze.
-func TestAReserveThatHasWaitedDoesNotLeaveBeforeAFreezeIsKnown(t *testing.T) {
-	s := newScript(t, Config{Replicas: 1})
-	s.wait(100 * ms)
-	s.leap += 7 * time.Second
-	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()).Append(2, add("other")), submit.Terms{Age: 50 * ms})
-	s.flush()
-	knownbug.Expect(t, "A `TH.RESERVE` that waits in a frozen edge can open a settled hold again.", func() error {
-		for _, sent := range s.take() {
-			if sent.command.MayReserve() {
-				return errors.New("it was sent")
-			}
+// It leaves before the first pong after a freeze, so only the replica can tell that it is late.
+func TestEveryCopyOfAReserveCarriesTheDateOfItsArrival(t *testing.T) {
+	s := newScript(t, Config{Replicas: 2})
+	s.wait(2 * time.Second)
+	s.frozen[0], s.frozen[1] = true, true
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()), submit.Terms{Age: 50 * ms, Doubt: time.Second})
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(2, reserve()), submit.Terms{})
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(3, reserve()), submit.Terms{Date: command.Time(epoch.Add(500 * ms).UnixNano())})
+	for range 2 {
+		s.flush()
+		var dates []time.Duration
+		sent := s.take()
+		for _, w := range sent {
+			dates = append(dates, time.Unix(0, int64(w.date)).Sub(epoch))
 		}
-		return nil
-	})
+		if want := []time.Duration{900 * ms, 2000 * ms, 500 * ms}; !slices.Equal(dates, want) {
+			t.Fatalf("the dates are %v; want %v", dates, want)
+		}
+		s.now += 200 * ms
+		s.LinkDown(s.now, sent[0].replica)
+	}
+}
+
+func TestAClientWhoseReserveIsHeldUpAsksForTheTime(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.wait(500 * ms)
+	s.leap = 7 * time.Second
+	s.submit(reserve())
+	s.reply(s.waitForOne(), command.HeldUp)
+	s.now += ms
+	s.submit(reserve())
+	if date := time.Unix(0, int64(s.waitForOne().date)).Sub(epoch); date != 7500*ms {
+		t.Errorf("the retry is dated %v", date)
+	}
+}
+
+func TestAReserveThatMayHaveLainInItsSocketIsNotSent(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.wait(8 * time.Second)
+	s.Submit(s.now, &s.source, submit.Pack(nil).Append(1, reserve()).Append(2, add("other")), submit.Terms{Doubt: 6 * time.Second})
+	s.flush()
+	if sent := s.takeOne().command; sent.MayReserve() || !s.answers[1].IsHeldUp() {
+		t.Errorf("it sent %v, and answered %q", sent, s.answers[1])
+	}
 }
 
 // The terms are those of a connection that is taken for a loader, or has declared its patience, after a pause of the process.

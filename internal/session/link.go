@@ -76,7 +76,7 @@ type link struct {
 	pingAt, pingGap time.Duration
 	distance        distance
 
-	// outgoing is the next pack, and named has one more for each guest who has reads to send.
+	// outgoing is the next pack, and named has one more for each guest who has reads to send, and for each other date.
 	outgoing Send
 	named    []Send
 	sent     uint64
@@ -89,19 +89,24 @@ const keptPacks = 8
 
 func (l *link) emptyOutgoing() {
 	l.outgoing.Commands, l.outgoing.Timeout, l.named = l.outgoing.Commands[:0], 0, l.named[:0]
-	l.carriesID = false
+	l.outgoing.Date, l.carriesID = 0, false
 	if cap(l.named) > keptPacks {
 		l.named = nil
 	}
 }
 
-// packFor returns the next pack of an owner's commands.
-func (l *link) packFor(owner command.Owner) *Send {
-	if owner == command.Nobody {
+// takes reports whether a command may join the pack. An old reserve must not get fresh ones refused.
+func (s *Send) takes(owner command.Owner, date command.Time) bool {
+	return s.For == owner && (date == 0 || s.Date == 0 || s.Date == date)
+}
+
+// packFor returns the next pack of an owner's commands of some date, which may be zero.
+func (l *link) packFor(owner command.Owner, date command.Time) *Send {
+	if l.outgoing.takes(owner, date) {
 		return &l.outgoing
 	}
 	for i := range l.named {
-		if l.named[i].For == owner {
+		if l.named[i].takes(owner, date) {
 			return &l.named[i]
 		}
 	}

@@ -61,8 +61,9 @@ func (c *Client) maySend(credit int) bool {
 // It passes over the sources whose calls must wait.
 func (c *Client) nextQueued(now time.Duration) *pending {
 	for next, ok := c.queue.Next(now); ok; next, ok = c.queue.Next(now) {
-		undatable := c.config.Relays && c.cameBeforeTheTime(next.Body, next.ArrivedAt)
-		if gain := c.gainSince(next.ArrivedAt); undatable || gain > mostJitter && next.ReservesLate(now, gain) {
+		undatable := c.cameBeforeTheTime(next.Body, next.ArrivedAt)
+		next.Date, ok = c.dateOfReserve(now, next)
+		if undatable || !ok {
 			c.queue.Reply(next.Source, next.Tag, command.HeldUp)
 			c.queue.Served(next.Cost)
 			c.queue.Take()

@@ -34,6 +34,7 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			code = command.CodeOOM // one tenant's trouble, and no sign that the replica is shedding
 		} else if command.Reply(reply).IsHeldUp() {
 			code = command.CodeOOM // this command's trouble, which no later try of it can escape
+			l.pingAt = now         // in case a freeze has put this client's time behind
 		}
 		if !command.Reply(reply).IsCrowded() {
 			c.learn(now, l, tag, code)

@@ -45,6 +45,7 @@ type wired struct {
 	tag     uint64
 	command command.Command
 	sentFor command.Owner
+	date    command.Time
 }
 
 func (w wired) numbering() command.Numbering {
@@ -64,7 +65,7 @@ func (s *script) flush() (next time.Duration) {
 	out := s.Flush(s.now)
 	for _, send := range out.Sends {
 		for tag, cmd, rest, ok := send.Commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
-			s.wire = append(s.wire, wired{send.Replica, tag, slices.Clone(cmd), send.For})
+			s.wire = append(s.wire, wired{send.Replica, tag, slices.Clone(cmd), send.For, send.Date})
 		}
 	}
 	for _, answer := range out.Answers {

@@ -3,8 +3,6 @@ package session
 import (
 	"cmp"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 const (
@@ -72,7 +70,7 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
 		to := cmp.Or(c.home(now, cmd), l)
-		if c.appendCopy(now, cmd, to); to != l || cmd.sentFor != command.Nobody {
+		if c.appendCopy(now, cmd, to); to != l || !l.outgoing.takes(cmd.sentFor, cmd.date) {
 			full -= len(cmd.body)
 		}
 		cmd.retryAt = overdueAt
@@ -95,8 +93,8 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	cmd.asked |= l.bit()
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
-	pack := l.packFor(cmd.sentFor)
-	pack.Commands = pack.Commands.Append(tag, c.encode(cmd))
+	pack := l.packFor(cmd.sentFor, cmd.date)
+	pack.Commands, pack.Date = pack.Commands.Append(tag, c.encode(cmd)), cmp.Or(pack.Date, cmd.date)
 	l.sent++
 	l.carriesID = l.carriesID || cmd.hasID
 

@@ -29,6 +29,6 @@ func (c *Client) awaitRoom(now time.Duration, cmd *pending) {
 // requeue lets the credit and the call limit decide when a command goes again. Every
 // copy must have been refused, since it will have a new number.
 func (c *Client) requeue(now time.Duration, cmd *pending) {
-	c.queue.Requeue(now, cmd.source, submit.Pack(nil).Append(cmd.tag, cmd.body), cmd.arrivedAt)
+	c.queue.Requeue(now, cmd.source, submit.Pack(nil).Append(cmd.tag, cmd.body), cmd.arrivedAt, cmd.date)
 	c.forget(cmd)
 }

@@ -67,6 +67,10 @@ type Terms struct {
 	// At is when Age was right, if the caller says. Epoch is when the backend's clock
 	// read zero, which the backend fills in. They keep a try's date exact: see Missed.
 	At, Epoch time.Time
+	// Doubt and Date are for commands that may reserve, which have no room for a date of their own. Doubt is how much longer
+	// than Age they may have waited on this machine. Date, unless zero, is the cluster's time when they came to an earlier one.
+	Doubt time.Duration
+	Date  command.Time
 	// Spread is how long they, and the input that was read with them, took to arrive.
 	// It is zero for a batch that was sent at once, and if it is not known.
 	Spread time.Duration

@@ -21,9 +21,11 @@ const (
 	LeastCommitWait = 10 * time.Millisecond
 	// LongestDeadline is the most that a caller can name. It is far below the life of an idle client session.
 	LongestDeadline = time.Minute
-	// LateReserve is how long a command that opens a hold may wait in a queue, however patient its caller is.
-	// It has no date of its own, and a retry may meanwhile have opened that hold and settled it.
+	// LateReserve is how long a command that opens a hold may take from its arrival to its stamp, however
+	// patient its caller is. A retry may meanwhile have opened that hold and settled it.
 	LateReserve = 5 * time.Second
+	// SocketDoubt is twice the time since a waiting socket was last seen empty, unless its process is paused or busy.
+	SocketDoubt = 50 * time.Millisecond
 	// GiveUp is how long a proposed command may be without an outcome before its answer is
 	// UNKNOWN. That answer helps nobody, so it allows for several elections and a slow sync.
 	GiveUp = 3 * time.Second

@@ -3,45 +3,101 @@ package faults
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
+// The kernel dates all that waits in a socket by its last packet.
 func TestAStrandedReserveDoesNotRunThoughMoreIsSentBehindIt(t *testing.T) {
 	t.Parallel()
-	replica := localtest.Start(t, local.Config{Binary: binary(t), Replicas: 1}).Replicas[0]
-	conn, err := net.Dial("tcp", replica.Addr)
-	if err != nil {
-		t.Fatal(err)
+	const (
+		reserve = "TH.RESERVE b h 0 60000\r\n"
+		body    = `{"key":"b","hold":"h","n":0,"ttl_ms":60000}`
+		heldUp  = "held up for too long"
+	)
+	post := fmt.Sprintf("POST /v1/reserve HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	// A way sends one thing as the pause begins, and another as it ends. Only what was sent first must be refused.
+	type way struct {
+		isHTTP      bool
+		first, last string
+		conn        net.Conn
 	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(localtest.Timeout))
-	replies := bufio.NewReader(conn)
-	fmt.Fprint(conn, "TH.DEADLINE 60000\r\n")
-	if _, err := replies.ReadString('\n'); err != nil {
-		t.Fatal(err)
-	}
-	replica.Freeze()
-	time.Sleep(time.Second) // until all its threads have stopped
-	fmt.Fprint(conn, "TH.RESERVE b h 0 60000\r\n")
-	time.Sleep(timeouts.LateReserve + time.Second)
-	fmt.Fprint(conn, "PING\r\n")
-	replica.Thaw()
-	reply, err := replies.ReadString('\n')
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "A `TH.RESERVE` that waits in a socket can open a settled hold again.", func() error {
-		if !strings.HasPrefix(reply, "-TRYAGAIN") {
-			return fmt.Errorf("after six seconds it ran, and got %q", reply)
+	cluster := localtest.Start(t, local.Config{Binary: binary(t), Replicas: 1, Edges: 1})
+	other := localtest.Start(t, local.Config{Binary: binary(t), Replicas: 1}).Replicas[0]
+	paused := []*local.Process{cluster.Edges[0], other}
+	var ways []way
+	open := func(p *local.Process, w way) {
+		addr, hello := p.Addr, "TH.DEADLINE 60000\r\n"
+		if w.isHTTP {
+			addr, hello = p.HTTP, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
 		}
-		return nil
-	})
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(localtest.Timeout))
+		fmt.Fprint(conn, hello)
+		firstReply(t, conn, w.isHTTP)
+		w.conn = conn
+		ways = append(ways, w)
+	}
+	for _, p := range paused {
+		open(p, way{first: reserve, last: "PING\r\n"})
+		open(p, way{first: "TH.ALL RESERVE b h 0 60000\r\n", last: "PING\r\n"})
+		open(p, way{first: post, last: "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", isHTTP: true})
+		open(p, way{last: reserve})
+	}
+	open(cluster.Replicas[0], way{last: reserve + "PING\r\n"}) // these are merely idle
+	open(cluster.Replicas[0], way{last: post, isHTTP: true})
+
+	for _, p := range paused {
+		p.Freeze()
+	}
+	time.Sleep(time.Second) // until all their threads have stopped
+	for _, w := range ways {
+		fmt.Fprint(w.conn, w.first)
+	}
+	time.Sleep(timeouts.LateReserve + time.Second/2)
+	for _, w := range ways {
+		fmt.Fprint(w.conn, w.last)
+	}
+	for _, p := range paused {
+		p.Thaw()
+	}
+	for _, w := range ways {
+		reply := firstReply(t, w.conn, w.isHTTP)
+		// A process that has just woken may refuse for another reason.
+		if w.first != "" && !strings.Contains(reply, "did not run") || w.first == "" && strings.Contains(reply, heldUp) {
+			t.Errorf("at %v, %q and then %q got %q", w.conn.RemoteAddr(), w.first, w.last, reply)
+		}
+	}
+}
+
+// firstReply returns a line or a response's body, and may drop what follows.
+func firstReply(t *testing.T, conn net.Conn, isHTTP bool) string {
+	t.Helper()
+	replies := bufio.NewReader(conn)
+	if !isHTTP {
+		line, err := replies.ReadString('\n')
+		if err != nil {
+			t.Fatal(err)
+		}
+		return line
+	}
+	response, err := http.ReadResponse(replies, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
 }

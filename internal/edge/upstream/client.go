@@ -150,9 +150,16 @@ func (c *Client) Send(commands submit.Pack, timeout time.Duration) {
 	c.out.SendPack(frame.Commands, commands, uint64(max(timeout, 0).Microseconds()))
 }
 
-// SendFor is Send for commands that are another user's.
-func (c *Client) SendFor(owner command.Owner, commands submit.Pack, timeout time.Duration) {
-	c.out.SendPack(frame.CommandsFor, commands, uint64(owner), uint64(max(timeout, 0).Microseconds()))
+// SendFor is Send for commands that may be another user's, or have a date. Both are as in submit.Terms.
+func (c *Client) SendFor(owner command.Owner, date command.Time, commands submit.Pack, timeout time.Duration) {
+	switch micros := uint64(max(timeout, 0).Microseconds()); {
+	case date != 0 && c.version >= frame.DatedVersion:
+		c.out.SendPack(frame.CommandsDated, commands, uint64(date), uint64(owner), micros)
+	case owner != command.Nobody:
+		c.out.SendPack(frame.CommandsFor, commands, uint64(owner), micros)
+	default:
+		c.Send(commands, timeout)
+	}
 }
 
 // Ping asks for a pong.

@@ -88,10 +88,21 @@ func Terms(ctx context.Context, user *auth.User) submit.Terms {
 		terms.At = time.Now()
 		terms.Age = terms.At.Sub(arrived)
 	}
+	if earliest, ok := ctx.Value(earliestKey{}).(time.Time); ok {
+		terms.Doubt = max(0, time.Since(earliest)-terms.Age)
+	}
 	return terms
 }
 
-type arrivalKey struct{}
+type (
+	arrivalKey  struct{}
+	earliestKey struct{}
+)
+
+// WithEarliest says that a request which may reserve reached this machine no sooner than some time.
+func WithEarliest(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, earliestKey{}, at)
+}
 
 // WithArrival says when a request reached this machine.
 func WithArrival(ctx context.Context, at time.Time) context.Context {

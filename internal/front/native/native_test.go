@@ -232,3 +232,23 @@ func TestNewerClientIsOfferedOurVersion(t *testing.T) {
 		t.Errorf("got frame %d, %x, %v", k, payload, err)
 	}
 }
+
+// termsSeen is a backend that passes on the terms of each submission.
+type termsSeen struct {
+	mirror
+	terms chan submit.Terms
+}
+
+func (b termsSeen) Open(func(submit.Pack)) submit.Source     { return b }
+func (b termsSeen) Submit(_ submit.Pack, terms submit.Terms) { b.terms <- terms }
+
+func TestAPacksDateReachesTheBackend(t *testing.T) {
+	backend := termsSeen{terms: make(chan submit.Terms, 1)}
+	l := connect(t, &Server{Backend: backend, Browser: mirror{}, Ready: server.Ready, Buffers: server.Buffers}, everyone)
+	for _, want := range []submit.Terms{{Date: 7}, {}, {Date: 8, For: 9}, {For: 9}} {
+		l.SendFor(want.For, want.Date, submit.Pack(nil).Append(1, get("k")), time.Second)
+		if got := <-backend.terms; got.Date != want.Date || got.For != want.For || got.Timeout != time.Second {
+			t.Errorf("got %+v; want %+v", got, want)
+		}
+	}
+}

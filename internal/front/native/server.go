@@ -66,6 +66,7 @@ type serverConn struct {
 	// Of the frame being read.
 	timeout  time.Duration
 	sentFor  command.Owner
+	date     command.Time
 	refusals submit.Pack
 	refusal  []byte // scratch
 
@@ -179,9 +180,11 @@ func (c *serverConn) receive() error {
 	}
 	switch k {
 	case frame.Commands:
-		return c.receiveCommands(command.Nobody)
+		return c.receiveCommands(command.Nobody, 0)
 	case frame.CommandsFor:
 		return c.receiveCommandsFor()
+	case frame.CommandsDated:
+		return c.receiveDatedCommands()
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
 		c.out.Send(frame.Pong, nil, ready, micros, cluster, uint64(c.allowance.most()))

@@ -3,6 +3,7 @@ package native
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"time"
 
@@ -27,12 +28,24 @@ func (c *serverConn) receiveCommandsFor() error {
 	if err := c.in.numbers(&owner); err != nil {
 		return err
 	}
-	return c.receiveCommands(c.user.ActFor(command.Owner(owner)))
+	return c.receiveCommands(c.user.ActFor(command.Owner(owner)), 0)
+}
+
+func (c *serverConn) receiveDatedCommands() error {
+	var date, owner uint64
+	if err := c.in.numbers(&date, &owner); err != nil {
+		return err
+	}
+	sentFor := command.Owner(owner)
+	if sentFor != command.Nobody {
+		sentFor = c.user.ActFor(sentFor)
+	}
+	return c.receiveCommands(sentFor, command.Time(min(date, math.MaxInt64)))
 }
 
 // receiveCommands works through a frame, a buffer at a time.
-func (c *serverConn) receiveCommands(sentFor command.Owner) error {
-	c.sentFor = sentFor
+func (c *serverConn) receiveCommands(sentFor command.Owner, date command.Time) error {
+	c.sentFor, c.date = sentFor, date
 	// A frame that is read and submitted whole costs half as much CPU.
 	c.allowance.raise(4 * min(c.in.left, frame.PackBytes))
 	var micros uint64
@@ -123,8 +136,18 @@ func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack
 		count, total, rest = count+1, total+cost(cmd), after
 	}
 	c.allowance.reserve(count, total)
-	c.source.Submit(commands[:len(commands)-len(rest)], submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age()})
+	c.source.Submit(commands[:len(commands)-len(rest)], c.terms())
 	return rest
+}
+
+func (c *serverConn) terms() submit.Terms {
+	terms := submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age(), Date: c.date}
+	if c.agreedVersion < frame.DatedVersion { // its reserves may be as old as the last look at the socket
+		if notBefore := c.out.Conn.NotBefore(); !notBefore.IsZero() {
+			terms.Doubt = max(0, time.Since(notBefore)-terms.Age)
+		}
+	}
+	return terms
 }
 
 // vet says why a command may not run, if it may not.

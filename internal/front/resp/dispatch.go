@@ -154,6 +154,9 @@ func (c *conn) propose(cmd command.Command) {
 	if held := c.pipe.add(cmd, c.usage.For(cmd), c.reply.resp3, c.admission.arrivedAt); held {
 		c.server.count.held.Add(1)
 	}
+	if cmd.MayReserve() {
+		c.pipe.dateReserve(c.earliest())
+	}
 }
 
 func errUnknownCommand(args [][]byte) error {

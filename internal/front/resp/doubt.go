@@ -1,8 +1,13 @@
 package resp
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // An id is judged as of its try's arrival. The kernel dates all that waits in a socket by its last packet.
@@ -20,14 +25,33 @@ func (c *conn) markArrival(cmd command.Command) {
 		return
 	}
 	cmd.Backdate(-arrived.Latest.Sub(started))
-	doubt := arrived.Doubt()
+	cmd.AddDoubt(c.doubt(arrived))
+}
+
+// doubt returns how long before the latest date of its read the command that is being run may have come.
+func (c *conn) doubt(arrived poll.Arrival) time.Duration {
+	a, doubt := &c.admission, arrived.Doubt()
 	if !a.firstRead.IsZero() {
 		doubt = arrived.Latest.Sub(a.firstRead)
 	}
 	// The least doubt is not worth a system call to be rid of.
 	if doubt > command.DatePrecision && !(a.last && c.endIsDated()) {
-		cmd.AddDoubt(doubt)
+		return doubt
 	}
+	return 0
+}
+
+// earliest returns the soonest that the command which is being run can have come. It
+// is for one that may reserve, and that needs the kernel's date only after a long wait.
+func (c *conn) earliest() time.Duration {
+	switch notBefore := cmp.Or(c.admission.firstRead, c.socket.NotBefore()); {
+	case notBefore.IsZero():
+		return c.admission.arrivedAt
+	case time.Since(notBefore) <= timeouts.SocketDoubt:
+		return notBefore.Sub(started)
+	}
+	arrived := c.socket.Arrival()
+	return arrived.Latest.Sub(started) - c.doubt(arrived)
 }
 
 // endIsDated reports that the date of a read which has emptied the socket is that of its last byte. TLS keeps

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
-// datings is a backend that reports the earliest at which each TH.ONCE may have come.
+// datings is a backend that reports the earliest at which each TH.ONCE or TH.RESERVE may have come.
 type datings struct {
 	constant
 	earliest chan time.Time
@@ -30,6 +30,8 @@ func (s datingSource) Submit(commands submit.Pack, terms submit.Terms) {
 	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
 		if cmd := command.Command(cmd); cmd.Kind() == command.KindOnce {
 			s.earliest <- earliestOf(cmd, terms)
+		} else if cmd.MayReserve() {
+			s.earliest <- terms.At.Add(-terms.Age - terms.Doubt)
 		}
 	}
 	s.Source.Submit(commands, terms)
@@ -85,6 +87,23 @@ func TestATryThatLayThroughAShortPauseIsDatedNoLaterThanItCame(t *testing.T) {
 		})
 		if late := (<-p.earliest).Sub(cameBy); late > 0 {
 			t.Errorf("after a pause of %v it is dated %v too late, and would charge again if its id had ended by then", pause, late)
+		}
+	}
+}
+
+func TestAReserveThatLayThroughAPauseIsDatedNoLaterThanItCame(t *testing.T) {
+	p := startPausable(t)
+	w := p.greet()
+	for _, pause := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond} {
+		var cameBy time.Time
+		p.pause(func() {
+			w.Write([]byte("TH.RESERVE k h 1 1000\r\n"))
+			cameBy = time.Now()
+			time.Sleep(pause)
+			w.Write([]byte("PING\r\n"))
+		})
+		if late := (<-p.earliest).Sub(cameBy); late > 0 {
+			t.Errorf("after a pause of %v it is dated %v too late", pause, late)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/tenant/usage"
@@ -91,9 +92,13 @@ func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
 	once := func(id string) command.Command {
 		return append(command.AppendOnce(nil, []byte(id), 1000), op(command.KindDebit, "k")...)
 	}
+	eval := func(source string) command.Command {
+		return new(script.Builder).Eval([]byte(source), [][]byte{[]byte("k")}, nil, false)
+	}
 	commands := map[rune]command.Command{
 		'a': op(command.KindAdd, "k"), 'd': op(command.KindDebit, "k"), 'o': once("fresh"), 'H': once("held up"),
 		'R': command.Op{Kind: command.KindReserve, Key: []byte("k"), N: 1, Hold: []byte("hold"), TTLMs: 1000}.Append(nil),
+		's': eval("return redis.call('INCR', KEYS[1])"), 'S': eval("return redis.call('TH.ONCE', 'held up', 1000, 'INCR', KEYS[1])"),
 	}
 	// Capitals must be refused, though the backend refuses only H.
 	for _, c := range []struct {
@@ -104,15 +109,19 @@ func TestATryThatIsHeldUpIsRefusedAlone(t *testing.T) {
 		{"dHd", "o", 3},
 		{"daaH", "d", 3},
 		{"dHHHH", "", 2},
+		{"ssSs", "", 3},
 		{"", "daaHod", 6}, // it is in doubt, which only the backend can tell
 	} {
 		p, trips := pipeline{sawError: func(*usage.Account, command.Reply) {}}, 0
+		p.budget = &fixedBudget{&p, 100 * maxReplyBytes}
 		for i, letter := range c.old + c.fresh {
 			arrivedAt := sinceStart() + time.Hour // however slowly this runs
 			if i < len(c.old) {
 				arrivedAt = -6 * time.Second
 			}
-			p.add(commands[letter], nil, false, arrivedAt)
+			if p.add(commands[letter], nil, false, arrivedAt); letter == 'R' {
+				p.dateReserve(arrivedAt)
+			}
 		}
 		for pack, _ := p.takeReady(); len(pack) > 0; pack, _ = p.takeReady() {
 			var replies submit.Pack

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const keptSlotBytes = 256
 // sameArrival is how far apart commands may have come, and still share a deadline.
 const sameArrival = 2 * time.Millisecond
 
+// noReserve stands for the arrival of a reserve where there is none.
+const noReserve time.Duration = math.MaxInt64
+
 // pipeline turns commands that are answered in any order into replies in the
 // order asked. A command's tag is its place in that order. It does no I/O: the
 // connection gives takeReady to the backend, and out to the socket.
@@ -35,6 +39,8 @@ type pipeline struct {
 	liveBytes, keptBytes int
 
 	ready submit.Pack
+	// readyReserves is the earliest arrival of those in it that may reserve, or noReserve.
+	readyReserves time.Duration
 	// released has left the gate, and goes first in the next pack.
 	released *order.Ticket
 	// inFlight counts the commands that the backend has yet to answer.
@@ -61,9 +67,11 @@ type slot struct {
 	ticket      *order.Ticket
 	placeholder order.Placeholder
 	// data is the reply while it waits its turn. Before that it is the command, if that may have to enter the gate later.
-	data             []byte
-	account          *usage.Account
-	arrivedAt        time.Duration
+	data      []byte
+	account   *usage.Account
+	arrivedAt time.Duration
+	// earliest is the soonest that it can have come if it may reserve, and otherwise noReserve.
+	earliest         time.Duration
 	size             int32
 	awaits, answered bool
 	// resp3 is as of the command, since a HELLO behind it may already have run.
@@ -85,7 +93,7 @@ func (p *pipeline) owed() admit.Backlog {
 // add queues a command for the backend, and reports whether it has to wait.
 func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, arrivedAt time.Duration) (held bool) {
 	tag, s := p.push(len(cmd))
-	s.account, s.resp3, s.arrivedAt = account, resp3, arrivedAt
+	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
 	p.quirks.proposed++
 	if cmd.MayNeedRunner() {
 		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
@@ -102,23 +110,36 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	return held
 }
 
+// dateReserve says that the command which was added last may reserve, and came no sooner than some time.
+func (p *pipeline) dateReserve(earliest time.Duration) { p.slot(p.tail - 1).earliest = earliest }
+
+func (p *pipeline) earliestReserve(t *order.Ticket) time.Duration {
+	earliest := noReserve
+	for _, tag := range t.Tags() {
+		earliest = min(earliest, p.slot(tag).earliest)
+	}
+	return earliest
+}
+
 // takeReady returns commands that may go now and arrived at about the same time,
 // and the earliest such time. They last until the next call.
 func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
-	p.ready = p.ready[:0]
+	p.ready, p.readyReserves = p.ready[:0], noReserve
 	if p.released == nil {
 		p.released = p.nextTicket()
 	}
 	for ; p.released != nil; p.released = p.nextTicket() {
 		t := p.released
-		tag := t.Tags()[0]
+		tag, earliest := t.Tags()[0], p.earliestReserve(t)
 		switch at := p.slot(tag).arrivedAt; {
 		case len(p.ready) == 0:
 			arrivedAt = at
 		case (at - arrivedAt).Abs() > sameArrival:
 			return p.ready, arrivedAt
+		case max(earliest, p.readyReserves) != noReserve && (earliest-p.readyReserves).Abs() > sameArrival:
+			return p.ready, arrivedAt
 		}
-		p.ready = p.ready.Append(tag, t.Command())
+		p.ready, p.readyReserves = p.ready.Append(tag, t.Command()), min(p.readyReserves, earliest)
 		p.inFlight++
 		placeholder, swapped := p.gate.Swap(t)
 		s := p.slot(tag)
@@ -208,9 +229,10 @@ func (p *pipeline) refuseOnlyExpired(t *order.Ticket, reply command.Reply) bool 
 // refuseOnlyHeldUp is for commands that went as one, of which some came too late for an id or a hold. It reports whether others go again.
 // Those that are plainly too old are refused here. To ask for each would cost a round trip, and leave a connection that is far behind no way to catch up.
 func (p *pipeline) refuseOnlyHeldUp(t *order.Ticket) bool {
-	now := sinceStart()
+	lateUntil := sinceStart() - time.Duration(command.Grace)
 	late, ok := p.gate.Sift(t, func(tag uint64, part command.Command) bool {
-		return part.CanBeHeldUp() && now-p.slot(tag).arrivedAt+part.Doubt() >= time.Duration(command.Grace)
+		s := p.slot(tag)
+		return s.earliest <= lateUntil || part.MayHaveID() && s.arrivedAt-part.Doubt() <= lateUntil
 	})
 	for _, tag := range late {
 		p.answer(tag, command.HeldUp)

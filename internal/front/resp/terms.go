@@ -183,6 +183,9 @@ func (c *conn) submit() {
 		}
 		terms := c.terms(arrivedAt)
 		terms.Refused, c.admission.refused = c.admission.refused, 0
+		if earliest := c.pipe.readyReserves; earliest != noReserve {
+			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
+		}
 		keepArrivals(commands, terms)
 		c.source.Submit(commands, terms)
 	}

@@ -125,6 +125,10 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 		cmd.AddDoubt(doubt)
 		r = r.WithContext(ask.WithArrival(r.Context(), at))
 	}
+	if cmd.Validate() == nil && cmd.MayReserve() {
+		at, doubt := limit.Arrival(r)
+		r = r.WithContext(ask.WithEarliest(r.Context(), at.Add(-doubt)))
+	}
 	return a.run(r, user, cmd)
 }
 

@@ -129,7 +129,9 @@ func (e *edge) flush() {
 			delay += w.upTo(600 * ms)
 		}
 		w.after(delay, func() {
-			l.process.do(func() { l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Timeout: timeout}) })
+			l.process.do(func() {
+				l.process.node.Submit(&l.source, commands, submit.Terms{For: s.For, Date: s.Date, Timeout: timeout})
+			})
 		})
 	}
 	e.ping(effects.Pings)

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -239,6 +240,33 @@ func TestAReserveThatWaitedThroughALongFreezeDoesNotRun(t *testing.T) {
 		})
 		if t.runFor(time.Second); !got.IsHeldUp() {
 			t.failf("it got %v", got)
+		}
+	})
+}
+
+// The date is what an edge sends that was frozen while the reserve waited, and has yet to learn of that.
+func TestAReplicaJudgesAReserveByTheDateThatComesWithIt(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		p := t.machines[4].process
+		t.replyTo(incrBy("k", 100))
+		reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(nil)
+		// Only the runner can see what this one does.
+		veiled := new(script.Builder).Eval([]byte("return redis.call('TH.RES' .. 'ERVE', KEYS[1], 'h', 1, 1)"), [][]byte{[]byte("k")}, nil, false)
+		t.oracle.submitted[identity(reserve)], t.oracle.submitted[identity(veiled)] = true, true
+		for _, age := range []command.Time{7 * command.Second, 3 * command.Second} {
+			for _, cmd := range []command.Command{reserve, veiled} {
+				var got command.Reply
+				source := &replica.Source{Deliver: func(replies submit.Pack) {
+					_, reply, _, _ := replies.Next()
+					got = append(got, reply...)
+				}}
+				p.do(func() {
+					p.node.Submit(source, submit.Pack(nil).Append(1, cmd), submit.Terms{Date: p.node.Stamp() - age})
+				})
+				if t.runFor(time.Second); got == nil || got.IsHeldUp() != (age > command.Grace) || age < command.Grace && got.Code() != 0 {
+					t.failf("after %v, %v got %v", time.Duration(age), cmd, got)
+				}
+			}
 		}
 	})
 }

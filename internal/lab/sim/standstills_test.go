@@ -74,6 +74,27 @@ func TestACoordinatorThatGetsNothingChosenIsReplaced(t *testing.T) {
 	requireLastLine(t, s, "INCRBY k 1 via 3: 1")
 }
 
+// Its heartbeats still say that it votes, and `status --wait` must not go by that alone.
+func TestAPeerThatFetchesAStateIsNotReportedAsAVoter(t *testing.T) {
+	t.Parallel()
+	s := newStory(plainShape(5))
+	s.play(t, func() {
+		s.do("cut 1 <> *", "repeat 20 via 0 TH.ADD k# 1", "checkpoint 0", "wait 1s")
+		for _, id := range []string{"2", "3", "4", "0"} { // so that no log reaches back to replica 1's base
+			s.do("truncate "+id, "until ready "+id, "wait 300ms")
+		}
+		s.do("stall snapshots 1 5s", "mend 1 <> *", "wait 1s")
+		if !s.machines[1].process.node.Fetching() {
+			s.failf("replica 1 is not fetching:%s", s.describe())
+		}
+		for _, peer := range s.machines[0].process.node.Status().Peers {
+			if !peer.Reachable || peer.Voter != (peer.ID != 1) {
+				s.failf("replica 0 reports %+v", peer)
+			}
+		}
+	})
+}
+
 // No batch is ever overdue, and the coordinator is never silent. But each collision waits for its links.
 func TestACoordinatorThatIsSlowForEverythingIsReplaced(t *testing.T) {
 	for _, replicas := range []int{3, 5, 7} {

@@ -13,6 +13,7 @@
 //	hello     version, a Program           hello     version, then a pong
 //	commands  timeout in µs, a pack        replies   a pack
 //	for       an owner, then as commands
+//	dated     a date in ns, then as for
 //	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name, room
 //	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
 //	count     id                           browsed   id, number of keys
@@ -26,6 +27,7 @@
 //
 // An edge names the owner for whom it sends some reads, since a read has no session that would tell.
 // It does so for scripts too, so that its users do not push out each other's.
+// The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
 // A pong's room is how many bytes of commands the connection may have unanswered.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
@@ -50,8 +52,11 @@ import (
 // settles on one, whatever format the cluster has in force, since nothing of it is stored.
 const (
 	OldestVersion = 2
-	Version       = 2
+	Version       = 3
 )
+
+// DatedVersion is the first that has CommandsDated.
+const DatedVersion = 3
 
 // EarlyVersion is that of the builds before the first release, which encoded a TH.ONCE and a call in
 // another way. A server takes all other commands from such a client, which may be part of somebody's program.
@@ -80,6 +85,7 @@ const (
 	FlushScripts
 	LoadScript
 	FindScript
+	CommandsDated
 )
 
 const (
