@@ -11,3 +11,5 @@ That was seen only in the simulator. Nothing ends early.
 **It is open.** No mend was built. If it believed its calendar, time could jump over what its former disk had conceded, and keys would end early, which is worse. If it waited for another clock, a connected majority would not answer.
 
 **The test.** `sim.TestANewDiskThatHasReadFewClocksLosesNoTime` is expected to fail. It also requires that the same faults cost nothing if the replica has read every clock.
+
+**Since then,** it [is mended](1070-a-new-disk-reads-the-clocks-before-it-joins.md).

@@ -85,10 +85,10 @@ func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send 
 	if e.name == 0 {
 		e.name = e.cfg.Rand.Uint64() | 1
 	}
-	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
-	if news.Voting {
-		e.noteVoting()
+	if e.clock.Known() && e.mostVote(now, false) {
+		e.unchecked = false
 	}
+	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
 	b.sent = sending{e.name, e.cfg.Clocks.Now()}
 	for to := range e.peers {
 		if p := &e.peers[to]; to != e.cfg.ID {

@@ -8,7 +8,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/tracelog"
 )
 
 // timekeeper reads the machine's clocks for package clock, and tells the operator what needs mending.
@@ -21,8 +20,9 @@ type timekeeper struct {
 	reckoning  clock.Reckoning
 	reckonedAt time.Duration
 	lag, saved clock.Lag
-	// blank means that the disk is new, and that the calendar has yet to be compared with a majority of the others.
-	blank bool
+	// blank means that the disk is new, and that there is no verdict on the calendar yet. unchecked means
+	// that it has yet to be compared with a majority of the others, so that this machine's time may be far behind.
+	blank, unchecked bool
 	// unsaved means that time has been conceded, and a reboot would undo that.
 	unsaved bool
 	// foundAt is the time when it was found, after it was last lost, or zero.
@@ -30,7 +30,7 @@ type timekeeper struct {
 	// jumpedAt is when the calendar last jumped forward, or zero.
 	jumpedAt time.Duration
 	// What the log has been told.
-	saidHeld, saidStuck, saidUnchecked bool
+	saidHeld, saidStuck bool
 }
 
 func newTimekeeper(cfg Config) timekeeper {
@@ -63,7 +63,8 @@ func (t *timekeeper) wall() command.Time {
 // Recall takes what the folder and the machine remember, before any beacon. After a reboot, r is zero.
 func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
 	now := t.clocks.Now()
-	t.lag, t.saved, t.blank = lag, lag, lag == clock.UnknownLag
+	t.lag, t.saved = lag, lag
+	t.blank, t.unchecked = lag == clock.UnknownLag, lag == clock.UnknownLag
 	t.calendar.Recall(lag, r.Calendar, now)
 	if t.clock.Recall(lag); r.Floor != 0 {
 		t.clock.Resume(r.Floor, now)
@@ -110,7 +111,7 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
 			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor}, now
 		}
-		if agreed != 0 && !t.blank { // which limits how far back a lag that is out of date can put time
+		if agreed != 0 && !t.unchecked { // which limits how far back a lag that is out of date can put time
 			t.lag = t.clock.Lag(shown-believed, now)
 		}
 	}
@@ -125,14 +126,10 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 	return reading.NoLaterThan(t.clock.MostToTell(now))
 }
 
-// VotesUnchecked is traced by a replica that votes with a time that may be behind, so that the cluster's may come to lag.
-const VotesUnchecked = "voted on a new disk, before it could check its clock"
-
-func (t *timekeeper) noteVoting() {
-	if t.blank && t.clock.Known() && !t.saidUnchecked {
-		t.saidUnchecked = true
-		tracelog.New(t.log).Print(VotesUnchecked)
-	}
+// MayJoin reports that a replica on a new disk has had the time from a majority of the others, and that its
+// disk says so. Once it votes they may leave it in a bare majority, which goes by its earliest machine.
+func (t *timekeeper) MayJoin(agreed command.Time) bool {
+	return !t.unchecked && (agreed == 0 || t.saved != clock.UnknownLag)
 }
 
 func (t *timekeeper) consider() {

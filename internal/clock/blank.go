@@ -9,6 +9,7 @@ import (
 // A machine on a new disk takes the time from its peers, and so is behind by the delay of their messages.
 // In a bare majority the others would concede to it, and time would lag although every clock is right.
 // So it goes by its own calendar again, if that turns out to agree with a majority of the others.
+// Its replica does not join the cluster before it has read so many.
 
 // Verdict is what the peers' times say of a calendar.
 type Verdict int

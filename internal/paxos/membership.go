@@ -30,11 +30,16 @@ func (n *Node) join() {
 		n.beginVoting()
 	}
 	named := n.self.Incarnation() != 0
-	if named && n.health.caughtUp && n.anyoneVotes() && n.lanes.taken(n.ownLane()) == 0 && n.room() && !n.earlierJoinWaits() {
+	held := n.joinHeld && n.self.Standing() == rejoin.Untrusted
+	if named && !held && n.health.caughtUp && n.anyoneVotes() && n.lanes.taken(n.ownLane()) == 0 && n.room() && !n.earlierJoinWaits() {
 		secret := n.cfg.Secret.Derive(strconv.FormatUint(n.cfg.Rand.Uint64(), 16))
 		n.propose(&BatchBuilder{}, Batch{Kind: Join, secret: secret, format: n.cfg.FoundingFormat})
 	}
 }
+
+// HoldJoin keeps a replica that has no disk to vote from out of the cluster, for as long as its owner
+// says so. The others lose no majority by that, since they would have to choose its Join without it.
+func (n *Node) HoldJoin(held bool) { n.joinHeld = held }
 
 // earlierJoinWaits reports that a start which failed has left its Join unsettled, here or at a
 // peer that votes. Only settling a Join frees its room, so a replica that added one with

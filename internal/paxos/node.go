@@ -76,6 +76,7 @@ type Node struct {
 
 	health      health
 	heartbeatAt time.Duration
+	joinHeld    bool
 	// joinedAt is the base that ended in this replica's Join.
 	joinedAt  uint64
 	testimony testimony

@@ -152,6 +152,7 @@ func (n *Node) work() (next time.Duration) {
 	// Votes and the sync go first, since other replicas wait for them.
 	n.barriers.cutBetween()
 	n.room.tellProtocol()
+	n.paxos.HoldJoin(!n.beacons.MayJoin(n.executor.Summary().Clock))
 	n.paxos.Tick(n.now)
 	n.readiness.watch()
 	obstacle := n.obstacle()

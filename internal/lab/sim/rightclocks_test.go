@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
 
 // mostLoss is how far time may be behind right clocks once all is well again. A jump of less is allowed for anyway.
@@ -38,10 +38,7 @@ func (t *lagTrial) harmAllButClocks() {
 	t.heal(t.machines)
 	t.requireAnswers(t.machines)
 	t.runFor(100 * ms) // for those that have just started to judge their calendars
-	// TestANewDiskThatHasReadFewClocksLosesNoTime has that case, which is a known issue.
-	if t.reached[beacon.VotesUnchecked] == 0 {
-		t.wantNoLoss()
-	}
+	t.wantNoLoss()
 }
 
 func (t *lagTrial) wantNoLoss() {
@@ -178,48 +175,48 @@ func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
 	})
 }
 
-// Its messages to two of the others are too slow for it to read their clocks. Those two stop once it has joined, and it restarts.
+// Its messages to two of the others are too slow for it to read their clocks at first. Those two stop as soon as it has joined.
 func TestANewDiskThatHasReadFewClocksLosesNoTime(t *testing.T) {
-	lagAfter := func(slow, away time.Duration) time.Duration {
-		s := plainShape(5)
-		s.barrierEvery = time.Second
-		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
-		trial := &lagTrial{world: w}
-		for _, err := range w.run(1, func() { trial.joinAndRestart(slow, away) }).Failures {
-			t.Fatal(err)
-		}
-		if unchecked := w.reached[beacon.VotesUnchecked] > 0; unchecked != (slow > 0) {
-			t.Fatalf("with a delay of %v, that it voted unchecked is %t", slow, unchecked)
-		}
-		return -trial.mostLead
-	}
-	if lag := lagAfter(0, 5*time.Second); lag > mostLoss {
-		t.Fatalf("time lags by %v even if it has read every clock", lag)
-	}
-	for _, away := range []time.Duration{0, 5 * time.Second} {
-		lag := lagAfter(1200*ms, away)
-		knownbug.Expect(t, "A replica on a new disk can put a bare majority behind, though every clock is right.", func() error {
-			if lag > mostLoss {
-				return fmt.Errorf("after a stop of %v, time lags by %v", away, lag)
+	for name, stop := range map[string]func(*machine){
+		"it runs on":  func(*machine) {},
+		"it restarts": (*machine).kill,
+		"it reboots":  (*machine).crash,
+	} {
+		for _, slow := range []time.Duration{0, 1200 * ms} {
+			for _, away := range []time.Duration{0, 5 * time.Second} {
+				t.Run(fmt.Sprint(name, ", ", slow, " ", away), func(t *testing.T) {
+					withRightClocks(t, func(t *lagTrial) {
+						t.joinAndStop(slow, away, stop)
+						t.wantNoLoss()
+					})
+				})
 			}
-			return nil
-		})
+		}
 	}
 }
 
-func (t *lagTrial) joinAndRestart(slow, away time.Duration) {
-	t.healAll()
-	t.runFor(time.Second)
+func withRightClocks(t *testing.T, acts func(*lagTrial)) {
+	s := plainShape(5)
+	s.barrierEvery, s.strictStart = time.Second, false
+	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	for _, err := range w.run(1, func() { w.healAll(); w.runFor(time.Second); acts(&lagTrial{world: w}) }).Failures {
+		t.Error(err)
+	}
+}
+
+func (t *lagTrial) joinAndStop(slow, away time.Duration, stop func(*machine)) {
 	m := t.machines[0]
 	m.wipe()
 	t.runFor(2500 * ms)
 	t.links[0][3].slow, t.links[0][4].slow = slow, slow
 	m.start()
-	t.runUntil(time.Minute, func() bool { return m.process.node.Status().Incarnation > 0 })
-	t.runFor(150 * ms)
-	for _, id := range []int{0, 3, 4} {
-		t.machines[id].kill()
+	votes := func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter }
+	if t.runUntil(time.Minute, votes); !votes() {
+		t.failf("it has not joined")
 	}
+	t.machines[3].kill()
+	t.machines[4].kill()
+	stop(m)
 	t.runFor(away)
 	t.serve(t.machines[:3])
 }
