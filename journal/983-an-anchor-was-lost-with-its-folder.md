@@ -11,3 +11,5 @@
 **What is left.** An empty folder sends no beacons until a majority of the others votes. If they get there more than two seconds after they first hear each other, they have heard from no anchor, which is the known issue of clocks that move forward.
 
 **The cost.** The stopwatch's file is eight bytes longer. One from an earlier build is ignored, so for the time the first start of this build counts as a reboot.
+
+**Since then,** they [wait for it](1071-rebooted-clocks-did-not-wait-for-an-empty-folder.md).

@@ -454,3 +454,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1052: [No try is dated before the time is known](1052-no-try-is-dated-before-the-time-is-known.md)
 - 1053: [A held-up script took others along](1053-a-held-up-script-took-others-along.md)
 - 1070: [A new disk reads the clocks before it joins](1070-a-new-disk-reads-the-clocks-before-it-joins.md)
+- 1071: [Rebooted clocks did not wait for an empty folder](1071-rebooted-clocks-did-not-wait-for-an-empty-folder.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // A machine that has rebooted has only its calendar to measure the stop. An anchor has kept the cluster's
@@ -21,6 +22,8 @@ type anchoring struct {
 	readUntil time.Duration
 	// least and most bracket the time of the anchors that were last heard.
 	least, most floor
+	// Until awaitedUntil, a machine that is up is likely to break its silence.
+	awaitedUntil time.Duration
 }
 
 // judge takes the machine's time, and whether that is the cluster's, and settled.
@@ -117,4 +120,11 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 	}
 	hearsOne := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Anchor && p.fresh(now) })
 	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+}
+
+// Await says that a machine is up, and cannot tell its time before the others vote. It may be an anchor that has lost its folder.
+func (c *Clock) Await(now time.Duration) { c.anchoring.awaitedUntil = now + timeouts.MoreClocks }
+
+func (c *Clock) awaitsAnchor(now time.Duration) bool {
+	return now < c.anchoring.awaitedUntil && c.mayMissAnchor(now)
 }

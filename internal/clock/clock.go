@@ -185,7 +185,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 		c.lackedMajorityAt = now
 		return false
 	}
-	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
+	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks && !c.awaitsAnchor(now)
 	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)

@@ -102,9 +102,14 @@ func (n *Node) tellOfVacancy() {
 }
 
 func (n *Node) hearVacancy(from int, name lineage.Name) {
-	if n.standing != blank && !n.Name().Foreign(name) {
-		n.paxos.NoteLost(from, true)
-		n.beacons.HearVacancy(n.now, from)
+	if n.standing == blank || n.Name().Foreign(name) {
+		return
+	}
+	n.paxos.NoteLost(from, true)
+	n.beacons.HearVacancy(n.now, from)
+	// Until this replica has joined, the wait delays nothing. One without a disk needs the time in order to join.
+	if state := n.paxos.State(); !state.Member && (state.Verified || state.Unverified) {
+		n.beacons.AwaitClock(n.now)
 	}
 }
 

@@ -201,3 +201,38 @@ func TestASlowClockIsNoAnchorBeforeItHasCaughtUp(t *testing.T) {
 		t.wantLead(0)
 	})
 }
+
+// An empty folder is silent until most of the others vote. They cannot before the last has booted, and hear each other long before.
+func TestAnAnchorWithoutAFolderIsAwaitedThoughTheOthersBootInTurn(t *testing.T) {
+	for _, early := range []int{3, 2} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.strictStart = true
+			t.rebootMost(4, func(m *machine) {
+				m.kill()
+				m.disk, m.damaged = disktest.NewMemory(), true
+			})
+			t.machines[4].start()
+			for _, m := range t.machines[:early] {
+				m.start()
+			}
+			t.runFor(6 * time.Second)
+			t.serve(t.machines)
+			t.wantLead(0)
+		})
+	}
+}
+
+// It keeps saying that it has no folder, and hears nobody.
+func TestAMachineWithoutAFolderIsNotAwaitedForEver(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.serve(t.machines)
+		t.stopAll((*machine).crash)
+		t.machines[4].wipe()
+		t.heal(t.machines)
+		for from := range 4 {
+			t.links[from][4].cut = true
+		}
+		t.requireAnswers(t.machines[:4])
+	})
+}
