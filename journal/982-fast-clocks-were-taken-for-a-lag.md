@@ -19,3 +19,5 @@ The disks, clocks and messages are the same if the cut took fifty seconds and th
 `sim.TestFastClocksThatBootRightAfterADiskWasLost` is expected to fail. No mend was tried: an absent machine may have time that it has not conceded, and borrowing that would end keys early.
 
 **The cost.** None that is known. No format changes.
+
+**Since then,** what was left [is mended](1072-time-is-borrowed-only-from-machines-that-were-seen.md), and so is a way in which this mend ended keys early.

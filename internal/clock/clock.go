@@ -87,6 +87,8 @@ type peer struct {
 	// most is the most that it vouched for by the last echo, as an offset from our steady clock.
 	most    command.Time
 	answers answers
+	// wasAway is from the Lag that was recalled.
+	wasAway bool
 }
 
 func (p *peer) fresh(now time.Duration) bool {

@@ -408,14 +408,21 @@ func TestAClockThatWentBackBorrowsNothingWhileTimeLags(t *testing.T) {
 func TestOnlyAMinorityThatIsKnownToBeFastIsNoSignOfALag(t *testing.T) {
 	for _, c := range []struct {
 		name string
+		// by is how far its own calendar is ahead.
+		by time.Duration
 		// The peers from 1 up to these lag, first while so many are heard, and then while two are.
 		first, heard, then int
-		want               bool
+		// want is whether it must borrow nothing from the last peer.
+		want bool
 	}{
-		{"two are fast", 2, 4, 2, false},
-		{"most are ahead", 3, 4, 2, true},
-		{"one has not been heard", 2, 3, 2, true},
-		{"another has come to lag", 1, 4, 2, true},
+		{"two are fast", h, 1, 4, 1, false},
+		{"most are ahead", h, 2, 4, 1, true},
+		{"one has not been heard", h, 1, 3, 1, true},
+		{"another has come to lag", h, 0, 4, 1, true},
+		{"two others are fast, and may be conceding to it", 0, 2, 4, 2, true},
+		{"most others are ahead", 0, 3, 4, 2, true},
+		{"two others are fast, and one has not been heard", 0, 2, 3, 2, true},
+		{"a second other has come to lag", 0, 1, 4, 2, true},
 	} {
 		clock := New(5, readEvery)
 		lag := func(lagging, heard int, now time.Duration) Lag {
@@ -425,12 +432,13 @@ func TestOnlyAMinorityThatIsKnownToBeFastIsNoSignOfALag(t *testing.T) {
 				clock.Echoed(peer, wall, now, now)
 			}
 			clock.Advance(noon, wall, now)
-			return clock.Lag(0, now)
+			return clock.Lag(command.Time(c.by), now)
 		}
 		clock.Resume(noon, 0)
 		lag(c.first, c.heard, s)
-		if got := lag(c.then, 2, 3*s).Anywhere; got != c.want {
-			t.Errorf("%s: it says that time lags: %v", c.name, got)
+		got := lag(c.then, 2, 3*s)
+		if doubts := got.Anywhere || got.Away&(1<<4) != 0; doubts != c.want || LagOf(got.By, got.Flags()) != got {
+			t.Errorf("%s: it saves %+v", c.name, got)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (l label) write(folder disk.Folder) error {
 	}
 	if l.lag != (clock.Lag{}) {
 		w.Fixed(uint64(l.lag.By))
-		w.Bool(l.lag.Anywhere)
+		w.Byte(l.lag.Flags())
 	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
@@ -90,7 +90,7 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 		l.home = r.Fixed()
 	}
 	if len(r.Rest()) > 0 {
-		l.lag = clock.Lag{By: command.Time(r.Fixed()), Anywhere: r.Bool()}
+		l.lag = clock.LagOf(command.Time(r.Fixed()), r.Byte())
 	}
 	return l, r.End()
 }

@@ -157,7 +157,6 @@ func TestFastClocksThatAreSetBackByLessThanTheStop(t *testing.T) {
 
 // The fifth machine is never heard while they are fast, so nothing shows that it has no time left to concede.
 func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
-	var lag time.Duration
 	withLagTrial(t, func(t *lagTrial) {
 		t.serve(t.machines)
 		t.machines[4].wipe()
@@ -165,13 +164,36 @@ func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
 		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
 		t.stopAll((*machine).crash, 0, 0)
 		t.serve(t.machines)
-		lag = -t.mostLead
+		t.wantLead(0)
 	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
-		if lag > mostGain {
-			return fmt.Errorf("time lags by %v", lag)
-		}
-		return nil
+}
+
+// Time lags by a minute, which looks like one fast clock to those who serve. Then that clock goes back, and another
+// forward. The two machines that were away still have the minute.
+func TestNothingIsBorrowedFromAMachineThatWasAway(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.stopAll((*machine).crash, 0, -time.Minute, -time.Minute)
+		t.serve(t.machines[:3])
+		t.wantLead(-time.Minute)
+		t.stopAll((*machine).crash, -time.Hour, 0)
+		t.serve([]*machine{t.machines[0], t.machines[1], t.machines[3]})
+		t.serve(t.machines)
+	})
+}
+
+// The two fast ones concede to a machine that was frozen. It sees them lag, as they did before. Then its clock goes back.
+func TestAFrozenMachineBesideFastClocksBorrowsNothingBack(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+		t.runFor(2 * time.Second)
+		t.machines[3].kill()
+		t.machines[4].kill()
+		t.freeze(20*time.Second, t.machines[2])
+		t.serve(t.machines[:3])
+		t.wantLead(-20 * time.Second)
+		t.stopAll((*machine).crash, time.Hour, time.Hour, -time.Hour)
+		t.serve(t.machines[2:])
 	})
 }
 
