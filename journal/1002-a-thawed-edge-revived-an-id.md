@@ -24,3 +24,5 @@ And a script is taken to have an id only if `.ONCE` is in its text or arguments.
 
 **The cost.** The tries that a client sends in the first round trip after a thaw get `UNKNOWN`, even those with a new id, and so do the commands that went as one with them. So do tries that it sends as the cluster's own time leaps.
 Each pack with an id has a ping and a pong more, and nothing waits for them. Speed was not measured. No protocol changes.
+
+**Since then,** a mend of what was left [has failed](1074-what-is-left-of-the-clocks.md#a-short-freeze-of-an-edge).
