@@ -458,3 +458,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1072: [Time is borrowed only from machines that were seen](1072-time-is-borrowed-only-from-machines-that-were-seen.md)
 - 1074: [What is left of the clocks and the copies, and why](1074-what-is-left-of-the-clocks.md)
 - 1075: [A write that was held up lived less](1075-a-write-that-was-held-up-lived-less.md)
+- 1092: [A barrier goes round a broken link](1092-a-barrier-goes-round-a-broken-link.md)

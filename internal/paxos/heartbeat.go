@@ -118,6 +118,10 @@ func (n *Node) Fetching(on bool) {
 // other voters to make a majority.
 func (n *Node) HasMajority() bool { return n.self.Voting() && n.majorityWith(anyStatus) }
 
+// MajorityIsLed reports whether this replica makes a majority with voters that say they have a coordinator.
+// That one then gets this replica's batches from them, if it cannot get them directly.
+func (n *Node) MajorityIsLed() bool { return n.self.Voting() && n.majorityWith(isLed) }
+
 // Listened is a clock that leaves out this replica's own stalls.
 func (n *Node) Listened() time.Duration { return n.peers.Listened() }
 

@@ -50,15 +50,24 @@ func (b *barriers) peerAwaitsCut() bool {
 }
 
 // orderly reports that a barrier which is proposed now will soon be passed.
-func (b *barriers) orderly() bool {
+func (b *barriers) orderly() bool { return b.paxos.State().Led && b.able() }
+
+// mayAsk is orderly for a barrier that somebody waits for. That may go round a broken
+// link to the coordinator, as conflicting commands do, though all others wait meanwhile.
+func (b *barriers) mayAsk() bool { return (b.paxos.State().Led || b.paxos.MajorityIsLed()) && b.able() }
+
+func (b *barriers) able() bool {
 	state := b.paxos.State()
-	return state.Member && state.CaughtUp && state.Led && b.beacons.KnowsTime() && b.standing != fetching
+	return state.Member && state.CaughtUp && b.beacons.KnowsTime() && b.standing != fetching
 }
 
 // proposeDue leaves the routine ones to the coordinator, so that none
 // hangs in the pending sets while there is no coordinator to place it.
 func (b *barriers) proposeDue() {
 	if !b.orderly() {
+		if b.wanted && !b.saved.manager.Saving() && b.mayAsk() {
+			b.propose(paxos.Checkpoint)
+		}
 		return
 	}
 	due, routine := checkpoint.NeedNothing, false

@@ -107,7 +107,7 @@ func (f *fence) advance(n *Node) (passed bool) {
 	if n.standing == blank || n.err != nil {
 		return false
 	}
-	if f.position == 0 && n.barriers.orderly() && !n.paxos.HoldsLateBarrier() {
+	if f.position == 0 && n.barriers.mayAsk() && !n.paxos.HoldsLateBarrier() {
 		f.position = n.barriers.propose(paxos.Routine)
 	}
 	return f.position != 0 && n.paxos.Settled() >= f.position

@@ -3,35 +3,36 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 )
+
+// merges returns a condition that takes a checkpoint request further at a replica.
+func merges(s *story, id int) func() bool {
+	p, request, merged := s.machines[id].process, new(replica.CheckpointRequest), false
+	return func() bool {
+		p.do(func() { merged = request.Merge(p.node) })
+		return merged
+	}
+}
 
 // A backup and a FLUSHDB begin as this request does, with a barrier of the replica's own.
 func TestACheckpointRequestEndsThoughTheLinkToTheCoordinatorIsBroken(t *testing.T) {
 	t.Parallel()
-	s := newStory(strictShape())
-	s.play(t, func() {
-		s.do("until coordinator 0", "cut 0 <> 2", "wait 2s", "until ready 2", "ask via 2 INCRBY k 1")
-		p, request := s.machines[2].process, new(replica.CheckpointRequest)
-		merged := false
-		advance := func() bool {
-			p.do(func() { merged = request.Merge(p.node) })
-			return merged
-		}
-		ended := s.waitFor(advance)
-		knownbug.Expect(t, "A replica whose link to the coordinator is broken cannot run `FLUSHDB` or give a backup.", func() error {
-			if !ended {
-				return errors.New("it reaches three others and takes writes, but the request does not end")
+	for _, cuts := range [][]string{{"cut 0 <> 2"}, {"cut 0 > 2"}, {"cut 2 > 0"}, {"cut 0 <> 2", "crash 4"}, {"cut 0 <> 2", "cut 0 <> 3"}} {
+		s := newStory(strictShape())
+		s.play(t, func() {
+			s.do("until coordinator 0")
+			s.do(cuts...)
+			s.do("wait 2s", "until ready 2", "ask via 2 INCRBY k 1")
+			for range 5 {
+				if !s.waitFor(merges(s, 2)) {
+					s.failf("after %v it takes writes, but the request does not end", cuts)
+				}
 			}
-			return nil
+			s.do("ask via 1 INCRBY k 1")
 		})
-		if s.do("mend 0 <> 2"); !s.waitFor(advance) {
-			s.failf("the request does not end once the link is mended")
-		}
-	})
-	requireLastLine(t, s, `INCRBY k 1 via 2: 1`)
+		requireLastLine(t, s, `INCRBY k 1 via 1: 2`)
+	}
 }
