@@ -86,7 +86,7 @@ func (c *charging) run(r round, next func()) {
 func (c *charging) ask(r round, done func(error)) {
 	commands := r.commands()
 	if len(commands) > 0 {
-		c.progress.asked(c.caller.Arrived)
+		c.progress.asked(time.Now()) // its wait until now was for the edge, and not for the cluster
 	}
 	c.line.Ask(c.caller, commands, func(replies []command.Reply, err error) {
 		c.caller = c.caller.FromNow()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -258,6 +259,22 @@ func TestACallThatWaitedThroughAStallIsNotBlamedOnAFlood(t *testing.T) {
 	}
 	if p.answered(at(6000)); p.steady(at(5900), at(6001)) || !p.steady(at(6001), at(6002)) {
 		t.Error("the stall's end does not part the calls that waited from later ones")
+	}
+}
+
+func TestTheEdgesOwnBacklogIsNoOutage(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	checks, err := makeChecks(f.server.config.Rules.Rules().Domain("shop"), makeRequest("shop", "user=ann"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	line := ask.NewLine(f.backend, func() {})
+	defer line.Close()
+	now := time.Now()
+	arrived := now.Add(-time.Minute)
+	c := charging{line: line, progress: &f.server.progress, caller: ask.Caller{Arrived: arrived}, arrived: arrived, checks: checks, done: func(error) {}}
+	if c.start(); !c.progress.steady(arrived, now) {
+		t.Error("the cluster is blamed for the time in which a call waited to be read")
 	}
 }
 
