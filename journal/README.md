@@ -460,3 +460,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1075: [A write that was held up lived less](1075-a-write-that-was-held-up-lived-less.md)
 - 1092: [A barrier goes round a broken link](1092-a-barrier-goes-round-a-broken-link.md)
 - 1093: [An edge took its own backlog for an outage](1093-an-edge-took-its-backlog-for-an-outage.md)
+- 1094: [A script that ran was answered NOPERM](1094-a-script-that-ran-was-denied.md)

@@ -45,10 +45,24 @@ func (u *User) Allow(cmd command.Command) error {
 		}
 	}
 	if cmd.HasCall() {
+		if r.wouldUnnumber(cmd) {
+			return u.denied("has no permissions to write any key of a script that may write")
+		}
 		cmd.Restrict(r.actFor, r.accessTo)
 		cmd.Retrail(r.extendTrail)
 	}
 	return u.allowIDs(r, cmd)
+}
+
+// wouldUnnumber reports a numbered write that the user's rights would make a read. A read is not known to its
+// session, so its reply would pass for the outcome, while another copy may run where the user has other rights.
+func (r *rights) wouldUnnumber(cmd command.Command) bool {
+	if cmd.Kind() != command.KindNumbered || cmd.IsRead() {
+		return false
+	}
+	lowered := slices.Clone(cmd) // a command that is denied stays as it was
+	lowered.Restrict(r.actFor, r.accessTo)
+	return lowered.IsRead()
 }
 
 // ActFor returns the owner in whose turns the user's commands run, if it claims to send them for that one.

@@ -78,3 +78,29 @@ func TestWhatIsAllowedCannotRaiseOrEndABudget(t *testing.T) {
 		t.Error("nothing was ever allowed to spend")
 	}
 }
+
+// An edge sends copies of a command to several replicas, whose users files may differ for a moment.
+func TestANumberedCallIsNeverLoweredToARead(t *testing.T) {
+	users := must(LoadUsers(usersFile(t,
+		"{name: spender, role: spend, prefixes: ['mine:'], secret_file: s}",
+		"{name: reader, role: read, prefixes: ['mine:'], secret_file: s}")))
+	for _, c := range []struct {
+		user                        string
+		readOnly, numbered, allowed bool
+	}{
+		{user: "reader", numbered: true},
+		{user: "reader", numbered: true, readOnly: true, allowed: true},
+		{user: "reader", allowed: true},
+		{user: "spender", numbered: true, allowed: true},
+	} {
+		cmd := command.Call{ReadOnly: c.readOnly}.Append(nil, [][]byte{[]byte("mine:k")})
+		if c.numbered {
+			cmd = command.AppendNumbered(nil, cmd, command.OwnerOf(c.user).NewSessionID(1e18, 7), 1, 0)
+		}
+		for range 2 { // a front end may ask again about a command that was denied
+			if err := must(users.Authenticate(c.user, secret)).Allow(cmd); (err == nil) != c.allowed {
+				t.Errorf("%+v: got %v", c, err)
+			}
+		}
+	}
+}
