@@ -10,4 +10,4 @@
 
 **The cost.** A loader at a replica with a long catch-up learns of that four seconds later. Its scripts that are already with the runner wait as they did.
 
-**What is left.** Another tester found that after a pause of 3 s the replica fetches a peer's state, and then still refuses the loader at once. No mend was tried. `TestAReplicaThatFetchesAStateKeepsALoaderWaiting` is expected to fail.
+**What is left.** Another tester found that after a pause of 3 s the replica fetches a peer's state, and then still refuses the loader at once. That was mended [later](1091-a-replica-that-fetched-a-state-refused-its-loaders.md).

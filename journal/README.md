@@ -461,3 +461,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1092: [A barrier goes round a broken link](1092-a-barrier-goes-round-a-broken-link.md)
 - 1093: [An edge took its own backlog for an outage](1093-an-edge-took-its-backlog-for-an-outage.md)
 - 1094: [A script that ran was answered NOPERM](1094-a-script-that-ran-was-denied.md)
+- 1091: [A replica that fetched a state refused its loaders](1091-a-replica-that-fetched-a-state-refused-its-loaders.md)

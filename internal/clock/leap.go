@@ -13,6 +13,8 @@ type Leaps struct {
 	offset command.Time
 	// gained is the sum of a run of leaps, of which the last was seen at lastAt.
 	gained, lastAt time.Duration
+	// earlier is the sum of the runs before that, of which the last ended at earlierAt.
+	earlier, earlierAt time.Duration
 }
 
 // Look takes a stamp that was made between two moments. Call it every few milliseconds.
@@ -20,7 +22,7 @@ func (l *Leaps) Look(stamp command.Time, before, after time.Duration) {
 	if gain := stamp - command.Time(after) - l.offset; l.offset != 0 && gain > mostJump {
 		// The news of a freeze may come in parts: first a barrier, and then the peers' clocks.
 		if after-l.lastAt > freshFor {
-			l.gained = 0
+			l.earlier, l.earlierAt, l.gained = l.earlier+l.gained, l.lastAt, 0
 		}
 		l.gained, l.lastAt = l.gained+time.Duration(gain), after
 	}
@@ -29,8 +31,11 @@ func (l *Leaps) Look(stamp command.Time, before, after time.Duration) {
 
 // Since returns how much time the steady clock may have missed since a moment.
 func (l *Leaps) Since(moment time.Duration) time.Duration {
-	if moment > l.lastAt {
+	switch {
+	case moment > l.lastAt:
 		return 0
+	case moment > l.earlierAt:
+		return l.gained
 	}
-	return l.gained
+	return l.earlier + l.gained
 }

@@ -45,6 +45,11 @@ type Source struct {
 	source admit.Source
 }
 
+func (p *Source) submitTo(queue *admit.Queue, now time.Duration, commands submit.Pack, terms submit.Terms) {
+	p.source.Owner = p
+	queue.Submit(now, &p.source, commands, terms)
+}
+
 // clients owns the queue in which commands wait to be proposed, and replies to be
 // delivered. The runner of scripts is one more client of that queue.
 type clients struct {
@@ -64,11 +69,15 @@ func newClients(l *life, host script.Host) *clients {
 }
 
 func (c *clients) submit(p *Source, commands submit.Pack, terms submit.Terms) {
-	p.source.Owner = p
-	c.queue.Submit(c.env.Now(), &p.source, commands, terms)
+	now := c.env.Now()
+	c.Handover.loaders.moveTo(c.queue, now)
+	p.submitTo(c.queue, now, commands, terms)
 }
 
-func (c *clients) close(p *Source) { c.queue.Close(&p.source) }
+func (c *clients) close(p *Source) {
+	c.Handover.loaders.moveTo(c.queue, c.env.Now())
+	c.queue.Close(&p.source)
+}
 
 // isWaitedOut reports whether commands wait for the end of an obstacle, and are not refused for it.
 func isWaitedOut(obstacle health.Reason) bool {
@@ -78,12 +87,23 @@ func isWaitedOut(obstacle health.Reason) bool {
 // tend refuses the waiting commands that are late, or all if there is an obstacle that will last.
 // catchingUp says that the replica is reading a peer's log or state.
 func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
+	loaders := &c.Handover.loaders
+	loaders.moveTo(c.queue, c.now)
 	if obstacle == health.None {
 		c.servingAt = c.now
+		loaders.noteServing()
+	} else if c.standing == fetching {
+		loaders.noteFetching(c.now)
 	}
 	switch {
 	case obstacle == health.None:
 		c.queue.Tend(c.now, admit.Overloaded)
+	case loaders.wait(c.now) && c.comesOfFetching(obstacle):
+		if catchingUp || c.err != nil {
+			c.queue.Hold(c.now)
+		}
+		c.queue.RefuseHurried(refusals[obstacle])
+		c.queue.Tend(c.now, refusals[obstacle])
 	case obstacle == health.Behind && !catchingUp:
 		// At the peak the slowest replica falls behind for moments. It catches up
 		// once it stops proposing, so its commands wait as long as they are willing.
@@ -99,6 +119,11 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 	default:
 		c.queue.RefuseAll(refusals[obstacle])
 	}
+}
+
+// comesOfFetching reports whether an obstacle is one that a replica passes on its way to a fetched state.
+func (c *clients) comesOfFetching(obstacle health.Reason) bool {
+	return obstacle == health.Behind || obstacle == health.Joining || obstacle == health.Loading && c.err == ErrReopen
 }
 
 // runCalls follows the delivery of replies, some of which are the runner's.

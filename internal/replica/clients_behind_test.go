@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/health"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
@@ -31,15 +29,4 @@ func TestAReplicaThatCatchesUpKeepsALoaderWaiting(t *testing.T) {
 	if !refused(2 * c.queue.Outage())[&loader] {
 		t.Error("the loader waits for ever")
 	}
-}
-
-func TestAReplicaThatFetchesAStateKeepsALoaderWaiting(t *testing.T) {
-	c, loader := newNeighbours(t).node.clients, admit.Source{}
-	add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil)
-	c.queue.Submit(c.now, &loader, submit.Pack(nil).Append(0, add), submit.Terms{Deep: true})
-	knownbug.Expect(t, "A replica that must fetch the state refuses its loaders.", func() (err error) {
-		c.tend(health.Loading, true)
-		c.queue.Deliver(func(*admit.Source, submit.Pack) { err = errors.New("it was refused at once") })
-		return err
-	})
 }

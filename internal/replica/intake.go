@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/admit"
 	"github.com/tallyhouse/tallyhouse/internal/beacon"
-	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/executor"
 	"github.com/tallyhouse/tallyhouse/internal/health"
@@ -41,7 +40,6 @@ type intake struct {
 	stamping struct{ from, to time.Duration }
 
 	confirmation confirmation
-	leaps        clock.Leaps
 
 	// admission is shared with the flights, which hold its claims.
 	admission  *quota.Admission
@@ -153,7 +151,7 @@ func (in *intake) stamp() command.Time {
 	in.stamping.from = in.env.Now()
 	stamp := in.beacons.Stamp(in.executor.Summary().Clock)
 	in.stamping.to = in.env.Now()
-	in.leaps.Look(stamp, in.stamping.from, in.stamping.to)
+	in.Handover.leaps.Look(stamp, in.stamping.from, in.stamping.to)
 	return stamp
 }
 
@@ -163,7 +161,7 @@ func (in *intake) date(cmd command.Command, arrivedAt time.Duration, stamp comma
 		return
 	}
 	for part := range cmd.Parts() {
-		doubt := in.stamping.to - in.stamping.from + in.leaps.Since(arrivedAt-part.Lead())
+		doubt := in.stamping.to - in.stamping.from + in.Handover.leaps.Since(arrivedAt-part.Lead())
 		part.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-arrivedAt)), doubt)
 	}
 }
@@ -227,7 +225,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Postpone()
 		return true
 	}
-	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.leaps.Since(c.Earliest)))
+	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.Handover.leaps.Since(c.Earliest)))
 	if refusal == nil && c.ReservesLate(stamp) {
 		refusal = command.HeldUp
 	}

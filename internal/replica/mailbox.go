@@ -143,13 +143,17 @@ func (m *mail) handTo(n *Node) {
 			n.Receive(f.from, f.frame)
 		}
 	}
-	from := 0
-	for _, s := range m.submissions {
-		n.Submit(s.source, m.commands[from:s.end], s.terms.After(time.Since(s.postedAt)))
-		from = s.end
-	}
+	m.eachSubmission(n.Submit)
 	for _, p := range m.closed {
 		n.CloseSource(p)
+	}
+}
+
+func (m *mail) eachSubmission(take func(*Source, submit.Pack, submit.Terms)) {
+	from := 0
+	for _, s := range m.submissions {
+		take(s.source, m.commands[from:s.end], s.terms.After(time.Since(s.postedAt)))
+		from = s.end
 	}
 }
 

@@ -279,6 +279,8 @@ func (s *Server) run() {
 		s.err = err
 	}
 	s.notReady.Store(health.Stopping)
+	s.settings.Handover.loaders.giveUp()
+	s.settings.Handover.loaders.tendWithoutNode(new(mail), s.env.Now())
 	s.mailbox.close()
 	s.env.close()
 	s.unlock()
@@ -286,7 +288,7 @@ func (s *Server) run() {
 }
 
 // meanwhile refuses commands and drops frames while there is no Node to take them.
-// Only history is kept, within the read-ahead.
+// Only the commands of loaders are kept, and history, within the read-ahead.
 func (s *Server) meanwhile(work func()) {
 	var finished atomic.Bool
 	history := s.settings.Handover.history
@@ -301,9 +303,9 @@ func (s *Server) meanwhile(work func()) {
 			return 0, false
 		}
 		s.mailbox.collectWithoutNode(&mail)
-		mail.refuseCommands(replyLoading)
+		s.settings.Handover.loaders.tendWithoutNode(&mail, s.env.Now())
 		mail.keepHistory(history, s.settings.Handover.format.Get(), s.env.Now())
-		return time.Hour, true
+		return timeouts.DefaultDeadline, true // a loader's wait may end meanwhile
 	})
 }
 

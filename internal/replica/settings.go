@@ -73,7 +73,10 @@ type Handover struct {
 	history *catchup.HistoryReader
 	// format is the highest that is known to have been chosen. The replica may hold
 	// batches or bundles of it before its own base has got there.
-	format format.Highest
+	format  format.Highest
+	loaders loaders
+	// leaps outlast a Node, as the commands that have waited through them do.
+	leaps clock.Leaps
 }
 
 func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }

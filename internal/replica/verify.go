@@ -78,6 +78,7 @@ func (n *Node) stopIfResumed() bool {
 	}
 	if generation := n.Generation(); generation != n.Handover.generation {
 		n.resumed, n.Handover.generation, n.Handover.vouched = true, generation, false
+		n.Handover.loaders.giveUp() // what waits may have run since the snapshot
 		n.trace.Print(tracelog.NewGeneration)
 		n.Log.Warn("this machine has been resumed from a snapshot, which counts as a reboot")
 		n.stop(ErrReopen)

@@ -29,6 +29,9 @@ const (
 	// GiveUp is how long a proposed command may be without an outcome before its answer is
 	// UNKNOWN. That answer helps nobody, so it allows for several elections and a slow sync.
 	GiveUp = 3 * time.Second
+	// LoadersWait is how long a replica that fetches a state keeps its loaders waiting, if it does get
+	// on. That allows for fetching and loading a large one. After it they had better go elsewhere.
+	LoadersWait = time.Minute
 )
 
 // A process's judgement of itself. These do not follow the operator's election timeout, which may have been set too long.
