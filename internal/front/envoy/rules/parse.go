@@ -10,6 +10,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/tallyhouse/tallyhouse/internal/command"
 )
 
 // YAML aliases can make a small file describe an endless or enormous tree.
@@ -211,6 +213,11 @@ func bucket(rule *Rule, m mapping) {
 	}
 	if rule.Burst == 0 {
 		m.refuse("burst", "must be at least 1")
+	}
+	// Every call that matched such a rule would fail, and Envoy would admit it.
+	take := command.Op{Kind: command.KindTake, Key: []byte("k"), Limit: int64(rule.Limit), PeriodMs: rule.Period.Milliseconds(), Burst: int64(rule.Burst)}
+	if err := take.Append(nil).Validate(); err != nil {
+		m.refuse("burst", "is too large: %v", err)
 	}
 }
 
