@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
 )
@@ -38,4 +39,23 @@ func TestAChangeToACountersTextDoesNotDropItsHolds(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestNoNameInTheFirstDatabaseIsAKeyOfAnother(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock})})
+	w, alias := dial(t, addr), string(command.DatabasePrefix(1))+"k"
+	w.play(`
+		SELECT 1  → OK
+		SET k 1   → OK
+		SELECT 0  → OK`)
+	for _, args := range [][]string{{"GET", alias}, {"SET", alias, "2"}, {"APPEND", alias, "x"}, {"DEL", "a", alias}, {"EVAL", "return 1", "1", alias}} {
+		fmt.Fprintf(w, "*%d\r\n", len(args))
+		for _, arg := range args {
+			fmt.Fprintf(w, "$%d\r\n%s\r\n", len(arg), arg)
+		}
+		w.expect("-ERR in database 0…")
+	}
+	w.play(`
+		SELECT 1  → OK
+		GET k     → "1"`)
 }

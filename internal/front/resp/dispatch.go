@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/admit/share"
@@ -122,6 +123,9 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if c.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase) && leavesFirstDatabase(encoded) {
+		return errOtherDatabase
+	}
 	if err := c.user.Allow(encoded); err != nil {
 		return err
 	}
@@ -133,6 +137,23 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	}
 	c.propose(encoded)
 	return nil
+}
+
+var errOtherDatabase = errors.New(`ERR in database 0 a key may not start with "\xff\x00db", which marks those of the others`)
+
+func isOfAnotherDatabase(key []byte) bool {
+	database, _ := command.SplitKey(key)
+	return database != 0
+}
+
+// leavesFirstDatabase tells keys from the other arguments, which may be any bytes.
+func leavesFirstDatabase(cmd command.Command) bool {
+	for op := range cmd.Ops() {
+		if op.Kind != command.KindForget && isOfAnotherDatabase(op.Key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *conn) encode(cmd *commandSpec, args [][]byte) (command.Command, error) {
