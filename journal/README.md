@@ -462,3 +462,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1093: [An edge took its own backlog for an outage](1093-an-edge-took-its-backlog-for-an-outage.md)
 - 1094: [A script that ran was answered NOPERM](1094-a-script-that-ran-was-denied.md)
 - 1091: [A replica that fetched a state refused its loaders](1091-a-replica-that-fetched-a-state-refused-its-loaders.md)
+- 1095: [A rule that no command could run let everybody in](1095-a-rule-that-no-command-could-run.md)
+- 1096: [A name in database 0 reached into another](1096-a-name-reached-into-another-database.md)
+- 1097: [An attempt to keep the holds of a counter that becomes a string](1097-holds-of-a-counter-that-becomes-a-string.md)
