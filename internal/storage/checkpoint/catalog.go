@@ -262,6 +262,7 @@ func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 		}
 		s.sections = sections
 		r.Require(s.offset(s.first) >= 0)
+		r.Require(!slices.ContainsFunc(sections, func(each section) bool { return uint(each.chunk) >= uint(chunks) }))
 		if current {
 			v.current = append(v.current, s)
 		}
