@@ -467,3 +467,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1097: [An attempt to keep the holds of a counter that becomes a string](1097-holds-of-a-counter-that-becomes-a-string.md)
 - 1130: [A catalog moved an index past the last chunk](1130-a-catalog-moved-an-index-past-the-last-chunk.md)
 - 1131: [A rehearsal of power cuts did not wait for its victims](1131-a-rehearsal-did-not-wait-for-its-victims.md)
+- 1150: [redis-py wrote a pipeline in pieces](1150-redis-py-wrote-a-pipeline-in-pieces.md)

@@ -17,14 +17,14 @@ type quirks struct {
 	resendsPipelines bool
 	// resendsIfLoading is true of redis-py, which sends a whole pipeline again if any reply is LOADING.
 	resendsIfLoading bool
-	// proposed counts the commands for the backend since the client was last owed nothing.
+	// proposed counts the commands for the backend since the connection began.
 	proposed int
 	// more says that input may lie behind the latest command, and behind says that it followed an unanswered one.
 	more, behind bool
 	// overwrites says that the latest command is django-redis's increment. That takes
 	// any error for an overflow, and then adds by GET and SET, which undoes others' increments.
 	overwrites bool
-	// hangUp says that a reply has been left out, so that the connection must end.
+	// hangUp says that the connection must end, and run nothing more: a reply has been left out, or asks for a resend.
 	hangUp bool
 }
 
@@ -33,9 +33,6 @@ var retriedPrefixes = [][]byte{[]byte("-TRYAGAIN "), []byte("-LOADING "), []byte
 
 // see comes before a command is run. owed says that earlier ones are unanswered.
 func (q *quirks) see(args [][]byte, last, owed bool) {
-	if !owed && !q.more {
-		q.proposed = 0
-	}
 	q.behind = owed
 	q.resendsIfLoading = q.resendsIfLoading || namesLibrary(args, "redis-py")
 	q.more, q.resendsPipelines, q.overwrites = !last, q.resendsPipelines || isGoRedis(args), isDjangosIncrement(args)
@@ -62,8 +59,14 @@ func isDjangosIncrement(args [][]byte) bool {
 }
 
 // withoutLoading gives redis-py TRYAGAIN in place of LOADING, if other commands of its pipeline may run.
+// It writes a long pipeline in pieces, so a command that comes by itself may still be part of one.
+// Only a connection's first is known to follow none, and none follows that if the connection ends.
 func (q *quirks) withoutLoading(refusal command.Reply) command.Reply {
-	if !q.resendsIfLoading || refusal.Code() != command.CodeLoading || q.proposed <= 1 && !q.more {
+	if !q.resendsIfLoading || refusal.Code() != command.CodeLoading {
+		return refusal
+	}
+	if q.proposed <= 1 && !q.more {
+		q.hangUp = true // as redis-py would, on reading it
 		return refusal
 	}
 	v, _, _ := refusal.Next()

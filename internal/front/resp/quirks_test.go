@@ -166,10 +166,40 @@ func stockPython(t *testing.T) string {
 	return python
 }
 
-// This needs no Python. The refused command is answered first, or last.
+// redis-py writes a pipeline of over 6,000 bytes in pieces, and here the server is quicker than the next piece.
+func TestRedisPyDoesNotResendAPipelineThatCameInPieces(t *testing.T) {
+	const program = `
+import sys, time, redis
+class Slow(redis.Connection):
+    def send_packed_command(self, pieces, check_health=True):
+        for piece in pieces:
+            super().send_packed_command([piece], check_health)
+            time.sleep(0.02)
+host, port = sys.argv[1].split(":")
+retry = redis.retry.Retry(redis.backoff.NoBackoff(), 3)
+pool = redis.ConnectionPool(Slow, host=host, port=int(port), socket_timeout=60, retry=retry)
+pipe = redis.Redis(connection_pool=pool).pipeline(transaction=False)
+pipe.set("a", "x" * 5990).incr("b")
+print(sum(reply == 1 or reply is False for reply in pipe.execute(raise_on_error=False)))`
+	for before, acked := range []int{2, 1} {
+		backend := &refusingOnce{code: command.CodeLoading}
+		backend.seen.Store(int64(-before))
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(stockPython(t), "-c", program, addr).CombinedOutput()
+		if ran := int(backend.seen.Load()) + before - 1; err != nil || ran != acked || string(output) != fmt.Sprintln(acked) {
+			t.Errorf("with a refusal after %d, %d ran, and it counted %s (%v)", before, ran, output, err)
+		}
+	}
+}
+
+// This needs no Python. The refused command is answered first, or last, or comes by itself after others.
 func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
 	loading, ok := command.AppendError(nil, command.CodeLoading, "no"), command.AppendOK(nil)
-	p := pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	var p pipeline
+	connect := func() {
+		p = pipeline{sawError: func(*usage.Account, command.Reply) {}}
+		p.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME redis-py")), true, false)
+	}
 	send := func(keys ...string) {
 		for i, key := range keys {
 			p.quirks.see([][]byte{[]byte("GET")}, i == len(keys)-1, p.depth() > 0)
@@ -177,14 +207,19 @@ func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
 		}
 		p.takeReady()
 	}
-	p.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME redis-py")), true, false)
+	connect()
 	send("a", "b", "c")
 	p.complete(1, loading)
 	p.complete(0, ok)
 	p.complete(2, loading)
 	send("a")
-	if p.complete(3, loading); string(p.out) != "+OK\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n-LOADING no\r\n" {
-		t.Errorf("it got %q", p.out)
+	if p.complete(3, loading); string(p.out) != "+OK\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n" || p.quirks.hangUp {
+		t.Errorf("it got %q, and hangUp is %v", p.out, p.quirks.hangUp)
+	}
+	connect()
+	send("a")
+	if p.complete(0, loading); string(p.out) != "-LOADING no\r\n" || !p.quirks.hangUp {
+		t.Errorf("its first command got %q, and hangUp is %v", p.out, p.quirks.hangUp)
 	}
 }
 
