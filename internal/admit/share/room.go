@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,8 @@ var (
 // that it was meant to protect. So a full room evicts:
 //
 //   - A stranger makes way for anybody. The one to go is from the address that
-//     holds the most, so a flood from some addresses evicts only itself.
+//     holds the most, so a flood from some addresses evicts only itself. Addresses
+//     from which somebody has logged in are spared while they hold less than half.
 //   - A user makes way only for another user, and only while it holds the most,
 //     and more than the other would. So each is sure of an equal part, and may
 //     have whatever the others do not want.
@@ -240,12 +242,10 @@ func (r *Room) greediest(claims []*Claim) *Claim {
 		return worst
 	}
 	var worst, worstWaiting *Claim
-	sampled, loggingIn := min(len(claims), sampleSize), 0
-	for i := range sampled {
-		if len(claims) > sampleSize {
-			i = rand.IntN(len(claims))
-		}
-		c := claims[i]
+	var space [sampleSize]*Claim
+	candidates := r.withoutFamiliar(appendSample(space[:0], claims))
+	sampled, loggingIn := len(candidates), 0
+	for _, c := range candidates {
 		if worst = worse(worst, c); c.user == nil && now.Sub(c.servedAt) < timeouts.LoginStale {
 			loggingIn++
 		} else {
@@ -257,6 +257,31 @@ func (r *Room) greediest(claims []*Claim) *Claim {
 		return worstWaiting
 	}
 	return worst
+}
+
+func appendSample(sample, claims []*Claim) []*Claim {
+	if len(claims) <= sampleSize {
+		return append(sample, claims...)
+	}
+	for range sampleSize {
+		sample = append(sample, claims[rand.IntN(len(claims))])
+	}
+	return sample
+}
+
+// withoutFamiliar drops the strangers from familiar addresses, unless they hold half or more, and so may be the flood.
+func (r *Room) withoutFamiliar(sample []*Claim) []*Claim {
+	isFamiliar := func(c *Claim) bool { return c.user == nil && r.familiar.has(c.party) }
+	all, byFamiliar := 0, 0
+	for _, c := range sample {
+		if all += c.held; isFamiliar(c) {
+			byFamiliar += c.held
+		}
+	}
+	if byFamiliar == 0 || 2*byFamiliar >= all {
+		return sample
+	}
+	return slices.DeleteFunc(sample, isFamiliar)
 }
 
 func (c *Claim) end() {

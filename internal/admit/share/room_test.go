@@ -44,6 +44,56 @@ func TestAFloodEvictsOnlyItself(t *testing.T) {
 	}
 }
 
+// logInFrom makes an address familiar.
+func logInFrom(t *testing.T, r *Room, ip string) {
+	g := arrive(r, ip)
+	if err := g.Trust(someUsers(t)[0], 0); err != nil {
+		t.Fatal(err)
+	}
+	g.Close()
+}
+
+// Each of the flood's addresses holds less than a gateway that opens a pool, and soon all are newer.
+func TestAFloodFromManyAddressesEvictsNoFamiliarOne(t *testing.T) {
+	for _, size := range []int{16, 1000} {
+		r := NewRoom(1, size)
+		logInFrom(t, r, "192.0.2.1")
+		var pool []*guest
+		for range 4 {
+			g := arrive(r, "192.0.2.1")
+			g.Hold(1)
+			pool = append(pool, g)
+		}
+		for i := range 3 * size {
+			if !arrive(r, fmt.Sprintf("10.0.%d.%d", i/256, i%256)).Hold(1) {
+				t.Fatal("a newcomer was refused")
+			}
+		}
+		for i, g := range pool {
+			if g.evicted > 0 {
+				t.Errorf("connection %d of a familiar address was evicted from a room of %d", i, size)
+			}
+		}
+	}
+}
+
+func TestAFloodFromAFamiliarAddressEvictsOnlyItself(t *testing.T) {
+	for _, size := range []int{4, 1000} {
+		for _, each := range []int{1, size - 1} { // in many claims, and in few large ones
+			r := NewRoom(1, size)
+			logInFrom(t, r, "192.0.2.66")
+			slow := arrive(r, "192.0.2.1")
+			slow.Hold(1)
+			for range 3 * size {
+				arrive(r, "192.0.2.66").Hold(each)
+			}
+			if slow.evicted > 0 {
+				t.Errorf("claims of %d evicted another address from a room of %d", each, size)
+			}
+		}
+	}
+}
+
 func TestAtOneAddressTheOldAndLargeGoFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRoom(0, 103)

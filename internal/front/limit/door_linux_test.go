@@ -1,11 +1,15 @@
 package limit
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 )
 
@@ -109,4 +113,34 @@ func TestWithoutACrowdEverybodyGetsIn(t *testing.T) {
 	if request := next(t, d); request != "given up" || backlog(d) == narrowest {
 		t.Errorf("%q got in first", request)
 	}
+}
+
+// Whoever is evicted dials again, so the flood waits in the kernel's queue, and not for a turn.
+func TestAFamiliarAddressIsLetInAheadOfAFlood(t *testing.T) {
+	l := &Listener{Listener: newDoor(t), Places: share.NewRoom(4, 4)}
+	user, err := authtest.Users(t).AuthenticateHeader(authtest.Bearer("gateway"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := l.Places.Claim(l.Addr(), func() {}).Trust(user, 0); err != nil {
+		t.Fatal(err)
+	}
+	for i := range byte(crowd) {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, 1+i)}}
+		conn, err := dialer.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, "flood")
+	}
+	call(t, l, "familiar")
+	knownbug.Expect(t, "A flood from more addresses than there are places delays every login.", func() error {
+		for range crowd / 2 {
+			if next(t, l) == "familiar" {
+				return nil
+			}
+		}
+		return errors.New("it waits behind the flood")
+	})
 }
