@@ -85,6 +85,10 @@ func (c *charging) run(r round, next func()) {
 
 func (c *charging) ask(r round, done func(error)) {
 	commands := r.commands()
+	if err := ask.Vet(c.caller.User, commands...); err != nil {
+		done(err) // the cluster is not asked, and so owes no answer
+		return
+	}
 	if len(commands) > 0 {
 		c.progress.asked(time.Now()) // its wait until now was for the edge, and not for the cluster
 	}

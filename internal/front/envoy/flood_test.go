@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // admitsTooMany makes a call more than a limit of five allows. It counts as Envoy
@@ -276,6 +277,32 @@ func TestTheEdgesOwnBacklogIsNoOutage(t *testing.T) {
 	if c.start(); !c.progress.steady(arrived, now) {
 		t.Error("the cluster is blamed for the time in which a call waited to be read")
 	}
+}
+
+func TestADeniedCallBeginsNoOutage(t *testing.T) {
+	own := authtest.NewCertificate(t)
+	f := start(t, shopAndBank, Config{Users: authtest.Users(t), TLS: own.Server})
+	conn := dial(t, f.listen(t), own.Client)
+	if got := callAs(conn, authtest.Bearer("reader"), "shop", "user=ann"); got != "error PermissionDenied" {
+		t.Fatalf("it got %s", got)
+	}
+	if later := time.Now().Add(time.Minute); !f.server.progress.steady(later, later) {
+		t.Error("the edge waits for an answer to what it never asked")
+	}
+}
+
+func TestALullAfterARefusalIsNoOutage(t *testing.T) {
+	f := start(t, shopAndBank, Config{})
+	f.backend.shed = []string{"shop:user=late#w60000"}
+	conn := dial(t, f.listen(t), nil)
+	callAs(conn, "", "shop", "user=late")
+	time.Sleep(timeouts.EnvoyOutage + time.Millisecond)
+	knownbug.Expect(t, "An edge can take a flood for an outage, and Envoy then admits the requests.", func() error {
+		if got := callAs(conn, "", "shop", "user=late"); !strings.HasPrefix(got, "OVER_LIMIT") {
+			return fmt.Errorf("a call that was shed got %s", got)
+		}
+		return nil
+	})
 }
 
 // A flood can hold a call up anywhere: in Envoy, in the sockets, or behind the edge.
