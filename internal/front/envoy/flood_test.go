@@ -273,7 +273,12 @@ func TestTheEdgesOwnBacklogIsNoOutage(t *testing.T) {
 	defer line.Close()
 	now := time.Now()
 	arrived := now.Add(-time.Minute)
-	c := charging{line: line, progress: &f.server.progress, caller: ask.Caller{Arrived: arrived}, arrived: arrived, checks: checks, done: func(error) {}}
+	user, err := authtest.Users(t).AuthenticateHeader(authtest.Bearer("gateway"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	done := func(err error) { t.Errorf("the cluster was not asked: %v", err) }
+	c := charging{line: line, progress: &f.server.progress, caller: ask.Caller{User: user, Arrived: arrived}, arrived: arrived, checks: checks, done: done}
 	if c.start(); !c.progress.steady(arrived, now) {
 		t.Error("the cluster is blamed for the time in which a call waited to be read")
 	}
