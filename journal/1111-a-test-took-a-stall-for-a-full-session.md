@@ -7,6 +7,6 @@ A crowd alone did not bring it back in some ninety runs. With replicas frozen at
 We cannot be sure that the first failure was this one.
 
 **The mend.** The test sends a late command again under its number, as an edge does, and stops only at the refusal of a full session. What it requires is unchanged.
-With freezes of up to four seconds, 48 runs of 48 passed.
+With freezes of up to four seconds, 48 runs of 48 passed. A review then found that the last retry, at the replaced replica, had been allowed to wait too. It must succeed at once again.
 
 **The cost.** None. The product did not change.

@@ -10,3 +10,6 @@ Found by a tester, who ran the runbook word for word on real processes.
 **The test.** `deploy.TestTheRunbooksRestoreWorksOnADiskOfItsOwn` runs them as they are written.
 
 **The cost.** The old files are copied if the folder is a disk of its own, and need room.
+
+**Since.** Another tester found that running the steps again, after the old files had found no room, split those over two folders. And with the backup that the cluster began from, running them on one replica
+after another restored nothing. The runbook now says how to repeat the steps, and that all five must be stopped first. Nothing checks the latter: such a folder looks like any old disk of that cluster.

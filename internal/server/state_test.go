@@ -104,7 +104,7 @@ func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
 	if statusOf(t, replaced).FetchedBytes == 0 {
 		t.Error("it fetched no state")
 	}
-	if again := sessionClient(t, replaced)(cmd(1)); string(again) != string(first) || get(t, connect(t, replaced), "acme:n") != int64(numbers) {
+	if again := rawClient(t, replaced, "")(cmd(1))[0]; string(again) != string(first) || get(t, connect(t, replaced), "acme:n") != int64(numbers) {
 		t.Errorf("a retry there ran again, or got %.100v", again)
 	}
 }

@@ -147,6 +147,7 @@ func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 				if s.reached["found its disk stale"] > 0 {
 					s.failf("it has believed a minority")
 				}
+				s.do("mend 0 <> 1", "until ready 2", "ask via 2 GET k")
 				s.do("mend 0 <> 124", "until ready 0", "ask via 0 GET k")
 			})
 			requireLastLine(t, s, `GET k via 0: "2"`)
