@@ -96,6 +96,16 @@ func readUsersFile(path string) ([]entry, *tenant.Set, error) {
 	return entries, tenants, nil
 }
 
+// hasMore reports whether anything but empty documents is left.
+func hasMore(decoder *yaml.Decoder) bool {
+	for {
+		var rest any
+		if err := decoder.Decode(&rest); err != nil || rest != nil {
+			return err != io.EOF
+		}
+	}
+}
+
 func decodeFile(text []byte) (*fileSpec, error) {
 	var file fileSpec
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
@@ -109,6 +119,9 @@ func decodeFile(text []byte) (*fileSpec, error) {
 		}
 		return nil, fmt.Errorf("%s: want `users:`, a list with the fields name, role, prefixes, owns, deadline, max_connections, secret_file and secret_sha256, "+
 			"and perhaps `tenants:`, a list with the fields name, prefixes and share", where)
+	}
+	if hasMore(decoder) {
+		return nil, errors.New("the file may hold only one document, but more follows a `---`")
 	}
 	if len(file.Users) == 0 {
 		return nil, errors.New("no users are listed")

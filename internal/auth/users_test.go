@@ -92,6 +92,7 @@ func TestBadFilesAreRefusedWithoutQuotingSecrets(t *testing.T) {
 		"{name: a, role: read, secret_file: gone}":                                       "no such file",
 		"{name: a, role: read, secret_file: users.yaml}":                                 "at least 16",
 		"{name: a, role: read, secret_file: s}\n- {name: a, role: read, secret_file: s}": "user 2: the name a is taken",
+		"{name: a, role: read, secret_file: s}\n---\ntenants: [" + secret + "]":          "only one document",
 	} {
 		_, err := LoadUsers(usersFile(t, user))
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), secret[:7]) {

@@ -7,7 +7,9 @@
 package settings
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -55,8 +57,18 @@ func fromFile(cmd *cobra.Command, path string) error {
 		return err
 	}
 	var entries map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &entries); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document map[string]yaml.Node
+		if err := decoder.Decode(&document); err == io.EOF {
+			break
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		if len(entries) == 0 {
+			entries = document
+		} else if len(document) > 0 {
+			return fmt.Errorf("%s: the file may hold only one document, but more follows a `---`", path)
+		}
 	}
 	for name, node := range entries {
 		if err := setEntry(cmd, name, node); err != nil {

@@ -58,6 +58,7 @@ func TestMistakesSayWhereTheyAre(t *testing.T) {
 		env  map[string]string
 	}{
 		`yaml:2: no command has a flag named "max-dsk"`: {file: "id: 1\nmax-dsk: 1GiB\n"},
+		`only one document`:                             {file: "id: 1\n---\n---\nmax-disk: 1GiB\n"},
 		`yaml:1: invalid argument "one"`:                {file: "id: one\n"},
 		`yaml:1: peers must be a value or a list`:       {file: "peers: {a: b}\n"},
 		`TALLYHOUSE_MAX_DISK: invalid argument "lots"`:  {env: map[string]string{"TALLYHOUSE_MAX_DISK": "lots"}},
