@@ -471,3 +471,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1151: [A flood had more addresses than there were places](1151-a-flood-had-more-addresses-than-there-were-places.md)
 - 1152: [A denied call began an outage](1152-a-denied-call-began-an-outage.md)
 - 1153: [A second document was ignored](1153-a-second-document-was-ignored.md)
+- 1154: [One broken link hid an empty folder](1154-one-broken-link-hid-an-empty-folder.md)

@@ -22,7 +22,7 @@ type anchoring struct {
 	readUntil time.Duration
 	// least and most bracket the time of the anchors that were last heard.
 	least, most floor
-	// Until awaitedUntil, a machine that is up is likely to break its silence.
+	// Until awaitedUntil, a machine that is up may yet break its silence.
 	awaitedUntil time.Duration
 }
 
@@ -122,7 +122,7 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
 }
 
-// Await says that a machine is up, and cannot tell its time before the others vote. It may be an anchor that has lost its folder.
+// Await says that a machine may be up, and unable to tell its time before the others vote. It may be an anchor that has lost its folder.
 func (c *Clock) Await(now time.Duration) { c.anchoring.awaitedUntil = now + timeouts.MoreClocks }
 
 func (c *Clock) awaitsAnchor(now time.Duration) bool {

@@ -222,6 +222,30 @@ func TestAnAnchorWithoutAFolderIsAwaitedThoughTheOthersBootInTurn(t *testing.T) 
 	}
 }
 
+// One of the early machines does not hear that it is up. Any may become the coordinator, so each is tried.
+func TestAnAnchorWithoutAFolderIsAwaitedThoughOneLinkIsBroken(t *testing.T) {
+	for deaf := range 3 {
+		withLagTrial(t, func(t *lagTrial) {
+			t.strictStart = true
+			t.rebootMost(4, func(m *machine) {
+				m.kill()
+				m.disk, m.damaged = disktest.NewMemory(), true
+			})
+			t.links[deaf][4].cut, t.links[4][deaf].cut = true, true
+			t.machines[4].start()
+			for _, m := range t.machines[:3] {
+				m.start()
+			}
+			t.runFor(6 * time.Second)
+			t.machines[3].start()
+			t.runFor(10 * time.Second)
+			t.links[deaf][4].cut, t.links[4][deaf].cut = false, false
+			t.serve(t.machines)
+			t.wantLead(0)
+		})
+	}
+}
+
 // It keeps saying that it has no folder, and hears nobody.
 func TestAMachineWithoutAFolderIsNotAwaitedForEver(t *testing.T) {
 	withLagTrial(t, func(t *lagTrial) {
