@@ -472,3 +472,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1152: [A denied call began an outage](1152-a-denied-call-began-an-outage.md)
 - 1153: [A second document was ignored](1153-a-second-document-was-ignored.md)
 - 1154: [One broken link hid an empty folder](1154-one-broken-link-hid-an-empty-folder.md)
+- 1170: [A reserve lost its date on the way to the runner](1170-a-reserve-lost-its-date-on-the-way-to-the-runner.md)

@@ -38,6 +38,7 @@ type waiter struct {
 	tag       uint64
 	arrivedAt time.Duration
 	sentFor   command.Owner
+	date      command.Time // as in admit.Command
 }
 
 // part is the cost of a run of one user's commands in a flight.
@@ -104,7 +105,8 @@ func (t *flights) of(b *paxos.Batch) *flight {
 func (t *flights) passToRunner(cmd command.Command, w *waiter) {
 	t.trace.Print("passed a command to the runner")
 	t.runner.Add(script.Request{
-		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
+		Command: cmd, Source: w.source, Tag: w.tag, Deadline: t.now + t.Timeout, Date: w.date,
+		For: cmp.Or(cmd.Owner(), w.sentFor), Tenant: t.tenantOf(cmd), Caller: w.sentFor,
 	})
 }
 

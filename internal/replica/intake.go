@@ -350,7 +350,7 @@ func (in *intake) run(c *admit.Command) {
 
 // follow does what the admission has decided, and reports false if the command must wait.
 func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
-	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For}
+	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For, c.Date}
 	switch {
 	case d.Unsure:
 		in.trace.Print("waited to look at the machine")

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -255,18 +256,51 @@ func TestAReplicaJudgesAReserveByTheDateThatComesWithIt(t *testing.T) {
 		t.oracle.submitted[identity(reserve)], t.oracle.submitted[identity(veiled)] = true, true
 		for _, age := range []command.Time{7 * command.Second, 3 * command.Second} {
 			for _, cmd := range []command.Command{reserve, veiled} {
-				var got command.Reply
-				source := &replica.Source{Deliver: func(replies submit.Pack) {
-					_, reply, _, _ := replies.Next()
-					got = append(got, reply...)
-				}}
-				p.do(func() {
-					p.node.Submit(source, submit.Pack(nil).Append(1, cmd), submit.Terms{Date: p.node.Stamp() - age})
-				})
-				if t.runFor(time.Second); got == nil || got.IsHeldUp() != (age > command.Grace) || age < command.Grace && got.Code() != 0 {
+				if got := t.submitDated(p, cmd, age); got == nil || got.IsHeldUp() != (age > command.Grace) || age < command.Grace && got.Code() != 0 {
 					t.failf("after %v, %v got %v", time.Duration(age), cmd, got)
 				}
 			}
 		}
 	})
+}
+
+// A transaction that gives a hash an expiry is proposed, and only then turns out to need the runner. Its replica pauses in between.
+func TestAReserveThatIsPassedToTheRunnerKeepsItsDate(t *testing.T) {
+	const pausedFor = 200 * ms
+	for _, age := range []command.Time{command.Grace - command.Time(pausedFor/2), 3 * command.Second} {
+		withLagTrial(t, func(t *lagTrial) {
+			m, hset := t.machines[4], onValues("HSET hash f 1")
+			cmd := command.AppendGroup(nil, command.KindMulti, 2)
+			cmd = command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(cmd)
+			cmd = command.Op{Kind: command.KindExpire, Key: []byte("hash"), TTLMs: 60_000}.Append(cmd)
+			t.oracle.submitted[identity(hset)], t.oracle.submitted[identity(cmd)] = true, true
+			t.replyTo(incrBy("k", 100))
+			t.submitDated(m.process, hset, 0)
+			t.tap = func(from, _ int, frame []byte) {
+				if from == m.id && bytes.Contains(frame, cmd) {
+					t.tap, m.process.paused = nil, true
+					t.after(pausedFor, m.process.resume)
+				}
+			}
+			got, isLate := t.submitDated(m.process, cmd, age), age+command.Time(pausedFor) > command.Grace
+			if t.tap != nil {
+				t.failf("it was not proposed, and got %v", got)
+			} else if got == nil || got.IsHeldUp() != isLate || !isLate && got.Code() != 0 {
+				t.failf("after %v and a pause, %v got %v", time.Duration(age), cmd, got)
+			}
+		})
+	}
+}
+
+// submitDated returns the reply to a command that is said to be of some age, or nil if there is none in a second.
+func (t *lagTrial) submitDated(p *process, cmd command.Command, age command.Time) (got command.Reply) {
+	source := &replica.Source{Deliver: func(replies submit.Pack) {
+		_, reply, _, _ := replies.Next()
+		got = append(got, reply...)
+	}}
+	p.do(func() {
+		p.node.Submit(source, submit.Pack(nil).Append(1, cmd), submit.Terms{Date: p.node.Stamp() - age})
+	})
+	t.runFor(time.Second)
+	return got
 }
