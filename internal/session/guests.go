@@ -35,6 +35,7 @@ const (
 	// long replies. That is at most 17 MiB, or a fifth of what the default bounds allow the edge.
 	lodgerWrites, lodgerLongWrites = 8192, 256
 	tendGuestsEvery                = time.Second
+	acknowledgeAgainAfter          = 5 * time.Second
 	// usualRoomBytes stands for the room of a link whose replica has not told it.
 	usualRoomBytes = 4 << 20
 )
@@ -157,14 +158,20 @@ func mayGetLongReply(cmd command.Command) bool {
 
 // acknowledgeAlone frees the last long replies of a guest who has fallen silent. They would
 // otherwise take room for as long as the session lasts, since no command carries the news.
+// An outage can swallow it, so it is repeated until it has run.
 func (c *Client) acknowledgeAlone(now time.Duration, s *session) {
-	if !s.hasLongReplies || s.finished.len() > 0 {
+	if s.lastLong <= s.freed || s.finished.len() > 0 || now < s.acknowledgeAt {
 		return
 	}
-	s.hasLongReplies = false
-	nobodyWaits := new(Source)
+	s.acknowledgeAt = now + acknowledgeAgainAfter
+	nobodyWaits := &Source{Owner: s}
 	c.queue.Close(nobodyWaits)
 	c.queue.Submit(now, nobodyWaits, submit.Pack(nil).Append(0, command.Acknowledgement(s.id, s.finished.first)), submit.Terms{User: s.account.guest})
+}
+
+func (s *session) confirmAcknowledgement(cmd command.Command) {
+	n, _, _ := cmd.Numbering()
+	s.freed, s.acknowledgeAt = max(s.freed, n.Acked), 0
 }
 
 // linksHaveRoom reports whether a user may send one more command that can wait in a runner. All

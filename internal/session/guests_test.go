@@ -165,6 +165,28 @@ func TestASilentGuestsLongRepliesAreAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAnAcknowledgementThatAnOutageSwallowsIsSentAgain(t *testing.T) {
+	s := newSharedEdge(t, 1)
+	s.submitAs("ann", callOf(10))
+	s.reply(s.takeOne(), longString())
+	lost := s.waitForOne()
+	s.LinkDown(s.now, 0)
+	s.wait(30 * time.Second)
+	s.LinkUp(s.now, 0, Pong{Clock: epoch.Add(s.now), Ready: true})
+	copies := 0
+	for end := s.now + 30*time.Second; s.now < end; s.wait(10 * time.Millisecond) {
+		for _, sent := range s.take() {
+			if copies++; sent.numbering() != lost.numbering() {
+				t.Errorf("after %v comes %v", lost.command, sent.command)
+			}
+			s.reply(sent, ok)
+		}
+	}
+	if copies != 1 || !s.Idle() {
+		t.Errorf("after the outage it was sent %d times", copies)
+	}
+}
+
 func TestACrowdedGuestLeavesTheEdgeReady(t *testing.T) {
 	s := newSharedEdge(t, 1)
 	for s.now < 30*time.Second {

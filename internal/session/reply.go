@@ -59,8 +59,12 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 			c.makeGuest(cmd)
 		}
 		if cmd.session != nil {
-			cmd.session.activeAt, cmd.session.hasLongReplies = c.Clock(cmd.sentAt), cmd.session.hasLongReplies || long
-			c.failures = failures{}
+			cmd.session.activeAt, c.failures = c.Clock(cmd.sentAt), failures{}
+			if long {
+				cmd.session.lastLong = max(cmd.session.lastLong, cmd.number)
+			}
+		} else if s, isOwn := cmd.source.Owner.(*session); isOwn {
+			s.confirmAcknowledgement(cmd.body)
 		}
 		if cmd.mayBeMisdated() {
 			c.stats.Unknown++

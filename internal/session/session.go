@@ -30,8 +30,10 @@ type account struct {
 type session struct {
 	id      command.SessionID
 	account *account
-	// hasLongReplies says that it has got some since it last sent an acknowledgement alone.
-	hasLongReplies bool
+	// lastLong is the highest number that has got a long reply, and freed is the highest that a replica
+	// has confirmed to be acknowledged alone. Another such acknowledgement may be sent from acknowledgeAt on.
+	lastLong, freed uint64
+	acknowledgeAt   time.Duration
 	// activeAt is the cluster's time at its birth, or when the last command to
 	// get an outcome was first sent.
 	activeAt time.Time
