@@ -10,6 +10,6 @@
 
 **The cost.** A call's commands are checked once more. We did not measure that.
 
-**Still open.** A call that was sent and refused leaves the wait running too, and so does one whose connection closes first. `TestALullAfterARefusalIsNoOutage` is expected to fail.
+**Left open, and since [mended](1047-a-lull-looked-like-an-outage.md).** A call that was sent and refused leaves the wait running too, and so does one whose connection closes first.
 The edge's Envoy calls alone cannot decide this. Two that are shed a second apart look the same whether other clients flood a sound cluster, or fill the queue of one that is down. To forget the first would refuse such calls in a real outage, where Envoy's failure mode must decide.
-A mend needs the backend to say when it last answered anybody. We did not try that.
+A mend needs the backend to say when it last answered anybody.

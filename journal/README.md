@@ -474,3 +474,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1154: [One broken link hid an empty folder](1154-one-broken-link-hid-an-empty-folder.md)
 - 1170: [A reserve lost its date on the way to the runner](1170-a-reserve-lost-its-date-on-the-way-to-the-runner.md)
 - 1171: [An outage swallowed an acknowledgement](1171-an-outage-swallowed-an-acknowledgement.md)
+- 1047: [A lull looked like an outage](1047-a-lull-looked-like-an-outage.md)

@@ -79,6 +79,7 @@ type Edge struct {
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.
 	datesFrom atomic.Int64
+	progress  submit.Progress
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -134,6 +135,9 @@ func (e *Edge) OrdersWrites() bool { return false }
 
 // Ready reports whether some replica can serve, and the edge is not draining.
 func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }
+
+// Progress says whether the cluster keeps answering the commands of any source.
+func (e *Edge) Progress() *submit.Progress { return &e.progress }
 
 // Cluster returns the name of the cluster that most of the addresses lead to, or zero if there is none.
 func (e *Edge) Cluster() uint64 { return e.clusterName.Load() }

@@ -229,6 +229,31 @@ func TestDrainFinishesWhatItTookAndTakesNoMore(t *testing.T) {
 	}
 }
 
+func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
+	var w wires
+	addresses := replicas(t, 1)
+	e := start(t, Config{Replicas: addresses, Dial: w.dial})
+	staysSteady := func() bool {
+		later := time.Now().Add(time.Minute)
+		return e.Progress().Steady(later, later)
+	}
+	c := newCaller(e)
+	if c.incr("k"); !staysSteady() {
+		t.Error("it waits for the cluster, which owes it nothing")
+	}
+	w.deafen(addresses[0])
+	c.send("k")
+	for began := time.Now(); staysSteady(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("it does not wait for a reply that was lost")
+		}
+	}
+	w.cut(addresses[0])
+	if <-c.replies; !staysSteady() {
+		t.Error("it goes on waiting after the reply")
+	}
+}
+
 func TestCloseAnswersWhatIsDue(t *testing.T) {
 	var w wires
 	addresses := replicas(t, 1)

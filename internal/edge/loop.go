@@ -25,7 +25,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.inbox.swap(m, e.now())
-	now := e.now()
+	now, verdicts := e.now(), e.cluster.Verdicts()
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)
 	}
@@ -33,6 +33,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 		e.cluster.Abandon(now)
 	}
 	out := e.cluster.Flush(now)
+	e.noteProgress(e.start.Add(now), e.cluster.Verdicts() != verdicts)
 	e.perform(out)
 	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
 		e.config.Loop.SetPace(e.cluster.PackInterval() / 2)
@@ -58,6 +59,17 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 		return now
 	}
 	return out.Next
+}
+
+// noteProgress ends a wait at any verdict, and also when a ready cluster owes nothing any more.
+func (e *Edge) noteProgress(now time.Time, gotVerdict bool) {
+	owed := !e.cluster.Idle() || !e.cluster.Ready()
+	if gotVerdict || !owed {
+		e.progress.Answered(now)
+	}
+	if owed {
+		e.progress.Asked(now)
+	}
 }
 
 // noteCluster publishes which cluster is in use, and logs what is left out.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/session"
+	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
 
 // EdgeConfig is what only an edge has.
@@ -58,7 +59,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		cluster:  e.Cluster,
 		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
-	stopGRPC, err := n.serveGRPC(b, own.GRPC, own.Rules)
+	stopGRPC, err := n.serveGRPC(b, e.Progress(), own.GRPC, own.Rules)
 	if err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (n *node) name() string {
 
 // serveGRPC opens the front end for Envoy, if there is to be one. stop waits for the
 // calls in progress.
-func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err error) {
+func (n *node) serveGRPC(b backend, progress *submit.Progress, addr, rulesDir string) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}
@@ -107,6 +108,7 @@ func (n *node) serveGRPC(b backend, addr, rulesDir string) (stop func(), err err
 		Usage:            n.usage,
 		TLS:              n.guard.Certs.Server(),
 		Ready:            b.ready,
+		Progress:         progress,
 		Buffers:          n.buffers,
 		StrangersBuffers: n.strangersBuffers,
 		IdleTimeout:      n.Limits.IdleTimeout,

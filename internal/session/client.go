@@ -116,6 +116,7 @@ type Client struct {
 	spare       *pending
 	longBytes   int // the capacity of all bodies beyond shortBody, spare or not
 	sweptAt     time.Duration
+	verdicts    uint64
 	givenBackAt time.Duration
 
 	pace   bucket
@@ -262,6 +263,9 @@ func (c *Client) Ready() bool {
 	}
 	return false
 }
+
+// Verdicts counts the replies that only a working cluster gives: outcomes, and refusals for what a command names.
+func (c *Client) Verdicts() uint64 { return c.verdicts }
 
 // Idle reports whether every command submitted has been answered.
 func (c *Client) Idle() bool { return c.heldBytes == 0 && c.queue.Len() == 0 }

@@ -36,6 +36,9 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			code = command.CodeOOM // this command's trouble, which no later try of it can escape
 			l.pingAt = now         // in case a freeze has put this client's time behind
 		}
+		if code.IsOutcome() || code == command.CodeOOM {
+			c.verdicts++
+		}
 		if !command.Reply(reply).IsCrowded() {
 			c.learn(now, l, tag, code)
 		}

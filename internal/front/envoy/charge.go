@@ -90,7 +90,7 @@ func (c *charging) ask(r round, done func(error)) {
 		return
 	}
 	if len(commands) > 0 {
-		c.progress.asked(time.Now()) // its wait until now was for the edge, and not for the cluster
+		c.progress.Asked(time.Now()) // its wait until now was for the edge, and not for the cluster
 	}
 	c.line.Ask(c.caller, commands, func(replies []command.Reply, err error) {
 		c.caller = c.caller.FromNow()
@@ -108,7 +108,7 @@ func (c *charging) blame(checks []*check) {
 	now := c.caller.Arrived
 	for _, one := range checks {
 		if one.err == nil || lasts(one.err) {
-			c.progress.answered(now)
+			c.progress.Answered(now)
 		}
 		one.crowdedOut = lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
 	}

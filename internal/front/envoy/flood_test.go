@@ -231,7 +231,7 @@ func TestCallsThatAreShedInAnOutageFail(t *testing.T) {
 	f := start(t, shopAndBank, Config{Buffers: pool})
 	f.backend.shed = []string{"shop:user=late#w60000"}
 	conn := dial(t, f.listen(t), nil)
-	f.server.progress.asked(time.Now().Add(-time.Minute))
+	f.server.progress.Asked(time.Now().Add(-time.Minute))
 	if got := callAs(conn, "", "shop", "user=late"); got != "error Unavailable" {
 		t.Errorf("a call that the queue shed got %s", got)
 	}
@@ -248,17 +248,17 @@ func TestCallsThatAreShedInAnOutageFail(t *testing.T) {
 }
 
 func TestACallThatWaitedThroughAStallIsNotBlamedOnAFlood(t *testing.T) {
-	var p progress
+	var p submit.Progress
 	at := func(ms time.Duration) time.Time { return time.Unix(1, 0).Add(ms * time.Millisecond) }
-	p.asked(at(0))
-	p.answered(at(10))
-	if p.asked(at(5000)); !p.steady(at(5000), at(5100)) {
+	p.Asked(at(0))
+	p.Answered(at(10))
+	if p.Asked(at(5000)); !p.Steady(at(5000), at(5100)) {
 		t.Error("an idle time passes for a stall")
 	}
-	if p.asked(at(5900)); p.steady(at(5900), at(5900)) {
+	if p.Asked(at(5900)); p.Steady(at(5900), at(5900)) {
 		t.Error("a new question hides a stall")
 	}
-	if p.answered(at(6000)); p.steady(at(5900), at(6001)) || !p.steady(at(6001), at(6002)) {
+	if p.Answered(at(6000)); p.Steady(at(5900), at(6001)) || !p.Steady(at(6001), at(6002)) {
 		t.Error("the stall's end does not part the calls that waited from later ones")
 	}
 }
@@ -297,17 +297,19 @@ func TestADeniedCallBeginsNoOutage(t *testing.T) {
 }
 
 func TestALullAfterARefusalIsNoOutage(t *testing.T) {
-	f := start(t, shopAndBank, Config{})
+	backends := new(submit.Progress)
+	f := start(t, shopAndBank, Config{Progress: backends})
 	f.backend.shed = []string{"shop:user=late#w60000"}
 	conn := dial(t, f.listen(t), nil)
 	callAs(conn, "", "shop", "user=late")
 	time.Sleep(timeouts.EnvoyOutage + time.Millisecond)
-	knownbug.Expect(t, "An edge can take a flood for an outage, and Envoy then admits the requests.", func() error {
-		if got := callAs(conn, "", "shop", "user=late"); !strings.HasPrefix(got, "OVER_LIMIT") {
-			return fmt.Errorf("a call that was shed got %s", got)
-		}
-		return nil
-	})
+	if got := callAs(conn, "", "shop", "user=late"); !strings.HasPrefix(got, "OVER_LIMIT") {
+		t.Errorf("a call that was shed got %s", got)
+	}
+	backends.Asked(time.Now().Add(-time.Minute))
+	if got := callAs(conn, "", "shop", "user=late"); got != "error Unavailable" {
+		t.Errorf("once the backend gets no answers either, it got %s", got)
+	}
 }
 
 // A flood can hold a call up anywhere: in Envoy, in the sockets, or behind the edge.

@@ -10,7 +10,7 @@
 // visitors. So nothing that they do may fail a call: any bytes will do, and a request is refused
 // if it is too large to judge, has no room in the store, or is shed in a flood, unless its own
 // rules cannot refuse it (skim.go). An outage is not their doing. It does fail calls, and Envoy's
-// failure mode decides (progress.go).
+// failure mode decides (submit.Progress).
 //
 // Package rpc carries the calls, and handler.go takes them from it.
 //
@@ -54,6 +54,8 @@ type Config struct {
 	// Ready feeds gRPC health, so that Envoy can pass over an edge that has
 	// lost the cluster.
 	Ready func() bool
+	// Progress is that of all that the backend is asked, by anybody, if it keeps track of that.
+	Progress *submit.Progress
 	// Buffers pays for the calls in progress.
 	Buffers *share.Pool
 	// StrangersBuffers takes its place until a connection has shown a credential.
@@ -72,12 +74,23 @@ type Server struct {
 	progress progress
 }
 
+// progress takes the cluster for silent only if both the calls and the backend find it so. A call that is refused
+// or abandoned never gets its answer, and the backend may be waiting for no more than somebody's slow script.
+type progress struct {
+	submit.Progress
+	backend *submit.Progress
+}
+
+func (p *progress) steady(arrived, now time.Time) bool {
+	return p.Steady(arrived, now) || p.backend != nil && p.backend.Steady(arrived, now)
+}
+
 // New registers the server's metrics, and starts nothing.
 func New(config Config) *Server {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
-	return &Server{config: config, metrics: newMetrics(config.Metrics)}
+	return &Server{config: config, metrics: newMetrics(config.Metrics), progress: progress{backend: config.Progress}}
 }
 
 // Serve answers calls and follows the rules folder until ctx ends. Then it

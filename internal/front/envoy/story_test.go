@@ -42,7 +42,7 @@ func TestStoriesOfCalls(t *testing.T) {
 				client = rls.NewRateLimitServiceClient(dial(t, f.listen(t), nil))
 			case "call":
 				request := makeRequest("shop", strings.Split(d.Input, "\n")...)
-				f.server.progress.asked(time.Now().Add(time.Hour)) // so that a slow machine is no outage
+				f.server.progress.Asked(time.Now().Add(time.Hour)) // so that a slow machine is no outage
 				d.MaybeScanArgs(t, "domain", &request.Domain)
 				d.MaybeScanArgs(t, "hits", &n)
 				request.HitsAddend = uint32(n)

@@ -1,4 +1,4 @@
-package envoy
+package submit
 
 import (
 	"sync"
@@ -7,9 +7,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
-// progress tells a flood from an outage. Either fills the queues and gets calls shed, but
+// Progress tells a flood from an outage. Either fills the queues and gets calls shed, but
 // in a flood the cluster goes on answering the others. It is safe for concurrent use.
-type progress struct {
+type Progress struct {
 	mu sync.Mutex
 	// waitingSince is the first question since the last answer, or zero.
 	waitingSince time.Time
@@ -17,7 +17,8 @@ type progress struct {
 	resumedAt time.Time
 }
 
-func (p *progress) asked(now time.Time) {
+// Asked notes that an answer is due.
+func (p *Progress) Asked(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.waitingSince.IsZero() {
@@ -25,7 +26,8 @@ func (p *progress) asked(now time.Time) {
 	}
 }
 
-func (p *progress) answered(now time.Time) {
+// Answered notes that the cluster has answered something.
+func (p *Progress) Answered(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.stalled(now) {
@@ -34,13 +36,13 @@ func (p *progress) answered(now time.Time) {
 	p.waitingSince = time.Time{}
 }
 
-// steady reports whether the cluster has kept answering since a call arrived.
-func (p *progress) steady(arrived, now time.Time) bool {
+// Steady reports whether the cluster has kept answering since a call arrived.
+func (p *Progress) Steady(arrived, now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return !p.stalled(now) && arrived.After(p.resumedAt)
 }
 
-func (p *progress) stalled(now time.Time) bool {
+func (p *Progress) stalled(now time.Time) bool {
 	return !p.waitingSince.IsZero() && now.Sub(p.waitingSince) > timeouts.EnvoyOutage
 }
