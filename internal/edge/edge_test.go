@@ -248,6 +248,9 @@ func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 			t.Fatal("it does not wait for a reply that was lost")
 		}
 	}
+	if !e.Ready() {
+		t.Error("it began to wait only when it gave up on the replica")
+	}
 	w.cut(addresses[0])
 	if <-c.replies; !staysSteady() {
 		t.Error("it goes on waiting after the reply")
