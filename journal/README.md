@@ -477,3 +477,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1170: [A reserve lost its date on the way to the runner](1170-a-reserve-lost-its-date-on-the-way-to-the-runner.md)
 - 1171: [An outage swallowed an acknowledgement](1171-an-outage-swallowed-an-acknowledgement.md)
 - 1047: [A lull looked like an outage](1047-a-lull-looked-like-an-outage.md)
+- 1220: [A new Node took a moment without a majority for a long outage](1220-a-new-node-took-a-moment-for-a-long-outage.md)

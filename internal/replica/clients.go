@@ -58,7 +58,7 @@ type clients struct {
 	runner *script.Runner
 	// refusedBefore is how many of the queue's refusals are in the totals.
 	refusedBefore uint64
-	// servingAt is when there was last no obstacle.
+	// servingAt is when there was last no obstacle, or one that loaders wait out on the way to a fetched state.
 	servingAt time.Duration
 }
 
@@ -102,6 +102,7 @@ func (c *clients) tend(obstacle health.Reason, catchingUp bool) {
 		if catchingUp || c.err != nil {
 			c.queue.Hold(c.now)
 		}
+		c.servingAt = c.now
 		c.queue.RefuseHurried(refusals[obstacle])
 		c.queue.Tend(c.now, refusals[obstacle])
 	case obstacle == health.Behind && !catchingUp:

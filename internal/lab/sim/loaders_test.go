@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
@@ -83,6 +84,27 @@ func TestAReplicaThatFetchesAStateKeepsALoaderWaiting(t *testing.T) {
 		s.do("wait 100ms")
 		loader.expect(s, "101", "103", "107")
 	})
+}
+
+// The majority is lost at each moment from the install until the replica serves, for half of a loader's patience.
+func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
+	wasWaiting := false
+	for after := time.Duration(0); after < 40*ms; after += 4 * ms {
+		whileFetching(t, 0, "1s", func(s *story, _ time.Duration) {
+			var loader caller
+			loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
+			s.do("until someone installed a snapshot")
+			s.runFor(after)
+			s.do("partition 04 123", "wait 200ms")
+			node := s.machines[4].process.node
+			wasWaiting = wasWaiting || node.NotReady() == health.NoMajority && !node.Waiting() && len(loader.replies) == 0
+			s.do("partition 01234", "until ready 4", "wait 100ms")
+			loader.expect(s, "101")
+		})
+	}
+	if !wasWaiting {
+		t.Error("the loader's command never waited in the queue for a majority")
+	}
 }
 
 func TestALoaderDoesNotWaitForAStateForEver(t *testing.T) {
