@@ -478,3 +478,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1171: [An outage swallowed an acknowledgement](1171-an-outage-swallowed-an-acknowledgement.md)
 - 1047: [A lull looked like an outage](1047-a-lull-looked-like-an-outage.md)
 - 1220: [A new Node took a moment without a majority for a long outage](1220-a-new-node-took-a-moment-for-a-long-outage.md)
+- 1221: [Four tests asked too little, and version 2 had none](1221-four-tests-asked-too-little.md)

@@ -50,7 +50,7 @@ func TestALoaderIsNotRefusedWhileItsReplicaFetchesAState(t *testing.T) {
 		fmt.Fprint(conn, strings.Repeat("INCR loaded\r\n", burst))
 		for range burst {
 			reply := next()
-			if strings.HasPrefix(reply, "-LOADING") {
+			if reply[0] != ':' && !strings.HasPrefix(reply, "-UNKNOWN") {
 				t.Fatalf("after %d sums it got %q", got[':'], reply)
 			}
 			got[reply[0]]++

@@ -23,7 +23,7 @@ func TestAStrandedReserveDoesNotRunThoughMoreIsSentBehindIt(t *testing.T) {
 		body    = `{"key":"b","hold":"h","n":0,"ttl_ms":60000}`
 		heldUp  = "held up for too long"
 	)
-	post := fmt.Sprintf("POST /v1/reserve HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	post := fmt.Sprintf("POST /v1/reserve HTTP/1.1\r\nHost: localhost\r\nTallyhouse-Deadline-Ms: 60000\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	// A way sends one thing as the pause begins, and another as it ends. Only what was sent first must be refused.
 	type way struct {
 		isHTTP      bool
@@ -75,14 +75,16 @@ func TestAStrandedReserveDoesNotRunThoughMoreIsSentBehindIt(t *testing.T) {
 	}
 	for _, w := range ways {
 		reply := firstReply(t, w.conn, w.isHTTP)
-		// A process that has just woken may refuse for another reason.
-		if w.first != "" && !strings.Contains(reply, "did not run") || w.first == "" && strings.Contains(reply, heldUp) {
+		// Every deadline outlasts the pause, so there is no other reason to refuse.
+		isRefused := strings.Contains(reply, heldUp) && (w.isHTTP || strings.HasPrefix(reply, "-TRYAGAIN"))
+		hasRun := strings.HasPrefix(reply, "*") || strings.HasPrefix(reply, "200")
+		if w.first != "" && !isRefused || w.first == "" && !hasRun {
 			t.Errorf("at %v, %q and then %q got %q", w.conn.RemoteAddr(), w.first, w.last, reply)
 		}
 	}
 }
 
-// firstReply returns a line or a response's body, and may drop what follows.
+// firstReply returns a line or a response's status and body, and may drop what follows.
 func firstReply(t *testing.T, conn net.Conn, isHTTP bool) string {
 	t.Helper()
 	replies := bufio.NewReader(conn)
@@ -99,5 +101,5 @@ func firstReply(t *testing.T, conn net.Conn, isHTTP bool) string {
 	}
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
-	return string(body)
+	return fmt.Sprint(response.StatusCode, " ", string(body))
 }

@@ -147,7 +147,8 @@ func TestAFloodJudgesALongRequestByItsOwnRules(t *testing.T) {
 	for _, secure := range [][2]*tls.Config{{}, {own.Server, own.Client}} {
 		conn := dialFlooded(t, secure[0], secure[1])
 		for _, bytes := range []int{6000, 20_000} { // in one frame, and in two
-			requireOwnRulesDecide(t, conn, bytes)
+			// On a busy machine a request may be held up behind its headers, and then it is refused.
+			requireOwnRulesDecide(t, conn, bytes, 20, 2)
 		}
 	}
 }
@@ -156,26 +157,32 @@ func TestARequestThatIsTooLargeIsJudgedByItsOwnRules(t *testing.T) {
 	pool := share.NewPool(1 << 20)
 	conn := dial(t, start(t, mixed, Config{Buffers: pool}).listen(t), nil)
 	for _, bytes := range []int{120 << 10, 1 << 20, largeRequestBytes} { // no room to decode, none to receive, and too long
-		requireOwnRulesDecide(t, conn, bytes)
+		requireOwnRulesDecide(t, conn, bytes, 1, 0)
 	}
 	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
 }
 
 // requireOwnRulesDecide sends requests with a value of that length, for which there must be no room.
-func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes int) {
+// Of so many calls that are to be admitted, the spare ones may be refused. None may fail.
+func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes, calls, spare int) {
 	t.Helper()
 	half := strings.Repeat("x", bytes/2)
 	for descriptors, want := range map[string]string{
 		"staff=~~": "OK", "user=~~": "OK", "unknown=~~": "OK", "login=~~,robot=di": "OK", "path=/free/~~.png": "OK",
 		"login=~~": "OVER_LIMIT", "staff=~~,login=bob": "OVER_LIMIT", "path=/free/~.png~": "OVER_LIMIT", "agent=~bot~": "OVER_LIMIT",
 	} {
-		call := func() string {
-			return callAs(conn, "", "shop", strings.Split(strings.ReplaceAll(descriptors, "~", half), ",")...)
+		refused := 0
+		for range calls {
+			switch got := callAs(conn, "", "shop", strings.Split(strings.ReplaceAll(descriptors, "~", half), ",")...); {
+			case strings.HasPrefix(got, want):
+			case strings.HasPrefix(got, "OVER_LIMIT"):
+				refused++
+			default:
+				t.Fatalf("a call for %s of %d bytes got %s", descriptors, bytes, got)
+			}
 		}
-		if want == "OK" { // on a busy machine the request may be held up, and then it is refused
-			eventually(t, fmt.Sprint(descriptors, " of ", bytes, " bytes is admitted"), func() bool { return strings.HasPrefix(call(), want) })
-		} else if got := call(); !strings.HasPrefix(got, want) {
-			t.Errorf("a call for %s of %d bytes got %s", descriptors, bytes, got)
+		if refused > spare {
+			t.Errorf("%d of %d calls for %s of %d bytes were refused", refused, calls, descriptors, bytes)
 		}
 	}
 }
