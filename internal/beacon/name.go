@@ -80,7 +80,10 @@ func (e *Exchange) HearName(now time.Duration, from int, name lineage.Name, voti
 }
 
 // HearVacancy notes that a peer has no usable folder.
-func (e *Exchange) HearVacancy(now time.Duration, from int) { e.claims[from].vacant.at = now }
+func (e *Exchange) HearVacancy(now time.Duration, from int) {
+	e.claims[from].vacant.at = now
+	e.clock.HeardOf(from)
+}
 
 // MostBear reports whether a majority of the ids is heard with a name, or waits to be given one. No other
 // cluster can then be founded at these addresses.

@@ -105,8 +105,10 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 	t.unsaved = (t.unsaved || clock.Notable(read-wall)) && clock.Notable(shown-wall-t.saved.By) && agreed != 0
 	t.clock.SetUnsaved(t.unsaved)
 	reading := t.clock.Advance(agreed, wall, now)
-	if t.clock.Known() { // until then, a time service may still be setting the clock after a boot
+	if t.clock.Booted() { // until then, a time service may still be setting the clock
 		t.calendar.Follow(wall, reading.Floor, now)
+	}
+	if t.clock.Known() {
 		believed := max(wall, reading.Floor)
 		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
 			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor}, now

@@ -23,7 +23,8 @@ type anchoring struct {
 	// least and most bracket the time of the anchors that were last heard.
 	least, most floor
 	// Until awaitedUntil, a machine that is up may yet break its silence.
-	awaitedUntil time.Duration
+	// Signs of one put that off, but not beyond patientUntil.
+	awaitedUntil, patientUntil time.Duration
 }
 
 // judge takes the machine's time, and whether that is the cluster's, and settled.
@@ -123,7 +124,27 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 }
 
 // Await says that a machine may be up, and unable to tell its time before the others vote. It may be an anchor that has lost its folder.
-func (c *Clock) Await(now time.Duration) { c.anchoring.awaitedUntil = now + timeouts.MoreClocks }
+func (c *Clock) Await(now time.Duration) {
+	c.anchoring.awaitedUntil = now + timeouts.MoreClocks
+	c.anchoring.patientUntil = now + timeouts.MoreClocks + timeouts.FarthestPeer
+}
+
+// HeardOf says that a peer is up, and has no folder.
+func (c *Clock) HeardOf(peer int) { c.peers[peer].mayBeAnchor = true }
+
+// expectsAnchor reports that the wait is for a machine that has been heard, and whose clocks have yet to be read.
+// Over a slow link that takes a round trip. Its Readings tell that to the peers, which may not hear that machine.
+func (c *Clock) expectsAnchor(now time.Duration) bool {
+	return !c.known && c.awaitsAnchor(now) && slices.ContainsFunc(c.peers, func(p peer) bool { return p.mayBeAnchor && p.countedAt == 0 })
+}
+
+// prolongWait keeps waiting while this machine or a peer expects an anchor.
+func (c *Clock) prolongWait(now time.Duration) {
+	expects := func(p peer) bool { return p.said.Starting && p.said.MayRelapse && p.fresh(now) }
+	if c.expectsAnchor(now) || slices.ContainsFunc(c.peers, expects) {
+		c.anchoring.awaitedUntil = min(now+timeouts.MoreClocks, c.anchoring.patientUntil)
+	}
+}
 
 func (c *Clock) awaitsAnchor(now time.Duration) bool {
 	return now < c.anchoring.awaitedUntil && c.mayMissAnchor(now)

@@ -54,6 +54,8 @@ type Clock struct {
 	// known is set for good by Consider. Until then, lackedMajorityAt is when it last had no fresh majority.
 	known            bool
 	lackedMajorityAt time.Duration
+	// booted means that it would be known by now, if no anchor were awaited.
+	booted bool
 	// unsettled means that the silent machines and some that are heard could still take time forward.
 	// stale means that readings which are late could.
 	unsettled, stale bool
@@ -89,6 +91,8 @@ type peer struct {
 	answers answers
 	// wasAway is from the Lag that was recalled.
 	wasAway bool
+	// mayBeAnchor means that it last said that it is one, or that it has no folder.
+	mayBeAnchor bool
 }
 
 func (p *peer) fresh(now time.Duration) bool {
@@ -120,7 +124,7 @@ type Reading struct {
 	// Starting means that the sender has not found the time yet.
 	Starting bool
 	// Lagging means that the sender's calendar is well beyond Wall. MayRelapse
-	// means that it has conceded time, and that this is not final yet.
+	// means that it has conceded time, and that this is not final yet. One that is Starting has heard of an anchor.
 	Lagging, MayRelapse bool
 	// Anchor means that the sender has had the cluster's time since its machine booted.
 	Anchor bool
@@ -135,7 +139,7 @@ func New(replicas int, readEvery time.Duration) Clock {
 func (c *Clock) Heard(from int, r Reading, now time.Duration) {
 	p := &c.peers[from]
 	p.wall.showedBefore(r.Wall, now)
-	p.said, p.saidAt, p.saidEchoed = r, now, false
+	p.said, p.saidAt, p.saidEchoed, p.mayBeAnchor = r, now, false, r.Anchor
 	// A floor that has gone back looks like a message that was overtaken or
 	// repeated, until it has stayed back for longer than any message takes.
 	if r.Floor > p.floor.time || now-p.floor.since > floorSpread {
@@ -177,6 +181,9 @@ func (c *Clock) Fresh(now time.Duration) bool {
 // Known reports whether this replica has found the cluster's time. Until then its stamps must not be used.
 func (c *Clock) Known() bool { return c.known }
 
+// Booted reports that a jump of the calendar is no longer part of the stop. The wait for an anchor can last for hours, so it does not count.
+func (c *Clock) Booted() bool { return c.known || c.booted }
+
 // Consider decides whether the time is Known. While the silent machines could still change it, that
 // takes patience, and floors: in a cluster that has never agreed on a time, nothing limits how far
 // a slow calendar would put it back. stuck says that only more clocks, or better ones, will help.
@@ -187,7 +194,10 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 		c.lackedMajorityAt = now
 		return false
 	}
-	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks && !c.awaitsAnchor(now)
+	c.prolongWait(now)
+	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
+	c.booted = c.booted || waited && c.majorityHasFloors(now)
+	waited = waited && !c.awaitsAnchor(now)
 	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
@@ -250,7 +260,7 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	}
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
-	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now), Anchor: c.isAnchor()}
+	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now) || c.expectsAnchor(now), Anchor: c.isAnchor()}
 }
 
 // reached is the time that a majority and an anchor, if there is one, have certainly reached.

@@ -3,7 +3,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -244,6 +246,93 @@ func TestAnAnchorWithoutAFolderIsAwaitedThoughOneLinkIsBroken(t *testing.T) {
 			t.wantLead(0)
 		})
 	}
+}
+
+// Three have rebooted, and wait for the others, when every clock jumps forward.
+func TestAJumpIsNotFollowedWhileAnAnchorIsAwaited(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.serve(t.machines)
+		t.stopAll((*machine).crash)
+		t.heal(t.machines[:3])
+		t.runFor(8 * time.Second)
+		for _, m := range t.machines {
+			m.skew = time.Hour
+		}
+		t.runFor(3 * time.Second)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// Nobody hears of it while the first three wait for the fourth.
+func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.strictStart = true
+		t.rebootMost(4, (*machine).kill)
+		for _, m := range t.machines[:3] {
+			m.start()
+		}
+		t.runFor(6 * time.Second)
+		t.machines[4].start()
+		t.runFor(4 * time.Second)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}
+
+// It takes over two seconds from their votes to a reading of its clocks. One of them may not hear it at all.
+func TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks(t *testing.T) {
+	for _, deaf := range []int{-1, 0, 1, 2, 3} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.strictStart, t.barrierEvery = true, time.Second
+			t.rebootMost(4, func(m *machine) {
+				m.kill()
+				m.disk, m.damaged = disktest.NewMemory(), true
+			})
+			for id := range 4 {
+				t.links[id][4].slow, t.links[4][id].slow = 700*ms, 700*ms
+				t.links[id][4].cut, t.links[4][id].cut = id == deaf, id == deaf
+			}
+			t.machines[4].start()
+			for _, m := range t.machines[:3] {
+				m.start()
+			}
+			t.runFor(6 * time.Second)
+			t.machines[3].start()
+			t.runFor(15 * time.Second)
+			t.serve(t.machines)
+			t.wantLead(0)
+		})
+	}
+}
+
+// Only three of the others are up, and it hears two of them. So it never has a folder, and never tells its time.
+func TestAnAnchorWithoutAFolderThatHearsNoMajority(t *testing.T) {
+	run := func(cut bool) error {
+		s := plainShape(5)
+		s.strictStart = false
+		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+		w.leap, w.clockError = 3*time.Hour, 3*time.Hour
+		return errors.Join(w.run(1, func() {
+			w.healAll()
+			t := &lagTrial{world: w}
+			t.rebootMost(4, func(m *machine) {
+				m.kill()
+				m.disk, m.damaged = disktest.NewMemory(), true
+			})
+			t.links[0][4].cut, t.links[4][0].cut = cut, cut
+			for _, id := range []int{4, 0, 1, 2} {
+				t.machines[id].start()
+			}
+			t.runFor(20 * time.Second)
+			t.serve(t.machines)
+		}).Failures...)
+	}
+	if err := run(false); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error { return run(true) })
 }
 
 // It keeps saying that it has no folder, and hears nobody.
