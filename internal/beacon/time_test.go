@@ -86,3 +86,28 @@ func TestNothingIsConcededToAReplicaThatDoesNotVote(t *testing.T) {
 		t.Errorf("a right clock gave up %v", time.Duration(behind))
 	}
 }
+
+func TestANewDiskJoinsOnlyOnceItHasReadMostVotersAndSavedItsLag(t *testing.T) {
+	net := newBeaconNet(t)
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	n := NewExchange(net.nodes[2].cfg)
+	n.Recall(clock.UnknownLag, clock.Reckoning{})
+	net.nodes[2], net.abstains, net.mute = n, n, net.nodes[1]
+	save := func() {
+		if lag, due := n.LagToSave(); due {
+			n.SavedLag(lag)
+		}
+	}
+	net.settle(0, 0, 0)
+	if save(); !n.KnowsTime() || n.MayJoin(noon) {
+		t.Errorf("having read one peer of two, it knows the time: %t, and may join: %t", n.KnowsTime(), n.MayJoin(noon))
+	}
+	net.mute = nil
+	if net.settle(0, 0, 0); n.MayJoin(noon) {
+		t.Error("it may join, though a reboot would forget how its calendar stands")
+	}
+	if save(); !n.MayJoin(noon) {
+		t.Error("it may not join, though it has read both and saved its lag")
+	}
+}

@@ -410,34 +410,44 @@ func TestOnlyAMinorityThatIsKnownToBeFastIsNoSignOfALag(t *testing.T) {
 		name string
 		// by is how far its own calendar is ahead.
 		by time.Duration
-		// The peers from 1 up to these lag, first while so many are heard, and then while two are.
-		first, heard, then int
-		// want is whether it must borrow nothing from the last peer.
-		want bool
+		// The peers from 1 up to these lag, first while so many are heard, and then while so many are.
+		first, heard, then, stillHeard int
+		// last is what else the last of those says then.
+		last Reading
+		// It must borrow nothing from anybody, or else from the last peer.
+		anywhere, away bool
 	}{
-		{"two are fast", h, 1, 4, 1, false},
-		{"most are ahead", h, 2, 4, 1, true},
-		{"one has not been heard", h, 1, 3, 1, true},
-		{"another has come to lag", h, 0, 4, 1, true},
-		{"two others are fast, and may be conceding to it", 0, 2, 4, 2, true},
-		{"most others are ahead", 0, 3, 4, 2, true},
-		{"two others are fast, and one has not been heard", 0, 2, 3, 2, true},
-		{"a second other has come to lag", 0, 1, 4, 2, true},
+		{"two are fast", h, 1, 4, 1, 2, Reading{}, false, false},
+		{"most were ahead", h, 2, 4, 1, 2, Reading{}, false, true},
+		{"most are ahead", h, 2, 4, 2, 2, Reading{}, true, false},
+		{"one has not been heard", h, 1, 3, 1, 2, Reading{}, false, true},
+		{"another has come to lag", h, 0, 4, 1, 2, Reading{}, false, true},
+		{"another has come to lag, and a third is conceding", h, 0, 4, 1, 3, Reading{MayRelapse: true}, true, false},
+		{"another has come to lag, and too few have the time", h, 0, 4, 1, 2, Reading{Starting: true}, true, false},
+		{"two others are fast, and may be conceding to it", 0, 2, 4, 2, 2, Reading{}, false, true},
+		{"most others were ahead", 0, 3, 4, 2, 2, Reading{}, false, true},
+		{"most others are ahead", 0, 3, 4, 3, 3, Reading{}, true, false},
+		{"two others are fast, and one has not been heard", 0, 2, 3, 2, 2, Reading{}, false, true},
+		{"a second other has come to lag", 0, 1, 4, 2, 2, Reading{}, false, true},
 	} {
 		clock := New(5, readEvery)
-		lag := func(lagging, heard int, now time.Duration) Lag {
+		lag := func(lagging, heard int, last Reading, now time.Duration) Lag {
 			wall := noon + command.Time(now)
 			for peer := 1; peer <= heard; peer++ {
-				clock.Heard(peer, Reading{Wall: wall, Floor: wall, Lagging: peer <= lagging}, now)
+				r := Reading{Wall: wall, Floor: wall, Lagging: peer <= lagging}
+				if peer == heard {
+					r.Starting, r.MayRelapse = last.Starting, last.MayRelapse
+				}
+				clock.Heard(peer, r, now)
 				clock.Echoed(peer, wall, now, now)
 			}
 			clock.Advance(noon, wall, now)
 			return clock.Lag(command.Time(c.by), now)
 		}
 		clock.Resume(noon, 0)
-		lag(c.first, c.heard, s)
-		got := lag(c.then, 2, 3*s)
-		if doubts := got.Anywhere || got.Away&(1<<4) != 0; doubts != c.want || LagOf(got.By, got.Flags()) != got {
+		lag(c.first, c.heard, Reading{}, s)
+		got := lag(c.then, c.stillHeard, c.last, 3*s)
+		if away := !got.Anywhere && got.Away&(1<<4) != 0; got.Anywhere != c.anywhere || away != c.away || LagOf(got.By, got.Flags()) != got {
 			t.Errorf("%s: it saves %+v", c.name, got)
 		}
 	}

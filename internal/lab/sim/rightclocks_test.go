@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -164,7 +165,35 @@ func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
 		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
 		t.stopAll((*machine).crash, 0, 0)
 		t.serve(t.machines)
-		t.wantLead(0)
+		if t.wantLead(0); t.err == nil && -t.mostLead > mostGain {
+			t.failf("time lags by %v", -t.mostLead)
+		}
+	})
+}
+
+// One machine goes down after it has been seen beside the fast ones, whose processes then restart.
+func TestFastClocksThatRestartRememberWhomTheyHaveSeen(t *testing.T) {
+	var lag time.Duration
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+		t.runFor(2 * time.Second)
+		t.machines[3].kill()
+		for _, m := range t.machines[:2] {
+			t.runFor(2 * time.Second)
+			m.kill()
+			t.serve([]*machine{t.machines[0], t.machines[1], t.machines[2], t.machines[4]})
+		}
+		t.stopAll((*machine).crash, 0, 0)
+		t.machines[4].wipe()
+		t.serve(t.machines)
+		lag = -t.mostLead
+	})
+	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
+		if lag > mostGain {
+			return fmt.Errorf("time lags by %v", lag)
+		}
+		return nil
 	})
 }
 
@@ -207,9 +236,11 @@ func TestANewDiskThatHasReadFewClocksLosesNoTime(t *testing.T) {
 		for _, slow := range []time.Duration{0, 1200 * ms} {
 			for _, away := range []time.Duration{0, 5 * time.Second} {
 				t.Run(fmt.Sprint(name, ", ", slow, " ", away), func(t *testing.T) {
-					withRightClocks(t, func(t *lagTrial) {
-						t.joinAndStop(slow, away, stop)
-						t.wantNoLoss()
+					withRightClocks(t, 5, func(t *lagTrial) {
+						waited := t.joinAndStop(slow, away, stop)
+						if t.wantNoLoss(); (waited > 150*ms) != (slow > 0) {
+							t.failf("with a delay of %v, it waited %v for the clocks", slow, waited)
+						}
 					})
 				})
 			}
@@ -217,8 +248,30 @@ func TestANewDiskThatHasReadFewClocksLosesNoTime(t *testing.T) {
 	}
 }
 
-func withRightClocks(t *testing.T, acts func(*lagTrial)) {
-	s := plainShape(5)
+// One link breaks once it has a folder and an incarnation, and before it has read that clock. It could join by way of the third replica.
+func TestANewDiskJoinsThoughOneLinkIsBroken(t *testing.T) {
+	var joined bool
+	withRightClocks(t, 3, func(t *lagTrial) {
+		m := t.machines[0]
+		m.wipe()
+		t.runFor(2500 * ms)
+		t.links[0][2].slow = 1200 * ms
+		m.start()
+		t.runUntil(10*time.Second, func() bool { return m.process != nil && m.process.node.Status().Incarnation > 0 })
+		t.links[0][2].cut, t.links[2][0].cut = true, true
+		joined = t.runUntil(10*time.Second, func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter })
+		t.wantNoLoss()
+	})
+	knownbug.Expect(t, "A new disk joins only once it has working links with a majority of the others.", func() error {
+		if !joined {
+			return errors.New("it joined only when the link was mended")
+		}
+		return nil
+	})
+}
+
+func withRightClocks(t *testing.T, replicas int, acts func(*lagTrial)) {
+	s := plainShape(replicas)
 	s.barrierEvery, s.strictStart = time.Second, false
 	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 	for _, err := range w.run(1, func() { w.healAll(); w.runFor(time.Second); acts(&lagTrial{world: w}) }).Failures {
@@ -226,19 +279,46 @@ func withRightClocks(t *testing.T, acts func(*lagTrial)) {
 	}
 }
 
-func (t *lagTrial) joinAndStop(slow, away time.Duration, stop func(*machine)) {
+// joinAndStop returns how long the new disk took to join, once it had an incarnation.
+func (t *lagTrial) joinAndStop(slow, away time.Duration, stop func(*machine)) (waited time.Duration) {
 	m := t.machines[0]
 	m.wipe()
 	t.runFor(2500 * ms)
 	t.links[0][3].slow, t.links[0][4].slow = slow, slow
 	m.start()
+	t.runUntil(time.Minute, func() bool { return m.process != nil && m.process.node.Status().Incarnation > 0 })
+	namedAt := t.now
 	votes := func() bool { return m.process != nil && m.process.node.Status().Role == replica.RoleVoter }
 	if t.runUntil(time.Minute, votes); !votes() {
 		t.failf("it has not joined")
 	}
+	waited = t.now - namedAt
 	t.machines[3].kill()
 	t.machines[4].kill()
 	stop(m)
 	t.runFor(away)
 	t.serve(t.machines[:3])
+	return waited
+}
+
+// Time falls behind while a fast machine's process is down, and that machine is frozen for as long. It then sees one
+// peer lag, which could as well be fast. Its clock is set right, and it meets a machine that has been away throughout.
+func TestARestartedFastClockBorrowsNothingFromBeforeItsStop(t *testing.T) {
+	const frozenFor = 20 * time.Second
+	withLagTrial(t, func(t *lagTrial) {
+		m := t.machines
+		t.serve(m)
+		m[0].skew = time.Hour
+		t.runFor(2 * time.Second)
+		m[0].kill()
+		m[3].kill()
+		t.freeze(frozenFor, m[2])
+		m[0].gained -= frozenFor
+		t.serve([]*machine{m[1], m[2], m[4]})
+		t.wantLead(-frozenFor)
+		m[4].kill()
+		t.serve(m[:3])
+		t.stopAll((*machine).crash, 0, 0, frozenFor)
+		t.serve([]*machine{m[0], m[2], m[3]})
+	})
 }
