@@ -14,3 +14,6 @@ It fails with the bug planted, from `clocks.patch`. `sim.TestRightClocksLoseNoTi
 
 **The cost.** Such a replica joins later: by a write of its label, or by two or three seconds if its links take over a second or the clocks disagree. It does not join while it has working links, both ways, with fewer than a majority of the others,
 where it could once have been let in by way of a third. If two others stop in that time, service stops, as it does with any three replicas away. No format or protocol changes.
+A tester met that on real processes, with three replicas and one link that broke just after the disk was formatted. It is a known issue, and `sim.TestANewDiskJoinsThoughOneLinkIsBroken` is expected to fail.
+In the simulator this mend only widens the gap: a link that breaks before the disk has its incarnation keeps it out without the mend too.
+To let it join on one peer's clock would bring back this entry's bug, which is a wrong answer where this is a wait.

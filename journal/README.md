@@ -479,3 +479,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1047: [A lull looked like an outage](1047-a-lull-looked-like-an-outage.md)
 - 1220: [A new Node took a moment without a majority for a long outage](1220-a-new-node-took-a-moment-for-a-long-outage.md)
 - 1221: [Four tests asked too little, and version 2 had none](1221-four-tests-asked-too-little.md)
+- 1200: [Slow links hid an empty folder](1200-slow-links-hid-an-empty-folder.md)
+- 1201: [The clocks' tests had been loosened](1201-the-clocks-tests-had-been-loosened.md)
+- 1202: [A restart forgot who had been seen](1202-a-restart-forgot-who-had-been-seen.md)
+- 1203: [A jump was followed during the wait](1203-a-jump-was-followed-during-the-wait.md)
