@@ -483,3 +483,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1201: [The clocks' tests had been loosened](1201-the-clocks-tests-had-been-loosened.md)
 - 1202: [A restart forgot who had been seen](1202-a-restart-forgot-who-had-been-seen.md)
 - 1203: [A jump was followed during the wait](1203-a-jump-was-followed-during-the-wait.md)
+- 1172: [A reserve was judged by the first news of a freeze](1172-a-reserve-was-judged-by-the-first-news-of-a-freeze.md)
+- 1173: [A stop of all at once saved nothing](1173-a-stop-of-all-at-once-saved-nothing.md)

@@ -29,6 +29,9 @@ func (l *Leaps) Look(stamp command.Time, before, after time.Duration) {
 	l.offset = stamp - command.Time(before)
 }
 
+// LastAt is when the last leap was seen, or zero.
+func (l *Leaps) LastAt() time.Duration { return l.lastAt }
+
 // Since returns how much time the steady clock may have missed since a moment.
 func (l *Leaps) Since(moment time.Duration) time.Duration {
 	switch {

@@ -37,6 +37,11 @@ func (c *confirmation) holdsBack(next *admit.Command, hasCall bool) bool {
 	if c.Protocol.Replicas == 1 {
 		return false
 	}
+	// The news of a freeze comes in parts, and by the first a reserve would seem younger than it is. So a leap needs a new question.
+	if c.leaptAt() >= c.confirmed && command.Command(next.Body).MayReserve() {
+		c.wantedUntil = c.now + c.Protocol.Timeouts.Beacon()
+		return true
+	}
 	// A calendar that has jumped may tell of a suspension, and then even a read could find a key that has ended.
 	if jumpedAt := c.beacons.JumpedAt(); (jumpedAt == 0 || jumpedAt < c.confirmed) && !hasCall && !quota.GoesByTime(next.Body) {
 		return false
@@ -45,9 +50,11 @@ func (c *confirmation) holdsBack(next *admit.Command, hasCall bool) bool {
 	return next.QueuedAt >= c.confirmed
 }
 
+func (c *confirmation) leaptAt() time.Duration { return c.Handover.leaps.LastAt() }
+
 // ask sends a question if one is due, and returns when the next may be.
 func (c *confirmation) ask() (next time.Duration) {
-	newest := c.queue.QueuedAt()
+	newest := max(c.queue.QueuedAt(), c.leaptAt())
 	if c.now >= c.wantedUntil {
 		c.queue.Excuse(0, 0)
 		return never

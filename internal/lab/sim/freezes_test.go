@@ -304,3 +304,37 @@ func (t *lagTrial) submitDated(p *process, cmd command.Command, age command.Time
 	t.runFor(time.Second)
 	return got
 }
+
+// The reserve is cut off as it is proposed. It is judged by the clock of the last barrier, which is up to a second old.
+func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
+	const strandedFor = time.Duration(command.Grace) + 100*ms
+	var late error
+	for _, phase := range []time.Duration{200 * ms, 600 * ms} {
+		withLagTrial(t, func(t *lagTrial) {
+			m := t.machines[1]
+			reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 60_000}.Append(nil)
+			t.oracle.submitted[identity(reserve)] = true
+			t.replyTo(incrBy("k", 100))
+			t.runFor(phase)
+			t.tap = func(from, _ int, frame []byte) {
+				if from == m.id && bytes.Contains(frame, reserve) {
+					t.tap = nil
+					t.isolate(m.id)
+				}
+			}
+			healAt := t.now + strandedFor
+			t.submitDated(m.process, reserve, 0)
+			t.runFor(healAt - 50*ms - t.now)
+			if left := t.replyTo(get("k")).String(); left != `"100"` {
+				t.failf("the reserve was not stranded, and left %s", left)
+			}
+			t.runFor(healAt - t.now)
+			t.heal(t.machines)
+			t.runFor(time.Second)
+			if left := t.replyTo(get("k")).String(); left != `"100"` {
+				late = fmt.Errorf("it ran after %v, and left %s", strandedFor, left)
+			}
+		})
+	}
+	knownbug.Expect(t, "A reserve that is held up for five to six seconds can open a settled hold again.", func() error { return late })
+}
