@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/poll"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 )
@@ -52,6 +53,33 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+// All resign, so no barrier follows the last fast command, and no cut can fall after it.
+func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
+	s := &smallShares{lockstep: newLockstep(t, 5, nil)}
+	n, source := s.nodes[0], &Source{Deliver: func(submit.Pack) {}}
+	add := submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
+	n.Submit(source, largeBurst(), submit.Terms{})
+	s.wait(1200 * time.Millisecond)
+	for began := s.now; n.paxos.AtBase(); s.step() {
+		if n.Submit(source, add, submit.Terms{}); s.now-began > time.Second {
+			t.Fatal("no command was applied fast")
+		}
+	}
+	for _, n := range s.nodes {
+		n.Drain()
+	}
+	s.wait(100 * time.Millisecond)
+	for save, began := new(lastSave), s.now; !save.advance(n) && s.now-began < time.Second; {
+		s.step()
+	}
+	knownbug.Expect(t, "A start can refuse a much lower bound, though the keys fit.", func() error {
+		if bytes := n.log.unsavedBytes(); bytes > alwaysReplayableBytes {
+			return fmt.Errorf("the next start must replay %d bytes", bytes)
+		}
+		return nil
+	})
 }
 
 func TestAServerThatDrainsSavesABurst(t *testing.T) {
