@@ -48,14 +48,23 @@ func TestNoNameInTheFirstDatabaseIsAKeyOfAnother(t *testing.T) {
 		SELECT 1  → OK
 		SET k 1   → OK
 		SELECT 0  → OK`)
-	for _, args := range [][]string{{"GET", alias}, {"SET", alias, "2"}, {"APPEND", alias, "x"}, {"DEL", "a", alias}, {"EVAL", "return 1", "1", alias}} {
+	for _, args := range [][]string{{"GET", alias}, {"SET", alias, "2"}, {"APPEND", alias, "x"}, {"DEL", "a", alias}, {"EVAL", "return 1", "1", alias}, {"WATCH", "a", alias}} {
 		fmt.Fprintf(w, "*%d\r\n", len(args))
 		for _, arg := range args {
 			fmt.Fprintf(w, "$%d\r\n%s\r\n", len(arg), arg)
 		}
 		w.expect("-ERR in database 0…")
 	}
+	// A transaction does not run without the watch that it asked for. One that was set in another database holds.
 	w.play(`
+		MULTI     → OK
+		SET a 1   → QUEUED
+		EXEC      → nil
 		SELECT 1  → OK
-		GET k     → "1"`)
+		GET k     → "1"
+		WATCH k   → OK
+		SELECT 0  → OK
+		MULTI     → OK
+		SET a 1   → QUEUED
+		EXEC      → [OK]`)
 }

@@ -48,6 +48,7 @@ func (c *conn) endWith(err error) {
 
 func (c *conn) dispatch(args [][]byte) error {
 	cmd := lookup(args[0])
+	c.mayNameOtherDatabase = c.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase)
 	switch {
 	case cmd == nil && (syntax.Is(args[0], "POST") || syntax.Is(args[0], "HOST:")):
 		// A web page can make a browser post commands to a port on loopback,
@@ -123,10 +124,7 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if c.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase) && leavesFirstDatabase(encoded) {
-		return errOtherDatabase
-	}
-	if err := c.user.Allow(encoded); err != nil {
+	if err := c.allow(encoded); err != nil {
 		return err
 	}
 	if c.transaction.open {
@@ -137,6 +135,14 @@ func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
 	}
 	c.propose(encoded)
 	return nil
+}
+
+// allow comes before any command is proposed or queued.
+func (c *conn) allow(cmd command.Command) error {
+	if c.mayNameOtherDatabase && leavesFirstDatabase(cmd) {
+		return errOtherDatabase
+	}
+	return c.user.Allow(cmd)
 }
 
 var errOtherDatabase = errors.New(`ERR in database 0 a key may not start with "\xff\x00db", which marks those of the others`)

@@ -73,7 +73,7 @@ func (c *conn) exec([][]byte) error {
 		return fmt.Errorf("EXECABORT Transaction discarded because of: %w", err)
 	}
 	// The user's rights may have shrunk since the parts were queued.
-	if err := c.user.Allow(cmd); err != nil {
+	if err := c.allow(cmd); err != nil {
 		return err
 	}
 	c.propose(cmd)

@@ -57,7 +57,8 @@ func (c *conn) watch(names [][]byte) error {
 		c.watched.failed = true
 		return err
 	}
-	if err := c.user.Allow(cmd); err != nil {
+	if err := c.allow(cmd); err != nil {
+		c.watched.failed = c.watched.failed || err == errOtherDatabase // Redis takes such a name too
 		return err
 	}
 	return c.proposeAndWait(cmd, func(reply command.Reply) command.Reply {
