@@ -473,6 +473,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1190: [A failover test met a stalled disk](1190-a-failover-test-met-a-stalled-disk.md)
 - 1191: [An early command of a pipeline waits behind later ones](1191-an-early-command-waits-behind-later-ones.md)
 - 1210: [A watch reached into another database](1210-a-watch-reached-into-another-database.md)
+- 1211: [A slow edge blamed the cluster](1211-a-slow-edge-blamed-the-cluster.md)
 - 1153: [A second document was ignored](1153-a-second-document-was-ignored.md)
 - 1154: [One broken link hid an empty folder](1154-one-broken-link-hid-an-empty-folder.md)
 - 1170: [A reserve lost its date on the way to the runner](1170-a-reserve-lost-its-date-on-the-way-to-the-runner.md)

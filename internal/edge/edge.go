@@ -67,6 +67,9 @@ type Edge struct {
 	// mu lets others look at the session client between turns of the loop.
 	mu      sync.Mutex
 	cluster *session.Client
+	// turnedAt is when the last turn began, and wasOwed whether it left the cluster owing an answer.
+	turnedAt time.Time
+	wasOwed  bool
 
 	// browsedLast is the link that last answered a scan, a listing or a count.
 	browsedLast atomic.Int32

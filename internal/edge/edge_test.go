@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/session"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
 	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // patient keeps a busy test machine from causing failures.
@@ -237,8 +238,13 @@ func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 		later := time.Now().Add(time.Minute)
 		return e.Progress().Steady(later, later)
 	}
+	// A wait counts only as far as the edge has looked, so it needs time to show.
+	steadyAfterALull := func() bool {
+		time.Sleep(2 * timeouts.EnvoyOutage)
+		return staysSteady()
+	}
 	c := newCaller(e)
-	if c.incr("k"); !staysSteady() {
+	if c.incr("k"); !steadyAfterALull() {
 		t.Error("it waits for the cluster, which owes it nothing")
 	}
 	w.deafen(addresses[0])
@@ -252,8 +258,35 @@ func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 		t.Error("it began to wait only when it gave up on the replica")
 	}
 	w.cut(addresses[0])
-	if <-c.replies; !staysSteady() {
+	if <-c.replies; !steadyAfterALull() {
 		t.Error("it goes on waiting after the reply")
+	}
+}
+
+func TestTimeInWhichAnEdgeDidNotRunIsNoOutage(t *testing.T) {
+	at := func(ms time.Duration) time.Time { return time.Unix(1, 0).Add(ms * time.Millisecond) }
+	for _, c := range []struct {
+		name   string
+		turns  []time.Duration // the first asks, and none brings an answer
+		outage bool
+	}{
+		{"held up before it wrote", []time.Duration{0, 900, 901, 902}, false},
+		{"held up before it read", []time.Duration{0, 1, 2, 900}, false},
+		{"held up at both", []time.Duration{0, 900, 1800}, false},
+		{"it looked all along", []time.Duration{0, 25, 150, 300, 325}, true},
+		{"held up, and then it found nothing", []time.Duration{0, 1, 900, 901}, true},
+	} {
+		e := &Edge{cluster: session.New(session.Config{Replicas: 1})}
+		var looksAgain bool
+		for _, ms := range c.turns {
+			looksAgain = e.noteProgress(at(ms), false)
+		}
+		if steady := e.Progress().Steady(at(0), at(5000)); steady == c.outage || looksAgain == c.outage {
+			t.Errorf("%s: steady is %v, and it looks again: %v", c.name, steady, looksAgain)
+		}
+		if e.noteProgress(at(5000), true); e.Progress().Steady(at(0), at(5000)) == c.outage {
+			t.Errorf("%s: a late answer changes what is said of a call that waited", c.name)
+		}
 	}
 }
 

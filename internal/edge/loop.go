@@ -33,7 +33,10 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 		e.cluster.Abandon(now)
 	}
 	out := e.cluster.Flush(now)
-	e.noteProgress(e.start.Add(now), e.cluster.Verdicts() != verdicts)
+	next = out.Next
+	if e.noteProgress(e.start.Add(now), e.cluster.Verdicts() != verdicts) {
+		next = min(next, now+timeouts.OutageLook)
+	}
 	e.perform(out)
 	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
 		e.config.Loop.SetPace(e.cluster.PackInterval() / 2)
@@ -52,24 +55,31 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	}
 	if out.Hold > now {
 		e.inbox.hold.Store(int64(out.Hold))
-		return min(out.Next, out.Hold)
+		return min(next, out.Hold)
 	}
 	// A submission during this turn may have trusted the hold that ends here.
 	if e.inbox.hold.Swap(0) != 0 && !e.inbox.empty() {
 		return now
 	}
-	return out.Next
+	return next
 }
 
 // noteProgress ends a wait at any verdict, and also when a ready cluster owes nothing any more.
-func (e *Edge) noteProgress(now time.Time, gotVerdict bool) {
+// It reports whether a wait goes on that has yet to prove an outage.
+//
+// An edge may be kept from running for any time, before or after it touches its sockets. So a wait begins
+// only with the turn after the question, when that has been written, and counts only up to the turn before
+// this one, since which the replies have been read.
+func (e *Edge) noteProgress(now time.Time, gotVerdict bool) (undecided bool) {
 	owed := !e.cluster.Idle() || !e.cluster.Ready()
 	if gotVerdict || !owed {
 		e.progress.Answered(now)
-	}
-	if owed {
+	} else if e.wasOwed {
 		e.progress.Asked(now)
 	}
+	e.progress.Looked(e.turnedAt)
+	e.turnedAt, e.wasOwed = now, owed
+	return owed && !e.progress.Stalled(now)
 }
 
 // noteCluster publishes which cluster is in use, and logs what is left out.

@@ -15,6 +15,16 @@ type Progress struct {
 	waitingSince time.Time
 	// resumedAt is when the last stall ended.
 	resumedAt time.Time
+	// lookedAt, unless zero, is how far the replies have been read. Silence after that proves nothing.
+	lookedAt time.Time
+}
+
+// Looked notes that every answer that had come by then has been noted. Once it has been
+// called, a wait counts only up to the latest such time.
+func (p *Progress) Looked(at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lookedAt = at
 }
 
 // Asked notes that an answer is due.
@@ -43,6 +53,16 @@ func (p *Progress) Steady(arrived, now time.Time) bool {
 	return !p.stalled(now) && arrived.After(p.resumedAt)
 }
 
+// Stalled reports whether an answer is overdue.
+func (p *Progress) Stalled(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.stalled(now)
+}
+
 func (p *Progress) stalled(now time.Time) bool {
+	if !p.lookedAt.IsZero() {
+		now = p.lookedAt
+	}
 	return !p.waitingSince.IsZero() && now.Sub(p.waitingSince) > timeouts.EnvoyOutage
 }

@@ -217,6 +217,9 @@ const (
 	// EnvoyOutage without any answer from the cluster is an outage, and no longer a flood. It is ten times
 	// the round trip of a cluster that is overloaded. Until then, the calls that are shed refuse their requests.
 	EnvoyOutage = 250 * time.Millisecond
+	// OutageLook is how often an edge that waits for the cluster looks whether it still does. It notices
+	// an outage later by two or three of these.
+	OutageLook = EnvoyOutage / 10
 	// GRPCDrain is how long open calls may go on in a shutdown. It ends within a ShutdownStep.
 	GRPCDrain = 5 * time.Second
 	// GRPCAcceptRetry follows a failed accept. The process is short of files or memory, which passes.
