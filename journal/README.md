@@ -487,3 +487,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1203: [A jump was followed during the wait](1203-a-jump-was-followed-during-the-wait.md)
 - 1172: [A reserve was judged by the first news of a freeze](1172-a-reserve-was-judged-by-the-first-news-of-a-freeze.md)
 - 1173: [A stop of all at once saved nothing](1173-a-stop-of-all-at-once-saved-nothing.md)
+- 1048: [The largest frame starved its own test](1048-the-largest-frame-starved-its-own-test.md)
