@@ -10,9 +10,4 @@
 
 **The cost.** None beyond what held before 1154: a clock that is set right in that wait is approached, and not followed.
 
-## What is left
-
-The tester found two more ways in which an empty folder fails to hold back rebooted clocks. Both are older than 1154, and are in the known issue. No mend has been tried for either.
-
-- It tells its time only once it hears a majority of the others vote. With three replicas, or with one of five down, one broken link prevents that. A vacancy would have to carry the time, which changes the protocol. `sim.TestAnAnchorWithoutAFolderThatHearsNoMajority` is expected to fail.
-- A replica that was founded and has never run has no agreed time, so it takes its cluster for new, and awaits no anchor. That has been shown only on real processes, and has no test.
+**Since then,** two older ways in which an empty folder failed to hold back rebooted clocks have been mended: [1230](1230-an-empty-folder-kept-its-time-to-itself.md) and [1231](1231-a-founder-took-an-old-cluster-for-new.md).

@@ -488,3 +488,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1172: [A reserve was judged by the first news of a freeze](1172-a-reserve-was-judged-by-the-first-news-of-a-freeze.md)
 - 1173: [A stop of all at once saved nothing](1173-a-stop-of-all-at-once-saved-nothing.md)
 - 1048: [The largest frame starved its own test](1048-the-largest-frame-starved-its-own-test.md)
+- 1230: [An empty folder kept its time to itself](1230-an-empty-folder-kept-its-time-to-itself.md)
+- 1231: [A founder took an old cluster for new](1231-a-founder-took-an-old-cluster-for-new.md)

@@ -69,9 +69,21 @@ func (c *Clock) anchorsHeard(now time.Duration) (latest span) {
 	for id := range c.peers {
 		if p := &c.peers[id]; p.said.Anchor && p.fresh(now) {
 			latest = latest.join(p.asAnchor(now, c.readEvery))
+		} else if p.kept != (span{}) && now-p.keptAt <= freshFor {
+			since := command.Time(now - p.keptAt)
+			latest = latest.join(span{p.kept.least.Plus(since), p.kept.most.Plus(since)})
 		}
 	}
 	return latest
+}
+
+// HeardKept takes the time that an anchor without a folder had when it got the message that this replica
+// sent at sentAt. That only limits the time: such a machine is no part of a majority.
+func (c *Clock) HeardKept(from int, t command.Time, sentAt, now time.Duration) {
+	if p := &c.peers[from]; p.counts(now-sentAt, now) {
+		p.kept, p.keptAt = span{t, t.Plus(command.Time(now - sentAt))}, now
+		c.rememberAnchors(now)
+	}
 }
 
 // rememberAnchors keeps their time running by this machine's steady clock, for when they fall silent.
@@ -120,7 +132,13 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 		}
 	}
 	hearsOne := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Anchor && p.fresh(now) })
-	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+	return c.hasHistory(now) && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+}
+
+// hasHistory reports that the cluster has had a time. A founder that has never run can tell only by a
+// peer that has a floor before it has found the time.
+func (c *Clock) hasHistory(now time.Duration) bool {
+	return c.agreed != 0 || slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Starting && p.said.Floor != 0 && p.fresh(now) })
 }
 
 // Await says that a machine may be up, and unable to tell its time before the others vote. It may be an anchor that has lost its folder.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // Its peers still have readings and echoes of its earlier time, and would take those for an anchor's.
@@ -56,5 +57,30 @@ func TestNothingIsConcededToAnAnchorsDelay(t *testing.T) {
 	wall := noon + command.Time(came-sent)
 	if limit := min(c.Concede(wall, came, true), c.MostToTell(came)); limit < wall {
 		t.Errorf("a right clock gave up %v", time.Duration(wall-limit))
+	}
+}
+
+// It has no agreed time. Its peer's floor tells whether the cluster is new, and a third machine is silent.
+func TestAFounderThatNeverRanAwaitsAnAnchor(t *testing.T) {
+	const began, joined = time.Minute, time.Minute + 5*s
+	for floor, want := range map[command.Time]time.Duration{0: began, noon: joined + timeouts.MoreClocks} {
+		c, now := New(3, readEvery), began
+		for ; now < 2*began; now += readEvery {
+			if now < joined {
+				c.Await(now)
+			}
+			wall := noon + command.Time(h+now)
+			c.Heard(1, Reading{Wall: wall, Floor: floor, Starting: true}, now)
+			c.Echoed(1, wall, now, now)
+			if c.Advance(0, wall, now); !c.Booted() {
+				t.Fatal("it would follow a jump of its calendar")
+			}
+			if c.Known() {
+				break
+			}
+		}
+		if (now - want).Abs() > 2*readEvery {
+			t.Errorf("beside a floor of %d, it has the time after %v, want %v", floor, now-began, want-began)
+		}
 	}
 }

@@ -93,6 +93,9 @@ type peer struct {
 	wasAway bool
 	// mayBeAnchor means that it last said that it is one, or that it has no folder.
 	mayBeAnchor bool
+	// kept is the time that it had at keptAt, as an anchor without a folder.
+	kept   span
+	keptAt time.Duration
 }
 
 func (p *peer) fresh(now time.Duration) bool {
@@ -201,7 +204,9 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
-	c.known = settled && !c.mayMissAnchor(now) || waited && c.majorityHasFloors(now)
+	founding := settled && c.agreed == 0 // which needs no floors, and waits only for an anchor
+	c.booted = c.booted || founding
+	c.known = settled && !c.mayMissAnchor(now) || waited && (c.majorityHasFloors(now) || founding)
 	if c.known {
 		c.keepFound(wall, now)
 	}

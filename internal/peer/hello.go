@@ -16,9 +16,9 @@ const (
 	helloBytes = len(helloMagic) + 5 + 4
 	// wireVersion covers the links and their framing. What frames carry is covered by package format.
 	// Each end names its newest, and a link uses the lower of the two: the newer release adapts.
-	wireVersion = 17
+	wireVersion = 18
 	// oldestWireVersion must be no more than the wireVersion of the release before.
-	oldestWireVersion = 17
+	oldestWireVersion = 18
 )
 
 var errStranger = errors.New("the other end is not a replica's peer port, or only one of us uses TLS")

@@ -22,9 +22,11 @@ const (
 	kindScript
 	kindQuestion
 	kindDetour
+	// kindKeptTime is from a blank Node too, which may know no format. So its body is the same in all.
+	kindKeptTime
 )
 
-// vacancy is all that a blank Node says: that it has no folder to vote from.
+// vacancy is all that a blank Node says unasked: that it has no folder to vote from.
 type vacancy struct{}
 
 // Frame is a parsed frame.
@@ -103,6 +105,12 @@ func (s *sender) sendVacancy(to int) {
 	s.env.Send(to, s.frame, false)
 }
 
+func (s *sender) sendKeptTime(to int, k beacon.KeptTime) {
+	w := s.begin(kindKeptTime)
+	k.Write(&w)
+	s.env.Send(to, w, false)
+}
+
 func (s *sender) sendRequest(to int, m *catchup.Request) {
 	w := s.begin(kindStreamRequest)
 	m.Write(&w)
@@ -117,6 +125,10 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 	f = &Frame{name: lineage.Read(r), format: format.Read(r)}
 	if kind == kindVacancy {
 		f.body = vacancy{}
+		return f, r.End()
+	}
+	if kind == kindKeptTime {
+		f.body = beacon.ReadKeptTime(r)
 		return f, r.End()
 	}
 	if !supported.Has(f.format) {

@@ -32,8 +32,11 @@ func sampleFrames() [][]byte {
 	round := append(appendHeader(nil, kindDetour, name, format.First), 0, 1, byte(purposeRequest), 9)
 	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First)):]...)
 
+	kept := appendHeader(nil, kindKeptTime, name, format.First)
+	new(beacon.Beacon).AnswerWith(9).Write(&kept)
+
 	return [][]byte{
-		protocol, news, request, piece, round,
+		protocol, news, request, piece, round, kept,
 	}
 }
 

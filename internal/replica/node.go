@@ -271,10 +271,15 @@ func (n *Node) Receive(from int, f *Frame) {
 		n.hearVacancy(from, f.name)
 		return
 	}
+	if k, ok := f.body.(beacon.KeptTime); ok { // its sender may bear no name, so it goes by the echo
+		n.beacons.HearKeptTime(n.now, from, k)
+		return
+	}
 	if readable := n.hearFormat(from, f); !readable {
 		return
 	}
 	if b, ok := f.body.(*beacon.Beacon); ok {
+		n.tellKeptTime(from, f.name.Cluster, b)
 		n.hearBeacon(from, f.name, b)
 		return
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/clock"
 	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
@@ -20,6 +21,17 @@ func (n *Node) recallTime(l label) {
 		kept = n.Stopwatch.OfCluster(l.name.Cluster)
 	}
 	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0})
+}
+
+// tellKeptTime answers a beacon for a blank Node whose machine is an anchor of that cluster.
+// It may never hear enough votes to get a folder, and the others may have rebooted.
+func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
+	if n.standing != blank || n.Stopwatch == nil {
+		return
+	}
+	if kept := n.Stopwatch.OfCluster(cluster); kept.Floor != 0 {
+		n.sender.sendKeptTime(to, b.AnswerWith(command.Time(max(kept.Calendar, kept.Floor))))
+	}
 }
 
 // rememberTime follows each round of beacons.

@@ -307,32 +307,40 @@ func TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks(t *testing.T) {
 	}
 }
 
-// Only three of the others are up, and it hears two of them. So it never has a folder, and never tells its time.
+// A bare majority of the others is up, and one of them is cut off from it. So it never has a folder.
+// Clocks that are right must lose nothing by its word, however late that comes.
 func TestAnAnchorWithoutAFolderThatHearsNoMajority(t *testing.T) {
-	run := func(cut bool) error {
-		s := plainShape(5)
+	for _, c := range []struct {
+		replicas, deaf int
+		skew, slow     time.Duration
+	}{{5, 0, time.Hour, 0}, {5, 2, time.Hour, 700 * ms}, {3, 0, time.Hour, 0}, {3, 1, time.Hour, 0}, {3, 0, 0, 700 * ms}} {
+		s := plainShape(c.replicas)
 		s.strictStart = false
 		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 		w.leap, w.clockError = 3*time.Hour, 3*time.Hour
-		return errors.Join(w.run(1, func() {
+		err := errors.Join(w.run(1, func() {
 			w.healAll()
-			t := &lagTrial{world: w}
-			t.rebootMost(4, func(m *machine) {
+			t, last := &lagTrial{world: w}, c.replicas-1
+			t.rebootMost(last, func(m *machine) {
 				m.kill()
 				m.disk, m.damaged = disktest.NewMemory(), true
 			})
-			t.links[0][4].cut, t.links[4][0].cut = cut, cut
-			for _, id := range []int{4, 0, 1, 2} {
-				t.machines[id].start()
+			for id, m := range t.machines[:last] {
+				m.skew, t.links[id][last].slow, t.links[last][id].slow = c.skew, c.slow, c.slow
 			}
+			t.links[c.deaf][last].cut, t.links[last][c.deaf].cut = true, true
+			t.machines[last].start()
+			t.heal(t.machines[:c.replicas/2+1])
 			t.runFor(20 * time.Second)
-			t.serve(t.machines)
+			t.requireAnswers(t.machines[:c.replicas/2+1])
+			if t.serve(t.machines); t.mostLead < -mostGain {
+				t.failf("time lags by %v", -t.mostLead)
+			}
 		}).Failures...)
+		if err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
-	if err := run(false); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error { return run(true) })
 }
 
 // It keeps saying that it has no folder, and hears nobody.
