@@ -10,4 +10,4 @@
 
 **The cost.** None beyond what held before 1154: a clock that is set right in that wait is approached, and not followed.
 
-**Since then,** two older ways in which an empty folder failed to hold back rebooted clocks have been mended: [1230](1230-an-empty-folder-kept-its-time-to-itself.md) and [1231](1231-a-founder-took-an-old-cluster-for-new.md).
+**Since then,** two older ways in which an empty folder failed to hold back rebooted clocks have been found. [One is mended](1230-an-empty-folder-kept-its-time-to-itself.md), and [one is open](1231-a-founder-took-an-old-cluster-for-new.md).

@@ -5,8 +5,9 @@
 **The cause.** A replica without an agreed time awaited no anchor, so that a founding does not wait. This one believed the rebooted clocks, if it read them before it had caught up.
 [1230](1230-an-empty-folder-kept-its-time-to-itself.md) alone left that in two of five runs in which the anchor started late.
 
-**The mend.** A peer that has a floor before it has found the time shows that the cluster has had one (`hasHistory` in `clock/anchor.go`). The founder then waits as the others do. It still needs no floors when that is over, and follows no jump meanwhile.
+**A mend that failed.** A peer that has a floor before it has found the time shows that the cluster has had one. A replica without an agreed time took that as a reason to wait as the others do.
+That mended the case on real processes, and passed the clocks' tests and 1,300 seeds. But it broke four of the simulator's tests of copies and forks.
+In `TestACopyThatRunsBesideTheOriginalsIsNotBelieved` the originals gave way to the copy, and nobody was ready. Why was not traced, and the mend was undone.
+It also delayed replicas on new disks, which have no agreed time either. A form that leaves those out has not been tried.
 
-**The test.** `clock.TestAFounderThatNeverRanAwaitsAnAnchor` fails without the mend, and its bug is planted in `clocks.patch`. The tester's case was rerun on real processes. In the simulator it did not show.
-
-**The cost.** Such a replica serves as late as its peers do, if a machine is silent. No format or protocol changes.
+**It is open.** `clock.TestAFounderThatNeverRanAwaitsAnAnchor` is expected to fail. Start every founder once, and it cannot happen.

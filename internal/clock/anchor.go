@@ -132,13 +132,7 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 		}
 	}
 	hearsOne := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Anchor && p.fresh(now) })
-	return c.hasHistory(now) && heard < len(c.peers) && !c.isAnchor() && !hearsOne
-}
-
-// hasHistory reports that the cluster has had a time. A founder that has never run can tell only by a
-// peer that has a floor before it has found the time.
-func (c *Clock) hasHistory(now time.Duration) bool {
-	return c.agreed != 0 || slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Starting && p.said.Floor != 0 && p.fresh(now) })
+	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
 }
 
 // Await says that a machine may be up, and unable to tell its time before the others vote. It may be an anchor that has lost its folder.

@@ -204,9 +204,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
 	settled := c.vouched(wall, now, command.Never) <= c.vouched(wall, now, 0).Plus(agreement)
-	founding := settled && c.agreed == 0 // which needs no floors, and waits only for an anchor
-	c.booted = c.booted || founding
-	c.known = settled && !c.mayMissAnchor(now) || waited && (c.majorityHasFloors(now) || founding)
+	c.known = settled && !c.mayMissAnchor(now) || waited && c.majorityHasFloors(now)
 	if c.known {
 		c.keepFound(wall, now)
 	}
