@@ -13,5 +13,4 @@ With freezes of 6.5 s, the tester's case went wrong in 4 of 48 rounds before, an
 **The cost.** One round trip for the reserves that wait during a leap.
 
 **What is left.** With freezes of 5.4 s it still went wrong in 3 of 32 rounds. A reserve that already has its stamp is judged by the clock of the last barrier, which is up to a second old.
-That is a [known issue](../README.md#known-issues), which `sim.TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun` shows.
-A grace of four seconds for reserves would close it, but replicas must agree on that, also for the logs that they replay. That was not built.
+[Entry 1049](1049-a-reserve-was-judged-by-an-old-clock.md) mends that.

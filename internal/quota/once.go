@@ -48,6 +48,10 @@ const textOtherCommand = "this TH.ONCE id was used for another command"
 // It is as long as an edge waits for an outcome, and must be the same on every replica.
 const idGrace = command.Grace
 
+// clockAge is how far the agreed clock is normally behind at most, since a barrier comes so often. A reserve's grace
+// is shorter by so much, so that it has ended by the true time too. It must be the same on every replica.
+const clockAge = command.Second
+
 // idKept reports whether the record of an id with that deadline is still needed at some time.
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
 
@@ -60,8 +64,9 @@ func (m *Machine) arrivalOf(once command.Command) (earliest, latest command.Time
 // isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late
 // TH.RESERVE would open again a hold that its retry has opened and settled.
 func (m *Machine) isHeldUp(part command.Command) bool {
-	if kind := part.Kind(); kind == command.KindAll {
-		return !idKept(m.stamp, max(m.stamp, m.clock)) && part.MayReserve()
+	kind := part.Kind()
+	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(m.stamp, m.clock.Plus(clockAge)) && part.MayReserve() {
+		return true
 	} else if kind != command.KindOnce && kind != command.KindReserve {
 		return false
 	}

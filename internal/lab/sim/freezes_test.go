@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replica"
 	"github.com/tallyhouse/tallyhouse/internal/script"
 	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 func psetex(key string, life time.Duration) spoken {
@@ -308,9 +309,10 @@ func (t *lagTrial) submitDated(p *process, cmd command.Command, age command.Time
 // The reserve is cut off as it is proposed. It is judged by the clock of the last barrier, which is up to a second old.
 func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
 	const strandedFor = time.Duration(command.Grace) + 100*ms
-	var late error
-	for _, phase := range []time.Duration{200 * ms, 600 * ms} {
-		withLagTrial(t, func(t *lagTrial) {
+	s := plainShape(5)
+	s.barrierEvery = timeouts.BarrierEvery
+	for phase := 0 * ms; phase < s.barrierEvery; phase += 100 * ms {
+		withShapedLagTrial(t, s, func(t *lagTrial) {
 			m := t.machines[1]
 			reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 60_000}.Append(nil)
 			t.oracle.submitted[identity(reserve)] = true
@@ -332,9 +334,8 @@ func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
 			t.heal(t.machines)
 			t.runFor(time.Second)
 			if left := t.replyTo(get("k")).String(); left != `"100"` {
-				late = fmt.Errorf("it ran after %v, and left %s", strandedFor, left)
+				t.failf("it ran after %v, and left %s", strandedFor, left)
 			}
 		})
 	}
-	knownbug.Expect(t, "A reserve that is held up for five to six seconds can open a settled hold again.", func() error { return late })
 }

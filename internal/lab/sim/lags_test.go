@@ -10,8 +10,9 @@ import (
 )
 
 // withLagTrial gives acts five replicas that serve.
-func withLagTrial(t *testing.T, acts func(*lagTrial)) {
-	s := plainShape(5)
+func withLagTrial(t *testing.T, acts func(*lagTrial)) { withShapedLagTrial(t, plainShape(5), acts) }
+
+func withShapedLagTrial(t *testing.T, s shape, acts func(*lagTrial)) {
 	s.strictStart = false
 	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 	w.leap, w.clockError = 3*time.Hour, 3*time.Hour

@@ -1,0 +1,12 @@
+# 1049. A reserve was judged by an old clock
+
+**How it showed.** Found by a tester, on real processes, as a part of [1172](1172-a-reserve-was-judged-by-the-first-news-of-a-freeze.md). After a freeze of 5.4 s, a stranded `TH.RESERVE` opened a settled hold again in 3 of 32 rounds, though it is promised not to run after five seconds.
+
+**The cause.** Once it is proposed, only the agreed clock can show that it is late, and that moves once a second.
+
+**The mend.** A reserve's grace is a second shorter by that clock (`quota/once.go`). The clock is older still while a coordinator is being replaced, and the guide says so.
+
+**The test.** `sim.TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun`, with a planted bug. As an expected failure it was wrong: its cluster had a barrier only once an hour, so it could never have passed.
+It now has one every second, as a real one does, and tries ten moments between two, where it tried two. Eight of the ten fail without the mend.
+
+**The cost.** A reserve that takes four to five seconds to be chosen may be refused, where it ran. This is a rule of the state machine, so earlier builds of format 7 judge such a one otherwise, as the changelog says.
