@@ -11,3 +11,5 @@ It could not serve before its Join anyway. By then a majority votes, so the sile
 **Tests.** `sim.TestAnAnchorWithoutAFolderIsAwaitedThoughTheOthersBootInTurn` failed without the mend, and its bug is planted in `clocks.patch`. `TestAMachineWithoutAFolderIsNotAwaitedForEver` has one that never speaks.
 
 **The cost.** If such a machine is heard and cannot hear, a majority that has rebooted serves up to two seconds later. No format or protocol changes.
+
+**Since then** this wait has been [taken out](1044-waiting-machines-kept-no-time.md), and another mend covers the case.

@@ -9,3 +9,5 @@
 **The test.** `sim.TestAnAnchorWithoutAFolderIsAwaitedThoughOneLinkIsBroken` fails without the mend, and its bug is planted in `clocks.patch`.
 
 **The cost.** A majority that has rebooted, and starts without one of the machines, serves up to two seconds later. No format or protocol changes.
+
+**Since then** this wait has been [taken out](1044-waiting-machines-kept-no-time.md), and another mend covers the case.

@@ -13,3 +13,5 @@ This mend also covers the test of 1154, so that entry's planted bug is now caugh
 **What is left.** Rebooted clocks give up only what is certainly beyond the anchor's time, so they can stay ahead by its messages' delay: by 0.94 s over links of 0.9 s. That is so whether or not it has kept its folder, and the known issue now says it.
 
 **The cost.** If such a machine is heard and then dies, or cannot hear a majority, the others serve twelve seconds after their Join, where it was two. That is only after all of them have rebooted. No format changes, and the beacons have no new field.
+
+**Since then** the wait [counts from the moment when a majority is heard](1044-waiting-machines-kept-no-time.md), and not from the Join.

@@ -141,9 +141,6 @@ func (t *timekeeper) consider() {
 	}
 }
 
-// AwaitClock is clock.Await.
-func (t *timekeeper) AwaitClock(now time.Duration) { t.clock.Await(now) }
-
 // KnowsTime reports whether this replica has found the cluster's time since it started.
 func (t *timekeeper) KnowsTime() bool { return t.clock.Known() }
 

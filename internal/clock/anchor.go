@@ -135,8 +135,8 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
 }
 
-// Await says that a machine may be up, and unable to tell its time before the others vote. It may be an anchor that has lost its folder.
-func (c *Clock) Await(now time.Duration) {
+// await begins the wait for a machine that may have stayed up. It is short, since those that wait are no anchors yet.
+func (c *Clock) await(now time.Duration) {
 	c.anchoring.awaitedUntil = now + timeouts.MoreClocks
 	c.anchoring.patientUntil = now + timeouts.MoreClocks + timeouts.FarthestPeer
 }

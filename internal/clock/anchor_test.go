@@ -65,9 +65,9 @@ func TestNothingIsConcededToAnAnchorsDelay(t *testing.T) {
 func TestAFounderThatNeverRanAwaitsAnAnchor(t *testing.T) {
 	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {
 		c := New(3, readEvery)
-		for now := time.Minute; now < time.Minute+5*s; now += readEvery {
+		c.Consider(noon+command.Time(h+time.Minute), time.Minute)
+		for now := time.Minute; now < time.Minute+s; now += readEvery {
 			wall := noon + command.Time(h+now)
-			c.Await(now)
 			c.Heard(1, Reading{Wall: wall, Floor: noon, Starting: true}, now)
 			c.Echoed(1, wall, now, now)
 			if c.Advance(0, wall, now); c.Known() {

@@ -184,7 +184,7 @@ func (c *Clock) Fresh(now time.Duration) bool {
 // Known reports whether this replica has found the cluster's time. Until then its stamps must not be used.
 func (c *Clock) Known() bool { return c.known }
 
-// Booted reports that a jump of the calendar is no longer part of the stop. The wait for an anchor can last for hours, so it does not count.
+// Booted reports that a jump of the calendar is no longer part of the stop. The wait for an anchor does not count.
 func (c *Clock) Booted() bool { return c.known || c.booted }
 
 // Consider decides whether the time is Known. While the silent machines could still change it, that
@@ -195,6 +195,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	c.rememberAnchors(now)
 	if c.known || !c.Fresh(now) {
 		c.lackedMajorityAt = now
+		c.await(now)
 		return false
 	}
 	c.prolongWait(now)

@@ -131,7 +131,6 @@ func (n *Node) Turn() (next time.Duration) {
 		n.intake.tendLookups(n.obstacle())
 		n.clients.tend(n.obstacle(), false)
 	default:
-		n.awaitSilentClocks()
 		next = min(next, n.work())
 	}
 	n.clients.deliver()

@@ -110,15 +110,6 @@ func (n *Node) hearVacancy(from int, name lineage.Name) {
 	n.beacons.HearVacancy(n.now, from)
 }
 
-// awaitSilentClocks gives a machine that has stayed up, and lost its folder, the chance to tell its time. It sends
-// beacons once the others vote. Behind a broken link, nothing tells it from a machine that is down.
-func (n *Node) awaitSilentClocks() {
-	// Until this replica has joined, the wait delays nothing. One without a disk needs the time in order to join.
-	if state := n.paxos.State(); !state.Member && (state.Verified || state.Unverified) {
-		n.beacons.AwaitClock(n.now)
-	}
-}
-
 // Vouch takes an operator's word that the folder has not been put back to an older copy. It
 // reports whether that was needed, and then the Node ends, so that the next starts verified.
 func (n *Node) Vouch() (needed bool, err error) {

@@ -265,19 +265,84 @@ func TestAJumpIsNotFollowedWhileAnAnchorIsAwaited(t *testing.T) {
 	})
 }
 
-// Nobody hears of it while the first three wait for the fourth.
-func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
+// The three hear of an empty folder that cannot hear them, so their wait is prolonged.
+func TestAJumpIsNotFollowedWhileAWaitIsProlonged(t *testing.T) {
 	withLagTrial(t, func(t *lagTrial) {
 		t.strictStart = true
-		t.rebootMost(4, (*machine).kill)
-		for _, m := range t.machines[:3] {
-			m.start()
+		t.serve(t.machines)
+		t.stopAll((*machine).crash)
+		t.machines[4].wipe()
+		for from := range 4 {
+			t.links[from][4].cut = true
+		}
+		for _, id := range []int{0, 1, 2, 4} {
+			t.machines[id].start()
 		}
 		t.runFor(6 * time.Second)
-		t.machines[4].start()
-		t.runFor(4 * time.Second)
+		for _, m := range t.machines {
+			m.skew = time.Hour
+		}
+		t.runFor(10 * time.Second)
 		t.serve(t.machines)
 		t.wantLead(0)
+	})
+}
+
+// All have rebooted, and three have waited for the rest with right clocks. That makes them anchors.
+func TestMachinesThatHaveWaitedKeepTheTime(t *testing.T) {
+	for name, then := range map[string]func(*lagTrial){
+		"their clocks jump, and they restart": func(t *lagTrial) {
+			for _, m := range t.machines[:3] {
+				m.skew = time.Hour
+			}
+			t.runFor(2 * time.Second)
+			for _, m := range t.machines[:3] {
+				m.kill()
+			}
+		},
+		"one of them boots fast with the rest": func(t *lagTrial) {
+			t.machines[0].crash()
+			t.runFor(4 * time.Second)
+			for _, id := range []int{0, 3, 4} {
+				t.machines[id].skew = time.Hour
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLagTrial(t, func(t *lagTrial) {
+				t.strictStart = true
+				t.serve(t.machines)
+				t.stopAll((*machine).crash)
+				t.heal(t.machines[:3])
+				t.runFor(8 * time.Second)
+				then(t)
+				t.serve(t.machines)
+				t.wantLead(0)
+			})
+		})
+	}
+}
+
+// Nobody hears of it while the first three wait for the fourth, so they become anchors themselves.
+func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
+	s := plainShape(5)
+	s.strictStart = true
+	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
+	w.leap, w.clockError = 3*time.Hour, 3*time.Hour
+	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {
+		return errors.Join(w.run(1, func() {
+			w.healAll()
+			t := &lagTrial{world: w}
+			t.rebootMost(4, (*machine).kill)
+			for _, m := range t.machines[:3] {
+				m.start()
+			}
+			t.runFor(6 * time.Second)
+			t.machines[4].start()
+			t.runFor(4 * time.Second)
+			t.serve(t.machines)
+			t.wantLead(0)
+		}).Failures...)
 	})
 }
 
@@ -329,6 +394,7 @@ func TestAnAnchorWithoutAFolderThatHearsNoMajority(t *testing.T) {
 				m.skew, t.links[id][last].slow, t.links[last][id].slow = c.skew, c.slow, c.slow
 			}
 			t.links[c.deaf][last].cut, t.links[last][c.deaf].cut = true, true
+			t.leeway.subtle = min(c.skew, c.slow) / 2 // fast clocks stay ahead by the delay, as the known issue says
 			t.machines[last].start()
 			t.heal(t.machines[:c.replicas/2+1])
 			t.runFor(20 * time.Second)
