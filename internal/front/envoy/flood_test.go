@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,8 +82,9 @@ descriptors:
 			t.Fatal(err)
 		}
 	}
-	for _, name := range []string{"ann", strings.Repeat("x", 20_000)} { // the second is not read
-		if got := callAs(conn, "", "shop", "user="+name); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
+	tooManyToRead := slices.Repeat([]string{"user=ann"}, maxDescriptors)
+	for _, descriptors := range [][]string{{"user=ann"}, {"user=" + strings.Repeat("x", 20_000)}, tooManyToRead} {
+		if got := callAs(conn, "", "shop", descriptors...); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
 			t.Errorf("a call without room got %s", got)
 		}
 	}
