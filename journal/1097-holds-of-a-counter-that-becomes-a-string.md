@@ -1,6 +1,6 @@
 # 1097. An attempt to keep the holds of a counter that becomes a string
 
-**How it showed.** After `SET n 100` and a hold of 60, `INCRBYFLOAT n 0.5` makes the counter a string and drops the hold. The 60 never come back. It was a known issue for which no mend had been tried.
+**How it showed.** After `SET n 100` and a hold of 60, `INCRBYFLOAT n 0.5` makes the counter a string and drops the hold. The 60 never come back. Found by a tester, it was a known issue for which no mend had been tried.
 
 **The cause.** Only a counter's record has a place for holds.
 

@@ -14,3 +14,6 @@ A first form changed nothing: the answer was read by its format, and a replica w
 **What is left.** Some machine of each majority must have a link to it that works both ways. That is as for any anchor, and is in the known issue.
 
 **The cost.** If that machine was frozen, time now lags by up to the stop in these starts too, as [823](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md) chose. There is a new kind of frame, and the peers' wire version is 18.
+
+In one of those 120 starts, with or without the mend, a replica with a fast clock restarted while the machine that had stayed up was seconds away from its peers. It did not become ready in five minutes, while two others served
+and nothing ended early. We did not trace that. It fits the known issue of replicas that are seconds apart, one of whose clocks is wrong.
