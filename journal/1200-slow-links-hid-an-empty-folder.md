@@ -8,7 +8,6 @@
 Its beacons say so, by `MayRelapse` while it is `Starting`, so a peer with no link to that machine waits too.
 
 **The test.** `sim.TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks` fails with either half taken out, and both bugs are planted in `clocks.patch`.
-This mend also covers the test of 1154, so that entry's planted bug is now caught by `TestAnAnchorThatStartsLateIsAwaited`.
 
 **What is left.** Rebooted clocks give up only what is certainly beyond the anchor's time, so they can stay ahead by its messages' delay: by 0.94 s over links of 0.9 s. That is so whether or not it has kept its folder, and the known issue now says it.
 

@@ -61,6 +61,17 @@ func TestNothingIsConcededToAnAnchorsDelay(t *testing.T) {
 	}
 }
 
+func TestANewClusterAwaitsNoAnchor(t *testing.T) {
+	c, now := New(3, readEvery), time.Minute
+	wall := noon + command.Time(now)
+	c.Consider(wall, now)
+	c.Heard(1, Reading{Wall: wall, Starting: true}, now)
+	c.Echoed(1, wall, now, now)
+	if c.Advance(0, wall, now); !c.Known() || !c.Booted() {
+		t.Error("two of three founders whose clocks agree wait for the third")
+	}
+}
+
 // It has no agreed time. Its peer's floor shows that the cluster is not new, and a third machine is silent.
 func TestAFounderThatNeverRanAwaitsAnAnchor(t *testing.T) {
 	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {

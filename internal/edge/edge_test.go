@@ -247,6 +247,12 @@ func TestAnEdgeTellsALullFromAnOutage(t *testing.T) {
 	if c.incr("k"); !steadyAfterALull() {
 		t.Error("it waits for the cluster, which owes it nothing")
 	}
+	e.Progress().Asked(time.Now().Add(-time.Minute)) // as for a command that was refused, which brings no verdict
+	for began := time.Now(); !staysSteady(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("only a verdict ends its wait")
+		}
+	}
 	w.deafen(addresses[0])
 	c.send("k")
 	for began := time.Now(); staysSteady(); time.Sleep(time.Millisecond) {

@@ -187,6 +187,18 @@ func TestAnAcknowledgementThatAnOutageSwallowsIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestOnlyAWorkingClustersRepliesAreVerdicts(t *testing.T) {
+	for code, want := range map[command.Code]uint64{
+		command.CodeErr: 1, command.CodeOOM: 1, command.CodeTryAgain: 0, command.CodeClusterDown: 0, command.CodeUnknown: 0,
+	} {
+		s := newSharedEdge(t, 1)
+		s.submitAs("ann", callOf(10))
+		if s.reply(s.takeOne(), command.AppendError(nil, code, "no")); s.Verdicts() != want {
+			t.Errorf("%v counts as %d verdicts", code, s.Verdicts())
+		}
+	}
+}
+
 func TestACrowdedGuestLeavesTheEdgeReady(t *testing.T) {
 	s := newSharedEdge(t, 1)
 	for s.now < 30*time.Second {
