@@ -11,3 +11,6 @@
 **Cost.** Renewals, and new records in flight, have half the room that they had, except under small bounds. Bounds that leave keys under 64 MiB hold up to 1 MiB less. Speed was not measured.
 
 **Who found it.** The review of the whole store at 617bf51, which these mends began with.
+
+**What is left.** A tester later pointed out that the promise is worded for any command on a key that exists. Memory is finite and a value can always be made longer, so that and the bound cannot both hold.
+The bound wins. The rest is a known issue, which `TestNoKeyThatExistsIsRefusedInAFullStore` shows.

@@ -74,7 +74,7 @@ func TestANewClusterAwaitsNoAnchor(t *testing.T) {
 
 // It has no agreed time. Its peer's floor shows that the cluster is not new, and a third machine is silent.
 func TestAFounderThatNeverRanAwaitsAnAnchor(t *testing.T) {
-	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {
+	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys can end early.", func() error {
 		c := New(3, readEvery)
 		c.Consider(noon+command.Time(h+time.Minute), time.Minute)
 		for now := time.Minute; now < time.Minute+s; now += readEvery {

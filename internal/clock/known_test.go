@@ -18,7 +18,7 @@ func (c *cluster) checkTrueTime() error {
 
 // No replica can tell this from an hour for which all were down.
 func TestMostClocksAreAheadAtAStart(t *testing.T) {
-	knownbug.Expect(t, "If most clocks move forward while all the machines reboot, keys end early.", func() error {
+	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys can end early.", func() error {
 		c := newCluster(t, 5)
 		c.set(h, h, h)
 		c.restartAll()

@@ -48,6 +48,24 @@ func TestValuesThatExistCanGrowWhenThereIsNoRoomForNewOnes(t *testing.T) {
 	}
 }
 
+func TestNoKeyThatExistsIsRefusedInAFullStore(t *testing.T) {
+	t.Parallel()
+	l, keys := newTenantsLanes(sharing(0, "a:")), 0
+	for ; l.do(grabs["long keys"](l.m, "a:", keys)).Code() == 0; keys++ {
+	}
+	if reply := l.put(fmt.Sprintf("a:%0500d", 0), l.m.config.smallValueBytes()); reply.Code() != 0 {
+		t.Fatalf("the first to grow gets %v", reply)
+	}
+	knownbug.Expect(t, "In a full store, a value that exists cannot grow without end.", func() error {
+		for i := range keys {
+			if reply := l.put(fmt.Sprintf("a:%0500d", i), l.m.config.smallValueBytes()); reply.Code() == command.CodeOOM {
+				return fmt.Errorf("key %d of %d gets %v", i, keys, reply)
+			}
+		}
+		return nil
+	})
+}
+
 func TestEndlessGrowthStaysInsideTheBound(t *testing.T) {
 	t.Parallel()
 	l, keys := newLanes(leastConfig), 0
