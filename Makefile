@@ -33,7 +33,7 @@ unit: tools
 tools:
 	@examples/install.sh
 
-# 10,000 simulated clusters, in about twenty minutes of processor time.
+# 10,000 simulated clusters, in about an hour of processor time.
 # Flags go in ARGS: make sim ARGS='-seed 1234 -trace'
 sim:
 	go run ./internal/lab/sim/simulate -seeds 10000 $(ARGS)
@@ -69,8 +69,8 @@ mutants:
 fuzz:
 	@scripts/fuzz $(ARGS)
 
-# Real clusters under load and faults, judged against docs/internals/promises.md; about
-# an hour on ten cores. As root it adds power cuts and slow and full disks.
+# Real clusters under load and faults, judged against docs/internals/promises.md; some
+# hours on ten cores. As root it adds power cuts and slow and full disks.
 # Flags go in ARGS: make faults-long ARGS='-clusters 1 -seed 7 -rounds 1'
 faults: faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms faults-upgrade faults-starts faults-upkeep faults-sizes faults-large
 

@@ -493,3 +493,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1049: [A reserve was judged by an old clock](1049-a-reserve-was-judged-by-an-old-clock.md)
 - 1044: [Machines that waited kept no time](1044-waiting-machines-kept-no-time.md)
 - 1240: [The agreed clock stood still for a stranded reserve](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md)
+- 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)

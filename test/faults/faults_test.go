@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	// This plays long rounds of faults. It is off because "make faults" takes about an hour on ten cores; turn it on before a
+	// This plays long rounds of faults. It is off because "make faults" takes some hours on ten cores; turn it on before a
 	// release. The entry journal/83 has what the rounds found.
 	long     = flag.Bool("long", false, "run TestLong, which the flags below describe")
 	seed     = flag.Uint64("seed", 1, "the first round's seed; each later round takes the next")
