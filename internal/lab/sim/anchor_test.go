@@ -423,3 +423,22 @@ func TestAMachineWithoutAFolderIsNotAwaitedForEver(t *testing.T) {
 		t.requireAnswers(t.machines[:4])
 	})
 }
+
+// Nobody hears it until it has a folder again, so only the replica on that folder can tell its time.
+func TestAnAnchorStaysOneOnItsNewFolder(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.rebootMost(4, func(m *machine) {
+			m.kill()
+			m.disk, m.damaged = disktest.NewMemory(), true
+		})
+		for to := range 4 {
+			t.links[4][to].cut = true
+		}
+		for _, m := range t.machines {
+			m.start()
+		}
+		t.runFor(1200 * ms)
+		t.serve(t.machines)
+		t.wantLead(0)
+	})
+}

@@ -339,3 +339,19 @@ func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
 		})
 	}
 }
+
+// No clock jumps here, so nothing but the missing answer can bring a second question.
+func TestALostQuestionIsAskedAgain(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.runFor(time.Second)
+		m, s := t.machines[4], psetex("k", time.Minute)
+		t.isolate(m.id)
+		r := t.dial(m).send(s.args, s.command)
+		t.runFor(10 * ms)
+		t.heal(t.machines)
+		if !t.runUntil(300*ms, r.ran) {
+			t.failf("the key was not made: %v", r.reply)
+		}
+	})
+}
