@@ -26,7 +26,7 @@ lint:
 
 unit: tools
 	@scripts/test ./...
-	go test -timeout 30m ./internal/lab/sim ./internal/storage/checkpoint # their long tests leave the race detector out
+	go test -timeout 30m ./internal/lab/sim ./internal/replication/storage/checkpoint # their long tests leave the race detector out
 	go test ./test/faults -run 'TestHostile|TestClocksGoBack|TestEveryFrontEnd|TestBackups|TestShares|TestStorms|TestUpgrade' # and so do these
 
 # Envoy, h2spec, and the Redis clients that the examples use, into .tools.

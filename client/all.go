@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // A Check is one part of a call to [Client.All].

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/edge"
-	"github.com/tallyhouse/tallyhouse/internal/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use.

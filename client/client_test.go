@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/client"
-	"github.com/tallyhouse/tallyhouse/internal/auth"
-	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
-	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 func want(t *testing.T, expected string) func(results ...any) {

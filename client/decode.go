@@ -5,7 +5,7 @@ import (
 	"math/big"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // decodeStatus tells OK from the nil of a write whose condition failed.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // The kinds of error, for use with [errors.Is]. Only after ErrUnknown can a

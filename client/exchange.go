@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // exchange is what one call needs, kept for the next. Each has its own source,

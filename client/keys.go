@@ -6,7 +6,7 @@ import (
 	"math/big"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Get returns a counter's value, which is 0 if it is missing.

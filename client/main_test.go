@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/client"
-	"github.com/tallyhouse/tallyhouse/internal/admit/share"
-	"github.com/tallyhouse/tallyhouse/internal/front/native"
-	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 )
 
 // serve starts an empty store behind a real port, which lasts as long as the tests.

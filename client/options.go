@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/edge"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 )
 
 // An Option changes how [Dial] sets up a client.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Decision is the answer to a request for quota.

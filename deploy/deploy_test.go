@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
-	"github.com/tallyhouse/tallyhouse/internal/settings"
+	"github.com/tallyhouse/tallyhouse/internal/process/settings"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
 
 func read(t *testing.T, path string) string {

@@ -21,7 +21,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
-	"github.com/tallyhouse/tallyhouse/internal/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 )
 
 // This is off because the test would then accept any change; turn it on after changing a flag or a metric. There is no gain to

@@ -6,7 +6,7 @@
 
 **The mend.**
 
-- A [door](../internal/front/limit/door_linux.go) on each client port closes, unread, a connection whose caller has waited in a crowd and left. It then shortens the kernel's queue to 16, and lengthens it again as that empties. The calls that do not fit cost the process nothing.
+- A [door](../internal/serving/front/limit/door_linux.go) on each client port closes, unread, a connection whose caller has waited in a crowd and left. It then shortens the kernel's queue to 16, and lengthens it again as that empties. The calls that do not fit cost the process nothing.
 - New connections go behind those that the process has. The RESP server takes four for each thread at a time, and HTTP and gRPC give way before each.
 - `CLIENT SETINFO` and its like are answered on the spot. Each used to take a goroutine and a turn.
 

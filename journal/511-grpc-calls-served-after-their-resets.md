@@ -4,7 +4,7 @@
 
 **The cause.** The backlog was in the sockets, and a call was dated when it was read, so it looked fresh. Most of a call's cost also comes before the queue could refuse it.
 
-**The mend.** A connection whose client has lately reset half of its calls has them [shed undecoded](../internal/front/envoy/rpc/haste.go) when its input has waited for over 10 ms. They get the answer of any call that is shed, which is now encoded once. Both conditions are needed, since Envoy's visitors can cause resets at will.
+**The mend.** A connection whose client has lately reset half of its calls has them [shed undecoded](../internal/serving/front/envoy/rpc/haste.go) when its input has waited for over 10 ms. They get the answer of any call that is shed, which is now encoded once. Both conditions are needed, since Envoy's visitors can cause resets at will.
 
 **The tests.** `rpc.TestCallsAreShedOnlyIfTheyWaitAndTheirClientGivesUp`, and the `grpc` storms of [`make storms`](515-twenty-storms.md).
 

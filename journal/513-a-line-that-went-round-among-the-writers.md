@@ -7,7 +7,7 @@
 - A connection with a reply to write went before the readers, and also read whatever had come. It soon had another reply. Once that line was long enough, every connection had new input at each visit, and all went round in it, in order and late. The rule of the newest first never applied.
 - That rule went by when a connection had first become ready. A new request on a connection that was already waiting was late whatever happened. And the visits that kept every wait under half a second could take all the time.
 
-**The mend.** In a long line a writer only writes. In a standing line the connection with the [newest input](../internal/poll/readers_linux.go) goes first, and a reply takes its connection out of the line. Only a connection that has sent nothing more, and so may still be waiting, is sure of a visit in half a second. The others share a 32nd of the visits.
+**The mend.** In a long line a writer only writes. In a standing line the connection with the [newest input](../internal/process/poll/readers_linux.go) goes first, and a reply takes its connection out of the line. Only a connection that has sent nothing more, and so may still be waiting, is sure of a visit in half a second. The others share a 32nd of the visits.
 
 **The tests.** `poll.TestAStormEndsThoughTheLineIsVeryLong` was expected to fail, and now has more cases. `TestInALongLineAWriterWaitsForItsTurnToRead`, `TestAReplyDoesNotWaitInAStandingLine` and `TestCallersThatWaitAreReadWithinHalfASecond` are new, as are the `crowd` storms of [`make storms`](515-twenty-storms.md).
 

@@ -4,7 +4,7 @@
 
 **The cause.** The RESP server lets in four connections for each thread, and takes another when one has had its first turn. That turn came at the end of the line of all who have not logged in, which without a users file is everybody. So four got in for each trip of the line, however slow that was.
 
-**The mend.** A connection that has waited 8 ms for its first turn [goes next](../internal/poll/readers_linux.go). The medians are now 12 and 10 ms.
+**The mend.** A connection that has waited 8 ms for its first turn [goes next](../internal/process/poll/readers_linux.go). The medians are now 12 and 10 ms.
 
 **The test.** `poll.TestASlowLineLetsNewConnectionsIn`, with a planted bug.
 

@@ -4,7 +4,7 @@
 
 **The cause.** [Entry 472](472-a-short-pause-charged-twice.md) dates a try from when its socket was last seen empty. For sockets that are on no loop, that was a `poll` of every one, each 25 ms.
 
-**The mend.** On Linux [the kernel lists](../internal/poll/probe_linux.go) those that have input, and the rest are dated as before. If it ever refuses a socket, each is asked about again. The same idle edge now takes under 5%.
+**The mend.** On Linux [the kernel lists](../internal/process/poll/probe_linux.go) those that have input, and the rest are dated as before. If it ever refuses a socket, each is asked about again. The same idle edge now takes under 5%.
 
 **The test.** `poll.TestInputIsFoundWithoutAskingAboutEachSocket`, with a planted bug. It asks how input is found, and times nothing.
 

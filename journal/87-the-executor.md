@@ -4,7 +4,7 @@
 
 ## The design
 
-The state machine belongs to [an executor](../internal/executor) on another thread, which takes its work in order from a bounded queue. A barrier or a cut is one more item, so nobody waits for the queue to drain.
+The state machine belongs to [an executor](../internal/state/executor) on another thread, which takes its work in order from a bounded queue. A barrier or a cut is one more item, so nobody waits for the queue to drain.
 
 The hard part was admission, which looks up single keys and sessions.
 

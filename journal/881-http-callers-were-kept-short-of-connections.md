@@ -5,7 +5,7 @@
 **The cause.** [Entry 510](510-callers-that-dial-again.md)'s short queue leaves most dials unanswered. As we read `net/http`, its requests then wait in line, and each free connection goes to the oldest, which gives up a moment later and closes it.
 So the clients never gather the connections that would end the storm. We did not trace a client, but the runs agree with that.
 
-**The mend, in part.** The HTTP port lets everybody dial. A [lobby](../internal/front/limit/lobby_linux.go) takes a crowd off the kernel's queue as bare descriptors, closes those that were given up, and lets the newest in first.
+**The mend, in part.** The HTTP port lets everybody dial. A [lobby](../internal/serving/front/limit/lobby_linux.go) takes a crowd off the kernel's queue as bare descriptors, closes those that were given up, and lets the newest in first.
 
 **Tries that lost.** With whole `net.Conn`s, taken and closed a thousand at a time, the newest was stale by its turn, and over half of the core went to accepting and closing.
 Sweeping a full lobby for all that had left did no better: it filled with the spare connections that clients keep. Those now go first.
@@ -30,7 +30,7 @@ At a third of a core and a tenth more load, 0 of 4 ended with the lobby. No surg
 **Still open.** To accept and close a connection costs about a fifth of a request even so, and a storm brings three for each. Near the capacity that leaves too little to serve the newest. After a surge, which was not traced, the lobby does not help.
 `make storms-known` plays that storm on real processes, and is expected to fail. It needs a calm machine, so CI has only the model's storm.
 
-**The tests.** Those of [the lobby](../internal/front/limit/lobby_linux_test.go), with two planted bugs. They ask about order, bounds and dates. Only `make storms` shows a storm ending.
+**The tests.** Those of [the lobby](../internal/serving/front/limit/lobby_linux_test.go), with two planted bugs. They ask about order, bounds and dates. Only `make storms` shows a storm ending.
 
 **The cost.** In a crowd, an HTTP connection can wait a quarter of a second or more while newer ones get in, and takes about ten more system calls. Without one, each accept takes the same calls as before.
 The lobby's files are set aside: an eighth of the process's, and 4,096 at most. With 20,000 files, that lowers the limit on connections from 19,488 to 16,988.

@@ -12,7 +12,7 @@ Most rate limiters send Redis a script, and anybody who may connect may send one
 | **gopher-lua's parser, compiler and machine, with the tree rewritten and our own library** | Limits by counting. We needed most of that library anyway, for Redis's formats. | It must know what each instruction can cost, and reads six unexported sizes by reflection. |
 | Our own machine on gopher-lua's parser | Probably quicker, and exact errors. | One more interpreter in the world. Not built. |
 
-[`rewrite.go`](../internal/script/lua/rewrite.go) lists what is rewritten. Because every store into a table then goes through one
+[`rewrite.go`](../internal/state/script/lua/rewrite.go) lists what is rewritten. Because every store into a table then goes through one
 function, the globals can be read-only, as in Redis 7, and one interpreter serves all users. A new one for each script would take 240 µs.
 
 ## What an attack achieves

@@ -5,7 +5,7 @@ right or a broken bound. It was a short attack: reading, and tests on one machin
 
 ## What broke
 
-Each was seen to happen, and has a test in [hostile_test.go](../internal/script/hostile_test.go).
+Each was seen to happen, and has a test in [hostile_test.go](../internal/state/script/hostile_test.go).
 
 | | how | the mend |
 |---|---|---|

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/certs"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/certs"
 )
 
 func init() { root.AddCommand(certsCommand()) }

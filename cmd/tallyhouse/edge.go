@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/server"
-	"github.com/tallyhouse/tallyhouse/internal/session"
-	"github.com/tallyhouse/tallyhouse/internal/thread"
-	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/server"
+	"github.com/tallyhouse/tallyhouse/internal/process/thread"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
 
 func init() { root.AddCommand(edgeCommand()) }

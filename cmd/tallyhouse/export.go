@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
 )
 
 func init() { root.AddCommand(exportCommand()) }

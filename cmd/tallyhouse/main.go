@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhouse/tallyhouse/internal/settings"
-	"github.com/tallyhouse/tallyhouse/internal/spool"
+	"github.com/tallyhouse/tallyhouse/internal/process/settings"
+	"github.com/tallyhouse/tallyhouse/internal/process/spool"
 )
 
 // version is set by the Makefile.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/tallyhouse/tallyhouse/internal/front/resp"
-	"github.com/tallyhouse/tallyhouse/internal/server"
-	"github.com/tallyhouse/tallyhouse/internal/spool"
-	"github.com/tallyhouse/tallyhouse/internal/thread"
-	"github.com/tallyhouse/tallyhouse/internal/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/process/server"
+	"github.com/tallyhouse/tallyhouse/internal/process/spool"
+	"github.com/tallyhouse/tallyhouse/internal/process/thread"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/freeze"
 	"github.com/tallyhouse/tallyhouse/internal/lab/wrongclock"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // declareTestHooks gives serve the flags that only the fault tests need.

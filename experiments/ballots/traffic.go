@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/paxos/cstruct"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos/cstruct"
 )
 
 // setting is one cell of a table.

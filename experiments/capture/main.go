@@ -25,7 +25,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyhouse/tallyhouse/internal/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 var (

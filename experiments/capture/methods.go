@@ -5,7 +5,7 @@ package main
 import (
 	"unsafe"
 
-	"github.com/tallyhouse/tallyhouse/internal/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // nothing is the baseline.

@@ -31,7 +31,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 var (

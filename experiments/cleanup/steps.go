@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // load is a running generator.

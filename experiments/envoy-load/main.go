@@ -30,9 +30,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/status"
-	"github.com/tallyhouse/tallyhouse/internal/auth"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/order"
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const depth, total = 1024, 200_000

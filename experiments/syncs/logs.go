@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
-	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/script/values"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
 type generator struct{ *rand.Rand }

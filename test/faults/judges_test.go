@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/table"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 func TestWhoMustAnswerAndWhoMustNot(t *testing.T) {
@@ -60,7 +60,7 @@ func TestMonitorObjects(t *testing.T) {
 // The alarms are matched against logs, so a message that is worded anew would silence one.
 func TestAlarmsKnowTheStoresWords(t *testing.T) {
 	messages := []string{table.Damage("a key").Error(), checkpoint.ErrMemoryDiffers.Error()}
-	source, err := os.ReadFile("../../internal/replica/digest.go")
+	source, err := os.ReadFile("../../internal/replication/replica/digest.go")
 	logged := regexp.MustCompile(`Log\.(?:Error|Warn)\("(.*?)"`).FindAllSubmatch(source, -1)
 	if len(logged) == 0 {
 		t.Fatalf("the messages about states that differ have moved: %v", err)

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // SectorScenarios have drives that garble the sector which they are writing as the power goes.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
-	"github.com/tallyhouse/tallyhouse/internal/timeouts"
 )
 
 // The kernel dates all that waits in a socket by its last packet.

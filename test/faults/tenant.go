@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/client"
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/hostile"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // The polite tenant owns a few budgets, and only ever spends from them. Whatever

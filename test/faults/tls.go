@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 )
 
 const loopback = "127.0.0.1"

@@ -84,8 +84,8 @@ func isForTests(pkg string) bool {
 // Whatever the Go client depends on ends up in other people's programs.
 func TestTheGoClientIsSmall(t *testing.T) {
 	allowed := []string{
-		"internal/admit", "internal/submit", "internal/command", "internal/edge", "internal/edge/upstream",
-		"internal/front/native/frame", "internal/health", "internal/poll", "internal/session", "internal/timeouts", "internal/wire",
+		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
+		"internal/serving/front/native/frame", "internal/base/health", "internal/process/poll", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
 		"github.com/zeebo/xxh3", "golang.org/x/sys/unix",
 	}
 	for pkg, chain := range read(t).reach(t, "client") {
@@ -98,15 +98,15 @@ func TestTheGoClientIsSmall(t *testing.T) {
 func TestLowerLayersKnowNothingOfHigherOnes(t *testing.T) {
 	g := read(t)
 	for pkg, forbidden := range map[string][]string{
-		"internal/command":      {"internal"},
-		"internal/table":        {"internal/command", "internal/quota"},
-		"internal/quota":        {"internal/paxos", "internal/storage", "internal/script", "internal/auth", "internal/front"},
-		"internal/paxos":        {"internal/command", "internal/quota", "internal/table", "internal/storage", "internal/peer"},
-		"internal/replica":      {"internal/front", "internal/edge", "internal/session", "internal/server"},
-		"internal/front/native": {"internal/quota", "internal/paxos"},
-		"internal/front/web":    {"internal/quota", "internal/paxos"},
-		"internal/front/envoy":  {"internal/quota", "internal/paxos"},
-		"internal/front/resp":   {"internal/paxos"}, // it compiles scripts, whose package also runs them on the state
+		"internal/state/command":        {"internal"},
+		"internal/state/table":          {"internal/state/command", "internal/state/quota"},
+		"internal/state/quota":          {"internal/replication/paxos", "internal/replication/storage", "internal/state/script", "internal/process/auth", "internal/serving/front"},
+		"internal/replication/paxos":    {"internal/state/command", "internal/state/quota", "internal/state/table", "internal/replication/storage", "internal/replication/peer"},
+		"internal/replication/replica":  {"internal/serving/front", "internal/serving/edge", "internal/serving/session", "internal/process/server"},
+		"internal/serving/front/native": {"internal/state/quota", "internal/replication/paxos"},
+		"internal/serving/front/web":    {"internal/state/quota", "internal/replication/paxos"},
+		"internal/serving/front/envoy":  {"internal/state/quota", "internal/replication/paxos"},
+		"internal/serving/front/resp":   {"internal/replication/paxos"}, // it compiles scripts, whose package also runs them on the state
 	} {
 		for reached, chain := range g.reach(t, pkg) {
 			if within(reached, forbidden...) {

@@ -18,7 +18,7 @@ var (
 func TestEveryTimeoutIsInOnePlace(t *testing.T) {
 	seen := map[string]bool{}
 	for _, e := range read(t) {
-		if !seen[e.file] && within(e.from, "internal") && !within(e.from, "internal/timeouts", "internal/lab") && !isForTests(e.from) {
+		if !seen[e.file] && within(e.from, "internal") && !within(e.from, "internal/base/timeouts", "internal/lab") && !isForTests(e.from) {
 			for _, at := range strayTimeouts(t, e.file, nil) {
 				t.Errorf("%s: name this timeout in package timeouts, with its reason", at)
 			}
@@ -38,7 +38,7 @@ func TestStrayTimeoutsAreSeen(t *testing.T) {
 }
 
 func TestEveryTimeoutIsExplained(t *testing.T) {
-	paths, _ := filepath.Glob("../../internal/timeouts/*.go")
+	paths, _ := filepath.Glob("../../internal/base/timeouts/*.go")
 	if len(paths) == 0 {
 		t.Fatal("there is no package timeouts")
 	}

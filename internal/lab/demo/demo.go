@@ -19,10 +19,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 )
 
 // overhead is the most that starting, loading and judging may take together.

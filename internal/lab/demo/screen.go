@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 )
 
 // Terminal codes.

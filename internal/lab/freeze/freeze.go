@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 // Folder wraps a folder. Once the file at aimPath holds the name of a function and a count, such

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
 
 func TestOnlyTheNamedFunctionsOperationsCount(t *testing.T) {

@@ -3,7 +3,7 @@ package hostile
 import (
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Attacks lists them all.

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/admin/status"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
-	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const (

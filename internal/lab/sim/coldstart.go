@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/health"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
-	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
 
 // This file is about strict starts: the old disks that they are for, what they may cost, and the operator who ends that.

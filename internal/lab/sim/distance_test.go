@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 var distances = flag.Int("distances", 36, "how many links TestCatchUpEndsWhereverAFollowerKeepsUp draws")

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // spoilTheOnlyDonor has replica 0 miscount a blind add, which no sum of writes shows. It then

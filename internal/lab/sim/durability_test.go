@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Replica 2 is away. Replica 1 accepts the last extensions, and loses its power before it

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
 // storm strikes a world with faults. It keeps within what the promises cover:

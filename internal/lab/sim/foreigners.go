@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/format"
-	"github.com/tallyhouse/tallyhouse/internal/keyed"
-	"github.com/tallyhouse/tallyhouse/internal/lineage"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // This file brings in replicas of another cluster, and folders that an operator has formatted again.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 )
 
 // Replicas 2 and 3 never hear of replica 4's first disk, which acknowledges a write with 0 and 1.

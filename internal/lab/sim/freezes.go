@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // probeLife outlasts any trial, so what is left of it shows how much a key has lost.

@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/tallyhouse/tallyhouse/internal/storage/disk"
+import "github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 
 // countingFolder knows how many files a process has open, and what it has written to them.
 type countingFolder struct {

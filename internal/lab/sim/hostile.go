@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/hostile"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // The least bounds that a replica accepts. Hostile runs share them out as a real

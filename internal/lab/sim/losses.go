@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 )
 
 // brimmingStateBytes leaves a crowd room for only a delta or two, so that most transfers need the old state's.

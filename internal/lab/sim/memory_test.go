@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 const tellingValue = 0x1122334455

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // link is the way from one replica id to another.

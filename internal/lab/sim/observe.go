@@ -3,11 +3,11 @@ package sim
 import (
 	"log/slog"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/tracelog"
-	"github.com/tallyhouse/tallyhouse/internal/tracelog/tracelogtest"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog/tracelogtest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // An observer follows the history that one Node learns. Package tracelog says what each event means.

@@ -5,7 +5,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // merges returns a condition that takes a checkpoint request further at a replica.

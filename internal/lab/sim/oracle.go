@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/paxos/cstruct"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos/cstruct"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // oracle checks the promises of Generalized Paxos: learned histories hold only

@@ -14,9 +14,9 @@ import (
 // simulated lists the packages that a seed must decide entirely, each with the
 // files that connect it to the real world instead.
 var simulated = map[string][]string{
-	"paxos": nil, "lineage": nil, "format": nil, "rejoin": nil, "liveness": nil, "command": nil, "quota": nil, "admit": nil, "session": nil, "order": nil, "wire": nil,
-	"executor": nil, "script": nil, "script/values": nil, "syntax": nil, "catchup": nil, "storage/checkpoint": nil, "clock": nil, "beacon": nil, "health": nil, "timeouts": nil, "tenant": nil,
-	"replica": {"server.go", "service.go", "mailbox.go", "realenv.go", "found.go"},
+	"replication/paxos": nil, "replication/lineage": nil, "base/format": nil, "replication/rejoin": nil, "replication/liveness": nil, "state/command": nil, "state/quota": nil, "serving/admit": nil, "serving/session": nil, "serving/order": nil, "base/wire": nil,
+	"state/executor": nil, "state/script": nil, "state/script/values": nil, "serving/syntax": nil, "replication/catchup": nil, "replication/storage/checkpoint": nil, "replication/clock": nil, "replication/beacon": nil, "base/health": nil, "base/timeouts": nil, "state/tenant": nil,
+	"replication/replica": {"server.go", "service.go", "mailbox.go", "realenv.go", "found.go"},
 }
 
 var (

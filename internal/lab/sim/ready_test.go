@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/health"
-	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
 func beatingShape() shape {

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
 // tryRollbacks follows a run whose starts were strict with another such cluster, in

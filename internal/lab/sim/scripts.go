@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
-	"github.com/tallyhouse/tallyhouse/internal/script"
-	"github.com/tallyhouse/tallyhouse/internal/script/values"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
 // spoilScript writes, and is then aborted.

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // shape is what stays fixed during a run.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // p99 sends a command every millisecond while busy says so, and returns the wait that 99% of them stay under.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
-	"github.com/tallyhouse/tallyhouse/internal/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
 
 // This is off because it prints every step; turn it on to follow a story that has failed. There is no gain to measure, and no

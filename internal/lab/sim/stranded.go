@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // strandedTrialShare of the seeds end with another cluster, in which tries of

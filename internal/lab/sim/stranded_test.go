@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // An outage begins once replica 4 is cut off. It returns the machines that come together in the end.

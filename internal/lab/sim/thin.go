@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 )
 
 // thinWay is the way into one replica id, when that carries only so many bytes a

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // turnoverTrialShare of the seeds end with another cluster, in which keys, holds, ids

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const raisedDiskBytes = 256 * leastDiskBytes

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
 // vouchForACopyBeside has replicas 3 and 4 say that their disks are lost, and an operator vouch for a copy of replica 2's.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
 // failReads makes the files whose names have the prefix fail with err, or work again.

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/format"
-	"github.com/tallyhouse/tallyhouse/internal/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/quota"
-	"github.com/tallyhouse/tallyhouse/internal/replica"
-	"github.com/tallyhouse/tallyhouse/internal/storage/checkpoint"
-	"github.com/tallyhouse/tallyhouse/internal/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // A busy cluster's history is 2^32 extensions long after ten days. These runs begin

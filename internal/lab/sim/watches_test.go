@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func TestWatchSeeds(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/command"
-	"github.com/tallyhouse/tallyhouse/internal/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
-	"github.com/tallyhouse/tallyhouse/internal/submit"
-	"github.com/tallyhouse/tallyhouse/internal/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/workloads"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallyhouse/tallyhouse/internal/auth/authtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth/authtest"
 )
 
 // The server reads nothing until the socket has refused a write, and then echoes.

@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+)
+
+// Export says what to write.
+type Export struct {
+	// JSON asks for JSON lines instead of CSV.
+	JSON bool
+	// Prefix leaves out the keys that do not begin with it.
+	Prefix string
+}
+
+// row is a key or an open hold. The rest of a backup (sessions, TH.ONCE ids)
+// means nothing outside the cluster.
+type row struct {
+	Key  string `json:"key,omitempty"`
+	Kind string `json:"kind"`
+	// Value is a counter's balance, what a window has used, or what a hold
+	// holds. It is text because a counter may be wider than 64 bits.
+	Value json.Number `json:"value,omitempty"`
+	Hold  string      `json:"hold,omitempty"`
+	// Expires is when a counter or a hold lapses, a window ends or a bucket is full.
+	Expires string `json:"expires,omitempty"`
+
+	// Database is left out if it is the first.
+	Database int `json:"database,omitempty"`
+	// Items are a string, a list's elements, a hash's fields each before its value,
+	// or a sorted set's members each before its score.
+	Items []string `json:"items,omitempty"`
+
+	// JSON strings cannot carry arbitrary bytes, and would merge two such keys.
+	KeyBase64   []byte   `json:"key_base64,omitempty"`
+	HoldBase64  []byte   `json:"hold_base64,omitempty"`
+	ItemsBase64 [][]byte `json:"items_base64,omitempty"`
+}
+
+// Write writes a row for each key and each open hold, in no order. Its output
+// is complete only if it returns no error.
+func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary, error) {
+	out := bufio.NewWriterSize(w, 64<<10)
+	write := jsonLines(out)
+	if !x.JSON {
+		write = csvLines(out)
+	}
+	writeEntry := func(e *quota.Entry) error {
+		if r, ok := rowOf(e); ok {
+			return write(r)
+		}
+		return nil
+	}
+	// A counter with holds waits for them, since its entry leaves them in its balance.
+	waiting := map[string]*quota.Entry{}
+	_, summary, err := read(backup, progress, func(e *quota.Entry) error {
+		_, name := command.SplitKey(e.Key)
+		switch counter := waiting[string(e.Key)]; {
+		case !bytes.HasPrefix(name, []byte(x.Prefix)):
+			return nil
+		case e.Kind == quota.EntryCounter && e.Generation != 0:
+			kept := *e
+			kept.Key = bytes.Clone(e.Key)
+			waiting[string(e.Key)] = &kept
+			return nil
+		case e.Kind == quota.EntryHold && counter != nil:
+			if e.Deadline <= counter.Time {
+				return nil // it has come back already
+			}
+			counter.Balance = counter.Balance.Plus(-e.Amount)
+		}
+		return writeEntry(e)
+	})
+	for _, counter := range waiting {
+		if err == nil {
+			err = writeEntry(counter)
+		}
+	}
+	if err != nil {
+		return summary, err
+	}
+	return summary, out.Flush()
+}
+
+func rowOf(e *quota.Entry) (r row, ok bool) {
+	const milliseconds = "2006-01-02T15:04:05.000Z"
+	database, name := command.SplitKey(e.Key)
+	r = row{Key: string(name), Database: database, Kind: e.Kind.String(), Hold: string(e.Hold)}
+	if e.ExpiresMs != 0 {
+		r.Expires = time.UnixMilli(e.ExpiresMs).UTC().Format(milliseconds)
+	}
+	switch e.Kind {
+	case quota.EntryCounter:
+		r.Value = json.Number(e.Balance.String())
+	case quota.EntryString, quota.EntryHash, quota.EntryList, quota.EntrySortedSet:
+		r.Items = script.Items(e.Kind, e.Data)
+	case quota.EntryWindow, quota.EntryHold:
+		r.Value = json.Number(strconv.FormatInt(e.Amount, 10))
+		r.Expires = utc(e.Deadline).Format(milliseconds)
+	case quota.EntryBucket:
+		r.Expires = utc(e.Deadline).Format(milliseconds)
+	default:
+		return r, false
+	}
+	return r, true
+}
+
+func csvLines(out *bufio.Writer) func(row) error {
+	w := csv.NewWriter(out) // adopts out as its buffer, so flushing out is enough
+	w.Write([]string{"key", "kind", "value", "hold", "expires"})
+	return func(r row) error {
+		if r.Items != nil {
+			r.Value = json.Number(itemsCell(r))
+		}
+		if r.Database != 0 { // the columns are fixed, and readers that know only the first database pass these by
+			r.Kind += "@" + strconv.Itoa(r.Database)
+		}
+		return w.Write([]string{r.Key, r.Kind, string(r.Value), r.Hold, r.Expires})
+	}
+}
+
+// itemsCell is a string as it is, or else the items as a line of CSV of their own.
+func itemsCell(r row) string {
+	if r.Kind == quota.EntryString.String() {
+		return r.Items[0]
+	}
+	var line strings.Builder
+	csv.NewWriter(&line).WriteAll([][]string{r.Items})
+	return strings.TrimSuffix(line.String(), "\n")
+}
+
+func jsonLines(out io.Writer) func(row) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	return func(r row) error {
+		if !utf8.ValidString(r.Key) {
+			r.Key, r.KeyBase64 = "", []byte(r.Key)
+		}
+		if !utf8.ValidString(r.Hold) {
+			r.Hold, r.HoldBase64 = "", []byte(r.Hold)
+		}
+		if slices.ContainsFunc(r.Items, func(item string) bool { return !utf8.ValidString(item) }) {
+			for _, item := range r.Items {
+				r.ItemsBase64 = append(r.ItemsBase64, []byte(item))
+			}
+			r.Items = nil
+		}
+		return encoder.Encode(r)
+	}
+}

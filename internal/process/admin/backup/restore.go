@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Restore says where a backup goes. Run for every replica with the same backup
+// and the same Rewind, it founds a new cluster.
+type Restore struct {
+	Dir          string
+	ID, Replicas int
+	// Rewind moves every time in the backup back, after the cluster's clock has
+	// jumped forward. A negative one is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is put past. Client sessions are dropped.
+	Rewind time.Duration
+}
+
+// From formats the folder with the state in a backup, which it holds in memory meanwhile.
+func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
+	s := restored{rewound: r.Rewind > 0}
+	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
+		if r.Rewind == 0 || rewind(e, r.Rewind) {
+			s.add(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return summary, err
+	}
+	cover, err := paxos.ParseCover(cut.Cover)
+	if err != nil {
+		return summary, fmt.Errorf("the backup's cover: %w", err)
+	}
+	if cover.Base != cut.ID || cut.ID == 0 {
+		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
+	}
+	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, r.Rewind)
+	if s.former = cover.Format < format.FirstKeyed; s.former {
+		cover = cover.Rekeyed(s.hash(cut.Clock))
+	}
+	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
+	cover.Format = max(cover.Format, format.Supported.Oldest)
+	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
+	if cut.Clock -= command.Time(r.Rewind); cut.Clock < 0 || cut.Clock > command.LatestStamp || r.Rewind%time.Millisecond != 0 {
+		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
+			summary.Taken.Format(time.RFC3339), r.Rewind)
+	}
+	chunks, err := s.chunks(cover.Identity.Secrets, &cut)
+	if err != nil {
+		return summary, err
+	}
+	return summary, replica.Restore(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
+		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
+	})
+}
+
+// firstGeneration is older than any that a machine would give a set of holds.
+const firstGeneration = 1
+
+func rewind(e *quota.Entry, by time.Duration) (kept bool) {
+	back := func(t command.Time) command.Time {
+		if by < 0 && t != 0 { // which is no time
+			return t.Plus(command.Time(-by))
+		}
+		return max(min(t, t-command.Time(by)), 0)
+	}
+	// A window ends by the calendar. An end that is put forward may lie in the next one, and its use would count for all of that.
+	if e.Kind != quota.EntryWindow || by > 0 {
+		e.Deadline = back(e.Deadline)
+	}
+	if e.Time = back(e.Time); e.ExpiresMs != 0 {
+		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
+	}
+	e.Generation = min(e.Generation, firstGeneration)
+	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome
+}
+
+// restored gathers a backup's entries.
+type restored struct {
+	blocks [][]byte
+	// former means that they are of format 5 or less.
+	former bool
+	// rewound means that their times have been put back.
+	rewound bool
+	// format1Holds are by key. Their counters have yet to be told of them.
+	format1Holds map[string][]quota.Entry
+}
+
+func (s *restored) add(e *quota.Entry) {
+	const blockBytes = 1 << 20
+	if e.Kind == quota.EntryHold && e.Generation == 0 {
+		if s.format1Holds == nil {
+			s.format1Holds = map[string][]quota.Entry{}
+		}
+		s.format1Holds[string(e.Key)] = append(s.format1Holds[string(e.Key)], quota.Entry{Deadline: e.Deadline, Amount: e.Amount})
+	}
+	if e.Kind == quota.EntryHold {
+		e.Generation = cmp.Or(e.Generation, firstGeneration)
+	}
+	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1]) >= blockBytes {
+		s.blocks = append(s.blocks, nil)
+	}
+	s.blocks[len(s.blocks)-1] = e.Append(s.blocks[len(s.blocks)-1])
+}
+
+// hash cannot be worked out by anybody who lacks one entry. It does not depend on their order,
+// which differs between two replicas' backups of one checkpoint.
+func (s *restored) hash(clock command.Time) []byte {
+	var all [sha256.Size]byte
+	for _, entries := range s.blocks {
+		for len(entries) > 0 {
+			_, _, rest := quota.CutEntry(entries)
+			one := sha256.Sum256(entries[:len(entries)-len(rest)])
+			subtle.XORBytes(all[:], all[:], one[:])
+			entries = rest
+		}
+	}
+	return binary.LittleEndian.AppendUint64(all[:], uint64(clock))
+}
+
+// chunks sorts the entries into the chunks that a machine with those secrets expects them in.
+// It gives the cut their size, and that machine's Digester.
+func (s *restored) chunks(secrets keyed.Secrets, cut *checkpoint.Cut) (chunks [][]byte, err error) {
+	config := quota.Config{Chunks: replica.Chunks}
+	machine := quota.NewMachine(config)
+	defer machine.Close()
+	machine.SetSecrets(secrets)
+	chunks = make([][]byte, config.SavedChunks())
+	for i := 0; i < len(s.blocks) && err == nil; i++ {
+		err = quota.ReadEntries(s.blocks[i], func(e *quota.Entry) error {
+			s.attachFormat1Holds(e)
+			if s.former {
+				e.MarkFormer()
+			}
+			if s.rewound {
+				e.MarkRewound(cut.Clock)
+			}
+			chunk := machine.ChunkOf(e)
+			chunks[chunk] = e.Append(chunks[chunk])
+			return nil
+		})
+		s.blocks[i] = nil
+	}
+	var size quota.SavedBytes
+	for chunk := range config.Chunks {
+		size.Owners, size.Dependents = size.Owners+int64(len(chunks[chunk])), size.Dependents+int64(len(chunks[config.Chunks+chunk]))
+	}
+	cut.Size, cut.Digester = size, machine.Digester()
+	return chunks, err
+}
+
+func (s *restored) attachFormat1Holds(e *quota.Entry) {
+	if e.Kind != quota.EntryCounter {
+		return
+	}
+	for _, hold := range s.format1Holds[string(e.Key)] {
+		if hold.Deadline > e.Time { // otherwise it has come back already
+			e.Generation, e.Deadline, e.Balance = firstGeneration, max(e.Deadline, hold.Deadline), e.Balance.Plus(hold.Amount)
+		}
+	}
+}

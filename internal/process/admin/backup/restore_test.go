@@ -1,0 +1,185 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+)
+
+var smallBounds = []string{"--max-disk=256MiB", "--max-memory=512MiB"}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func tallyhouse(t *testing.T, args ...string) []byte {
+	t.Helper()
+	var complaint bytes.Buffer
+	cmd := exec.CommandContext(localtest.Context(t), localtest.Binary(t), args...)
+	cmd.Stderr, cmd.Env = &complaint, []string{"GORACE=atexit_sleep_ms=0"}
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", args, err, &complaint)
+	}
+	return out
+}
+
+func connect(t *testing.T, p *local.Process) *redis.Client {
+	c := redis.NewClient(&redis.Options{Addr: p.Addr, ReadTimeout: localtest.Timeout})
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func save(t *testing.T, p *local.Process) (path string, summary backup.Summary) {
+	path = filepath.Join(t.TempDir(), "backup")
+	must(t, json.Unmarshal(tallyhouse(t, "backup", path, "--json", "--http", p.HTTP), &summary))
+	return path, summary
+}
+
+func sortedLines(text []byte) []string { return slices.Sorted(strings.Lines(string(text))) }
+
+// transfer moves money between accounts, and counts each move in the same
+// command, until ctx ends.
+func transfer(ctx context.Context, c *redis.Client, acknowledged *atomic.Int64) {
+	account := func() string { return fmt.Sprint("account:", rand.N(5000)) }
+	for ctx.Err() == nil {
+		_, err := c.TxPipelined(ctx, func(tx redis.Pipeliner) error {
+			amount := 1 + rand.Int64N(100)
+			tx.DecrBy(ctx, account(), amount)
+			tx.IncrBy(ctx, account(), amount)
+			tx.Incr(ctx, "transfers")
+			return nil
+		})
+		if err == nil {
+			acknowledged.Add(1)
+		}
+	}
+}
+
+// saveUnderLoad also returns the transfers acknowledged before it began.
+func saveUnderLoad(t *testing.T) (path string, summary backup.Summary, before int64) {
+	c := localtest.Start(t, local.Config{Replicas: 5, ServeFlags: smallBounds})
+	defer c.Kill()
+	ctx, stop := context.WithCancel(localtest.Context(t))
+	var load sync.WaitGroup
+	var acknowledged atomic.Int64
+	for i := range 20 {
+		load.Go(func() { transfer(ctx, connect(t, c.Replicas[i%5]), &acknowledged) })
+	}
+	defer load.Wait()
+	defer stop()
+	for acknowledged.Load() < 1000 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	before = acknowledged.Load()
+	path, summary = save(t, c.Replicas[2])
+	if acknowledged.Load() == before {
+		t.Fatal("nothing was written while the backup was taken")
+	}
+	return path, summary, before
+}
+
+func TestABackupUnderLoadRestoresToTheSameDigest(t *testing.T) {
+	t.Parallel()
+	path, summary, before := saveUnderLoad(t)
+
+	exported := tallyhouse(t, "export", path)
+	rows, err := csv.NewReader(bytes.NewReader(exported)).ReadAll()
+	must(t, err)
+	var sum, transfers int64
+	for _, row := range rows[1:] {
+		value, err := strconv.ParseInt(row[2], 10, 64)
+		if must(t, err); row[0] == "transfers" {
+			transfers = value
+		} else {
+			sum += value
+		}
+	}
+	if sum != 0 || transfers < before {
+		t.Errorf("the accounts sum to %d after %d transfers; want 0 after at least %d", sum, transfers, before)
+	}
+
+	restored := localtest.Start(t, local.Config{Replicas: 3, Backup: path, ServeFlags: smallBounds})
+	for _, p := range restored.Replicas {
+		if s, err := p.Client.Replica(localtest.Context(t), p.HTTP); err != nil || s.CheckpointDigest != summary.Digest {
+			t.Errorf("%s has digest %s (%v), and the backup %s", p.Name, s.CheckpointDigest, err, summary.Digest)
+		}
+	}
+	// That digest was read from a file. This shows that the same is in memory.
+	again, _ := save(t, restored.Replicas[0])
+	if !slices.Equal(sortedLines(exported), sortedLines(tallyhouse(t, "export", again))) {
+		t.Error("the restored cluster's own backup has other keys or values")
+	}
+}
+
+func TestSalvageGivesAStoppedReplicasLastCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	survivor, path := c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
+	must(t, connect(t, survivor).Set(t.Context(), "budget", 7, 0).Err())
+	_, last := save(t, survivor)
+
+	if _, err := backup.Salvage(survivor.Dir, path, unwatched); err == nil {
+		t.Error("a running replica's folder was salvaged")
+	}
+	survivor.Kill()
+	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got != last || got.Keys != 1 {
+		t.Errorf("salvaged %v (%v), want %v", got, err, last)
+	}
+}
+
+func TestSalvageHasTheCommandsThatOnlyTheLogHolds(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	survivor, path := c.Replicas[0], filepath.Join(t.TempDir(), "salvaged")
+	client := connect(t, survivor)
+	must(t, client.MSet(t.Context(), "a", 1, "b", 2).Err())
+	base := func() uint64 {
+		s, err := status.Client{}.Replica(t.Context(), survivor.HTTP)
+		must(t, err)
+		return s.Base
+	}
+	// The log learns that a command is settled a little after its reply, with a later write.
+	for answered := base(); base() < answered+4; {
+		must(t, client.Incr(t.Context(), "a").Err())
+	}
+	survivor.Kill()
+	if got, err := backup.Salvage(survivor.Dir, path, unwatched); err != nil || got.Keys != 2 {
+		t.Errorf("salvaged %v (%v)", got, err)
+	}
+}
+
+func TestSalvageWritesNothingToTheFolder(t *testing.T) {
+	t.Parallel()
+	mistaken := t.TempDir()
+	if _, err := backup.Salvage(mistaken, filepath.Join(t.TempDir(), "salvaged"), unwatched); err == nil {
+		t.Error("an empty folder was salvaged")
+	}
+	if left, err := os.ReadDir(mistaken); err != nil || len(left) > 0 {
+		t.Errorf("it has left %v (%v)", left, err)
+	}
+}

@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
+)
+
+func (s *server) serveReport(w http.ResponseWriter, r *http.Request, user *auth.User) {
+	writeJSON(w, s.report(r, user))
+}
+
+func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.User) {
+	switch {
+	case len(s.ReplicasHTTP) > 0:
+		// The replicas are asked in the viewer's name, so that the viewer
+		// learns nothing through us that they would not tell it themselves.
+		client := s.Client
+		client.Authorization = r.Header.Get("Authorization")
+		writeJSON(w, status.Combine(client.Gather(r.Context(), s.ReplicasHTTP, seconds(r))))
+	case s.recorder != nil:
+		writeJSON(w, status.Combine([]status.Answer{{HTTP: r.Host, Report: s.report(r, user)}}))
+	default:
+		http.Error(w, "this edge shows the cluster only if it is started with --replicas-http", http.StatusNotFound)
+	}
+}
+
+func (s *server) report(r *http.Request, user *auth.User) *status.Report {
+	report := s.recorder.Report(seconds(r))
+	report.HotKeys = slices.DeleteFunc(slices.Clone(report.HotKeys), func(hot replica.HotKey) bool {
+		return !user.Sees([]byte(hot.Key))
+	})
+	report.TenantRoom = s.roomSeenBy(user, report.TenantRoom)
+	report.Usage = s.Usage.Report(user.SeesTenant)
+	if s.Callers != nil {
+		report.Callers = slices.DeleteFunc(s.Callers(), func(c native.Caller) bool { return !user.IsAdmin() && c.User != user.Name() })
+	}
+	return report
+}
+
+// seconds is how many samples the request wants. Nonsense asks for none.
+func seconds(r *http.Request) int {
+	n, _ := strconv.Atoi(r.URL.Query().Get("seconds"))
+	return n
+}

@@ -1,0 +1,160 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Versions says how far an upgrade has got. Each replica's own version is in its Report.
+type Versions struct {
+	// Format is the one in force, or zero if no replica knows.
+	Format format.Number `json:"format"`
+	// Activatable is a later format that every replica has, or zero.
+	Activatable format.Number `json:"activatable,omitempty"`
+	// Callers are the edges and Go clients that are connected to any replica.
+	Callers []native.Caller `json:"callers,omitempty"`
+	// Lines say the same for people.
+	Lines []string `json:"lines,omitempty"`
+}
+
+func versionsOf(members []Member) (v Versions) {
+	newest := make([]format.Number, len(members)) // zero for a replica that nobody hears
+	for _, m := range members {
+		if m.Report == nil {
+			continue
+		}
+		v.Format, v.Callers = max(v.Format, m.Report.Format), append(v.Callers, m.Report.Callers...)
+		newest[m.ID] = m.Report.NewestFormat
+		for _, peer := range m.Report.Peers {
+			if peer.Reachable && members[peer.ID].Report == nil {
+				newest[peer.ID] = peer.NewestFormat
+			}
+		}
+	}
+	v.Callers = mergeCallers(v.Callers)
+	if v.Lines = describeCallers(v.Callers); v.Format == 0 {
+		return v
+	}
+	line := fmt.Sprintf("format %d is in force", v.Format)
+	if least, most := slices.Min(newest), slices.Max(newest); least > v.Format {
+		v.Activatable = least
+		line += fmt.Sprintf(", so a roll back is still possible; every replica has format %d, for \"tallyhouse activate %[1]d\"", least)
+	} else if most > v.Format {
+		have := len(slices.DeleteFunc(newest, func(f format.Number) bool { return f < most }))
+		line += fmt.Sprintf("; %d of %d replicas are seen to have format %d", have, len(members), most)
+	}
+	v.Lines = append(v.Lines, line)
+	return v
+}
+
+// mergeCallers counts each once, though it has a connection to every replica.
+func mergeCallers(all []native.Caller) (merged []native.Caller) {
+	slices.SortFunc(all, native.Caller.Compare)
+	for _, c := range all {
+		if last := len(merged) - 1; last >= 0 && merged[last].Compare(c) == 0 {
+			merged[last].Connections = max(merged[last].Connections, c.Connections)
+		} else {
+			merged = append(merged, c)
+		}
+	}
+	return merged
+}
+
+// Any user can claim to be any edge, at any version. So a line says whose edges it names,
+// and one user fills only a few lines. The JSON has everything.
+const (
+	// namedEdges is how many edges a line names.
+	namedEdges = 8
+	// namedVersions is how many of one user's versions are named. The rest count as otherVersions,
+	// which no program can claim, because it has spaces.
+	namedVersions = 4
+	otherVersions = "(several others)"
+)
+
+// describeCallers gives each version a line for the edges of each user, and one for all Go clients.
+func describeCallers(sorted []native.Caller) (lines []string) {
+	for rest := lumpVersions(sorted); len(rest) > 0; {
+		version, clients, edges := rest[0].Version, 0, map[string][]string{}
+		for ; len(rest) > 0 && rest[0].Version == version; rest = rest[1:] {
+			if c := rest[0]; c.Edge != "" {
+				edges[c.User] = append(edges[c.User], c.Edge)
+			} else {
+				clients += c.Connections
+			}
+		}
+		for _, user := range slices.Sorted(maps.Keys(edges)) {
+			lines = append(lines, describeEdges(version, user, edges[user]))
+		}
+		if clients > 0 {
+			lines = append(lines, fmt.Sprintf("Go clients at version %s: %s", version, Commas(int64(clients))))
+		}
+	}
+	return lines
+}
+
+// lumpVersions moves the callers that are beyond their user's namedVersions to the end, as otherVersions.
+func lumpVersions(sorted []native.Caller) []native.Caller {
+	var named, others []native.Caller
+	versions := map[string][]string{}
+	for _, c := range sorted {
+		if known := versions[c.User]; slices.Contains(known, c.Version) {
+			named = append(named, c)
+		} else if len(known) < namedVersions {
+			named, versions[c.User] = append(named, c), append(known, c.Version)
+		} else {
+			c.Version = otherVersions
+			others = append(others, c)
+		}
+	}
+	return append(named, others...)
+}
+
+func describeEdges(version, user string, edges []string) string {
+	if more := len(edges) - namedEdges; more > 0 {
+		edges = append(edges[:namedEdges], fmt.Sprintf("and %d more", more))
+	}
+	line := fmt.Sprintf("edges at version %s: %s", version, strings.Join(edges, ", "))
+	if user != command.DefaultUser {
+		line += fmt.Sprintf(" (user %s)", user)
+	}
+	return line
+}
+
+// Activate has a replica put a format in force. It finds one that votes as Look does.
+func (c Client) Activate(ctx context.Context, addrs []string, f format.Number) error {
+	view, err := c.Look(ctx, addrs)
+	if err != nil {
+		return err
+	}
+	if kept, skipped := c.OfOneCluster(ctx, addrs); len(kept) == 0 {
+		return errors.Join(skipped...)
+	}
+	for _, m := range view.Replicas {
+		if m.Voting() && m.Report != nil {
+			return c.activateAt(ctx, m.HTTP, f)
+		}
+	}
+	return errors.New("no replica that votes could be asked")
+}
+
+// activateAt takes only the replica's own refusal as proof that nothing was proposed.
+func (c Client) activateAt(ctx context.Context, addr string, f format.Number) error {
+	body, err := c.Do(ctx, http.MethodPost, addr, fmt.Sprint("/admin/activate?format=", f))
+	if err == nil {
+		body.Close()
+		return nil
+	}
+	if answer, ok := errors.AsType[*answerError](err); ok && answer.code < http.StatusInternalServerError {
+		return err
+	}
+	return fmt.Errorf("the answer of %s was lost (%w), so format %d may yet come into force", addr, err, f)
+}

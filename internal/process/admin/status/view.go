@@ -1,0 +1,198 @@
+// Package status turns what each replica says of itself into one picture of
+// the cluster. The status command, the status page and the demo all show that
+// same picture.
+//
+// A replica keeps a Report, with its last few minutes as Samples. A Client
+// fetches reports over HTTP, and Combine makes a View of them.
+package status
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// Report is one replica's account of itself.
+type Report struct {
+	replica.Status
+	Version       string   `json:"version"`
+	UptimeSeconds int64    `json:"uptime_seconds"`
+	ResidentBytes int64    `json:"resident_bytes"`
+	Samples       []Sample `json:"samples,omitempty"`
+	// Usage is this replica's part of the tenants' figures. A View has only their sum.
+	Usage usage.Report `json:"usage,omitzero"`
+	// Callers are the edges and Go clients that are connected: all for an admin, and otherwise the viewer's own.
+	Callers []native.Caller `json:"callers,omitempty"`
+}
+
+// The values of Member.State.
+const (
+	Coordinator = "coordinator"
+	Voter       = "voter"
+	CatchingUp  = "catching up"
+	// Isolated is a voter that is not in touch with a majority.
+	Isolated = "isolated"
+	// Stalled is a voter that is in touch, and yet gets no write through.
+	Stalled = "stalled"
+	Down    = "down"
+)
+
+// The values of View.Health.
+const (
+	Healthy     = "healthy"
+	Degraded    = "degraded"
+	Unavailable = "unavailable"
+)
+
+// Member is one replica's place in a View.
+type Member struct {
+	ID    int    `json:"id"`
+	State string `json:"state"`
+	// Lag counts the extensions that some other replica has applied and this
+	// one has not. The replicas are not asked at one instant, so a few are noise.
+	Lag  uint64 `json:"lag"`
+	HTTP string `json:"http,omitempty"`
+	// Without a Report, State is what the other replicas say.
+	Report *Report `json:"report,omitempty"`
+	// Error says why HTTP gave no report.
+	Error string `json:"error,omitempty"`
+	// Notes say what is amiss in the Report, a sentence for each thing.
+	Notes []string `json:"notes,omitempty"`
+
+	base uint64
+}
+
+// View is the whole cluster.
+type View struct {
+	Health string `json:"health"`
+	// Summary explains Health in a sentence.
+	Summary  string   `json:"summary"`
+	Replicas []Member `json:"replicas"`
+	Tenants  Tenants  `json:"tenants,omitzero"`
+	Versions Versions `json:"versions"`
+	// LatencyBoundsMicros labels the buckets of every Sample.
+	LatencyBoundsMicros []int64 `json:"latency_bounds_micros"`
+}
+
+// Answer is the outcome of asking one address for its report.
+type Answer struct {
+	HTTP   string
+	Report *Report
+	Err    error
+}
+
+// Combine makes a view. A report names its own replica; a failure cannot, and
+// is put down to the replica whose id is its index.
+func Combine(answers []Answer) View {
+	answers = withoutForeigners(answers)
+	members := make([]Member, clusterSize(answers))
+	for id := range members {
+		members[id] = Member{ID: id, State: Down}
+	}
+	for i, a := range answers {
+		if a.Err != nil && i < len(members) {
+			members[i].HTTP, members[i].Error = a.HTTP, a.Err.Error()
+		}
+	}
+	for _, a := range answers {
+		if r := a.Report; r != nil {
+			members[r.ID] = Member{ID: r.ID, State: stateOf(r.Status), HTTP: a.HTTP, Report: r, Notes: notes(r.Status), base: r.Base}
+			addHearsay(members, r.Peers)
+		}
+	}
+	setLags(members)
+	health, summary := judge(members)
+	if refused := refusals(members); refused != "" {
+		if summary += refused; health == Healthy {
+			health = Degraded
+		}
+	}
+	tenants := sumTenants(members)
+	return View{health, summary, members, tenants, versionsOf(members), replica.LatencyBoundsMicros[:]}
+}
+
+func clusterSize(answers []Answer) (size int) {
+	for _, a := range answers {
+		if a.Report == nil {
+			continue
+		}
+		size = max(size, a.Report.ID+1)
+		for _, peer := range a.Report.Peers {
+			size = max(size, peer.ID+1)
+		}
+	}
+	return max(size, len(answers))
+}
+
+func stateOf(s replica.Status) string {
+	switch {
+	case s.Role != replica.RoleVoter:
+		return CatchingUp
+	case s.NotReady.Stalled():
+		return Stalled
+	case !s.Ready:
+		return Isolated
+	case s.Coordinator:
+		return Coordinator
+	}
+	return Voter
+}
+
+func addHearsay(members []Member, peers []replica.PeerStatus) {
+	for _, peer := range peers {
+		m := &members[peer.ID]
+		if m.Report != nil || !peer.Reachable {
+			continue
+		}
+		m.base = max(m.base, peer.Base)
+		switch {
+		case peer.Coordinator:
+			m.State = Coordinator
+		case peer.Voter:
+			m.State = Voter
+		default:
+			m.State = CatchingUp
+		}
+	}
+}
+
+func setLags(members []Member) {
+	var highest uint64
+	for _, m := range members {
+		highest = max(highest, m.base)
+	}
+	for i, m := range members {
+		if m.State != Down {
+			members[i].Lag = highest - m.base
+		}
+	}
+}
+
+// Voting reports whether the replica takes part in a working majority.
+func (m Member) Voting() bool { return m.State == Voter || m.State == Coordinator }
+
+func judge(members []Member) (health, summary string) {
+	voting, stalled, size := 0, 0, len(members)
+	for _, m := range members {
+		if m.Voting() {
+			voting++
+		} else if m.State == Stalled {
+			stalled++
+		}
+	}
+	count, majority := fmt.Sprintf("%d of %d replicas voting", voting, size), size/2+1
+	if stalled > 0 {
+		count += fmt.Sprintf(", %d stalled", stalled)
+	}
+	switch {
+	case voting < majority:
+		return Unavailable, fmt.Sprintf("%s; nothing is answered without %d", count, majority)
+	case voting == size:
+		return Healthy, count
+	case voting == majority:
+		return Degraded, count + "; losing one more would stop the service"
+	}
+	return Degraded, fmt.Sprintf("%s; %d more can be lost", count, voting-majority)
+}

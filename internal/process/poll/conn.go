@@ -1,0 +1,254 @@
+package poll
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
+
+// Conn is a connection with one server: the function given to Go or Run. Only
+// that may call the Read and Age methods, Wait, Aside, Overdue, GiveWay, Finish and those
+// that set things up, and it must not block in any other way. Anyone may call the rest.
+type Conn struct {
+	link
+	local, remote net.Addr
+	// secure is nil without TLS.
+	secure atomic.Pointer[secured]
+	onWake atomic.Pointer[func()]
+	closed atomic.Bool
+
+	// writing guards the queue, which holds what the socket has had no room for.
+	writing      sync.Mutex
+	queue        queue
+	unsent, sent atomic.Int64
+}
+
+// TLS is a *tls.Conn, or something around one.
+type TLS interface {
+	io.ReadWriter
+	Handshake() error
+	CloseWrite() error
+}
+
+type secured struct{ TLS }
+
+// link is what differs between a connection on a loop and a plain one.
+type link interface {
+	start(server func())
+	read([]byte) (int, error)
+	// withoutWaiting calls f, in which read fails where it would wait; or else it does nothing.
+	withoutWaiting(f func())
+	isStamped() bool
+	// write needs Conn.writing.
+	write([]byte) error
+	wait(until time.Time)
+	wake()
+	aside(func())
+	overdue() bool
+	giveWay()
+	prefer()
+	chargeTo(user string)
+	ages() (oldest, newest time.Duration)
+	notBefore() time.Time
+	arrival() Arrival
+	setReadDeadline(time.Time)
+	closeWrite() error
+	// interrupt follows the setting of Conn.closed.
+	interrupt()
+}
+
+func newConn(socket net.Conn) *Conn {
+	return &Conn{local: socket.LocalAddr(), remote: socket.RemoteAddr()}
+}
+
+// Go starts the connection's server. Finish follows its return.
+func (c *Conn) Go(server func()) { c.serve(server, func() {}) }
+
+// Run is Go, and waits for the end.
+func (c *Conn) Run(server func()) {
+	done := make(chan struct{})
+	c.serve(server, func() { close(done) })
+	<-done
+}
+
+func (c *Conn) serve(server, done func()) {
+	c.start(func() {
+		defer done()
+		server()
+		c.Finish()
+	})
+}
+
+// Finish gives what has been written a moment to leave, and closes the connection.
+func (c *Conn) Finish() {
+	if secure := c.secure.Load(); secure != nil {
+		secure.CloseWrite()
+	}
+	for until := time.Now().Add(timeouts.Farewell); c.Unsent() > 0 && c.Wait(until); {
+	}
+	c.Close()
+}
+
+// Secure puts TLS on the connection, and shakes hands aside. wrap is given the
+// bytes beneath.
+func (c *Conn) Secure(wrap func(beneath net.Conn) TLS) (err error) {
+	secure := &secured{wrap(beneath{c})}
+	c.Aside(func() { err = secure.Handshake() })
+	c.secure.Store(secure)
+	return err
+}
+
+// Prefer marks a link between our own processes. It never queues behind
+// clients, and reads a limited amount in each round.
+func (c *Conn) Prefer() { c.prefer() }
+
+// ChargeTo names the user whose share of the threads' time serves the connection.
+// Those that name none have one share between them.
+func (c *Conn) ChargeTo(user string) { c.chargeTo(user) }
+
+// OnWake sets what runs after a Wake, and when unsent output has moved. It runs
+// while the server waits, or beside it, and must not block.
+func (c *Conn) OnWake(f func()) { c.onWake.Store(&f) }
+
+// Wake has the OnWake function run soon, and ends a Wait.
+func (c *Conn) Wake() { c.wake() }
+
+func (c *Conn) woken() {
+	if f := c.onWake.Load(); f != nil {
+		(*f)()
+	}
+}
+
+// Wait returns after a Wake or when output has moved, and now and then for no
+// reason. It reports false if the connection is closed, or until has passed
+// and is not zero.
+func (c *Conn) Wait(until time.Time) bool {
+	if !c.closed.Load() {
+		c.wait(until)
+	}
+	return !c.closed.Load() && (until.IsZero() || time.Now().Before(until))
+}
+
+// Aside runs f off the loop, so that it may block. Any number of connections may
+// be aside at once, so those that compute there must take turns.
+func (c *Conn) Aside(f func()) { c.aside(f) }
+
+// Overdue reports that others have waited long enough for this thread. The loop
+// asks between two reads, so a server to which one read can be costly must ask in between.
+func (c *Conn) Overdue() bool { return c.overdue() }
+
+// GiveWay lets the others run first.
+func (c *Conn) GiveWay() { c.giveWay() }
+
+// Age is how long the oldest of the bytes that were last read have waited, at
+// least. It is zero if the system does not say.
+func (c *Conn) Age() time.Duration {
+	oldest, _ := c.ages()
+	return oldest
+}
+
+// Ages is Age, and the same for the newest of those bytes.
+func (c *Conn) Ages() (oldest, newest time.Duration) { return c.ages() }
+
+// NotBefore is like the Arrival's Earliest, but may be earlier, and costs nothing.
+func (c *Conn) NotBefore() time.Time { return c.notBefore() }
+
+// Arrival returns that of the bytes that were last read. It is zero unless the socket came from Watch.
+// From the first call on, each read takes two more system calls.
+func (c *Conn) Arrival() Arrival { return c.arrival() }
+
+// IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
+// nor sent an urgent byte, which would have renewed that date. It takes two system calls.
+func (c *Conn) IsStamped() bool { return c.isStamped() }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	secure := c.secure.Load()
+	if secure == nil {
+		return c.read(p)
+	}
+	n, err := secure.Read(p)
+	if c.overdue() { // a record of a few bytes can ask for new keys
+		c.giveWay()
+	}
+	return n, err
+}
+
+// ReadArrived is Read for input that has already arrived. It returns zero if there is
+// none, or if the system cannot tell. Any error is left for the next Read to find.
+func (c *Conn) ReadArrived(p []byte) (n int) {
+	c.withoutWaiting(func() { n, _ = c.Read(p) })
+	return n
+}
+
+// Write keeps what the socket has no room for, so the caller must watch Unsent.
+// A failure closes the connection.
+func (c *Conn) Write(p []byte) (int, error) {
+	if secure := c.secure.Load(); secure != nil {
+		return secure.Write(p)
+	}
+	return beneath{c}.Write(p)
+}
+
+// Unsent is how many written bytes the socket has not taken yet.
+func (c *Conn) Unsent() int { return int(c.unsent.Load()) }
+
+// Sent is how many it has.
+func (c *Conn) Sent() int64 { return c.sent.Load() }
+
+func (c *Conn) countSent(n int) {
+	c.unsent.Add(int64(-n))
+	c.sent.Add(int64(n))
+}
+
+// CloseWrite tells the other end that nothing follows. Nothing may be unsent.
+func (c *Conn) CloseWrite() error {
+	if secure := c.secure.Load(); secure != nil {
+		return secure.CloseWrite()
+	}
+	return c.closeWrite()
+}
+
+// Close drops what is unsent, and fails whatever the server is waiting for.
+func (c *Conn) Close() error {
+	if !c.closed.Swap(true) {
+		c.interrupt()
+	}
+	return nil
+}
+
+// Closed reports whether Close was called, or the connection has broken.
+func (c *Conn) Closed() bool { return c.closed.Load() }
+
+func (c *Conn) LocalAddr() net.Addr  { return c.local }
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
+
+func (c *Conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+func (c *Conn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *Conn) SetReadDeadline(t time.Time) error {
+	c.setReadDeadline(t)
+	return nil
+}
+
+// beneath is a Conn without its TLS.
+type beneath struct{ *Conn }
+
+func (b beneath) Read(p []byte) (int, error) { return b.read(p) }
+
+func (b beneath) Write(p []byte) (int, error) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if b.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	b.unsent.Add(int64(len(p)))
+	if err := b.write(p); err != nil {
+		b.Close()
+		return 0, err
+	}
+	return len(p), nil
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"math"
+	"net"
+	"os"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/admin"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// EdgeConfig is what only an edge has.
+type EdgeConfig struct {
+	Replicas         []string
+	Cluster          string
+	User, SecretFile string
+	// GRPC is an address for Envoy, and Rules a folder of its rules. Both or neither.
+	GRPC, Rules string
+	Tuning      session.Config
+}
+
+// RunEdge serves until ctx ends.
+func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
+	if _, _, err := own.credentials(); err != nil {
+		return err
+	}
+	n, err := open(config, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	n.limitEdge()
+
+	own.Tuning.HasUsers = n.guard.Users != nil
+	e, err := edge.New(edge.Config{
+		Replicas: own.Replicas, Cluster: own.Cluster, Loop: n.loop, Credentials: own.credentials, TLS: n.guard.Certs.Client(), Tuning: own.Tuning, Log: n.Log,
+		Failures: n.usage.TakeFailures,
+		Program:  frame.Program{Version: n.Version, Edge: n.name()},
+	})
+	if err != nil {
+		return err
+	}
+	defer e.Close()
+	n.scripts.Spread, n.scripts.Fetch = e.SpreadScript, e.FetchScript
+	n.collect(func(m admin.Scrape) { scrapeEdge(m, e.Stats()) })
+	b := backend{
+		Backend:  e,
+		Browser:  e,
+		notReady: untilDone(ctx, e.NotReady),
+		cluster:  e.Cluster,
+		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
+	}
+	stopGRPC, err := n.serveGRPC(b, e.Progress(), own.GRPC, own.Rules)
+	if err != nil {
+		return err
+	}
+	n.serve(b)
+
+	select {
+	case err = <-n.failed:
+	case <-ctx.Done():
+	}
+	// The front ends shut first, so that what they have read is still carried out.
+	n.Log.Info("stopping")
+	e.Leave()
+	stopGRPC()
+	n.shutFrontEnds()
+	patiently(func(ctx context.Context) { e.Drain(ctx) })
+	return err
+}
+
+// name tells this process from others, for people: its host, and its --listen port.
+func (n *node) name() string {
+	host, _ := os.Hostname()
+	_, port, _ := net.SplitHostPort(n.respPort.Addr().String())
+	return net.JoinHostPort(host, port)
+}
+
+// serveGRPC opens the front end for Envoy, if there is to be one. stop waits for the
+// calls in progress.
+func (n *node) serveGRPC(b backend, progress *submit.Progress, addr, rulesDir string) (stop func(), err error) {
+	if addr == "" {
+		return func() {}, nil
+	}
+	folder, err := rules.Open(rulesDir)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := n.listen("--grpc", addr)
+	if err != nil {
+		return nil, err
+	}
+	listener = n.counted("grpc", limit.Door(listener), false)
+	server := envoy.New(envoy.Config{
+		Backend:          b.Backend,
+		Rules:            folder,
+		Users:            n.guard.Users,
+		Audit:            n.audit,
+		Usage:            n.usage,
+		TLS:              n.guard.Certs.Server(),
+		Ready:            b.ready,
+		Progress:         progress,
+		Buffers:          n.buffers,
+		StrangersBuffers: n.strangersBuffers,
+		IdleTimeout:      n.Limits.IdleTimeout,
+		Metrics:          n.metrics,
+		Log:              n.Log,
+	})
+	n.metricsFor = server.MetricsFor
+	ctx, cancel := context.WithCancel(n.life)
+	stopped := make(chan struct{})
+	n.run("--grpc", func() error {
+		defer close(stopped)
+		return server.Serve(ctx, listener)
+	})
+	return func() { cancel(); <-stopped }, nil
+}
+
+// credentials reads the file each time, so that the secret can be rotated.
+func (c EdgeConfig) credentials() (user, secret string, err error) {
+	if c.SecretFile != "" {
+		secret, err = auth.ReadSecret(c.SecretFile)
+	}
+	return c.User, secret, err
+}

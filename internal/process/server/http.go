@@ -1,0 +1,82 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web"
+)
+
+func (n *node) serveHTTP(b backend) {
+	n.http = &http.Server{
+		Handler:        n.screen(n.routes(b)),
+		ReadTimeout:    timeouts.HTTPRequest,
+		WriteTimeout:   timeouts.HTTPResponse,
+		IdleTimeout:    timeouts.HTTPIdle,
+		MaxHeaderBytes: 32 << 10,
+		ConnState:      limit.EndRequest,
+		ConnContext:    limit.WithConn,
+		ErrorLog:       slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	port := limit.Meter(n.counted("http", limit.Lobby(poll.Watch(n.httpPort), lobbySize()), true), n.requestBytes, n.guard.Certs.Server())
+	n.collect(func(m admin.Scrape) {
+		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
+	})
+	n.run("--http", func() error { return n.http.Serve(port) })
+}
+
+// screen makes a connection its user's, at each request with a good credential.
+// Without users, any request will do whose headers are whole. One that finds the
+// process full is still served, so that an operator can see why.
+func (n *node) screen(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var user *auth.User
+		callers, err := web.Callers(n.guard.Users, r)
+		for _, user = range callers {
+			if err = limit.TrustRequest(r, user); err == nil {
+				break
+			}
+		}
+		// A connection that pipelines would otherwise keep its thread for 10 ms.
+		if limit.GiveWay(r); errors.Is(err, share.ErrUserLimit) {
+			auth.AuditLogin(n.audit, audit.OverHTTP(r.RemoteAddr, user.Name()), err)
+			w.Header().Set("Connection", "close")
+			web.Refuse(w, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (n *node) routes(b backend) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users, Audit: n.audit, Usage: n.usage, Buffers: n.buffers}))
+	mux.Handle("/", admin.New(n.life, admin.Config{
+		Version:      n.Version,
+		Users:        n.guard.Users,
+		Audit:        n.audit,
+		Usage:        n.usage,
+		NotReady:     b.notReady,
+		Replica:      b.replica,
+		Callers:      n.native.Roster.Callers,
+		ReplicasHTTP: n.ReplicasHTTP,
+		Client:       status.NewClient(n.guard.Certs.Client()),
+		Buffers:      n.buffers,
+		Metrics:      n.metrics,
+		MetricsFor:   n.metricsFor,
+		Log:          n.Log,
+	}))
+	if n.guard.Users == nil && n.guard.Certs.Server() == nil && auth.IsLoopback(n.HTTP) {
+		return web.LocalHostsOnly(mux)
+	}
+	return mux
+}

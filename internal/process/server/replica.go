@@ -1,0 +1,59 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+)
+
+// RunReplica serves until ctx ends, or until the replica cannot go on. It fills
+// in own's loop, logs and TLS.
+func RunReplica(ctx context.Context, config Config, own replica.Config) error {
+	bounds, err := own.Bounds()
+	if err != nil {
+		return err
+	}
+	n, err := open(config, bounds.TenantBytes)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	if err := n.guard.CheckPeerPort(cmp.Or(own.PeerListen, own.Peers[own.ID])); err != nil {
+		return err
+	}
+
+	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.Peer(), n.guard.Certs.Peer()
+	own.Tenants = n.guard.Users.Tenants
+	own.Audit, own.Usage, own.CheckPeerPort = n.audit, n.usage, n.guard.CheckPeerPort
+	own.HearScript = n.scripts.Hear
+	server, err := replica.Start(own)
+	if err != nil {
+		return err
+	}
+	n.scripts.Spread = server.SpreadScript
+	n.limitReplica(server.FrontBytes())
+	n.serve(backend{
+		Backend:  server,
+		Browser:  server,
+		replica:  server,
+		notReady: untilDone(ctx, server.NotReady),
+		cluster:  server.Cluster,
+		info:     func() []resp.Field { return replicaInfo(server.Status()) },
+	})
+
+	select {
+	case <-server.Done():
+		return server.Close()
+	case err = <-n.failed:
+	case <-ctx.Done():
+	}
+	// Draining comes first: it tells the edges, over connections that are
+	// still open, to send their commands elsewhere.
+	n.Log.Info("stopping")
+	patiently(server.Drain)
+	n.shutFrontEnds()
+	return errors.Join(err, server.Close())
+}

@@ -1,0 +1,127 @@
+// Package beacon is what replicas tell each other outside the protocol.
+//
+// A few times in each tenth of a second, every replica sends every other a beacon. It
+// carries what changes slowly, and what is needed even by a replica that cannot vote:
+//
+//   - its clocks, from which package clock makes the cluster's time;
+//   - the name of its cluster, and what it knows of the receiver (name.go);
+//   - the digests of its last checkpoints, so that a state that has diverged is noticed;
+//   - the room that its bounds leave for keys, since a new key must fit on every replica;
+//   - its bids for room in tenants' shares (bids.go);
+//   - the newest format that its release has, since one is activated only when all have it;
+//   - what it can give to a peer that is catching up, and what it is waiting for itself.
+//
+// Between beacons, a replica may ask its peers for the time (question.go).
+//
+// A beacon may be lost, repeated or late. An [Exchange] keeps the last one from each
+// peer, and answers questions about them. It does no I/O of its own.
+package beacon
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// News is what a replica says of itself.
+type News struct {
+	Voting bool
+	// AwaitedCut is the least cut that some peer must offer before the sender can go on, or zero.
+	AwaitedCut uint64
+	Offer      catchup.Offer
+	// Room is what the sender's bounds leave for keys.
+	Room quota.Footprint
+	Testimony
+	// NewestFormat is the newest that the sender's release has.
+	NewestFormat format.Number
+	Sight        quota.Sight
+	Bids         []quota.Bid
+}
+
+// Beacon is one message: the News, and what is needed to compare clocks.
+type Beacon struct {
+	News
+	// You differs for each receiver.
+	You  Acquaintance
+	time clock.Reading
+	// sent names this beacon. echo names the receiver's last to reach the
+	// sender, whose clock then showed echoWall.
+	sent, echo sending
+	echoWall   command.Time
+}
+
+// sending is a time on one Exchange's steady clock. name is drawn at random, so that
+// an echo meant for an earlier process is ignored.
+type sending struct {
+	name uint64
+	at   time.Duration
+}
+
+func (s sending) write(w *wire.Writer) {
+	w.Fixed(s.name)
+	w.Fixed(uint64(s.at))
+}
+
+func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Duration(r.Fixed())} }
+
+// Write encodes the beacon.
+func (b *Beacon) Write(w *wire.Writer) {
+	w.Fixed(uint64(b.time.Wall))
+	w.Fixed(uint64(b.time.Floor))
+	b.writeFlags(w)
+	b.NewestFormat.Write(w)
+	w.Bool(b.Voting)
+	w.Uint(b.AwaitedCut)
+	b.Offer.Write(w)
+	w.Uint(uint64(b.Room.MemoryBytes))
+	w.Uint(uint64(b.Room.SnapshotBytes))
+	b.Testimony.write(w)
+	b.You.write(w)
+	b.sent.write(w)
+	b.echo.write(w)
+	w.Fixed(uint64(b.echoWall))
+	writeSight(w, b.Sight)
+	writeBids(w, b.Bids)
+}
+
+// Read reads what Write wrote.
+func Read(r *wire.Reader) *Beacon {
+	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
+	b.readFlags(r)
+	b.NewestFormat = format.Read(r)
+	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
+	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
+	b.Testimony = readTestimony(r)
+	b.You = readAcquaintance(r)
+	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
+	b.Sight = readSight(r)
+	b.Bids = readBids(r)
+	return b
+}
+
+// flags share one number, from its lowest bit on.
+func (b *Beacon) flags() [4]*bool {
+	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.time.Anchor}
+}
+
+func (b *Beacon) writeFlags(w *wire.Writer) {
+	bits := 0
+	for i, flag := range b.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	w.Int(bits)
+}
+
+func (b *Beacon) readFlags(r *wire.Reader) {
+	bits := r.Below(1 << len(b.flags()))
+	for i, flag := range b.flags() {
+		*flag = bits>>i&1 != 0
+	}
+}

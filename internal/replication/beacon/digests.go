@@ -1,0 +1,157 @@
+package beacon
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// This file decides whose state is right when replicas differ.
+//
+// A replica that fetched its state repeats whatever was wrong with its donor's. So such a copy
+// is no witness until its digest has matched that of most witnesses. Those who are silent, or
+// have not merged a checkpoint yet, count as witnesses that may still disagree.
+
+// Testimony is what a replica says of its state.
+type Testimony struct {
+	// Checkpoints are the last two that were merged, newest first.
+	Checkpoints []checkpoint.Name
+	// Copy means that the replica is no witness.
+	Copy bool
+	// Merging means that another checkpoint will follow.
+	Merging bool
+	// Awaited asks for haste until a checkpoint after that cut has been merged.
+	Awaited uint64
+	// Writes hints at a difference long before the next checkpoint would show it.
+	Writes quota.WriteSum
+}
+
+func (t *Testimony) write(w *wire.Writer) {
+	w.Int(len(t.Checkpoints))
+	for _, c := range t.Checkpoints {
+		w.Uint(c.ID)
+		w.Fixed(c.Digest)
+	}
+	w.Bool(t.Copy)
+	w.Bool(t.Merging)
+	w.Uint(t.Awaited)
+	w.Uint(t.Writes.Era)
+	w.Fixed(t.Writes.Sum)
+}
+
+func readTestimony(r *wire.Reader) (t Testimony) {
+	t.Checkpoints = make([]checkpoint.Name, r.Below(3))
+	for i := range t.Checkpoints {
+		t.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
+	}
+	t.Copy, t.Merging, t.Awaited, t.Writes = r.Bool(), r.Bool(), r.Uint(), quota.WriteSum{Era: r.Uint(), Sum: r.Fixed()}
+	return t
+}
+
+// Verdict is what the replicas' digests say of one replica's.
+type Verdict int
+
+const (
+	// Undecided means that too few have merged that checkpoint, and none of them differs.
+	Undecided Verdict = iota
+	// Seconded means that a majority, and all who are in reach, have that digest, though too few of them are witnesses.
+	Seconded
+	// Confirmed means that most witnesses have it.
+	Confirmed
+	// Disputed means that some replica has another, and most witnesses have neither.
+	Disputed
+	// Outvoted means that most witnesses have one and the same other.
+	Outvoted
+)
+
+// Judge compares one of this replica's checkpoints with what the peers said last. If
+// any differs, it also returns that one's, and the majority's if there is one.
+func (e *Exchange) Judge(now time.Duration, ours checkpoint.Name, isCopy bool) (_ Verdict, theirs checkpoint.Name) {
+	said := make([]Testimony, len(e.peers))
+	for id := range e.peers {
+		said[id] = e.peers[id].Testimony
+	}
+	said[e.cfg.ID] = Testimony{Checkpoints: []checkpoint.Name{ours}, Copy: isCopy}
+	if mostWitnessesHave(said, ours) {
+		return Confirmed, theirs
+	}
+	for _, t := range said {
+		for _, other := range t.Checkpoints {
+			if other.ID != ours.ID || other == ours {
+				continue
+			}
+			if theirs = other; mostWitnessesHave(said, other) {
+				return Outvoted, other
+			}
+		}
+	}
+	switch {
+	case theirs.ID != 0:
+		return Disputed, theirs
+	case e.allInReachHave(now, ours):
+		return Seconded, theirs
+	}
+	return Undecided, theirs
+}
+
+// mostWitnessesHave lets every replica count if all are copies, since no better evidence is left.
+func mostWitnessesHave(said []Testimony, name checkpoint.Name) bool {
+	allCopies := !slices.ContainsFunc(said, func(t Testimony) bool { return !t.Copy })
+	witnesses, have := 0, 0
+	for _, t := range said {
+		if t.Copy && !allCopies {
+			continue
+		}
+		if witnesses++; slices.Contains(t.Checkpoints, name) {
+			have++
+		}
+	}
+	return have > witnesses/2
+}
+
+func (e *Exchange) allInReachHave(now time.Duration, name checkpoint.Name) bool {
+	have := 1 // this replica
+	for id := range e.peers {
+		if p := &e.peers[id]; slices.Contains(p.Checkpoints, name) {
+			have++
+		} else if e.inReach(now, p) {
+			return false
+		}
+	}
+	return have > len(e.peers)/2
+}
+
+// inReach is patient, since a peer that is wrongly left out may be the only one that knows better.
+func (e *Exchange) inReach(now time.Duration, p *peer) bool {
+	return p.heardAt > 0 && now-p.heardAt < e.cfg.Timeouts.Stuck()
+}
+
+// AnyMerging reports whether some peer is about to show another checkpoint.
+func (e *Exchange) AnyMerging(now time.Duration) bool {
+	return slices.ContainsFunc(e.peers, func(p peer) bool { return p.Merging && e.inReach(now, &p) })
+}
+
+// writeGap is how far a peer's sum of writes was from ours, when they were last compared.
+// The two began at different moments, so it is seldom zero, but it must never change.
+type writeGap struct {
+	process, gap uint64
+}
+
+// WritesDiffer reports, once, that a peer has written something else than this replica since
+// they were last compared. ours holds this replica's sums at the ends of its last few eras.
+func (e *Exchange) WritesDiffer(ours []quota.WriteSum) (differ bool) {
+	for id := range e.peers {
+		p := &e.peers[id]
+		at := slices.IndexFunc(ours, func(s quota.WriteSum) bool { return s.Era == p.Writes.Era })
+		if at < 0 || p.Writes.Era == 0 {
+			continue
+		}
+		now := writeGap{p.sent.name, p.Writes.Sum - ours[at].Sum}
+		differ = differ || now.process == p.writeGap.process && now.gap != p.writeGap.gap
+		p.writeGap = now
+	}
+	return differ
+}

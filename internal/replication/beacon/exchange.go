@@ -1,0 +1,205 @@
+package beacon
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Config is what an Exchange works with.
+type Config struct {
+	ID, Replicas int
+	Timeouts     timeouts.Protocol
+	Clocks       Clocks
+	// Calendar is for all Exchanges of one process. Nil means a new one.
+	Calendar *clock.Calendar
+	Rand     *rand.Rand
+	Log      *slog.Logger
+}
+
+// Clocks are a machine's two clocks.
+type Clocks interface {
+	// Now is the time since some fixed moment. It never jumps.
+	Now() time.Duration
+	// Wall is the calendar, which may be wrong.
+	Wall() command.Time
+}
+
+// Exchange is one replica's end of the beacons. It is not safe for concurrent use.
+type Exchange struct {
+	cfg Config
+	// cluster is as much as is known of the name of this replica's cluster.
+	cluster lineage.Name
+	// claims is by replica id.
+	claims []claims
+	// peers is by replica id. The replica's own entry stays empty.
+	peers []peer
+	timekeeper
+	dueAt time.Duration
+	// name is in each sending. It is zero until the first.
+	name uint64
+}
+
+// peer is a peer's last beacon.
+type peer struct {
+	Beacon
+	heardAt   time.Duration
+	heardWall command.Time
+	// knownRoom is zero until it has been assumed, or seen to vote. It is kept while the peer
+	// is away, since that will need room for all that it misses.
+	knownRoom quota.Footprint
+	writeGap  writeGap
+	trips     trips
+	// former is the process that was heard before the last beacon's. returned means that
+	// the two have changed places, at changedAt, so that one of them is gone and only late.
+	former    uint64
+	returned  bool
+	changedAt time.Duration
+	// rejected names its last beacon, if that told of another history. It came at rejectedWall.
+	rejected     sending
+	rejectedWall command.Time
+}
+
+// NewExchange returns an Exchange that has heard from nobody.
+func NewExchange(cfg Config) *Exchange {
+	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), timekeeper: newTimekeeper(cfg)}
+}
+
+// Due reports whether it is time to Send.
+func (e *Exchange) Due(now time.Duration) bool { return now >= e.dueAt }
+
+// Hurry makes the next beacons due at once.
+func (e *Exchange) Hurry() { e.dueAt = 0 }
+
+// Send makes a beacon for each peer. agreed is the state machine's clock.
+func (e *Exchange) Send(now time.Duration, news News, agreed command.Time, send func(to int, b Beacon)) {
+	e.dueAt = now + e.cfg.Timeouts.Beacon()
+	if e.name == 0 {
+		e.name = e.cfg.Rand.Uint64() | 1
+	}
+	if e.clock.Known() && e.mostVote(now, false) {
+		e.unchecked = false
+	}
+	b := Beacon{News: news, time: e.advance(agreed, e.mostVote(now, news.Voting))}
+	b.sent = sending{e.name, e.cfg.Clocks.Now()}
+	for to := range e.peers {
+		if p := &e.peers[to]; to != e.cfg.ID {
+			b.echo, b.echoWall = p.sent, p.heardWall
+			if p.rejected.name != 0 {
+				b.echo, b.echoWall = p.rejected, p.rejectedWall
+			}
+			send(to, b)
+		}
+	}
+}
+
+// mostVote reports whether a majority of the replicas does, among those whose clocks are read.
+// Otherwise time would be conceded to a replica that has just started, and may not have it yet.
+func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
+	voting := 0
+	if thisOne {
+		voting++
+	}
+	for id := range e.peers {
+		if e.peers[id].Voting && e.clock.Reads(id, now) {
+			voting++
+		}
+	}
+	return voting > len(e.peers)/2
+}
+
+// Reject takes nothing from a beacon but what is needed to echo it. Its sender can then tell that a verdict is meant for it.
+func (e *Exchange) Reject(from int, b *Beacon) {
+	e.peers[from].rejected, e.peers[from].rejectedWall = b.sent, e.wall()
+}
+
+// Echoes reports that a beacon answers this process, and not another that has had its id.
+func (e *Exchange) Echoes(b *Beacon) bool { return b.echo.name != 0 && b.echo.name == e.name }
+
+// Hear takes in a beacon that bears this replica's own name. It reports whether LeastRoom may have changed.
+func (e *Exchange) Hear(now time.Duration, from int, b *Beacon) (roomChanged bool) {
+	p := &e.peers[from]
+	p.rejected = sending{}
+	e.hearClock(now, from, b)
+	sameProcess := b.sent.name == p.sent.name
+	if !sameProcess {
+		p.former, p.returned, p.changedAt = p.sent.name, b.sent.name == p.former, now
+	}
+	p.Beacon, p.heardAt, p.heardWall = *b, now, e.wall()
+	echoedSince := b.echo.name == e.name && b.echo.at >= p.changedAt
+	return p.takeRoom(sameProcess && (!p.returned || echoedSince))
+}
+
+func (e *Exchange) hearClock(now time.Duration, from int, b *Beacon) {
+	if last := e.peers[from].sent; b.sent.name == last.name && b.sent.at > last.at {
+		e.clock.HeardNewer(from, b.time, now)
+	} else {
+		e.clock.Heard(from, b.time, now)
+	}
+	if e.Echoes(b) {
+		e.clock.Echoed(from, b.echoWall, b.echo.at, now)
+		e.peers[from].trips.add(b.roundTrip(now), now)
+		e.consider()
+	}
+	if b.sent.name != e.peers[from].sent.name {
+		e.Hurry() // the peer has just started, and cannot serve until it has an echo
+	}
+}
+
+// takeRoom takes more room from any peer, so that it is there by the time that the peer
+// serves. It takes less only from a voter: one whose bounds are too small to join must hinder nobody.
+// And its process must be known to be running, since late beacons may be from one that has been replaced.
+func (p *peer) takeRoom(running bool) (changed bool) {
+	raised := p.knownRoom != (quota.Footprint{}) && p.Room.AtMost(p.knownRoom) == p.knownRoom
+	lowered := p.Voting && (running || p.knownRoom == quota.Footprint{})
+	changed = (lowered || raised) && p.Room != p.knownRoom
+	if changed {
+		p.knownRoom = p.Room
+	}
+	return changed
+}
+
+// Lost withdraws the offer of a peer whose connections have closed.
+func (e *Exchange) Lost(peer int) { e.peers[peer].Offer = catchup.Offer{} }
+
+// News returns what a peer said last. The caller must not change it.
+func (e *Exchange) News(peer int) *News { return &e.peers[peer].News }
+
+// Silence returns the time since a peer's last beacon.
+func (e *Exchange) Silence(now time.Duration, peer int) time.Duration {
+	return now - e.peers[peer].heardAt
+}
+
+// AssumeRoom sets a peer's room until its beacons say otherwise.
+func (e *Exchange) AssumeRoom(peer int, room quota.Footprint) {
+	if peer != e.cfg.ID {
+		e.peers[peer].knownRoom = room
+	}
+}
+
+// KnownRoom returns the room that a peer counts with in LeastRoom.
+func (e *Exchange) KnownRoom(peer int) quota.Footprint { return e.peers[peer].knownRoom }
+
+// AnyLargerRoom reports whether some peer has room, of either kind, for more than the given one.
+func (e *Exchange) AnyLargerRoom(own quota.Footprint) bool {
+	return slices.ContainsFunc(e.peers, func(p peer) bool { return p.Room.AtMost(own) != p.Room })
+}
+
+// LeastRoom returns the room for keys that every replica has, given this one's own.
+func (e *Exchange) LeastRoom(own quota.Footprint) quota.Footprint {
+	least := own
+	for id := range e.peers {
+		if room := e.peers[id].knownRoom; room != (quota.Footprint{}) {
+			least = least.AtMost(room)
+		}
+	}
+	return least
+}

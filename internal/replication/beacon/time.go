@@ -1,0 +1,178 @@
+package beacon
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// timekeeper reads the machine's clocks for package clock, and tells the operator what needs mending.
+type timekeeper struct {
+	clocks   Clocks
+	log      *slog.Logger
+	calendar *clock.Calendar
+	clock    clock.Clock
+	// reckoning and lag are as of the last beacons, once the time is known. saved is the lag that the disk has.
+	reckoning  clock.Reckoning
+	reckonedAt time.Duration
+	lag, saved clock.Lag
+	// blank means that the disk is new, and that there is no verdict on the calendar yet. unchecked means
+	// that it has yet to be compared with a majority of the others, so that this machine's time may be far behind.
+	blank, unchecked bool
+	// unsaved means that time has been conceded, and a reboot would undo that.
+	unsaved bool
+	// foundAt is the time when it was found, after it was last lost, or zero.
+	foundAt command.Time
+	// jumpedAt is when the calendar last jumped forward, or zero.
+	jumpedAt time.Duration
+	// What the log has been told.
+	saidHeld, saidStuck bool
+}
+
+func newTimekeeper(cfg Config) timekeeper {
+	return timekeeper{
+		clocks: cfg.Clocks, log: cmp.Or(cfg.Log, slog.Default()),
+		calendar: cmp.Or(cfg.Calendar, &clock.Calendar{}), clock: clock.New(cfg.Replicas, cfg.Timeouts.Beacon()),
+	}
+}
+
+// look takes the calendar first, so that a pause between the two does not look like a jump forward.
+func (t *timekeeper) look() (shown, believed command.Time, now time.Duration) {
+	shown, now = t.clocks.Wall(), t.clocks.Now()
+	if t.calendar.Steps(shown, now) {
+		t.jumpedAt = now
+	}
+	return shown, t.calendar.Read(shown, now), now
+}
+
+func (t *timekeeper) read() (wall command.Time, now time.Duration) {
+	_, wall, now = t.look()
+	return wall, now
+}
+
+// wall is what the peers are told that the calendar shows.
+func (t *timekeeper) wall() command.Time {
+	wall, now := t.read()
+	return min(wall, t.clock.MostToTell(now))
+}
+
+// Recall takes what the folder and the machine remember, before any beacon. After a reboot, r is zero.
+func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
+	now := t.clocks.Now()
+	t.lag, t.saved = lag, lag
+	t.blank, t.unchecked = lag == clock.UnknownLag, lag == clock.UnknownLag
+	t.calendar.Recall(lag, r.Calendar, now)
+	if t.clock.Recall(lag); r.Floor != 0 {
+		t.clock.Resume(r.Floor, now)
+	}
+	if r.Anchor {
+		t.clock.ResumeAsAnchor()
+	}
+}
+
+// Reckoning returns what the machine should remember, or zero. It has run on since the last beacons:
+// the next process would be behind by any pause in sending them.
+func (t *timekeeper) Reckoning() clock.Reckoning {
+	if t.reckoning.Floor == 0 {
+		return clock.Reckoning{}
+	}
+	since := command.Time(t.clocks.Now() - t.reckonedAt)
+	return clock.Reckoning{Calendar: t.reckoning.Calendar + since, Floor: t.reckoning.Floor + since, Anchor: t.reckoning.Anchor}
+}
+
+// LagToSave returns what the disk should remember, if it does not yet.
+func (t *timekeeper) LagToSave() (_ clock.Lag, due bool) { return t.lag, t.lag.Differs(t.saved) }
+
+// SavedLag says that the disk has one that LagToSave returned.
+func (t *timekeeper) SavedLag(lag clock.Lag) { t.saved = lag }
+
+func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
+	if t.saidStuck && mayServe && agreed == 0 { // there is no time to lag, and only the calendars can give one
+		t.calendar.ForgetLag()
+	}
+	shown, read, now := t.look()
+	if t.blank {
+		verdict := t.clock.Judge(shown, now)
+		if t.blank = verdict == clock.Undecided; verdict == clock.Plausible {
+			read = shown
+		}
+	}
+	wall := min(read, t.clock.Concede(read, now, mayServe && !t.calendar.JustWoke(now)))
+	t.unsaved = (t.unsaved || clock.Notable(read-wall)) && clock.Notable(shown-wall-t.saved.By) && agreed != 0
+	t.clock.SetUnsaved(t.unsaved)
+	reading := t.clock.Advance(agreed, wall, now)
+	if t.clock.Booted() { // until then, a time service may still be setting the clock
+		t.calendar.Follow(wall, reading.Floor, now)
+	}
+	if t.clock.Known() {
+		believed := max(wall, reading.Floor)
+		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
+			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor}, now
+		}
+		if agreed != 0 && !t.unchecked { // which limits how far back a lag that is out of date can put time
+			t.lag = t.clock.Lag(shown-believed, now)
+		}
+	}
+	if !t.KeepsTime(now) {
+		t.foundAt = 0
+	}
+	reading.Lagging = clock.Notable(shown - wall)
+	if t.calendar.Held() && !t.saidHeld {
+		t.log.Warn("this machine's clock is ahead of the cluster's time, and is not followed; set it right if it is wrong")
+	}
+	t.saidHeld = t.calendar.Held()
+	return reading.NoLaterThan(t.clock.MostToTell(now))
+}
+
+// MayJoin reports that a replica on a new disk has had the time from a majority of the others, and that its
+// disk says so. Once it votes they may leave it in a bare majority, which goes by its earliest machine.
+func (t *timekeeper) MayJoin(agreed command.Time) bool {
+	return !t.unchecked && (agreed == 0 || t.saved != clock.UnknownLag)
+}
+
+func (t *timekeeper) consider() {
+	if stuck := t.clock.Consider(t.read()); stuck && !t.saidStuck {
+		t.saidStuck = true
+		t.log.Warn("the replicas' clocks disagree, and the cluster has no time yet; set them right, or start the other replicas")
+	}
+}
+
+// KnowsTime reports whether this replica has found the cluster's time since it started.
+func (t *timekeeper) KnowsTime() bool { return t.clock.Known() }
+
+// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
+func (t *timekeeper) JumpedAt() time.Duration { return t.jumpedAt }
+
+// FellIn is as in package clock.
+func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
+
+// KeepsTime reports whether it knows the time now. That takes recent beacons from a majority, which will hold to that time.
+func (t *timekeeper) KeepsTime(now time.Duration) bool {
+	return t.clock.Known() && t.clock.Fresh(now) && t.clock.Settled()
+}
+
+// AwaitsBarrier reports that time has been found again after a stop, and that no barrier has agreed on it yet. Commands
+// wait for that. The next majority may go on from the agreed clock, and one that was stranded would then come from its future.
+func (t *timekeeper) AwaitsBarrier(agreed command.Time, now time.Duration) bool {
+	if t.foundAt == 0 && t.KeepsTime(now) {
+		t.foundAt = t.Stamp(agreed)
+	}
+	// A majority that goes back to the agreed clock waits for longer than this before it serves.
+	return agreed != 0 && t.foundAt-agreed >= command.Time(timeouts.MoreClocks)
+}
+
+// Stamp returns the cluster's time, which is never before agreed.
+func (t *timekeeper) Stamp(agreed command.Time) command.Time {
+	wall, now := t.read()
+	return t.clock.Stamp(agreed, wall, now)
+}
+
+// Estimate is as in package clock.
+func (t *timekeeper) Estimate(agreed command.Time) command.Time {
+	wall, now := t.read()
+	return t.clock.Estimate(agreed, wall, now)
+}

@@ -1,0 +1,113 @@
+package beacon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Every clock is an hour behind, and is then set right. That looks like a wrong jump.
+func TestAKeyFromWhileARightJumpIsHeldLivesItsTime(t *testing.T) {
+	const h = time.Hour
+	net, m := newBeaconNet(t), quota.NewMachine(quota.Config{Chunks: 1})
+	apply := func(op command.Op) (reply string) {
+		op.Key = []byte("k")
+		m.Apply([]command.Command{op.Append(nil)}, net.nodes[0].Stamp(0), func(_ int, r command.Reply) { reply = r.String() })
+		return reply
+	}
+	isThere := func() bool { return apply(command.Op{Kind: command.KindGet}) == `"1"` }
+	net.agreed = noon - command.Time(h)
+	net.settle(-h, -h, -h)
+	net.settle(0, 0, 0)
+	apply(command.Op{Kind: command.KindSet, N: 1, TTLMs: (h / 2).Milliseconds()})
+	madeAt := net.clocks[0].now
+	if net.settle(0, 0, 0); !isThere() {
+		t.Fatal("the key is gone while the jump is held")
+	}
+	for _, rebooted := range []bool{false, true} {
+		net.restart(rebooted)
+		if net.settle(0, 0, 0); !isThere() {
+			t.Errorf("a key of half an hour is gone after %v; rebooted: %v", net.clocks[0].now-madeAt, rebooted)
+		}
+	}
+}
+
+// restart replaces every process, which finds what a replica would have left it.
+func (net *beaconNet) restart(rebooted bool) {
+	for id, n := range net.nodes {
+		lag, _ := n.LagToSave()
+		reckoning := n.Reckoning()
+		if rebooted {
+			reckoning = clock.Reckoning{}
+		}
+		net.nodes[id] = NewExchange(n.cfg)
+		net.nodes[id].Recall(lag, reckoning)
+	}
+}
+
+// The steady clocks stand still meanwhile, so each replica's readings of the others look fresh when it wakes.
+func TestASuspensionOfEveryMachineIsNotConceded(t *testing.T) {
+	const h = time.Hour
+	net, slept := newBeaconNet(t), time.Duration(0)
+	for _, n := range net.nodes {
+		n.calendar.Slept = func() time.Duration { return slept }
+	}
+	net.voting = true
+	net.settle(0, 0, 0)
+	slept = h
+	net.settle(h, h, h)
+	net.wantStampsOutBy(h, h, h)
+	slept = 2 * h // too soon for the readings to be outdated again
+	net.settle(2*h, 2*h, 2*h)
+	net.wantStampsOutBy(2*h, 2*h, 2*h)
+}
+
+func TestAPauseAfterTheBeaconsTakesNothingFromTheNextProcess(t *testing.T) {
+	net := newBeaconNet(t)
+	net.settle(0, 0, 0)
+	net.clocks[0].now += time.Second
+	if behind := net.clocks[0].Wall() - net.nodes[0].Reckoning().Calendar; behind != 0 {
+		t.Errorf("it would start %v behind", time.Duration(behind))
+	}
+}
+
+// The vote of one whose clock no longer counts must not make the other two look like a majority that could serve.
+func TestNothingIsConcededToAReplicaThatDoesNotVote(t *testing.T) {
+	net := newBeaconNet(t)
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	net.nodes[2] = NewExchange(net.nodes[2].cfg)
+	net.mute, net.abstains = net.nodes[1], net.nodes[2]
+	net.settle(0, 0, -200*time.Millisecond)
+	if behind := net.clocks[0].Wall() - net.nodes[0].wall(); behind != 0 {
+		t.Errorf("a right clock gave up %v", time.Duration(behind))
+	}
+}
+
+func TestANewDiskJoinsOnlyOnceItHasReadMostVotersAndSavedItsLag(t *testing.T) {
+	net := newBeaconNet(t)
+	net.voting, net.agreed = true, noon
+	net.settle(0, 0, 0)
+	n := NewExchange(net.nodes[2].cfg)
+	n.Recall(clock.UnknownLag, clock.Reckoning{})
+	net.nodes[2], net.abstains, net.mute = n, n, net.nodes[1]
+	save := func() {
+		if lag, due := n.LagToSave(); due {
+			n.SavedLag(lag)
+		}
+	}
+	net.settle(0, 0, 0)
+	if save(); !n.KnowsTime() || n.MayJoin(noon) {
+		t.Errorf("having read one peer of two, it knows the time: %t, and may join: %t", n.KnowsTime(), n.MayJoin(noon))
+	}
+	net.mute = nil
+	if net.settle(0, 0, 0); n.MayJoin(noon) {
+		t.Error("it may join, though a reboot would forget how its calendar stands")
+	}
+	if save(); !n.MayJoin(noon) {
+		t.Error("it may not join, though it has read both and saved its lag")
+	}
+}

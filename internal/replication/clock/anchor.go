@@ -1,0 +1,163 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A machine that has rebooted has only its calendar to measure the stop. An anchor has kept the cluster's
+// time by its steady clock, which nobody can set. So time is no later than the latest anchor has it,
+// even if most machines have rebooted and agree on more. They concede the rest.
+
+// anchoring is how a machine that has rebooted becomes an anchor.
+type anchoring struct {
+	// inherited means that an earlier process was one.
+	done, inherited bool
+	// offset is how far its time was beyond the steady clock at the last look, or zero.
+	offset command.Time
+	// Until readUntil, its peers may have readings from before its time went back, and would take those for an anchor's.
+	readUntil time.Duration
+	// least and most bracket the time of the anchors that were last heard.
+	least, most floor
+	// Until awaitedUntil, a machine that is up may yet break its silence.
+	// Signs of one put that off, but not beyond patientUntil.
+	awaitedUntil, patientUntil time.Duration
+}
+
+// judge takes the machine's time, and whether that is the cluster's, and settled.
+func (a *anchoring) judge(own command.Time, now time.Duration, inStep bool) {
+	offset := own - command.Time(now)
+	if offset+agreement < a.offset {
+		a.readUntil = now + freshFor
+	}
+	a.offset, a.done = offset, a.done || inStep && now >= a.readUntil
+}
+
+// isAnchor is false until a time has been agreed, which limits how far back a frozen anchor can put it.
+func (c *Clock) isAnchor() bool {
+	return c.anchoring.inherited || c.agreed != 0 && (c.resumed || c.anchoring.done)
+}
+
+// span is the least and the most that a time can be. The zero value knows of none.
+type span struct{ least, most command.Time }
+
+func (s span) join(o span) span { return span{max(s.least, o.least), max(s.most, o.most)} }
+
+// anchored brackets the latest time of any anchor. Both ends are Never if none has been heard.
+func (c *Clock) anchored(wall command.Time, now time.Duration) span {
+	latest := c.anchorsHeard(now)
+	if own := max(wall, c.floor.at(now)); c.isAnchor() {
+		latest = latest.join(span{own, own})
+	} else if latest == (span{}) { // a pause or a broken link does not undo what one has said
+		latest = span{c.anchoring.least.at(now), c.anchoring.most.at(now)}
+	}
+	return span{c.unlessBehind(latest.least), c.unlessBehind(latest.most)}
+}
+
+// unlessBehind rules out an anchor that is well behind the agreed clock. It has been away, and is known to be wrong.
+func (c *Clock) unlessBehind(t command.Time) command.Time {
+	if t == 0 || t.Plus(command.Time(floorSpread)) < c.agreed {
+		return command.Never
+	}
+	return t
+}
+
+func (c *Clock) anchorsHeard(now time.Duration) (latest span) {
+	for id := range c.peers {
+		if p := &c.peers[id]; p.said.Anchor && p.fresh(now) {
+			latest = latest.join(p.asAnchor(now, c.readEvery))
+		} else if p.kept != (span{}) && now-p.keptAt <= freshFor {
+			since := command.Time(now - p.keptAt)
+			latest = latest.join(span{p.kept.least.Plus(since), p.kept.most.Plus(since)})
+		}
+	}
+	return latest
+}
+
+// HeardKept takes the time that an anchor without a folder had when it got the message that this replica
+// sent at sentAt. That only limits the time: such a machine is no part of a majority.
+func (c *Clock) HeardKept(from int, t command.Time, sentAt, now time.Duration) {
+	if p := &c.peers[from]; p.counts(now-sentAt, now) {
+		p.kept, p.keptAt = span{t, t.Plus(command.Time(now - sentAt))}, now
+		c.rememberAnchors(now)
+	}
+}
+
+// rememberAnchors keeps their time running by this machine's steady clock, for when they fall silent.
+func (c *Clock) rememberAnchors(now time.Duration) {
+	if a, heard := &c.anchoring, c.anchorsHeard(now); heard != (span{}) {
+		a.least = floor{time: min(max(a.least.at(now), heard.least), heard.most), since: now}
+		a.most = floor{time: heard.most, since: now}
+	}
+}
+
+// asAnchor goes by the anchor's own Reading alone, if the others that have come under its id are further on.
+// It may be a late one, of a process from before a reboot. Or the link may just have become slow.
+func (p *peer) asAnchor(now, readEvery time.Duration) span {
+	said := max(p.said.Wall, p.said.Floor) + command.Time(now-p.saidAt)
+	if p.vouches(now, readEvery) <= said.Plus(mostJump) {
+		return span{p.vouches(now, readEvery), p.atMost(now, readEvery)}
+	}
+	if p.saidEchoed {
+		return span{said, max(said, p.most+command.Time(now))}
+	}
+	return span{said, said}
+}
+
+// MostToTell is the latest time that this machine may tell its peers. It tells none beyond the anchors', even before
+// it concedes. So one that misses the anchors is held back too, unless a whole majority has missed them.
+func (c *Clock) MostToTell(now time.Duration) command.Time {
+	if c.isAnchor() {
+		return command.Never
+	}
+	return c.anchored(0, now).most.Plus(leeway)
+}
+
+// NoLaterThan returns the Reading with its times cut down.
+func (r Reading) NoLaterThan(most command.Time) Reading {
+	r.MayRelapse = r.MayRelapse || max(r.Wall, r.Floor)-most > mostJump-leeway
+	r.Wall, r.Floor = min(r.Wall, most), min(r.Floor, most)
+	return r
+}
+
+// mayMissAnchor reports that no anchor is heard, and that a silent machine could be one.
+func (c *Clock) mayMissAnchor(now time.Duration) bool {
+	heard := 1
+	for id := range c.peers {
+		if c.peers[id].fresh(now) {
+			heard++
+		}
+	}
+	hearsOne := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Anchor && p.fresh(now) })
+	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+}
+
+// await begins the wait for a machine that may have stayed up. It is short, since those that wait are no anchors yet.
+func (c *Clock) await(now time.Duration) {
+	c.anchoring.awaitedUntil = now + timeouts.MoreClocks
+	c.anchoring.patientUntil = now + timeouts.MoreClocks + timeouts.FarthestPeer
+}
+
+// HeardOf says that a peer is up, and has no folder.
+func (c *Clock) HeardOf(peer int) { c.peers[peer].mayBeAnchor = true }
+
+// expectsAnchor reports that the wait is for a machine that has been heard, and whose clocks have yet to be read.
+// Over a slow link that takes a round trip. Its Readings tell that to the peers, which may not hear that machine.
+func (c *Clock) expectsAnchor(now time.Duration) bool {
+	return !c.known && c.awaitsAnchor(now) && slices.ContainsFunc(c.peers, func(p peer) bool { return p.mayBeAnchor && p.countedAt == 0 })
+}
+
+// prolongWait keeps waiting while this machine or a peer expects an anchor.
+func (c *Clock) prolongWait(now time.Duration) {
+	expects := func(p peer) bool { return p.said.Starting && p.said.MayRelapse && p.fresh(now) }
+	if c.expectsAnchor(now) || slices.ContainsFunc(c.peers, expects) {
+		c.anchoring.awaitedUntil = min(now+timeouts.MoreClocks, c.anchoring.patientUntil)
+	}
+}
+
+func (c *Clock) awaitsAnchor(now time.Duration) bool {
+	return now < c.anchoring.awaitedUntil && c.mayMissAnchor(now)
+}

@@ -1,0 +1,158 @@
+package paxos
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+)
+
+// BatchKind says what a batch holds. Every kind but Ordinary is a barrier.
+type BatchKind byte
+
+const (
+	// Ordinary is a batch of clients' commands.
+	Ordinary BatchKind = iota
+	// Routine is a barrier that only advances the agreed clock.
+	Routine
+	// Delta is a barrier at which every replica should save what has changed.
+	Delta
+	// Checkpoint is a Delta up to which they should also merge what they have saved.
+	Checkpoint
+	// Join is the barrier that opens a lane and closes its owner's earlier ones.
+	Join
+)
+
+// Batch is one position of a lane. It never changes once it is made.
+type Batch struct {
+	Lane     LaneID
+	Position uint64
+	Kind     BatchKind
+	// Stamp is the time of its commands, by the owner's clock. A Join has none, because a replica
+	// that is starting has not compared its clock with anybody's.
+	Stamp int64
+	// Perishable, like Stamp, is for the state machine: the commands are not to run if they are applied long after it.
+	Perishable bool
+	// format, if not zero, is one that a barrier puts in force. A Join's counts only if none is yet.
+	format format.Number
+	// era, if inEra, is the one in which a barrier was proposed, and the only one in which its format and stamp count.
+	// Otherwise one that was stranded on a disk could put its format in force long after, when the operator
+	// has given it up and rolled back. Or it could make time jump, after the others have gone on from an earlier one.
+	era   uint64
+	inEra bool
+
+	// secret is a Join's offer of an identity. The first one placed wins.
+	secret keyed.Key
+	// encoded is the batch as it travels and as it is logged.
+	encoded []byte
+	sum     uint32
+	spans   []span
+	uses    []use
+}
+
+// span locates a command in Batch.encoded.
+type span struct{ from, to, weight uint32 }
+
+// Len returns the number of commands. A barrier has none.
+func (b *Batch) Len() int { return len(b.spans) }
+
+// Command returns the i-th command.
+func (b *Batch) Command(i int) []byte {
+	s := b.spans[i]
+	return b.encoded[s.from:s.to:s.to]
+}
+
+// Weight is what Commands.Describe said of the i-th command. That was worked out while
+// the command was in some core's cache, which it has left by the time it is chosen.
+func (b *Batch) Weight(i int) int { return int(b.spans[i].weight) }
+
+func (b *Batch) barrier() bool { return b.Kind != Ordinary }
+
+// logBytes estimates the log that the batch takes, with its vote and its share
+// of the extensions.
+func (b *Batch) logBytes() int { return len(b.encoded) + 128 }
+
+// BatchBuilder gathers the commands of the next batch.
+type BatchBuilder struct {
+	count    int
+	commands wire.Writer
+	// Perishable is for the batch. It is false again once that is made.
+	Perishable bool
+}
+
+// Add copies a command in. The caller keeps Len within MaxBatchCommands.
+func (d *BatchBuilder) Add(c []byte) {
+	d.count++
+	d.commands.Bytes(c)
+}
+
+// Len returns the number of commands so far.
+func (d *BatchBuilder) Len() int { return d.count }
+
+// Bytes returns their size.
+func (d *BatchBuilder) Bytes() int { return len(d.commands) }
+
+// perishableBit shares a byte with the kind.
+const perishableBit = 1 << 6
+
+// batchHeaderBytes is the most that precedes a batch's commands.
+const batchHeaderBytes = 56
+
+// finish turns the builder into the batch with header h, and empties it.
+func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
+	w := make(wire.Writer, 0, batchHeaderBytes+len(d.commands))
+	h.Lane.write(&w)
+	w.Uint(h.Position)
+	if d.Perishable {
+		w.Byte(byte(h.Kind) | perishableBit)
+	} else {
+		w.Byte(byte(h.Kind))
+	}
+	w.Fixed(uint64(h.Stamp))
+	if h.Kind == Join {
+		h.secret.Write(&w)
+	}
+	w.Int(d.count)
+	if h.inEra || h.format != 0 {
+		h.format.Write(&w)
+		w.Uint(h.era)
+	}
+	w = append(w, d.commands...)
+	*d = BatchBuilder{commands: d.commands[:0]}
+
+	// Reading it back as a peer will means that nothing is ever proposed that
+	// the other replicas would refuse.
+	r := wire.NewReader(w)
+	b := decoder.readBatch(r)
+	assert(r.End() == nil, "proposed an invalid batch in lane %v", h.Lane)
+	return b
+}
+
+func (b *Batch) write(w *wire.Writer) { *w = append(*w, b.encoded...) }
+
+func (d *Decoder) readBatch(r *wire.Reader) *Batch {
+	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
+	b.sum = checksum(b.encoded)
+	kind := r.Byte()
+	b.Kind, b.Perishable, b.Stamp = BatchKind(kind&^perishableBit), kind&perishableBit != 0, int64(r.Fixed())
+	if b.Kind == Join {
+		b.secret = keyed.Read(r)
+	}
+	count := r.Below(MaxBatchCommands + 1)
+	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
+	if b.barrier() && len(r.Rest()) > 0 {
+		b.format, b.era, b.inEra = format.Read(r), r.Uint(), true
+	}
+	b.spans, d.keys = make([]span, count), Keys{hash: d.HashKey, uses: make([]use, 0, count)}
+	for i := range b.spans {
+		c, first := r.Bytes(), len(d.keys.uses)
+		weight, err := d.Commands.Describe(c, &d.keys)
+		if r.Require(err == nil); r.Err() != nil {
+			break
+		}
+		end := len(b.encoded) - len(r.Rest())
+		b.spans[i] = span{uint32(end - len(c)), uint32(end), uint32(weight)}
+		d.keys.endCommand(first)
+	}
+	b.uses = d.keys.uses
+	return b
+}

@@ -1,0 +1,58 @@
+package paxos
+
+import "github.com/tallyhouse/tallyhouse/internal/base/keyed"
+
+// Commands is all that the protocol knows of commands, which to it are only bytes. Two
+// conflict if they use one key in modes that do not commute. Replicas apply commands that
+// conflict in one order, and others in any.
+type Commands interface {
+	// Describe checks a command, and tells keys of each key that it uses. A batch with an
+	// invalid command is refused whole. The weight is the owner's own, for Batch.Weight.
+	Describe(command []byte, keys *Keys) (weight int, err error)
+}
+
+// Mode is the way in which a command uses a key.
+type Mode uint8
+
+const (
+	// Read commutes with Read.
+	Read Mode = iota
+	// Add commutes with Add. It is for a change whose reply does not show the key's value.
+	Add
+	// Write commutes with nothing.
+	Write
+)
+
+// Keys gathers the keys that the commands of one batch use.
+type Keys struct {
+	hash keyed.Key
+	uses []use
+}
+
+// Use says that the command uses a key.
+func (k *Keys) Use(key []byte, mode Mode) {
+	k.uses = append(k.uses, use(k.hash.Sum(key))<<useKeyShift|use(mode))
+}
+
+// endCommand closes the command whose uses began at first. Every command has at least one.
+func (k *Keys) endCommand(first int) {
+	if len(k.uses) == first {
+		k.uses = append(k.uses, use(Read))
+	}
+	k.uses[len(k.uses)-1] |= useLast
+}
+
+// use is one use of one key by a command: 29 bits of the key's hash, whether it is the
+// command's last, and the mode. Two keys with the same hash look like a conflict, which
+// costs the fast path and nothing else.
+type use uint32
+
+const (
+	useModeMask use = 3
+	useLast     use = 4
+	useKeyShift     = 3
+)
+
+func (u use) key() uint32 { return uint32(u) >> useKeyShift }
+func (u use) mode() Mode  { return Mode(u & useModeMask) }
+func (u use) last() bool  { return u&useLast != 0 }

@@ -1,0 +1,123 @@
+package paxos
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// naiveSet compares every command with every other.
+type naiveSet []*Batch
+
+func (w naiveSet) clean(b *Batch) (clean Bits) {
+	var before []command.Command
+	for _, earlier := range w {
+		if earlier.barrier() {
+			return Bits{}
+		}
+		for i := range earlier.Len() {
+			before = append(before, earlier.Command(i))
+		}
+	}
+	for i := range b.Len() {
+		if !slices.ContainsFunc(before, func(c command.Command) bool { return command.Conflicts(c, b.Command(i)) }) {
+			clean.set(i)
+		}
+		before = append(before, b.Command(i))
+	}
+	return clean
+}
+
+func randomBatch(rng *rand.Rand, keys int) *Batch {
+	if rng.IntN(50) == 0 {
+		return batchOf(Routine)
+	}
+	commands := make([]command.Command, 1+rng.IntN(8))
+	for i := range commands {
+		key := rng.IntN(keys)
+		kinds := []command.Kind{command.KindGet, command.KindGet, command.KindAdd, command.KindAdd, command.KindDebit}
+		commands[i] = commandOn(kinds[rng.IntN(len(kinds))], strconv.Itoa(key))
+		if rng.IntN(8) == 0 {
+			commands[i] = slices.Concat(command.AppendGroup(nil, command.KindAll, 2),
+				commandOn(command.KindDebit, strconv.Itoa(key)), commandOn(command.KindDebit, strconv.Itoa(key+1)))
+		}
+	}
+	return batchOf(Ordinary, commands...)
+}
+
+func TestPendingSetAgreesWithComparingEveryPair(t *testing.T) {
+	for _, keys := range []int{3, 40, 400} {
+		rng := rand.New(rand.NewPCG(1, uint64(keys)))
+		var w pendingSet
+		var naive naiveSet
+		for step := range 2000 {
+			b := randomBatch(rng, keys)
+			if got, want := w.admit(b), naive.clean(b); got != want {
+				t.Fatalf("%d keys, step %d: clean %x, want %x", keys, step, got, want)
+			}
+			// Lanes settle independently, so batches leave in any order.
+			for naive = append(naive, b); len(naive) > rng.IntN(30); {
+				i := rng.IntN(len(naive))
+				w.release(naive[i])
+				naive = slices.Delete(naive, i, i+1)
+			}
+		}
+	}
+}
+
+// Every key here wants one of the table's last cells, so that runs wrap round.
+func TestPendingSetFindsKeysAfterTheirNeighboursLeave(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 0))
+	var w pendingSet
+	held := map[uint32]*Batch{}
+	for range 20_000 {
+		key := uint32(rng.IntN(6))<<20 | 0xfffff - uint32(rng.IntN(3))
+		b := &Batch{uses: []use{use(key)<<3 | use(Write) | useLast}}
+		if clean := !w.admit(b).empty(); clean != (held[key] == nil) {
+			t.Fatalf("key %x: clean is %v", key, clean)
+		}
+		if held[key] == nil {
+			held[key] = b
+		} else {
+			w.release(b)
+			w.release(held[key])
+			delete(held, key)
+		}
+	}
+}
+
+func TestPendingSetThatFillsAndEmptiesKeepsItsTable(t *testing.T) {
+	var w pendingSet
+	burst, one := &Batch{}, batchOf(Ordinary, commandOn(command.KindAdd, "k"))
+	for key := range use(20_000) {
+		burst.uses = append(burst.uses, key*2654435761<<3|use(Write))
+	}
+	allocations := testing.AllocsPerRun(5, func() {
+		for _, b := range []*Batch{burst, one} {
+			w.admit(b)
+			w.release(b)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("each burst took %v new tables", allocations)
+	}
+}
+
+func TestPendingSetGivesBackWhatABurstTook(t *testing.T) {
+	var w pendingSet
+	burst, one := &Batch{}, batchOf(Ordinary, commandOn(command.KindAdd, "k"))
+	for key := range use(100_000) {
+		burst.uses = append(burst.uses, key*2654435761<<3|use(Write))
+	}
+	w.admit(burst)
+	w.release(burst)
+	for range 2048 {
+		w.admit(one)
+	}
+	if w.used != 1 || len(w.cells) > 32 {
+		t.Errorf("%d keys in %d cells", w.used, len(w.cells))
+	}
+}

@@ -1,0 +1,142 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+)
+
+// An extension is named by its index and the ballot that built it, and that name stands for the
+// whole history before it. So two replicas hold one history if they agree on who built the last
+// extension of the shorter base.
+//
+// A base cannot remember that for all its terms, since they are in every cover, and those count towards
+// the disk's bound. It keeps the latest. For each replica it also keeps the last term that is known to
+// have reached that one's disk, and the next. That is where a replica's base ends, however long it is away.
+
+const (
+	// RecentTerms is how many of the latest terms a base remembers.
+	RecentTerms = 16
+	// maxTerms adds two for each replica, and the forgotten stretch after them.
+	maxTerms = RecentTerms + 3*MaxReplicas
+
+	markBits = 28
+	// forgotten is the mark of a stretch of terms that are no longer remembered.
+	forgotten = 0
+)
+
+// term is a run of extensions that one ballot built. It lasts until the next begins.
+type term struct {
+	first uint64
+	mark  uint32
+	// holders are the replicas whose disks are known to have reached this term, and no later one.
+	holders rejoin.Set
+}
+
+// terms is oldest first. It is shared, and so never changed in place.
+type terms []term
+
+// mark is a short hash of the ballot. A collision only lets a fork pass.
+func (b ballot) mark() uint32 {
+	var w wire.Writer
+	b.write(&w)
+	return max(checksum(w)>>(32-markBits), forgotten+1)
+}
+
+// begin adds the term that an extension opens, and forgets those that are no longer needed.
+func (ts terms) begin(e *extension) (kept terms) {
+	for i, t := range ts {
+		switch {
+		case i > len(ts)-RecentTerms || t.holders != 0 || i > 0 && ts[i-1].holders != 0:
+			kept = append(kept, t)
+		case len(kept) > 0 && kept[len(kept)-1].mark != forgotten:
+			kept = append(kept, term{first: t.first})
+		}
+	}
+	return append(kept, term{first: e.index, mark: e.origin.mark()})
+}
+
+// reachedBy notes that the disks of some replicas have reached the last term.
+func (ts terms) reachedBy(holders rejoin.Set) terms {
+	last := len(ts) - 1
+	if holders&^ts[last].holders == 0 {
+		return ts
+	}
+	ts = slices.Clone(ts)
+	for i := range ts {
+		ts[i].holders &^= holders
+	}
+	ts[last].holders |= holders
+	return ts
+}
+
+// whereabouts is the last term that a replica's disk is known to have reached, and the next, without their holders.
+// It is zero if none is known.
+type whereabouts struct{ last, next term }
+
+func (ts terms) whereabouts(id int) (w whereabouts) {
+	if i := slices.IndexFunc(ts, func(t term) bool { return t.holders.Has(id) }); i >= 0 {
+		w.last = term{first: ts[i].first, mark: ts[i].mark}
+		if i+1 < len(ts) {
+			w.next = term{first: ts[i+1].first, mark: ts[i+1].mark}
+		}
+	}
+	return w
+}
+
+// from returns the term that holds an index, and all later ones. If that term is forgotten, it returns them all.
+func (ts terms) from(index uint64) terms {
+	rest := ts
+	for len(rest) > 1 && rest[1].first <= index {
+		rest = rest[1:]
+	}
+	if len(rest) > 0 && rest[0].mark == forgotten {
+		return ts
+	}
+	return rest
+}
+
+// markAt says who built an extension, unless that is forgotten.
+func (ts terms) markAt(index uint64) (mark uint32, known bool) {
+	for _, t := range slices.Backward(ts) {
+		if t.first <= index {
+			return t.mark, t.mark != forgotten
+		}
+	}
+	return forgotten, false
+}
+
+func (ts terms) write(w *wire.Writer) {
+	w.Int(len(ts))
+	var last uint64
+	for _, t := range ts {
+		w.Uint(t.first - last)
+		w.Uint(uint64(t.holders)<<markBits | uint64(t.mark))
+		last = t.first
+	}
+}
+
+func readTerms(r *wire.Reader) (ts terms) {
+	var first uint64
+	for range r.Below(maxTerms + 1) {
+		first += r.Uint()
+		both := r.Uint()
+		r.Require(both>>markBits < 1<<MaxReplicas)
+		ts = append(ts, term{first, uint32(both) & (1<<markBits - 1), rejoin.Set(both >> markBits)})
+	}
+	return ts
+}
+
+// holders returns the replicas whose disks are known to have reached the term that this coordinator is building.
+func (n *Node) holders() (holders rejoin.Set) {
+	if !n.coordinator.leads() || n.coordinator.lead.ballot != n.base.origin {
+		return 0
+	}
+	first := n.base.terms[len(n.base.terms)-1].first
+	for id := range n.peers.list {
+		holders.Put(id, n.peers.list[id].status.loggedBase >= first)
+	}
+	holders.Put(n.cfg.ID, n.log.durable.base >= first)
+	return holders
+}

@@ -1,0 +1,178 @@
+package paxos
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+)
+
+// Copies of a cluster's folders that are run somewhere else keep its name, and go on with another
+// history. If one of them comes back, its longer history must not pass for news. The terms show
+// that (terms.go), unless a copy of this very replica went on in it. A member can then still tell, because its
+// own Join is at a known place in the true history, and no later one of its own can be. A replica that is
+// starting cannot, since its disk may be an old one. It goes by the majority.
+
+// places holds a length of the base for each replica.
+type places [rejoin.MaxReplicas]uint64
+
+func (p *places) write(w *wire.Writer) {
+	for _, length := range p {
+		w.Uint(length)
+	}
+}
+
+func readPlaces(r *wire.Reader) (p places) {
+	for id := range p {
+		p[id] = r.Uint()
+	}
+	return p
+}
+
+// Witness is what a sender's base says of the receiver.
+type Witness struct {
+	// Joined is the receiver's last incarnation to have joined within Base extensions. It did so in the last of JoinedAt.
+	Joined         rejoin.Incarnation
+	JoinedAt, Base uint64
+	// Ignored means that the sender has found the receiver's history to contradict its own.
+	Ignored bool
+	// terms are the sender's, from where it last heard the receiver's base to end. It has earlier ones if trimmed is set.
+	terms   terms
+	trimmed bool
+}
+
+// Write encodes it.
+func (s Witness) Write(w *wire.Writer) {
+	w.Uint(uint64(s.Joined))
+	w.Uint(s.JoinedAt)
+	w.Uint(s.Base)
+	w.Bool(s.Ignored)
+	s.terms.write(w)
+	w.Bool(s.trimmed)
+}
+
+// ReadWitness reads what Write wrote.
+func ReadWitness(r *wire.Reader) Witness {
+	return Witness{rejoin.Incarnation(r.Uint()), r.Uint(), r.Uint(), r.Bool(), readTerms(r), r.Bool()}
+}
+
+// Knows returns what this replica's base says of a peer, the last incarnation that the peer has
+// reserved, and whether this replica's disk is trusted to remember that.
+func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bool) {
+	record := n.self.Record()
+	return n.witness(id), record.Reserved[id], record.Trusted
+}
+
+func (n *Node) witness(id int) Witness {
+	terms := n.base.terms.from(n.testimony.bases[id])
+	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.Has(id), terms, len(terms) < len(n.base.terms)}
+}
+
+// Believes reports whether what comes with a Witness may be used.
+func (n *Node) Believes(s Witness) bool {
+	return !n.lacksTerms(s) && !n.Contradicts(s) && (n.outnumbered() || !n.unproven(s))
+}
+
+func (n *Node) outnumbered() bool { return n.testimony.unproven.Len() >= n.cfg.quorum().majority }
+
+// forgetsBase reports that the sender's history is the longer, and no longer knows the term in which this base ends.
+func (n *Node) forgetsBase(s Witness) bool {
+	_, ours := n.base.terms.markAt(n.base.length)
+	_, theirs := s.terms.markAt(n.base.length)
+	return ours && !theirs && !s.trimmed && s.Base > n.base.length
+}
+
+// unproven reports that such a history has seen this replica's disk further on than it is. Either the disk
+// is an old one, or the history is a copy's. Only a minority of disks may be old, so in the first case
+// a majority comes to say the same. Until then the sender is not heard, which is as safe as a partition.
+func (n *Node) unproven(s Witness) bool {
+	return !n.self.Member() && n.forgetsBase(s) && s.terms.whereabouts(n.cfg.ID).last.first > n.base.length
+}
+
+// differsInWhereabouts reports that such a history last saw some replica before this base ends, and
+// at another place than this one did.
+func (n *Node) differsInWhereabouts(s Witness) bool {
+	if !n.forgetsBase(s) {
+		return false
+	}
+	for id := range n.cfg.Replicas {
+		if theirs := s.terms.whereabouts(id); theirs.last.first <= n.base.length && theirs != n.base.terms.whereabouts(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksTerms reports that the sender took this base for longer than it is, and left out the term in
+// which it ends. That happens after a power cut, or if the sender has been talking to a copy of this replica.
+func (n *Node) lacksTerms(s Witness) bool {
+	_, ours := n.base.terms.markAt(n.base.length)
+	_, theirs := s.terms.markAt(n.base.length)
+	return ours && !theirs && s.trimmed
+}
+
+// differsInTerms reports that the last extension of the shorter base is known not to be in the longer.
+func (n *Node) differsInTerms(s Witness) bool {
+	shorter := min(s.Base, n.base.length)
+	ours, weKnow := n.base.terms.markAt(shorter)
+	theirs, theyKnow := s.terms.markAt(shorter)
+	return weKnow && theyKnow && ours != theirs
+}
+
+// Contradicts reports that a peer's history has other terms or lacks this replica's last Join, or that this is a
+// member and it has a later one from a copy of its folder. Nothing that such a peer says may be believed.
+func (n *Node) Contradicts(s Witness) bool {
+	own, last := n.self.Incarnation(), n.base.joined[n.cfg.ID]
+	switch {
+	case n.differsInTerms(s) || n.differsInWhereabouts(s):
+		return true
+	case s.Joined == last || own != 0 && s.Joined == own:
+		return false
+	case s.Joined > last && s.JoinedAt <= n.base.length:
+		return true // this history has passed that place, and had no such Join there
+	case !n.self.Member():
+		// A later Join beyond this base proves nothing, since this disk may be the one that is out of date.
+		return s.Base > n.base.length && s.Joined.Count() <= last.Count()
+	case s.Joined > own:
+		return s.Joined.OnDisk(n.cfg.Disk)
+	}
+	return s.Base > n.joinedAt
+}
+
+// testimony is what the peers' last beacons came to.
+type testimony struct {
+	// ignored are the peers that contradict this replica, and ignoring those that it contradicts.
+	ignored, ignoring rejoin.Set
+	// unproven are those whose history may be this replica's future, or a copy's.
+	unproven rejoin.Set
+	// knowSuccessor are those that have applied a later Join with this member's id.
+	knowSuccessor rejoin.Set
+	// bases holds where each one's base ended in its last frame, believed or not.
+	bases places
+}
+
+// HearWitness stops a member that has been replaced, since it may never be sent its successor's
+// Join. If that came from a copy of its own folder, only a majority can say which history is
+// the cluster's. It also stops a replica that has parted from a majority, which would wait for ever.
+func (n *Node) HearWitness(from int, s Witness) {
+	t, majority := &n.testimony, n.cfg.quorum().majority
+	if t.bases[from] = s.Base; n.lacksTerms(s) {
+		return
+	}
+	t.ignored.Put(from, n.Contradicts(s))
+	t.ignoring.Put(from, s.Ignored)
+	t.unproven.Put(from, n.unproven(s) && !t.ignored.Has(from))
+	t.knowSuccessor.Put(from, n.self.Member() && s.Joined > n.self.Incarnation())
+	switch {
+	case n.err != nil:
+	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.Len() >= majority:
+		n.cfg.Trace.Print("was told that it is superseded")
+		n.err = ErrSuperseded
+	case (t.ignoring | t.ignored).Len() >= majority:
+		n.cfg.Trace.Print("met a fork")
+		n.err = fmt.Errorf("%w: this one has parted from that of most of the others", ErrForked)
+	case n.outnumbered() && t.unproven.Has(from) && n.self.KnownCurrent() && s.Joined.OnDisk(n.cfg.Disk):
+		n.cfg.Trace.Print("met a fork")
+		n.err = ErrCopyWentOn
+	}
+}

@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+
+	// Chunks is part of the disk format, and the same in every cluster.
+	Chunks = 1024
+
+	minDiskBytes   = 16 * mib
+	minMemoryBytes = 160 * mib
+	// The unsaved changes are at most one part in changesInDisk of the disk, which must have room for them.
+	changesInDisk = 10
+	// programBytes is set aside for the binary and the Go runtime.
+	programBytes = 48 * mib
+	// overseeingBytes is set aside for the audit log, and for the one CLIENT LIST that is being written.
+	overseeingBytes = audit.MostBytes + 1*mib
+)
+
+// Bounds shares the disk and the memory out. Each part is enforced where it is
+// used, so that their sum holds at the peak.
+type Bounds struct {
+	DiskBytes, MemoryBytes int64
+	// Machine limits the keys, both in memory and on disk.
+	Machine quota.Config
+	// StateBytes is the saved state. What the keys do not use of it holds deltas.
+	StateBytes int64
+	// LogBytes is the ring of log files, each of LogFileBytes.
+	LogBytes, LogFileBytes int64
+	// LaneBytes caps one lane's unsettled batches.
+	LaneBytes int
+	// ChangesBytes is the changes that are not saved yet. They can run over by half of it.
+	ChangesBytes int64
+	// LaneAddedBytes is the most that one lane's unsettled commands may add to the changes or the keys. Zero means no limit.
+	LaneAddedBytes int
+	// ChunkChangesBytes is checkpoint.Options.ChunkChangesBytes.
+	ChunkChangesBytes int64
+	// QueueBytes caps the commands waiting to be proposed.
+	QueueBytes int
+	// PeerQueueBytes caps what is waiting to be sent to one peer.
+	PeerQueueBytes int
+	// FrontBytes is for the front ends' connections and requests.
+	FrontBytes int64
+	// ReplyReserveBytes is for the long replies that find no room in that: see resp.ReserveBytes.
+	ReplyReserveBytes int64
+	// TenantBytes limits the tenants that may be configured, by their tenant.Set.MemoryBytes.
+	TenantBytes int64
+	// PieceBytes is the unit in which history and saved state move between peers.
+	PieceBytes int
+	// ReadAheadBytes is the history that a replica which is catching up may have on its way or waiting.
+	// As much again is for bundles, or for live traffic that comes before the history has reached it.
+	ReadAheadBytes int
+	// CleanupBytesPerSecond is the least pace of writing deltas and of merging.
+	CleanupBytesPerSecond int64
+}
+
+// planBounds gives an eighth of the disk to the log, and the rest to the saved
+// state, of which the keys may fill 60% of the disk. They may fill three quarters
+// of the memory. Small bounds leave the keys less. 4 GiB of each holds 22 million
+// keys of 64 bytes.
+func planBounds(diskBytes, memoryBytes int64, replicas int) (Bounds, error) {
+	if diskBytes < minDiskBytes {
+		return Bounds{}, fmt.Errorf("--max-disk of %d bytes cannot hold the keys and a log: give at least %dMiB", diskBytes, minDiskBytes/mib)
+	}
+	if memoryBytes < minMemoryBytes {
+		return Bounds{}, fmt.Errorf("--max-memory of %d bytes cannot hold the program and its keys: give at least %dMiB", memoryBytes, minMemoryBytes/mib)
+	}
+	// In a small memory, the parts that have a least size take it from the keys. Some parts grow with
+	// the disk, and count as on the largest, so that raising --max-disk never leaves less room for keys.
+	b, largest := shareOut(diskBytes, memoryBytes, replicas), shareOut(1<<50, memoryBytes, replicas)
+	b.Machine.MaxMemoryBytes -= max(largest.peakMemoryBytes(int64(replicas))-memoryBytes, 0)
+	b.LaneAddedBytes = b.laneChangeBytes(replicas)
+	return b, nil
+}
+
+func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
+	// The catalog and its next version, the label and the evidence; and the log's tail file.
+	smallFiles := max(diskBytes/1024, 640*kib) + disk.PhysicalSectorBytes
+	log := min(max(diskBytes/8, 256*mib), diskBytes/100*28)
+	state := diskBytes - log - smallFiles
+	free := memoryBytes - programBytes
+	// Buffers have least sizes, so they take more of a small memory.
+	buffers := max(free/4, min(free/100*40, 512*mib))
+	lane := min(log/20, buffers/32) / int64(replicas)
+	// The transport can hold four times its limit for each peer.
+	peerQueue := min(max(buffers/20/int64(replicas), mib), 32*mib)
+	changes := min(buffers/8, diskBytes/changesInDisk, 512*mib)
+	// What unsettled commands add to the keys comes out of the room for buffers and deltas.
+	unsettled := changes / 2
+	front := min(free/10, buffers/3)
+	return Bounds{
+		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
+		Machine: quota.Config{
+			Chunks: Chunks, SessionHorizon: command.DefaultSessionHorizon, OffHeap: true,
+			MaxMemoryBytes: free - buffers + unsettled, MaxSnapshotBytes: state - diskBytes/100*27 + unsettled,
+			UnsettledBytes: unsettled,
+		},
+		StateBytes: state, LogBytes: log, LogFileBytes: logFileBytes(log),
+		LaneBytes:    int(min(lane, 32*mib)),
+		ChangesBytes: changes, ChunkChangesBytes: changes / 2,
+		QueueBytes:     int(min(free/100, 16*mib)),
+		PeerQueueBytes: int(peerQueue),
+		FrontBytes:     front, ReplyReserveBytes: max(front/20, mib),
+		TenantBytes:    max(min((memoryBytes-2*programBytes)/16, 48*mib), memoryBytes/64),
+		PieceBytes:     int(min(log/32, peerQueue/8, 512*kib)),
+		ReadAheadBytes: int(min(buffers/12, 32*mib)),
+
+		CleanupBytesPerSecond: 16 * mib,
+	}
+}
+
+func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }
+
+// peakMemoryBytes is the sum of all parts at their limits.
+func (b Bounds) peakMemoryBytes(replicas int64) int64 {
+	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
+	lookups := 3 * int64(b.lookupBytes())          // in buffers that grow by doubling, and as much again that is spare
+	return programBytes + overseeingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
+		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
+}
+
+func (b Bounds) storeOptions() checkpoint.Options {
+	return checkpoint.Options{Chunks: b.Machine.SavedChunks(), Bytes: b.StateBytes, ChunkChangesBytes: b.ChunkChangesBytes}
+}
+
+// hold fails if a bound has been lowered beneath what a machine holds already.
+// What has ended does not count. Sessions count at the most that they may take, or a start that
+// was let through could serve until they had grown, and the next one would fail.
+func (b Bounds) hold(m *quota.Machine) error {
+	if b.roomFor(m.FootprintWithFullSessions()) != nil {
+		m.SweepAll()
+	}
+	return b.roomFor(m.FootprintWithFullSessions())
+}
+
+func (b Bounds) roomFor(size quota.Footprint) error {
+	switch limit := b.Machine; {
+	case size.SnapshotBytes > limit.MaxSnapshotBytes:
+		return fmt.Errorf("the keys may take %d bytes on disk, and --max-disk leaves room for %d: raise it", size.SnapshotBytes, limit.MaxSnapshotBytes)
+	case size.MemoryBytes > limit.MaxMemoryBytes:
+		return fmt.Errorf("the keys may take %d bytes of memory, and --max-memory leaves room for %d: raise it", size.MemoryBytes, limit.MaxMemoryBytes)
+	}
+	return nil
+}
+
+// executorBytes limits the executor's queue. By default that is about 10,000 commands: enough to
+// ride out a pause of its thread, and few enough that a replica which cannot keep up is soon behind.
+func (b Bounds) executorBytes() int64 { return min(b.ChangesBytes/4, 4*mib) }
+
+// groupBytes limits the batches in one write to the log. So much gathers only if
+// the disk has stalled: it is twice what an acceptor takes of all lanes.
+func (b Bounds) groupBytes(replicas int) int { return 4 * replicas * b.LaneBytes }
+
+// lookupBytes limits the commands that are set aside for a look at their keys.
+func (b Bounds) lookupBytes() int { return b.QueueBytes / 4 }
+
+// laneChangeBytes is one lane's part of what the changes can run over by, and of Machine.UnsettledBytes.
+func (b Bounds) laneChangeBytes(replicas int) int { return int(b.ChangesBytes) / 2 / replicas }
+
+// laneBytesWithin is no more than the LaneBytes of any replica that has that room for keys, since its bounds
+// are larger than its room. It is zero if that room is this replica's own.
+func (b Bounds) laneBytesWithin(room quota.Footprint, replicas int) int {
+	if room == b.Machine.Room() {
+		return 0
+	}
+	return max(shareOut(room.SnapshotBytes, room.MemoryBytes+programBytes, replicas).LaneBytes, 1)
+}
+
+// laneAddedBytesWithin is the LaneAddedBytes of the least bounds that have that room for keys.
+func (b Bounds) laneAddedBytesWithin(room quota.Footprint, replicas int) int {
+	if room == b.Machine.Room() {
+		return b.LaneAddedBytes
+	}
+	roomOf := func(diskBytes, memoryBytes int64) quota.Footprint {
+		plan, _ := planBounds(diskBytes, memoryBytes, replicas)
+		return plan.Machine.Room()
+	}
+	diskBytes := leastThat(minDiskBytes, b.DiskBytes, func(bytes int64) bool { return roomOf(bytes, b.MemoryBytes).SnapshotBytes >= room.SnapshotBytes })
+	memoryBytes := leastThat(minMemoryBytes, b.MemoryBytes, func(bytes int64) bool { return roomOf(diskBytes, bytes).MemoryBytes >= room.MemoryBytes })
+	return shareOut(diskBytes, memoryBytes, replicas).laneChangeBytes(replicas)
+}
+
+// leastThat searches from least to most in whole mebibytes, and rounds down.
+func leastThat(least, most int64, suffices func(bytes int64) bool) int64 {
+	steps := sort.Search(int((most-least)/mib), func(i int) bool { return suffices(least + int64(i+1)*mib - 1) })
+	return least + int64(steps)*mib
+}
+
+// arePlanned is false for the simulator's toy sizes, which are smaller than one command.
+func (b Bounds) arePlanned() bool { return b.LaneAddedBytes != 0 }
+
+// maxUnsavedLogBytes is how much of the log new commands may fill. The rest is kept
+// for what frees it again: every lane's unsettled batches, the way to the next
+// barrier, and the restatement there.
+func (b Bounds) maxUnsavedLogBytes() int64 { return b.LogBytes / 4 * 3 }

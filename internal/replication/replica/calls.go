@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// runnerHost is the replica as its script.Runner sees it.
+type runnerHost struct {
+	*life
+	executor *executor.Executor
+	beacons  *beacon.Exchange
+}
+
+// Read spares a lone call the way to an idle executor and back.
+func (h *runnerHost) Read(work func(*quota.Machine), done func()) {
+	if !h.executor.Idle() {
+		h.executor.Do(work, done)
+		return
+	}
+	h.executor.Guard(func() { work(h.executor.Borrow()) })
+	done()
+}
+
+func (h *runnerHost) Work(worker int, work, done func()) {
+	h.busy++
+	h.env.Go(FirstScriptWorker+Worker(worker), work, func() {
+		h.busy--
+		done()
+	})
+}
+
+func (h *runnerHost) Stamp() command.Time { return h.beacons.Stamp(h.executor.Summary().Clock) }
+
+func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }
+
+func (h *runnerHost) Contests() quota.Contests { return h.executor.Summary().Contests }

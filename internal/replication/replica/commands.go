@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
+type quotaCommands struct{ touches []command.Touch }
+
+var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos.Add, command.ModeWrite: paxos.Write}
+
+// Describe weighs a command by the most that it could add to the changes.
+func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err error) {
+	if q.touches, err = command.Command(cmd).ValidTouches(q.touches[:0]); err != nil {
+		return 0, err
+	}
+	for _, t := range q.touches {
+		keys.Use(t.Key, modes[t.Mode])
+	}
+	if slot := command.Command(cmd).Slot(); slot != nil {
+		keys.Use(slot, paxos.Write)
+	}
+	return quota.MaxChangeBytes(cmd), nil
+}
+
+// NewDecoder returns what ParseFrame needs, for a Node with the given HashKey.
+func NewDecoder(hashKey keyed.Key) *paxos.Decoder {
+	return &paxos.Decoder{Commands: new(quotaCommands), HashKey: hashKey}
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+)
+
+// logWriter owns the log. It writes and syncs one group of the protocol's records while
+// the next one gathers, so a slower disk only makes the groups larger.
+//
+//	  released │      durable      │ being synced │ gathering in the protocol
+//	───────────┼───────────────────┼──────────────┼─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─▶
+//	         start              durable          end
+type logWriter struct {
+	*life
+	paxos *paxos.Node
+	wal   *wal.Log
+
+	// start is where the history that the saved state lacks begins.
+	start, durable, end wal.Position
+	// restatedAt is the position of the last restatement, from which a start can do without all earlier records.
+	restatedAt wal.Position
+	// index finds the history after a base, for peers that are catching up.
+	index      catchup.Index
+	spareGroup []byte
+	preparing  bool
+	// vouched means that this start is on an operator's word.
+	vouched bool
+
+	// beforeLastGroup is where the replay stood before its last group, and behindMarker means that it ended too soon.
+	beforeLastGroup marker.Mark
+	behindMarker    bool
+}
+
+// replay gives the protocol the log from its start, and leaves that ready to be written. It calls
+// apply with what the protocol learns, and afterGroup when a whole group has been applied.
+func (w *logWriter) replay(apply func(paxos.Learned), afterGroup func() error) error {
+	w.index.Note(w.paxos.Base(), w.start, w.Bounds.PieceBytes)
+	w.restatedAt = w.start
+	end, err := w.wal.Replay(w.start, func(at wal.Position, group []byte) error {
+		w.beforeLastGroup = w.markAt(at)
+		w.end, w.durable = at, wal.After(at, len(group))
+		for replayed, err := range w.paxos.Replay(at, bytes.Clone(group)) {
+			if err != nil {
+				return fmt.Errorf("%w: %v", errDamaged, err)
+			}
+			apply(replayed.Learned)
+			if w.err != nil {
+				return w.err
+			}
+			if replayed.Restatement {
+				w.restatedAt = at
+			}
+		}
+		w.indexHistory()
+		return afterGroup()
+	})
+	w.end, w.durable = end, end
+	return err
+}
+
+// write begins to sync what the protocol has gathered, unless a sync is under way.
+func (w *logWriter) write(evenIfNobodyWaits bool) {
+	if w.syncing() || !w.paxos.Urgent() && !evenIfNobodyWaits {
+		return
+	}
+	if !w.fits(0) {
+		w.trace.Print("found the log full")
+		return
+	}
+	group := w.paxos.Seal(w.spareGroup, wal.After)
+	if group == nil {
+		return
+	}
+	at := w.end
+	w.end, w.spareGroup = wal.After(at, len(group)), nil
+	w.indexHistory()
+	var took time.Duration
+	write := w.marked(func() error { return w.wal.Write(at, group) })
+	w.background(LogWorker, func() error {
+		start := w.env.Now()
+		defer func() { took = w.env.Now() - start }()
+		return write()
+	}, func() {
+		w.Totals.syncTime += took
+		w.durable, w.spareGroup = w.end, group
+		w.Totals.syncs++
+		w.paxos.Synced()
+	})
+}
+
+func (w *logWriter) indexHistory() {
+	w.index.Note(w.paxos.Base(), w.paxos.HistoryStart(), w.Bounds.PieceBytes)
+	w.index.Trim(w.end - min(w.end, uint64(w.Bounds.LogBytes)))
+}
+
+// extendIndex adds what a survey has found from before the start.
+func (w *logWriter) extendIndex(survey *catchup.Survey) { w.index = survey.Extend(w.index) }
+
+// fits reports whether the log can take the records gathered so far, and more.
+func (w *logWriter) fits(moreBytes int) bool {
+	const sealBytes = 512 // at most, what sealing adds
+	return wal.After(w.end, w.paxos.UnsealedBytes()+moreBytes+sealBytes) <= w.wal.Limit()
+}
+
+// unsavedBytes is how much of the log the saved state lacks.
+func (w *logWriter) unsavedBytes() int64 {
+	return int64(w.end-w.start) + int64(w.paxos.UnsealedBytes())
+}
+
+func (w *logWriter) full() bool { return w.unsavedBytes() >= w.Bounds.maxUnsavedLogBytes() }
+
+// pressed reports that the log is short of room, or beyond a bound that has been lowered.
+func (w *logWriter) pressed() bool {
+	return w.unsavedBytes() >= w.Bounds.maxUnsavedLogBytes()/10*7 || w.wal.Bytes() > w.Bounds.LogBytes
+}
+
+// prepareSpare keeps written files ahead of the log, because syncing a file
+// that grows takes several times longer.
+func (w *logWriter) prepareSpare() {
+	if !w.preparing && w.wal.WantsPrepare() {
+		w.preparing = true
+		w.background(SpareWorker, w.wal.Prepare, func() { w.preparing = false })
+	}
+}
+
+func (w *logWriter) syncing() bool { return w.durable < w.end }
+
+func (w *logWriter) state() checkpoint.LogState {
+	return checkpoint.LogState{End: w.end, Durable: w.durable}
+}
+
+// restate has the protocol log again all that it must remember beyond its base.
+func (w *logWriter) restate() { w.restatedAt = w.paxos.Restate() }
+
+func (w *logWriter) fitsRestatement() bool { return w.fits(w.paxos.RestatementBytes()) }
+
+func (w *logWriter) bytesSinceRestatement() int64 { return int64(w.end - w.restatedAt) }
+
+// startAt says that the saved state now holds all the history before a position.
+func (w *logWriter) startAt(position wal.Position) { w.start = position }
+
+// release is truncation. It waits for nobody. The newest keptBytes stay readable until their
+// room is needed, which gives a replica that is catching up the longest life that the bound allows.
+func (w *logWriter) release(keptBytes int64) {
+	assert(w.start <= w.durable, "the saved state relies on the log at %d, which is durable only up to %d", w.start, w.durable)
+	w.wal.Release(w.start)
+	w.wal.Keep(keptBytes)
+}

@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// evidenceFile describes a checkpoint that differed from the others'.
+const evidenceFile = "diverged"
+
+// ErrStateDiffers is why a replica whose state may be wrong gives no backup.
+var ErrStateDiffers = errors.New("this replica's state differs from another's")
+
+// ErrUnmatched is why a backup is not made whole though no difference is known.
+var ErrUnmatched = errors.New("too few of the other replicas have merged the same checkpoint to vouch for it")
+
+// referee compares this replica's state with its peers', and acts on the verdict.
+// beacon/digests.go gives the rules.
+type referee struct {
+	*life
+	paxos    *paxos.Node
+	executor *executor.Executor
+	beacons  *beacon.Exchange
+	saved    *savedState
+	barriers *barriers
+
+	// The newest checkpoints that have had each verdict. A dispute lasts until one at least as new is confirmed.
+	confirmedAt, disputedAt uint64
+	// agreed are the last few that were confirmed or seconded.
+	agreed []uint64
+	// outvoted means that the state is known to be wrong, so that no peer may fetch it.
+	outvoted bool
+	// confirming means that the store is being told that its state is no longer a mere copy.
+	confirming bool
+	// writes are the machine's sums at the ends of its last few eras, oldest first.
+	writes []quota.WriteSum
+	// suspicious means that those have differed from a peer's, and no checkpoint has been asked for yet.
+	suspicious bool
+	// awaited is a cut after which the peers are asked to hurry their next merge.
+	awaited uint64
+	// mergingAt is when any replica was last seen to merge.
+	mergingAt time.Duration
+}
+
+// testimony is what the peers are told.
+func (r *referee) testimony() beacon.Testimony {
+	t := beacon.Testimony{Checkpoints: r.saved.merged, Copy: r.isCopy(), Merging: r.saved.manager.Status().Active, Awaited: r.awaited}
+	if r.standing == whole {
+		t.Writes = r.executor.Summary().Writes
+	}
+	return t
+}
+
+func (r *referee) isCopy() bool { return r.saved.store.View().Unconfirmed || r.saved.hollow() }
+
+// disputed reports that this replica's state differs from another's, and nobody can tell yet whose is right.
+func (r *referee) disputed() bool { return r.disputedAt > r.confirmedAt }
+
+// compare runs with each beacon that is sent.
+func (r *referee) compare() {
+	if r.standing != whole {
+		return
+	}
+	for _, ours := range r.saved.merged {
+		r.judge(ours)
+	}
+	r.compareWrites()
+	for id := range r.Protocol.Replicas {
+		if awaited := r.beacons.News(id).Awaited; awaited != 0 {
+			r.saved.manager.Await(awaited)
+		}
+	}
+	if r.saved.manager.Status().Active || r.beacons.AnyMerging(r.now) {
+		r.mergingAt = r.now
+	}
+	if r.disputed() {
+		r.askAgain()
+	}
+}
+
+func (r *referee) judge(ours checkpoint.Name) {
+	const agreedKept = 8
+	verdict, theirs := r.beacons.Judge(r.now, ours, r.isCopy())
+	if (verdict == beacon.Seconded || verdict == beacon.Confirmed) && !slices.Contains(r.agreed, ours.ID) {
+		r.agreed = append(r.agreed[max(len(r.agreed)-agreedKept, 0):], ours.ID)
+	}
+	if ours.ID <= r.confirmedAt || r.err != nil {
+		return
+	}
+	switch verdict {
+	case beacon.Confirmed:
+		r.confirm(ours)
+	case beacon.Disputed:
+		r.dispute(ours, theirs)
+	case beacon.Outvoted:
+		if r.outvoted = true; r.mayGiveUpFor(theirs) {
+			r.diverged(ours, theirs)
+		} else {
+			r.dispute(ours, theirs)
+		}
+	}
+}
+
+// mayGiveUpFor reports that a peer with the right state has caught up with what is saved here. Until then, the
+// outvoted may be all who have the commands in between, and only their logs after that would be left.
+func (r *referee) mayGiveUpFor(right checkpoint.Name) bool {
+	for id := range r.Protocol.Replicas {
+		peer, news := r.paxos.Peer(id), r.beacons.News(id)
+		if peer.Connected && peer.Base >= r.saved.store.View().Head.ID && slices.Contains(news.Checkpoints, right) && news.Offer.Head != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *referee) confirm(ours checkpoint.Name) {
+	if r.disputed() && ours.ID >= r.disputedAt {
+		r.Log.Info("most replicas have this one's state, so it answers again", "checkpoint", ours.ID)
+	}
+	r.confirmedAt, r.outvoted = ours.ID, r.outvoted && ours.ID < r.disputedAt
+	if r.isCopy() && !r.confirming {
+		r.confirming = true
+		r.background(StateWorker, r.saved.store.Confirm, func() { r.trace.Print("became a witness") })
+	}
+}
+
+func (r *referee) dispute(ours, theirs checkpoint.Name) {
+	if !r.disputed() {
+		r.trace.Print("disputed a state")
+		r.Log.Error("THIS REPLICA'S STATE DIFFERS FROM ANOTHER'S, and too few have compared theirs or caught up: it answers nothing until they have",
+			describeDigests(ours, theirs)...)
+	}
+	r.disputedAt = max(r.disputedAt, ours.ID)
+}
+
+// diverged keeps the evidence and gives the state up, so that the next incarnation fetches it from the
+// others. It keeps its promises and votes, since the copies of one wrong state may be a majority.
+func (r *referee) diverged(ours, theirs checkpoint.Name) {
+	r.trace.Print("diverged")
+	r.Log.Error("THIS REPLICA'S STATE DIFFERS FROM THE MAJORITY'S: it stops answering and rebuilds. Suspect its memory, or a bug",
+		append(describeDigests(ours, theirs), "evidence", evidenceFile)...)
+	evidence := fmt.Appendf(nil, "checkpoint %d\ndigest %016x\nchunks %016x\n", ours.ID, ours.Digest, r.saved.manager.Digests())
+	r.stop(ErrReopen)
+	r.background(StateWorker, func() error {
+		if err := disk.WriteAtomic(r.Folder, evidenceFile, evidence); err != nil {
+			return err
+		}
+		return r.saved.store.Discard()
+	}, nil)
+}
+
+func describeDigests(ours, theirs checkpoint.Name) []any {
+	return []any{"checkpoint", ours.ID, "ours", fmt.Sprintf("%016x", ours.Digest), "theirs", fmt.Sprintf("%016x", theirs.Digest)}
+}
+
+// compareWrites brings a checkpoint forward if a peer has written something else. In a quiet
+// cluster the next may be hours away, and by then a new disk may have copied the wrong value.
+func (r *referee) compareWrites() {
+	const erasKept = 16
+	if latest := r.executor.Summary().Writes; !slices.Contains(r.writes, latest) {
+		r.writes = append(r.writes[max(len(r.writes)-erasKept, 0):], latest)
+	}
+	if r.beacons.WritesDiffer(r.writes) {
+		r.trace.Print("saw a peer write something else")
+		r.suspicious = true
+	}
+	if r.suspicious && !r.saved.manager.Status().Active {
+		r.Log.Warn("a peer has written something else than this replica; a checkpoint will show whose state is wrong")
+		r.suspicious = false
+		r.await(r.barriers.wantCheckpoint())
+	}
+}
+
+// await has every replica hurry until it has merged a checkpoint after the given cut.
+func (r *referee) await(cut uint64) {
+	r.awaited = max(r.awaited, cut)
+	r.saved.manager.Await(cut)
+}
+
+// askAgain asks for another checkpoint if no verdict can come of the last.
+// Some replica may have been away for it, or have merged to another cut.
+func (r *referee) askAgain() {
+	if r.now-r.mergingAt > r.Protocol.Timeouts.Stuck() {
+		r.mergingAt = r.now
+		r.await(r.barriers.wantCheckpoint())
+	}
+}
+
+// vouchesFor reports whether the peers have agreed on a checkpoint that has been merged here.
+// A later one proves nothing, since a write may have covered the wrong value up. It only ends the wait.
+func (r *referee) vouchesFor(checkpoint uint64) (bool, error) {
+	if r.disputed() || r.err != nil {
+		return false, ErrStateDiffers
+	}
+	if slices.Contains(r.agreed, checkpoint) {
+		return true, nil
+	}
+	if slices.ContainsFunc(r.agreed, func(id uint64) bool { return id > checkpoint }) {
+		return false, ErrUnmatched
+	}
+	r.askAgain()
+	return false, nil
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+)
+
+// Env is the world around a Node.
+type Env interface {
+	// Now is the time since some fixed moment. It never jumps.
+	Now() time.Duration
+	// Wall is this machine's clock, which may be wrong.
+	Wall() command.Time
+	// Send copies a frame for a peer, and may lose it. Bulk frames must not
+	// delay the others. Background work may call it too.
+	Send(to int, frame []byte, bulk bool)
+	// BulkBytes is how much of the bulk frames for a peer the link has not taken yet.
+	BulkBytes(to int) int
+	// Go runs work in the background, after that worker's earlier work, and
+	// then calls done between two turns.
+	Go(worker Worker, work, done func())
+	// AtLowPriority is for a worker. It runs work on a thread that gives way to
+	// all others when cores are short, and waits for it.
+	AtLowPriority(work func() error) error
+	// GiveWay is for the middle of long work. At low priority it lets a waiting thread have the core.
+	GiveWay()
+	// Each calls work for 0 to n-1, perhaps in parallel, and returns an error
+	// if any call does.
+	Each(n int, work func(i int) error) error
+}
+
+// Worker names a queue of background work.
+type Worker int
+
+// There are several workers so that nothing waits behind a sync of the log,
+// and a sync of the log waits behind nothing.
+const (
+	LogWorker Worker = iota
+	SpareWorker
+	StateWorker
+	DonorWorker
+	// MachineWorker runs the state machine, and never touches the disk.
+	MachineWorker
+	// The runner's follow.
+	FirstScriptWorker
+	Workers = FirstScriptWorker + script.Workers
+)

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+)
+
+// forkFile keeps a replica that has met a fork from starting. A supervisor would otherwise restart it
+// until the others' logs had moved on, and it would then replace its state with theirs. That state may be
+// the only one with some acknowledged commands, so an operator must choose.
+const forkFile = "forked"
+
+const forkAdvice = "This folder is kept as it is. Stop all replicas, and see \"The replicas hold different histories\" in the runbook"
+
+// followProtocol ends the Node if the protocol has ended.
+func (n *Node) followProtocol() {
+	switch err := n.paxos.Err(); {
+	case errors.Is(err, paxos.ErrSuperseded):
+		n.retire()
+	case errors.Is(err, paxos.ErrForked):
+		n.stop(fmt.Errorf("%w. %s", err, forkAdvice))
+		n.background(StateWorker, func() error { return disk.WriteAtomic(n.Folder, forkFile, []byte(err.Error())) }, nil)
+	case errors.Is(err, paxos.ErrRewound):
+		n.Log.Error("this replica seems to have been resumed from a snapshot; it stops answering and rebuilds", "cause", err)
+		n.stop(ErrReopen)
+		// Distrust would not do: its log may hold other batches than its peers have at the same positions.
+		n.background(StateWorker, n.label.remove, nil)
+	}
+}
+
+// checkNotForked refuses a folder whose replica has met a fork.
+func checkNotForked(folder disk.Folder) error {
+	file, err := folder.Open(forkFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	file.Close()
+	return fmt.Errorf("%w, as the file %q records. %s", paxos.ErrForked, forkFile, forkAdvice)
+}

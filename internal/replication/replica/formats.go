@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// This file takes a replica from one format to the next. It keeps three rules:
+//
+//  1. A command is applied under the format that the last barrier before it had in force.
+//  2. Nothing of a format reaches the disk before the label says so. An older release
+//     therefore refuses a folder by its label alone, and can use any that it does not refuse.
+//  3. A replica that learns of a format which its release lacks stops, with its folder still good.
+
+// learnFormat notes that a format has been chosen, and reports whether the Node can go on.
+func (l *life) learnFormat(f format.Number) (supported bool) {
+	if f > l.Formats.Newest {
+		l.trace.Print("lacked the cluster's format")
+		l.stop(l.Formats.Check("the cluster", f))
+		return false
+	}
+	// A blank Node stores nothing, and may be hearing another cluster than it will join.
+	if l.standing != blank {
+		l.Handover.format.Raise(f)
+	}
+	return true
+}
+
+// labelAndDo does any disk work, once the label has the highest format that the work could hold.
+func (l *life) labelAndDo(work func() error) error {
+	if l.label != nil {
+		if err := l.label.raise(l.Handover.format.Get()); err != nil {
+			return err
+		}
+		if err := l.label.writeNews(); err != nil {
+			return err
+		}
+	}
+	return work()
+}
+
+// hearFormat learns from a frame's format, and reports whether its body may be used.
+// A replica that lags hears of a format in this way before it reaches the barrier.
+func (n *Node) hearFormat(from int, f *Frame) (readable bool) {
+	switch {
+	case n.Name().Foreign(f.name):
+		return f.body != nil
+	case f.format < n.Formats.Oldest:
+		if !n.toldOfOldPeer {
+			n.toldOfOldPeer = true
+			n.Log.Error("ignoring a peer", "peer", from, "cause", n.Formats.Check("it", f.format))
+		}
+		return false
+	case !f.name.Complete():
+		// A founder's format may be that of a backup which was restored by mistake. It decides nothing.
+		return f.format <= n.Handover.format.Get()
+	case n.standing != blank && f.name != n.Name():
+		return f.body != nil // this founder has yet to find out whether that is its own cluster
+	}
+	return n.learnFormat(f.format)
+}
+
+// enterFormat is for a barrier that changes the format. It reports whether the Node can go on.
+func (a *applier) enterFormat(f format.Number) (supported bool) {
+	if supported := a.learnFormat(f); !supported {
+		return false
+	}
+	if a.format != 0 && a.standing != replaying {
+		a.Log.Info("a new format is in force", "format", f, "base", a.paxos.Base())
+	}
+	a.format = f
+	a.executor.Do(func(m *quota.Machine) { m.SetFormat(f) }, nil)
+	return true
+}
+
+// errNotActivatable marks the obstacles to an Activation that waiting will not remove.
+var errNotActivatable = errors.New("nothing has been changed")
+
+// Activation is an operator's request to put a format in force.
+type Activation struct {
+	Format format.Number
+	// proposer is the Node that has proposed the barrier, if one has, at that position of its lane.
+	proposer *Node
+	position uint64
+}
+
+// Advance proposes the barrier if it may. It returns nil once the format is in force here, and until then why it is not.
+func (a *Activation) Advance(n *Node) error {
+	running := n.standing != blank && n.err == nil
+	if running {
+		if inForce := n.executor.Summary().Format; inForce == a.Format {
+			return nil
+		} else if inForce > a.Format {
+			return fmt.Errorf("format %d is in force, and cannot be rolled back; %w", inForce, errNotActivatable)
+		}
+	}
+	if running && a.proposer == n && n.paxos.Settled() >= a.position && n.paxos.State().Format < a.Format {
+		n.trace.Print("had a format's barrier overtaken")
+		a.proposer = nil
+	}
+	obstacle := errors.New("this replica is not in touch with a working majority")
+	if running && a.proposer != n && n.barriers.orderly() && n.room.forBatch() {
+		obstacle = a.propose(n)
+	}
+	if a.proposer != nil {
+		return fmt.Errorf("format %d has been proposed, and may yet come into force", a.Format)
+	}
+	return obstacle
+}
+
+// propose goes by the peers' last beacons. One that is rolled back at just this moment stops, by rule 3.
+func (a *Activation) propose(n *Node) (obstacle error) {
+	for id := range n.Protocol.Replicas {
+		newest := n.Formats.Newest
+		if id != n.Protocol.ID {
+			news := n.beacons.News(id)
+			if newest = news.NewestFormat; !news.Voting || !n.paxos.Peer(id).Connected {
+				return fmt.Errorf("replica %d is not voting, and all must be: start it or replace it first", id)
+			}
+		}
+		if newest < a.Format {
+			return fmt.Errorf("replica %d does not have format %d, so upgrade it first; %w", id, a.Format, errNotActivatable)
+		}
+	}
+	position := n.paxos.ProposeFormat(a.Format, int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+	if position == 0 {
+		return errors.New("another barrier of this replica's is still on its way")
+	}
+	a.proposer, a.position = n, position
+	return nil
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/process/thread"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+)
+
+// ErrNotEmpty is why Init and Restore refuse a folder that holds anything.
+var ErrNotEmpty = errors.New("is in use")
+
+// Init formats a founding replica's folder. It refuses one that is in use.
+func Init(dir string, id, replicas int) error {
+	return found(dir, id, replicas, format.Supported.Oldest, nil, func(disk.Folder) error { return nil })
+}
+
+// Restore formats a founding replica's folder with a state of format f, which fill puts in
+// its store. Run for every replica with the same state, it founds a new cluster.
+// origin must differ for any two states, since it keeps their folders apart.
+func Restore(dir string, id, replicas int, f format.Number, origin []byte, fill func(*checkpoint.Store) error) error {
+	return found(dir, id, replicas, f, origin, func(folder disk.Folder) error {
+		err := withStore(folder, fill)
+		if err != nil {
+			_ = checkpoint.Erase(folder) // so that the next attempt finds it empty
+		}
+		return err
+	})
+}
+
+// Inspect shows the saved state in a stopped replica's folder, and writes nothing there.
+func Inspect(dir string, look func(*checkpoint.Store) error) error {
+	folder, err := disk.OpenReadOnly(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	// A label that is lost or damaged says nothing against the state.
+	if _, err := readLabel(folder, format.Supported); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	return withStore(folder, look)
+}
+
+// CopyWithLog copies a stopped replica's folder to an empty one, and there saves the commands that
+// only its log holds, for Inspect. The original is left as it is, since it may be all that there is.
+func CopyWithLog(dir, to string) error {
+	source, err := disk.OpenReadOnly(dir)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	l, err := readLabel(source, format.Supported)
+	if err != nil {
+		return err
+	}
+	names, err := source.List()
+	if err != nil {
+		return err
+	}
+	var bytes int64
+	for _, name := range names {
+		if wal.Owns(name) || checkpoint.Owns(name) {
+			copied, err := copyFile(filepath.Join(dir, name), filepath.Join(to, name))
+			if bytes += copied; err != nil {
+				return err
+			}
+		}
+	}
+	folder, err := disk.OpenOS(to)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	// A replay does all its work on the spot, so it needs neither workers nor peers.
+	env := &realEnv{start: time.Now(), wall: time.Now, background: thread.StartBackground()}
+	defer env.background.Close()
+	return saveLog(folder, l, bytes, env)
+}
+
+func copyFile(from, to string) (bytes int64, err error) {
+	source, err := os.Open(from)
+	if err != nil {
+		return 0, err
+	}
+	defer source.Close()
+	target, err := os.Create(to)
+	if err != nil {
+		return 0, err
+	}
+	bytes, err = io.Copy(target, source)
+	return bytes, errors.Join(err, target.Close())
+}
+
+// withStore knows no --max-disk. It takes small segments, which suit any.
+func withStore(folder disk.Folder, use func(*checkpoint.Store) error) error {
+	store, err := checkpoint.Open(folder, checkpoint.Options{Chunks: 2 * Chunks, Bytes: minDiskBytes})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(store)
+}
+
+func found(dir string, id, replicas int, f format.Number, origin []byte, fill func(disk.Folder) error) error {
+	if err := checkMembership(id, replicas); err != nil {
+		return err
+	}
+	folder, err := disk.OpenOS(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name != "lost+found" {
+			return fmt.Errorf("%s %w: it holds %q, and only an empty folder can be formatted", dir, ErrNotEmpty, name)
+		}
+	}
+	if err := fill(folder); err != nil {
+		return err
+	}
+	l := label{format: f, id: id, replicas: replicas, salt: rand.Uint64(), name: lineage.Founded(replicas, origin), home: disk.Home(dir)}
+	return foundAs(l, folder, 64*kib)
+}
+
+// MarkFoundedAt is MarkFounded for a folder of this machine's.
+func MarkFoundedAt(place marker.Place) error {
+	folder, err := disk.OpenOS(place.Folder)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	m, err := marker.Open(place)
+	if err != nil {
+		return err
+	}
+	return errors.Join(MarkFounded(folder, m), m.Close())
+}

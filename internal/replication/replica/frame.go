@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+)
+
+// A frame between replicas is a kind, its cluster's name, a format, and a body in that
+// format. It is the highest that the sender knows to have been chosen. Any change to a body
+// needs a new format, and what precedes the body never changes.
+const (
+	kindProtocol = iota + 1
+	kindBeacon
+	kindStreamRequest
+	kindStreamPiece
+	// kindVacancy has no body, so it means the same in every format.
+	kindVacancy
+	kindScript
+	kindQuestion
+	kindDetour
+	// kindKeptTime is from a blank Node too, which may know no format. So its body is the same in all.
+	kindKeptTime
+)
+
+// vacancy is all that a blank Node says unasked: that it has no folder to vote from.
+type vacancy struct{}
+
+// Frame is a parsed frame.
+type Frame struct {
+	name   lineage.Name
+	format format.Number
+	// body is nil if this release does not have the format.
+	body any
+}
+
+// Name returns that of the sender's cluster.
+func (f *Frame) Name() lineage.Name { return f.name }
+
+// Protocol returns what the frame holds for package paxos, or nil.
+func (f *Frame) Protocol() *paxos.Frame {
+	body, _ := f.body.(*paxos.Frame)
+	return body
+}
+
+// IsQuestion reports whether a frame asks for the time, or answers that.
+func IsQuestion(frame []byte) bool { return len(frame) > 0 && frame[0] == kindQuestion }
+
+// IsDetour reports whether a frame goes from one replica to another through a third.
+func IsDetour(frame []byte) bool { return len(frame) > 0 && frame[0] == kindDetour }
+
+func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number) wire.Writer {
+	w := wire.Writer(dst)
+	w.Byte(kind)
+	name.Write(&w)
+	f.Write(&w)
+	return w
+}
+
+// sender makes frames on the loop, all in one buffer.
+type sender struct {
+	*life
+	// beacons knows the cluster's name.
+	beacons *beacon.Exchange
+	frame   []byte
+}
+
+func (s *sender) begin(kind byte) wire.Writer {
+	return appendHeader(s.frame[:0], kind, s.beacons.Name(), s.Handover.format.Get())
+}
+
+func (s *sender) sendProtocol(to int, p *paxos.Node) {
+	var ok bool
+	s.frame, ok = p.Outbox(s.begin(kindProtocol), to)
+	if ok {
+		s.env.Send(to, s.frame, false)
+	}
+}
+
+func (s *sender) sendBeacon(to int, b beacon.Beacon) {
+	w := s.begin(kindBeacon)
+	b.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+func (s *sender) sendQuestion(q beacon.Question) {
+	for to := range s.Protocol.Replicas {
+		if to != s.Protocol.ID {
+			s.sendQuestionTo(to, &q)
+		}
+	}
+}
+
+func (s *sender) sendQuestionTo(to int, q *beacon.Question) {
+	w := s.begin(kindQuestion)
+	q.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+func (s *sender) sendVacancy(to int) {
+	s.frame = s.begin(kindVacancy)
+	s.env.Send(to, s.frame, false)
+}
+
+func (s *sender) sendKeptTime(to int, k beacon.KeptTime) {
+	w := s.begin(kindKeptTime)
+	k.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+func (s *sender) sendRequest(to int, m *catchup.Request) {
+	w := s.begin(kindStreamRequest)
+	m.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+// ParseFrame keeps slices of data. It needs no Node, so it can run on the
+// goroutine that read the frame.
+func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Frame, err error) {
+	r := wire.NewReader(data)
+	kind := r.Byte()
+	f = &Frame{name: lineage.Read(r), format: format.Read(r)}
+	if kind == kindVacancy {
+		f.body = vacancy{}
+		return f, r.End()
+	}
+	if kind == kindKeptTime {
+		f.body = beacon.ReadKeptTime(r)
+		return f, r.End()
+	}
+	if !supported.Has(f.format) {
+		return f, r.Err()
+	}
+	switch kind {
+	case kindProtocol:
+		f.body, err = decoder.Frame(r.Take(len(r.Rest())))
+	case kindBeacon:
+		f.body = beacon.Read(r)
+	case kindStreamRequest:
+		f.body = catchup.ReadRequest(r)
+	case kindStreamPiece:
+		f.body = catchup.ReadPiece(r)
+	case kindScript:
+		f.body = readScriptMessage(r)
+	case kindQuestion:
+		f.body = beacon.ReadQuestion(r)
+	case kindDetour:
+		f.body, err = readDetour(r, data, decoder)
+	default:
+		r.Require(false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f, r.End()
+}

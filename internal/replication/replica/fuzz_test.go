@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+)
+
+// sampleFrames has a valid frame of each kind.
+func sampleFrames() [][]byte {
+	name := lineage.Name{Founding: 5, Cluster: 7}
+	n := paxos.New(paxos.Config{Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{})
+	n.Start(0, 0)
+	n.Flush()
+	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First), 1)
+
+	news := appendHeader(nil, kindBeacon, name, format.First)
+	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: beacon.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news)
+
+	request, piece := appendHeader(nil, kindStreamRequest, name, format.First), appendHeader(nil, kindStreamPiece, name, format.First)
+	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)
+	(&catchup.Piece{StreamID: 9, Next: catchup.Cursor{Unit: 100, Offset: 5}, Data: paxos.Founding(), LogEnd: 200}).Write(&piece)
+
+	// From 0 to 1, with the ticket 9.
+	round := append(appendHeader(nil, kindDetour, name, format.First), 0, 1, byte(purposeRequest), 9)
+	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First)):]...)
+
+	kept := appendHeader(nil, kindKeptTime, name, format.First)
+	new(beacon.Beacon).AnswerWith(9).Write(&kept)
+
+	return [][]byte{
+		protocol, news, request, piece, round, kept,
+	}
+}
+
+func FuzzParseFrame(f *testing.F) {
+	for _, data := range sampleFrames() {
+		if _, err := ParseFrame(data, &paxos.Decoder{}, format.Supported); err != nil {
+			f.Fatalf("the sample of kind %d: %v", data[0], err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		frame, err := ParseFrame(data, &paxos.Decoder{}, format.Supported)
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; used > 256*uint64(len(data))+1<<20 {
+			t.Fatalf("%d bytes of input took %d bytes of memory", len(data), used)
+		}
+		if err != nil || frame.body == nil {
+			return
+		}
+		if _, err := ParseFrame(append(data[:len(data):len(data)], 0), &paxos.Decoder{}, format.Supported); err == nil {
+			t.Fatal("a frame was accepted with a byte too many")
+		}
+	})
+}

@@ -1,0 +1,406 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+)
+
+const (
+	// fullBatchBytes of queued commands are sent without waiting for the pace.
+	fullBatchBytes = 8 * kib
+	maxBatchBytes  = 32 * kib
+)
+
+// intake takes commands from the clients' queue and proposes them in batches, as fast as
+// credit and room allow. It refuses those that would take the keys beyond their bound.
+type intake struct {
+	*life
+	paxos    *paxos.Node
+	executor *executor.Executor
+	beacons  *beacon.Exchange
+	log      *logWriter
+	room     *room
+	queue    *admit.Queue
+	runner   *script.Runner
+	flights  *flights
+	lookups  *lookups
+	yielding yielding
+	bidders  bidders
+	// The latest stamp was read between these times. A pause may have come between.
+	stamping struct{ from, to time.Duration }
+
+	confirmation confirmation
+
+	// admission is shared with the flights, which hold its claims.
+	admission  *quota.Admission
+	unsettled  unsettledChanges
+	builder    paxos.BatchBuilder
+	touches    []command.Touch // scratch
+	proposedAt time.Duration
+	// outOfCredit means that commands had to wait for credit in this turn.
+	outOfCredit bool
+	// awaitsMachine means that the next command can be admitted only by a look at the machine,
+	// which the executor's worker has. That is left for what lookups cannot take: the question
+	// whether a session has room, and a command that is too large to set aside.
+	awaitsMachine bool
+	// machineRoom is what the machine has been confined to. It is zero while that is its own room.
+	machineRoom quota.Footprint
+}
+
+// propose sends the batches that are due, unless there is an obstacle. It returns when the next is due.
+func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
+	in.awaitsMachine, in.outOfCredit, in.yielding.postponed = false, false, false
+	if obstacle != health.None {
+		return never
+	}
+	defer in.queue.Resume()
+	defer in.sendLookups()
+	for in.queue.Len() > 0 || in.lookups.next() != nil {
+		due := in.proposedAt + in.BatchPace
+		if in.now < due && in.queue.Bytes() < fullBatchBytes {
+			return due
+		}
+		credit := in.credit()
+		in.outOfCredit = credit == 0
+		if in.lookups.next() == nil && !in.findSender(credit) || !in.mayPropose() {
+			return never
+		}
+		if in.outOfCredit && in.now < due {
+			return due // the bytes that wait are somebody else's
+		}
+		if more := in.proposeBatch(); !more {
+			return never
+		}
+	}
+	return never
+}
+
+func (in *intake) sendLookups() {
+	if in.lookups.open != nil {
+		in.lookups.send(in.beacons.Stamp(in.executor.Summary().Clock))
+	}
+}
+
+// tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
+func (in *intake) tendLookups(obstacle health.Reason) {
+	in.tendYielding(obstacle)
+	in.tendBidders(obstacle)
+	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
+		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
+			return
+		}
+		in.refuseLookedUp(c, obstacle)
+	}
+}
+
+func (in *intake) refuseLookedUp(c *lookup, obstacle health.Reason) {
+	in.shed(&c.Command, obstacle)
+	in.lookups.take()
+}
+
+// shed refuses a command that has left the queue.
+func (in *intake) shed(c *admit.Command, obstacle health.Reason) {
+	refusal := admit.Overloaded
+	if obstacle != health.None {
+		refusal = refusals[obstacle]
+	}
+	in.Totals.shed++
+	in.queue.Reply(c.Source, c.Tag, refusal)
+}
+
+// credit is the cost of the commands that may be proposed now.
+func (in *intake) credit() int {
+	if free := in.queue.RequestCredit(); in.queue.InFlight() < maxCostInFlight {
+		return free
+	}
+	return 0
+}
+
+// findSender reports whether a command may be added, with that much credit left. If none
+// is left, it first gives the turn to a user who holds less than an equal part.
+func (in *intake) findSender(credit int) (found bool) {
+	return credit > 0 || in.queue.Favour(admit.Holding{Cost: maxCostInFlight, Bytes: math.MaxInt})
+}
+
+// regainedCredit reports whether commands that had to wait in this turn need not any more.
+func (in *intake) regainedCredit() bool { return in.outOfCredit && in.credit() > 0 }
+
+// mayPropose reports whether there is room for another batch, and a time to give it.
+func (in *intake) mayPropose() bool {
+	if !in.beacons.KeepsTime(in.now) {
+		return false // as after a pause, until the next beacons are back
+	}
+	if in.beacons.AwaitsBarrier(in.executor.Summary().Clock, in.now) {
+		return false
+	}
+	return in.room.forBatch() && in.paxos.CanPropose() && !in.log.full() && in.unsettled.mayBeginBatch()
+}
+
+// stamp returns the cluster's time, which this replica must be keeping, and notes whether it has leapt.
+func (in *intake) stamp() command.Time {
+	in.stamping.from = in.env.Now()
+	stamp := in.beacons.Stamp(in.executor.Summary().Clock)
+	in.stamping.to = in.env.Now()
+	in.Handover.leaps.Look(stamp, in.stamping.from, in.stamping.to)
+	return stamp
+}
+
+// date gives a command's tries their arrival. Each may have waited in its socket before that was read.
+func (in *intake) date(cmd command.Command, arrivedAt time.Duration, stamp command.Time) {
+	if !cmd.TakesArrival() {
+		return
+	}
+	for part := range cmd.Parts() {
+		doubt := in.stamping.to - in.stamping.from + in.Handover.leaps.Since(arrivedAt-part.Lead())
+		part.SetDoubtfulArrival(stamp-command.Time(max(0, in.stamping.from-arrivedAt)), doubt)
+	}
+}
+
+// watchTime sees a leap when it happens, so that it casts no doubt on a command that comes later.
+func (in *intake) watchTime() {
+	if in.beacons.KeepsTime(in.now) {
+		in.stamp()
+	}
+}
+
+// proposeBatch fills one batch, first with the commands that are back from their lookup, and then
+// as far as the credit goes. It reports false if the next command must wait for those in flight.
+func (in *intake) proposeBatch() (more bool) {
+	f, stamp := in.flights.take(), in.stamp()
+	in.confirmation.update(stamp)
+	in.admission.Begin(&f.claim, stamp, *in.executor.Summary())
+	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
+		more = in.addLookedUp(f, in.lookups.next(), stamp)
+	}
+	// A command that is set aside is in flight at once, and one that is added only with its batch.
+	mostInFlight := in.queue.InFlight() + in.credit()
+	for more && in.queue.Len() > 0 && !in.batchFull() {
+		if found := in.findSender(mostInFlight - in.queue.InFlight() - f.cost); !found {
+			break
+		}
+		more = in.addNext(f, stamp)
+	}
+	in.admission.End()
+	if in.builder.Len() == 0 {
+		in.flights.recycle(f)
+		return more
+	}
+	in.proposedAt, in.builder.Perishable = in.now, f.claim.Perishable()
+	batch := in.paxos.Propose(&in.builder, int64(stamp))
+	in.flights.launch(f, batch)
+	in.unsettled.proposed(batch.Position)
+	return more
+}
+
+func (in *intake) batchFull() bool {
+	return in.builder.Len() == paxos.MaxBatchCommands || in.builder.Bytes() >= min(maxBatchBytes, in.Bounds.LaneBytes/4) ||
+		in.unsettled.batchFull()
+}
+
+// addNext adds the next command to the batch or refuses it, and reports false if that must
+// wait. It then keeps its turn, or small commands would starve a large one.
+func (in *intake) addNext(f *flight, stamp command.Time) bool {
+	c, ok := in.queue.Next(in.now)
+	if !ok {
+		return false
+	}
+	if in.bidders.holdsBack(c.Source) {
+		in.queue.Postpone()
+		return true
+	}
+	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
+	hasCall := cmd.HasCall()
+	refusal := in.checkValid(cmd, hasCall)
+	if refusal == nil && in.confirmation.holdsBack(&c, hasCall) {
+		in.queue.Postpone()
+		return true
+	}
+	c.DateBy(stamp - command.Time(max(0, in.stamping.from-c.Earliest)+in.Handover.leaps.Since(c.Earliest)))
+	if refusal == nil && c.ReservesLate(stamp) {
+		refusal = command.HeldUp
+	}
+	in.date(cmd, c.ArrivedAt, stamp)
+	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
+		return true
+	}
+	taken := true
+	switch {
+	case refusal != nil:
+		in.queue.Reply(c.Source, c.Tag, refusal)
+		in.queue.Served(c.Cost)
+	case !hasCall && in.yield(&c, stamp):
+		return true
+	case heldBack:
+		taken = in.lookups.add(c)
+	case hasCall:
+		in.run(&c)
+	default:
+		taken = in.admit(f, &c)
+	}
+	if taken {
+		in.queue.Take()
+	}
+	return taken
+}
+
+// checkValid refuses what a front end should have, and the log cannot take. A call gets there only as a commit.
+func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command.Reply) {
+	if hasCall {
+		return nil
+	}
+	var err error
+	if in.touches, err = cmd.ValidTouches(in.touches[:0]); err == nil {
+		return nil
+	}
+	return command.AppendError(nil, command.CodeErr, err.Error())
+}
+
+// admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
+func (in *intake) admit(f *flight, c *admit.Command) bool {
+	if d, held := in.unsettled.holdBack(c.Body); held {
+		return in.follow(d, f, c)
+	}
+	decide := func() quota.Decision { return in.admission.Admit(c.Body) }
+	d := in.guarded(decide)
+	if d.NeedsFinding && in.lookups.add(*c) {
+		in.trace.Print("set a command aside to look up its keys")
+		return true
+	}
+	if d.Unsure && in.consult() {
+		d = in.guarded(decide)
+	}
+	if in.putsOff(d, c) {
+		return true
+	}
+	return in.follow(d, f, c)
+}
+
+// addLookedUp is addNext for a command that was set aside.
+func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
+	switch {
+	case in.lookups.isLate(c):
+		in.refuseLookedUp(c, health.None)
+		return true
+	case c.ReservesLate(stamp):
+		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
+	case !c.waited && in.bidders.holdsBack(c.Source):
+		in.await(&c.Command, nil)
+	case command.Command(c.Body).HasCall():
+		in.run(&c.Command)
+	default:
+		d := in.admitFound(c)
+		if !c.waited && in.putsOff(d, &c.Command) {
+			break
+		}
+		if !in.follow(d, f, &c.Command) {
+			return false
+		}
+	}
+	in.lookups.take()
+	return true
+}
+
+func (in *intake) admitFound(c *lookup) quota.Decision {
+	if d, held := in.unsettled.holdBack(c.Body); held {
+		return d
+	}
+	decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.tender) }
+	d := in.guarded(decide)
+	if d.Unsure && in.consult() {
+		d = in.guarded(decide)
+	}
+	return d
+}
+
+// guarded refuses a command if the admission finds the machine's memory damaged.
+func (in *intake) guarded(decide func() quota.Decision) (d quota.Decision) {
+	if !in.admission.Consulting() {
+		return decide()
+	}
+	if sound := in.executor.Guard(func() { d = decide() }); !sound {
+		return quota.Decision{Refusal: replyLoading}
+	}
+	return d
+}
+
+// consult lends the machine to the admission, if the executor's worker can spare it.
+func (in *intake) consult() bool {
+	m := in.executor.Borrow()
+	if m != nil {
+		in.admission.Consult(m)
+	}
+	return m != nil
+}
+
+// run hands a command with a call in it to the runner of scripts.
+func (in *intake) run(c *admit.Command) {
+	in.runner.Add(script.Request{Command: c.Body, Source: c.Source, Tag: c.Tag, Deadline: c.Deadline, Date: c.Date, Caller: c.For})
+	in.queue.Served(c.Cost)
+}
+
+// follow does what the admission has decided, and reports false if the command must wait.
+func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
+	w := waiter{c.Source, c.Tag, c.ArrivedAt, c.For, c.Date}
+	switch {
+	case d.Unsure:
+		in.trace.Print("waited to look at the machine")
+		in.awaitsMachine = true
+		return false
+	case d.Refusal.NeedsRunner() && !command.Command(c.Body).IsCommit():
+		in.flights.passToRunner(c.Body, &w)
+		in.queue.Served(c.Cost)
+	case d.Refusal != nil:
+		in.countRefusal(d.Refusal)
+		in.queue.Reply(c.Source, c.Tag, d.Refusal)
+		in.queue.Served(c.Cost)
+		w.source = nil
+	case d.Propose == nil:
+		return false
+	}
+	if d.Propose != nil {
+		in.builder.Add(d.Propose)
+		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(d.Propose), d.GrowthBytes)
+		f.add(w, c.Holding, c.Cost)
+	}
+	return true
+}
+
+// countRefusal leaves out a tenant's share, or one tenant could set off the alerts of the whole cluster.
+func (in *intake) countRefusal(refusal command.Reply) {
+	if refusal.IsForShare() {
+		return
+	}
+	switch refusal.Code() {
+	case command.CodeOOM:
+		in.Totals.oom++
+	case command.CodeTryAgain:
+		in.Totals.shed++
+	}
+}
+
+// confine keeps new keys, and unsettled batches, within the room that every replica has.
+func (in *intake) confine() {
+	room := in.beacons.LeastRoom(in.Bounds.Machine.Room())
+	in.admission.Confine(room)
+	in.paxos.NarrowLane(in.Bounds.laneBytesWithin(room, in.Protocol.Replicas))
+	if in.Bounds.arePlanned() {
+		in.unsettled.limit(in.Bounds.laneAddedBytesWithin(room, in.Protocol.Replicas))
+	}
+	if room != cmp.Or(in.machineRoom, in.Bounds.Machine.Room()) {
+		in.machineRoom = room
+		in.executor.Do(func(m *quota.Machine) { m.Confine(room) }, nil)
+	}
+}
+
+// forgetSettled frees the room that was kept for batches which are now in the base.
+func (in *intake) forgetSettled() { in.unsettled.settle(in.paxos.Settled()) }

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+const labelFile = "label"
+
+// label says whose folder this is. It is written last when a folder is
+// formatted and removed first when one is given up, so a folder without it
+// counts as empty, whichever of a replica's other files it holds.
+type label struct {
+	// format is at least that of everything in the folder. It stays first in every format.
+	format       format.Number
+	id, replicas int
+	// salt makes this folder's log checksums differ from every other's.
+	salt uint64
+	// name is completed once a founder has applied the first Join, so that the
+	// folder still says whose it is if all else in it is damaged.
+	name lineage.Name
+	// retired means that another process has taken the id over. Starting this
+	// one again would take it back, and a supervisor would do so for ever.
+	retired bool
+	// rooms is what each replica's bounds leave for keys, as last heard. One that is away will
+	// need room for all that it misses, however often the others start meanwhile.
+	rooms rooms
+	// home is the Settings.Home in which the folder was founded or last served, or zero if that is not known.
+	home uint64
+	// lag keeps a reboot from taking the cluster's time forward to this machine's calendar.
+	lag clock.Lag
+}
+
+// rooms is by replica id.
+type rooms [paxos.MaxReplicas]quota.Footprint
+
+func (l label) write(folder disk.Folder) error {
+	var w wire.Writer
+	l.format.Write(&w)
+	w.Int(l.id)
+	w.Int(l.replicas)
+	w.Fixed(l.salt)
+	l.name.Write(&w)
+	w.Bool(l.retired)
+	for _, room := range l.rooms {
+		w.Uint(uint64(room.MemoryBytes))
+		w.Uint(uint64(room.SnapshotBytes))
+	}
+	if l.home != 0 || l.lag != (clock.Lag{}) {
+		w.Fixed(l.home)
+	}
+	if l.lag != (clock.Lag{}) {
+		w.Fixed(uint64(l.lag.By))
+		w.Byte(l.lag.Flags())
+	}
+	return disk.WriteAtomic(folder, labelFile, w)
+}
+
+// readLabel reads nothing but the format of a label that is in an unsupported one.
+func readLabel(folder disk.Folder, supported format.Range) (label, error) {
+	data, err := disk.ReadChecked(folder, labelFile)
+	if err != nil {
+		return label{}, err
+	}
+	r := wire.NewReader(data)
+	f := format.Read(r)
+	if err := supported.Check("the folder", f); err != nil {
+		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
+	}
+	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}}
+	for id := range l.rooms {
+		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
+	}
+	if len(r.Rest()) > 0 {
+		l.home = r.Fixed()
+	}
+	if len(r.Rest()) > 0 {
+		l.lag = clock.LagOf(command.Time(r.Fixed()), r.Byte())
+	}
+	return l, r.End()
+}
+
+// openLabel reads the label of a folder that a replica is about to use.
+func openLabel(s *Settings) (*keptLabel, error) {
+	l, err := readLabel(s.Folder, s.Formats)
+	switch id, replicas := s.Protocol.ID, s.Protocol.Replicas; {
+	case err != nil:
+		return nil, err
+	case l.id != id || l.replicas != replicas:
+		return nil, fmt.Errorf("the folder belongs to replica %d of %d, not to replica %d of %d", l.id, l.replicas, id, replicas)
+	case l.retired:
+		return nil, fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
+	}
+	k := &keptLabel{folder: s.Folder, supported: s.Formats, label: l}
+	k.durable.Raise(l.format)
+	k.home.Store(l.home)
+	return k, nil
+}
+
+// keptLabel is the label of a folder that is in use. Any worker may call its methods.
+type keptLabel struct {
+	folder    disk.Folder
+	supported format.Range
+	// durable is the format that the disk is known to show.
+	durable format.Highest
+	// newName and newRooms are what the label has yet to be given.
+	newName  atomic.Pointer[lineage.Name]
+	newRooms atomic.Pointer[rooms]
+	// home is what it has or has yet to be given, and moved tells which.
+	home  atomic.Uint64
+	moved atomic.Bool
+
+	mu sync.Mutex
+	// label is what the disk should say, unless it has been removed.
+	label   label
+	removed bool
+}
+
+// raise returns once the folder is labelled with a format, or a later one.
+func (k *keptLabel) raise(f format.Number) error {
+	if k.durable.Get() >= f {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.durable.Get() >= f || k.removed {
+		return nil
+	}
+	k.label.format = f
+	if err := k.label.write(k.folder); err != nil {
+		return err
+	}
+	k.durable.Raise(f)
+	return nil
+}
+
+// rename has the next disk work put a name in the label. It does not wait for the disk.
+func (k *keptLabel) rename(name lineage.Name) { k.newName.Store(&name) }
+
+// noteRooms is like rename.
+func (k *keptLabel) noteRooms(r rooms) { k.newRooms.Store(&r) }
+
+// settleAt is like rename.
+func (k *keptLabel) settleAt(home uint64) {
+	if k.home.Swap(home) != home {
+		k.moved.Store(true)
+	}
+}
+
+// isAt reports that nothing shows the folder to have come from elsewhere.
+func (k *keptLabel) isAt(home uint64) bool { return k.home.Load() == 0 || k.home.Load() == home }
+
+func (k *keptLabel) writeNews() error {
+	if k.newName.Load() == nil && k.newRooms.Load() == nil && !k.moved.Load() {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := k.label
+	if name := k.newName.Swap(nil); name != nil {
+		k.label.name = *name
+	}
+	if rooms := k.newRooms.Swap(nil); rooms != nil {
+		k.label.rooms = *rooms
+	}
+	if k.moved.Swap(false) {
+		k.label.home = k.home.Load()
+	}
+	if k.removed || k.label == before {
+		return nil
+	}
+	return k.label.write(k.folder)
+}
+
+// saveLag returns once the label has it.
+func (k *keptLabel) saveLag(lag clock.Lag) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.label.lag = lag; k.removed {
+		return nil
+	}
+	return k.label.write(k.folder)
+}
+
+// repair writes the label again if the disk's is not right.
+func (k *keptLabel) repair() (damaged bool, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if found, err := readLabel(k.folder, k.supported); k.removed || err == nil && found == k.label {
+		return false, nil
+	}
+	return true, k.label.write(k.folder)
+}
+
+// retire keeps any process from starting on the folder again.
+func (k *keptLabel) retire() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.label.retired = true
+	return k.label.write(k.folder)
+}
+
+// remove gives the folder up.
+func (k *keptLabel) remove() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.removed = true
+	return removeLabel(k.folder)
+}
+
+func removeLabel(folder disk.Folder) error {
+	if err := folder.Remove(labelFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return folder.Sync()
+}
+
+// requireOnlyOurFiles is for a folder without a label. One that holds anything which
+// a replica would not have left there is the wrong folder, and not an empty one.
+func requireOnlyOurFiles(folder disk.Folder) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if !wal.Owns(name) && !checkpoint.Owns(name) && !disk.IsChecked(name, labelFile) && !disk.IsChecked(name, evidenceFile) && !disk.IsChecked(name, forkFile) {
+			return fmt.Errorf("the folder is not a replica's, and is not empty: it holds %q. Check --data and what is mounted there, or move that file away", name)
+		}
+	}
+	return err
+}
+
+// holdsALog tells a damaged label from somebody else's file of that name.
+func holdsALog(folder disk.Folder) bool {
+	names, err := folder.List()
+	return err != nil || slices.ContainsFunc(names, wal.Owns)
+}
+
+// reformat leaves a folder with an empty log, which counts as untrusted.
+func reformat(folder disk.Folder, l label) error {
+	for _, erase := range []func(disk.Folder) error{removeLabel, wal.Erase, checkpoint.Erase} {
+		if err := erase(folder); err != nil {
+			return err
+		}
+	}
+	l.lag = clock.UnknownLag
+	return l.write(folder)
+}
+
+// Found formats an empty folder for one of a cluster's first replicas. f is the format
+// of the state that it has been given, or else the oldest that is supported: the first Join decides the cluster's.
+func Found(folder disk.Folder, id, replicas int, f format.Number, salt uint64, logFileBytes int64) error {
+	return foundAs(label{format: f, id: id, replicas: replicas, salt: salt, name: lineage.Founded(replicas, nil)}, folder, logFileBytes)
+}
+
+func foundAs(l label, folder disk.Folder, logFileBytes int64) error {
+	log, err := wal.Open(folder, wal.Options{FileBytes: logFileBytes, MaxBytes: 4 * logFileBytes, Salt: l.salt})
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if _, err := log.Replay(0, func(wal.Position, []byte) error { return nil }); err != nil {
+		return err
+	}
+	if err := log.Write(0, paxos.Founding()); err != nil {
+		return err
+	}
+	return l.write(folder)
+}
+
+func checkMembership(id, replicas int) error {
+	if replicas < 1 || replicas > paxos.MaxReplicas || replicas%2 == 0 {
+		return fmt.Errorf("a cluster has 1, 3, 5 or 7 replicas, not %d", replicas)
+	}
+	if id < 0 || id >= replicas {
+		return fmt.Errorf("the id must be from 0 to %d, not %d", replicas-1, id)
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"log/slog"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// learnCommands is about the most that one turn settles. A replica with a
+// backlog must still hear its peers, and see that it is behind.
+const learnCommands = 4096
+
+// applier gives the executor what the protocol has chosen, in the order in which it was
+// learned, and as fast as there is room. Replies to this replica's own commands go to the flights.
+type applier struct {
+	*life
+	paxos    *paxos.Node
+	executor *executor.Executor
+	beacons  *beacon.Exchange
+	saved    *savedState
+	room     *room
+	flights  *flights
+	barriers *barriers
+
+	commands []command.Command
+	samples  keySamples
+	// named means that the label has been given the name that the history decided.
+	named bool
+	// secrets are those that the machine has been given.
+	secrets keyed.Secrets
+	// format is the one that the machine has been given.
+	format format.Number
+	// sweeping means that the executor has a step of reclaiming to do.
+	sweeping bool
+	// weighing means that it is about to compare the keys with the bounds.
+	weighing bool
+}
+
+// learn gives the executor what the protocol has chosen, by either path, and reports whether there may be more.
+func (a *applier) learn() (more bool) {
+	a.stopIfOutgrown()
+	more = a.learnOrdered()
+	if a.room.mayApply(true) {
+		for c := range a.paxos.LearnFast() {
+			a.apply(c, true)
+			if !a.room.mayApply(true) {
+				break
+			}
+		}
+	}
+	return more
+}
+
+func (a *applier) learnOrdered() (more bool) {
+	for settled := 0; settled < learnCommands; {
+		a.room.tellProtocol()
+		if !a.room.mayApply(false) {
+			return false
+		}
+		learned, ok := a.paxos.LearnOrdered()
+		if !ok {
+			return false
+		}
+		a.applyIfItFits(learned)
+		settled += learned.Settled
+	}
+	return true
+}
+
+func (a *applier) applyExtension(learned paxos.Learned) {
+	for _, c := range learned.Commands {
+		a.apply(c, false)
+	}
+	if learned.Barrier != nil {
+		a.applyBarrier(*learned.Barrier)
+	}
+}
+
+func (a *applier) applyBarrier(b paxos.Barrier) {
+	a.adopt(a.paxos.State().Identity)
+	if b.Format != a.format {
+		if supported := a.enterFormat(b.Format); !supported {
+			return
+		}
+	}
+	a.executor.Barrier(command.Time(b.Stamp))
+	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
+	a.barriers.pass(b.Kind)
+}
+
+func (a *applier) apply(c paxos.Chosen, fast bool) {
+	b, commands := c.Batch, c.Commands
+	if a.standing != whole && a.standing != replaying {
+		broken("applied batch %v/%d while %v", b.Lane, b.Position, a.standing)
+	}
+	if a.trace.On() {
+		a.trace.Print(tracelog.Applying, slog.Any("commands", c), slog.Bool("fast", fast))
+	}
+	if a.saved.hollow() {
+		return // only a replay gets here, for the sake of the promises and votes
+	}
+	a.commands = a.commands[:0]
+	changeBytes := 0
+	for i := range commands.All() {
+		a.commands = append(a.commands, b.Command(i))
+		changeBytes += b.Weight(i)
+	}
+	a.Totals.applied += uint64(len(a.commands))
+	a.samples.offer(a.commands)
+	var answer func([]command.Reply)
+	if f := a.flights.of(b); f != nil {
+		answer = func(replies []command.Reply) { a.flights.answer(f, commands, replies, fast) }
+	}
+	a.executor.Apply(a.commands, changeBytes, command.Time(b.Stamp), b.Perishable, answer)
+}
+
+// adopt takes on what the cluster's first Join decided.
+func (a *applier) adopt(identity paxos.Identity) {
+	if name := (lineage.Name{Founding: a.beacons.Name().Founding, Cluster: identity.Cluster}); name.Complete() && !a.named {
+		a.named = true
+		a.beacons.Adopt(name)
+		a.label.rename(name)
+	}
+	if identity.Secrets != a.secrets {
+		a.secrets = identity.Secrets
+		a.executor.Do(func(m *quota.Machine) { m.SetSecrets(identity.Secrets) }, nil)
+	}
+}
+
+// sweep reclaims a little of what has ended, and goes on while there is much of it.
+// It also brings the machine the tenants of a reloaded file.
+func (a *applier) sweep() {
+	if a.sweeping || a.err != nil {
+		return
+	}
+	a.sweeping = true
+	var more bool
+	tenants := a.tenants()
+	a.executor.Do(func(m *quota.Machine) {
+		m.SetTenants(tenants)
+		more = m.Sweep()
+	}, func() {
+		a.sweeping = false
+		if more {
+			a.sweep()
+		}
+	})
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// mailbox is how connections and workers reach the Node. Each turn takes all
+// that has gathered in one swap, so the busier it is, the less each item costs.
+type mailbox struct {
+	loop *poll.Loop
+
+	mu     sync.Mutex
+	mail   mail
+	closed bool
+}
+
+type mail struct {
+	finished []func()
+	frames   []postedFrame
+	// The submissions' commands lie end to end.
+	submissions []submission
+	commands    submit.Pack
+	closed      []*Source
+}
+
+// postedFrame has no frame if it stands for the loss of the peer's connections.
+type postedFrame struct {
+	from  int
+	frame *Frame
+}
+
+type submission struct {
+	source   *Source
+	end      int
+	terms    submit.Terms
+	postedAt time.Time
+}
+
+// postFrame needs no limit of its own: the loop reads only so much of a link
+// between two turns.
+func (m *mailbox) postFrame(from int, f *Frame) {
+	m.mu.Lock()
+	if !m.closed {
+		m.mail.frames = append(m.mail.frames, postedFrame{from, f})
+	}
+	m.mu.Unlock()
+	m.loop.Wake()
+}
+
+func (m *mailbox) postFinished(done func()) {
+	m.mu.Lock()
+	m.mail.finished = append(m.mail.finished, done)
+	m.mu.Unlock()
+	m.loop.Wake()
+}
+
+// postRefusal says that the process at a peer's address is of another cluster.
+func (m *mailbox) postRefusal(peer int, theirs lineage.Name) {
+	m.postFrame(peer, &Frame{name: theirs, body: refusal{}})
+}
+
+// refusal stands for a frame from a peer that was not let in.
+type refusal struct{}
+
+// postCommands needs no limit of its own: front ends limit what each
+// connection has unanswered.
+func (m *mailbox) postCommands(p *Source, commands submit.Pack, terms submit.Terms) {
+	now := time.Now()
+	m.mu.Lock()
+	m.mail.commands = append(m.mail.commands, commands...)
+	m.mail.submissions = append(m.mail.submissions, submission{p, len(m.mail.commands), terms, now})
+	if m.closed {
+		m.discard()
+	}
+	m.mu.Unlock()
+	m.loop.Wake()
+}
+
+// postClosed does not wake the loop, since nobody waits for it.
+func (m *mailbox) postClosed(p *Source) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closed {
+		m.mail.closed = append(m.mail.closed, p)
+	}
+}
+
+// collect swaps what has gathered for the caller's used mail.
+func (m *mailbox) collect(into *mail) {
+	into.reset()
+	m.mu.Lock()
+	*into, m.mail = m.mail, *into
+	m.mu.Unlock()
+}
+
+// collectWithoutNode leaves finished work where it is. That belongs to the Node that is being opened.
+func (m *mailbox) collectWithoutNode(into *mail) {
+	into.reset()
+	m.mu.Lock()
+	*into, m.mail = m.mail, *into
+	into.finished, m.mail.finished = m.mail.finished, into.finished
+	m.mu.Unlock()
+}
+
+func (m *mailbox) close() {
+	m.mu.Lock()
+	m.closed = true
+	m.discard()
+	m.mu.Unlock()
+}
+
+func (m *mailbox) discard() {
+	m.mail.refuseCommands(replyDraining)
+	m.mail.reset()
+}
+
+func (m *mail) reset() {
+	clear(m.finished)
+	clear(m.frames)
+	clear(m.submissions)
+	clear(m.closed)
+	*m = mail{finished: m.finished[:0], frames: m.frames[:0], submissions: m.submissions[:0], commands: m.commands[:0], closed: m.closed[:0]}
+}
+
+func (m *mail) handTo(n *Node) {
+	for _, done := range m.finished {
+		done()
+	}
+	for _, f := range m.frames {
+		if f.frame == nil {
+			n.Lost(f.from)
+		} else if f.frame.body == (refusal{}) {
+			n.Refused(f.from, f.frame.name)
+		} else {
+			n.Receive(f.from, f.frame)
+		}
+	}
+	m.eachSubmission(n.Submit)
+	for _, p := range m.closed {
+		n.CloseSource(p)
+	}
+}
+
+func (m *mail) eachSubmission(take func(*Source, submit.Pack, submit.Terms)) {
+	from := 0
+	for _, s := range m.submissions {
+		take(s.source, m.commands[from:s.end], s.terms.After(time.Since(s.postedAt)))
+		from = s.end
+	}
+}
+
+// keepHistory drops pieces of a format that is news, since the folder must be labelled with that first.
+func (m *mail) keepHistory(h *catchup.HistoryReader, known format.Number, now time.Duration) {
+	for _, f := range m.frames {
+		if f.frame == nil || h == nil || f.frame.format > known {
+			continue
+		}
+		if piece, ok := f.frame.body.(*catchup.Piece); ok && piece.IsHistory() {
+			h.Hear(now, f.from, piece)
+		}
+	}
+}
+
+func (m *mail) refuseCommands(refusal command.Reply) {
+	from := 0
+	for _, s := range m.submissions {
+		var replies submit.Pack
+		for tag, _, rest, ok := m.commands[from:s.end].Next(); ok; tag, _, rest, ok = rest.Next() {
+			replies = replies.Append(tag, refusal)
+		}
+		s.source.Deliver(replies)
+		from = s.end
+	}
+}

@@ -1,0 +1,373 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Node is one incarnation of a replica: its parts, and the order in which they take
+// their turns. It is not safe for concurrent use.
+type Node struct {
+	*life
+	beacons *beacon.Exchange
+	sender  *sender
+	clients *clients
+
+	// A blank Node has none of the rest. Each part knows only those above it.
+	paxos     *paxos.Node
+	executor  *executor.Executor
+	log       *logWriter
+	saved     *savedState
+	room      *room
+	flights   *flights
+	lookups   *lookups
+	intake    *intake
+	barriers  *barriers
+	referee   *referee
+	applier   *applier
+	fetcher   *fetcher
+	donor     *donor
+	scrubber  *scrubber
+	readiness *readiness
+	reporter  *reporter
+
+	detours  detours
+	choresAt time.Duration
+	// rereadAt is when a blank Node tries its folder again.
+	rereadAt time.Duration
+	// resumed means that it has ended because its machine was resumed from a snapshot.
+	resumed bool
+	// toldOfOldPeer means that a peer in a format which is too old has been logged.
+	toldOfOldPeer bool
+	// toldOfCopy has a bit for each peer whose other history has been logged.
+	toldOfCopy uint8
+	// savingLag means that the label is being given a new one.
+	savingLag bool
+	// wedgedAt is zero unless it has been wedged since then: see lowered.go.
+	wedgedAt time.Duration
+}
+
+// newNode returns a blank Node.
+func newNode(s Settings, env Env) *Node {
+	l := &life{Settings: s, env: env, now: env.Now()}
+	beacons := beacon.NewExchange(beacon.Config{
+		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
+		Calendar: s.Calendar,
+	})
+	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
+}
+
+// wire gives a blank Node the rest of its parts.
+func (n *Node) wire(f *loadedFolder) {
+	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
+	admission := f.machine.NewAdmission(replicas)
+	if n.Handover.history == nil {
+		n.Handover.history = catchup.NewHistoryReader(n.catchUpConfig())
+	}
+	n.paxos = paxos.New(n.Protocol, f.cover)
+	n.executor = executor.New(f.machine, l.runMachine, l.trace)
+	n.executor.Failed = l.rebuild
+	n.clients = newClients(l, &runnerHost{life: l, executor: n.executor, beacons: beacons})
+	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
+	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
+	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
+	n.flights = &flights{
+		life: l, queue: n.clients.queue, runner: n.clients.runner,
+		admission: admission, byPosition: map[uint64]*flight{},
+	}
+	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
+	n.intake = &intake{
+		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
+		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
+		confirmation: confirmation{life: l, beacons: beacons, sender: n.sender, queue: n.clients.queue},
+	}
+	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
+	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
+	n.applier = &applier{
+		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: n.flights, barriers: n.barriers,
+		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
+	}
+	n.fetcher = &fetcher{
+		life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
+		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
+	}
+	n.donor = &donor{
+		life: l, beacons: beacons, log: n.log, saved: n.saved, barriers: n.barriers,
+		streams: catchup.NewDonor(n.catchUpConfig(), f.wal, f.store),
+	}
+	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
+	n.readiness = &readiness{
+		life: l, paxos: n.paxos, beacons: beacons, log: n.log, saved: n.saved, room: n.room, flights: n.flights, intake: n.intake, barriers: n.barriers,
+		referee: n.referee,
+	}
+	n.reporter = &reporter{life: l, paxos: n.paxos, executor: n.executor, admission: admission, readiness: n.readiness, fetcher: n.fetcher}
+	n.saved.start()
+}
+
+// Turn does all that can be done now, and returns when to call it again at the
+// latest. Call it also after any Receive, Submit or finished background work.
+func (n *Node) Turn() (next time.Duration) {
+	n.now = n.env.Now()
+	next = n.now + n.Protocol.Timeouts.Turn()
+	n.stopAmongForeigners()
+	n.stopIfResumed()
+	switch {
+	case n.standing == blank:
+		n.clients.tend(n.obstacle(), false)
+		n.tellOfVacancy()
+		n.awaitCluster()
+	case n.err != nil:
+		n.flights.giveUpBefore(never)
+		n.intake.tendLookups(n.obstacle())
+		n.clients.tend(n.obstacle(), false)
+	default:
+		next = min(next, n.work())
+	}
+	n.clients.deliver()
+	if !n.clients.runner.Idle() {
+		queued := n.clients.queue.Len()
+		if n.clients.runCalls(n.obstacle()); n.clients.queue.Len() > queued {
+			next = n.now // the runner has something to propose
+		}
+	}
+	// Commands that wait to look at the machine get it as soon as its present work is done.
+	if n.standing != blank && (!n.intake.awaitsMachine || n.err != nil) {
+		n.executor.Flush()
+	}
+	return next
+}
+
+// work is the turn of a Node that is running, and returns when it has more to do.
+func (n *Node) work() (next time.Duration) {
+	// Votes and the sync go first, since other replicas wait for them.
+	n.barriers.cutBetween()
+	n.room.tellProtocol()
+	n.paxos.HoldJoin(!n.beacons.MayJoin(n.executor.Summary().Clock))
+	n.paxos.Tick(n.now)
+	n.readiness.watch()
+	obstacle := n.obstacle()
+	n.clients.tend(obstacle, n.fetcher.active())
+	n.intake.tendLookups(obstacle)
+	next = n.intake.propose(obstacle)
+	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.bidders.due())
+	n.flush(false)
+	unnamed := !n.Name().Complete()
+	more := n.applier.learn()
+	if unnamed && n.Name().Complete() {
+		n.sendBeacons() // the other founders believe no frame with the new name before one of these
+	}
+	if n.intake.regainedCredit() || more {
+		next = n.now
+	}
+	n.intake.forgetSettled()
+
+	choresDue := n.now >= n.choresAt
+	if choresDue {
+		n.chores()
+	}
+	n.barriers.proposeDue()
+	if more := n.fetcher.advance(); more {
+		next = n.now
+	}
+	next = min(next, n.donor.serve())
+	n.flush(choresDue)
+	n.saved.advance()
+	n.followProtocol()
+	return min(next, n.choresAt, n.paxos.Due())
+}
+
+// flush sends and logs what the protocol has produced.
+func (n *Node) flush(evenIfNobodyWaits bool) {
+	// A snapshot may be from the middle of a turn, which would end in other batches than it did the first time.
+	if resumed := n.stopIfResumed(); resumed {
+		return
+	}
+	n.room.tellProtocol()
+	n.paxos.Flush()
+	n.log.write(evenIfNobodyWaits)
+	for to := range n.Protocol.Replicas {
+		n.sender.sendProtocol(to, n.paxos)
+		n.answerByDetour(to)
+	}
+}
+
+// classicTrips is the most round trips that a command takes when nothing has failed.
+const classicTrips = 2
+
+// chores need not be done in every turn.
+func (n *Node) chores() {
+	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
+	n.applier.samples.count(n.now)
+	n.applier.sweep()
+	n.intake.watchTime()
+	n.sendBeacons()
+	n.askUnreached()
+	distance := n.beacons.Distance(n.now)
+	n.paxos.SetDistance(distance)
+	n.scrubber.callRoll()
+	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
+	n.log.prepareSpare()
+	n.scrubber.scrub()
+	n.reporter.report()
+	n.stopIfLogIsWedged()
+	if n.paxos.State().Member {
+		n.Handover.joined = true
+		n.label.settleAt(n.Home)
+	}
+}
+
+// sendBeacons tells the peers what the parts have to say, if that is due.
+func (n *Node) sendBeacons() {
+	if !n.beacons.Due(n.now) && !n.intake.admission.HasLanded() {
+		return
+	}
+	offer := n.donor.offer()
+	if n.referee.outvoted {
+		offer.Offer = checkpoint.Offer{}
+	}
+	// One that proposes nothing needs no room kept for it, however far behind it is.
+	var sight quota.Sight
+	if n.obstacle() == health.None {
+		sight = n.executor.Summary().Sight()
+	}
+	n.beacons.Send(n.now, beacon.News{
+		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
+		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
+		Sight: sight, Bids: n.intake.admission.Bids(n.Stamp()),
+	}, n.executor.Summary().Clock, n.sendBeacon)
+	n.rememberTime()
+	n.referee.compare()
+}
+
+// Stamp returns the cluster's time, as well as this replica knows it. It is not for proposals.
+func (n *Node) Stamp() command.Time {
+	if n.standing == blank {
+		return n.beacons.Estimate(0)
+	}
+	return n.beacons.Estimate(n.executor.Summary().Clock)
+}
+
+// KeepsTime reports whether this replica would give commands that time.
+func (n *Node) KeepsTime() bool { return n.beacons.KeepsTime(n.env.Now()) }
+
+// Receive takes in a peer's frame.
+func (n *Node) Receive(from int, f *Frame) {
+	if n.err != nil {
+		return
+	}
+	n.now = n.env.Now()
+	if _, ok := f.body.(vacancy); ok {
+		n.hearVacancy(from, f.name)
+		return
+	}
+	if k, ok := f.body.(beacon.KeptTime); ok { // its sender may bear no name, so it goes by the echo
+		n.beacons.HearKeptTime(n.now, from, k)
+		return
+	}
+	if readable := n.hearFormat(from, f); !readable {
+		return
+	}
+	if b, ok := f.body.(*beacon.Beacon); ok {
+		n.tellKeptTime(from, f.name.Cluster, b)
+		n.hearBeacon(from, f.name, b)
+		return
+	}
+	if m, ok := f.body.(*detour); ok {
+		n.hearDetour(from, f, m)
+		return
+	}
+	if n.standing == blank || f.name != n.Name() {
+		return
+	}
+	switch m := f.body.(type) {
+	case *paxos.Frame:
+		n.room.tellProtocol()
+		n.paxos.Step(n.now, from, m)
+	case *beacon.Question:
+		if answered := n.beacons.HearQuestion(n.now, from, m); answered {
+			n.sender.sendQuestionTo(from, m)
+		}
+	case *catchup.Request:
+		n.donor.hear(from, m)
+	case *catchup.Piece:
+		n.fetcher.hearPiece(from, m)
+	}
+}
+
+// Lost says that a peer's connections have closed.
+func (n *Node) Lost(peer int) {
+	n.beacons.Lost(peer)
+	if n.standing != blank {
+		n.paxos.Lost(peer)
+		n.donor.lost(peer)
+		n.fetcher.lost(peer)
+	}
+}
+
+// Submit queues valid commands, as in submit.Source.
+func (n *Node) Submit(p *Source, commands submit.Pack, terms submit.Terms) {
+	n.clients.submit(p, commands, terms)
+}
+
+// CloseSource drops a source's queued commands, and the replies to those in flight.
+func (n *Node) CloseSource(p *Source) { n.clients.close(p) }
+
+// Drain refuses new commands, and hands coordination to another replica.
+func (n *Node) Drain() {
+	n.draining = true
+	if n.standing != blank && n.Protocol.Replicas > 1 {
+		n.paxos.Resign()
+	}
+}
+
+// WantCheckpoint asks for a checkpoint, and returns a number that its id will exceed.
+func (n *Node) WantCheckpoint() (after uint64) {
+	if n.standing == blank {
+		return 0
+	}
+	n.saved.manager.Await(n.paxos.Base())
+	return n.barriers.wantCheckpoint()
+}
+
+// obstacle returns why every new command is refused now, if it is.
+func (n *Node) obstacle() health.Reason {
+	if n.standing == blank {
+		return n.life.obstacle()
+	}
+	return n.readiness.obstacle()
+}
+
+// NotReady returns why an ordinary write cannot succeed here now, or health.None.
+func (n *Node) NotReady() health.Reason {
+	if n.standing == blank {
+		return n.life.obstacle()
+	}
+	return n.readiness.notReady()
+}
+
+// Ready reports whether the Node would propose a new command, and expects it to succeed.
+func (n *Node) Ready() bool { return n.NotReady() == health.None }
+
+// Fetching reports whether the Node is reading a peer's log or state.
+func (n *Node) Fetching() bool { return n.standing != blank && n.fetcher.active() }
+
+// Waiting reports whether any proposed command is unanswered.
+func (n *Node) Waiting() bool {
+	return n.standing != blank && (n.flights.awaited > 0 || n.lookups.bytes > 0 || !n.clients.runner.Idle())
+}
+
+// Err returns why the Node has ended, if it has.
+func (n *Node) Err() error { return n.err }
+
+// Idle reports whether no background work is under way.
+func (n *Node) Idle() bool { return n.busy == 0 && (n.standing == blank || n.executor.Idle()) }

@@ -1,0 +1,260 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// errDamaged covers what passes its checksums and still makes no sense.
+var errDamaged = errors.New("the folder is damaged")
+
+// Open loads the saved state and replays the log. It blocks while it does.
+// An empty or damaged folder gives a blank Node, which waits for the cluster.
+func Open(s Settings, env Env) (*Node, error) {
+	s.complete()
+	n := newNode(s, env)
+	began := n.now
+	err := n.recover()
+	if err == nil {
+		s.Handover.damage = ""
+		return n, nil
+	}
+	n.Close()
+	if n.label == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) && !holdsALog(s.Folder)) {
+		if err := requireOnlyOurFiles(s.Folder); err != nil {
+			return nil, err
+		}
+	}
+	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, checkpoint.ErrBeyondRepair},
+		func(kind error) bool { return errors.Is(err, kind) })
+	switch {
+	case !damaged && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case s.Protocol.Replicas == 1 && damaged:
+		return nil, fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
+	case s.Protocol.Replicas == 1:
+		return nil, errors.New("the folder is not formatted, and there is no other replica to join: run init first")
+	case damaged:
+		s.trace.Print("found its disk damaged")
+		if s.Handover.damage != err.Error() {
+			s.Log.Error("the folder is damaged; it will be rebuilt once a majority of the other replicas is running, and read again until then", "cause", err)
+		}
+		s.Handover.damage = err.Error()
+	default:
+		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
+	}
+	waiting := newNode(s, env)
+	waiting.beacons.Adopt(n.Name())
+	if damaged { // a large folder is slow to read, and the peers must be heard in between
+		waiting.rereadAt = waiting.now + max(timeouts.Reread, waiting.now-began)
+	}
+	return waiting, nil
+}
+
+// complete fills in the settings that follow from others.
+func (s *Settings) complete() {
+	s.trace = tracelog.New(s.Log)
+	s.Protocol.Trace = s.trace
+	s.Protocol.Commands = new(quotaCommands)
+	s.Protocol.LaneBytes = s.Bounds.LaneBytes
+	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
+	s.Protocol.FoundingFormat = s.Formats.Newest
+}
+
+// recover makes a blank Node one that runs on its folder.
+func (n *Node) recover() error {
+	if err := checkNotForked(n.Folder); err != nil {
+		return err
+	}
+	kept, err := openLabel(&n.Settings)
+	if err != nil {
+		return err
+	}
+	if err := n.load(kept); err != nil {
+		return err
+	}
+	return n.replayLog()
+}
+
+// load leaves the Node ready to replay its log.
+func (n *Node) load(kept *keptLabel) error {
+	l := kept.label
+	n.label = kept
+	n.Handover.format.Raise(l.format)
+	n.beacons.Adopt(l.name)
+	n.Protocol.Disk = l.salt
+	n.recallTime(l)
+	f := &loadedFolder{label: l}
+	err := f.load(&n.Settings, n.env)
+	if cluster := f.cover.Identity.Cluster; cluster != 0 {
+		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
+	}
+	if err != nil {
+		f.close()
+		return err
+	}
+	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base))
+	n.standing.become(replaying)
+	n.wire(f)
+	n.recallRooms(l.rooms)
+	return nil
+}
+
+// loadedFolder is a folder whose files are open, and whose saved state is in a machine.
+type loadedFolder struct {
+	label   label
+	store   *checkpoint.Store
+	wal     *wal.Log
+	machine *quota.Machine
+	// cover is the history that led to the machine's state.
+	cover paxos.Cover
+}
+
+// load keeps whatever it has opened or read, even if it fails.
+func (f *loadedFolder) load(s *Settings, env Env) (err error) {
+	options := s.Bounds.storeOptions()
+	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.holdAtLoad
+	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {
+		return err
+	}
+	if err := f.store.Trim(); err != nil {
+		return err
+	}
+	if f.wal, err = wal.Open(s.Folder, wal.Options{FileBytes: s.Bounds.LogFileBytes, MaxBytes: s.Bounds.LogBytes, Salt: f.label.salt}); err != nil {
+		return err
+	}
+	f.machine = quota.NewMachine(s.Bounds.Machine)
+	f.machine.SetTenants(s.tenants())
+	v := f.store.View()
+	if v.Head.ID == 0 {
+		return nil
+	}
+	cover, err := paxos.ParseCover(v.Head.Cover)
+	if err != nil {
+		return fmt.Errorf("%w: the cover of cut %d", errDamaged, v.Head.ID)
+	}
+	f.cover = cover
+	f.machine.SetFormat(cover.Format)
+	f.machine.SetSecrets(cover.Identity.Secrets)
+	if v.Hollow {
+		f.machine.Resume(v.Head.Moment)
+		return nil
+	}
+	return f.store.Load(f.machine, env.Each)
+}
+
+func (f *loadedFolder) close() {
+	if f.wal != nil {
+		f.wal.Close()
+	}
+	if f.store != nil {
+		f.store.Close()
+	}
+	if f.machine != nil {
+		f.machine.Close()
+	}
+}
+
+func (n *Node) replayLog() error {
+	head := n.paxos.Base()
+	n.room.tellProtocol()
+	if n.Bounds.arePlanned() {
+		n.log.wal.LimitReplay(n.Bounds.replayBytes(n.executor.Summary().Footprint(), n.Protocol.Replicas))
+	}
+	err := n.log.replay(n.applier.replayExtension, n.afterReplayedGroup)
+	if errors.Is(err, wal.ErrTooLarge) {
+		return errMemoryLowered
+	}
+	if err == nil {
+		n.executor.Do(func(m *quota.Machine) { err = n.Bounds.hold(m) }, nil)
+		n.executor.Flush()
+	}
+	if err = cmp.Or(err, n.checkLogAtStart()); err != nil {
+		return err
+	}
+	n.standing.become(n.saved.standingAtRest())
+	n.now = n.env.Now()
+	n.saved.releaseLog()
+	// A cut that the last Node had begun frees its part of the log after all: there
+	// may be no room to reach another.
+	if n.log.restatedAt > n.log.start && n.standing == whole {
+		n.saved.cut(false)
+	}
+	n.paxos.Start(n.now, n.log.end)
+	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
+	return n.log.verify()
+}
+
+func (n *Node) afterReplayedGroup() error {
+	if err := n.saved.saveDuringReplay(); err != nil {
+		return err
+	}
+	var err error
+	n.executor.Guard(func() { err = n.Bounds.holdAtReplay(n.executor.Borrow()) })
+	return cmp.Or(err, n.checkBatchesAtReplay(n.executor.Summary().Footprint()))
+}
+
+// awaitCluster is all that a blank Node does. It touches the folder only once a
+// majority of the others can refill it, because until then an operator may
+// need whatever is left there. Meanwhile it reads a damaged one again now and then:
+// storage that comes up late gives the same errors as storage that is broken.
+func (n *Node) awaitCluster() {
+	name, ok := n.beacons.VotingCluster(n.now)
+	if n.busy > 0 || n.err != nil {
+		return
+	}
+	if !ok {
+		if n.now >= n.rereadAt {
+			n.stop(ErrReopen)
+		}
+		return
+	}
+	// The next Node raises the format to the cluster's, with the first frame that it hears.
+	l := label{format: n.Formats.Oldest, id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), name: name}
+	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
+}
+
+// retire ends a Node that has been superseded.
+func (n *Node) retire() {
+	n.stop(paxos.ErrSuperseded)
+	n.background(StateWorker, n.label.retire, nil)
+}
+
+// putBackDeleted is a lone replica's last chance at files that were deleted under it: they end when
+// they are closed, and no peer has their contents.
+func (n *Node) putBackDeleted() {
+	if n.Protocol.Replicas > 1 || n.diskFailed.Load() || n.err != ErrReopen && n.err != errClosed {
+		return
+	}
+	err := errors.Join(n.log.wal.PutBack(), n.saved.store.PutBack())
+	if err == nil {
+		_, err = n.label.repair()
+	}
+	if err != nil {
+		n.Log.Error("files were deleted from the folder, and cannot be made again", "cause", err)
+	}
+}
+
+// Close frees a Node that is Idle.
+func (n *Node) Close() {
+	if n.standing != blank {
+		n.putBackDeleted()
+		n.log.wal.Close()
+		n.saved.store.Close()
+		n.executor.Close()
+	}
+}

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"log/slog"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+)
+
+// saveLog replays the log as a start does, and cuts at its end.
+func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
+	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
+	ample := 32*folderBytes + 8<<30
+	config := Config{ID: l.id, Peers: make([]string, l.replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
+	s, err := config.settings()
+	if err != nil {
+		return err
+	}
+	s.Folder = folder
+	s.complete()
+	n := newNode(s, env)
+	defer n.Close()
+	if err := n.load(&keptLabel{folder: folder, supported: s.Formats, label: l}); err != nil || n.saved.hollow() {
+		return err
+	}
+	n.room.tellProtocol()
+	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil || n.Totals.applied == 0 {
+		return err
+	}
+	n.saved.cut(false)
+	return n.saved.saveWhile(n.saved.manager.Saving)
+}

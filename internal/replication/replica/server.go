@@ -1,0 +1,360 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock/sleep"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/peer"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// Config is what an operator decides about a replica.
+type Config struct {
+	ID    int
+	Peers []string
+	// PeerListen is where to listen for peers, if not at Peers[ID].
+	PeerListen string
+	// CheckPeerPort, if set, may refuse the address that has been bound, before anybody is heard there.
+	CheckPeerPort func(bound string) error
+	Dir           string
+
+	MaxDiskBytes, MaxMemoryBytes int64
+	// The longest ttl of a TH.ONCE id and of a hold. Zero means any.
+	MaxIDLife, MaxHoldLife time.Duration
+	// StrictStart makes a quorum that relies on this disk need all the others, unless its marker vouches for it.
+	StrictStart bool
+	// MarkerDir holds that marker. Empty means marker.DefaultDir.
+	MarkerDir string
+	// ElectionTimeout is the least silence before an election. Zero means 8 ms
+	// while commands are waiting, and otherwise 100 ms.
+	ElectionTimeout time.Duration
+	// Deadline is how long a caller that names none is taken to wait. Zero means a second.
+	Deadline time.Duration
+	// CheckpointBytes is how much log is written between checkpoints. Zero is automatic.
+	CheckpointBytes int64
+	// ScrubPeriod is how often all keys are checked, in memory and on disk. Zero means timeouts.DefaultScrubPeriod.
+	ScrubPeriod time.Duration
+
+	System System
+
+	// Tenants returns those that are configured now. It may be nil.
+	Tenants func() *tenant.Set
+	// Usage, if set, counts the tenants' verdicts.
+	Usage *usage.Meter
+
+	// HearScript, if set, is told what a peer has passed to SpreadScript. It must not block, nor keep the source.
+	HearScript func(submit.ScriptNews)
+
+	// Loop is shared with the front ends.
+	Loop                 *poll.Loop
+	ServerTLS, ClientTLS *tls.Config
+	// Audit is told of failed handshakes on the peer port.
+	Audit *audit.Log
+	Log   *slog.Logger
+}
+
+// System is what a Server needs from the operating system, besides sockets and threads.
+type System struct {
+	// WallClock tells the time of day, and may be wrong or jump.
+	WallClock func() time.Time
+	// OpenFolder locks a folder against other processes, until the lock is closed. onlyCopy is for a lone replica.
+	OpenFolder func(dir string, onlyCopy bool) (folder disk.Folder, lock io.Closer, err error)
+}
+
+// OS is the System of the machine that the process runs on.
+var OS = System{
+	WallClock: time.Now,
+	OpenFolder: func(dir string, onlyCopy bool) (disk.Folder, io.Closer, error) {
+		folder, err := disk.OpenOS(dir)
+		if err == nil {
+			folder.OnlyCopy = onlyCopy
+		}
+		return folder, folder, err
+	},
+}
+
+var errClosed = errors.New("the replica is closed")
+
+// Server runs a replica's Nodes, one after another, on real sockets and disks.
+type Server struct {
+	settings Settings
+	lock     io.Closer // of the folder
+	env      *realEnv
+	mailbox  *mailbox
+	decoders sync.Pool
+	scripts  *library.Exchange
+	// takeScript is Config.HearScript.
+	takeScript func(submit.ScriptNews)
+	// transport is env's, for hearPeer, which may run before env is set.
+	transport atomic.Pointer[peer.Transport]
+
+	// mu is held for each turn. node is nil while the next one is being opened.
+	mu       sync.Mutex
+	node     *Node
+	draining bool
+	// browsing is held by the one scan that may wait for mu.
+	browsing chan struct{}
+
+	// notReady holds the Node's health.Reason as of its last turn.
+	notReady atomic.Value
+	cluster  atomic.Uint64
+	closing  atomic.Bool
+	done     chan struct{}
+	err      error
+}
+
+// Start returns at once. Until the folder is loaded, commands get LOADING.
+func Start(c Config) (*Server, error) {
+	settings, err := c.settings()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
+	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(len(c.Peers))
+	s.takeScript = c.HearScript
+	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, len(c.Peers) == 1); err != nil {
+		return nil, err
+	}
+	s.settings.Home = disk.Home(c.Dir)
+	if err := s.openMarker(c); err != nil {
+		s.unlock()
+		return nil, err
+	}
+	transport, err := s.connect(c)
+	if err != nil {
+		s.unlock()
+		return nil, err
+	}
+	s.transport.Store(transport)
+	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
+
+	// The keys live outside Go's heap, which gets what is left. The heap is
+	// small, so letting it grow well beyond its live size makes collections rare.
+	b := settings.Bounds
+	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - programBytes/2)
+	debug.SetGCPercent(400)
+	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
+		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.maxUnsavedLogBytes())
+	s.notReady.Store(health.Loading)
+	go s.run()
+	return s, nil
+}
+
+// openMarker does without one if the default place will not serve. That costs no safety.
+func (s *Server) openMarker(c Config) error {
+	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID}
+	file, err := marker.Open(place)
+	if err == nil {
+		s.settings.Marker = file
+		s.settings.Stopwatch, err = marker.OpenStopwatch(place)
+	}
+	switch {
+	case err == nil:
+	case c.MarkerDir != "":
+		return fmt.Errorf("--marker-dir: %w", err)
+	default:
+		s.settings.Log.Warn("there is no place for a marker, so every restart counts as a reboot; set --marker-dir", "cause", err)
+	}
+	return nil
+}
+
+func (s *Server) unlock() {
+	if file, ok := s.settings.Marker.(*marker.File); ok {
+		file.Close()
+	}
+	if s.settings.Stopwatch != nil {
+		s.settings.Stopwatch.Close()
+	}
+	s.lock.Close()
+}
+
+func (s *Server) connect(c Config) (*peer.Transport, error) {
+	listener, err := peer.Listen(c.Peers[c.ID], c.PeerListen)
+	if err != nil {
+		return nil, err
+	}
+	if c.CheckPeerPort != nil {
+		if err := c.CheckPeerPort(listener.Addr().String()); err != nil {
+			listener.Close()
+			return nil, err
+		}
+	}
+	return peer.Start(peer.Config{
+		ID: c.ID, Addrs: c.Peers, Listener: listener, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS, Audit: c.Audit,
+		QueueBytes: s.settings.Bounds.PeerQueueBytes, SliceBytes: 2 * s.settings.Bounds.ReadAheadBytes,
+		Loop: c.Loop, Deliver: s.hearPeer, Log: s.settings.Log,
+		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal,
+	})
+}
+
+// Bounds says how a replica with this configuration shares out its disk and memory.
+func (c Config) Bounds() (Bounds, error) {
+	return planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
+}
+
+func (c Config) settings() (Settings, error) {
+	if err := checkMembership(c.ID, len(c.Peers)); err != nil {
+		return Settings{}, err
+	}
+	bounds, err := c.Bounds()
+	bounds.Machine.MaxIDLife, bounds.Machine.MaxHoldLife = c.MaxIDLife, c.MaxHoldLife
+	bounds.Machine.Usage = c.Usage
+	return Settings{
+		Protocol: paxos.Config{
+			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart,
+			Timeouts: timeouts.Defaults(c.ElectionTimeout), ExtensionPace: timeouts.ExtensionPace,
+			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		},
+		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
+		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
+		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
+		Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},
+	}, err
+}
+
+// hearPeer runs where the frame was read: on the loop, unless the link is busy.
+func (s *Server) hearPeer(from int, data []byte) {
+	decoder := s.decoders.Get().(*paxos.Decoder)
+	frame, err := ParseFrame(data, decoder, s.settings.Formats)
+	s.decoders.Put(decoder)
+	if err != nil {
+		s.settings.Log.Warn("dropped a frame", "peer", from, "cause", err)
+		return
+	}
+	if m, ok := frame.body.(*scriptMessage); ok {
+		s.hearScript(from, m)
+		return
+	}
+	s.mailbox.postFrame(from, frame)
+}
+
+// SpreadScript returns once the peers have the news, but for those that are down or whose links are busy.
+func (s *Server) SpreadScript(ctx context.Context, news submit.ScriptNews) {
+	s.scripts.Tell(ctx, news.User, func(to int, number uint64) bool {
+		if to == s.settings.Protocol.ID || s.env.BulkBytes(to) > command.MaxCommandBytes {
+			return false
+		}
+		s.env.Send(to, s.scriptFrame(scriptMessage{number: number, news: news}), true)
+		return true
+	})
+}
+
+func (s *Server) run() {
+	err := ErrReopen
+	for err == ErrReopen {
+		var node *Node
+		if s.meanwhile(func() { node, err = Open(s.settings, s.env) }); err == nil {
+			s.serve(node)
+			s.meanwhile(node.Close)
+			err = node.Err()
+		}
+	}
+	if err != errClosed {
+		s.err = err
+	}
+	s.notReady.Store(health.Stopping)
+	s.settings.Handover.loaders.giveUp()
+	s.settings.Handover.loaders.tendWithoutNode(new(mail), s.env.Now())
+	s.mailbox.close()
+	s.env.close()
+	s.unlock()
+	close(s.done)
+}
+
+// meanwhile refuses commands and drops frames while there is no Node to take them.
+// Only the commands of loaders are kept, and history, within the read-ahead.
+func (s *Server) meanwhile(work func()) {
+	var finished atomic.Bool
+	history := s.settings.Handover.history
+	go func() {
+		work()
+		finished.Store(true)
+		s.mailbox.loop.Wake()
+	}()
+	var mail mail
+	s.mailbox.loop.Drive(func() (time.Duration, bool) {
+		if finished.Load() {
+			return 0, false
+		}
+		s.mailbox.collectWithoutNode(&mail)
+		s.settings.Handover.loaders.tendWithoutNode(&mail, s.env.Now())
+		mail.keepHistory(history, s.settings.Handover.format.Get(), s.env.Now())
+		return timeouts.DefaultDeadline, true // a loader's wait may end meanwhile
+	})
+}
+
+// serve returns when the Node has ended. Everything that touches it happens in
+// these turns, or under mu.
+func (s *Server) serve(node *Node) {
+	var mail mail
+	s.mailbox.loop.Drive(func() (time.Duration, bool) {
+		s.mailbox.collect(&mail)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.node = node
+		if s.closing.Load() {
+			node.stop(errClosed)
+		}
+		if s.draining {
+			node.Drain()
+		}
+		mail.handTo(node)
+		next := node.Turn()
+		s.env.transport.SetName(node.Name())
+		s.cluster.Store(node.Name().Cluster)
+		s.publishReadiness(node.NotReady())
+		if node.Err() != nil && node.Idle() {
+			node.Turn() // to answer whoever still waits
+			s.node = nil
+			return 0, false
+		}
+		return next - s.env.Now(), true
+	})
+}
+
+// Close stops the replica. Commands that are still unanswered get UNKNOWN.
+func (s *Server) Close() error {
+	s.closing.Store(true)
+	s.mailbox.loop.Wake()
+	<-s.done
+	return s.err
+}
+
+// Done is closed when the replica has stopped, by Close or by itself.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Err says why a replica stopped by itself.
+func (s *Server) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// ErrLoading is the answer to a question that needs the keys, before they are here.
+var ErrLoading = errors.New("this replica is catching up")
+
+// Open implements submit.Backend.
+func (s *Server) Open(deliver func(submit.Pack)) submit.Source {
+	p := &serverSource{server: s}
+	p.source.Deliver = func(replies submit.Pack) {
+		if !p.closed.Load() {
+			deliver(replies)
+		}
+	}
+	return p
+}
+
+// OrdersWrites implements submit.Backend: conflicting commands keep the order of their lane.
+func (s *Server) OrdersWrites() bool { return true }
+
+type serverSource struct {
+	server *Server
+	source Source
+	closed atomic.Bool
+}
+
+func (p *serverSource) Submit(commands submit.Pack, terms submit.Terms) {
+	terms.Epoch = p.server.env.start
+	p.server.mailbox.postCommands(&p.source, commands, terms)
+}
+
+func (p *serverSource) Overloaded(within time.Duration) bool {
+	return p.source.source.Overloaded(within)
+}
+
+func (p *serverSource) Close() {
+	if !p.closed.Swap(true) {
+		p.server.mailbox.postClosed(&p.source)
+	}
+}
+
+// look runs f between two turns, if a Node with keys is running.
+func (s *Server) look(f func(*Node)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil || s.node.standing == blank || s.node.saved.hollow() {
+		return ErrLoading
+	}
+	f(s.node)
+	return nil
+}
+
+// await looks at the Node until the condition holds.
+func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
+	for {
+		var met bool
+		if err := s.look(func(n *Node) { met = condition(n) }); met || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(timeouts.LookEvery):
+		}
+	}
+}
+
+// mostAtOnce limits a page of Scan or List, since commands wait meanwhile.
+const mostAtOnce = 1000
+
+// browse runs work on the machine, in the executor's queue. There may be thousands of
+// clients, and they queue apart, so that commands wait for one of them and not for all.
+func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp command.Time)) error {
+	select {
+	case s.browsing <- struct{}{}:
+		defer func() { <-s.browsing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	sound := make(chan bool, 1)
+	var joined bool // until then the machine may be empty, or of any age
+	_ = s.look(func(n *Node) {
+		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
+			stamp := n.Stamp()
+			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { sound <- n.err == nil })
+		}
+	})
+	if !joined {
+		return ErrLoading
+	}
+	s.mailbox.loop.Wake()
+	if !<-sound { // a Node finishes its executor's work even if it ends
+		return ErrLoading
+	}
+	return nil
+}
+
+// Scan implements submit.Browser.
+func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
+	if cursor == command.FreshScan {
+		if err := s.await(ctx, new(fence).advance); err != nil {
+			return 0, nil, err
+		}
+	}
+	for { // a fresh scan may have begun on a replica that is further on
+		var reached bool
+		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) {
+			if reached = m.Reached(cursor); reached {
+				next, keys = m.Scan(cursor, min(count, mostAtOnce))
+			}
+		})
+		if reached || err != nil {
+			return next, keys, err
+		}
+		if ctx.Err() != nil {
+			return 0, nil, ctx.Err()
+		}
+		time.Sleep(timeouts.LookEvery)
+	}
+}
+
+// List implements submit.Browser.
+func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
+	l.Count = min(l.Count, mostAtOnce)
+	err = s.browse(ctx, func(m *quota.Machine, stamp command.Time) { next, items = m.List(l, stamp) })
+	return next, items, err
+}
+
+// Keys implements submit.Browser.
+func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
+	err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { keys = m.Keys() })
+	return keys, err
+}
+
+// Now implements submit.Browser.
+func (s *Server) Now() time.Time {
+	now := s.env.Wall()
+	_ = s.look(func(n *Node) { now = n.Stamp() }) // while loading, its own clock is all it has
+	return time.Unix(0, int64(now))
+}
+
+// NotReady returns why an ordinary write cannot succeed here now, or health.None.
+// It does not wait for the loop.
+func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Reason) }
+
+// Cluster returns the name that the first Join drew, or zero until that is known. It does not wait for the loop.
+func (s *Server) Cluster() uint64 { return s.cluster.Load() }
+
+// publishReadiness stores only a change, since storing allocates.
+func (s *Server) publishReadiness(reason health.Reason) {
+	if reason != s.NotReady() {
+		s.notReady.Store(reason)
+	}
+}
+
+// Status describes the replica.
+func (s *Server) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil {
+		return s.settings.loadingStatus()
+	}
+	return s.node.Status()
+}
+
+// FrontBytes is the memory that the front ends may use for their connections.
+func (s *Server) FrontBytes() int64 { return s.settings.Bounds.FrontBytes }
+
+// Checkpoint asks every replica for a checkpoint, and waits until it is merged here.
+func (s *Server) Checkpoint(ctx context.Context) error {
+	return s.await(ctx, new(CheckpointRequest).Merge)
+}
+
+// Activate puts a format in force, or says what is in the way. It waits a moment for that to pass.
+func (s *Server) Activate(ctx context.Context, f format.Number) error {
+	ctx, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
+	defer cancel()
+	activation := Activation{Format: f}
+	var obstacle error
+	err := s.await(ctx, func(n *Node) bool {
+		obstacle = activation.Advance(n)
+		return obstacle == nil || errors.Is(obstacle, errNotActivatable)
+	})
+	return cmp.Or(obstacle, err)
+}
+
+// Vouch is Node.Vouch.
+func (s *Server) Vouch() (needed bool, err error) {
+	defer s.mailbox.loop.Wake()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil {
+		return false, ErrLoading
+	}
+	return s.node.Vouch()
+}
+
+// Backup waits for the merge to a new checkpoint, and streams its result as that grows. It pins
+// nothing, so it fails if the reader is so slow that the following merge overtakes it.
+// It ends the backup only once the peers have the same digest.
+func (s *Server) Backup(ctx context.Context, w io.Writer) error {
+	var request BackupRequest
+	var store *checkpoint.Store
+	var progress checkpoint.Progress
+	err := s.await(ctx, func(n *Node) bool {
+		store, progress = n.saved.store, request.Advance(n)
+		return progress.Chunks > 0
+	})
+	if err != nil {
+		return err
+	}
+	return store.Backup(w, progress, func() (checkpoint.Progress, error) {
+		before := progress
+		err := s.await(ctx, func(n *Node) bool {
+			progress = request.Advance(n)
+			return progress.Chunks != before.Chunks || progress.Cut.ID != before.Cut.ID
+		})
+		return progress, err
+	}, func() (verdict error) {
+		err := s.await(ctx, func(n *Node) (agreed bool) {
+			agreed, verdict = request.Agreed(n)
+			return agreed || verdict != nil
+		})
+		return cmp.Or(verdict, err)
+	})
+}
+
+// Drain refuses new commands, hands coordination over, and waits until the
+// commands in flight are answered and another replica coordinates. Then it saves the state.
+func (s *Server) Drain(ctx context.Context) {
+	s.mu.Lock()
+	s.draining = true
+	s.mu.Unlock()
+	s.mailbox.loop.Wake()
+	briefly, cancel := context.WithTimeout(ctx, s.settings.GiveUp)
+	defer cancel()
+	_ = s.await(briefly, (*Node).drained) // it stops either way
+	_ = s.await(ctx, new(lastSave).advance)
+}
+
+func (n *Node) drained() bool {
+	state := n.paxos.State()
+	handedOver := state.Led && !state.Coordinator || n.Protocol.Replicas == 1 || !n.paxos.HasMajority()
+	return n.draining && !n.Waiting() && handedOver
+}

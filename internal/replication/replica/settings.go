@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+)
+
+// Settings are what a Node is opened with.
+type Settings struct {
+	// Protocol's LaneBytes and EarlyBytes are taken from Bounds, and its Trace from Log.
+	Protocol paxos.Config
+	Bounds   Bounds
+	Folder   disk.Folder
+	// Marker remembers how far the Folder has got.
+	Marker marker.Marker
+	// Generation is like marker.Generation. It may be nil.
+	Generation func() uint64
+	// Home stands for where the Folder is kept, as disk.Home does.
+	Home uint64
+	// Formats are those at which this release can run.
+	Formats format.Range
+
+	// BatchPace is the least time between two batches that are not full. It
+	// is for a Node whose turns nothing else spaces out, as a poll.Loop does.
+	BatchPace time.Duration
+	// BarrierEvery is the time between routine barriers.
+	BarrierEvery time.Duration
+	// CheckpointBytes is how much log is written between checkpoints. Zero leaves it to the
+	// bound and the size of the state.
+	CheckpointBytes int64
+	// ScrubPeriod is how often all keys are checked, in memory and on disk.
+	ScrubPeriod time.Duration
+	// Timeout is how long a command may wait to be proposed, unless its sender
+	// says. After GiveUp more without an outcome, its answer is UNKNOWN.
+	Timeout, GiveUp time.Duration
+
+	// Tenants returns those that are configured now. It may be nil.
+	Tenants func() *tenant.Set
+
+	// Calendar outlives the Node, and Stopwatch the process, so that neither's end lets time jump. They may be nil.
+	Calendar  *clock.Calendar
+	Stopwatch *marker.Stopwatch
+
+	// Totals and Handover outlive the Node. All the Nodes of one process share them.
+	Totals   *Totals
+	Handover *Handover
+	Log      *slog.Logger
+	// trace is the part of the Log that tells each step. Open sets it.
+	trace tracelog.Log
+}
+
+// Handover is what a Node leaves for the next one in the same process, besides the folder.
+type Handover struct {
+	// joined is set once any of them has joined.
+	joined bool
+	// vouched means that an operator has just said that the folder is not an old copy.
+	vouched bool
+	// generation is the machine's when the Marker was last known to be of this life.
+	generation uint64
+	// damage is what was last logged of a folder that cannot be opened.
+	damage string
+	// history is shared, so that a stream goes on while a fetched state is loaded.
+	history *catchup.HistoryReader
+	// format is the highest that is known to have been chosen. The replica may hold
+	// batches or bundles of it before its own base has got there.
+	format  format.Highest
+	loaders loaders
+	// leaps outlast a Node, as the commands that have waited through them do.
+	leaps clock.Leaps
+}
+
+func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }
+
+func (s *Settings) catchUpConfig() catchup.Config {
+	source := s.rand() // the HistoryReader may outlive this Node, and must not keep it
+	return catchup.Config{
+		Replicas: s.Protocol.Replicas, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
+		Stall: s.Protocol.Timeouts.Missing(), Timeout: s.Protocol.Timeouts.Dead,
+		NewStreamID: func() uint64 { return source.Uint64() | 1 },
+	}
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+)
+
+// The values of Status.Role.
+const (
+	RoleVoter      = "voter"
+	RoleCatchingUp = "catching_up"
+)
+
+// Status is a replica's view of itself and its peers at one moment. INFO, the
+// metrics, the status page and the status command are all drawn from it.
+type Status struct {
+	ID          int    `json:"id"`
+	Cluster     string `json:"cluster"`
+	Incarnation uint32 `json:"incarnation"`
+	Role        string `json:"role"`
+	Coordinator bool   `json:"coordinator"`
+	// Format is the one in force here, or zero until that is known. NewestFormat is the newest that this release has.
+	Format       format.Number `json:"format"`
+	NewestFormat format.Number `json:"newest_format"`
+	// Ready means that an ordinary write would succeed. If not, NotReady says why.
+	Ready    bool          `json:"ready"`
+	NotReady health.Reason `json:"not_ready,omitempty"`
+	// ClockOffsetSeconds is how far the cluster's time is ahead of this machine's clock.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// Base counts the extensions applied here.
+	Base uint64 `json:"base"`
+	Keys int64  `json:"keys"`
+
+	// This replica's own proposals, by how it learned them.
+	CommandsFast    uint64 `json:"commands_fast"`
+	CommandsClassic uint64 `json:"commands_classic"`
+	// CommandsApplied counts the commands of every lane.
+	CommandsApplied uint64 `json:"commands_applied"`
+	// Commands answered with TRYAGAIN, LOADING or CLUSTERDOWN; with OOM; with UNKNOWN.
+	CommandsShed    uint64 `json:"commands_shed"`
+	CommandsOOM     uint64 `json:"commands_oom"`
+	CommandsUnknown uint64 `json:"commands_unknown"`
+	// Calls are the commands that this replica's runner has taken. CallConflicts counts
+	// the runs that found their keys changed, and CallsAborted the calls that passed a limit.
+	Calls         uint64 `json:"calls"`
+	CallConflicts uint64 `json:"call_conflicts"`
+	CallsAborted  uint64 `json:"calls_aborted"`
+	Elections     uint64 `json:"elections"`
+	Syncs         uint64 `json:"syncs"`
+	// SyncMicros is the time that those syncs took.
+	SyncMicros uint64 `json:"sync_micros"`
+	// Latency counts own proposals by the time from arrival to answer. Bucket
+	// i holds those of at most LatencyBoundsMicros[i], and the last the rest.
+	Latency          [len(LatencyBoundsMicros) + 1]uint64 `json:"latency"`
+	LatencySumMicros uint64                               `json:"latency_sum_micros"`
+
+	// The newest checkpoint that has been merged here.
+	CheckpointID     uint64 `json:"checkpoint_id"`
+	CheckpointDigest string `json:"checkpoint_digest"`
+	CheckpointActive bool   `json:"checkpoint_active"`
+	Checkpoints      uint64 `json:"checkpoints"`
+	Deltas           uint64 `json:"deltas"`
+	// MergeBacklogBytes is the deltas that are not merged yet, and MergeBacklog
+	// the share of their room that they take. At 1, commands wait for the merge.
+	MergeBacklogBytes int64   `json:"merge_backlog_bytes"`
+	MergeBacklog      float64 `json:"merge_backlog"`
+	// ChangesBytes is the memory of the changes that are not saved yet, and PeakChangesBytes the most that it has been.
+	ChangesBytes     int64 `json:"changes_bytes"`
+	PeakChangesBytes int64 `json:"peak_changes_bytes"`
+	// StateWrittenBytes is what deltas and merges have written since the folder was opened.
+	StateWrittenBytes int64 `json:"state_written_bytes"`
+	// FetchedBytes is what catch-ups have received of peers' states.
+	FetchedBytes uint64 `json:"fetched_bytes"`
+	// ScrubAgeSeconds is the time since all keys had last been checked, which should
+	// happen every ScrubPeriodSeconds. Repairs counts what was found damaged.
+	ScrubAgeSeconds    float64 `json:"scrub_age_seconds"`
+	ScrubPeriodSeconds float64 `json:"scrub_period_seconds"`
+	Repairs            uint64  `json:"repairs"`
+
+	DiskBytes    int64 `json:"disk_bytes"`
+	MaxDiskBytes int64 `json:"max_disk_bytes"`
+	// UnsavedLogBytes is the part of the log that is not in the saved state. In JSON it
+	// has the name that it has in INFO, which clients rely on.
+	UnsavedLogBytes    int64 `json:"history_bytes"`
+	MaxUnsavedLogBytes int64 `json:"max_history_bytes"`
+	MaxMemoryBytes     int64 `json:"max_memory_bytes"`
+	// Fullness is the share of the room for keys that is taken. At 1, new keys get OOM.
+	Fullness float64 `json:"fullness"`
+	// SessionsFullness is the same for client sessions, of which one user may take half.
+	SessionsFullness float64 `json:"sessions_fullness"`
+	// RefusesNewSessions means that no user can start one. Running edges go on.
+	RefusesNewSessions bool `json:"refuses_new_sessions"`
+
+	// TenantRoom has every configured tenant. RoomForSharesBytes is the most that their shares may
+	// add up to. SharesOverbooked means that they are more, so that no room is kept for any.
+	TenantRoom         []TenantRoom `json:"tenant_room,omitempty"`
+	RoomForSharesBytes int64        `json:"room_for_shares_bytes"`
+	SharesOverbooked   bool         `json:"shares_overbooked,omitempty"`
+
+	CatchUp *CatchUp     `json:"catch_up,omitempty"`
+	Peers   []PeerStatus `json:"peers"`
+	HotKeys []HotKey     `json:"hot_keys,omitempty"`
+}
+
+// RefusesNewKeys reports whether the room for keys is all taken. The replica is
+// still ready, since it serves the keys that it has.
+func (s Status) RefusesNewKeys() bool { return s.Fullness >= 1 }
+
+// LatencyBoundsMicros are the upper bounds of Status.Latency's buckets.
+var LatencyBoundsMicros = [...]int64{250, 500, 1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000}
+
+// CatchUp is the progress of a replica that is not yet a voter.
+type CatchUp struct {
+	// Stage is "loading", "snapshot", "history" or "joining".
+	Stage string `json:"stage"`
+	// Done and Total count chunks for a snapshot and extensions for history.
+	Done  uint64 `json:"done"`
+	Total uint64 `json:"total"`
+	// SecondsLeft is for this stage. It is zero at first, and while the replica is NotGaining on the others.
+	SecondsLeft float64 `json:"seconds_left"`
+	NotGaining  bool    `json:"not_gaining,omitempty"`
+}
+
+// PeerStatus is what a replica last heard from another.
+type PeerStatus struct {
+	ID          int    `json:"id"`
+	Reachable   bool   `json:"reachable"`
+	Voter       bool   `json:"voter"`
+	Coordinator bool   `json:"coordinator"`
+	Base        uint64 `json:"base"`
+	// NewestFormat is the newest that its release has.
+	NewestFormat format.Number `json:"newest_format"`
+}
+
+// HotKey is a key with its estimated share of recent commands.
+type HotKey struct {
+	Key   string  `json:"key"`
+	Share float64 `json:"share"`
+}

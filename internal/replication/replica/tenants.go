@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+)
+
+// TenantRoom is the room that a tenant's keys, holds and ids take on this replica. That
+// includes those that have ended and are not reclaimed yet.
+type TenantRoom struct {
+	Name      string `json:"name"`
+	UsedBytes int64  `json:"used_bytes"`
+	// ShareBytes is zero for a tenant that uses the common room.
+	ShareBytes int64 `json:"share_bytes"`
+	// Refusals counts the commands that this replica has refused for the share, since the tenants last changed.
+	Refusals uint64 `json:"refusals"`
+}
+
+func (s *Settings) tenants() *tenant.Set {
+	if s.Tenants == nil {
+		return nil
+	}
+	return s.Tenants()
+}
+
+// tenantOf returns the name of the tenant of a command's first key, or nothing.
+func (s *Settings) tenantOf(cmd command.Command) string {
+	tenants := s.tenants()
+	for first := range cmd.Ops() {
+		_, name := command.SplitKey(first.Key)
+		if i := tenants.Of(name); i != tenant.None {
+			return tenants.All()[i].Name
+		}
+		break
+	}
+	return ""
+}
+
+func describeTenants(s *Status, admission *quota.Admission, machine *quota.Summary) {
+	s.RoomForSharesBytes, s.SharesOverbooked = admission.RoomForShares(), !admission.SharesFit(machine)
+	for _, t := range admission.Tenants(machine) {
+		s.TenantRoom = append(s.TenantRoom, TenantRoom{t.Name, t.UsedBytes, t.ShareBytes, t.Refusals})
+	}
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// This file carries the machine's idea of the time from one process to the next. Package clock says why.
+
+// recallTime comes before the first beacon.
+func (n *Node) recallTime(l label) {
+	var kept marker.Times
+	if n.Stopwatch != nil {
+		kept = n.Stopwatch.Get(l.salt)
+	}
+	if n.Stopwatch != nil && kept.Floor == 0 {
+		kept = n.Stopwatch.OfCluster(l.name.Cluster)
+	}
+	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0})
+}
+
+// tellKeptTime answers a beacon for a blank Node whose machine is an anchor of that cluster.
+// It may never hear enough votes to get a folder, and the others may have rebooted.
+func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
+	if n.standing != blank || n.Stopwatch == nil {
+		return
+	}
+	if kept := n.Stopwatch.OfCluster(cluster); kept.Floor != 0 {
+		n.sender.sendKeptTime(to, b.AnswerWith(command.Time(max(kept.Calendar, kept.Floor))))
+	}
+}
+
+// rememberTime follows each round of beacons.
+func (n *Node) rememberTime() {
+	if r := n.beacons.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
+		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor)}
+		if r.Anchor {
+			times.Cluster = n.Name().Cluster
+		}
+		if err := n.Stopwatch.Set(times); err != nil {
+			n.stop(fmt.Errorf("marker: %w", err))
+		}
+	}
+	if lag, due := n.beacons.LagToSave(); due && !n.savingLag {
+		n.savingLag = true
+		n.background(SpareWorker, func() error { return n.label.saveLag(lag) }, func() {
+			n.savingLag = false
+			n.beacons.SavedLag(lag)
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+)
+
+// This file tells a restart from a rollback, with the help of a marker (see package marker).
+//
+//	the log ends                           the folder is
+//	at the marker, or one group after it   verified
+//	before the marker                      untrusted
+//	elsewhere, or there is no marker       unverified, until its Join
+//
+// The marker follows each sync, before anything that rests on that sync is sent. So a kill
+// can leave the log one group ahead, and never behind.
+
+var errLoneFolderIsOld = errors.New("the folder is older than when a replica last ran on it, and there is no other replica to catch up from; " +
+	"put the newer one back, or accept the loss by starting once with --strict-start=false")
+
+// errCopy refuses a vouch that would let a copy serve with two peers, while its original serves with the other two.
+// It does so even if those two say that their disks are lost: they may be new machines, and the old ones may return.
+var errCopy = errors.New("its folder has been copied or moved since it last served, and the original may still take itself for current; " +
+	"start all the other replicas, on empty folders if theirs are lost. If it still waits, see \"A start waits for the others\" in the runbook")
+
+// markAt describes the folder whose log holds all that the protocol has sealed or replayed.
+func (w *logWriter) markAt(end wal.Position) marker.Mark {
+	return marker.Mark{Folder: w.Protocol.Disk, Incarnation: uint64(w.paxos.LastVoted()), LogEnd: end}
+}
+
+// verify tells the protocol, which has just started, what the marker says of the folder.
+func (w *logWriter) verify() error {
+	mark, found, vouched := w.Marker.Get(), w.markAt(w.end), w.Handover.vouched
+	w.Handover.vouched, w.vouched = false, vouched
+	w.behindMarker = mark.Folder == found.Folder && mark.LogEnd > found.LogEnd
+	switch lone := w.Protocol.Replicas == 1; {
+	case w.behindMarker && lone && w.Protocol.StrictStart:
+		return errLoneFolderIsOld
+	case w.behindMarker && !lone:
+		w.paxos.Distrust()
+	case vouched || mark != marker.Mark{} && (mark == found || mark == w.beforeLastGroup):
+		w.paxos.Verify()
+	}
+	// The replay has made the last group durable, and the protocol will now rely on it.
+	return w.marked(func() error { return nil })()
+}
+
+// marked wraps the write of what has just been sealed, so that the marker follows it.
+func (w *logWriter) marked(write func() error) func() error {
+	mark, verified, keepsEvidence := w.markAt(w.end), w.paxos.State().Verified, w.behindMarker
+	return func() error {
+		// A folder that is in doubt loses its marker first. Otherwise it could log away the
+		// reason for that doubt, be killed, and pass for current at the next start.
+		if !verified && !keepsEvidence {
+			if err := w.Marker.Set(marker.Mark{}); err != nil {
+				return err
+			}
+		}
+		if err := write(); err != nil || !verified {
+			return err
+		}
+		return w.Marker.Set(mark)
+	}
+}
+
+// stopIfResumed makes a machine that has been resumed from a snapshot count as rebooted. It reports whether that is so.
+func (n *Node) stopIfResumed() bool {
+	if n.resumed || n.Generation == nil || n.standing == blank {
+		return n.resumed
+	}
+	if generation := n.Generation(); generation != n.Handover.generation {
+		n.resumed, n.Handover.generation, n.Handover.vouched = true, generation, false
+		n.Handover.loaders.giveUp() // what waits may have run since the snapshot
+		n.trace.Print(tracelog.NewGeneration)
+		n.Log.Warn("this machine has been resumed from a snapshot, which counts as a reboot")
+		n.stop(ErrReopen)
+		// It follows any write that is under way, which would set the marker again.
+		n.background(LogWorker, func() error { return n.Marker.Set(marker.Mark{}) }, nil)
+	}
+	return n.resumed
+}
+
+// tellOfVacancy lets peers that have rebooted go on without a blank Node. They would otherwise wait
+// for its disk, while it waited for them to vote.
+func (n *Node) tellOfVacancy() {
+	if n.now < n.choresAt || n.err != nil {
+		return
+	}
+	n.choresAt = n.now + n.Protocol.Timeouts.Beacon()
+	for to := range n.Protocol.Replicas {
+		if to != n.Protocol.ID {
+			n.sender.sendVacancy(to)
+		}
+	}
+}
+
+func (n *Node) hearVacancy(from int, name lineage.Name) {
+	if n.standing == blank || n.Name().Foreign(name) {
+		return
+	}
+	n.paxos.NoteLost(from, true)
+	n.beacons.HearVacancy(n.now, from)
+}
+
+// Vouch takes an operator's word that the folder has not been put back to an older copy. It
+// reports whether that was needed, and then the Node ends, so that the next starts verified.
+func (n *Node) Vouch() (needed bool, err error) {
+	if n.standing == blank || n.err != nil {
+		return false, ErrLoading
+	}
+	switch state := n.paxos.State(); {
+	case state.Verified && !n.readiness.awaitsName():
+		return false, nil
+	case !state.Verified && !state.Unverified:
+		return false, errors.New("its folder is known to be old or new, so it can only rejoin a majority of the others")
+	case !n.label.isAt(n.Home):
+		return false, errCopy
+	}
+	n.Log.Warn("an operator has vouched that the folder is not an old copy")
+	n.Handover.vouched = true
+	n.stop(ErrReopen)
+	return true, nil
+}
+
+// NoDiskToSpare reports that a whole minority of the replicas says that its disks are lost. Then an unverified
+// folder can only be vouched for.
+func (n *Node) NoDiskToSpare() bool {
+	return n.standing != blank && n.paxos.LostDisks().Len() >= n.Protocol.Replicas/2
+}
+
+// MarkFounded gives a folder that has just been founded its first marker, so that a bare
+// majority of such folders can start.
+func MarkFounded(folder disk.Folder, m marker.Marker) error {
+	l, err := readLabel(folder, format.Supported)
+	if err != nil {
+		return fmt.Errorf("reading the label: %w", err)
+	}
+	return m.Set(marker.Mark{Folder: l.salt, LogEnd: wal.After(0, len(paxos.Founding()))})
+}

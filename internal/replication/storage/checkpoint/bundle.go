@@ -1,0 +1,393 @@
+package checkpoint
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// A bundle is a segment on its way to a peer:
+//
+//	checksum of the rest (8) | span | cut | for each chunk, its compressed entries or nothing
+
+// Offer says what bundles a store can make.
+type Offer struct {
+	// Head is the newest cut, or zero if there is none.
+	Head uint64
+	// A chunk at ChangesFrom or later can be brought to Head by its changes alone. If it is before
+	// ExpiringBefore, those changes are in the older half of what is kept, and will soon go.
+	ChangesFrom, ExpiringBefore uint64
+}
+
+// Offer describes the store to peers.
+func (v *View) Offer() Offer {
+	if v.Hollow {
+		return Offer{}
+	}
+	deltas := v.current.without(func(s *segment) bool { return s.isImage() || s.trimmedBytes > 0 })
+	o := Offer{v.Head.ID, v.Head.ID, v.Head.ID}
+	for i, s := range slices.Backward(deltas) {
+		if s.cut.ID >= o.ChangesFrom {
+			o.ChangesFrom = min(o.ChangesFrom, s.since)
+		}
+		if i >= len(deltas)/2 {
+			o.ExpiringBefore = o.ChangesFrom
+		}
+	}
+	return o
+}
+
+// Want asks for a bundle that brings the chunks from First up to End from one cut
+// to another. Since is zero for chunks that the asker lacks.
+type Want struct {
+	First, End   int
+	Since, Until uint64
+}
+
+// Bundler is a bundle that is being made.
+type Bundler struct {
+	reader *Reader
+	list   layers
+	filter *quota.Filter
+	// of is the chunks that body holds. It is to grow up to the chunk end, or to about so many bytes.
+	of         span
+	body       wire.Writer
+	end, bytes int
+	// FoldedBytes is what its steps have read so far.
+	FoldedBytes int64
+}
+
+// BeginBundle starts a bundle with the first of the wanted chunks, and as many more as make
+// about the given size. It holds only their changes if the store still has those, and otherwise
+// the whole chunks. A bundle is no larger than a merge's segments, for which the receiver keeps
+// room.
+func (r *Reader) BeginBundle(want Want, bytes int) (*Bundler, error) {
+	v := r.store.View()
+	if r.store.changesTooMuch(v.current, want.First, want.Since, want.Until) {
+		want.Since, want.End = 0, min(want.End, want.First+1)
+	}
+	of, ok := v.spanFor(want)
+	if !ok {
+		return nil, ErrGone
+	}
+	p := &Bundler{reader: r, list: v.current, of: of, end: want.End, bytes: min(bytes, int(r.store.segmentBytes()))}
+	if p.filter = quota.FilterForChanges(of.cut.Moment); of.isImage() {
+		p.filter = quota.FilterForChunks(of.cut.Moment)
+	}
+	return p, nil
+}
+
+// changesTooMuch reports a chunk that is better sent whole. Its changes may name far more than it holds.
+func (s *Store) changesTooMuch(list layers, chunk int, since, until uint64) bool {
+	found, _ := list.between(nil, chunk, since, until)
+	return since != 0 && s.tooMuchToFold(found.rawBytes(chunk))
+}
+
+// Step folds about so many bytes of entries. It returns nil until the bundle is
+// whole, and then that and the chunk at which it ends.
+func (p *Bundler) Step(stepBytes int64) (bundle []byte, end int, err error) {
+	r, of := p.reader, &p.of
+	var compressed []byte
+	for ; of.end < p.end && len(p.body) < p.bytes; of.end++ {
+		if stepBytes <= 0 {
+			return nil, 0, nil
+		}
+		if of.end > of.first && r.store.changesTooMuch(p.list, of.end, of.since, of.cut.ID) {
+			break // the next bundle has it whole
+		}
+		if compressed, err = r.appendChunk(compressed[:0], p.list, of.end, of.since, of.cut.ID, p.filter); err != nil {
+			break
+		}
+		p.body.Bytes(compressed)
+		folded := r.found.rawBytes(of.end)
+		stepBytes, p.FoldedBytes = stepBytes-folded, p.FoldedBytes+folded
+	}
+	if of.end == of.first {
+		return nil, 0, cmp.Or(err, ErrGone)
+	}
+	w := make(wire.Writer, 8, 256+len(p.body))
+	of.write(&w)
+	of.cut.write(&w)
+	w = append(w, p.body...)
+	binary.LittleEndian.PutUint64(w, xxh3.Hash(w[8:]))
+	return w, of.end, nil
+}
+
+// Bundle makes one in a single step.
+func (r *Reader) Bundle(want Want, bytes int) (bundle []byte, end int, err error) {
+	p, err := r.BeginBundle(want, bytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	return p.Step(math.MaxInt64)
+}
+
+// spanFor begins the bundle that comes nearest to what is wanted. An offer is old by
+// the time that it is taken up, so a cut that has gone is replaced by the newest.
+func (v *View) spanFor(want Want) (of span, ok bool) {
+	if want.First >= want.End || want.End > v.chunks || want.Since >= want.Until || want.Until > v.Head.ID {
+		return of, false
+	}
+	for _, since := range []uint64{want.Since, 0} {
+		for _, until := range []uint64{want.Until, v.Head.ID} {
+			if _, ok := v.current.between(nil, want.First, since, until); ok {
+				cut, _ := v.current.cut(until)
+				return span{want.First, want.First, since, cut}, true
+			}
+		}
+	}
+	return of, false
+}
+
+// appendChunk appends a chunk in its compressed form, or nothing if it has no entries. A
+// single layer needs no folding.
+func (r *Reader) appendChunk(dst []byte, list layers, chunk int, since, until uint64, filter *quota.Filter) ([]byte, error) {
+	found, ok := list.between(r.found[:0], chunk, since, until)
+	if r.found = found; ok && len(found) == 1 {
+		compressed, err := found[0].readCompressed(r.store.file, chunk, &r.compressed)
+		if err != nil {
+			return dst, r.explain(err, found[0], chunk)
+		}
+		return append(dst, compressed...), nil
+	}
+	entries, err := r.read(list, chunk, since, until, filter, nil)
+	if err != nil || len(entries) == 0 {
+		return dst, err
+	}
+	return Compress(dst, entries), nil
+}
+
+// Received returns the cut that each chunk of the state being fetched has
+// reached, or zero. Before the first bundle, that state is the replica's own.
+func (v *View) Received() []uint64 { return v.fetching().reached(v.chunks) }
+
+// FetchedSize is that of the whole state at the newest cut that any chunk has reached.
+func (v *View) FetchedSize() quota.SavedBytes {
+	if list := v.fetching(); len(list) > 0 {
+		return list[len(list)-1].cut.Size
+	}
+	return quota.SavedBytes{}
+}
+
+// Fetching reports whether some bundles have been received.
+func (v *View) Fetching() bool { return v.incoming != nil }
+
+func (v *View) fetching() layers {
+	if v.incoming != nil {
+		return v.incoming
+	}
+	return v.current
+}
+
+// ErrBundle reports a bundle that no peer could have made.
+var ErrBundle = errors.New("a malformed bundle")
+
+// Receive durably adds a bundle to the state that is being fetched, unless
+// another has overtaken it. No delta or merge may be under way, or go on afterwards.
+//
+// The replica's own state stays beside the new one while there is room for both.
+// Then it is given up, and the store is Hollow until Install.
+func (r *Reader) Receive(bundle []byte) error {
+	s := r.store
+	w, err := r.unwrap(bundle)
+	defer s.abandon(w)
+	if err != nil || !s.View().awaits(w.span) {
+		return err
+	}
+	if err := r.makeRoom(w); err != nil || !s.View().awaits(w.span) {
+		return err
+	}
+	return s.commitSegment(w, func(v *View, received *segment) { v.incoming = v.fetching().with(received) })
+}
+
+// awaits reports whether a segment would take each of its chunks further.
+func (v *View) awaits(of span) bool {
+	return !slices.ContainsFunc(v.Received()[of.first:of.end], func(at uint64) bool { return at < of.since || at >= of.cut.ID })
+}
+
+func (r *Reader) unwrap(bundle []byte) (*segmentWriter, error) {
+	in := wire.NewReader(bundle)
+	in.Require(in.Fixed() == xxh3.Hash(in.Rest()))
+	w := r.store.newWriter(readSpan(in, r.store.Chunks))
+	w.cut, w.incoming = readCut(in), true
+	in.Require(w.since < w.cut.ID)
+	for chunk := w.first; chunk < w.end; chunk++ {
+		if compressed := in.Bytes(); len(compressed) > 0 {
+			entries, err := Decompress(&r.decompressed, compressed)
+			in.Require(err == nil && r.wellFormed(entries))
+			w.addCompressed(chunk, compressed, len(entries))
+		}
+	}
+	if in.End() != nil {
+		return w, ErrBundle
+	}
+	return w, nil
+}
+
+// wellFormed checks what folding and loading assume: that each entry parses, and that no name
+// comes twice.
+func (r *Reader) wellFormed(entries []byte) bool {
+	if quota.ReadEntries(entries, func(*quota.Entry) error { return nil }) != nil {
+		return false
+	}
+	seen := &r.fold.seen
+	for seen.reset(len(entries) / typicalEntryBytes); len(entries) > 0; {
+		var name []byte
+		if name, _, entries = quota.CutEntry(entries); seen.has(name, true) {
+			return false
+		}
+	}
+	return true
+}
+
+// makeRoom finds room for a bundle. The state that is being fetched must also leave room for a
+// merge, or it could not be merged once it is installed. These are tried in turn, until one is
+// enough:
+//
+//  1. Fold what has been fetched, so that each chunk has one segment.
+//  2. Give up the replica's own state, and with it whatever was fetched as changes to that. Fold again.
+//  3. Drop the oldest of what has been fetched, to fetch it again later.
+func (r *Reader) makeRoom(w *segmentWriter) error {
+	s := r.store
+	roomy := func() bool { return s.fitsIncoming(w.bytes()) && s.staysMergeable(w) }
+	if v := s.View(); !v.Fetching() && v.trimmableBytes > 0 { // once the two states share a segment, it stays whole
+		if err := s.commit(func(v *View) { v.trim(v.trimmableBytes, s.blockBytes()) }); err != nil {
+			return err
+		}
+	}
+	if !s.staysMergeable(w) {
+		// Damage may be in the replica's own state, and then goes with it.
+		if err := r.foldIncoming(); err != nil && !errors.As(err, new(*Damage)) {
+			return err
+		}
+	}
+	if !roomy() && s.View().hasState() {
+		err := s.commit(func(v *View) {
+			v.incoming = v.incoming.without(func(s *segment) bool { return slices.Contains(v.current, s) })
+			v.current, v.Hollow = nil, true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if roomy() {
+		return nil
+	}
+	if err := r.foldIncoming(); err != nil || roomy() {
+		return err
+	}
+	// Chunks of different cuts can be larger than any one state. The oldest are fetched again.
+	for size := w.cut.Size; size.Owners+size.Dependents <= s.Bytes && s.View().Fetching(); {
+		oldest := s.View().incoming[0]
+		if oldest.cut.ID >= w.cut.ID {
+			break
+		}
+		err := s.commit(func(v *View) { v.incoming = v.incoming.without(func(s *segment) bool { return s == oldest }) })
+		if err != nil || roomy() {
+			return err
+		}
+	}
+	return cmp.Or(s.ForgetAfter(0),
+		fmt.Errorf("the other replicas' state does not fit in the %d bytes that --max-disk leaves for it: raise it", s.Bytes))
+}
+
+func (v *View) hasState() bool { return v.Head.ID != 0 && !v.Hollow }
+
+func (s *Store) fitsIncoming(bytes int64) bool {
+	v := s.View()
+	for _, each := range v.segments() {
+		if !v.isSpare(each) || slices.Contains(v.incoming, each) {
+			bytes += each.extents.bytes()
+		}
+	}
+	return bytes+s.blockBytes()+s.MergeBytes() <= s.Bytes
+}
+
+// staysMergeable counts images too: chunks of different cuts can be larger than any one state.
+func (s *Store) staysMergeable(w *segmentWriter) bool {
+	list := s.View().fetching()
+	list = list.among(list.needed(s.Chunks))
+	u := usage{overlapBytes: list.with(&w.segment).overlapBytes(s.Options)}
+	for _, each := range list {
+		u.add(each, each.first, s.Options) // nothing is trimmed until it is installed
+	}
+	return s.hasRoom(&u, w.roomBytes())
+}
+
+// foldIncoming gives each chunk that has been fetched a new image, at the cut that it
+// has reached. It stops early if the replica's own state is in the way.
+func (r *Reader) foldIncoming() error {
+	s := r.store
+	reached := s.View().Received()
+	// When a key drops its holds, no change is recorded for them, so only the key shows that they
+	// are gone. That can be relied on only if every chunk of keys is here, and none is at a later
+	// cut than the holds.
+	owners, keys := quota.NewOwners(), reached[:len(reached)/2]
+	allKeys, newestKeys := !slices.Contains(keys, 0), slices.Max(keys)
+	var w *segmentWriter
+	defer func() { s.abandon(w) }()
+	for chunk, at := range reached {
+		if at == 0 {
+			continue
+		}
+		list := s.View().fetching()
+		cut, _ := list.cut(at)
+		filter := quota.FilterForChunks(cut.Moment)
+		if allKeys && (chunk < len(keys) || at >= newestKeys) {
+			filter = owners.Filter(cut.Moment)
+		}
+		entries, err := r.read(list, chunk, 0, at, filter, nil)
+		if err != nil {
+			return err
+		}
+		if w == nil {
+			w = s.newWriter(span{first: chunk, cut: cut})
+			w.incoming = true
+		}
+		if w.add(chunk, entries); w.end == len(reached) || reached[w.end] != at || w.bytes() >= s.segmentBytes() {
+			if s.View().hasState() && !s.fitsIncoming(w.bytes()) {
+				return nil
+			}
+			if err := s.commitSegment(w, func(v *View, image *segment) { v.incoming = v.fetching().with(image) }); err != nil {
+				return err
+			}
+			w, r.Folded = nil, r.Folded+1
+		}
+	}
+	return nil
+}
+
+// ForgetAfter drops what has been fetched of cuts later than the given one.
+func (s *Store) ForgetAfter(cut uint64) error {
+	return s.commit(func(v *View) { v.incoming = v.incoming.without(func(s *segment) bool { return s.cut.ID > cut }) })
+}
+
+// Install makes the fetched state the store's own. All its chunks must be at one cut.
+func (s *Store) Install(logStart uint64) error {
+	return s.commit(func(v *View) {
+		reached := v.Received()
+		if slices.Min(reached) != slices.Max(reached) || v.incoming == nil {
+			panic(fmt.Sprintf("checkpoint: installing chunks at cuts from %d to %d", slices.Min(reached), slices.Max(reached)))
+		}
+		head, _ := v.incoming.cut(reached[0])
+		current := v.incoming.without(func(s *segment) bool { return s.cut.ID > head.ID })
+		*v = View{chunks: v.chunks, Head: head, LogStart: logStart, Fetched: true, Unconfirmed: true, current: current}
+	})
+}
+
+// Confirm records that a state which was fetched has turned out right.
+func (s *Store) Confirm() error { return s.commit(func(v *View) { v.Unconfirmed = false }) }
+
+// Discard gives up a state that has turned out wrong, and all that
+// was fetched on top of it. The store is Hollow until Install.
+func (s *Store) Discard() error {
+	return s.commit(func(v *View) { *v = View{chunks: v.chunks, Head: v.Head, LogStart: v.LogStart, Hollow: true} })
+}

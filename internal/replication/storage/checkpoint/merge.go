@@ -1,0 +1,134 @@
+package checkpoint
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// merge folds every chunk's deltas up to one cut into its image. It commits as it
+// goes, so a chunk's old image and deltas are free as soon as its new image is durable.
+type merge struct {
+	cut        Cut
+	totalBytes int64
+	// lastingBytes is the deltas that it frees late or never: those after its cut, and
+	// those of the dependents' chunks, which may be nearly all or next to nothing.
+	lastingBytes int64
+	// readyChunks is what trailing returned after the last step.
+	readyChunks int
+
+	// The rest belongs to the worker.
+	filter     *quota.Filter
+	writer     *segmentWriter
+	digests    []uint64 // of the chunks that are done
+	doneBytes  int64
+	pieceBytes int
+	// lastImage is the one that was committed last.
+	lastImage span
+	committed bool
+	// passesRot means that deltas need room, so that it must go on past a chunk that has rotted.
+	// Once it has, it is spoiled, and ends with no digest. rot is what its last step passed.
+	// passesBadSectors means that it may also pass one that cannot be read.
+	passesRot, passesBadSectors, spoiled bool
+	rot                                  *Damage
+}
+
+func newMerge(v *View, cut Cut) *merge {
+	m := &merge{cut: cut, filter: quota.FilterForState(cut.Moment)}
+	m.lastingBytes = v.bytesAfter(cut.ID)
+	for _, s := range v.current {
+		if s.cut.ID > cut.ID || v.isSpare(s) {
+			continue
+		}
+		if m.totalBytes += s.rawBytes(); !s.isImage() {
+			dependents := max(s.first, v.chunks/2)
+			m.lastingBytes += s.extents.bytes() - s.offset(dependents) + s.savedFrom(dependents)
+		}
+	}
+	return m
+}
+
+// step folds about so many bytes. It cannot fold less than a chunk, which in a full store is over a
+// megabyte, and a sync of the log would wait behind all of that. So it writes in pieces that suit
+// the step which was asked for. On a slow disk the merge falls behind, and so the pieces grow.
+func (m *merge) step(r *Reader, bytes int64) error {
+	m.pieceBytes = max(int(bytes/2), syncBytes)
+	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
+		chunk := len(m.digests)
+		entries, err := r.Read(chunk, m.cut.ID, m.filter)
+		rawBytes := r.found.rawBytes(chunk)
+		if damage, ok := errors.AsType[*Damage](err); ok && m.mayPass(r.store, damage) {
+			err = m.pass(r.store, damage)
+		} else if err == nil {
+			err = m.add(r.store, entries)
+		}
+		if err != nil {
+			return err
+		}
+		m.doneBytes += rawBytes
+	}
+	if m.writer == nil {
+		return nil
+	}
+	return m.writer.flush(syncBytes)
+}
+
+// add takes the next chunk.
+func (m *merge) add(s *Store, entries []byte) error {
+	m.image(s).add(len(m.digests), entries)
+	return m.endChunk(s, m.cut.Digester.Entries(entries))
+}
+
+// mayPass never takes a file that cannot be read at all for a bad sector. Its contents may all be sound.
+func (m *merge) mayPass(s *Store, damage *Damage) bool {
+	readable := func(each *segment) bool {
+		_, err := each.readIndex(s.file, each.dataBytes())
+		return each.indexBytes > 0 && err == nil
+	}
+	size, err := s.file.Size()
+	cutShort := err == nil && size < s.fileBytes.Load()
+	return m.passesRot && (errors.Is(damage, errRotten) || cutShort || m.passesBadSectors && slices.ContainsFunc(s.View().current, readable))
+}
+
+// pass leaves the next chunk for the scrub to write again from memory. Its keys are
+// unknown, so from here on no hold or outcome may be dropped for want of an owner.
+func (m *merge) pass(s *Store, rot *Damage) error {
+	m.spoiled, m.rot, m.filter = true, rot, quota.FilterForChunks(m.cut.Moment)
+	m.image(s).addRotten(len(m.digests))
+	return m.endChunk(s, 0)
+}
+
+func (m *merge) image(s *Store) *segmentWriter {
+	if m.writer == nil {
+		m.writer = s.newWriter(span{first: len(m.digests), cut: m.cut})
+	}
+	m.writer.pieceBytes = m.pieceBytes
+	return m.writer
+}
+
+func (m *merge) endChunk(s *Store, digest uint64) error {
+	m.digests = append(m.digests, digest)
+	if m.committed = len(m.digests) == s.Chunks; !m.committed && m.writer.bytes() < s.segmentBytes() {
+		return nil
+	}
+	full := m.writer
+	m.writer, m.lastImage = nil, full.span
+	return s.commitSegment(full, m.enter)
+}
+
+// trailing returns the chunks that a backup may have sent. It stays one image behind, and gets a
+// chunk of that for each that is folded for the next. So it sends evenly, and not an image at a time.
+func (m *merge) trailing() int {
+	return min(m.lastImage.first+len(m.digests)-m.lastImage.end, m.lastImage.end)
+}
+
+func (m *merge) enter(v *View, image *segment) {
+	if v.current = v.current.with(image); m.committed && !m.spoiled {
+		var sum uint64
+		for _, digest := range m.digests {
+			sum += digest
+		}
+		v.Merged, v.Fetched = Name{m.cut.ID, m.cut.Digester.State(sum, m.cut.Clock)}, false
+	}
+}

@@ -1,0 +1,547 @@
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// wantCalm fails unless all but a thousandth of the requests were answered.
+func wantCalm(t *testing.T, g *group, from, to time.Duration) {
+	t.Helper()
+	if asked, failed := sum(&g.asked, from, to), sum(&g.failed, from, to); failed > asked/1000 {
+		t.Errorf("from %v to %v, %d of %d failed: %v", from, to, failed, asked, g.failed[:tenth(to)])
+	}
+}
+
+func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{4, 32, 500} {
+		for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
+			for _, kind := range []string{"silent", "declaring", "reconnecting", "from the start"} {
+				t.Run(fmt.Sprint(conns, " ", giveUp, " ", kind), func(t *testing.T) {
+					t.Parallel()
+					from, to := second, 3*second
+					if kind == "from the start" {
+						from = 0
+					}
+					m := newModel(t)
+					g := m.add(conns, &group{
+						rate: during(from, to, 3.0*capacity, 0.7*capacity), giveUp: giveUp,
+						declare: kind == "declaring", reconnect: kind == "reconnecting",
+					})
+					m.run(5 * second)
+					for at := second; at < to; at += second {
+						if good := sum(&g.good, at, at+second); good < capacity*8/10 {
+							t.Errorf("%d answers in time in the second from %v: %v", good, at, g.good[:50])
+						}
+					}
+					if missed := sum(&g.missed, to+second/2, 5*second); missed > 0 || m.Overloaded() {
+						t.Errorf("%d missed from half a second after the burst: %v", missed, g.missed[:50])
+					}
+				})
+			}
+		}
+	}
+}
+
+// wantRecovery fails unless every request was answered in time from two seconds after a storm's end.
+func wantRecovery(t *testing.T, m *model, g *group, end time.Duration) {
+	t.Helper()
+	m.run(end + 3*second)
+	if missed := sum(&g.missed, end+2*second, m.now); missed > 0 || m.Overloaded() {
+		t.Errorf("%d missed from two seconds after the storm: %v", missed, g.missed[:tenth(m.now)])
+	}
+}
+
+// The front end cannot pass on all that arrives, so the backlog is in the sockets. If it is
+// slower than the cluster, nothing ever waits in the queue.
+func TestAStormEndsThoughItIsTooMuchToRead(t *testing.T) {
+	t.Parallel()
+	for _, readRate := range []float64{capacity * 0.8, capacity * 2} {
+		for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
+			t.Run(fmt.Sprint(readRate, " ", giveUp), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(t)
+				m.readRate, m.pipeline = readRate, 8192
+				most := min(capacity, readRate)
+				g := m.add(32, &group{rate: during(second, 3*second, 3*most, most/2), giveUp: giveUp})
+				wantRecovery(t, m, g, 3*second)
+			})
+		}
+	}
+}
+
+// Each connection is owed some 800 replies by the end of the stall.
+func TestAGatewayThatIsKeptWaitingDoesNotBecomeADeepPipeline(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.speed, m.pipeline = during(second, 1900*ms, 0.0, 1), 8192
+	g := m.add(32, &group{rate: steady(capacity / 2), giveUp: 20 * ms})
+	wantRecovery(t, m, g, 1900*ms)
+}
+
+// With its retries each connection sends as fast as a loader may, and its socket is full when the stall ends.
+func TestAStormAfterALongStallEnds(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{1, 4, 30} {
+		for giveUp, pipeline := range map[time.Duration]int{20 * ms: 1024, 250 * ms: 8192} {
+			t.Run(fmt.Sprint(conns, " ", giveUp), func(t *testing.T) {
+				t.Parallel()
+				m := newModel(t)
+				m.speed, m.pipeline = during(second, 3*second, 0.0, 1), pipeline
+				wantRecovery(t, m, m.add(conns, &group{rate: steady(0.8 * capacity), giveUp: giveUp}), 3*second)
+			})
+		}
+	}
+}
+
+// Each try is a batch on a new connection, and the old one is closed without a reset.
+func TestAStormOfBatchesIsNoticed(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
+	for now := time.Duration(0); now < 400*ms && !q.Overloaded(); now += 10 * ms {
+		for range 60 {
+			q.Submit(now, new(Source), packOf(10, "a"), submit.Terms{})
+		}
+		serve(q, now, 200)
+	}
+	if !q.Overloaded() {
+		t.Error("three times the rate was no overload")
+	}
+}
+
+// serve answers so many commands, after a round trip that grows to 10 ms.
+func serve(q *Queue, now time.Duration, commands int) {
+	q.Tend(now, Overloaded)
+	for range commands {
+		c, ok := q.Next(now)
+		if !ok {
+			return
+		}
+		q.Take()
+		q.Served(1)
+		q.Timed(min(now+ms, 10*ms))
+		q.Reply(c.Source, c.Tag, nil)
+	}
+}
+
+// They begin together on a process that has been idle, and it takes a while to read what they send.
+func TestCallersThatWaitAreNotTakenForAStormAsTheyBegin(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []int{8, 128, 400} {
+		m := newModel(t)
+		m.readRate = 2 * capacity
+		g := m.add(4000/depth, &group{depth: depth})
+		if m.run(3 * second); g.refusals > 0 {
+			t.Errorf("at a depth of %d, %d were refused", depth, g.refusals)
+		}
+	}
+}
+
+// On a busy machine, a service's threads come to its limiter one after another, and the cluster is slow.
+func TestACrowdThatGathersAtAQuietProcessIsNoStorm(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{ms, 2 * ms} {
+		m := newModel(t)
+		m.speed = steady(400.0 / capacity)
+		g := m.add(1, &group{depth: 1})
+		for m.run(second); len(g.conns) < 100; m.run(m.now + gap) {
+			g.conns = append(g.conns, &conn{})
+		}
+		if m.run(2 * second); g.refusals > 0 {
+			t.Errorf("with a new caller every %v, %d commands were refused", gap, g.refusals)
+		}
+	}
+}
+
+// The same storm on four connections that name no deadline, each of which is owed as much as a deep pipeline.
+func TestAStormOfDeepPipelinesHurtsOnlyItself(t *testing.T) {
+	t.Parallel()
+	for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {
+		for _, reconnect := range []bool{false, true} {
+			m := newModel(t)
+			m.add(4, &group{rate: during(second, 3*second, 3.0*capacity, 0.7*capacity), giveUp: giveUp, reconnect: reconnect})
+			other := m.add(8, &group{user: "other", rate: steady(capacity / 10)})
+			m.run(5 * second)
+			if missed := sum(&other.missed, 1200*ms, 5*second); other.refusals > 0 || missed > 0 {
+				t.Errorf("giving up after %v, reconnecting %t: %d of another user's were refused, and %d missed: %v",
+					giveUp, reconnect, other.refusals, missed, other.missed[:50])
+			}
+		}
+	}
+}
+
+func TestRetriesAfterAStallDoNotKeepTheQueueFull(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{0.2, 0.36, 0.5, 0.8} {
+		m := newModel(t)
+		m.speed = during(second, 1400*ms, 0.0, 1)
+		g := m.add(64, &group{rate: steady(load * capacity), giveUp: 20 * ms})
+		m.run(6 * second)
+		if sum(&g.missed, 4*second, 6*second) > 0 {
+			t.Errorf("at a load of %v: %v", load, g.missed[:60])
+		}
+	}
+}
+
+func TestAFloodingUserIsRefusedFirst(t *testing.T) {
+	t.Parallel()
+	for name, flood := range map[string]*group{
+		"a storm":  {user: "flood", rate: during(second, 4*second, 3.0*capacity, capacity/4), giveUp: 250 * ms},
+		"a loader": {user: "flood", depth: 4096},
+	} {
+		m := newModel(t)
+		m.add(64, flood)
+		other := m.add(8, &group{user: "other", rate: steady(capacity / 10)})
+		m.run(5 * second)
+		if missed := sum(&other.missed, 1200*ms, 5*second); other.refusals > 0 || missed > 0 {
+			t.Errorf("beside %s, %d were refused, and %d missed: %v", name, other.refusals, missed, other.missed[:50])
+		}
+	}
+}
+
+func TestBelowCapacityNothingIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(*model, *group){
+		"a slow network":       func(m *model, _ *group) { m.distance = during(0, 0, 0, 80*ms) },
+		"a network that slows": func(m *model, _ *group) { m.distance = during(second, time.Hour, 80*ms, 2*ms) },
+		"a stall":              func(m *model, _ *group) { m.speed = during(second, 1300*ms, 0.0, 1) },
+		"a slow spell":         func(m *model, _ *group) { m.speed = during(second, 1600*ms, 0.3, 1) },
+		"a long slow spell":    func(m *model, _ *group) { m.speed = during(second, 2100*ms, 0.3, 1) },
+		"a swell":              func(_ *model, g *group) { g.rate = during(second, 1200*ms, 1.5*capacity, capacity/2) },
+		"a clump":              func(_ *model, g *group) { g.rate = during(second, 1040*ms, 4.0*capacity, capacity/2) },
+		"a step":               func(_ *model, g *group) { g.rate = during(0, second, 100, 0.8*capacity) },
+		"a step with deadlines": func(_ *model, g *group) {
+			g.rate, g.giveUp, g.declare = during(0, second, 100, 0.8*capacity), 20*ms, true
+		},
+		"a step on a slow network": func(m *model, g *group) {
+			m.distance, g.rate = during(0, 0, 0, 40*ms), during(0, second, 0.2*capacity, 0.8*capacity)
+		},
+		"busy cores": func(m *model, g *group) {
+			var speed float64
+			g.rate = steady(0.5 * capacity)
+			m.speed = func(now time.Duration) float64 {
+				if now%(50*ms) == 0 {
+					speed = float64(min(m.random.IntN(3), 1))
+				}
+				return speed
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t)
+			g := m.add(64, &group{rate: steady(0.79 * capacity)})
+			disturb(m, g)
+			m.run(6 * second)
+			wantCalm(t, g, 0, 6*second)
+		})
+	}
+}
+
+// A front end marks whatever filled its buffer as deep, until it has read the rest.
+func TestAStormIsNoticedThoughItFillsSmallBuffers(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
+	sources := make([]Source, 100)
+	for now := time.Duration(0); now < 200*ms && !q.Overloaded(); now += 10 * ms {
+		for i := range sources {
+			q.Submit(now, &sources[i], packOf(5, "a"), submit.Terms{Deep: true})
+			q.Submit(now, &sources[i], packOf(1, "a"), submit.Terms{})
+		}
+		serve(q, now, 200)
+	}
+	if !q.Overloaded() {
+		t.Error("three times the rate was no overload")
+	}
+}
+
+// On a busy host round trips are long and erratic however little is sent. A tight
+// limit must not take that for a queue, and strangle the rate.
+func TestErraticRoundTripsDoNotStrangleTheCredit(t *testing.T) {
+	t.Parallel()
+	erratic := func(now time.Duration) time.Duration {
+		return []time.Duration{3, 30, 12, 4, 25, 45, 5, 20, 3}[now/(25*ms)%9] * ms
+	}
+	for name, g := range map[string]*group{
+		"a cold start and a stall":  {rate: steady(0.6 * capacity)},
+		"a loader":                  {depth: 1024},
+		"a storm":                   {rate: during(0, second, 0.6*capacity, 3*capacity), giveUp: 250 * ms},
+		"a storm from a cold start": {rate: steady(3 * capacity), giveUp: 250 * ms},
+	} {
+		m := newModel(t)
+		m.distance, m.speed = erratic, during(second, 1400*ms, 0.0, 1)
+		conns := 64
+		if g.giveUp > 0 {
+			conns = 500 // on fewer, the stall would make its pipelines deep
+		}
+		m.add(conns, g)
+		m.run(5 * second)
+		if g.giveUp == 0 {
+			wantCalm(t, g, 0, 5*second)
+		}
+		if good := sum(&g.good, 2*second, 5*second); good < 3*capacity*58/100 {
+			t.Errorf("%s: %d were answered in three seconds: %v", name, good, g.good[:50])
+		}
+	}
+}
+
+func TestCallersThatWaitAreSlowedAndNeverRefused(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ conns, depth, pipeline, bytes int }{
+		{16, 1024, 1024, 16 << 20},
+		{16, 10_000, 4096, 16 << 20}, // three seconds of work, and more in the sockets
+		{16, 10_000, 256, 256 << 10},
+		{32, 256, 1024, 16 << 20},
+		{1000, 1, 1024, 16 << 20},
+	} {
+		m := newModel(t)
+		m.pipeline, m.config.Bytes = c.pipeline, c.bytes
+		m.speed = during(2*second, 2500*ms, 0.0, 1)
+		g := m.add(c.conns, &group{depth: c.depth})
+		m.run(7 * second)
+		if good := sum(&g.good, 3*second, 7*second); g.refusals > 0 || good < 4*capacity*95/100 {
+			t.Errorf("%+v: %d were refused, and %d answered in four seconds", c, g.refusals, good)
+		}
+	}
+}
+
+func TestALoaderIsNotRefusedInAStorm(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	loaders := m.add(4, &group{depth: 4096})
+	gateways := m.add(64, &group{rate: during(second, 3*second, 3.0*capacity, capacity/2), giveUp: 250 * ms})
+	m.run(5 * second)
+	if loaders.refusals > 0 || gateways.refusals == 0 {
+		t.Errorf("%d of the loaders' commands were refused, and %d of the gateways'", loaders.refusals, gateways.refusals)
+	}
+	wantCalm(t, gateways, 4*second, 5*second)
+}
+
+// Such as a loop in a shell. It sends a command at a time, and so just what a gateway does.
+func TestALoaderThatASlowProgramFeedsIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for rate, pipeline := range map[float64]int{1.2 * capacity: 8192, 2 * capacity: 1024, 3 * capacity: 8192} {
+		m := newModel(t)
+		m.pipeline = pipeline
+		loader := m.add(1, &group{rate: during(0, 2*second, rate, 0)})
+		m.add(8, &group{rate: steady(capacity / 20)})
+		if m.run(7 * second); loader.refusals > 0 || sum(&loader.good, 0, m.now) != sum(&loader.asked, 0, m.now) {
+			t.Errorf("at %v a second, %d were refused, and these answered: %v", rate, loader.refusals, loader.good[:70])
+		}
+	}
+}
+
+// It sends just what the loader above does.
+func TestAGatewayThatLooksLikeALoaderGetsOutOfAStorm(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "A gateway that looks like a loader can stay in a retry storm.", func() error {
+		m := newModel(t)
+		g := m.add(1, &group{rate: during(0, second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
+		if m.run(4 * second); sum(&g.missed, 3*second, 4*second) > 0 {
+			return fmt.Errorf("it missed %v", g.missed[:40])
+		}
+		return nil
+	})
+}
+
+// They have kept a second's requests, as they do while an edge restarts.
+func TestGatewaysThatBeginWithABacklogGetOutOfAStorm(t *testing.T) {
+	t.Parallel()
+	for _, conns := range []int{4, 8, 16} {
+		for _, load := range []float64{0.7, 0.8} {
+			m := newModel(t)
+			wantRecovery(t, m, m.add(conns, &group{rate: during(0, ms, 1000*load*capacity, load*capacity), giveUp: 250 * ms}), 0)
+		}
+	}
+}
+
+// One of them goes first, and may get to the end of what it has.
+func TestLoadersThatBeginTogetherAreNotTakenForGateways(t *testing.T) {
+	t.Parallel()
+	for name, loaders := range map[string]*group{
+		"with files": {rate: during(0, ms, 3000.0*capacity, 0)},
+		"windowed":   {depth: 1024},
+	} {
+		m := newModel(t)
+		m.add(4, loaders)
+		if m.run(5 * second); loaders.refusals > 0 || sum(&loaders.good, 0, 3*second) < 3*capacity*9/10 {
+			t.Errorf("%s: %d were refused, and these answered: %v", name, loaders.refusals, loaders.good[:50])
+		}
+	}
+}
+
+func TestOverloadEndsThoughTheRoundTripHasGrown(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.distance = during(1200*ms, time.Hour, 40*ms, 2*ms)
+	g := m.add(64, &group{rate: during(second, 3*second, 3.0*capacity, 0.7*capacity), giveUp: 250 * ms})
+	m.run(6 * second)
+	wantCalm(t, g, 4*second, 6*second)
+}
+
+// A storm can leave more in the sockets than is read before its verdict lapses.
+func TestInputIsJudgedByWhenItArrived(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	g := m.add(64, &group{rate: during(second, 1500*ms, 3.0*capacity, capacity/2), giveUp: 250 * ms})
+	source := &g.conns[0].Source
+	if m.run(second); source.Overloaded(time.Minute) {
+		t.Error("the user was overloaded before the storm")
+	}
+	if m.run(3 * second); source.Overloaded(400*ms) || !source.Overloaded(1600*ms) {
+		t.Errorf("1.5 s after the storm, the user has been calm for %v", time.Duration(source.calmFor.Load().Load()))
+	}
+}
+
+// A front end that awaits long replies passes a backlog on a few commands at a time.
+func TestALoneLoaderDoesNotOverloadItsUser(t *testing.T) {
+	q := New(Config{Deadline: timeouts.DefaultDeadline, Bytes: 16 << 20, Turn: 1, StartingCredit: 128})
+	var loader Source
+	for now := time.Duration(0); now < second; now += 10 * ms {
+		q.Submit(now, &loader, packOf(100, "a"), submit.Terms{Paced: true, MayBeLoader: true, Age: now, Spread: now})
+		if serve(q, now, 100); q.Overloaded() {
+			t.Fatalf("overloaded at %v", now)
+		}
+	}
+}
+
+// The first moments after the stall would otherwise go to serving what nobody waits for.
+func TestGatewaysThatOutlastTheDeadlineAreRefusedFromThenOn(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.speed, m.pipeline = during(second, 3*second, 0.0, 1), 8192
+	m.add(4, &group{rate: steady(0.8 * capacity), giveUp: 250 * ms})
+	if m.run(1900 * ms); m.Overloaded() {
+		t.Error("overloaded before any deadline had passed")
+	}
+	if m.run(3 * second); !m.Overloaded() {
+		t.Error("not overloaded at the end of the stall")
+	}
+}
+
+// A steady load is all that the process has ever been asked for, so it is also the best rate. A
+// verdict would bring refusals and their retries, and the same bunches would renew it.
+func TestASteadyLoadThatComesInBunchesIsNoStorm(t *testing.T) {
+	d := growAfterBunches(t, 2*steadyIntervals)
+	if !d.outgrows(capacity) {
+		t.Error("a growing backlog was not suspected")
+	}
+	knownbug.Expect(t, "A slight overload is noticed late.", func() error {
+		if !d.overloaded {
+			return errors.New("a growing backlog was not taken for one in eight intervals")
+		}
+		return nil
+	})
+}
+
+func TestAGrowingBacklogIsAnOverloadWithinHalfASecond(t *testing.T) {
+	if d := growAfterBunches(t, 25); !d.overloaded {
+		t.Error("there is no verdict")
+	}
+}
+
+// growAfterBunches requires that bunches are no overload, and then asks for two fifths too much in some intervals.
+func growAfterBunches(t *testing.T, intervals int) *demand {
+	d, c := &demand{steps: steadyIntervals - renewalSteps, relapsing: true}, &credit{rate: capacity}
+	w := &interval{ended: intervalLength, congested: true}
+	ahead := func(by time.Duration) {
+		d.observe(w, capacity*by.Seconds(), capacity)
+		d.judge(w, c)
+	}
+	for range 50 {
+		for _, by := range []time.Duration{8 * ms, 8 * ms, -16 * ms} {
+			if ahead(by); d.overloaded || d.outgrows(capacity) {
+				t.Fatal("a bunch was taken for a storm")
+			}
+		}
+	}
+	for range intervals {
+		ahead(8 * ms)
+	}
+	return d
+}
+
+// Its disks are busy, or it has lost a replica. It could still answer as many, if it were given them.
+func TestASlowerClusterIsNotMadeSlowerStill(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{0.3, 0.7} {
+		for _, trip := range []time.Duration{40 * ms, 60 * ms, 120 * ms} {
+			m := newModel(t)
+			m.distance, m.pipeline = during(2*second, 4*second, trip, 5*ms), 8192
+			g := m.add(64, &group{rate: steady(load * capacity)})
+			m.run(5 * second)
+			// What is sent before the first long round trips are back cannot be known to need more credit.
+			first, later := slices.Max(g.longest[:tenth(2500*ms)]), slices.Max(g.longest[tenth(2500*ms):])
+			if first > 2*trip || later > trip+5*ms || g.refusals > 0 {
+				t.Errorf("at a load of %v, round trips of %v gave %d refusals and these waits: %v", load, trip, g.refusals, g.longest[20:45])
+			}
+		}
+	}
+}
+
+// The cluster had lost capacity, so the longer round trips were a queue after all.
+func TestCreditForASlowerClusterDoesNotBecomeAQueue(t *testing.T) {
+	t.Parallel()
+	beside := func(heavy *group, conns int, from, to time.Duration) *group {
+		m := newModel(t)
+		m.speed, m.pipeline = during(from, to, 0.3, 1), 8192
+		m.add(conns, heavy)
+		light := m.add(8, &group{user: "light", rate: steady(capacity / 20)})
+		m.run(10 * second)
+		return light
+	}
+	if light := beside(&group{rate: steady(0.7 * capacity)}, 64, 2*second, 3*second); slices.Max(light.longest[:]) > 400*ms {
+		t.Errorf("beside a steady load, another user waited %v", light.longest[20:40])
+	}
+	if light := beside(&group{depth: 100}, 12, 100*ms, 300*ms); sum(&light.missed, 9*second, 10*second) > 0 {
+		t.Errorf("beside callers that wait, another user stayed late: %v", light.missed[:100])
+	}
+}
+
+// Nobody retries, so only its own refusals could keep the verdict coming.
+func TestAVerdictOnASuddenLoadDoesNotRenewItself(t *testing.T) {
+	t.Parallel()
+	for _, quiet := range []float64{0.15, 0.2} {
+		for _, trip := range []time.Duration{10 * ms, 15 * ms} {
+			m, g := suddenLoad(t, quiet, trip)
+			m.credit.trial.fullUntil = 3 * second // a trial can be wrong
+			if m.run(6 * second); g.refusals == 0 {
+				t.Error("there was no verdict")
+			}
+			wantCalm(t, g, 4*second, 6*second)
+		}
+	}
+}
+
+func TestALeapKeepsTheStartingCreditForASecond(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.credit.starting = 1024
+	g := m.add(200, &group{rate: during(2*second, 5*second, 3.0*capacity, capacity/20), giveUp: 20 * ms})
+	if m.run(2700 * ms); m.Limit() < m.credit.starting {
+		t.Errorf("only %d may be in flight", m.Limit())
+	}
+	// That is 50 ms of work here, which must not keep these callers late.
+	if m.run(5 * second); sum(&g.good, 4*second, 5*second) < capacity*8/10 {
+		t.Errorf("these were answered in time: %v", g.good[20:50])
+	}
+}
+
+// The other user has what was sent on, as its large commands can for a while.
+func TestAUserThatAsksForLessThanAnEqualPartIsNeverOverloaded(t *testing.T) {
+	light, heavy, c := &user{queued: 1}, &user{queued: 1}, &credit{rate: capacity}
+	all := inTrip(capacity, intervalLength)
+	for now := time.Duration(0); now < 2*second; now += intervalLength {
+		light.demand.asked, heavy.demand.sent = all*4/10, all
+		w := &interval{began: now, ended: now + intervalLength, answered: all, congested: true}
+		if overloaded, _ := judgeUsers([]*user{light, heavy}, w, c); overloaded {
+			t.Fatalf("overloaded at %v", now)
+		}
+	}
+}

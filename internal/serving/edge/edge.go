@@ -1,0 +1,213 @@
+// Package edge is a backend that owns no data: it passes commands on to the
+// replicas, through a [session.Client] and one connection to each. Front ends
+// on top of it make the edge process, and typed calls make the Go client.
+//
+// The session client takes its turns on a poll.Loop, between the reading and the writing
+// of the connections. Nobody waits for it: sources and links append to its inbox,
+// which it takes whole.
+//
+//	sources ──▶ inbox ──▶ turn ──▶ the links to the replicas
+//	links ──▶             └────▶ the sources' deliver functions
+package edge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// Config says where the replicas are. Only Replicas is required.
+type Config struct {
+	// Replicas are the --listen addresses of the replicas, or of other edges.
+	Replicas []string
+	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it.
+	Cluster string
+	// Loop is shared with the front ends. Without one, the edge starts its own.
+	Loop *poll.Loop
+	// Credentials is asked at every connection, so that secrets can rotate.
+	// Nil, or an empty password, shows none.
+	Credentials func() (user, password string, err error)
+	// Program is what the replicas are told of this process, for their status.
+	Program frame.Program
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Dial replaces the system's TCP dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Tuning's Replicas, Addresses and Seed are filled in by New.
+	Tuning session.Config
+	// Failures, if set, gives the counts of failed commands that go with each ping.
+	Failures iter.Seq2[string, uint64]
+	// Log is told when a connection is made or lost. Nil discards.
+	Log *slog.Logger
+}
+
+// Edge is a submit.Backend and a submit.Browser. It is safe for concurrent use.
+type Edge struct {
+	config Config
+	start  time.Time
+	links  []*link
+	inbox  inbox
+
+	// mu lets others look at the session client between turns of the loop.
+	mu      sync.Mutex
+	cluster *session.Client
+	// turnedAt is when the last turn began, and wasOwed whether it left the cluster owing an answer.
+	turnedAt time.Time
+	wasOwed  bool
+
+	// browsedLast is the link that last answered a scan, a listing or a count.
+	browsedLast atomic.Int32
+
+	// What the loop last saw, for questions that must not wait for it.
+	ready       atomic.Bool
+	notReady    atomic.Value // a health.Reason
+	clusterName atomic.Uint64
+	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
+	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
+	// socket since before that, and be refused, so the edge does not yet say that it is ready.
+	datesFrom atomic.Int64
+	progress  submit.Progress
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+var (
+	_ submit.Backend = (*Edge)(nil)
+	_ submit.Browser = (*Edge)(nil)
+)
+
+// New starts connecting to the replicas, and keeps at it until Close. Commands
+// may be submitted at once; they wait for a connection as long as their timeout.
+func New(config Config) (*Edge, error) {
+	if n := len(config.Replicas); n < 1 || n > session.MaxReplicas {
+		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, n)
+	}
+	if config.Cluster != "" {
+		name, err := strconv.ParseUint(config.Cluster, 16, 64)
+		if err != nil || name == 0 {
+			return nil, fmt.Errorf("%q is not a cluster's name, which is 16 hexadecimal digits", config.Cluster)
+		}
+		config.Tuning.Cluster = name
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Tuning.Replicas, config.Tuning.Addresses = len(config.Replicas), config.Replicas
+	rand.Read(config.Tuning.Seed[:])
+
+	e := &Edge{config: config, start: time.Now(), cluster: session.New(config.Tuning)}
+	e.notReady.Store(health.NoReplica)
+	for i, address := range config.Replicas {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)
+		}
+		e.links = append(e.links, &link{replica: i, address: address})
+	}
+
+	ctx, stop := context.WithCancel(context.Background())
+	e.stop = stop
+	if e.inbox.loop = config.Loop; config.Loop == nil {
+		e.inbox.loop = poll.StartGuest()
+	}
+	e.running.Go(func() { e.drive(ctx) })
+	for _, l := range e.links {
+		e.running.Go(func() { e.keepConnected(ctx, l) })
+	}
+	return e, nil
+}
+
+func (e *Edge) now() time.Duration { return time.Since(e.start) }
+
+// OrdersWrites is false: a hedged command may overtake an earlier one.
+func (e *Edge) OrdersWrites() bool { return false }
+
+// Ready reports whether some replica can serve, and the edge is not draining.
+func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }
+
+// Progress says whether the cluster keeps answering the commands of any source.
+func (e *Edge) Progress() *submit.Progress { return &e.progress }
+
+// Cluster returns the name of the cluster that most of the addresses lead to, or zero if there is none.
+func (e *Edge) Cluster() uint64 { return e.clusterName.Load() }
+
+// NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
+func (e *Edge) NotReady() health.Reason {
+	if e.inbox.refusing.Load() {
+		return health.Stopping
+	}
+	reason := e.notReady.Load().(health.Reason)
+	if reason == health.None && e.now() < time.Duration(e.datesFrom.Load()) {
+		return health.NoReplica
+	}
+	return reason
+}
+
+// WaitReady returns once a replica can serve. It gives up when ctx ends, or
+// when every replica has refused the handshake, and says what each one did.
+func (e *Edge) WaitReady(ctx context.Context) error {
+	err := await(ctx, func() bool { return e.ready.Load() || e.refusedByAll() })
+	if e.ready.Load() {
+		return nil
+	}
+	problems := []error{err}
+	for _, l := range e.links {
+		problems = append(problems, fmt.Errorf("%s: %w", l.address, l.trouble()))
+	}
+	return fmt.Errorf("no replica is ready: %w", errors.Join(problems...))
+}
+
+// Leave comes first when the process is to end, so that callers who would wait out an outage get their replies in time.
+func (e *Edge) Leave() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.cluster.Leave()
+}
+
+// Drain refuses new commands with LOADING, and returns when those already
+// submitted have been answered, or when ctx ends.
+func (e *Edge) Drain(ctx context.Context) error {
+	e.inbox.refuse()
+	return await(ctx, func() bool {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.cluster.Idle() && e.inbox.empty()
+	})
+}
+
+// Close ends the connections and answers every command that is still due,
+// with UNKNOWN if it may have run.
+func (e *Edge) Close() {
+	e.inbox.refuse()
+	e.stop()
+	e.running.Wait()
+	if e.config.Loop == nil {
+		e.inbox.loop.Close()
+	}
+}
+
+// await serves waits that are rare, so that the loop need not know of them.
+func await(ctx context.Context, done func() bool) error {
+	for pause := time.Millisecond; !done(); pause = min(2*pause, 16*time.Millisecond) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause):
+		}
+	}
+	return nil
+}

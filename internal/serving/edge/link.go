@@ -1,0 +1,158 @@
+package edge
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+var (
+	errConnecting = errors.New("still connecting")
+	errNotReady   = errors.New("connected, but it is catching up or has no majority")
+	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster, or another was named")
+)
+
+// link is the way to one replica.
+type link struct {
+	replica int
+	address string
+	// client is nil while the session client thinks that the link is down. It is set
+	// by the loop, under Edge.mu.
+	client *upstream.Client
+	// problem is why the latest connection failed or ended.
+	problem   atomic.Pointer[error]
+	connected atomic.Bool // at any time so far
+	// outvoted means that it is ready, and yet not used. foreign is set by the loop, once that has been logged.
+	outvoted atomic.Bool
+	foreign  bool
+}
+
+// trouble explains a link that is not ready.
+func (l *link) trouble() error {
+	if problem := l.problem.Load(); problem != nil {
+		return *problem
+	}
+	if l.outvoted.Load() {
+		return errOutvoted
+	}
+	if l.connected.Load() {
+		return errNotReady
+	}
+	return errConnecting
+}
+
+func (e *Edge) refusedByAll() bool {
+	for _, l := range e.links {
+		if _, refused := errors.AsType[*upstream.RefusedError](l.trouble()); !refused {
+			return false
+		}
+	}
+	return true
+}
+
+// keepConnected dials a replica again and again, with jittered pauses.
+func (e *Edge) keepConnected(ctx context.Context, l *link) {
+	log := e.config.Log.With("replica", l.address)
+	for pause := timeouts.FirstReplicaRedial; ; pause = min(2*pause, timeouts.LongestReplicaRedial) {
+		began := time.Now()
+		err := e.connect(ctx, l, log)
+		if ctx.Err() != nil {
+			return
+		}
+		// An outage is logged once, and not at every attempt.
+		if l.problem.Swap(&err) == nil {
+			log.Warn("no connection to replica; will keep trying", "error", err)
+		}
+		if time.Since(began) > timeouts.LongestReplicaRedial {
+			pause = timeouts.FirstReplicaRedial
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause/2 + rand.N(pause)):
+		}
+	}
+}
+
+// connect returns why a connection could not be made, or has ended.
+func (e *Edge) connect(ctx context.Context, l *link, log *slog.Logger) (err error) {
+	dialling, cancel := context.WithTimeout(ctx, timeouts.ReplicaDial)
+	defer cancel()
+	var user, password string
+	if e.config.Credentials != nil {
+		if user, password, err = e.config.Credentials(); err != nil {
+			return err
+		}
+	}
+	socket, err := e.dial(dialling, l.address)
+	if err != nil {
+		return err
+	}
+	conn := e.inbox.loop.Adopt(socket)
+	conn.Run(func() {
+		var client *upstream.Client
+		var pong upstream.Pong
+		conn.Prefer()
+		conn.Aside(func() {
+			if err = e.secure(dialling, conn, l.address); err == nil {
+				client, pong, err = upstream.Open(dialling, conn, user, password, e.config.Program)
+			}
+			if err == nil {
+				log.Info("connected to replica")
+			}
+		})
+		if err == nil {
+			err = e.listen(ctx, l, client, pong)
+		}
+	})
+	return err
+}
+
+func (e *Edge) dial(ctx context.Context, address string) (net.Conn, error) {
+	if e.config.Dial != nil {
+		return e.config.Dial(ctx, "tcp", address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) error {
+	config := e.config.TLS
+	if config == nil {
+		return nil
+	}
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := conn.Secure(func(beneath net.Conn) poll.TLS { return tls.Client(beneath, config) }); err != nil {
+		return fmt.Errorf("no handshake (do both ends agree on TLS?): %w", err)
+	}
+	return nil
+}
+
+// listen posts what one connection says, from its start to its end.
+func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pong upstream.Pong) error {
+	defer context.AfterFunc(ctx, client.Close)()
+	l.connected.Store(true)
+	l.problem.Store(nil)
+	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: session.Pong(pong)}, nil)
+	defer e.inbox.post(event{kind: linkDown, link: l}, nil)
+	return client.Listen(timeouts.ReplicaGone,
+		func(replies submit.Pack) { e.inbox.post(event{kind: linkReplied, link: l}, replies) },
+		func(pong upstream.Pong) {
+			e.inbox.post(event{kind: linkPulsed, link: l, pong: session.Pong(pong)}, nil)
+		})
+}

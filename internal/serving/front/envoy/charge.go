@@ -1,0 +1,249 @@
+package envoy
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// opBytes is room for what an ordinary command holds beside its key.
+const opBytes = 24
+
+// round is one trip to the backend.
+type round struct {
+	apart    []*check // a command each, so that they conflict with as little as possible
+	together []*check // one TH.ALL
+}
+
+// charging is one call's way through its rounds.
+type charging struct {
+	line     *ask.Line
+	progress *progress
+	caller   ask.Caller
+	// arrived stays the call's, while the caller's moves on with each round.
+	arrived time.Time
+	checks  []*check
+	done    func(error)
+}
+
+// start fills in the checks' outcomes, and then calls done, perhaps before it
+// returns. An error means that the user may not make the call, and that nothing was charged.
+func (c *charging) start() {
+	all := plan(c.checks)
+	if len(all.together) == 0 {
+		c.ask(all, func(err error) {
+			if err != nil {
+				c.done(err)
+				return
+			}
+			c.probe(func() { c.done(nil) })
+		})
+		return
+	}
+	if err := ask.Vet(c.caller.User, all.commands()...); err != nil {
+		c.done(err)
+		return
+	}
+	if !slices.ContainsFunc(all.apart, (*check).binding) {
+		c.run(all, func() { c.salvage(all.together) })
+		return
+	}
+	// Something outside the TH.ALL can refuse the request, so it goes first.
+	c.run(round{apart: all.apart}, func() { c.probe(func() { c.runTogether(all) }) })
+}
+
+// runTogether follows the checks that stand apart, and charges only as their verdicts allow.
+func (c *charging) runTogether(all round) {
+	wasRefused, inDoubt := refused(c.checks), slices.ContainsFunc(all.apart, (*check).inDoubt)
+	for _, one := range all.together {
+		if one.waitsForOthers() && wasRefused {
+			one.hits = 0
+		}
+		one.looking = one.waitsForOthers() && inDoubt
+	}
+	c.run(round{together: all.together}, func() { c.salvage(all.together) })
+}
+
+// run goes on to next. Should the user have lost a right since the first round, that
+// is the error of this round's checks only, since others may have been charged.
+func (c *charging) run(r round, next func()) {
+	c.ask(r, func(err error) {
+		if err != nil {
+			for _, one := range slices.Concat(r.apart, r.together) {
+				one.err = err
+			}
+		}
+		next()
+	})
+}
+
+func (c *charging) ask(r round, done func(error)) {
+	commands := r.commands()
+	if err := ask.Vet(c.caller.User, commands...); err != nil {
+		done(err) // the cluster is not asked, and so owes no answer
+		return
+	}
+	if len(commands) > 0 {
+		c.progress.Asked(time.Now()) // its wait until now was for the edge, and not for the cluster
+	}
+	c.line.Ask(c.caller, commands, func(replies []command.Reply, err error) {
+		c.caller = c.caller.FromNow()
+		if err == nil {
+			r.record(replies)
+			c.blame(r.apart)
+			c.blame(r.together)
+		}
+		done(err)
+	})
+}
+
+// blame marks the checks whose failure the visitors can have brought about.
+func (c *charging) blame(checks []*check) {
+	now := c.caller.Arrived
+	for _, one := range checks {
+		if one.err == nil || lasts(one.err) {
+			c.progress.Answered(now)
+		}
+		one.crowdedOut = lasts(one.err) || wasShed(one.err) && c.progress.steady(c.arrived, now)
+	}
+}
+
+// salvage follows a TH.ALL. One of its checks can fail them all, say by needing a new key in a full
+// store. That refuses the request, but the checks that count every hit are still due theirs.
+func (c *charging) salvage(checks []*check) {
+	failure := checks[0].err
+	if len(checks) == 1 || !lasts(failure) {
+		c.done(nil)
+		return
+	}
+	for _, one := range checks {
+		one.looking = one.waitsForOthers()
+	}
+	c.run(round{apart: checks}, func() {
+		// Unless another refuses, those that were only looked at must stand for the one that failed.
+		if !refused(c.checks) {
+			for _, one := range checks {
+				if one.looking {
+					one.err, one.crowdedOut = failure, true
+				}
+			}
+		}
+		c.done(nil)
+	})
+}
+
+// probe makes sure of room for the limits that were only looked at, and whose usage will be
+// reported later. Envoy ignores the answer to a report, so it is now or never that they can refuse.
+// It also gives the rule's rate to the buckets that refused such a look.
+func (c *charging) probe(next func()) {
+	var probed []*check
+	var probes []command.Command
+	mayAdmit := !refused(c.checks)
+	for _, one := range c.checks {
+		if mayAdmit && one.awaitsFirstReport() || one.isOverdrawnBucket() {
+			probed, probes = append(probed, one), append(probes, one.probe().Append(nil))
+		}
+	}
+	if len(probes) == 0 {
+		next()
+		return
+	}
+	c.line.Ask(c.caller, probes, func(replies []command.Reply, _ error) { // who may not spend will not report
+		c.caller = c.caller.FromNow()
+		for i, reply := range replies {
+			if err := ask.Failure(reply); lasts(err) && !probed[i].over {
+				probed[i].err, probed[i].crowdedOut = err, true
+			}
+		}
+		next()
+	})
+}
+
+// wasShed reports whether a command did not run because too many others came with it.
+func wasShed(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	if !ok {
+		return false
+	}
+	reply := command.AppendError(nil, failed.Code, failed.Text)
+	return bytes.Equal(reply, admit.Overloaded) || reply.IsCrowded()
+}
+
+// lasts reports whether a command did not run because of what it names, and not because
+// of the moment. A tenant that is near its share is refused new keys with TRYAGAIN.
+func lasts(err error) bool {
+	failed, ok := errors.AsType[*ask.Error](err)
+	if !ok {
+		return false
+	}
+	switch failed.Code {
+	case command.CodeOOM, command.CodeWrongType, command.CodeErr:
+		return true
+	}
+	return command.AppendError(nil, failed.Code, failed.Text).IsHurried()
+}
+
+// inDoubt reports whether the check got no verdict this time, though it may the next.
+func (c *check) inDoubt() bool { return c.err != nil && !c.Rule.Shadow && !c.crowdedOut }
+
+// plan uses a TH.ALL only if some check must know the others' verdicts.
+func plan(checks []*check) (r round) {
+	allOrNothing := slices.ContainsFunc(checks, (*check).waitsForOthers)
+	r.apart = make([]*check, 0, len(checks))
+	for _, c := range checks {
+		switch {
+		case allOrNothing && c.fitsInAll():
+			r.together = append(r.together, c)
+		case c.limited():
+			r.apart = append(r.apart, c)
+		}
+	}
+	return r
+}
+
+// fitsInAll reports whether the check refuses the request exactly when it
+// would refuse a TH.ALL.
+func (c *check) fitsInAll() bool {
+	return c.binding() && !c.Rule.Quota && !c.looksAtBudget() && !c.looksAheadOfReport()
+}
+
+// waitsForOthers reports whether the check is charged only if all have room.
+func (c *check) waitsForOthers() bool {
+	return c.fitsInAll() && c.Rule.Charge == rules.Admitted && c.hits > 0
+}
+
+func (r round) commands() []command.Command {
+	commands := make([]command.Command, 0, len(r.apart)+1)
+	for _, c := range r.apart {
+		commands = append(commands, c.op().Append(make([]byte, 0, len(c.Key)+opBytes)))
+	}
+	if len(r.together) == 0 {
+		return commands
+	}
+	all := command.AppendGroup(nil, command.KindAll, len(r.together))
+	for _, c := range r.together {
+		all = c.op().Append(all)
+	}
+	return append(commands, all)
+}
+
+func (r round) record(replies []command.Reply) {
+	for i, c := range r.apart {
+		c.record(replies[i])
+	}
+	if len(r.together) == 0 {
+		return
+	}
+	_, parts, err := ask.ReadAll(replies[len(r.apart)], len(r.together))
+	for i, c := range r.together {
+		if c.err = err; err == nil {
+			c.record(parts[i])
+		}
+	}
+}

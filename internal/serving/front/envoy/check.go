@@ -1,0 +1,241 @@
+package envoy
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// errTooLarge is answered with OVER_LIMIT, since a visitor can bring it about: by long
+// headers, or by sending every header that has a descriptor.
+var errTooLarge = errors.New("the request is too large to judge")
+
+// check is one descriptor on its way to a status.
+type check struct {
+	rules.Match // Rule is nil if none applies
+	hits        int64
+	refund      bool
+	looking     bool        // asks whether the hits would fit, and charges nothing
+	alternative alternative // in quota mode only
+
+	// The outcome, once the check has been charged.
+	verdict ask.Verdict
+	over    bool
+	err     error
+	// crowdedOut says that err is of a kind that visitors can bring about, by filling the store
+	// or by a flood. It then refuses the request, since Envoy would admit one whose call failed.
+	crowdedOut bool
+}
+
+// makeChecks returns a check for each descriptor. domain is nil if there are
+// no rules for it, and then nothing is limited.
+func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, error) {
+	if request.Domain == "" {
+		return nil, errors.New("the domain must not be empty")
+	}
+	if n := len(request.Descriptors); n == 0 {
+		return nil, errors.New("a request must have a descriptor")
+	} else if n > maxDescriptors {
+		return nil, errTooLarge
+	}
+	checks := make([]*check, len(request.Descriptors))
+	for i, descriptor := range request.Descriptors {
+		match, err := findRule(domain, descriptor)
+		if err != nil {
+			return nil, err
+		}
+		checks[i] = &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+		if checks[i].inQuotaMode() {
+			checks[i].alternative = findAlternative(descriptor, match.Key)
+		}
+	}
+	dropReplaced(checks)
+	if len(checks) > command.MaxChecks && len(plan(checks).together) > command.MaxChecks {
+		return nil, errTooLarge
+	}
+	return checks, nil
+}
+
+func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rules.Match, error) {
+	if domain == nil {
+		return rules.Match{}, nil
+	}
+	entries := make([]rules.Entry, len(descriptor.Entries))
+	for i, entry := range descriptor.Entries {
+		entries[i] = rules.Entry{Key: entry.Key, Value: entry.Value}
+	}
+	override := descriptor.Limit
+	if override == nil {
+		match, _ := domain.Match(entries)
+		return match, nil
+	}
+	period := rules.Units[override.Unit.String()]
+	if period == 0 {
+		return rules.Match{}, fmt.Errorf("a descriptor's limit has unit %v", override.Unit)
+	}
+	return domain.Override(entries, &rules.Rule{Limit: override.RequestsPerUnit, Period: period}), nil
+}
+
+// hits is what a descriptor costs. Zero in the request means one, because that
+// field cannot tell zero from absent. The descriptor's can, and zero only looks.
+func hits(request *rls.RateLimitRequest, descriptor *common.RateLimitDescriptor) int64 {
+	if descriptor.HitsAddend != nil {
+		return int64(min(descriptor.HitsAddend.Value, math.MaxInt64))
+	}
+	return int64(max(request.HitsAddend, 1))
+}
+
+// dropReplaced removes the rules that another on the request names in its
+// replaces. A rule that is itself replaced still replaces others.
+func dropReplaced(checks []*check) {
+	var replaced []string
+	for _, c := range checks {
+		if c.Rule != nil {
+			replaced = append(replaced, c.Rule.Replaces...)
+		}
+	}
+	for _, c := range checks {
+		if c.limited() && slices.Contains(replaced, c.Rule.Name) {
+			c.Rule = nil
+		}
+	}
+}
+
+// limited reports whether the check has a key to charge.
+func (c *check) limited() bool { return c.Rule != nil && !c.Rule.Unlimited }
+
+// binding reports whether the check has a say in refusing the request.
+func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refund }
+
+// looksAtBudget reports whether the check asks if a budget has anything left.
+func (c *check) looksAtBudget() bool {
+	return c.Rule.Algorithm == rules.Budget && c.hits == 0 && !c.refund
+}
+
+var kinds = [...]command.Kind{rules.Window: command.KindWindow, rules.Bucket: command.KindTake, rules.Budget: command.KindDebit}
+
+func (c *check) op() command.Op {
+	op := command.Op{
+		Kind:     kinds[c.Rule.Algorithm],
+		Key:      c.Key,
+		N:        c.hits,
+		Limit:    int64(c.Rule.Limit),
+		PeriodMs: c.Rule.Period.Milliseconds(),
+		Burst:    int64(c.Rule.Burst),
+	}
+	switch {
+	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
+		op.N = 0
+	case c.refund:
+		op.Flags = command.FlagRefund
+	case c.Rule.Charge == rules.Always:
+		op.Flags = command.FlagForce
+	}
+	return op
+}
+
+// looksAheadOfReport reports whether the check only looks, at a rate limit that takes reports of usage.
+func (c *check) looksAheadOfReport() bool {
+	return c.binding() && c.Rule.Charge == rules.Always && c.Rule.Algorithm != rules.Budget && c.hits == 0
+}
+
+// awaitsFirstReport reports whether such a look has found a limit that may have no key yet.
+func (c *check) awaitsFirstReport() bool {
+	return c.looksAheadOfReport() && c.err == nil && c.verdict.Left >= c.capacity()
+}
+
+// isOverdrawnBucket reports whether such a look was refused by a bucket. No report
+// will follow, so nothing else would tell the bucket that its rate has been raised.
+func (c *check) isOverdrawnBucket() bool {
+	return c.looksAheadOfReport() && c.Rule.Algorithm == rules.Bucket && c.over
+}
+
+// probe asks for more than the limit can ever grant. So it charges nothing, but needs room and sets a rate like any charge.
+func (c *check) probe() command.Op {
+	op := c.op()
+	op.N = command.Probe
+	return op
+}
+
+func (c *check) capacity() int64 {
+	if c.Rule.Algorithm == rules.Bucket {
+		return int64(c.Rule.Burst)
+	}
+	return int64(c.Rule.Limit)
+}
+
+func (c *check) record(reply command.Reply) {
+	c.verdict, c.err = ask.ReadVerdict(reply)
+	// An empty budget has room for a debit of nothing. But whoever looks is
+	// about to spend, and an account that never paid must not get a free call.
+	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0) && !(c.looking && c.verdict.Left < c.hits)
+	c.over = c.err == nil && !c.refund && !hadRoom
+}
+
+// refuses reports whether the check, taken alone, is against the request.
+func (c *check) refuses() bool { return c.binding() && (c.over || c.crowdedOut) }
+
+// refused reports whether the outcomes so far refuse the request. Rules in
+// quota mode offer alternatives: they refuse it only when all are exhausted. A
+// rule that cannot refuse, being unlimited or in shadow mode, still offers one.
+func refused(checks []*check) bool {
+	exhausted := exhaustedAlternatives(checks)
+	anyLeft := false
+	for _, c := range checks {
+		switch {
+		case c.inQuotaMode():
+			anyLeft = anyLeft || !exhausted[c.alternative]
+		case c.refuses():
+			return true
+		}
+	}
+	return len(exhausted) > 0 && !anyLeft
+}
+
+func (c *check) inQuotaMode() bool { return c.Rule != nil && c.Rule.Quota }
+
+// An alternative is one way to serve a request. Several rules in quota mode may
+// limit the same one, such as a tenant's share of a model and the model's total.
+//
+// It is a hash, since its names may be long headers, which a check must not keep.
+type alternative [sha256.Size]byte
+
+// findAlternative reads the two entries that envoyproxy/ratelimit gives this meaning.
+// A limit whose descriptor has neither is an alternative by itself.
+func findAlternative(descriptor *common.RateLimitDescriptor, key []byte) alternative {
+	var backend, model string
+	for _, entry := range descriptor.Entries {
+		switch entry.Key {
+		case "backend_name":
+			backend = entry.Value
+		case "model_name_override":
+			model = entry.Value
+		}
+	}
+	if backend == "" && model == "" {
+		return sha256.Sum256(append([]byte{':'}, key...))
+	}
+	return sha256.Sum256(fmt.Appendf(nil, "%d:%s%s", len(backend), backend, model))
+}
+
+// exhaustedAlternatives returns those of which any limit is used up, or nil.
+func exhaustedAlternatives(checks []*check) (exhausted map[alternative]bool) {
+	for _, c := range checks {
+		if c.inQuotaMode() && c.refuses() {
+			if exhausted == nil {
+				exhausted = map[alternative]bool{}
+			}
+			exhausted[c.alternative] = true
+		}
+	}
+	return exhausted
+}

@@ -1,0 +1,104 @@
+package envoy
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// fixture is a server over a state machine in memory, with a clock that stands still.
+type fixture struct {
+	server    *Server
+	backend   *faulty
+	clock     atomic.Int64
+	rulesFile string
+}
+
+func start(t testing.TB, rulesText string, config Config) *fixture {
+	t.Helper()
+	f := &fixture{rulesFile: filepath.Join(t.TempDir(), "rules.yaml")}
+	f.clock.Store(time.Date(2027, 1, 1, 0, 0, 10, 0, time.UTC).UnixNano())
+	f.writeRules(t, rulesText)
+	folder, err := rules.Open(filepath.Dir(f.rulesFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
+	f.backend = &faulty{Backend: submittest.New(submittest.Options{Now: now}), broken: map[string]command.Code{}}
+	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
+	config.Buffers = cmp.Or(config.Buffers, share.NewPool(256<<20))
+	config.StrangersBuffers = share.NewRoom(0, 32<<20)
+	f.server = New(config)
+	return f
+}
+
+func (f *fixture) writeRules(t testing.TB, text string) {
+	t.Helper()
+	if err := os.WriteFile(f.rulesFile, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// faulty fails the commands that touch a broken key.
+type faulty struct {
+	*submittest.Backend
+	broken map[string]command.Code
+	// new are keys for which there is no room. They can be read.
+	new []string
+	// shed are keys whose commands are refused as in a flood.
+	shed []string
+	// noRoom, if set, is the refusal of a new key in place of OOM.
+	noRoom command.Reply
+	// observe, if set, sees the terms of each submission.
+	observe func(submit.Terms)
+}
+
+type faultySource struct {
+	submit.Source
+	backend *faulty
+	deliver func(submit.Pack)
+}
+
+func (b *faulty) Open(deliver func(submit.Pack)) submit.Source {
+	return faultySource{b.Backend.Open(deliver), b, deliver}
+}
+
+func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
+	if p.backend.observe != nil {
+		p.backend.observe(terms)
+	}
+	var sound submit.Pack
+	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+		var code command.Code
+		var shed bool
+		for op := range command.Command(cmd).Ops() {
+			shed = shed || slices.Contains(p.backend.shed, string(op.Key))
+			code = max(code, p.backend.broken[string(op.Key)])
+			if op.N > 0 && slices.Contains(p.backend.new, string(op.Key)) {
+				code = command.CodeOOM
+			}
+		}
+		if shed {
+			p.deliver(submit.Pack(nil).Append(tag, admit.Overloaded))
+		} else if code == 0 {
+			sound = sound.Append(tag, cmd)
+		} else if code == command.CodeOOM && p.backend.noRoom != nil {
+			p.deliver(submit.Pack(nil).Append(tag, p.backend.noRoom))
+		} else {
+			p.deliver(submit.Pack(nil).Append(tag, command.AppendError(nil, code, "broken")))
+		}
+	}
+	p.Source.Submit(sound, terms)
+}

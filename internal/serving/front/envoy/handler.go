@@ -1,0 +1,254 @@
+package envoy
+
+import (
+	"sync"
+	"time"
+
+	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// checkBytes is for a descriptor's check, command, reply and status.
+// Its key comes on top: in the check, in the command, and on the way to the backend.
+const checkBytes, keyCopies = 1 << 10, 4
+
+var (
+	errNoSuchMethod = status.Error(codes.Unimplemented, "unknown method")
+	errNoRoom       = &ask.Error{Code: command.CodeTryAgain, Text: "too many calls are in progress; this one did not run"}
+
+	// A storm ends only if shedding a call costs far less than serving it.
+	noRoom           = unjudged(errNoRoom)
+	noRoomEncoded, _ = proto.Marshal(noRoom)
+)
+
+// handler serves the calls of one connection. Its Line does the Flush, Collect
+// and Close of rpc.Handler.
+type handler struct {
+	*ask.Line
+	server *Server
+	conn   *rpc.Conn
+	// user is the last whose credential was shown. The connection counts as that one's.
+	user *auth.User
+}
+
+func (s *Server) newHandler(conn *rpc.Conn) rpc.Handler {
+	line := ask.NewLine(s.config.Backend, conn.Wake)
+	line.Usage = s.config.Usage
+	return &handler{Line: line, server: s, conn: conn, user: s.config.Users.Anonymous()}
+}
+
+// Screen checks every call's credential, so a revoked one stops working at once.
+// Without one, a client may only ask about our health.
+func (h *handler) Screen(call *rpc.Call, authorization string) error {
+	user, err := h.server.config.Users.AuthenticateHeader(authorization)
+	if err == nil && user != h.user {
+		if refusal := h.conn.Trust(user); refusal != nil {
+			h.server.config.Audit.LoginFailed(h.caller(user.Name()), status.Convert(refusal).Message())
+			return refusal
+		}
+		h.user = user
+	}
+	switch {
+	case isHealthMethod(call.Method):
+		return nil
+	case err != nil:
+		auth.AuditLogin(h.server.config.Audit, h.caller(""), err)
+		return status.Error(codes.Unauthenticated, err.Error())
+	case call.Method != rls.RateLimitService_ShouldRateLimit_FullMethodName:
+		return errNoSuchMethod
+	}
+	call.Value, call.LargeBytes = user, largeRequestBytes
+	return nil
+}
+
+func (h *handler) caller(user string) audit.Caller {
+	return audit.Caller{FrontEnd: "grpc", From: audit.AddrOf(h.conn.RemoteAddr()), User: user}
+}
+
+func (h *handler) Handle(call *rpc.Call, message []byte) {
+	if user, ok := call.Value.(*auth.User); ok {
+		h.shouldRateLimit(call, user, message)
+	} else {
+		h.server.health.handle(call, message)
+	}
+}
+
+// shouldRateLimit charges a request's descriptors and says whether to admit it.
+//
+// A reset does not stop the charge. Envoy has then admitted the request, and usage
+// that it reports has happened already. Either way the hits are real.
+func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byte) {
+	domain, checks, err := h.read(call, message)
+	switch {
+	case call.Shed && err == nil:
+		h.shed(call, domain, checks)
+		return
+	case (err == errTooLarge || err == rpc.ErrNoMemory) && h.server.config.Rules.Rules().IsTrial():
+		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK, DynamicMetadata: withUncounted(nil, err)}, nil)
+		return
+	case err == errTooLarge:
+		h.tooLarge(call, message)
+		return
+	case err == rpc.ErrNoMemory:
+		h.crowdOut(call)
+		return
+	case err != nil:
+		h.finish(call, nil, err)
+		return
+	}
+	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout}
+	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
+	c.done = func(err error) {
+		if reason, denied := ask.Denial(err); denied {
+			h.server.config.Audit.Denied(h.caller(user.Name()), reason)
+		}
+		if err != nil {
+			h.finish(call, nil, failure(err))
+			return
+		}
+		h.server.metrics.countChecks(domain, checks)
+		response, err := answer(domain, checks)
+		h.finish(call, response, err)
+	}
+	c.start()
+}
+
+// shed answers a call of which no check will be run, by what its rules make of that.
+func (h *handler) shed(call *rpc.Call, domain *rules.Domain, checks []*check) {
+	if forgo(checks, errNoRoom); refused(checks) || firstError(checks) != nil {
+		h.crowdOut(call)
+		return
+	}
+	response, err := answer(domain, checks)
+	h.finish(call, response, err)
+}
+
+// tooLarge is like shed, but refuses the call in an outage too, and if its rules cannot be told.
+func (h *handler) tooLarge(call *rpc.Call, message []byte) {
+	domain, checks, err := h.readShed(call, message)
+	if forgo(checks, errTooLarge); err != nil || refused(checks) || firstError(checks) != nil {
+		h.server.metrics.tooLarge.Inc()
+		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
+		return
+	}
+	response, err := answer(domain, checks)
+	h.finish(call, response, err)
+}
+
+// forgo ends the checks without running them.
+func forgo(checks []*check, reason error) {
+	for _, c := range checks {
+		if c.limited() {
+			c.err, c.crowdedOut = reason, true
+		}
+	}
+}
+
+// crowdOut refuses a call that has been shed. In an outage it fails the call instead.
+func (h *handler) crowdOut(call *rpc.Call) {
+	if !h.server.progress.steady(call.Arrived, time.Now()) {
+		h.finish(call, nil, rpc.ErrNoMemory)
+		return
+	}
+	h.server.metrics.crowdedOut.Inc()
+	h.server.metrics.countCall(noRoom, nil)
+	call.Reply(noRoomEncoded)
+}
+
+// readShed is read for a call that can pay for nothing. Its checks must be forgotten at once.
+func (h *handler) readShed(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
+	var request rls.RateLimitRequest
+	cheap, isGist := isCheap(message), call.Skimmed
+	if !cheap && !isGist {
+		message, isGist = skimmed(message), true
+		cheap = isCheap(message)
+	}
+	if !cheap || decodeRequest(message, &request) != nil {
+		return nil, nil, rpc.ErrNoMemory
+	}
+	domain := h.server.config.Rules.Rules().Domain(request.Domain)
+	checks, err := makeChecks(domain, &request)
+	if err != nil || isGist && lacksAMiddle(domain, &request) {
+		return nil, nil, rpc.ErrNoMemory
+	}
+	return domain, checks, nil
+}
+
+// isCheap reports whether a request is well formed, and may be decoded for a call without room.
+func isCheap(message []byte) bool {
+	if len(message) > maxGistBytes {
+		return false
+	}
+	parts, err := countParts(message, (*rls.RateLimitRequest)(nil).ProtoReflect().Descriptor())
+	return err == nil && bytesToDecode(message, parts) <= 2*rpc.CallBytes
+}
+
+// read turns a request into checks. The domain is nil if it has no rules.
+func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
+	if call.Shed {
+		return h.readShed(call, message)
+	}
+	if call.Dropped {
+		return nil, nil, errTooLarge
+	}
+	var request rls.RateLimitRequest
+	err := payFor(call, message, &request)
+	if err == rpc.ErrNoMemory {
+		return nil, nil, errTooLarge
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if err := decodeRequest(message, &request); err != nil {
+		return nil, nil, undecodable(err)
+	}
+	domain := h.server.config.Rules.Rules().Domain(request.Domain)
+	checks, err := makeChecks(domain, &request)
+	switch {
+	case err == errTooLarge, err == nil && !call.Hold(bytesOf(checks)):
+		return nil, nil, errTooLarge
+	case err != nil:
+		return nil, nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return domain, checks, nil
+}
+
+// bytesOf is what a call holds once its request is forgotten.
+func bytesOf(checks []*check) (bytes int) {
+	for _, c := range checks {
+		bytes += checkBytes + keyCopies*len(c.Key)
+	}
+	return bytes
+}
+
+func (h *handler) finish(call *rpc.Call, response *rls.RateLimitResponse, err error) {
+	h.server.metrics.countCall(response, err)
+	reply(call, response, err)
+}
+
+// spareResponses are large enough for a dozen descriptors.
+var spareResponses = sync.Pool{New: func() any { return new([512]byte) }}
+
+// reply ends a call with the error, or else with the response.
+func reply(call *rpc.Call, response proto.Message, err error) {
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	room := spareResponses.Get().(*[512]byte)
+	defer spareResponses.Put(room)
+	message, err := proto.MarshalOptions{}.MarshalAppend(room[:0], response)
+	if err != nil {
+		call.Fail(status.Error(codes.Internal, "the response cannot be encoded: "+err.Error()))
+		return
+	}
+	call.Reply(message)
+}

@@ -1,0 +1,139 @@
+package limit
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+)
+
+const (
+	// longestInLobby is a quarter of the default deadline, so that nobody is refused for having been passed over.
+	longestInLobby = 250 * time.Millisecond
+	// One turn in oldestShare is for whoever has waited so long, or keeps others out of a full lobby.
+	// In a storm that turn is mostly lost, since its caller is about to give up.
+	oldestShare = 4
+)
+
+// Lobby lets the newest connection in first while there is a crowd, of which it holds up to size. The port must be from poll.Watch.
+//
+// In order of arrival, each caller in a crowd is about to give up when its turn comes. It closes the connection and dials
+// another, and so the crowd stays. The newest are answered in time, and keep their connections for the next requests.
+//
+// A Door gets there by leaving most dials unanswered. That does not suit HTTP's clients: short of connections, they give
+// each to the request that has waited longest, and lose it when that gives up a moment later.
+func Lobby(port net.Listener, size int) net.Listener {
+	if watched, ok := port.(barePort); ok {
+		return &lobby{barePort: watched, size: size}
+	}
+	return port
+}
+
+type barePort interface {
+	kernelPort
+	AcceptBare() (poll.Bare, bool)
+}
+
+// lobby is for one goroutine that accepts. Any may close it.
+type lobby struct {
+	barePort
+	size int
+
+	mu sync.Mutex
+	// guests are in order of arrival.
+	guests []guest
+	// turns counts those that have been let in.
+	turns uint
+}
+
+type guest struct {
+	poll.Bare
+	since time.Time
+}
+
+func (g guest) hasLeft() bool { return givenUp(g.Info()) }
+
+// isSpare means that its client keeps it for later requests, and has made none on it, or has only just.
+// Such a one is no lost turn, and would never leave by itself.
+func (g guest) isSpare() bool {
+	info := g.Info()
+	return info != nil && (info.Bytes_received == 0 || info.Last_data_recv < leastPatienceMs)
+}
+
+// Accept closes the connections that were given up in a crowd, unread.
+func (l *lobby) Accept() (net.Conn, error) {
+	for {
+		g, ok := l.next()
+		if !ok {
+			return l.barePort.Accept()
+		}
+		if conn, err := g.Conn(); err == nil {
+			return conn, nil
+		}
+	}
+}
+
+// next reports false if there are no guests, and no crowd outside.
+func (l *lobby) next() (guest, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.guests) == 0 && queuedAt(l) <= narrowest {
+		return guest{}, false
+	}
+	// Closing many takes a while, in which the newest would grow old. So it fills up after each.
+	for l.fill(); len(l.guests) > 0; l.fill() {
+		crowd := len(l.guests) > narrowest
+		due := len(l.guests) == l.size || time.Since(l.guests[0].since) > longestInLobby
+		g := l.take(!crowd || due && (l.turns%oldestShare == 0 || l.guests[0].isSpare()))
+		if !crowd || !g.hasLeft() {
+			l.turns++
+			return g, true
+		}
+		g.Close()
+	}
+	return guest{}, false
+}
+
+// fill empties the kernel's queue, as far as there is room, or the oldest have left theirs.
+func (l *lobby) fill() {
+	for range l.size {
+		if len(l.guests) == l.size {
+			if !l.guests[0].hasLeft() {
+				return
+			}
+			l.take(true).Close()
+		}
+		bare, ok := l.AcceptBare()
+		if !ok {
+			return
+		}
+		l.guests = append(l.guests, guest{bare, time.Now()})
+	}
+}
+
+func (l *lobby) take(oldest bool) (g guest) {
+	if last := len(l.guests) - 1; oldest {
+		g, l.guests = l.guests[0], l.guests[1:]
+	} else {
+		g, l.guests = l.guests[last], l.guests[:last]
+	}
+	return g
+}
+
+func (l *lobby) len() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.guests)
+}
+
+// Close closes the port first, so that no more guests come.
+func (l *lobby) Close() error {
+	err := l.barePort.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.guests) > 0 {
+		l.take(true).Close()
+	}
+	return err
+}

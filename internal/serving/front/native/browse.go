@@ -1,0 +1,111 @@
+package native
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+const (
+	// maxScanCount keeps a page of the longest keys well inside a frame.
+	maxScanCount = 1000
+	maxBrowsers  = 16 // at once, on one connection
+	// scanKeyBytes allows for a key twice: as it is found, and in the page.
+	scanKeyBytes = 2 * command.MaxKeyBytes
+)
+
+// browsed is the answer to a scan or a count.
+type browsed struct {
+	number uint64 // the next cursor, or the count
+	keys   submit.Pack
+	err    error
+}
+
+// browse answers a scan, a listing or a count in the background, so that commands behind
+// it on the connection do not wait.
+func (c *serverConn) browse(k frame.Kind) error {
+	var id, cursor, count uint64
+	arguments := []*uint64{&id}
+	if k != frame.Count {
+		arguments = append(arguments, &cursor, &count)
+	}
+	if err := c.in.numbers(arguments...); err != nil {
+		return err
+	}
+	prefix, err := c.in.peek()
+	if err != nil {
+		return err
+	}
+	if c.in.left > command.MaxKeyBytes {
+		return frame.ErrMalformed
+	}
+	l := command.Listing{Holds: k == frame.ListHolds, Prefix: bytes.Clone(prefix), Cursor: cursor}
+	// The count is only a hint, so a small allowance gives short pages.
+	room := c.allowance.beginScan(int(min(max(count, 1), maxScanCount)) * scanKeyBytes)
+	if c.browsers.Add(1) > maxBrowsers || room < scanKeyBytes {
+		c.answerScan(id, room, browsed{err: errors.New("too many scans and commands at once")})
+		return nil
+	}
+	l.Count = room / scanKeyBytes
+	c.background.Go(func() { c.answerScan(id, room, c.look(k, l)) })
+	return nil
+}
+
+func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
+	c.browsers.Add(-1)
+	c.auditDenial(answer.err)
+	if !c.allowance.endScan(room, len(answer.keys)) {
+		answer.err = errors.New("no memory for the keys")
+	}
+	if answer.err != nil {
+		c.out.Send(frame.Failed, []byte(answer.err.Error()), id)
+	} else {
+		c.out.Send(frame.Browsed, answer.keys, id, answer.number)
+	}
+}
+
+func (c *serverConn) look(k frame.Kind, l command.Listing) browsed {
+	ctx, cancel := context.WithTimeout(c.ctx, timeouts.NativeBrowse)
+	defer cancel()
+	if c.Browsing != nil {
+		if !c.Browsing.Take(c.user.Name(), ctx.Done()) {
+			return browsed{err: ctx.Err()}
+		}
+		defer c.Browsing.Release()
+	}
+	if k == frame.Count {
+		n, err := c.Browser.Keys(ctx)
+		return browsed{number: uint64(n), err: err}
+	}
+	if k != frame.Scan {
+		return c.list(ctx, l)
+	}
+	if err := c.user.AllowEverywhere("flushall"); err != nil && command.IsFresh(l.Cursor) {
+		return browsed{err: err}
+	}
+	next, keys, err := c.Browser.Scan(ctx, l.Cursor, l.Count)
+	answer := browsed{number: next, err: err}
+	for _, key := range keys {
+		if c.user.Sees(key) {
+			answer.keys = answer.keys.Append(0, key)
+		}
+	}
+	return answer
+}
+
+func (c *serverConn) list(ctx context.Context, l command.Listing) browsed {
+	if err := c.user.AllowListing(l.Prefix); err != nil {
+		return browsed{err: err}
+	}
+	next, items, err := c.Browser.List(ctx, l)
+	answer := browsed{number: next, err: err}
+	for _, item := range items {
+		answer.keys = answer.keys.Append(0, item)
+	}
+	return answer
+}

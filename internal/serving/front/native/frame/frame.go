@@ -1,0 +1,192 @@
+// Package frame defines the native protocol, which edges and the Go client speak to
+// replicas. Unlike RESP it carries commands already encoded, many to a frame, and their
+// replies return in any order. Package native serves it, and package upstream calls it.
+//
+// A connection begins on the RESP port, with AUTH if need be and then
+// TH.NATIVE. Once that is answered OK, both sides send frames:
+//
+//	length (4 bytes, little-endian, of the payload) | kind (1 byte) | payload
+//
+// Numbers in a payload are unsigned varints.
+//
+//	client → server                        server → client
+//	hello     version, a Program           hello     version, then a pong
+//	commands  timeout in µs, a pack        replies   a pack
+//	for       an owner, then as commands
+//	dated     a date in ns, then as for
+//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name, room
+//	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
+//	count     id                           browsed   id, number of keys
+//	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
+//	holds     the same
+//	load      id, an owner, a script       browsed   id, 0
+//	find      id, an owner, a hash         browsed   id, 0, a pack with the script or nothing
+//	flush     id                           browsed   id, 0
+//	                                       failed    id, text
+//	                                       goodbye   text
+//
+// An edge names the owner for whom it sends some reads, since a read has no session that would tell.
+// It does so for scripts too, so that its users do not push out each other's.
+// The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
+// A pong's room is how many bytes of commands the connection may have unanswered.
+//
+// Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
+//
+// Hello comes first. The client names the newest version that it speaks, and
+// the server the one that they will use: the newest that both speak. Either ignores
+// what a later release adds to the end of a hello or a pong. A frame that breaks these
+// rules gets a goodbye and ends the connection; a bad command gets only an error reply.
+package frame
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+// This release speaks the versions from OldestVersion to Version, at either end. Each connection
+// settles on one, whatever format the cluster has in force, since nothing of it is stored.
+const (
+	OldestVersion = 2
+	Version       = 3
+)
+
+// DatedVersion is the first that has CommandsDated.
+const DatedVersion = 3
+
+// EarlyVersion is that of the builds before the first release, which encoded a TH.ONCE and a call in
+// another way. A server takes all other commands from such a client, which may be part of somebody's program.
+const EarlyVersion = 1
+
+// Kind says what a frame holds.
+type Kind byte
+
+// The values are on the wire: add to the end.
+const (
+	Hello Kind = iota + 1
+	Goodbye
+	Commands
+	Replies
+	Ping
+	Pong
+	Scan
+	Count
+	Browsed
+	Failed
+	ListIDs
+	ListHolds
+	CommandsFor
+	_ // two that are not in use
+	_
+	FlushScripts
+	LoadScript
+	FindScript
+	CommandsDated
+)
+
+const (
+	// HeaderBytes come before each payload.
+	HeaderBytes = 5
+	// MaxPayloadBytes is what a server can make a client buffer for one frame.
+	MaxPayloadBytes = 4 << 20
+	// PackBytes is about the size of the frames that packs are cut into, so that the
+	// receiver can start on the first commands while the rest are on their way.
+	PackBytes = 64 << 10
+)
+
+// ErrMalformed ends the connection of a peer that breaks the rules.
+var ErrMalformed = errors.New("malformed frame")
+
+// Append adds a frame whose payload is some numbers and then a tail.
+func Append(dst []byte, k Kind, tail []byte, numbers ...uint64) []byte {
+	start := len(dst)
+	dst = append(dst, 0, 0, 0, 0, byte(k))
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	dst = append(dst, tail...)
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-HeaderBytes))
+	return dst
+}
+
+// cutPack splits off the items that go in one frame: at least one.
+func cutPack(pack submit.Pack) (first, rest submit.Pack) {
+	if len(pack) <= PackBytes {
+		return pack, nil
+	}
+	_, _, rest, _ = pack.Next()
+	for {
+		_, _, after, ok := rest.Next()
+		if !ok || len(pack)-len(after) > PackBytes {
+			return pack[:len(pack)-len(rest)], rest
+		}
+		rest = after
+	}
+}
+
+// WellFormed reports whether a pack is whole items and nothing else.
+func WellFormed(pack submit.Pack) bool {
+	for ok := true; ok; {
+		_, _, pack, ok = pack.Next()
+	}
+	return len(pack) == 0
+}
+
+// ReadNumbers fills numbers from the start of a payload, and returns its tail.
+func ReadNumbers(payload []byte, numbers ...*uint64) (tail []byte, err error) {
+	for _, number := range numbers {
+		value, size := binary.Uvarint(payload)
+		if size <= 0 {
+			return nil, ErrMalformed
+		}
+		*number, payload = value, payload[size:]
+	}
+	return payload, nil
+}
+
+// ReadHeader parses HeaderBytes.
+func ReadHeader(header []byte) (k Kind, payloadBytes int, err error) {
+	size := binary.LittleEndian.Uint32(header)
+	if size > MaxPayloadBytes {
+		return 0, 0, fmt.Errorf("%w: %d bytes, and the most is %d", ErrMalformed, size, MaxPayloadBytes)
+	}
+	return Kind(header[4]), int(size), nil
+}
+
+// Reader reads a server's frames into a buffer that it reuses.
+type Reader struct {
+	from    io.Reader
+	header  [HeaderBytes]byte
+	payload []byte
+}
+
+// NewReader reads twice for each frame, so from should be buffered.
+func NewReader(from io.Reader) *Reader { return &Reader{from: from} }
+
+// Next returns a frame, whose payload is valid until the following call.
+func (r *Reader) Next() (Kind, []byte, error) {
+	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
+		return 0, nil, err
+	}
+	k, size, err := ReadHeader(r.header[:])
+	if err != nil {
+		return 0, nil, err
+	}
+	if cap(r.payload) > 2*PackBytes {
+		r.payload = nil
+	}
+	// The buffer grows as bytes arrive, so a claimed length alone costs little.
+	for r.payload = r.payload[:0]; len(r.payload) < size; {
+		have := len(r.payload)
+		more := min(size-have, max(have, PackBytes))
+		r.payload = slices.Grow(r.payload, more)[:have+more]
+		if _, err := io.ReadFull(r.from, r.payload[have:]); err != nil {
+			return 0, nil, err
+		}
+	}
+	return k, r.payload, nil
+}

@@ -1,0 +1,69 @@
+package native
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+)
+
+// maxUserPrograms is how many different programs of one user are listed. Others count as unknown.
+const maxUserPrograms = 500
+
+// Caller is a program that is connected, or several that say the same.
+type Caller struct {
+	User string `json:"user"`
+	frame.Program
+	Connections int `json:"connections"`
+}
+
+// Compare orders callers by version, then by name, and then by user.
+func (c Caller) Compare(other Caller) int {
+	return cmp.Or(cmp.Compare(c.Version, other.Version), cmp.Compare(c.Edge, other.Edge), cmp.Compare(c.User, other.User))
+}
+
+// Roster counts each user's connections by their Program. The zero Roster is empty.
+type Roster struct {
+	mu     sync.Mutex
+	byUser map[string]map[frame.Program]int
+}
+
+func (r *Roster) add(user string, p frame.Program) (remove func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byUser == nil {
+		r.byUser = map[string]map[frame.Program]int{}
+	}
+	if r.byUser[user] == nil {
+		r.byUser[user] = map[frame.Program]int{}
+	}
+	programs := r.byUser[user]
+	if programs[p] == 0 && len(programs) >= maxUserPrograms {
+		p = frame.Program{Version: frame.UnknownVersion}
+	}
+	programs[p]++
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if programs[p]--; programs[p] == 0 {
+			delete(programs, p)
+		}
+		if len(programs) == 0 {
+			delete(r.byUser, user)
+		}
+	}
+}
+
+// Callers lists who is connected now, in order.
+func (r *Roster) Callers() (callers []Caller) {
+	r.mu.Lock()
+	for user, programs := range r.byUser {
+		for p, connections := range programs {
+			callers = append(callers, Caller{user, p, connections})
+		}
+	}
+	r.mu.Unlock()
+	slices.SortFunc(callers, Caller.Compare)
+	return callers
+}

@@ -1,0 +1,207 @@
+// Package native serves the protocol that edges and the Go client speak, which package
+// frame defines. It reads no further ahead of its replies than it has memory for: see allowance.go.
+package native
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+var (
+	errRevoked = errors.New("the credential is no longer accepted")
+	errMoved   = errors.New("this server has left the cluster that it named")
+)
+
+// Server answers the protocol from a backend: a replica, or an edge.
+type Server struct {
+	Backend submit.Backend
+	Browser submit.Browser
+	// Browsing, if set, has the turns at the Browser.
+	Browsing *share.Turns
+	Scripts  submit.Scripts
+	// Ready reports whether the backend would take commands now. It must be quick.
+	Ready func() bool
+	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
+	Cluster func() uint64
+	// Buffers pays for what connections hold beyond a few kilobytes each.
+	Buffers *share.Pool
+	// Audit is told of denials.
+	Audit *audit.Log
+	// Usage takes the failures that edges pass on.
+	Usage *usage.Meter
+	// Roster lists the programs that are connected.
+	Roster Roster
+}
+
+// serverConn is the serving end of one connection.
+type serverConn struct {
+	*Server
+	// agreedVersion is the one that the connection has settled on.
+	agreedVersion uint64
+	// cluster is the name that the client has been told, if any.
+	cluster   uint64
+	user      *auth.User
+	in        input
+	out       *frame.Outbox
+	allowance *allowance
+	source    submit.Source
+
+	// Of the frame being read.
+	timeout  time.Duration
+	sentFor  command.Owner
+	date     command.Time
+	refusals submit.Pack
+	refusal  []byte // scratch
+
+	ctx        context.Context
+	background sync.WaitGroup
+	browsers   atomic.Int32
+}
+
+// Serve takes over a connection whose TH.NATIVE has just been answered, with
+// whatever was read from it beyond that command. It returns when the
+// connection ends, having closed it. An orderly end is not an error.
+func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error {
+	conn := poll.Plain(socket)
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &serverConn{Server: s, user: user, ctx: ctx, out: frame.NewOutbox(conn)}
+	c.allowance = newAllowance(s.Buffers.For(user), c.out)
+	c.in.from = io.MultiReader(bytes.NewReader(buffered), c.allowance)
+	c.in.resize(leastAllowanceBytes)
+	defer c.allowance.close()
+	c.source = s.Backend.Open(c.allowance.deliver)
+
+	conn.SetReadDeadline(time.Now().Add(timeouts.NativeHello))
+	program, err := c.greet()
+	if err == nil {
+		defer s.Roster.add(user.Name(), program)()
+	}
+	for err == nil {
+		now := time.Now()
+		c.allowance.review(now)
+		c.in.resize(c.allowance.bytes())
+		conn.SetReadDeadline(now.Add(timeouts.NativeIdle))
+		err = c.receive()
+		c.takeTurns()
+	}
+
+	c.source.Close()
+	cancel()
+	conn.Aside(c.background.Wait)
+	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) {
+		err = nil
+	} else {
+		c.out.Send(frame.Goodbye, []byte(err.Error()))
+	}
+	return c.out.Close(err)
+}
+
+func (c *serverConn) auditDenial(err error) {
+	if denied, ok := errors.AsType[*auth.Denied](err); ok {
+		c.Audit.Denied(c.caller(), denied.Reason)
+	}
+}
+
+func (c *serverConn) caller() audit.Caller {
+	return audit.Caller{FrontEnd: "native", From: audit.AddrOf(c.out.Conn.RemoteAddr()), User: c.user.Name()}
+}
+
+// takeTurns is for pings and refusals, which cost more than their bytes suggest.
+func (c *serverConn) takeTurns() {
+	if c.out.Conn.Overdue() {
+		c.out.Conn.GiveWay()
+	}
+}
+
+func (c *serverConn) greet() (frame.Program, error) {
+	k, err := c.in.nextFrame()
+	if err != nil {
+		return frame.Program{}, err
+	}
+	var version uint64
+	if k != frame.Hello || c.in.numbers(&version) != nil {
+		return frame.Program{}, fmt.Errorf("%w: the first must be a hello", frame.ErrMalformed)
+	}
+	if version < frame.OldestVersion && version != frame.EarlyVersion {
+		return frame.Program{}, fmt.Errorf("this server needs version %d, and the client speaks only %d: upgrade the client", frame.OldestVersion, version)
+	}
+	rest, err := c.in.peek()
+	if err != nil {
+		return frame.Program{}, err
+	}
+	c.agreedVersion = min(version, frame.Version)
+	ready, micros, cluster := c.pong()
+	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros, cluster, uint64(c.allowance.most()))
+	return frame.ReadProgram(rest), nil
+}
+
+func (c *serverConn) pong() (ready, micros, cluster uint64) {
+	if c.Ready() {
+		ready = 1
+	}
+	if c.cluster == 0 && c.Cluster != nil {
+		c.cluster = c.Cluster()
+	}
+	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
+}
+
+func (c *serverConn) receive() error {
+	k, err := c.in.nextFrame()
+	if err != nil {
+		return err
+	}
+	// Ending the connection makes the client show its newest credential.
+	if !c.user.Valid() {
+		return errRevoked
+	}
+	// An edge can move to another cluster, where its client's retries must not follow unawares.
+	if c.cluster != 0 && c.cluster != c.Cluster() {
+		return errMoved
+	}
+	if !c.allowance.awaitOutput() {
+		return net.ErrClosed
+	}
+	switch k {
+	case frame.Commands:
+		return c.receiveCommands(command.Nobody, 0)
+	case frame.CommandsFor:
+		return c.receiveCommandsFor()
+	case frame.CommandsDated:
+		return c.receiveDatedCommands()
+	case frame.Ping:
+		ready, micros, cluster := c.pong()
+		c.out.Send(frame.Pong, nil, ready, micros, cluster, uint64(c.allowance.most()))
+		return c.receiveFailures()
+	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
+		return c.browse(k)
+	case frame.LoadScript, frame.FindScript, frame.FlushScripts:
+		return c.tendScripts(k)
+	}
+	return fmt.Errorf("%w: unknown kind %d", frame.ErrMalformed, k)
+}
+
+// receiveFailures reads no more of them than the buffer holds.
+func (c *serverConn) receiveFailures() error {
+	payload, err := c.in.peek()
+	for count, name, rest, ok := submit.Pack(payload).Next(); ok; count, name, rest, ok = rest.Next() {
+		c.Usage.AddFailures(string(name), count, c.user.SpeaksForTenant)
+	}
+	return err
+}

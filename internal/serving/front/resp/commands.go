@@ -1,0 +1,141 @@
+package resp
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
+)
+
+// commandSpec is one row of the table that dispatch and COMMAND both read.
+type commandSpec struct {
+	name, upperName string
+	// arity counts the name too. Minus n means at least n, as in Redis.
+	arity   int
+	flags   commandFlags
+	syntax  string
+	summary string
+
+	// plain translates a command for the backend. encode makes a call of one that
+	// has no plain form, or whose value is a string. answer replies on the spot, to
+	// the arguments after the name, and is set only if the others are not.
+	encode encoder
+	plain  *syntax.Command
+	answer func(*conn, [][]byte) error
+}
+
+// encoder is given the name too. It returns a valid command, which lasts until the connection's next.
+type encoder func(*conn, [][]byte) (command.Command, error)
+
+type commandFlags uint8
+
+const (
+	readOnly   commandFlags = 1 << iota
+	beforeAuth              // may be sent without a credential
+	inMulti                 // is answered on the spot even inside a transaction
+	quick                   // is answered at once, so it need not leave the loop
+	browses                 // waits for the Browser
+)
+
+func forwarded(plain *syntax.Command) *commandSpec {
+	cmd := &commandSpec{name: plain.Name, arity: plain.Arity, plain: plain, syntax: plain.Syntax, summary: plain.Summary}
+	if plain.ReadOnly {
+		cmd.flags = readOnly
+	}
+	return cmd
+}
+
+func called(name string, arity int, flags commandFlags, encode encoder, syntax, summary string) *commandSpec {
+	return &commandSpec{name: name, arity: arity, flags: flags, encode: encode, syntax: syntax, summary: summary}
+}
+
+// addOnValues adds a row, or completes that of a command that also has a plain form.
+func addOnValues(v *values.Command) {
+	if i := slices.IndexFunc(commands, func(cmd *commandSpec) bool { return cmd.name == v.Name }); i >= 0 {
+		commands[i].encode = callOn(v)
+		return
+	}
+	cmd := called(v.Name, v.Arity, 0, callOn(v), v.Syntax, v.Summary)
+	if v.ReadOnly {
+		cmd.flags = readOnly
+	}
+	commands = append(commands, cmd)
+}
+
+func answered(name string, arity int, flags commandFlags, answer func(*conn, [][]byte) error, syntax, summary string) *commandSpec {
+	return &commandSpec{name: name, arity: arity, flags: flags, answer: answer, syntax: syntax, summary: summary}
+}
+
+var (
+	commands []*commandSpec
+	// byLength leaves a few names to compare, which is quicker than hashing one.
+	byLength [len("zremrangebyscore") + 1][]*commandSpec
+)
+
+// The table is filled in init because COMMAND, which is in it, reads it.
+func init() {
+	for _, plain := range syntax.Commands() {
+		commands = append(commands, forwarded(plain))
+	}
+	for _, v := range values.Commands() {
+		addOnValues(v)
+	}
+	const evalSyntax = " numkeys [key ...] [arg ...]"
+	commands = append(commands,
+		called("eval", -3, 0, eval(false, false), "script"+evalSyntax, "Runs a Lua script on the keys that it declares."),
+		called("evalsha", -3, 0, eval(true, false), "sha1"+evalSyntax, "Runs a script that has been loaded."),
+		called("eval_ro", -3, readOnly, eval(false, true), "script"+evalSyntax, "Runs a script that only reads."),
+		called("evalsha_ro", -3, readOnly, eval(true, true), "sha1"+evalSyntax, "Runs a known script that only reads."),
+		answered("script", -2, 0, (*conn).script, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that can be called by their hashes."),
+
+		answered("watch", -2, inMulti|quick, (*conn).watch, "key [key ...]", "Makes the next transaction depend on keys staying unchanged."),
+		answered("unwatch", 1, quick, (*conn).unwatch, "", "Forgets the watched keys."),
+		answered("multi", 1, inMulti|quick, (*conn).multi, "", "Starts a transaction."),
+		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
+		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
+		answered("scan", -2, readOnly|browses, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
+		answered("th.list", -4, readOnly|browses, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n]", "Lists ids or holds from one replica, which may lag."),
+		answered("th.purge", 4, browses, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
+		answered("flushdb", -1, browses, (*conn).flushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
+		answered("flushall", -1, browses, (*conn).flushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
+		answered("dbsize", 1, readOnly|browses, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
+
+		answered("hello", -1, beforeAuth|quick, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
+		answered("auth", -2, beforeAuth|quick, (*conn).auth, "[user] secret", "Proves who the client is."),
+		answered("quit", -1, beforeAuth|inMulti|quick, (*conn).quit, "", "Closes the connection, after every reply."),
+		answered("ping", -1, quick, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
+		answered("echo", 2, quick, (*conn).echo, "message", "Returns the message."),
+		answered("select", 2, quick, (*conn).selectDB, "index", "Chooses one of 16 databases."),
+		answered("client", -2, 0, (*conn).client, "ID|INFO|LIST|KILL|GETNAME|SETNAME|SETINFO [argument ...]", "Names, describes or closes connections."),
+		answered("command", -1, 0, (*conn).command, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
+		answered("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
+		answered("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
+		answered("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
+		answered("th.deadline", 2, quick, (*conn).setDeadline, "ms", "Says how long this connection's callers wait for a reply."),
+		answered("th.native", 1, quick, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
+	)
+	for _, cmd := range commands {
+		cmd.upperName = strings.ToUpper(cmd.name)
+		byLength[len(cmd.name)] = append(byLength[len(cmd.name)], cmd)
+	}
+}
+
+func lookup(name []byte) *commandSpec {
+	if len(name) < len(byLength) {
+		for _, cmd := range byLength[len(name)] {
+			if syntax.Is(name, cmd.upperName) {
+				return cmd
+			}
+		}
+	}
+	return nil
+}
+
+func (cmd *commandSpec) errArity() error {
+	if cmd.plain != nil {
+		return cmd.plain.ErrArity()
+	}
+	return syntax.ErrArity(cmd.name)
+}

@@ -1,0 +1,131 @@
+package resp
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+)
+
+// command answers COMMAND, from which redis-cli builds its help and hints.
+func (c *conn) command(args [][]byte) error {
+	r := &c.reply
+	switch {
+	case len(args) == 0:
+		describeAll(r, commands)
+	case syntax.Is(args[0], "COUNT") && len(args) == 1:
+		r.integer(int64(len(commands)))
+	case syntax.Is(args[0], "LIST") && len(args) == 1:
+		r.array(len(commands))
+		for _, cmd := range commands {
+			r.text(cmd.name)
+		}
+	case syntax.Is(args[0], "INFO") && len(args) <= 1+len(commands):
+		describeAll(r, named(args[1:]))
+	case syntax.Is(args[0], "DOCS") && len(args) <= 1+len(commands):
+		known := slices.DeleteFunc(named(args[1:]), func(cmd *commandSpec) bool { return cmd == nil })
+		r.pairs(len(known))
+		for _, cmd := range known {
+			cmd.document(r)
+		}
+	default:
+		return errSubcommand("COMMAND", args[0], "COUNT, LIST, INFO and DOCS")
+	}
+	return nil
+}
+
+// named has nil for an unknown name. No names means all of them.
+func named(names [][]byte) []*commandSpec {
+	if len(names) == 0 {
+		return slices.Clone(commands)
+	}
+	found := make([]*commandSpec, len(names))
+	for i, name := range names {
+		found[i] = lookup(name)
+	}
+	return found
+}
+
+func describeAll(r *output, all []*commandSpec) {
+	r.array(len(all))
+	for _, cmd := range all {
+		if cmd == nil {
+			r.null()
+		} else {
+			cmd.describe(r)
+		}
+	}
+}
+
+func (cmd *commandSpec) describe(r *output) {
+	r.array(10)
+	r.text(cmd.name)
+	r.integer(int64(cmd.arity))
+	r.array(1)
+	switch {
+	case cmd.flags&readOnly != 0:
+		r.status("readonly")
+	case cmd.answer == nil:
+		r.status("write")
+	default:
+		r.status("loading")
+	}
+	for _, n := range cmd.keyPositions() {
+		r.integer(n)
+	}
+	for range 4 { // ACL categories, tips, key specifications, subcommands
+		r.array(0)
+	}
+}
+
+// keyPositions gives the first key, the last and the step between them.
+func (cmd *commandSpec) keyPositions() [3]int64 {
+	switch {
+	case strings.HasSuffix(cmd.syntax, "[key ...]"):
+		return [3]int64{1, -1, 1}
+	case strings.HasSuffix(cmd.syntax, "[key value ...]"):
+		return [3]int64{1, -1, 2}
+	case strings.HasPrefix(cmd.syntax, "key"):
+		return [3]int64{1, 1, 1}
+	}
+	return [3]int64{}
+}
+
+// syntaxPart is a word, or a part in brackets with what is nested in it.
+var syntaxPart = regexp.MustCompile(`\[(?:[^][]|\[[^]]*\])*\]|\S+`)
+
+func (cmd *commandSpec) document(r *output) {
+	r.text(cmd.name)
+	r.pairs(3)
+	r.pair("summary", cmd.summary)
+	r.pair("group", cmd.group())
+	r.text("arguments")
+	parts := syntaxPart.FindAllString(cmd.syntax, -1)
+	r.array(len(parts))
+	for _, part := range parts {
+		optional := part[0] == '['
+		if optional {
+			r.pairs(3)
+			r.text("flags")
+			r.array(1)
+			r.status("optional")
+			part = part[1 : len(part)-1]
+		} else {
+			r.pairs(2)
+		}
+		r.pair("name", part)
+		r.pair("type", "string")
+	}
+}
+
+// group is the topic under which redis-cli's help lists the command.
+func (cmd *commandSpec) group() string {
+	switch {
+	case cmd.answer != nil:
+		return "connection"
+	case strings.Contains(cmd.name, "."):
+		return "quota"
+	}
+	return "string"
+}

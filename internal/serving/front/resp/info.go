@@ -1,0 +1,109 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+type section struct {
+	name   string
+	fields []Field
+}
+
+func field(name string, value any) Field { return Field{name, fmt.Sprint(value)} }
+
+func (c *conn) info(args [][]byte) error {
+	var sections []section
+	c.unlocked(func() { sections = c.server.sections() })
+	asked := func(name string) bool {
+		upper := strings.ToUpper(name)
+		return slices.ContainsFunc(args, func(arg []byte) bool { return syntax.Is(arg, upper) })
+	}
+	all := len(args) == 0 || asked("all") || asked("default") || asked("everything")
+	var text strings.Builder
+	for _, s := range sections {
+		if !all && !asked(s.name) {
+			continue
+		}
+		if text.Len() > 0 {
+			text.WriteString("\r\n")
+		}
+		fmt.Fprintf(&text, "# %s\r\n", s.name)
+		for _, f := range s.fields {
+			fmt.Fprintf(&text, "%s:%s\r\n", f.Name, f.Value)
+		}
+	}
+	c.reply.prose(text.String())
+	return nil
+}
+
+func (s *Server) sections() []section {
+	stats := s.Stats()
+	var own []Field
+	if s.config.Info != nil {
+		own = s.config.Info()
+	}
+	return []section{
+		{"Server", []Field{
+			field("redis_version", redisVersion),
+			field("redis_mode", "standalone"),
+			field("tallyhouse_version", s.config.Version),
+			field("process_id", os.Getpid()),
+			field("uptime_in_seconds", int(time.Since(s.started).Seconds())),
+		}},
+		{"Clients", []Field{
+			field("connected_clients", stats.Connections),
+			field("maxclients", s.limits.MaxConnections),
+			field("client_buffer_bytes", stats.BufferBytes),
+		}},
+		// While loading is 1, ioredis queues commands without limit and reports
+		// nothing. A replica that is catching up says so in role, and with LOADING.
+		{"Persistence", []Field{field("loading", 0)}},
+		{"Stats", []Field{
+			field("total_connections_received", stats.Accepted),
+			field("total_commands_processed", stats.Commands),
+			field("rejected_connections", stats.Rejected),
+			field("commands_held", stats.Held),
+			field("acl_access_denied_auth", stats.AuthFailures),
+		}},
+		{"Cluster", []Field{field("cluster_enabled", 0)}},
+		{"Tallyhouse", own},
+	}
+}
+
+// config answers with the Redis settings that would come closest to ours.
+func (c *conn) config(args [][]byte) error {
+	if !syntax.Is(args[0], "GET") || len(args) < 2 {
+		return errSubcommand("CONFIG", args[0], "only GET pattern")
+	}
+	if len(bytes.Join(args[1:], []byte(" "))) > command.MaxKeyBytes {
+		return fmt.Errorf("ERR the patterns are at most %d bytes long", command.MaxKeyBytes)
+	}
+	settings := []Field{
+		field("save", ""),
+		field("appendonly", "yes"),
+		field("appendfsync", "always"),
+		field("databases", command.Databases),
+		field("maxmemory-policy", "noeviction"),
+		field("maxclients", c.server.limits.MaxConnections),
+		field("timeout", int(c.server.limits.IdleTimeout.Seconds())),
+		field("proto-max-bulk-len", c.server.limits.MaxFrameBytes),
+	}
+	settings = slices.DeleteFunc(settings, func(f Field) bool {
+		return !slices.ContainsFunc(args[1:], func(pattern []byte) bool {
+			return matchGlob([]byte(strings.ToLower(string(pattern))), []byte(f.Name))
+		})
+	})
+	c.reply.pairs(len(settings))
+	for _, f := range settings {
+		c.reply.pair(f.Name, f.Value)
+	}
+	return nil
+}

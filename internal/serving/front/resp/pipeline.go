@@ -1,0 +1,327 @@
+package resp
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// keptSlotBytes is the largest buffer that a slot keeps for its next command.
+const keptSlotBytes = 256
+
+// sameArrival is how far apart commands may have come, and still share a deadline.
+const sameArrival = 2 * time.Millisecond
+
+// noReserve stands for the arrival of a reserve where there is none.
+const noReserve time.Duration = math.MaxInt64
+
+// pipeline turns commands that are answered in any order into replies in the
+// order asked. A command's tag is its place in that order. It does no I/O: the
+// connection gives takeReady to the backend, and out to the socket.
+type pipeline struct {
+	gate order.Gate
+	// slots is a ring, a power of two long, that holds the tags in [head, tail).
+	slots      []slot
+	head, tail uint64
+	// deepest is the greatest depth since shrink was called.
+	deepest int
+	// liveBytes sums the slots' sizes, and keptBytes their buffers' capacities.
+	liveBytes, keptBytes int
+
+	ready submit.Pack
+	// readyReserves is the earliest arrival of those in it that may reserve, or noReserve.
+	readyReserves time.Duration
+	// released has left the gate, and goes first in the next pack.
+	released *order.Ticket
+	// inFlight counts the commands that the backend has yet to answer.
+	inFlight int
+	out      []byte
+
+	longReplies
+	quirks quirks
+
+	// sawError is given each of the backend's replies that is an error, and whose command it answers.
+	sawError func(*usage.Account, command.Reply)
+	// isExpired, if set, reports whether a command that came at some time has no more claim to be sent.
+	isExpired func(arrivedAt time.Duration) bool
+	// edit, if set, changes the reply under editTag.
+	edit    func(command.Reply) command.Reply
+	editTag uint64
+
+	fetched uint64 // stored only so that the compiler keeps the reads
+}
+
+type slot struct {
+	// The oldest of the commands that were sent as one has a ticket or a placeholder,
+	// for as long as it awaits the backend's reply.
+	ticket      *order.Ticket
+	placeholder order.Placeholder
+	// data is the reply while it waits its turn. Before that it is the command, if that may have to enter the gate later.
+	data      []byte
+	account   *usage.Account
+	arrivedAt time.Duration
+	// earliest is the soonest that it can have come if it may reserve, and otherwise noReserve.
+	earliest         time.Duration
+	size             int32
+	awaits, answered bool
+	// resp3 is as of the command, since a HELLO behind it may already have run.
+	resp3 bool
+	room  slotRoom
+}
+
+func (p *pipeline) depth() int            { return int(p.tail - p.head) }
+func (p *pipeline) slot(tag uint64) *slot { return &p.slots[tag&uint64(len(p.slots)-1)] }
+
+// owed describes the commands whose replies are still owed.
+func (p *pipeline) owed() admit.Backlog {
+	if p.depth() == 0 {
+		return admit.Backlog{}
+	}
+	return admit.Backlog{Commands: p.depth(), Bytes: p.liveBytes, Since: p.slot(p.head).arrivedAt}
+}
+
+// add queues a command for the backend, and reports whether it has to wait.
+func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, arrivedAt time.Duration) (held bool) {
+	tag, s := p.push(len(cmd))
+	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
+	p.quirks.proposed++
+	if cmd.MayNeedRunner() {
+		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
+	}
+	careful := p.backlog > 0 || tag < p.carefulUntil
+	held = !careful && p.gate.Admit(tag, cmd)
+	if careful || held || s.room.viaRunner {
+		p.keep(s, append(s.data[:0], cmd...))
+	}
+	if careful {
+		p.backlog++
+		p.admitBacklog()
+	}
+	return held
+}
+
+// dateReserve says that the command which was added last may reserve, and came no sooner than some time.
+func (p *pipeline) dateReserve(earliest time.Duration) { p.slot(p.tail - 1).earliest = earliest }
+
+func (p *pipeline) earliestReserve(t *order.Ticket) time.Duration {
+	earliest := noReserve
+	for _, tag := range t.Tags() {
+		earliest = min(earliest, p.slot(tag).earliest)
+	}
+	return earliest
+}
+
+// takeReady returns commands that may go now and arrived at about the same time,
+// and the earliest such time. They last until the next call.
+func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
+	p.ready, p.readyReserves = p.ready[:0], noReserve
+	if p.released == nil {
+		p.released = p.nextTicket()
+	}
+	for ; p.released != nil; p.released = p.nextTicket() {
+		t := p.released
+		tag, earliest := t.Tags()[0], p.earliestReserve(t)
+		switch at := p.slot(tag).arrivedAt; {
+		case len(p.ready) == 0:
+			arrivedAt = at
+		case (at - arrivedAt).Abs() > sameArrival:
+			return p.ready, arrivedAt
+		case max(earliest, p.readyReserves) != noReserve && (earliest-p.readyReserves).Abs() > sameArrival:
+			return p.ready, arrivedAt
+		}
+		p.ready, p.readyReserves = p.ready.Append(tag, t.Command()), min(p.readyReserves, earliest)
+		p.inFlight++
+		placeholder, swapped := p.gate.Swap(t)
+		s := p.slot(tag)
+		if s.placeholder, s.awaits = placeholder, true; !swapped {
+			s.ticket = t
+		}
+	}
+	return p.ready, arrivedAt
+}
+
+// addAnswered queues a reply that needed no backend.
+func (p *pipeline) addAnswered(reply []byte) {
+	if p.depth() == 0 {
+		p.out = p.quirks.guard(append(p.out, reply...), len(p.out), false)
+		return
+	}
+	_, s := p.push(len(reply))
+	s.answered = true
+	p.keep(s, append(s.data[:0], reply...))
+	if p.backlog > 0 {
+		p.backlog++
+	}
+}
+
+// completeAll takes a pack of the backend's replies.
+func (p *pipeline) completeAll(replies submit.Pack) {
+	for tag, _, rest, ok := replies.Next(); ok && p.depth() > 0; tag, _, rest, ok = rest.Next() {
+		p.fetched += p.slot(tag).placeholder.Fetch()
+	}
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		p.complete(tag, command.Reply(reply))
+	}
+}
+
+// complete takes the backend's reply to a command.
+func (p *pipeline) complete(tag uint64, reply command.Reply) {
+	if tag < p.head || tag >= p.tail || !p.slot(tag).awaits {
+		panic(fmt.Sprintf("resp: a second or stray reply to tag %d; the pipeline is [%d, %d)", tag, p.head, p.tail))
+	}
+	s := p.slot(tag)
+	t, repeat := s.ticket, (s.ticket != nil || s.room.viaRunner) && p.mustRepeat(s, reply)
+	s.ticket, s.awaits, s.room.optimistic = nil, false, false
+	if p.inFlight--; repeat {
+		p.mustRestart, p.seen = true, true
+		return
+	}
+	if !s.room.careful {
+		p.freeRoom(s) // now, since a transaction may have to go again in parts
+	}
+	if t == nil {
+		p.gate.Redeem(s.placeholder)
+		p.answer(tag, reply)
+		return
+	}
+	if reply.IsHeldUp() && p.refuseOnlyHeldUp(t) {
+		return
+	}
+	if p.refuseOnlyExpired(t, reply) {
+		return
+	}
+	for tag, reply := range t.Replies(reply) {
+		p.answer(tag, reply)
+	}
+	p.gate.Done(t)
+}
+
+// refuseOnlyExpired is for commands that went as one, under the deadline of the oldest. If
+// that has got them refused, those that still have time go again. It reports whether any do.
+func (p *pipeline) refuseOnlyExpired(t *order.Ticket, reply command.Reply) bool {
+	if code := reply.Code(); code != command.CodeTryAgain && code != command.CodeClusterDown && code != command.CodeLoading || p.isExpired == nil {
+		return false
+	}
+	n := slices.IndexFunc(t.Tags(), func(tag uint64) bool { return !p.isExpired(p.slot(tag).arrivedAt) })
+	if n <= 0 {
+		return false
+	}
+	expired := slices.Clone(t.Tags()[:n])
+	if !p.gate.Trim(t, n) {
+		return false
+	}
+	for _, tag := range expired {
+		p.answer(tag, reply)
+	}
+	return true
+}
+
+// refuseOnlyHeldUp is for commands that went as one, of which some came too late for an id or a hold. It reports whether others go again.
+// Those that are plainly too old are refused here. To ask for each would cost a round trip, and leave a connection that is far behind no way to catch up.
+func (p *pipeline) refuseOnlyHeldUp(t *order.Ticket) bool {
+	lateUntil := sinceStart() - time.Duration(command.Grace)
+	late, ok := p.gate.Sift(t, func(tag uint64, part command.Command) bool {
+		s := p.slot(tag)
+		return s.earliest <= lateUntil || part.MayHaveID() && s.arrivedAt-part.Doubt() <= lateUntil
+	})
+	for _, tag := range late {
+		p.answer(tag, command.HeldUp)
+	}
+	return ok
+}
+
+func (p *pipeline) answer(tag uint64, reply command.Reply) {
+	s := p.slot(tag)
+	if p.edit != nil && tag == p.editTag {
+		reply, p.edit = p.edit(reply), nil
+	}
+	if p.freeRoom(s); s.room.showsValue && isLong(reply, int(s.size)) {
+		p.noteLong(s)
+	}
+	if reply.Code() != 0 {
+		p.sawError(s.account, reply)
+		reply = p.quirks.withoutLoading(reply)
+	}
+	if tag != p.head {
+		s.answered = true
+		p.keep(s, appendReply(s.data[:0], reply, s.resp3))
+		return
+	}
+	p.out = p.quirks.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
+	for p.pop(); p.depth() > 0 && p.slot(p.head).answered; p.pop() {
+		p.out = append(p.out, p.slot(p.head).data...)
+	}
+}
+
+func (p *pipeline) push(size int) (tag uint64, s *slot) {
+	if p.depth() == len(p.slots) {
+		p.resize(max(2, 2*len(p.slots)))
+	}
+	tag, s = p.tail, p.slot(p.tail)
+	s.size, s.answered, s.room = int32(size), false, slotRoom{}
+	p.tail++
+	p.deepest = max(p.deepest, p.depth())
+	p.liveBytes += size
+	return tag, s
+}
+
+func (p *pipeline) pop() {
+	s := p.slot(p.head)
+	if cap(s.data) > keptSlotBytes {
+		p.keep(s, nil)
+	}
+	if s.room.long {
+		p.kept--
+	}
+	p.liveBytes -= int(s.size)
+	p.head++
+}
+
+func (p *pipeline) keep(s *slot, data []byte) {
+	p.keptBytes += cap(data) - cap(s.data)
+	s.data = data
+}
+
+func (p *pipeline) resize(size int) {
+	slots := make([]slot, size)
+	p.keptBytes = 0
+	for tag := p.head; tag < p.tail; tag++ {
+		slots[tag&uint64(size-1)] = *p.slot(tag)
+		p.keptBytes += cap(p.slot(tag).data)
+	}
+	p.slots = slots
+}
+
+// shrink gives back what a deeper pipeline has left behind, and reports whether there was any. The pipeline may be busy.
+func (p *pipeline) shrink() bool {
+	size := 2 << bits.Len(uint(p.deepest))
+	if p.deepest = p.depth(); size >= len(p.slots) {
+		return false
+	}
+	p.resize(size)
+	p.gate.Shrink()
+	p.ready, p.out = nil, append([]byte(nil), p.out...)
+	return true
+}
+
+// reset frees the memory, and forgets whatever is queued, but not who the client is.
+func (p *pipeline) reset() {
+	*p = pipeline{
+		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget},
+		quirks: p.quirks, sawError: p.sawError, isExpired: p.isExpired,
+	}
+}
+
+func (p *pipeline) memory() int {
+	return p.gate.Bytes() + len(p.slots)*int(unsafe.Sizeof(slot{})) + p.keptBytes + p.setAside + cap(p.ready) + cap(p.out)
+}

@@ -1,0 +1,144 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+const (
+	// purgeCount ids or holds are listed and removed together.
+	purgeCount = 256
+)
+
+// listing reads "IDS|HOLDS prefix cursor [COUNT n]", and checks the user's rights.
+func (c *conn) listing(args [][]byte) (command.Listing, error) {
+	t := syntax.Reader{Args: args}
+	l := command.Listing{Holds: t.Word("HOLDS"), Count: 10}
+	if !l.Holds && !t.Word("IDS") {
+		t.Fail(syntax.ErrSyntax)
+	}
+	l.Prefix = append(l.Prefix, t.Bytes()...)
+	var err error
+	if l.Cursor, err = strconv.ParseUint(string(t.Bytes()), 10, 64); err != nil {
+		t.Fail(errors.New("ERR invalid cursor"))
+	}
+	if t.Word("COUNT") {
+		l.Count = int(min(t.Int(), maxScanCount))
+	}
+	if l.Count < 1 || len(t.Args) > 0 {
+		t.Fail(syntax.ErrSyntax)
+	}
+	if len(l.Prefix) > command.MaxKeyBytes {
+		t.Fail(fmt.Errorf("ERR a prefix is at most %d bytes long", command.MaxKeyBytes))
+	}
+	if t.Err != nil {
+		return l, t.Err
+	}
+	return l, c.user.AllowListing(l.Prefix)
+}
+
+func (c *conn) listPage(l command.Listing) (next uint64, items [][]byte, err error) {
+	err = c.browse(func(ctx context.Context) (err error) {
+		next, items, err = c.server.config.Browser.List(ctx, l)
+		return err
+	})
+	if err == nil && !c.mayList(totalBytes(items)) {
+		err = errNoMemory
+	}
+	return next, items, err
+}
+
+// list answers TH.LIST.
+func (c *conn) list(args [][]byte) error {
+	l, err := c.listing(args)
+	if err != nil {
+		return err
+	}
+	next, items, err := c.listPage(l)
+	if err != nil {
+		return err
+	}
+	c.reply.array(2)
+	c.reply.text(strconv.FormatUint(next, 10))
+	c.reply.array(len(items))
+	for _, item := range items {
+		if l.Holds {
+			item = withDatabaseLast(item)
+		}
+		c.reply.buf = appendReply(c.reply.buf, item, c.reply.resp3)
+	}
+	return nil
+}
+
+// withDatabaseLast shows a listed hold's key as a client names it. Any database but the first follows as a fifth field.
+func withDatabaseLast(hold command.Reply) command.Reply {
+	fields, rest, _ := hold.CutArray()
+	key, rest, _ := rest.Next()
+	database, name := command.SplitKey(key.Bytes)
+	if database == 0 {
+		return hold
+	}
+	return command.AppendInt(append(command.AppendBulk(command.AppendArray(nil, fields+1), name), rest...), int64(database))
+}
+
+// purge answers TH.PURGE. It lists on one replica and removes with ordinary
+// commands, so it conflicts only with what uses those very ids and keys.
+func (c *conn) purge(args [][]byte) error {
+	l, err := c.listing(args)
+	if err != nil {
+		return err
+	}
+	c.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
+	l.Count = purgeCount
+	var removed int64
+	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < timeouts.RESPPurge {
+		next, items, err := c.listPage(l)
+		if err != nil && removed == 0 {
+			return err
+		}
+		var count int64
+		if err == nil {
+			count, err = c.remove(l, items)
+		}
+		if err != nil {
+			return fmt.Errorf("UNKNOWN some may be removed and others not; send it again (%w)", err)
+		}
+		l.Cursor, removed = next, removed+count
+	}
+	c.reply.array(2)
+	c.reply.text(strconv.FormatUint(l.Cursor, 10))
+	c.reply.integer(removed)
+	return nil
+}
+
+// remove returns how many of the items were still there.
+func (c *conn) remove(l command.Listing, items [][]byte) (removed int64, err error) {
+	removals := make([]command.Command, len(items))
+	for i, item := range items {
+		removals[i] = l.Removal(item)
+	}
+	var replies []command.Reply
+	user := c.user
+	c.unlocked(func() { replies, err = ask.Run(c.server.closed, c.server.config.Backend, user, removals...) })
+	for _, reply := range replies {
+		// ERR is a balance that would overflow. That hold stays, and must not stop the rest.
+		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType {
+			return 0, ask.Failure(reply)
+		}
+		if l.Holds {
+			_, reply, _ = reply.CutArray()
+		}
+		found, _, _ := reply.CutInt()
+		removed += found
+	}
+	return removed, err
+}

@@ -1,0 +1,235 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// refusingOnce refuses the first command, and counts the others.
+type refusingOnce struct {
+	code command.Code
+	seen atomic.Int64
+}
+
+func (*refusingOnce) OrdersWrites() bool { return true }
+
+func (r *refusingOnce) Open(deliver func(submit.Pack)) submit.Source {
+	return sourceFunc(func(commands submit.Pack) {
+		var replies submit.Pack
+		for tag, _, rest, ok := commands.Next(); ok; tag, _, rest, ok = rest.Next() {
+			reply := command.AppendInt(nil, 1)
+			if r.seen.Add(1) == 1 {
+				reply = command.AppendError(nil, r.code, "not now")
+			}
+			replies = replies.Append(tag, reply)
+		}
+		deliver(replies)
+	})
+}
+
+// sendThree returns an error unless the first of a pipeline's three commands is reported as refused, and the others ran once.
+func sendThree(t *testing.T, code command.Code, options redis.Options) error {
+	backend := &refusingOnce{code: code}
+	_, options.Addr = start(t, Config{Backend: backend})
+	options.ReadTimeout = timeout
+	client := redis.NewClient(&options)
+	defer client.Close()
+	pipe := client.Pipeline()
+	first, second := pipe.Incr(t.Context(), "a"), pipe.Incr(t.Context(), "b")
+	pipe.Incr(t.Context(), "c")
+	pipe.Exec(t.Context())
+	if second.Err() != nil {
+		t.Fatal(second.Err())
+	}
+	if ran := backend.seen.Load() - 1; ran != 2 || first.Err() == nil {
+		return fmt.Errorf("%d of three commands ran, and the first one's error is %v", ran, first.Err())
+	}
+	return nil
+}
+
+func TestGoRedisDoesNotResendWhatHasRun(t *testing.T) {
+	for _, code := range []command.Code{command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown} {
+		for _, options := range []redis.Options{{}, {Protocol: 2}, {DisableIdentity: true}} {
+			if err := sendThree(t, code, options); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestGoRedisStillResendsALoneCommand(t *testing.T) {
+	_, addr := start(t, Config{Backend: &refusingOnce{code: command.CodeTryAgain}})
+	client := redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: timeout})
+	defer client.Close()
+	if err := client.Incr(t.Context(), "a").Err(); err != nil {
+		t.Error(err)
+	}
+}
+
+// Such a refusal never reaches the backend, and is written before the next command has been parsed.
+func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
+	var p pipeline
+	p.quirks.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false, false)
+	if p.addAnswered(replyOverloaded); !strings.HasPrefix(string(p.out), "-TRYAGAIN: ") {
+		t.Errorf("it is %q", p.out)
+	}
+}
+
+// The second command is one that waits aside for the first one's reply, and so has no place in the pipeline yet.
+func TestARefusalBeforeACommandThatWaitsIsGuardedToo(t *testing.T) {
+	backend := &refusingOnce{code: command.CodeTryAgain}
+	_, addr := start(t, Config{Backend: backend})
+	w := dial(t, addr)
+	w.play("CLIENT SETINFO LIB-NAME go-redis → OK")
+	w.send("INCR a", "INFO")
+	w.expect("-TRYAGAIN: …")
+}
+
+// unnamed hides go-redis's greeting, which its older versions do not send.
+type unnamed struct{ net.Conn }
+
+func (u unnamed) Write(b []byte) (int, error) {
+	return u.Conn.Write([]byte(strings.ReplaceAll(string(b), "hello", "HELLO")))
+}
+
+func TestAnUnknownClientDoesNotResendWhatHasRun(t *testing.T) {
+	knownbug.Expect(t, "A client that resends a whole pipeline for one refusal can be charged twice.", func() error {
+		return sendThree(t, command.CodeTryAgain, redis.Options{DisableIdentity: true, Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
+			conn, err := net.Dial(network, addr)
+			return unnamed{conn}, err
+		}})
+	})
+}
+
+// With a key of that length, the usual script exactly fills a connection's first buffer.
+func TestDjangoRedisNeverOverwritesACounter(t *testing.T) {
+	const program = `
+import sys, django.conf
+django.conf.settings.configure(CACHES={"default": {"BACKEND": "django_redis.cache.RedisCache", "LOCATION": "redis://" + sys.argv[1]}})
+from django.core.cache import cache
+try:
+    cache.incr("k" * 225, ignore_key_check=sys.argv[2] == "true")
+except Exception as error:
+    print(type(error).__name__)`
+	for i, code := range []command.Code{command.CodeTryAgain, command.CodeClusterDown, command.CodeUnknown} {
+		backend := &refusingOnce{code: code}
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(stockPython(t), "-c", program, addr, fmt.Sprint(i == 1)).CombinedOutput()
+		if seen := backend.seen.Load(); err != nil || seen != 1 || !strings.HasSuffix(string(output), "Error\n") {
+			t.Errorf("after an error of code %d, it had sent %d commands, and said %s (%v)", code, seen, output, err)
+		}
+	}
+}
+
+func TestRedisPyDoesNotResendWhatHasRun(t *testing.T) {
+	const program = `
+import sys, redis
+host, port = sys.argv[1].split(":")
+client = redis.Redis(host, int(port), socket_timeout=60)
+pipe = client.pipeline(transaction=False)
+for key in sys.argv[2]:
+    pipe.incr(key)
+print(sum(reply == 1 for reply in pipe.execute(raise_on_error=False)))`
+	for _, c := range []struct {
+		keys          string
+		before, acked int
+	}{{"abc", 0, 2}, {"abc", 1, 2}, {"abc", 2, 2}, {"a", 0, 1}} {
+		backend := &refusingOnce{code: command.CodeLoading}
+		backend.seen.Store(int64(-c.before))
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(stockPython(t), "-c", program, addr, c.keys).CombinedOutput()
+		if ran := int(backend.seen.Load()) + c.before - 1; err != nil || ran != c.acked || string(output) != fmt.Sprintln(c.acked) {
+			t.Errorf("with a refusal after %d of %s, %d ran, and it counted %s (%v)", c.before, c.keys, ran, output, err)
+		}
+	}
+}
+
+func stockPython(t *testing.T) string {
+	const python = "../../../../.tools/limiters-python/bin/python"
+	if _, err := os.Stat(python); err != nil && os.Getenv("CI") != "true" {
+		t.Skip("it needs Python's libraries: make tools")
+	}
+	return python
+}
+
+// redis-py writes a pipeline of over 6,000 bytes in pieces, and here the server is quicker than the next piece.
+func TestRedisPyDoesNotResendAPipelineThatCameInPieces(t *testing.T) {
+	const program = `
+import sys, time, redis
+class Slow(redis.Connection):
+    def send_packed_command(self, pieces, check_health=True):
+        for piece in pieces:
+            super().send_packed_command([piece], check_health)
+            time.sleep(0.02)
+host, port = sys.argv[1].split(":")
+retry = redis.retry.Retry(redis.backoff.NoBackoff(), 3)
+pool = redis.ConnectionPool(Slow, host=host, port=int(port), socket_timeout=60, retry=retry)
+pipe = redis.Redis(connection_pool=pool).pipeline(transaction=False)
+pipe.set("a", "x" * 5990).incr("b")
+print(sum(reply == 1 or reply is False for reply in pipe.execute(raise_on_error=False)))`
+	for before, acked := range []int{2, 1} {
+		backend := &refusingOnce{code: command.CodeLoading}
+		backend.seen.Store(int64(-before))
+		_, addr := start(t, Config{Backend: backend})
+		output, err := exec.Command(stockPython(t), "-c", program, addr).CombinedOutput()
+		if ran := int(backend.seen.Load()) + before - 1; err != nil || ran != acked || string(output) != fmt.Sprintln(acked) {
+			t.Errorf("with a refusal after %d, %d ran, and it counted %s (%v)", before, ran, output, err)
+		}
+	}
+}
+
+// This needs no Python. The refused command is answered first, or last, or comes by itself after others.
+func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
+	loading, ok := command.AppendError(nil, command.CodeLoading, "no"), command.AppendOK(nil)
+	var p pipeline
+	connect := func() {
+		p = pipeline{sawError: func(*usage.Account, command.Reply) {}}
+		p.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME redis-py")), true, false)
+	}
+	send := func(keys ...string) {
+		for i, key := range keys {
+			p.quirks.see([][]byte{[]byte("GET")}, i == len(keys)-1, p.depth() > 0)
+			p.add(command.Op{Kind: command.KindGet, Key: []byte(key)}.Append(nil), nil, false, 0)
+		}
+		p.takeReady()
+	}
+	connect()
+	send("a", "b", "c")
+	p.complete(1, loading)
+	p.complete(0, ok)
+	p.complete(2, loading)
+	send("a")
+	if p.complete(3, loading); string(p.out) != "+OK\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n" || p.quirks.hangUp {
+		t.Errorf("it got %q, and hangUp is %v", p.out, p.quirks.hangUp)
+	}
+	connect()
+	send("a")
+	if p.complete(0, loading); string(p.out) != "-LOADING no\r\n" || !p.quirks.hangUp {
+		t.Errorf("its first command got %q, and hangUp is %v", p.out, p.quirks.hangUp)
+	}
+}
+
+// A connection that has been quiet for a second or two gives its memory back.
+func TestAClientIsStillKnownAfterItsConnectionWasIdle(t *testing.T) {
+	c := pipeline{}
+	for _, library := range []string{"go-redis", "redis-py"} {
+		c.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME "+library)), true, false)
+	}
+	if c.reset(); !c.quirks.resendsPipelines || !c.quirks.resendsIfLoading {
+		t.Errorf("what is left is %+v", c.quirks)
+	}
+}

@@ -1,0 +1,167 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/lua"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
+)
+
+//lint:file-ignore ST1005 The texts are Redis's, full stops included.
+
+var errNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
+
+// mostMissed bounds the scripts that a connection remembers as missing, and that one SCRIPT EXISTS asks for in vain.
+const mostMissed = 16
+
+// builder returns what makes this connection's calls.
+func (c *conn) builder() *script.Builder {
+	c.calls.Owner = command.OwnerOf(c.user.Name())
+	return &c.calls
+}
+
+// callOn encodes a command of package values.
+func callOn(cmd *values.Command) encoder {
+	return func(c *conn, args [][]byte) (command.Command, error) { return valid(c.builder().Command(cmd, args)) }
+}
+
+func valid(call command.Command) (command.Command, error) {
+	if err := call.Validate(); err != nil {
+		return nil, fmt.Errorf("ERR %w", err)
+	}
+	return call, nil
+}
+
+// eval encodes EVAL or one of its variants. A call carries its script's source, so
+// whichever replica gets it needs no cache.
+func eval(byHash, readOnly bool) encoder {
+	return func(c *conn, args [][]byte) (command.Command, error) {
+		source, rest := args[1], args[3:]
+		keys, ok := syntax.ParseInt(args[2])
+		switch {
+		case !ok:
+			return nil, syntax.ErrNotInteger
+		case keys > int64(len(rest)):
+			return nil, errors.New("ERR Number of keys can't be greater than number of args")
+		case keys < 0:
+			return nil, errors.New("ERR Number of keys can't be negative")
+		}
+		if byHash {
+			if source, ok = c.scriptFor(source); !ok {
+				return nil, errNoScript
+			}
+		}
+		call, err := valid(c.builder().Eval(source, rest[:keys], rest[keys:], readOnly))
+		if err == nil && !byHash {
+			c.server.scripts.Add(c.user.Name(), source)
+		}
+		return call, err
+	}
+}
+
+// scriptFor is for EVALSHA, which runs on the loop unless it must ask a replica.
+func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
+	h, ok := script.ParseHash(hash)
+	if !ok {
+		return nil, false
+	}
+	if source, ok = c.server.scripts.Get(c.user.Name(), h); ok || c.server.scripts.Fetch == nil {
+		return source, ok
+	}
+	if slices.Contains(c.missing, h) {
+		return nil, false
+	}
+	_ = c.aside(c.server.loading, func() error { // without a turn, the script is as good as missing
+		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
+		return nil
+	})
+	if !ok && len(c.missing) < mostMissed {
+		c.missing = append(c.missing, h)
+	}
+	return source, ok
+}
+
+// useScripts runs what may wait for other processes.
+func (c *conn) useScripts(use func(ctx context.Context, user string)) {
+	ctx, cancel := context.WithTimeout(c.server.closed, timeouts.AskAboutScript)
+	defer cancel()
+	user := c.user.Name()
+	c.unlocked(func() { use(ctx, user) })
+}
+
+func (c *conn) announce(news submit.ScriptNews) {
+	c.useScripts(func(ctx context.Context, user string) {
+		news.User = user
+		c.server.scripts.Announce(ctx, news)
+	})
+}
+
+// scriptsExist asks the replicas for only so many that are missing here, since others wait for the turn.
+func (c *conn) scriptsExist(hashes [][]byte) error {
+	found := make([]int64, len(hashes))
+	c.useScripts(func(ctx context.Context, user string) {
+		missed := 0
+		for i, hash := range hashes {
+			h, ok := script.ParseHash(hash)
+			if ok && missed < mostMissed {
+				_, ok = c.server.scripts.Find(ctx, user, hash)
+			} else if ok {
+				_, ok = c.server.scripts.Get(user, h)
+			}
+			if ok {
+				found[i] = 1
+			} else {
+				missed++
+			}
+		}
+	})
+	c.reply.array(len(found))
+	for _, n := range found {
+		c.reply.integer(n)
+	}
+	return nil
+}
+
+// script answers SCRIPT.
+func (c *conn) script(args [][]byte) error {
+	switch sub, rest := args[0], args[1:]; {
+	case syntax.Is(sub, "LOAD") && len(rest) == 1:
+		return c.loadScript(rest[0])
+	case syntax.Is(sub, "EXISTS") && len(rest) > 0:
+		return c.scriptsExist(rest)
+	case syntax.Is(sub, "FLUSH") && isFlushMode(rest):
+		if err := c.user.AllowEverywhere("script|flush"); err != nil {
+			return err
+		}
+		c.auditAction("script flush", "")
+		c.announce(submit.ScriptNews{Flush: true})
+		return c.ok()
+	}
+	return errSubcommand("SCRIPT", args[0], "LOAD, EXISTS and FLUSH")
+}
+
+// isFlushMode accepts Redis's options, which make no difference here.
+func isFlushMode(args [][]byte) bool {
+	return len(args) == 0 || len(args) == 1 && (syntax.Is(args[0], "SYNC") || syntax.Is(args[0], "ASYNC"))
+}
+
+func (c *conn) loadScript(source []byte) error {
+	if _, err := valid(c.builder().Eval(source, nil, nil, false)); err != nil {
+		return err
+	}
+	var mistake command.Reply
+	if c.unlocked(func() { mistake = lua.Check(source) }); mistake != nil {
+		return errors.New(mistake.String())
+	}
+	c.announce(submit.ScriptNews{Source: source})
+	c.reply.text(script.HashOf(source).String())
+	return nil
+}

@@ -1,0 +1,192 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+)
+
+var (
+	replyOverloaded = appendReply(nil, admit.Overloaded, false)
+	errDeadline     = errors.New("ERR the deadline must be 0 to 60000 milliseconds")
+)
+
+// freshShare is the part of its deadline under which input must be, before a
+// connection that has fallen behind is served again. If it were served as soon as it
+// was just in time, all that it sent would stay just in time, and then wait too long.
+const freshShare = 8
+
+// admission is a connection's side of package admit.
+type admission struct {
+	// deadline is what TH.DEADLINE set, or zero.
+	deadline time.Duration
+	// patient means that TH.DEADLINE set zero.
+	patient bool
+	// arrivedAt is when the kernel received the input that is being run.
+	arrivedAt time.Duration
+	// slowedAt is when long replies last held the connection back. Unless it names
+	// a deadline, no command is refused for having waited until then.
+	slowedAt time.Duration
+
+	// firstRead is the earliest at which that input may have come, if the socket has been read again since.
+	firstRead time.Time
+	// last means that nothing lay behind the command that is being run.
+	last bool
+
+	inflow admit.Inflow
+
+	// stale means that the input is too old for its deadline. Refusing it unread is
+	// several times cheaper than having the backend do so. refused counts the
+	// commands that the backend has not heard of.
+	stale   bool
+	refused int
+	// surplus means that the command is in the part of the input that an overload leaves no time for.
+	surplus bool
+}
+
+// begin takes a read whose first byte arrived at some time, behind what is still owed.
+func (a *admission) begin(first time.Duration, owed admit.Backlog) {
+	if a.arrivedAt = first; !a.inflow.Unread() {
+		a.stale = false
+		a.inflow.Begin(first, owed)
+	}
+}
+
+// end says that the socket is empty, and that all its commands have been run.
+func (a *admission) end() {
+	a.inflow.End(sinceStart())
+}
+
+var started = time.Now()
+
+func sinceStart() time.Duration { return time.Since(started) }
+
+// The methods below need mu.
+
+// setDeadline is TH.DEADLINE ms.
+func (c *conn) setDeadline(args [][]byte) error {
+	ms, err := strconv.ParseUint(string(args[0]), 10, 32)
+	if err != nil || ms > 60_000 {
+		return errDeadline
+	}
+	c.submit() // under the old one
+	c.admission.deadline, c.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
+	c.checkAge()
+	return c.ok()
+}
+
+func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
+	a := &c.admission
+	now := sinceStart()
+	terms := submit.Terms{Timeout: a.deadline, Age: now - arrivedAt, At: started.Add(now)}
+	a.inflow.Describe(&terms)
+	if c.user != nil {
+		if terms.User = c.user.Name(); terms.Timeout == 0 {
+			terms.Timeout = c.user.Deadline()
+		}
+	}
+	if terms.Timeout == 0 && (a.patient || c.user != nil && c.user.Patient()) {
+		terms.Deep = true
+	}
+	terms.Age -= a.excused(arrivedAt, terms)
+	return terms
+}
+
+func (c *conn) judgeNewcomer() {
+	a := &c.admission
+	if c.user != nil && a.deadline == 0 && !a.patient && c.user.Deadline() == 0 && !c.user.Patient() {
+		c.server.newcomers.Judge(sinceStart(), c.user.Name(), &a.inflow)
+	}
+}
+
+// excused is the part of a command's wait that its Age leaves out.
+func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Duration {
+	if terms.Timeout != 0 {
+		return 0
+	}
+	return max(0, a.slowedAt-arrivedAt)
+}
+
+// checkAge comes before any input is run, and after each wait in the middle of it.
+func (c *conn) checkAge() {
+	c.judgeNewcomer()
+	a := &c.admission
+	terms := c.terms(a.arrivedAt)
+	limit := admit.MayWait(terms.Timeout)
+	if a.stale {
+		limit = terms.Timeout / freshShare
+	}
+	a.stale = terms.Timeout > 0 && terms.Age > limit
+}
+
+// isExpired says so of every command in an overload, since to send one again would feed that.
+func (c *conn) isExpired(arrivedAt time.Duration) bool {
+	terms := c.terms(arrivedAt)
+	if terms.Timeout == 0 {
+		return c.overloaded() || terms.Age >= timeouts.DefaultDeadline
+	}
+	return c.overloaded() || terms.Age >= admit.MayWait(terms.Timeout)
+}
+
+// overloaded reports whether the user has been while the input was arriving. What a
+// storm has left in the sockets is so refused however late it is read.
+func (c *conn) overloaded() bool {
+	return c.source != nil && c.source.Overloaded(c.admission.inflow.Spread())
+}
+
+// surplusBytes is how much of the input's front to refuse. It is asked again after each wait for room.
+func (c *conn) surplusBytes(input []byte) int {
+	if !c.overloaded() {
+		return 0
+	}
+	a := &c.admission
+	return int(a.inflow.Surplus(c.terms(a.arrivedAt)) * float64(len(input)))
+}
+
+// guessCommands counts those in the last n bytes of the input, and is far quicker than
+// parsing. It errs only on the high side, unless inline commands follow an array.
+func guessCommands(input []byte, n int) int {
+	if input[0] == '*' {
+		return bytes.Count(input[len(input)-n:], []byte("*"))
+	}
+	return bytes.Count(input[len(input)-n:], []byte("\n"))
+}
+
+// shed refuses the next command if it is stale or surplus, and reports that.
+func (c *conn) shed() bool {
+	a := &c.admission
+	if !a.stale && !a.surplus {
+		return false
+	}
+	a.refused++
+	c.pipe.addAnswered(replyOverloaded)
+	return true
+}
+
+// submit passes on the commands that are ready, and the count of those refused.
+func (c *conn) submit() {
+	for {
+		commands, arrivedAt := c.pipe.takeReady()
+		if c.pipe.slowed {
+			c.admission.slowedAt, c.pipe.slowed = sinceStart(), c.pipe.backlog > 0
+		}
+		if len(commands) == 0 && c.admission.refused == 0 {
+			return
+		}
+		if c.source == nil {
+			c.source = c.server.config.Backend.Open(c.inbox.deliver)
+		}
+		terms := c.terms(arrivedAt)
+		terms.Refused, c.admission.refused = c.admission.refused, 0
+		if earliest := c.pipe.readyReserves; earliest != noReserve {
+			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
+		}
+		keepArrivals(commands, terms)
+		c.source.Submit(commands, terms)
+	}
+}

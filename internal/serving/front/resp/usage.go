@@ -1,0 +1,29 @@
+package resp
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// The methods in this file need mu.
+
+// noteError takes each of the backend's replies that is an error.
+func (c *conn) noteError(account *usage.Account, reply command.Reply) {
+	if usage.IsFailure(reply.Code()) {
+		account.CountFailure()
+	} else {
+		c.auditReply(reply)
+	}
+}
+
+// countShed counts a command that is refused before it is translated, which is what makes
+// that cheap. Its first key is the first, second (TH.ALL) or third (EVAL) of its arguments.
+// Nobody has checked the user's rights yet, and it must not add to another tenant's failures.
+func (c *conn) countShed(args [][]byte) {
+	for i := 1; i < min(len(args), 4) && c.usage != nil; i++ {
+		if account := c.usage.Of(args[i]); account != nil && c.user.Sees(args[i]) {
+			account.CountFailure()
+			return
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package web
+
+import (
+	"encoding/json"
+	"errors"
+	"math/big"
+	"net/http"
+	"unicode/utf8"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// operation is a command on one key. Its fields have the names that the
+// command reference gives to its arguments.
+type operation struct {
+	kind     command.Kind
+	required []string
+	optional string
+	render   func(command.Reply) (object, error)
+}
+
+type object = map[string]any
+
+var operations = map[string]operation{
+	"add":     {command.KindAdd, []string{"key", "n"}, "", renderNothing},
+	"debit":   {command.KindDebit, []string{"key", "n"}, "", renderBalance},
+	"take":    {command.KindTake, []string{"key", "n", "limit", "period_ms"}, "burst", renderRate},
+	"window":  {command.KindWindow, []string{"key", "n", "limit", "period_ms"}, "", renderRate},
+	"reserve": {command.KindReserve, []string{"key", "hold", "n", "ttl_ms"}, "", renderBalance},
+	"settle":  {command.KindSettle, []string{"key", "hold", "actual"}, "", renderSettlement},
+	"set":     {command.KindSet, []string{"key", "value"}, "", renderNothing},
+	"delete":  {command.KindDel, []string{"key"}, "", renderDeletion},
+}
+
+func (a api) single(name string) action {
+	operation := operations[name]
+	return func(r *http.Request, user *auth.User) (any, error) {
+		var op command.Op
+		err := a.decode(r, user, func(args arguments) (err error) {
+			op, err = operation.op(args)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		reply, err := a.runOnce(r, user, op.Append(nil))
+		if err != nil {
+			return nil, err
+		}
+		return operation.render(reply)
+	}
+}
+
+func (a api) all(r *http.Request, user *auth.User) (any, error) {
+	var cmd command.Command
+	var checks []operation
+	err := a.decode(r, user, func(args arguments) (err error) {
+		cmd, checks, err = readChecks(args)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := a.runOnce(r, user, cmd)
+	if err != nil {
+		return nil, err
+	}
+	granted, parts, err := ask.ReadAll(reply, len(checks))
+	if err != nil {
+		return nil, err
+	}
+	replies := make([]object, len(checks))
+	for i, check := range checks {
+		if replies[i], err = check.render(parts[i]); err != nil {
+			return nil, err
+		}
+	}
+	return object{"granted": granted, "replies": replies}, nil
+}
+
+func readChecks(args arguments) (cmd command.Command, checks []operation, err error) {
+	var list []arguments
+	if len(args) != 1 || json.Unmarshal(args["checks"], &list) != nil {
+		return nil, nil, badRequest(`the body must hold only "checks", a list of objects`)
+	}
+	cmd = command.AppendGroup(nil, command.KindAll, len(list))
+	for _, args := range list {
+		name, _ := text("op", args["op"])
+		check, known := operations[string(name)]
+		if !known {
+			return nil, nil, badRequest(`a check's "op" must be debit, take, window or reserve`)
+		}
+		delete(args, "op")
+		op, err := check.op(args)
+		if err != nil {
+			return nil, nil, err
+		}
+		cmd, checks = op.Append(cmd), append(checks, check)
+	}
+	return cmd, checks, nil
+}
+
+// runOnce honours the request's Idempotency-Key, if it has one.
+func (a api) runOnce(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
+	reply, err := a.runOnceFor(r, user, cmd, defaultIdempotencyTTL.Milliseconds())
+	// Only the replicas know their limit. One below the default takes its place.
+	if refused, ok := errors.AsType[*ask.Error](err); ok && r.Header.Get("Idempotency-TTL-Ms") == "" {
+		if mostMs, ok := command.LongestIDLifeMs(refused.Text); ok {
+			return a.runOnceFor(r, user, cmd, mostMs)
+		}
+	}
+	return reply, err
+}
+
+func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, defaultMs int64) (command.Reply, error) {
+	head, err := onceHead(r.Header, user, defaultMs)
+	if err != nil {
+		return nil, err
+	}
+	if cmd = append(head, cmd...); head != nil { // its id is judged as of its arrival
+		at, doubt := limit.Arrival(r)
+		cmd.AddDoubt(doubt)
+		r = r.WithContext(ask.WithArrival(r.Context(), at))
+	}
+	if cmd.Validate() == nil && cmd.MayReserve() {
+		at, doubt := limit.Arrival(r)
+		r = r.WithContext(ask.WithEarliest(r.Context(), at.Add(-doubt)))
+	}
+	return a.run(r, user, cmd)
+}
+
+func (a api) get(r *http.Request, user *auth.User) (any, error) {
+	op := command.Op{Kind: command.KindGet, Key: []byte(r.URL.Query().Get("key"))}
+	reply, err := a.run(r, user, op.Append(nil))
+	if err != nil {
+		return nil, err
+	}
+	if value, _, _ := reply.Next(); value.Type == command.TypeBulk {
+		if n, ok := new(big.Int).SetString(string(value.Bytes), 10); !ok || n.String() != string(value.Bytes) {
+			if !utf8.Valid(value.Bytes) { // which JSON cannot spell, and the encoder would alter
+				return object{"found": true, "base64": value.Bytes}, nil
+			}
+			return object{"found": true, "string": string(value.Bytes)}, nil
+		}
+		return object{"found": true, "value": json.Number(value.Bytes)}, nil // may pass 64 bits
+	}
+	return object{"found": false, "value": 0}, nil
+}
+
+func renderNothing(command.Reply) (object, error) { return object{}, nil }
+
+func renderBalance(reply command.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{"granted": v.Granted, "balance": v.Left}, err
+}
+
+func renderSettlement(reply command.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{"found": v.Granted, "balance": v.Left}, err
+}
+
+func renderRate(reply command.Reply) (object, error) {
+	v, err := ask.ReadVerdict(reply)
+	return object{
+		"granted":        v.Granted,
+		"remaining":      v.Left,
+		"retry_after_ms": v.RetryAfterMs,
+		"reset_after_ms": v.ResetAfterMs,
+	}, err
+}
+
+func renderDeletion(reply command.Reply) (object, error) {
+	deleted, _, _ := reply.Next()
+	return object{"found": deleted.Int > 0}, nil
+}

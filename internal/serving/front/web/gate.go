@@ -1,0 +1,146 @@
+package web
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+const gatePath = "/v1/gate"
+
+// gate answers a proxy's forward-auth with 200 or 429.
+//
+// The URL comes from the proxy's configuration, and is trusted. The headers
+// are those of the request being judged, and are not: an Idempotency-Key among
+// them is ignored, or a client could replay one admission for ever.
+func (a api) gate(w http.ResponseWriter, r *http.Request) {
+	op, refusal, err := readGate(r)
+	var verdict ask.Verdict
+	if err == nil {
+		verdict, err = a.judge(r, op)
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	if op.Kind != command.KindDebit {
+		describeLimit(w.Header(), op, verdict)
+	}
+	status := refusal
+	if verdict.Granted {
+		status = http.StatusOK
+	}
+	respond(w, status, object{"granted": verdict.Granted})
+}
+
+// Callers returns the users whose credentials a request shows, or else why there are none.
+//
+// The gate takes either of two headers, since a proxy's own clients often use Authorization.
+// It cannot know which one the proxy set, and the client may have set the other. So it takes
+// whichever will do, and then the client's can neither fail the request nor test a guess.
+func Callers(users *auth.Users, r *http.Request) (callers []*auth.User, err error) {
+	credentials := []string{r.Header.Get("Authorization")}
+	if r.URL.Path == gatePath {
+		credentials = append(ends(r.Header.Values("Tallyhouse-Authorization")), ends(r.Header.Values("Authorization"))...)
+	}
+	if len(credentials) == 0 {
+		credentials = []string{""}
+	}
+	for _, credential := range credentials {
+		user, failure := users.AuthenticateHeader(credential)
+		if err = cmp.Or(err, failure); failure == nil {
+			callers = append(callers, user)
+		}
+	}
+	if len(callers) > 0 {
+		err = nil
+	}
+	return callers, err
+}
+
+// ends returns the first value and the last, where a proxy that adds to a header puts its
+// own. Trying them all would let one request test hundreds of guesses.
+func ends(values []string) []string {
+	if len(values) <= 2 {
+		return slices.Clone(values)
+	}
+	return []string{values[0], values[len(values)-1]}
+}
+
+func (a api) judge(r *http.Request, op command.Op) (ask.Verdict, error) {
+	callers, err := a.authenticate(r)
+	if err != nil {
+		return ask.Verdict{}, err
+	}
+	cmd := op.Append(nil)
+	user := callers[0]
+	if len(callers) > 1 {
+		user = callers[max(0, slices.IndexFunc(callers, func(u *auth.User) bool { return ask.Vet(u, cmd) == nil }))]
+	}
+	if fromBrowser(r.Header) && !fromProxy(r.Header) {
+		return ask.Verdict{}, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: "a browser may not ask the gate; a proxy must send X-Forwarded-For"})
+	}
+	reply, err := a.run(r, user, cmd)
+	if err != nil {
+		return ask.Verdict{}, err
+	}
+	return ask.ReadVerdict(reply)
+}
+
+// readGate returns the op to run, and the status with which to refuse.
+func readGate(r *http.Request) (op command.Op, refusal int, err error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return op, 0, badRequest("the query is malformed: %v", err)
+	}
+	take := func(name, otherwise string) string {
+		defer query.Del(name)
+		return cmp.Or(query.Get(name), otherwise)
+	}
+	name, key, header := take("op", "take"), take("key", ""), take("header", "")
+	if name != "take" && name != "window" && name != "debit" {
+		return op, 0, badRequest(`"op" must be take, window or debit`)
+	}
+	if header != "" && r.Header.Get(header) == "" {
+		return op, 0, badRequest("the request needs the header %s", header)
+	}
+	if len(r.Header.Values(header)) > 1 {
+		// We might charge one, and the service behind the proxy believe another.
+		return op, 0, badRequest("the request must have the header %s only once", header)
+	}
+	// nginx's auth_request turns anything but 401 and 403 into a 500.
+	refusal = map[string]int{"429": http.StatusTooManyRequests, "403": http.StatusForbidden}[take("refuse_with", "429")]
+	if refusal == 0 {
+		return op, 0, badRequest(`"refuse_with" must be 429 or 403`)
+	}
+
+	// What is left of the query is numbers, which JSON spells the same way.
+	args := arguments{"key": json.RawMessage(`""`), "n": json.RawMessage("1")}
+	for field := range query {
+		args[field] = json.RawMessage(query.Get(field))
+	}
+	op, err = operations[name].op(args)
+	op.Key = []byte(key + r.Header.Get(header))
+	return op, refusal, err
+}
+
+// describeLimit writes the fields of draft-ietf-httpapi-ratelimit-headers.
+func describeLimit(header http.Header, op command.Op, verdict ask.Verdict) {
+	policy := fmt.Sprintf(`"default";q=%d`, op.Limit)
+	if op.PeriodMs%1000 == 0 {
+		policy += fmt.Sprintf(";w=%d", op.PeriodMs/1000)
+	}
+	seconds := int64(verdict.Wait().Seconds())
+	header.Set("RateLimit-Policy", policy)
+	header.Set("RateLimit", fmt.Sprintf(`"default";r=%d;t=%d`, verdict.Left, seconds))
+	if verdict.RetryAfterMs > 0 {
+		header.Set("Retry-After", fmt.Sprint(seconds))
+	}
+}

@@ -1,0 +1,202 @@
+// Package web is the JSON API under /v1/, and the gate that a proxy's
+// forward-auth can ask. openapi.yaml describes both, and the tests hold every
+// response to it.
+//
+// As on RESP, a refusal is a normal reply: 200, with "granted": false. Only the
+// gate turns it into a status, because a proxy reads nothing else.
+package web
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+const (
+	maxBodyBytes = 128 << 10 // room for the largest TH.ALL
+	// deadlineHeader says how many milliseconds the caller waits.
+	deadlineHeader = "Tallyhouse-Deadline-Ms"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Config describes the API. Without Users it asks for no credentials.
+type Config struct {
+	Backend submit.Backend
+	Users   *auth.Users
+	Audit   *audit.Log
+	Usage   *usage.Meter
+	// Buffers pays for long replies until their clients have read them. Nil means no limit.
+	Buffers *share.Pool
+}
+
+type api struct {
+	Config
+	// decoding has the turns at long bodies.
+	decoding *share.Turns
+}
+
+// New returns the handler for everything under /v1/. TLS, and the limits on
+// connections, headers and idle time, belong to the http.Server around it.
+func New(config Config) http.Handler {
+	if config.Buffers == nil {
+		config.Buffers = share.NewPool(math.MaxInt32)
+	}
+	a := api{config, share.NewTurns(1)}
+	mux := http.NewServeMux()
+	for name := range operations {
+		mux.Handle("POST /v1/"+name, a.endpoint(a.single(name)))
+	}
+	mux.Handle("POST /v1/all", a.endpoint(a.all))
+	mux.Handle("GET /v1/get", a.endpoint(a.get))
+	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
+	mux.HandleFunc(gatePath, a.gate)
+	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		w.Write(openAPI)
+	})
+	return mux
+}
+
+// action does the work of an endpoint, and returns the body of its response.
+type action func(*http.Request, *auth.User) (any, error)
+
+func (a api) endpoint(do action) http.Handler {
+	// Loopback needs no credentials, so without this any web page that an
+	// operator visits could post to a local cluster.
+	origins := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeouts.HTTPRequest))
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		callers, err := a.authenticate(r)
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="tallyhouse"`)
+			fail(w, err)
+			return
+		}
+		user := callers[0]
+		room := &replyRoom{portion: a.Buffers.For(user)}
+		defer room.release()
+		r = r.WithContext(context.WithValue(r.Context(), roomKey{}, room))
+		if err := origins.Check(r); err != nil {
+			fail(w, a.audited(r, user, &ask.Error{Code: command.CodeNoPerm, Text: err.Error()}))
+		} else if body, err := withDeadline(r, user, do); err != nil {
+			fail(w, err)
+		} else {
+			respond(w, http.StatusOK, body)
+		}
+	})
+}
+
+// withDeadline runs an action under the deadline that the request names, if any.
+// The gate does not: a proxy passes its own clients' headers on, and they could
+// make it fail at will.
+func withDeadline(r *http.Request, user *auth.User, do action) (any, error) {
+	text := r.Header.Get(deadlineHeader)
+	if text == "" {
+		return do(r, user)
+	}
+	ms, err := strconv.Atoi(text)
+	if err != nil || ms < 1 || ms > 60_000 {
+		return nil, badRequest("%s must be 1 to 60000", deadlineHeader)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
+	defer cancel()
+	return do(r.WithContext(ctx), user)
+}
+
+// authenticate returns at least one user. Only the gate can have more.
+func (a api) authenticate(r *http.Request) ([]*auth.User, error) {
+	callers, err := Callers(a.Users, r)
+	if err != nil {
+		auth.AuditLogin(a.Audit, audit.OverHTTP(r.RemoteAddr, ""), err)
+		return nil, &ask.Error{Code: command.CodeNoAuth, Text: "the credential is missing or wrong"}
+	}
+	return callers, nil
+}
+
+// run returns a reply that is not an error.
+func (a api) run(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
+	backend := a.Backend
+	if kind := cmd.Kind(); kind == command.KindGet || kind == command.KindInspect {
+		backend = paying{backend, r.Context().Value(roomKey{}).(*replyRoom)}
+	}
+	replies, err := ask.Run(r.Context(), backend, user, cmd)
+	if err == nil {
+		if err = ask.Failure(replies[0]); err == nil {
+			return replies[0], nil
+		}
+	}
+	if failed, ok := errors.AsType[*ask.Error](err); ok && usage.IsFailure(failed.Code) {
+		a.Usage.Sheet().For(cmd).CountFailure()
+	}
+	return nil, a.audited(r, user, err)
+}
+
+// audited returns err, having recorded it if it is a denial.
+func (a api) audited(r *http.Request, user *auth.User, err error) error {
+	if reason, denied := ask.Denial(err); denied {
+		a.Audit.Denied(audit.OverHTTP(r.RemoteAddr, user.Name()), reason)
+	}
+	return err
+}
+
+func respond(w http.ResponseWriter, status int, body any) {
+	// The server's own limit counts from the request, and a command may wait for longer.
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timeouts.HTTPResponse))
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(body)
+}
+
+func badRequest(format string, args ...any) error {
+	return &ask.Error{Code: command.CodeErr, Text: fmt.Sprintf(format, args...)}
+}
+
+// statuses keep apart what certainly did not run (503) and what may have (504).
+var statuses = map[command.Code]int{
+	command.CodeErr:            http.StatusBadRequest,
+	command.CodeNoAuth:         http.StatusUnauthorized,
+	command.CodeNoPerm:         http.StatusForbidden,
+	command.CodeWrongType:      http.StatusConflict,
+	command.CodeTryAgain:       http.StatusServiceUnavailable,
+	command.CodeLoading:        http.StatusServiceUnavailable,
+	command.CodeClusterDown:    http.StatusServiceUnavailable,
+	command.CodeUnknown:        http.StatusGatewayTimeout,
+	command.CodeSessionExpired: http.StatusGatewayTimeout,
+	command.CodeOOM:            http.StatusInsufficientStorage,
+}
+
+// Refuse answers a request that has not run, and may be tried again.
+func Refuse(w http.ResponseWriter, reason error) {
+	fail(w, &ask.Error{Code: command.CodeTryAgain, Text: reason.Error()})
+}
+
+func fail(w http.ResponseWriter, err error) {
+	failed, ok := errors.AsType[*ask.Error](err)
+	if !ok || statuses[failed.Code] == 0 {
+		failed = &ask.Error{Code: command.CodeUnknown, Text: err.Error()}
+	}
+	status := statuses[failed.Code]
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	respond(w, status, object{"error": failed.Code.String(), "message": failed.Text})
+}

@@ -1,0 +1,159 @@
+package order
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A transaction's count must fit in one byte, and it stays far below a
+// command's limits.
+const (
+	headBytes           = 2
+	maxParts            = 100
+	maxTransactionBytes = 8 << 10
+	maxTransactionKeys  = command.MaxOps / 2
+	// maxCallsBytes is larger, since each call carries its script.
+	maxCallsBytes = command.MaxCommandBytes / 4 * 3
+)
+
+// transaction describes a MULTI that the gate has made of waiting commands.
+// The last tags have a part each, and those before them share the first.
+type transaction struct {
+	// ends holds where each part ends in the ticket's command.
+	ends []int
+	keys int
+	// apart is set once the parts must go one by one, and at is the one in flight.
+	apart bool
+	at    int
+}
+
+// youngest returns the last ticket to arrive among those that cmd would wait for.
+// It is nil if there is none, or only its placeholder.
+func youngest(queues []*queue) (t *Ticket) {
+	var number uint64
+	for _, q := range queues {
+		if q.last != nil && q.last.number > number {
+			t, number = q.last.ticket, q.last.number
+		}
+	}
+	return t
+}
+
+// extend makes cmd the last part of t's transaction, if it can. That is only for
+// a ticket that has to wait anyway, since a transaction commutes with nothing.
+// Nothing in cmd's queues is younger than t, so it still waits only for older tickets.
+func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command) bool {
+	keys := max(t.keys, t.touches) + len(g.found)
+	unfit := !cmd.Kind().FitsInTransaction() || len(t.ends) == 0 && !t.cmd.Kind().FitsInTransaction()
+	if t.ahead == 0 || unfit || len(t.ends) == maxParts || keys > maxTransactionKeys || !t.suits(cmd) {
+		return false
+	}
+	before := t.sliceBytes()
+	var head [headBytes]byte
+	if len(t.ends) == 0 {
+		t.cmd, t.mode = slices.Insert(t.cmd, 0, head[:]...), command.ModeWrite
+		t.ends = append(t.ends, len(t.cmd))
+	}
+	t.cmd = append(t.cmd, cmd...)
+	t.ends, t.tags, t.keys = append(t.ends, len(t.cmd)), append(t.tags, tag), keys
+	copy(t.cmd, command.AppendGroup(head[:0], command.KindMulti, len(t.ends)))
+	t.makePlaces(len(g.found))
+	for _, q := range g.found {
+		t.join(q)
+	}
+	g.bytes += t.sliceBytes() - before
+	return true
+}
+
+// suits reports whether the two are short enough to go together, and bound for the same
+// place. A call goes to the replica of its first key, so it joins only calls with that key.
+func (t *Ticket) suits(cmd command.Command) bool {
+	if cmd.Kind() != command.KindCall {
+		return len(t.cmd)+len(cmd) <= maxTransactionBytes && !t.calls
+	}
+	return len(t.cmd)+len(cmd) <= maxCallsBytes && t.calls && bytes.Equal(firstKey(t.cmd), firstKey(cmd))
+}
+
+func firstKey(cmd command.Command) []byte {
+	for op := range cmd.Ops() {
+		return op.Key
+	}
+	return nil
+}
+
+// makePlaces makes room for more places. Queues point at places, so they must
+// be told when those move.
+func (t *Ticket) makePlaces(more int) {
+	old := t.places
+	t.places = slices.Grow(old, more)
+	for i := range old {
+		if q := old[i].queue; q.last == &old[i] {
+			q.last = &t.places[i]
+		}
+	}
+}
+
+// Command is what to send.
+func (t *Ticket) Command() command.Command {
+	switch {
+	case !t.apart:
+		return t.cmd
+	case t.at == 0:
+		return t.cmd[headBytes:t.ends[0]]
+	}
+	return t.cmd[t.ends[t.at-1]:t.ends[t.at]]
+}
+
+// Tags are those of the commands that Command stands for, oldest first.
+func (t *Ticket) Tags() []uint64 {
+	shared := len(t.tags) - len(t.ends) + 1
+	switch {
+	case !t.apart:
+		return t.tags
+	case t.at == 0:
+		return t.tags[:shared]
+	}
+	return t.tags[shared+t.at-1:][:1]
+}
+
+// Copies is how many of those are given the same reply, or the same first part of one.
+func (t *Ticket) Copies() int {
+	if t.apart {
+		return len(t.Tags())
+	}
+	return len(t.tags) - max(len(t.ends)-1, 0)
+}
+
+// Replies splits the backend's reply into one for each tag, oldest first. Range
+// over it once, before Done.
+//
+// It gives none if a transaction got OOM, was refused for a ttl or a tenant's haste, or was aborted, which only some of
+// its parts may deserve. Release then returns the ticket again for each part in turn.
+func (t *Ticket) Replies(reply command.Reply) iter.Seq2[uint64, command.Reply] {
+	return func(yield func(uint64, command.Reply) bool) { t.split(reply, yield) }
+}
+
+func (t *Ticket) split(reply command.Reply, yield func(uint64, command.Reply) bool) {
+	tags, whole := t.Tags(), len(t.ends) > 0 && !t.apart
+	if whole && (reply.Code() == command.CodeOOM || reply.Code() == command.CodeAborted || reply.IsTooLongLived() || reply.IsHurried()) {
+		t.apart, t.at = true, -1
+		return
+	}
+	part, rest, own := reply, command.Reply(nil), 0
+	if whole && reply.Code() == 0 { // any other refusal is the same for all
+		_, rest, _ = reply.Next()
+		part, rest, _ = rest.Split()
+		own = len(t.ends) - 1
+	}
+	for i, tag := range tags {
+		if i >= len(tags)-own {
+			part, rest, _ = rest.Split()
+		}
+		if !yield(tag, part) {
+			return
+		}
+	}
+}

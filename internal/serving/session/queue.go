@@ -1,0 +1,97 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// startingCredit is two full packs, and a few milliseconds of a cluster's work.
+const startingCredit = 2 * fullPackCommands
+
+// Port is a source of commands. Its zero value is ready for use with one client.
+type Source = admit.Source
+
+// Submit copies valid commands. Each gets exactly one answer under its tag.
+func (c *Client) Submit(now time.Duration, source *Source, commands submit.Pack, terms submit.Terms) {
+	terms.Timeout = min(terms.Timeout, timeouts.LongestDeadline)
+	c.queue.Submit(now, source, commands, terms)
+}
+
+// Close drops a source's queued commands, and the answers to those already sent.
+func (c *Client) Close(source *Source) { c.queue.Close(source) }
+
+// tendQueue refuses the commands that have waited too long.
+func (c *Client) tendQueue(now time.Duration) {
+	c.queue.Tend(now, c.refusal())
+	if now-c.readyAt > c.config.Timeout && !c.Ready() {
+		c.queue.RefuseOutlasted(now-c.readyAt, replyNoReplica)
+		if c.leaving {
+			c.queue.RefuseAll(replyNoReplica)
+		}
+	}
+}
+
+// refusal is the reply to a command that was never sent.
+func (c *Client) refusal() command.Reply {
+	if c.Ready() {
+		return admit.Overloaded
+	}
+	return replyNoReplica
+}
+
+// credit is the cost of the commands that may leave now.
+func (c *Client) credit() int {
+	if c.heldBytes >= c.config.MaxBytes/2 {
+		return 0
+	}
+	return c.queue.RequestCredit()
+}
+
+// maySend reports whether a command may leave, with that much credit left.
+func (c *Client) maySend(credit int) bool {
+	return credit > 0 || c.queue.Favour(admit.Holding{Cost: math.MaxInt, Bytes: c.config.MaxBytes / 2})
+}
+
+// nextQueued takes the command whose turn it is, or returns nil if none is left.
+// It passes over the sources whose calls must wait.
+func (c *Client) nextQueued(now time.Duration) *pending {
+	for next, ok := c.queue.Next(now); ok; next, ok = c.queue.Next(now) {
+		undatable := c.cameBeforeTheTime(next.Body, next.ArrivedAt)
+		next.Date, ok = c.dateOfReserve(now, next)
+		if undatable || !ok {
+			c.queue.Reply(next.Source, next.Tag, command.HeldUp)
+			c.queue.Served(next.Cost)
+			c.queue.Take()
+			continue
+		}
+		hasCall, runnerBytes := command.Command(next.Body).HasCall(), 0
+		if hasCall || len(next.Body) > shortBody && command.Command(next.Body).MayNeedRunner() {
+			runnerBytes = len(next.Body) + commandOverhead
+		}
+		crowdsLodging := next.Holding.Guest != command.Nobody && !c.lodgerHasRoom(now, next.Holding, next.Body)
+		if crowdsLodging || runnerBytes > 0 && !c.linksHaveRoom(next.Holding) {
+			c.queue.Postpone()
+			continue
+		}
+		inCallLimit := next.Unhurried && hasCall
+		if inCallLimit && !next.Holding.Calls.Take(now) {
+			c.queue.Pass()
+			continue
+		}
+		cmd := c.newCommand(next, runnerBytes)
+		cmd.inCallLimit = inCallLimit
+		if cmd.holding.Bytes > littleBytes {
+			c.makeGuest(cmd)
+		} else if hasCall {
+			c.invite(cmd)
+		}
+		c.queue.Take()
+		return cmd
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package session
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// The replies that the client makes itself.
+var (
+	replyNoAnswer  = command.AppendError(nil, command.CodeTryAgain, "no replica answered the read in time")
+	replyNoSession = command.AppendError(nil, command.CodeTryAgain, "the client session expired; the command did not run")
+	replyNoReplica = command.AppendError(nil, command.CodeClusterDown, "no replica is ready; the command did not run")
+	replyMisdated  = command.AppendError(nil, command.CodeUnknown, "the clock leapt, so the reply may be that of an id which has ended; the command takes effect at most once")
+	replyUnknown   = command.AppendError(nil, command.CodeUnknown, "no outcome in time; the command takes effect at most once")
+)
+
+// Receive takes a replica's replies.
+func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
+	l := &c.links[replica]
+	l.hear(now)
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if !l.copies.holds(tag) || !l.copies.at(tag).open {
+			continue
+		}
+		sent := l.copies.at(tag)
+		sent.open = false
+		code := command.Reply(reply).Code()
+		if command.Reply(reply).IsTooLongLived() {
+			code = command.CodeNoPerm // one replica's rule, which another may not have yet
+		} else if command.Reply(reply).IsHurried() {
+			code = command.CodeOOM // one tenant's trouble, and no sign that the replica is shedding
+		} else if command.Reply(reply).IsHeldUp() {
+			code = command.CodeOOM // this command's trouble, which no later try of it can escape
+			l.pingAt = now         // in case a freeze has put this client's time behind
+		}
+		if code.IsOutcome() || code == command.CodeOOM {
+			c.verdicts++
+		}
+		if !command.Reply(reply).IsCrowded() {
+			c.learn(now, l, tag, code)
+		}
+		if sent.live() {
+			sent.command.open--
+			c.settle(now, sent.command, l, code, reply)
+		}
+	}
+}
+
+// settle decides what the reply to one copy means for its command.
+func (c *Client) settle(now time.Duration, cmd *pending, from *link, code command.Code, reply []byte) {
+	if code.IsOutcome() {
+		c.queue.Served(cmd.cost)
+		cmd.holding.ServedAt = now
+		if cmd.inCallLimit {
+			cmd.holding.Calls.Judge(now, now-cmd.sentAt, c.queue.Baseline())
+		}
+		long := len(reply) > shortReplyBytes
+		if long {
+			c.makeGuest(cmd)
+		}
+		if cmd.session != nil {
+			cmd.session.activeAt, c.failures = c.Clock(cmd.sentAt), failures{}
+			if long {
+				cmd.session.lastLong = max(cmd.session.lastLong, cmd.number)
+			}
+		} else if s, isOwn := cmd.source.Owner.(*session); isOwn {
+			s.confirmAcknowledgement(cmd.body)
+		}
+		if cmd.mayBeMisdated() {
+			c.stats.Unknown++
+			reply = replyMisdated
+		}
+		c.finish(cmd, reply)
+		return
+	}
+	if command.Reply(reply).IsCrowded() {
+		c.crowded(now, cmd, from, reply)
+		return
+	}
+	if cmd.isGuests() && !cmd.session.account.isLodging && command.Reply(reply).IsForeignSession() {
+		c.disowned(now, cmd)
+		return
+	}
+	switch code {
+	case command.CodeSessionExpired:
+		c.sessionExpired(now, cmd, from, reply)
+		return
+	case command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown:
+		cmd.refusal = bytes.Clone(reply)
+	case command.CodeOOM, command.CodeNoAuth, command.CodeNoPerm:
+		// Another replica would most likely say the same, but that is no
+		// proof: it may have let an earlier copy through.
+		if !cmd.mayRun() {
+			// It took a place in flight, so the credit must allow for it.
+			c.queue.Served(cmd.cost)
+			c.finish(cmd, reply)
+			return
+		}
+		cmd.refusal = bytes.Clone(reply)
+	default: // UNKNOWN, or an error too new to trust
+		cmd.doubtful = true
+	}
+	c.reroute(now, cmd, from)
+}
+
+// learn takes from a reply what it says about the replica.
+func (c *Client) learn(now time.Duration, l *link, tag uint64, code command.Code) {
+	switch {
+	case code == command.CodeLoading, code == command.CodeClusterDown:
+		c.setReady(now, l, false)
+	case code == command.CodeTryAgain && l.health(now) < Shedding:
+		c.rest(now, l, Shedding)
+	case code.IsOutcome():
+		if c.landBefore(l, tag); tag >= l.front {
+			c.advance(now, l, tag)
+		}
+	}
+}
+
+// landBefore gives back the credit of the copies that an answered one has passed.
+// Later ones of its pack keep theirs, since they may still be in the replica's queue.
+func (c *Client) landBefore(l *link, tag uint64) {
+	for l.inFlightFrom = max(l.inFlightFrom, l.copies.first); l.inFlightFrom < tag; l.inFlightFrom++ {
+		if sent := l.copies.at(l.inFlightFrom); sent.live() {
+			c.releaseCredit(sent.command)
+		}
+	}
+}
+
+// advance moves a link's front past an answered copy and the rest of its pack.
+func (c *Client) advance(now time.Duration, l *link, tag uint64) {
+	answered := l.copies.at(tag)
+	l.answeredAt = now
+	if tag >= l.suspectedBefore {
+		l.suspicions, l.onProbation = 0, false
+	}
+	// Only winners are timed, and each counts for little: the backlog of a
+	// replica that has just thawed says nothing about how long to wait.
+	if answered.live() {
+		c.trip.observe(min(now-answered.sentAt, 2*c.suspectAfter()))
+		c.queue.Timed(now - answered.sentAt)
+	}
+	for l.front = max(l.front, l.copies.first); l.front < l.copies.end; l.front++ {
+		if l.copies.at(l.front).sentAt > answered.sentAt {
+			return
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+const (
+	sweepEvery = admit.SweepEvery
+)
+
+// overdueAfter is how long to wait for a reply to a command's latest copy,
+// when nothing else is wrong with the replica that has it.
+func (c *Client) overdueAfter(sends int) time.Duration {
+	return c.jitter(max(timeouts.LeastResend, 2*c.hedgeDelay()) * time.Duration(1+sends/4))
+}
+
+// reroute finds another way for a command whose copy on from has failed. A
+// replica that was not asked yet gets it at once, and free: this copy replaces
+// one, and adds no load.
+func (c *Client) reroute(now time.Duration, cmd *pending, from *link) {
+	if cmd.open > 0 && cmd.last != from {
+		return
+	}
+	if c.waitOutOutage(now, cmd); !cmd.mayRun() && cmd.refusal != nil && now > cmd.patientUntil {
+		c.giveUp(now, cmd)
+	} else if target := c.pick(now, cmd.asked, Slow); target != nil {
+		c.stats.Reroutes++
+		c.send(now, cmd, target)
+	} else {
+		cmd.retryAt = now + c.jitter(min(timeouts.FirstRetry<<min(cmd.sends, 16), timeouts.LongestRetry))
+	}
+}
+
+// sweep looks at every unanswered command now and then, which is cheaper than
+// a timer for each when nearly all are answered before the next look.
+func (c *Client) sweep(now time.Duration) {
+	if now < c.sweptAt+sweepEvery {
+		return
+	}
+	c.sweptAt = now
+	c.tendSessions(now, &c.own)
+	c.tendGuests(now)
+	unanswered := c.flying[:0]
+	for _, r := range c.flying {
+		if r.live() {
+			c.review(now, r.command)
+		}
+		if r.live() {
+			unanswered = append(unanswered, r)
+		}
+	}
+	c.flying = unanswered
+	c.giveBack(now)
+}
+
+func (c *Client) review(now time.Duration, cmd *pending) {
+	c.waitOutOutage(now, cmd)
+	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
+	switch {
+	case cmd.source.Closed() && cmd.runnerBytes > 0 && cmd.open > 0 && now < cmd.giveUpAt:
+		// A replica still holds it, so to hang up must not make room for another.
+	case cmd.source.Closed() && now >= cmd.retryAt:
+		c.finish(cmd, nil) // nobody is waiting, so it is worth no retry
+	case refusedAllRound && cmd.awaitsRoom:
+		if now >= cmd.retryAt {
+			c.requeue(now, cmd)
+		}
+	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
+		c.giveUp(now, cmd)
+	case now >= cmd.retryAt:
+		c.retry(now, cmd)
+	}
+}
+
+// waitOutOutage gives a command that no replica could take as long as its caller has. An overload does
+// not count, since a command that keeps its number holds back the acknowledgement of all that follow.
+func (c *Client) waitOutOutage(now time.Duration, cmd *pending) {
+	if cmd.open > 0 || cmd.mayRun() || cmd.patientUntil <= cmd.giveUpAt || c.leaving || command.Command(cmd.body).MayReserve() {
+		return
+	}
+	if code := command.Reply(cmd.refusal).Code(); !c.Ready() || code == command.CodeClusterDown || code == command.CodeLoading {
+		cmd.giveUpAt = max(cmd.giveUpAt, min(now+c.config.Deadline, cmd.patientUntil))
+	}
+}
+
+// retry sends another copy if the budget allows. If not, the next sweep tries again.
+func (c *Client) retry(now time.Duration, cmd *pending) {
+	target := c.pick(now, cmd.last.bit(), Shedding)
+	if target == nil {
+		target = c.pick(now, 0, Silent)
+	}
+	if target != nil && c.budget.take(now) {
+		c.stats.Retries++
+		c.send(now, cmd, target)
+	}
+}
+
+// giveUp answers a command that has no outcome, with the truth about whether
+// it may have one.
+func (c *Client) giveUp(now time.Duration, cmd *pending) {
+	if cmd.open == 0 && !cmd.doubtful && command.Reply(cmd.refusal).Code() == command.CodeTryAgain && c.onlySlowed(now, cmd) {
+		c.requeue(now, cmd)
+		return
+	}
+	if cmd.session != nil && !cmd.isCrowdedGuest() {
+		c.failures.add(now, whyFailed(cmd))
+	}
+	if cmd.mayRun() {
+		c.stats.Unknown++
+		c.finish(cmd, replyUnknown)
+		return
+	}
+	c.stats.Shed++
+	if cmd.refusal == nil {
+		// A read that got no reply. It changes nothing, so it is safe to repeat.
+		cmd.refusal = replyNoAnswer
+	}
+	c.finish(cmd, cmd.refusal)
+}
+
+// Leave says that the process is ending. From now on no command waits out an outage for longer than one that names no deadline.
+func (c *Client) Leave() { c.leaving = true }
+
+// Abandon answers every command at the next Flush, for a caller that is about
+// to stop. All links are taken to be down.
+func (c *Client) Abandon(now time.Duration) {
+	for i := range c.links {
+		c.links[i].up = false
+		c.links[i].emptyOutgoing()
+	}
+	for _, r := range c.flying {
+		if r.live() {
+			c.giveUp(now, r.command)
+		}
+	}
+	c.queue.RefuseAll(replyNoReplica)
+}

@@ -1,0 +1,165 @@
+package session
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestHeavySourceDoesNotDelayALightOne(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1, MaxBytes: 4 << 20})
+	var heavy Source
+	var flood submit.Pack
+	for tag := range uint64(200_000) {
+		flood = flood.Append(1000+tag, get("heavy"))
+	}
+	s.Submit(0, &heavy, flood, submit.Terms{})
+	light := s.submit(get("light"))
+	s.wantNoAnswer(light)
+	if op, _ := s.wire[1].command.Op(); string(op.Key) != "light" {
+		t.Errorf("the second command sent is %v", s.wire[1].command)
+	}
+	if s.heldBytes+s.queue.Bytes() > 4<<20 || len(s.answers) == 0 {
+		t.Errorf("%d bytes are held, and %d commands were refused", s.heldBytes, len(s.answers))
+	}
+}
+
+func TestCommandsThatNobodyWaitsForAreNotSent(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.LinkDown(0, 0)
+	var leaver Source
+	s.Submit(0, &leaver, submit.Pack(nil).Append(100, add("abandoned")), submit.Terms{})
+	s.Submit(0, &s.source, submit.Pack(nil).Append(101, add("impatient")), submit.Terms{Timeout: 2 * ms})
+	s.Close(&leaver)
+	s.now = 3 * ms
+	s.LinkUp(s.now, 0, Pong{Clock: epoch, Ready: true})
+	s.wait(time.Second)
+	s.wantNoAnswer(100)
+	s.wantAnswer(101, command.CodeTryAgain)
+	if len(s.wire) > 0 || !s.Idle() {
+		t.Errorf("sent %v", s.wire)
+	}
+}
+
+func TestThePaceFollowsTheRoundTrip(t *testing.T) {
+	for trip, want := range map[time.Duration]int{ms / 2: 400, 3 * ms: 100, 30 * ms: 50} {
+		s := newScript(t, Config{Replicas: 1})
+		var due []time.Duration // when each command on the wire is answered
+		var before uint64
+		for ; s.now < 200*ms; s.now += ms / 10 {
+			if s.now == 100*ms {
+				before = s.stats.Packs
+			}
+			for ; len(due) > 0 && due[0] <= s.now; due, s.wire = due[1:], s.wire[1:] {
+				s.Receive(s.now, 0, submit.Pack(nil).Append(s.wire[0].tag, ok))
+			}
+			for s.submit(get("k")); len(due) < len(s.wire); {
+				due = append(due, s.now+trip)
+			}
+		}
+		if packs := int(s.stats.Packs - before); packs < want*9/10 || packs > want*11/10 {
+			t.Errorf("%d packs in 100 ms with a round trip of %v, want about %d", packs, trip, want)
+		}
+	}
+}
+
+func TestLongCommandsDoNotQueueBehindThePace(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	var commands submit.Pack
+	for tag := range uint64(fullPackCommands - 1) {
+		commands = commands.Append(tag, get(strings.Repeat("k", 512)))
+	}
+	s.Submit(0, &s.source, commands, submit.Terms{})
+	s.Flush(0)
+	if left := s.queue.Len() * 512; left >= FullPackBytes {
+		t.Errorf("%d commands wait, which is more than a full pack", s.queue.Len())
+	}
+}
+
+func TestLongBodiesAreReusedWithinABound(t *testing.T) {
+	c := New(Config{Replicas: 1, MaxBytes: 1 << 20})
+	var source Source
+	for range 1000 {
+		c.Submit(0, &source, submit.Pack(nil).Append(0, get(strings.Repeat("k", 700))), submit.Terms{})
+	}
+	c.LinkUp(0, 0, Pong{Clock: epoch, Ready: true})
+	c.Flush(0)
+	c.Abandon(0)
+	kept := 0
+	for cmd := c.spare; cmd != nil; cmd = cmd.next {
+		kept += max(0, cap(cmd.body)-shortBody)
+	}
+	if bound := c.config.MaxBytes / longShare; kept < bound/2 || kept > bound {
+		t.Errorf("spare commands keep %d bytes, with a bound of %d", kept, bound)
+	}
+}
+
+// echo submits a pack, and answers whatever that sends.
+func echo(c *Client, now time.Duration, source *Source, commands submit.Pack, replies *submit.Pack) {
+	c.Submit(now, source, commands, submit.Terms{})
+	send := c.Flush(now).Sends[0]
+	*replies = (*replies)[:0]
+	for tag, _, rest, more := send.Commands.Next(); more; tag, _, rest, more = rest.Next() {
+		*replies = replies.Append(tag, ok)
+	}
+	c.Receive(now, send.Replica, *replies)
+}
+
+func steadyClient() (round func()) {
+	c := New(Config{Replicas: 5})
+	for i := range 5 {
+		c.LinkUp(0, i, Pong{Clock: epoch, Ready: true})
+	}
+	var source Source
+	var commands, replies submit.Pack
+	for tag := range uint64(64) {
+		commands = commands.Append(tag, add("tenant:12345:requests"))
+	}
+	var now time.Duration
+	return func() {
+		now += ms
+		echo(c, now, &source, commands, &replies)
+	}
+}
+
+func TestNoAllocationForACommand(t *testing.T) {
+	round := steadyClient()
+	for range 100 {
+		round()
+	}
+	if n := testing.AllocsPerRun(1000, round); n != 0 {
+		t.Errorf("%v allocations for a pack", n)
+	}
+}
+
+func BenchmarkPackOf64(b *testing.B) {
+	round := steadyClient()
+	b.ReportAllocs()
+	for b.Loop() {
+		round()
+	}
+}
+
+// Scripts can stay unanswered for a second, so one user's may take all the credit,
+// or all the memory.
+func TestNobodyWaitsForWhatAnotherUserHasInFlight(t *testing.T) {
+	for short, config := range map[string]Config{"credit": {Replicas: 1}, "memory": {Replicas: 1, MaxBytes: 100 << 10}} {
+		s := newScript(t, config)
+		var heavy Source
+		var flood submit.Pack
+		for tag := range uint64(4 * startingCredit) {
+			flood = flood.Append(1000+tag, get("heavy"))
+		}
+		s.Submit(0, &heavy, flood, submit.Terms{User: "heavy", Deep: true})
+		s.wait(5 * ms)
+		s.take()
+		s.submit(get("light"))
+		s.wait(5 * ms)
+		if len(s.wire) != 1 || string(s.wire[0].command) != string(get("light")) {
+			t.Errorf("short of %s, it sent %d commands; want the other user's one", short, len(s.wire))
+		}
+	}
+}

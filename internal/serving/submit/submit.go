@@ -1,0 +1,179 @@
+// Package submit is the seam between a front end, which speaks to gateways, and
+// a backend, which gets commands chosen. A replica and an edge are both
+// backends, so every front end runs unchanged on either.
+//
+// Commands and replies cross the seam in packs, so that a pipeline of a
+// thousand commands costs one hand-over and no allocation.
+package submit
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Backend answers commands.
+type Backend interface {
+	// Open starts a conversation, normally one for each client connection.
+	// Sources are the unit of fairness under overload.
+	//
+	// deliver receives replies, in any order. It is never called concurrently
+	// with itself, must not block, and must not keep the pack. It may be
+	// called from inside Submit, and must not call Submit itself.
+	Open(deliver func(replies Pack)) Source
+
+	// OrdersWrites reports whether writes to one key, submitted in order on
+	// one source, take effect in that order without the caller waiting between
+	// them. Even then a caller must wait for an unanswered read or blind add
+	// before it submits anything on the same key. Those are not ordered among
+	// themselves, and may be sent again behind its back when they meet an
+	// expired key. The same goes for a command that MayBeOvertaken.
+	// Package order does this waiting.
+	OrdersWrites() bool
+}
+
+// Source is one conversation with a backend.
+type Source interface {
+	// Submit copies the commands, which must be valid, and returns without
+	// waiting for them. Each gets exactly one reply under its tag. A command
+	// that cannot be answered in time is refused with TRYAGAIN, and does not
+	// run. Calls on one source must not overlap.
+	Submit(commands Pack, terms Terms)
+
+	// Overloaded reports whether the backend is refusing some of the commands of the source's
+	// user, or was within so long. The caller may then refuse some itself, which costs far less.
+	Overloaded(within time.Duration) bool
+
+	// Close abandons the replies that are still due. Commands that have been
+	// sent on may run, and those that are still queued do not.
+	Close()
+}
+
+// Terms say whose commands these are, and how long their caller waits.
+type Terms struct {
+	// User is the unit of fairness above the source.
+	User string
+	// For is the user for whom that one acts, as an edge does, or command.Nobody. It
+	// decides whose turn a command takes if it turns out to need a runner.
+	For command.Owner
+	// Timeout is how long the caller waits for a reply. Zero means that it has
+	// not said, and asks for the backend's default.
+	Timeout time.Duration
+	// Age is how much of that has passed, as in a socket's buffer.
+	Age time.Duration
+	// At is when Age was right, if the caller says. Epoch is when the backend's clock
+	// read zero, which the backend fills in. They keep a try's date exact: see Missed.
+	At, Epoch time.Time
+	// Doubt and Date are for commands that may reserve, which have no room for a date of their own. Doubt is how much longer
+	// than Age they may have waited on this machine. Date, unless zero, is the cluster's time when they came to an earlier one.
+	Doubt time.Duration
+	Date  command.Time
+	// Spread is how long they, and the input that was read with them, took to arrive.
+	// It is zero for a batch that was sent at once, and if it is not known.
+	Spread time.Duration
+	// Deep marks a deep pipeline: its caller holds its client back, and pays for the
+	// memory of its commands. Unless it names a Timeout, those and the source's
+	// earlier ones are never refused for lack of time or room.
+	Deep bool
+	// Paced means that the connection is known to send as its own callers come, like a gateway.
+	Paced bool
+	// MayBeLoader means that it has nevertheless been far behind from its beginning, like a loader
+	// that a slow program feeds. Its caller holds it back, and pays for its memory, as if it were Deep.
+	MayBeLoader bool
+	// Yields is for how long a deep pipeline takes shorter turns, so that another of its user's gets ahead.
+	Yields time.Duration
+	// Refused counts the commands that the caller has itself refused for their age
+	// since it last submitted. To report them it may submit an empty pack.
+	Refused int
+}
+
+// Browser answers the questions that read one replica and may lag.
+type Browser interface {
+	// Scan returns about count keys from the cursor on. Zero starts and ends.
+	// Only an admin of every key may start with command.FreshScan.
+	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
+	// List is Scan for TH.ONCE ids or holds, as in quota.Machine.
+	List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error)
+	// Keys counts the stored keys.
+	Keys(ctx context.Context) (int64, error)
+	// Now is the cluster's estimate of the time.
+	Now() time.Time
+}
+
+// Scripts is the scripts that a process knows by their hashes.
+type Scripts interface {
+	// Announce returns once the replicas that can be reached have the news too.
+	Announce(ctx context.Context, news ScriptNews)
+	// Find takes a hash in hexadecimal. The source must not be changed.
+	Find(ctx context.Context, user string, hash []byte) (source []byte, ok bool)
+	// SentBy lists the users who are known to have sent a script's source, and not just its hash.
+	SentBy(hash []byte) (users []string)
+}
+
+// ScriptNews is a script that a user has loaded, or else the order to forget them all.
+type ScriptNews struct {
+	User   string
+	Source []byte
+	Flush  bool
+}
+
+// Pack is a run of tagged commands, or of tagged replies.
+type Pack []byte
+
+// Append adds one item.
+func (p Pack) Append(tag uint64, item []byte) Pack {
+	p = binary.AppendUvarint(p, tag)
+	p = binary.AppendUvarint(p, uint64(len(item)))
+	return append(p, item...)
+}
+
+// Next splits off the first item. ok is false if the pack is empty or cut short.
+func (p Pack) Next() (tag uint64, item []byte, rest Pack, ok bool) {
+	tag, n := binary.Uvarint(p)
+	if n <= 0 {
+		return 0, nil, p, false
+	}
+	size, m := binary.Uvarint(p[n:])
+	if m <= 0 || size > uint64(len(p)-n-m) {
+		return 0, nil, p, false
+	}
+	end := n + m + int(size)
+	return tag, p[n+m : end : end], p[end:], true
+}
+
+// Backdate is Command.Backdate for each command.
+func (p Pack) Backdate(by time.Duration) {
+	for _, cmd, rest, ok := p.Next(); ok; _, cmd, rest, ok = rest.Next() {
+		command.Command(cmd).Backdate(by)
+	}
+}
+
+// Count returns the number of items.
+func (p Pack) Count() (n int) {
+	for _, _, rest, ok := p.Next(); ok; _, _, rest, ok = rest.Next() {
+		n++
+	}
+	return n
+}
+
+// After returns the terms of commands that have waited so long for the backend's loop. Only a pause of the
+// process adds to their Age, since the usual wait is the backend's own pace, and no sign of a backlog.
+func (t Terms) After(wait time.Duration) Terms {
+	if wait > timeouts.Paused {
+		if t.Age += wait; !t.At.IsZero() {
+			t.At = t.At.Add(wait)
+		}
+	}
+	return t
+}
+
+// Missed is what Age leaves out at some time on the backend's clock.
+func (t Terms) Missed(now time.Duration) time.Duration {
+	if t.At.IsZero() || t.Epoch.IsZero() {
+		return 0
+	}
+	return now - t.At.Sub(t.Epoch)
+}

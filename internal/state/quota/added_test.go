@@ -1,0 +1,45 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// itemizedAsIfLarge is the MaxChangeBytes that a small command would have as parts of a large one.
+func itemizedAsIfLarge(c command.Command) int {
+	r, bytes := c.Body(), MaxChangeBytes(c)
+	if bytes == 0 || r.Kind().IsOp() || r.Kind() == command.KindCommit {
+		return bytes
+	}
+	return bytes - roughChangeBytes(r) + itemizedChangeBytes(r)
+}
+
+// Each transaction is as long as it may be, with as many parts.
+func TestTheLargestCommandsAddNoMoreThanTheyClaim(t *testing.T) {
+	for _, part := range []string{"set %055d 1", "reserve %[1]027d %[1]027d 1 9999", "once %[1]023d 9999 reserve %[1]015d %[1]015d 1 9999", "del %060d"} {
+		parts := make([]command.Command, command.MaxOps)
+		for i := range parts {
+			parts[i] = parse(fmt.Sprintf(part, i))
+		}
+		c := command.AppendNumbered(nil, groupOf(command.KindMulti, parts...), command.NewSessionID(epoch, 1), 1, 0)
+		if err := c.Validate(); err != nil {
+			t.Fatal(part, err)
+		}
+		m := NewMachine(Config{Chunks: 1})
+		for op := range c.Ops() {
+			if op.Kind != command.KindSet {
+				apply(m, parse(fmt.Sprintf("set %s 9", op.Key)), epoch)
+			}
+		}
+		m.TakeChanges()
+		before := m.Footprint()
+		apply(m, c, epoch)
+		grown := m.Footprint().minus(before)
+		claimed := int64(MaxAddedBytes(c))
+		if added := max(m.ChangedBytes(), grown.SnapshotBytes, grown.MemoryBytes); added > claimed || 3*claimed > 2*MostAddedBytes {
+			t.Errorf("%q adds %d bytes, and claims %d", part, added, claimed)
+		}
+	}
+}

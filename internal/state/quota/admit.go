@@ -1,0 +1,303 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// The replies with which an Admission refuses. Such a command has not run.
+var (
+	replyFull     = command.AppendError(nil, command.CodeOOM, "the configured bound has no room for anything new")
+	replyTooLarge = command.AppendError(nil, command.CodeOOM, "the command is too large for the configured bound; split it, or raise the bound")
+)
+
+// TooLarge refuses a command that the bounds could not take, however empty the store.
+func TooLarge(c command.Command) Decision {
+	return orWatchWithoutRoom(Decision{Refusal: replyTooLarge}, c)
+}
+
+// Admission keeps one proposer's commands inside the bounds. The machine itself
+// never refuses for lack of room: that would depend on other keys, and so on the
+// order of commands that are meant to commute.
+//
+// It cannot know what a command will meet, since other commands and barriers may
+// come first. So it counts the most that each could add in any state, from now
+// until it has been applied, and allows each proposer an equal part of that.
+//
+// The machine is usually busy on another goroutine, so an Admission goes by its
+// Summary, and assumes the worst of every key and session. That admits nearly all
+// commands. It never refuses on that assumption, but asks for a look at the machine.
+// For keys, the machine's own goroutine can take that look, and send back a [Finding].
+type Admission struct {
+	config    Config
+	fixed     Footprint // the config's
+	limits    limits
+	proposers int64
+	// What one proposer's commands in flight may add, and what they could.
+	recordsLimit, sessionsLimit Footprint
+	records, sessions           Footprint
+	// The last, by owner; and how many of those commands fall on each page.
+	byOwner map[command.Owner]Footprint
+	byPage  map[pageID]int
+	shares  tenantShares
+
+	// Of the batch being filled. m is nil unless the machine has been consulted.
+	m       *Machine
+	summary Summary
+	claim   *Claim
+	stamp   command.Time
+	refused need // the least that there is no room for
+	run     openRun
+	acked   command.Numbering // the last acknowledgement that was proposed on its own
+
+	// Of the command in hand. finding is valid if found is set.
+	finding Finding
+	found   bool
+}
+
+// Claim is the room that is set aside for one batch. The zero value is empty.
+type Claim struct {
+	records    Footprint
+	runs       []run
+	shares     []shareClaim
+	tenders    []*Tender
+	perishable bool
+}
+
+// Perishable reports that the batch must be proposed so, since it takes room that the others keep for it only for a while.
+func (c *Claim) Perishable() bool { return c.perishable }
+
+// Decision says what to do with a command. Without Propose or Refusal it must wait
+// until a Claim is released, unless it is Unsure.
+type Decision struct {
+	// Unsure means that the Summary does not tell. Ask again after Consult.
+	Unsure bool
+	// NeedsFinding says that it is unsure about keys, so that AdmitFound would do as well.
+	NeedsFinding bool
+	// NeedsBid says that the Refusal is only for now: the command may fit after a Bid.
+	NeedsBid bool
+	// NeedsNews says likewise that it may fit once the Admission HasNews.
+	NeedsNews bool
+	// Propose is to be added to the batch.
+	Propose command.Command
+	// Refusal, if set, is the client's reply: an error, or the outcome of a command
+	// of which this is a copy. Nobody then waits for Propose. Or it says that the command needs a runner.
+	Refusal command.Reply
+	// GrowthBytes is the most that Propose can add to the machine's Footprint, of
+	// either kind. The proposer counts it against Config.UnsettledBytes.
+	GrowthBytes int
+}
+
+// NewAdmission returns the admission of one among that many proposers.
+func (m *Machine) NewAdmission(proposers int) *Admission {
+	a := &Admission{config: m.config, proposers: int64(proposers), byOwner: map[command.Owner]Footprint{}, byPage: map[pageID]int{}}
+	a.fixed, a.shares.proposers, m.crowds.proposers = m.fixed, a.proposers, a.proposers
+	a.shares.peers = make([]peerNews, proposers)
+	a.Confine(m.config.Room())
+	return a
+}
+
+// Confine has it go by the least [Config.Room] of the replicas, since each must hold what it admits.
+func (a *Admission) Confine(room Footprint) {
+	a.limits = a.config.limitsWithin(room)
+	a.recordsLimit, a.sessionsLimit = a.limits.inFlight.over(a.proposers), a.limits.sessions.over(4*a.proposers)
+}
+
+// Fullness is [Machine.Fullness] within the room that it is confined to. If room is kept for tenants, it is that of the common room.
+func (a *Admission) Fullness(summary Summary) float64 {
+	records, limit := summary.records, a.limits.records
+	if kept := a.keptForTenants(&summary); kept != (Footprint{}) {
+		records, limit = records.plus(kept).minus(summary.ledger.promised), limit.minus(summary.ledger.promised)
+	}
+	return records.partOf(limit)
+}
+
+// Begin starts a batch, which must be proposed with that stamp. The summary must
+// include all commands whose claims have been released.
+func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
+	a.claim, a.stamp, a.summary, a.acked = claim, stamp, summary, command.Numbering{}
+	a.refused = a.limits.refuse(summary.records)
+	commonRefuses := needEnd
+	if kept := a.keptForTenants(&summary); kept != (Footprint{}) {
+		// The common room stops earlier, and a tenant within its share may go as far as a renewal.
+		if commonRefuses = a.limits.refuse(summary.records.plus(kept)); a.refused > needRenewal {
+			a.refused = needEnd
+		}
+	}
+	a.shares.now, a.shares.agreed = stamp, summary.Clock
+	a.shares.begin(&a.summary.ledger, commonRefuses, stamp)
+}
+
+// refuse returns the least need that there is no room for, beside records of that size.
+func (l *limits) refuse(records Footprint) need {
+	switch {
+	case records.below(l.records):
+		return needEnd
+	case records.below(l.largeGrowth):
+		return needNew
+	case records.below(l.smallGrowth):
+		return needLargeGrowth
+	case records.below(l.renewals):
+		return needSmallGrowth
+	}
+	return needRenewal
+}
+
+// Consult lends the Admission the machine that the Summary describes, until End.
+func (a *Admission) Consult(m *Machine) {
+	a.closeRun()
+	a.m = m
+}
+
+// Consulting reports whether it has been lent the machine, which it keeps until End.
+func (a *Admission) Consulting() bool { return a.m != nil }
+
+// End finishes the batch.
+func (a *Admission) End() {
+	a.closeRun()
+	a.claim, a.m = nil, nil
+}
+
+// Release empties a claim, once all its commands have been applied. To give up
+// waiting for them is not enough.
+func (a *Admission) Release(claim *Claim) {
+	a.records = a.records.minus(claim.records)
+	for i := range claim.runs {
+		a.releaseRun(&claim.runs[i])
+	}
+	for _, share := range claim.shares {
+		*share.inFlight -= share.bytes
+	}
+	for _, t := range claim.tenders {
+		t.landed, a.shares.untold = true, true
+	}
+	*claim = Claim{runs: claim.runs[:0], shares: claim.shares[:0]}
+}
+
+// Admit decides on the batch's next command, which must be valid.
+func (a *Admission) Admit(c command.Command) Decision {
+	a.found, a.shares.inHand = false, nil
+	return orWatchWithoutRoom(a.admit(c, false), c)
+}
+
+// Reserve claims room for a command before its Finding is made, if there is any. A key
+// that is found may be deleted and its room be taken, so from then on the command counts as in flight.
+func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
+	_, inner, _ := c.Numbering()
+	reserved = recordsGrowth(inner)
+	if ok = a.records.plus(reserved).within(a.recordsLimit); ok {
+		a.records = a.records.plus(reserved)
+	}
+	return reserved, ok
+}
+
+// Unreserve ends a reservation, once its command has been admitted or refused.
+func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(reserved) }
+
+// AdmitFound is Admit for a command that has a reservation, and perhaps a tender that has stood for BidSpan.
+func (a *Admission) AdmitFound(c command.Command, f Finding, tender *Tender) Decision {
+	a.finding, a.found, a.shares.inHand = append(a.finding[:0], f...), true, tender
+	return orWatchWithoutRoom(a.admit(c, true), c)
+}
+
+// orWatchWithoutRoom lets a WATCH that was refused go on as a read, so that a full store still takes transactions.
+func orWatchWithoutRoom(d Decision, c command.Command) Decision {
+	if d.Refusal != nil && d.Propose == nil {
+		if watch := c.WatchWithoutRoom(); watch != nil {
+			return Decision{Propose: watch}
+		}
+	}
+	return d
+}
+
+// find reports whether the command in hand has a Finding, and makes it if it can.
+func (a *Admission) find(c command.Command) bool {
+	if a.found {
+		return true
+	}
+	if op, ok := c.Op(); ok && !mayCreate(&op) {
+		a.finding, a.found = a.finding[:0], true
+	} else if a.m != nil {
+		a.finding, a.found = a.m.Find(a.finding[:0], c, a.stamp), true
+	}
+	return a.found
+}
+
+func (a *Admission) admit(c command.Command, reserved bool) Decision {
+	var n command.Numbering // not from Command.Numbering, whose copy stalls the processor
+	r, numbered := command.NewReader(c), c.Kind() == command.KindNumbered
+	if numbered {
+		r.Numbering(&n)
+	}
+	inner := command.Command(r.Rest())
+	if acknowledges := n.Acked > 0 && c.IsAcknowledgement(); !acknowledges && r.IsRead() {
+		return Decision{Propose: inner} // without a number, so that it stores nothing
+	}
+	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {
+		if refusal := a.config.checkLives(inner); refusal != nil {
+			if !a.find(inner) {
+				return Decision{Unsure: true, NeedsFinding: true}
+			}
+			return a.unlessRepeat(inner, Decision{Refusal: refusal})
+		}
+	}
+	if isTooLate(inner, a.summary.Clock) {
+		// In the log it would bring on the next barrier, and that would fail the commits behind it.
+		a.shares.keepForNextRun(a.stamp)
+		return Decision{Refusal: command.AppendNeedsRunner(nil)}
+	}
+	if a.shares.any() && !a.shares.ample(inner) {
+		if !a.find(inner) {
+			return Decision{Unsure: true, NeedsFinding: true}
+		}
+		if d := a.shares.judge(inner, a.finding); d.NeedsBid && !recordsGrowth(inner).within(a.recordsLimit) {
+			return a.unlessRepeat(inner, Decision{Refusal: replyTooLarge})
+		} else if d.Refusal != nil {
+			return a.unlessRepeat(inner, d)
+		}
+	}
+	growth := recordsGrowth(inner)
+	if tooLarge := !growth.within(a.recordsLimit); tooLarge || a.refused != needEnd || a.summary.anyCrowded {
+		if !a.find(inner) {
+			return Decision{Unsure: true, NeedsFinding: true}
+		}
+		if refusal := a.lacksRoom(tooLarge); refusal != nil {
+			return a.unlessRepeat(inner, Decision{Refusal: refusal})
+		}
+	}
+	// A command that is too large ever to fit has all its records. It goes alone.
+	if fits := reserved || a.records.plus(growth).within(a.recordsLimit); !fits && a.records != (Footprint{}) {
+		return Decision{}
+	}
+	sessionsBefore := a.sessions
+	if numbered {
+		if d, admitted := a.admitNumber(&n, inner); !admitted {
+			return d
+		}
+	}
+	if a.shares.any() {
+		a.shares.claim(a.claim)
+	}
+	a.records, a.claim.records = a.records.plus(growth), a.claim.records.plus(growth)
+	growth = growth.plus(a.sessions.minus(sessionsBefore))
+	return Decision{Propose: c, GrowthBytes: int(max(growth.MemoryBytes, growth.SnapshotBytes))}
+}
+
+// unlessRepeat keeps a refusal from telling a caller that what it has charged did not run. A repeat cannot just
+// be proposed, since its id may be forgotten first, and it would then take room that is not there. Nor can the
+// machine here answer it, which may be behind. So it goes to a runner, whose commit only checks that it is one.
+func (a *Admission) unlessRepeat(inner command.Command, refused Decision) Decision {
+	if inner.Kind() == command.KindCommit || !a.finding.hasRepeat() {
+		return refused
+	}
+	return Decision{Refusal: command.AppendNeedsRunner(nil)}
+}
+
+func (a *Admission) lacksRoom(tooLarge bool) (refusal command.Reply) {
+	switch need := a.finding.greatest(); {
+	case need >= a.refused:
+		return replyFull
+	case need > needNothing && tooLarge:
+		return replyTooLarge
+	}
+	return nil
+}

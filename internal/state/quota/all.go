@@ -1,0 +1,158 @@
+package quota
+
+import (
+	"bytes"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// checks is the working space of TH.ALL. Checks on one key share a cell.
+type checks struct {
+	ops       []command.Op
+	verdicts  [command.MaxChecks]verdict
+	cellOf    [command.MaxChecks]int
+	keys      [command.MaxChecks]table.Key
+	cells     []cell
+	tentative []cell // copies, to try the charges on
+}
+
+// all runs TH.ALL.
+func (m *Machine) all(r *command.Reader) {
+	if m.checks == nil {
+		m.checks = new(checks)
+	}
+	all := m.checks
+	m.openChecks(all, r)
+	if !all.wellTyped() {
+		m.out = appendWrongType(m.out)
+	} else if all.mixesRates() {
+		m.out = command.AppendError(m.out, command.CodeErr, textMixedRates)
+	} else if granted := m.judgeAll(all); all.overflows(granted) {
+		m.out = appendOverflow(m.out)
+	} else {
+		if m.commitAll(all, granted); m.tallies() {
+			m.tallyAll(all, granted)
+		}
+	}
+	for i := range all.cells {
+		m.store(&all.cells[i])
+	}
+}
+
+func (m *Machine) openChecks(all *checks, r *command.Reader) {
+	_, parts := r.Group()
+	all.ops, all.cells = all.ops[:0], all.cells[:0]
+	distinct := 0
+	for i := range parts {
+		all.ops = append(all.ops, command.Op{})
+		key := &all.keys[distinct]
+		m.nextOp(r, &all.ops[i], key)
+		for all.cellOf[i] = 0; !all.keys[all.cellOf[i]].Equal(key); {
+			all.cellOf[i]++
+		}
+		distinct = max(distinct, all.cellOf[i]+1)
+	}
+	for i := range distinct {
+		all.cells = append(all.cells, cell{})
+		m.openForWrite(&all.cells[i], &all.keys[i])
+	}
+}
+
+// wellTyped reports whether each check suits its key, and the other checks on that key.
+func (all *checks) wellTyped() bool {
+	var used [command.MaxChecks]EntryKind
+	for i := range all.ops {
+		kind, at := needs[all.ops[i].Kind], all.cellOf[i]
+		if !all.cells[at].is(kind) || used[at] != EntryNothing && used[at] != kind {
+			return false
+		}
+		used[at] = kind
+	}
+	return true
+}
+
+const textMixedRates = "two checks give one key different rates or periods; use a key for each"
+
+// mixesRates reports whether two checks on a key would each undo the other's count. They must be well typed.
+func (all *checks) mixesRates() bool {
+	var first [command.MaxChecks]*command.Op
+	for i := range all.ops {
+		op, at := &all.ops[i], all.cellOf[i]
+		switch other := first[at]; {
+		case other == nil:
+			first[at] = op
+		case op.Kind == command.KindWindow && op.PeriodMs != other.PeriodMs,
+			op.Kind == command.KindTake && bucketOf(op).worth != bucketOf(other).worth:
+			return true
+		}
+	}
+	return false
+}
+
+// judgeAll judges each check as if those before it that had room were charged.
+func (m *Machine) judgeAll(all *checks) (granted bool) {
+	all.tentative = append(all.tentative[:0], all.cells...)
+	all.adoptRates(all.tentative) // the command may yet fail, and must then have changed nothing
+	granted = true
+	for i := range all.ops {
+		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
+		v := verdict{free: true}
+		if !all.repeatsHold(i) {
+			v = m.judge(op, c)
+		}
+		if v.charges(op, v.room()) {
+			chargeValue(op, c)
+		}
+		all.verdicts[i], granted = v, granted && v.room()
+	}
+	return granted
+}
+
+func (all *checks) adoptRates(cells []cell) {
+	for i := range all.ops {
+		adoptRate(&all.ops[i], &cells[all.cellOf[i]])
+	}
+}
+
+// repeatsHold reports whether an earlier check would open the same hold.
+func (all *checks) repeatsHold(i int) bool {
+	if all.ops[i].Kind != command.KindReserve {
+		return false
+	}
+	for earlier := range i {
+		if all.cellOf[earlier] == all.cellOf[i] && all.verdicts[earlier].room() &&
+			bytes.Equal(all.ops[earlier].Hold, all.ops[i].Hold) {
+			return true
+		}
+	}
+	return false
+}
+
+// overflows reports whether some balance would end up too large for its reply.
+func (all *checks) overflows(granted bool) bool {
+	copy(all.tentative, all.cells)
+	for i := range all.ops {
+		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
+		c.balance = balanceAfter(op, c, all.verdicts[i].charges(op, granted))
+	}
+	for i := range all.tentative {
+		if !all.tentative[i].balance.fits() {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Machine) commitAll(all *checks, granted bool) {
+	all.adoptRates(all.cells)
+	for i := range all.ops {
+		if all.verdicts[i].charges(&all.ops[i], granted) {
+			m.charge(&all.ops[i], &all.cells[all.cellOf[i]])
+		}
+	}
+	m.out = command.AppendInt(command.AppendArray(m.out, 1+len(all.ops)), oneIf(granted))
+	for i := range all.ops {
+		m.report(&all.ops[i], &all.cells[all.cellOf[i]], all.verdicts[i])
+	}
+}

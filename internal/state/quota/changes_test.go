@@ -1,0 +1,50 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// heldBytes is the memory of some changes, and of the blocks that the machine keeps for more.
+func heldBytes(m *Machine, c *Changes) (bytes int64) {
+	for _, blocks := range [][][]byte{c.Blocks, m.changes.spare} {
+		for _, block := range blocks {
+			bytes += int64(cap(block))
+		}
+	}
+	return bytes
+}
+
+func TestChangesTakeWhatTheyAreCountedAt(t *testing.T) {
+	const changesBytes = 8 << 20
+	m := NewMachine(Config{Chunks: 64, OffHeap: true})
+	defer m.Close()
+	apply(m, parse("window w 1 5 1000"), epoch)
+	number := uint64(0)
+	replyOf := func(parts int) func() command.Command {
+		return func() command.Command {
+			number++
+			return numbered(longReply(parts, number), command.NewSessionID(epoch, 1), number, 0)
+		}
+	}
+	// Each inherits the spare blocks of the one before.
+	for _, c := range []struct {
+		name string
+		next func() command.Command
+	}{
+		{"short keys", func() command.Command { number++; return parse(fmt.Sprintf("add k%0100d 1", number)) }},
+		{"replies of just over half a block", replyOf(150)},
+		{"replies of just over a block", replyOf(300)},
+	} {
+		for m.ChangedBytes() < changesBytes {
+			apply(m, c.next(), epoch)
+		}
+		counted, changes := m.ChangedBytes(), m.TakeChanges()
+		if held := heldBytes(m, changes); held > counted+counted/8 {
+			t.Errorf("%s are counted at %d bytes, and take %d", c.name, counted, held)
+		}
+		m.Recycle(changes)
+	}
+}

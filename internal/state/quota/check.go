@@ -1,0 +1,138 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
+
+// A check (DEBIT, TAKE, WINDOW or RESERVE) runs in three steps, so that TH.ALL
+// can put its verdict between them: judge, charge, report.
+
+// verdict is what judging a check found.
+type verdict struct {
+	// wait is zero if there is room. Otherwise it is how long until there is,
+	// or never if waiting does not help.
+	wait command.Time
+	free bool // there is nothing to charge: it only looks, or repeats an open hold
+}
+
+func (v verdict) room() bool { return v.wait == 0 }
+
+// charges reports whether the op takes effect, given whether all was granted.
+func (v verdict) charges(op *command.Op, granted bool) bool {
+	return !v.free && (granted || op.Flags.Any(command.FlagForce|command.FlagRefund))
+}
+
+// check runs a check that stands alone.
+func (m *Machine) check(op *command.Op, c *cell) {
+	adoptRate(op, c)
+	v := m.judge(op, c)
+	charges := v.charges(op, v.room())
+	if !balanceAfter(op, c, charges).fits() {
+		m.out = appendOverflow(m.out)
+		return
+	}
+	if charges {
+		m.charge(op, c)
+	}
+	if m.report(op, c, v); m.tallies() {
+		m.tally(op, v.room())
+	}
+}
+
+// adoptRate gives a bucket the op's rate, or a window its period, unless the op only looks. It does so
+// even if the op is then refused, or the old one would go on refusing for as long as it lasts.
+func adoptRate(op *command.Op, c *cell) {
+	switch {
+	case op.N == 0 || !c.exists():
+	case op.Kind == command.KindTake:
+		if b := bucketOf(op); b.changesRate(c) && b.excess(c) == 0 {
+			b.setDebt(c, b.debt(c))
+		}
+	case op.Kind == command.KindWindow && c.ends != c.now+untilWindowEnds(op, c):
+		useWindow(op, c, 0)
+	}
+}
+
+func (m *Machine) judge(op *command.Op, c *cell) verdict {
+	v := verdict{free: op.N == 0 && op.Kind != command.KindReserve}
+	switch {
+	case op.Flags.Any(command.FlagRefund):
+	case op.Kind == command.KindTake:
+		b := bucketOf(op)
+		v.wait = b.wait(c, op.N)
+	case op.Kind == command.KindWindow:
+		v.wait = windowWait(op, c)
+	case op.Kind == command.KindReserve && m.isOpen(op, c):
+		v.free = true
+	case c.balance.less(wide(op.N)):
+		v.wait = command.Never
+	}
+	return v
+}
+
+// spent is the op's amount, negative for a refund.
+func spent(op *command.Op) int64 {
+	if op.Flags.Any(command.FlagRefund) {
+		return -op.N
+	}
+	return op.N
+}
+
+func balanceAfter(op *command.Op, c *cell, charged bool) Int128 {
+	if !charged || needs[op.Kind] != EntryCounter {
+		return c.balance
+	}
+	return c.balance.minus(wide(spent(op)))
+}
+
+func (m *Machine) charge(op *command.Op, c *cell) {
+	chargeValue(op, c)
+	if op.Kind == command.KindReserve {
+		m.openHold(op, c)
+	}
+}
+
+// chargeValue is the part of a charge that changes nothing but the cell.
+func chargeValue(op *command.Op, c *cell) {
+	switch op.Kind {
+	case command.KindTake:
+		if b := bucketOf(op); op.Flags.Any(command.FlagRefund) {
+			b.giveBack(c, op.N)
+		} else {
+			b.take(c, op.N)
+		}
+	case command.KindWindow:
+		useWindow(op, c, spent(op))
+	default:
+		c.become(EntryCounter)
+		c.balance = c.balance.minus(wide(spent(op)))
+	}
+}
+
+func (m *Machine) report(op *command.Op, c *cell, v verdict) {
+	granted, retryAfterMs := oneIf(v.room()), int64(-1)
+	if v.wait != command.Never {
+		retryAfterMs = ceilMs(v.wait)
+	}
+	switch op.Kind {
+	case command.KindTake:
+		b := bucketOf(op)
+		m.out = command.AppendInts(m.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
+	case command.KindWindow:
+		m.out = command.AppendInts(m.out, granted, max(op.Limit-windowUse(op, c), 0), retryAfterMs, ceilMs(windowReset(op, c)))
+	default:
+		m.out = appendVerdict(m.out, v.room(), int64(c.balance.lo))
+	}
+}
+
+// appendVerdict appends the reply of a check on a counter.
+func appendVerdict(dst []byte, granted bool, balance int64) command.Reply {
+	return command.AppendInt(command.AppendInt(command.AppendArray(dst, 2), oneIf(granted)), balance)
+}
+
+// ceilMs converts a duration, rounding up so that a client that waits that
+// long has waited enough.
+func ceilMs(d command.Time) int64 {
+	if d <= 0 {
+		return 0
+	}
+	return int64((d-1)/command.Millisecond) + 1
+}

@@ -1,0 +1,311 @@
+package quota
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// drafted runs an ordinary command in a draft, and returns its commit and its reply.
+func drafted(d *Draft, c command.Command) (command.Command, command.Reply) {
+	var reply command.Reply
+	d.Start(ReadsOf(c), 0)
+	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindMulti {
+		reply = command.AppendArray(nil, len(slices.Collect(c.Parts())))
+	}
+	for part := range c.Parts() {
+		reply = d.Apply(reply, part)
+	}
+	commit, _ := d.Commit(nil, c, reply)
+	return commit, reply
+}
+
+func draftOf(m *Machine, stamp command.Time, commands ...command.Command) *Draft {
+	d := NewDraft()
+	d.Begin(m, stamp)
+	for _, c := range commands {
+		d.Load(m, ReadsOf(c), 0)
+	}
+	return d
+}
+
+// putting returns a commit that gives a key an opaque value.
+func putting(m *Machine, stamp command.Time, key string, data []byte, expiresMs int64) command.Command {
+	c := command.Op{Kind: command.KindDel, Key: []byte(key)}.Append(nil)
+	d := draftOf(m, stamp, c)
+	d.Start(ReadsOf(c), 0)
+	d.Put([]byte(key), EntryString, data, expiresMs)
+	commit, _ := d.Commit(nil, c, nil)
+	return commit
+}
+
+// valuesAt lists what each key would be found to hold, leaving out when it was written.
+func valuesAt(m *Machine, stamp command.Time, reads Reads) (digests []int64) {
+	m.stamp = stamp
+	for _, read := range reads {
+		digests = append(digests, m.digest(&read))
+	}
+	return digests
+}
+
+// Whatever comes between a draft and its commits, each commit either changes nothing, or
+// does and answers what its command would have, had that been applied in its place.
+func TestACommitIsItsCommandOrNothing(t *testing.T) {
+	committed, failed := 0, 0
+	for seed := range uint64(150) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 40 {
+			var commands []command.Command
+			for len(commands) < 3 {
+				if e := w.event(); e.command != nil && len(ReadsOf(e.command)) > 0 {
+					_, inner, _ := e.command.Numbering()
+					commands = append(commands, inner)
+				}
+			}
+			stamp := w.stamp()
+			if w.IntN(4) == 0 {
+				apply(m, putting(m, stamp, string(ReadsOf(commands[0])[0].Key), []byte("text"), pick(w, 0, int64(stamp/command.Millisecond)+3)), stamp)
+			}
+			d, undisturbed := draftOf(m, stamp, commands...), true
+			latest := d.loadedAt + 2*draftStep // a step for each command behind the first
+			for _, c := range commands {
+				commit, reply := drafted(d, c)
+				if earliest := max(stamp, d.m.clock); d.m.stamp < earliest || d.m.stamp > latest {
+					t.Fatalf("seed %d: %v ran at %d, and not between %d and %d", seed, c, d.m.stamp, earliest, latest)
+				}
+				if _, err := commit.ValidTouches(nil); err != nil || commit.Validate() == nil {
+					t.Fatalf("seed %d: a commit is for the log, and not for clients: %v", seed, err)
+				}
+				if w.IntN(4) == 0 {
+					w.event().applyTo(m)
+					undisturbed = false
+				}
+				before, changed := stateOf(m), m.ChangedBytes()
+				twin := restore(t, worldConfig, before)
+				if twin.opaque != m.opaque && m.Keys() == twin.Keys() && m.removedKeys == 0 {
+					t.Fatalf("seed %d: opaque values take %v, and %v once loaded", seed, m.opaque, twin.opaque)
+				}
+				ranAt := d.m.stamp
+				if commitHead(commit).Timeless {
+					ranAt = m.timeOfReads(ReadsOf(c), ranAt)
+				}
+				if apply(m, commit, w.stamp()).NeedsRunner() {
+					if failed++; !slices.Equal(digests(t, before), digests(t, stateOf(m))) {
+						t.Fatalf("seed %d: the failed commit of %v changed the state", seed, c)
+					}
+					if undisturbed && !w.pools && bytes.Equal(c, commands[0]) {
+						t.Fatalf("seed %d: the commit of %v failed for no reason", seed, c)
+					}
+					continue
+				}
+				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit)) {
+					t.Fatalf("seed %d: the commit of %v made %d bytes of changes", seed, c, grown)
+				}
+				want := apply(twin, c.Strict(), ranAt)
+				if want.NeedsRunner() || bytes.Contains(reply, []byte("cannot wrap")) {
+					continue
+				}
+				if committed++; !bytes.Equal(reply, want) || !slices.Equal(valuesAt(m, ranAt, ReadsOf(c)), valuesAt(twin, ranAt, ReadsOf(c))) {
+					t.Fatalf("seed %d: %v gave %v, and by itself %v\nbefore: %v\nafter: %v\nby itself: %v",
+						seed, c, reply, want, entries(before), entries(stateOf(m)), entries(stateOf(twin)))
+				}
+			}
+		}
+	}
+	if committed < 1000 || failed < 1000 {
+		t.Errorf("only %d commits succeeded, and %d failed", committed, failed)
+	}
+}
+
+func TestTwoRunsOfOneCommandTakeEffectOnce(t *testing.T) {
+	m, id := NewMachine(Config{Chunks: 1}), command.NewSessionID(epoch, 1)
+	incr := command.AppendNumbered(nil, command.Op{Kind: command.KindIncrBy, Key: []byte("k"), N: 1}.Append(nil), id, 1, 0)
+	run := func(ms int64) command.Command {
+		commit, _ := drafted(draftOf(m, at(ms), incr), incr)
+		return commit
+	}
+	stale := run(1)
+	apply(m, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 10}.Append(nil), at(0))
+	if reply := apply(m, stale, at(1)); !reply.NeedsRunner() {
+		t.Fatalf("a commit after a blind add gave %v", reply)
+	}
+	// The failure has left no outcome. The first success has, for any later run and for the command itself.
+	for _, again := range []func() command.Command{func() command.Command { return run(2) }, func() command.Command { return run(3) }, func() command.Command { return incr }} {
+		if reply := apply(m, again(), at(4)); reply.String() != "11" {
+			t.Errorf("got %v", reply)
+		}
+	}
+}
+
+func TestACallIsTheSameWhateverRightsItCarries(t *testing.T) {
+	d := draftOf(NewMachine(Config{Chunks: 1}), epoch)
+	call := command.Call{Owner: 7, Program: []byte("p")}.Append(nil, [][]byte{[]byte("k")})
+	lowered, other := slices.Clone(call), command.Call{Owner: 7, Program: []byte("q")}.Append(nil, [][]byte{[]byte("k")})
+	lowered.Restrict(func(command.Owner) command.Owner { return 8 }, func([]byte) command.Access { return command.AccessSpend })
+	lowered.Restrict(func(o command.Owner) command.Owner { return o }, func([]byte) command.Access { return command.AccessAdmin })
+	lowered.Retrail(func(uint64) uint64 { return 9 })
+	decoded, _ := lowered.Call()
+	for _, access := range decoded.Keys() {
+		if access != command.AccessSpend || decoded.Owner != 8 {
+			t.Errorf("it has access %d as owner %d", access, decoded.Owner)
+		}
+	}
+	if d.identity(call) != d.identity(lowered) || d.identity(call) == d.identity(other) {
+		t.Error("its identity should depend on its program, and not on its rights")
+	}
+	if _, err := call.ValidTouches(nil); err == nil {
+		t.Error("a call may enter the log")
+	}
+}
+
+// A short command on a long value must answer and save as little as on any other.
+func TestOrdinaryCommandsNeverCopyAnOpaqueValue(t *testing.T) {
+	for seed := range uint64(300) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 20 {
+			e := w.event()
+			if e.command == nil {
+				continue
+			}
+			for op := range e.command.Ops() {
+				apply(m, putting(m, e.stamp, string(op.Key), make([]byte, 3000), 0), e.stamp)
+			}
+			_, inner, _ := e.command.Numbering()
+			changed := m.ChangedBytes()
+			if reply := e.applyTo(m); len(reply) > maxReplyBytes(inner) && reply.Code().IsOutcome() || m.ChangedBytes()-changed > int64(MaxChangeBytes(e.command)) {
+				t.Fatalf("%v answered %d bytes and saved %d", e.command, len(reply), m.ChangedBytes()-changed)
+			} else if reply.NeedsRunner() && !e.command.MayNeedRunner() {
+				t.Fatalf("%v needs a runner, and did not say that it might", e.command)
+			}
+		}
+	}
+}
+
+func TestOpaqueValuesCountForTheMemoryThatTheyTake(t *testing.T) {
+	m, w := NewMachine(Config{Chunks: 1, OffHeap: true}), newWorld(1)
+	defer m.Close()
+	empty := m.Footprint()
+	for i := range 3000 {
+		key := string(rune('a' + w.IntN(1000)))
+		commit, before := putting(m, at(int64(i)), key, make([]byte, w.IntN(command.MaxValueBytes)>>w.IntN(6)), int64(epoch/command.Millisecond)+5000), m.Footprint()
+		if apply(m, commit, at(int64(i))); !m.Footprint().within(before.plus(recordsGrowth(commit))) {
+			t.Fatalf("it grew from %v to %v", before, m.Footprint())
+		}
+	}
+	saved := int64(len(slices.Concat(stateOf(m).chunks...)))
+	if f := m.Footprint(); m.table.ResidentBytes() > f.MemoryBytes || saved > f.SnapshotBytes || saved > m.SavedBytes().Owners {
+		t.Errorf("%d bytes in memory and %d saved count as %v", m.table.ResidentBytes(), saved, f)
+	}
+	m.Barrier(at(6000))
+	if sweepAll(m); m.Footprint() != empty {
+		t.Errorf("once all have expired, %v is left of %v", m.Footprint(), empty)
+	}
+}
+
+func TestOnlyValuesThatGrowNeedRoom(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	apply(m, putting(m, epoch, "k", make([]byte, 100), 0), epoch)
+	for size, want := range map[int]need{1: needNothing, 101: needNothing, 200: needSmallGrowth, 300: needLargeGrowth} {
+		if got := m.Find(nil, putting(m, epoch, "k", make([]byte, size), 0), epoch).greatest(); got != want {
+			t.Errorf("a value of %d bytes has need %d", size, got)
+		}
+	}
+}
+
+func TestACommitSeesAChangeOfContentsAlone(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	apply(m, putting(m, epoch, "k", []byte("first"), 0), epoch)
+	stale := putting(m, epoch, "k", []byte("stale"), 0)
+	apply(m, putting(m, epoch, "k", []byte("other"), 0), epoch)
+	if reply := apply(m, stale, epoch); !reply.NeedsRunner() {
+		t.Errorf("got %v", reply)
+	}
+}
+
+func TestACommitSeesAChangeOfAHoldAlone(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	settle := command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte("h"), N: 5}.Append(nil)
+	apply(m, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 10}.Append(nil), epoch)
+	apply(m, command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 5, TTLMs: 1000}.Append(nil), epoch)
+	stale, _ := drafted(draftOf(m, epoch, settle), settle)
+	apply(m, settle, epoch) // which leaves the balance as it was
+	if reply := apply(m, stale, epoch); !reply.NeedsRunner() {
+		t.Errorf("got %v", reply)
+	}
+}
+
+func TestNoCommitMakesARecordTooLargeForTheTable(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	apply(m, putting(m, epoch, "k", make([]byte, 3000), 0), epoch)
+	head := command.CommitHead{Timeless: true, Reply: command.AppendOK(nil)}
+	commit := append(command.AppendCommit(nil, head, 1), parse("once id 50 mget"+strings.Repeat(" k", command.MaxChecks))...)
+	if _, err := commit.ValidTouches(nil); err != nil {
+		t.Fatal(err)
+	}
+	apply(m, commit, epoch)
+	restore(t, m.config, snapshot(m))
+}
+
+func TestTimesMayStepBeyondTheLatestStamp(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	late := Entry{Kind: EntryString, Key: []byte("k"), Time: command.LatestStamp + 1e9*draftStep}
+	if got := apply(restore(t, m.config, sift(Moment{}, [][]byte{late.Append(nil), nil})), parse("exists k"), epoch); got.String() != "1" {
+		t.Errorf("a key that was written a billion times at the end of time gave %v", got)
+	}
+}
+
+// Otherwise a command that could have run would be aborted for what an old draft holds.
+func TestReadsThatFitACommitFitItsAbortion(t *testing.T) {
+	m, abortion := NewMachine(Config{Chunks: 1}), command.AppendError(nil, command.CodeAborted, strings.Repeat("x", 300))
+	outcomes := map[bool]int{}
+	for count := 950; count < 990; count++ {
+		keys := make([][]byte, count)
+		for i := range keys {
+			keys[i] = fmt.Appendf(nil, "%064d", i)
+		}
+		call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
+		d, reads := draftOf(m, epoch, call), ReadsOf(call)
+		d.Start(reads, 0)
+		_, fits := d.Commit(nil, call, command.AppendNil(nil))
+		if outcomes[fits]++; fits && len(d.Abort(nil, call, reads, abortion).Touches(nil)) != count {
+			t.Errorf("an abortion would not check the %d keys", count)
+		}
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("no count is near the limit: %v", outcomes)
+	}
+}
+
+// What a commit spells out is longer for some values than for others, and a replica that lags may have any.
+func TestHowManyKeysACommandMayReadDoesNotDependOnTheirValues(t *testing.T) {
+	keys := make([][]byte, command.MaxOps)
+	m := NewMachine(Config{Chunks: 1})
+	for i := range keys {
+		keys[i] = fmt.Appendf(nil, "%048d", i)
+		apply(m, putting(m, epoch, string(keys[i]), make([]byte, 100), 0), epoch)
+	}
+	call := command.AppendNumbered(nil, command.Call{}.Append(nil, keys), command.NewSessionID(epoch, 1), 1, 0)
+	commit := func() command.Command {
+		d := draftOf(m, epoch, call)
+		d.Start(ReadsOf(call), 0)
+		commit, fits := d.Commit(nil, call, command.AppendNil(nil))
+		if _, err := commit.ValidTouches(nil); !fits || err != nil {
+			t.Fatalf("the commit has %d bytes: %v", len(commit), err)
+		}
+		return commit
+	}
+	for _, changed := range []int{0, 500, len(keys) - 1} {
+		stale := commit()
+		apply(m, putting(m, epoch, string(keys[changed]), make([]byte, 101), 0), epoch)
+		if !apply(m, stale, epoch).NeedsRunner() {
+			t.Fatalf("it has missed a change of key %d", changed)
+		}
+	}
+	if reply := apply(m, commit(), epoch); reply.NeedsRunner() {
+		t.Error("it fails though nothing has changed")
+	}
+}

@@ -1,0 +1,135 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+)
+
+// A chunk is folded, sent and loaded whole, so the bounds hold only while each is a small part of the state.
+// Chance does not come near these limits, nor does a client with all that SCAN shows. They are for one that
+// has found some other way to tell chunks apart. In eighths of 24 times a chunk's even share:
+const (
+	// A chunk of crowdedAt takes nothing new from a tenant that has largePart in it. So one tenant cannot
+	// fill it for the others, even with all that may be in flight, which is two eighths unless the bounds are small.
+	crowdedAt, largePart = 5, 1
+	// At fullAt it takes nothing new from anybody, and at renewalsEndAt not even a renewal.
+	fullAt, renewalsEndAt = 8, 9
+)
+
+// Many tenants together can pass those limits, so two more eighths are kept: one is divided by
+// the tenants' shares, and one evenly. What fits in a tenant's part of them is never refused.
+func (m *Machine) keptInChunk(i int) int64 {
+	l, c := &m.ledger, &m.crowds
+	all := max(c.roomBytes, l.promised.MemoryBytes)
+	share := all - l.promised.MemoryBytes // of all who have none of their own
+	if i != tenant.None {
+		share = l.shareBytes(i)
+	}
+	return int64(float64(c.eighthBytes)*float64(share)/float64(all)) + c.eighthBytes/int64(len(l.used)+1)
+}
+
+// crowds is derived, and affects only what a proposer admits.
+type crowds struct {
+	eighthBytes, roomBytes int64
+	proposers              int64
+	// parts is what each tenant has in a chunk, for the few chunks that have been found crowded.
+	parts map[int]map[int]int64
+	// granted is what this replica has let tenants add out of what is kept for them, in this era and in the
+	// last. The parts do not show that until it is applied.
+	granted, grantedBefore map[tenantsPart]int64
+}
+
+type tenantsPart struct{ chunk, tenant int }
+
+func (c *crowds) beginEra() { c.granted, c.grantedBefore = nil, c.granted }
+
+// Confine limits the chunks by the least [Config.Room] of the replicas, since each must hold them.
+func (m *Machine) Confine(room Footprint) {
+	const fewChunks, timesItsShare, leastBytes = 32, 24, 1 << 20
+	c := m.config
+	if c.Chunks <= fewChunks || c.MaxMemoryBytes == 0 && c.MaxSnapshotBytes == 0 {
+		return
+	}
+	all := min(room.MemoryBytes, room.SnapshotBytes)
+	fullBytes := max(all/int64(c.Chunks)*timesItsShare, min(all/16, leastBytes)) // a few large values are no crowd
+	m.crowds.eighthBytes, m.crowds.roomBytes = max(fullBytes/fullAt, 1), max(all, 1)
+	m.table.SetCrowdedBytes(crowdedAt * m.crowds.eighthBytes)
+}
+
+// orCrowded raises the need of a record, which counts for the tenant of that key or id, if its chunk has no room for it.
+func (m *Machine) orCrowded(n need, record *table.Key, name []byte, valueBytes int) need {
+	if n > needNothing && m.table.AnyCrowded() && m.chunkRefuses(record.Chunk(), n, name) &&
+		!m.grant(record.Chunk(), name, table.Weight(len(record.Name), valueBytes)) {
+		return needCrowded
+	}
+	return n
+}
+
+// grant reports whether a record fits in what is kept for its tenant, though every proposer took as much at once.
+func (m *Machine) grant(chunk int, name []byte, weight int64) bool {
+	if m.ledger.tenants == nil {
+		return false
+	}
+	c, part := &m.crowds, tenantsPart{chunk, m.ledger.tenantOf(name)}
+	left := m.keptInChunk(part.tenant) - m.partsOf(chunk)[part.tenant]
+	if (c.granted[part]+c.grantedBefore[part]+weight)*max(c.proposers, 1) > left {
+		return false
+	}
+	if c.granted == nil {
+		c.granted = map[tenantsPart]int64{}
+	}
+	c.granted[part] += weight
+	return true
+}
+
+func (m *Machine) chunkRefuses(chunk int, n need, name []byte) bool {
+	switch eighths := m.table.ChunkBytes(chunk) / m.crowds.eighthBytes; {
+	case n == needRenewal: // it needs a limit too, since another replica may have swept the record
+		return eighths >= renewalsEndAt
+	case eighths < crowdedAt || eighths >= fullAt || m.ledger.tenants == nil:
+		return eighths >= fullAt
+	}
+	return m.partsOf(chunk)[m.ledger.tenantOf(name)] >= largePart*m.crowds.eighthBytes
+}
+
+func (m *Machine) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
+	if op.Kind == command.KindReserve && m.table.AnyCrowded() {
+		holdKey := m.holdKey(op.Key, op.Hold)
+		if n = m.orCrowded(n, &holdKey, op.Key, holdBytes); m.table.Get(key) != nil {
+			return n
+		}
+	}
+	return m.orCrowded(n, key, op.Key, maxValueBytes+len(op.Hold))
+}
+
+// partsOf walks through a chunk the first time. From then on countInCrowd follows it.
+func (m *Machine) partsOf(chunk int) map[int]int64 {
+	if parts, known := m.crowds.parts[chunk]; known {
+		return parts
+	}
+	parts := map[int]int64{}
+	visit := func(space table.Space, name, value []byte) {
+		parts[m.ledger.tenantOfRecord(space, name)] += table.Weight(len(name), len(value))
+	}
+	for at := m.table.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
+		at = m.table.Walk(at, visit)
+	}
+	if m.crowds.parts == nil {
+		m.crowds.parts = map[int]map[int]int64{}
+	}
+	m.crowds.parts[chunk] = parts
+	return parts
+}
+
+// countInCrowd forgets a chunk only far beneath the limit, so that each walk is paid for with many writes.
+func (m *Machine) countInCrowd(space table.Space, chunk int, name []byte, weight int64) {
+	parts, known := m.crowds.parts[chunk]
+	switch {
+	case !known:
+	case m.table.ChunkBytes(chunk) < crowdedAt*m.crowds.eighthBytes/2:
+		delete(m.crowds.parts, chunk)
+	default:
+		parts[m.ledger.tenantOfRecord(space, name)] += weight
+	}
+}

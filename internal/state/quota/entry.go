@@ -1,0 +1,361 @@
+package quota
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// A saved state is a set of entries, each a name and a value, with their
+// lengths before them. A name begins with its space. A later entry replaces an
+// earlier one of the same name, and one with no value removes it.
+//
+// No entry changes merely because time passes or a replica sweeps; it can only
+// end. So a state can be brought up to date from files alone (see [Filter]).
+//
+// Entries are spread over chunks by a secret hash, so that no chunk grows with
+// what one client does. Keys, ids and sessions fill the first half of the
+// chunks. Holds and outcomes, which count only while their key or session
+// says so, fill the second half, and so are always read after their owners.
+
+// SavedChunks is how many chunks a saved state has.
+func (c Config) SavedChunks() int { return 2 * c.Chunks }
+
+// EntryKind says what an Entry describes. The values are part of the disk format.
+type EntryKind uint8
+
+// The kinds of Entry, each with the fields that it uses.
+const (
+	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time; or one that is watched: also Marked, Deadline
+	EntryCounter                  // Key, Time, Balance, ExpiresMs; if it has holds, Generation and Deadline (the last one's)
+	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth
+	EntryWindow                   // Key, Time, Deadline, Amount (used)
+	EntryHold                     // Key, Hold, Deadline, Amount, Generation
+	EntryOnce                     // Key (the id), Deadline, Fingerprint, Reply
+	EntrySession                  // Session, Deadline, Number (acknowledged), Floor, Era (if they differ)
+	EntryOutcome                  // Session, Number, Fingerprint, Reply
+
+	// The opaque kinds, which differ only in name here: Key, Time, ExpiresMs, Data.
+	EntryString    EntryKind = command.OpaqueString
+	EntryHash      EntryKind = command.OpaqueHash
+	EntryList      EntryKind = command.OpaqueList
+	EntrySortedSet EntryKind = command.OpaqueSortedSet
+)
+
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset"}
+
+// IsOpaque reports whether only a runner understands such a value.
+func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
+
+func (k EntryKind) String() string {
+	if int(k) >= len(entryNames) {
+		return "unknown"
+	}
+	return entryNames[k]
+}
+
+// Entry is a decoded entry that has a value. Its slices point into the encoded one.
+type Entry struct {
+	Kind EntryKind
+	Key  []byte
+	Hold []byte
+	// Marked says that the key is watched, and has not changed since its Time.
+	Marked bool
+	// Time is a key's last write. Unless the key is marked or opaque, it is zero if the agreed clock has passed that.
+	// A hold whose Deadline is not after its key's Time has already come back.
+	Time     command.Time
+	Deadline command.Time
+	// Balance is what a counter would be if all its open holds lapsed. So a
+	// lapse changes no entry, and cannot be refunded twice or not at all.
+	Balance     Int128
+	ExpiresMs   int64 // Unix time; zero for never
+	Generation  uint64
+	Amount      int64
+	Worth       Worth
+	Session     command.SessionID
+	Number      uint64
+	Floor, Era  uint64
+	Fingerprint uint64
+	Reply       command.Reply
+	Data        []byte
+}
+
+// The most that an entry takes beyond its names and its reply.
+const (
+	entryFrameBytes   = 2 + 1 + 1 // two lengths and the space
+	keyEntryBytes     = entryFrameBytes + 1 + 8 + 8 + 16
+	holdSetEntryBytes = 8 + 8
+	holdEntryBytes    = entryFrameBytes + 8 + 8 + 9 + holdSetEntryBytes
+	onceEntryBytes    = entryFrameBytes + 1 + 8 + 8
+	sessionEntryBytes = entryFrameBytes + sessionIDBytes + sessionValueBytes
+	outcomeEntryBytes = entryFrameBytes + 1 + sessionIDBytes + 8 + 8
+
+	sessionIDBytes    = 12
+	sessionValueBytes = 4 * 8
+)
+
+// CutEntry splits off the first entry. It is safe on any bytes: name is nil if
+// they are malformed.
+func CutEntry(entries []byte) (name, value, rest []byte) {
+	if len(entries) > 0 && entries[0]-1 < 0x7f { // both lengths are usually one byte
+		if mid := 1 + int(entries[0]); mid < len(entries) && entries[mid] < 0x80 {
+			if end := mid + 1 + int(entries[mid]); end <= len(entries) {
+				return entries[1:mid], entries[mid+1 : end], entries[end:]
+			}
+		}
+	}
+	r := command.NewReader(entries)
+	if name, value = r.Bytes(), r.Bytes(); r.Broken() || len(name) == 0 {
+		return nil, nil, nil
+	}
+	return name, value, r.Rest()
+}
+
+func appendName(dst []byte, space table.Space, name []byte) []byte {
+	return append(append(binary.AppendUvarint(dst, uint64(1+len(name))), byte(space)), name...)
+}
+
+// endValue fills in the length of a short value, for which dst[start-1] was left free.
+func endValue(dst []byte, start int) []byte {
+	dst[start-1] = byte(len(dst) - start)
+	return dst
+}
+
+// Append encodes the entry. Each has exactly one encoding, so replicas in the
+// same state hold the same set of bytes.
+func (e *Entry) Append(dst []byte) []byte {
+	switch e.Kind {
+	case EntryHold:
+		return appendHoldEntry(dst, append(command.AppendBytes(nil, e.Key), e.Hold...), hold{e.Deadline, e.Amount, e.Generation})
+	case EntryOnce:
+		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
+	case EntryOutcome:
+		return appendOutcomeEntry(dst, &e.Session, outcome{e.Number, e.Fingerprint, e.Reply})
+	case EntrySession:
+		dst = append(appendName(dst, spaceSessions, e.Session[:]), 0)
+		start := len(dst)
+		if dst = le.AppendUint64(le.AppendUint64(dst, uint64(e.Deadline)), e.Number); e.Floor != e.Number {
+			dst = le.AppendUint64(le.AppendUint64(dst, e.Floor), e.Era)
+		}
+		return endValue(dst, start)
+	}
+	return e.appendKey(dst)
+}
+
+// timeMarked is a bit that no time uses. In an entry it stands for Marked.
+const timeMarked = 1 << 63
+
+func (e *Entry) appendKey(dst []byte) []byte {
+	if e.Kind.IsOpaque() {
+		return e.appendOpaque(dst)
+	}
+	dst = append(appendName(dst, spaceKeys, e.Key), 0, 0)
+	start, tag := len(dst)-1, byte(e.Kind)
+	if e.Marked {
+		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time)|timeMarked)
+	} else if e.Time != 0 {
+		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time))
+	}
+	switch e.Kind {
+	case EntryNothing:
+		if e.Marked {
+			dst = le.AppendUint64(dst, uint64(e.Deadline))
+		}
+	case EntryBucket, EntryWindow:
+		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(e.Deadline)), uint64(e.Amount))
+		if e.Worth != 0 {
+			dst = le.AppendUint64(dst, uint64(e.Worth))[:len(dst)+worthBytes]
+		}
+	case EntryCounter:
+		if e.ExpiresMs != 0 {
+			tag, dst = tag|tagExpires, le.AppendUint64(dst, uint64(e.ExpiresMs))
+		}
+		if e.Generation != 0 {
+			tag, dst = tag|tagHolds, le.AppendUint64(le.AppendUint64(dst, e.Generation), uint64(e.Deadline))
+		}
+		if n, fits := e.Balance.Int64(); fits {
+			dst = binary.AppendVarint(dst, n)
+		} else {
+			tag, dst = tag|tagWide, le.AppendUint64(le.AppendUint64(dst, e.Balance.lo), uint64(e.Balance.hi))
+		}
+	}
+	dst[start] = tag
+	return endValue(dst, start)
+}
+
+func (e *Entry) appendOpaque(dst []byte) []byte {
+	var space [1 + 8 + 8]byte
+	head := append(space[:0], byte(e.Kind))
+	if e.Time != 0 {
+		head[0], head = head[0]|tagTime, le.AppendUint64(head, uint64(e.Time))
+	}
+	if e.ExpiresMs != 0 {
+		head[0], head = head[0]|tagExpires, le.AppendUint64(head, uint64(e.ExpiresMs))
+	}
+	dst = binary.AppendUvarint(appendName(dst, spaceKeys, e.Key), uint64(len(head)+len(e.Data)))
+	return append(append(dst, head...), e.Data...)
+}
+
+// appendKeyEntry encodes a value as the table has it.
+func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
+	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Worth: v.worth, Data: v.data}
+	if root := v.holds.root; root != 0 {
+		e.Generation, e.Deadline, e.Balance = v.holds.generation, m.deadlines.latest(root), v.balance.plus(m.deadlines.sum(root))
+	}
+	if v.kind == EntryNothing && v.deadline() <= m.clock {
+		return append(appendName(dst, spaceKeys, key), 0)
+	}
+	return e.appendKey(dst)
+}
+
+// keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
+func (e *Entry) keyValue() value {
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, data: e.Data, holds: holdSet{generation: e.Generation}}
+	if e.Kind == EntryNothing {
+		v.markEnds = e.Deadline
+	} else if e.Kind != EntryCounter {
+		v.ends = e.Deadline
+	}
+	return v
+}
+
+func appendHoldEntry(dst, holdName []byte, h hold) []byte {
+	dst = append(appendName(dst, spaceHolds, holdName), 0)
+	start := len(dst)
+	return endValue(binary.AppendUvarint(le.AppendUint64(le.AppendUint64(dst, uint64(h.deadline)), h.generation), uint64(h.amount)), start)
+}
+
+func appendOnceEntry(dst, id []byte, first remembered) []byte {
+	dst = binary.AppendUvarint(appendName(dst, spaceOnce, id), uint64(rememberedBytes+len(first.reply)))
+	return append(le.AppendUint64(le.AppendUint64(dst, uint64(first.deadline)), first.fingerprint), first.reply...)
+}
+
+const outcomeNameBytes = 1 + sessionIDBytes + 8 + 8
+
+func appendOutcomeEntry(dst []byte, id *command.SessionID, o outcome) []byte {
+	dst = append(append(dst, byte(outcomeNameBytes), byte(spaceOutcomes)), id[:]...)
+	return command.AppendBytes(le.AppendUint64(le.AppendUint64(dst, o.number), o.fingerprint), o.reply)
+}
+
+// decode reports whether a machine could have written the entry, which must have a value.
+func (e *Entry) decode(name, value []byte) (ok bool) {
+	*e = Entry{}
+	space, n, v := table.Space(name[0]), command.NewReader(name[1:]), command.NewReader(value)
+	switch space {
+	case spaceKeys:
+		e.Key = n.Rest()
+		ok = e.decodeKey(&v) && command.ValidName(e.Key)
+	case spaceHolds:
+		e.Kind, e.Key, e.Hold = EntryHold, n.Bytes(), n.Rest()
+		e.Deadline, e.Generation, e.Amount = command.Time(v.Uint64()), v.Uint64(), int64(v.Uvarint())
+		ok = command.ValidName(e.Key) && command.ValidName(e.Hold) && e.Generation != 0
+	case spaceOnce:
+		e.Kind, e.Key = EntryOnce, n.Rest()
+		e.Deadline, e.Fingerprint, e.Reply = command.Time(v.Uint64()), v.Uint64(), v.Take(uint64(len(v.Rest())))
+		ok = command.ValidName(e.Key) && len(e.Reply) <= maxOnceReplyBytes && e.Reply.Valid()
+	case spaceSessions:
+		e.Kind, e.Deadline, e.Number = EntrySession, command.Time(v.Uint64()), v.Uint64()
+		if e.Floor = e.Number; !v.Done() {
+			e.Floor, e.Era = v.Uint64(), v.Uint64()
+		}
+		ok = copy(e.Session[:], n.Rest()) == len(n.Rest()) && len(n.Rest()) == len(e.Session) &&
+			e.Floor <= e.Number && e.Number < 1<<64-1 && e.Deadline > e.Session.Birth()
+	case spaceOutcomes:
+		copy(e.Session[:], n.Take(uint64(len(e.Session))))
+		e.Kind, e.Number, e.Fingerprint, e.Reply = EntryOutcome, n.Uint64(), n.Uint64(), v.Take(uint64(len(value)))
+		ok = n.Done() && e.Number > 0 && e.Reply.Valid()
+	}
+	return ok && !n.Broken() && !v.Broken() && v.Done() && e.Time >= 0 && e.Time <= latestTime && e.Deadline >= 0 && e.Amount >= 0
+}
+
+func (e *Entry) decodeKey(v *command.Reader) bool {
+	tag := v.Byte()
+	if e.Kind = EntryKind(tag & tagKindMask); tag&tagTime != 0 {
+		word := v.Uint64()
+		e.Time, e.Marked = command.Time(word&^timeMarked), word&timeMarked != 0
+	}
+	switch e.Kind {
+	case EntryNothing:
+		if e.Marked {
+			e.Deadline = command.Time(v.Uint64())
+		}
+		return tag == tagTime
+	case EntryBucket, EntryWindow:
+		e.Deadline, e.Amount = command.Time(v.Uint64()), int64(v.Uvarint())
+		if e.Kind == EntryBucket && !v.Done() {
+			var word [8]byte
+			copy(word[:], v.Take(worthBytes))
+			if e.Worth = Worth(le.Uint64(word[:])); e.Worth == 0 {
+				return false
+			}
+		}
+		return tag&(tagWide|tagExpires|tagHolds) == 0 && e.Deadline > e.Time && e.Worth.valid()
+	}
+	if tag&tagExpires != 0 {
+		e.ExpiresMs = int64(v.Uint64())
+	}
+	if e.Kind.IsOpaque() {
+		e.Data = v.Take(uint64(len(v.Rest())))
+		return tag&(tagWide|tagHolds) == 0 && !e.Marked && e.ExpiresMs >= 0 && len(e.Data) <= command.MaxValueBytes
+	}
+	if tag&tagHolds != 0 {
+		e.Generation, e.Deadline = v.Uint64(), command.Time(v.Uint64())
+	}
+	if tag&tagWide != 0 {
+		e.Balance.lo, e.Balance.hi = v.Uint64(), int64(v.Uint64())
+	} else {
+		e.Balance = wide(v.Varint())
+	}
+	return e.Kind == EntryCounter && e.ExpiresMs >= 0 && e.Generation <= uint64(latestTime)
+}
+
+// ErrEntry reports bytes that no machine could have saved.
+var ErrEntry = errors.New("a malformed entry")
+
+// ReadEntries shows each entry that has a value, and stops at the first error.
+// The Entry is valid only during the call.
+func ReadEntries(entries []byte, each func(*Entry) error) error {
+	var e Entry
+	for len(entries) > 0 {
+		name, value, rest := CutEntry(entries)
+		if name == nil || len(value) > 0 && !e.decode(name, value) {
+			return fmt.Errorf("%w, %d bytes before the end of its chunk", ErrEntry, len(entries))
+		}
+		if entries = rest; len(value) > 0 {
+			if err := each(&e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ChunkOf is the chunk that an entry is saved in.
+func (m *Machine) ChunkOf(e *Entry) int {
+	var key table.Key
+	switch e.Kind {
+	case EntryHold:
+		key = m.holdKey(e.Key, e.Hold)
+		return m.holdChunk(&key)
+	case EntryOutcome:
+		return m.outcomeChunk(&e.Session, e.Number, e.Fingerprint)
+	case EntrySession:
+		m.table.Hash(&key, spaceSessions, e.Session[:])
+	case EntryOnce:
+		m.table.Hash(&key, spaceOnce, e.Key)
+	default:
+		m.table.Hash(&key, spaceKeys, e.Key)
+	}
+	return key.Chunk()
+}
+
+func (m *Machine) holdChunk(key *table.Key) int { return m.config.Chunks + key.Chunk() }
+
+func (m *Machine) outcomeChunk(id *command.SessionID, number, fingerprint uint64) int {
+	var space [outcomeNameBytes]byte
+	name := le.AppendUint64(le.AppendUint64(append(space[:0], id[:]...), number), fingerprint)
+	return m.config.Chunks + int(m.hashKeys.outcomes.Sum(name)&uint64(m.config.Chunks-1))
+}

@@ -1,0 +1,139 @@
+package quota
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// anyValue is the N of an expectation without facts that every record meets.
+const anyValue = 0
+
+// inPool is the N of expectations that have no room for their own facts. The last of them has one hash
+// for all. It is even, and so no digest.
+const inPool = 2
+
+func isPooled(op *command.Op) bool {
+	return op.N == inPool && (op.Kind == command.KindExpectKey || op.Kind == command.KindExpectHold || op.Kind == command.KindExpectID)
+}
+
+func (m *Machine) addToPool(pool []byte, op *command.Op) []byte {
+	var space [64]byte
+	return command.AppendBytes(pool, m.spellFacts(space[:0], op))
+}
+
+// pooled returns the same expectations in a form whose size does not depend on what was read.
+func (reads Reads) pooled() Reads {
+	reads = slices.Clone(reads)
+	var pool []byte
+	var last *command.Op
+	for i := range reads {
+		if op := &reads[i]; op.Flags.Any(command.FlagFacts) {
+			pool, last = command.AppendBytes(pool, op.Facts), op
+			op.Flags, op.Facts, op.N = 0, nil, inPool
+		}
+	}
+	if last != nil {
+		last.Flags, last.Facts = command.FlagFacts, spellBytes(nil, pool)
+	}
+	return reads
+}
+
+// finds reports whether a record is as an expectation says.
+func (m *Machine) finds(op *command.Op) bool {
+	if op.Flags.Any(command.FlagFacts) {
+		var space [64]byte
+		return bytes.Equal(op.Facts, m.spellFacts(space[:0], op))
+	}
+	return op.N == anyValue || op.N == m.digest(op)
+}
+
+// spellFacts appends all that a command could learn from the record that an expectation names. Records that
+// differ in that are spelled differently, so no collision of a short hash can make a commit miss a change.
+func (m *Machine) spellFacts(dst []byte, op *command.Op) []byte {
+	key := &m.partKey
+	if op.Kind == command.KindExpectID {
+		m.table.Hash(key, spaceOnce, op.Key)
+		m.encoded = m.appendIDFacts(m.encoded[:0], key)
+		return spellBytes(dst, m.encoded)
+	}
+	var c cell
+	m.table.Hash(key, spaceKeys, op.Key)
+	if m.peek(&c, key); op.Kind == command.KindExpectHold {
+		holdKey := m.holdKey(op.Key, op.Hold)
+		if h, open := m.findHold(&holdKey, &c); open {
+			dst = spellNumbers(dst, int64(h.deadline), h.amount)
+		}
+		return dst
+	}
+	low := int64(c.balance.lo)
+	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth))
+	if c.kind.IsOpaque() {
+		m.table.CheckWhole(key)
+		dst = spellBytes(dst, m.contents(&c.value))
+	}
+	return dst
+}
+
+// spellNumbers appends a bit for each of up to eight that is not zero, and then those.
+func spellNumbers(dst []byte, numbers ...int64) []byte {
+	start := len(dst)
+	dst = append(dst, 0)
+	for i, n := range numbers {
+		if n != 0 {
+			dst[start] |= 1 << i
+			dst = binary.AppendVarint(dst, n)
+		}
+	}
+	return dst
+}
+
+// spellBytes must come last. A commit has no room for long values twice, so SHA-256 stands for those.
+func spellBytes(dst, b []byte) []byte {
+	const hashBytes = 24
+	if len(b) < hashBytes {
+		return append(dst, b...)
+	}
+	sum := sha256.Sum256(b)
+	return append(dst, sum[:hashBytes]...)
+}
+
+// digest is a hash of the same facts. No commit is made with one any more, but a log may still hold such.
+func (m *Machine) digest(op *command.Op) int64 {
+	var space [64]byte
+	facts, key := space[:0], &m.partKey
+	if op.Kind == command.KindExpectID {
+		m.table.Hash(key, spaceOnce, op.Key)
+		return m.digestOf(m.appendIDFacts(facts, key))
+	}
+	var c cell
+	m.table.Hash(key, spaceKeys, op.Key)
+	if m.peek(&c, key); op.Kind == command.KindExpectKey {
+		m.table.CheckWhole(key)
+		return m.digestOf(m.appendFacts(facts, &c.value))
+	}
+	holdKey := m.holdKey(op.Key, op.Hold)
+	if h, open := m.findHold(&holdKey, &c); open {
+		facts = le.AppendUint64(le.AppendUint64(facts, uint64(h.deadline)), uint64(h.amount))
+	}
+	return m.digestOf(facts)
+}
+
+// digestOf is secret, like a fingerprint, and never anyValue.
+func (m *Machine) digestOf(facts []byte) int64 { return int64(m.hashKeys.facts.Sum(facts) | 1) }
+
+// appendFacts leaves out a value's time, its mark and its holds.
+func (m *Machine) appendFacts(dst []byte, v *value) []byte {
+	var contents uint64
+	if v.kind.IsOpaque() {
+		contents = m.fingerprint(m.contents(v))
+	}
+	dst = append(dst, byte(v.kind))
+	for _, word := range [...]uint64{v.balance.lo, uint64(v.balance.hi), uint64(v.expiresMs), uint64(v.ends), uint64(v.amount), uint64(v.worth), contents} {
+		dst = le.AppendUint64(dst, word)
+	}
+	return dst
+}

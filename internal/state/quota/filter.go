@@ -1,0 +1,201 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// Moment is all that an entry's meaning depends on, besides other entries.
+type Moment struct {
+	// Clock is the agreed clock, and Era counts the barriers.
+	Clock command.Time
+	Era   uint64
+}
+
+// Moment is where the machine stands.
+func (m *Machine) Moment() Moment { return Moment{m.clock, m.sessions.era} }
+
+// Filter brings entries to a later moment: it drops those that have ended by
+// then, and puts the rest in the one form that they have there. It needs no
+// machine, and is for one goroutine.
+type Filter struct {
+	at           Moment
+	keepRemovals bool
+	// owners is nil unless the filter sees every chunk, in order.
+	owners *Owners
+	entry  Entry
+}
+
+// FilterForChanges is for entries that will be laid over older ones. What has
+// ended becomes a removal, so that the older entry does not show through.
+func FilterForChanges(at Moment) *Filter { return &Filter{at: at, keepRemovals: true} }
+
+// FilterForChunks is for chunks of a state, in any order. It cannot tell that a
+// hold's key or an outcome's session is done with it; Load can.
+func FilterForChunks(at Moment) *Filter { return &Filter{at: at} }
+
+// FilterForState is for all chunks of a state, in order. What passes is canonical:
+// the same set of entries on every replica, whatever files it came from.
+func FilterForState(at Moment) *Filter {
+	return NewOwners().Filter(at)
+}
+
+// Owners is what the first half of the chunks says about the second. The chunks may
+// stand at different moments, as those of a state that is being fetched do.
+type Owners struct {
+	// first is the earliest moment of any Filter, and mixed means that there was another.
+	first        Moment
+	begun, mixed bool
+	// holdSets has a hash of each counter that has holds, with its generation.
+	holdSets []uint64
+	sorted   bool
+	floors   map[command.SessionID]uint64
+	scratch  []byte
+}
+
+// The most memory that a Filter takes for each owner.
+const filterBytesPerHoldSet, filterBytesPerSession = 16, 48
+
+// NewOwners returns Owners that have seen nothing.
+func NewOwners() *Owners { return &Owners{floors: map[command.SessionID]uint64{}} }
+
+// Filter is for the next chunks. Filters must see all of the first half before any
+// of the second, and no chunk of the second may be older than any of the first.
+func (o *Owners) Filter(at Moment) *Filter {
+	o.mixed = o.mixed || o.begun && at != o.first
+	if !o.begun || at.Era < o.first.Era {
+		o.first, o.begun = at, true
+	}
+	return &Filter{at: at, owners: o}
+}
+
+// owns also spares a set of holds that may have been opened after its key was seen.
+// A set's generation is later than the agreed clock at which it opens.
+func (o *Owners) owns(hold *Entry) bool {
+	if o.mixed && hold.Generation > uint64(o.first.Clock) {
+		return true
+	}
+	if !o.sorted {
+		slices.Sort(o.holdSets)
+		o.sorted = true
+	}
+	_, found := slices.BinarySearch(o.holdSets, o.holdSetOf(hold))
+	return found
+}
+
+// holdSetOf is keyed, or a client could make a set that it has dropped pass for one that is open.
+// Only the replicas whose files still had its holds would keep them, and so their digests would differ.
+func (o *Owners) holdSetOf(e *Entry) uint64 {
+	o.scratch = append(le.AppendUint64(o.scratch[:0], e.Generation), e.Key...)
+	return keyed.Local(o.scratch)
+}
+
+// Append appends what is left of an entry.
+func (s *Filter) Append(dst, name, value []byte) []byte {
+	switch {
+	case len(value) == 0:
+	case table.Space(name[0]) == spaceKeys && s.unchanged(value):
+		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
+	case s.entry.decode(name, value) && s.keeps(&s.entry):
+		if s.entry.Kind == EntryHold { // spares building its name again
+			return command.AppendBytes(command.AppendBytes(dst, name), value)
+		}
+		return s.entry.Append(dst)
+	}
+	if s.keepRemovals {
+		dst = append(command.AppendBytes(dst, name), 0)
+	}
+	return dst
+}
+
+// unchanged is a short cut for the commonest values of keys.
+func (s *Filter) unchanged(value []byte) bool {
+	kind := EntryKind(value[0])
+	return kind == EntryCounter || (kind == EntryBucket || kind == EntryWindow) && len(value) > 8 && command.Time(le.Uint64(value[1:])) > s.at.Clock
+}
+
+// keeps brings the entry to the filter's moment, and reports whether it still exists there.
+func (s *Filter) keeps(e *Entry) bool {
+	if !e.bringTo(s.at) {
+		return false
+	}
+	switch o := s.owners; {
+	case o == nil:
+	case e.Kind == EntryCounter && e.Generation != 0:
+		o.holdSets = append(o.holdSets, o.holdSetOf(e))
+	case e.Kind == EntrySession:
+		o.floors[e.Session] = e.Floor
+	case e.Kind == EntryHold:
+		return o.owns(e)
+	case e.Kind == EntryOutcome:
+		floor, open := o.floors[e.Session]
+		return e.Number > floor && (open || o.mixed)
+	}
+	return true
+}
+
+func (e *Entry) bringTo(at Moment) (exists bool) {
+	switch e.Kind {
+	case EntryOutcome:
+		return true
+	case EntrySession:
+		if e.Era != at.Era { // a barrier has passed since its last command
+			e.Floor = e.Number
+		}
+		fallthrough
+	case EntryHold:
+		return e.Deadline > at.Clock
+	case EntryOnce:
+		return idKept(e.Deadline, at.Clock)
+	}
+	v := e.keyValue()
+	if v.deadline() <= at.Clock {
+		return false
+	}
+	if e.Time <= at.Clock && !v.remembersTime() {
+		e.Time = 0
+	}
+	if e.Kind == EntryCounter && e.Deadline <= at.Clock { // all its holds have lapsed
+		e.Generation, e.Deadline = 0, 0
+	}
+	return true
+}
+
+// Acknowledged tells which of some Changes are outcomes that no client can ask
+// for any more. They need not be saved.
+type Acknowledged struct {
+	at     Moment
+	floors map[command.SessionID]uint64
+	// Commands come in runs from one client.
+	recent      command.SessionID
+	recentFloor uint64
+}
+
+// NewAcknowledged is for the Changes that were taken at a moment.
+func NewAcknowledged(at Moment) *Acknowledged {
+	return &Acknowledged{at: at, floors: map[command.SessionID]uint64{}}
+}
+
+// Note must see the changes in order. Sessions come before all outcomes.
+func (a *Acknowledged) Note(name, value []byte) {
+	if table.Space(name[0]) == spaceSessions {
+		var e Entry
+		e.decode(name, value)
+		e.bringTo(a.at)
+		a.floors[e.Session] = e.Floor
+	}
+}
+
+// Has reports whether the named entry is such an outcome.
+func (a *Acknowledged) Has(name []byte) bool {
+	if table.Space(name[0]) != spaceOutcomes {
+		return false
+	}
+	if id := command.SessionID(name[1:]); id != a.recent {
+		a.recent, a.recentFloor = id, a.floors[id]
+	}
+	return le.Uint64(name[1+len(command.SessionID{}):]) <= a.recentFloor
+}

@@ -1,0 +1,145 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// need says how a command could make the records larger than they are now.
+type need uint8
+
+const (
+	// needNothing: at worst it brings back a record that is removed meanwhile.
+	needNothing need = iota
+	// needRenewal: it brings back a record that has ended, which other replicas may
+	// have swept and replaced. Or it repeats an id, and so runs only if that ends
+	// before it is applied. A full store takes these up to a second limit, so that
+	// it goes on serving what it has, and no timing can make it grow without end.
+	needRenewal
+	// needSmallGrowth and needLargeGrowth: it makes the value of a key that exists longer,
+	// to at most Config.smallValueBytes or beyond. Each has a limit between those two.
+	needSmallGrowth
+	needLargeGrowth
+	needNew
+	needEnd
+	// needCrowded: it adds to a chunk that is crowded. No store has room for that.
+	needCrowded
+)
+
+// Finding is what a look at the machine has told of a command: in their order, the need of each
+// of its ids, and of each op that mayCreate. With it an Admission can do without the machine.
+type Finding []found
+
+type found struct {
+	need need
+	// repeat means that its id or its hold is there, so that it may have nothing to do but give a reply.
+	repeat bool
+	// paidBytes is how much of the most that the op could add is counted already, since its key exists.
+	paidBytes int32
+}
+
+// Bytes is the memory that it takes.
+func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(found{})) }
+
+// Find appends a command's Finding to dst. The command must have no call in it.
+func (m *Machine) Find(dst Finding, c command.Command, stamp command.Time) Finding {
+	return m.find(dst, c.Body(), stamp, needNew)
+}
+
+// find appends no need greater than most, but for needCrowded.
+func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most need) Finding {
+	var key table.Key
+	for !r.Done() {
+		switch kind := r.Kind(); {
+		case kind == command.KindOnce:
+			once, now := command.Command(r.Rest()), max(m.clock, stamp)
+			id, _ := r.Once()
+			m.table.Hash(&key, spaceOnce, id)
+			body, need, earliest := r.OnceBody(), needNew, min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
+			first := decodeRemembered(m.table.Get(&key))
+			repeat := first.reply != nil && first.deadline > earliest && m.isFingerprintOf(first.fingerprint, body)
+			if repeat && first.deadline > now {
+				need = needRenewal // it runs only if the id ends first
+			}
+			ofID := m.orCrowded(need, &key, id, rememberedBytes+maxReplyBytes(body))
+			dst = m.find(append(dst, found{need: ofID, repeat: repeat}), command.NewReader(body), stamp, need)
+		case kind.IsGroup():
+			r.Group()
+		default:
+			var op command.Op
+			if m.nextOp(&r, &op, &key); mayCreate(&op) {
+				f := m.needOf(&op, &key)
+				f.need = m.needAmongCrowds(&op, &key, min(most, f.need))
+				dst = append(dst, f)
+			}
+		}
+	}
+	return dst
+}
+
+func (f Finding) greatest() (most need) {
+	for _, each := range f {
+		most = max(most, each.need)
+	}
+	return most
+}
+
+func (f Finding) hasRepeat() bool {
+	return slices.ContainsFunc(f, func(each found) bool { return each.repeat })
+}
+
+// next takes the first need. An empty Finding assumes the worst.
+func (f *Finding) next() found {
+	if len(*f) == 0 {
+		return found{need: needNew}
+	}
+	first := (*f)[0]
+	*f = (*f)[1:]
+	return first
+}
+
+// needOf looks for the key even if it finds the hold, whose record may outlive its key's.
+func (m *Machine) needOf(op *command.Op, key *table.Key) found {
+	b := m.table.Get(key)
+	if b == nil {
+		return found{need: needNew}
+	}
+	var v value
+	v.decode(b)
+	live := v.deadline() > m.clock
+	if op.Kind == command.KindPut && !(v.kind.IsOpaque() && opaqueBytes(len(op.Hold)) <= opaqueBytes(len(v.data))) {
+		return m.growthOf(op, &v, live)
+	}
+	if op.Kind == command.KindReserve {
+		holdKey := m.holdKey(op.Key, op.Hold)
+		if b = m.table.Get(&holdKey); b == nil {
+			return found{need: needNew}
+		}
+		live = v.owns(decodeHold(b), m.clock)
+	}
+	if live {
+		return found{need: needNothing, repeat: op.Kind == command.KindReserve}
+	}
+	return found{need: needRenewal}
+}
+
+// growthOf is needOf for a KindPut that makes a value longer.
+func (m *Machine) growthOf(put *command.Op, v *value, live bool) found {
+	f := found{need: needLargeGrowth}
+	if len(put.Hold) <= m.config.smallValueBytes() {
+		f.need = needSmallGrowth
+	}
+	if !live {
+		return f // other replicas may have swept it
+	}
+	paid := named(keyMemoryBytes, keyEntryBytes, len(put.Key))
+	if v.kind.IsOpaque() {
+		paid = paid.plus(opaqueFootprint(len(put.Key), len(v.data)))
+	}
+	f.paidBytes = int32(paid.MemoryBytes)
+	return f
+}

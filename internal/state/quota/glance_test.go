@@ -1,0 +1,36 @@
+package quota
+
+import (
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestAGlanceShowsItsOwnPlaceAndLeavesNoTrace(t *testing.T) {
+	m, draft := NewMachine(leastConfig), NewDraft()
+	for _, c := range []string{"set n 10", "take b 5 5 60000 5", "window w 1 5 60000"} {
+		apply(m, parse(c), epoch)
+	}
+	reads := ReadsOf(groupOf(command.KindMGet, parse("get n"), parse("get b"), parse("get w")))
+	later, seen := epoch+command.Millisecond, 0
+	glance := Glance(1, later, reads, 1)
+	m.AwaitGlance(glance, func(stamp command.Time) {
+		seen++
+		draft.Begin(m, stamp)
+		draft.Load(m, reads, 0)
+	})
+	m.Apply([]command.Command{parse("add n 1"), glance, parse("add n 100")}, epoch, func(int, command.Reply) {})
+	draft.Start(reads, 0)
+	if _, n, _ := draft.Get([]byte("n")); string(n) != "11" {
+		t.Errorf("between the adds the counter is %q", n)
+	}
+	for _, key := range []string{"b", "w"} {
+		if at := m.timeOfKey([]byte(key)); at >= later {
+			t.Errorf("a reader has written the time of %s", key)
+		}
+	}
+	m.ForgetGlance(glance)
+	if apply(m, glance, later); seen != 1 {
+		t.Errorf("it was seen %d times", seen)
+	}
+}

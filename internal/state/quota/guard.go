@@ -1,0 +1,43 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// Guard runs work on the machine, and returns a [table.Damage] if that meets memory which has failed. The
+// work has then been cut short, and nothing that it made may be used. No later work runs at all.
+//
+// Records, the index, the deadlines of holds, sessions and their outcomes are each checked when they are
+// read. Changes are checked when they are saved. Outside Guard, damage is a panic.
+func (m *Machine) Guard(work func()) error {
+	if m.damage == nil {
+		m.damage = table.Catch(func() {
+			work()
+			m.changes.seal()
+			m.checkVitals()
+		})
+	}
+	return m.damage
+}
+
+// vitals are the few values on which every answer depends.
+type vitals struct {
+	moment    Moment
+	horizon   command.Time
+	format    format.Number
+	hashKeys  hashKeys
+	tableKeys [table.Spaces]keyed.Key
+}
+
+func (m *Machine) vitals() vitals {
+	return vitals{m.Moment(), m.sessions.horizon, m.format, m.hashKeys, m.table.HashKeys()}
+}
+
+func (m *Machine) checkVitals() {
+	if m.vitals() != m.spareVitals {
+		panic(table.Damage("the agreed clock or the keys of the hashes"))
+	}
+}

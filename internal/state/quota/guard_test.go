@@ -1,0 +1,143 @@
+package quota
+
+import (
+	"bytes"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func memoryOf[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
+
+// arenaOf is the records and the index.
+func arenaOf(m *Machine) []byte { return reflect.ValueOf(m.table).Elem().FieldByName("memory").Bytes() }
+
+// keptParts lists the memory that holds a machine's state, by kind.
+func keptParts(m *Machine) map[string][][]byte {
+	parts := map[string][][]byte{"vitals": {memoryOf(&m.clock), memoryOf(&m.sessions.era), memoryOf(&m.hashKeys)}}
+	add := func(kind string, b ...[]byte) { parts[kind] = append(parts[kind], b...) }
+	for word := range slices.Chunk(arenaOf(m), 8) {
+		if le.Uint64(word) != 0 {
+			add("table", word)
+		}
+	}
+	for i := range m.deadlines.blocks {
+		b := &m.deadlines.blocks[i]
+		for n := range nodeID(b.issued) {
+			add("deadlines", memoryOf(m.deadlines.unchecked(nodeID(i)*blockNodes+n+1)))
+		}
+	}
+	for _, s := range slices.Concat(m.sessions.byChunk...) {
+		add("sessions", s.id[:], memoryOf(&s.lastActive), memoryOf(&s.acked), memoryOf(&s.floor), memoryOf(&s.era), memoryOf(&s.chunk))
+		for pages := s.pageCursor(); ; {
+			p := pages.next()
+			if p == nil {
+				break
+			}
+			if add("pages", memoryOf(&p.index), memoryOf(&p.seen)); len(p.log) > 0 {
+				add("outcomes", p.log)
+			}
+		}
+	}
+	return parts
+}
+
+// Two machines have one history, and a bit flips in one of them half way.
+func TestAFlippedBitChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	found := map[string]int{}
+	for seed := range uint64(3000) {
+		w, sound, harmed := newWorld(seed), NewMachine(worldConfig), NewMachine(worldConfig)
+		for range 60 {
+			e := w.event()
+			e.applyTo(sound)
+			e.applyTo(harmed)
+		}
+		parts := keptParts(harmed)
+		kind := pick(w, slices.Sorted(maps.Keys(parts))...)
+		b := pick(w, parts[kind]...)
+		b[w.IntN(len(b))] ^= 1 << w.IntN(8)
+		for range 60 {
+			var got command.Reply
+			e := w.event()
+			if want := e.applyTo(sound); harmed.Guard(func() { got = e.applyTo(harmed) }) == nil && !bytes.Equal(got, want) {
+				t.Fatalf("seed %d: after a flip in the %s, %v gives %v and not %v", seed, kind, e.command, got, want)
+			}
+		}
+		var got state
+		if harmed.Guard(func() { got = snapshot(harmed) }) != nil {
+			found[kind]++
+		} else if want := snapshot(sound); !slices.Equal(digests(t, got), digests(t, want)) {
+			t.Fatalf("seed %d: after a flip in the %s, the state is %v and not %v", seed, kind, entries(got), entries(want))
+		}
+	}
+	for _, kind := range []string{"vitals", "table", "deadlines", "sessions", "pages", "outcomes"} {
+		if found[kind] < 10 {
+			t.Errorf("only %d flips in the %s were found", found[kind], kind)
+		}
+	}
+}
+
+func TestASessionThatItsMapHasLostRunsNothingAgain(t *testing.T) {
+	m, id := NewMachine(worldConfig), command.NewSessionID(epoch, 1)
+	add := numbered(parse("incrby k 1"), id, 1, 0)
+	apply(m, add, epoch)
+	delete(m.sessions.byID, id)
+	m.sessions.recent = nil
+	if m.Guard(func() { apply(m, add, epoch) }) == nil {
+		t.Errorf("the counter is %v", apply(m, parse("get k"), epoch))
+	}
+}
+
+func TestTheEndOfALongReplyIsChecked(t *testing.T) {
+	m, id := NewMachine(worldConfig), command.NewSessionID(epoch, 1)
+	long := numbered(groupOf(command.KindMulti, slices.Repeat([]command.Command{parse("incrby k 1000")}, 100)...), id, 1, 0)
+	apply(m, long, epoch)
+	log := m.sessions.byID[id].pages[0].log
+	if log[len(log)-1] ^= 1; m.Guard(func() { apply(m, long, epoch) }) == nil {
+		t.Error("a copy got a damaged reply")
+	}
+}
+
+func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
+	for name, read := range map[string]func(m *Machine){
+		"a draft": func(m *Machine) {
+			d := NewDraft()
+			d.Begin(m, epoch)
+			d.Load(m, ReadsOf(parse("get k")), 0)
+		},
+		"a commit": func(m *Machine) { m.spellFacts(nil, &command.Op{Kind: command.KindExpectKey, Key: []byte("k")}) },
+		"a copy":   func(m *Machine) { stateOf(m) },
+	} {
+		m := NewMachine(Config{Chunks: 1, OffHeap: true})
+		defer m.Close()
+		apply(m, putting(m, epoch, "k", append(make([]byte, 20<<10), "the end"...), 0), epoch)
+		if arenaOf(m)[bytes.Index(arenaOf(m), []byte("the end"))] ^= 1; m.Guard(func() { read(m) }) == nil {
+			t.Errorf("%s has read a damaged value", name)
+		}
+	}
+}
+
+func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
+	for seed := range uint64(100) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 1 + w.IntN(60) {
+			m.Guard(func() { apply(m, w.op(command.KindAdd), epoch) })
+		}
+		harmed := seed%2 == 0
+		if b := pick(w, append(m.changes.blocks[m.changes.band], m.changes.open)...); harmed {
+			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
+		}
+		changes, intact := m.TakeChanges(), true
+		for block := range changes.Blocks {
+			intact = intact && changes.Intact(block)
+		}
+		if intact == harmed {
+			t.Fatalf("seed %d: harmed is %t, and intact %t", seed, harmed, intact)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package quota
+
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
+
+// inspectedHolds is how many of a counter's deadlines TH.INSPECT lists.
+//
+// Its reply is longer than any other op's, and a Draft does not copy a counter's holds. So
+// it may only stand alone, where it is a read that is never stored and never meets a runner.
+const inspectedHolds = 10
+
+// lookForInspection is what a read must do before inspect. It reports false if the answer
+// moves with time, so that only a write can keep later commands from contradicting it.
+func (m *Machine) lookForInspection(op *command.Op, c *cell) (steady bool) {
+	if c.kind == EntryBucket {
+		return op.Limit == 0
+	}
+	// A hold of nothing changes no balance when it lapses, but it leaves the list.
+	return !m.meetsEndOfHold(c) && m.lookAtHolds(c)
+}
+
+// inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
+func (m *Machine) inspect(op *command.Op, c *cell) {
+	reply := startMap(&m.out)
+	reply.text("kind", c.kind.inspectedName())
+	reply.number("ttl_ms", wide(c.ttl(command.KindPTTL)))
+	switch {
+	case c.kind == EntryCounter:
+		reply.number("balance", c.balance)
+		m.inspectHolds(reply, c)
+	case c.kind.IsOpaque():
+		reply.number("bytes", wide(int64(len(c.data))))
+	case c.kind == EntryWindow:
+		if reply.number("used", wide(windowUse(op, c))); op.Limit > 0 {
+			reply.number("remaining", wide(max(op.Limit-windowUse(op, c), 0)))
+		}
+	case op.Limit > 0: // A missing key is a full bucket.
+		b := bucketOf(op)
+		reply.number("remaining", wide(b.remaining(c)))
+	}
+}
+
+// inspectedName differs from TYPE's, where a counter must pass for a string.
+func (k EntryKind) inspectedName() string {
+	if k == EntryCounter {
+		return "counter"
+	}
+	return k.typeName()
+}
+
+// inspectHolds takes as many steps as the tree is deep, however many holds there are. It shows
+// no names. The tree has none, and whoever knows a hold's name can settle it.
+func (m *Machine) inspectHolds(reply mapReply, c *cell) {
+	trees, root := &m.deadlines, c.holds.root
+	soonest, more := make([]*node, 0, inspectedHolds), false
+	for n := range trees.after(root, c.now) {
+		if more = len(soonest) == inspectedHolds; more {
+			break
+		}
+		soonest = append(soonest, n)
+	}
+	reply.number("held", trees.sum(root).minus(trees.sumUpTo(root, c.now)))
+	reply.name("holds")
+	m.out = command.AppendArray(m.out, len(soonest))
+	for _, n := range soonest {
+		item := startMap(&m.out)
+		item.number("amount", n.amount)
+		item.number("ttl_ms", wide(ceilMs(n.deadline-c.now)))
+		item.number("count", wide(int64(n.holds)))
+	}
+	reply.number("more_holds", wide(oneIf(more)))
+}
+
+// mapReply appends a map of under 64 fields, whose size is therefore one byte and can grow in place.
+type mapReply struct {
+	out    *command.Reply
+	sizeAt int
+}
+
+func startMap(out *command.Reply) mapReply {
+	*out = command.AppendMap(*out, 0)
+	return mapReply{out, len(*out) - 1}
+}
+
+// name starts a field. The caller appends its value.
+func (r mapReply) name(name string) {
+	(*r.out)[r.sizeAt] += 2
+	*r.out = command.AppendBulk(*r.out, []byte(name))
+}
+
+func (r mapReply) text(name, value string) {
+	r.name(name)
+	*r.out = command.AppendBulk(*r.out, []byte(value))
+}
+
+// number spells out one that does not fit in 64 bits, as GET does.
+func (r mapReply) number(name string, value Int128) {
+	if n, fits := value.Int64(); fits {
+		r.name(name)
+		*r.out = command.AppendInt(*r.out, n)
+	} else {
+		r.text(name, value.String())
+	}
+}

@@ -1,0 +1,38 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Its socket was last empty six seconds ago. An id that was alive then may have been swept away since.
+func TestANewIDFromDeepInALoadersBacklogRuns(t *testing.T) {
+	knownbug.Expect(t, "A loader's `TH.ONCE` is refused if it waits five seconds in its socket.", func() error {
+		m, order := NewMachine(Config{Chunks: 1}), onceOf("order", 60_000, parse("incrby k 1"))
+		order.AddDoubt(6 * time.Second)
+		if got := apply(m, order, at(10_000)).String(); got != "1" {
+			return fmt.Errorf("the first use of an id got %s", got)
+		}
+		return nil
+	})
+}
+
+// With hashes of four bits, one of a few commands has the first's fingerprint.
+func TestAnIDIsRefusedForEveryOtherCommand(t *testing.T) {
+	defer keyed.Weaken()()
+	m := keyedMachine(Config{Chunks: 1})
+	apply(m, parse("once id 1000 incrby a 7"), epoch)
+	knownbug.Expect(t, "An id that is reused for another command can get the first reply, once in 2⁶³.", func() error {
+		for n := range 1000 {
+			if reply := apply(m, parse(fmt.Sprint("once id 1000 incrby b ", n)), at(1)); reply.Code() != command.CodeErr {
+				return fmt.Errorf("an add of %d to another key got %v", n, reply)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,187 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
+)
+
+// ledger is the room that each tenant's records take. Like the machine's Footprint it is
+// derived, includes what has ended and is not swept yet, and affects no command's result.
+//
+// A share is compared with the memory that records take, which is never less than
+// what they take in a snapshot. So it stands for as many bytes of both bounds.
+type ledger struct {
+	tenants *tenant.Set
+	used    []Footprint // by tenant
+	// promised is the sum of the shares' ceilings, and unused the part of it that is not taken.
+	promised, unused Footprint
+}
+
+const (
+	marginPart = 16
+	// leastMarginBytes has room for a key from each proposer, or a small share could not be filled.
+	leastMarginBytes = 4 << 10
+)
+
+// ceiling is how far renewals, values that grow and commands in flight may take a tenant.
+func ceiling(shareBytes int64) int64 {
+	if shareBytes == 0 {
+		return 0
+	}
+	return shareBytes + max(shareBytes/marginPart, leastMarginBytes)
+}
+
+// newLedger takes over used, which has an element for each tenant.
+func newLedger(tenants *tenant.Set, used []Footprint) ledger {
+	l := ledger{tenants: tenants, used: used}
+	for i, t := range tenants.All() {
+		l.promised = l.promised.plus(Footprint{1, 1}.times(ceiling(t.ShareBytes)))
+		l.unused = l.unused.plus(l.unusedBy(i))
+	}
+	return l
+}
+
+func emptyLedger(tenants *tenant.Set) ledger {
+	return newLedger(tenants, make([]Footprint, len(tenants.All())))
+}
+
+func (l *ledger) shareBytes(i int) int64 { return l.tenants.All()[i].ShareBytes }
+
+func (l *ledger) unusedBy(i int) Footprint {
+	most := ceiling(l.shareBytes(i))
+	return Footprint{most, most}.minus(l.used[i]).atLeast(Footprint{})
+}
+
+// tenantOf takes a key as it is stored, or an id.
+func (l *ledger) tenantOf(key []byte) int {
+	_, name := command.SplitKey(key)
+	return l.tenants.Of(name)
+}
+
+// tenantOfRecord gives a hold to the tenant of its key.
+func (l *ledger) tenantOfRecord(space table.Space, name []byte) int {
+	if space == spaceHolds {
+		name, _ = splitHoldName(name)
+	}
+	return l.tenantOf(name)
+}
+
+// count adds room to the tenant of a record.
+func (l *ledger) count(space table.Space, name []byte, room Footprint) {
+	if i := l.tenantOfRecord(space, name); i != tenant.None {
+		l.add(i, room)
+	}
+}
+
+// countStored counts a record as the table holds it.
+func (l *ledger) countStored(space table.Space, name, b []byte) {
+	if l.tenants == nil {
+		return
+	}
+	room := recordFootprint(space, len(name), len(b))
+	if space == spaceKeys && EntryKind(b[0]&tagKindMask).IsOpaque() {
+		room = room.plus(opaqueFootprint(len(name), len(b)-plainValueBytes))
+	}
+	l.count(space, name, room)
+}
+
+func (l *ledger) add(i int, room Footprint) {
+	before := l.unusedBy(i)
+	l.used[i] = l.used[i].plus(room)
+	l.unused = l.unused.plus(l.unusedBy(i)).minus(before)
+}
+
+// copyTo uses the memory that the other has.
+func (l *ledger) copyTo(other *ledger) {
+	used := append(other.used[:0], l.used...)
+	*other = *l
+	other.used = used
+}
+
+// isPressed reports whether any tenant is near the end of its share.
+func (l *ledger) isPressed() bool {
+	for i, t := range l.tenants.All() {
+		if t.ShareBytes > 0 && l.used[i].MemoryBytes > t.ShareBytes/4*3 {
+			return true
+		}
+	}
+	return false
+}
+
+// recordFootprint is what a record counts for, apart from an opaque value. Holds that end
+// at the same time share a node, but a tenant pays for one with each.
+func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
+	switch space {
+	case spaceHolds:
+		return named(holdMemoryBytes+nodeBytes, holdEntryBytes, nameBytes)
+	case spaceOnce:
+		return named(onceMemoryBytes, onceEntryBytes, nameBytes+valueBytes-rememberedBytes)
+	}
+	return named(keyMemoryBytes, keyEntryBytes, nameBytes)
+}
+
+// recount makes the ledger of other tenants, by a walk through the table in short steps.
+// What changes behind the walk is counted as it changes, and what lies ahead when the
+// walk gets there. Until it is complete, the earlier tenants stay in force.
+type recount struct {
+	ledger
+	position table.Position
+}
+
+// SetTenants says whose room to count. In an empty machine it takes effect at once, and so
+// does a change of shares alone. Otherwise calls of Sweep count the records that are there.
+func (m *Machine) SetTenants(tenants *tenant.Set) {
+	switch {
+	case m.recount != nil && m.recount.tenants == tenants, m.recount == nil && m.ledger.tenants == tenants:
+		return
+	case slices.EqualFunc(tenants.All(), m.ledger.tenants.All(), tenant.Tenant.HasSameNames):
+		m.ledger, m.recount = newLedger(tenants, m.ledger.used), nil
+	case tenants == nil || m.table.Records() == 0:
+		m.ledger, m.recount = emptyLedger(tenants), nil
+	default:
+		m.recount = &recount{ledger: emptyLedger(tenants)}
+	}
+	m.crowds.parts = nil
+	if m.table.Watch(nil); tenants != nil {
+		m.table.Watch(m.countRecord)
+	}
+}
+
+func (m *Machine) countRecord(space table.Space, at table.Position, name []byte, valueBytes int, sign int64) {
+	m.countForTenant(space, at, name, recordFootprint(space, len(name), valueBytes).times(sign))
+	m.countInCrowd(space, at.Chunk(), name, sign*table.Weight(len(name), valueBytes))
+}
+
+// countOpaque counts an opaque value that comes or goes.
+func (m *Machine) countOpaque(key *table.Key, dataBytes int, sign int64) {
+	room := opaqueFootprint(len(key.Name), dataBytes).times(sign)
+	m.opaque = m.opaque.plus(room)
+	m.countForTenant(spaceKeys, key.Position(), key.Name, room)
+}
+
+func (m *Machine) countForTenant(space table.Space, at table.Position, name []byte, room Footprint) {
+	m.ledger.count(space, name, room)
+	if r := m.recount; r != nil && at < r.position {
+		r.count(space, name, room)
+	}
+}
+
+// recountSome goes on for about a tenth of a millisecond, and reports whether there is more to count.
+func (m *Machine) recountSome() (more bool) {
+	const stepRecords, stepSegments = 2048, 128
+	r, visited := m.recount, 0
+	visit := func(space table.Space, name, b []byte) {
+		r.countStored(space, name, b)
+		visited++
+	}
+	for segments := 0; segments < stepSegments && visited < stepRecords; segments++ {
+		if r.position = m.table.Walk(r.position, visit); r.position == 0 {
+			m.ledger, m.recount, m.crowds.parts = r.ledger, nil, nil
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,51 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestForgettingConflictsWithItsID(t *testing.T) {
+	for _, line := range []string{"forget a", "multi get k; forget a"} {
+		if !command.Conflicts(parse(line), parse("once a 5 get j")) || command.Conflicts(parse(line), parse("del a")) {
+			t.Errorf("%s must conflict with the id a, and not with the key", line)
+		}
+	}
+}
+
+func TestListedItemsAreLiveAndCanBeRemoved(t *testing.T) {
+	m := NewMachine(Config{Chunks: 2})
+	apply(m, parse("multi mset a:k 10, a:gone 10, b:k 10; reserve a:k open 3 50; reserve a:k over 1 5; reserve a:gone h 1 50; "+
+		"reserve b:k a:h 1 50; del a:gone; once a:live 50 incrby a:n 1; once a:over 5 get k; once b:live 50 get k"), epoch)
+	for holds, want := range map[bool]string{false: `["a:live" 40] 1`, true: `["a:k" "open" 3 40] [1 10]`} {
+		l := command.Listing{Holds: holds, Prefix: []byte("a:"), Count: 100}
+		var got []string
+		next, items := m.List(l, at(10))
+		for _, item := range items {
+			got = append(got, fmt.Sprint(command.Reply(item), " ", apply(m, l.Removal(item), at(10))))
+		}
+		if _, left := m.List(l, at(10)); next != 0 || !slices.Equal(got, []string{want}) || len(left) > 0 {
+			t.Errorf("listed and removed %q, leaving %d; want %s", got, len(left), want)
+		}
+	}
+	if reply := apply(m, parse("once a:live 50 incrby a:n 1"), at(10)); reply.String() != "2" {
+		t.Errorf("a forgotten id gives %v", reply)
+	}
+}
+
+func TestLivesAreLimitedHoweverTheyAreWrapped(t *testing.T) {
+	l := newLanes(Config{Chunks: 1, MaxIDLife: time.Second, MaxHoldLife: time.Minute})
+	for line, tooLong := range map[string]bool{
+		"once id 1000 get k": false, "reserve k h 1 60000": false, "set k 1 99999999": false,
+		"once new 1001 get k": true, "reserve k new 1 60001": true, "0#1/0 multi get k; once new 1001 get k": true,
+		"all debit k 1, reserve k new 1 60001": true, "once other 5 reserve k new 1 60001": true,
+	} {
+		if reply := l.do(parse(line)); reply.IsTooLongLived() != tooLong {
+			t.Errorf("%s gets %v", line, reply)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package quota
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// loader is the state of filling an empty machine from a saved state.
+type loader struct {
+	// The lock covers all of the machine that Table.Fill does not.
+	sync.Mutex
+	spareBatches []*table.Batch
+	// bareSets counts the counters that say that they have holds, and have been given none yet.
+	bareSets int
+}
+
+// Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
+func (m *Machine) Resume(at Moment) {
+	m.clock, m.sessions.era, m.spareVitals.moment = at.Clock, at.Era, at
+}
+
+// Load adds one chunk of a saved state, which has been through a Filter at the
+// machine's moment and names nothing twice. The first half of the chunks must be
+// in before the second begins. Within a half they may come in any order, and
+// from several goroutines. After an error the machine is fit only for Close.
+func (m *Machine) Load(chunk int, entries []byte) (err error) {
+	if chunk < m.config.Chunks {
+		err = m.loadOwners(chunk, entries)
+	} else {
+		m.loader.Lock()
+		defer m.loader.Unlock()
+		err = ReadEntries(entries, func(e *Entry) error { return m.loadDependent(chunk, e) })
+	}
+	if err != nil {
+		return fmt.Errorf("chunk %d: %w", chunk, err)
+	}
+	return nil
+}
+
+// Loaded checks that the chunks made a whole.
+func (m *Machine) Loaded() error {
+	// The filter has left nothing to sweep.
+	m.sweeper.records.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
+	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
+		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
+	}
+	return nil
+}
+
+func errMisplaced(e *Entry) error {
+	return fmt.Errorf("%v %q belongs in another chunk, so the state is not this cluster's", e.Kind, e.Key)
+}
+
+func (m *Machine) loadOwners(chunk int, entries []byte) error {
+	l, batch := &m.loader, new(table.Batch)
+	l.Lock()
+	if last := len(l.spareBatches) - 1; last >= 0 {
+		batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]
+	}
+	l.Unlock()
+
+	var key table.Key
+	var sessions []Entry
+	var opaque Footprint
+	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
+	err := ReadEntries(entries, func(e *Entry) error {
+		switch e.Kind {
+		case EntryHold, EntryOutcome:
+			return errMisplaced(e)
+		case EntrySession:
+			sessions = append(sessions, *e)
+			m.table.Hash(&key, spaceSessions, e.Session[:])
+		case EntryOnce:
+			m.table.Hash(&key, spaceOnce, e.Key)
+			b := batch.Add(&key, rememberedBytes+len(e.Reply))
+			remembered{e.Deadline, e.Fingerprint, e.Reply}.encode(b)
+			ledger.countStored(spaceOnce, e.Key, b)
+		default:
+			m.table.Hash(&key, spaceKeys, e.Key)
+			if len(e.Data) > m.config.maxValueBytes() {
+				return ErrEntry
+			}
+			v := e.keyValue()
+			tag, size := v.tableLayout()
+			b := batch.Add(&key, size)
+			v.encode(b, tag)
+			ledger.countStored(spaceKeys, e.Key, b)
+			removed, sets = removed+int(oneIf(e.Kind == EntryNothing)), sets+int(oneIf(e.Generation != 0))
+			if e.Kind.IsOpaque() {
+				opaque = opaque.plus(opaqueFootprint(len(e.Key), len(e.Data)))
+			}
+		}
+		if key.Chunk() != chunk {
+			return errMisplaced(e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.table.Fill(chunk, batch)
+
+	l.Lock()
+	defer l.Unlock()
+	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
+	m.opaque = m.opaque.plus(opaque)
+	for i, room := range ledger.used {
+		m.ledger.add(i, room)
+	}
+	for _, e := range sessions {
+		s := m.newSession(e.Session)
+		s.lastActive, s.acked, s.floor = max(s.lastActive, e.Deadline-m.sessions.horizon), e.Number, e.Floor
+		s.seal()
+	}
+	return nil
+}
+
+// loadDependent leaves out a hold or an outcome that its owner is done with.
+func (m *Machine) loadDependent(chunk int, e *Entry) error {
+	if e.Kind != EntryHold && e.Kind != EntryOutcome || m.ChunkOf(e) != chunk {
+		return errMisplaced(e)
+	}
+	if e.Kind == EntryHold {
+		m.loadHold(e)
+	} else if s := m.sessions.find(e.Session); s != nil && e.Number > s.floor {
+		m.sessions.record(s, m.sessions.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
+	}
+	return nil
+}
+
+// loadHold takes an open hold off its counter's balance again.
+func (m *Machine) loadHold(e *Entry) {
+	var c cell
+	m.table.Hash(&m.partKey, spaceKeys, e.Key)
+	m.fetch(&c, &m.partKey)
+	h := hold{e.Deadline, e.Amount, e.Generation}
+	if !c.owns(h, m.clock) {
+		return
+	}
+	key := m.holdKey(e.Key, e.Hold)
+	if m.putHold(&key, h); h.deadline <= c.last {
+		return // it has lapsed by its key's own time, though not yet by the agreed clock
+	}
+	if c.holds.root == 0 {
+		m.loader.bareSets--
+	}
+	c.holds.root, c.balance = m.deadlines.add(c.holds.root, h.deadline, h.amount), c.balance.minus(wide(h.amount))
+	m.put(&c)
+}

@@ -1,0 +1,125 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// Config shapes a Machine.
+type Config struct {
+	// Chunks is a power of two up to 2^15, the same on every replica. A saved
+	// state has twice as many: see SavedChunks.
+	Chunks int
+	// The bounds that an Admission defends. Zero means none.
+	MaxMemoryBytes, MaxSnapshotBytes int64
+	// UnsettledBytes of each bound is kept for commands that one proposer has admitted
+	// and another has yet to apply, however long that takes. The proposers must keep
+	// the GrowthBytes of their unsettled commands within it, taken together.
+	UnsettledBytes int64
+	// SessionHorizon is how long an idle client session lasts. It must be the
+	// same on every replica. Zero means DefaultSessionHorizon.
+	SessionHorizon time.Duration
+	// MaxIDLife and MaxHoldLife are the longest ttl that an Admission takes. Zero means any.
+	MaxIDLife, MaxHoldLife time.Duration
+	// OffHeap keeps the keys in mapped memory. Use it for all but tiny machines.
+	OffHeap bool
+	// Usage, if set, counts the verdicts of the commands whose replies are asked for.
+	Usage *usage.Meter
+}
+
+func (c Config) table() table.Config {
+	return table.Config{Chunks: c.Chunks, OffHeap: c.OffHeap, ExpectedBytes: c.MaxMemoryBytes}
+}
+
+// Machine is the replicated state: keys, holds, TH.ONCE ids and client
+// sessions. It is for one goroutine, except that calls of Load may overlap.
+type Machine struct {
+	config   Config
+	fixed    Footprint // the config's
+	limits   limits
+	hashKeys hashKeys
+	table    *table.Table
+	clock    command.Time // the agreed clock: the highest stamp of any barrier
+	format   format.Number
+	sessions sessions
+
+	// Derived, and different from replica to replica.
+	deadlines   deadlineTrees
+	removedKeys int64     // records of EntryNothing
+	opaque      Footprint // what opaque values take beyond what any key does
+	ledger      ledger
+	recount     *recount // nil unless the tenants have changed
+	crowds      crowds
+	changes     changeLog
+	writes      writeSums
+	sweeper     sweeper
+	contests    Contests
+	glances     []awaitedGlance
+	loader      loader
+
+	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
+	spareVitals vitals
+	damage      error
+
+	// draft is set in the machine of a Draft.
+	draft *Draft
+
+	// Scratch space for the command in hand.
+	stamp    command.Time
+	out      command.Reply
+	jobs     [pipelineDepth]job
+	keys     [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
+	partKey  table.Key
+	hints    hints
+	checks   *checks
+	holdName []byte
+	encoded  []byte
+	opened   []openedHold
+	usage    *usage.Sheet
+	answers  bool // its reply is asked for
+}
+
+// NewMachine returns an empty machine.
+func NewMachine(config Config) *Machine {
+	if config.SessionHorizon <= 0 {
+		config.SessionHorizon = command.DefaultSessionHorizon
+	}
+	m := &Machine{
+		config:   config,
+		fixed:    config.fixedFootprint(),
+		limits:   config.limits(),
+		table:    table.New(config.table()),
+		sessions: newSessions(config),
+		changes:  newChangeLog(config),
+	}
+	m.deadlines.table, m.sweeper.records.paid = m.table, m.fixed
+	m.spareVitals = m.vitals()
+	m.Confine(config.Room())
+	return m
+}
+
+// Close frees the machine's memory.
+func (m *Machine) Close() { m.table.Close() }
+
+// SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
+func (m *Machine) SetFormat(f format.Number) { m.format, m.spareVitals.format = f, f }
+
+// Clock is the agreed clock.
+func (m *Machine) Clock() command.Time { return m.clock }
+
+// Barrier applies a command that conflicts with all others. It moves the
+// agreed clock, raises every session's floor and ends the idle ones. All of
+// that takes effect when something is next looked at, so it costs nothing here.
+func (m *Machine) Barrier(stamp command.Time) {
+	m.checkVitals()
+	m.clock = max(m.clock, min(stamp, command.LatestStamp))
+	m.sessions.era++
+	m.spareVitals.moment = m.Moment()
+	m.sessions.freeableBytes = 0
+	m.crowds.beginEra()
+	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
+}

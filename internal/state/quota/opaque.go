@@ -1,0 +1,114 @@
+package quota
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// An opaque value is a string, hash, list or sorted set, as bytes that only a runner
+// understands. Only a commit writes one.
+//
+// Every bound counts on a short command having a short reply, and saving little. So
+// an ordinary command may replace or delete an opaque value, or describe it. One that
+// would have to copy it does nothing, and answers that it needs a runner.
+
+// maxValueBytes is less in a machine on the heap, whose table has small pages.
+func (c Config) maxValueBytes() int {
+	if c.OffHeap {
+		return command.MaxValueBytes
+	}
+	return 3 << 10
+}
+
+// smallValueBytes is 4 KiB in a replica, which holds a limiter's log of a hundred requests.
+func (c Config) smallValueBytes() int { return c.maxValueBytes() / 12 }
+
+// opaqueBytes rounds a length up, so that a full store still takes a number that is a digit longer.
+func opaqueBytes(dataBytes int) int {
+	const step = 32
+	return (dataBytes/step + 1) * step
+}
+
+// opaqueFootprint is what an opaque value takes beyond what any key counts for.
+func opaqueFootprint(keyBytes, dataBytes int) Footprint {
+	size := opaqueBytes(dataBytes)
+	return Footprint{int64(table.RecordBytes(keyBytes+maxValueBytes+size) - keyBytes - maxValueBytes), int64(size)}
+}
+
+// suitsOpaque reports whether an op that is meant for counters also takes that kind of value.
+func suitsOpaque(k command.Kind, value EntryKind) bool {
+	switch k {
+	case command.KindExpire, command.KindPersist:
+		return value.IsOpaque()
+	case command.KindGet, command.KindGetDel, command.KindIncrBy:
+		return value == EntryString
+	}
+	return false
+}
+
+// needsRunner reports whether any part of a job would have to copy an opaque value.
+func (m *Machine) needsRunner(j *job) bool {
+	return m.opaque.SnapshotBytes > 0 && m.copiesAnyOpaque(j)
+}
+
+func (m *Machine) copiesAnyOpaque(j *job) bool {
+	if j.single {
+		return (j.op.ShowsValue() || j.op.SetsExpiry()) && m.copiesOpaque(&j.op, j.key)
+	}
+	if kind := j.body.Kind(); kind == command.KindCommit || kind == command.KindAll {
+		return false
+	}
+	var op command.Op
+	for r := j.body; r.NextOp(&op); {
+		if op.ShowsValue() || op.SetsExpiry() {
+			if m.table.Hash(&m.partKey, spaceKeys, op.Key); m.copiesOpaque(&op, &m.partKey) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) copiesOpaque(op *command.Op, key *table.Key) bool {
+	var c cell
+	if m.fetch(&c, key); !c.kind.IsOpaque() || c.deadline() <= c.now {
+		return false
+	}
+	return op.SetsExpiry() || c.kind == EntryString && len(c.data) > maxDecimalBytes
+}
+
+// putOpaque runs KindPut.
+func (m *Machine) putOpaque(op *command.Op, key *table.Key) {
+	var c cell
+	m.openForWrite(&c, key)
+	m.clear(&c)
+	if op.TTLMs != 0 && op.TTLMs < c.nowMs() { // a value may be changed in its last millisecond
+		m.store(&c)
+		return
+	}
+	c.become(EntryKind(op.N))
+	c.expiresMs, c.data = op.TTLMs, op.Hold
+	m.changedKey(key, &c.value)
+	m.put(&c)
+}
+
+// contents is an opaque value's bytes, which a draft keeps outside its table.
+func (m *Machine) contents(v *value) []byte {
+	if m.draft != nil {
+		return m.draft.contentsOf(v)
+	}
+	return v.data
+}
+
+// spelledInt returns the integer whose shortest spelling is text, if there is one.
+func spelledInt(text []byte) (n int64, ok bool) {
+	var digits [20]byte
+	if len(text) > len(digits) || bytes.IndexByte(text, '.') >= 0 {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	return n, err == nil && bytes.Equal(strconv.AppendInt(digits[:0], n, 10), text)
+}

@@ -1,0 +1,141 @@
+package quota
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+var seeds = flag.Int("seeds", 12_000, "how many random cases the property tests try")
+
+// busyReplica sweeps, cuts, merges, and restarts from what it has saved, all at
+// random. Its disk is a map for each chunk, which it knows only from the Changes.
+type busyReplica struct {
+	*Machine
+	t     *testing.T
+	w     *world
+	disk  []map[string][]byte
+	at    Moment
+	since []event // the last cut
+
+	restarts int
+}
+
+func newBusyReplica(t *testing.T, w *world) *busyReplica {
+	r := &busyReplica{Machine: NewMachine(worldConfig), t: t, w: w}
+	for range worldConfig.SavedChunks() {
+		r.disk = append(r.disk, map[string][]byte{})
+	}
+	return r
+}
+
+func (r *busyReplica) cut() {
+	r.at, r.since = r.Moment(), nil
+	changes := r.TakeChanges()
+	acknowledged, filter := NewAcknowledged(r.at), FilterForChanges(r.at)
+	for _, block := range changes.Blocks {
+		for len(block) > 0 {
+			var name, value []byte
+			_, name, value, block = CutChange(block)
+			acknowledged.Note(name, value)
+		}
+	}
+	for _, block := range changes.Blocks {
+		for len(block) > 0 {
+			chunk, name, value, rest := CutChange(block)
+			if block = rest; !acknowledged.Has(name) {
+				r.disk[chunk][string(name)] = filter.Append(nil, name, value)
+			}
+		}
+	}
+	r.Recycle(changes)
+}
+
+// read passes the disk through a filter, and may leave it as that leaves it.
+func (r *busyReplica) read(filter *Filter, merge bool) state {
+	s := state{r.at, make([][]byte, len(r.disk))}
+	for chunk, saved := range r.disk {
+		for _, key := range slices.Sorted(maps.Keys(saved)) {
+			name, value, _ := CutEntry(saved[key])
+			left := filter.Append(nil, name, value)
+			if s.chunks[chunk] = append(s.chunks[chunk], left...); merge && left == nil {
+				delete(saved, key)
+			} else if merge {
+				saved[key] = left
+			}
+		}
+	}
+	return s
+}
+
+func (r *busyReplica) restart() {
+	r.restarts++
+	r.Machine = restore(r.t, worldConfig, r.read(FilterForChunks(r.at), false))
+	for _, e := range r.since {
+		e.applyTo(r.Machine)
+	}
+}
+
+func TestCleanupIsInvisible(t *testing.T) {
+	t.Parallel()
+	restarts := 0
+	for seed := range uint64(*seeds / 40) {
+		w := newWorld(seed)
+		still, busy := NewMachine(worldConfig), newBusyReplica(t, w)
+		for range 400 {
+			e, before := w.event(), busy.ChangedBytes()
+			if want, got := e.applyTo(still), e.applyTo(busy.Machine); !bytes.Equal(want, got) {
+				t.Fatalf("seed %d: %v gave %v, and %v on a replica that never cleans up", seed, e.command, got, want)
+			}
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command)) {
+				t.Fatalf("seed %d: %v made %d bytes of changes", seed, e.command, added)
+			}
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(itemizedAsIfLarge(e.command)) {
+				t.Fatalf("seed %d: %v made %d bytes of changes, which is more than its parts can", seed, e.command, added)
+			}
+			if busy.since = append(busy.since, e); e.command == nil && w.IntN(2) == 0 || w.IntN(40) == 0 {
+				busy.cut()
+				want, got := stateOf(still), busy.read(FilterForState(busy.at), w.IntN(3) == 0)
+				if !slices.Equal(digests(t, got), digests(t, want)) {
+					t.Fatalf("seed %d: saved %v\nbut the state at the cut was %v", seed, entries(got), entries(want))
+				}
+				half := worldConfig.Chunks
+				if most := busy.SavedBytes(); size(got.chunks[:half]) > most.Owners || size(got.chunks[half:]) > most.Dependents {
+					t.Fatalf("seed %d: %v takes more than %+v", seed, entries(got), most)
+				}
+			}
+			for w.IntN(3) == 0 {
+				busy.Sweep()
+			}
+			if w.IntN(30) == 0 {
+				busy.restart()
+			}
+		}
+		restarts += busy.restarts
+	}
+	if restarts == 0 {
+		t.Error("there was no restart")
+	}
+}
+
+func size(chunks [][]byte) int64 { return int64(len(slices.Concat(chunks...))) }
+
+func TestSweepingReclaimsEverything(t *testing.T) {
+	for seed := range uint64(100) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		empty := m.Footprint()
+		for range 200 {
+			w.event().applyTo(m)
+		}
+		apply(m, parse("mdel a b c d"), w.stamp())
+		m.Barrier(at(w.nowMs + 1<<62/int64(command.Millisecond)))
+		sweepAll(m)
+		if m.Sessions() != 0 || m.Keys() != 0 || m.Footprint() != empty {
+			t.Fatalf("seed %d: %d sessions and %d keys remain, taking %+v", seed, m.Sessions(), m.Keys(), m.Footprint())
+		}
+	}
+}

@@ -1,0 +1,301 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// sessions is every client session.
+type sessions struct {
+	Footprint // of all of them
+	byOwner   map[command.Owner]*Footprint
+	// freeableBytes have been acknowledged since the last barrier.
+	freeableBytes int64
+	// overfullPages counts the pages with more outcomes than numbers. Only a faulty client makes one.
+	overfullPages int
+
+	horizon command.Time
+	era     uint64 // counts the barriers
+	byID    map[command.SessionID]*session
+	byChunk [][]*session
+	recent  *session // commands come in runs from one client
+
+	spareLogs    [][]byte
+	maxSpareLogs int
+}
+
+// What a session takes without pages, and the most that a page takes without outcomes.
+var (
+	emptySession = Footprint{sessionMemoryBytes, sessionEntryBytes}
+	emptyPage    = Footprint{MemoryBytes: pageBytes + pageLogBytes}
+)
+
+func newSessions(config Config) sessions {
+	const mostSpareLogs = 1 << 17 // two million numbers between barriers
+	return sessions{
+		byOwner:      make(map[command.Owner]*Footprint),
+		horizon:      command.Time(config.SessionHorizon),
+		byID:         make(map[command.SessionID]*session),
+		byChunk:      make([][]*session, config.Chunks),
+		maxSpareLogs: int(min(mostSpareLogs, config.limits().spareLogsBytes/pageLogBytes)),
+	}
+}
+
+// grow counts a change in what a session takes, which may be negative.
+func (all *sessions) grow(s *session, by Footprint) {
+	all.Footprint, *s.owner = all.plus(by), s.owner.plus(by)
+}
+
+const (
+	textSessionEnded = "the client session has ended; the command will not run now, but may have before"
+	textSessionEarly = "the client session's birth is in the future; set the client's clock"
+	textAcknowledged = "the command's number was already acknowledged"
+)
+
+// runNumbered runs a command unless its session has done so before.
+func (m *Machine) runNumbered(j *job) {
+	s, refusal := m.openSession(&j.number)
+	if s == nil {
+		m.out = command.AppendError(m.out, command.CodeSessionExpired, refusal)
+		return
+	}
+	// An acknowledgement alone comes from an owner beyond its share, and prolongs nothing.
+	onlyAcknowledges := !j.single && string(j.body.Rest()) == command.DoNothing
+	if !onlyAcknowledges {
+		s.lastActive = max(s.lastActive, m.stamp, m.clock)
+		s.seal()
+	}
+	m.sessions.acknowledge(s, j.number.Acked)
+	if m.changedSession(s); onlyAcknowledges {
+		m.change(j)
+		return
+	}
+	number, fingerprint := j.number.Number, m.identity(j.body.Rest())
+	p := m.sessions.page(s, number)
+	if first := p.find(number, fingerprint); first != nil {
+		m.out = append(m.out, first...)
+		return
+	}
+	if m.change(j); m.out.NeedsRunner() {
+		return
+	}
+	logBytes := len(p.log)
+	m.sessions.record(s, p, outcome{number, fingerprint, m.out})
+	m.changedOutcome(s, p, logBytes)
+}
+
+// openSession returns the session, ready to be changed, or why the number is refused.
+func (m *Machine) openSession(n *command.Numbering) (s *session, refusal string) {
+	all, birth := &m.sessions, n.Session.Birth()
+	if birth > max(m.stamp, m.clock).Plus(all.horizon) {
+		// It would never grow idle. Known sessions are not spared, because
+		// whether one is known depends on the order of its commands.
+		return nil, textSessionEarly
+	}
+	s = m.findSurely(n.Session)
+	switch {
+	case s == nil && all.ended(birth, m.clock), s != nil && all.ended(s.lastActive, m.clock):
+		// A session is never less recent than its birth, so once it has ended it
+		// is refused the same way before and after it is swept.
+		return nil, textSessionEnded
+	case s == nil:
+		s = m.newSession(n.Session)
+	}
+	m.refreshSession(s)
+	if n.Number <= s.floor {
+		return nil, textAcknowledged
+	}
+	return s, ""
+}
+
+func (all *sessions) ended(lastActive, clock command.Time) bool {
+	return lastActive.Plus(all.horizon) <= clock
+}
+
+func (all *sessions) find(id command.SessionID) *session {
+	if all.recent == nil || all.recent.id != id {
+		all.recent = all.byID[id]
+	}
+	if all.recent != nil {
+		all.recent.verify()
+	}
+	return all.recent
+}
+
+// findSurely takes a second way before it says that there is no such session. Go's maps have
+// no checks, and one that had lost a session would let its commands run again.
+func (m *Machine) findSurely(id command.SessionID) *session {
+	s := m.sessions.find(id)
+	if s != nil && s.id == id {
+		return s
+	}
+	if s != nil || slices.ContainsFunc(m.sessions.byChunk[m.sessionChunk(id)], func(s *session) bool { return s.id == id }) {
+		panic(table.Damage("the way to a client session"))
+	}
+	return nil
+}
+
+func (m *Machine) sessionChunk(id command.SessionID) int {
+	var key table.Key
+	m.table.Hash(&key, spaceSessions, id[:])
+	return key.Chunk()
+}
+
+func (m *Machine) newSession(id command.SessionID) *session {
+	all := &m.sessions
+	s := &session{id: id, lastActive: id.Birth(), era: all.era, chunk: m.sessionChunk(id)}
+	s.seal()
+	all.byID[id], all.byChunk[s.chunk] = s, append(all.byChunk[s.chunk], s)
+	if s.owner = all.byOwner[id.Owner()]; s.owner == nil {
+		s.owner = new(Footprint)
+		all.byOwner[id.Owner()] = s.owner
+	}
+	all.grow(s, emptySession)
+	return s
+}
+
+// refreshSession must precede any change. It does what the barriers since the
+// last change have left undone.
+func (m *Machine) refreshSession(s *session) {
+	s.verify()
+	if all := &m.sessions; s.era != all.era {
+		s.era, s.floor = all.era, s.acked
+		all.dropPages(s, len(s.pages)-len(s.unacked()))
+		all.dropLatePages(s)
+		m.trimFirstPage(s)
+		all.grow(s, Footprint{SnapshotBytes: -s.ackedBytes})
+		s.ackedBytes = 0
+		s.seal()
+	}
+}
+
+// trimFirstPage frees the replies that the floor has passed in a page that stays.
+// Most sessions are idle or slow, and keep only their last reply.
+func (m *Machine) trimFirstPage(s *session) {
+	if len(s.pages) == 0 || s.ackedBytes == 0 {
+		return
+	}
+	m.listOutcomes(s, &s.pages[0], s.floor)
+	old := s.pages[0]
+	// An outcome is shorter in a log than in a chunk, so this is large enough.
+	kept := newPage(old.index, make([]byte, 0, min(int(old.liveBytes), cap(old.log))))
+	kept.liveBytes = old.liveBytes
+	for o := range old.outcomes {
+		if o.number > s.floor {
+			kept.add(o.verified())
+		}
+	}
+	s.pages[0] = kept
+	m.sessions.overfullPages += kept.overfull() - old.overfull()
+	m.sessions.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
+}
+
+// acknowledge frees nothing yet: until a barrier, a copy must still find its reply.
+func (all *sessions) acknowledge(s *session, acked uint64) {
+	if acked > s.acked {
+		bytes := s.acknowledge(acked)
+		s.ackedBytes += bytes
+		all.freeableBytes += bytes
+	}
+}
+
+// removeSession forgets the i-th session of a chunk, and puts the last in its place.
+func (all *sessions) removeSession(chunk, i int) {
+	list := all.byChunk[chunk]
+	s, last := list[i], len(list)-1
+	all.dropPages(s, len(s.pages))
+	all.dropLatePages(s)
+	s.seal() // it may yet be listed among the changes
+	all.grow(s, emptySession.plus(Footprint{SnapshotBytes: s.liveBytes + s.ackedBytes}).times(-1))
+	if *s.owner == (Footprint{}) {
+		delete(all.byOwner, s.id.Owner())
+	}
+	delete(all.byID, s.id)
+	list[i], list[last] = list[last], nil
+	all.byChunk[chunk], all.recent = list[:last], nil
+}
+
+// page returns the number's page, making it if need be.
+func (all *sessions) page(s *session, number uint64) *page {
+	if p := s.pageOf(number); p != nil {
+		return p
+	}
+	index := number / pageNumbers
+	if index >= s.acked/pageNumbers { // so MaxUnacked limits the pages that must move
+		p := newPage(index, nil)
+		if len(s.pages) > 1 { // it has filled a page since the last barrier, so may well fill this
+			p.log = all.newLog()
+		}
+		all.grow(s, Footprint{MemoryBytes: pageBytes + int64(cap(p.log))})
+		i, _ := s.search(number)
+		s.pages = slices.Insert(s.pages, i, p)
+		s.seal()
+		return &s.pages[i]
+	}
+	// A late page starts without a log. What is counted for that pays for the maps.
+	all.grow(s, emptyPage)
+	if s.late == nil {
+		s.late = &latePages{byIndex: map[uint64]int{}, again: map[uint64]int{}}
+	}
+	i := len(s.late.pages)
+	s.late.pages = append(s.late.pages, newPage(index, nil))
+	s.late.byIndex[index], s.late.again[index] = i, i
+	s.seal()
+	return &s.late.pages[i]
+}
+
+func (all *sessions) dropLatePages(s *session) {
+	if s.late == nil {
+		return
+	}
+	for _, p := range s.late.pages {
+		all.grow(s, Footprint{MemoryBytes: -emptyPage.MemoryBytes - int64(cap(p.log))})
+		all.overfullPages -= p.overfull()
+	}
+	s.late = nil
+}
+
+// pageBytes is a page in a slice that may be half empty.
+const pageBytes = 2 * 56
+
+func (all *sessions) newLog() []byte {
+	last := len(all.spareLogs) - 1
+	if last < 0 {
+		return make([]byte, 0, pageLogBytes)
+	}
+	log := all.spareLogs[last]
+	all.spareLogs = all.spareLogs[:last]
+	return log
+}
+
+func (all *sessions) record(s *session, p *page, o outcome) {
+	before, overfull := cap(p.log), p.overfull()
+	p.add(o)
+	all.overfullPages += p.overfull() - overfull
+	bytes := o.chunkBytes()
+	all.grow(s, Footprint{int64(cap(p.log) - before), int64(bytes)})
+	if o.number > s.acked {
+		p.liveBytes += bytes
+		s.liveBytes += int64(bytes)
+	} else {
+		s.ackedBytes += int64(bytes)
+		all.freeableBytes += int64(bytes)
+	}
+}
+
+// dropPages frees a session's first n pages.
+func (all *sessions) dropPages(s *session, n int) {
+	for _, p := range s.pages[:n] {
+		all.grow(s, Footprint{MemoryBytes: -pageBytes - int64(cap(p.log))})
+		all.overfullPages -= p.overfull()
+		if cap(p.log) == pageLogBytes && len(all.spareLogs) < all.maxSpareLogs {
+			all.spareLogs = append(all.spareLogs, p.log[:0])
+		}
+	}
+	wasBusy := len(s.pages) >= cap(s.pages)/8
+	if s.pages = slices.Delete(s.pages, 0, n); !wasBusy {
+		s.pages = append([]page(nil), s.pages...)
+	}
+}

@@ -1,0 +1,53 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Summary is a machine's totals at one moment, for a goroutine that may not touch it.
+type Summary struct {
+	// These are what the machine's methods of the same names returned.
+	Clock              command.Time
+	Keys, ChangedBytes int64
+	SessionsFullness   float64
+	WantsBarrier       bool
+
+	// Format is the one in force.
+	Format format.Number
+	// Writes is as of the last barrier.
+	Writes WriteSum
+
+	// Contests are the keys whose writes should wait.
+	Contests Contests
+
+	// For an Admission.
+	records, sessions Footprint
+	sessionOwners     int64
+	overfullPages     int
+	anyCrowded        bool
+	ledger            ledger
+	// sparedNodeBytes is what holds save by sharing nodes.
+	sparedNodeBytes int64
+}
+
+// Footprint is the machine's.
+func (s *Summary) Footprint() Footprint { return s.records.plus(s.sessions) }
+
+// Summary takes a few nanoseconds.
+func (m *Machine) Summary() (s Summary) {
+	m.Summarize(&s)
+	return s
+}
+
+// Summarize is Summary in the memory of an earlier one, of which no copy may be in use.
+func (m *Machine) Summarize(s *Summary) {
+	m.ledger.copyTo(&s.ledger)
+	*s = Summary{
+		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
+		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
+		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
+		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
+		ledger: s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
+	}
+}

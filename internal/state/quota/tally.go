@@ -1,0 +1,50 @@
+package quota
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// Verdicts are counted as commands run, and only for those that this replica answers. A
+// copy that its session or TH.ONCE recognises does not run, so each is counted once in the
+// whole cluster, however often it was sent.
+
+// tallies reports whether the command in hand is counted.
+func (m *Machine) tallies() bool { return m.usage != nil && m.answers }
+
+// asksForQuota leaves out looks, probes and refunds.
+func asksForQuota(op *command.Op) bool {
+	probes := op.N == command.Probe && op.Flags == 0 && (op.Kind == command.KindTake || op.Kind == command.KindWindow)
+	return spent(op) > 0 && !probes || op.Kind == command.KindReserve
+}
+
+// tally counts a check that stands alone.
+func (m *Machine) tally(op *command.Op, granted bool) {
+	if asksForQuota(op) {
+		account := m.usage.Of(op.Key)
+		if account.CountVerdict(granted); !granted {
+			account.CountRefusedKey(op.Key)
+		}
+	}
+}
+
+// tallyAll counts a TH.ALL once for each tenant in it, and blames only the keys that had no room.
+func (m *Machine) tallyAll(all *checks, granted bool) {
+	counted := make([]*usage.Account, 0, command.MaxChecks)
+	for i := range all.ops {
+		op := &all.ops[i]
+		if !asksForQuota(op) {
+			continue
+		}
+		account := m.usage.Of(op.Key)
+		if !slices.Contains(counted, account) {
+			counted = append(counted, account)
+			account.CountVerdict(granted)
+		}
+		if !all.verdicts[i].room() {
+			account.CountRefusedKey(op.Key)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// A command has one time, which is chosen before it runs and holds for all its keys:
+//
+//	max(its stamp, max(the agreed clock, the times of its keys) + a step)
+//
+// The clock is inside the step because replicas forget, at different moments, the
+// times that it has passed. Most commands take no step.
+const (
+	// removalStep is for a command that may remove a key or mark it. What it leaves is then
+	// newer than every version of the key, and than the generation of every hold that it drops.
+	removalStep command.Time = 1
+	// draftStep is for a command that a runner runs. Scripts name what they store by
+	// TIME, so two that write one key must not be told the same microsecond.
+	draftStep = command.Microsecond
+)
+
+// latestTime leaves a year for steps beyond the latest stamp, and still a century for what follows.
+const latestTime = command.LatestStamp + 365*24*3600*command.Second
+
+func stepOf(op *command.Op) command.Time {
+	switch op.Kind {
+	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:
+		return removalStep
+	case command.KindSet, command.KindTake, command.KindWindow, command.KindThrottle:
+		// An expiry in the past removes a key, and so does a refund that leaves nothing used.
+		if op.Flags.Any(command.FlagAt|command.FlagRefund) || op.Kind == command.KindThrottle && op.N < 0 {
+			return removalStep
+		}
+	}
+	return 0
+}
+
+// timeOfJob is the time of a command that is no commit. For one op without a step it leaves the key's time to fetch.
+func (m *Machine) timeOfJob(j *job) command.Time {
+	switch {
+	case j.body.Kind() == command.KindCommit:
+		return m.stamp
+	case !j.single:
+		return m.timeOf(j.body, 0)
+	case stepOf(&j.op) != 0:
+		return max(m.stamp, max(m.clock, timeOfValue(m.table.Get(j.key)))+removalStep)
+	}
+	return m.stamp
+}
+
+// timeOf is the time of a command that consists of the remaining ops, and takes at least that step.
+func (m *Machine) timeOf(r command.Reader, step command.Time) command.Time {
+	latest := m.clock
+	for op := (command.Op{}); r.NextOp(&op); {
+		if !op.Kind.NamesID() {
+			latest, step = max(latest, m.timeOfKey(op.Key)), max(step, stepOf(&op))
+		}
+	}
+	return max(m.stamp, latest+step)
+}
+
+// timeOfReads is the time of a command that a runner runs at that stamp.
+func (m *Machine) timeOfReads(reads Reads, stamp command.Time) command.Time {
+	latest := m.clock
+	for i := range reads {
+		if reads[i].Kind == command.KindExpectKey {
+			latest = max(latest, m.timeOfKey(reads[i].Key))
+		}
+	}
+	return max(stamp, latest+draftStep)
+}
+
+func (m *Machine) timeOfKey(name []byte) command.Time {
+	var key table.Key
+	m.table.Hash(&key, spaceKeys, name)
+	return timeOfValue(m.table.Get(&key))
+}
+
+// GoesByTime reports whether a valid command may set an end, or measure from its time. Any other
+// only finds the keys and holds that have not ended by then. A commit has its time from its call.
+func GoesByTime(c command.Command) bool {
+	r := c.Body()
+	switch kind := r.Kind(); {
+	case kind == command.KindAdd, kind == command.KindDebit, kind == command.KindGet, kind == command.KindCommit:
+		return false
+	case kind == command.KindOnce:
+		return true
+	case kind == command.KindMulti:
+		for part := range c.Parts() {
+			if GoesByTime(part) {
+				return true
+			}
+		}
+		return false
+	}
+	for op := (command.Op{}); r.NextOp(&op); {
+		if usesTime(&op) {
+			return true
+		}
+	}
+	return false
+}
+
+// usesTime reports whether an op may do or answer something else at another time, on the same value.
+func usesTime(op *command.Op) bool {
+	switch op.Kind {
+	case command.KindAdd, command.KindDebit, command.KindIncrBy, command.KindSettle, command.KindSetNX, command.KindPersist,
+		command.KindGet, command.KindGetDel, command.KindDel, command.KindExists, command.KindType:
+		return false
+	case command.KindSet:
+		return op.TTLMs != 0
+	}
+	return true
+}

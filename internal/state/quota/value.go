@@ -1,0 +1,232 @@
+package quota
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// The table's name spaces.
+const (
+	spaceKeys table.Space = iota
+	spaceHolds
+	spaceOnce
+	spaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
+	spaceOutcomes // only in the names of entries
+)
+
+// value is what a key holds.
+type value struct {
+	// kind is EntryCounter, EntryBucket, EntryWindow, an opaque kind, or EntryNothing for a
+	// missing key. A key that was removed stays as nothing until the agreed
+	// clock passes its time, so that its time cannot run backwards.
+	kind EntryKind
+	last command.Time // of the latest write
+
+	// marked says that the key is watched, and has not changed since its time: see watch.go.
+	marked   bool
+	markEnds command.Time // only for a missing key
+
+	// A counter.
+	balance   Int128
+	expiresMs int64 // the last millisecond of its life, as in Redis; zero for none
+	holds     holdSet
+
+	// A bucket or window.
+	ends   command.Time // when it is full again, or over
+	amount int64        // a window's use; for a bucket see bucket.go
+	worth  Worth        // only for a bucket
+
+	// An opaque value has this and expiresMs. It points into the table or a command.
+	data []byte
+}
+
+// endsByItself reports whether it is a bucket or a window.
+func (v *value) endsByItself() bool { return v.kind == EntryBucket || v.kind == EntryWindow }
+
+// remembersTime reports whether the key's time is its version, and so matters after the agreed clock has passed it.
+func (v *value) remembersTime() bool { return v.marked || v.kind.IsOpaque() }
+
+// deadline is the first time at which the value is gone.
+func (v *value) deadline() command.Time {
+	switch {
+	case v.kind == EntryNothing:
+		return max(v.last, v.markEnds)
+	case v.endsByItself():
+		return v.ends
+	case v.expiresMs != 0:
+		return command.Millisecond.PlusMs(v.expiresMs)
+	}
+	return command.Never
+}
+
+// In the table a value is a tag, its time, and one 64-bit word; then whatever
+// else its kind or the tag calls for. A plain counter takes 17 bytes.
+const (
+	tagKindMask = 0x0f
+	tagWide     = 0x10 // the balance needs 128 bits
+	tagExpires  = 0x20
+	tagHolds    = 0x40
+	tagTime     = 0x80 // only in entries, which leave out a time that no longer matters
+	tagMarked   = 0x80 // only in the table
+
+	plainValueBytes = 1 + 8 + 8
+	maxValueBytes   = plainValueBytes + 8 + 8 // leaving out holdSetBytes, which holds pay for
+	holdSetBytes    = 8 + 4
+)
+
+// A packed counter has a balance of up to 137 billion either way, and expires
+// before the year 2109. Its word holds the balance and the top of the expiry.
+const (
+	tagPacked         = tagKindMask // no kind has this number; only in the table
+	packedBalanceBits = 38
+	packedExpiryBits  = 42
+	packedValueBytes  = plainValueBytes + 2
+)
+
+var le = binary.LittleEndian
+
+// packs reports whether the value is a counter whose balance and expiry fit in
+// ten bytes together, and that has nothing else. That saves six bytes.
+func (v *value) packs() bool {
+	const spareBits = 64 - packedBalanceBits
+	balance := int64(v.balance.lo)
+	return v.expiresMs != 0 && uint64(v.expiresMs) < 1<<packedExpiryBits && v.holds.generation == 0 &&
+		v.kind == EntryCounter && v.balance.fits() && balance<<spareBits>>spareBits == balance
+}
+
+// isPlainCounter reports whether an encoded value is a counter that time cannot change.
+func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
+
+// timeOfValue is that of an encoded value, or zero for nil.
+func timeOfValue(b []byte) command.Time {
+	if b == nil {
+		return 0
+	}
+	return command.Time(le.Uint64(b[1:]))
+}
+
+func decodePlainCounter(b []byte) (last command.Time, balance int64) {
+	return command.Time(le.Uint64(b[1:])), int64(le.Uint64(b[9:]))
+}
+
+func encodePlainCounter(b []byte, last command.Time, balance int64) {
+	b[0] = byte(EntryCounter)
+	le.PutUint64(b[1:], uint64(last))
+	le.PutUint64(b[9:], uint64(balance))
+}
+
+// tableLayout is layout, or the packed form where that will do.
+func (v *value) tableLayout() (tag byte, size int) {
+	if v.packs() {
+		return tagPacked, packedValueBytes
+	}
+	return v.layout()
+}
+
+func (v *value) layout() (tag byte, size int) {
+	tag, size = byte(v.kind), plainValueBytes
+	if v.kind == EntryBucket {
+		return tag, size + 8 + 8
+	}
+	if v.kind == EntryWindow {
+		return tag, size + 8
+	}
+	if v.kind.IsOpaque() {
+		return tag, size + len(v.data)
+	}
+	if !v.balance.fits() {
+		tag, size = tag|tagWide, size+8
+	}
+	if v.expiresMs != 0 {
+		tag, size = tag|tagExpires, size+8
+	}
+	if v.holds.generation != 0 {
+		tag, size = tag|tagHolds, size+holdSetBytes
+	}
+	return tag, size
+}
+
+// encode fills b, whose tag and size come from tableLayout.
+func (v *value) encode(b []byte, tag byte) {
+	if b[0] = tag; v.marked {
+		b[0] |= tagMarked
+	}
+	le.PutUint64(b[1:], uint64(v.last))
+	if v.kind == EntryNothing {
+		le.PutUint64(b[9:], uint64(v.markEnds))
+		return
+	}
+	if v.endsByItself() {
+		le.PutUint64(b[9:], uint64(v.amount))
+		if le.PutUint64(b[17:], uint64(v.ends)); v.kind == EntryBucket {
+			le.PutUint64(b[25:], uint64(v.worth))
+		}
+		return
+	}
+	if tag == tagPacked {
+		le.PutUint64(b[9:], v.balance.lo<<(64-packedBalanceBits)|uint64(v.expiresMs)>>16)
+		le.PutUint16(b[17:], uint16(v.expiresMs))
+		return
+	}
+	if v.kind.IsOpaque() {
+		le.PutUint64(b[9:], uint64(v.expiresMs))
+		copy(b[plainValueBytes:], v.data)
+		return
+	}
+	le.PutUint64(b[9:], v.balance.lo)
+	b = b[plainValueBytes:]
+	if tag&tagWide != 0 {
+		le.PutUint64(b, uint64(v.balance.hi))
+		b = b[8:]
+	}
+	if tag&tagExpires != 0 {
+		le.PutUint64(b, uint64(v.expiresMs))
+		b = b[8:]
+	}
+	if tag&tagHolds != 0 {
+		le.PutUint64(b, v.holds.generation)
+		le.PutUint32(b[8:], uint32(v.holds.root))
+	}
+}
+
+// decode reads what encode wrote. Nil is a missing key.
+func (v *value) decode(b []byte) {
+	*v = value{}
+	if b == nil {
+		return
+	}
+	tag, word := b[0]&^tagMarked, int64(le.Uint64(b[9:]))
+	v.kind, v.last, v.marked = EntryKind(tag&tagKindMask), timeOfValue(b), b[0]&tagMarked != 0
+	b = b[plainValueBytes:]
+	if v.kind == EntryNothing {
+		v.markEnds = command.Time(word)
+		return
+	}
+	if v.endsByItself() {
+		if v.amount, v.ends = word, command.Time(le.Uint64(b)); v.kind == EntryBucket {
+			v.worth = Worth(le.Uint64(b[8:]))
+		}
+		return
+	}
+	if tag == tagPacked {
+		v.kind, v.balance = EntryCounter, wide(word>>(64-packedBalanceBits))
+		v.expiresMs = (word<<16 | int64(le.Uint16(b))) & (1<<packedExpiryBits - 1)
+		return
+	}
+	if v.kind.IsOpaque() {
+		v.expiresMs, v.data = word, b
+		return
+	}
+	v.balance = wide(word)
+	if tag&tagWide != 0 {
+		v.balance.hi, b = int64(le.Uint64(b)), b[8:]
+	}
+	if tag&tagExpires != 0 {
+		v.expiresMs, b = int64(le.Uint64(b)), b[8:]
+	}
+	if tag&tagHolds != 0 {
+		v.holds = holdSet{generation: le.Uint64(b), root: nodeID(le.Uint32(b[8:]))}
+	}
+}

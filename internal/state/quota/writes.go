@@ -1,0 +1,43 @@
+package quota
+
+import (
+	"hash/crc32"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// WriteSum adds up every value that a machine has written to a key, as of the end of an era.
+// Writes to one key come in one order everywhere, so between two barriers every machine's sum grows by the
+// same amount. Blind adds are left out, since the values that they pass through depend on their order.
+//
+// It is only a hint that a checkpoint is worth taking. A client that steers it gains nothing.
+type WriteSum struct{ Era, Sum uint64 }
+
+type writeSums struct {
+	// ordered means that the running command is a write.
+	ordered   bool
+	sum       uint64
+	atBarrier WriteSum
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// sumWrite leaves out a key's times, and whether it has holds. Those also
+// depend on what has been swept, which each replica does when it likes.
+func (m *Machine) sumWrite(key *table.Key, v *value) {
+	if v.kind == EntryNothing {
+		return
+	}
+	balance := v.balance
+	if v.holds.root != 0 {
+		balance = balance.plus(m.deadlines.sum(v.holds.root))
+	}
+	m.writes.add(key.Name, balance.lo+uint64(v.amount)+uint64(crc32.Checksum(v.data, castagnoli)))
+}
+
+// add multiplies by an odd number, so that a difference in the value always makes one in the sum.
+func (w *writeSums) add(key []byte, value uint64) {
+	if w.ordered {
+		w.sum += (uint64(crc32.Checksum(key, castagnoli))<<1 | 1) * value
+	}
+}

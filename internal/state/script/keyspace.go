@@ -1,0 +1,107 @@
+package script
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
+)
+
+// keyspace is a draft as one call sees it: the keys that it declared, by their names in its database.
+type keyspace struct {
+	draft *quota.Draft
+	// prefix is the database's. names leave it out, and go with access.
+	prefix []byte
+	names  [][]byte
+	access []command.Access
+
+	// work counts the bytes of values that have been read and written.
+	work    int
+	scratch []byte
+}
+
+// open takes the database to be that of the call's first key. Keys of others are out of reach.
+func (k *keyspace) open(call command.Call) {
+	k.prefix, k.names, k.access = nil, k.names[:0], k.access[:0]
+	for key, access := range call.Keys() {
+		if len(k.names) == 0 {
+			_, name := command.SplitKey(key)
+			k.prefix = key[:len(key)-len(name)]
+		}
+		if name, ok := bytes.CutPrefix(key, k.prefix); ok {
+			k.names, k.access = append(k.names, name), append(k.access, access)
+		}
+	}
+}
+
+// accessTo returns what the call may do to a key.
+func (k *keyspace) accessTo(name []byte) (access command.Access, declared bool) {
+	k.work += len(k.names)
+	if i := slices.IndexFunc(k.names, func(n []byte) bool { return bytes.Equal(n, name) }); i >= 0 {
+		return k.access[i], true
+	}
+	return 0, false
+}
+
+// stored is valid until the next call.
+func (k *keyspace) stored(name []byte) []byte {
+	k.scratch = append(append(k.scratch[:0], k.prefix...), name...)
+	return k.scratch
+}
+
+var entryKinds = [...]quota.EntryKind{
+	values.None: quota.EntryNothing, values.String: quota.EntryString, values.Hash: quota.EntryHash,
+	values.List: quota.EntryList, values.SortedSet: quota.EntrySortedSet,
+}
+
+// The rest is values.Keyspace.
+
+func (k *keyspace) Get(name []byte) values.Value {
+	kind, data, expiresMs := k.draft.Get(k.stored(name))
+	k.work += len(data)
+	if t := slices.Index(entryKinds[:], kind); t >= 0 {
+		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
+		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide}
+	}
+	return values.Value{Type: values.Other}
+}
+
+func (k *keyspace) Put(name []byte, v values.Value) {
+	k.work += len(v.Data)
+	if v.ExpiresMs < 0 {
+		k.Delete(name)
+		return
+	}
+	k.draft.Put(k.stored(name), entryKinds[v.Type], v.Data, v.ExpiresMs)
+}
+
+func (k *keyspace) Delete(name []byte) { k.draft.Delete(k.stored(name)) }
+func (k *keyspace) NowMs() int64       { return int64(k.draft.Now()) / 1e6 }
+func (k *keyspace) MaxValueBytes() int { return k.draft.MaxValueBytes() }
+
+// Items takes an opaque value apart, as the command that reads all of it would.
+func Items(kind quota.EntryKind, data []byte) (items []string) {
+	if kind == quota.EntryString {
+		return []string{string(data)}
+	}
+	args := bytes.Fields([]byte(readsAll[kind]))
+	value := oneValue{value: values.Value{Type: values.Type(slices.Index(entryKinds[:], kind)), Data: data}}
+	for v, rest, ok := values.Lookup(args[0]).Run(value, args, nil).Next(); ok; v, rest, ok = rest.Next() {
+		if !v.Type.HasElements() {
+			items = append(items, string(v.Bytes))
+		}
+	}
+	return items
+}
+
+var readsAll = [...]string{quota.EntryHash: "hgetall k", quota.EntryList: "lrange k 0 -1", quota.EntrySortedSet: "zrange k 0 -1 withscores"}
+
+// oneValue is a keyspace that can only be read, and has the same under every key.
+type oneValue struct {
+	values.Keyspace
+	value values.Value
+}
+
+func (o oneValue) Get([]byte) values.Value { return o.value }

@@ -1,0 +1,141 @@
+package script
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
+)
+
+// A call's program is one of these bytes, and then a list of arguments.
+const (
+	programScript  byte = iota + 1 // its source, then ARGV
+	programCommand                 // a command's name, then its arguments
+	_
+	programGuard // a command.Version for each key. It begins a transaction, and has no reply
+)
+
+// Builder makes calls for one client. Each lasts until the next, and has yet to be validated.
+type Builder struct {
+	// Owner stands for the client's user.
+	Owner command.Owner
+	// Prefix is that of the client's database.
+	Prefix []byte
+
+	out     command.Command
+	program []byte
+}
+
+// Bytes is the builder's memory.
+func (b *Builder) Bytes() int { return cap(b.out) + cap(b.program) }
+
+// Trim gives that memory back.
+func (b *Builder) Trim() { b.out, b.program = nil, nil }
+
+// Eval calls a script.
+func (b *Builder) Eval(source []byte, keys, args [][]byte, readOnly bool) command.Command {
+	b.program = appendArgs(appendArgs(append(b.program[:0], programScript), source), args...)
+	return b.call(b.stored(keys), readOnly)
+}
+
+// Command calls a command of package values. args begin with its name, and suit its arity.
+func (b *Builder) Command(cmd *values.Command, args [][]byte) command.Command {
+	b.program = appendArgs(append(b.program[:0], programCommand), args...)
+	return b.call(b.stored(keysOf(cmd, args)), cmd.ReadOnly)
+}
+
+// Guard is the first part of a transaction that must run only if the keys are unchanged.
+func (b *Builder) Guard(keys [][]byte, versions []command.Version) command.Command {
+	b.program = append(b.program[:0], programGuard)
+	for _, v := range versions {
+		b.program = appendArgs(b.program, v.Append(nil))
+	}
+	return b.call(keys, true)
+}
+
+func (b *Builder) call(keys [][]byte, readOnly bool) command.Command {
+	b.out = command.Call{Owner: b.Owner, ReadOnly: readOnly, Program: b.program}.Append(b.out[:0], keys)
+	return b.out
+}
+
+// Stored is the name under which a key of the client's database is stored.
+func (b *Builder) Stored(key []byte) []byte {
+	return append(b.Prefix[:len(b.Prefix):len(b.Prefix)], key...)
+}
+
+func (b *Builder) stored(keys [][]byte) [][]byte {
+	if len(b.Prefix) == 0 {
+		return keys
+	}
+	stored := make([][]byte, len(keys))
+	for i, key := range keys {
+		stored[i] = b.Stored(key)
+	}
+	return stored
+}
+
+// MayShowValue reports whether a valid command's reply can hold what a key does, or whatever
+// a script makes. Any other reply is about as short as its command.
+func MayShowValue(cmd command.Command) bool {
+	if cmd.Kind() == command.KindGet { // the commonest by far
+		return true
+	}
+	for part := range cmd.Parts() {
+		if call, ok := part.Call(); ok && programShowsValue(call.Program) {
+			return true
+		}
+		for op := range part.Ops() {
+			if op.ShowsValue() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func programShowsValue(program []byte) bool {
+	var space [8][]byte
+	kind, args := parseProgram(program, space[:0])
+	if kind != programCommand || len(args) == 0 {
+		return kind == programScript
+	}
+	cmd := values.Lookup(args[0])
+	return cmd == nil || cmd.ShowsValue(args)
+}
+
+func keysOf(cmd *values.Command, args [][]byte) (keys [][]byte) {
+	last := cmd.LastKey
+	if last < 0 {
+		last += len(args)
+	}
+	if cmd.KeyStep == 1 {
+		return args[cmd.FirstKey : last+1]
+	}
+	for i := cmd.FirstKey; i <= last; i += cmd.KeyStep {
+		keys = append(keys, args[i])
+	}
+	return keys
+}
+
+func appendArgs(dst []byte, args ...[]byte) []byte {
+	for _, arg := range args {
+		dst = append(binary.AppendUvarint(dst, uint64(len(arg))), arg...)
+	}
+	return dst
+}
+
+// parseProgram is safe on any bytes: kind is zero if they are malformed.
+func parseProgram(program []byte, dst [][]byte) (kind byte, args [][]byte) {
+	if len(program) == 0 {
+		return 0, dst
+	}
+	for rest := program[1:]; len(rest) > 0; {
+		size, n := binary.Uvarint(rest)
+		if n <= 0 || size > uint64(len(rest)-n) {
+			return 0, dst
+		}
+		end := n + int(size)
+		dst, rest = append(dst, rest[n:end:end]), rest[end:]
+	}
+	return program[0], dst
+}

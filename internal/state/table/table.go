@@ -1,0 +1,299 @@
+// Package table keeps byte strings in memory, by the hundred million.
+//
+// Nothing here takes longer as the table grows, and the garbage collector has
+// nothing to look at:
+//
+//   - Records lie in slabs, one for each size. A slab has no holes, because its
+//     last record moves into the place of a deleted one. So there is never
+//     anything to compact, and an emptied page can serve any size (arena.go).
+//     Small records of neighbouring chunks lie together (zone.go).
+//   - The index is split by hash into chunks, and each chunk into segments of
+//     about 4 KiB that split and merge one at a time (index.go). It holds any
+//     number of records with one hash (spill.go).
+//   - An empty table can be filled from several goroutines, a chunk each (fill.go).
+//   - Memory may fail, so all of it has checks (check.go). A record is checked whenever it is
+//     read, and the index whenever it says that a key is absent, or is rearranged.
+//
+// A Table is for one goroutine. Bytes that it returns are valid until it next changes.
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+)
+
+// Space is one of four separate name spaces.
+type Space uint8
+
+// Limits of a record.
+const (
+	Spaces       = 4
+	MaxNameBytes = 1<<11 - 1
+	// MaxEntryBytes is the name and the value together. Off the heap it is MaxHugeEntryBytes.
+	MaxEntryBytes     = coarseBytes - wideHeaderBytes
+	MaxHugeEntryBytes = offHeapPageBytes - linkBytes - wideHeaderBytes - checkBytes
+)
+
+// Config shapes a table.
+type Config struct {
+	// Chunks is a power of two. Each chunk can hold about a hundred million records.
+	Chunks int
+	// OffHeap maps memory from the system. Otherwise records live in one Go
+	// slice that is copied when it grows, which suits only small tables.
+	OffHeap bool
+	// ExpectedBytes is a hint for how much address space to reserve off the
+	// heap, and how many zones to have.
+	ExpectedBytes int64
+}
+
+// Table maps keys to values.
+type Table struct {
+	arena
+	slabs    slabs
+	segments slab
+	chunks   []directory
+	spilled  int64 // slots, in all chunks
+	hashKeys [Spaces]keyed.Key
+	shift    uint // from a hash to a Position
+	// version counts the changes that may move a record or a slot.
+	version  uint64
+	usage    [Spaces]Usage
+	crowding crowding
+	filling  filling
+	watcher  Watcher
+	// page is the memory of what slotsFrom last returned.
+	page []slot
+	// spareLoan saves an allocation on the heap.
+	spareLoan Loan
+}
+
+// Usage is what one space holds.
+type Usage struct{ Records, NameBytes, ValueBytes int64 }
+
+// New returns an empty table. It panics if the system refuses the address space.
+func New(config Config) *Table {
+	if bits.OnesCount(uint(config.Chunks)) != 1 || config.Chunks > 1<<24 {
+		panic(fmt.Sprintf("table: %d chunks is not a power of two up to 2^24", config.Chunks))
+	}
+	return &Table{
+		arena:   newArena(config),
+		slabs:   newSlabs(config),
+		chunks:  make([]directory, config.Chunks),
+		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
+		version: 1,
+	}
+}
+
+// Clear empties a table on the heap, and keeps its memory. No loan may be used again.
+func (t *Table) Clear() {
+	t.memory, t.free, t.segments, t.spilled, t.usage = t.memory[:0], 0, slab{}, 0, [Spaces]Usage{}
+	clear(t.chunks)
+	t.crowding.reset()
+	clear(t.slabs.small)
+	clear(t.slabs.large[:])
+	t.version++
+}
+
+// SetHashKeys chooses each space's hash function. They can change only while the table is empty.
+func (t *Table) SetHashKeys(keys [Spaces]keyed.Key) {
+	if keys != t.hashKeys && t.usage != [Spaces]Usage{} {
+		panic(fmt.Sprintf("table: hash changed while holding %+v", t.usage))
+	}
+	t.hashKeys = keys
+}
+
+// HashKeys are those that were set.
+func (t *Table) HashKeys() [Spaces]keyed.Key { return t.hashKeys }
+
+// Watcher is told of a record that comes, with a sign of 1, or goes, with -1. One
+// whose value changes its size goes and comes. It must not use the table.
+type Watcher func(space Space, at Position, name []byte, valueBytes int, sign int64)
+
+// Watch sets who is told of what Put and Delete do, or with nil nobody.
+func (t *Table) Watch(w Watcher) { t.watcher = w }
+
+// Usage is what the space holds.
+func (t *Table) Usage(space Space) Usage { return t.usage[space] }
+
+// Records counts the records of all spaces.
+func (t *Table) Records() (records int64) {
+	for _, usage := range t.usage {
+		records += usage.Records
+	}
+	return records
+}
+
+// Key is a hashed name. It remembers where it was last found, so that a Put
+// after a Get does not search again.
+type Key struct {
+	Name     []byte
+	position Position
+	space    Space
+
+	version uint64 // of the table, when the two below were true
+	slot    slot   // zero if the key is absent
+	value   []byte
+
+	// likely is the slot that Prefetch found, when the version was likelyAt.
+	likely   slot
+	likelyAt uint64
+}
+
+// Hash readies k for name, which must not point into the table if k is to be changed.
+func (t *Table) Hash(k *Key, space Space, name []byte) {
+	k.Name, k.space, k.version, k.likelyAt = name, space, 0, 0
+	k.position = t.position(space, name)
+}
+
+// position is a keyed hash, since clients choose names and see tags as cursors.
+func (t *Table) position(space Space, name []byte) Position {
+	return Position(t.hashKeys[space].Sum(name) >> (t.shift & 63))
+}
+
+// Chunk is the chunk that the key belongs to.
+func (k *Key) Chunk() int { return k.position.chunk() }
+
+// Position is where a Walk meets the key.
+func (k *Key) Position() Position { return k.position }
+
+// Equal reports whether two keys are the same.
+func (k *Key) Equal(other *Key) bool {
+	return k.position == other.position && k.space == other.space && bytes.Equal(k.Name, other.Name)
+}
+
+// Get returns the key's value, which the caller must not change, or nil.
+// To read more of it than CheckedValueBytes, call CheckWhole.
+func (t *Table) Get(k *Key) []byte {
+	if !t.locate(k) {
+		return nil
+	}
+	return k.value
+}
+
+// CheckWhole checks all of the key's value, if it has one.
+func (t *Table) CheckWhole(k *Key) {
+	if t.locate(k) {
+		record(t.memory[k.slot.offset():]).whole()
+	}
+}
+
+// Put stores a copy of the value, which must not point into the table. If the key
+// has a value of that size already, nothing moves.
+func (t *Table) Put(k *Key, value []byte) {
+	if t.locate(k) {
+		if len(k.value) == len(value) {
+			copy(k.value, value)
+			record(t.memory[k.slot.offset():]).seal()
+			return
+		}
+		t.Delete(k)
+	}
+	t.version++
+	class := recordClass(k.Name, len(value))
+	at := t.push(t.slabs.of(class, k.Chunk()), classBytes(class))
+	t.insert(k.position, at)
+	r := record(t.memory[at:])
+	r.init(k.space, k.Name, len(value))
+	copy(r.value(), value)
+	r.seal()
+	t.count(k.Chunk(), r, 1)
+	t.tell(k, r, 1)
+}
+
+func recordClass(name []byte, valueBytes int) int {
+	if len(name) > MaxNameBytes || len(name)+valueBytes > MaxHugeEntryBytes {
+		panic(fmt.Sprintf("table: a name of %d bytes with a value of %d is too large", len(name), valueBytes))
+	}
+	return classOf(recordBytes(len(name), valueBytes))
+}
+
+// Delete removes the key, if it is there.
+func (t *Table) Delete(k *Key) {
+	if !t.locate(k) {
+		return
+	}
+	t.version++
+	hole := k.slot.offset()
+	r := t.record(hole)
+	class := classOf(r.bytes())
+	t.count(k.Chunk(), r, -1)
+	t.tell(k, r, -1)
+	t.remove(k.position, hole)
+	s := t.slabs.of(class, k.Chunk())
+	if s.last != hole {
+		t.move(s.last, hole)
+	}
+	record(t.memory[s.last:]).void()
+	t.pop(s, classBytes(class))
+}
+
+// move puts a record in another place and tells the index.
+func (t *Table) move(from, to offset) {
+	r := t.record(from)
+	position := t.position(r.space(), r.name())
+	if d := &t.chunks[position.chunk()]; t.unspill(d, newSlot(position.tag(), from)) {
+		t.spill(d, newSlot(position.tag(), to))
+	} else {
+		segment := t.segmentAt(position)
+		segment.set(segment.indexOf(position.tag(), from), newSlot(position.tag(), to))
+	}
+	copy(t.memory[to:], r[:r.bytes()])
+}
+
+func (t *Table) count(chunk int, r record, sign int64) {
+	t.crowding.add(chunk, sign*Weight(r.nameBytes(), r.valueBytes()))
+	usage := &t.usage[r.space()]
+	usage.Records += sign
+	usage.NameBytes += sign * int64(r.nameBytes())
+	usage.ValueBytes += sign * int64(r.valueBytes())
+}
+
+func (t *Table) tell(k *Key, r record, sign int64) {
+	if t.watcher != nil {
+		t.watcher(r.space(), k.position, r.name(), r.valueBytes(), sign)
+	}
+}
+
+// locate brings k's memory of its place up to date, and reports whether it is present.
+func (t *Table) locate(k *Key) bool {
+	if k.version != t.version {
+		t.search(k)
+	}
+	return k.slot != 0
+}
+
+func (t *Table) search(k *Key) {
+	k.version, k.slot = t.version, 0
+	if k.likelyAt == t.version && t.foundIn(k.likely, k) {
+		return
+	}
+	segment, tag := t.segmentOffset(k.position), k.position.tag()
+	if segment == 0 {
+		return
+	}
+	for i, left := home(tag), segmentSlots; left > 0; i, left = following(i), left-1 {
+		if s := t.slotIn(segment, i); s == 0 {
+			break
+		} else if s.tag() == tag && t.foundIn(s, k) {
+			return // a key has only one sealed record, so the way to it needs no check
+		}
+	}
+	t.segmentAt(k.position).checkRun(home(tag))
+	t.searchSpilled(k)
+}
+
+// foundIn reports whether a slot in use is the key's, and if so tells the key.
+func (t *Table) foundIn(s slot, k *Key) bool {
+	r := t.record(s.offset())
+	if r.space() != k.space || !bytes.Equal(r.name(), k.Name) {
+		if t.position(r.space(), r.name()) != k.position {
+			panic(Damage("a slot that leads to another key"))
+		}
+		return false
+	}
+	k.slot, k.value = s, r.value()
+	return true
+}
