@@ -38,9 +38,12 @@ func (h *Highest) Raise(f Number) {
 	}
 }
 
-// First is the format of the first release. Lower numbers were never activated:
+// First is the format of the first release, version 0.1. Lower numbers were never activated:
 // they are those of the folders of earlier builds.
 const First Number = 7
+
+// Eight is the format of version 0.2. Code that differs by format compares with it: f >= format.Eight.
+const Eight Number = 8
 
 // FirstKeyed is the earliest whose hashes have secret keys. A backup from before it is given some as it is restored.
 const FirstKeyed Number = 6
@@ -49,7 +52,7 @@ const FirstKeyed Number = 6
 type Range struct{ Oldest, Newest Number }
 
 // Supported is this release's range. It must include the newest format of the release before.
-var Supported = Range{Oldest: First, Newest: First}
+var Supported = Range{Oldest: First, Newest: Eight}
 
 // Has reports whether f is in the range.
 func (r Range) Has(f Number) bool { return r.Oldest <= f && f <= r.Newest }

@@ -83,13 +83,14 @@ type Machine struct {
 	answers  bool // its reply is asked for
 }
 
-// NewMachine returns an empty machine.
+// NewMachine returns an empty machine, in the newest format.
 func NewMachine(config Config) *Machine {
 	if config.SessionHorizon <= 0 {
 		config.SessionHorizon = command.DefaultSessionHorizon
 	}
 	m := &Machine{
 		config:   config,
+		format:   format.Supported.Newest,
 		fixed:    config.fixedFootprint(),
 		limits:   config.limits(),
 		table:    table.New(config.table()),
