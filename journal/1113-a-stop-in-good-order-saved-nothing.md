@@ -12,7 +12,7 @@ The simulator has no such stop. For once, its replicas were made to ask for that
 
 **The cost.** A stop after writes takes one barrier and one delta longer.
 
-**What is left.** After a crash a start can still refuse. So can one whose peers took such a burst while it was stopping or down. That stays a [known issue](../README.md#known-issues).
+**What is left.** After a crash a start can still refuse. So can one whose peers took such a burst while it was stopping or down. That stays a [known issue](../docs/known-issues.md).
 
 ## A try that failed
 

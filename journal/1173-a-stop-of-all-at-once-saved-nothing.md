@@ -7,4 +7,4 @@
 **What was tried.** `Drain` first waited up to 250 ms for a cut, and only then resigned. In the tester's case none of 27 rounds was refused, against 3 of 27 without it.
 But a replica whose signal comes after the others have resigned still has no coordinator, and every stop under load would hand over later and write one more delta. The fault suite was not run on that, so it was left out.
 
-It stays part of the [known issue](../README.md#known-issues), and `replica.TestAStopOfAllAtOnceSavesABurst` is expected to fail. Stop the load first, or one replica at a time.
+It stays part of the [known issue](../docs/known-issues.md), and `replica.TestAStopOfAllAtOnceSavesABurst` is expected to fail. Stop the load first, or one replica at a time.

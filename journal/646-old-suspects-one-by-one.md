@@ -1,7 +1,7 @@
 # 646. Old suspects, one by one
 
 Earlier entries left these open, or loosened a test for them. Somebody who wrote none of them looked for what has become of each.
-The runs were on four cores of a very busy machine. *Listed* means in the README's [known issues](../README.md#known-issues).
+The runs were on four cores of a very busy machine. *Listed* means in the README's [known issues](../docs/known-issues.md).
 
 ## What was known to be wrong
 

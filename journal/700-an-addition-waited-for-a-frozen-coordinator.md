@@ -1,6 +1,6 @@
 # 700. An addition waited for a frozen coordinator
 
-**Open.** It breaks P41, and is a [known issue](../README.md#known-issues).
+**Open.** It breaks P41, and is a [known issue](../docs/known-issues.md).
 
 ## How it showed
 

@@ -25,7 +25,7 @@ that bore a name which it lacked. It now answers as an empty one does. `TestACol
 
 **The cost.** The peers' wire version is 16. Such a start takes up to two election timeouts longer than one with all its links. While a start waits, it sends a few small frames in each election timeout.
 
-**What is left.** The coordinator needs every vote, so some replica with a sound disk must reach all the others. That is a [known issue](../README.md#known-issues), which `TestAColdStartServesThoughNobodyReachesAll` shows.
+**What is left.** The coordinator needs every vote, so some replica with a sound disk must reach all the others. That is a [known issue](../docs/known-issues.md), which `TestAColdStartServesThoughNobodyReachesAll` shows.
 Passing on all traffic would mend it. That was not tried: elections, catch-up and the clocks all go by who is connected and how far away.
 
 The same tester found that a very old disk with two broken links never learns that it is old: that takes a majority's beacons. Counting detours as such would change the defence against copies that ran elsewhere, and was not tried.

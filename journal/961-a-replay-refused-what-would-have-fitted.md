@@ -13,4 +13,4 @@ Every start that was accepted before runs as it did.
 **The cost.** Such a replay is slower. That was not measured.
 
 **What is left.** An extension that really changes more than the new bounds have room for is still refused. So is one that only might, if it comes from a peer after the start.
-That is a [known issue](../README.md#known-issues), which `TestABoundCanBeLoweredAfterAnyBurst` shows. [A save at each clean stop](1113-a-stop-in-good-order-saved-nothing.md) has narrowed it, but cannot end it: the peers go on under the old bounds while the replica is down.
+That is a [known issue](../docs/known-issues.md), which `TestABoundCanBeLoweredAfterAnyBurst` shows. [A save at each clean stop](1113-a-stop-in-good-order-saved-nothing.md) has narrowed it, but cannot end it: the peers go on under the old bounds while the replica is down.

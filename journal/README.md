@@ -166,6 +166,10 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 113: [Months of uptime](113-months-of-uptime.md)
 - 118: [Attacking trimmed deltas, stripes and formats](118-attacking-trimming-stripes-and-formats.md)
 
+## Version 0.2
+
+- 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
+
 ## Recorded runs
 
 - 80: [Runs on one machine](80-runs-on-one-machine.md)

@@ -1,7 +1,7 @@
 // Package knownbug marks the tests of bugs that are still open as expected to fail.
 //
 // Such a test runs like any other. It passes while its bug shows, and fails once the bug
-// is gone, so that the README's known issues cannot outlive what they describe.
+// is gone, so that the known issues cannot outlive what they describe.
 package knownbug
 
 import "testing"
@@ -10,7 +10,7 @@ import "testing"
 // Whatever else goes wrong, such as a cluster that does not start, check reports
 // through the test as usual, so that it is not taken for the bug.
 //
-// The title is the bold beginning of the bug's entry under "Known issues" in the README.
+// The title is the bold beginning of the bug's entry in docs/known-issues.md or docs/assumptions.md.
 // It must be a string literal, since this package's test compares the two lists.
 func Expect(t testing.TB, title string, check func() error) {
 	t.Helper()
@@ -18,5 +18,5 @@ func Expect(t testing.TB, title string, check func() error) {
 		t.Logf("expected failure: %s %v", title, err)
 		return
 	}
-	t.Errorf("the known issue %q did not show. If it is mended, make this an ordinary test, and take it out of the README", title)
+	t.Errorf("the known issue %q did not show. If it is mended, make this an ordinary test, and take it out of the documents", title)
 }

@@ -29,7 +29,7 @@ func TestATestFailsOnceItsBugIsGone(t *testing.T) {
 	}
 }
 
-func TestTheReadmeAndTheTestsKnowTheSameIssues(t *testing.T) {
+func TestTheDocumentsAndTheTestsKnowTheSameIssues(t *testing.T) {
 	listed, tested := listedIssues(t), testedIssues(t)
 	for title := range listed {
 		if tested[title] == "" {
@@ -37,27 +37,38 @@ func TestTheReadmeAndTheTestsKnowTheSameIssues(t *testing.T) {
 		}
 	}
 	for title, path := range tested {
-		if !listed[title] {
-			t.Errorf("%s expects %q, which is not among the README's known issues", path, title)
+		if _, found := listed[title]; !found {
+			t.Errorf("%s expects %q, which is neither a known issue nor an assumption", path, title)
 		}
 	}
 }
 
-func listedIssues(t *testing.T) map[string]bool {
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+func TestEveryPromiseThatAnIssueBreaksExists(t *testing.T) {
+	promises := read(t, "docs/internals/promised.md")
+	for title, entry := range listedIssues(t) {
+		for _, number := range regexp.MustCompile(`\bP\d+\b`).FindAllString(entry, -1) {
+			if !strings.Contains(promises, "\n| "+number+" | ") {
+				t.Errorf("%q breaks %s, which is no promise", title, number)
+			}
+		}
+	}
+}
+
+func read(t *testing.T, page string) string {
+	text, err := os.ReadFile(filepath.Join(root, page))
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	if !found {
-		t.Fatal("the README has no known issues")
+	return string(text)
+}
+
+// listedIssues returns, for each title, the rest of its line.
+func listedIssues(t *testing.T) map[string]string {
+	entries, pages := map[string]string{}, read(t, "docs/known-issues.md")+read(t, "docs/assumptions.md")
+	for _, entry := range regexp.MustCompile(`(?m)^- \*\*(.+?)\*\*(.*)`).FindAllStringSubmatch(pages, -1) {
+		entries[entry[1]] = entry[2]
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	titles := map[string]bool{}
-	for _, entry := range regexp.MustCompile(`(?m)^- \*\*(.+?)\*\*`).FindAllStringSubmatch(section, -1) {
-		titles[entry[1]] = true
-	}
-	return titles
+	return entries
 }
 
 // testedIssues returns, for each title, a file that expects it.
