@@ -133,7 +133,7 @@ faults-sizes:
 faults-large:
 	$(FAULTS) -kind large -default-threads -clusters 1 -seed 84000 -rounds 1 $(ARGS)
 
-# An independent check of docs/internals/promised.md: every episode of test/outside, and then the same with users
+# An independent check of docs/internals/promises.md: every episode of test/outside, and then the same with users
 # and TLS. It takes 20 minutes, and five calm cores. Flags go in ARGS: make outside ARGS='-seed 7 -for 1h'
 outside: build-hooks
 	go run ./test/outside $(ARGS)

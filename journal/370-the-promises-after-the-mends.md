@@ -1,6 +1,6 @@
 # 370. The promises after the mends
 
-[The promises](../docs/internals/promised.md) were checked again once the mends had been merged, by somebody who wrote none of the store.
+[The promises](../docs/internals/promises.md) were checked again once the mends had been merged, by somebody who wrote none of the store.
 No acknowledged command was lost, no replicas diverged, and no process crashed or passed its bounds. Three things broke a promise, and two of them still do.
 
 ## What was broken

@@ -2,7 +2,7 @@
 
 The checker that [370](370-the-promises-after-the-mends.md) tells of was not in the repository, so nobody else could repeat its verdicts.
 [test/outside](../test/outside/README.md) now does the same work. It was written by somebody who wrote none of the store, and adds users, TLS, tenants, gRPC,
-the Go client and a second release. [The verdicts](../docs/internals/promised.md#verdicts) come from it.
+the Go client and a second release. [The verdicts](../docs/internals/promises.md) come from it.
 
 [Entry 701](701-loosened-checks-from-outside-reviewed.md) reviews the checks that were changed after they had failed.
 

@@ -1,4 +1,4 @@
-// Outside checks the promises of docs/internals/promised.md as a user could. It runs five replicas and two edges
+// Outside checks the promises of docs/internals/promises.md as a user could. It runs five replicas and two edges
 // as processes, records what its own clients send and get back while those fail, and judges the record.
 // See README.md.
 package main

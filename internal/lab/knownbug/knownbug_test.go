@@ -44,7 +44,7 @@ func TestTheDocumentsAndTheTestsKnowTheSameIssues(t *testing.T) {
 }
 
 func TestEveryPromiseThatAnIssueBreaksExists(t *testing.T) {
-	promises := read(t, "docs/internals/promised.md")
+	promises := read(t, "docs/internals/promises.md")
 	for title, entry := range listedIssues(t) {
 		for _, number := range regexp.MustCompile(`\bP\d+\b`).FindAllString(entry, -1) {
 			if !strings.Contains(promises, "\n| "+number+" | ") {

@@ -1,4 +1,4 @@
-// Package ledger keeps what a round has found, by the promises' numbers in docs/internals/promised.md.
+// Package ledger keeps what a round has found, by the promises' numbers in docs/internals/promises.md.
 package ledger
 
 import (
