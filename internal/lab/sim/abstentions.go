@@ -18,7 +18,7 @@ const (
 func (w *world) tryAbstentions() {
 	s := randomShape(w.rand)
 	s.replicas, s.loss = pick(w.rand, 5, 5, 5, 7), 0
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached, trial.rehearsals = w.reached, newRehearsals(w.rehearsals.rand)
 	trial.tracef("a new cluster, whose replicas will abstain by mistake: %+v", trial.shape)
 	if trial.abstainInTurn(); trial.err != nil {

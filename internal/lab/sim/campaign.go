@@ -27,7 +27,7 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(randomShape(rng), rng, trace)
-	return w.run(seed, w.weatherStorm)
+	return w.runSeed(seed, w.weatherStorm)
 }
 
 // RunStrict is Run with the default flags, in which every start is strict. Run has most of its starts
@@ -37,7 +37,7 @@ func RunStrict(seed uint64, trace io.Writer) Result {
 	s := randomShape(rng)
 	s.strictStart = true
 	w := newWorld(s, rng, trace)
-	return w.run(seed, w.weatherStorm)
+	return w.runSeed(seed, w.weatherStorm)
 }
 
 func (w *world) run(seed uint64, acts func()) (result Result) {

@@ -19,6 +19,7 @@ var (
 
 // everydayPaths are those that even a short campaign must take.
 var everydayPaths = []string{
+	"activated a format",
 	"adopted an unchosen tail",
 	"applied a second copy of a numbered command",
 	"asked for a vote log again",

@@ -24,7 +24,7 @@ var besideClocks = []func(*storm, *machine){
 
 // tryClocks sets clocks back in a new cluster, and reports as this one.
 func (w *world) tryClocks() {
-	trial := newWorld(randomShape(w.rand), w.rand, w.trace)
+	trial := w.newTrial(randomShape(w.rand))
 	trial.reached = w.reached
 	// As in production. The room here is for some ten sessions, so edges that
 	// left theirs much sooner would lock each other out, whatever the clocks did.

@@ -39,7 +39,7 @@ var crowdFaults = []func(*storm, *machine){
 func (w *world) tryCrowded() {
 	s := randomShape(w.rand).crowd()
 	s.replicas, s.strictStart, s.loss = pick(w.rand, 3, 3, 5), false, min(s.loss, 0.01)
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached, trial.rehearsals = w.reached, newRehearsals(w.rehearsals.rand)
 	// At the least pace only traffic moves a merge. Without any, the one that is under way and the next take minutes.
 	trial.idleMergesTake = 2 * time.Duration(s.stateBytes/s.cleanupPace) * time.Second

@@ -18,6 +18,9 @@
 // A few seeds end with a cluster whose store is full (crowded.go), whose disks are
 // rolled back (rollbacks.go), or whose replicas abstain by mistake (abstentions.go).
 //
+// A quarter of the seeds of every kind begin in the oldest format, and most of those
+// activate the newest while the faults strike (upgrades.go).
+//
 // With -scripts, half the commands reach the store as scripts or hashes (scripts.go).
 //
 // With -tenants, two tenants take their shares of a full store (tenants.go).

@@ -63,6 +63,7 @@ func (s *storm) rageWith(faults []func(*storm, *machine), d time.Duration) {
 		}
 		// Commands that are in flight when a fault strikes are the ones at risk.
 		s.clients.burst()
+		s.beforeFault()
 		s.runFor(s.upTo(3*s.delay + s.jitter + s.diskTime))
 		if !s.calm {
 			s.reached["faults"]++

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -35,32 +34,8 @@ func (s *story) upgradeAll() {
 	s.runFor(2 * s.electionTimeout)
 }
 
-// advance takes an activation a step further at a replica, as an operator's request does.
-func (m *machine) advance(a *replica.Activation) (obstacle error) {
-	obstacle = errNotRunning
-	if p := m.process; p != nil && !p.paused {
-		p.do(func() { obstacle = a.Advance(p.node) })
-	}
-	return obstacle
-}
-
-var errNotRunning = errors.New("it is not running")
-
 // propose returns as soon as a replica has proposed the next format.
-func (s *story) propose(via *machine) *replica.Activation {
-	a := &replica.Activation{Format: nextFormat}
-	if !s.waitFor(func() bool { return strings.Contains(fmt.Sprint(via.advance(a)), "has been proposed") }) {
-		s.failf("the activation is not proposed: %v", via.advance(a))
-	}
-	return a
-}
-
-func (m *machine) format() format.Number {
-	if m.process == nil {
-		return 0
-	}
-	return m.process.node.Status().Format
-}
+func (s *story) propose(via *machine) *replica.Activation { return s.proposeFormat(via, nextFormat) }
 
 func (s *story) requireFormat(word string, f format.Number) {
 	for _, m := range s.some(word) {
@@ -307,4 +282,19 @@ func (s *story) upgradeRecklessly(random *rand.Rand) (activated bool) {
 		s.requireFormat("*", nextFormat)
 	}
 	return activated
+}
+
+func TestAStoryCanBeginInTheOldFormat(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(3)
+	shape.foundedIn = format.First
+	s := newStory(shape)
+	s.play(t, func() {
+		s.do("send before via 1 INCRBY k 1", "replies before")
+		s.requireFormat("*", format.First)
+		s.do("activate via 2", "until activated *", "send after via 1 INCRBY k 1", "replies after")
+		if before, after := s.oracle.formatAt(s.named["before"].answeredAt), s.oracle.formatAt(s.named["after"].sentAt); before != format.First || after != format.Supported.Newest {
+			s.failf("the oracle puts the requests in formats %d and %d", before, after)
+		}
+	})
 }

@@ -66,7 +66,7 @@ func (o ordeal) run(seed uint64, rng *rand.Rand, trace io.Writer) Result {
 	w.sessionLife = s.sessionHorizon / 2
 	w.deadline = cmp.Or(o.deadline, w.deadline)
 	w.tracef("%s", o.name)
-	return w.run(seed, func() {
+	return w.runSeed(seed, func() {
 		for _, m := range w.machines {
 			m.start()
 		}

@@ -23,7 +23,7 @@ type lagTrial struct {
 func (w *world) tryLags() {
 	s := plainShape(pick(w.rand, 3, 5, 5, 7))
 	s.strictStart = false
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached = w.reached
 	trial.tracef("a new cluster, whose time will lag: %+v", trial.shape)
 	if (&lagTrial{world: trial}).run(); trial.err != nil {

@@ -31,7 +31,7 @@ func RunLosses(seed uint64, trace io.Writer) Result {
 	s.stateBytes, s.scrubPeriod = brimmingStateBytes, pick(rng, 100*ms, 100*ms, time.Hour)
 	s.cleanupPace = max(s.cleanupPace, 64<<10) // slower merges are for tryCrowded: they take minutes to simulate
 	w := newWorld(s, rng, trace)
-	return w.run(seed, w.loseDisks)
+	return w.runSeed(seed, w.loseDisks)
 }
 
 func (w *world) loseDisks() {

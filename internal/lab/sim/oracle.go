@@ -35,6 +35,8 @@ type oracle struct {
 	learners []*learner
 	// timeAgreed is set by the first barrier with a stamp.
 	timeAgreed bool
+	// reigns has the formats that have been in force, oldest first.
+	reigns []reign
 }
 
 // attempt is what the copies of a numbered command have in common.
@@ -200,6 +202,7 @@ func (o *oracle) checkNotAhead(stamp command.Time) {
 
 func (l *learner) passed(base uint64, barrier paxos.Barrier) {
 	l.w.tracef("replica %d passes barrier %d", l.id, base)
+	l.noteFormat(base, barrier.Format)
 	if barrier.Stamp != 0 {
 		l.checkNotAhead(command.Time(barrier.Stamp))
 		l.timeAgreed = true

@@ -12,7 +12,7 @@ import (
 func (w *world) tryRollbacks() {
 	s := randomShape(w.rand)
 	s.replicas, s.strictStart, s.loss = 5, true, 0
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached, trial.rehearsals = w.reached, newRehearsals(w.rehearsals.rand)
 	trial.tracef("a new cluster, whose disks will be rolled back: %+v", trial.shape)
 	if trial.rollBackInTurn(); trial.err != nil {

@@ -35,7 +35,7 @@ func runScripts(seed uint64, trace io.Writer, join func(*clients) (judge func())
 	s.queueBytes = pick(rng, 4<<10, 64<<10, 64<<10)
 	w := newWorld(s, rng, trace)
 	w.scripted = true
-	return w.run(seed, func() {
+	return w.runSeed(seed, func() {
 		for _, m := range w.machines {
 			m.skew = w.upTo(4*ms) - 2*ms
 			m.start()

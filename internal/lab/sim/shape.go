@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -13,6 +14,8 @@ import (
 // shape is what stays fixed during a run.
 type shape struct {
 	replicas int
+	// foundedIn, if set, is the cluster's first format, in place of the newest.
+	foundedIn format.Number
 
 	// A frame takes delay and up to jitter more. Disk work takes up to diskTime.
 	delay, jitter, diskTime time.Duration
@@ -48,6 +51,8 @@ type shape struct {
 	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above. maxMemoryBytes is the least unless set.
 	maxDiskBytes, maxMemoryBytes int64
 }
+
+func (s shape) foundingFormat() format.Number { return cmp.Or(s.foundedIn, format.Supported.Newest) }
 
 // heartbeat is the same in every run: only its ratio to the other times matters.
 const heartbeat = 20 * ms

@@ -15,7 +15,7 @@ const (
 
 // followWith follows a run with another cluster, which reports as this world.
 func (w *world) followWith(s shape, what string, acts func(*world)) {
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached, trial.rehearsals = w.reached, newRehearsals(w.rehearsals.rand)
 	trial.tracef("a new cluster, %s: %+v", what, trial.shape)
 	trial.heal(trial.machines)

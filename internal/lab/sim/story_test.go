@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 )
@@ -78,6 +79,7 @@ func shapeOf(d *datadriven.TestData) shape {
 
 var settings = map[string]func(s *shape, value string){
 	"replicas":         func(s *shape, v string) { s.replicas = int(number(v)) },
+	"format":           func(s *shape, v string) { s.foundedIn = format.Number(number(v)) },
 	"chunks":           func(s *shape, v string) { s.chunks = int(number(v)) },
 	"log":              func(s *shape, v string) { s.logBytes = number(v) },
 	"changes":          func(s *shape, v string) { s.changesBytes = number(v) },

@@ -16,7 +16,7 @@ const strandedTrialShare = 0.05
 func (w *world) tryStranded() {
 	s := randomShape(w.rand)
 	s.replicas, s.sessionHorizon = max(s.replicas, 3), time.Hour
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached, trial.scripted = w.reached, true
 	trial.tracef("a new cluster, in which tries will be stranded: %+v", trial.shape)
 	if trial.strandTries(); trial.err != nil {

@@ -41,7 +41,7 @@ var (
 func (w *world) tryTurnover(births []birth, lasting float64) {
 	s := randomShape(w.rand).withTurnover(w.chance(0.5))
 	s.replicas, s.strictStart, s.loss = pick(w.rand, 3, 3, 5), false, min(s.loss, 0.01)
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached = w.reached
 	trial.tracef("a new cluster, whose keys are short-lived: %+v", trial.shape)
 	if trial.returnToATurnover(births, lasting); trial.err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -32,6 +33,7 @@ var verbs = map[string]verb{
 	"checkpoint": onMachines(askForCheckpoint),
 	"miscount":   onMachines(miscount),
 	"rot":        onMachines(rot),
+	"activate":   (*story).activate,
 	"stall":      (*story).stall,
 	"swap":       (*story).swap,
 	"shelve":     (*story).shelve,
@@ -157,6 +159,7 @@ func (s *story) stall(words []string) {
 }
 
 var states = map[string]func(replica.Status) bool{
+	"activated":   func(s replica.Status) bool { return s.Format == format.Supported.Newest },
 	"ready":       func(s replica.Status) bool { return s.Ready },
 	"coordinator": func(s replica.Status) bool { return s.Coordinator },
 	"named":       func(s replica.Status) bool { return s.Incarnation > 0 },

@@ -94,7 +94,7 @@ func (w *world) giveFirstTime(chosen []*machine) {
 func (w *world) tryWrongMinority() {
 	s := randomShape(w.rand)
 	s.replicas, s.strictStart = max(s.replicas, 3), false
-	trial := newWorld(s, w.rand, w.trace)
+	trial := w.newTrial(s)
 	trial.reached = w.reached
 	trial.tracef("a new cluster, with a minority of wrong clocks: %+v", trial.shape)
 	if trial.outliveWrongClocks(); trial.err != nil {

@@ -72,6 +72,7 @@ type world struct {
 	tenants *tenant.Set
 
 	rehearsals rehearsals
+	upgrade    upgrade
 
 	reached map[string]int
 	// searchSteps is how many steps the checker took to judge the recording.

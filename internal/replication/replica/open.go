@@ -72,7 +72,7 @@ func (s *Settings) complete() {
 	s.Protocol.Commands = new(quotaCommands)
 	s.Protocol.LaneBytes = s.Bounds.LaneBytes
 	s.Protocol.EarlyBytes = s.Bounds.ReadAheadBytes / 2 // batches are kept parsed, which may double them
-	s.Protocol.FoundingFormat = s.Formats.Newest
+	s.Protocol.FoundingFormat = cmp.Or(s.Protocol.FoundingFormat, s.Formats.Newest)
 }
 
 // recover makes a blank Node one that runs on its folder.
