@@ -498,3 +498,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1044: [Machines that waited kept no time](1044-waiting-machines-kept-no-time.md)
 - 1240: [The agreed clock stood still for a stranded reserve](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md)
 - 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)
+- 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)

@@ -101,6 +101,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
 		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}
+	s.warnOfRules()
 	s.health.report(s.ready())
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(ctx, listener) }()
@@ -131,5 +132,12 @@ func (s *Server) reload() {
 		s.metrics.rulesRefused.Set(0)
 		s.config.Log.Info("rules reloaded")
 		s.config.Audit.Reloaded("rules", "")
+		s.warnOfRules()
+	}
+}
+
+func (s *Server) warnOfRules() {
+	for _, warning := range s.config.Rules.Rules().Warnings {
+		s.config.Log.Warn("check the rules", "problem", warning)
 	}
 }

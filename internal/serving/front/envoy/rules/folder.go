@@ -1,14 +1,6 @@
 package rules
 
-import (
-	"bytes"
-	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // Folder keeps the rules of a folder current.
 //
@@ -23,13 +15,7 @@ type Folder struct {
 	judged reading // the last that was loaded or refused
 }
 
-// reading is what one look at the folder found.
-type reading struct {
-	files []File
-	err   error
-}
-
-// Open loads the *.yaml and *.yml files of a folder.
+// Open loads the rules in a folder and its subfolders.
 func Open(path string) (*Folder, error) {
 	f := &Folder{path: path, seen: read(path)}
 	if err := f.judge(); err != nil {
@@ -62,35 +48,8 @@ func (f *Folder) judge() error {
 	}
 	set, err := Parse(f.seen.files...)
 	if err == nil {
+		set.Warnings = append(set.Warnings, f.seen.skipped...)
 		f.set.Store(set)
 	}
 	return err
-}
-
-func read(folder string) (r reading) {
-	entries, err := os.ReadDir(folder)
-	if err != nil {
-		return reading{err: err}
-	}
-	for _, entry := range entries {
-		extension := filepath.Ext(entry.Name())
-		if strings.HasPrefix(entry.Name(), ".") || extension != ".yaml" && extension != ".yml" {
-			continue
-		}
-		file := File{Name: filepath.Join(folder, entry.Name())}
-		if file.Text, err = os.ReadFile(file.Name); err != nil {
-			return reading{err: err}
-		}
-		r.files = append(r.files, file)
-	}
-	if len(r.files) == 0 {
-		// More likely a lost mount than a wish to lift every limit.
-		r.err = fmt.Errorf("%s holds no .yaml or .yml file", folder)
-	}
-	return r
-}
-
-func (r reading) equal(other reading) bool {
-	sameFile := func(a, b File) bool { return a.Name == b.Name && bytes.Equal(a.Text, b.Text) }
-	return fmt.Sprint(r.err) == fmt.Sprint(other.err) && slices.EqualFunc(r.files, other.files, sameFile)
 }

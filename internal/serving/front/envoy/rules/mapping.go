@@ -13,6 +13,7 @@ import (
 // parser reads one file. It keeps the first error and makes later reads
 // harmless, so that the code that knows the format need not check each one.
 type parser struct {
+	set   *Set
 	file  string
 	nodes int
 	err   error
@@ -20,9 +21,11 @@ type parser struct {
 
 func (p *parser) fail(line int, format string, args ...any) {
 	if p.err == nil {
-		p.err = fmt.Errorf("%s:%d: %s", p.file, line, fmt.Sprintf(format, args...))
+		p.err = fmt.Errorf("%s: %s", p.place(line), fmt.Sprintf(format, args...))
 	}
 }
+
+func (p *parser) place(line int) string { return fmt.Sprintf("%s:%d", p.file, line) }
 
 // mapping is a YAML mapping whose fields remember their lines.
 type mapping struct {
@@ -46,6 +49,8 @@ func (p *parser) mapping(n *yaml.Node, known ...string) mapping {
 	for _, name := range slices.SortedFunc(maps.Keys(m.fields), byLine) {
 		if !slices.Contains(known, name) {
 			m.refuse(name, "is not known here; the fields are %s", strings.Join(known, ", "))
+		} else if !m.has(name) {
+			m.warn(name, "is blank, and is taken to be left out")
 		}
 	}
 	return m
@@ -81,6 +86,20 @@ func (m mapping) refuse(name, format string, args ...any) {
 	m.fail(m.lineOf(name), "%s %s", name, fmt.Sprintf(format, args...))
 }
 
+// warn is for what envoyproxy/ratelimit loads, and so must not be refused.
+func (m mapping) warn(name, format string, args ...any) {
+	m.set.Warnings = append(m.set.Warnings, fmt.Sprintf("%s: %s %s", m.place(m.lineOf(name)), name, fmt.Sprintf(format, args...)))
+}
+
+// ignore warns of whichever of the fields are present.
+func (m mapping) ignore(where string, names ...string) {
+	for _, name := range names {
+		if m.has(name) {
+			m.warn(name, "has no effect %s", where)
+		}
+	}
+}
+
 // forbid refuses whichever of the fields are present.
 func (m mapping) forbid(where string, names ...string) {
 	for _, name := range names {
@@ -103,11 +122,22 @@ func (m mapping) flag(name string) bool { return field[bool](m, name, "true or f
 
 func (m mapping) count(name string) uint32 {
 	const want = "a whole number from 0 to 4294967295"
-	// The decoder would cut 0.5 down to 0, which blocks everything.
-	if n := m.get(name); n != nil && n.ShortTag() != "!!int" {
-		m.refuse(name, "must be %s", want)
+	n, present := m.fields[name]
+	if !present {
+		return 0
 	}
-	return field[uint32](m, name, want)
+	text := resolve(&n).Value
+	switch {
+	case !m.has(name):
+		m.refuse(name, "is blank; it must be %s", want)
+	case n.ShortTag() != "!!int": // the decoder would cut 0.5 down to 0, which blocks everything
+		m.refuse(name, "must be %s, in plain digits without quotes, not %q", want, text)
+	}
+	count := field[uint32](m, name, want)
+	if count > 0 && text[0] == '0' {
+		m.warn(name, "begins with 0, so YAML reads %s as %d", text, count)
+	}
+	return count
 }
 
 func (m mapping) list(name string) []*yaml.Node {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,15 +38,37 @@ func Parse(files ...File) (*Set, error) {
 			return nil, err
 		}
 	}
-	for _, domain := range set.domains {
+	for _, name := range slices.Sorted(maps.Keys(set.domains)) {
+		domain := set.domains[name]
+		set.Warnings = append(set.Warnings, domain.idleReplaces()...)
 		set.noteRules(&domain.root)
 		domain.noteValues(&domain.root)
 	}
 	return set, nil
 }
 
+// idleReplaces warns of each name in a replaces that no rule has.
+func (d *Domain) idleReplaces() (warnings []string) {
+	var ruled []*node
+	names := map[string]bool{}
+	for next := []*node{&d.root}; len(next) > 0; next = slices.AppendSeq(next[1:], maps.Values(next[0].children)) {
+		if n := next[0]; n.rule != nil {
+			ruled, names[n.rule.Name] = append(ruled, n), true
+		}
+	}
+	for _, n := range ruled {
+		for _, name := range n.rule.Replaces {
+			if !names[name] {
+				warnings = append(warnings, fmt.Sprintf("%s: replaces has no effect, since no rule of this domain has the name %q", n.place, name))
+			}
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
+}
+
 func (s *Set) add(file File) error {
-	p := &parser{file: file.Name}
+	p := &parser{set: s, file: file.Name}
 	decoder := yaml.NewDecoder(bytes.NewReader(file.Text))
 	for p.err == nil {
 		var document yaml.Node
@@ -54,33 +79,49 @@ func (s *Set) add(file File) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return syntaxError(file.Name, err)
+			return syntaxError(file, err)
 		case document.Content[0].ShortTag() != "!!null":
-			p.domain(s, document.Content[0])
+			p.domain(document.Content[0])
 		}
 	}
 	return p.err
 }
 
-// syntaxError gives the library's errors the same file:line form as ours.
-func syntaxError(file string, err error) error {
-	if rest, ok := strings.CutPrefix(err.Error(), "yaml: line "); ok {
-		return fmt.Errorf("%s:%s", file, rest)
-	}
-	return fmt.Errorf("%s: %w", file, err)
+// slips are what editors and web pages put into a file, and the library's errors do not name.
+var slips = []struct {
+	pattern *regexp.Regexp
+	advice  string
+}{
+	{regexp.MustCompile(`(?m)^ *\t[ \t]*[^\s#]`), "is indented with a tab; use spaces"},
+	{regexp.MustCompile(`(?m)^[^#\n]*\x{A0}`), "has a no-break space; use a plain one"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown fence; remove it"},
 }
 
-func (p *parser) domain(set *Set, n *yaml.Node) {
+// syntaxError gives the library's errors the same file:line form as ours.
+func syntaxError(file File, err error) error {
+	message := fmt.Sprintf("%s: %v", file.Name, err)
+	if rest, ok := strings.CutPrefix(err.Error(), "yaml: line "); ok {
+		message = file.Name + ":" + rest
+	}
+	for _, slip := range slips {
+		if at := slip.pattern.FindIndex(file.Text); at != nil {
+			message += fmt.Sprintf(" (line %d %s)", 1+bytes.Count(file.Text[:at[0]], []byte("\n")), slip.advice)
+		}
+	}
+	return errors.New(message)
+}
+
+func (p *parser) domain(n *yaml.Node) {
 	p.nodes++
 	m := p.mapping(n, "domain", "descriptors", "response_headers")
 	name := m.text("domain")
 	if name == "" {
 		m.refuse("domain", "is required")
 	}
-	domain := set.domains[name]
+	domain := p.set.domains[name]
 	if domain == nil {
 		domain = &Domain{Name: name}
-		set.domains[name] = domain
+		p.set.domains[name] = domain
 	}
 	domain.Headers = m.flag("response_headers") || domain.Headers
 	p.children(&domain.root, m, 1)
@@ -95,8 +136,8 @@ func (p *parser) children(parent *node, m mapping, depth int) {
 			return
 		}
 		child := p.descriptor(n, depth)
-		if parent.children[child.Entry] != nil {
-			p.fail(n.Line, "key %q with value %q appears twice at this level", child.Key, child.Value)
+		if first := parent.children[child.Entry]; first != nil {
+			p.fail(n.Line, "key %q with value %q appears twice at this level, first at %s", child.Key, child.Value, first.place)
 		}
 		parent.adopt(child)
 	}
@@ -117,6 +158,7 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 		"detailed_metric", "value_to_metric", "share_threshold", "metadata")
 	child := &node{
 		Entry: Entry{Key: m.text("key"), Value: m.text("value")},
+		place: p.place(n.Line),
 		// This gives all values of a pattern one count. It is off, as in Envoy's own service, so that each has its own; turn
 		// it on for a limit on all together. There is no gain to measure, and no journal entry.
 		pooled: m.flag("share_threshold"),
@@ -128,6 +170,9 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	if child.Key == "" {
 		m.refuse("key", "is required")
 	}
+	if strings.Contains(child.Key, "*") {
+		m.warn("key", "is matched as it is written; a * is a pattern only in a value")
+	}
 	if child.pooled && !strings.Contains(child.Value, "*") {
 		m.refuse("share_threshold", "needs a value with a * in it")
 	}
@@ -138,6 +183,8 @@ func (p *parser) descriptor(n *yaml.Node, depth int) *node {
 	if limit := m.get("rate_limit"); limit != nil {
 		p.rateLimit(rule, limit)
 		child.rule = rule
+	} else {
+		m.ignore("without a rate_limit beside it; the descriptors below do not inherit it", "shadow_mode", "quota_mode", "metadata", "detailed_metric")
 	}
 	p.children(child, m, depth+1)
 	return child
@@ -167,6 +214,7 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 			m.refuse("unit", "has no meaning in an unlimited rule")
 		}
 		m.forbid("an unlimited rule", "algorithm", "period", "burst", "charge")
+		m.ignore("in an unlimited rule", "unit", "requests_per_unit")
 		return
 	}
 	switch algorithm := m.text("algorithm"); algorithm {
@@ -197,6 +245,9 @@ func window(rule *Rule, m mapping) {
 	m.forbid("a window; add algorithm: bucket", "burst")
 	rule.Algorithm, rule.Charge = Window, charge(m, Always)
 	rule.Limit, rule.Period = m.count("requests_per_unit"), period(m)
+	if !m.has("requests_per_unit") {
+		m.warn("requests_per_unit", "is missing, so this rule refuses every request; write 0 if that is meant")
+	}
 }
 
 // A bucket that charged refusals would never refill for a client that keeps
@@ -208,7 +259,7 @@ func bucket(rule *Rule, m mapping) {
 		m.refuse("requests_per_unit", "must be at least 1 in a bucket")
 	}
 	rule.Burst = rule.Limit
-	if m.has("burst") {
+	if _, present := m.fields["burst"]; present {
 		rule.Burst = m.count("burst")
 	}
 	if rule.Burst == 0 {

@@ -63,6 +63,9 @@ func TestBadFilesAreRefusedWithTheirLine(t *testing.T) {
 		list + "- key: a\n  metadata: [1]":         "4: metadata must be a mapping",
 		list + "- &a {key: a, descriptors: [*a]}":  "3: a file may hold",
 
+		limit + "unit: day\n    requests_per_unit:":                                  "6: requests_per_unit is blank",
+		limit + "unit: day\n    requests_per_unit: 1,000":                            `6: requests_per_unit must be a whole number from 0 to 4294967295, in plain digits without quotes, not "1,000"`,
+		limit + "{algorithm: bucket, unit: day, requests_per_unit: 1, burst: }":      "5: burst is blank",
 		limit + "unit: fortnight":                                                    "5: unit must be second",
 		limit + "unit: day\n    requests_per_unit: -1":                               "6: requests_per_unit must be a whole number",
 		limit + "unit: day\n    requests_per_unit: 0.5":                              "6: requests_per_unit must be a whole number",
@@ -82,6 +85,45 @@ func TestBadFilesAreRefusedWithTheirLine(t *testing.T) {
 		if err == nil || !strings.HasPrefix(err.Error(), "bad.yaml:"+want) {
 			t.Errorf("%q:\ngot  %v\nwant bad.yaml:%s", text, err, want)
 		}
+	}
+}
+
+func TestASyntaxErrorNamesWhatCannotBeSeen(t *testing.T) {
+	for text, want := range map[string]string{
+		"domain: d\ndescriptors:\n\t- key: a": "line 3 is indented with a tab",
+		"domain:\u00a0d\ndescriptors: []":     "line 1 has a no-break space",
+		"```yaml\ndomain: d\n```":             "line 1 is a Markdown fence",
+	} {
+		if _, err := Parse(File{Name: "f", Text: []byte(text)}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q got %v, not %s", text, err, want)
+		}
+	}
+}
+
+func TestWhatHasNoEffectOrIsGuessedGetsAWarning(t *testing.T) {
+	const list = "domain: d\ndescriptors:\n"
+	const limit = list + "- key: k\n  rate_limit:\n    " // continues on line 5
+	for text, want := range map[string]string{
+		list + "- key: a\n  rate_limit:":       "4: rate_limit is blank",
+		list + "- key: a\n  value:":            "4: value is blank",
+		list + "- key: a*":                     "3: key is matched as it is written",
+		list + "- key: a\n  shadow_mode: true": "4: shadow_mode has no effect without a rate_limit",
+
+		limit + "unit: day":                                  "5: requests_per_unit is missing",
+		limit + "{unit: day, requests_per_unit: 010}":        "5: requests_per_unit begins with 0, so YAML reads 010 as 8",
+		limit + "{unlimited: true, requests_per_unit: 5}":    "5: requests_per_unit has no effect",
+		limit + "{unlimited: true, replaces: [{name: who}]}": `3: replaces has no effect, since no rule of this domain has the name "who"`,
+	} {
+		set, err := Parse(File{Name: "odd.yaml", Text: []byte(text)})
+		if err != nil {
+			t.Errorf("%q: %v", text, err)
+		} else if len(set.Warnings) != 1 || !strings.HasPrefix(set.Warnings[0], "odd.yaml:"+want) {
+			t.Errorf("%q:\ngot  %q\nwant odd.yaml:%s", text, set.Warnings, want)
+		}
+	}
+	clean := limit + "{name: n, unit: day, requests_per_unit: 0}\n- {key: vip, rate_limit: {unlimited: true, replaces: [{name: n}]}}"
+	if warnings := mustParse(t, clean).Warnings; warnings != nil {
+		t.Errorf("a clean file got %q", warnings)
 	}
 }
 

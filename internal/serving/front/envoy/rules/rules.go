@@ -60,7 +60,9 @@ type Rule struct {
 
 // Set is the rules of all domains. It never changes once loaded.
 type Set struct {
-	domains map[string]*Domain
+	// Warnings name the files and fields that have no effect, or perhaps not the one that was meant.
+	Warnings []string
+	domains  map[string]*Domain
 	// These say whether it has a limit in shadow mode, and one that is not.
 	shadows, enforces bool
 }
@@ -114,11 +116,12 @@ type Entry struct{ Key, Value string }
 
 // node is a place in a domain's tree.
 type node struct {
-	Entry          // Value is empty for a bare key, and may be a pattern
-	rule     *Rule // nil if descriptors that end here are not limited
-	pooled   bool  // all values that fit the pattern share one key
-	detailed bool  // metrics show the value at every level of a path that ends here
-	labelled bool  // metrics show the value at this level
+	Entry           // Value is empty for a bare key, and may be a pattern
+	place    string // its file and line
+	rule     *Rule  // nil if descriptors that end here are not limited
+	pooled   bool   // all values that fit the pattern share one key
+	detailed bool   // metrics show the value at every level of a path that ends here
+	labelled bool   // metrics show the value at this level
 
 	children map[Entry]*node
 	patterns []*node // the children whose value holds a star, in file order
