@@ -7,8 +7,8 @@
 // arguments (parse.go). Each command is looked up (commands.go) and either
 // answered on the spot, or translated to a command.Command (translate.go), which
 // is validated and checked against the user's rights (dispatch.go). It then
-// takes the next slot in the connection's pipeline (pipeline.go), where
-// package order says whether it must wait for an earlier command on its key.
+// takes the next slot in the connection's pipeline (pipeline.go), which keeps
+// its bytes until it is answered (slots.go). Package order says whether it must wait for an earlier command on its key.
 // All that one read made ready goes to the backend in one pack.
 //
 // The backend delivers replies in any order, from a goroutine that serves

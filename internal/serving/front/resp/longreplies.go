@@ -152,12 +152,12 @@ func (p *pipeline) freeRoom(s *slot) {
 }
 
 // mustRepeat reports whether to throw away the reply to the commands that were sent
-// as one, of which s is the oldest. They have then changed nothing.
-func (p *pipeline) mustRepeat(s *slot, reply command.Reply) bool {
+// as one, of which the oldest has that tag. They have then changed nothing.
+func (p *pipeline) mustRepeat(tag uint64, reply command.Reply) bool {
 	if len(reply) < len(command.RunnerBusy) { // nearly all are, and so neither long nor that
 		return false
 	}
-	copies, cmd := 1, command.Command(s.data)
+	s, copies, cmd := p.slot(tag), 1, p.command(tag)
 	if s.ticket != nil {
 		copies, cmd = s.ticket.Copies(), s.ticket.Command()
 	}
@@ -166,8 +166,8 @@ func (p *pipeline) mustRepeat(s *slot, reply command.Reply) bool {
 		return p.mustRestart || !p.mayHoldUnpaid(copies) && !p.budget.canAfford(copies*len(reply))
 	}
 	// A call waits in the queue while the runner is full. Any other command
-	// is found to need the runner only later, and so is refused.
-	return bytes.Equal(reply, command.RunnerBusy) && !s.room.careful && !cmd.HasCall()
+	// is found to need the runner only later, and so is refused. The gate has kept later commands behind it.
+	return bytes.Equal(reply, command.RunnerBusy) && !s.room.careful && cmd.MayBeOvertaken() && !cmd.HasCall()
 }
 
 // noteLong takes a long reply that is kept.
@@ -178,7 +178,7 @@ func (p *pipeline) noteLong(s *slot) {
 	}
 }
 
-// restart takes all unanswered commands out of the gate. None is in flight, and each has kept its copy.
+// restart takes all unanswered commands out of the gate. None is in flight.
 func (p *pipeline) restart() {
 	if p.mustRestart || p.kept > 0 || !p.budget.keepsUp() {
 		p.carefulUntil = p.tail + carefulCommands
@@ -204,7 +204,7 @@ func (p *pipeline) admitBacklog() (admitted bool) {
 			break
 		}
 		s.room.careful, admitted = true, true
-		p.gate.Admit(tag, s.data)
+		p.gate.Admit(tag, p.command(tag))
 	}
 	return admitted
 }

@@ -29,7 +29,7 @@ func (b *fixedBudget) held() int {
 	bytes := b.pipe.setAside + len(b.pipe.out)
 	for tag := b.pipe.head; tag < b.pipe.tail; tag++ {
 		if s := b.pipe.slot(tag); s.room.long {
-			bytes += len(s.data)
+			bytes += len(s.reply)
 		}
 	}
 	return bytes

@@ -13,7 +13,7 @@ const (
 	// reservePart is the size of the reserve, as one in so many of the buffers.
 	reservePart       = 4
 	leastReserveBytes = 16 * maxReplyBytes
-	// commandCopies are kept of a call in flight: in its slot, in the last pack, and by the backend.
+	// commandCopies are kept of a call in flight: in the slots, in the last pack, and by the backend.
 	commandCopies = 2 + backendCopies
 )
 

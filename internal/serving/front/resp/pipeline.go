@@ -3,10 +3,8 @@ package resp
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
@@ -16,9 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
-// keptSlotBytes is the largest buffer that a slot keeps for its next command.
-const keptSlotBytes = 256
-
 // sameArrival is how far apart commands may have come, and still share a deadline.
 const sameArrival = 2 * time.Millisecond
 
@@ -26,17 +21,10 @@ const sameArrival = 2 * time.Millisecond
 const noReserve time.Duration = math.MaxInt64
 
 // pipeline turns commands that are answered in any order into replies in the
-// order asked. A command's tag is its place in that order. It does no I/O: the
-// connection gives takeReady to the backend, and out to the socket.
+// order asked. It does no I/O: the connection gives takeReady to the backend, and out to the socket.
 type pipeline struct {
 	gate order.Gate
-	// slots is a ring, a power of two long, that holds the tags in [head, tail).
-	slots      []slot
-	head, tail uint64
-	// deepest is the greatest depth since shrink was called.
-	deepest int
-	// liveBytes sums the slots' sizes, and keptBytes their buffers' capacities.
-	liveBytes, keptBytes int
+	slots
 
 	ready submit.Pack
 	// readyReserves is the earliest arrival of those in it that may reserve, or noReserve.
@@ -61,27 +49,6 @@ type pipeline struct {
 	fetched uint64 // stored only so that the compiler keeps the reads
 }
 
-type slot struct {
-	// The oldest of the commands that were sent as one has a ticket or a placeholder,
-	// for as long as it awaits the backend's reply.
-	ticket      *order.Ticket
-	placeholder order.Placeholder
-	// data is the reply while it waits its turn. Before that it is the command, if that may have to enter the gate later.
-	data      []byte
-	account   *usage.Account
-	arrivedAt time.Duration
-	// earliest is the soonest that it can have come if it may reserve, and otherwise noReserve.
-	earliest         time.Duration
-	size             int32
-	awaits, answered bool
-	// resp3 is as of the command, since a HELLO behind it may already have run.
-	resp3 bool
-	room  slotRoom
-}
-
-func (p *pipeline) depth() int            { return int(p.tail - p.head) }
-func (p *pipeline) slot(tag uint64) *slot { return &p.slots[tag&uint64(len(p.slots)-1)] }
-
 // owed describes the commands whose replies are still owed.
 func (p *pipeline) owed() admit.Backlog {
 	if p.depth() == 0 {
@@ -92,7 +59,7 @@ func (p *pipeline) owed() admit.Backlog {
 
 // add queues a command for the backend, and reports whether it has to wait.
 func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, arrivedAt time.Duration) (held bool) {
-	tag, s := p.push(len(cmd))
+	tag, s := p.pushCommand(cmd)
 	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
 	p.quirks.proposed++
 	if cmd.MayNeedRunner() {
@@ -100,9 +67,6 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	}
 	careful := p.backlog > 0 || tag < p.carefulUntil
 	held = !careful && p.gate.Admit(tag, cmd)
-	if careful || held || s.room.viaRunner {
-		p.keep(s, append(s.data[:0], cmd...))
-	}
 	if careful {
 		p.backlog++
 		p.admitBacklog()
@@ -156,9 +120,7 @@ func (p *pipeline) addAnswered(reply []byte) {
 		p.out = p.quirks.guard(append(p.out, reply...), len(p.out), false)
 		return
 	}
-	_, s := p.push(len(reply))
-	s.answered = true
-	p.keep(s, append(s.data[:0], reply...))
+	p.pushReply(reply)
 	if p.backlog > 0 {
 		p.backlog++
 	}
@@ -180,7 +142,7 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		panic(fmt.Sprintf("resp: a second or stray reply to tag %d; the pipeline is [%d, %d)", tag, p.head, p.tail))
 	}
 	s := p.slot(tag)
-	t, repeat := s.ticket, (s.ticket != nil || s.room.viaRunner) && p.mustRepeat(s, reply)
+	t, repeat := s.ticket, p.mustRepeat(tag, reply)
 	s.ticket, s.awaits, s.room.optimistic = nil, false, false
 	if p.inFlight--; repeat {
 		p.mustRestart, p.seen = true, true
@@ -253,62 +215,28 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 		reply = p.quirks.withoutLoading(reply)
 	}
 	if tag != p.head {
-		s.answered = true
-		p.keep(s, appendReply(s.data[:0], reply, s.resp3))
+		p.keepReply(s, appendReply(s.reply[:0], reply, s.resp3))
 		return
 	}
 	p.out = p.quirks.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
-	for p.pop(); p.depth() > 0 && p.slot(p.head).answered; p.pop() {
-		p.out = append(p.out, p.slot(p.head).data...)
+	for p.retire(); p.depth() > 0 && p.slot(p.head).answered; p.retire() {
+		p.out = append(p.out, p.slot(p.head).reply...)
 	}
 }
 
-func (p *pipeline) push(size int) (tag uint64, s *slot) {
-	if p.depth() == len(p.slots) {
-		p.resize(max(2, 2*len(p.slots)))
-	}
-	tag, s = p.tail, p.slot(p.tail)
-	s.size, s.answered, s.room = int32(size), false, slotRoom{}
-	p.tail++
-	p.deepest = max(p.deepest, p.depth())
-	p.liveBytes += size
-	return tag, s
-}
-
-func (p *pipeline) pop() {
-	s := p.slot(p.head)
-	if cap(s.data) > keptSlotBytes {
-		p.keep(s, nil)
-	}
-	if s.room.long {
+// retire ends the oldest command, whose reply is in out.
+func (p *pipeline) retire() {
+	if p.slot(p.head).room.long {
 		p.kept--
 	}
-	p.liveBytes -= int(s.size)
-	p.head++
-}
-
-func (p *pipeline) keep(s *slot, data []byte) {
-	p.keptBytes += cap(data) - cap(s.data)
-	s.data = data
-}
-
-func (p *pipeline) resize(size int) {
-	slots := make([]slot, size)
-	p.keptBytes = 0
-	for tag := p.head; tag < p.tail; tag++ {
-		slots[tag&uint64(size-1)] = *p.slot(tag)
-		p.keptBytes += cap(p.slot(tag).data)
-	}
-	p.slots = slots
+	p.pop()
 }
 
 // shrink gives back what a deeper pipeline has left behind, and reports whether there was any. The pipeline may be busy.
 func (p *pipeline) shrink() bool {
-	size := 2 << bits.Len(uint(p.deepest))
-	if p.deepest = p.depth(); size >= len(p.slots) {
+	if !p.slots.shrink() {
 		return false
 	}
-	p.resize(size)
 	p.gate.Shrink()
 	p.ready, p.out = nil, append([]byte(nil), p.out...)
 	return true
@@ -323,5 +251,5 @@ func (p *pipeline) reset() {
 }
 
 func (p *pipeline) memory() int {
-	return p.gate.Bytes() + len(p.slots)*int(unsafe.Sizeof(slot{})) + p.keptBytes + p.setAside + cap(p.ready) + cap(p.out)
+	return p.gate.Bytes() + p.slots.memory() + p.setAside + cap(p.ready) + cap(p.out)
 }
