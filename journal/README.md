@@ -500,3 +500,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1240: [The agreed clock stood still for a stranded reserve](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md)
 - 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)
 - 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)
+- 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)

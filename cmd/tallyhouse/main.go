@@ -34,12 +34,13 @@ or from the YAML file named by --config (max-disk: 8GiB), in that order.`,
 	SilenceUsage:  true,
 	SilenceErrors: true,
 	PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-		return settings.Fill(cmd, os.LookupEnv)
+		return settings.Fill(cmd, os.Environ())
 	},
 }
 
 func main() {
 	root.PersistentFlags().String(settings.FileFlag, "", "YAML `file` of flag values")
+	settings.AcceptSpellings(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})

@@ -135,7 +135,7 @@ func TestTheProductImportsNothingThatTestsIt(t *testing.T) {
 // Everything that can be set is a flag that --help shows, or that flag's variable.
 func TestTheReleaseHasNoHiddenSwitches(t *testing.T) {
 	hidden := regexp.MustCompile(`MarkHidden|\bHidden\b|os\.(Getenv|LookupEnv|Environ)\b.*`)
-	allowed := map[string]string{"cmd/tallyhouse/main.go": "os.LookupEnv)"}
+	allowed := map[string]string{"cmd/tallyhouse/main.go": "os.Environ())"}
 	g := read(t)
 	release := g.reach(t, "cmd/tallyhouse")
 	release["cmd/tallyhouse"], release["client"] = "", ""

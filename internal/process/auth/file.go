@@ -1,54 +1,37 @@
 package auth
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
-	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
 // Secrets are checked with one fast hash and guesses are not throttled much,
 // so a secret's only defence is its length.
-const minSecretBytes = 16
+const minSecretBytes = form.MinSecretBytes
 
-// fileSpec is the whole file.
-type fileSpec struct {
-	Users   []userSpec   `yaml:"users"`
-	Tenants []tenantSpec `yaml:"tenants"`
-}
-
-// userSpec is one user as the operator writes it.
+// userFields are what the operator may write of a user.
 //
-// Two of its fields are off if left out. Deadline lets the store drop what a caller has given up on: 0 to 3% of a pipelined
+// Two of them are off if left out. deadline lets the store drop what a caller has given up on: 0 to 3% of a pipelined
 // storm that named one were late (journal/96). Only the operator knows how long callers wait; turn it on for gateways that
-// retry, or as none for a loader. MaxConnections keeps a user from taking connections from one that needs most of them. It is
+// retry, or as none for a loader. max_connections keeps a user from taking connections from one that needs most of them. It is
 // off because users share them fairly without it; turn it on for those that are not trusted. That gain was not measured
 // (journal/77).
-type userSpec struct {
-	Name           string    `yaml:"name"`
-	Role           string    `yaml:"role"`
-	Prefixes       yaml.Node `yaml:"prefixes"` // a slice could not tell empty from left out
-	Owns           []string  `yaml:"owns"`
-	SecretFile     string    `yaml:"secret_file"`
-	SecretSHA256   []string  `yaml:"secret_sha256"`
-	Deadline       string    `yaml:"deadline"`
-	MaxConnections int       `yaml:"max_connections"`
-}
+var userFields = []string{"name", "role", "prefixes", "owns", "deadline", "max_connections", "secret_file", "secret_sha256"}
 
-// entry is a userSpec that has been checked.
+// entry is a user that has been checked.
 type entry struct {
 	name    string
 	rights  *rights
@@ -64,125 +47,138 @@ func (e entry) digest() digest {
 	return sha256.Sum256(fmt.Appendf(nil, "%v %q %q %v %t %d %x", r.role, r.prefixes, r.owns, r.deadline, r.patient, r.maxConnections, e.secrets))
 }
 
-var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
-	yamlLine  = regexp.MustCompile(`line [0-9]+`)
-)
-
 func readUsersFile(path string) ([]entry, *tenant.Set, error) {
-	text, err := os.ReadFile(path)
+	file, err := form.Read(path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("users file: %w", err)
 	}
-	file, err := decodeFile(text)
+	lists, err := file.Known("users", "tenants")
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, err
 	}
-	var entries []entry
-	for i, spec := range file.Users {
-		e, err := spec.check(filepath.Dir(path))
-		if err == nil && slices.ContainsFunc(entries, func(o entry) bool { return o.name == e.name }) {
-			err = fmt.Errorf("the name %s is taken", e.name)
-		}
+	users, err := readUsers(lists["users"], filepath.Dir(path))
+	if err != nil {
+		return nil, nil, err
+	}
+	tenants, err := readTenants(lists["tenants"], users)
+	return users, tenants, err
+}
+
+func readUsers(list form.Field, dir string) (users []entry, err error) {
+	items, err := list.Items("a user")
+	if err == nil && len(items) == 0 {
+		return nil, list.Errorf("must list at least one user")
+	}
+	for i, item := range items {
+		e, err := readUser(item, dir)
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s: user %d: %w", path, i+1, err)
+			return nil, err
 		}
-		entries = append(entries, e)
+		if slices.ContainsFunc(users, func(o entry) bool { return o.name == e.name }) {
+			return nil, item.Blame(fmt.Errorf("user %d: the name %s is taken: give each user its own", i+1, e.name))
+		}
+		users = append(users, e)
 	}
-	tenants, err := checkTenants(file.Tenants, entries)
+	return users, err
+}
+
+func readUser(item form.Field, dir string) (e entry, err error) {
+	fields, err := item.Known(userFields...) // a misspelt "prefixes" would otherwise grant every key
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return e, err
 	}
-	return entries, tenants, nil
+	if e.name, err = readName(fields["name"]); err != nil {
+		return e, err
+	}
+	if e.rights, err = readRights(fields); err != nil {
+		return e, err
+	}
+	if !fields["prefixes"].Given() {
+		e.rights.prefixes, e.unscoped = []string{""}, e.rights.role != Admin
+	}
+	e.secrets, err = readDigests(fields["secret_sha256"], fields["secret_file"], dir)
+	return e, err
 }
 
-// hasMore reports whether anything but empty documents is left.
-func hasMore(decoder *yaml.Decoder) bool {
-	for {
-		var rest any
-		if err := decoder.Decode(&rest); err != nil || rest != nil {
-			return err != io.EOF
+var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)
+
+func readName(field form.Field) (string, error) {
+	name, err := field.Text()
+	if err == nil && !validName.MatchString(name) {
+		err = field.Errorf("is missing or wrong: a name is 1 to 64 letters, digits and _.@-")
+	}
+	return name, err
+}
+
+func readRights(fields map[string]form.Field) (r *rights, err error) {
+	r = new(rights)
+	role, _ := fields["role"].Text() // what is no text is no role either
+	if r.role = map[string]Role{"read": Read, "spend": Spend, "admin": Admin}[strings.ToLower(role)]; r.role == none {
+		return nil, fields["role"].Errorf("must be read, spend or admin")
+	}
+	if r.prefixes, err = readPrefixes(fields["prefixes"]); err != nil {
+		return nil, err
+	}
+	if r.owns, err = readPrefixes(fields["owns"]); err != nil {
+		return nil, err
+	}
+	if field := fields["deadline"]; field.Given() {
+		text, _ := field.Text()
+		r.patient = strings.EqualFold(text, "none")
+		if r.deadline, err = form.Duration(text); !r.patient && (err != nil || r.deadline <= 0) {
+			return nil, field.Errorf("must be a time above zero with a unit, such as 20ms, or none; leave it out for the default")
 		}
 	}
-}
-
-func decodeFile(text []byte) (*fileSpec, error) {
-	var file fileSpec
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	// A misspelt "prefixes" would otherwise grant every key.
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&file); err != nil && err != io.EOF {
-		// The decoder quotes what it read, which may be a misplaced secret.
-		where := yamlLine.FindString(err.Error())
-		if where == "" {
-			where = "line 1"
+	if field := fields["max_connections"]; field.Given() {
+		text, _ := field.Text()
+		if r.maxConnections, err = strconv.Atoi(text); err != nil || r.maxConnections < 1 {
+			return nil, field.Errorf("must be a whole number above zero, in digits alone; leave it out for a fair share")
 		}
-		return nil, fmt.Errorf("%s: want `users:`, a list with the fields name, role, prefixes, owns, deadline, max_connections, secret_file and secret_sha256, "+
-			"and perhaps `tenants:`, a list with the fields name, prefixes and share", where)
 	}
-	if hasMore(decoder) {
-		return nil, errors.New("the file may hold only one document, but more follows a `---`")
-	}
-	if len(file.Users) == 0 {
-		return nil, errors.New("no users are listed")
-	}
-	return &file, nil
+	return r, nil
 }
 
-func (s userSpec) check(dir string) (entry, error) {
-	if !validName.MatchString(s.Name) {
-		return entry{}, errors.New("a name is 1 to 64 letters, digits and _.@-")
+func readPrefixes(field form.Field) ([]string, error) {
+	prefixes, err := field.Texts()
+	if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasSuffix(prefix, "*") }) {
+		return nil, field.Errorf(`takes the starts of keys, and no patterns: leave out the *, and write "" for every key`)
 	}
-	role, ok := map[string]Role{"read": Read, "spend": Spend, "admin": Admin}[s.Role]
-	if !ok {
-		return entry{}, errors.New("role must be read, spend or admin")
-	}
-	var prefixes []string
-	leftOut := s.Prefixes.IsZero()
-	if leftOut {
-		prefixes = []string{""}
-	} else if s.Prefixes.Decode(&prefixes) != nil {
-		return entry{}, errors.New("prefixes must be a list of strings")
-	}
-	patient := s.Deadline == "none"
-	deadline, err := time.ParseDuration(cmp.Or(s.Deadline, "0"))
-	if !patient && (err != nil || deadline < 0) {
-		return entry{}, errors.New("deadline must be a duration, such as 20ms, or none")
-	}
-	if s.MaxConnections < 0 {
-		return entry{}, errors.New("max_connections must not be negative")
-	}
-	granted := &rights{role: role, prefixes: prefixes, owns: s.Owns, deadline: deadline, patient: patient, maxConnections: s.MaxConnections}
-	secrets, err := s.digests(dir)
-	return entry{s.Name, granted, secrets, leftOut && role != Admin}, err
+	return prefixes, err
 }
 
-func (s userSpec) digests(dir string) ([]digest, error) {
-	var all []digest
-	for _, text := range s.SecretSHA256 {
+func readDigests(sums, file form.Field, dir string) (all []digest, err error) {
+	texts, err := sums.Texts()
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range texts {
 		sum, err := hex.DecodeString(text)
 		if err != nil || len(sum) != sha256.Size {
-			return nil, errors.New("secret_sha256 is a list of 64 hex digits each")
+			return nil, sums.Errorf("is a list of 64 hex digits each")
 		}
 		if digest(sum) == sha256.Sum256(nil) {
-			return nil, errors.New("secret_sha256 is the digest of an empty secret")
+			return nil, sums.Errorf("is the digest of an empty secret: make it again from the real one")
 		}
 		all = append(all, digest(sum))
 	}
-	if path := s.SecretFile; path != "" {
+	path, err := file.Text()
+	if err != nil {
+		return nil, err
+	}
+	if path != "" {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(dir, path)
 		}
 		secrets, err := readSecrets(path)
 		if err != nil {
-			return nil, err
+			return nil, file.Errorf("cannot be used: %w", err)
 		}
 		for _, secret := range secrets {
 			all = append(all, sha256.Sum256([]byte(secret)))
 		}
 	}
 	if len(all) == 0 {
-		return nil, errors.New("give secret_file or secret_sha256")
+		return nil, file.Errorf("is missing: give secret_file or secret_sha256")
 	}
 	return all, nil
 }
@@ -202,13 +198,16 @@ func readSecrets(path string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("secret file: %w", err)
 	}
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var secrets []string
-	for line := range strings.Lines(string(text)) {
+	for i, line := range strings.Split(string(text), "\n") {
 		switch secret := strings.TrimSpace(line); {
 		case len(secret) >= minSecretBytes:
 			secrets = append(secrets, secret)
 		case secret != "":
-			return nil, fmt.Errorf("%s: a secret needs at least %d characters", path, minSecretBytes)
+			return nil, fmt.Errorf("%s:%d: a secret needs at least %d characters", path, i+1, minSecretBytes)
 		}
 	}
 	if len(secrets) == 0 {

@@ -1,45 +1,56 @@
 package auth
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
+	"sort"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings/size"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
-// tenantSpec is one tenant as the operator writes it.
+// readTenant reads one tenant as the operator writes it.
 //
-// A Share keeps a tenant from filling the store, and keeps its room from others. It is off if left out, since room that is
+// A share keeps a tenant from filling the store, and keeps its room from others. It is off if left out, since room that is
 // kept may lie unused; turn it on where tenants must not hurt each other. The gain has no figure.
 // Tenants cost a replica 13 to 20% of its peak (journal/107).
-type tenantSpec struct {
-	Name     string   `yaml:"name"`
-	Prefixes []string `yaml:"prefixes"`
-	Share    string   `yaml:"share"`
+func readTenant(item form.Field) (t tenant.Tenant, err error) {
+	fields, err := item.Known("name", "prefixes", "share")
+	if err != nil {
+		return t, err
+	}
+	if t.Name, err = readName(fields["name"]); err != nil {
+		return t, err
+	}
+	if t.Prefixes, err = readPrefixes(fields["prefixes"]); err != nil || !fields["share"].Given() {
+		return t, err
+	}
+	share := fields["share"]
+	text, err := share.Text()
+	if err != nil {
+		return t, err
+	}
+	switch t.ShareBytes, err = size.Parse(text); {
+	case err != nil:
+		return t, share.Errorf("%w", err)
+	case t.ShareBytes == 0:
+		return t, share.Errorf("must be above zero; leave it out for the common room")
+	}
+	return t, nil
 }
 
-func (s tenantSpec) check() (tenant.Tenant, error) {
-	if !validName.MatchString(s.Name) {
-		return tenant.Tenant{}, errors.New("a name is 1 to 64 letters, digits and _.@-")
-	}
-	share, err := size.Parse(cmp.Or(s.Share, "0"))
-	if err != nil || share == 0 && s.Share != "" {
-		return tenant.Tenant{}, errors.New("share must be a size above zero, such as 64MiB")
-	}
-	return tenant.Tenant{Name: s.Name, Prefixes: s.Prefixes, ShareBytes: share}, nil
-}
-
-// checkTenants also gives each tenant the personal ids of the users who may spend
+// readTenants also gives each tenant the personal ids of the users who may spend
 // nowhere else. Those ids start with no prefix of its own, and would escape its share.
-func checkTenants(specs []tenantSpec, users []entry) (*tenant.Set, error) {
+func readTenants(list form.Field, users []entry) (*tenant.Set, error) {
+	items, err := list.Items("a tenant")
+	if err != nil {
+		return nil, err
+	}
 	var tenants []tenant.Tenant
-	for i, spec := range specs {
-		t, err := spec.check()
+	for _, item := range items {
+		t, err := readTenant(item)
 		if err != nil {
-			return nil, fmt.Errorf("tenant %d: %w", i+1, err)
+			return nil, err
 		}
 		outside := func(prefix string) bool { return !hasAnyPrefix([]byte(prefix), t.Prefixes) }
 		for _, user := range users {
@@ -49,7 +60,15 @@ func checkTenants(specs []tenantSpec, users []entry) (*tenant.Set, error) {
 		}
 		tenants = append(tenants, t)
 	}
-	return tenant.NewSet(tenants)
+	if set, err := tenant.NewSet(tenants); err == nil {
+		return set, nil
+	}
+	errorUpTo := func(i int) error {
+		_, err := tenant.NewSet(tenants[:i+1])
+		return err
+	}
+	first := sort.Search(len(tenants), func(i int) bool { return errorUpTo(i) != nil })
+	return nil, items[first].Blame(errorUpTo(first))
 }
 
 // mayEscapeShare reports whether some of the prefixes under which r may spend are in a share, and some in none.

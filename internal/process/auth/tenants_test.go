@@ -69,9 +69,11 @@ func TestMistakesInTenantsAreRefused(t *testing.T) {
 		`{name: "a b", prefixes: [a]}`:           "a name is",
 		`{name: a, prefixes: [a], share: 0}`:     "above zero",
 		`{name: a, prefixes: [a], share: lots}`:  "such as 64MiB",
-		`{name: a, prefixes: [a], shares: 1MiB}`: "line 7",
+		`{name: a, prefixes: [a], shares: 1MiB}`: `yaml:7: a tenant has no field "shares"`,
+		`{name: a, prefixes: [a], share: 16}`:    "yaml:7: share needs a unit: write 16MiB, or 16B",
+		`{name: a, prefixes: [a], share: }`:      "yaml:7: share is blank",
 
-		"{name: a, prefixes: [a]}\n- {name: a, prefixes: [b]}":  "two tenants are named a",
+		"{name: a, prefixes: [a]}\n- {name: a, prefixes: [b]}":  "yaml:8: two tenants are named a",
 		"{name: a, prefixes: [ab]}\n- {name: b, prefixes: [a]}": `"a" of tenant b also covers "ab" of tenant a`,
 	} {
 		if _, err := LoadUsers(usersFile(t, tenantsUsers+text)); err == nil || !strings.Contains(err.Error(), want) {

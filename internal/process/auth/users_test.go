@@ -82,8 +82,20 @@ func TestWithoutAFileEveryoneIsAnAdmin(t *testing.T) {
 
 func TestBadFilesAreRefusedWithoutQuotingSecrets(t *testing.T) {
 	for user, want := range map[string]string{
-		"{name: a, role: admin, secret_file: s, prefix: [x]}":                            "line 2",
-		"{name: a, role: admin, secret_sha256: " + secret + "}":                          "line 2",
+		"{name: a, role: admin, secret_file: s, prefix: [x]}":                            `yaml:2: a user has no field "prefix"`,
+		"{name: a, role: admin, secret_sha256: " + secret + "}":                          "yaml:2: secret_sha256 must be a list",
+		"{name: a, role: admin, " + secret + "}":                                         "yaml:2: a user has no field",
+		"{name: a, role: admin, secret_file: *" + secret + "}":                           "unknown anchor",
+		"name: a\n  role: read\n  role: admin":                                           "yaml:4: role is also on line 3",
+		"name: a\n  role: read\n  prefixes:\n  - a\n  -":                                 "yaml:6: an item of prefixes is blank",
+		"name: a\n  role: read\n  prefixes:\n  - acme:":                                  "yaml:5: an item of prefixes must be a single value: put it in quotes",
+		"name: a\n  role: read\n  owns:\n  - !acme":                                      "yaml:5: an item of owns must be a single value",
+		"{name: a, role: read, prefixes: ['acme:*']}":                                    "yaml:2: prefixes takes the starts of keys",
+		"{name: a, role: read, deadline: 20}":                                            "yaml:2: deadline must be a time above zero with a unit",
+		"{name: a, role: read, deadline: }":                                              "yaml:2: deadline must be",
+		"{name: a, role: read, max_connections: 0.5}":                                    "yaml:2: max_connections must be a whole number above zero",
+		"{name: a, role: read, max_connections: }":                                       "yaml:2: max_connections must be",
+		"{name: a, role: read, secret_file: s}\n-":                                       "yaml:3: name is missing",
 		"{name: a, role: admin, secret_sha256: [" + secret + "]}":                        "64 hex digits",
 		fmt.Sprintf("{name: a, role: read, secret_sha256: [%x]}", sha256.Sum256(nil)):    "empty secret",
 		"{name: a, secret_file: s}":                                                      "role must be",
@@ -98,6 +110,15 @@ func TestBadFilesAreRefusedWithoutQuotingSecrets(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), secret[:7]) {
 			t.Errorf("%s: got %v, want %q", user, err, want)
 		}
+	}
+}
+
+func TestFilesAsWindowsSavesThemAreRead(t *testing.T) {
+	path := usersFile(t, "")
+	write(t, path, "\ufeffusers:\r\n- &ann {name: ann, role: Admin, secret_file: s}\r\n- {<<: *ann, name: bob}\r\ntenants:\r\n")
+	write(t, filepath.Join(filepath.Dir(path), "s"), "\ufeff"+secret+"\r\n")
+	if !must(must(LoadUsers(path)).Authenticate("bob", secret)).IsAdmin() {
+		t.Error("bob is no admin")
 	}
 }
 

@@ -7,100 +7,119 @@
 package settings
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 )
 
 // FileFlag is the flag that names the file.
 const FileFlag = "config"
 
+const variablePrefix = "TALLYHOUSE_"
+
 // Variable is the environment variable for a flag.
 func Variable(flag string) string {
-	return "TALLYHOUSE_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
-// Fill sets the flags that the command line left alone.
-func Fill(cmd *cobra.Command, lookupEnv func(string) (string, bool)) error {
-	if err := fromEnvironment(cmd.Flags(), lookupEnv); err != nil {
+// Fill sets the flags that the command line left alone. Each entry of environ is NAME=value.
+func Fill(cmd *cobra.Command, environ []string) error {
+	names := flagNames(cmd.Root())
+	if err := fromEnvironment(cmd, environ, names); err != nil {
 		return err
 	}
 	path, _ := cmd.Flags().GetString(FileFlag)
 	if path == "" {
 		return nil
 	}
-	return fromFile(cmd, path)
+	return fromFile(cmd.Flags(), path, names)
 }
 
-func fromEnvironment(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		value, ok := lookupEnv(Variable(flag.Name))
-		if !ok || flag.Changed || err != nil {
-			return
-		}
-		if bad := flags.Set(flag.Name, value); bad != nil {
-			err = fmt.Errorf("%s: %w", Variable(flag.Name), bad)
-		}
-	})
-	return err
-}
-
-func fromFile(cmd *cobra.Command, path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var entries map[string]yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
-		var document map[string]yaml.Node
-		if err := decoder.Decode(&document); err == io.EOF {
-			break
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		if len(entries) == 0 {
-			entries = document
-		} else if len(document) > 0 {
-			return fmt.Errorf("%s: the file may hold only one document, but more follows a `---`", path)
-		}
-	}
-	for name, node := range entries {
-		if err := setEntry(cmd, name, node); err != nil {
-			return fmt.Errorf("%s:%d: %w", path, node.Line, err)
+// fromEnvironment only warns of a variable that names no flag, since Kubernetes and gateways set some with our prefix.
+func fromEnvironment(cmd *cobra.Command, environ []string, names map[string]bool) error {
+	for _, entry := range environ {
+		variable, value, _ := strings.Cut(entry, "=")
+		rest, ours := strings.CutPrefix(strings.ToUpper(variable), variablePrefix)
+		name := strings.ToLower(strings.ReplaceAll(rest, "_", "-"))
+		switch flag := cmd.Flags().Lookup(name); {
+		case !ours:
+		case !names[name] || variable != Variable(name):
+			cmd.PrintErrf("tallyhouse: %s is ignored, since it names no flag: %s\n", variable, advice(name, names, Variable))
+		case flag == nil || flag.Changed:
+		case strings.TrimSpace(value) == "":
+			return fmt.Errorf("%s is blank: give it a value, or unset it", variable)
+		default:
+			if err := cmd.Flags().Set(name, strings.TrimSpace(value)); err != nil {
+				return fmt.Errorf("%s: %w", variable, err)
+			}
 		}
 	}
 	return nil
 }
 
-func setEntry(cmd *cobra.Command, name string, node yaml.Node) error {
-	flag := cmd.Flags().Lookup(name)
-	if flag == nil && !anyHasFlag(cmd.Root(), name) {
-		return fmt.Errorf("no command has a flag named %q", name)
+func fromFile(flags *pflag.FlagSet, path string, names map[string]bool) error {
+	file, err := form.Read(path)
+	if err != nil {
+		return err
 	}
-	if flag == nil || flag.Changed {
-		return nil
-	}
-	if node.Kind == yaml.ScalarNode {
-		return cmd.Flags().Set(name, node.Value)
-	}
-	var items []string
-	if err := node.Decode(&items); err != nil {
-		return fmt.Errorf("%s must be a value or a list of values", name)
-	}
-	return cmd.Flags().Set(name, strings.Join(items, ","))
-}
-
-func anyHasFlag(cmd *cobra.Command, name string) bool {
-	for _, sub := range cmd.Commands() {
-		if anyHasFlag(sub, name) {
-			return true
+	fields, err := file.Fields()
+	for _, field := range fields {
+		switch flag := flags.Lookup(field.Name); {
+		case !names[field.Name]:
+			return field.Blame(fmt.Errorf("no command has a flag named %q: %s", field.Name, advice(field.Name, names, strings.ToLower)))
+		case field.Name == FileFlag:
+			return field.Errorf("cannot name another file: put all the settings in one")
+		case flag != nil && !flag.Changed:
+			if err := setField(flags, flag, field); err != nil {
+				return err
+			}
 		}
 	}
-	return cmd.Flag(name) != nil
+	return err
+}
+
+func setField(flags *pflag.FlagSet, flag *pflag.Flag, field form.Field) error {
+	text, err := field.Text()
+	if field.IsList() && strings.HasSuffix(flag.Value.Type(), "Slice") {
+		var items []string
+		items, err = field.Texts()
+		text = strings.Join(items, ",")
+	}
+	if err != nil {
+		return err
+	}
+	if err := flags.Set(flag.Name, text); err != nil {
+		return field.Blame(err)
+	}
+	return nil
+}
+
+// flagNames returns those of a command and of all under it.
+func flagNames(root *cobra.Command) map[string]bool {
+	names := map[string]bool{FileFlag: true}
+	for todo := []*cobra.Command{root}; len(todo) > 0; todo = append(todo[1:], todo[0].Commands()...) {
+		todo[0].Flags().VisitAll(func(flag *pflag.Flag) { names[flag.Name] = true })
+	}
+	return names
+}
+
+// advice offers the names that a wrong one is close to. Cobra finds those only among commands.
+func advice(wrong string, names map[string]bool, spell func(name string) string) string {
+	finder := &cobra.Command{SuggestionsMinimumDistance: 2}
+	for name := range names {
+		finder.AddCommand(&cobra.Command{Use: name, Run: func(*cobra.Command, []string) {}})
+	}
+	var near []string
+	for _, name := range finder.SuggestionsFor(strings.TrimLeft(wrong, "-")) {
+		near = append(near, spell(name))
+	}
+	if slices.Sort(near); len(near) == 0 {
+		return "--help lists them"
+	}
+	return "did you mean " + strings.Join(near, " or ") + "?"
 }

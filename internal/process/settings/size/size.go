@@ -3,6 +3,7 @@
 package size
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -16,14 +17,21 @@ var units = map[string]float64{
 	"ki": 1 << 10, "mi": 1 << 20, "gi": 1 << 30, "ti": 1 << 40, // as Kubernetes writes them
 }
 
-// Parse reads 4GiB, 1.5GB or 1048576.
+// leastBare is the least size that needs no unit. Whoever writes 16 or 4096 may well mean MiB.
+const leastBare = 1 << 16
+
+// Parse reads 4GiB, 1.5GB or 1048576. Its errors follow the name of what was read.
 func Parse(text string) (int64, error) {
-	digits := strings.TrimRight(strings.ToLower(text), "bikmgt")
-	unit, known := units[strings.ToLower(text)[len(digits):]]
+	text = strings.ToLower(strings.TrimSpace(text))
+	digits := strings.TrimRight(text, "bikmgt")
+	unit, known := units[text[len(digits):]]
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	bytes := number * unit
-	if err != nil || !known || !(bytes >= 0 && bytes < math.MaxInt64) {
-		return 0, fmt.Errorf("%q is not a size such as 512MiB or 4GiB", text)
+	switch {
+	case err != nil || !known || !(bytes >= 0 && bytes < math.MaxInt64):
+		return 0, errors.New("must be a size such as 64MiB, in B, KiB, MiB, GiB, TiB, KB, MB, GB or TB")
+	case digits == text && bytes > 0 && bytes < leastBare:
+		return 0, fmt.Errorf("needs a unit: write %[1]vMiB, or %[1]vB if you mean bytes", number)
 	}
 	return int64(bytes), nil
 }
