@@ -164,6 +164,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses its new Envoy rules, and would not start with them. Its log names the line."
 
+      - alert: TallyhouseUnknownEnvoyField
+        expr: increase(tallyhouse_envoy_unknown_fields_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Envoy sends {{ $labels.instance }} a field that it does not know, and ignores. Its log names the field."
+
       - alert: TallyhouseEdgeShedding
         expr: sum by (instance) (rate(tallyhouse_edge_commands_failed_total[1m])) / sum by (instance) (rate(tallyhouse_edge_commands_total[1m])) > 0.001
         for: 5m

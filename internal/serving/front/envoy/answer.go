@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
@@ -63,13 +64,25 @@ func (c *check) status() *descriptorStatus {
 		return s
 	case c.over && !c.Rule.Shadow:
 		s.Code = rls.RateLimitResponse_OVER_LIMIT
+	case c.over:
+		setShadowOverLimit(s)
 	}
 	s.LimitRemaining = c.remaining()
 	if c.Rule.Algorithm != rules.Budget {
-		s.CurrentLimit = &rls.RateLimitResponse_RateLimit{Name: c.Rule.Name, RequestsPerUnit: c.Rule.Limit, Unit: units[c.Rule.Period]}
+		s.CurrentLimit = currentLimit(c.Rule)
 		s.DurationUntilReset = durationpb.New(c.verdict.Wait())
 	}
 	return s
+}
+
+// currentLimit has a multiplier only if the limit was given with one. An Envoy that
+// does not know that field would put the bare unit in its headers, as the window's length.
+func currentLimit(rule *rules.Rule) *rls.RateLimitResponse_RateLimit {
+	limit := &rls.RateLimitResponse_RateLimit{Name: rule.Name, RequestsPerUnit: rule.Limit, Unit: units[rule.Period]}
+	if rule.Multiplier > 1 {
+		limit.Unit, limit.UnitMultiplier = units[rule.Period/time.Duration(rule.Multiplier)], wrapperspb.UInt32(rule.Multiplier)
+	}
+	return limit
 }
 
 func (c *check) remaining() uint32 { return uint32(min(max(c.verdict.Left, 0), math.MaxUint32)) }

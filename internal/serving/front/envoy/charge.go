@@ -210,7 +210,7 @@ func plan(checks []*check) (r round) {
 // fitsInAll reports whether the check refuses the request exactly when it
 // would refuse a TH.ALL.
 func (c *check) fitsInAll() bool {
-	return c.binding() && !c.Rule.Quota && !c.looksAtBudget() && !c.looksAheadOfReport()
+	return c.binding() && !c.Rule.Quota && !c.looksAtBudget() && !c.looksAheadOfReport() && !c.looksAtBan()
 }
 
 // waitsForOthers reports whether the check is charged only if all have room.

@@ -39,6 +39,9 @@ type check struct {
 // makeChecks returns a check for each descriptor. domain is nil if there are
 // no rules for it, and then nothing is limited.
 func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, error) {
+	if hasQuotaMode(request) {
+		return nil, errQuotaMode
+	}
 	if request.Domain == "" {
 		return nil, errors.New("the domain must not be empty")
 	}
@@ -82,7 +85,13 @@ func findRule(domain *rules.Domain, descriptor *common.RateLimitDescriptor) (rul
 	if period == 0 {
 		return rules.Match{}, fmt.Errorf("a descriptor's limit has unit %v", override.Unit)
 	}
-	return domain.Override(entries, &rules.Rule{Limit: override.RequestsPerUnit, Period: period}), nil
+	rule := &rules.Rule{Limit: override.RequestsPerUnit, Period: period}
+	if times := override.UnitMultiplier; times != nil {
+		if err := rule.Multiply(times.Value); err != nil {
+			return rules.Match{}, fmt.Errorf("a descriptor's unit_multiplier %w", err)
+		}
+	}
+	return domain.Override(entries, rule), nil
 }
 
 // hits is what a descriptor costs. Zero in the request means one, because that
@@ -119,6 +128,11 @@ func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refu
 // looksAtBudget reports whether the check asks if a budget has anything left.
 func (c *check) looksAtBudget() bool {
 	return c.Rule.Algorithm == rules.Budget && c.hits == 0 && !c.refund
+}
+
+// looksAtBan reports whether the check only looks, at a window whose limit is 0.
+func (c *check) looksAtBan() bool {
+	return c.Rule.Algorithm == rules.Window && c.Rule.Limit == 0 && c.hits == 0 && !c.refund
 }
 
 var kinds = [...]command.Kind{rules.Window: command.KindWindow, rules.Bucket: command.KindTake, rules.Budget: command.KindDebit}
@@ -179,6 +193,9 @@ func (c *check) record(reply command.Reply) {
 	// about to spend, and an account that never paid must not get a free call.
 	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0) && !(c.looking && c.verdict.Left < c.hits)
 	c.over = c.err == nil && !c.refund && !hadRoom
+	if c.err == nil && c.looksAtBan() {
+		c.over = true
+	}
 }
 
 // refuses reports whether the check, taken alone, is against the request.

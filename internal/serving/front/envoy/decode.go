@@ -55,7 +55,7 @@ func undecodable(err error) error {
 }
 
 func mergeInto(into proto.Message, fields []byte) error {
-	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(fields, into)
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(fields, into)
 }
 
 // decodeRequest reads the strings itself. The library insists that they are UTF-8, but
@@ -97,6 +97,8 @@ func decodeEntry(message []byte) *common.RateLimitDescriptor_Entry {
 			entry.Key = string(f.content)
 		} else if f.is(value) {
 			entry.Value = string(f.content)
+		} else {
+			entry.ProtoReflect().SetUnknown(append(entry.ProtoReflect().GetUnknown(), f.whole...))
 		}
 	}
 	return entry

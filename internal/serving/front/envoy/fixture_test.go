@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,26 @@ type fixture struct {
 	backend   *faulty
 	clock     atomic.Int64
 	rulesFile string
+	log       logged
+}
+
+// logged keeps a server's warnings and errors.
+type logged struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *logged) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, line...)
+	return len(line), nil
+}
+
+func (l *logged) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return string(l.text)
 }
 
 func start(t testing.TB, rulesText string, config Config) *fixture {
@@ -37,7 +58,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 	}
 	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
 	f.backend = &faulty{Backend: submittest.New(submittest.Options{Now: now}), broken: map[string]command.Code{}}
-	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.DiscardHandler)
+	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	config.Buffers = cmp.Or(config.Buffers, share.NewPool(256<<20))
 	config.StrangersBuffers = share.NewRoom(0, 32<<20)
 	f.server = New(config)

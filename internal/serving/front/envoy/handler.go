@@ -212,7 +212,11 @@ func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check,
 	}
 	domain := h.server.config.Rules.Rules().Domain(request.Domain)
 	checks, err := makeChecks(domain, &request)
+	h.server.noteUnknown(&request, domain != nil)
 	switch {
+	case err == errQuotaMode:
+		h.server.unknownFields.once(h.server.config.Log, "calls fail because of a field that is not offered", "field", "quota_mode")
+		return nil, nil, err
 	case err == errTooLarge, err == nil && !call.Hold(bytesOf(checks)):
 		return nil, nil, errTooLarge
 	case err != nil:

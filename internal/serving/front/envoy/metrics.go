@@ -19,11 +19,12 @@ import (
 const maxDetails = 1000
 
 type metrics struct {
-	calls        *prometheus.CounterVec
-	checks       *prometheus.CounterVec
-	tooLarge     prometheus.Counter
-	crowdedOut   prometheus.Counter
-	rulesRefused prometheus.Gauge
+	calls         *prometheus.CounterVec
+	checks        *prometheus.CounterVec
+	tooLarge      prometheus.Counter
+	crowdedOut    prometheus.Counter
+	unknownFields prometheus.Counter
+	rulesRefused  prometheus.Gauge
 	// private has checks, whose labels name a tenant's rules and customers.
 	private *prometheus.Registry
 
@@ -50,6 +51,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		crowdedOut: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_crowded_out_total",
 			Help: "Calls from Envoy that got OVER_LIMIT because a full store or a flood left a limit unjudged.",
+		}),
+		unknownFields: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_unknown_fields_total",
+			Help: "Calls from Envoy with a field that this version does not know. The log names it.",
 		}),
 		rulesRefused: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tallyhouse_envoy_rules_refused",

@@ -72,6 +72,8 @@ type Server struct {
 	metrics  *metrics
 	health   health
 	progress progress
+
+	unknownFields, unknownDomains notices
 }
 
 // progress takes the cluster for silent only if both the calls and the backend find it so. A call that is refused

@@ -22,7 +22,7 @@ import (
 //
 //	rules              starts a server on the YAML that follows
 //	call [hits=N] [domain=D]
-//	                   one descriptor a line: a=1,b=2 [hits=N] [refund] [limit=N/UNIT]
+//	                   one descriptor a line: a=1,b=2 [hits=N] [refund] [limit=N/UNIT [times=N]]
 //	add n=N            tops up the key that follows
 //	spend n=N daily=L  charges the bucket that follows, as an earlier rule of L a day did
 //	wait for=D         moves the clock
@@ -97,6 +97,8 @@ func makeDescriptor(entries string, options []string) *common.RateLimitDescripto
 		switch name {
 		case "hits":
 			d.HitsAddend = wrapperspb.UInt64(n)
+		case "times":
+			d.Limit.UnitMultiplier = wrapperspb.UInt32(uint32(n))
 		case "refund":
 			d.IsNegativeHits = true
 		case "limit":
@@ -117,10 +119,17 @@ func describe(response *rls.RateLimitResponse, err error) string {
 	for _, s := range response.Statuses {
 		text += fmt.Sprintf("\n  %v left=%d", s.Code, s.LimitRemaining)
 		if limit := s.CurrentLimit; limit != nil {
-			text += fmt.Sprintf(" of %d/%v reset=%v", limit.RequestsPerUnit, limit.Unit, s.DurationUntilReset.AsDuration())
+			text += fmt.Sprintf(" of %d/%v", limit.RequestsPerUnit, limit.Unit)
+			if times := limit.UnitMultiplier; times != nil {
+				text += fmt.Sprint("*", times.Value)
+			}
+			text += fmt.Sprint(" reset=", s.DurationUntilReset.AsDuration())
 			if limit.Name != "" {
 				text += " name=" + limit.Name
 			}
+		}
+		if string(s.ProtoReflect().GetUnknown()) == "\x30\x01" { // field 6 is true
+			text += " shadow_over_limit"
 		}
 	}
 	for _, header := range response.ResponseHeadersToAdd {

@@ -203,7 +203,7 @@ func metadata(m mapping) *structpb.Struct {
 }
 
 func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
-	m := p.mapping(n, "unit", "requests_per_unit", "unlimited", "name", "replaces",
+	m := p.mapping(n, "unit", "unit_multiplier", "requests_per_unit", "unlimited", "name", "replaces",
 		"algorithm", "period", "burst", "charge")
 	rule.Name = m.text("name")
 	rule.Replaces = replaces(m, rule.Name)
@@ -214,7 +214,7 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 			m.refuse("unit", "has no meaning in an unlimited rule")
 		}
 		m.forbid("an unlimited rule", "algorithm", "period", "burst", "charge")
-		m.ignore("in an unlimited rule", "unit", "requests_per_unit")
+		m.ignore("in an unlimited rule", "unit", "unit_multiplier", "requests_per_unit")
 		return
 	}
 	switch algorithm := m.text("algorithm"); algorithm {
@@ -245,6 +245,7 @@ func window(rule *Rule, m mapping) {
 	m.forbid("a window; add algorithm: bucket", "burst")
 	rule.Algorithm, rule.Charge = Window, charge(m, Always)
 	rule.Limit, rule.Period = m.count("requests_per_unit"), period(m)
+	multiply(rule, m)
 	if !m.has("requests_per_unit") {
 		m.warn("requests_per_unit", "is missing, so this rule refuses every request; write 0 if that is meant")
 	}
@@ -255,6 +256,7 @@ func window(rule *Rule, m mapping) {
 func bucket(rule *Rule, m mapping) {
 	rule.Algorithm, rule.Charge = Bucket, charge(m, Admitted)
 	rule.Limit, rule.Period = m.count("requests_per_unit"), period(m)
+	multiply(rule, m)
 	if rule.Limit == 0 {
 		m.refuse("requests_per_unit", "must be at least 1 in a bucket")
 	}
@@ -275,7 +277,7 @@ func bucket(rule *Rule, m mapping) {
 // A budget has no default charge, because either would lose somebody's money:
 // one bills refused requests, the other forgets usage reported too late.
 func budget(rule *Rule, m mapping) {
-	m.forbid("a budget, whose balance is set with TH.ADD", "unit", "period", "requests_per_unit", "burst")
+	m.forbid("a budget, whose balance is set with TH.ADD", "unit", "unit_multiplier", "period", "requests_per_unit", "burst")
 	if !m.has("charge") {
 		m.refuse("charge", "is required in a budget: always if usage is reported after the response, else admitted")
 	}
@@ -295,6 +297,15 @@ func charge(m mapping, usual Charge) Charge {
 	return usual
 }
 
+func multiply(rule *Rule, m mapping) {
+	if _, present := m.fields["unit_multiplier"]; !present {
+		return
+	}
+	if err := rule.Multiply(m.count("unit_multiplier")); err != nil {
+		m.refuse("unit_multiplier", "%v", err)
+	}
+}
+
 func period(m mapping) time.Duration {
 	if !m.has("period") {
 		length := Units[strings.ToUpper(m.text("unit"))]
@@ -303,7 +314,7 @@ func period(m mapping) time.Duration {
 		}
 		return length
 	}
-	m.forbid("a rule with a period", "unit")
+	m.forbid("a rule with a period", "unit", "unit_multiplier")
 	length, err := time.ParseDuration(m.text("period"))
 	if err != nil || length <= 0 || length%time.Millisecond != 0 || length > Units["YEAR"] {
 		m.refuse("period", "must be whole milliseconds, up to a year, written like 250ms, 90s or 5h")

@@ -66,6 +66,8 @@ func TestBadFilesAreRefusedWithTheirLine(t *testing.T) {
 		limit + "unit: day\n    requests_per_unit:":                                  "6: requests_per_unit is blank",
 		limit + "unit: day\n    requests_per_unit: 1,000":                            `6: requests_per_unit must be a whole number from 0 to 4294967295, in plain digits without quotes, not "1,000"`,
 		limit + "{algorithm: bucket, unit: day, requests_per_unit: 1, burst: }":      "5: burst is blank",
+		limit + "{unit: day, unit_multiplier: 0}":                                    "5: unit_multiplier must be at least 1",
+		limit + "{period: 1s, unit_multiplier: 2}":                                   "5: unit_multiplier has no meaning",
 		limit + "unit: fortnight":                                                    "5: unit must be second",
 		limit + "unit: day\n    requests_per_unit: -1":                               "6: requests_per_unit must be a whole number",
 		limit + "unit: day\n    requests_per_unit: 0.5":                              "6: requests_per_unit must be a whole number",

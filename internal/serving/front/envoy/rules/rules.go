@@ -13,10 +13,13 @@
 package rules
 
 import (
+	"errors"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // Algorithm says what a rule's key holds.
@@ -45,18 +48,31 @@ const (
 type Rule struct {
 	Name      string
 	Replaces  []string // names of rules that lapse on a request that matches this one
-	Unlimited bool     // if set, the next five fields are unused
+	Unlimited bool     // if set, the next six fields are unused
 
-	Algorithm Algorithm
-	Charge    Charge
-	Limit     uint32        // hits a period; unused by a budget
-	Period    time.Duration // whole milliseconds; unused by a budget
-	Burst     uint32        // a bucket's size
+	Algorithm  Algorithm
+	Charge     Charge
+	Limit      uint32        // hits a period; unused by a budget
+	Period     time.Duration // whole milliseconds; unused by a budget
+	Multiplier uint32        // if not 0, Period was given as so many of one of the Units
+	Burst      uint32        // a bucket's size
 
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
 }
+
+// Multiply makes the period of a rule that is being built so many times as long.
+func (r *Rule) Multiply(times uint32) error {
+	if times == 0 || r.Period > maxMultiplied/time.Duration(times) {
+		return errors.New("must be at least 1, and give a period of at most 100 years")
+	}
+	r.Period, r.Multiplier = r.Period*time.Duration(times), times
+	return nil
+}
+
+// maxMultiplied is the longest period that the store takes.
+const maxMultiplied = command.MaxPeriodMs * time.Millisecond
 
 // Set is the rules of all domains. It never changes once loaded.
 type Set struct {
