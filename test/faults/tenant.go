@@ -23,7 +23,7 @@ const (
 	tenantBurst = 20 * tenantKeys
 )
 
-var passingError = regexp.MustCompile(`^-(TRYAGAIN|LOADING|CLUSTERDOWN|UNKNOWN) `)
+var passingError = regexp.MustCompile(`^-((TRYAGAIN|LOADING|CLUSTERDOWN):?|UNKNOWN) `)
 
 func tenantKey(i int) string { return fmt.Sprint("tenant:", i%tenantKeys) }
 

@@ -72,15 +72,16 @@ func parseInt(digits []byte) (n int64, ok bool) {
 	return sign * n, len(digits) > 0 && len(digits) < 20
 }
 
-// errorCode is an error's first word.
+// errorCode is an error's first word, without the colon that a refusal has in a pipeline.
 func (f *frame) errorCode() []byte {
 	code, _, _ := bytes.Cut(f.text, []byte(" "))
-	return code
+	return bytes.TrimSuffix(code, []byte(":"))
 }
 
 // notServing reports an error which says that another address may do better.
 func (f *frame) notServing() bool {
-	return f.kind == '-' && (string(f.errorCode()) == "LOADING" || string(f.errorCode()) == "CLUSTERDOWN")
+	code := f.errorCode()
+	return f.kind == '-' && (string(code) == "LOADING" || string(code) == "CLUSTERDOWN" || bytes.HasPrefix(f.text, []byte("TRYAGAIN LOADING ")))
 }
 
 // passing reports an error that is worth trying again after.

@@ -156,6 +156,9 @@ func (c *Conn) parse() (string, error) {
 	switch kind, size := line[0], history.Int(c.Text); {
 	case kind == '-':
 		prefix, _, _ := strings.Cut(c.Text, " ")
+		if bare := "-" + strings.TrimSuffix(prefix, ":"); slices.Contains([]string{"-TRYAGAIN", "-LOADING", "-CLUSTERDOWN"}, bare) {
+			return bare, nil // in a pipeline these have a colon
+		}
 		return "-" + prefix, nil
 	case kind != '$' && kind != '*':
 		return c.Text, nil

@@ -98,7 +98,7 @@ var scripts = map[string]string{
 		EVAL x 1                         → -ERR Number of keys can't be greater than number of args
 		EVAL x -1                        → -ERR Number of keys can't be negative
 		EVAL "return redis.call('TIME')" 0 → ["1800000000" "0"]
-		EVAL "return {err='TRYAGAIN not really'}" 0 → -TRYAGAIN not really
+		EVAL "return {err='TRYAGAIN not really'}" 0 → -TRYAGAIN: not really
 		EVAL RELAY 1 b TH.ADD b 10       → OK
 		EVAL RELAY 1 b TH.RESERVE b h 4 1000 → [1 6]
 		EVAL RELAY 1 b TH.RESERVE b h 4 1000 → [1 6]
@@ -329,7 +329,7 @@ func TestOversizedCommandsAreRefusedAndTheConnectionLives(t *testing.T) {
 
 func TestAFailedBrowseAsksForARetry(t *testing.T) {
 	_, addr := start(t, Config{})
-	dial(t, addr).play("DBSIZE → -TRYAGAIN cannot read the keys now: catching up\nPING → PONG")
+	dial(t, addr).play("DBSIZE → -TRYAGAIN: cannot read the keys now: catching up\nPING → PONG")
 }
 
 func TestADeepPipelineMeansWhatItWouldOneAtATime(t *testing.T) {

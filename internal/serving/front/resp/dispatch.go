@@ -17,7 +17,7 @@ import (
 
 // run gives one command its place in the pipeline, with or without an answer.
 func (c *conn) run(args [][]byte) {
-	c.pipe.quirks.see(args, c.admission.last, c.pipe.depth() > 0)
+	c.pipe.resends.see(args, c.admission.last)
 	err := c.dispatch(args)
 	if err != nil {
 		c.server.count.refused.Add(1)
@@ -26,7 +26,10 @@ func (c *conn) run(args [][]byte) {
 		c.reply.buf = c.reply.buf[:0]
 		c.reply.failure(err.Error())
 	}
-	if c.queueReply(); err != nil && c.user == nil {
+	if c.queueReply(); c.transaction.open {
+		c.pipe.resends.queued()
+	}
+	if err != nil && c.user == nil {
 		c.awaitStrangersTurn()
 	}
 }
@@ -41,6 +44,7 @@ func (c *conn) queueReply() {
 
 // endWith makes err the connection's last reply.
 func (c *conn) endWith(err error) {
+	c.pipe.resends.see(nil, true)
 	c.reply.failure(err.Error())
 	c.queueReply()
 	c.advance(finishing)

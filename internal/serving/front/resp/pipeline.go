@@ -36,7 +36,7 @@ type pipeline struct {
 	out      []byte
 
 	longReplies
-	quirks quirks
+	resends resends
 
 	// sawError is given each of the backend's replies that is an error, and whose command it answers.
 	sawError func(*usage.Account, command.Reply)
@@ -61,7 +61,6 @@ func (p *pipeline) owed() admit.Backlog {
 func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, arrivedAt time.Duration) (held bool) {
 	tag, s := p.pushCommand(cmd)
 	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
-	p.quirks.proposed++
 	if cmd.MayNeedRunner() {
 		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
 	}
@@ -117,10 +116,11 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 // addAnswered queues a reply that needed no backend.
 func (p *pipeline) addAnswered(reply []byte) {
 	if p.depth() == 0 {
-		p.out = p.quirks.guard(append(p.out, reply...), len(p.out), false)
+		p.out = p.resends.guard(append(p.out, reply...), len(p.out))
 		return
 	}
-	p.pushReply(reply)
+	s := p.pushReply(reply)
+	p.keepReply(s, p.resends.guard(s.reply, 0))
 	if p.backlog > 0 {
 		p.backlog++
 	}
@@ -212,13 +212,12 @@ func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	}
 	if reply.Code() != 0 {
 		p.sawError(s.account, reply)
-		reply = p.quirks.withoutLoading(reply)
 	}
 	if tag != p.head {
-		p.keepReply(s, appendReply(s.reply[:0], reply, s.resp3))
+		p.keepReply(s, p.resends.guard(appendReply(s.reply[:0], reply, s.resp3), 0))
 		return
 	}
-	p.out = p.quirks.guard(appendReply(p.out, reply, s.resp3), len(p.out), p.depth() > 1)
+	p.out = p.resends.guard(appendReply(p.out, reply, s.resp3), len(p.out))
 	for p.retire(); p.depth() > 0 && p.slot(p.head).answered; p.retire() {
 		p.out = append(p.out, p.slot(p.head).reply...)
 	}
@@ -246,7 +245,7 @@ func (p *pipeline) shrink() bool {
 func (p *pipeline) reset() {
 	*p = pipeline{
 		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget},
-		quirks: p.quirks, sawError: p.sawError, isExpired: p.isExpired,
+		resends: p.resends, sawError: p.sawError, isExpired: p.isExpired,
 	}
 }
 

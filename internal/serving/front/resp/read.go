@@ -64,7 +64,7 @@ func (c *conn) readInput() (int, error) {
 			return n, nil
 		}
 		c.mu.Lock()
-		c.admission.end()
+		c.endInput()
 		c.mu.Unlock()
 	}
 	return c.socket.Read(space)
@@ -76,6 +76,7 @@ func (c *conn) consume(n int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.activity.untrimmed, c.usage = true, c.server.config.Usage.Sheet()
+	c.pipe.resends.beginInput(c.pipe.depth() > 0)
 	if len(c.in) > smallFrameBytes { // it is parsed again, however little has arrived
 		c.giveWay()
 	}
@@ -91,7 +92,7 @@ func (c *conn) consume(n int) bool {
 	filled := len(c.in) == cap(c.in)
 	c.in = c.in[:copy(c.in, c.runFrames(c.in))]
 	if !filled {
-		if c.admission.end(); c.activity.inputOversized {
+		if c.endInput(); c.activity.inputOversized {
 			c.shrinkInput(n)
 		}
 	} else if c.phase == open {
@@ -100,6 +101,12 @@ func (c *conn) consume(n int) bool {
 	c.spareScratch()
 	c.dispatchQueued()
 	return c.reading()
+}
+
+// endInput says that the socket is empty, and that all its whole commands have been run.
+func (c *conn) endInput() {
+	c.admission.inflow.End(sinceStart())
+	c.pipe.resends.endInput(len(c.in) > 0)
 }
 
 // readMore adds to the input what has arrived behind it, and reports whether there was any.

@@ -59,9 +59,10 @@ func (q *slots) pushCommand(cmd command.Command) (tag uint64, s *slot) {
 }
 
 // pushReply adds a slot that needs no command.
-func (q *slots) pushReply(reply []byte) {
+func (q *slots) pushReply(reply []byte) *slot {
 	_, s := q.push(len(reply))
 	q.keepReply(s, append(s.reply[:0], reply...))
+	return s
 }
 
 func (q *slots) push(size int) (tag uint64, s *slot) {

@@ -57,11 +57,6 @@ func (a *admission) begin(first time.Duration, owed admit.Backlog) {
 	}
 }
 
-// end says that the socket is empty, and that all its commands have been run.
-func (a *admission) end() {
-	a.inflow.End(sinceStart())
-}
-
 var started = time.Now()
 
 func sinceStart() time.Duration { return time.Since(started) }

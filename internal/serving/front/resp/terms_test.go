@@ -158,7 +158,7 @@ func TestInputThatIsTooOldIsRefusedInItsPlace(t *testing.T) {
 		first := byHand.take(t, "get a")[0]
 		time.Sleep(200 * time.Millisecond)
 		first.answer(1)
-		w.expect("1", "-TRYAGAIN …", "PONG")
+		w.expect("1", "-TRYAGAIN: …", "PONG")
 		w.send("GET c")
 		byHand.take(t, "get c")
 	})
@@ -173,7 +173,7 @@ func TestInputThatHasGrownOldInASocketIsRefused(t *testing.T) {
 	first := byHand.take(t, "get a")[0]
 	time.Sleep(200 * time.Millisecond)
 	first.answer(1)
-	w.expect("1", "OK", "-TRYAGAIN …", "PONG")
+	w.expect("1", "OK", "-TRYAGAIN: …", "PONG")
 }
 
 func TestAResetClosesTheSourceAndAHalfCloseDoesNot(t *testing.T) {

@@ -30,7 +30,7 @@ func TestWhatIsShedUnreadFailsOnlyForItsUsersTenants(t *testing.T) {
 		first := byHand.take(t, "get shop:a")[0]
 		time.Sleep(200 * time.Millisecond)
 		first.answer(1)
-		w.expect("1", "-TRYAGAIN …", "-TRYAGAIN …", "-TRYAGAIN …", "-TRYAGAIN …")
+		w.expect("1", "-TRYAGAIN: …", "-TRYAGAIN: …", "-TRYAGAIN: …", "-TRYAGAIN: …")
 		for tenant, counts := range meter.Own {
 			if want := map[string]uint64{"shop:": 3}[tenant.Name]; counts.Failed != want {
 				t.Errorf("%s has %d failures, want %d", tenant.Name, counts.Failed, want)

@@ -63,7 +63,7 @@ func (c *conn) dispatchQueued() {
 		return
 	}
 	c.submit()
-	if c.writeOutput(); c.pipe.quirks.hangUp {
+	if c.writeOutput(); c.pipe.resends.hangUp {
 		c.abort()
 	}
 	if c.phase < handedOver {

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -13,10 +12,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // refusingOnce refuses the first command, and counts the others.
@@ -83,7 +80,7 @@ func TestGoRedisStillResendsALoneCommand(t *testing.T) {
 // Such a refusal never reaches the backend, and is written before the next command has been parsed.
 func TestARefusalOfStaleInputIsGuardedToo(t *testing.T) {
 	var p pipeline
-	p.quirks.see([][]byte{[]byte("client"), []byte("setinfo"), []byte("LIB-NAME"), []byte("go-redis(,go1.26)")}, false, false)
+	p.resends.see(words("INCR a"), false)
 	if p.addAnswered(replyOverloaded); !strings.HasPrefix(string(p.out), "-TRYAGAIN: ") {
 		t.Errorf("it is %q", p.out)
 	}
@@ -94,7 +91,6 @@ func TestARefusalBeforeACommandThatWaitsIsGuardedToo(t *testing.T) {
 	backend := &refusingOnce{code: command.CodeTryAgain}
 	_, addr := start(t, Config{Backend: backend})
 	w := dial(t, addr)
-	w.play("CLIENT SETINFO LIB-NAME go-redis → OK")
 	w.send("INCR a", "INFO")
 	w.expect("-TRYAGAIN: …")
 }
@@ -107,12 +103,13 @@ func (u unnamed) Write(b []byte) (int, error) {
 }
 
 func TestAnUnknownClientDoesNotResendWhatHasRun(t *testing.T) {
-	knownbug.Expect(t, "A client that resends a whole pipeline for one refusal can be charged twice.", func() error {
-		return sendThree(t, command.CodeTryAgain, redis.Options{DisableIdentity: true, Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
-			conn, err := net.Dial(network, addr)
-			return unnamed{conn}, err
-		}})
-	})
+	err := sendThree(t, command.CodeTryAgain, redis.Options{DisableIdentity: true, Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		return unnamed{conn}, err
+	}})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // With a key of that length, the usual script exactly fills a connection's first buffer.
@@ -147,7 +144,7 @@ print(sum(reply == 1 for reply in pipe.execute(raise_on_error=False)))`
 	for _, c := range []struct {
 		keys          string
 		before, acked int
-	}{{"abc", 0, 2}, {"abc", 1, 2}, {"abc", 2, 2}, {"a", 0, 1}} {
+	}{{"abc", 0, 2}, {"abc", 1, 2}, {"abc", 2, 2}, {"a", 0, 0}} {
 		backend := &refusingOnce{code: command.CodeLoading}
 		backend.seen.Store(int64(-c.before))
 		_, addr := start(t, Config{Backend: backend})
@@ -181,7 +178,8 @@ pool = redis.ConnectionPool(Slow, host=host, port=int(port), socket_timeout=60, 
 pipe = redis.Redis(connection_pool=pool).pipeline(transaction=False)
 pipe.set("a", "x" * 5990).incr("b")
 print(sum(reply == 1 or reply is False for reply in pipe.execute(raise_on_error=False)))`
-	for before, acked := range []int{2, 1} {
+	const acked = 1
+	for before := range 2 {
 		backend := &refusingOnce{code: command.CodeLoading}
 		backend.seen.Store(int64(-before))
 		_, addr := start(t, Config{Backend: backend})
@@ -192,44 +190,63 @@ print(sum(reply == 1 or reply is False for reply in pipe.execute(raise_on_error=
 	}
 }
 
-// This needs no Python. The refused command is answered first, or last, or comes by itself after others.
-func TestRedisPyIsToldOfLoadingOnlyForALoneCommand(t *testing.T) {
-	loading, ok := command.AppendError(nil, command.CodeLoading, "no"), command.AppendOK(nil)
-	var p pipeline
-	connect := func() {
-		p = pipeline{sawError: func(*usage.Account, command.Reply) {}}
-		p.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME redis-py")), true, false)
-	}
-	send := func(keys ...string) {
-		for i, key := range keys {
-			p.quirks.see([][]byte{[]byte("GET")}, i == len(keys)-1, p.depth() > 0)
-			p.add(command.Op{Kind: command.KindGet, Key: []byte(key)}.Append(nil), nil, false, 0)
+// refusingKey refuses the commands on the key "no". It answers each pack from its end.
+type refusingKey command.Code
+
+func (refusingKey) OrdersWrites() bool { return true }
+
+func (code refusingKey) Open(deliver func(submit.Pack)) submit.Source {
+	return sourceFunc(func(commands submit.Pack) {
+		var replies submit.Pack
+		for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+			reply := command.AppendInt(nil, 1)
+			for op := range command.Command(cmd).Ops() {
+				if string(op.Key) == "no" {
+					reply = command.AppendError(nil, command.Code(code), "not now")
+				}
+			}
+			replies = append(submit.Pack{}.Append(tag, reply), replies...)
 		}
-		p.takeReady()
-	}
-	connect()
-	send("a", "b", "c")
-	p.complete(1, loading)
-	p.complete(0, ok)
-	p.complete(2, loading)
-	send("a")
-	if p.complete(3, loading); string(p.out) != "+OK\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n-TRYAGAIN no\r\n" || p.quirks.hangUp {
-		t.Errorf("it got %q, and hangUp is %v", p.out, p.quirks.hangUp)
-	}
-	connect()
-	send("a")
-	if p.complete(0, loading); string(p.out) != "-LOADING no\r\n" || !p.quirks.hangUp {
-		t.Errorf("its first command got %q, and hangUp is %v", p.out, p.quirks.hangUp)
+		deliver(replies)
+	})
+}
+
+func TestOnlyALoneCommandGetsAPrefixThatClientsRetry(t *testing.T) {
+	for code, alone := range map[command.Code]string{
+		command.CodeTryAgain: "-TRYAGAIN not now", command.CodeClusterDown: "-CLUSTERDOWN not now", command.CodeLoading: "-TRYAGAIN LOADING not now",
+	} {
+		_, addr := start(t, Config{Backend: refusingKey(code), Browser: constant(nil)})
+		w, among := dial(t, addr), "-"+code.String()+": not now"
+		for _, pipeline := range []string{
+			"INCR no → " + alone,
+			"INCR no → " + among + "\nINCR a → 1",
+			"INCR a → 1\nINCR no → " + among + "\nINCR b → 1",
+			"INCR a → 1\nINCR no → " + among,
+			"INCR a → 1\nINFO → …\nINCR no → " + among, // all before it is answered when it is run
+			"INCR a → 1\nDBSIZE → -TRYAGAIN: …",
+			"MULTI → OK\nINCR a → QUEUED\nINCR no → QUEUED\nEXEC → " + alone,
+			"MULTI → OK", "INCR no → QUEUED", "EXEC → " + among + "\nINCR a → 1",
+			"INCR no → " + alone,
+		} {
+			w.play(pipeline)
+		}
+		// Only a part of the next command has come.
+		must(w.Write([]byte("INCR no\r\nINC")))
+		w.expect(among)
+		w.play("R no → " + among)
+		w.play("INCR no → " + alone)
 	}
 }
 
-// A connection that has been quiet for a second or two gives its memory back.
-func TestAClientIsStillKnownAfterItsConnectionWasIdle(t *testing.T) {
-	c := pipeline{}
-	for _, library := range []string{"go-redis", "redis-py"} {
-		c.quirks.see(bytes.Fields([]byte("CLIENT SETINFO LIB-NAME "+library)), true, false)
-	}
-	if c.reset(); !c.quirks.resendsPipelines || !c.quirks.resendsIfLoading {
-		t.Errorf("what is left is %+v", c.quirks)
+// Such a refusal waits in its slot, for the reply before it.
+func TestARefusalOfStaleInputBehindAnotherCommandIsGuardedToo(t *testing.T) {
+	var p pipeline
+	p.resends.see(words("INCR a"), false)
+	p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("a"), N: 1}.Append(nil), nil, false, 0)
+	p.takeReady()
+	p.resends.see(words("INCR b"), true)
+	p.addAnswered(replyOverloaded)
+	if p.complete(0, command.AppendInt(nil, 1)); !strings.HasPrefix(string(p.out), ":1\r\n-TRYAGAIN: ") {
+		t.Errorf("it is %q", p.out)
 	}
 }
