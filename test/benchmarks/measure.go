@@ -20,8 +20,9 @@ import (
 // A run lasts ten seconds, the span of the miss share. Holds needs longer to
 // open its million.
 var series = []struct{ keysOf, runs string }{
-	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:27 peak:norrland:5"},
-	{"combined", "steady:combined:10 peak:combined:5"},
+	{"holds", "steady:norrland:10 steady:flat:10 steady:holds:27 saturated:norrland:10"},
+	{"metered", "steady:metered:10 saturated:metered:10"},
+	{"combined", "steady:combined:10"},
 	{"long-keys", "steady:long-keys:10"},
 }
 
@@ -128,7 +129,7 @@ func (m *measurer) series(keysOf, runs string) {
 		parts := strings.Split(run, ":")
 		kind, name := parts[0], parts[1]
 		path := filepath.Join(m.dir, kind+"-"+name)
-		if kind == "peak" {
+		if kind == "saturated" {
 			name = "peak " + name
 		}
 		result, err := workload.LoadResult(path + ".gz")
@@ -138,7 +139,7 @@ func (m *measurer) series(keysOf, runs string) {
 		}
 		report := result.Report()
 		figures := fmt.Sprintf("rate=%.0f", report.Overall.Rate/1000)
-		if kind != "peak" {
+		if kind != "saturated" {
 			text, _ := os.ReadFile(path + ".cores") // written with the result
 			cores, _ := strconv.ParseFloat(strings.TrimSpace(string(text)), 64)
 			figures = fmt.Sprintf("%s cores=%.1f", waits(report), cores)

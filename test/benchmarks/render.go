@@ -132,6 +132,7 @@ func (p *page) introduction() {
 
 // timed lists the lines that have waits, in the page's order.
 var timed = []struct{ line, label string }{
+	{"metered", "`metered`"},
 	{"norrland", "`norrland`"},
 	{"flat", "`flat`"},
 	{"long-keys", "`long-keys`"},
