@@ -1,10 +1,10 @@
-# Go is the only requirement. Tests that drive another program (redis-cli,
-# Envoy, promtool, Chromium) skip when it is missing, and `make test` ends with
-# a list of what was skipped. .ci/run installs them all.
+# `make test` is the quick check, and needs only Go. `make test-all` is the rest. Its tests
+# that drive another program (redis-cli, Envoy, promtool, Chromium) skip when that is missing.
+# .ci/run installs them all, and runs both. See docs/internals/testing.md.
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit test-all lint-others test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -17,17 +17,23 @@ build-hooks:
 
 test: lint unit
 
+# Without cgo, these two need no C compiler.
 lint:
-	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...)); \
-	if [ -n "$$unformatted" ]; then echo "run gofmt -w on: $$unformatted"; exit 1; fi
-	go vet ./...
-	go vet -tags testhooks ./cmd/...
-	go tool staticcheck ./...
+	CGO_ENABLED=0 scripts/lint
 
-unit: tools
-	@scripts/test ./...
-	go test -timeout 30m ./internal/lab/sim ./internal/replication/storage/checkpoint # their long tests leave the race detector out
-	go test ./test/faults -run 'TestHostile|TestClocksGoBack|TestEveryFrontEnd|TestBackups|TestShares|TestStorms|TestUpgrade' # and so do these
+unit:
+	@CGO_ENABLED=0 scripts/test short
+
+# Targets in one pair of quotes run side by side, because none of them judges timing.
+test-all:
+	@scripts/phases 'tools lint-others kubernetes spec-quick test-simulated' test-race test-alone test-rounds mutants
+
+lint-others:
+	CGO_ENABLED=0 scripts/lint others
+
+# scripts/test says what each of these is.
+test-simulated test-race test-alone test-rounds:
+	@scripts/test $(@:test-%=%)
 
 # Envoy, h2spec, and the Redis clients that the examples use, into .tools.
 tools:

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
@@ -30,9 +31,7 @@ func read(t *testing.T, path string) string {
 // check runs a tool that should have no complaint.
 func check(t *testing.T, debianPackage, input string, command ...string) (output string) {
 	t.Helper()
-	if _, err := exec.LookPath(command[0]); err != nil {
-		t.Skipf("%s is not installed (apt-get install %s)", command[0], debianPackage)
-	}
+	longtest.Need(t, command[0], "apt-get install "+debianPackage)
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdin = strings.NewReader(input)
 	out, err := cmd.CombinedOutput()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 )
@@ -78,7 +79,7 @@ func runRestoreSteps(t *testing.T, data, restore string) (started bool) {
 		t.Fatal("the runbook no longer has steps for a restore")
 	}
 	standIns := "systemctl() { echo systemctl $1; }; chown() { :; }; tallyhouse() { " + restore + "; }\n"
-	out, _ := exec.Command("bash", "-c", standIns+strings.ReplaceAll(steps[1], "/var/lib/tallyhouse", data)).CombinedOutput()
+	out, _ := exec.Command(longtest.Need(t, "bash", "apt-get install bash"), "-c", standIns+strings.ReplaceAll(steps[1], "/var/lib/tallyhouse", data)).CombinedOutput()
 	t.Logf("%s", out)
 	return strings.Contains(string(out), "systemctl start")
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
@@ -88,9 +89,7 @@ func (s transcript) run(t *testing.T, edge *local.Process, dir string) {
 
 func TestConsolesPrintWhatThePagesShow(t *testing.T) {
 	for _, program := range []string{"bash", "redis-cli", "curl"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed (apt-get install bash redis-tools curl)", program)
-		}
+		longtest.Need(t, program, "apt-get install bash redis-tools curl")
 	}
 	for _, p := range usersPages(t) {
 		if blocks := p.blocksIn("console"); len(blocks) > 0 {

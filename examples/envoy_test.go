@@ -11,9 +11,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
-func needEnvoy(t *testing.T) string { return need(t, "../.tools/envoy/bin/envoy", runInstall) }
+func needEnvoy(t *testing.T) string { return longtest.Need(t, "../.tools/envoy/bin/envoy", runInstall) }
 
 func startEnvoy(t *testing.T, edge *local.Process, oldNew ...string) (e example, reached *atomic.Int64) {
 	e = newExample(t)

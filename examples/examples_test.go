@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 const runInstall = "run examples/install.sh"
@@ -43,15 +44,15 @@ func expectFiveAnHour(e example, header, format string) {
 }
 
 func startNginx(t *testing.T, config string, oldNew ...string) example {
-	nginx, e := need(t, "/usr/sbin/nginx", "apt-get install nginx"), newExample(t)
+	nginx, e := longtest.Need(t, "/usr/sbin/nginx", "apt-get install nginx"), newExample(t)
 	config = copyFile(t, config, append(oldNew, "127.0.0.1:8000", e.addr)...)
 	e.run(nil, nginx, "-e", "stderr", "-p", filepath.Dir(config), "-c", config)
 	return e
 }
 
 func testNginx(t *testing.T, edge *local.Process) {
-	need(t, "/usr/lib/nginx/modules/ngx_http_lua_module.so", "apt-get install libnginx-mod-http-lua")
-	need(t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install lua-nginx-redis")
+	longtest.Need(t, "/usr/lib/nginx/modules/ngx_http_lua_module.so", "apt-get install libnginx-mod-http-lua")
+	longtest.Need(t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install lua-nginx-redis")
 	expectFiveAnHour(startNginx(t, "nginx/nginx.conf", "7379", port(edge.Addr)), "RateLimit-Remaining", "%d")
 }
 
@@ -66,7 +67,7 @@ func testForwardAuth(t *testing.T, edge *local.Process) {
 
 func testPython(t *testing.T, edge *local.Process) {
 	e := newExample(t)
-	e.run(e.env(edge), need(t, "../.tools/python/bin/python", runInstall), "python/service.py")
+	e.run(e.env(edge), longtest.Need(t, "../.tools/python/bin/python", runInstall), "python/service.py")
 	topUp(t, edge, "tokens:ann", 110)
 
 	// Each reserves 103 tokens and uses 9. The second would fit, but might not have.
@@ -83,7 +84,7 @@ func testPython(t *testing.T, edge *local.Process) {
 }
 
 func startNode(t *testing.T, edge *local.Process, script string) example {
-	node, modules := need(t, "node", "install Node.js 20 or later"), need(t, "../.tools/node/node_modules", runInstall)
+	node, modules := longtest.Need(t, "node", "install Node.js 20 or later"), longtest.Need(t, "../.tools/node/node_modules", runInstall)
 	script = copyFile(t, script)
 	must(t, os.Symlink(modules, filepath.Join(filepath.Dir(script), "node_modules")))
 	e := newExample(t)

@@ -21,23 +21,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
 
-// need returns the path of a program or file. Without it the test skips,
-// except in CI, where everything has been installed.
-func need(t *testing.T, name, remedy string) string {
-	t.Helper()
-	path, _ := filepath.Abs(name)
-	_, err := os.Stat(path)
-	if !strings.Contains(name, "/") {
-		path, err = exec.LookPath(name)
-	}
-	if err != nil && os.Getenv("CI") == "true" {
-		t.Fatalf("%s is missing: %s", name, remedy)
-	} else if err != nil {
-		t.Skipf("%s is missing: %s", name, remedy)
-	}
-	return path
-}
-
 // example is a running example, and the way to send it requests.
 type example struct {
 	t    *testing.T

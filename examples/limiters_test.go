@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // The limiters' user may do nothing but with the keys that each library names by default.
@@ -52,13 +53,13 @@ var limiterPrograms = []struct {
 		startPython(e, append(env, "DJANGO_CACHE=django_redis.cache.RedisCache"))
 	}, []library{{"django-redis", true, false}}},
 	{"node", func(e example, env []string) {
-		modules := need(e.t, "../.tools/limiters-node/node_modules", "make tools")
+		modules := longtest.Need(e.t, "../.tools/limiters-node/node_modules", "make tools")
 		script := copyFile(e.t, "limiters/node/limiters.mjs")
 		must(e.t, os.Symlink(modules, filepath.Join(filepath.Dir(script), "node_modules")))
-		e.run(env, need(e.t, "node", "install Node"), script)
+		e.run(env, longtest.Need(e.t, "node", "install Node"), script)
 	}, []library{{"flexible-ioredis", true, true}, {"flexible-node-redis", true, true}, {"express-rate-limit", true, true}}},
 	{"go", func(e example, env []string) {
-		need(e.t, "../.tools/limiters-go/installed", "make tools")
+		longtest.Need(e.t, "../.tools/limiters-go/installed", "make tools")
 		program := filepath.Join(e.t.TempDir(), "limiters")
 		if output, err := exec.Command("go", "build", "-C", "limiters/go", "-o", program).CombinedOutput(); err != nil {
 			e.t.Fatalf("%v: %s", err, output)
@@ -66,22 +67,23 @@ var limiterPrograms = []struct {
 		e.run(env, program)
 	}, []library{{"ulule", true, true}, {"redis_rate", true, true}}},
 	{"java", func(e example, env []string) {
-		jars := need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
-		e.run(env, need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-cp", jars+"/*", "limiters/java/Limiters.java")
+		jars := longtest.Need(e.t, "../.tools/limiters-java", "install a JDK and Maven, and make tools")
+		e.run(env, longtest.Need(e.t, "java", "install a JDK"), "-XX:TieredStopAtLevel=1", "-cp", jars+"/*", "limiters/java/Limiters.java")
 	}, []library{{"bucket4j-lettuce", true, true}, {"bucket4j-jedis", true, true}, {"redisson", true, true}, {"spring-cloud-gateway", false, false}}},
 	{"nginx", func(e example, env []string) {
-		need(e.t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install libnginx-mod-http-lua lua-nginx-redis")
+		longtest.Need(e.t, "/usr/share/lua/5.1/nginx/redis.lua", "apt-get install libnginx-mod-http-lua lua-nginx-redis")
 		config := copyFile(e.t, "limiters/nginx/nginx.conf", "127.0.0.1:8000", e.addr)
-		e.run(env, need(e.t, "nginx", "apt-get install nginx"), "-p", filepath.Dir(config), "-c", config)
+		e.run(env, longtest.Need(e.t, "nginx", "apt-get install nginx"), "-p", filepath.Dir(config), "-c", config)
 	}, []library{{"nginx-clock-window", true, true}, {"nginx-first-request", true, true}}},
 }
 
 func startPython(e example, env []string) {
-	e.run(env, need(e.t, "../.tools/limiters-python/bin/python", "make tools"), "limiters/python/limiters.py")
+	e.run(env, longtest.Need(e.t, "../.tools/limiters-python/bin/python", "make tools"), "limiters/python/limiters.py")
 }
 
 // TestLimiters expects the same of each library on Tallyhouse as on Redis.
 func TestLimiters(t *testing.T) {
+	longtest.Mark(t)
 	t.Run("Tallyhouse", func(t *testing.T) {
 		folder := t.TempDir()
 		must(t, os.WriteFile(filepath.Join(folder, "secret"), []byte(limiterSecret), 0o600))

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 var (
@@ -199,6 +201,7 @@ func play(t *testing.T, ctx context.Context, config Config) *Tally {
 // binary builds the store as it is released, but for the flag that moves its clock.
 // The race detector's own memory would be counted against the bound.
 func binary(t *testing.T) string {
+	longtest.Mark(t)
 	if path := os.Getenv("FAULTS_BINARY"); path != "" {
 		return path
 	}

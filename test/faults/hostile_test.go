@@ -1,5 +1,5 @@
 // The race detector would watch only the suite, and slow its attackers until they
-// do little harm. `make test` runs these without it.
+// do little harm. `make test-all` runs these without it.
 
 //go:build !race
 

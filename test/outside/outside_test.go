@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/test/outside/cluster"
 	"github.com/tallyhouse/tallyhouse/test/outside/episodes"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
@@ -22,6 +23,7 @@ import (
 // shortRound judges answers and not speed, so that a crowded machine cannot fail it. Nothing
 // in its groups ends by time, and whatever has to happen may take minutes.
 func shortRound(t *testing.T, secure bool, chosen string) round {
+	longtest.Mark(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("this needs Linux")
 	}

@@ -10,9 +10,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestUpgrades(t *testing.T) {
+	longtest.Mark(t)
 	this, next := buildReleases(t)
 	t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, this, next) })
 	t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, this, next) })

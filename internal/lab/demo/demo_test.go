@@ -7,9 +7,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestTheDemoPasses(t *testing.T) {
+	longtest.Mark(t)
 	var out strings.Builder
 	err := Run(t.Context(), Config{Binary: localtest.Binary(t), Rate: 500, Seconds: 9, Keys: 2000, Out: &out, Redraw: true})
 	text := out.String()

@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/fstest"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestAPlantedBugLeavesNothingCompiledBehind(t *testing.T) {
+	longtest.Mark(t)
 	root, sound, users := t.TempDir(), t.TempDir(), t.TempDir()
 	t.Setenv("GOCACHE", users)
 	if err := os.CopyFS(root, fstest.MapFS{

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -29,6 +30,7 @@ func (t *lagTrial) rebootMost(rebooted int, rest func(*machine)) {
 }
 
 func TestAMachineThatStayedUpHoldsBackRebootedClocks(t *testing.T) {
+	longtest.Mark(t)
 	for name, rest := range map[string]func(*machine){
 		"it runs":              func(*machine) {},
 		"its process restarts": (*machine).kill,
@@ -348,6 +350,7 @@ func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
 
 // It takes over two seconds from their votes to a reading of its clocks. One of them may not hear it at all.
 func TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks(t *testing.T) {
+	longtest.Mark(t)
 	for _, deaf := range []int{-1, 0, 1, 2, 3} {
 		withLagTrial(t, func(t *lagTrial) {
 			t.strictStart, t.barrierEvery = true, time.Second

@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and a cluster here is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 
@@ -10,6 +10,8 @@ import (
 	"flag"
 	"os"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 var (
@@ -76,6 +78,8 @@ func TestSeeds(t *testing.T) {
 	seeds, paths := 300, everydayPaths
 	if *seedCount > 0 {
 		seeds, paths = *seedCount, nil
+	} else if testing.Short() {
+		seeds, paths = 100, nil
 	} else if os.Getenv("CI") == "true" {
 		seeds, paths = 3000, append(paths, rarePaths...)
 	}
@@ -91,6 +95,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestStrictSeeds(t *testing.T) {
+	longtest.Mark(t)
 	result := Campaign(RunStrict, *firstSeed, cmp.Or(*seedCount, 100), 1)
 	for _, err := range result.Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -strict -trace -seed N", err)
@@ -101,6 +106,7 @@ func TestStrictSeeds(t *testing.T) {
 }
 
 func TestLossSeeds(t *testing.T) {
+	longtest.Mark(t)
 	seeds := 12
 	if *seedCount > 0 {
 		seeds = *seedCount
@@ -120,7 +126,7 @@ func TestScriptSeeds(t *testing.T) {
 	seeds := 100
 	if *seedCount > 0 {
 		seeds = *seedCount
-	} else if os.Getenv("CI") == "true" {
+	} else if os.Getenv("CI") == "true" && !testing.Short() {
 		seeds = 500
 	}
 	result := Campaign(RunScripts, *firstSeed, seeds, 1)

@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and a cluster here is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 
@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // All five replicas debit one key, and a checkpoint starts at every offset from
@@ -66,6 +68,7 @@ var schedules = map[string]schedule{
 // truncates, and no client can tell. Within each run, the replicas cut at
 // different barriers, and the oracle compares their digests at every checkpoint.
 func TestOneHistoryGivesTheSameRepliesUnderAnyCheckpointSchedule(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	want := repliesUnder(t, plainShape(5), func(*rand.Rand) []string { return nil })
 	restless := plainShape(5)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -17,6 +18,7 @@ import (
 // The tests here weaken every hash of the process, so none of them may be parallel.
 
 func TestSeedsWhoseHashesCollide(t *testing.T) {
+	longtest.Mark(t)
 	defer keyed.Weaken()()
 	for _, err := range Campaign(Run, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -trace -seed N", err)
@@ -24,6 +26,7 @@ func TestSeedsWhoseHashesCollide(t *testing.T) {
 }
 
 func TestScriptSeedsWhoseHashesCollide(t *testing.T) {
+	longtest.Mark(t)
 	defer keyed.Weaken()()
 	for _, err := range Campaign(RunScripts, *firstSeed, cmp.Or(*seedCount, 40), 1).Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -collide -scripts -trace -seed N", err)

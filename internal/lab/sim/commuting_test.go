@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // The coordinator freezes at each millisecond around one of its routine barriers, and is not replaced for seconds.
 func TestAnAdditionNeverWaitsForAFrozenCoordinator(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	knownbug.Expect(t, "Commands that commute can wait for a coordinator.", func() error {
 		const every = 20 * ms

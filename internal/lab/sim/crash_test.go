@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and a cluster here is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 
@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // crashEverywhere cuts the victims' power at the first disk operation of some
@@ -57,6 +59,7 @@ func crashAt(t *testing.T, shape shape, operation int, luck uint64, victims stri
 
 // All replicas crash, so that none can make up for what another has lost.
 func TestACrashAtEveryDiskOperationOfACheckpoint(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	checkpointThen := func(lines ...string) func(*story) func() bool {
 		return func(s *story) func() bool {
@@ -75,6 +78,7 @@ func TestACrashAtEveryDiskOperationOfACheckpoint(t *testing.T) {
 
 // The replica is needed for the majority, and votes from its disk.
 func TestACrashAtEveryDiskOperationOfAnInstall(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	crashEverywhere(t, "2", 10, func(s *story) func() bool {
 		s.do("repeat 40 via 1 INCRBY key# 1", "crash 2", "repeat 150 via 1 INCRBY k #", "crash 0", "start 2")
@@ -84,6 +88,7 @@ func TestACrashAtEveryDiskOperationOfAnInstall(t *testing.T) {
 
 // A wiped replica also formats its folder on the way.
 func TestACrashAtEveryDiskOperationOfARebuild(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	crashEverywhere(t, "2", 20, func(s *story) func() bool {
 		s.do("repeat 150 via 1 INCRBY k #", "wipe 2", "start 2")
@@ -93,6 +98,7 @@ func TestACrashAtEveryDiskOperationOfARebuild(t *testing.T) {
 
 // The same, with enough keys that the merge commits many times.
 func TestACrashAtEveryDiskOperationOfALongMerge(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	shape := plainShape(3)
 	shape.chunks, shape.logBytes, shape.diskTime = 16, 64<<10, 500*us
@@ -112,6 +118,7 @@ func TestACrashAtEveryDiskOperationOfALongMerge(t *testing.T) {
 
 // The replica is needed for the majority, and has no room for two states.
 func TestACrashAtEveryDiskOperationOfGivingUpTheOnlyCopy(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	shape := plainShape(3)
 	shape.chunks, shape.logBytes, shape.changesBytes, shape.stateBytes, shape.diskTime = 32, 16<<10, 2<<10, 24<<10, 500*us

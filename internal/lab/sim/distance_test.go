@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -92,6 +93,7 @@ func drawOuting(seed uint64) (outing, *rand.Rand) {
 }
 
 func TestCatchUpEndsWhereverAFollowerKeepsUp(t *testing.T) {
+	longtest.Mark(t)
 	for seed := range uint64(*distances) {
 		o, r := drawOuting(seed)
 		t.Run(fmt.Sprintf("%d:%v", seed, o), func(t *testing.T) {

@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and a cluster here is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 

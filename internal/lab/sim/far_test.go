@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // farApart is a cluster with the default timeouts, whose links have all just become that slow.
@@ -47,6 +48,7 @@ func (s *story) answersFromAfar(oneWay time.Duration) error {
 }
 
 func TestADistantMajorityAnswersAndOutlivesItsCoordinator(t *testing.T) {
+	longtest.Mark(t)
 	for _, oneWay := range []time.Duration{600 * ms, 2500 * ms} {
 		t.Run(oneWay.String(), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -175,6 +176,7 @@ func meetCopy(seed uint64, restartedSinceCopy, restartBesideCopy, copyRestartsLa
 }
 
 func TestACopyThatHasRunElsewhereIsNotBelieved(t *testing.T) {
+	longtest.Mark(t)
 	for seed := range uint64(3) {
 		for _, restarts := range [][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
 			if err := meetCopy(seed, restarts[0], restarts[1], false); err != nil {

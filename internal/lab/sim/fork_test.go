@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
@@ -63,6 +64,7 @@ func fork(w *world, first, second time.Duration) {
 
 // With strict start off, an old disk can fork a cluster. Whichever history is the longer, that must end in no panic.
 func TestAForkEndsInNoPanic(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	stops := 0
 	for seed := range uint64(40) {

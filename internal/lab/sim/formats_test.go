@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
@@ -220,6 +221,7 @@ func TestACrashAtEveryDiskOperationOfAnActivation(t *testing.T) {
 // An operator upgrades, rolls back and activates at random, among other faults. The oracle
 // requires that all replicas pass each barrier in one format, and that no command is lost.
 func TestRecklessUpgrades(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	activations, refusals := 0, 0
 	for seed := range uint64(40) {

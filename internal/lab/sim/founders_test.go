@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // Replicas 2 and 3 never hear of replica 4's first disk, which acknowledges a write with 0 and 1.
@@ -118,6 +119,7 @@ func TestAColdStartServesThoughOnlyOneReplicaReachesAFounder(t *testing.T) {
 
 // No operator helps here, so this fails if a founder that was needed for the founding is taken for a late one.
 func TestFoundersThatStartOneAfterAnotherNeedNoVouching(t *testing.T) {
+	longtest.Mark(t)
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		s := plainShape(pick(r, 3, 5, 5, 7))

@@ -5,10 +5,13 @@ package sim
 import (
 	"reflect"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // TestHostileSeeds takes each ordeal once, and the tiny ones many times.
 func TestHostileSeeds(t *testing.T) {
+	longtest.Mark(t)
 	for i, o := range ordeals {
 		t.Run(o.name, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +52,7 @@ func pathsOf(o ordeal) []string {
 }
 
 func TestBidSeeds(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	result := Campaign(RunBids, 1, 4, 1)
 	for _, err := range result.Failures {
@@ -60,6 +64,7 @@ func TestBidSeeds(t *testing.T) {
 }
 
 func TestTenantSeeds(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	result := Campaign(RunTenants, 1, 3, 1)
 	for _, err := range result.Failures {
@@ -73,6 +78,7 @@ func TestTenantSeeds(t *testing.T) {
 }
 
 func TestAHostileSeedRepeats(t *testing.T) {
+	longtest.Mark(t)
 	const seed = 2
 	if first, second := RunHostile(seed, nil), RunHostile(seed, nil); !reflect.DeepEqual(first.Reached, second.Reached) {
 		t.Errorf("one run reached %v, and the next %v", first.Reached, second.Reached)

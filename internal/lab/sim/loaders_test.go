@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -88,6 +89,7 @@ func TestAReplicaThatFetchesAStateKeepsALoaderWaiting(t *testing.T) {
 
 // The majority is lost at each moment from the install until the replica serves, for half of a loader's patience.
 func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
+	longtest.Mark(t)
 	wasWaiting := false
 	for after := time.Duration(0); after < 40*ms; after += 4 * ms {
 		whileFetching(t, 0, "1s", func(s *story, _ time.Duration) {

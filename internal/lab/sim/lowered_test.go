@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -17,6 +18,7 @@ import (
 
 // After the bound is lowered, nobody sends a command or asks for a checkpoint.
 func TestAnIdleClusterShrinksToALoweredBound(t *testing.T) {
+	longtest.Mark(t)
 	for name, merged := range map[string]bool{"with its deltas merged": true, "with more deltas than the new bound": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +96,7 @@ func TestReplicasRememberTheBoundsOfOneThatIsDown(t *testing.T) {
 
 // Its bound is lowered while it is down, so the others cannot know, and it reads their log.
 func TestAReplicaThatIsOutgrownStopsAndSaysWhy(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	raisedWhileOneIsDown(t, func(s *storm, small *machine) {
 		small.maxDiskBytes = 0
@@ -135,6 +138,7 @@ func TestABareMajorityStartsWithALoweredBoundAfterACrash(t *testing.T) {
 }
 
 func TestABoundThatIsRefusedAfterACrashCanBeLoweredAfterASave(t *testing.T) {
+	longtest.Mark(t)
 	for name, first := range map[string][]int{"all": nil, "a bare majority": {0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -242,11 +246,13 @@ func lowerAfterACrash(lower func(*storm, []*machine), first ...int) Result {
 
 // What was admitted under the old bounds must be applied, and a replica can save only between two extensions.
 func TestCommandsFromBeforeACrashKeepToALoweredBound(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	expectRefusal(t, lowerAfterWrites((*storm).lowerAtOnce).Failures...)
 }
 
 func TestAReplicaRefusesRatherThanPassItsMemoryForChanges(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for _, err := range lowerAfterWrites((*storm).lowerInTwoTries).Failures {
 		t.Error(err)

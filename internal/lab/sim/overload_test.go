@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -267,6 +268,7 @@ func eachFrontEnd(t *testing.T, test func(t *testing.T, viaEdge bool, capacity f
 }
 
 func TestARetryStormKeepsGoodputAndEnds(t *testing.T) {
+	longtest.Mark(t)
 	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
 		for i, callers := range []gateways{
 			{giveUp: 20 * ms}, {giveUp: 250 * ms}, {giveUp: 20 * ms, hangUp: true},
@@ -293,6 +295,7 @@ func TestARetryStormKeepsGoodputAndEnds(t *testing.T) {
 
 // Each command waits for a round trip before it may leave the queue, which is longer than an overloaded user's may wait for their turn.
 func TestAStormOfCommandsThatGoByTheTimeKeepsGoodputAndEnds(t *testing.T) {
+	longtest.Mark(t)
 	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
 		d := newFrontEnd(t, 1, viaEdge)
 		d.delay = 4 * ms
@@ -328,6 +331,7 @@ func TestWhatWasAbandonedInTheQueueChargesNothing(t *testing.T) {
 }
 
 func TestLoadersAreSlowedAndAnotherUserIsServed(t *testing.T) {
+	longtest.Mark(t)
 	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
 		d := newFrontEnd(t, 1, viaEdge)
 		other := d.newGateways(2, gateways{terms: submit.Terms{User: "other"}})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
@@ -131,6 +132,7 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 // It believes a history that has forgotten its terms only on a majority's beacons, and those make no detour.
 // So it keeps its folder, and yet tells that history not to wait for it.
 func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
+	longtest.Mark(t)
 	// On slow links its beacons come between its word and the end of the start.
 	for name, c := range map[string]struct {
 		unreached string

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
@@ -17,6 +18,7 @@ import (
 const mostLoss = 30 * ms
 
 func TestRightClocksLoseNoTime(t *testing.T) {
+	longtest.Mark(t)
 	wantTrialToPass(t, func(w *world) {
 		s := plainShape(pick(w.rand, 3, 5, 5, 7))
 		s.barrierEvery = time.Second
@@ -228,6 +230,7 @@ func TestAFrozenMachineBesideFastClocksBorrowsNothingBack(t *testing.T) {
 
 // Its messages to two of the others are too slow for it to read their clocks at first. Those two stop as soon as it has joined.
 func TestANewDiskThatHasReadFewClocksLosesNoTime(t *testing.T) {
+	longtest.Mark(t)
 	for name, stop := range map[string]func(*machine){
 		"it runs on":  func(*machine) {},
 		"it restarts": (*machine).kill,

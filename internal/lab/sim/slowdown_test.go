@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -69,6 +70,7 @@ func checkpointSlowdown(t *testing.T, diskBytesPerSecond int64) (usual, during t
 }
 
 func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	if usual, during := checkpointSlowdown(t, 2000<<20); during > 2*usual {
 		t.Errorf("on a fast disk, p99 went from %v to %v", usual, during)
@@ -85,6 +87,7 @@ func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 // The disks become slow, and then the coordinator is lost too. A command needs a few syncs, one
 // after another. Whatever it waits beyond those is a backlog that the edge or a replica has made.
 func TestAFailoverOnSlowDisksLeavesNoBacklog(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const longestSync, perSecond = 40 * ms, 40_000
 	shape := slowShape()

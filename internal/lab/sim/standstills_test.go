@@ -7,11 +7,17 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
-func TestFailedStartsAtRandom(t *testing.T) { wantTrialToPass(t, (*world).tryFailedStarts, 12) }
+func TestFailedStartsAtRandom(t *testing.T) {
+	longtest.Mark(t)
+	wantTrialToPass(t, (*world).tryFailedStarts, 12)
+}
 
 func TestSlowCoordinatorsAtRandom(t *testing.T) {
+	longtest.Mark(t)
 	wantTrialToPass(t, (*world).trySlowCoordinator, 12)
 }
 
@@ -26,6 +32,7 @@ func TestSeed7261(t *testing.T) {
 // The looper is needed for the majority, so nothing is chosen until the loop ends. It dies
 // with its Join just proposed, or a little later, when a ballot has begun.
 func TestNoNumberOfFailedStartsFillsALog(t *testing.T) {
+	longtest.Mark(t)
 	for _, c := range []struct {
 		replicas, starts int
 		down, end        string
@@ -97,6 +104,7 @@ func TestAPeerThatFetchesAStateIsNotReportedAsAVoter(t *testing.T) {
 
 // No batch is ever overdue, and the coordinator is never silent. But each collision waits for its links.
 func TestACoordinatorThatIsSlowForEverythingIsReplaced(t *testing.T) {
+	longtest.Mark(t)
 	for _, replicas := range []int{3, 5, 7} {
 		for _, longest := range []time.Duration{15 * ms, 40 * ms, 70 * ms} {
 			t.Run(fmt.Sprint(replicas, " ", longest), func(t *testing.T) {

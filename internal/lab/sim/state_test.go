@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and a cluster here is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -306,6 +307,7 @@ func TestDeltasWaitForAMergeRatherThanPassTheBound(t *testing.T) {
 
 // What is fetched twice is at most the bundles that were under way.
 func TestAnInterruptedTransferLosesOnlyWhatIsInFlight(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const bundleBytes = 8 << 10
 	fetched := func(donors int, interrupt ...string) (total uint64) {

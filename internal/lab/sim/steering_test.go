@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
@@ -44,6 +45,7 @@ func (g *gateways) clump(commands int, every, lasts time.Duration) {
 
 // The polite user sends in clumps, which always wait a little for their turns.
 func TestNoClientCanGetAnotherUserRefused(t *testing.T) {
+	longtest.Mark(t)
 	const lasts = 800 * ms
 	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
 		for name, steer := range steerers {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -26,13 +27,20 @@ func wantTrialToPass(t *testing.T, trial func(*world), seeds int) {
 	}
 }
 
-func TestStrandedTriesChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).tryStranded, 160) }
+func TestStrandedTriesChargeOnce(t *testing.T) {
+	longtest.Mark(t)
+	wantTrialToPass(t, (*world).tryStranded, 160)
+}
 
 func TestAMinorityOfClocksCannotHurryTime(t *testing.T) {
+	longtest.Mark(t)
 	wantTrialToPass(t, (*world).tryWrongMinority, 40)
 }
 
-func TestALagIsNeverMadeUpByAJump(t *testing.T) { wantTrialToPass(t, (*world).tryLags, 60) }
+func TestALagIsNeverMadeUpByAJump(t *testing.T) {
+	longtest.Mark(t)
+	wantTrialToPass(t, (*world).tryLags, 60)
+}
 
 func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
 	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
@@ -80,6 +88,7 @@ func TestAMajorityAnswersOverRoundTripsOfMoreThanASecond(t *testing.T) {
 
 // The reboots are so brief that beacons of the earlier processes may still be on their way.
 func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
+	longtest.Mark(t)
 	wantTrialToPass(t, func(w *world) {
 		s := randomShape(w.rand)
 		s.replicas, s.strictStart = max(s.replicas, 3), w.chance(0.5)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -56,12 +57,14 @@ func (s *storm) outrunPeersWith(group, kind command.Kind) {
 
 // The large replica could propose more at once than the whole of the small one's log.
 func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	outrunASmallPeer(t, command.KindMDel, command.KindDel)
 }
 
 // Reads change nothing, so only the cap on a lane's bytes holds them back.
 func TestReadsOfLongKeysDoNotFillASmallerPeersLog(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	outrunASmallPeer(t, command.KindMGet, command.KindGet)
 }
@@ -100,6 +103,7 @@ func TestAFolderThatHasShrunkToALoweredBoundStaysWithinIt(t *testing.T) {
 // The replica has none of the large batches, so nothing at its start tells it that it will need room for them.
 // Its peer has kept the old bounds, or it would refuse to start itself.
 func TestAReplicaWhoseLogHasShrunkStopsRatherThanGrowIt(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for seed, wedged := uint64(0), 0; wedged < 2; seed++ { // about every second seed is
 		if seed == 20 {
@@ -173,6 +177,7 @@ func (s *storm) floodWithChanges() {
 }
 
 func TestALargeReplicaKeepsToASmallOnesMemoryForChanges(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		err := underLeastDisk(seed, func(s *storm) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // stretch lengthens some links, so slowly that nobody seems to have gone silent.
@@ -41,6 +43,7 @@ func TestDistantCandidatesDoNotDeposeEachOtherForEver(t *testing.T) {
 
 // No coordinator is near to all three sites, so an election is no help.
 func TestThreeSitesDoNotLookForABetterCoordinator(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	s := newStory(plainShape(5))
 	s.play(t, func() {

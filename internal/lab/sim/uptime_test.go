@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and the simulator is one
-// goroutine. `make test` runs them without it.
+// goroutine. `make test-all` runs them without it.
 
 //go:build !race
 
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -23,6 +24,7 @@ import (
 // A busy cluster's history is 2^32 extensions long after ten days. These runs begin
 // just short of that, or of 2^31, on processes that have been up for years.
 func TestAnOldClusterWeathersStorms(t *testing.T) {
+	longtest.Mark(t)
 	result := Campaign(func(seed uint64, trace io.Writer) Result {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		w := newWorld(randomShape(rng), rng, trace)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
@@ -15,9 +16,7 @@ import (
 )
 
 func TestPageInChromium(t *testing.T) {
-	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("chromium is not installed (apt-get install chromium)")
-	}
+	longtest.Need(t, "chromium", "apt-get install chromium")
 	first := newVoter(0, "<img src=x>")
 	first.status.Coordinator, first.status.CheckpointActive = true, true
 	first.status.Keys, first.status.MaxUnsavedLogBytes = 20_000_000, 1<<30

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // withClocks starts three replicas and an edge, and returns how to set a replica's clock.
@@ -66,6 +67,7 @@ func TestTimeRunsWhenOneOfTwoSurvivorsHasASlowClock(t *testing.T) {
 }
 
 func TestAJumpOfEveryClockEndsNoKey(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c, setClock := withClocks(t)
 	client := connect(t, c.Edges[0])
@@ -84,6 +86,7 @@ func TestAJumpOfEveryClockEndsNoKey(t *testing.T) {
 
 // The machine's own steady clock measures the first stop, and the lag in each label makes up for the second.
 func TestRestartsWithClocksThatAreAheadEndNoKey(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c, setClock := withClocks(t)
 	client := connect(t, c.Edges[0])
@@ -103,6 +106,7 @@ func TestRestartsWithClocksThatAreAheadEndNoKey(t *testing.T) {
 }
 
 func TestAMachineThatStaysUpHoldsBackClocksThatRebootAhead(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c, setClock := withClocks(t)
 	client := connect(t, c.Edges[0])
@@ -123,6 +127,7 @@ func TestAMachineThatStaysUpHoldsBackClocksThatRebootAhead(t *testing.T) {
 }
 
 func TestTimeRunsAfterAJumpForwardIsCorrected(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c, setClock := withClocks(t)
 	ctx := localtest.Context(t)

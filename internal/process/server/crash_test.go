@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestDebitsThroughAllFiveNeverOverspend(t *testing.T) {
@@ -57,6 +58,7 @@ func TestDebitsThroughAllFiveNeverOverspend(t *testing.T) {
 // All ten pairs take their turn, so the coordinator is among the dead at least
 // once, and so are replicas that have only just come back.
 func TestAnyTwoMayBeKilled(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 5, 0)
 	l := startLedger(t, c.Replicas...)
@@ -74,6 +76,7 @@ func TestAnyTwoMayBeKilled(t *testing.T) {
 }
 
 func TestWithThreeGoneNothingIsAcknowledged(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 5, 0)
 	l := startLedger(t, c.Replicas...)
@@ -131,6 +134,7 @@ func TestKillingAllFiveLosesNothing(t *testing.T) {
 }
 
 func TestARollingRestartIsUnseenBehindAnEdge(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 5, 1)
 	l := startLedger(t, c.Edges...)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // refused requires the process to end by itself, with an error that says why.
@@ -22,6 +23,7 @@ func refused(t *testing.T, p *local.Process, reason string) {
 }
 
 func TestAMachineIsReplacedAtANewAddress(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 5, 0)
 	l := startLedger(t, c.Replicas[:4]...)
@@ -51,6 +53,7 @@ func TestAMachineIsReplacedAtANewAddress(t *testing.T) {
 }
 
 func TestAnotherClustersFolderIsRefused(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	ours, theirs := startCluster(t, 3, 0), startCluster(t, 3, 0)
 	set(t, connect(t, ours.Replicas[2]), "budget", 1)
@@ -92,6 +95,7 @@ func TestAFolderBelongsToOneReplica(t *testing.T) {
 }
 
 func TestEmptyFoldersNeverFoundACluster(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	set(t, connect(t, c.Replicas[0]), "budget", 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // These tests make an operator's mistakes, each of which brings two clusters together.
@@ -94,6 +95,7 @@ func TestFoldersFromDifferentBackupsDoNotFoundOneCluster(t *testing.T) {
 
 // The second time, the old replica is of a cluster that was founded from the very same file.
 func TestAnOldReplicaDoesNotHinderARestoredCluster(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 5, 0)
 	set(t, connect(t, c.Replicas[0]), "budget", 100)
@@ -132,6 +134,7 @@ func TestInitOnPartOfALiveClusterLosesNothing(t *testing.T) {
 }
 
 func TestOldMachinesThatCallDoNotDisturbANewCluster(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	ours, old := startCluster(t, 3, 0), startCluster(t, 3, 0)
 	must(t, old.Stop())

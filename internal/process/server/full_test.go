@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 // Each kind of record can fill the bound. The store must then refuse more, keep
 // all that it took, serve the keys that it has, and still fit on its disk.
 func TestAFullBoundRefusesOnlyWhatIsNew(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for kind, create := range map[string]func(name string) []any{
 		"keys":  func(name string) []any { return []any{"SET", name, 1} },
@@ -100,6 +102,7 @@ func randomName() string {
 
 // Bounds are raised one replica at a time, and clients go on asking for new keys meanwhile.
 func TestNewKeysNeedRoomOnEveryReplica(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3, ServeFlags: []string{"--max-disk=16MiB"}})
 	ctx := localtest.Context(t)

@@ -11,10 +11,12 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // Holds come and go through one process, and some lapse, while others are asked.
 func TestInspectionsAreLinearizable(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const budget, rounds = 1000, 100
 	c, ctx := startCluster(t, 3, 1), localtest.Context(t)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -102,6 +103,7 @@ func TestClientsThatComeAndGoLeaveNothingBehind(t *testing.T) {
 }
 
 func TestAReplicaThatComesAndGoesLeavesNothingInTheOthers(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	restless, throughEdge := c.Replicas[2], connect(t, c.Edges[0])

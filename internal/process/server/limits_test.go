@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // say opens a connection, sends text and leaves it open.
@@ -76,6 +77,7 @@ func TestAllPortsShareTheConnectionLimit(t *testing.T) {
 }
 
 func TestUnfinishedRequestsAreBoundedAndThenEnded(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: []string{"--max-disk", "256MiB", "--max-memory", "160MiB"}})
 	addr := c.Replicas[0].HTTP

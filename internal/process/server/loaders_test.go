@@ -10,10 +10,12 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // What the replica proposes before it sees that it is behind may get UNKNOWN, since the state has no replies.
 func TestALoaderIsNotRefusedWhileItsReplicaFetchesAState(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3, ServeFlags: []string{"--max-disk=32MiB", "--max-memory=512MiB"}})
 	ctx, lagging, other := localtest.Context(t), c.Replicas[2], connect(t, c.Replicas[0])

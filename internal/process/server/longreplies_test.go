@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -48,6 +49,7 @@ func pipeIn(t *testing.T, addr, request, want string, times int) {
 }
 
 func TestPipelinesOfLongRepliesAreSlowedAndLoseNone(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	replica := startSmall(t, local.Config{Replicas: 1}).Replicas[0]
 	// An edge's writes keep their replies in its session, for which the least bounds have too little room.

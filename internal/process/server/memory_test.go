@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/server"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -88,6 +89,7 @@ func nativeFrame(cmd []byte, payloadBytes int) []byte {
 }
 
 func TestNativeClientsThatDoNotReadStayInsideTheBound(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	get := command.Op{Kind: command.KindGet, Key: []byte(strings.Repeat("k", 30))}.Append(nil)
 	for name, attack := range map[string]struct {
@@ -147,6 +149,7 @@ func unfinishedCall(stream int) []byte {
 
 // An edge's buffers are limited to 256 MiB.
 func TestUnfinishedGRPCCallsStayInsideTheBuffers(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	edge := startSmall(t, local.Config{Replicas: 1, Edges: 1, Rules: "../../../examples/envoy/rules"}).Edges[0]
 	for range 2 {
@@ -171,6 +174,7 @@ func wholeCall(t *testing.T, stream int) []byte {
 }
 
 func TestUnreadGRPCResponsesStayInsideTheBuffers(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const kindSettings, shutWindows = 4, "\x00\x04\x00\x00\x00\x00"
 	edge := startSmall(t, local.Config{Replicas: 1, Edges: 1, Rules: "../../../examples/envoy/rules"}).Edges[0]
@@ -187,6 +191,7 @@ func TestUnreadGRPCResponsesStayInsideTheBuffers(t *testing.T) {
 }
 
 func TestAnEdgeStaysUnderItsCeiling(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const connections, each = 1000, 150
 	edge := startSmall(t, local.Config{

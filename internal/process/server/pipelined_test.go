@@ -12,10 +12,12 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // The wait is counted in the flood's replies, so the machine's speed does not matter.
 func TestPipelinedProbesDoNotKeepTheLoopFromItsCore(t *testing.T) {
+	longtest.Mark(t)
 	const flooders, mostEach = 100, 40
 	p := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds, Env: []string{"GOMAXPROCS=1"}}).Replicas[0]
 	client := connect(t, p)
@@ -52,6 +54,7 @@ func TestPipelinedProbesDoNotKeepTheLoopFromItsCore(t *testing.T) {
 
 // Calls leave the replica's queue for its runner, which has room for only so many.
 func TestADeepPipelineOfCallsIsSlowedAndNotRefused(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startTenants(t)
 	client := redis.NewClient(&redis.Options{Addr: c.Replicas[0].Addr, Username: "root", Password: tenantSecret, MaxRetries: -1, ReadTimeout: localtest.Timeout})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestIDsAndHoldsCannotLiveForYears(t *testing.T) {
@@ -50,6 +51,7 @@ func everyPage(t *testing.T, client *redis.Client, command, what, prefix string)
 }
 
 func TestAnAdminPurgesAStoreThatIsFullOfIDsOrHolds(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for what, create := range map[string]func(prefix, name string) []any{
 		"HOLDS": func(prefix, name string) []any { return []any{"TH.RESERVE", prefix + "budget", name, 1, hourMs} },

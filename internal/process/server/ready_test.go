@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // says returns what a process tells an operator, in each of its ways.
@@ -46,6 +47,7 @@ func eventuallySays(t *testing.T, p *local.Process, phrases ...string) {
 }
 
 func TestAReplicaWithoutACoordinatorSaysSo(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	p := withoutCoordinator(t, func(*local.Process) {})[0]
 	eventuallySays(t, p, "503 Service Unavailable: not ready: no_coordinator", "\nready:0", "not_ready_reason:no_coordinator",

@@ -10,6 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -17,6 +18,7 @@ import (
 
 // The wait is counted in the flood's own scans, which a slow host does not change.
 func TestAFloodOfScansDoesNotDelayAPurge(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const scanners, purges = 200, 15
 	replica := startTenants(t).Replicas[0]

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -37,6 +38,7 @@ return used + 1`)
 
 // Each place must be given once. A call that ran twice would leave one out, and a lost write would repeat one.
 func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
+	longtest.Mark(t)
 	const callers, edges, limit = 64, 4, 30_000
 	c := startCluster(t, 5, edges)
 	ctx := localtest.Context(t)
@@ -81,6 +83,7 @@ func TestAScriptAdmitsExactlyItsLimitThroughFailures(t *testing.T) {
 }
 
 func TestReplicasThatRunOneKeysScriptsAllGetTurns(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const callers, each = 20, 50
 	c := startCluster(t, 5, 0)
@@ -123,6 +126,7 @@ func TestAScriptHasTheRightsOfBothItsCallerAndItsEdge(t *testing.T) {
 
 // A replica that has just thawed has none of the keys, and must not take that for an empty store.
 func TestAFlushMissesNoKeyThatWasAcknowledged(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const keys = 5000
 	c := startCluster(t, 3, 1)
@@ -157,6 +161,7 @@ func randomValue(size int) string {
 }
 
 func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startSmall(t, local.Config{Replicas: 3})
 	ctx, client, kept := localtest.Context(t), connect(t, c.Replicas[0]), map[string]string{}
@@ -205,6 +210,7 @@ func TestLongValuesStayInsideTheBoundsAndSurvive(t *testing.T) {
 }
 
 func TestPoisonousScriptsBreakNoBoundAndWriteNothing(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startSmall(t, local.Config{Replicas: 1})
 	ctx, p := localtest.Context(t), c.Replicas[0]

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -73,6 +74,7 @@ func (c credentials) do(t *testing.T, p *local.Process, user, secret string, com
 // The front ends test their own rules. This shows that each front end of a real
 // process was given the users and the certificates.
 func TestEveryFrontEndIsGuarded(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	creds := newCredentials(t)
 	c := localtest.New(t, local.Config{Replicas: 3, Edges: 1, ServeFlags: smallBounds})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -67,6 +68,7 @@ func wrongTypes(last command.Op) command.Command {
 }
 
 func TestOneUsersSessionsCostOthersNothing(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	born := command.Time(time.Now().UnixNano())
 	session := func(i uint64) command.SessionID { return command.OwnerOf("acme").NewSessionID(born, i) }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -70,6 +71,7 @@ func sessionClient(t *testing.T, p *local.Process) func(command.Command) command
 
 // The session's replies are several times what a replica queues for a peer.
 func TestALargeSessionReachesAReplacedDisk(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3, ServeFlags: []string{"--max-disk=1GiB", "--max-memory=512MiB"}})
 	ctx, client := localtest.Context(t), connect(t, c.Replicas[0])

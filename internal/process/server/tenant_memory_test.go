@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // listTenants writes a users file in which each tenant has a user, who may only read.
@@ -29,6 +30,7 @@ func listTenants(t *testing.T, path string, count int) {
 }
 
 func TestTenantsStayInsideTheMemoryBound(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const fitting, tooMany = 90, 100
 	ctx, path := localtest.Context(t), filepath.Join(t.TempDir(), "users.yaml")

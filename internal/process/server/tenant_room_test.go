@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
@@ -169,6 +170,7 @@ func (c *tenancy) bePolite() (stop func()) {
 }
 
 func TestAHostileTenantStopsAtItsShare(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	tenants := []string{"polite", "http"}
 	for _, g := range grabbings {
@@ -230,6 +232,7 @@ func TestAHostileTenantStopsAtItsShare(t *testing.T) {
 }
 
 func TestAFullStoreServesATenantWithinItsShare(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startTenancy(t, "acme")
 	root := c.connectAs("root", c.Replicas[0], 0)
@@ -254,6 +257,7 @@ func TestAFullStoreServesATenantWithinItsShare(t *testing.T) {
 }
 
 func TestATenantsRoomStaysRight(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startTenancy(t, "acme")
 	ctx, root := localtest.Context(t), c.connectAs("root", c.Edges[0], 0)

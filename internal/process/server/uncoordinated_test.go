@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
@@ -45,6 +46,7 @@ func withoutCoordinator(t *testing.T, prepare func(*local.Process)) []*local.Pro
 }
 
 func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	const adds, debits = 50, 5
 	budget := func(p *local.Process, i int) string { return p.Name + ":" + string(rune('a'+i)) }

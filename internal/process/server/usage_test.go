@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -48,6 +49,7 @@ func tenantsSeenBy(t *testing.T, user string, p *local.Process) status.Tenants {
 }
 
 func TestEachRequestIsCountedOnceThroughEveryFrontEnd(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c, ctx := startCounted(t), localtest.Context(t)
 	edge := c.Edges[0]
@@ -139,6 +141,7 @@ func TestEachRequestIsCountedOnceThroughEveryFrontEnd(t *testing.T) {
 }
 
 func TestFailuresAtAnEdgeOutlastAnOutageAndAreCountedOnce(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := startCounted(t)
 	edge := c.Edges[0]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -185,6 +186,7 @@ func (c *cluster) race(d time.Duration, racers ...*machine) {
 
 // The racers include the coordinator. With a lead, the floors keep the time, and otherwise the calendars.
 func TestARacingMinorityDoesNotHurryTime(t *testing.T) {
+	longtest.Mark(t)
 	for _, replicas := range []int{3, 5, 7} {
 		for racers := 1; racers <= replicas/2; racers++ {
 			for down := range replicas/2 + 1 {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 )
@@ -152,6 +153,7 @@ func TestCloseFlushes(t *testing.T) {
 }
 
 func TestLargestFrameFitsThroughASmallQueue(t *testing.T) {
+	longtest.Mark(t)
 	a, b := startPair(t, Config{QueueBytes: 1000}, Config{})
 	a.settle(t, 1)
 	frame := bytes.Repeat([]byte("0123456789abcdef"), MaxFrameBytes/16)

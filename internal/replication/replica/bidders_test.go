@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -141,6 +142,7 @@ func (s *smallShares) usedBytes(replica int) int64 {
 }
 
 func TestCommandsOfReplicasThatAreCutOffCannotPassAShare(t *testing.T) {
+	longtest.Mark(t)
 	propose := map[string]func(*smallShares){
 		"a command that has bid": func(s *smallShares) {
 			s.send(3, "large", 0, manyKeys("a:large:", 700))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -59,6 +60,7 @@ func reserve(hold string) command.Command {
 }
 
 func TestARepeatGetsItsFirstReplyWhereNothingNewIsTaken(t *testing.T) {
+	longtest.Mark(t)
 	lower := map[string]func(*smallShares){
 		"a share": func(s *smallShares) { s.setShare(1) },
 		"a bound": func(s *smallShares) {

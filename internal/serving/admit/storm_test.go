@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
@@ -21,6 +22,7 @@ func wantCalm(t *testing.T, g *group, from, to time.Duration) {
 }
 
 func TestAStormKeepsGoodputAndEndsWithItsCause(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for _, conns := range []int{4, 32, 500} {
 		for _, giveUp := range []time.Duration{20 * ms, 250 * ms} {

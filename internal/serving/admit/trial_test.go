@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // suddenLoad leaps after two seconds from a part of the capacity to four fifths of it, and nobody retries. The
@@ -20,6 +22,7 @@ func suddenLoad(t *testing.T, quiet float64, trip time.Duration) (*model, *group
 }
 
 func TestASuddenLoadBelowCapacityIsNotRefused(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for _, quiet := range []float64{0, 0.005, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5} {
 		for _, trip := range []time.Duration{3 * ms, 10 * ms, 25 * ms, 45 * ms} {

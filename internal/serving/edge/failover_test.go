@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // store is one way into the cluster.
@@ -104,6 +105,7 @@ func check(t *testing.T, err error) {
 }
 
 func TestNoRequestFailsAndCountersStayExactAsReplicasFail(t *testing.T) {
+	longtest.Mark(t)
 	cluster := localtest.Start(t, local.Config{Replicas: 5, Edges: 1})
 	ctx := localtest.Context(t)
 	direct := must[*client.Client](t)(client.Dial(ctx, cluster.Addrs()))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -54,6 +55,7 @@ func TestReplicasDifferOnlyIfFingerprintsCollideAndTheirDigestsShowIt(t *testing
 // The tests from here on weaken every hash of the process, so none of them may be parallel.
 
 func TestCommandsDeclaredToCommuteDoThoughHashesCollide(t *testing.T) {
+	longtest.Mark(t)
 	defer keyed.Weaken()()
 	byNumberAlone := 0
 	for seed := range uint64(10_000) {

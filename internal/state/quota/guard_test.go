@@ -8,6 +8,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -48,6 +49,7 @@ func keptParts(m *Machine) map[string][][]byte {
 
 // Two machines have one history, and a bit flips in one of them half way.
 func TestAFlippedBitChangesNoAnswer(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	found := map[string]int{}
 	for seed := range uint64(3000) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -140,6 +141,7 @@ func TestSweepAllLeavesNothingThatHasEnded(t *testing.T) {
 // Bringing a record back to life adds nothing, and so drives no sweeping. This client knows where the
 // sweeper of a replica with no time to spare is, and keeps alive just the records that it comes to next.
 func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	config := Config{Chunks: 16, MaxMemoryBytes: 4 << 20, MaxSnapshotBytes: 4 << 20}
 	proposer, busy, now := NewMachine(config), NewMachine(config), epoch

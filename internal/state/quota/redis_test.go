@@ -14,13 +14,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 func startRedis(t *testing.T) *redis.Client {
-	if _, err := exec.LookPath("redis-server"); err != nil {
-		t.Skip("redis-server is not installed")
-	}
+	longtest.Need(t, "redis-server", "apt-get install redis-server")
 	dir, err := os.MkdirTemp("", "redis") // t.TempDir is too long for a socket on macOS
 	if err != nil {
 		t.Fatal(err)

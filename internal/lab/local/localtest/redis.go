@@ -7,15 +7,15 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // Redis starts a real Redis to compare with, and returns its address. Without
 // redis-server the test skips, except in CI.
 func Redis(t testing.TB, flags ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath("redis-server"); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("redis-server is missing: apt-get install redis-server")
-	}
+	longtest.Need(t, "redis-server", "apt-get install redis-server")
 	// Redis cannot choose a free port, and another test may take this one first.
 	for timeout := Context(t); timeout.Err() == nil; {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
@@ -43,6 +44,7 @@ func TestOnlyAReplicaThatWillNeverGiveABackupIsGivenUp(t *testing.T) {
 }
 
 func TestSaveEndsWhenItsReplicaStaysUnready(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	joining := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {

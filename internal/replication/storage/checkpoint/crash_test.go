@@ -1,5 +1,5 @@
 // The race detector makes these ten times slower, and they start no goroutine.
-// `make test` runs them without it.
+// `make test-all` runs them without it.
 
 //go:build !race
 
@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -67,6 +68,7 @@ func TestACrashAtEveryDiskOperationOfADelta(t *testing.T) {
 
 // The store is full, so each new image lies where an old one did.
 func TestACrashAtEveryDiskOperationOfAMerge(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	h := newHistory(1).fill(0, fullKeys)
 	n := newNode(t, h).merge(h.last())
@@ -132,6 +134,7 @@ func TestACrashAtEveryDiskOperationOfFetchingChanges(t *testing.T) {
 }
 
 func TestGivingUpTheOnlyCopySurvivesACrashAtEveryDiskOperation(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	h := newHistory(1).fill(0, fullKeys)
 	n := newNode(t, h).merge(h.last())

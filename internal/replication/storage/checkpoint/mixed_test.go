@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -20,6 +21,7 @@ var mixedSeeds = flag.Uint64("mixed-seeds", 1, "how many seeds TestEveryUseOfAFu
 // A full store trims its deltas and reuses their blocks. Meanwhile it crashes, rots, is backed up,
 // serves a peer from a view that has grown old, and begins transfers of its own that it gives up.
 func TestEveryUseOfAFullStoreAtOnce(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	for seed := range *mixedSeeds {
 		for _, mostlyTrimmed := range []bool{false, true} {

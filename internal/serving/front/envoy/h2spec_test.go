@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 const h2specPath = "../../../../.tools/h2spec/bin/h2spec"
@@ -45,9 +47,7 @@ var acceptedFailures = map[[2]string]string{
 }
 
 func TestHTTP2Conformance(t *testing.T) {
-	if _, err := os.Stat(h2specPath); err != nil {
-		t.Skip("h2spec is missing: run `make tools`")
-	}
+	longtest.Need(t, h2specPath, "make tools")
 	t.Parallel()
 	host, port, _ := net.SplitHostPort(start(t, shopAndBank, Config{}).listen(t))
 	path := filepath.Join(t.TempDir(), "report.xml")

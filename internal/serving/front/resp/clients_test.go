@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
@@ -193,9 +194,7 @@ func goRedisHelpers(t *testing.T, client *redis.Client, name string) {
 
 // redisCLITour reads JSON, which gives each reply a line, and drops its punctuation.
 func redisCLITour(t *testing.T, addr string, protocol int, name string) {
-	if _, err := exec.LookPath("redis-cli"); err != nil {
-		t.Skip("redis-cli is not installed (on Debian it is in redis-tools)")
-	}
+	longtest.Need(t, "redis-cli", "apt-get install redis-tools")
 	host, port, _ := strings.Cut(addr, ":")
 	run := func(input string, args ...string) string {
 		cli := exec.CommandContext(t.Context(), "redis-cli", append([]string{"-h", host, "-p", port, fmt.Sprint("-", protocol), "--json"}, args...)...)

@@ -5,9 +5,11 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 func TestStockClientsThroughEveryReplicaAndTheEdge(t *testing.T) {
+	longtest.Mark(t)
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 5, Edges: 1})
 	for _, p := range c.Processes() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -56,6 +57,7 @@ func TestAConnectionThatReadsLateLosesNothing(t *testing.T) {
 
 // Commands are cut at random, so that a move finds half of one in the buffer.
 func TestRepliesKeepTheirOrderOnTheLoopTheCrewAndAside(t *testing.T) {
+	longtest.Mark(t)
 	_, addr := start(t, Config{})
 	var clients sync.WaitGroup
 	for seed := range uint64(8) {

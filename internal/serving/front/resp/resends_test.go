@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -156,11 +156,7 @@ print(sum(reply == 1 for reply in pipe.execute(raise_on_error=False)))`
 }
 
 func stockPython(t *testing.T) string {
-	const python = "../../../../.tools/limiters-python/bin/python"
-	if _, err := os.Stat(python); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("it needs Python's libraries: make tools")
-	}
-	return python
+	return longtest.Need(t, "../../../../.tools/limiters-python/bin/python", "make tools")
 }
 
 // redis-py writes a pipeline of over 6,000 bytes in pieces, and here the server is quicker than the next piece.

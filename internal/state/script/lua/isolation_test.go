@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	glua "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 	"github.com/tallyhouse/tallyhouse/third_party/gopher-lua/parse"
 )
@@ -82,6 +83,7 @@ func TestAChangedInterpreterServesNobodyElse(t *testing.T) {
 
 // This builds the package again with gopher-lua's own compiler, which the attacks do deceive.
 func TestIsolationDoesNotRestOnTheCompiler(t *testing.T) {
+	longtest.Mark(t)
 	const theirs, ours = "github.com/yuin/gopher-lua", "github.com/tallyhouse/tallyhouse/third_party/gopher-lua"
 	dirs := strings.Split(string(must(exec.Command("go", "list", "-f", "{{.Dir}}", theirs, ours).Output())), "\n")
 	unmended, overlay := filepath.Join(t.TempDir(), "compile.go"), filepath.Join(t.TempDir(), "overlay.json")
