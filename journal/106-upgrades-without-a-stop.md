@@ -52,7 +52,7 @@ cut to 80 printable bytes, and each user can add 500 entries at most.
 ## The next release is a patch
 
 A test against the last release would need the repository's history, and there has been no release. A hook in the binary would test the
-hook. So [a patch](../test/upgrade/next.patch) makes up a next release, and the compiler gets it as an overlay. It is found by the shape
+hook. So a patch makes up a next release, and the compiler gets it as an overlay. It is found by the shape
 of the code, as the planted bugs are, so renaming does not break it. It changes frames, batches, the cover and the native protocol,
 adds a command, and changes what an old one means.
 

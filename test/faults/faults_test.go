@@ -134,11 +134,12 @@ func longConfig(t *testing.T) Config {
 		t.Fatalf("no scenario matches %q", *only)
 	}
 	scenarios = slices.Repeat(scenarios, *repeat)
+	var previous string
 	if *kind == "upgrade" {
-		scenarios = []Scenario{Upgrade(nextBinary(t), scenarios)}
+		previous, scenarios = previousBinary(t), []Scenario{Upgrade(scenarios)}
 	}
 	return Config{
-		Binary: binary(t), Scenarios: scenarios, Rate: *rate, Hold: *hold,
+		Binary: binary(t), PreviousBinary: previous, Scenarios: scenarios, Rate: *rate, Hold: *hold,
 		Volumes: obstacle == nil, DefaultThreads: *defaultThreads,
 		Hostile: !slices.Contains([]string{"faults", "starts", "upgrade", "large"}, *kind), Large: *kind == "large",
 		Timeless: *kind == "clocks", Shares: *kind == "shares",
@@ -208,23 +209,13 @@ func binary(t *testing.T) string {
 	return build(t)
 }
 
-// nextBinary is the made-up next release of test/upgrade.
-func nextBinary(t *testing.T) string {
-	os.ReadFile("../upgrade/next.patch") // so that go test sees it change
-	overlay, err := exec.Command("go", "run", "../../internal/lab/mutants", "-next", t.TempDir()).Output()
-	if err != nil {
-		t.Fatalf("making the next release: %v", err)
-	}
-	return build(t, "-overlay="+strings.TrimSpace(string(overlay)), "-ldflags=-X main.version=next")
-}
-
-func build(t *testing.T, flags ...string) string {
+func build(t *testing.T) string {
 	// go test reuses a pass until something changes that the test has opened.
 	for _, dir := range []string{"../../cmd", "../../internal"} {
 		filepath.WalkDir(dir, func(string, fs.DirEntry, error) error { return nil })
 	}
 	path := filepath.Join(t.TempDir(), "tallyhouse")
-	args := slices.Concat([]string{"build", "-tags=testhooks", "-buildvcs=false", "-o", path}, flags, []string{"../../cmd/tallyhouse"})
+	args := []string{"build", "-tags=testhooks", "-buildvcs=false", "-o", path, "../../cmd/tallyhouse"}
 	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		t.Fatalf("building tallyhouse: %v\n%s", err, out)
 	}

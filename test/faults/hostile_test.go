@@ -60,8 +60,8 @@ func TestStormsAreShedByTheRules(t *testing.T) {
 }
 
 func TestUpgrade(t *testing.T) {
-	upgrade := Upgrade(nextBinary(t), named("crash everything", "kill a donor", "partition", "wipe"))
-	playShort(t, Config{Scenarios: []Scenario{upgrade}}, "a format was activated")
+	upgrade := Upgrade(named("crash everything", "kill a donor", "partition", "wipe"))
+	playShort(t, Config{Scenarios: []Scenario{upgrade}, PreviousBinary: previousBinary(t)}, "a format was activated")
 }
 
 func playShort(t *testing.T, config Config, mustReach ...string) {

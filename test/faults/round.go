@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,7 +24,9 @@ import (
 type Config struct {
 	// Binary is the executable under test. Dir must be empty.
 	Binary, Dir string
-	Seed        uint64
+	// PreviousBinary, if set, is the release before, which then founds the cluster. Upgrade needs it.
+	PreviousBinary string
+	Seed           uint64
 	// Scenarios are played once each, in an order drawn from the seed.
 	Scenarios []Scenario
 	// Rate is in commands a second. Hold is about how long each fault lasts.
@@ -130,7 +133,7 @@ func (r *round) found() error {
 		return err
 	}
 	r.cluster, err = local.New(local.Config{
-		Binary: r.Binary, Dir: r.Dir, Replicas: replicas, Edges: 1, Rules: rules,
+		Binary: cmp.Or(r.PreviousBinary, r.Binary), Dir: r.Dir, Replicas: replicas, Edges: 1, Rules: rules,
 		ServeFlags: r.bounds().flags(),
 		Env:        r.environment(),
 	})

@@ -11,15 +11,12 @@ import (
 	"time"
 )
 
-// The next release of test/upgrade adds twice as much to this key, once its format is in force.
-const doubledKey = "doubled"
-
 // Upgrade plays half of the given faults while processes go back and forth between the
-// release under test and the next one. It then crashes replicas during the activation of
-// the next format, and plays the other half.
-func Upgrade(nextBinary string, faults []Scenario) Scenario {
+// previous release and the one under test. It then crashes replicas during the activation
+// of the newer format, and plays the other half.
+func Upgrade(faults []Scenario) Scenario {
 	return Scenario{"upgrade", func(r *round) {
-		defer r.addToDoubled()()
+		defer r.repeatReserves()()
 		old := r.format()
 		var drawn []Scenario
 		for _, i := range r.random.Perm(len(faults)) {
@@ -27,10 +24,10 @@ func Upgrade(nextBinary string, faults []Scenario) Scenario {
 		}
 		before, after := drawn[:len(drawn)/2], drawn[len(drawn)/2:]
 		for _, s := range before {
-			r.play(Scenario{s.Name + ", among two releases", func(r *round) { mixReleases(r, nextBinary); s.play(r) }})
+			r.play(Scenario{s.Name + ", among two releases", func(r *round) { mixReleases(r); s.play(r) }})
 		}
 		r.compareStates()
-		r.play(Scenario{"activation", func(r *round) { activate(r, nextBinary, old+1) }})
+		r.play(Scenario{"activation", func(r *round) { activate(r, old+1) }})
 		for _, s := range after {
 			r.play(Scenario{s.Name + ", after activation", s.play})
 			r.expectFormat(old + 1)
@@ -39,9 +36,9 @@ func Upgrade(nextBinary string, faults []Scenario) Scenario {
 }
 
 // mixReleases restarts a few replicas. The others change releases whenever a fault ends them.
-func mixReleases(r *round, nextBinary string) {
+func mixReleases(r *round) {
 	for _, p := range r.processes {
-		p.Binary = []string{r.Binary, nextBinary}[r.random.IntN(2)]
+		p.Binary = []string{r.PreviousBinary, r.Binary}[r.random.IntN(2)]
 	}
 	victims := r.some(2)
 	r.crash(victims)
@@ -56,37 +53,41 @@ func mixReleases(r *round, nextBinary string) {
 	}
 }
 
-// addToDoubled keeps commands in flight whose meaning depends on the format. A replica
+// repeatedReserve reserves one hold beside a debit. In format 7 each repeat debits again, and from format 8 on none does.
+var repeatedReserve = []string{"TH.ALL", "RESERVE", "upgrade:budget", "hold", "1", "86400000", "DEBIT", "upgrade:beside", "1"}
+
+// repeatReserves keeps commands in flight whose meaning depends on the format. A replica
 // that took one in another format than the rest would have another digest.
-func (r *round) addToDoubled() (stop func()) {
+func (r *round) repeatReserves() (stop func()) {
+	r.read("MSET", "upgrade:budget", "1000000", "upgrade:beside", "1000000000")
 	ctx, cancel := context.WithCancel(r.ctx)
-	var adding sync.WaitGroup
+	var sending sync.WaitGroup
 	for _, p := range r.processes {
-		adding.Go(func() {
+		sending.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(witnessPace) {
-				r.ask(p, slices.Repeat([][]string{{"TH.ADD", doubledKey, "1"}}, 10))
+				r.ask(p, slices.Repeat([][]string{repeatedReserve}, 10))
 			}
 		})
 	}
-	return func() { cancel(); adding.Wait() }
+	return func() { cancel(); sending.Wait() }
 }
 
 // activate does as the runbook says: it runs the command again until it succeeds. But
 // each try is met by a fault, and success by a crash of everything.
-func activate(r *round, nextBinary string, format int) {
+func activate(r *round, format int) {
 	for _, p := range r.cluster.Replicas {
-		p.Binary = nextBinary
+		p.Binary = r.Binary
 	}
 	last := 1 + r.random.IntN(replicas-1) // the command asks the first
-	r.processes[last].Binary = r.Binary
+	r.processes[last].Binary = r.PreviousBinary
 	r.crash(allReplicas)
 	r.start(allReplicas)
 	r.awaitVoters()
-	if out, err := r.runActivate(nextBinary, format); err == nil {
+	if out, err := r.runActivate(format); err == nil {
 		r.broken("activation needs every replica: beside an old one, it said %q", out)
 	}
 	r.expectFormat(format - 1)
-	r.processes[last].Binary = nextBinary
+	r.processes[last].Binary = r.Binary
 	r.crash(setOf(last))
 
 	const faultyTries = 6
@@ -100,7 +101,7 @@ func activate(r *round, nextBinary string, format int) {
 				strikeActivation(r)
 			}
 		}()
-		out, err := r.runActivate(nextBinary, format)
+		out, err := r.runActivate(format)
 		<-struck
 		if r.note("activate: %v %s", err, out); err == nil {
 			break
@@ -124,7 +125,7 @@ func activate(r *round, nextBinary string, format int) {
 	r.wipe(setOf(c[majority]))
 	r.mend()
 	r.expectFormat(format)
-	r.expectAddsDoubled()
+	r.tally.Reached["a format was activated"]++
 	r.compareStates()
 }
 
@@ -148,11 +149,11 @@ func strikeActivation(r *round) {
 	r.crash(victims)
 }
 
-func (r *round) runActivate(binary string, format int) (string, error) {
+func (r *round) runActivate(format int) (string, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
 	args := []string{"activate", strconv.Itoa(format), "--http", strings.Join(r.cluster.HTTPAddrs(), ",")}
-	out, err := exec.CommandContext(ctx, binary, append(args, r.adminFlags()...)...).CombinedOutput()
+	out, err := exec.CommandContext(ctx, r.Binary, append(args, r.adminFlags()...)...).CombinedOutput()
 	return string(out), err
 }
 
@@ -186,15 +187,4 @@ func (r *round) expectFormatAt(who set, format int) {
 			r.broken("a format is in force just when it has been activated: replica %d has %q, not %d", id, found, format)
 		}
 	}
-}
-
-// expectAddsDoubled asks the state machine itself. The amount is far more than all others add meanwhile.
-func (r *round) expectAddsDoubled() {
-	const amount = 1 << 40
-	before := number(r.read("GET", doubledKey)[0])
-	r.read("TH.ONCE", "doubled:once", "600000", "TH.ADD", doubledKey, fmt.Sprint(amount))
-	if gain := number(r.read("GET", doubledKey)[0]) - before; r.going() && gain/amount != 2 {
-		r.broken("commands have the meaning of the format in force: an add of %d gave %d", amount, gain)
-	}
-	r.tally.Reached["a format was activated"]++
 }

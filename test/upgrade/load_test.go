@@ -1,144 +1,115 @@
 package upgrade
 
 import (
-	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
-	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 )
 
-// A gateway is a stock Redis client of one edge, which never sends a command twice.
-type gateway struct {
-	// inService is held for reading by each request, and for writing while the
-	// edge is out of the load balancer.
-	inService sync.RWMutex
-	*redis.Client
-}
-
-func connect(t *testing.T, p *local.Process) *redis.Client {
-	c := redis.NewClient(&redis.Options{Addr: p.Addr, MaxRetries: -1, DialerRetries: 1, ReadTimeout: localtest.Timeout})
-	t.Cleanup(func() { c.Close() })
-	return c
-}
-
-// A load counts through every edge and through a Go client, in each of the ways that a command
-// can take: conflicting, commuting, and as a script. Any error fails the test.
+// A load runs every job through every edge, and through a Go program of each release.
+// Any error or wrong reply fails the test.
 type load struct {
 	t        *testing.T
 	gateways map[*local.Process]*gateway
-	stop     func()
-	// workers counts each worker's answers.
-	workers []*atomic.Int64
+	workers  []*worker
+	stopping atomic.Bool
+	running  sync.WaitGroup
 
-	mu sync.Mutex
-	// begun and answered count each key's increments.
-	begun, answered map[string]int64
-	// seen holds the values that increments have returned. None may come twice.
-	seen    map[result]bool
-	slowest time.Duration
+	// ends is odd while a process is ending, and rises before and after that.
+	ends atomic.Int64
+
+	requests atomic.Int64
+	// The workers share two counters. adds counts what went to the one, and
+	// results holds what the increments of the other have returned.
+	adds    atomic.Int64
+	results sync.Map
 }
 
-type result struct {
-	key   string
-	value int64
+// A worker does one job by one route, with one command at a time.
+type worker struct {
+	*load
+	route
+	// name is in each key that the worker has to itself.
+	name  string
+	steps atomic.Int64
+	// audit checks all that the worker has been told, when the load has stopped.
+	audit func()
 }
 
-// doubledKey is the one to which the next format adds twice as much.
-const doubledKey = "doubled"
+// pause leaves a crowded machine time for the restarts.
+const pause = 5 * time.Millisecond
 
-// An increment adds 1 to a key, and returns its value, or zero if the command does not tell.
-type increment func(ctx context.Context, key string) (int64, error)
-
-func startLoad(c cluster) *load {
-	l := &load{t: c.t, gateways: map[*local.Process]*gateway{}, begun: map[string]int64{}, answered: map[string]int64{}, seen: map[result]bool{}}
-	direct, err := client.Dial(localtest.Context(c.t), c.Addrs())
-	must(c.t, err)
-	var stopping atomic.Bool
-	var running sync.WaitGroup
-	l.stop = func() { stopping.Store(true); running.Wait() }
-	c.t.Cleanup(func() { l.stop(); direct.Close() })
-	work := func(gate sync.Locker, key string, do increment) {
-		answers := new(atomic.Int64)
-		l.workers = append(l.workers, answers)
-		running.Go(func() {
-			for !stopping.Load() && !c.t.Failed() {
-				gate.Lock()
-				l.request(key, do)
-				gate.Unlock()
-				answers.Add(1)
-			}
-		})
-	}
-
-	add := func(ctx context.Context, key string) (int64, error) { return 0, direct.Add(ctx, key, 1) }
-	work(new(sync.Mutex), "contended", func(ctx context.Context, key string) (int64, error) { return direct.Incr(ctx, key, 1) })
-	work(new(sync.Mutex), "usage", add)
-	work(new(sync.Mutex), doubledKey, add)
+func startLoad(c cluster, releases ...release) *load {
+	l := &load{t: c.t, gateways: map[*local.Process]*gateway{}}
+	routes := map[string]route{}
 	for _, p := range c.Edges {
-		g := &gateway{Client: connect(c.t, p)}
-		l.gateways[p] = g
-		incr := func(ctx context.Context, key string) (int64, error) { return g.Incr(ctx, key).Result() }
-		add := func(ctx context.Context, key string) (int64, error) { return 0, g.Do(ctx, "TH.ADD", key, 1).Err() }
-		work(g.inService.RLocker(), "contended", incr)
-		work(g.inService.RLocker(), "own:"+p.Name, incr)
-		work(g.inService.RLocker(), "usage", add)
-		work(g.inService.RLocker(), doubledKey, add)
-		work(g.inService.RLocker(), "scripted", func(ctx context.Context, key string) (int64, error) {
-			return g.Eval(ctx, "return redis.call('INCR', KEYS[1])", []string{key}).Int64()
-		})
+		l.gateways[p] = newGateway(c.t, p)
+		routes[p.Name] = l.gateways[p]
 	}
+	for _, r := range releases {
+		routes["go-"+r.version] = startGoProgram(c, r)
+	}
+	c.t.Cleanup(l.stop)
+	for _, via := range slices.Sorted(maps.Keys(routes)) {
+		for name, job := range jobs {
+			if _, isGo := routes[via].(goProgram); !isGo || name != "scripts" { // the Go client has none
+				l.start(&worker{load: l, route: routes[via], name: name + ":" + via}, job)
+			}
+		}
+	}
+	l.awaitAnswers()
 	return l
 }
 
-func (l *load) request(key string, do increment) {
-	l.mu.Lock()
-	l.begun[key]++
-	l.mu.Unlock()
+func (l *load) start(w *worker, j job) {
+	l.workers = append(l.workers, w)
+	l.running.Go(func() {
+		var step func(int64)
+		step, w.audit = j(w)
+		for ; l.going(); time.Sleep(pause) {
+			step(w.steps.Load() + 1)
+			w.steps.Add(1)
+		}
+	})
+}
 
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	start := time.Now()
-	value, err := do(ctx, key)
+func (l *load) going() bool { return !l.stopping.Load() && !l.t.Failed() }
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err != nil {
-		l.t.Errorf("an increment of %s failed: %v", key, err)
-	} else if l.seen[result{key, value}] && value != 0 {
-		l.t.Errorf("two increments of %s returned %d", key, value)
+func (l *load) stop() {
+	l.stopping.Store(true)
+	l.running.Wait()
+}
+
+// audit requires that the cluster has all that it has acknowledged, and nothing more.
+func (l *load) audit() {
+	var audits sync.WaitGroup
+	for _, w := range l.workers {
+		audits.Go(w.audit)
 	}
-	l.answered[key]++
-	l.seen[result{key, value}], l.slowest = true, max(l.slowest, time.Since(start))
+	audits.Wait()
 }
 
-func (l *load) counts(key string) (begun, answered int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.begun[key], l.answered[key]
-}
-
-// awaitAnswers waits until every worker has had some more.
+// awaitAnswers waits until every worker has taken some more steps.
 func (l *load) awaitAnswers() {
 	l.t.Helper()
 	var before []int64
-	for _, answers := range l.workers {
-		before = append(before, answers.Load())
+	for _, w := range l.workers {
+		before = append(before, w.steps.Load())
 	}
-	for i, answers := range l.workers {
+	for i, w := range l.workers {
 		eventually(l.t, func() error {
 			if l.t.Failed() {
 				l.t.FailNow()
 			}
-			if answers.Load() < before[i]+20 {
-				return fmt.Errorf("worker %d gets no answers", i)
+			if w.steps.Load() < before[i]+5 {
+				return fmt.Errorf("%s gets no answers", w.name)
 			}
 			return nil
 		})
@@ -151,5 +122,36 @@ func (l *load) without(edge *local.Process, act func()) {
 	g.inService.Lock()
 	defer g.inService.Unlock()
 	act()
-	g.Client = connect(l.t, edge)
+	g.client = connect(l.t, edge)
+}
+
+// end ends a process in some way, such as its Stop or its Wipe.
+func (l *load) end(way func() error) {
+	l.t.Helper()
+	l.ends.Add(1)
+	must(l.t, way())
+	time.Sleep(100 * time.Millisecond) // for the clients to see their connections close
+	l.ends.Add(1)
+}
+
+// try sends a command, whose words are parted by spaces.
+func (w *worker) try(format string, args ...any) ([]int64, error) {
+	w.requests.Add(1)
+	return w.do(strings.Fields(fmt.Sprintf(format, args...)))
+}
+
+// run is try for a command that must not fail.
+func (w *worker) run(format string, args ...any) []int64 {
+	reply, err := w.try(format, args...)
+	if err != nil {
+		w.t.Errorf("%s: %s failed: %v", w.name, fmt.Sprintf(format, args...), err)
+	}
+	return reply
+}
+
+// expect is run for a command whose reply must begin with some numbers.
+func (w *worker) expect(want []int64, format string, args ...any) {
+	if got := w.run(format, args...); !slices.Equal(got[:min(len(got), len(want))], want) {
+		w.t.Errorf("%s: %s gave %v, and should begin with %v", w.name, fmt.Sprintf(format, args...), got, want)
+	}
 }

@@ -2,11 +2,13 @@ package upgrade
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,25 +17,30 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
 
-// A release is a binary, and what it says of itself.
+// A release is a binary, what it says of itself, and a program with its Go client.
 type release struct {
 	binary, version string
 	newest          format.Number
+	goClient        string
 }
 
-// buildReleases returns this release and the next. Neither has the race detector, under
-// which seven processes on two cores could not be asked to answer everything.
-func buildReleases(t *testing.T) (this, next release) {
-	scratch := t.TempDir()
-	this = release{localtest.PlainBinary(t), "devel", format.Supported.Newest}
-	next = release{filepath.Join(scratch, "tallyhouse"), "next", this.newest + 1}
-	_, err := os.ReadFile("next.patch") // so that go test does not reuse a result when that changes
-	must(t, err)
-	overlay := strings.TrimSpace(mustRun(t, "go", "run", "../../internal/lab/mutants", "-next", scratch))
-	mustRun(t, "go", "build", "-overlay", overlay, "-buildvcs=false", "-ldflags=-X main.version="+next.version, "-o", next.binary, "../../cmd/tallyhouse")
-	return this, next
+// thisRelease has no race detector, under which so many processes on two cores could not be asked to answer everything.
+func thisRelease(t *testing.T) release {
+	return release{binary: localtest.PlainBinary(t), version: "devel", newest: format.Supported.Newest}
+}
+
+// buildReleases returns the release before this one, and this one.
+func buildReleases(t *testing.T) (previous, this release) {
+	source := localtest.PreviousSource(t)
+	must(t, os.CopyFS(filepath.Join(source.Dir, "upgrade-goclient"), os.DirFS("goclient")))
+	previous = release{source.Build(t, "./cmd/tallyhouse"), localtest.PreviousVersion, format.Supported.Oldest, source.Build(t, "./upgrade-goclient")}
+	this = thisRelease(t)
+	this.goClient = filepath.Join(t.TempDir(), "goclient")
+	mustRun(t, "go", "build", "-buildvcs=false", "-o", this.goClient, "./goclient")
+	return previous, this
 }
 
 func run(command ...string) (output string, err error) {
@@ -77,11 +84,12 @@ func eventually(t *testing.T, check func() error) {
 	}
 }
 
-// cluster is what an operator does to a cluster, with the tools of the next release.
+// cluster is what an operator does to a cluster, with the tools of this release.
 type cluster struct {
 	*local.Cluster
-	t     *testing.T
-	tools release
+	t *testing.T
+	// login is the flags with which a tool or an edge says who it is.
+	login []string
 }
 
 // The deadline is long so that a crowded machine fails nothing: this is no test of speed.
@@ -91,13 +99,40 @@ var (
 	serveFlags = []string{"--deadline=5s", "--max-disk=256MiB", "--max-memory=512MiB", "--checkpoint-every=256KiB"}
 )
 
-func startCluster(t *testing.T, founder, tools release, config local.Config) cluster {
-	config.Binary, config.ServeFlags, config.EdgeFlags = founder.binary, serveFlags, edgeFlags
-	return cluster{localtest.Start(t, config), t, tools}
+// Everybody is this one user, since tenants need a users file.
+const user, secret = "ops", "0123456789abcdef"
+
+var admin = status.Client{Authorization: "Bearer " + user + ":" + secret}
+
+// newCluster founds a cluster with a release, and starts nothing.
+func newCluster(t *testing.T, founder release, config local.Config) cluster {
+	users := fmt.Sprintf("users:\n  - {name: %s, role: admin, secret_file: secret}\n", user)
+	users += "tenants:\n  - {name: roomy, prefixes: ['roomy:'], share: 16MiB}\n"
+	for _, via := range []string{"edge-0", "edge-1", "go-devel", "go-" + localtest.PreviousVersion} {
+		users += fmt.Sprintf("  - {name: %s, prefixes: ['shares:%[1]s:'], share: %dB}\n", via, tightShareBytes)
+	}
+	usersFile := filepath.Join(t.TempDir(), "users.yaml")
+	secretFile := filepath.Join(filepath.Dir(usersFile), "secret")
+	must(t, errors.Join(os.WriteFile(usersFile, []byte(users), 0o600), os.WriteFile(secretFile, []byte(secret), 0o600)))
+
+	login, require := []string{"--user", user, "--secret-file", secretFile}, []string{"--users", usersFile}
+	config.Binary, config.EdgeFlags = founder.binary, slices.Concat(edgeFlags, require, login)
+	config.ServeFlags = slices.Concat(serveFlags, require, config.ServeFlags)
+	c := cluster{localtest.New(t, config), t, login}
+	for _, p := range c.Processes() {
+		p.Client = admin
+	}
+	return c
+}
+
+func startCluster(t *testing.T, founder release, config local.Config) cluster {
+	c := newCluster(t, founder, config)
+	must(t, c.Start(localtest.Context(t)))
+	return c
 }
 
 func (c cluster) tool(args ...string) []string {
-	return append(append([]string{c.tools.binary}, args...), "--http", strings.Join(c.HTTPAddrs(), ","))
+	return slices.Concat([]string{localtest.PlainBinary(c.t)}, args, c.login, []string{"--http", strings.Join(c.HTTPAddrs(), ",")})
 }
 
 func (c cluster) activation(f format.Number) []string { return c.tool("activate", fmt.Sprint(f)) }
@@ -114,7 +149,7 @@ func (c cluster) start(p *local.Process, r release) {
 }
 
 func (c cluster) view() status.View {
-	view, _ := status.Client{}.Look(c.t.Context(), c.HTTPAddrs())
+	view, _ := admin.Look(c.t.Context(), c.HTTPAddrs())
 	return view
 }
 
@@ -145,20 +180,27 @@ func (c cluster) awaitStatus(texts ...string) {
 	})
 }
 
-// requireOneState has every replica merge one checkpoint, and compares their digests.
+// requireOneState waits until every replica has merged the same new checkpoint, and compares their digests.
 func (c cluster) requireOneState() {
 	c.t.Helper()
-	must(c.t, c.Replicas[0].Checkpoint(localtest.Context(c.t)))
 	eventually(c.t, func() error {
-		checkpoints := map[string]bool{}
-		for _, p := range c.Replicas {
-			s, _ := p.Status(c.t.Context())
-			checkpoints[fmt.Sprint(s.CheckpointID, " ", s.CheckpointDigest)] = true
+		must(c.t, c.Replicas[0].Checkpoint(localtest.Context(c.t)))
+		first, err := c.Replicas[0].Status(c.t.Context())
+		for _, p := range c.Replicas[1:] {
+			var s replica.Status
+			if eventually(c.t, func() (err error) {
+				if s, err = p.Status(c.t.Context()); err == nil && s.CheckpointActive && s.CheckpointID < first.CheckpointID {
+					err = fmt.Errorf("%s is still merging", p.Name)
+				}
+				return err
+			}); err != nil || s.CheckpointID != first.CheckpointID {
+				return fmt.Errorf("%s has checkpoint %d, and the first replica has %d (%v)", p.Name, s.CheckpointID, first.CheckpointID, err)
+			}
+			if s.CheckpointDigest != first.CheckpointDigest {
+				c.t.Fatalf("checkpoint %d has the digest %v at %s, and %v at the first replica", s.CheckpointID, s.CheckpointDigest, p.Name, first.CheckpointDigest)
+			}
 		}
-		if len(checkpoints) > 1 {
-			return fmt.Errorf("the replicas' checkpoints differ: %v", checkpoints)
-		}
-		return nil
+		return err
 	})
 	// A replica that had diverged, or taken its folder for damaged, would have mended itself.
 	for _, p := range c.Replicas {

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,92 +14,95 @@ import (
 
 func TestUpgrades(t *testing.T) {
 	longtest.Mark(t)
-	this, next := buildReleases(t)
-	t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, this, next) })
-	t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, this, next) })
-	t.Run("of a new cluster", func(t *testing.T) {
-		startCluster(t, next, next, local.Config{Replicas: 3}).awaitFormat(next.newest)
-	})
+	previous, this := buildReleases(t)
+	t.Run("under load", func(t *testing.T) { upgradeUnderLoad(t, previous, this) })
+	t.Run("of backups", func(t *testing.T) { upgradeOfBackups(t, previous, this) })
 }
 
-// tooNew is how this release refuses something of the next format.
-func tooNew(thing string, next release) string {
-	return fmt.Sprintf("%s is in format %d, and this release has only", thing, next.newest)
+func TestANewClusterHasTheNewestFormat(t *testing.T) {
+	this := thisRelease(t)
+	startCluster(t, this, local.Config{Replicas: 3}).awaitFormat(this.newest)
+}
+
+// tooNew is how the previous release refuses something of this one's format.
+func tooNew(thing string, this release) string {
+	return fmt.Sprintf("%s is in format %d, and this release has only", thing, this.newest)
 }
 
 // upgrade is a cluster under load, between two releases.
 type upgrade struct {
 	cluster
-	load       *load
-	this, next release
+	load           *load
+	previous, this release
 }
 
-func upgradeUnderLoad(t *testing.T, this, next release) {
-	c := startCluster(t, this, next, local.Config{Replicas: 5, Edges: 2})
-	u := upgrade{c, startLoad(c), this, next}
-	c.awaitFormat(this.newest)
-	mustFail(t, fmt.Sprintf("does not have format %d", next.newest), c.activation(next.newest)...)
+func upgradeUnderLoad(t *testing.T, previous, this release) {
+	c := startCluster(t, previous, local.Config{Replicas: 5, Edges: 2})
+	u := upgrade{c, startLoad(c, previous, this), previous, this}
+	c.awaitFormat(previous.newest)
+	mustFail(t, fmt.Sprintf("does not have format %d", this.newest), c.activation(this.newest)...)
+	c.requireOneState()
 
 	t.Log("upgrading, with old edges on new replicas")
-	u.install(next, c.Replicas[:3]...)
-	c.awaitStatus(fmt.Sprintf("3 of 5 replicas are seen to have format %d", next.newest), "  next\n", "  devel\n", "Go clients at version devel: 1\n")
-	mustFail(t, fmt.Sprintf("replica 3 does not have format %d", next.newest), c.activation(next.newest)...)
-	u.replaceDisk(c.Replicas[1], next)
-	u.replaceDisk(c.Replicas[4], this)
-	u.install(next, c.Replicas[3], c.Replicas[4], c.Edges[0])
-	c.awaitStatus(edgesAt(next, c.Edges[0]), edgesAt(this, c.Edges[1]), fmt.Sprintf(`for "tallyhouse activate %d"`, next.newest))
-	u.install(next, c.Edges[1])
-	u.requireNewCommandRefused()
-	must(t, c.Replicas[0].Checkpoint(localtest.Context(t)))
+	u.install(this, c.Replicas[0])
+	u.replaceDisk(c.Replicas[0]) // only old replicas can give it their state
+	u.install(this, c.Replicas[1:3]...)
+	c.requireOneState()
+	c.awaitStatus(fmt.Sprintf("3 of 5 replicas are seen to have format %d", this.newest), "  "+previous.version+"\n", "  "+this.version+"\n")
+	mustFail(t, fmt.Sprintf("replica 3 does not have format %d", this.newest), c.activation(this.newest)...)
+	u.install(this, c.Replicas[3])
+	u.replaceDisk(c.Replicas[4]) // and here only new ones can
+	u.install(this, c.Replicas[4], c.Edges[0])
+	c.awaitStatus(edgesAt(this, c.Edges[0]), edgesAt(previous, c.Edges[1]), fmt.Sprintf(`"tallyhouse activate %d"`, this.newest))
+	u.install(this, c.Edges[1])
+	c.requireOneState()
 
 	t.Log("rolling back, with new edges on old replicas")
-	u.install(this, c.Replicas[:2]...)
-	u.requireNewCommandRefused()
-	u.install(this, c.Replicas[2:]...)
-	u.install(this, c.Edges...)
-	c.awaitFormat(this.newest)
+	u.install(previous, c.Replicas[:2]...)
+	c.requireOneState()
+	u.install(previous, c.Replicas[2:]...)
+	u.install(previous, c.Edges...)
+	c.awaitFormat(previous.newest)
+	c.requireOneState()
 
 	t.Log("upgrading again, all but one edge")
-	u.install(next, c.Edges[0])
-	u.install(next, c.Replicas...)
-	must(t, c.Replicas[2].Stop())
-	mustFail(t, "replica 2 is not voting", c.activation(next.newest)...)
+	u.install(this, c.Edges[0])
+	u.install(this, c.Replicas...)
+	u.load.end(c.Replicas[2].Stop)
+	mustFail(t, "replica 2 is not voting", c.activation(this.newest)...)
 	oldCopy := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(oldCopy, os.DirFS(c.Replicas[2].Dir)))
-	c.start(c.Replicas[2], next)
+	c.start(c.Replicas[2], this)
 
 	t.Log("activating")
-	_, leastSingle := u.load.counts(doubledKey)
-	mustRun(t, c.activation(next.newest)...)
-	mostSingle, _ := u.load.counts(doubledKey)
-	mustRun(t, c.activation(next.newest)...)
-	c.awaitFormat(next.newest)
-	if reply, err := u.newCommand(); err != nil || reply[1] != 1 {
-		t.Errorf("the new command gave %v, %v, and should now have run for the first time", reply, err)
-	}
+	mustRun(t, c.activation(this.newest)...)
+	mustRun(t, c.activation(this.newest)...)
+	c.awaitFormat(this.newest)
+	u.load.awaitAnswers()
+	c.requireOneState()
 
 	t.Log("failing to roll back")
 	u.failToRollBack(c.Replicas[2], oldCopy)
-	u.install(next, c.Edges[1])
+	u.install(this, c.Replicas[0])
+	u.install(previous, c.Edges[1]) // an old edge can also start afterwards
 
 	u.load.stop()
-	want := maps.Clone(u.load.answered)
-	want[doubledKey] = u.get(c.Replicas[0], doubledKey)
-	if single := 2*u.load.answered[doubledKey] - want[doubledKey]; single < leastSingle || single > mostSingle {
-		t.Errorf("%d adds had the old meaning, and the format came into force between number %d and %d", single, leastSingle, mostSingle)
-	}
-	u.requireCounters(want)
-	t.Logf("increments: %v; the slowest took %v", u.load.answered, u.load.slowest)
+	u.load.audit()
+	c.requireOneState()
+	t.Logf("%d requests", u.load.requests.Load())
 
-	t.Log("crashing them all")
-	c.Kill()
+	t.Log("crashing all the replicas")
 	for _, p := range c.Replicas {
-		c.requireRefusal(p, this, tooNew("the folder", next))
-		p.Binary = next.binary
+		p.Kill()
+	}
+	for _, p := range c.Replicas {
+		c.requireRefusal(p, previous, tooNew("the folder", this))
+		p.Binary = this.binary
 	}
 	must(t, c.Start(localtest.Context(t)))
-	c.awaitFormat(next.newest)
-	u.requireCounters(want)
+	c.awaitFormat(this.newest)
+	u.load.audit()
+	c.requireOneState()
 }
 
 // install restarts some processes in turn, as the runbook says.
@@ -108,7 +110,7 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 	u.t.Helper()
 	for _, p := range processes {
 		restart := func() {
-			must(u.t, p.Stop())
+			u.load.end(p.Stop)
 			u.start(p, r)
 		}
 		if p.Dir == "" {
@@ -120,114 +122,95 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 	}
 }
 
-func (u upgrade) replaceDisk(p *local.Process, r release) {
+// replaceDisk requires a replica to fetch the state, with the release that it has.
+func (u upgrade) replaceDisk(p *local.Process) {
 	u.t.Helper()
-	must(u.t, p.Wipe())
-	u.start(p, r)
+	transfers := func() int {
+		log, _ := os.ReadFile(p.LogPath)
+		return strings.Count(string(log), "installed a snapshot")
+	}
+	before := transfers()
+	u.outgrowLogs()
+	u.load.end(p.Wipe)
+	u.start(p, release{binary: p.Binary})
+	if transfers() == before {
+		u.t.Fatalf("%s has caught up without fetching a state", p.Name)
+	}
 	u.load.awaitAnswers()
+	u.requireOneState()
 }
 
-// failToRollBack tries this release on a replica's folder, on an empty one, and on a copy from
-// before the activation. The next release must then work on each.
+// outgrowLogs writes so much that no replica's log reaches back to the start.
+func (u upgrade) outgrowLogs() {
+	filler := strings.Repeat("x", 8<<10)
+	for i := range 1000 {
+		_, err := u.load.gateways[u.Edges[0]].do([]string{"SET", fmt.Sprint("filler:", i%10), filler})
+		must(u.t, err)
+	}
+	u.requireOneState()
+	u.requireOneState()
+}
+
+// failToRollBack tries the previous release on a replica's folder, on an empty one, and on a copy
+// from before the activation. This release must then work on each.
 func (u upgrade) failToRollBack(p *local.Process, oldCopy string) {
-	must(u.t, p.Stop())
-	u.requireRefusal(p, u.this, tooNew("the folder", u.next))
-	mustFail(u.t, tooNew("the folder", u.next), u.this.binary, "backup", filepath.Join(u.t.TempDir(), "salvaged"), "--salvage", p.Dir)
-	u.start(p, u.next)
+	u.load.end(p.Stop)
+	u.requireRefusal(p, u.previous, tooNew("the folder", u.this))
+	mustFail(u.t, tooNew("the folder", u.this), u.previous.binary, "backup", filepath.Join(u.t.TempDir(), "salvaged"), "--salvage", p.Dir)
+	u.start(p, u.this)
 
-	must(u.t, p.Wipe())
-	u.requireRefusal(p, u.this, tooNew("the cluster", u.next))
-	u.start(p, u.next)
+	u.load.end(p.Wipe)
+	u.requireRefusal(p, u.previous, tooNew("the cluster", u.this))
+	u.start(p, u.this)
 
-	// The copy is still of its own format, so this release opens it before it hears a peer.
-	must(u.t, p.Wipe())
+	// The copy is still of its own format, so the previous release opens it before it hears a peer.
+	u.load.end(p.Wipe)
 	must(u.t, os.CopyFS(p.Dir, os.DirFS(oldCopy)))
-	u.requireExit(p, u.this, tooNew("the cluster", u.next))
-	u.start(p, u.next)
+	u.requireExit(p, u.previous, tooNew("the cluster", u.this))
+	u.start(p, u.this)
 	u.load.awaitAnswers()
 }
 
-// newCommand is one that only the next format has. The first edge must be of that release.
-func (u upgrade) newCommand() ([]int64, error) {
-	return connect(u.t, u.Edges[0]).Do(u.t.Context(), "TH.DEBIT", "credited", -1).Int64Slice()
-}
-
-// requireNewCommandRefused asks the last replica, which must be of the next release, and then the edge.
-func (u upgrade) requireNewCommandRefused() {
-	u.t.Helper()
-	_, err := connect(u.t, u.Replicas[4]).Do(u.t.Context(), "TH.DEBIT", "credited", -1).Result()
-	if !strings.Contains(fmt.Sprint(err), "has not been activated") {
-		u.t.Fatalf("a replica gave %v for the new command", err)
-	}
-	if reply, err := u.newCommand(); err == nil {
-		u.t.Fatalf("an edge gave %v for the new command", reply)
-	}
-}
-
-func (c cluster) get(p *local.Process, key string) (value int64) {
-	c.t.Helper()
-	reader := connect(c.t, p)
-	eventually(c.t, func() (err error) {
-		value, err = reader.Get(c.t.Context(), key).Int64()
-		return err
-	})
-	return value
-}
-
-func (c cluster) requireCounters(want map[string]int64) {
-	c.t.Helper()
-	for _, p := range c.Processes() {
-		for key, want := range want {
-			if got := c.get(p, key); got != want {
-				c.t.Errorf("%s is %d through %s, and should be %d", key, got, p.Name, want)
-			}
-		}
-	}
-	c.requireOneState()
-}
-
-// edgesAt is the line of status that names one edge.
+// edgesAt is the start of the line of status that names one edge.
 func edgesAt(r release, edge *local.Process) string {
 	host, _ := os.Hostname()
-	return fmt.Sprintf("edges at version %s: %s%s\n", r.version, host, edge.Addr[strings.LastIndex(edge.Addr, ":"):])
+	return fmt.Sprintf("edges at version %s: %s%s (user %s)\n", r.version, host, edge.Addr[strings.LastIndex(edge.Addr, ":"):], user)
 }
 
-// A backup from before an activation is the way back, and one from after needs the next release.
-func upgradeOfBackups(t *testing.T, this, next release) {
+// A backup from before an activation is the way back, and one from after needs this release.
+func upgradeOfBackups(t *testing.T, previous, this release) {
 	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
-	add := func(c cluster) { must(t, connect(t, c.Replicas[0]).Do(t.Context(), "TH.ADD", doubledKey, 1).Err()) }
-	restore := func(r release, backup string) cluster {
-		return startCluster(t, r, next, local.Config{Replicas: 1, Backup: backup})
+	count := func(c cluster, want int64) {
+		t.Helper()
+		if got, err := connect(t, c.Replicas[0]).Incr(t.Context(), "count").Result(); got != want {
+			t.Fatalf("the count is %d (%v), and should be %d", got, err, want)
+		}
 	}
 
-	c := startCluster(t, this, next, local.Config{Replicas: 1})
-	add(c)
-	must(t, c.Stop())
-	c.start(c.Replicas[0], next)
-	add(c)
-	mustRun(t, c.tool("backup", before)...)
-	mustRun(t, c.activation(next.newest)...)
-	add(c)
-	mustRun(t, c.tool("backup", after)...)
-
-	for _, r := range []release{this, next} {
-		c = restore(r, before)
-		c.awaitFormat(this.newest)
-		add(c)
-		c.requireCounters(map[string]int64{doubledKey: 3})
-	}
+	c := startCluster(t, previous, local.Config{Replicas: 1})
+	count(c, 1)
 	must(t, c.Stop())
 	c.start(c.Replicas[0], this)
+	count(c, 2)
+	mustRun(t, c.tool("backup", before)...)
+	mustRun(t, c.activation(this.newest)...)
+	count(c, 3)
+	mustRun(t, c.tool("backup", after)...)
 
-	c = restore(next, after)
-	c.awaitFormat(next.newest)
-	add(c)
-	c.requireCounters(map[string]int64{doubledKey: 6})
+	for _, r := range []release{previous, this} {
+		c = startCluster(t, r, local.Config{Replicas: 1, Backup: before})
+		c.awaitFormat(previous.newest)
+		count(c, 3)
+	}
 
-	c = cluster{localtest.New(t, local.Config{Binary: next.binary, Replicas: 1, Backup: after, ServeFlags: serveFlags}), t, next}
-	c.requireRefusal(c.Replicas[0], this, tooNew("the folder", next))
+	c = startCluster(t, this, local.Config{Replicas: 1, Backup: after})
+	c.awaitFormat(this.newest)
+	count(c, 4)
+
+	c = newCluster(t, this, local.Config{Replicas: 1, Backup: after})
+	c.requireRefusal(c.Replicas[0], previous, tooNew("the folder", this))
 	empty := filepath.Join(t.TempDir(), "empty")
-	mustFail(t, tooNew("the backup", next), this.binary, "restore", after, "--id=0", "--peers=localhost:7000", "--data", empty)
+	mustFail(t, tooNew("the backup", this), previous.binary, "restore", after, "--id=0", "--peers=localhost:7000", "--data", empty)
 	if entries, _ := os.ReadDir(empty); len(entries) > 0 {
 		t.Errorf("a refused restore has left %v", entries)
 	}

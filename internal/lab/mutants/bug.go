@@ -15,8 +15,6 @@ import (
 type bug struct {
 	name     string
 	comments []string
-	// release marks the patch that makes up a next release. Nothing need catch it.
-	release bool
 	// seeds bounds the random seeds, from the first on, of which one must fail.
 	// It is zero for a bug that random faults are not known to reach.
 	seeds int
@@ -51,7 +49,7 @@ func loadTopics(root string) (topics []topic, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range append(paths, filepath.Join(root, nextReleaseFile)) {
+	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
@@ -82,8 +80,8 @@ func parseBugs(text string) (bugs []*bug, err error) {
 		case strings.TrimSpace(line) == "":
 		case line[0] == '#':
 			comments = append(comments, line)
-		case key == "bug:" || key == "release:":
-			bugs, comments = append(bugs, &bug{name: name, comments: comments, release: key == "release:"}), nil
+		case key == "bug:":
+			bugs, comments = append(bugs, &bug{name: name, comments: comments}), nil
 		case len(bugs) == 0:
 			return nil, fmt.Errorf("%d: this line belongs to no bug", i+1)
 		default:
@@ -156,11 +154,7 @@ func formatBugs(bugs []*bug) string {
 			put("", "")
 		}
 		put("", b.comments...)
-		if b.release {
-			put("release: ", b.name)
-		} else {
-			put("bug: ", b.name)
-		}
+		put("bug: ", b.name)
 		if b.seeds > 0 {
 			put("seeds: ", strconv.Itoa(b.seeds))
 		}

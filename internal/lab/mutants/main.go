@@ -4,7 +4,6 @@
 //	go run ./internal/lab/mutants               # all of them
 //	go run ./internal/lab/mutants -only quorum
 //	go run ./internal/lab/mutants -update       # quote today's code in every patch
-//	go run ./internal/lab/mutants -next DIR     # write the overlay that test/upgrade builds with
 //
 // A bug is a small patch in bugs/. It is found by the shape of the code that it
 // quotes, so it survives the renaming of anything, and code that moves to
@@ -34,8 +33,6 @@ const (
 	bugsDir    = labDir + "mutants/bugs"
 	outsideDir = "test/outside"
 	storeDir   = "cmd/tallyhouse"
-	// nextReleaseFile holds one patch that is no bug. It is kept up to date like the others.
-	nextReleaseFile = "test/upgrade/next.patch"
 )
 
 var (
@@ -45,7 +42,6 @@ var (
 	// when code around a planted bug has moved. The time that they save was not measured; journal/29 is about planting bugs.
 	remember = flag.Bool("remember", false, "note in the patches which seeds caught the bugs, to be tried first next time")
 	updating = flag.Bool("update", false, "plant nothing, and rewrite the patches from today's code")
-	nextDir  = flag.String("next", "", "plant nothing, write the made-up next release into this `folder`, and print its overlay's path")
 )
 
 func main() {
@@ -72,10 +68,7 @@ func run() error {
 	if *updating {
 		return update(p, topics)
 	}
-	if *nextDir != "" {
-		return writeNextRelease(p, allBugs(topics), *nextDir)
-	}
-	bugs := slices.DeleteFunc(allBugs(topics), func(b *bug) bool { return b.release || !pattern.MatchString(b.name) })
+	bugs := slices.DeleteFunc(allBugs(topics), func(b *bug) bool { return !pattern.MatchString(b.name) })
 	if len(bugs) == 0 {
 		return fmt.Errorf("no bug's name matches %q", *only)
 	}
@@ -85,16 +78,6 @@ func run() error {
 			err = errors.Join(err, t.save())
 		}
 	}
-	return err
-}
-
-func writeNextRelease(p *product, patches []*bug, dir string) error {
-	found, err := p.locate(patches[slices.IndexFunc(patches, func(b *bug) bool { return b.release })])
-	if err != nil {
-		return fmt.Errorf("%s: %w", nextReleaseFile, err)
-	}
-	overlay, err := simulator{root: p.root, scratch: dir}.writeOverlay(found.sources())
-	fmt.Println(overlay)
 	return err
 }
 

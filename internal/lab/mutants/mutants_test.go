@@ -36,7 +36,7 @@ func TestEveryBugIsCaughtBySomethingAndEveryStoryCatchesSomeBug(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, b := range bugs {
-		if b.seeds == 0 && len(b.tests) == 0 && !b.release {
+		if b.seeds == 0 && len(b.tests) == 0 {
 			t.Errorf("%q: nothing is required to catch it", b.name)
 		}
 		for _, name := range b.tests {

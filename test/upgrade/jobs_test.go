@@ -1,0 +1,196 @@
+package upgrade
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+)
+
+// A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
+// The jobs use only what means the same in both formats, so every reply is known beforehand.
+type job func(*worker) (step func(n int64), audit func())
+
+var jobs = map[string]job{
+	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
+}
+
+const (
+	plenty = 100_000
+	hourMs = 3_600_000
+	// ageMs is the period of a window that ends in the year 2069.
+	ageMs = 100 * 365 * 24 * hourMs
+)
+
+func is(numbers ...int64) []int64 { return numbers }
+
+// counters has all routes meet on one key where commands conflict, and on one where they commute.
+func counters(w *worker) (func(int64), func()) {
+	step := func(int64) {
+		reply := fmt.Sprint(w.run("INCRBY contended 1"))
+		if _, twice := w.results.LoadOrStore(reply, true); twice {
+			w.t.Errorf("two increments returned %s", reply)
+		}
+		w.run("TH.ADD usage 1")
+		w.adds.Add(1)
+	}
+	return step, func() {
+		w.expect(is(w.adds.Load()), "GET contended")
+		w.expect(is(w.adds.Load()), "GET usage")
+	}
+}
+
+// limits spends from a bucket, a window and two budgets, none of which refills during the test.
+func limits(w *worker) (func(int64), func()) {
+	k := w.name
+	w.run("TH.ADD %s:team %d", k, plenty)
+	w.run("TH.ADD %s:user %d", k, plenty)
+	w.expect(is(1, 0), "TH.TAKE %s:empty 1 1 %d BURST 1", k, hourMs)
+	spend := func(cost, spent int64) {
+		left := plenty - spent
+		w.expect(is(1, left), "TH.TAKE %s:bucket %d 1 %d BURST %d", k, cost, hourMs, plenty)
+		w.expect(is(1, left), "TH.WINDOW %s:window %d %d %d", k, cost, plenty, ageMs)
+		w.expect(is(1, 1, left, 1, left), "TH.ALL DEBIT %[1]s:team %[2]d DEBIT %[1]s:user %[2]d", k, cost)
+		w.expect(is(0, 0), "TH.TAKE %s:empty 1 1 %d BURST 1", k, hourMs)
+		w.expect(is(0, left), "TH.DEBIT %s:user %d", k, left+1)
+	}
+	return func(n int64) { spend(1, n) }, func() { spend(0, w.steps.Load()) }
+}
+
+// holds always has several open, one of them from the first step to the audit. On another key it lets holds lapse.
+func holds(w *worker) (func(int64), func()) {
+	const open, estimate, actual = 8, 10, 3
+	k, balance, settled := w.name, int64(100*plenty), int64(0)
+	w.run("TH.ADD %s %d", k, balance)
+	w.run("TH.ADD %s:lapsing %d", k, plenty)
+	reserve := func(name any) {
+		balance -= estimate
+		for range 2 { // the second is a retry
+			w.expect(is(1, balance), "TH.RESERVE %s hold-%v %d %d", k, name, estimate, hourMs)
+		}
+	}
+	settle := func(name any) {
+		balance += estimate - actual
+		w.expect(is(1, balance), "TH.SETTLE %s hold-%v %d", k, name, actual)
+	}
+	reserve("first")
+	step := func(n int64) {
+		if reserve(n); n > open {
+			settled++
+			settle(settled)
+		}
+		w.expect(is(1), "TH.RESERVE %s:lapsing hold-%d 1 300", k, n)
+	}
+	return step, func() {
+		if firstAudit := settled < w.steps.Load(); firstAudit {
+			settle("first")
+		}
+		for settled < w.steps.Load() {
+			settled++
+			settle(settled)
+		}
+		w.expect(is(balance), "GET %s", k)
+		time.Sleep(300*time.Millisecond + clockSlack)
+		w.expect(is(plenty), "GET %s:lapsing", k)
+	}
+}
+
+// ids repeats earlier commands, so that each release answers for what the other has run.
+func ids(w *worker) (func(int64), func()) {
+	once := func(n int64) { w.expect(is(n), "TH.ONCE %[1]s:%[2]d %[3]d INCRBY %[1]s 1", w.name, n, hourMs) }
+	return func(n int64) { once(n); once(1 + rand.Int64N(n)) }, func() {
+		for n := range w.steps.Load() {
+			once(1 + n)
+		}
+		w.expect(is(w.steps.Load()), "GET %s", w.name)
+	}
+}
+
+// clockSlack is how far the cluster's time may be from the test's on a crowded machine.
+const clockSlack = time.Second
+
+// expiry requires each key to last its life, and then to be gone.
+func expiry(w *worker) (func(int64), func()) {
+	const life = 2 * time.Second
+	type lifetime struct{ earliestEnd, latestEnd time.Time }
+	var lives []lifetime
+	look := func(i int) {
+		asked := time.Now()
+		found := len(w.run("GET %s:%d", w.name, i)) > 0
+		if found && asked.After(lives[i].latestEnd) || !found && time.Now().Before(lives[i].earliestEnd) {
+			w.t.Errorf("%s: key %d ends within %+v, and at %v it was found: %v", w.name, i, lives[i], asked, found)
+		}
+	}
+	w.run("PSETEX %s %d 7", w.name, hourMs)
+	step := func(int64) {
+		sent := time.Now()
+		w.run("PSETEX %s:%d %d 1", w.name, len(lives), life.Milliseconds())
+		lives = append(lives, lifetime{sent.Add(life - clockSlack), time.Now().Add(life + clockSlack)})
+		look(len(lives) - 1)
+		look(rand.IntN(len(lives)))
+	}
+	return step, func() { w.expect(is(7), "GET %s", w.name); look(0) }
+}
+
+// scripts keeps a counter, a hash, a list and a sorted set in step. The script has no spaces, since it is one word.
+func scripts(w *worker) (func(int64), func()) {
+	call := func(add, sum int64) {
+		w.expect(is(sum, sum, min(sum, 5), sum), "EVAL %s 4 %[2]s %[2]s:hash %[2]s:list %[2]s:zset %[3]d", tally, w.name, add)
+	}
+	return func(n int64) { call(1, n) }, func() { call(0, w.steps.Load()) }
+}
+
+const tally = `redis.call('LPUSH',KEYS[3],'x');redis.call('LTRIM',KEYS[3],0,4);` +
+	`return{redis.call('INCRBY',KEYS[1],ARGV[1]),redis.call('HINCRBY',KEYS[2],'f',ARGV[1]),` +
+	`redis.call('LLEN',KEYS[3]),redis.call('ZINCRBY',KEYS[4],ARGV[1],'m')}`
+
+// The tenant "roomy" never runs out. Each route has a tenant of its own with a tight share.
+const (
+	tightShareBytes = 1024
+	// A key counts for over 60 bytes, and a tenant may pass its share by 4 KiB.
+	mostTightKeys = (tightShareBytes + 4096) / 60
+)
+
+// shares makes new keys for a tenant that has room, and for one that has used its share up.
+func shares(w *worker) (func(int64), func()) {
+	var tried int64
+	var granted []int64
+	grow := func() error {
+		tried++
+		_, err := w.try("INCRBY %s:%d 1", w.name, tried)
+		if err == nil {
+			if granted = append(granted, tried); len(granted) > mostTightKeys {
+				w.t.Errorf("%s has %d keys in a share of %d bytes", w.name, len(granted), tightShareBytes)
+			}
+		}
+		return err
+	}
+	w.run("INCRBY %s:first 0", w.name)
+	// A tenant that fills its share quickly is told to try again.
+	for !isRefusal(grow(), "OOM") && w.going() {
+		time.Sleep(pause)
+	}
+	w.running.Go(func() {
+		for ; w.going(); time.Sleep(pause) {
+			ends := w.ends.Load()
+			err := grow()
+			// If one copy is lost with a replica's connection, the refusal of another proves nothing.
+			mayBeLost := ends%2 == 1 || w.ends.Load() != ends
+			if err != nil && !isRefusal(err, "OOM") && !(mayBeLost && strings.Contains(err.Error(), "UNKNOWN")) {
+				w.t.Errorf("%s: a new key beyond the share gave %v", w.name, err)
+			}
+		}
+	})
+	step := func(n int64) {
+		w.expect(is(1), "INCRBY roomy:%s:%d 1", w.name, n)
+		w.expect(is(n), "INCRBY %s:first 1", w.name)
+	}
+	return step, func() {
+		for n := range w.steps.Load() {
+			w.expect(is(1), "GET roomy:%s:%d", w.name, 1+n)
+		}
+		for _, n := range granted {
+			w.expect(is(1), "GET %s:%d", w.name, n)
+		}
+	}
+}
