@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +24,9 @@ func backupCommand() *cobra.Command {
 		Short: "Save one consistent checkpoint of a live cluster",
 		Long: `Has a replica take a checkpoint, streams it into FILE and verifies it. The backup
 holds every command that was acknowledged before this one began. It needs an admin.
-Given several replicas, it tries each in turn until one gives a whole backup.`,
+Given several replicas, it tries each in turn until one gives a whole backup.
+
+FILE may be a pipe, or "-" for standard output. What went there is whole only if this succeeds.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var summary backup.Summary
@@ -34,12 +38,15 @@ Given several replicas, it tries each in turn until one gives a whole backup.`,
 			case salvage != "":
 				summary, err = backup.Salvage(salvage, args[0], backup.Bar("salvaging"))
 			default:
-				summary, err = backup.SaveFromAny(cmd.Context(), client, addrs, args[0])
+				summary, err = backup.Save(cmd.Context(), client, addrs, args[0], backup.Bar("saving"))
 			}
 			if err != nil {
 				return err
 			}
-			return printSummary(asJSON, args[0], summary)
+			if !verify && backup.IsStandardOutput(args[0]) {
+				return printSummary(os.Stderr, asJSON, "the stream", summary)
+			}
+			return printSummary(os.Stdout, asJSON, args[0], summary)
 		},
 	}
 	flags := cmd.Flags()
@@ -57,10 +64,10 @@ Given several replicas, it tries each in turn until one gives a whole backup.`,
 	return cmd
 }
 
-func printSummary(asJSON bool, place string, summary backup.Summary) error {
+func printSummary(w io.Writer, asJSON bool, place string, summary backup.Summary) error {
 	if asJSON {
-		return printJSON(summary)
+		return printJSON(w, summary)
 	}
-	_, err := fmt.Printf("%s holds %s\n", place, summary)
+	_, err := fmt.Fprintf(w, "%s holds %s\n", place, summary)
 	return err
 }

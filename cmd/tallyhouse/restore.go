@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,30 +16,38 @@ func restoreCommand() *cobra.Command {
 		self   identityFlags
 		asJSON bool
 		rewind time.Duration
+		keep   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder from a backup",
 		Long: `Like "init", but the new cluster starts from a backup. Run it once for each replica,
-with the same FILE. The new cluster may be of another size, and is a stranger to the old.`,
+with the same FILE. The new cluster may be of another size, and is a stranger to the old.
+It is in this release's newest format. FILE may be "-" for standard input.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), Rewind: rewind}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep}
+			if cmd.Flags().Changed("rewind") {
+				target.Rewind = &rewind
+			}
 			summary, err := target.FromFile(args[0])
 			if err != nil {
 				return err
 			}
 			self.markFounded()
-			return printSummary(asJSON, self.dir, summary)
+			return printSummary(os.Stdout, asJSON, self.dir, summary)
 		},
 	}
 	self.declare(cmd)
 	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
 	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
-	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica")
+	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")
+	// This lets the release before run the new cluster. It is off because commands then keep that release's meanings; turn it on
+	// for a restore in the middle of an upgrade. There is no gain to measure; journal/1421 has the reasons.
+	cmd.Flags().BoolVar(&keep, "keep-format", false, "stay in the backup's format, so that the release before can still be installed; the same on every replica")
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

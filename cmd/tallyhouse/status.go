@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -52,7 +53,7 @@ It fails if no majority is voting. With --wait it fails unless all are.`,
 				return err
 			}
 			if asJSON {
-				return errors.Join(err, printJSON(view))
+				return errors.Join(err, printJSON(os.Stdout, view))
 			}
 			return errors.Join(err, view.WriteTable(os.Stdout))
 		},
@@ -77,8 +78,8 @@ func (c *callerFlags) declare(flags *pflag.FlagSet) {
 	flags.StringVar(&c.CA, "tls-ca", "", "`file` of the authority that signed the replicas' certificates; turns TLS on")
 }
 
-func printJSON(value any) error {
-	encoder := json.NewEncoder(os.Stdout)
+func printJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }

@@ -199,9 +199,20 @@ func upgradeOfBackups(t *testing.T, previous, this release) {
 
 	for _, r := range []release{previous, this} {
 		c = startCluster(t, r, local.Config{Replicas: 1, Backup: before})
-		c.awaitFormat(previous.newest)
+		c.awaitFormat(r.newest)
 		count(c, 3)
 	}
+
+	// A restore in the middle of an upgrade can leave the way back open.
+	p := c.Replicas[0]
+	must(t, p.Wipe())
+	mustRun(t, this.binary, "restore", before, "--keep-format", "--id=0", "--peers", p.Peer, "--data", p.Dir)
+	c.start(p, this)
+	c.awaitStatus("the upgrade is not finished")
+	count(c, 3)
+	must(t, p.Stop())
+	c.start(p, previous)
+	count(c, 4)
 
 	c = startCluster(t, this, local.Config{Replicas: 1, Backup: after})
 	c.awaitFormat(this.newest)

@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/durable"
 )
 
 const (
@@ -65,7 +67,7 @@ func (a *Authority) found() error {
 	if _, err := os.Stat(key); err == nil {
 		return fmt.Errorf("%s has no ca.crt beside it: put that back, or move the key away to make a new authority", key)
 	}
-	if err := os.MkdirAll(a.dir, 0o700); err != nil {
+	if err := durable.MkdirAll(a.dir, 0o700); err != nil {
 		return err
 	}
 	// The random part tells an old authority from a new one during a rotation.
@@ -138,10 +140,7 @@ func (a *Authority) files(name string) CertFiles {
 	return CertFiles{Cert: stem + ".crt", Key: stem + ".key", CA: filepath.Join(a.dir, "ca.crt")}
 }
 
-// writePEM renames into place, because a running process may be reloading.
+// writePEM replaces the file in one step, because a running process may be reloading.
 func writePEM(path, kind string, der []byte, mode fs.FileMode) error {
-	if err := os.WriteFile(path+".new", pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
 }

@@ -103,7 +103,7 @@ func TestOnlyAWholeBackupReplacesTheLastOne(t *testing.T) {
 		path := filepath.Join(dir, "backup")
 		must(t, os.WriteFile(path, last, 0o600))
 
-		_, err := backup.Save(t.Context(), status.Client{}, server.Listener.Addr().String(), path, unwatched)
+		_, err := backup.Save(t.Context(), status.Client{}, []string{server.Listener.Addr().String()}, path, unwatched)
 		kept, _ := os.ReadFile(path)
 		if files, _ := os.ReadDir(dir); (err == nil) != (name == "whole") || !bytes.Equal(kept, c.kept) || len(files) != 1 {
 			t.Errorf("%s: error %v, files %v, kept %q", name, err, files, kept)
@@ -125,7 +125,7 @@ func TestSaveAsksAgainIfOnlyTheEndIsMissing(t *testing.T) {
 			}
 			w.Write(whole)
 		}))
-		_, err := backup.Save(t.Context(), status.Client{}, replica.Listener.Addr().String(), filepath.Join(t.TempDir(), "backup"), unwatched)
+		_, err := backup.Save(t.Context(), status.Client{}, []string{replica.Listener.Addr().String()}, filepath.Join(t.TempDir(), "backup"), unwatched)
 		if replica.Close(); (err == nil) != wantSaved {
 			t.Errorf("after %d refusals: %v", refusals, err)
 		}

@@ -19,21 +19,34 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// Restore says where a backup goes. Run for every replica with the same backup
-// and the same Rewind, it founds a new cluster.
+// Restore says where a backup goes. Run for every replica with the same backup, Rewind
+// and KeepFormat, it founds a new cluster.
 type Restore struct {
 	Dir          string
 	ID, Replicas int
-	// Rewind moves every time in the backup back, after the cluster's clock has
-	// jumped forward. A negative one is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is put past. Client sessions are dropped.
-	Rewind time.Duration
+	// Rewind moves every time in the backup back, after the cluster's clock has jumped forward. A negative one
+	// is for a clock that lags. Whatever had a minute to live still has, but for a window that the time is
+	// put past. Client sessions are dropped. If it is nil, the lag that the backup records is made up.
+	Rewind *time.Duration
+	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
+	// Otherwise it gets the newest, as a new cluster does.
+	KeepFormat bool
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
+// The summary has the format that the new cluster is in.
 func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
-	s := restored{rewound: r.Rewind > 0}
-	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
-		if r.Rewind == 0 || rewind(e, r.Rewind) {
+	b, err := open(backup)
+	if err != nil {
+		return Summary{}, err
+	}
+	by := -b.lag
+	if r.Rewind != nil {
+		by = *r.Rewind
+	}
+	s := restored{rewound: by > 0}
+	cut, summary, err := b.read(progress, func(e *quota.Entry) error {
+		if by == 0 || rewind(e, by) {
 			s.add(e)
 		}
 		return nil
@@ -48,16 +61,19 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if cover.Base != cut.ID || cut.ID == 0 {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
-	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, r.Rewind)
+	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, by)
 	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
 	}
-	// The format stays the backup's if it can, so that the new cluster can still be rolled back.
-	cover.Format = max(cover.Format, format.Supported.Oldest)
+	if cover.Format = max(cover.Format, format.Supported.Oldest); !r.KeepFormat && cover.Format < format.Supported.Newest {
+		cover.Format = format.Supported.Newest
+		origin = fmt.Append(origin, " ", cover.Format) // a folder that kept the format is of another cluster
+	}
+	summary.Format = cover.Format
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
-	if cut.Clock -= command.Time(r.Rewind); cut.Clock < 0 || cut.Clock > command.LatestStamp || r.Rewind%time.Millisecond != 0 {
+	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",
-			summary.Taken.Format(time.RFC3339), r.Rewind)
+			summary.Taken.Format(time.RFC3339), by)
 	}
 	chunks, err := s.chunks(cover.Identity.Secrets, &cut)
 	if err != nil {

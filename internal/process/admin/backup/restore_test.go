@@ -183,3 +183,39 @@ func TestSalvageWritesNothingToTheFolder(t *testing.T) {
 		t.Errorf("it has left %v (%v)", left, err)
 	}
 }
+
+// The clock jumps forward, and the cluster's time does not go with it.
+func TestARestoreAfterALagEndsNoKeyEarly(t *testing.T) {
+	t.Parallel()
+	const lag, life = 2 * time.Hour, time.Hour
+	c := localtest.New(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	ctx, p, offset := localtest.Context(t), c.Replicas[0], filepath.Join(t.TempDir(), "offset")
+	must(t, os.WriteFile(offset, []byte("0s"), 0o600))
+	p.Flags = slices.Concat(p.Flags, []string{"--clock-offset-file", offset})
+	must(t, c.Start(ctx))
+	must(t, connect(t, p).Set(ctx, "key", 1, life).Err())
+	must(t, os.WriteFile(offset, []byte(lag.String()), 0o600))
+	for s, _ := p.Status(ctx); s.ClockOffsetSeconds > -lag.Seconds()/2; s, _ = p.Status(ctx) {
+		time.Sleep(20 * time.Millisecond)
+		must(t, ctx.Err())
+	}
+	path, summary := save(t, p)
+	if recorded := time.Duration(summary.LagMs) * time.Millisecond; (recorded - lag).Abs() > time.Minute {
+		t.Errorf("the backup records a lag of %v", recorded)
+	}
+
+	lifeLeftAfter := func(flags ...string) time.Duration {
+		must(t, p.Wipe())
+		tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+		must(t, c.Start(ctx))
+		left, err := connect(t, p).PTTL(ctx, "key").Result()
+		must(t, err)
+		return left
+	}
+	if left := lifeLeftAfter(); (left - life).Abs() > 5*time.Minute {
+		t.Errorf("the key has %v left", left)
+	}
+	if left := lifeLeftAfter("--rewind=0"); left > 0 {
+		t.Errorf("a restore that was told to move nothing leaves the key %v", left)
+	}
+}

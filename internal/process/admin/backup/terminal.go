@@ -1,47 +1,29 @@
 package backup
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
-
-	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 )
 
 // This file has the forms that an operator runs. They take paths, and say on
 // standard error how far they have come.
 
-// SaveFromAny tries each replica in turn, until one gives a whole backup.
-func SaveFromAny(ctx context.Context, client status.Client, addrs []string, path string) (Summary, error) {
-	addrs, skipped := client.OfOneCluster(ctx, addrs)
-	for _, err := range skipped {
-		fmt.Fprintln(os.Stderr, "leaving out", err)
+// openFile opens a backup to be read.
+func openFile(path string) (*os.File, error) {
+	if path == standardStream {
+		return os.Stdin, nil
 	}
-	failures := append([]error{errors.New("no replica gave a backup")}, skipped...)
-	for _, addr := range addrs {
-		fmt.Fprintf(os.Stderr, "waiting for %s to merge a new checkpoint\n", addr)
-		summary, err := Save(ctx, client, addr, path, Bar("saving"))
-		if err == nil || ctx.Err() != nil {
-			return summary, err
-		}
-		if !strings.Contains(err.Error(), addr) {
-			err = fmt.Errorf("%s: %w", addr, err)
-		}
-		failures = append(failures, client.Explain(err))
-	}
-	return Summary{}, errors.Join(failures...)
+	return os.Open(path)
 }
 
 // VerifyFile is Verify for a file.
 func VerifyFile(path string) (Summary, error) {
-	file, err := os.Open(path)
+	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -52,23 +34,29 @@ func VerifyFile(path string) (Summary, error) {
 // WriteFile exports a backup file. It verifies the file first, so that no bill is
 // ever made from half a backup.
 func (x Export) WriteFile(w io.Writer, path string) error {
-	summary, err := VerifyFile(path)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "%s holds %s\n", path, summary)
-	file, err := os.Open(path)
+	file, err := openFile(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = x.Write(w, file, Bar("exporting"))
+	start, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return fmt.Errorf("an export reads its backup twice, so it needs a file and not a pipe: %w", err)
+	}
+	summary, err := Verify(file, Bar("verifying"))
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%s holds %s\n", path, summary)
+	if _, err = file.Seek(start, io.SeekStart); err == nil {
+		_, err = x.Write(w, file, Bar("exporting"))
+	}
 	return err
 }
 
 // FromFile is From for a file.
 func (r Restore) FromFile(path string) (Summary, error) {
-	file, err := os.Open(path)
+	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err
 	}

@@ -55,7 +55,7 @@ func TestSaveEndsWhenItsReplicaStaysUnready(t *testing.T) {
 	defer joining.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*timeouts.BackupSilent)
 	defer cancel()
-	_, err := Save(ctx, status.Client{}, joining.Listener.Addr().String(), filepath.Join(t.TempDir(), "backup"), func(int, int) {})
+	_, err := Save(ctx, status.Client{}, []string{joining.Listener.Addr().String()}, filepath.Join(t.TempDir(), "backup"), func(int, int) {})
 	if err == nil || !strings.Contains(err.Error(), "not ready") {
 		t.Errorf("it ended with %v", err)
 	}

@@ -47,7 +47,8 @@ func versionsOf(members []Member) (v Versions) {
 	line := fmt.Sprintf("format %d is in force", v.Format)
 	if least, most := slices.Min(newest), slices.Max(newest); least > v.Format {
 		v.Activatable = least
-		line += fmt.Sprintf(", so a roll back is still possible; every replica has format %d, for \"tallyhouse activate %[1]d\"", least)
+		line = fmt.Sprintf("the upgrade is not finished: %s, so commands behave as in the release before, and a roll back is still possible; "+
+			"to finish it, run \"tallyhouse activate %d\"", line, least)
 	} else if most > v.Format {
 		have := len(slices.DeleteFunc(newest, func(f format.Number) bool { return f < most }))
 		line += fmt.Sprintf("; %d of %d replicas are seen to have format %d", have, len(members), most)
