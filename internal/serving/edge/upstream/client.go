@@ -40,12 +40,10 @@ func (e *RefusedError) Error() string { return e.Text }
 // Client is the calling end of a connection. Whoever opened it runs Listen; the
 // other methods are safe for concurrent use.
 type Client struct {
-	// version is the one that the connection has settled on.
-	version uint64
-	user    string
-	conn    *poll.Conn
-	frames  *frame.Reader
-	out     *frame.Outbox
+	user   string
+	conn   *poll.Conn
+	frames *frame.Reader
+	out    *frame.Outbox
 	// ended is closed when Listen returns.
 	ended chan struct{}
 
@@ -62,16 +60,16 @@ func Open(ctx context.Context, socket net.Conn, user, password string, self fram
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	conn.SetDeadline(time.Now().Add(timeouts.NativeHello))
 	in := bufio.NewReaderSize(conn, 16<<10)
-	version, pong, err := shakeHands(conn, in, user, password, self)
+	pong, err := shakeHands(conn, in, user, password, self)
 	if err != nil {
 		conn.Close()
 		return nil, Pong{}, err
 	}
 	conn.SetDeadline(time.Time{})
-	return &Client{version: version, user: user, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
+	return &Client{user: user, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
 }
 
-func shakeHands(conn net.Conn, in *bufio.Reader, user, password string, self frame.Program) (version uint64, _ Pong, err error) {
+func shakeHands(conn net.Conn, in *bufio.Reader, user, password string, self frame.Program) (_ Pong, err error) {
 	if password != "" {
 		err = askRESP(conn, in, "AUTH", user, password)
 	}
@@ -82,28 +80,28 @@ func shakeHands(conn net.Conn, in *bufio.Reader, user, password string, self fra
 		_, err = conn.Write(frame.Append(nil, frame.Hello, self.Encode(), frame.Version))
 	}
 	if err != nil {
-		return 0, Pong{}, err
+		return Pong{}, err
 	}
 	return readHello(frame.NewReader(in))
 }
 
-func readHello(frames *frame.Reader) (version uint64, pong Pong, err error) {
+func readHello(frames *frame.Reader) (pong Pong, err error) {
 	k, payload, err := frames.Next()
 	if err != nil {
-		return 0, pong, err
+		return pong, err
 	}
 	if k == frame.Goodbye {
-		return 0, pong, &RefusedError{string(payload)}
+		return pong, &RefusedError{string(payload)}
 	}
+	var version uint64
 	payload, err = frame.ReadNumbers(payload, &version)
 	if err != nil || k != frame.Hello || version > frame.Version {
-		return 0, pong, fmt.Errorf("expected a hello of version %d at most, got frame %d of version %d", frame.Version, k, version)
+		return pong, fmt.Errorf("expected a hello of version %d at most, got frame %d of version %d", frame.Version, k, version)
 	}
 	if version < frame.OldestVersion {
-		return 0, pong, &RefusedError{fmt.Sprintf("the server speaks only version %d, and this client needs %d: upgrade the server", version, frame.OldestVersion)}
+		return pong, &RefusedError{fmt.Sprintf("the server speaks only version %d, and this client needs %d: upgrade the server", version, frame.OldestVersion)}
 	}
-	pong, err = readPong(payload)
-	return version, pong, err
+	return readPong(payload)
 }
 
 // askRESP sends a command that should be answered OK.
@@ -131,13 +129,7 @@ func askRESP(conn net.Conn, replies *bufio.Reader, words ...string) error {
 
 func readPong(payload []byte) (Pong, error) {
 	var ready, micros, cluster, room uint64
-	rest, err := frame.ReadNumbers(payload, &ready, &micros)
-	if len(rest) > 0 {
-		rest, err = frame.ReadNumbers(rest, &cluster)
-	}
-	if len(rest) > 0 {
-		_, err = frame.ReadNumbers(rest, &room)
-	}
+	_, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
 	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}, err
 }
 
@@ -153,7 +145,7 @@ func (c *Client) Send(commands submit.Pack, timeout time.Duration) {
 // SendFor is Send for commands that may be another user's, or have a date. Both are as in submit.Terms.
 func (c *Client) SendFor(owner command.Owner, date command.Time, commands submit.Pack, timeout time.Duration) {
 	switch micros := uint64(max(timeout, 0).Microseconds()); {
-	case date != 0 && c.version >= frame.DatedVersion:
+	case date != 0:
 		c.out.SendPack(frame.CommandsDated, commands, uint64(date), uint64(owner), micros)
 	case owner != command.Nobody:
 		c.out.SendPack(frame.CommandsFor, commands, uint64(owner), micros)

@@ -14,8 +14,8 @@ import (
 
 func TestAClientTakesOnlyAVersionThatItSpeaks(t *testing.T) {
 	for version, complaint := range map[uint64]string{frame.OldestVersion - 1: "upgrade the server", frame.Version: "<nil>", frame.Version + 1: "at most"} {
-		hello := strings.NewReader(string(frame.Append(nil, frame.Hello, []byte("more to come"), version, 1, 1)))
-		if _, _, err := readHello(frame.NewReader(hello)); !strings.Contains(fmt.Sprint(err), complaint) {
+		hello := strings.NewReader(string(frame.Append(nil, frame.Hello, []byte("more to come"), version, 1, 1, 1, 1)))
+		if _, err := readHello(frame.NewReader(hello)); !strings.Contains(fmt.Sprint(err), complaint) {
 			t.Errorf("version %d gave %v", version, err)
 		}
 	}

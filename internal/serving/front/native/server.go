@@ -53,8 +53,6 @@ type Server struct {
 // serverConn is the serving end of one connection.
 type serverConn struct {
 	*Server
-	// agreedVersion is the one that the connection has settled on.
-	agreedVersion uint64
 	// cluster is the name that the client has been told, if any.
 	cluster   uint64
 	user      *auth.User
@@ -139,16 +137,16 @@ func (c *serverConn) greet() (frame.Program, error) {
 	if k != frame.Hello || c.in.numbers(&version) != nil {
 		return frame.Program{}, fmt.Errorf("%w: the first must be a hello", frame.ErrMalformed)
 	}
-	if version < frame.OldestVersion && version != frame.EarlyVersion {
-		return frame.Program{}, fmt.Errorf("this server needs version %d, and the client speaks only %d: upgrade the client", frame.OldestVersion, version)
+	if version < frame.OldestVersion {
+		return frame.Program{}, fmt.Errorf("this server needs version %d of the native protocol, and the client speaks only %d: "+
+			"upgrade the edge, or rebuild the program with the Go client of release 0.1 or later", frame.OldestVersion, version)
 	}
 	rest, err := c.in.peek()
 	if err != nil {
 		return frame.Program{}, err
 	}
-	c.agreedVersion = min(version, frame.Version)
 	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, nil, c.agreedVersion, ready, micros, cluster, uint64(c.allowance.most()))
+	c.out.Send(frame.Hello, nil, min(version, frame.Version), ready, micros, cluster, uint64(c.allowance.most()))
 	return frame.ReadProgram(rest), nil
 }
 

@@ -141,37 +141,15 @@ func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack
 }
 
 func (c *serverConn) terms() submit.Terms {
-	terms := submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age(), Date: c.date}
-	if c.agreedVersion < frame.DatedVersion { // its reserves may be as old as the last look at the socket
-		if notBefore := c.out.Conn.NotBefore(); !notBefore.IsZero() {
-			terms.Doubt = max(0, time.Since(notBefore)-terms.Age)
-		}
-	}
-	return terms
+	return submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age(), Date: c.date}
 }
 
 // vet says why a command may not run, if it may not.
 func (c *serverConn) vet(cmd command.Command) error {
-	err := cmd.Validate()
-	if c.agreedVersion == frame.EarlyVersion && (err != nil || hasChangedItsEncoding(cmd)) {
-		return errEarlyClient
-	}
-	if err != nil {
+	if err := cmd.Validate(); err != nil {
 		return err
 	}
 	return c.user.Allow(cmd)
-}
-
-var errEarlyClient = errors.New("this command is malformed, or needs a newer edge or Go client; it did not run")
-
-// hasChangedItsEncoding is for a valid command. An early client's may pass for valid, and mean something else.
-func hasChangedItsEncoding(cmd command.Command) bool {
-	for part := range cmd.Parts() {
-		if part.Kind() == command.KindOnce || part.Kind() == command.KindCall {
-			return true
-		}
-	}
-	return false
 }
 
 // refusalFor turns an error of vet into a reply. That is valid until the next

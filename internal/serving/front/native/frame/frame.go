@@ -51,16 +51,10 @@ import (
 // This release speaks the versions from OldestVersion to Version, at either end. Each connection
 // settles on one, whatever format the cluster has in force, since nothing of it is stored.
 const (
-	OldestVersion = 2
+	// OldestVersion is that of release 0.1.
+	OldestVersion = 3
 	Version       = 3
 )
-
-// DatedVersion is the first that has CommandsDated.
-const DatedVersion = 3
-
-// EarlyVersion is that of the builds before the first release, which encoded a TH.ONCE and a call in
-// another way. A server takes all other commands from such a client, which may be part of somebody's program.
-const EarlyVersion = 1
 
 // Kind says what a frame holds.
 type Kind byte
