@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -143,10 +145,16 @@ func (u upgrade) replaceDisk(p *local.Process) {
 // outgrowLogs writes so much that no replica's log reaches back to the start.
 func (u upgrade) outgrowLogs() {
 	filler := strings.Repeat("x", 8<<10)
-	for i := range 1000 {
-		_, err := u.load.gateways[u.Edges[0]].do([]string{"SET", fmt.Sprint("filler:", i%10), filler})
-		must(u.t, err)
+	var writers errgroup.Group
+	for key := range 20 {
+		writers.Go(func() (err error) {
+			for i := 0; i < 50 && err == nil; i++ {
+				_, err = u.load.gateways[u.Edges[key%2]].do([]string{"SET", fmt.Sprint("filler:", key), filler})
+			}
+			return err
+		})
 	}
+	must(u.t, writers.Wait())
 	u.requireOneState()
 	u.requireOneState()
 }

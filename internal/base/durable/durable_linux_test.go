@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // The test runs itself under strace, since nothing else shows a sync.
@@ -20,6 +22,7 @@ func TestEachNameIsSyncedAfterWhatItLeadsTo(t *testing.T) {
 		}
 		return
 	}
+	longtest.Mark(t)
 	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
 		t.Skipf("strace does not work here: %v", err)
 	}
