@@ -1,0 +1,128 @@
+package upgrade
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+)
+
+// The files in testdata were written by earlier builds, as testdata/make.sh says. Each .csv is that build's own export.
+
+func TestBackupsOfEarlierBuildsRestoreWhole(t *testing.T) {
+	this := thisRelease(t)
+	for _, f := range []format.Number{1, 3, 5, 7} {
+		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, this, local.Config{Replicas: 3, Backup: unpackBackup(t, f)})
+			c.awaitFormat(this.newest)
+			// What was carried over must also last through a backup of today's format.
+			again := c.requireExport(f)
+			c.requireReplies(f)
+			c.requireOneState()
+			c.Kill()
+			startCluster(t, this, local.Config{Replicas: 1, Backup: again}).requireReplies(f)
+		})
+	}
+}
+
+// The replicas were killed. Each folder has a merged checkpoint, deltas and a log, with every kind of entry in each.
+func TestFoldersOfEarlierReleasesOpenInPlace(t *testing.T) {
+	const f = format.First
+	this := thisRelease(t)
+	for _, activated := range []bool{false, true} {
+		t.Run(fmt.Sprint("activated ", activated), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, this, local.Config{Replicas: 3})
+			for _, p := range c.Replicas {
+				must(t, p.Reboot())
+				must(t, p.Wipe())
+			}
+			mustRun(t, "tar", "-xzf", fmt.Sprintf("testdata/format%d.folders.tar.gz", f), "--no-same-owner", "-C", filepath.Dir(c.Replicas[0].Dir))
+			must(t, c.Start(localtest.Context(t)))
+			c.awaitFormat(f)
+			if activated {
+				c.awaitStatus("healthy", "the upgrade is not finished")
+				mustRun(t, c.activation(this.newest)...)
+				c.awaitFormat(this.newest)
+			}
+			c.requireExport(f)
+			c.requireReplies(f)
+			c.requireOneState()
+			for _, p := range c.Replicas {
+				if log, _ := os.ReadFile(p.LogPath); strings.Contains(string(log), "fetching a snapshot") {
+					t.Errorf("%s has not used its own folder", p.Name)
+				}
+			}
+		})
+	}
+}
+
+func unpackBackup(t *testing.T, f format.Number) (path string) {
+	packed, err := os.Open(fmt.Sprintf("testdata/format%d.backup.gz", f))
+	must(t, err)
+	defer packed.Close()
+	r, err := gzip.NewReader(packed)
+	must(t, err)
+	data, err := io.ReadAll(r)
+	must(t, err)
+	path = filepath.Join(t.TempDir(), "backup")
+	must(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+// requireExport takes a backup, whose keys, holds, values and times must be those that the earlier build exported.
+func (c cluster) requireExport(f format.Number) (backup string) {
+	c.t.Helper()
+	want, err := os.ReadFile(fmt.Sprintf("testdata/format%d.csv", f))
+	must(c.t, err)
+	backup = filepath.Join(c.t.TempDir(), "backup")
+	mustRun(c.t, c.tool("backup", backup)...)
+	got := mustRun(c.t, localtest.PlainBinary(c.t), "export", backup)
+	if !slices.Equal(slices.Sorted(strings.Lines(got)), slices.Sorted(strings.Lines(string(want)))) {
+		c.t.Errorf("the export is\n%s\nand should be\n%s", got, want)
+	}
+	return backup
+}
+
+// requireReplies runs the checks of testdata/commands.txt. They change the data, so they can run only once.
+func (c cluster) requireReplies(f format.Number) {
+	c.t.Helper()
+	text, err := os.ReadFile("testdata/commands.txt")
+	must(c.t, err)
+	checks := regexp.MustCompile(`(?m)^check (\d+) (DB3 )?(.*) => (.*)$`).FindAllStringSubmatch(string(text), -1)
+	if len(checks) != strings.Count(string(text), "\ncheck ") || len(checks) == 0 {
+		c.t.Fatal("commands.txt has a malformed check, or none")
+	}
+	first := connect(c.t, c.Replicas[len(c.Replicas)-1])
+	third := redis.NewClient(&redis.Options{Addr: first.Options().Addr, Username: user, Password: secret, DB: 3, ReadTimeout: localtest.Timeout})
+	defer third.Close()
+	clients := map[string]*redis.Client{"": first, "DB3 ": third}
+	for _, layer := range []string{"merged:", "delta:", "tail:"} {
+		for _, check := range checks {
+			if since, _ := strconv.Atoi(check[1]); since > int(f) {
+				continue
+			}
+			command, want := strings.ReplaceAll(check[3], "@", layer), check[4]
+			got, err := send(clients[check[2]], strings.Fields(command))
+			if err != nil {
+				got = err
+			}
+			if !regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(want), "~", `\d+`) + "$").MatchString(fmt.Sprint(got)) {
+				c.t.Errorf("%s gave %v, and not %s", command, got, want)
+			}
+		}
+	}
+}
