@@ -504,3 +504,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)
 - 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)
 - 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
+- 1420: [The upgrade is tested against the real release](1420-the-upgrade-is-tested-against-the-real-release.md)
+- 1421: [What a backup carries, and where it goes](1421-what-a-backup-carries-and-where-it-goes.md)
