@@ -51,7 +51,8 @@ type Verdict struct {
 }
 
 // All makes 1 to 64 checks, on any keys, and charges all of them or none. So a
-// request that one limit refuses does not use up the others.
+// request that one limit refuses does not use up the others. If it has
+// reserves and all of them repeat open holds, it is granted and charges nothing.
 func (c commands) All(ctx context.Context, checks ...Check) (Verdict, error) {
 	x := c.begin()
 	x.command = command.AppendGroup(x.command, command.KindAll, len(checks))

@@ -26,7 +26,8 @@ var (
 	ErrWrongType = errors.New("wrong type")
 	// ErrDenied means a wrong credential, or a call that its user may not make.
 	ErrDenied = errors.New("denied")
-	// ErrInvalid means a bad argument, or a result that does not fit in 64 bits.
+	// ErrInvalid means a bad argument, such as the name of a hold that was just
+	// settled, or a result that does not fit in 64 bits.
 	ErrInvalid = errors.New("invalid")
 	// ErrClosed means a call after [Client.Close].
 	ErrClosed = errors.New("client is closed")

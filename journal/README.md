@@ -168,6 +168,9 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 
 ## Version 0.2
 
+- 1340: [A settled hold leaves a tombstone](1340-a-settled-hold-leaves-a-tombstone.md)
+- 1341: [A commit counts its key's holds](1341-a-commit-counts-its-keys-holds.md)
+- 1342: [What a repeat is granted, and a throttle's new rate](1342-what-a-repeat-is-granted.md)
 - 1360: [One owner of a command's bytes](1360-one-owner-of-a-commands-bytes.md)
 - 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)
 - 1381: [Fields of Envoy's protocol were dropped](1381-fields-of-envoys-protocol-were-dropped.md)

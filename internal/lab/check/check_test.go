@@ -106,6 +106,23 @@ var stories = []struct{ name, text, wrong string }{
 		3 4 1 | TH.RESERVE k h 6 100 | 1 4
 		5 6 1 | TH.RESERVE k h 6 100 | 1 4
 		200 201 1 | TH.SETTLE k h 1 | 0 10`, "1 9"},
+	{"a repeat for more than is held", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.RESERVE k h 6 100 | 1 4
+		5 6 1 | TH.RESERVE k h 7 100 | 0 4`, "1 4"},
+	{"a stranded reserve opens a settled hold", `
+		1 2 1 | SET k 10 | OK
+		3 4 2 | TH.RESERVE k h 6 9000 | ?
+		5 6 1 | TH.RESERVE k h 6 9000 | 1 4
+		7 8 1 | TH.SETTLE k h 1 | 1 9
+		9 10 1 | DEL k | 1
+		11 12 1 | SET k 9 | OK
+		13 14 1 | GET k | =9`, "=3"},
+	{"a repeated TH.ALL charges again", `
+		1 2 1 | MSET k 10 j 10 | OK
+		3 4 1 | TH.ALL RESERVE k h 6 9000 DEBIT j 1 | 1, 1 4, 1 9
+		5 6 1 | TH.ALL RESERVE k h 6 9000 DEBIT j 1 | ?
+		7 8 1 | GET j | =9`, "=8"},
 	{"a hold outlives SET", `
 		1 2 1 | SET k 10 | OK
 		3 4 1 | TH.RESERVE k h 6 100 | 1 4

@@ -61,6 +61,11 @@ const (
 	flagVerdictOnly
 	// flagMixedRates marks a check on a key that other checks give another rate.
 	flagMixedRates
+	// flagReused marks a reserve or a settle of a name that is reserved more than once, and
+	// flagMayRepeat every check of a TH.ALL with such a reserve. flagFormat7 goes with the first: see Op.
+	flagReused
+	flagMayRepeat
+	flagFormat7
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }
@@ -70,6 +75,8 @@ type clause struct {
 	actions []action
 	form    form
 	reply   reply
+	// reservesElsewhere marks the part of a TH.ALL on one key, if it has a reserve on another.
+	reservesElsewhere bool
 }
 
 // form says how a clause's reply is made from its actions.
@@ -136,9 +143,9 @@ func (a *action) inert() bool {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:
 		return true
 	case verbDebit, verbTake, verbWindow:
-		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.wrongType()
+		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.failed()
 	case verbReserve, verbSettle:
-		return a.reply.refused() || a.has(flagUncharged) || a.reply.wrongType()
+		return a.reply.refused() || a.has(flagUncharged) || a.reply.failed()
 	}
-	return a.reply.wrongType()
+	return a.reply.failed()
 }

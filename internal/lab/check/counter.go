@@ -26,7 +26,10 @@ func (a *action) reports(verdict bool, e entry) bool {
 func (a *action) debit(e entry, now span) (entry, bool) {
 	at, open := e.findHold(a.hold)
 	if a.verb == verbReserve && open {
-		return e, a.reports(true, e)
+		return e, a.reports(a.n <= e.holds[at].amount || a.grantsAnyRepeat(), e)
+	}
+	if _, closed := a.meetsClosedHold(e, now); closed {
+		return e, false
 	}
 	if balance, _ := e.value.int64(); balance < a.n {
 		return e, a.reports(false, e)

@@ -52,7 +52,8 @@ const (
 // entry is the state of one key. It is never changed in place.
 type entry struct {
 	fields
-	holds []hold // by name
+	holds  []hold    // by name
+	closed []closing // likewise
 }
 
 type fields struct {
@@ -75,7 +76,9 @@ type hold struct {
 	deadline span
 }
 
-func (e entry) equal(o entry) bool { return e.fields == o.fields && slices.Equal(e.holds, o.holds) }
+func (e entry) equal(o entry) bool {
+	return e.fields == o.fields && slices.Equal(e.holds, o.holds) && slices.Equal(e.closed, o.closed)
+}
 
 var hashSeed = maphash.MakeSeed()
 
@@ -83,6 +86,9 @@ func (e entry) hash() uint64 {
 	h := maphash.Comparable(hashSeed, e.fields)
 	for _, held := range e.holds {
 		h += maphash.Comparable(hashSeed, held)
+	}
+	for _, closed := range e.closed {
+		h += maphash.Comparable(hashSeed, closed)
 	}
 	return h
 }
@@ -94,11 +100,11 @@ const maxDoubtfulHolds = 8
 // complete is false if there were too many possibilities to list.
 func (e entry) aged(now span) (out []entry, complete bool) {
 	if e.mortal && now.lo > e.deadline.hi {
-		return []entry{{}}, true
+		return []entry{{closed: e.closed}}, true
 	}
 	out, complete = e.lapsed(now)
 	if e.mortal && now.hi >= e.deadline.lo {
-		out = append(out, entry{})
+		out = append(out, entry{closed: e.closed})
 	}
 	return out, complete
 }

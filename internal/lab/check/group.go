@@ -114,6 +114,7 @@ func newGroup(name string, commands []*command, options Options, report *Report)
 	}
 	slices.SortStableFunc(commands, byCall)
 	markMixedRates(commands)
+	markReusedHolds(commands)
 	g := &group{commands: commands, options: options}
 	g.link()
 	return g
@@ -155,11 +156,8 @@ func (g *group) now(c *command, latest int64) span {
 // actions yields each action of the group with its command and its key's slot.
 func (g *group) actions(visit func(c *command, a *action, slot int32)) {
 	for _, c := range g.commands {
-		for i := range c.clauses {
-			for j := range c.clauses[i].actions {
-				a := &c.clauses[i].actions[j]
-				visit(c, a, c.slots[a.key])
-			}
+		for _, a := range c.actions {
+			visit(c, a, c.slots[a.key])
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (c *command) runOnce(s state, now span) []state {
 	}
 	remembered := entry{fields: fields{kind: onceID, mortal: true, deadline: now.plus(c.onceMs), first: c}}
 	after := c.run(s.with(id, remembered), now)
-	if c.clauses[0].reply.wrongType() {
+	if c.clauses[0].reply.failed() {
 		// The interface does not say whether an error uses up the id.
 		after = append(after, c.run(s, now)...)
 	}
@@ -130,20 +130,27 @@ func (c *command) ageAll(states []state, now span) (out []state) {
 }
 
 func (c *clause) run(before state, now span) []state {
-	if c.reply.wrongType() {
-		if c.meetsWrongType(before) {
+	if c.reply.failed() {
+		if c.reply.wrongType() && c.meetsWrongType(before) || c.reply.closedHold() && c.mayMeetClosedHold(before, now) {
 			return []state{before}
 		}
 		return nil
 	}
 	var out []state
+	mayRepeat, mustRepeat := c.repeats(before)
+	if mayRepeat && (c.reply.lost() || c.answersAsRepeat(before, now)) || c.reply.lost() && c.mayMeetClosedHold(before, now) {
+		out = append(out, before)
+	}
+	if mustRepeat {
+		return out
+	}
 	after, ok := c.apply(before, now)
 	if ok {
 		out = append(out, after)
 	}
 	// With its reply lost, a clause that could not have been granted was
 	// refused, and one that hangs on the exact time may have been.
-	if c.reply.lost() && (!ok || slices.ContainsFunc(c.actions, action.hangsOnTime)) {
+	if c.reply.lost() && (!ok || slices.ContainsFunc(c.actions, action.hangsOnTime) || c.hangsOnFormat()) {
 		out = append(out, c.afterRefusal(before, now))
 	}
 	return out
@@ -180,6 +187,7 @@ func (c *clause) apply(before state, now span) (state, bool) {
 		if !ok {
 			return nil, false
 		}
+		e.closed = a.closedAfter(s[a.key], e, now)
 		s = s.with(a.key, e)
 	}
 	if c.form == formAll && c.reply.refused() || len(c.actions) == 1 && c.actions[0].refusesARate() {

@@ -50,6 +50,6 @@ func collapseRepeats(commands []*command, options Options) (out, clash []*comman
 
 func collapsible(attempts []*command, forgotten int64) bool {
 	return len(attempts) == 1 || !slices.ContainsFunc(attempts, func(c *command) bool {
-		return !slices.Equal(c.op.Args, attempts[0].op.Args) || !c.lost && c.ret >= forgotten || c.clauses[0].reply.wrongType()
+		return !slices.Equal(c.op.Args, attempts[0].op.Args) || !c.lost && c.ret >= forgotten || c.clauses[0].reply.failed()
 	})
 }

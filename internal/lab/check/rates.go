@@ -64,7 +64,9 @@ func (c *clause) afterRefusal(s state, now span) state {
 	return s
 }
 
-// refusesARate leaves out CL.THROTTLE, whose refusal changes nothing.
 func (a *action) refusesARate() bool {
+	if a.verb == verbThrottle { // whose first number says that it was limited
+		return !a.reply.lost() && !a.reply.refused()
+	}
 	return (a.verb == verbTake || a.verb == verbWindow) && a.reply.refused()
 }

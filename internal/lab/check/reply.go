@@ -93,8 +93,11 @@ func (r *reply) wrongType() bool {
 	return r.kind == replyError && strings.HasPrefix(r.text, "WRONGTYPE")
 }
 
+// failed replies say that the command changed nothing, because of what it found.
+func (r *reply) failed() bool { return r.wrongType() || r.closedHold() }
+
 // rejected replies say that the command did not run, and nothing of its keys.
-func (r *reply) rejected() bool { return r.kind == replyError && !r.wrongType() }
+func (r *reply) rejected() bool { return r.kind == replyError && !r.failed() }
 
 // The methods below ask whether the reply could have been the one given, so a
 // lost reply passes them all.

@@ -32,10 +32,13 @@ func TestManyLostAddsAndDebits(t *testing.T) {
 	}
 }
 
-// This is a recording of the simulator's, with seven more replies erased. Without
+// This is a recording of the simulator's in format 7, with seven more replies erased. Without
 // views, not even DefaultPatience is enough for it.
 func TestManyLostOnJoinedKeys(t *testing.T) {
 	ops, options := storyFile(t, "joined-keys.txt"), Options{Tolerance: time.Second, Patience: 40_000}
+	for i := range ops {
+		ops[i].Format7 = true
+	}
 	if report := Recording(ops, options); report.Err() != nil {
 		t.Error(report.Err())
 	}

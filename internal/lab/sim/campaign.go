@@ -106,6 +106,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(lagTrialShare) {
 		w.tryLags()
 	}
+	if w.err == nil && w.chance(strandedHoldsTrialShare) {
+		w.tryStrandedHolds()
+	}
 }
 
 // finish makes the checks that need the whole run.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -38,6 +39,7 @@ func (w *world) judge() {
 			continue // it must have had no effect
 		}
 		op := check.Op{Conn: r.conn.number, Args: r.args, Call: int64(epoch) + int64(r.sentAt), Return: int64(epoch) + int64(r.answeredAt)}
+		op.Format7 = w.oracle.formatAt(r.sentAt) < format.Eight
 		end := appliedAt
 		if r.ran() {
 			op.Reply, end = respOf(r.reply), r.answeredAt

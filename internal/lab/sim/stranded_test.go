@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -94,10 +93,15 @@ func TestAReserveThatIsStrandedWhileTheOthersServeDoesNotRun(t *testing.T) {
 func TestAReserveThatIsStrandedThroughAnOutageDoesNotRun(t *testing.T) {
 	for name, during := range outages {
 		t.Run(name, func(t *testing.T) {
-			broken := strandAReserve(t, during)
-			knownbug.Expect(t, "A reserve that is stranded while no barrier passes can open a settled hold again.", func() error { return broken })
+			if err := strandAReserve(t, during); err != nil {
+				t.Error(err)
+			}
 		})
 	}
+}
+
+func TestStrandedReservesOpenNoSettledHold(t *testing.T) {
+	wantTrialToPass(t, (*world).tryStrandedHolds, 60)
 }
 
 // The id's life and its grace both end in the outage. But its record goes by the same clock that judges the try.

@@ -71,7 +71,11 @@ func TestAnAdminPurgesAStoreThatIsFullOfIDsOrHolds(t *testing.T) {
 			if left := everyPage(t, replica, "TH.LIST", what, ""); left != 1 || get(t, edge, "bad:budget") != budget {
 				t.Errorf("%d are left, and a budget of %d", left, get(t, edge, "bad:budget"))
 			}
-			must(t, edge.Set(t.Context(), "new", 1, 0).Err())
+			set := func() error { return edge.Set(t.Context(), "new", 1, 0).Err() }
+			if what == "HOLDS" {
+				eventually(t, "their tombstones have ended", func() bool { return set() == nil })
+			}
+			must(t, set())
 		})
 	}
 }

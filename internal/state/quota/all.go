@@ -2,6 +2,7 @@ package quota
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -9,11 +10,13 @@ import (
 
 // checks is the working space of TH.ALL. Checks on one key share a cell.
 type checks struct {
-	ops       []command.Op
-	verdicts  [command.MaxChecks]verdict
-	cellOf    [command.MaxChecks]int
-	keys      [command.MaxChecks]table.Key
-	cells     []cell
+	ops      []command.Op
+	verdicts [command.MaxChecks]verdict
+	cellOf   [command.MaxChecks]int
+	keys     [command.MaxChecks]table.Key
+	cells    []cell
+	// repeat means that an earlier try has charged all the checks, so that this one changes nothing.
+	repeat    bool
 	tentative []cell // copies, to try the charges on
 }
 
@@ -28,7 +31,9 @@ func (m *Machine) all(r *command.Reader) {
 		m.out = appendWrongType(m.out)
 	} else if all.mixesRates() {
 		m.out = command.AppendError(m.out, command.CodeErr, textMixedRates)
-	} else if granted := m.judgeAll(all); all.overflows(granted) {
+	} else if granted := m.judgeAll(all); all.namesClosedHold() {
+		m.out = appendClosedHold(m.out)
+	} else if all.overflows(granted) {
 		m.out = appendOverflow(m.out)
 	} else {
 		if m.commitAll(all, granted); m.tallies() {
@@ -97,16 +102,37 @@ func (m *Machine) judgeAll(all *checks) (granted bool) {
 	granted = true
 	for i := range all.ops {
 		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
-		v := verdict{free: true}
-		if !all.repeatsHold(i) {
-			v = m.judge(op, c)
+		v := m.judge(op, c)
+		if earlier := all.opensSameHold(i); earlier != nil {
+			v = m.judgeRepeat(op, earlier.N)
 		}
 		if v.charges(op, v.room()) {
 			chargeValue(op, c)
 		}
 		all.verdicts[i], granted = v, granted && v.room()
 	}
-	return granted
+	if all.repeat = !m.grantsAnyRepeat() && all.repeatsEveryHold(); all.repeat {
+		for i := range all.ops {
+			all.verdicts[i] = verdict{free: true}
+		}
+	}
+	return granted || all.repeat
+}
+
+// repeatsEveryHold reports whether there are reserves, and all of them are repeats.
+func (all *checks) repeatsEveryHold() (repeats bool) {
+	for i := range all.ops {
+		if all.ops[i].Kind == command.KindReserve {
+			if repeats = all.verdicts[i].repeat; !repeats {
+				break
+			}
+		}
+	}
+	return repeats
+}
+
+func (all *checks) namesClosedHold() bool {
+	return slices.ContainsFunc(all.verdicts[:len(all.ops)], func(v verdict) bool { return v.closed })
 }
 
 func (all *checks) adoptRates(cells []cell) {
@@ -115,18 +141,18 @@ func (all *checks) adoptRates(cells []cell) {
 	}
 }
 
-// repeatsHold reports whether an earlier check would open the same hold.
-func (all *checks) repeatsHold(i int) bool {
+// opensSameHold returns an earlier check that would open the hold which this one names, or nil.
+func (all *checks) opensSameHold(i int) *command.Op {
 	if all.ops[i].Kind != command.KindReserve {
-		return false
+		return nil
 	}
 	for earlier := range i {
-		if all.cellOf[earlier] == all.cellOf[i] && all.verdicts[earlier].room() &&
+		if all.cellOf[earlier] == all.cellOf[i] && all.verdicts[earlier] == (verdict{}) &&
 			bytes.Equal(all.ops[earlier].Hold, all.ops[i].Hold) {
-			return true
+			return &all.ops[earlier]
 		}
 	}
-	return false
+	return nil
 }
 
 // overflows reports whether some balance would end up too large for its reply.
@@ -145,7 +171,9 @@ func (all *checks) overflows(granted bool) bool {
 }
 
 func (m *Machine) commitAll(all *checks, granted bool) {
-	all.adoptRates(all.cells)
+	if !all.repeat {
+		all.adoptRates(all.cells)
+	}
 	for i := range all.ops {
 		if all.verdicts[i].charges(&all.ops[i], granted) {
 			m.charge(&all.ops[i], &all.cells[all.cellOf[i]])

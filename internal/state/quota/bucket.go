@@ -72,6 +72,13 @@ func (b *bucket) debt(c *cell) Int128 {
 
 func (b *bucket) changesRate(c *cell) bool { return c.worth != b.worth && c.worth != 0 && b.worth != 0 }
 
+// adoptRate makes the cell lack as many tokens at this rate as it did at its own, unless it has an excess.
+func (b *bucket) adoptRate(c *cell) {
+	if b.changesRate(c) && b.excess(c) == 0 {
+		b.setDebt(c, b.debt(c))
+	}
+}
+
 // excess is for how long a bucket that is given a slower rate still lacks more than its new burst.
 // Until then it keeps its old rate. At the new one, half of a million a day would take
 // a century to come back at ten a day. Nor can the excess be dropped: while a change is rolled
@@ -162,10 +169,16 @@ func (b *bucket) untilFull(c *cell) command.Time {
 }
 
 // throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
-// nanoseconds and answers in seconds.
+// nanoseconds and answers in seconds. Unlike that, it meets a changed rate as TH.TAKE does.
 func (m *Machine) throttle(op *command.Op, c *cell) {
 	interval, limit := op.PeriodMs*int64(command.Millisecond)/op.Limit, op.Burst+1
-	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval)}
+	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval), burst: limit}
+	if !m.throttleCarriesTime() {
+		b.worth = worthOf(interval, 1)
+	}
+	if op.N != 0 {
+		b.adoptRate(c)
+	}
 	var wait command.Time
 	if op.N < 0 {
 		b.giveBack(c, -max(op.N, -1<<63+1))

@@ -11,6 +11,8 @@ type verdict struct {
 	// or never if waiting does not help.
 	wait command.Time
 	free bool // there is nothing to charge: it only looks, or repeats an open hold
+	// A reserve may repeat a hold that an earlier command opened, or name one that is closed.
+	repeat, closed bool
 }
 
 func (v verdict) room() bool { return v.wait == 0 }
@@ -24,6 +26,10 @@ func (v verdict) charges(op *command.Op, granted bool) bool {
 func (m *Machine) check(op *command.Op, c *cell) {
 	adoptRate(op, c)
 	v := m.judge(op, c)
+	if v.closed {
+		m.out = appendClosedHold(m.out)
+		return
+	}
 	charges := v.charges(op, v.room())
 	if !balanceAfter(op, c, charges).fits() {
 		m.out = appendOverflow(m.out)
@@ -43,16 +49,15 @@ func adoptRate(op *command.Op, c *cell) {
 	switch {
 	case op.N == 0 || !c.exists():
 	case op.Kind == command.KindTake:
-		if b := bucketOf(op); b.changesRate(c) && b.excess(c) == 0 {
-			b.setDebt(c, b.debt(c))
-		}
+		b := bucketOf(op)
+		b.adoptRate(c)
 	case op.Kind == command.KindWindow && c.ends != c.now+untilWindowEnds(op, c):
 		useWindow(op, c, 0)
 	}
 }
 
 func (m *Machine) judge(op *command.Op, c *cell) verdict {
-	v := verdict{free: op.N == 0 && op.Kind != command.KindReserve}
+	v := verdict{free: op.N == 0}
 	switch {
 	case op.Flags.Any(command.FlagRefund):
 	case op.Kind == command.KindTake:
@@ -60,8 +65,8 @@ func (m *Machine) judge(op *command.Op, c *cell) verdict {
 		v.wait = b.wait(c, op.N)
 	case op.Kind == command.KindWindow:
 		v.wait = windowWait(op, c)
-	case op.Kind == command.KindReserve && m.isOpen(op, c):
-		v.free = true
+	case op.Kind == command.KindReserve:
+		return m.judgeReserve(op, c)
 	case c.balance.less(wide(op.N)):
 		v.wait = command.Never
 	}

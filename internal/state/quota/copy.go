@@ -95,7 +95,7 @@ func (c *Copier) walk(dst []byte, owners bool) []byte {
 		switch {
 		case (space == spaceHolds) == owners:
 		case space == spaceHolds:
-			if h, owner := decodeHold(b), m.owner(name); owner.owns(h, m.clock) {
+			if h, owner := decodeHold(b), m.owner(name); owner.owns(h, m.clock) || h.isClosed(m.clock) {
 				dst = appendHoldEntry(dst, name, h)
 			}
 		case space == spaceOnce:

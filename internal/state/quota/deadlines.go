@@ -9,7 +9,7 @@ import (
 )
 
 // deadlineTrees holds, for each counter with holds, a treap of the amounts by
-// deadline. Every node knows its subtree's sum, so that a million holds can
+// deadline. Every node knows its subtree's sum and count, so that a million holds can
 // lapse together in as few steps as one. Nodes hold no pointers, and the trees
 // are derived from the holds' records: they are never saved or compared.
 type deadlineTrees struct {
@@ -22,6 +22,7 @@ type node struct {
 	amount      Int128 // of the holds with this deadline
 	sum         Int128 // of the subtree
 	left, right nodeID
+	count       uint32 // of the subtree's holds
 	holds       uint32 // in a node that is dropped or free, the next such instead
 	check       uint32 // see seal
 }
@@ -45,28 +46,36 @@ func (t *deadlineTrees) sum(id nodeID) Int128 {
 	return t.node(id).sum
 }
 
-// add puts one hold in a tree, which may be empty, and returns the new root.
-func (t *deadlineTrees) add(root nodeID, deadline command.Time, amount int64) nodeID {
-	return t.insert(root, deadline, wide(amount))
+func (t *deadlineTrees) count(id nodeID) uint32 {
+	if id == 0 {
+		return 0
+	}
+	return t.node(id).count
 }
 
-func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128) nodeID {
+// add puts one hold in a tree, which may be empty, and returns the new root.
+func (t *deadlineTrees) add(root nodeID, deadline command.Time, amount int64) nodeID {
+	return t.insert(root, deadline, wide(amount), 1)
+}
+
+// insert is add for several holds that end together.
+func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128, holds uint32) nodeID {
 	if id == 0 {
-		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, holds: 1})
+		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, count: holds, holds: holds})
 	}
 	n := t.node(id)
-	n.sum = n.sum.plus(amount)
+	n.sum, n.count = n.sum.plus(amount), n.count+holds
 	switch {
 	case deadline == n.deadline:
-		n.amount, n.holds = n.amount.plus(amount), n.holds+1
+		n.amount, n.holds = n.amount.plus(amount), n.holds+holds
 		t.seal(id)
 	case deadline < n.deadline:
-		n.left = t.insert(n.left, deadline, amount)
+		n.left = t.insert(n.left, deadline, amount, holds)
 		if t.seal(id); t.rises(n.left, id, deadline) {
 			return t.rotate(id, &n.left, &t.node(n.left).right)
 		}
 	default:
-		n.right = t.insert(n.right, deadline, amount)
+		n.right = t.insert(n.right, deadline, amount, holds)
 		if t.seal(id); t.rises(n.right, id, deadline) {
 			return t.rotate(id, &n.right, &t.node(n.right).left)
 		}
@@ -79,6 +88,7 @@ func (t *deadlineTrees) rotate(parent nodeID, child, inner *nodeID) nodeID {
 	lifted := *child
 	p, c := t.node(parent), t.node(lifted)
 	p.sum, c.sum = p.sum.minus(c.sum).plus(t.sum(*inner)), p.sum
+	p.count, c.count = p.count-c.count+t.count(*inner), p.count
 	*child, *inner = *inner, parent
 	t.seal(parent)
 	t.seal(lifted)
@@ -91,7 +101,7 @@ func (t *deadlineTrees) remove(id nodeID, deadline command.Time, amount int64) n
 		panic(fmt.Sprintf("quota: an open hold of %d until %d is not in its tree", amount, deadline))
 	}
 	n := t.node(id)
-	n.sum = n.sum.minus(wide(amount))
+	n.sum, n.count = n.sum.minus(wide(amount)), n.count-1
 	switch {
 	case deadline < n.deadline:
 		n.left = t.remove(n.left, deadline, amount)
@@ -116,12 +126,12 @@ func (t *deadlineTrees) join(early, late nodeID) nodeID {
 	}
 	e, l := t.node(early), t.node(late)
 	if t.priority(early) > t.priority(late) {
-		e.sum = e.sum.plus(l.sum)
+		e.sum, e.count = e.sum.plus(l.sum), e.count+l.count
 		e.right = t.join(e.right, late)
 		t.seal(early)
 		return early
 	}
-	l.sum = l.sum.plus(e.sum)
+	l.sum, l.count = l.sum.plus(e.sum), l.count+e.count
 	l.left = t.join(early, l.left)
 	t.seal(late)
 	return late
@@ -134,8 +144,9 @@ func (t *deadlineTrees) cut(id nodeID, at command.Time) (root nodeID, lapsed Int
 	}
 	n := t.node(id)
 	if n.deadline > at {
+		others := n.count - t.count(n.left)
 		n.left, lapsed = t.cut(n.left, at)
-		n.sum = n.sum.minus(lapsed)
+		n.sum, n.count = n.sum.minus(lapsed), others+t.count(n.left)
 		t.seal(id)
 		return id, lapsed
 	}
@@ -174,6 +185,18 @@ func (t *deadlineTrees) sumUpTo(id nodeID, at command.Time) (lapsed Int128) {
 		}
 	}
 	return lapsed
+}
+
+// countAfter counts the holds that cut would leave.
+func (t *deadlineTrees) countAfter(id nodeID, at command.Time) (holds uint32) {
+	for id != 0 {
+		if n := t.node(id); n.deadline > at {
+			holds, id = holds+n.count-t.count(n.left), n.left
+		} else {
+			id = n.right
+		}
+	}
+	return holds
 }
 
 // after yields, in order, the nodes that cut would leave.

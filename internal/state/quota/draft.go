@@ -169,20 +169,31 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 func (d *Draft) summarizeHolds(from *Machine, v *value) {
 	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
 	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
-	v.balance, v.holds.root = v.balance.plus(past), d.m.deadlines.add(0, command.Never, 0)
-	if ending.positive() {
-		v.holds.root = d.m.deadlines.insert(v.holds.root, d.loadedAt, ending)
+	open, root := from.deadlines.countAfter(v.holds.root, d.loadedAt), nodeID(0)
+	if open > 0 {
+		root = d.m.deadlines.insert(root, command.Never, Int128{}, open)
 	}
+	if ending.positive() {
+		root = d.m.deadlines.insert(root, d.loadedAt, ending, 1)
+	}
+	v.balance = v.balance.plus(past)
+	v.holds.shrinkTo(root)
 }
 
+// loadHold copies a tombstone, or an open hold, which then leaves the node that stands for the others.
 func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	var c cell
 	d.m.fetch(&c, d.key(op.Key))
 	source, key := from.holdKey(op.Key, op.Hold), d.m.holdKey(op.Key, op.Hold)
-	if h, open := from.findHold(&source, &c); open && d.m.table.Get(&key) == nil {
+	switch h, open := from.findHold(&source, &c); {
+	case d.m.table.Get(&key) != nil: // an earlier command has had it copied
+	case open:
 		d.m.putHold(&key, h)
-		c.holds.root = d.m.deadlines.add(c.holds.root, h.deadline, h.amount)
+		others := d.m.deadlines.remove(c.holds.root, command.Never, 0)
+		c.holds.root = d.m.deadlines.add(others, h.deadline, h.amount)
 		d.m.put(&c)
+	case h.isClosed(from.clock):
+		d.m.putHold(&key, h)
 	}
 }
 
@@ -300,6 +311,9 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	switch m.prepare(j, &m.keys[0], c); {
 	case j.mode == command.ModeRead, d.repeated:
 		m.write(&j.body) // which changes nothing, since Start has dealt with all that has ended
+		if c.Kind() == command.KindAll {
+			d.lookAtBuckets(c)
+		}
 	case j.single && j.op.SetsExpiry() && d.copiesOpaque(c):
 		d.expireOpaque(&j.op)
 	default:
@@ -308,6 +322,16 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	}
 	dst, m.out = append(dst, m.out...), m.out[:0]
 	return dst
+}
+
+// lookAtBuckets has the buckets of a repeated TH.ALL remember its time, since its reply says what was left in them then.
+func (d *Draft) lookAtBuckets(all command.Command) {
+	for op := range all.Ops() {
+		if op.Kind == command.KindTake {
+			op.N, op.Flags = 0, 0
+			d.applySilently(op)
+		}
+	}
 }
 
 // IsHeldUp reports whether a command that is no transaction comes too late to be applied.
@@ -328,19 +352,21 @@ func (d *Draft) noteDependence(c command.Command) {
 
 // isRepeat reports whether a command only gives again the reply of an id, or of holds that are open.
 // The commit leaves such a one out, and so needs no room for it.
-func (d *Draft) isRepeat(c command.Command) bool {
+func (d *Draft) isRepeat(c command.Command) (repeats bool) {
 	if c.Kind() == command.KindOnce {
 		return d.remembers(c)
 	}
 	for op := range c.Ops() {
-		if op.Kind != command.KindReserve {
-			return false
-		}
-		if key := d.peek(op.Key); !d.m.isOpen(&op, &key) {
+		if op.Kind == command.KindReserve {
+			key := d.peek(op.Key)
+			if repeats = d.m.judgeReserve(&op, &key).repeat; !repeats {
+				return false
+			}
+		} else if c.Kind() != command.KindAll || d.m.grantsAnyRepeat() {
 			return false
 		}
 	}
-	return true
+	return repeats
 }
 
 // remembers reports whether a TH.ONCE is a repeat.
@@ -434,6 +460,12 @@ func (d *Draft) putCounter(key []byte, n, expiresMs int64) {
 		}
 	}
 	d.applySilently(set)
+}
+
+// HasOpenHolds reports whether a key is a counter with open holds. They would be lost if it got any value but an integer, or another name.
+func (d *Draft) HasOpenHolds(key []byte) bool {
+	c := d.peek(key)
+	return !d.m.ignoresOpenHolds() && d.m.countOpenHolds(&c) > 0
 }
 
 // IsWideCounter reports whether a key holds a counter that does not fit in 64 bits, which no op can set.

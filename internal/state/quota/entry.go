@@ -20,6 +20,7 @@ import (
 // what one client does. Keys, ids and sessions fill the first half of the
 // chunks. Holds and outcomes, which count only while their key or session
 // says so, fill the second half, and so are always read after their owners.
+// A tombstone has the name of its hold, and so its chunk, but has no owner.
 
 // SavedChunks is how many chunks a saved state has.
 func (c Config) SavedChunks() int { return 2 * c.Chunks }
@@ -43,9 +44,12 @@ const (
 	EntryHash      EntryKind = command.OpaqueHash
 	EntryList      EntryKind = command.OpaqueList
 	EntrySortedSet EntryKind = command.OpaqueSortedSet
+
+	// EntryTombstone is what a settled hold leaves, whatever becomes of its key: Key, Hold, Deadline.
+	EntryTombstone = EntrySortedSet + 1
 )
 
-var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset"}
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone"}
 
 // IsOpaque reports whether only a runner understands such a value.
 func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
@@ -128,8 +132,8 @@ func endValue(dst []byte, start int) []byte {
 // same state hold the same set of bytes.
 func (e *Entry) Append(dst []byte) []byte {
 	switch e.Kind {
-	case EntryHold:
-		return appendHoldEntry(dst, append(command.AppendBytes(nil, e.Key), e.Hold...), hold{e.Deadline, e.Amount, e.Generation})
+	case EntryHold, EntryTombstone:
+		return appendHoldEntry(dst, append(command.AppendBytes(nil, e.Key), e.Hold...), e.hold())
 	case EntryOnce:
 		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
 	case EntryOutcome:
@@ -222,6 +226,14 @@ func (e *Entry) keyValue() value {
 	return v
 }
 
+// hold is the record of a hold or a tombstone.
+func (e *Entry) hold() hold {
+	if e.Kind == EntryTombstone {
+		return tombstone(e.Deadline)
+	}
+	return hold{e.Deadline, e.Amount, e.Generation}
+}
+
 func appendHoldEntry(dst, holdName []byte, h hold) []byte {
 	dst = append(appendName(dst, spaceHolds, holdName), 0)
 	start := len(dst)
@@ -252,6 +264,9 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 		e.Kind, e.Key, e.Hold = EntryHold, n.Bytes(), n.Rest()
 		e.Deadline, e.Generation, e.Amount = command.Time(v.Uint64()), v.Uint64(), int64(v.Uvarint())
 		ok = command.ValidName(e.Key) && command.ValidName(e.Hold) && e.Generation != 0
+		if e.hold() == tombstone(e.Deadline) {
+			e.Kind, e.Generation = EntryTombstone, 0
+		}
 	case spaceOnce:
 		e.Kind, e.Key = EntryOnce, n.Rest()
 		e.Deadline, e.Fingerprint, e.Reply = command.Time(v.Uint64()), v.Uint64(), v.Take(uint64(len(v.Rest())))
@@ -337,7 +352,7 @@ func ReadEntries(entries []byte, each func(*Entry) error) error {
 func (m *Machine) ChunkOf(e *Entry) int {
 	var key table.Key
 	switch e.Kind {
-	case EntryHold:
+	case EntryHold, EntryTombstone:
 		key = m.holdKey(e.Key, e.Hold)
 		return m.holdChunk(&key)
 	case EntryOutcome:

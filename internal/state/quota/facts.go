@@ -66,16 +66,27 @@ func (m *Machine) spellFacts(dst []byte, op *command.Op) []byte {
 		holdKey := m.holdKey(op.Key, op.Hold)
 		if h, open := m.findHold(&holdKey, &c); open {
 			dst = spellNumbers(dst, int64(h.deadline), h.amount)
+		} else if h.isClosed(m.clock) {
+			dst = spellNumbers(dst) // a mark without numbers, unlike a name that is free
 		}
 		return dst
 	}
 	low := int64(c.balance.lo)
-	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth))
+	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), m.holdsFact(&c))
 	if c.kind.IsOpaque() {
 		m.table.CheckWhole(key)
 		dst = spellBytes(dst, m.contents(&c.value))
 	}
 	return dst
+}
+
+// holdsFact is one more than the number of a key's open holds. Being never zero, it also fails
+// every commit that was drafted in format 7, whose commands may mean something else by now.
+func (m *Machine) holdsFact(c *cell) int64 {
+	if m.ignoresOpenHolds() {
+		return 0
+	}
+	return 1 + int64(m.countOpenHolds(c))
 }
 
 // spellNumbers appends a bit for each of up to eight that is not zero, and then those.

@@ -100,7 +100,7 @@ func (s *Filter) Append(dst, name, value []byte) []byte {
 	case table.Space(name[0]) == spaceKeys && s.unchanged(value):
 		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
 	case s.entry.decode(name, value) && s.keeps(&s.entry):
-		if s.entry.Kind == EntryHold { // spares building its name again
+		if table.Space(name[0]) == spaceHolds { // spares building its name again
 			return command.AppendBytes(command.AppendBytes(dst, name), value)
 		}
 		return s.entry.Append(dst)
@@ -146,7 +146,7 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 			e.Floor = e.Number
 		}
 		fallthrough
-	case EntryHold:
+	case EntryHold, EntryTombstone:
 		return e.Deadline > at.Clock
 	case EntryOnce:
 		return idKept(e.Deadline, at.Clock)

@@ -88,9 +88,12 @@ func outcomeGrowth(replyBytes int) Footprint {
 	return Footprint{int64(withSlack(outcomeLogBytes + replyBytes)), int64(outcomeEntryBytes + replyBytes)}
 }
 
-// maxReplyBytes bounds the reply of a command without a number.
+// maxReplyBytes bounds the reply of a command without a number. That may be HeldUp, which is
+// longer than any other of one op. The bound of a TH.ALL or a transaction has room for it anyway.
 func maxReplyBytes(c command.Command) int {
-	if c.Kind().IsOp() {
+	if kind := c.Kind(); kind == command.KindReserve {
+		return len(command.HeldUp)
+	} else if kind.IsOp() {
 		return opReplyBytes
 	}
 	r := command.NewReader(c)
@@ -101,6 +104,9 @@ func maxReplyBytes(c command.Command) int {
 	if c.Kind() == command.KindAll { // it may be wide, and its head says enough
 		_, parts := r.Group()
 		return groupReplyBytes + parts*partReplyBytes
+	}
+	if c.Kind() == command.KindOnce {
+		return max(maxNextReplyBytes(&r), len(command.HeldUp))
 	}
 	return maxNextReplyBytes(&r)
 }

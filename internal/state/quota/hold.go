@@ -20,7 +20,7 @@ type holdSet struct {
 	root       nodeID // the amounts by deadline; zero if there are no holds
 }
 
-// hold is the value of a hold's record.
+// hold is the value of a hold's record, which may be a tombstone: see closed.go.
 type hold struct {
 	deadline   command.Time
 	amount     int64
@@ -42,6 +42,12 @@ func (m *Machine) putHold(key *table.Key, h hold) {
 	le.PutUint64(b[8:], uint64(h.amount))
 	le.PutUint64(b[16:], h.generation)
 	m.table.Put(key, b)
+}
+
+// writeHold is putHold for a command, whose changes a checkpoint must hear of.
+func (m *Machine) writeHold(key *table.Key, h hold) {
+	m.putHold(key, h)
+	m.changedHold(key, h)
 }
 
 // holdKey names a hold's record. The result is valid until the next call.
@@ -79,13 +85,30 @@ func (m *Machine) findHold(key *table.Key, c *cell) (h hold, open bool) {
 	return h, c.owns(h, c.now)
 }
 
-func (m *Machine) isOpen(op *command.Op, c *cell) bool {
-	if c.holds.root == 0 {
-		return false
-	}
+// countOpenHolds counts those that have not ended by the command's time.
+func (m *Machine) countOpenHolds(c *cell) uint32 { return m.deadlines.countAfter(c.holds.root, c.now) }
+
+func (m *Machine) judgeReserve(op *command.Op, c *cell) verdict {
 	key := m.holdKey(op.Key, op.Hold)
-	_, open := m.findHold(&key, c)
-	return open
+	switch h, open := m.findHold(&key, c); {
+	case open:
+		v := m.judgeRepeat(op, h.amount)
+		v.repeat = v.room()
+		return v
+	case h.isClosed(m.clock):
+		return verdict{wait: command.Never, closed: true}
+	case c.balance.less(wide(op.N)):
+		return verdict{wait: command.Never}
+	}
+	return verdict{}
+}
+
+// judgeRepeat judges a reserve under a name that holds so much already. It never changes the hold.
+func (m *Machine) judgeRepeat(op *command.Op, held int64) verdict {
+	if op.N > held && !m.grantsAnyRepeat() {
+		return verdict{wait: command.Never}
+	}
+	return verdict{free: true}
 }
 
 // openHold remembers an amount that has just been debited.
@@ -94,8 +117,7 @@ func (m *Machine) openHold(op *command.Op, c *cell) {
 		c.holds.generation = uint64(c.now) + 1
 	}
 	key, h := m.holdKey(op.Key, op.Hold), hold{c.now.PlusMs(op.TTLMs), op.N, c.holds.generation}
-	m.putHold(&key, h)
-	m.changedHold(&key, h)
+	m.writeHold(&key, h)
 	m.opened = append(m.opened, openedHold{op.Key, op.Hold})
 	c.holds.root = m.deadlines.add(c.holds.root, h.deadline, h.amount)
 }
@@ -112,19 +134,27 @@ func (m *Machine) settle(op *command.Op, c *cell) {
 		return
 	}
 	if open {
-		m.remove(spaceHolds, &key)
+		m.closeHold(&key, c.now)
 		c.change()
 		c.balance = balance
-		m.shrinkHolds(c, m.deadlines.remove(c.holds.root, h.deadline, h.amount))
+		c.holds.shrinkTo(m.deadlines.remove(c.holds.root, h.deadline, h.amount))
 	}
 	m.out = command.AppendInts(m.out, oneIf(open), int64(balance.lo))
+}
+
+func (m *Machine) closeHold(key *table.Key, now command.Time) {
+	if m.forgetsSettledHolds() {
+		m.remove(spaceHolds, key)
+	} else {
+		m.writeHold(key, tombstone(now.Plus(tombstoneLife)))
+	}
 }
 
 // lapseHolds gives back the holds that end by the given time.
 func (m *Machine) lapseHolds(c *cell, at command.Time) {
 	root, lapsed := m.deadlines.cut(c.holds.root, at)
 	c.balance = c.balance.plus(lapsed)
-	m.shrinkHolds(c, root)
+	c.holds.shrinkTo(root)
 }
 
 // lookAtHolds is lapseHolds for a read, which changes nothing outside the
@@ -146,27 +176,30 @@ func (m *Machine) meetsEndOfHold(c *cell) bool {
 
 // dropHolds forgets all holds, and gives nothing back. Their records stay for a while, and
 // no later set gets their generation: see removalStep. But this very command could open one
-// that does, so the holds that it has opened itself are removed at once.
+// that does, so the holds that it has opened itself, and not settled, are removed at once.
 func (m *Machine) dropHolds(c *cell) {
 	if c.holds.root == 0 {
 		return
 	}
 	m.deadlines.free(c.holds.root)
-	m.shrinkHolds(c, 0)
+	c.holds.shrinkTo(0)
 	others := m.opened[:0]
 	for _, h := range m.opened {
 		if !bytes.Equal(h.key, c.key.Name) {
 			others = append(others, h)
-		} else if key := m.holdKey(h.key, h.name); m.table.Get(&key) != nil {
+			continue
+		}
+		key := m.holdKey(h.key, h.name)
+		if b := m.table.Get(&key); b != nil && !decodeHold(b).isTombstone() {
 			m.remove(spaceHolds, &key)
 		}
 	}
 	m.opened = others
 }
 
-// shrinkHolds installs what is left of a set's tree.
-func (m *Machine) shrinkHolds(c *cell, root nodeID) {
-	if c.holds.root = root; root == 0 {
-		c.holds = holdSet{}
+// shrinkTo installs what is left of the set's tree.
+func (s *holdSet) shrinkTo(root nodeID) {
+	if s.root = root; root == 0 {
+		*s = holdSet{}
 	}
 }

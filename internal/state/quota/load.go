@@ -67,7 +67,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
 	err := ReadEntries(entries, func(e *Entry) error {
 		switch e.Kind {
-		case EntryHold, EntryOutcome:
+		case EntryHold, EntryTombstone, EntryOutcome:
 			return errMisplaced(e)
 		case EntrySession:
 			sessions = append(sessions, *e)
@@ -119,11 +119,14 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 
 // loadDependent leaves out a hold or an outcome that its owner is done with.
 func (m *Machine) loadDependent(chunk int, e *Entry) error {
-	if e.Kind != EntryHold && e.Kind != EntryOutcome || m.ChunkOf(e) != chunk {
+	if m.ChunkOf(e) != chunk { // so it is of a kind that belongs in this half
 		return errMisplaced(e)
 	}
 	if e.Kind == EntryHold {
 		m.loadHold(e)
+	} else if e.Kind == EntryTombstone {
+		key := m.holdKey(e.Key, e.Hold)
+		m.putHold(&key, e.hold())
 	} else if s := m.sessions.find(e.Session); s != nil && e.Number > s.floor {
 		m.sessions.record(s, m.sessions.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
 	}
@@ -135,7 +138,7 @@ func (m *Machine) loadHold(e *Entry) {
 	var c cell
 	m.table.Hash(&m.partKey, spaceKeys, e.Key)
 	m.fetch(&c, &m.partKey)
-	h := hold{e.Deadline, e.Amount, e.Generation}
+	h := e.hold()
 	if !c.owns(h, m.clock) {
 		return
 	}

@@ -76,6 +76,7 @@ func (p *nodePool) seal(id nodeID) {
 
 func (n *node) checkAt(id nodeID) uint32 {
 	check := table.CheckOfWords(n.amount.lo, uint64(n.amount.hi), n.holds)
+	check = table.CheckOfWords(uint64(n.count), 0, check)
 	check = table.CheckOfWords(n.sum.lo, uint64(n.sum.hi), check)
 	return table.CheckOfWords(uint64(n.deadline), uint64(n.left)<<32|uint64(n.right), check) + uint32(id)
 }

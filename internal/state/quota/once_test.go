@@ -89,7 +89,6 @@ func TestWhatIsHeldUpChangesNothing(t *testing.T) {
 	}
 }
 
-// A settled hold is not remembered, so a try that comes after that is a new one.
 func TestAStrandedReserveDoesNotRunAmongOtherChecks(t *testing.T) {
 	debit := command.Op{Kind: command.KindDebit, Key: []byte("k"), N: 1}
 	reserve := command.Op{Kind: command.KindReserve, Key: []byte("j"), Hold: []byte("h"), N: 60, TTLMs: 60_000}
@@ -103,20 +102,18 @@ func TestAStrandedReserveDoesNotRunAmongOtherChecks(t *testing.T) {
 	}
 }
 
-func TestALateReserveTakesNothingForGoodAndWithAnIDNothingAtAll(t *testing.T) {
-	op := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 30, TTLMs: 1000}
-	settle := command.Op{Kind: command.KindSettle, Key: op.Key, Hold: op.Hold, N: 10}.Append(nil)
-	for meanwhile, reserve := range map[string]command.Command{`"60"`: op.Append(nil), `"90"`: onceOf("h", 1000, op.Append(nil))} {
+func TestALateReserveTakesNothing(t *testing.T) {
+	plain := parse("reserve k h 30 1000")
+	for _, reserve := range []command.Command{plain, onceOf("h", 1000, plain)} {
 		m := NewMachine(Config{Chunks: 1})
-		for _, c := range []command.Command{parse("add k 100"), reserve, settle, reserve} {
+		for _, c := range []command.Command{parse("add k 100"), reserve, parse("settle k h 10"), reserve} {
 			apply(m, c, at(0))
 		}
-		if got := apply(m, parse("get k"), at(0)).String(); got != meanwhile {
-			t.Errorf("%v left %s, want %s", reserve, got, meanwhile)
-		}
-		m.Barrier(at(1000))
-		if got := apply(m, parse("get k"), at(1000)).String(); got != `"90"` {
-			t.Errorf("%v left %s in the end", reserve, got)
+		for _, now := range []command.Time{at(0), at(1000)} {
+			m.Barrier(now)
+			if got := apply(m, parse("get k"), now).String(); got != `"90"` {
+				t.Errorf("%v left %s", reserve, got)
+			}
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 type plainPool struct {
 	balance int64
 	holds   map[int]hold
+	// settled has the time at which each name can be used again, by the agreed clock.
+	settled map[int]command.Time
 }
 
 func (p *plainPool) lapse(now command.Time) {
@@ -25,17 +27,17 @@ func (p *plainPool) lapse(now command.Time) {
 }
 
 func (p *plainPool) reserve(name int, h hold) (granted bool) {
-	if _, open := p.holds[name]; open || p.balance < h.amount {
-		return open
+	if first, open := p.holds[name]; open || p.balance < h.amount {
+		return open && h.amount <= first.amount
 	}
 	p.balance, p.holds[name] = p.balance-h.amount, h
 	return true
 }
 
-func (p *plainPool) settle(name int, actual int64) (found bool) {
+func (p *plainPool) settle(name int, actual int64, now command.Time) (found bool) {
 	h, found := p.holds[name]
 	if delete(p.holds, name); found {
-		p.balance += h.amount - actual
+		p.balance, p.settled[name] = p.balance+h.amount-actual, now+10*command.Second
 	}
 	return found
 }
@@ -43,7 +45,7 @@ func (p *plainPool) settle(name int, actual int64) (found bool) {
 func TestHoldsAgainstAPlainMap(t *testing.T) {
 	t.Parallel()
 	random, m := rand.New(rand.NewPCG(1, 2)), NewMachine(worldConfig)
-	pool, now, most := plainPool{balance: 20_000, holds: map[int]hold{}}, epoch, 0
+	pool, now, most := plainPool{balance: 20_000, holds: map[int]hold{}, settled: map[int]command.Time{}}, epoch, 0
 	apply(m, parse("set k 20000"), now)
 	for i := range 20_000 {
 		now += command.Time(random.IntN(2)) * command.Millisecond
@@ -53,14 +55,22 @@ func TestHoldsAgainstAPlainMap(t *testing.T) {
 		pool.lapse(now)
 		name, n, ttlMs := random.IntN(1000), random.Int64N(100), 1+random.Int64N(2000)
 		var line string
-		var yes bool
+		var yes, closed bool
 		if random.IntN(4) > 0 {
-			line, yes = fmt.Sprint("reserve k ", name, n, ttlMs), pool.reserve(name, hold{deadline: now.PlusMs(ttlMs), amount: n})
+			line, closed = fmt.Sprint("reserve k ", name, n, ttlMs), pool.settled[name] > m.clock
+			yes = !closed && pool.reserve(name, hold{deadline: now.PlusMs(ttlMs), amount: n})
 		} else {
-			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3)
+			line, yes = fmt.Sprint("settle k ", name, n%3), pool.settle(name, n%3, now)
 		}
-		if got, want := apply(m, parse(line), now).String(), fmt.Sprint([]int64{oneIf(yes), pool.balance}); got != want {
+		want := fmt.Sprint([]int64{oneIf(yes), pool.balance})
+		if closed {
+			want = appendClosedHold(nil).String()
+		}
+		if got := apply(m, parse(line), now).String(); got != want {
 			t.Fatalf("step %d: %s gave %s, want %s", i, line, got, want)
+		}
+		if int(openHoldsOf(m, "k")) != len(pool.holds) {
+			t.Fatalf("step %d: %d holds are counted, and %d open", i, openHoldsOf(m, "k"), len(pool.holds))
 		}
 		if most = max(most, len(pool.holds)); i%100 == 0 {
 			m.Barrier(now)

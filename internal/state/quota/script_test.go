@@ -8,16 +8,18 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // TestScripts tells the commands' meaning as stories. Each line of a "run" is
-// a command; "at MS" sets the stamp, "barrier MS" moves the agreed clock, and
+// a command; "at MS" sets the stamp, "barrier MS" moves the agreed clock, "format N"
+// puts that in force, "reload" goes on from a saved state, and
 // "BIRTH_MS#NUMBER/ACKED" before a command puts it in a session.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s := script{Machine: NewMachine(Config{Chunks: 1}), stamp: epoch}
+			s := script{Machine: NewMachine(Config{Chunks: 1}), t: t, stamp: epoch}
 			for line := range strings.Lines(d.Input) {
 				s.run(strings.TrimSpace(line))
 			}
@@ -28,6 +30,7 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	*Machine
+	t     *testing.T
 	stamp command.Time
 	out   strings.Builder
 }
@@ -39,6 +42,10 @@ func (s *script) run(line string) {
 	case "barrier":
 		s.Barrier(at(number(rest)))
 		sweepAll(s.Machine)
+	case "format":
+		s.SetFormat(format.Number(number(rest)))
+	case "reload":
+		s.Machine = restore(s.t, s.config, snapshot(s.Machine))
 	case "keys":
 		fmt.Fprintf(&s.out, "keys: %d\n", s.Keys())
 	default:

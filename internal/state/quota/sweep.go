@@ -144,7 +144,7 @@ func (m *Machine) noteGarbage(space table.Space, name, b []byte) {
 	s := &m.sweeper
 	if s.visited++; m.isGarbage(space, b) {
 		s.add(space, name)
-	} else if space == spaceHolds {
+	} else if space == spaceHolds && !decodeHold(b).isTombstone() {
 		s.holds = append(s.holds, sweptHold{name, decodeHold(b)})
 	}
 }

@@ -167,6 +167,9 @@ func TestATenantAtItsLimitKeepsWhatItHas(t *testing.T) {
 	expect(0, repeat, "set a:0 5", "reserve a:budget h 1 999999", "settle a:budget h 1", "del a:1", "debit a:missing 1")
 	expect(command.CodeOOM, "add a:new 1")
 	l.m.SetTenants(sharing(testShareBytes, "a:"))
+	l.now += tombstoneLife // until then the settled hold keeps its room
+	l.m.Barrier(l.now)
+	l.m.SweepAll()
 	expect(0, "add a:new 1")
 }
 

@@ -63,7 +63,8 @@ func (k *keyspace) Get(name []byte) values.Value {
 	k.work += len(data)
 	if t := slices.Index(entryKinds[:], kind); t >= 0 {
 		wide := kind == quota.EntryString && k.draft.IsWideCounter(k.stored(name))
-		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide}
+		held := kind == quota.EntryString && k.draft.HasOpenHolds(k.stored(name))
+		return values.Value{Type: values.Type(t), Data: data, ExpiresMs: expiresMs, Wide: wide, Held: held}
 	}
 	return values.Value{Type: values.Other}
 }

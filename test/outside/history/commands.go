@@ -50,6 +50,12 @@ func (m moment) run(words ...string) string {
 	if e, ok := m.state[key]; ok && c.kind != "" && c.kind != e.kind && !(c.kind == "counter" && e.isCounter()) {
 		return wrongType
 	}
+	if m.hasHolds(key) { // it may be deleted, but not become anything but a counter
+		trial := moment{maps.Clone(m.state), m.at}
+		if c.do(trial, key, words[2:]); trial.has(key) && !trial.state[key].isCounter() {
+			return wrongType
+		}
+	}
 	return c.do(m, key, words[2:])
 }
 
@@ -129,7 +135,7 @@ func rename(m moment, key string, args []string) string {
 	if !ok {
 		return mistake
 	}
-	if e.isLimiter() {
+	if e.isLimiter() || m.hasHolds(key) || m.hasHolds(args[0]) {
 		return wrongType
 	}
 	del(m, key, args)
@@ -218,8 +224,11 @@ func debit(m moment, key string, args []string) string {
 
 func reserve(m moment, key string, args []string) string {
 	hold, amount, life := holdName(key, args[0]), args[1], args[2]
-	if m.has(hold) {
-		return m.decision(true, key)
+	switch m.state[hold].kind {
+	case "hold":
+		return m.decision(m.isRepeat(key, args), key)
+	case "settled hold":
+		return mistake
 	}
 	reply := debit(m, key, []string{amount})
 	if isGranted(reply) {
@@ -228,12 +237,19 @@ func reserve(m moment, key string, args []string) string {
 	return reply
 }
 
+// isRepeat reports whether a reserve with these arguments asks only for what its hold has already.
+func (m moment) isRepeat(key string, args []string) bool {
+	e := m.state[holdName(key, args[0])]
+	return e.kind == "hold" && Int(args[1]) <= Int(e.value)
+}
+
+// settle closes the name for ten seconds, or longer by as much as the cluster is out of service.
 func settle(m moment, key string, args []string) string {
 	hold := holdName(key, args[0])
-	found := m.has(hold)
+	found := m.state[hold].kind == "hold"
 	if found {
 		m.add(key, m.number(hold)-Int(args[1]))
-		delete(m.state, hold)
+		m.state[hold] = entry{kind: "settled hold", end: span{m.after("10000").from, never}}
 	}
 	return m.decision(found, key)
 }
@@ -250,10 +266,11 @@ func limit(kind string) func(moment, string, []string) string {
 	}
 }
 
-// allOrNone is TH.ALL, for checks on different keys.
+// allOrNone is TH.ALL, for checks on different keys, with one reserve at most.
 func allOrNone(m moment, first string, args []string) string {
 	trial, granted := moment{maps.Clone(m.state), m.at}, true
-	var ifCharged, ifRefused []string
+	var ifCharged, ifRefused, ifRepeated []string
+	repeated := false
 	for rest := append([]string{first}, args...); len(rest) > 0; {
 		words := 5
 		if rest[0] == "DEBIT" {
@@ -267,9 +284,16 @@ func allOrNone(m moment, first string, args []string) string {
 		}
 		granted = granted && isGranted(reply)
 		ifCharged = append(ifCharged, reply)
-		ifRefused = append(ifRefused, "[ "+Bit(isGranted(reply))+m.look(check)[len("[ 1"):])
+		unchanged := m.look(check)[len("[ 1"):]
+		ifRefused, ifRepeated = append(ifRefused, "[ "+Bit(isGranted(reply))+unchanged), append(ifRepeated, "[ 1"+unchanged)
+		repeated = repeated || check[0] == "TH.RESERVE" && m.isRepeat(check[1], check[2:])
 	}
-	if !granted {
+	switch {
+	case slices.Contains(ifCharged, mistake):
+		return mistake
+	case repeated:
+		return Array("1", strings.Join(ifRepeated, " "))
+	case !granted:
 		return Array("0", strings.Join(ifRefused, " "))
 	}
 	maps.Copy(m.state, trial.state)

@@ -14,7 +14,7 @@ type span struct{ from, to time.Duration }
 
 // An entry is a key, a hold, an id, or a connection's watch on a key.
 type entry struct {
-	kind  string // as TYPE says, or "hold", "id", "watch" or "spoiled watch"
+	kind  string // as TYPE says, or "hold", "settled hold", "id", "watch" or "spoiled watch"
 	value string // a collection's items have spaces between them
 	end   span   // zero if it lasts
 }
@@ -43,20 +43,25 @@ func (s state) dropHolds(key string) {
 	maps.DeleteFunc(s, func(name string, e entry) bool { return e.kind == "hold" && keyOf(name) == key })
 }
 
+func (s state) hasHolds(key string) bool {
+	for name, e := range s {
+		if e.kind == "hold" && keyOf(name) == key {
+			return true
+		}
+	}
+	return false
+}
+
 func (s state) remove(key string) {
 	delete(s, key)
 	s.dropHolds(key)
 }
 
-// store changes a value and keeps its end. Only counters have holds, and no collection is empty.
+// store changes a value and keeps its end. No collection is empty.
 func (s state) store(key, kind, value string) {
-	e := entry{kind, value, s[key].end}
-	s[key] = e
+	s[key] = entry{kind, value, s[key].end}
 	if value == "" {
 		delete(s, key)
-	}
-	if !e.isCounter() {
-		s.dropHolds(key)
 	}
 }
 

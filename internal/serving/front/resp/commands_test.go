@@ -142,7 +142,7 @@ var scripts = map[string]string{
 		TH.TAKE u 2 10 1000 burst 3      → [1 1 0 200]
 		TH.WINDOW w 3 5 60000            → [1 2 0 60000]
 		TH.WINDOW w 3 5 60000            → [0 2 60000 60000]
-		TH.ALL DEBIT b 1 TAKE u 1 10 1000 BURST 3 window w 1 5 60000 RESERVE b h 9 1000 → [1 [1 50] [1 0 0 300] [1 1 0 60000] [1 50]]
+		TH.ALL DEBIT b 1 TAKE u 1 10 1000 BURST 3 window w 1 5 60000 RESERVE b i 9 1000 → [1 [1 50] [1 0 0 300] [1 1 0 60000] [1 50]]
 		TH.ALL DEBIT b 1 DEBIT none 1    → [0 [1 50] [0 0]]
 		TH.ONCE id 1000 TH.ALL DEBIT b 5 → [1 [1 45]]
 		TH.ONCE id 1000 th.all debit b 5 → [1 [1 45]]

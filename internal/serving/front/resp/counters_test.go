@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -26,19 +25,44 @@ func TestACounterPast64BitsStaysOne(t *testing.T) {
 
 func TestAChangeToACountersTextDoesNotDropItsHolds(t *testing.T) {
 	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: stoppedClock})})
-	w := dial(t, addr)
-	w.play(`
-		SET n 100               → OK
+	dial(t, addr).play(`
+		MSET n 100 m 1          → OK
 		TH.RESERVE n h 60 1000  → [1 40]
-		INCRBYFLOAT n 0.5       → "40.5"
-		INCRBYFLOAT n 0.5       → "41"`)
-	knownbug.Expect(t, "A counter that becomes a string loses its holds.", func() error {
-		w.send("TH.SETTLE n h 0")
-		if reply := w.reply(); reply != "[1 101]" {
-			return fmt.Errorf("settling 60 of 101 for nothing gave %s", reply)
-		}
-		return nil
-	})
+		TH.RESERVE n z 0 1000   → [1 40]
+		INCRBYFLOAT n 0.5       → -WRONGTYPE the counter has open holds…
+		APPEND n x              → -WRONGTYPE…
+		SET n x                 → -WRONGTYPE…
+		SET n 040 KEEPTTL GET   → -WRONGTYPE…
+		SETEX n 9 x             → -WRONGTYPE…
+		PSETEX n 9 x            → -WRONGTYPE…
+		GETSET n x              → -WRONGTYPE…
+		MSET m 2 n x            → -WRONGTYPE…
+		RENAME n o              → -WRONGTYPE…
+		RENAMENX n o            → -WRONGTYPE…
+		RENAME m n              → -WRONGTYPE…
+		EVAL "return redis.call('SET', KEYS[1], 'x')" 1 n → -WRONGTYPE…
+		MULTI                   → OK
+		APPEND n x              → QUEUED
+		GET m                   → QUEUED
+		EXEC                    → [-WRONGTYPE the counter has open holds, which this would lose; settle them first "1"]
+		SET n x NX              → nil
+		RENAMENX m n            → 0
+		RENAME n n              → OK
+		APPEND n 0              → 3
+		INCRBYFLOAT n -360.0    → "40"
+		GETEX n EX 100          → "40"
+		TH.SETTLE n h 0         → [1 100]
+		APPEND n x              → -WRONGTYPE…
+		MULTI                   → OK
+		TH.SETTLE n z 1         → QUEUED
+		INCRBYFLOAT n 0.5       → QUEUED
+		EXEC                    → [[1 99] "99.5"]
+		MULTI                   → OK
+		TH.RESERVE m h 1 1000   → QUEUED
+		RENAME m o              → QUEUED
+		DEL m                   → QUEUED
+		SET m x                 → QUEUED
+		EXEC                    → [[1 0] -WRONGTYPE the counter has open holds, which this would lose; settle them first 1 OK]`)
 }
 
 func TestNoNameInTheFirstDatabaseIsAKeyOfAnother(t *testing.T) {

@@ -105,7 +105,7 @@ paths:
     post:
       operationId: reserve
       summary: Debit n under the name of a hold
-      description: Unless it is settled within ttl_ms, n comes back. Repeating an open hold charges nothing more.
+      description: Unless it is settled within ttl_ms, n comes back. Repeating an open hold charges nothing more, and is granted for no more than it holds. The name of a hold that was just settled gets 400.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"
@@ -149,7 +149,7 @@ paths:
     post:
       operationId: all
       summary: Charge every check, or none
-      description: Each inner reply says whether that check had room.
+      description: Each inner reply says whether that check had room. If it has reserves and all repeat open holds, it is granted and charges nothing.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IdempotencyTTL"

@@ -30,7 +30,7 @@ func TestEveryEndpoint(t *testing.T) {
 		`{"granted":true,"remaining":1,"reset_after_ms":50000,"retry_after_ms":0}`)
 	f.expect(`POST /v1/all {"checks":[{"op":"debit","key":"b","n":1},{"op":"window","key":"w","n":2,"limit":3,"period_ms":60000}]}`, 200,
 		`{"granted":false,"replies":[{"balance":60,"granted":true},{"granted":false,"remaining":1,"reset_after_ms":50000,"retry_after_ms":50000}]}`)
-	f.expect(`POST /v1/all {"checks":[{"op":"reserve","key":"b","hold":"h","n":1,"ttl_ms":9},{"op":"take","key":"u","n":1,"limit":1,"period_ms":9}]}`, 200,
+	f.expect(`POST /v1/all {"checks":[{"op":"reserve","key":"b","hold":"i","n":1,"ttl_ms":9},{"op":"take","key":"u","n":1,"limit":1,"period_ms":9}]}`, 200,
 		`{"granted":true,"replies":[{"balance":59,`)
 	f.expect(`GET /v1/gate?op=debit&key=b`, 200, `{"granted":true}`)
 	f.expect(`POST /v1/add {"key":"b","n":9223372036854775807}`, 200, `{}`)

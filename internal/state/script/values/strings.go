@@ -88,6 +88,9 @@ func (c *call) store(data []byte, o stringOptions) (stored bool, err error) {
 	if len(data) > c.ks.MaxValueBytes() {
 		return false, errTooLarge
 	}
+	if err := c.value.mayBecome(data); err != nil {
+		return false, err
+	}
 	if o.expiry == keepTTL {
 		expires = c.value.ExpiresMs
 	}
@@ -145,8 +148,12 @@ func mset(c *call) error {
 		if len(pair[1]) > c.ks.MaxValueBytes() {
 			return errTooLarge
 		}
-		if onlyNew && c.ks.Get(pair[0]).Type != None {
+		old := c.ks.Get(pair[0])
+		if onlyNew && old.Type != None {
 			return c.count(0)
+		}
+		if err := old.mayBecome(pair[1]); err != nil {
+			return err
 		}
 	}
 	for pair := range slices.Chunk(args, 2) {

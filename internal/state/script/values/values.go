@@ -34,6 +34,19 @@ type Value struct {
 	ExpiresMs int64  // Unix time; zero is never
 	// Wide is true of a counter past 64 bits, which would be a mere string under another name.
 	Wide bool
+	// Held is true of a counter with open holds. Only a counter can have those, and only under its own name.
+	Held bool
+}
+
+// mayBecome refuses a string that would cost a counter its holds.
+func (v Value) mayBecome(data []byte) error {
+	if !v.Held || bytes.Equal(data, v.Data) {
+		return nil
+	}
+	if _, err := parseInt(data); err != nil {
+		return errHeld
+	}
+	return nil
 }
 
 // Keyspace is the keys that a command runs against.
@@ -96,7 +109,7 @@ func (c *Command) Run(ks Keyspace, args [][]byte, dst command.Reply) command.Rep
 	switch err := c.run(&call); err {
 	case nil:
 		return call.reply
-	case errWrongType:
+	case errWrongType, errHeld:
 		return command.AppendError(dst, command.CodeWrongType, err.Error())
 	default:
 		return command.AppendError(dst, command.CodeErr, err.Error())
@@ -113,6 +126,7 @@ func (e redisError) Error() string { return string(e) }
 
 const (
 	errWrongType   redisError = "Operation against a key holding the wrong kind of value"
+	errHeld        redisError = "the counter has open holds, which this would lose; settle them first"
 	errSyntax      redisError = "syntax error"
 	errNotInteger  redisError = "value is not an integer or out of range"
 	errNotPositive redisError = "value is out of range, must be positive"
@@ -145,6 +159,9 @@ func (c *call) exists() bool { return c.value.Type != None }
 func (c *call) write(t Type, data []byte) error {
 	if len(data) > c.ks.MaxValueBytes() {
 		return errTooLarge
+	}
+	if err := c.value.mayBecome(data); err != nil {
+		return err
 	}
 	c.ks.Put(c.key, Value{Type: t, Data: data, ExpiresMs: c.value.ExpiresMs})
 	return nil
@@ -201,7 +218,10 @@ func rename(c *call) error {
 		return errWrongType
 	case onlyNew && c.ks.Get(target).Type != None:
 		return c.count(0)
-	case !bytes.Equal(c.key, target):
+	case bytes.Equal(c.key, target):
+	case v.Held, c.ks.Get(target).Held:
+		return errHeld
+	default:
 		c.ks.Delete(target)
 		c.ks.Put(target, v)
 		c.ks.Delete(c.key)
