@@ -34,22 +34,26 @@ curl() { command curl -sS --noproxy '*' "$@"; }
 
 var (
 	comment = regexp.MustCompile(` +# .*`)
-	number  = regexp.MustCompile(`\d+`)
+	// opensPrompt matches a redis-cli that is given no command, and perhaps a user.
+	opensPrompt = regexp.MustCompile(`^\$ (REDISCLI_AUTH=\$\(cat \S+\) )?redis-cli -p 7379( --user \S+)?\n$`)
+	number      = regexp.MustCompile(`\d+`)
 )
 
 func newTranscript(blocks []string) (s transcript) {
 	s.script = asAtATerminal
 	typed := "" // commands after >, which share a connection until the next $
+	opened := "redis-cli -p 7379"
 	flush := func() {
 		if typed != "" {
-			s.script += "redis-cli -p 7379 <<'END'\n" + typed + "END\n"
+			s.script += opened + " <<'END'\n" + typed + "END\n"
 		}
 		typed = ""
 	}
 	for line := range strings.Lines(strings.Join(blocks, "")) {
 		switch {
-		case line == "$ redis-cli -p 7379\n":
+		case opensPrompt.MatchString(line):
 			flush()
+			opened = strings.TrimSpace(line[len("$ "):])
 		case strings.HasPrefix(line, "$ "):
 			flush()
 			s.script += line[len("$ "):]
@@ -97,7 +101,8 @@ func TestConsolesPrintWhatThePagesShow(t *testing.T) {
 				t.Parallel()
 				cluster, dir := localtest.New(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: smallBounds}), t.TempDir()
 				files := p.blocksIn("yaml")
-				if i := slices.IndexFunc(files, func(text string) bool { return strings.Contains(text, "tenants:") }); i >= 0 {
+				logsIn := strings.Contains(strings.Join(blocks, ""), "--user ")
+				if i := slices.IndexFunc(files, func(text string) bool { return strings.Contains(text, "users:") }); i >= 0 && logsIn {
 					secure(t, cluster, dir, files[i])
 				}
 				must(t, cluster.Start(localtest.Context(t)))
