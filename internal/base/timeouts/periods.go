@@ -18,6 +18,9 @@ const (
 	LogProgressEvery = 2 * time.Second
 	// CountHotKeysEvery is how long one count of the sampled keys serves all who ask.
 	CountHotKeysEvery = time.Second
+	// FenceRest is the longest rest between the barriers that listings ask for, and also how much rest
+	// may be saved up. So a few listings in a row do not wait, and a flood of them stays within RESPBrowse.
+	FenceRest = time.Second
 	// LookEvery is how often a backup, a scan or a shutdown looks whether its wait is
 	// over. Those are too rare for the loop to keep a list of them.
 	LookEvery = 2 * time.Millisecond

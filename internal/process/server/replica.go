@@ -38,6 +38,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	n.serve(backend{
 		Backend:  server,
 		Browser:  server,
+		fence:    server.Fence,
 		replica:  server,
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,

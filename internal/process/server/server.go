@@ -58,6 +58,7 @@ type Config struct {
 type backend struct {
 	submit.Backend
 	submit.Browser
+	fence    submit.Fence // nil on an edge
 	notReady func() health.Reason
 	cluster  func() uint64
 	info     func() []resp.Field
@@ -148,10 +149,11 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,
+		Fence:            b.fence,
 		Browsing:         browsing,
 		Scripts:          &n.scripts,
 		Loop:             n.loop,

@@ -90,3 +90,25 @@ func TestAScanThatMeetsDamagedMemoryFailsAndTheReplicaReturns(t *testing.T) {
 	}
 	waitUntilItLists()
 }
+
+func TestAReplicaThatIsBehindACursorRefusesIt(t *testing.T) {
+	loop, dir := poll.Start(), t.TempDir()
+	defer loop.Close()
+	if err := Init(dir, 0, 1); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	for s.Fence(t.Context()) != nil {
+		time.Sleep(time.Millisecond)
+	}
+	const ofALaterEra = 1<<52 | 100_000<<31 | 1
+	_, _, scanErr := s.Scan(t.Context(), ofALaterEra, 1)
+	_, _, listErr := s.List(t.Context(), command.Listing{Cursor: ofALaterEra})
+	if scanErr != errBehind || listErr != errBehind {
+		t.Errorf("the errors are %v and %v", scanErr, listErr)
+	}
+}

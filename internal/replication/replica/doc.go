@@ -45,5 +45,5 @@
 // shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
 // and detour.go takes its start round a broken link.
 //
-// The shell around a Node is server.go, service.go, mailbox.go and realenv.go.
+// The shell around a Node is server.go, service.go, browse.go, mailbox.go and realenv.go.
 package replica

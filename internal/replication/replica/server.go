@@ -119,6 +119,7 @@ type Server struct {
 	draining bool
 	// browsing is held by the one scan that may wait for mu.
 	browsing chan struct{}
+	fences   sharedFences
 
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value

@@ -13,8 +13,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -79,73 +77,6 @@ func (s *Server) await(ctx context.Context, condition func(*Node) bool) error {
 		case <-time.After(timeouts.LookEvery):
 		}
 	}
-}
-
-// mostAtOnce limits a page of Scan or List, since commands wait meanwhile.
-const mostAtOnce = 1000
-
-// browse runs work on the machine, in the executor's queue. There may be thousands of
-// clients, and they queue apart, so that commands wait for one of them and not for all.
-func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp command.Time)) error {
-	select {
-	case s.browsing <- struct{}{}:
-		defer func() { <-s.browsing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	sound := make(chan bool, 1)
-	var joined bool // until then the machine may be empty, or of any age
-	_ = s.look(func(n *Node) {
-		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
-			stamp := n.Stamp()
-			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { sound <- n.err == nil })
-		}
-	})
-	if !joined {
-		return ErrLoading
-	}
-	s.mailbox.loop.Wake()
-	if !<-sound { // a Node finishes its executor's work even if it ends
-		return ErrLoading
-	}
-	return nil
-}
-
-// Scan implements submit.Browser.
-func (s *Server) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	if cursor == command.FreshScan {
-		if err := s.await(ctx, new(fence).advance); err != nil {
-			return 0, nil, err
-		}
-	}
-	for { // a fresh scan may have begun on a replica that is further on
-		var reached bool
-		err = s.browse(ctx, func(m *quota.Machine, _ command.Time) {
-			if reached = m.Reached(cursor); reached {
-				next, keys = m.Scan(cursor, min(count, mostAtOnce))
-			}
-		})
-		if reached || err != nil {
-			return next, keys, err
-		}
-		if ctx.Err() != nil {
-			return 0, nil, ctx.Err()
-		}
-		time.Sleep(timeouts.LookEvery)
-	}
-}
-
-// List implements submit.Browser.
-func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
-	l.Count = min(l.Count, mostAtOnce)
-	err = s.browse(ctx, func(m *quota.Machine, stamp command.Time) { next, items = m.List(l, stamp) })
-	return next, items, err
-}
-
-// Keys implements submit.Browser.
-func (s *Server) Keys(ctx context.Context) (keys int64, err error) {
-	err = s.browse(ctx, func(m *quota.Machine, _ command.Time) { keys = m.Keys() })
-	return keys, err
 }
 
 // Now implements submit.Browser.

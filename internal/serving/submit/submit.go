@@ -90,7 +90,11 @@ type Terms struct {
 	Refused int
 }
 
-// Browser answers the questions that read one replica and may lag.
+// Fence returns once a Browser shows every command that was acknowledged before the call. A front end calls it before
+// a count, and before a listing's first page. A Browser that only passes questions on to another front end needs none.
+type Fence func(ctx context.Context) error
+
+// Browser answers the questions that read one replica's keys. Without a Fence they may be of any age.
 type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.
 	// Only an admin of every key may start with command.FreshScan.

@@ -72,6 +72,11 @@ func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
 func (c *serverConn) look(k frame.Kind, l command.Listing) browsed {
 	ctx, cancel := context.WithTimeout(c.ctx, timeouts.NativeBrowse)
 	defer cancel()
+	if l.Cursor == 0 && c.Fence != nil {
+		if err := c.Fence(ctx); err != nil {
+			return browsed{err: err}
+		}
+	}
 	if c.Browsing != nil {
 		if !c.Browsing.Take(c.user.Name(), ctx.Done()) {
 			return browsed{err: ctx.Err()}

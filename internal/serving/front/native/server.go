@@ -33,6 +33,8 @@ var (
 type Server struct {
 	Backend submit.Backend
 	Browser submit.Browser
+	// Fence is the Browser's, if it needs one.
+	Fence submit.Fence
 	// Browsing, if set, has the turns at the Browser.
 	Browsing *share.Turns
 	Scripts  submit.Scripts

@@ -35,8 +35,7 @@ const (
 	readOnly   commandFlags = 1 << iota
 	beforeAuth              // may be sent without a credential
 	inMulti                 // is answered on the spot even inside a transaction
-	quick                   // is answered at once, so it need not leave the loop
-	browses                 // waits for the Browser
+	quick                   // is answered at once, or leaves the loop by itself
 )
 
 func forwarded(plain *syntax.Command) *commandSpec {
@@ -95,12 +94,12 @@ func init() {
 		answered("multi", 1, inMulti|quick, (*conn).multi, "", "Starts a transaction."),
 		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
 		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
-		answered("scan", -2, readOnly|browses, (*conn).scan, "cursor [MATCH pattern] [COUNT n]", "Lists keys from one replica, which may lag."),
-		answered("th.list", -4, readOnly|browses, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n]", "Lists ids or holds from one replica, which may lag."),
-		answered("th.purge", 4, browses, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
-		answered("flushdb", -1, browses, (*conn).flushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
-		answered("flushall", -1, browses, (*conn).flushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
-		answered("dbsize", 1, readOnly|browses, (*conn).dbsize, "", "Counts keys on one replica, which may lag."),
+		answered("scan", -2, readOnly|quick, (*conn).scan, "cursor [MATCH pattern] [COUNT n] [STALE]", "Lists keys."),
+		answered("th.list", -4, readOnly|quick, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n] [STALE]", "Lists ids or holds."),
+		answered("th.purge", 4, quick, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
+		answered("flushdb", -1, quick, (*conn).flushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
+		answered("flushall", -1, quick, (*conn).flushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
+		answered("dbsize", -1, readOnly|quick, (*conn).dbsize, "[STALE]", "Counts keys."),
 
 		answered("hello", -1, beforeAuth|quick, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
 		answered("auth", -2, beforeAuth|quick, (*conn).auth, "[user] secret", "Proves who the client is."),

@@ -21,6 +21,8 @@ import (
 type Config struct {
 	Backend submit.Backend
 	Browser submit.Browser
+	// Fence is the Browser's, if it needs one.
+	Fence submit.Fence
 	// Browsing has the turns at the Browser, for a process in which Native takes them too.
 	Browsing *share.Turns
 	// Scripts is for a process that shares them with others.

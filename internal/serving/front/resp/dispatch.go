@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -80,18 +81,16 @@ func (c *conn) dispatch(args [][]byte) error {
 // take turns, so one with a long queue delays only itself.
 func (c *conn) answerAside(cmd *commandSpec, args [][]byte) error {
 	turns := c.server.answering
-	if cmd.flags&browses != 0 {
-		turns = c.server.config.Browsing
-	} else if cmd.name == "client" {
+	if cmd.name == "client" {
 		turns = c.server.surveying
 	} else if cmd.name == "script" {
 		turns = c.server.loading
 	}
-	return c.aside(turns, func() error { return cmd.answer(c, args) })
+	return c.aside(nil, turns, func() error { return cmd.answer(c, args) })
 }
 
-// aside does work off the loop, in one of the turns.
-func (c *conn) aside(turns *share.Turns, work func() error) (err error) {
+// aside does work off the loop, in one of the turns. The fence, if there is one, comes first, since it needs no turn.
+func (c *conn) aside(fence submit.Fence, turns *share.Turns, work func() error) (err error) {
 	// Replies that came meanwhile would pile up unpaid for. And a pipeline that
 	// writes and then lists must see what it would unpipelined.
 	if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
@@ -99,8 +98,13 @@ func (c *conn) aside(turns *share.Turns, work func() error) (err error) {
 	}
 	c.unlocked(func() {
 		c.socket.Aside(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), timeouts.RESPBrowse)
+			ctx, cancel := context.WithTimeout(c.server.closed, timeouts.RESPBrowse)
 			defer cancel()
+			if fence != nil {
+				if err = cannotRead(fence(ctx)); err != nil {
+					return
+				}
+			}
 			if !turns.Take(c.user.Name(), ctx.Done()) {
 				err = errors.New("TRYAGAIN too many commands of this kind are waiting")
 				return

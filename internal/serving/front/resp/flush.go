@@ -30,6 +30,10 @@ func (c *conn) flush(name string, args [][]byte, doomed func(database int) bool)
 	if err := c.user.AllowEverywhere(name); err != nil {
 		return err
 	}
+	return c.atBrowser(false, func() error { return c.deleteDoomed(name, doomed) }) // a fresh scan has a fence of its own
+}
+
+func (c *conn) deleteDoomed(name string, doomed func(database int) bool) error {
 	c.auditAction(name, fmt.Sprint("from database ", c.database))
 	for cursor, begun := command.FreshScan, false; cursor != 0; begun = true {
 		var keys [][]byte

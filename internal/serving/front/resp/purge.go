@@ -19,21 +19,21 @@ const (
 	purgeCount = 256
 )
 
-// listing reads "IDS|HOLDS prefix cursor [COUNT n]", and checks the user's rights.
-func (c *conn) listing(args [][]byte) (command.Listing, error) {
+// listing reads "IDS|HOLDS prefix cursor [COUNT n] [STALE]", and checks the user's rights.
+func (c *conn) listing(args [][]byte) (l command.Listing, fenced bool, err error) {
 	t := syntax.Reader{Args: args}
-	l := command.Listing{Holds: t.Word("HOLDS"), Count: 10}
+	l = command.Listing{Holds: t.Word("HOLDS"), Count: 10}
 	if !l.Holds && !t.Word("IDS") {
 		t.Fail(syntax.ErrSyntax)
 	}
 	l.Prefix = append(l.Prefix, t.Bytes()...)
-	var err error
 	if l.Cursor, err = strconv.ParseUint(string(t.Bytes()), 10, 64); err != nil {
 		t.Fail(errors.New("ERR invalid cursor"))
 	}
 	if t.Word("COUNT") {
 		l.Count = int(min(t.Int(), maxScanCount))
 	}
+	stale := t.Word("STALE")
 	if l.Count < 1 || len(t.Args) > 0 {
 		t.Fail(syntax.ErrSyntax)
 	}
@@ -41,9 +41,9 @@ func (c *conn) listing(args [][]byte) (command.Listing, error) {
 		t.Fail(fmt.Errorf("ERR a prefix is at most %d bytes long", command.MaxKeyBytes))
 	}
 	if t.Err != nil {
-		return l, t.Err
+		return l, false, t.Err
 	}
-	return l, c.user.AllowListing(l.Prefix)
+	return l, l.Cursor == 0 && !stale, c.user.AllowListing(l.Prefix)
 }
 
 func (c *conn) listPage(l command.Listing) (next uint64, items [][]byte, err error) {
@@ -59,10 +59,14 @@ func (c *conn) listPage(l command.Listing) (next uint64, items [][]byte, err err
 
 // list answers TH.LIST.
 func (c *conn) list(args [][]byte) error {
-	l, err := c.listing(args)
+	l, fenced, err := c.listing(args)
 	if err != nil {
 		return err
 	}
+	return c.atBrowser(fenced, func() error { return c.showPage(l) })
+}
+
+func (c *conn) showPage(l command.Listing) error {
 	next, items, err := c.listPage(l)
 	if err != nil {
 		return err
@@ -93,11 +97,17 @@ func withDatabaseLast(hold command.Reply) command.Reply {
 // purge answers TH.PURGE. It lists on one replica and removes with ordinary
 // commands, so it conflicts only with what uses those very ids and keys.
 func (c *conn) purge(args [][]byte) error {
-	l, err := c.listing(args)
+	l, fenced, err := c.listing(args)
 	if err != nil {
 		return err
 	}
-	c.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
+	return c.atBrowser(fenced, func() error {
+		c.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
+		return c.purgePages(l)
+	})
+}
+
+func (c *conn) purgePages(l command.Listing) error {
 	l.Count = purgeCount
 	var removed int64
 	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < timeouts.RESPPurge {

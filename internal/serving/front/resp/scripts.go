@@ -79,7 +79,7 @@ func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
 	if slices.Contains(c.missing, h) {
 		return nil, false
 	}
-	_ = c.aside(c.server.loading, func() error { // without a turn, the script is as good as missing
+	_ = c.aside(nil, c.server.loading, func() error { // without a turn, the script is as good as missing
 		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
 		return nil
 	})

@@ -1,0 +1,54 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// machineInEra has the same keys in any era.
+func machineInEra(f format.Number, era uint64) *Machine {
+	m := NewMachine(Config{Chunks: 4})
+	m.SetFormat(f)
+	for i := range 2000 {
+		apply(m, parse(fmt.Sprint("set k", i, " 1")), epoch)
+	}
+	m.sessions.era = era
+	return m
+}
+
+func TestAListingGoesOnOnlyWhereItsStartHasBeenReached(t *testing.T) {
+	for _, era := range []uint64{5, 1<<eraBits - 1, 1 << eraBits, 1 << 40} {
+		first, behind, ahead := machineInEra(format.Eight, era), machineInEra(format.Eight, era-1), machineInEra(format.Eight, era+1)
+		scan, _ := first.Scan(0, 10)
+		fresh, _ := first.Scan(command.FreshScan, 10)
+		listing, _ := first.List(command.Listing{Count: 10}, epoch)
+		later, _ := ahead.Scan(scan, 10)
+		for _, cursor := range []uint64{scan, fresh, listing, later} {
+			if behind.Reached(cursor) || !first.Reached(cursor) || !ahead.Reached(cursor) {
+				t.Errorf("the cursor %x of era %d is misjudged", cursor, era)
+			}
+		}
+		if uint64(float64(scan|1)) != scan|1 {
+			t.Errorf("a float cannot hold the cursor %x", scan)
+		}
+	}
+}
+
+func TestAScanKeepsItsPlaceThroughAnActivation(t *testing.T) {
+	m := machineInEra(format.First, 5)
+	cursor, keys := m.Scan(0, 10)
+	if cursor>>placeBits != 0 {
+		t.Errorf("version 0.1 would take the cursor %x for the end", cursor)
+	}
+	m.SetFormat(format.Eight)
+	count := len(keys)
+	for ; cursor != 0; count += len(keys) {
+		cursor, keys = m.Scan(cursor, 10)
+	}
+	if count != 2000 {
+		t.Errorf("it showed %d keys", count)
+	}
+}
