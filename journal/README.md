@@ -176,6 +176,7 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 1381: [Fields of Envoy's protocol were dropped](1381-fields-of-envoys-protocol-were-dropped.md)
 - 1361: [Refusals in a pipeline](1361-refusals-in-a-pipeline.md)
 - 1362: [Listings begin with a fence](1362-listings-begin-with-a-fence.md)
+- 1363: [One name and one rule for an id](1363-one-name-and-one-rule-for-an-id.md)
 - 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
 
 ## Recorded runs

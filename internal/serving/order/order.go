@@ -54,7 +54,7 @@ func (g *Gate) Admit(tag uint64, cmd command.Command) (held bool) {
 
 	g.found = g.found[:0]
 	for i := range g.touches {
-		g.found = append(g.found, g.queues.get(g.touches[i].Key))
+		g.found = append(g.found, g.queues.get(queueName(&g.touches[i])))
 	}
 	blocker := youngest(g.found)
 	if blocker != nil && g.combine(blocker, tag, cmd) {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const leastBuckets = 4
@@ -25,6 +27,16 @@ type queueTable struct {
 	buckets     []*queue // a power of two of them
 	spare       *queue
 	count, made int
+}
+
+// queueName leaves out a key's database. An id belongs to none, but a script declares its ids among
+// its keys, where they get its database's prefix. So keys of one name in two databases share a queue.
+func queueName(t *command.Touch) []byte {
+	if t.Once {
+		return t.Key
+	}
+	_, name := command.SplitKey(t.Key)
+	return name
 }
 
 // seed keeps a client from choosing keys that share a bucket.

@@ -301,7 +301,7 @@ func (d *Draft) Writes() int { return len(d.writes) }
 // Apply runs an ordinary command that is no transaction, and appends its reply.
 func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	m := d.m
-	if c.Kind() == command.KindOnce && !d.remembers(c) && d.copiesOpaque(c) {
+	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
 	c = c.WithoutStrict()
@@ -429,9 +429,10 @@ func (d *Draft) Put(key []byte, kind EntryKind, data []byte, expiresMs int64) {
 			return
 		}
 	}
-	// No write depends on what an earlier one put, so only a key's last value need be sent.
-	for i := range d.writes {
-		if earlier := &d.writes[i].put; bytes.Equal(earlier.Key, key) {
+	// Only a TH.ONCE depends on what an earlier write put. Otherwise a key's last value is all that need be sent.
+	replaced := d.writesSinceShown(key)
+	for i := range replaced {
+		if earlier := &replaced[i].put; bytes.Equal(earlier.Key, key) {
 			earlier.Hold = nil
 		}
 	}

@@ -77,7 +77,12 @@ func (m *Machine) copiesOpaque(op *command.Op, key *table.Key) bool {
 	if m.fetch(&c, key); !c.kind.IsOpaque() || c.deadline() <= c.now {
 		return false
 	}
-	return op.SetsExpiry() || c.kind == EntryString && len(c.data) > maxDecimalBytes
+	return isForRunner(op, c.kind, c.data)
+}
+
+// isForRunner is for an op that shows an opaque value or sets its expiry. A string no longer than a counter's digits is shown as those are.
+func isForRunner(op *command.Op, kind EntryKind, data []byte) bool {
+	return op.SetsExpiry() || kind == EntryString && len(data) > maxDecimalBytes
 }
 
 // putOpaque runs KindPut.

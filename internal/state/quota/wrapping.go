@@ -1,0 +1,41 @@
+package quota
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// TH.ONCE wraps what the machine can run without a runner, since every replica must make the reply that it
+// remembers. A draft goes by the same rule, so it makes no difference whether the command comes alone or in a script.
+
+// mayWrap reports whether a TH.ONCE that is no repeat can run.
+func (d *Draft) mayWrap(once command.Command) bool {
+	if d.m.format < format.Eight {
+		return d.mayWrapInFormat7(once)
+	}
+	for op := range once.Ops() {
+		if c := d.peek(op.Key); (op.ShowsValue() || op.SetsExpiry()) && c.kind.IsOpaque() && isForRunner(&op, c.kind, d.contentsOf(&c.value)) {
+			return false
+		}
+	}
+	return true
+}
+
+// writesSinceShown returns the writes after the last TH.ONCE that shows a key's value.
+// A value that was put before that must stay in the commit, since it is what the id remembers.
+func (d *Draft) writesSinceShown(key []byte) []write {
+	for i, w := range slices.Backward(d.writes) {
+		if w.command == nil || w.command.Kind() != command.KindOnce {
+			continue
+		}
+		for op := range w.command.Ops() {
+			if op.ShowsValue() && bytes.Equal(op.Key, key) {
+				return d.writes[i+1:]
+			}
+		}
+	}
+	return d.writes
+}
