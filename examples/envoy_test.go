@@ -1,6 +1,7 @@
 package examples
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -109,6 +111,48 @@ func TestEnvoyAdmitsExactlyTheLimitWhileAReplicaIsKilled(t *testing.T) {
 		t.Errorf("%d requests reached the service, %d of them before the kill", reached.Load(), beforeDeath)
 	}
 	send("http://"+cluster.Edges[0].HTTP+"/v1/get?key=shop:account=acme", "").expect(t, 200, `"value":0}`)
+}
+
+// The outage is longer than an edge waits for the outcome of an ordinary command.
+func TestEnvoysReportsOfUsageAreChargedOnceThroughAnOutage(t *testing.T) {
+	const budget, tokensEach, clients = 1 << 40, 70, 32
+	needEnvoy(t)
+	cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 1, Rules: "envoy/rules"})
+	edge := cluster.Edges[0]
+	e, reached := startEnvoy(t, edge, "failure_mode_deny: true", "failure_mode_deny: false", "timeout: 5s", "timeout: 2s")
+	topUp(t, edge, "shop:tokens=red", budget)
+
+	var crowd sync.WaitGroup
+	var over atomic.Bool
+	for range clients {
+		crowd.Go(func() {
+			for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
+				e.get("X-Team: red")
+			}
+		})
+	}
+	for patience := localtest.Context(t); reached.Load() < 500 && patience.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	cluster.Replicas[0].Kill()
+	cluster.Replicas[1].Kill()
+	before := reached.Load()
+	time.Sleep(timeouts.DefaultOutcome + 2*time.Second)
+	over.Store(true)
+	crowd.Wait()
+	must(t, errors.Join(cluster.Replicas[0].Start(), cluster.Replicas[1].Start()))
+
+	balance := fmt.Sprintf(`"value":%d}`, budget-tokensEach*reached.Load())
+	read := func() response { return send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "") }
+	for patience := localtest.Context(t); !strings.Contains(read().body, balance) && patience.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(2 * timeouts.LongestResendOfUsage) // for a second charge to show
+	read().expect(t, 200, balance)
+	if reached.Load() == before {
+		t.Error("no request was served in the outage")
+	}
+	t.Logf("%d requests were served, %d of them in the outage", reached.Load(), reached.Load()-before)
 }
 
 func untilRefused(e example, header string, admitted *atomic.Int64, giveUpAt int64) {

@@ -177,6 +177,8 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 1361: [Refusals in a pipeline](1361-refusals-in-a-pipeline.md)
 - 1362: [Listings begin with a fence](1362-listings-begin-with-a-fence.md)
 - 1363: [One name and one rule for an id](1363-one-name-and-one-rule-for-an-id.md)
+- 1382: [Reports of usage were lost](1382-reports-of-usage-were-lost.md)
+- 1383: [What no edge can do for Envoy in a flood](1383-what-no-edge-can-do-in-a-flood.md)
 - 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
 
 ## Recorded runs

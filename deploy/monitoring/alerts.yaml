@@ -164,6 +164,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses its new Envoy rules, and would not start with them. Its log names the line."
 
+      - alert: TallyhouseUsageLost
+        expr: sum by (instance, reason) (increase(tallyhouse_envoy_reports_lost_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has lost reports of usage ({{ $labels.reason }}). Its log has the keys and amounts."
+          runbook: docs/guides/envoy.md#reports-of-usage
+
+      - alert: TallyhouseUsageWaiting
+        expr: tallyhouse_envoy_reports_waiting > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} holds reports of usage that the cluster has not taken. A restart would lose them."
+          runbook: docs/guides/envoy.md#reports-of-usage
+
       - alert: TallyhouseUnknownEnvoyField
         expr: increase(tallyhouse_envoy_unknown_fields_total[10m]) > 0
         labels: {severity: ticket}

@@ -139,6 +139,8 @@ tests:
       - {series: 'tallyhouse_max_unsaved_log_bytes{instance="a"}', values: 100x30}
       - {series: 'tallyhouse_incarnation{instance="a"}', values: 1x5 2x4 3+1x20}
       - {series: 'tallyhouse_envoy_rules_refused{instance="e"}', values: 0x10 1x20}
+      - {series: 'tallyhouse_envoy_reports_lost_total{instance="e",reason="no_room"}', values: 0x10 1+1x20}
+      - {series: 'tallyhouse_envoy_reports_waiting{instance="e"}', values: 0x10 7x20}
       - {series: 'tallyhouse_envoy_unknown_fields_total{instance="e"}', values: 0x10 1+1x20}
     promql_expr_test:
       - expr: *firing
@@ -147,6 +149,8 @@ tests:
       - expr: *firing
         eval_time: 25m
         exp_samples:
+          - {labels: '{alertname="TallyhouseUsageLost"}', value: 1}
+          - {labels: '{alertname="TallyhouseUsageWaiting"}', value: 1}
           - {labels: '{alertname="TallyhouseUnknownEnvoyField"}', value: 1}
           - {labels: '{alertname="TallyhouseNearlyFull"}', value: 1}
           - {labels: '{alertname="TallyhouseRefusingNewSessions"}', value: 1}

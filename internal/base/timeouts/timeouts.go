@@ -220,6 +220,9 @@ const (
 	// OutageLook is how often an edge that waits for the cluster looks whether it still does. It notices
 	// an outage later by two or three of these.
 	OutageLook = EnvoyOutage / 10
+	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
+	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
+	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond
 	// GRPCDrain is how long open calls may go on in a shutdown. It ends within a ShutdownStep.
 	GRPCDrain = 5 * time.Second
 	// GRPCAcceptRetry follows a failed accept. The process is short of files or memory, which passes.

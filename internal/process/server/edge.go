@@ -112,6 +112,7 @@ func (n *node) serveGRPC(b backend, progress *submit.Progress, addr, rulesDir st
 		Buffers:          n.buffers,
 		StrangersBuffers: n.strangersBuffers,
 		IdleTimeout:      n.Limits.IdleTimeout,
+		Now:              b.Now,
 		Metrics:          n.metrics,
 		Log:              n.Log,
 	})

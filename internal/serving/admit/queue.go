@@ -81,8 +81,9 @@ type Command struct {
 	QueuedAt time.Duration
 	// Unhurried means that it is of a deep pipeline that names no deadline.
 	Unhurried bool
-	// For is as in submit.Terms.
-	For command.Owner
+	// Persistent and For are as in submit.Terms.
+	Persistent bool
+	For        command.Owner
 	// Holding is its user's, for the owner to keep up to date if it calls Favour.
 	Holding *Holding
 }
@@ -111,6 +112,7 @@ func (q *Queue) Submit(now time.Duration, s *Source, commands submit.Pack, terms
 	at := now - terms.Age
 	q.enqueue(s, commands, arrival{
 		count: count, at: at, earliest: at - missed - terms.Doubt, date: terms.Date, queuedAt: now, timeout: terms.Timeout, deep: deep, sentFor: terms.For,
+		persistent: terms.Persistent,
 	})
 }
 
@@ -237,7 +239,7 @@ func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
 			continue
 		}
 		q.movedAt, q.headBytes, q.headCost = now, len(s.commands)-s.taken-len(rest), command.Command(body).Cost()
-		return Command{s, tag, body, q.headCost, a.at, q.deadline(s), a.earliest, a.date, a.queuedAt, s.mayPass(), a.sentFor, &u.holding}, true
+		return Command{s, tag, body, q.headCost, a.at, q.deadline(s), a.earliest, a.date, a.queuedAt, s.mayPass(), a.persistent, a.sentFor, &u.holding}, true
 	}
 	return Command{}, false
 }

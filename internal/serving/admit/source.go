@@ -67,10 +67,10 @@ type arrival struct {
 	// at is when they reached the machine, and timeout is zero if none was named.
 	at, queuedAt, timeout time.Duration
 	// earliest and date are as in Command.
-	earliest time.Duration
-	date     command.Time
-	deep     bool
-	sentFor  command.Owner
+	earliest         time.Duration
+	date             command.Time
+	deep, persistent bool
+	sentFor          command.Owner
 }
 
 // arrivalBytes is what a submission costs besides its commands.

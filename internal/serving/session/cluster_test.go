@@ -38,9 +38,10 @@ type world struct {
 	// mischief is the chance of each kind of accident, for each pack or command.
 	mischief float64
 
-	sources  [64]Source
-	timeout  time.Duration
-	requests []request
+	sources    [64]Source
+	timeout    time.Duration
+	persistent bool
+	requests   []request
 }
 
 type fakeReplica struct {
@@ -95,7 +96,7 @@ func (w *world) offer(from, to time.Duration, perSecond int) {
 		}
 		w.requests = append(w.requests, request{key: key, at: w.now})
 		cmd := command.Op{Kind: command.KindIncrBy, Key: []byte(key), N: 1}.Append(nil)
-		w.Submit(w.now, &w.sources[tag%len(w.sources)], submit.Pack(nil).Append(uint64(tag), cmd), submit.Terms{Timeout: w.timeout})
+		w.Submit(w.now, &w.sources[tag%len(w.sources)], submit.Pack(nil).Append(uint64(tag), cmd), submit.Terms{Timeout: w.timeout, Persistent: w.persistent})
 		w.flush()
 	})
 }

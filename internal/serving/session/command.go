@@ -29,8 +29,8 @@ type pending struct {
 	life    uint64   // counts reuses
 
 	arrivedAt, patientUntil time.Duration
-	// unhurried is as in admit.Command.
-	unhurried bool
+	// unhurried and persistent are as in admit.Command.
+	unhurried, persistent bool
 	// inCallLimit means that it has a place in its user's admit.CallLimit.
 	inCallLimit bool
 	// runnerBytes is its length if it counts against its user's part of the links.
@@ -87,6 +87,7 @@ func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 	c.spare, cmd.next = cmd.next, nil
 	cmd.source, cmd.tag, cmd.cost, cmd.holding, cmd.patientUntil = queued.Source, queued.Tag, queued.Cost, queued.Holding, queued.Deadline
 	cmd.arrivedAt, cmd.unhurried = queued.ArrivedAt, queued.Unhurried
+	cmd.persistent = queued.Persistent
 	c.setBody(cmd, append(cmd.body, queued.Body...))
 	c.date(cmd.body, queued.ArrivedAt)
 	cmd.hasID, cmd.datedBy = command.Command(cmd.body).MayHaveID(), c.clockAtZero

@@ -59,6 +59,7 @@ func (c *Client) sweep(now time.Duration) {
 
 func (c *Client) review(now time.Duration, cmd *pending) {
 	c.waitOutOutage(now, cmd)
+	c.persist(now, cmd)
 	refusedAllRound := cmd.open == 0 && !cmd.mayRun()
 	switch {
 	case cmd.source.Closed() && cmd.runnerBytes > 0 && cmd.open > 0 && now < cmd.giveUpAt:
@@ -85,6 +86,23 @@ func (c *Client) waitOutOutage(now time.Duration, cmd *pending) {
 	if code := command.Reply(cmd.refusal).Code(); !c.Ready() || code == command.CodeClusterDown || code == command.CodeLoading {
 		cmd.giveUpAt = max(cmd.giveUpAt, min(now+c.config.Deadline, cmd.patientUntil))
 	}
+}
+
+// persist gives a persistent command that may have run more time, for as long as the replicas can know its session.
+// A later copy is safe, since a session that they have forgotten is refused by its birth.
+func (c *Client) persist(now time.Duration, cmd *pending) {
+	if !cmd.persistent || now < cmd.giveUpAt || !cmd.mayRun() || c.leaving || now-cmd.sentAt > command.DefaultSessionHorizon {
+		return
+	}
+	// Its number holds back its session's acknowledgements, and so the very room that it may be waiting for.
+	if refusal := command.Reply(cmd.refusal); refusal.IsCrowded() || refusal.Code() == command.CodeOOM {
+		return
+	}
+	cmd.giveUpAt = now + c.config.Deadline
+	c.releaseCredit(cmd) // or new commands would wait behind it when the outage ends
+	// The outage has spent the budget, which alone would take minutes over thousands of these. One copy in each such time is no storm.
+	c.budget.earn(1)
+	cmd.retryAt = now
 }
 
 // retry sends another copy if the budget allows. If not, the next sweep tries again.

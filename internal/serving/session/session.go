@@ -10,7 +10,8 @@ import (
 
 // Replicas end a session that has been idle for their horizon. A command is
 // last sent at most defaultSessionLife plus timeouts.LongestOutcome after its session
-// was known to be active, which leaves minutes for clocks to disagree.
+// was known to be active, which leaves minutes for clocks to disagree. Only a
+// persistent one is sent later, and may then be too late for an outcome.
 const defaultSessionLife = command.DefaultSessionHorizon / 2
 
 // account is the sessions of one owner that take new commands.

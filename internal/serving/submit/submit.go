@@ -85,6 +85,9 @@ type Terms struct {
 	MayBeLoader bool
 	// Yields is for how long a deep pipeline takes shorter turns, so that another of its user's gets ahead.
 	Yields time.Duration
+	// Persistent asks an edge not to give up with UNKNOWN on a write that may have run, but to repeat it under
+	// its number until it has an outcome or its session has ended. Timeout still holds for one that surely has not run.
+	Persistent bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int

@@ -25,6 +25,8 @@ type Caller struct {
 	Arrived time.Time
 	// Timeout counts from Arrived. Zero asks for the user's, or else the backend's.
 	Timeout time.Duration
+	// Persistent is as in submit.Terms.
+	Persistent bool
 }
 
 // FromNow returns the caller of a later request, with what is left of its timeout.
@@ -118,6 +120,7 @@ func (l *Line) submit() {
 	user := l.caller.User
 	l.source.Submit(l.unsent, submit.Terms{
 		User: user.Name(), Timeout: cmp.Or(l.caller.Timeout, user.Deadline()), Age: time.Since(l.caller.Arrived),
+		Persistent: l.caller.Persistent,
 	})
 	if l.unsent = l.unsent[:0]; cap(l.unsent) > keptBytes {
 		l.unsent = nil

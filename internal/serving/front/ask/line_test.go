@@ -39,7 +39,7 @@ func TestALineSharesPacksAndKeepsRequestsApart(t *testing.T) {
 	ask := func(name string, timeout time.Duration, commands int) {
 		user, _ := users.AuthenticateHeader(authtest.Bearer(name))
 		debit := command.Op{Kind: command.KindDebit, Key: []byte("shop:k"), N: 1}.Append(nil)
-		line.Ask(Caller{user, now, timeout}, slices.Repeat([]command.Command{debit}, commands), func(replies []command.Reply, err error) {
+		line.Ask(Caller{User: user, Arrived: now, Timeout: timeout}, slices.Repeat([]command.Command{debit}, commands), func(replies []command.Reply, err error) {
 			finished = append(finished, fmt.Sprintf("%s %s %v", name, []byte(slices.Concat(replies...)), err != nil))
 		})
 	}

@@ -24,6 +24,8 @@ type check struct {
 	rules.Match // Rule is nil if none applies
 	hits        int64
 	refund      bool
+	namesHits   bool        // the caller gave an amount, and did not leave it at one request
+	keyIsCut    bool        // it was made from the two ends of a long value, and so is not the limit's
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
@@ -57,6 +59,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, 
 			return nil, err
 		}
 		checks[i] = &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+		checks[i].namesHits = descriptor.HitsAddend != nil || request.HitsAddend > 1
 		if checks[i].inQuotaMode() {
 			checks[i].alternative = findAlternative(descriptor, match.Key)
 		}
@@ -124,6 +127,12 @@ func (c *check) limited() bool { return c.Rule != nil && !c.Rule.Unlimited }
 
 // binding reports whether the check has a say in refusing the request.
 func (c *check) binding() bool { return c.limited() && !c.Rule.Shadow && !c.refund }
+
+// isReport reports whether the check may be of usage that has happened already. Nothing in a call says so. A plain
+// request under a window that only counts every hit by default is taken for none, or each flood would fill the backlog.
+func (c *check) isReport() bool {
+	return c.limited() && c.Rule.Charge == rules.Always && c.hits > 0 && !c.refund && (c.namesHits || c.Rule.StatesCharge)
+}
 
 // looksAtBudget reports whether the check asks if a budget has anything left.
 func (c *check) looksAtBudget() bool {

@@ -59,6 +59,7 @@ func start(t testing.TB, rulesText string, config Config) *fixture {
 	now := func() time.Time { return time.Unix(0, f.clock.Load()) }
 	f.backend = &faulty{Backend: submittest.New(submittest.Options{Now: now}), broken: map[string]command.Code{}}
 	config.Backend, config.Rules, config.Log = f.backend, folder, slog.New(slog.NewTextHandler(&f.log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	config.Now = now
 	config.Buffers = cmp.Or(config.Buffers, share.NewPool(256<<20))
 	config.StrangersBuffers = share.NewRoom(0, 32<<20)
 	f.server = New(config)
@@ -75,6 +76,8 @@ func (f *fixture) writeRules(t testing.TB, text string) {
 // faulty fails the commands that touch a broken key.
 type faulty struct {
 	*submittest.Backend
+	// mu guards the faults against the sender of reports. See change.
+	mu     sync.Mutex
 	broken map[string]command.Code
 	// new are keys for which there is no room. They can be read.
 	new []string
@@ -85,6 +88,15 @@ type faulty struct {
 	// observe, if set, sees the terms of each submission.
 	observe func(submit.Terms)
 }
+
+// change is the way to set faults once a report may be waiting.
+func (b *faulty) change(faults func(*faulty)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	faults(b)
+}
+
+func (b *faulty) mend() { b.broken, b.new, b.shed = map[string]command.Code{}, nil, nil }
 
 type faultySource struct {
 	submit.Source
@@ -100,6 +112,8 @@ func (p faultySource) Submit(commands submit.Pack, terms submit.Terms) {
 	if p.backend.observe != nil {
 		p.backend.observe(terms)
 	}
+	p.backend.mu.Lock()
+	defer p.backend.mu.Unlock()
 	var sound submit.Pack
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
 		var code command.Code

@@ -233,6 +233,29 @@ func TestACallBeyondTheConnectionsLimitIsRefused(t *testing.T) {
 	}
 }
 
+func TestACallBeyondTheConnectionsLimitIsJudgedByItsOwnRules(t *testing.T) {
+	const mostCalls = 4096
+	c := dialRaw(t, start(t, mixed, Config{}))
+	go func() {
+		for i := range mostCalls {
+			writeHeaders(c.frames, i, shouldRateLimit)
+		}
+		writeCall(c.frames, mostCalls, shouldRateLimit, makeRequest("shop", "staff=bob"))
+	}()
+	for {
+		switch frame, err := c.frames.ReadFrame(); f := frame.(type) {
+		case nil:
+			t.Fatal(err)
+		case *http2.DataFrame:
+			response := new(rls.RateLimitResponse)
+			if proto.Unmarshal(f.Data()[5:], response); response.OverallCode != rls.RateLimitResponse_OK {
+				t.Errorf("a call for an unlimited rule got %v", response)
+			}
+			return
+		}
+	}
+}
+
 // What becomes of requests while the cluster is down is for Envoy's failure mode to say.
 func TestCallsThatAreShedInAnOutageFail(t *testing.T) {
 	const room = 1 << 20

@@ -1,7 +1,9 @@
 package envoy
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
@@ -30,20 +32,44 @@ var (
 	noRoomEncoded, _ = proto.Marshal(noRoom)
 )
 
-// handler serves the calls of one connection. Its Line does the Flush, Collect
-// and Close of rpc.Handler.
+// handler serves the calls of one connection. Its Line does the Flush and
+// Collect of rpc.Handler.
 type handler struct {
 	*ask.Line
 	server *Server
 	conn   *rpc.Conn
 	// user is the last whose credential was shown. The connection counts as that one's.
 	user *auth.User
+	// reporting counts the calls in progress that have reports of usage. woken tells Close of their replies.
+	reporting atomic.Int64
+	woken     chan struct{}
 }
 
 func (s *Server) newHandler(conn *rpc.Conn) rpc.Handler {
-	line := ask.NewLine(s.config.Backend, conn.Wake)
+	woken := make(chan struct{}, 1)
+	line := ask.NewLine(s.config.Backend, func() { conn.Wake(); signal(woken) })
 	line.Usage = s.config.Usage
-	return &handler{Line: line, server: s, conn: conn, user: s.config.Users.Anonymous()}
+	return &handler{Line: line, server: s, conn: conn, user: s.config.Users.Anonymous(), woken: woken}
+}
+
+// Close lets the line outlive its connection for as long as it has reports, whose usage is real though nobody waits.
+func (h *handler) Close() {
+	if h.reporting.Load() == 0 {
+		h.Line.Close()
+		return
+	}
+	go func() {
+		defer h.Line.Close()
+		h.Flush()
+		for h.Collect(); h.reporting.Load() > 0; h.Collect() {
+			<-h.woken
+		}
+	}()
+}
+
+func (h *handler) countReporting(calls int64) {
+	h.reporting.Add(calls)
+	h.server.reports.inCalls.Add(calls)
 }
 
 // Screen checks every call's credential, so a revoked one stops working at once.
@@ -90,24 +116,37 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 	domain, checks, err := h.read(call, message)
 	switch {
 	case call.Shed && err == nil:
-		h.shed(call, domain, checks)
+		h.shed(call, user, domain, checks)
 		return
 	case (err == errTooLarge || err == rpc.ErrNoMemory) && h.server.config.Rules.Rules().IsTrial():
+		h.server.reports.unread(err)
 		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OK, DynamicMetadata: withUncounted(nil, err)}, nil)
 		return
 	case err == errTooLarge:
-		h.tooLarge(call, message)
+		h.tooLarge(call, user, message)
 		return
 	case err == rpc.ErrNoMemory:
+		h.server.reports.unread(err)
 		h.crowdOut(call)
 		return
 	case err != nil:
 		h.finish(call, nil, err)
 		return
 	}
-	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout}
+	hasReports := slices.ContainsFunc(checks, (*check).isReport)
+	if hasReports {
+		h.countReporting(+1)
+	}
+	caller := ask.Caller{User: user, Arrived: call.Arrived, Timeout: call.Timeout, Persistent: hasReports}
 	c := &charging{line: h.Line, progress: &h.server.progress, caller: caller, arrived: call.Arrived, checks: checks}
 	c.done = func(err error) {
+		if hasReports {
+			if err != nil {
+				forgo(checks, err)
+			}
+			h.server.reports.keep(domain, user, call.Arrived, checks)
+			h.countReporting(-1)
+		}
 		if reason, denied := ask.Denial(err); denied {
 			h.server.config.Audit.Denied(h.caller(user.Name()), reason)
 		}
@@ -123,8 +162,14 @@ func (h *handler) shouldRateLimit(call *rpc.Call, user *auth.User, message []byt
 }
 
 // shed answers a call of which no check will be run, by what its rules make of that.
-func (h *handler) shed(call *rpc.Call, domain *rules.Domain, checks []*check) {
-	if forgo(checks, errNoRoom); refused(checks) || firstError(checks) != nil {
+func (h *handler) shed(call *rpc.Call, user *auth.User, domain *rules.Domain, checks []*check) {
+	forgo(checks, errNoRoom)
+	kept := h.server.reports.keep(domain, user, call.Arrived, checks)
+	if refused(checks) || firstError(checks) != nil {
+		if kept {
+			h.crowdOutKept(call)
+			return
+		}
 		h.crowdOut(call)
 		return
 	}
@@ -133,11 +178,19 @@ func (h *handler) shed(call *rpc.Call, domain *rules.Domain, checks []*check) {
 }
 
 // tooLarge is like shed, but refuses the call in an outage too, and if its rules cannot be told.
-func (h *handler) tooLarge(call *rpc.Call, message []byte) {
+func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
 	domain, checks, err := h.readShed(call, message)
-	if forgo(checks, errTooLarge); err != nil || refused(checks) || firstError(checks) != nil {
+	if err != nil {
+		h.server.reports.unread(errTooLarge)
+	}
+	forgo(checks, errTooLarge)
+	refusal := &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}
+	if h.server.reports.keep(domain, user, call.Arrived, checks) {
+		refusal = unjudged(keptAfter(errTooLarge))
+	}
+	if err != nil || refused(checks) || firstError(checks) != nil {
 		h.server.metrics.tooLarge.Inc()
-		h.finish(call, &rls.RateLimitResponse{OverallCode: rls.RateLimitResponse_OVER_LIMIT}, nil)
+		h.finish(call, refusal, nil)
 		return
 	}
 	response, err := answer(domain, checks)
@@ -164,6 +217,16 @@ func (h *handler) crowdOut(call *rpc.Call) {
 	call.Reply(noRoomEncoded)
 }
 
+// crowdOutKept is crowdOut for a call whose usage will be charged later, and which must not be told that nothing was.
+func (h *handler) crowdOutKept(call *rpc.Call) {
+	if !h.server.progress.steady(call.Arrived, time.Now()) {
+		h.finish(call, nil, failure(keptAfter(errNoRoom)))
+		return
+	}
+	h.server.metrics.crowdedOut.Inc()
+	h.finish(call, unjudged(keptAfter(errNoRoom)), nil)
+}
+
 // readShed is read for a call that can pay for nothing. Its checks must be forgotten at once.
 func (h *handler) readShed(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
 	var request rls.RateLimitRequest
@@ -179,6 +242,9 @@ func (h *handler) readShed(call *rpc.Call, message []byte) (*rules.Domain, []*ch
 	checks, err := makeChecks(domain, &request)
 	if err != nil || isGist && lacksAMiddle(domain, &request) {
 		return nil, nil, rpc.ErrNoMemory
+	}
+	for i, c := range checks {
+		c.keyIsCut = isGist && slices.ContainsFunc(request.Descriptors[i].Entries, mayBeCut)
 	}
 	return domain, checks, nil
 }

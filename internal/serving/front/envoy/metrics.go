@@ -23,6 +23,7 @@ type metrics struct {
 	checks        *prometheus.CounterVec
 	tooLarge      prometheus.Counter
 	crowdedOut    prometheus.Counter
+	reportsLost   *prometheus.CounterVec
 	unknownFields prometheus.Counter
 	rulesRefused  prometheus.Gauge
 	// private has checks, whose labels name a tenant's rules and customers.
@@ -52,6 +53,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "tallyhouse_envoy_crowded_out_total",
 			Help: "Calls from Envoy that got OVER_LIMIT because a full store or a flood left a limit unjudged.",
 		}),
+		reportsLost: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyhouse_envoy_reports_lost_total",
+			Help: "Reports of usage that may never be charged, by reason: no_room, refused, unread, unknown or stopped.",
+		}, []string{"reason"}),
 		unknownFields: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tallyhouse_envoy_unknown_fields_total",
 			Help: "Calls from Envoy with a field that this version does not know. The log names it.",

@@ -12,6 +12,9 @@
 // rules cannot refuse it (skim.go). An outage is not their doing. It does fail calls, and Envoy's
 // failure mode decides (submit.Progress).
 //
+// Usage that Envoy reports after a response is real whatever we answer. So a report that
+// cannot be charged at once is kept, and charged later (reports.go, backlog.go).
+//
 // Package rpc carries the calls, and handler.go takes them from it.
 //
 // A call carries no id, so one that Envoy repeats is charged again. Retries
@@ -62,8 +65,10 @@ type Config struct {
 	// It is required with Users.
 	StrangersBuffers *share.Room
 	IdleTimeout      time.Duration // zero means never
-	Metrics          prometheus.Registerer
-	Log              *slog.Logger
+	// Now is the cluster's clock, or by default the machine's.
+	Now     func() time.Time
+	Metrics prometheus.Registerer
+	Log     *slog.Logger
 }
 
 // Server answers ShouldRateLimit and gRPC's health checks.
@@ -72,6 +77,7 @@ type Server struct {
 	metrics  *metrics
 	health   health
 	progress progress
+	reports  *reports
 
 	unknownFields, unknownDomains notices
 }
@@ -92,17 +98,22 @@ func New(config Config) *Server {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
-	return &Server{config: config, metrics: newMetrics(config.Metrics), progress: progress{backend: config.Progress}}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	metrics := newMetrics(config.Metrics)
+	return &Server{config: config, metrics: metrics, reports: newReports(config, metrics), progress: progress{backend: config.Progress}}
 }
 
 // Serve answers calls and follows the rules folder until ctx ends. Then it
-// gives the calls in progress a little time to finish.
+// gives the calls in progress, and then the reports that wait, a little time to finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := rpc.Server{
 		NewHandler: s.newHandler, NewSkimmer: func() rpc.Skimmer { return new(skimmer) }, TLS: s.config.TLS, Users: s.config.Users,
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
 		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}
+	defer s.reports.start(s.config.Backend)()
 	s.warnOfRules()
 	s.health.report(s.ready())
 	served := make(chan error, 1)

@@ -51,6 +51,7 @@ func (f *fixture) listen(t testing.TB) string {
 	served := make(chan error)
 	go func() { served <- f.server.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {
+		f.backend.change((*faulty).mend) // or the server would wait for its reports
 		if err := <-served; err != nil {
 			t.Error(err)
 		}

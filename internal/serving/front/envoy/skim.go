@@ -3,6 +3,7 @@ package envoy
 import (
 	"math"
 
+	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -49,12 +50,17 @@ func skimmed(request []byte) []byte {
 func lacksAMiddle(domain *rules.Domain, gist *rls.RateLimitRequest) bool {
 	for _, descriptor := range gist.Descriptors {
 		for _, entry := range descriptor.Entries {
-			if len(entry.Value) == 2*rules.EndBytes && domain != nil && domain.ReadsMiddle(entry.Key) {
+			if mayBeCut(entry) && domain != nil && domain.ReadsMiddle(entry.Key) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayBeCut is for an entry of a gist.
+func mayBeCut(entry *common.RateLimitDescriptor_Entry) bool {
+	return len(entry.Value) == 2*rules.EndBytes
 }
 
 func (s *skimmer) Skim(piece []byte) {

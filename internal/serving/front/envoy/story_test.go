@@ -61,11 +61,12 @@ func TestStoriesOfCalls(t *testing.T) {
 				f.clock.Add(int64(length))
 			case "break":
 				d.ScanArgs(t, "with", &word)
-				f.backend.broken[d.Input] = map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm, "UNKNOWN": command.CodeUnknown}[word]
+				code := map[string]command.Code{"TRYAGAIN": command.CodeTryAgain, "OOM": command.CodeOOM, "NOPERM": command.CodeNoPerm, "UNKNOWN": command.CodeUnknown}[word]
+				f.backend.change(func(b *faulty) { b.broken[d.Input] = code })
 			case "shed":
-				f.backend.shed = strings.Fields(d.Input)
+				f.backend.change(func(b *faulty) { b.shed = strings.Fields(d.Input) })
 			case "full":
-				f.backend.new = strings.Fields(d.Input)
+				f.backend.change(func(b *faulty) { b.new = strings.Fields(d.Input) })
 			default:
 				t.Fatalf("unknown command %q", d.Cmd)
 			}

@@ -139,7 +139,7 @@ func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte
 		return nil, false
 	}
 	if call.Timeout > 0 {
-		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 {
+		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 && !call.shed() {
 			call.refuse(errExpired)
 			return nil, false
 		}

@@ -211,16 +211,12 @@ func (in *input) begin(h *headers) error {
 	return err
 }
 
-// awaitRequest lets a call that is shed stay until the next begins or it is due, unless its connection has too many.
+// awaitRequest lets a call that is shed stay until the next begins or it is due. Only one waits, so a connection has at most one call too many.
 func (in *input) awaitRequest(call *Call) {
 	c := in.conn
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	in.shed, call.stage = call, receiving
-	tooMany := c.calls.Len() > maxCalls
-	c.mu.Unlock()
-	if tooMany {
-		in.endShed()
-	}
 }
 
 // endShed has the call that was shed answered without its request, if it still waits for that. Such

@@ -217,6 +217,7 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 		m.ignore("in an unlimited rule", "unit", "unit_multiplier", "requests_per_unit")
 		return
 	}
+	rule.StatesCharge = m.has("charge")
 	switch algorithm := m.text("algorithm"); algorithm {
 	case "", "window":
 		window(rule, m)

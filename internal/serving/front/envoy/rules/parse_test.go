@@ -33,11 +33,11 @@ descriptors:
 `)
 	for entry, want := range map[string]Rule{
 		"plain":      {Limit: 10, Period: time.Hour, Shadow: true},
-		"merged=404": {Limit: 20, Period: time.Hour, Quota: true, Charge: Admitted},
+		"merged=404": {Limit: 20, Period: time.Hour, Quota: true, Charge: Admitted, StatesCharge: true},
 		"blocked":    {Period: 30 * day},
 		"free":       {Unlimited: true, Name: "vip", Replaces: []string{"a", "b"}},
 		"bucket":     {Algorithm: Bucket, Charge: Admitted, Limit: 5, Period: 250 * time.Millisecond, Burst: 7},
-		"budget":     {Algorithm: Budget, Charge: Always},
+		"budget":     {Algorithm: Budget, Charge: Always, StatesCharge: true},
 	} {
 		if match, _ := set.Domain("d").Match(descriptor(entry)); !reflect.DeepEqual(match.Rule, &want) {
 			t.Errorf("%s: got %+v, want %+v", entry, match.Rule, want)

@@ -48,14 +48,15 @@ const (
 type Rule struct {
 	Name      string
 	Replaces  []string // names of rules that lapse on a request that matches this one
-	Unlimited bool     // if set, the next six fields are unused
+	Unlimited bool     // if set, the next seven fields are unused
 
-	Algorithm  Algorithm
-	Charge     Charge
-	Limit      uint32        // hits a period; unused by a budget
-	Period     time.Duration // whole milliseconds; unused by a budget
-	Multiplier uint32        // if not 0, Period was given as so many of one of the Units
-	Burst      uint32        // a bucket's size
+	Algorithm    Algorithm
+	Charge       Charge
+	StatesCharge bool          // the file says so, and it is not just the default
+	Limit        uint32        // hits a period; unused by a budget
+	Period       time.Duration // whole milliseconds; unused by a budget
+	Multiplier   uint32        // if not 0, Period was given as so many of one of the Units
+	Burst        uint32        // a bucket's size
 
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
