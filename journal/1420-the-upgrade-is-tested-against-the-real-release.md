@@ -18,7 +18,7 @@ An activation takes about 10 ms of a run of seconds, and needs every replica to 
 **Real processes.** `git archive` of 0.1 is built with `-trimpath`, so Go's cache serves it though the folder is new each time: about 40 s the first time, and 4 s afterwards. One small program is compiled against
 the Go client of each release and is called by net/rpc, so the same jobs run through all four routes. Each job knows every reply beforehand. A run sends 58,000 to 166,000 requests.
 
-**The made-up release is gone.** It showed that a *later* format could differ in frames, batches and covers. It quoted code at 29 places, in the files that change most, and each such change had to mend it.
+**The made-up release is gone.** It showed that a *later* format could differ in frames, batches and covers. It quoted code at 39 places, in the files that change most, and each such change had to mend it.
 What it guarded in this release is the refusal of a later format. `sim/formats_test.go` still tests that, with a release that differs in its number, and the next release will test against this one.
 The fault suite's upgrade rounds now found their cluster with 0.1.
 

@@ -204,18 +204,30 @@ func TestARestoreAfterALagEndsNoKeyEarly(t *testing.T) {
 		t.Errorf("the backup records a lag of %v", recorded)
 	}
 
-	lifeLeftAfter := func(flags ...string) time.Duration {
+	lifeLeftAfter := func(restore func()) time.Duration {
 		must(t, p.Wipe())
-		tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+		restore()
 		must(t, c.Start(ctx))
 		left, err := connect(t, p).PTTL(ctx, "key").Result()
 		must(t, err)
 		return left
 	}
-	if left := lifeLeftAfter(); (left - life).Abs() > 5*time.Minute {
-		t.Errorf("the key has %v left", left)
+	command := func(flags ...string) func() {
+		return func() {
+			tallyhouse(t, append([]string{"restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir}, flags...)...)
+		}
 	}
-	if left := lifeLeftAfter("--rewind=0"); left > 0 {
+	inProcess := func() {
+		must(t, p.Reboot())
+		_, err := backup.Restore{Dir: p.Dir, Replicas: 1}.FromFile(path)
+		must(t, err)
+	}
+	for _, restore := range []func(){command(), inProcess} {
+		if left := lifeLeftAfter(restore); (left - life).Abs() > 5*time.Minute {
+			t.Errorf("the key has %v left", left)
+		}
+	}
+	if left := lifeLeftAfter(command("--rewind=0")); left > 0 {
 		t.Errorf("a restore that was told to move nothing leaves the key %v", left)
 	}
 }
