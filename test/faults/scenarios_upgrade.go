@@ -87,6 +87,7 @@ func activate(r *round, format int) {
 		r.broken("activation needs every replica: beside an old one, it said %q", out)
 	}
 	r.expectFormat(format - 1)
+	r.expectRepeatsToDebit(true)
 	r.processes[last].Binary = r.Binary
 	r.crash(setOf(last))
 
@@ -125,6 +126,7 @@ func activate(r *round, format int) {
 	r.wipe(setOf(c[majority]))
 	r.mend()
 	r.expectFormat(format)
+	r.expectRepeatsToDebit(false)
 	r.tally.Reached["a format was activated"]++
 	r.compareStates()
 }
@@ -186,5 +188,15 @@ func (r *round) expectFormatAt(who set, format int) {
 		}) {
 			r.broken("a format is in force just when it has been activated: replica %d has %q, not %d", id, found, format)
 		}
+	}
+}
+
+// expectRepeatsToDebit asks the state machine itself which meaning it has.
+func (r *round) expectRepeatsToDebit(want bool) {
+	r.read(repeatedReserve...)
+	before := number(r.read("GET", "upgrade:beside")[0])
+	r.read(repeatedReserve...)
+	if after := number(r.read("GET", "upgrade:beside")[0]); r.going() && (after < before) != want {
+		r.broken("commands have the meaning of the format in force: a repeated reserve took the budget beside it from %d to %d", before, after)
 	}
 }

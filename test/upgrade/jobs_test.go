@@ -3,16 +3,18 @@ package upgrade
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
 
 // A job sets up its keys, and returns its step and its audit. Steps are numbered from 1.
-// The jobs use only what means the same in both formats, so every reply is known beforehand.
+// All but meanings use only what means the same in both formats, so every reply is known beforehand.
 type job func(*worker) (step func(n int64), audit func())
 
 var jobs = map[string]job{
 	"counters": counters, "limits": limits, "holds": holds, "ids": ids, "expiry": expiry, "scripts": scripts, "shares": shares,
+	"meanings": meanings,
 }
 
 const (
@@ -93,6 +95,27 @@ func holds(w *worker) (func(int64), func()) {
 		time.Sleep(300*time.Millisecond + clockSlack)
 		w.expect(is(plenty), "GET %s:lapsing", k)
 	}
+}
+
+// meanings repeats a reserve beside a debit. Format 7 debits at each repeat, and format 8 at none.
+// So the debits must stop during the activation, and a replica that disagreed would have another digest.
+func meanings(w *worker) (func(int64), func()) {
+	balance, stopped := int64(100*plenty), false
+	w.run("TH.ADD %s %d", w.name, balance)
+	w.run("TH.ADD %s:held 1", w.name)
+	step := func(int64) {
+		mustStop := stopped || w.activated.Load()
+		reply := w.run("TH.ALL DEBIT %[1]s 1 RESERVE %[1]s:held hold 1 %d", w.name, hourMs)
+		switch {
+		case slices.Equal(reply, is(1, 1, balance-1, 1, 0)) && !mustStop:
+			balance--
+		case slices.Equal(reply, is(1, 1, balance, 1, 0)) && w.activating.Load():
+			stopped = true
+		default:
+			w.t.Errorf("%s: at a balance of %d the repeat gave %v; the debits should have stopped: %v", w.name, balance, reply, mustStop)
+		}
+	}
+	return step, func() { w.expect(is(balance), "GET %s", w.name) }
 }
 
 // ids repeats earlier commands, so that each release answers for what the other has run.

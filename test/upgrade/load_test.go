@@ -22,6 +22,8 @@ type load struct {
 	stopping atomic.Bool
 	running  sync.WaitGroup
 
+	// activating is set before the activation that succeeds, and activated after it.
+	activating, activated atomic.Bool
 	// ends is odd while a process is ending, and rises before and after that.
 	ends atomic.Int64
 

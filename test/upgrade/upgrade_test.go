@@ -77,7 +77,9 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c.start(c.Replicas[2], this)
 
 	t.Log("activating")
+	u.load.activating.Store(true)
 	mustRun(t, c.activation(this.newest)...)
+	u.load.activated.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	c.awaitFormat(this.newest)
 	u.load.awaitAnswers()

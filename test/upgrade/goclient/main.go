@@ -91,8 +91,12 @@ func call(c caller, w []string) ([]int64, error) {
 		return decided(c.Take(ctx, key, number(w[2]), client.Rate{Limit: number(w[3]), Period: millis(w[4]), Burst: number(w[6])}))
 	case "TH.WINDOW":
 		return decided(c.Window(ctx, key, number(w[2]), number(w[3]), millis(w[4])))
-	case "TH.ALL": // of two debits
-		v, err := c.All(ctx, client.Debit(w[2], number(w[3])), client.Debit(w[5], number(w[6])))
+	case "TH.ALL": // of a debit, and another debit or a reserve
+		second := client.Debit(w[5], number(w[len(w)-1]))
+		if w[4] == "RESERVE" {
+			second = client.Reserve(w[5], w[6], number(w[7]), millis(w[8]))
+		}
+		v, err := c.All(ctx, client.Debit(w[2], number(w[3])), second)
 		reply := []int64{bit(v.Granted)}
 		for _, d := range v.Checks {
 			reply = append(reply, bit(d.Granted), d.Remaining)
