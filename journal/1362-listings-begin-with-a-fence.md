@@ -22,3 +22,6 @@ An edge has no fence of its own: its replica fences the first page, also for an 
 A replica of 0.1 would take it for the end of the scan, so it is given only in format 8. A replica that is behind refuses at once. To wait, as a flush does, would let a made-up cursor hold the turn for 5 s.
 
 The 21 bits tell ahead from behind for a million barriers, which is 12 days at rest. A cursor that is older gets `TRYAGAIN`. A replica that has been cut off for longer, without a restart, could go on with a scan that began elsewhere.
+
+**Tried on three real replicas and four cores.** One scan of 5,000 keys took its 50 pages in turn from an edge of 0.1, a new edge and two replicas, and showed each key once. With ten clients repeating `DBSIZE` at each replica and at an edge, nothing was refused.
+Each replica answered about 370 a second, and the edge 40. A client whose scripts read the time ran 665 and 707 of them in two seconds, against 712 without the flood.

@@ -69,16 +69,7 @@ func TestAReplicaThatHasNotJoinedListsNothing(t *testing.T) {
 
 // A scan that was cut short must not pass for one that found nothing.
 func TestAScanThatMeetsDamagedMemoryFailsAndTheReplicaReturns(t *testing.T) {
-	loop, dir := poll.Start(), t.TempDir()
-	defer loop.Close()
-	if err := Init(dir, 0, 1); err != nil {
-		t.Fatal(err)
-	}
-	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
+	s := startAlone(t)
 	waitUntilItLists := func() {
 		for _, err := s.Keys(t.Context()); err != nil; _, err = s.Keys(t.Context()) {
 			time.Sleep(time.Millisecond)
@@ -92,16 +83,7 @@ func TestAScanThatMeetsDamagedMemoryFailsAndTheReplicaReturns(t *testing.T) {
 }
 
 func TestAReplicaThatIsBehindACursorRefusesIt(t *testing.T) {
-	loop, dir := poll.Start(), t.TempDir()
-	defer loop.Close()
-	if err := Init(dir, 0, 1); err != nil {
-		t.Fatal(err)
-	}
-	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
+	s := startAlone(t)
 	for s.Fence(t.Context()) != nil {
 		time.Sleep(time.Millisecond)
 	}
@@ -111,4 +93,18 @@ func TestAReplicaThatIsBehindACursorRefusesIt(t *testing.T) {
 	if scanErr != errBehind || listErr != errBehind {
 		t.Errorf("the errors are %v and %v", scanErr, listErr)
 	}
+}
+
+func startAlone(t *testing.T) *Server {
+	loop, dir := poll.Start(), t.TempDir()
+	t.Cleanup(loop.Close)
+	if err := Init(dir, 0, 1); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Start(Config{Peers: []string{"127.0.0.1:0"}, Dir: dir, MaxDiskBytes: minDiskBytes, MaxMemoryBytes: 4 << 30, System: OS, Loop: loop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
 }
