@@ -168,6 +168,8 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 
 ## Version 0.2
 
+- 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
+- 1401: [Keys that a script does not declare](1401-keys-that-a-script-does-not-declare.md)
 - 1340: [A settled hold leaves a tombstone](1340-a-settled-hold-leaves-a-tombstone.md)
 - 1341: [A commit counts its key's holds](1341-a-commit-counts-its-keys-holds.md)
 - 1342: [What a repeat is granted, and a throttle's new rate](1342-what-a-repeat-is-granted.md)
@@ -510,6 +512,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1240: [The agreed clock stood still for a stranded reserve](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md)
 - 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)
 - 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)
-- 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
 - 1420: [The upgrade is tested against the real release](1420-the-upgrade-is-tested-against-the-real-release.md)
 - 1421: [What a backup carries, and where it goes](1421-what-a-backup-carries-and-where-it-goes.md)

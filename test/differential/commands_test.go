@@ -31,7 +31,7 @@ var slots = map[string][]string{
 	"$BOUND":   slices.Concat(numerals, strings.Fields("-inf +inf -inf +inf (0 (1 (2.5 (inf ( 1e999")),
 	"$SECONDS": {"100000", "200000", "0", "-1"}, "$MS": {"100000000", "300000000", "0"},
 	"$AT": {"4000000000", "1"}, "$ATMS": {"4000000000000", "1"},
-	"$IF": {"NX", "XX", "nx"}, "$WHEN": {"NX", "XX", "GT", "LT", "CH"},
+	"$HOW": {"SUM", "MIN", "max"}, "$IF": {"NX", "XX", "nx"}, "$WHEN": {"NX", "XX", "GT", "LT", "CH"},
 }
 
 // templates have a part in brackets half of the time. APPEND adds no digits, which could
@@ -51,6 +51,7 @@ get $S
 getdel $S
 mget $KEY $KEY
 strlen $S
+getrange $S $INT $INT
 append $S $NAME
 incr $S
 incrby $S $INT
@@ -107,6 +108,9 @@ zrangebyscore $Z $BOUND $BOUND [WITHSCORES] [LIMIT,$INT,$INT]
 zrevrangebyscore $Z $BOUND $BOUND [WITHSCORES] [LIMIT,$INT,$INT]
 zremrangebyscore $Z $BOUND $BOUND
 zremrangebyrank $Z $INT $INT
+zunionstore $KEY 1 $Z [WEIGHTS,$NUM] [AGGREGATE,$HOW]
+zunionstore $KEY 3 $Z $KEY $Z [WEIGHTS,$NUM,$NUM,$NUM] [AGGREGATE,$HOW]
+zunionstore $Z $INT $Z [$Z]
 zpopmin $Z [$INT]
 zpopmax $Z [$INT]`), "\n")
 
@@ -167,7 +171,9 @@ func commandRound(p *pair, g generator) {
 	if g.oneIn(8) {
 		args = g.spoil(args)
 	}
-	switch way := g.IntN(8); {
+	switch way := g.IntN(9); {
+	case way == 8:
+		p.compare(slices.Concat([]string{"EVAL", "return redis.call(unpack(ARGV))", "0"}, args)...) // its keys are not declared
 	case way == 0 || way == 1 && args[0] == "hgetall": // in RESP3 it is a table, which has no order
 		eval("return redis.call(unpack(ARGV))", args...)
 	case way == 1:

@@ -165,7 +165,7 @@ func (c *clerk) transferByScript() {
 func (c *clerk) failInScript() {
 	t := c.drawTransfer()
 	if c.dice.IntN(2) == 0 {
-		c.send(c.script(t, []string{"redis.call('GET', KEYS[1] .. 'undeclared')", "while true do end"}[c.dice.IntN(2)]))
+		c.send(c.script(t, []string{"for i = 1, 300 do redis.call('GET', KEYS[1] .. 'undeclared' .. i) end", "while true do end"}[c.dice.IntN(2)]))
 		c.enter(t, didNotRun)
 	} else if reply := c.send(c.script(t, "error('x')"))[0]; strings.HasPrefix(reply, "-ERR ") {
 		c.enter(t, ran)

@@ -133,7 +133,7 @@ func TestScriptSeeds(t *testing.T) {
 	for _, err := range result.Failures {
 		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -scripts -trace -seed N", err)
 	}
-	for _, path := range []string{"passed a command to the runner", "ran a command again", "installed a snapshot", "scrubbed every chunk"} {
+	for _, path := range []string{"passed a command to the runner", "ran a command again", "learned a script's undeclared keys", "installed a snapshot", "scrubbed every chunk"} {
 		if *seedCount == 0 && result.Reached[path] == 0 {
 			t.Errorf("in %d seeds no replica %s, so they prove nothing about that", seeds, path)
 		}

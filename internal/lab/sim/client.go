@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
 
 // request is one command as its client saw it. Its tag is its index in
@@ -24,6 +25,8 @@ type request struct {
 	// reply is nil until it comes, which may be never.
 	reply              command.Reply
 	sentAt, answeredAt time.Duration
+	// learner is set if it has a script whose keys are to be learned. It then has its connection to itself.
+	learner *script.Learner
 }
 
 // ran reports whether the reply says that the command took effect.
@@ -107,6 +110,9 @@ func (c *conn) hear(replies submit.Pack) {
 		if first.reply != nil {
 			w.failf("request %d was answered twice: %v and %v", tag, first.reply, command.Reply(reply))
 			return
+		}
+		if c.learn(tag, reply) {
+			continue
 		}
 		for tag, reply := range first.ticket.Replies(reply) {
 			r := w.requests[tag]

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/script/values"
 )
 
-// spoilScript writes, and is then aborted.
+// spoilScript writes, and is then aborted. Its client does not learn keys, like an edge of 0.1.
 const spoilScript = "redis.call('INCRBY', KEYS[1], 1e6) redis.call('GET', 'undeclared')"
 
 const spoiled = "SPOILED"
@@ -43,6 +44,7 @@ func runScripts(seed uint64, trace io.Writer, join func(*clients) (judge func())
 		w.runUntil(time.Second, w.machines[0].ready)
 		clients := newClients(w)
 		clients.command = w.randomCall
+		clients.roamAgainAndAgain()
 		judge := join(clients)
 		(&storm{world: w, clients: clients}).rage(pick(rng, 200*ms, 500*ms, 1200*ms))
 		clients.stopped = true
@@ -70,6 +72,43 @@ func (w *world) randomCall() spoken {
 		keys = append(keys, string(touch.Key))
 	}
 	return spoken{s.args, eval(check.RelayScript, keys, s.args...)}
+}
+
+// roamAgainAndAgain adds scripts that declare none of their keys, or another key than they use.
+func (c *clients) roamAgainAndAgain() {
+	s, conn := c.randomCommand(), c.dial(pick(c.rand, c.machines...))
+	if len(c.edges) > 0 && c.chance(0.5) {
+		conn = pick(c.rand, c.edges...).dial()
+	}
+	if c.stopped {
+		return
+	}
+	if conn != nil && s.args[0] != "TH.INSPECT" && !c.crowded(s) {
+		// The tag makes each a command of its own to the oracle.
+		source := fmt.Sprint(check.RelayScript, " -- ", len(c.requests))
+		conn.send(s.args, eval(source, pick(c.rand, nil, plainKeys[:1]), s.args...)).learner = new(script.Learner)
+	}
+	c.after(c.upTo(60*ms), c.roamAgainAndAgain)
+}
+
+// learn sends a request again if its reply asks for keys, as a front end does, and reports whether it has.
+func (c *conn) learn(tag uint64, reply command.Reply) bool {
+	r, wanted := c.w.requests[tag], script.WantsOf(reply)
+	if r.learner != nil && reply.Code() == command.CodeAborted && wanted == nil {
+		r.args = []string{spoiled, r.args[1]} // as in format 7, which learns nothing
+	}
+	if r.learner == nil || wanted == nil {
+		return false
+	}
+	cmd, err := r.learner.Declare(r.command, wanted)
+	if err = cmp.Or(err, r.learner.Again()); err != nil {
+		c.w.failf("request %d could not learn its keys: %v", tag, err)
+		return false
+	}
+	c.w.reached["learned a script's undeclared keys"]++
+	c.gate.Done(r.ticket)
+	c.gate.AdmitRoaming(tag, cmd)
+	return true
 }
 
 func (w *world) randomHashCommand() spoken {

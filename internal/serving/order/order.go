@@ -48,8 +48,18 @@ type Gate struct {
 
 // Admit copies the connection's next command, to come out of Release now or
 // later. It reports whether the command has to wait.
-func (g *Gate) Admit(tag uint64, cmd command.Command) (held bool) {
-	g.touches = cmd.Touches(g.touches[:0])
+func (g *Gate) Admit(tag uint64, cmd command.Command) (held bool) { return g.admit(tag, cmd, false) }
+
+// AdmitRoaming is Admit for a command with a script that may use keys which it does not name. All such commands
+// are kept in order with each other. The caller must see to it that the gate holds no others meanwhile.
+func (g *Gate) AdmitRoaming(tag uint64, cmd command.Command) (held bool) {
+	return g.admit(tag, cmd, true)
+}
+
+func (g *Gate) admit(tag uint64, cmd command.Command, roams bool) (held bool) {
+	if g.touches = cmd.Touches(g.touches[:0]); roams {
+		g.touches = append(g.touches, command.Touch{Mode: command.ModeWrite}) // no real key is empty
+	}
 	defer clear(g.touches) // they point into the caller's buffer
 
 	g.found = g.found[:0]
@@ -61,7 +71,7 @@ func (g *Gate) Admit(tag uint64, cmd command.Command) (held bool) {
 		return blocker.ahead > 0
 	}
 	for _, t := range [...]*Ticket{g.coalesceWith(), blocker} {
-		if t != nil && g.extend(t, tag, cmd) {
+		if t != nil && g.extend(t, tag, cmd, roams) {
 			return true
 		}
 	}

@@ -45,10 +45,10 @@ func youngest(queues []*queue) (t *Ticket) {
 // extend makes cmd the last part of t's transaction, if it can. That is only for
 // a ticket that has to wait anyway, since a transaction commutes with nothing.
 // Nothing in cmd's queues is younger than t, so it still waits only for older tickets.
-func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command) bool {
+func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bool {
 	keys := max(t.keys, t.touches) + len(g.found)
 	unfit := !cmd.Kind().FitsInTransaction() || len(t.ends) == 0 && !t.cmd.Kind().FitsInTransaction()
-	if t.ahead == 0 || unfit || len(t.ends) == maxParts || keys > maxTransactionKeys || !t.suits(cmd) {
+	if t.ahead == 0 || unfit || len(t.ends) == maxParts || keys > maxTransactionKeys || !t.suits(cmd, roams) {
 		return false
 	}
 	before := t.sliceBytes()
@@ -70,11 +70,12 @@ func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command) bool {
 
 // suits reports whether the two are short enough to go together, and bound for the same
 // place. A call goes to the replica of its first key, so it joins only calls with that key.
-func (t *Ticket) suits(cmd command.Command) bool {
+// Calls that roam join each other regardless, or each would wait a round trip for the last.
+func (t *Ticket) suits(cmd command.Command, roams bool) bool {
 	if cmd.Kind() != command.KindCall {
 		return len(t.cmd)+len(cmd) <= maxTransactionBytes && !t.calls
 	}
-	return len(t.cmd)+len(cmd) <= maxCallsBytes && t.calls && bytes.Equal(firstKey(t.cmd), firstKey(cmd))
+	return len(t.cmd)+len(cmd) <= maxCallsBytes && t.calls && (roams || bytes.Equal(firstKey(t.cmd), firstKey(cmd)))
 }
 
 func firstKey(cmd command.Command) []byte {

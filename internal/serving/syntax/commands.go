@@ -98,6 +98,20 @@ func Lookup(name []byte) *Command {
 	return nil
 }
 
+// KeyPositions reads a command's syntax for its first key, its last, where -1 is the last argument, and the step between them.
+// All are zero if it does not begin with a key.
+func KeyPositions(syntax string) (first, last, step int) {
+	switch {
+	case strings.HasSuffix(syntax, "[key ...]"):
+		return 1, -1, 1
+	case strings.HasSuffix(syntax, "[key value ...]"):
+		return 1, -1, 2
+	case strings.HasPrefix(syntax, "key"):
+		return 1, 1, 1
+	}
+	return 0, 0, 0
+}
+
 // Accepts reports whether a command of that arity takes so many arguments, its name included.
 func Accepts(arity, args int) bool { return args == arity || arity < 0 && args >= -arity }
 

@@ -40,6 +40,15 @@ func (c Call) Append(dst []byte, keys [][]byte) Command {
 	return dst
 }
 
+// Redeclare appends a call without a number as Append does, with another program and other keys. It keeps its arrival, and has no trail yet.
+func (c Command) Redeclare(dst, program []byte, keys [][]byte) Command {
+	call, _ := c.Call()
+	call.Program, call.Trail = program, 0
+	out := call.Append(dst, keys)
+	copy(arrivalField(out[len(dst):]), arrivalField(c))
+	return out
+}
+
 // Keys yields the declared keys in order, with what the call may do to each.
 func (c Call) Keys() iter.Seq2[[]byte, Access] {
 	return func(yield func([]byte, Access) bool) {

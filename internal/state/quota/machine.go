@@ -109,6 +109,9 @@ func (m *Machine) Close() { m.table.Close() }
 // SetFormat says which format is in force for the commands that follow. It changes only at a barrier.
 func (m *Machine) SetFormat(f format.Number) { m.format, m.spareVitals.format = f, f }
 
+// Format is that of the machine which the draft follows.
+func (d *Draft) Format() format.Number { return d.m.format }
+
 // Clock is the agreed clock.
 func (m *Machine) Clock() command.Time { return m.clock }
 

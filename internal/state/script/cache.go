@@ -63,6 +63,7 @@ type cached struct {
 	source []byte
 	// sender is a user who sent the source itself, or "" if none is known. Calling a script makes nobody that.
 	sender string
+	reach  Reach
 }
 
 // Add copies a script, and forgets others if it needs their room.
@@ -76,9 +77,9 @@ func (c *Cache) add(user, sender string, source []byte) Hash {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if kept, ok := c.shelves[user].use(h); !ok {
-		c.keep(user, cached{h, slices.Clone(source), sender})
+		c.keep(user, cached{h, slices.Clone(source), sender, UnknownReach})
 	} else if e := c.shelves[user].byHash[h]; sender != "" && e.Value.(cached).sender != sender {
-		e.Value = cached{h, kept, sender}
+		e.Value = cached{h, kept, sender, e.Value.(cached).reach}
 	}
 	return h
 }
@@ -110,6 +111,27 @@ func (c *Cache) Get(user string, h Hash) (source []byte, ok bool) {
 		}
 	}
 	return nil, false
+}
+
+// Reach returns what SetReach has been told of one of the user's scripts.
+func (c *Cache) Reach(user string, h Hash) Reach {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.shelves[user]; s != nil && s.byHash[h] != nil {
+		return s.byHash[h].Value.(cached).reach
+	}
+	return UnknownReach
+}
+
+// SetReach remembers a script's reach, for as long as the user has the script.
+func (c *Cache) SetReach(user string, h Hash, reach Reach) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.shelves[user]; s != nil && s.byHash[h] != nil {
+		script := s.byHash[h].Value.(cached)
+		script.reach = reach
+		s.byHash[h].Value = script
+	}
 }
 
 // Flush forgets every script.

@@ -12,7 +12,8 @@ const (
 	programScript  byte = iota + 1 // its source, then ARGV
 	programCommand                 // a command's name, then its arguments
 	_
-	programGuard // a command.Version for each key. It begins a transaction, and has no reply
+	programGuard   // a command.Version for each key. It begins a transaction, and has no reply
+	programLearned // how many of its keys are in KEYS, as a number, and then a programScript: see Learner
 )
 
 // Builder makes calls for one client. Each lasts until the next, and has yet to be validated.
@@ -104,14 +105,11 @@ func programShowsValue(program []byte) bool {
 }
 
 func keysOf(cmd *values.Command, args [][]byte) (keys [][]byte) {
-	last := cmd.LastKey
-	if last < 0 {
-		last += len(args)
+	if cmd.LastKey == cmd.FirstKey && !cmd.CountsKeys { // nearly all
+		return args[cmd.FirstKey : cmd.FirstKey+1]
 	}
-	if cmd.KeyStep == 1 {
-		return args[cmd.FirstKey : last+1]
-	}
-	for i := cmd.FirstKey; i <= last; i += cmd.KeyStep {
+	places, _ := cmd.KeyPlaces(args)
+	for _, i := range places {
 		keys = append(keys, args[i])
 	}
 	return keys
@@ -126,7 +124,7 @@ func appendArgs(dst []byte, args ...[]byte) []byte {
 
 // parseProgram is safe on any bytes: kind is zero if they are malformed.
 func parseProgram(program []byte, dst [][]byte) (kind byte, args [][]byte) {
-	if len(program) == 0 {
+	if _, program = cutLearned(program); len(program) == 0 {
 		return 0, dst
 	}
 	for rest := program[1:]; len(rest) > 0; {

@@ -44,6 +44,10 @@ type worker struct {
 	readOnly bool
 	arrival  command.Time
 	doubt    time.Duration
+	// wants are the keys that it lacks, part is which of its parts is running, and skips means that the redis.call in hand lacks one.
+	wants wants
+	part  int
+	skips bool
 
 	args       [][]byte
 	out, inner command.Reply
@@ -61,9 +65,13 @@ func (w *worker) use(d *quota.Draft) { w.draft, w.keys.draft = d, d }
 // again first, or has no keys. spoiled says that the job must end, as when the draft has writes that no commit will make.
 func (w *worker) run(t *task) (spoiled bool) {
 	w.task, w.steps, w.keys.work, w.abortion, w.unread = t, 0, 0, nil, false
+	w.wants, w.part = wants{}, 0
 	w.draft.Start(t.reads, t.ticks)
 	w.draft.Insist(t.insists)
 	w.out = w.runParts(w.out[:0])
+	if len(w.wants.list) > 0 { // whatever else went wrong may have come of the keys that it lacked
+		w.abortion = w.wants.reply()
+	}
 	if w.abortion == nil && len(w.out) > command.MaxCommandBytes {
 		w.abortTooLarge()
 	}
@@ -163,7 +171,7 @@ func (w *worker) runParts(dst command.Reply) command.Reply {
 	}
 	parts := slices.Collect(cmd.Parts())
 	if call, ok := parts[0].Call(); ok && bytes.HasPrefix(call.Program, []byte{programGuard}) {
-		if parts = parts[1:]; !w.unchanged(call) {
+		if parts, w.part = parts[1:], 1; !w.unchanged(call) {
 			return command.AppendNilArray(dst)
 		}
 	}
@@ -176,6 +184,7 @@ func (w *worker) runParts(dst command.Reply) command.Reply {
 		if dst = w.runPart(dst, part); w.abortion != nil || len(dst) > command.MaxCommandBytes {
 			break
 		}
+		w.part++
 	}
 	return dst
 }
@@ -217,7 +226,8 @@ func (w *worker) runPart(dst command.Reply, part command.Command) command.Reply 
 	kind, w.args = parseProgram(call.Program, w.args[:0])
 	switch w.readOnly = call.ReadOnly; {
 	case kind == programScript && len(w.args) > 0:
-		return w.eval(dst, w.callerOf(call), w.args[0], w.args[1:])
+		named, _ := cutLearned(call.Program)
+		return w.eval(dst, w.callerOf(call), w.args[0], w.keys.names[:min(named, len(w.keys.names))], w.args[1:])
 	case kind == programCommand && len(w.args) > 0:
 		return w.dispatch(dst, w.args)
 	}
@@ -247,11 +257,11 @@ func (w *worker) callerOf(call command.Call) lua.Caller {
 	return caller
 }
 
-func (w *worker) eval(dst command.Reply, caller lua.Caller, source []byte, args [][]byte) command.Reply {
+func (w *worker) eval(dst command.Reply, caller lua.Caller, source []byte, keys, args [][]byte) command.Reply {
 	if w.lua == nil {
 		w.lua = lua.New()
 	}
-	result := w.lua.Run(caller, source, w.keys.names, args, func(args [][]byte) (reply command.Reply, fatal bool) {
+	result := w.lua.Run(caller, source, keys, args, func(args [][]byte) (reply command.Reply, fatal bool) {
 		w.inner = w.dispatch(w.inner[:0], args)
 		if w.keepLimits(); w.abortion != nil {
 			return w.abortion, true
@@ -282,7 +292,7 @@ func (w *worker) unchanged(guard command.Call) bool {
 
 // dispatch runs one command of a call, given as Redis's arguments.
 func (w *worker) dispatch(dst command.Reply, args [][]byte) command.Reply {
-	if len(args) == 0 {
+	if w.skips = false; len(args) == 0 {
 		return failure(dst, "ERR Please specify at least one argument for this redis lib call")
 	}
 	if plain := syntax.Lookup(args[0]); plain != nil {
@@ -339,6 +349,9 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 			return dst
 		}
 	}
+	if w.skips {
+		return command.AppendNil(dst)
+	}
 	t := w.task
 	if reads, grew := t.reads.With(cmd); grew {
 		t.reads, t.lateReads = reads, t.lateReads+1
@@ -366,6 +379,9 @@ func (w *worker) runOnValues(dst command.Reply, cmd *values.Command, args [][]by
 			return dst
 		}
 	}
+	if w.skips {
+		return command.AppendNil(dst)
+	}
 	if w.steps += cmd.Steps(args); w.spent() > maxSteps {
 		return dst // keepLimits comes next, and aborts
 	}
@@ -379,11 +395,11 @@ func (w *worker) runOnValues(dst command.Reply, cmd *values.Command, args [][]by
 
 var roleNames = [...]string{command.AccessRead: "read", command.AccessSpend: "spend", command.AccessAdmin: "admin"}
 
-// allows reports whether the call may use a key so. If not, it aborts or appends an error.
+// allows reports whether the call may use a key so, or has yet to learn of it. If not, it aborts or appends an error.
 func (w *worker) allows(dst *command.Reply, name []byte, needs command.Access, cmd string) bool {
 	switch has, declared := w.keys.accessTo(name); {
 	case !declared:
-		w.abort("ERR Script attempted to access the key '%s', which is not among its KEYS", syntax.Clip(name))
+		return w.lacks(name)
 	case has >= needs:
 		return true
 	case w.readOnly:

@@ -62,6 +62,8 @@ type conn struct {
 	calls      script.Builder
 	// mayNameOtherDatabase means that an argument of the command at hand is spelled like a key of another database.
 	mayNameOtherDatabase bool
+	// roams means that the command or the transaction at hand has a script that roams.
+	roams bool
 	// missing has the scripts that no replica has given since the input was read. All of that input
 	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
 	missing     []script.Hash

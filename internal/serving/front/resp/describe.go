@@ -71,25 +71,13 @@ func (cmd *commandSpec) describe(r *output) {
 	default:
 		r.status("loading")
 	}
-	for _, n := range cmd.keyPositions() {
-		r.integer(n)
+	first, last, step := syntax.KeyPositions(cmd.syntax)
+	for _, n := range []int{first, last, step} {
+		r.integer(int64(n))
 	}
 	for range 4 { // ACL categories, tips, key specifications, subcommands
 		r.array(0)
 	}
-}
-
-// keyPositions gives the first key, the last and the step between them.
-func (cmd *commandSpec) keyPositions() [3]int64 {
-	switch {
-	case strings.HasSuffix(cmd.syntax, "[key ...]"):
-		return [3]int64{1, -1, 1}
-	case strings.HasSuffix(cmd.syntax, "[key value ...]"):
-		return [3]int64{1, -1, 2}
-	case strings.HasPrefix(cmd.syntax, "key"):
-		return [3]int64{1, 1, 1}
-	}
-	return [3]int64{}
 }
 
 // syntaxPart is a word, or a part in brackets with what is nested in it.

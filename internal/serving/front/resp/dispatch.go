@@ -20,6 +20,7 @@ import (
 func (c *conn) run(args [][]byte) {
 	c.pipe.resends.see(args, c.admission.last)
 	err := c.dispatch(args)
+	c.roams = c.roams && c.transaction.open
 	if err != nil {
 		c.server.count.refused.Add(1)
 		c.auditRefusal(err)
@@ -185,7 +186,9 @@ func (c *conn) encode(cmd *commandSpec, args [][]byte) (command.Command, error) 
 }
 
 func (c *conn) propose(cmd command.Command) {
-	c.markArrival(cmd)
+	if c.markArrival(cmd); c.roams {
+		c.pipe.expectRoamer(c.user, c.calls.Prefix)
+	}
 	if held := c.pipe.add(cmd, c.usage.For(cmd), c.reply.resp3, c.admission.arrivedAt); held {
 		c.server.count.held.Add(1)
 	}

@@ -9,6 +9,7 @@
 // is validated and checked against the user's rights (dispatch.go). It then
 // takes the next slot in the connection's pipeline (pipeline.go), which keeps
 // its bytes until it is answered (slots.go). Package order says whether it must wait for an earlier command on its key.
+// A script that may use keys which it does not name waits for all of them (roaming.go).
 // All that one read made ready goes to the backend in one pack.
 //
 // The backend delivers replies in any order, from a goroutine that serves

@@ -69,7 +69,8 @@ type slotRoom struct {
 	unpaid   bool
 	// viaRunner means that the command may reach a runner, and showsValue that its reply may then be long.
 	viaRunner, showsValue bool
-	careful               bool
+	// roams means that it may use keys which it does not name: see roaming.go.
+	careful, roams bool
 	// optimistic marks the oldest command of a read that is in flight, and has no room.
 	optimistic bool
 	long       bool
@@ -80,7 +81,9 @@ func isLong(reply command.Reply, commandBytes int) bool {
 }
 
 // waitsForRoom reports that commands which have been read cannot be sent yet.
-func (p *pipeline) waitsForRoom() bool { return len(p.parked) > 0 || p.backlog > 0 || p.mustRestart }
+func (p *pipeline) waitsForRoom() bool {
+	return len(p.parked) > 0 || p.backlog > 0 || p.mustRestart || p.roamers.learned
+}
 
 // nextTicket returns a ticket that may be sent now, or nil.
 func (p *pipeline) nextTicket() *order.Ticket {
@@ -95,7 +98,7 @@ func (p *pipeline) nextTicket() *order.Ticket {
 			return t
 		case t != nil:
 			p.parked = append(p.parked, t)
-		case p.inFlight == 0 && (p.mustRestart || len(p.parked) > 0):
+		case p.inFlight == 0 && (p.mustRestart || p.roamers.learned || len(p.parked) > 0):
 			p.restart()
 		case p.backlog == 0 || !p.admitBacklog():
 			return nil
@@ -187,7 +190,7 @@ func (p *pipeline) restart() {
 		p.freeRoom(p.slot(tag))
 	}
 	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites}
-	p.parked, p.mustRestart, p.backlog = nil, false, p.depth()
+	p.parked, p.mustRestart, p.roamers.learned, p.backlog = nil, false, false, p.depth()
 }
 
 // admitBacklog puts commands in the gate while there is room for their replies, and reports whether there were any.
@@ -198,13 +201,16 @@ func (p *pipeline) admitBacklog() (admitted bool) {
 		if s.answered {
 			continue
 		}
+		if !p.mayEnter(tag, s) {
+			break
+		}
 		// Room is asked even where the reply will be short, which keeps the runner from filling.
 		if s.room.viaRunner && !p.setRoomAside(s, 1, tag == p.head && p.budget.keepsUp()) {
 			p.slowed = p.slowed || p.tail <= p.carefulUntil
 			break
 		}
 		s.room.careful, admitted = true, true
-		p.gate.Admit(tag, p.command(tag))
+		p.enter(tag, s, p.command(tag))
 	}
 	return admitted
 }

@@ -37,6 +37,7 @@ type pipeline struct {
 
 	longReplies
 	resends resends
+	roamers roamers
 
 	// sawError is given each of the backend's replies that is an error, and whose command it answers.
 	sawError func(*usage.Account, command.Reply)
@@ -62,10 +63,10 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	tag, s := p.pushCommand(cmd)
 	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
 	if cmd.MayNeedRunner() {
-		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
+		s.room.viaRunner, s.room.showsValue, s.room.roams = true, script.MayShowValue(cmd), p.roamers.byTag[tag] != nil
 	}
-	careful := p.backlog > 0 || tag < p.carefulUntil
-	held = !careful && p.gate.Admit(tag, cmd)
+	careful := p.backlog > 0 || tag < p.carefulUntil || !p.mayEnter(tag, s)
+	held = !careful && p.enter(tag, s, cmd)
 	if careful {
 		p.backlog++
 		p.admitBacklog()
@@ -148,6 +149,12 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.mustRestart, p.seen = true, true
 		return
 	}
+	if s.room.roams {
+		if reply = p.learn(tag, t, reply); reply == nil {
+			p.roamers.learned = true
+			return
+		}
+	}
 	if !s.room.careful {
 		p.freeRoom(s) // now, since a transaction may have to go again in parts
 	}
@@ -204,6 +211,9 @@ func (p *pipeline) refuseOnlyHeldUp(t *order.Ticket) bool {
 
 func (p *pipeline) answer(tag uint64, reply command.Reply) {
 	s := p.slot(tag)
+	if s.room.roams {
+		p.roamers.remove(tag)
+	}
 	if p.edit != nil && tag == p.editTag {
 		reply, p.edit = p.edit(reply), nil
 	}
@@ -250,5 +260,5 @@ func (p *pipeline) reset() {
 }
 
 func (p *pipeline) memory() int {
-	return p.gate.Bytes() + p.slots.memory() + p.setAside + cap(p.ready) + cap(p.out)
+	return p.gate.Bytes() + p.slots.memory() + p.roamers.bytes + p.setAside + cap(p.ready) + cap(p.out)
 }

@@ -54,30 +54,34 @@ func eval(byHash, readOnly bool) encoder {
 		case keys < 0:
 			return nil, errors.New("ERR Number of keys can't be negative")
 		}
+		var h script.Hash
 		if byHash {
-			if source, ok = c.scriptFor(source); !ok {
+			if h, source, ok = c.scriptFor(source); !ok {
 				return nil, errNoScript
 			}
 		}
 		call, err := valid(c.builder().Eval(source, rest[:keys], rest[keys:], readOnly))
-		if err == nil && !byHash {
-			c.server.scripts.Add(c.user.Name(), source)
+		if err != nil {
+			return nil, err
 		}
-		return call, err
+		if !byHash {
+			h = c.server.scripts.Add(c.user.Name(), source)
+		}
+		c.noteReach(h, source)
+		return call, nil
 	}
 }
 
 // scriptFor is for EVALSHA, which runs on the loop unless it must ask a replica.
-func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
-	h, ok := script.ParseHash(hash)
-	if !ok {
-		return nil, false
+func (c *conn) scriptFor(hash []byte) (h script.Hash, source []byte, ok bool) {
+	if h, ok = script.ParseHash(hash); !ok {
+		return h, nil, false
 	}
 	if source, ok = c.server.scripts.Get(c.user.Name(), h); ok || c.server.scripts.Fetch == nil {
-		return source, ok
+		return h, source, ok
 	}
 	if slices.Contains(c.missing, h) {
-		return nil, false
+		return h, nil, false
 	}
 	_ = c.aside(nil, c.server.loading, func() error { // without a turn, the script is as good as missing
 		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
@@ -86,7 +90,7 @@ func (c *conn) scriptFor(hash []byte) (source []byte, ok bool) {
 	if !ok && len(c.missing) < mostMissed {
 		c.missing = append(c.missing, h)
 	}
-	return source, ok
+	return h, source, ok
 }
 
 // useScripts runs what may wait for other processes.

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
@@ -56,6 +58,7 @@ type Server struct {
 	newcomers admit.Newcomers
 
 	scripts *library.Library
+	parsing *rate.Limiter
 	count   counters
 }
 
@@ -79,7 +82,7 @@ func NewServer(config Config) *Server {
 	}
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
-	s.scripts = cmp.Or(config.Scripts, new(library.Library))
+	s.scripts, s.parsing = cmp.Or(config.Scripts, new(library.Library)), newParsingBudget()
 	s.entering = make(chan struct{}, enteringForEachThread*runtime.GOMAXPROCS(0))
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()

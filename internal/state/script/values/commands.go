@@ -10,6 +10,7 @@ var commands = []*Command{
 	writes("getset", 3, getset, "key value", "Stores a string, and returns the old one.").returnsValue(),
 	writes("getex", -2, getex, "key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", "Returns a string, and sets its expiry.").returnsValue(),
 	reads("strlen", 2, strlen, "key", "Returns a string's length."),
+	reads("getrange", 4, getrange, "key start end", "Returns a part of a string."),
 	writes("append", 3, appendString, "key value", "Adds to the end of a string."),
 	writes("incrbyfloat", 3, incrbyfloat, "key increment", "Adds to a number that may have decimals."),
 	writes("rename", 3, rename, "key newkey", "Moves a value, with its expiry.").keys(2, 1),
@@ -58,6 +59,7 @@ var commands = []*Command{
 	reads("zrevrangebyscore", -4, zrange(rangeOptions{byScore: true, reversed: true}), "key max min [WITHSCORES] [LIMIT offset count]", "Returns the members in a range of scores, from the highest."),
 	writes("zremrangebyscore", 4, zremrangebyscore, "key min max", "Removes the members in a range of scores."),
 	writes("zremrangebyrank", 4, zremrangebyrank, "key start stop", "Removes the members in a range of ranks."),
+	writes("zunionstore", -4, zunionstore, "key numkeys source [source ...] [WEIGHTS weight [weight ...]] [AGGREGATE SUM|MIN|MAX]", "Stores the union of sorted sets.").countsKeys(),
 	writes("zpopmin", -2, zpop, "key [count]", "Takes the members with the lowest scores.").returnsValue(),
 	writes("zpopmax", -2, zpop, "key [count]", "Takes the members with the highest scores.").returnsValue(),
 }
@@ -74,6 +76,11 @@ func reads(name string, arity int, run func(*call) error, syntax, summary string
 
 func (c *Command) keys(last, step int) *Command {
 	c.LastKey, c.KeyStep = last, step
+	return c
+}
+
+func (c *Command) countsKeys() *Command {
+	c.CountsKeys = true
 	return c
 }
 

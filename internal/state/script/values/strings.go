@@ -192,6 +192,23 @@ func strlen(c *call) error {
 	return c.count(len(c.value.Data))
 }
 
+func getrange(c *call) error {
+	r, err := parseRanks(c.args[0], c.args[1])
+	if err == nil {
+		err = c.read(String)
+	}
+	if err != nil {
+		return err
+	}
+	// Unlike a list's range, one that ends before the start of the string has its first byte, unless it is backwards.
+	if r.start < 0 && r.start > r.stop {
+		return c.bulk(nil)
+	}
+	r.stop = max(r.stop, -int64(len(c.value.Data)))
+	from, to := r.within(len(c.value.Data))
+	return c.bulk(c.value.Data[from:to])
+}
+
 func appendString(c *call) error {
 	if err := c.read(String); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -67,8 +68,10 @@ type Command struct {
 	ReadOnly bool
 	// The keys are every KeyStep'th argument from FirstKey to LastKey, where -1 is the last.
 	FirstKey, LastKey, KeyStep int
-	Syntax, Summary            string
-	run                        func(*call) error
+	// CountsKeys means that those are followed by a number, and by so many more keys.
+	CountsKeys      bool
+	Syntax, Summary string
+	run             func(*call) error
 	// takesValue marks a write that replies with some of the value.
 	takesValue bool
 }
@@ -94,6 +97,28 @@ func Lookup(name []byte) *Command {
 		buf[i] = lower(b)
 	}
 	return byName[string(buf[:len(name)])]
+}
+
+// KeyPlaces returns which arguments are keys. It leaves out the counted ones, and reports false, if their number is wrong.
+func (c *Command) KeyPlaces(args [][]byte) (places []int, ok bool) {
+	last := c.LastKey
+	if last < 0 {
+		last += len(args)
+	}
+	for i := c.FirstKey; i <= last; i += c.KeyStep {
+		places = append(places, i)
+	}
+	if !c.CountsKeys {
+		return places, true
+	}
+	count, err := strconv.Atoi(string(args[last+1]))
+	if err != nil || count < 1 || count > len(args)-last-2 {
+		return places, false
+	}
+	for i := range count {
+		places = append(places, last+2+i)
+	}
+	return places, true
 }
 
 // ShowsValue reports whether the reply can be as long as a value. The arguments begin with the command's name.

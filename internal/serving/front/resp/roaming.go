@@ -1,0 +1,177 @@
+package resp
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/script/lua"
+)
+
+// A script roams unless its source shows that it uses only its KEYS. Nobody knows the keys of one that
+// roams until it has run, so it is kept in order with every other command of its connection:
+//
+//   - The gate holds either commands that roam or commands that do not. One of the other sort
+//     waits in the backlog until it is the oldest that is unanswered.
+//   - Those that roam all wait for each other in the gate.
+//
+// When a reply asks for keys, they are declared and the pipeline starts again: see script.Learner.
+
+// newParsingBudget bounds the sources that a server parses on its loop, to a few percent of its time.
+// A script that finds no room is taken to roam for that call, which is always safe.
+func newParsingBudget() *rate.Limiter {
+	return rate.NewLimiter(2*lua.MaxSourceBytes, lua.MaxSourceBytes)
+}
+
+// noteReach takes each script that the command or the transaction in hand calls.
+func (c *conn) noteReach(h script.Hash, source []byte) {
+	scripts, user := c.server.scripts, c.user.Name()
+	reach := scripts.Reach(user, h)
+	if reach == script.UnknownReach && c.server.parsing.AllowN(time.Now(), len(source)) {
+		reach = script.ReachOf(source)
+		scripts.SetReach(user, h, reach)
+	}
+	c.roams = c.roams || reach != script.DeclaredKeys
+}
+
+// roamer goes with a command that roams. Its user and database are as of that command.
+type roamer struct {
+	user *auth.User
+	script.Learner
+	// command has the keys that have been learned. It is nil until there are some.
+	command command.Command
+}
+
+// roamers are a pipeline's, by tag.
+type roamers struct {
+	byTag map[uint64]*roamer
+	bytes int
+	// inGate says which sort of command the gate holds.
+	inGate bool
+	// learned means that a command has to be sent again, with more keys.
+	learned bool
+	// triedUntil is the tag after the last that has gone for keys. Later commands stay out of the gate while several
+	// before it are unanswered. They would join those in a transaction, and get it aborted again for keys of their own.
+	triedUntil uint64
+}
+
+// expectRoamer says that the command which is added next roams.
+func (p *pipeline) expectRoamer(user *auth.User, prefix []byte) {
+	all := &p.roamers
+	if all.byTag == nil {
+		all.byTag = map[uint64]*roamer{}
+	}
+	all.byTag[p.tail] = &roamer{user: user, Learner: script.Learner{Prefix: prefix}}
+	all.bytes += int(unsafe.Sizeof(roamer{}))
+}
+
+func (all *roamers) remove(tag uint64) {
+	r := all.byTag[tag]
+	all.bytes -= int(unsafe.Sizeof(*r)) + cap(r.command)
+	if delete(all.byTag, tag); len(all.byTag) == 0 {
+		all.byTag = nil
+	}
+}
+
+// mayEnter reports whether the gate may take a command, all before which it has taken.
+func (p *pipeline) mayEnter(tag uint64, s *slot) bool {
+	if tried := p.roamers.triedUntil; tag >= tried && p.head+1 < tried {
+		return false
+	}
+	return s.room.roams == p.roamers.inGate || tag == p.head
+}
+
+// enter gives a command to the gate, and reports whether it has to wait there.
+func (p *pipeline) enter(tag uint64, s *slot, cmd command.Command) (held bool) {
+	if p.roamers.inGate = s.room.roams; s.room.roams {
+		return p.gate.AdmitRoaming(tag, p.withLearnedKeys(tag))
+	}
+	return p.gate.Admit(tag, cmd)
+}
+
+func (p *pipeline) withLearnedKeys(tag uint64) command.Command {
+	if learned := p.roamers.byTag[tag].command; learned != nil {
+		return learned
+	}
+	return p.command(tag)
+}
+
+// learn takes the reply to commands that roam and went as one, under a ticket or alone. If it asks for keys that
+// they may have, it returns nil, and they must go again. Otherwise it returns the reply to give.
+func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) command.Reply {
+	wanted, tags := script.WantsOf(reply), []uint64{tag}
+	if t != nil {
+		tags = t.Tags()
+	}
+	if wanted == nil {
+		return reply
+	}
+	p.roamers.triedUntil = max(p.roamers.triedUntil, tags[len(tags)-1]+1)
+	if len(tags) == 1 {
+		if refusal := p.declare(tag, wanted, true); refusal != nil {
+			return refusal
+		}
+		return nil
+	}
+	// The gate has made a transaction, with a part for each tag.
+	learned := false
+	for i, tag := range tags {
+		var own []script.Want
+		for _, want := range wanted {
+			if want.Part == i {
+				own = append(own, script.Want{Name: want.Name})
+			}
+		}
+		if len(own) > 0 && p.declare(tag, own, false) == nil {
+			learned = true
+		}
+	}
+	if !learned {
+		return reply // for which the gate sends the parts one by one
+	}
+	return nil
+}
+
+// declare adds wanted keys to a command, or returns why it cannot. Only a run that it has had alone counts as a round.
+func (p *pipeline) declare(tag uint64, wanted []script.Want, alone bool) (refusal command.Reply) {
+	r := p.roamers.byTag[tag]
+	foreign := func(w script.Want) bool { return len(r.Prefix) == 0 && isOfAnotherDatabase(w.Name) }
+	unusable := func(w script.Want) bool {
+		key := slices.Concat(r.Prefix, w.Name)
+		return foreign(w) || !command.ValidName(key) || !r.user.Sees(key)
+	}
+	if foreign(wanted[0]) {
+		return refusalFor(errOtherDatabase)
+	}
+	if alone {
+		if err := r.Again(); err != nil {
+			return refusalFor(err)
+		}
+	}
+	// All but the first are guesses, which must not get the command refused.
+	wanted = append(wanted[:1:1], slices.DeleteFunc(wanted[1:], unusable)...)
+	learner := r.Learner
+	cmd, err := learner.Declare(p.withLearnedKeys(tag), wanted)
+	if err != nil {
+		cmd, err = learner.Declare(p.withLearnedKeys(tag), wanted[:1])
+	}
+	if err == nil {
+		err = r.user.Allow(cmd)
+	}
+	if err != nil {
+		return refusalFor(err)
+	}
+	p.roamers.bytes += cap(cmd) - cap(r.command)
+	r.Learner, r.command = learner, cmd
+	return nil
+}
+
+func refusalFor(err error) command.Reply {
+	return command.AppendError(nil, command.CodeAborted, err.Error())
+}
