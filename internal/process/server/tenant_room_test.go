@@ -51,7 +51,7 @@ func (c *tenancy) configure(share int, tenants ...string) {
 	users, shares := "users:\n- {name: root, "+secret+"}\n", "tenants:\n"
 	for _, name := range tenants {
 		users += fmt.Sprintf("- {name: %s, prefixes: ['%[1]s:'], %s}\n", name, secret)
-		shares += fmt.Sprintf("- {name: %s, prefixes: ['%[1]s:'], share: %d}\n", name, share)
+		shares += fmt.Sprintf("- {name: %s, prefixes: ['%[1]s:'], share: %dB}\n", name, share)
 	}
 	must(c.t, os.WriteFile(c.usersFile+".new", []byte(users+shares), 0o600))
 	must(c.t, os.Rename(c.usersFile+".new", c.usersFile))
