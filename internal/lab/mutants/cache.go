@@ -10,20 +10,27 @@ import (
 
 // A buildCache is a folder that Go takes as GOCACHE.
 //
-// Go keeps what it has compiled for five days, and each planted bug has it compile some 30 MB that
-// nothing will ask for again. So each bug gets a cache of its own, which ends with its trial.
+// Go keeps what it has compiled for five days, and each build of a bug has it compile some 30 MB that nothing
+// will ask for again. So in a run of many builds each gets a cache of its own, which ends with its trial.
 type buildCache string
 
-// warm compiles the sound product's packages in these folders, with their tests and all that they import.
-func (c buildCache) warm(root string, dirs []string) error {
-	args := []string{"list", "-export", "-deps", "-test"}
+const usersCache buildCache = ""
+
+// warm compiles the packages in these folders, with their tests and all that they import.
+func (c buildCache) warm(root string, dirs []string, flags ...string) error {
+	args := append([]string{"list", "-export", "-deps", "-test", "-f={{/* nothing */}}"}, flags...)
 	for _, dir := range dirs {
 		args = append(args, "./"+dir)
 	}
+	return c.compile(root, args...)
+}
+
+// compile runs the go command. The compiler and the linker are short-lived, and gain by collecting less garbage.
+func (c buildCache) compile(root string, args ...string) error {
 	cmd := exec.Command("go", args...)
-	cmd.Dir, cmd.Env = root, c.environment()
+	cmd.Dir, cmd.Env = root, append(c.environment(), "GOGC=400")
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("the product does not build: %w\n%s", err, out)
+		return fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	return nil
 }
@@ -41,4 +48,9 @@ func (c buildCache) copyTo(other buildCache) error {
 	})
 }
 
-func (c buildCache) environment() []string { return append(os.Environ(), "GOCACHE="+string(c)) }
+func (c buildCache) environment() []string {
+	if c == usersCache {
+		return os.Environ()
+	}
+	return append(os.Environ(), "GOCACHE="+string(c))
+}

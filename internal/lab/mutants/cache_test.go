@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -26,15 +27,15 @@ func TestAPlantedBugLeavesNothingCompiledBehind(t *testing.T) {
 	}
 	before := countFiles(t, sound)
 
-	s, err := build(root, buildCache(sound), map[*file]string{{path: simDir + "/sim.go"}: "package sim\nconst quorum = 2\n"})
+	s, err := newBuild(root, buildCache(sound), map[string]string{simDir + "/sim.go": "package sim\nconst quorum = 2\n"})
 	defer s.remove()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if out, passed := s.test("TestQuorum"); passed {
+	if out, passed := (variant{build: s}).test(simDir, "TestQuorum"); passed || !strings.Contains(out, "--- FAIL") {
 		t.Fatalf("the bug was not planted: %s", out)
 	}
-	if added := countFiles(t, string(s.cache())) - before; added <= 0 || added > before/10 {
+	if added := countFiles(t, string(s.cache)) - before; added <= 0 || added > before/10 {
 		t.Errorf("it added %d files to the %d that were compiled already", added, before)
 	}
 	if left := countFiles(t, users) + countFiles(t, sound) - before; left != 0 {

@@ -3,6 +3,8 @@
 //
 //	go run ./internal/lab/mutants               # all of them
 //	go run ./internal/lab/mutants -only quorum
+//	go run ./internal/lab/mutants -since HEAD~3 # those whose patch, code or tests have changed
+//	go run ./internal/lab/mutants -remember     # only search for seeds, and note them in the patches
 //	go run ./internal/lab/mutants -update       # quote today's code in every patch
 //
 // A bug is a small patch in bugs/. It is found by the shape of the code that it
@@ -15,6 +17,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"regexp"
 	"runtime"
@@ -37,10 +40,11 @@ const (
 
 var (
 	only  = flag.String("only", "", "plant only the bugs whose names match this pattern")
+	since = flag.String("since", "", "plant only the bugs whose patch, code or tests have changed since this `commit`")
 	seeds = flag.Int("seeds", 0, "try this many seeds instead of each bug's own bound")
 	// The next two are off because they write to the patches. Turn the first on when the run has grown slow, and the second
-	// when code around a planted bug has moved. The time that they save was not measured; journal/29 is about planting bugs.
-	remember = flag.Bool("remember", false, "note in the patches which seeds caught the bugs, to be tried first next time")
+	// when code around a planted bug has moved. journal/1441 has what a search costs.
+	remember = flag.Bool("remember", false, "run no named tests, and note in the patches which seeds caught the bugs, to be tried first next time")
 	updating = flag.Bool("update", false, "plant nothing, and rewrite the patches from today's code")
 )
 
@@ -53,10 +57,6 @@ func main() {
 }
 
 func run() error {
-	pattern, err := regexp.Compile(*only)
-	if err != nil {
-		return err
-	}
 	p, err := loadProduct()
 	if err != nil {
 		return err
@@ -68,11 +68,19 @@ func run() error {
 	if *updating {
 		return update(p, topics)
 	}
-	bugs := slices.DeleteFunc(allBugs(topics), func(b *bug) bool { return !pattern.MatchString(b.name) })
-	if len(bugs) == 0 {
-		return fmt.Errorf("no bug's name matches %q", *only)
+	homes, err := findTests(p.root)
+	if err != nil {
+		return err
 	}
-	err = tryAll(p, bugs)
+	bugs, err := choose(p, topics, homes)
+	if err != nil {
+		return err
+	}
+	if len(bugs) == 0 {
+		fmt.Println("no bug needs to be planted")
+		return nil
+	}
+	err = tryAll(p, homes, bugs)
 	for _, t := range topics {
 		if *remember {
 			err = errors.Join(err, t.save())
@@ -81,27 +89,49 @@ func run() error {
 	return err
 }
 
-func tryAll(p *product, bugs []*bug) (err error) {
-	t := &trials{product: p, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}
-	if t.homes, err = findTests(p.root); err != nil {
-		return err
+// choose returns the bugs that the flags ask for.
+func choose(p *product, topics []topic, homes testHomes) ([]*bug, error) {
+	pattern, err := regexp.Compile(*only)
+	if err != nil {
+		return nil, err
 	}
+	bugs := slices.DeleteFunc(allBugs(topics), func(b *bug) bool { return !pattern.MatchString(b.name) })
+	if len(bugs) == 0 {
+		return nil, fmt.Errorf("no bug's name matches %q", *only)
+	}
+	if *since != "" {
+		changed, err := changesSince(p.root, *since, topics)
+		if err != nil {
+			return nil, err
+		}
+		bugs = slices.DeleteFunc(bugs, func(b *bug) bool { return !changed.touch(b, p, homes) })
+	}
+	return slices.DeleteFunc(bugs, func(b *bug) bool { return *remember && b.seeds == 0 }), nil
+}
+
+func tryAll(p *product, homes testHomes, bugs []*bug) error {
+	t := &trials{product: p, homes: homes, cores: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	dir, err := os.MkdirTemp("", "sound")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	t.compiled = buildCache(dir)
-	if err := t.compiled.warm(p.root, t.homes.packages(bugs)); err != nil {
-		return err
-	}
-	t.sound, err = build(p.root, t.compiled, nil)
-	defer t.sound.remove()
+	err = t.prepare(bugs, dir)
+	defer t.shared.remove()
 	if err != nil {
 		return err
 	}
-	// Those that may search longest begin first.
-	slices.SortStableFunc(bugs, func(a, b *bug) int { return b.seeds - a.seeds })
+	// Those that may take longest begin first: real clusters, then searches, then simulated clusters.
+	length := func(b *bug) int {
+		dirs := homes.packages(b)
+		if slices.Contains(dirs, outsideDir) {
+			return math.MaxInt32
+		} else if slices.Contains(dirs, simDir) {
+			return 1 + b.seeds
+		}
+		return 0
+	}
+	slices.SortStableFunc(bugs, func(a, b *bug) int { return length(b) - length(a) })
 	var survived atomic.Int64
 	var running sync.WaitGroup
 	for _, b := range bugs {
@@ -112,7 +142,7 @@ func tryAll(p *product, bugs []*bug) (err error) {
 			verdict, err := t.try(b)
 			if err != nil {
 				survived.Add(1)
-				verdict += fmt.Sprintf("\n    FAIL: %v", err)
+				verdict += fmt.Sprintf("\n    FAIL %q: %v", b.name, err)
 			}
 			fmt.Printf("%-60s %3.0fs  %s\n", b.name, time.Since(start).Seconds(), verdict)
 		})

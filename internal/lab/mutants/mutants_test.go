@@ -45,8 +45,8 @@ func TestEveryBugIsCaughtBySomethingAndEveryStoryCatchesSomeBug(t *testing.T) {
 			}
 		}
 	}
-	for name, dirs := range homes {
-		if dirs[0] == storiesDir && !slices.ContainsFunc(bugs, func(b *bug) bool { return slices.Contains(b.tests, name) }) {
+	for name := range homes {
+		if dir, _ := homes.of(name); dir == storiesDir && !slices.ContainsFunc(bugs, func(b *bug) bool { return slices.Contains(b.tests, name) }) {
 			t.Errorf("nothing shows that the story %s can fail: add the bug that it is about to %s", name, bugsDir)
 		}
 	}

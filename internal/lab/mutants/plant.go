@@ -180,10 +180,15 @@ func (found planting) splices() map[*file][]splice {
 func (found planting) sources() map[*file]string {
 	sources := map[*file]string{}
 	for f, splices := range found.splices() {
-		sources[f] = f.source
-		for _, s := range slices.Backward(splices) {
-			sources[f] = sources[f][:s.start] + s.text + sources[f][s.end:]
-		}
+		sources[f] = spliced(f.source, splices)
 	}
 	return sources
+}
+
+// spliced makes changes that do not overlap. Those at one place keep their order.
+func spliced(source string, splices []splice) string {
+	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(splices), func(a, b splice) int { return a.start - b.start })) {
+		source = source[:s.start] + s.text + source[s.end:]
+	}
+	return source
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -21,13 +23,17 @@ const (
 	lossSeeds = 400
 	// seedsPerRun is how many seeds one process tries: some seconds' work.
 	seedsPerRun = 50
+	// fewBuilds may leave what they compile in the user's cache, which is quicker than filling a new one.
+	fewBuilds = 10
 )
 
 // trials is what the trials of all bugs share.
 type trials struct {
 	*product
-	sound    simulator  // without any bug
-	compiled buildCache // the same, for each bug to begin with
+	// shared holds every bug that has a switch. With none switched on, it is the sound product.
+	shared   *build
+	switches map[*bug]int
+	compiled buildCache // what each other bug's build begins with
 	homes    testHomes
 	// controls holds the run of each test without a bug, by its name.
 	controls sync.Map
@@ -35,20 +41,57 @@ type trials struct {
 	cores chan struct{}
 }
 
+// prepare compiles what the trials of these bugs share. If a cache is needed, it goes in scratch.
+func (t *trials) prepare(bugs []*bug, scratch string) (err error) {
+	var board switchboard
+	var apart []*bug
+	t.switches = map[*bug]int{}
+	for _, b := range bugs {
+		// The check from outside gives its processes an environment of their own, which would lack the switch.
+		if found, err := t.locate(b); err == nil && !slices.Contains(t.homes.packages(b), outsideDir) {
+			t.switches[b] = board.add(found)
+		}
+		if t.switches[b] == 0 {
+			apart = append(apart, b)
+		}
+	}
+	fmt.Printf("%d bugs share one build, and %d need one each\n", len(bugs)-len(apart), len(apart))
+	if t.shared, err = newBuild(t.root, usersCache, board.sources()); err != nil {
+		return err
+	}
+	var warming errgroup.Group
+	warming.Go(func() error { return usersCache.warm(t.root, t.homes.packages(bugs...), "-overlay", t.shared.overlay) })
+	if len(apart) > fewBuilds {
+		t.compiled = buildCache(scratch)
+		warming.Go(func() error { return t.compiled.warm(t.root, t.homes.packages(apart...)) })
+	}
+	return warming.Wait()
+}
+
 // try plants a bug, and requires everything that it names to catch it. The
 // caller holds a core.
 func (t *trials) try(b *bug) (verdict string, err error) {
+	if number := t.switches[b]; number != 0 {
+		return t.catch(b, variant{t.shared, number})
+	}
 	found, err := t.locate(b)
 	if err != nil {
 		return "", err
 	}
-	s, err := build(t.root, t.compiled, found.sources())
-	defer s.remove()
+	own, err := newBuild(t.root, t.compiled, byPath(found.sources()))
+	defer own.remove()
 	if err != nil {
 		return "", err
 	}
+	return t.catch(b, variant{build: own})
+}
+
+func (t *trials) catch(b *bug, planted variant) (verdict string, err error) {
 	for _, name := range b.tests {
-		if out, passed := t.test(s, name, lossSeeds); passed || !strings.Contains(out, "--- FAIL") {
+		if *remember {
+			break
+		}
+		if out, passed := t.test(planted, name, lossSeeds); passed || !strings.Contains(out, "--- FAIL") {
 			err = errors.Join(err, fmt.Errorf("%s did not catch it: %.300s", name, out))
 		} else {
 			err = errors.Join(err, t.passesWithoutBugs(name))
@@ -60,10 +103,10 @@ func (t *trials) try(b *bug) (verdict string, err error) {
 	var first failure
 	bound := cmp.Or(*seeds, b.seeds)
 	if b.lastSeed > 0 && b.lastSeed <= bound {
-		first, _ = s.runSeeds(b.lastSeed, 1)
+		first, _ = planted.runSeeds(b.lastSeed, 1)
 	}
 	if first.seed == 0 {
-		first = t.searchSeeds(s, bound)
+		first = t.searchSeeds(planted, bound)
 	}
 	if first.seed == 0 {
 		return "", errors.Join(err, fmt.Errorf("none of %d seeds caught it: %.300s", bound, first.reason))
@@ -71,17 +114,19 @@ func (t *trials) try(b *bug) (verdict string, err error) {
 	if b.lastSeed = 0; first.seed > seedsPerRun {
 		b.lastSeed = first.seed
 	}
-	if f, passed := t.sound.runSeeds(first.seed, 1); !passed {
+	if f, passed := t.sound().runSeeds(first.seed, 1); !passed {
 		err = errors.Join(err, fmt.Errorf("that seed fails with no bug planted too: %.300s", f.reason))
 	}
 	return fmt.Sprintf("seed %5d  %.70s", first.seed, first.reason), err
 }
 
+func (t *trials) sound() variant { return variant{build: t.shared} }
+
 // passesWithoutBugs runs a test on the sound product, once for all bugs. A test
 // that always fails has caught nothing.
 func (t *trials) passesWithoutBugs(name string) error {
 	run, _ := t.controls.LoadOrStore(name, sync.OnceValue(func() error {
-		if out, passed := t.test(t.sound, name, 1); !passed {
+		if out, passed := t.test(t.sound(), name, 1); !passed {
 			return fmt.Errorf("%s fails with no bug planted too: %.300s", name, out)
 		}
 		return nil
@@ -89,20 +134,17 @@ func (t *trials) passesWithoutBugs(name string) error {
 	return run.(func() error)()
 }
 
-func (t *trials) test(s simulator, name string, lossSeeds int) (output string, passed bool) {
+func (t *trials) test(v variant, name string, lossSeeds int) (output string, passed bool) {
 	switch dir, err := t.homes.of(name); {
 	case err != nil:
 		return err.Error(), false
 	case dir == storiesDir:
-		return s.test("^TestStories$/^" + name + "$")
-	case dir == outsideDir:
-		return s.testFromOutside("^" + name + "$")
-	case dir != simDir:
-		return s.goTest(dir, "-run", "^"+name+"$")
+		return v.test(simDir, "^TestStories$/^"+name+"$")
 	case name == "TestLossSeeds":
-		return s.test("^"+name+"$", fmt.Sprint("-seeds=", lossSeeds))
+		return v.test(dir, "^"+name+"$", fmt.Sprint("-seeds=", lossSeeds))
+	default:
+		return v.test(dir, "^"+name+"$")
 	}
-	return s.test("^" + name + "$")
 }
 
 // A failure is a seed that failed. Seed 0 is a run that failed in some other way, or none.
@@ -114,8 +156,8 @@ type failure struct {
 var failedSeed = regexp.MustCompile(`seed (\d+): at \S+ (.*)`)
 
 // runSeeds runs seeds in order, until one fails.
-func (s simulator) runSeeds(first, count int) (f failure, passed bool) {
-	f.reason, passed = s.test("^TestSeeds$", fmt.Sprint("-seed=", first), fmt.Sprint("-seeds=", count))
+func (v variant) runSeeds(first, count int) (f failure, passed bool) {
+	f.reason, passed = v.test(simDir, "^TestSeeds$", fmt.Sprint("-seed=", first), fmt.Sprint("-seeds=", count))
 	if found := failedSeed.FindStringSubmatch(f.reason); found != nil {
 		f.seed, _ = strconv.Atoi(found[1])
 		f.reason = found[2]
@@ -125,7 +167,7 @@ func (s simulator) runSeeds(first, count int) (f failure, passed bool) {
 
 // searchSeeds finds the lowest seed that fails. Some bugs take thousands, so
 // it also uses every core that no other bug needs any more.
-func (t *trials) searchSeeds(s simulator, seeds int) (first failure) {
+func (t *trials) searchSeeds(v variant, seeds int) (first failure) {
 	var (
 		next    atomic.Int64
 		mu      sync.Mutex
@@ -136,7 +178,7 @@ func (t *trials) searchSeeds(s simulator, seeds int) (first failure) {
 		if from >= seeds {
 			return false
 		}
-		f, passed := s.runSeeds(from+1, min(seedsPerRun, seeds-from))
+		f, passed := v.runSeeds(from+1, min(seedsPerRun, seeds-from))
 		if passed {
 			return true
 		}
@@ -170,7 +212,7 @@ func (t *trials) takeIdleCore() bool {
 	}
 }
 
-// testHomes lists the folders that hold a test or story of each name, so that
+// testHomes lists the files that hold a test or story of each name, so that
 // a bug need not say where its tests are.
 type testHomes map[string][]string
 
@@ -184,37 +226,44 @@ func findTests(root string) (testHomes, error) {
 func (h testHomes) add(root, tree string) error {
 	return fs.WalkDir(os.DirFS(root), tree, func(name string, _ fs.DirEntry, err error) error {
 		if story, ok := strings.CutSuffix(path.Base(name), ".txt"); ok && path.Dir(name) == storiesDir {
-			h[story] = []string{storiesDir}
+			h[story] = []string{name}
 		}
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		source, err := os.ReadFile(filepath.Join(root, name))
 		for _, found := range testFunction.FindAllStringSubmatch(string(source), -1) {
-			h[found[1]] = append(h[found[1]], path.Dir(name))
+			h[found[1]] = append(h[found[1]], name)
 		}
 		return err
 	})
 }
 
-// packages lists the folders whose tests these bugs run.
-func (h testHomes) packages(bugs []*bug) []string {
-	dirs := []string{simDir}
+// packages lists the folders of the packages that these bugs' trials run.
+func (h testHomes) packages(bugs ...*bug) (dirs []string) {
 	for _, b := range bugs {
+		if b.seeds > 0 {
+			dirs = append(dirs, simDir)
+		}
 		for _, name := range b.tests {
-			dirs = append(dirs, h[name]...)
+			switch dir, err := h.of(name); {
+			case dir == storiesDir:
+				dirs = append(dirs, simDir)
+			case dir == outsideDir:
+				dirs = append(dirs, dir, storeDir)
+			case err == nil:
+				dirs = append(dirs, dir)
+			}
 		}
 	}
-	if slices.Contains(dirs, outsideDir) {
-		dirs = append(dirs, storeDir)
-	}
 	slices.Sort(dirs)
-	return slices.DeleteFunc(slices.Compact(dirs), func(dir string) bool { return dir == storiesDir })
+	return slices.Compact(dirs)
 }
 
+// of returns the folder of a test or story.
 func (h testHomes) of(name string) (dir string, err error) {
 	if len(h[name]) != 1 {
 		return "", fmt.Errorf("there are %d tests or stories named %s, not one: %v", len(h[name]), name, h[name])
 	}
-	return h[name][0], nil
+	return path.Dir(h[name][0]), nil
 }
