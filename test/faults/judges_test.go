@@ -86,7 +86,7 @@ func TestCutHoldsOneDirectionUntilHealed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer n.close()
+	defer n.Close()
 	n.setCut(oneWay(setOf(1), setOf(0)), false)
 	near, err := net.Dial("tcp", n.via[0][1])
 	if err != nil {

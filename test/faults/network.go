@@ -1,133 +1,46 @@
 package faults
 
 import (
-	"net"
-	"sync"
-	"time"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
 )
 
-// network stands between the replicas, with a proxy for each ordered pair. A cut
-// applies to a direction, on whichever connection: one carries frames both ways,
-// whoever dialled it.
+// network stands between the replicas, with a proxy for each ordered pair.
 type network struct {
+	*proxy.Network
 	// via[a][b] is the address at which a finds b.
-	via       [replicas][]string
-	listeners []net.Listener
-
-	mu      sync.Mutex
-	changed *sync.Cond
-	cut     links
-	// A cut that resets closes its connections. Otherwise their bytes wait, and
-	// arrive late, as they do when packets are dropped.
-	resets bool
-	// starved replicas get their bytes slowly.
-	starved set
-	open    map[*connection]bool
-	// lines holds the way into each replica: see line.go.
-	lines [replicas]line
-}
-
-type connection struct {
-	dialer, listener int
-	near, far        net.Conn
+	via [replicas][]string
 }
 
 // starvedBytesPerSecond, on each link, makes a small catch-up take seconds.
 const starvedBytesPerSecond = 100_000
 
-func newNetwork(peers []string) (*network, error) {
-	n := &network{open: map[*connection]bool{}}
-	n.changed = sync.NewCond(&n.mu)
+func newNetwork(peers []string) (_ *network, err error) {
+	n := &network{Network: proxy.New(proxy.Config{Processes: replicas})}
 	for from := range replicas {
-		n.via[from] = append([]string(nil), peers...)
+		n.via[from] = slices.Clone(peers)
 		for _, to := range (allReplicas &^ setOf(from)).ids() {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				n.close()
+			if n.via[from][to], err = n.Listen("127.0.0.1:0", from, to, peers[to]); err != nil {
+				n.Close()
 				return nil, err
 			}
-			n.listeners, n.via[from][to] = append(n.listeners, listener), listener.Addr().String()
-			go n.serve(listener, from, to, peers[to])
 		}
 	}
 	return n, nil
 }
 
-func (n *network) serve(listener net.Listener, from, to int, address string) {
-	for {
-		near, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		far, err := net.Dial("tcp", address)
-		if err != nil {
-			near.Close()
-			continue
-		}
-		c := &connection{from, to, near, far}
-		n.change(func() { n.open[c] = true })
-		go n.carry(c, near, far, from, to)
-		go n.carry(c, far, near, to, from)
-	}
-}
-
-// carry asks for passage after it reads, so nothing written after a cut gets
-// through, and neither does the news that the connection has ended.
-func (n *network) carry(c *connection, source, sink net.Conn, from, to int) {
-	defer n.change(func() { n.drop(c) })
-	buffer := make([]byte, 32<<10)
-	out := &lineWriter{line: &n.lines[to], sink: sink}
-	defer out.close()
-	for {
-		size, err := source.Read(buffer)
-		if n.awaitPassage(c, from, to) {
-			time.Sleep(time.Duration(size) * time.Second / starvedBytesPerSecond)
-		}
-		if err != nil {
-			return
-		}
-		if err := out.write(buffer[:size]); err != nil {
-			return
-		}
-	}
-}
-
-func (n *network) awaitPassage(c *connection, from, to int) (starved bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for n.open[c] && n.cut[from].has(to) {
-		n.changed.Wait()
-	}
-	return n.starved.has(to)
-}
-
+// setCut replaces the cut that is in force. One that resets closes its connections. Otherwise their bytes wait.
 func (n *network) setCut(cut links, resets bool) {
-	n.change(func() { n.cut, n.resets = cut, resets })
+	n.Change(func(from, to int, l *proxy.Link) { l.Cut, l.Resets = cut[from].has(to), resets })
 }
 
-func (n *network) starve(who set) { n.change(func() { n.starved = who }) }
-
-func (n *network) close() {
-	for _, listener := range n.listeners {
-		listener.Close()
-	}
-	n.setCut(between(allReplicas, allReplicas), true)
-}
-
-func (n *network) change(edit func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	edit()
-	for c := range n.open {
-		if n.resets && (n.cut[c.dialer].has(c.listener) || n.cut[c.listener].has(c.dialer)) {
-			n.drop(c)
+// starve has these replicas, and no others, get their bytes slowly.
+func (n *network) starve(who set) {
+	n.Change(func(_, to int, l *proxy.Link) {
+		l.BytesPerSecond = 0
+		if who.has(to) {
+			l.BytesPerSecond = starvedBytesPerSecond
 		}
-	}
-	n.changed.Broadcast()
-}
-
-func (n *network) drop(c *connection) {
-	c.near.Close()
-	c.far.Close()
-	delete(n.open, c)
+	})
 }

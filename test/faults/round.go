@@ -295,7 +295,7 @@ func (r *round) close() {
 		r.cluster.Close()
 	}
 	if r.network != nil {
-		r.network.close()
+		r.network.Close()
 	}
 	for _, v := range r.volumes {
 		r.must(v.unmount())

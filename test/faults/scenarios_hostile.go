@@ -50,8 +50,8 @@ func ClockScenarios() []Scenario {
 }
 
 func (r *round) shapeLine(id, bytesPerSecond int, delay time.Duration) {
-	r.network.lines[id].shape(bytesPerSecond, delay)
-	r.undo = append(r.undo, func() { r.network.lines[id].shape(0, 0) })
+	r.network.Line(id).Shape(bytesPerSecond, delay)
+	r.undo = append(r.undo, func() { r.network.Line(id).Shape(0, 0) })
 }
 
 // thinLink has an empty replica catch up over a line that carries the load with
@@ -63,7 +63,7 @@ func thinLink(r *round) {
 	r.shapeLine(id, 0, 0)
 	began := time.Now()
 	r.observeFor(500 * time.Millisecond)
-	loadBytesPerSecond := int(float64(r.network.lines[id].carried()) / time.Since(began).Seconds())
+	loadBytesPerSecond := int(float64(r.network.Line(id).Carried()) / time.Since(began).Seconds())
 
 	r.wipe(setOf(id))
 	r.fault("thin link", fmt.Sprint(id, ", with a load of ", loadBytesPerSecond, " bytes a second"))
@@ -73,10 +73,10 @@ func thinLink(r *round) {
 	for limit := timeout + 3*snapshotBytes/spareBytesPerSecond*time.Second; r.going() && !r.witnesses.serving(began).has(id); r.observeFor(0) {
 		if time.Since(began) > limit {
 			r.describeReplicas()
-			r.broken("an empty disk catches up: %d has not after %v, in which its link carried %d bytes", id, limit, r.network.lines[id].carried())
+			r.broken("an empty disk catches up: %d has not after %v, in which its link carried %d bytes", id, limit, r.network.Line(id).Carried())
 		}
 	}
-	r.note("it took %v, and %d bytes", time.Since(began), r.network.lines[id].carried())
+	r.note("it took %v, and %d bytes", time.Since(began), r.network.Line(id).Carried())
 }
 
 // slowLinks puts a few replicas, or all, far away. One of them then needs a snapshot.

@@ -126,7 +126,7 @@ func TestTheProductImportsNothingThatTestsIt(t *testing.T) {
 		}
 	}
 	for pkg, chain := range g.reach(t, "cmd/tallyhouse") {
-		if isForTests(pkg) || within(pkg, "internal/lab/sim", "internal/lab/hostile", "internal/lab/mutants", "internal/lab/wrongclock", "internal/lab/freeze") {
+		if isForTests(pkg) || within(pkg, "internal/lab/sim", "internal/lab/hostile", "internal/lab/mutants", "internal/lab/wrongclock", "internal/lab/freeze", "internal/lab/proxy") {
 			t.Error(chain)
 		}
 	}

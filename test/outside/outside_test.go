@@ -109,18 +109,24 @@ func TestALossIsCaught(t *testing.T) {
 }
 
 // A mistake that the store and its checker had in common would go unseen. The Go client is
-// imported only to be checked.
+// imported only to be checked. The launcher and the proxy judge nothing, and are held to the same rule.
 func TestItSharesNoCodeWithTheStore(t *testing.T) {
 	const module = "github.com/tallyhouse/tallyhouse/"
 	files, _ := filepath.Glob("*/*.go")
-	for _, file := range append(files, "main.go") {
-		pkg, err := build.ImportDir(filepath.Dir(file), 0)
+	shared := []string{"internal/lab/launch", "internal/lab/proxy"}
+	dirs := []string{".", "../../" + shared[0], "../../" + shared[1]}
+	for _, file := range files {
+		dirs = append(dirs, filepath.Dir(file))
+	}
+	for _, dir := range dirs {
+		pkg, err := build.ImportDir(dir, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, path := range pkg.Imports {
 			ours, isOurs := strings.CutPrefix(path, module)
-			if isOurs && !strings.HasPrefix(ours, "test/outside/") && !(ours == "client" && pkg.Name == "load") {
+			allowed := strings.HasPrefix(ours, "test/outside/") || ours == "client" && pkg.Name == "load" || slices.Contains(shared, ours) && pkg.Name == "cluster"
+			if isOurs && !allowed {
 				t.Fatalf("package %s imports %s", pkg.Name, ours)
 			}
 		}

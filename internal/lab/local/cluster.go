@@ -2,7 +2,7 @@
 // a real process with real sockets and files. The dev and demo commands are
 // built on it, and so is every test that kills, freezes or wipes a replica.
 //
-// No child outlives its parent, however the parent ends: see lifeline.go.
+// No child outlives its parent, however the parent ends: see package launch.
 package local
 
 import (

@@ -64,7 +64,7 @@ func mind(ctx context.Context, p *Process, out io.Writer) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-p.latest.Load().exited:
+		case <-p.slot.Exited():
 		}
 		fmt.Fprintf(out, "%s ended (see %s), and starts again in %s\n", p.Name, p.LogPath, restartDelay)
 		select {

@@ -8,10 +8,10 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/launch"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -39,10 +39,10 @@ type Process struct {
 	// Client reaches HTTP. Set it if Flags turn on TLS or users.
 	Client status.Client
 
-	id     int
-	args   func() []string
-	env    []string
-	latest atomic.Pointer[child]
+	id   int
+	args func() []string
+	env  []string
+	slot launch.Slot
 }
 
 // Start starts the process and does not wait for it to be ready.
@@ -50,19 +50,10 @@ func (p *Process) Start() error {
 	if p.Running() {
 		return fmt.Errorf("%s is running already", p.Name)
 	}
-	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-
 	cmd := p.command(slices.Concat(p.args(), p.Flags, []string{"--exit-with-parent"}))
-	cmd.Stdout, cmd.Stderr = log, log
-	started, err := startChild(cmd)
-	if err != nil {
+	if err := p.slot.Start(cmd, p.LogPath, nil); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
-	p.latest.Store(started)
 	return nil
 }
 
@@ -76,28 +67,16 @@ func (p *Process) command(args []string) *exec.Cmd {
 }
 
 // Running reports whether the process exists, frozen or not.
-func (p *Process) Running() bool {
-	c := p.latest.Load()
-	return c != nil && !c.hasExited()
-}
+func (p *Process) Running() bool { return p.slot.Running() }
 
 // PID is the latest start's process id, or 0.
-func (p *Process) PID() int {
-	if c := p.latest.Load(); c != nil {
-		return c.process.Pid
-	}
-	return 0
-}
+func (p *Process) PID() int { return p.slot.PID() }
 
 // Wait waits for the process to end. The error is nil for a clean exit, and
 // otherwise quotes the end of the log.
 func (p *Process) Wait() error {
-	c := p.latest.Load()
-	if c == nil {
-		return nil
-	}
-	if <-c.exited; c.err != nil {
-		return fmt.Errorf("%s ended (%w):\n%s", p.Name, c.err, p.LogTail(10))
+	if err := p.slot.Wait(); err != nil {
+		return fmt.Errorf("%s ended (%w):\n%s", p.Name, err, p.LogTail(10))
 	}
 	return nil
 }
@@ -107,7 +86,7 @@ func (p *Process) Stop() error {
 	if !p.Running() {
 		return nil
 	}
-	p.signal(syscall.SIGTERM)
+	p.slot.Signal(syscall.SIGTERM)
 	p.Thaw()
 	defer time.AfterFunc(stopTimeout, p.Kill).Stop()
 	return p.Wait()
@@ -115,7 +94,7 @@ func (p *Process) Stop() error {
 
 // Kill crashes the process and waits until it is gone.
 func (p *Process) Kill() {
-	p.signal(syscall.SIGKILL)
+	p.slot.Signal(syscall.SIGKILL)
 	p.Wait()
 }
 
@@ -126,21 +105,15 @@ func (p *Process) Reboot() error {
 }
 
 // Freeze suspends the process. Its sockets stay open and say nothing.
-func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+func (p *Process) Freeze() { p.slot.Signal(syscall.SIGSTOP) }
 
 // Thaw undoes Freeze.
-func (p *Process) Thaw() { p.signal(syscall.SIGCONT) }
+func (p *Process) Thaw() { p.slot.Signal(syscall.SIGCONT) }
 
 // Wipe kills a replica and deletes its folder.
 func (p *Process) Wipe() error {
 	p.Kill()
 	return os.RemoveAll(p.Dir)
-}
-
-func (p *Process) signal(signal syscall.Signal) {
-	if c := p.latest.Load(); c != nil {
-		c.process.Signal(signal) // fails only if it has ended
-	}
 }
 
 // WaitReady waits until the process can answer commands, or has ended.

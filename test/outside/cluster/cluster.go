@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
@@ -52,7 +53,7 @@ type Cluster struct {
 	tls       *tls.Config
 	secrets   map[string]string
 	processes [11]process
-	network   network
+	network   *proxy.Network
 }
 
 // Found makes a new cluster in an empty folder, and starts it.
@@ -78,7 +79,7 @@ func Found(config Config, dir string, l *ledger.Ledger) *Cluster {
 // Close ends the processes, and leaves the folder.
 func (c *Cluster) Close() {
 	c.Kill(slices.Concat(Everybody, Spares)...)
-	c.network.close()
+	c.network.Close()
 	os.RemoveAll(c.markers)
 }
 

@@ -11,38 +11,24 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/launch"
 	"github.com/tallyhouse/tallyhouse/test/outside/ledger"
 	"github.com/tallyhouse/tallyhouse/test/outside/talk"
 )
 
-// A process is a place in the cluster, which is filled by one life after another.
+// A process is a place in the cluster, which is filled by one start after another.
 type process struct {
-	life      atomic.Pointer[life]
+	launch.Slot
 	gag       talk.Gag
 	suspect   atomic.Bool  // an operator's mistake was made here, so it may exit
 	disturbed atomic.Int64 // when it last got a signal
-}
-
-type life struct {
-	*exec.Cmd
-	ended  chan struct{}
+	// These two are about the latest start.
 	doomed atomic.Bool // we have told it to end
 	frozen bool
 }
 
 // Running is true of a process that has started and not ended, even if it is frozen.
-func (c *Cluster) Running(id int) bool {
-	l := c.processes[id].life.Load()
-	if l == nil {
-		return false
-	}
-	select {
-	case <-l.ended:
-		return false
-	default:
-		return true
-	}
-}
+func (c *Cluster) Running(id int) bool { return c.processes[id].Running() }
 
 // Start starts those of the replicas and edges that are not running.
 func (c *Cluster) Start(ids ...int) {
@@ -93,19 +79,14 @@ func (c *Cluster) spawn(id int, args []string) {
 		c.ledger.Count("starts of the other release", 1)
 	}
 	common := []string{"--listen", c.RESP(id).Address, "--http", c.HTTP(id).Address, "--threads", "2", "--exit-with-parent"}
-	l := &life{Cmd: exec.Command(binary, slices.Concat(args[:1], common, c.serverCredentials(id), args[1:])...), ended: make(chan struct{})}
-	log := must(os.OpenFile(c.Path("log", id), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600))
-	defer log.Close()
-	l.Stdout, l.Stderr, l.Env = log, log, c.environment(edgeUser)
-	must(l.StdinPipe()) // it closes if we die
-	check(l.Start())
+	cmd := exec.Command(binary, slices.Concat(args[:1], common, c.serverCredentials(id), args[1:])...)
+	cmd.Env = c.environment(edgeUser)
 	p := &c.processes[id]
-	p.life.Store(l)
-	go func() {
-		defer close(l.ended)
-		err := l.Wait()
-		c.ledger.Of(44).Expect(l.doomed.Load() || p.suspect.Load(), "process %d ended by itself: %v", id, err)
-	}()
+	p.doomed.Store(false)
+	p.frozen = false
+	check(p.Start(cmd, c.Path("log", id), func(err error) {
+		c.ledger.Of(44).Expect(p.doomed.Load() || p.suspect.Load(), "process %d ended by itself: %v", id, err)
+	}))
 }
 
 func (c *Cluster) signal(signal syscall.Signal, ids []int) {
@@ -114,16 +95,15 @@ func (c *Cluster) signal(signal syscall.Signal, ids []int) {
 			continue
 		}
 		p := &c.processes[id]
-		l := p.life.Load()
-		if signal == syscall.SIGCONT && !l.frozen {
+		if signal == syscall.SIGCONT && !p.frozen {
 			continue
 		}
 		if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
-			l.doomed.Store(true)
+			p.doomed.Store(true)
 		}
-		l.frozen = signal == syscall.SIGSTOP
+		p.frozen = signal == syscall.SIGSTOP
 		p.disturbed.Store(int64(ledger.Now()))
-		l.Process.Signal(signal)
+		p.Signal(signal)
 	}
 }
 
@@ -142,9 +122,7 @@ func (c *Cluster) Thaw(ids ...int) { c.signal(syscall.SIGCONT, ids) }
 func (c *Cluster) Kill(ids ...int) {
 	c.signal(syscall.SIGKILL, ids)
 	for _, id := range ids {
-		if c.Running(id) {
-			<-c.processes[id].life.Load().ended
-		}
+		c.processes[id].Wait()
 	}
 }
 
@@ -152,7 +130,7 @@ func (c *Cluster) Kill(ids ...int) {
 func (c *Cluster) Stop(id int) bool {
 	defer c.Kill(id)
 	c.signal(syscall.SIGTERM, []int{id})
-	return Eventually(c.Patience, func() bool { return !c.Running(id) }) && c.processes[id].life.Load().ProcessState.Success()
+	return Eventually(c.Patience, func() bool { return !c.Running(id) }) && c.processes[id].Wait() == nil
 }
 
 // Reboot kills replicas, and loses what their machines kept in memory. It loses no unsynced writes.

@@ -40,9 +40,9 @@ func (c *Cluster) measure(id int) {
 	}
 	c.ledger.Of(47, 49).Expect(size <= c.MaxDisk<<20, "replica %d has %d bytes of files", id, size)
 
-	l := c.processes[id].life.Load()
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", l.Process.Pid))
-	if found := peakMemory.FindSubmatch(status); found != nil && c.Running(id) && l == c.processes[id].life.Load() {
+	pid := c.processes[id].PID()
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if found := peakMemory.FindSubmatch(status); found != nil && c.Running(id) && pid == c.processes[id].PID() {
 		kib := int64(history.Int(string(found[1])))
 		c.ledger.Of(48).Expect(kib <= c.MaxMemory<<10, "replica %d has taken %d KiB of memory", id, kib)
 	}

@@ -1,4 +1,4 @@
-package faults
+package proxy
 
 import (
 	"bytes"
@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// line is the way into one replica, which all of its connections share. The zero
+// A Line is the way into one process, which all of its connections share. The zero
 // value is as wide and as quick as loopback.
-type line struct {
+type Line struct {
 	mu             sync.Mutex
 	bytesPerSecond int
 	delay          time.Duration
@@ -18,21 +18,22 @@ type line struct {
 	carriedBytes int
 }
 
-func (l *line) shape(bytesPerSecond int, delay time.Duration) {
+// Shape makes the line thin or slow, or with zeros neither.
+func (l *Line) Shape(bytesPerSecond int, delay time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.bytesPerSecond, l.delay, l.carriedBytes = bytesPerSecond, delay, 0
 }
 
-// carried counts from the last call of shape.
-func (l *line) carried() int {
+// Carried counts bytes from the last call of Shape.
+func (l *Line) Carried() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.carriedBytes
 }
 
 // book says how long so many bytes wait for their turn, and how long they then travel.
-func (l *line) book(size int) (wait, delay time.Duration) {
+func (l *Line) book(size int) (wait, delay time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.carriedBytes += size; l.bytesPerSecond == 0 {
@@ -45,7 +46,7 @@ func (l *line) book(size int) (wait, delay time.Duration) {
 
 // lineWriter sends one connection's bytes down a line, in order.
 type lineWriter struct {
-	line *line
+	line *Line
 	sink net.Conn
 	// travelling is nil until some bytes have been delayed.
 	travelling chan parcel
