@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit test-all lint-others test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -26,10 +26,14 @@ unit:
 
 # Targets in one pair of quotes run side by side, because none of them judges timing.
 test-all:
-	@scripts/phases 'tools lint-others kubernetes spec-quick test-simulated' test-race test-alone test-rounds mutants
+	@scripts/phases 'tools lint-others kubernetes spec-quick race-build test-simulated' test-race test-alone test-rounds mutants
 
 lint-others:
 	CGO_ENABLED=0 scripts/lint others
+
+# This only fills Go's cache, so that no test that judges timing runs beside the compiler.
+race-build:
+	@go list -race -export -deps -test ./... >/dev/null || true
 
 # scripts/test says what each of these is.
 test-simulated test-race test-alone test-rounds:
@@ -67,7 +71,7 @@ sim-tenants:
 	go run ./internal/lab/sim/simulate -tenants -seeds 100 $(ARGS)
 
 # Plants each bug of internal/lab/mutants/bugs, and requires it to be caught.
-# Flags go in ARGS: make mutants ARGS='-only quorum'
+# Flags go in ARGS: make mutants ARGS='-only quorum', or ARGS='-since HEAD~3'
 mutants:
 	go run ./internal/lab/mutants $(ARGS)
 

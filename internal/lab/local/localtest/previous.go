@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
 // The release before this one, from which a cluster must be upgradable with no stop.
@@ -21,6 +23,7 @@ type Source struct{ Dir string }
 // PreviousSource takes the release before this one from git's history. Without that history the test skips, except in CI.
 func PreviousSource(t testing.TB) Source {
 	t.Helper()
+	longtest.Need(t, "git", "apt-get install git")
 	root, err := exec.Command("git", "rev-parse", "--show-toplevel").Output()
 	source, archive := Source{t.TempDir()}, filepath.Join(t.TempDir(), "source.tar")
 	if err == nil {
