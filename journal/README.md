@@ -168,6 +168,9 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 
 ## Version 0.2
 
+- 1440: [A quick suite and a long one](1440-a-quick-suite-and-a-long-one.md)
+- 1441: [Planted bugs in one build](1441-planted-bugs-in-one-build.md)
+- 1442: [Planted bugs that only pinned a tuning choice](1442-planted-bugs-that-only-pinned-a-tuning-choice.md)
 - 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
 - 1401: [Keys that a script does not declare](1401-keys-that-a-script-does-not-declare.md)
 - 1340: [A settled hold leaves a tombstone](1340-a-settled-hold-leaves-a-tombstone.md)
