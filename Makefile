@@ -66,9 +66,10 @@ sim-scripts:
 	go run ./internal/lab/sim/simulate -scripts -seeds 5000 $(ARGS)
 	go run ./internal/lab/sim/simulate -watches -seeds 2000 $(ARGS)
 
-# 100 in which tenants take their shares of a full store.
+# 100 in which tenants take their shares of a full store, and 100 in which commands are stranded beside a full share.
 sim-tenants:
 	go run ./internal/lab/sim/simulate -tenants -seeds 100 $(ARGS)
+	go run ./internal/lab/sim/simulate -claims -seeds 100 $(ARGS)
 
 # Plants each bug of internal/lab/mutants/bugs, and requires it to be caught.
 # Flags go in ARGS: make mutants ARGS='-only quorum', or ARGS='-since HEAD~3'

@@ -173,6 +173,7 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 1442: [Planted bugs that only pinned a tuning choice](1442-planted-bugs-that-only-pinned-a-tuning-choice.md)
 - 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
 - 1401: [Keys that a script does not declare](1401-keys-that-a-script-does-not-declare.md)
+- 1320: [Claims on a share](1320-claims-on-a-share.md)
 - 1340: [A settled hold leaves a tombstone](1340-a-settled-hold-leaves-a-tombstone.md)
 - 1341: [A commit counts its key's holds](1341-a-commit-counts-its-keys-holds.md)
 - 1342: [What a repeat is granted, and a throttle's new rate](1342-what-a-repeat-is-granted.md)

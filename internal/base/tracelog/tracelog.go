@@ -22,6 +22,8 @@ const (
 	Applying = "applying chosen commands"
 	// Applied says that the executor has applied some, and how large the state now is: size.
 	Applied = "applied commands"
+	// AtBarrier says that the executor has applied a barrier. The reader may use the machine until it returns: machine.
+	AtBarrier = "applied a barrier"
 	// Passed says that a barrier goes to the executor: base, barrier.
 	Passed = "passed a barrier"
 	// Cutting says that the state is being saved, perhaps between barriers: base.

@@ -51,15 +51,29 @@ func pathsOf(o ordeal) []string {
 	return []string{"ran a hostile command", "was full after an attack", "installed a snapshot"}
 }
 
-func TestBidSeeds(t *testing.T) {
+func TestLargeCommandSeeds(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	result := Campaign(RunBids, 1, 4, 1)
+	result := Campaign(RunLargeCommands, 1, 4, 1)
 	for _, err := range result.Failures {
 		t.Error(err)
 	}
 	if result.Reached["took a large command into a share"] == 0 {
 		t.Error("no large command was taken amid the faults")
+	}
+}
+
+func TestClaimSeeds(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	result := Campaign(RunClaims, 1, 4, 1)
+	for _, err := range result.Failures {
+		t.Fatalf("%v\nreplay it: go run ./internal/lab/sim/simulate -claims -trace -seed N", err)
+	}
+	for _, path := range []string{"applied a list of claims", "refused a tenant at its limit"} {
+		if result.Reached[path] == 0 {
+			t.Errorf("no replica %s, so this proves nothing about that", path)
+		}
 	}
 }
 

@@ -48,6 +48,8 @@ func (p *process) observe(message string, values []any) {
 		p.observer.applying(values[0].(paxos.Chosen), values[1].(bool))
 	case tracelog.Applied:
 		p.checkKeys(values[0].(quota.Footprint))
+	case tracelog.AtBarrier:
+		p.checkShares(values[0].(*quota.Machine))
 	case tracelog.Passed:
 		p.observer.passed(values[0].(uint64), values[1].(paxos.Barrier))
 	case tracelog.Cutting:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos/cstruct"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -86,7 +87,7 @@ func identity(c command.Command) string {
 }
 
 func history(commands []*proposal) cstruct.History[*proposal] {
-	return cstruct.New(func(a, b *proposal) bool { return command.Conflicts(a.Command, b.Command) }, commands...)
+	return cstruct.New(func(a, b *proposal) bool { return conflicts(a.Command, b.Command) }, commands...)
 }
 
 // learner is the observer that holds one Node to what the others have learned.
@@ -119,7 +120,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 		at := place{b.Lane, b.Position, i}
 		c := l.commands[at]
 		if c == nil {
-			c = &proposal{at, slices.Clone(b.Command(i)), l.eraStart}
+			c = &proposal{at, slices.Clone(claim.Bare(b.Command(i))), l.eraStart}
 			l.commands[at] = c
 			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
@@ -127,7 +128,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 		if l.w.trace != nil {
 			l.w.tracef("replica %d applies %v fast=%v", l.id, c, fast)
 		}
-		if c.era != l.eraStart || string(c.Command) != string(b.Command(i)) {
+		if c.era != l.eraStart || string(c.Command) != string(claim.Bare(b.Command(i))) {
 			l.w.failf("replica %d learned %v after barrier %d, and another learned %v after barrier %d",
 				l.id, b.Command(i), l.eraStart, c, c.era)
 		}
@@ -139,6 +140,10 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 }
 
 func (o *oracle) firstApplied(c *proposal) {
+	if c.Kind() == command.KindClaims {
+		o.checkClaims(c)
+		return
+	}
 	if c.IsAcknowledgement() {
 		o.checkAcknowledgement(c)
 		return

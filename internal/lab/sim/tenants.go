@@ -48,7 +48,7 @@ func (s *storm) shareOut() {
 		s.healAll()
 	}
 	for _, g := range []*grabber{greedy, modest} {
-		// At worst each replica has filled the share before it learned anything from the others.
+		// At worst each replica has filled the share before it learned anything from the others. In format 8, checkShares allows less.
 		switch used := s.agreedRoom(g.tenant); {
 		case used < tenantShareBytes-2*command.MaxKeyBytes || used > int64(s.replicas)*tenantShareBytes*17/16:
 			s.failf("the %s tenant has %d bytes, and its share is %d", g.tenant, used, tenantShareBytes)
@@ -66,10 +66,7 @@ func (w *world) configureTenants(names ...string) {
 			all[i].ShareBytes = tenantShareBytes
 		}
 	}
-	var err error
-	if w.tenants, err = tenant.NewSet(all); err != nil {
-		panic(err)
-	}
+	w.tenants = must(tenant.NewSet(all))
 }
 
 // agreedRoom waits until all replicas count the same room for a tenant.
@@ -141,24 +138,25 @@ func (g *grabber) finish() {
 	}
 }
 
-// RunBids has a tenant with a small share send commands that each take much of it, to every
+// RunLargeCommands has a tenant with a small share send commands that each take much of it, to every
 // replica and amid faults. Each connection's commands must keep their order, and afterwards one that fits must be taken.
-func RunBids(seed uint64, trace io.Writer) Result {
-	return ordeal{name: "bids", deadline: time.Second, play: (*storm).bidForAShare}.run(seed, rand.New(rand.NewPCG(seed, 2)), trace)
+func RunLargeCommands(seed uint64, trace io.Writer) Result {
+	return ordeal{name: "large commands", deadline: time.Second, play: (*storm).sendLargeCommands}.run(seed, rand.New(rand.NewPCG(seed, 2)), trace)
 }
 
-func (s *storm) bidForAShare() {
+func (s *storm) sendLargeCommands() {
 	s.configureTenants("greedy", "modest")
+	s.awaitTenants()
 	sending := s.replicas
 	for id := range s.replicas {
-		s.bidAt(id, 0, func() { sending-- })
+		s.sendLargeAt(id, 0, func() { sending-- })
 	}
 	s.rage(1500 * ms)
 	s.over = true
 	s.healMajority()
 	s.healAll()
 	if !s.runUntil(recoveryLimit, func() bool { return sending == 0 }) {
-		s.failf("a command that bids is never answered:%s", s.describe())
+		s.failf("a large command is never answered:%s", s.describe())
 	}
 	s.agreedRoom("greedy")
 	var last []command.Reply
@@ -176,8 +174,8 @@ func (s *storm) bidForAShare() {
 	}
 }
 
-// bidAt makes keys and deletes them again, until the storm is over.
-func (s *storm) bidAt(id, round int, done func()) {
+// sendLargeAt makes keys and deletes them again, until the storm is over.
+func (s *storm) sendLargeAt(id, round int, done func()) {
 	prefix := fmt.Sprintf("greedy:%d:%d:", id, round)
 	increment := command.Op{Kind: command.KindIncrBy, Key: largeKey(prefix, 0), N: 1}.Append(nil)
 	volley := []command.Command{largeSet(prefix), increment}
@@ -199,7 +197,7 @@ func (s *storm) bidAt(id, round int, done func()) {
 		if s.over {
 			done()
 		} else {
-			s.after(s.upTo(50*ms), func() { s.bidAt(id, round+1, done) })
+			s.after(s.upTo(50*ms), func() { s.sendLargeAt(id, round+1, done) })
 		}
 	})
 }

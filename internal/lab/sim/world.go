@@ -68,7 +68,7 @@ type world struct {
 	uptime time.Duration
 	// scripted is set by RunScripts.
 	scripted bool
-	// tenants are in every replica's users file. Only RunTenants and RunBids have any.
+	// tenants are in every replica's users file. Only the runs of tenants.go and claims.go have any.
 	tenants *tenant.Set
 
 	rehearsals rehearsals

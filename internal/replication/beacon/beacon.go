@@ -7,7 +7,6 @@
 //   - the name of its cluster, and what it knows of the receiver (name.go);
 //   - the digests of its last checkpoints, so that a state that has diverged is noticed;
 //   - the room that its bounds leave for keys, since a new key must fit on every replica;
-//   - its bids for room in tenants' shares (bids.go);
 //   - the newest format that its release has, since one is activated only when all have it;
 //   - what it can give to a peer that is catching up, and what it is waiting for itself.
 //
@@ -39,8 +38,7 @@ type News struct {
 	Testimony
 	// NewestFormat is the newest that the sender's release has.
 	NewestFormat format.Number
-	Sight        quota.Sight
-	Bids         []quota.Bid
+	Bidding      Bidding
 }
 
 // Beacon is one message: the News, and what is needed to compare clocks.
@@ -69,8 +67,8 @@ func (s sending) write(w *wire.Writer) {
 
 func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Duration(r.Fixed())} }
 
-// Write encodes the beacon.
-func (b *Beacon) Write(w *wire.Writer) {
+// Write encodes the beacon in a format.
+func (b *Beacon) Write(w *wire.Writer, f format.Number) {
 	w.Fixed(uint64(b.time.Wall))
 	w.Fixed(uint64(b.time.Floor))
 	b.writeFlags(w)
@@ -85,12 +83,11 @@ func (b *Beacon) Write(w *wire.Writer) {
 	b.sent.write(w)
 	b.echo.write(w)
 	w.Fixed(uint64(b.echoWall))
-	writeSight(w, b.Sight)
-	writeBids(w, b.Bids)
+	b.Bidding.write(w, f)
 }
 
 // Read reads what Write wrote.
-func Read(r *wire.Reader) *Beacon {
+func Read(r *wire.Reader, f format.Number) *Beacon {
 	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
 	b.readFlags(r)
 	b.NewestFormat = format.Read(r)
@@ -99,8 +96,7 @@ func Read(r *wire.Reader) *Beacon {
 	b.Testimony = readTestimony(r)
 	b.You = readAcquaintance(r)
 	b.sent, b.echo, b.echoWall = readSending(r), readSending(r), command.Time(r.Fixed())
-	b.Sight = readSight(r)
-	b.Bids = readBids(r)
+	b.Bidding = readBidding(r, f)
 	return b
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
@@ -66,7 +67,7 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 			if n.Due(clock.now) && n != net.mute {
 				n.Send(clock.now, News{Voting: net.voting && n != net.abstains}, net.agreed, func(to int, b Beacon) {
 					var w wire.Writer
-					b.Write(&w)
+					b.Write(&w, format.Supported.Newest)
 					net.onWay = append(net.onWay, sentBeacon{id, to, clock.now + beaconDelay, w})
 				})
 			}
@@ -74,7 +75,7 @@ func (net *beaconNet) settle(skews ...time.Duration) {
 		for now := net.clocks[0].now; len(net.onWay) > 0 && net.onWay[0].due <= now; net.onWay = net.onWay[1:] {
 			sent := net.onWay[0]
 			r := wire.NewReader(sent.frame)
-			b := Read(r)
+			b := Read(r, format.Supported.Newest)
 			if err := r.End(); err != nil {
 				net.Fatal(err)
 			}

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -14,6 +15,10 @@ var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos
 
 // Describe weighs a command by the most that it could add to the changes.
 func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err error) {
+	if command.Command(cmd).Kind() == command.KindClaims {
+		return describeClaims(cmd, keys)
+	}
+	cmd = claim.Bare(cmd)
 	if q.touches, err = command.Command(cmd).ValidTouches(q.touches[:0]); err != nil {
 		return 0, err
 	}
@@ -24,6 +29,14 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 		keys.Use(slot, paxos.Write)
 	}
 	return quota.MaxChangeBytes(cmd), nil
+}
+
+func describeClaims(list command.Command, keys *paxos.Keys) (weight int, err error) {
+	if _, err := claim.ReadList(list); err != nil {
+		return 0, err
+	}
+	keys.Use(claim.ConflictKey(list), paxos.Write)
+	return quota.ClaimsBytes(list), nil
 }
 
 // NewDecoder returns what ParseFrame needs, for a Node with the given HashKey.

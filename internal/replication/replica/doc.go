@@ -24,7 +24,7 @@
 //	room        room.go      whether the log and the executor can take more
 //	flights     flight.go    this replica's proposed batches, and who waits for them
 //	lookups     lookups.go   commands that wait for a look at their keys, near a bound or a share
-//	intake      intake.go    from the queue into batches
+//	intake      intake.go    from the queue into batches; waiting.go and claiming.go get them room in tenants' shares
 //	barriers    barrier.go   when a barrier is due, and when the state is cut
 //	referee     digest.go    whether the state is the same as the peers', and what follows if not
 //	applier     learn.go     from what the protocol has chosen to the executor

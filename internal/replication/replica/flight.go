@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
@@ -28,9 +29,9 @@ type flight struct {
 	answering  bool
 	proposedAt time.Duration
 	// givenUp says that its clients were told UNKNOWN. The commands may still be
-	// applied, so it keeps its claim.
-	givenUp bool
-	claim   quota.Claim
+	// applied, so it keeps its allotment.
+	givenUp   bool
+	allotment quota.Allotment
 }
 
 type waiter struct {
@@ -120,7 +121,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 		broken("%d commands of batch %d were applied, and only %d were still to be", count, f.batch.Position, f.unapplied)
 	}
 	for i := range commands.All() {
-		switch w, r, cmd := &f.waiters[i], replies[0], command.Command(f.batch.Command(i)); {
+		switch w, r, cmd := &f.waiters[i], replies[0], claim.Bare(f.batch.Command(i)); {
 		case w.source == nil:
 		case r.IsAgain():
 			t.trace.Print("sent a command again as a write")
@@ -163,13 +164,13 @@ func (t *flights) release(f *flight) {
 	if !f.givenUp {
 		t.awaited--
 	}
-	t.admission.Release(&f.claim)
+	t.admission.Release(&f.allotment)
 	delete(t.byPosition, f.batch.Position)
 	t.recycle(f)
 }
 
 func (t *flights) recycle(f *flight) {
-	*f = flight{waiters: f.waiters[:0], parts: f.parts[:0], claim: f.claim}
+	*f = flight{waiters: f.waiters[:0], parts: f.parts[:0], allotment: f.allotment}
 	if len(t.spare) < 256 {
 		t.spare = append(t.spare, f)
 	}

@@ -81,8 +81,9 @@ func (s *sender) sendProtocol(to int, p *paxos.Node) {
 }
 
 func (s *sender) sendBeacon(to int, b beacon.Beacon) {
-	w := s.begin(kindBeacon)
-	b.Write(&w)
+	f := s.Handover.format.Get() // once, since it may rise meanwhile
+	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Name(), f)
+	b.Write(&w, f)
 	s.env.Send(to, w, false)
 }
 
@@ -138,7 +139,7 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 	case kindProtocol:
 		f.body, err = decoder.Frame(r.Take(len(r.Rest())))
 	case kindBeacon:
-		f.body = beacon.Read(r)
+		f.body = beacon.Read(r, f.format)
 	case kindStreamRequest:
 		f.body = catchup.ReadRequest(r)
 	case kindStreamPiece:

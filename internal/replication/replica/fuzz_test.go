@@ -22,7 +22,7 @@ func sampleFrames() [][]byte {
 	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First), 1)
 
 	news := appendHeader(nil, kindBeacon, name, format.First)
-	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: beacon.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news)
+	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: beacon.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.First)
 
 	request, piece := appendHeader(nil, kindStreamRequest, name, format.First), appendHeader(nil, kindStreamPiece, name, format.First)
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -24,7 +25,11 @@ type keySamples struct {
 func (s *keySamples) offer(commands []command.Command) {
 	const every, kept = 251, 1024
 	for ; s.skip < len(commands); s.skip += every {
-		if s.touches = commands[s.skip].Touches(s.touches[:0]); len(s.touches) == 0 {
+		c := claim.Bare(commands[s.skip])
+		if c.Kind() == command.KindClaims {
+			continue
+		}
+		if s.touches = c.Touches(s.touches[:0]); len(s.touches) == 0 {
 			continue
 		}
 		if len(s.keys) < kept {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -35,13 +36,14 @@ type intake struct {
 	flights  *flights
 	lookups  *lookups
 	yielding yielding
-	bidders  bidders
+	waiting  waiting
+	claiming claiming
 	// The latest stamp was read between these times. A pause may have come between.
 	stamping struct{ from, to time.Duration }
 
 	confirmation confirmation
 
-	// admission is shared with the flights, which hold its claims.
+	// admission is shared with the flights, which hold its allotments.
 	admission  *quota.Admission
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
@@ -94,7 +96,7 @@ func (in *intake) sendLookups() {
 // tendLookups refuses the commands that have come back from their lookup and cannot go on, as clients.tend does in the queue.
 func (in *intake) tendLookups(obstacle health.Reason) {
 	in.tendYielding(obstacle)
-	in.tendBidders(obstacle)
+	in.tendWaiting(obstacle)
 	for c := in.lookups.next(); c != nil; c = in.lookups.next() {
 		if isWaitedOut(obstacle) && !in.lookups.isLate(c) {
 			return
@@ -178,7 +180,7 @@ func (in *intake) watchTime() {
 func (in *intake) proposeBatch() (more bool) {
 	f, stamp := in.flights.take(), in.stamp()
 	in.confirmation.update(stamp)
-	in.admission.Begin(&f.claim, stamp, *in.executor.Summary())
+	in.admission.Begin(&f.allotment, stamp, *in.executor.Summary())
 	for more = true; more && in.lookups.next() != nil && !in.batchFull(); {
 		more = in.addLookedUp(f, in.lookups.next(), stamp)
 	}
@@ -195,11 +197,16 @@ func (in *intake) proposeBatch() (more bool) {
 		in.flights.recycle(f)
 		return more
 	}
-	in.proposedAt, in.builder.Perishable = in.now, f.claim.Perishable()
+	in.proposedAt, in.builder.Perishable = in.now, f.allotment.Perishable()
 	batch := in.paxos.Propose(&in.builder, int64(stamp))
 	in.flights.launch(f, batch)
-	in.unsettled.proposed(batch.Position)
+	in.noteProposed(batch)
 	return more
+}
+
+func (in *intake) noteProposed(batch *paxos.Batch) {
+	in.unsettled.proposed(batch.Position)
+	in.admission.Accounts().Proposed(batch.Position)
 }
 
 func (in *intake) batchFull() bool {
@@ -214,7 +221,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	if !ok {
 		return false
 	}
-	if in.bidders.holdsBack(c.Source) {
+	if in.waiting.holdsBack(c.Source) {
 		in.queue.Postpone()
 		return true
 	}
@@ -293,8 +300,8 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 		return true
 	case c.ReservesLate(stamp):
 		in.queue.Reply(c.Source, c.Tag, command.HeldUp)
-	case !c.waited && in.bidders.holdsBack(c.Source):
-		in.await(&c.Command, nil)
+	case !c.waited && in.waiting.holdsBack(c.Source):
+		in.await(&c.Command, quota.Ticket{Wait: in.admission.WaitFound(c.Body, c.finding)})
 	case command.Command(c.Body).HasCall():
 		in.run(&c.Command)
 	default:
@@ -314,7 +321,7 @@ func (in *intake) admitFound(c *lookup) quota.Decision {
 	if d, held := in.unsettled.holdBack(c.Body); held {
 		return d
 	}
-	decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.tender) }
+	decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.ticket) }
 	d := in.guarded(decide)
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
@@ -369,7 +376,7 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 	}
 	if d.Propose != nil {
 		in.builder.Add(d.Propose)
-		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(d.Propose), d.GrowthBytes)
+		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(claim.Bare(d.Propose)), d.GrowthBytes)
 		f.add(w, c.Holding, c.Cost)
 	}
 	return true
@@ -403,4 +410,8 @@ func (in *intake) confine() {
 }
 
 // forgetSettled frees the room that was kept for batches which are now in the base.
-func (in *intake) forgetSettled() { in.unsettled.settle(in.paxos.Settled()) }
+func (in *intake) forgetSettled() {
+	through := in.paxos.Settled()
+	in.unsettled.settle(through)
+	in.settleClaims(through)
+}

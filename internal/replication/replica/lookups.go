@@ -48,9 +48,9 @@ type lookup struct {
 	admit.Command
 	reserved quota.Footprint
 	finding  quota.Finding
-	// waited means that it has been among the bidders, and tender is what it has brought from there.
+	// waited means that it has been among those that wait for room, and ticket is what it has brought from there.
 	waited bool
-	tender *quota.Tender
+	ticket quota.Ticket
 }
 
 // lookupOverheadBytes is what a command takes here besides its body.
@@ -158,7 +158,7 @@ func (l *lookups) next() *lookup {
 func (l *lookups) take() {
 	g, c := l.groups[0], l.next()
 	l.admission.Unreserve(c.reserved)
-	l.admission.Withdraw(c.tender)
+	l.admission.Withdraw(c.ticket)
 	l.count(&c.Command, -1)
 	if g.taken++; g.taken == len(g.commands) {
 		l.groups[0], l.groups = nil, l.groups[1:]

@@ -12,7 +12,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
-	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // Node is one incarnation of a replica: its parts, and the order in which they take
@@ -70,7 +69,7 @@ func newNode(s Settings, env Env) *Node {
 // wire gives a blank Node the rest of its parts.
 func (n *Node) wire(f *loadedFolder) {
 	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
-	admission := f.machine.NewAdmission(replicas)
+	admission := f.machine.NewAdmission(n.Protocol.ID, replicas)
 	if n.Handover.history == nil {
 		n.Handover.history = catchup.NewHistoryReader(n.catchUpConfig())
 	}
@@ -158,8 +157,9 @@ func (n *Node) work() (next time.Duration) {
 	obstacle := n.obstacle()
 	n.clients.tend(obstacle, n.fetcher.active())
 	n.intake.tendLookups(obstacle)
-	next = n.intake.propose(obstacle)
-	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.bidders.due())
+	next = n.intake.proposeClaims(obstacle)
+	next = min(next, n.intake.propose(obstacle))
+	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.waiting.due())
 	n.flush(false)
 	unnamed := !n.Name().Complete()
 	more := n.applier.learn()
@@ -235,15 +235,10 @@ func (n *Node) sendBeacons() {
 	if n.referee.outvoted {
 		offer.Offer = checkpoint.Offer{}
 	}
-	// One that proposes nothing needs no room kept for it, however far behind it is.
-	var sight quota.Sight
-	if n.obstacle() == health.None {
-		sight = n.executor.Summary().Sight()
-	}
 	n.beacons.Send(n.now, beacon.News{
 		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
-		Sight: sight, Bids: n.intake.admission.Bids(n.Stamp()),
+		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
 	n.rememberTime()
 	n.referee.compare()

@@ -34,7 +34,7 @@ func (s *smallShares) readmit(change func(*quota.Config)) {
 		config := n.Bounds.Machine
 		change(&config)
 		m := quota.NewMachine(config)
-		*n.intake.admission = *m.NewAdmission(len(s.nodes))
+		*n.intake.admission = *m.NewAdmission(n.Protocol.ID, len(s.nodes))
 		m.Close()
 	}
 }

@@ -84,6 +84,10 @@ func (e lockstepEnv) Send(to int, data []byte, _ bool) {
 func (c *lockstep) reconnect() { c.cutOff, c.delayed, c.due = nil, nil, append(c.delayed, c.due...) }
 
 func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
+	return newLockstepIn(t, format.Supported.Newest, replicas, tenants)
+}
+
+func newLockstepIn(t testing.TB, founding format.Number, replicas int, tenants *tenant.Set) *lockstep {
 	c := &lockstep{TB: t, decoder: NewDecoder(keyed.Key{})}
 	for id := range replicas {
 		config := Config{ID: id, Peers: make([]string, replicas), MaxDiskBytes: 256 * mib, MaxMemoryBytes: 1024 * mib, Log: slog.New(slog.DiscardHandler)}
@@ -91,6 +95,7 @@ func newLockstep(t testing.TB, replicas int, tenants *tenant.Set) *lockstep {
 		s, err := config.settings()
 		c.check(err)
 		s.Folder, s.Protocol.HashKey, s.Protocol.Secret, s.Protocol.Rand = disktest.NewMemory(), keyed.Key{}, keyed.Key{}, rand.New(rand.NewPCG(uint64(id), 0))
+		s.Protocol.FoundingFormat = founding
 		c.check(Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
 		n, err := Open(s, lockstepEnv{c, id})
 		c.check(err)

@@ -26,7 +26,7 @@ type batchChanges struct {
 func (u *unsettledChanges) limit(bytes int) { u.laneBytes, u.mostBytes = bytes, bytes }
 
 // settle does not wait for the executor. Until that has caught up with the base, whatever
-// is admitted keeps its claim, since it can be applied only afterwards.
+// is admitted keeps its allotment, since it can be applied only afterwards.
 func (u *unsettledChanges) settle(through uint64) {
 	for ; len(u.batches) > 0 && u.batches[0].position <= through; u.batches = u.batches[1:] {
 		u.bytes -= u.batches[0].bytes

@@ -145,8 +145,8 @@ func TestARefusedSessionAsksForTheTime(t *testing.T) {
 func crowdedReply(t *testing.T) command.Reply {
 	m := quota.NewMachine(quota.Config{Chunks: 1, MaxSnapshotBytes: 16 << 10})
 	for i := range uint64(100) {
-		a, c := m.NewAdmission(1), command.AppendNumbered(nil, add("k"), command.NewSessionID(1e18, i), 1, 0)
-		a.Begin(new(quota.Claim), 1e18, m.Summary())
+		a, c := m.NewAdmission(0, 1), command.AppendNumbered(nil, add("k"), command.NewSessionID(1e18, i), 1, 0)
+		a.Begin(new(quota.Allotment), 1e18, m.Summary())
 		a.Consult(m)
 		if refusal := a.Admit(c).Refusal; refusal.IsCrowded() {
 			return refusal

@@ -71,6 +71,12 @@ const (
 	KindNumbered                  // a command of a client session
 )
 
+// The kinds that only a replica makes, for the log. Package claim encodes them, and Validate refuses them.
+const (
+	KindClaims      Kind = iota + 62 // a proposer's claims on tenants' shares
+	KindConditional                  // a command, behind what its proposer relied on
+)
+
 // IsOp reports whether k is the kind of a single Op.
 func (k Kind) IsOp() bool { return k >= KindAdd && k < OpKindsEnd }
 

@@ -17,6 +17,8 @@
 package executor
 
 import (
+	"log/slog"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -80,6 +82,9 @@ func (e *Executor) Barrier(stamp command.Time) {
 	j.barriers++
 	e.queuedBarriers++
 	e.charge(j, slotBytes)
+	if e.trace.On() {
+		e.Do(func(m *quota.Machine) { e.trace.Print(tracelog.AtBarrier, slog.Any("machine", m)) }, nil)
+	}
 }
 
 // Do queues any other short work on the machine. If done is not nil it follows, on the loop.

@@ -1,6 +1,8 @@
 package quota
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -38,12 +40,16 @@ type Admission struct {
 	// The last, by owner; and how many of those commands fall on each page.
 	byOwner map[command.Owner]Footprint
 	byPage  map[pageID]int
-	shares  tenantShares
+	// rule is claims, or in format 7 bids.
+	shares *tenantShares
+	rule   shareRule
+	claims claimingRule
+	bids   biddingRule
 
 	// Of the batch being filled. m is nil unless the machine has been consulted.
 	m       *Machine
 	summary Summary
-	claim   *Claim
+	batch   *Allotment
 	stamp   command.Time
 	refused need // the least that there is no room for
 	run     openRun
@@ -54,30 +60,31 @@ type Admission struct {
 	found   bool
 }
 
-// Claim is the room that is set aside for one batch. The zero value is empty.
-type Claim struct {
-	records    Footprint
-	runs       []run
-	shares     []shareClaim
-	tenders    []*Tender
-	perishable bool
+// Allotment is the room that is set aside for one batch until it has been applied. The zero value is empty.
+type Allotment struct {
+	records Footprint
+	runs    []run
+	biddingAllotment
 }
 
-// Perishable reports that the batch must be proposed so, since it takes room that the others keep for it only for a while.
-func (c *Claim) Perishable() bool { return c.perishable }
+// Ticket is what a command holds while it waits for room in a share. The zero value is none.
+type Ticket struct {
+	Wait   *claim.Wait
+	Tender *Tender // in format 7
+}
 
 // Decision says what to do with a command. Without Propose or Refusal it must wait
-// until a Claim is released, unless it is Unsure.
+// until an Allotment is released, unless it is Unsure.
 type Decision struct {
 	// Unsure means that the Summary does not tell. Ask again after Consult.
 	Unsure bool
 	// NeedsFinding says that it is unsure about keys, so that AdmitFound would do as well.
 	NeedsFinding bool
-	// NeedsBid says that the Refusal is only for now: the command may fit after a Bid.
-	NeedsBid bool
-	// NeedsNews says likewise that it may fit once the Admission HasNews.
-	NeedsNews bool
-	// Propose is to be added to the batch.
+	// NeedsClaim says that the Refusal is only for now: the command may fit after a Wait.
+	NeedsClaim bool
+	// In format 7, NeedsBid says likewise that it may fit after a Bid, and NeedsNews once the Admission HasNews.
+	NeedsBid, NeedsNews bool
+	// Propose is to be added to the batch, before the next command is admitted. It may have claim.Conditions.
 	Propose command.Command
 	// Refusal, if set, is the client's reply: an error, or the outcome of a command
 	// of which this is a copy. Nobody then waits for Propose. Or it says that the command needs a runner.
@@ -87,11 +94,12 @@ type Decision struct {
 	GrowthBytes int
 }
 
-// NewAdmission returns the admission of one among that many proposers.
-func (m *Machine) NewAdmission(proposers int) *Admission {
+// NewAdmission returns the admission of proposer self, among that many.
+func (m *Machine) NewAdmission(self, proposers int) *Admission {
 	a := &Admission{config: m.config, proposers: int64(proposers), byOwner: map[command.Owner]Footprint{}, byPage: map[pageID]int{}}
-	a.fixed, a.shares.proposers, m.crowds.proposers = m.fixed, a.proposers, a.proposers
-	a.shares.peers = make([]peerNews, proposers)
+	a.fixed, a.shares, m.crowds.proposers = m.fixed, new(tenantShares), a.proposers
+	a.claims = claimingRule{tenantShares: a.shares, book: claim.NewBook(self, proposers)}
+	a.bids = biddingRule{tenantShares: a.shares, proposers: a.proposers, bidding: bidding{peers: make([]peerNews, proposers)}}
 	a.Confine(m.config.Room())
 	return a
 }
@@ -112,9 +120,9 @@ func (a *Admission) Fullness(summary Summary) float64 {
 }
 
 // Begin starts a batch, which must be proposed with that stamp. The summary must
-// include all commands whose claims have been released.
-func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
-	a.claim, a.stamp, a.summary, a.acked = claim, stamp, summary, command.Numbering{}
+// include all commands whose Allotments have been released.
+func (a *Admission) Begin(batch *Allotment, stamp command.Time, summary Summary) {
+	a.batch, a.stamp, a.summary, a.acked = batch, stamp, summary, command.Numbering{}
 	a.refused = a.limits.refuse(summary.records)
 	commonRefuses := needEnd
 	if kept := a.keptForTenants(&summary); kept != (Footprint{}) {
@@ -123,8 +131,13 @@ func (a *Admission) Begin(claim *Claim, stamp command.Time, summary Summary) {
 			a.refused = needEnd
 		}
 	}
-	a.shares.now, a.shares.agreed = stamp, summary.Clock
-	a.shares.begin(&a.summary.ledger, commonRefuses, stamp)
+	if a.shares.begin(&a.summary.ledger, commonRefuses); summary.Format >= format.Eight {
+		a.rule, a.claims.takesKeptRoom = &a.claims, a.bids.bequest(&a.summary, stamp)
+		a.Book(&a.summary, stamp)
+	} else {
+		a.rule = &a.bids
+		a.bids.begin(&a.summary, stamp)
+	}
 }
 
 // refuse returns the least need that there is no room for, beside records of that size.
@@ -154,32 +167,33 @@ func (a *Admission) Consulting() bool { return a.m != nil }
 // End finishes the batch.
 func (a *Admission) End() {
 	a.closeRun()
-	a.claim, a.m = nil, nil
+	a.batch, a.m = nil, nil
 }
 
-// Release empties a claim, once all its commands have been applied. To give up
+// Release empties an Allotment, once all its commands have been applied. To give up
 // waiting for them is not enough.
-func (a *Admission) Release(claim *Claim) {
-	a.records = a.records.minus(claim.records)
-	for i := range claim.runs {
-		a.releaseRun(&claim.runs[i])
+func (a *Admission) Release(batch *Allotment) {
+	a.records = a.records.minus(batch.records)
+	for i := range batch.runs {
+		a.releaseRun(&batch.runs[i])
 	}
-	for _, share := range claim.shares {
-		*share.inFlight -= share.bytes
-	}
-	for _, t := range claim.tenders {
-		t.landed, a.shares.untold = true, true
-	}
-	*claim = Claim{runs: claim.runs[:0], shares: claim.shares[:0]}
+	a.bids.release(&batch.biddingAllotment)
+	batch.records, batch.runs = Footprint{}, batch.runs[:0]
+}
+
+// Withdraw ends a Ticket, whatever has become of its command.
+func (a *Admission) Withdraw(t Ticket) {
+	t.Wait.Withdraw()
+	a.bids.withdraw(t.Tender)
 }
 
 // Admit decides on the batch's next command, which must be valid.
 func (a *Admission) Admit(c command.Command) Decision {
-	a.found, a.shares.inHand = false, nil
+	a.found, a.claims.inHand, a.bids.inHand = false, nil, nil
 	return orWatchWithoutRoom(a.admit(c, false), c)
 }
 
-// Reserve claims room for a command before its Finding is made, if there is any. A key
+// Reserve sets room aside for a command before its Finding is made, if there is any. A key
 // that is found may be deleted and its room be taken, so from then on the command counts as in flight.
 func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
 	_, inner, _ := c.Numbering()
@@ -193,9 +207,9 @@ func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
 // Unreserve ends a reservation, once its command has been admitted or refused.
 func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(reserved) }
 
-// AdmitFound is Admit for a command that has a reservation, and perhaps a tender that has stood for BidSpan.
-func (a *Admission) AdmitFound(c command.Command, f Finding, tender *Tender) Decision {
-	a.finding, a.found, a.shares.inHand = append(a.finding[:0], f...), true, tender
+// AdmitFound is Admit for a command that has a reservation, and perhaps a Ticket whose wait is over.
+func (a *Admission) AdmitFound(c command.Command, f Finding, t Ticket) Decision {
+	a.finding, a.found, a.claims.inHand, a.bids.inHand = append(a.finding[:0], f...), true, t.Wait, t.Tender
 	return orWatchWithoutRoom(a.admit(c, true), c)
 }
 
@@ -242,14 +256,14 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 	}
 	if isTooLate(inner, a.summary.Clock) {
 		// In the log it would bring on the next barrier, and that would fail the commits behind it.
-		a.shares.keepForNextRun(a.stamp)
+		a.bids.keepForNextRun(a.stamp)
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
 	}
-	if a.shares.any() && !a.shares.ample(inner) {
+	if a.shares.any() && !a.rule.ample(inner) {
 		if !a.find(inner) {
 			return Decision{Unsure: true, NeedsFinding: true}
 		}
-		if d := a.shares.judge(inner, a.finding); d.NeedsBid && !recordsGrowth(inner).within(a.recordsLimit) {
+		if d := a.rule.judge(inner, a.finding); (d.NeedsClaim || d.NeedsBid) && !recordsGrowth(inner).within(a.recordsLimit) {
 			return a.unlessRepeat(inner, Decision{Refusal: replyTooLarge})
 		} else if d.Refusal != nil {
 			return a.unlessRepeat(inner, d)
@@ -275,9 +289,9 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		}
 	}
 	if a.shares.any() {
-		a.shares.claim(a.claim)
+		c = a.rule.charge(a.batch, c)
 	}
-	a.records, a.claim.records = a.records.plus(growth), a.claim.records.plus(growth)
+	a.records, a.batch.records = a.records.plus(growth), a.batch.records.plus(growth)
 	growth = growth.plus(a.sessions.minus(sessionsBefore))
 	return Decision{Propose: c, GrowthBytes: int(max(growth.MemoryBytes, growth.SnapshotBytes))}
 }

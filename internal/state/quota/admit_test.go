@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -18,19 +19,24 @@ type lanes struct {
 	now        command.Time
 	admissions []*Admission
 	flying     []proposed
+	// position is that of the last batch in any lane.
+	position uint64
+	// What those that are cutOff have in flight stays there.
+	cutOff []int
 }
 
 type proposed struct {
-	lane    int
-	command command.Command
-	stamp   command.Time
-	claim   *Claim
+	lane      int
+	command   command.Command
+	stamp     command.Time
+	allotment *Allotment
+	position  uint64
 }
 
 func newLanes(config Config) *lanes {
 	l := &lanes{m: NewMachine(config), now: epoch}
-	for range 5 {
-		l.admissions = append(l.admissions, l.m.NewAdmission(5))
+	for lane := range 5 {
+		l.admissions = append(l.admissions, l.m.NewAdmission(lane, 5))
 	}
 	return l
 }
@@ -39,19 +45,83 @@ func (l *lanes) offer(lane int, c command.Command) Decision {
 	if _, err := c.ValidTouches(nil); err != nil {
 		panic(err)
 	}
-	a, claim := l.admissions[lane], new(Claim)
-	d := decide(a, l.m, c, claim, l.now)
-	if d.Propose != nil {
-		l.flying = append(l.flying, proposed{lane, d.Propose, l.now, claim})
-	}
+	a, allotment := l.admissions[lane], new(Allotment)
+	d := decide(a, l.m, c, allotment, l.now)
+	l.send(lane, d.Propose, allotment)
 	return d
+}
+
+// send proposes a command, unless it is nil, in a batch of its own.
+func (l *lanes) send(lane int, c command.Command, allotment *Allotment) {
+	if c != nil {
+		l.position++
+		l.flying = append(l.flying, proposed{lane, slices.Clone(c), l.now, allotment, l.position})
+		l.admissions[lane].Accounts().Proposed(l.position)
+	}
+}
+
+// offerAgain is for a command whose wait is over.
+func (l *lanes) offerAgain(lane int, c command.Command, ticket Ticket) Decision {
+	a, allotment := l.admissions[lane], new(Allotment)
+	a.Begin(allotment, l.now, l.m.Summary())
+	d := a.AdmitFound(c, l.m.Find(nil, c, l.now), ticket)
+	a.End()
+	a.Withdraw(ticket)
+	l.send(lane, d.Propose, allotment)
+	return d
+}
+
+// offerPatiently lets a command wait for a claim. All that is in flight lands meanwhile.
+func (l *lanes) offerPatiently(lane int, c command.Command) Decision {
+	d := l.offer(lane, c)
+	if !d.NeedsClaim {
+		return d
+	}
+	wait := l.admissions[lane].Wait()
+	for rounds := 0; rounds < 5 && !l.book(lane).IsOver(wait); rounds++ {
+		l.land()
+	}
+	return l.offerAgain(lane, c, Ticket{Wait: wait})
+}
+
+func (l *lanes) book(lane int) *claim.Book {
+	summary := l.m.Summary()
+	return l.admissions[lane].Book(&summary, l.now)
+}
+
+// settle applies a command, and tells its proposer.
+func (l *lanes) settle(p proposed) command.Reply {
+	reply := apply(l.m, p.command, p.stamp)
+	l.admissions[p.lane].Release(p.allotment)
+	l.admissions[p.lane].Accounts().Settled(p.position)
+	return reply
+}
+
+// settleClaims lets each proposer that is not cut off change its claims once.
+func (l *lanes) settleClaims() {
+	for lane, a := range l.admissions {
+		if summary := l.m.Summary(); slices.Contains(l.cutOff, lane) || !a.MayClaim(&summary) {
+			continue
+		}
+		if list := l.book(lane).Plan(0); list != nil {
+			l.position++
+			a.Accounts().Proposed(l.position)
+			l.settle(proposed{lane, list.Command(), l.now, new(Allotment), l.position})
+			l.now += 100 * command.Millisecond / 1000
+		}
+	}
 }
 
 // flood offers commands to every lane until it takes no more, and counts those admitted.
 func (l *lanes) flood(next func() command.Command) (admitted int) {
 	for lane := range l.admissions {
 		for range 2000 {
-			if d := l.offer(lane, next()); d.Propose == nil || d.Refusal != nil {
+			c := next()
+			d := l.offer(lane, c)
+			if d.NeedsClaim && admitted == 0 {
+				d = l.offerPatiently(lane, c)
+			}
+			if d.Propose == nil || d.Refusal != nil {
 				break
 			}
 			admitted++
@@ -62,16 +132,19 @@ func (l *lanes) flood(next func() command.Command) (admitted int) {
 
 // land applies all that is in flight, and returns the last reply.
 func (l *lanes) land() (last command.Reply) {
-	for _, p := range l.flying {
-		last = apply(l.m, p.command, p.stamp)
-		l.admissions[p.lane].Release(p.claim)
-	}
-	l.flying = nil
+	l.flying = slices.DeleteFunc(l.flying, func(p proposed) bool {
+		if slices.Contains(l.cutOff, p.lane) {
+			return false
+		}
+		last = l.settle(p)
+		return true
+	})
+	l.settleClaims()
 	return last
 }
 
 func (l *lanes) do(c command.Command) command.Reply {
-	d := l.offer(0, c)
+	d := l.offerPatiently(0, c)
 	if reply := l.land(); d.Refusal == nil {
 		return reply
 	}
@@ -79,12 +152,12 @@ func (l *lanes) do(c command.Command) command.Reply {
 }
 
 func admits(m *Machine, c command.Command) bool {
-	return decide(m.NewAdmission(1), m, c, new(Claim), m.stamp).Refusal == nil
+	return decide(m.NewAdmission(0, 1), m, c, new(Allotment), m.stamp).Refusal == nil
 }
 
 // decide consults the machine only if it must, as a replica does.
-func decide(a *Admission, m *Machine, c command.Command, claim *Claim, stamp command.Time) Decision {
-	a.Begin(claim, stamp, m.Summary())
+func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, stamp command.Time) Decision {
+	a.Begin(allotment, stamp, m.Summary())
 	defer a.End()
 	if d := a.Admit(c); !d.Unsure {
 		return d
@@ -208,7 +281,7 @@ func TestProposersThatAreCutOffCannotPassTheBound(t *testing.T) {
 		for lane := 1; lane < 5; lane++ {
 			for bytes := 0; bytes < unsettledBytes/5; {
 				d := l.offer(lane, unnumbered(next()))
-				l.admissions[lane].Release(l.flying[len(l.flying)-1].claim)
+				l.admissions[lane].Release(l.flying[len(l.flying)-1].allotment)
 				bytes += d.GrowthBytes
 			}
 		}
@@ -394,18 +467,18 @@ func TestACommandTooLargeForItsLaneMakesNothingNew(t *testing.T) {
 // BenchmarkAdmit is a proposer's work for an edge's debit.
 func BenchmarkAdmit(b *testing.B) {
 	m, id := NewMachine(Config{Chunks: 1, MaxMemoryBytes: 1 << 30}), command.OwnerOf("edge").NewSessionID(epoch, 1)
-	a, batch := m.NewAdmission(5), make([]command.Command, 64)
+	a, batch := m.NewAdmission(0, 5), make([]command.Command, 64)
 	for i := range batch {
 		batch[i] = numbered(command.Op{Kind: command.KindDebit, Key: benchKey(i), N: 1}.Append(nil), id, uint64(1e6+i), 1e6-1)
 	}
-	var claim Claim
+	var allotment Allotment
 	for i := 0; i < b.N; i += len(batch) {
-		a.Begin(&claim, epoch, m.Summary())
+		a.Begin(&allotment, epoch, m.Summary())
 		for _, c := range batch {
 			a.Admit(c)
 		}
 		a.End()
-		a.Release(&claim)
+		a.Release(&allotment)
 	}
 }
 

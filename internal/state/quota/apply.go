@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -12,13 +13,14 @@ const pipelineDepth = table.PrefetchKeys
 type job struct {
 	batch, index int // where it is among those given to ApplyBatches
 
-	body     command.Reader // after the numbering
-	mode     command.Mode
-	numbered bool
-	number   command.Numbering
-	single   bool // it is one op, and the two below are set
-	op       command.Op
-	key      *table.Key
+	body        command.Reader // after the numbering
+	mode        command.Mode
+	numbered    bool
+	conditional bool // it came with claim.Conditions
+	number      command.Numbering
+	single      bool // it is one op, and the two below are set
+	op          command.Op
+	key         *table.Key
 }
 
 // Batch is valid commands that share a stamp. Reply may be nil; its r is valid only
@@ -27,7 +29,7 @@ type Batch struct {
 	Commands []command.Command
 	Stamp    command.Time
 	Reply    func(i int, r command.Reply)
-	// Perishable commands do nothing once the agreed clock is perishSpan beyond their stamp. See unseen.go.
+	// Perishable commands do nothing once the agreed clock is perishSpan beyond their stamp. See format7_unseen.go.
 	Perishable bool
 }
 
@@ -50,6 +52,15 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 				prefetchCommands(batch.Commands[i:])
 			}
 			j := &m.jobs[count]
+			if j.conditional = false; c.Kind() >= command.KindClaims {
+				if c.Kind() == command.KindClaims {
+					m.runGroup(batches, count) // so that replies keep their order
+					m.applyClaims(&batch, i)
+					count = 0
+					continue
+				}
+				c, j.conditional = claim.Bare(c), true
+			}
 			// A read changes nothing, so only the replica that answers it runs it.
 			if m.prepare(j, &m.keys[count], c); batch.Reply == nil && j.mode == command.ModeRead {
 				continue
@@ -82,6 +93,8 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 		m.stamp, m.out = min(batch.Stamp, command.LatestStamp), m.out[:0]
 		m.answers, m.writes.ordered = batch.Reply != nil, j.mode == command.ModeWrite
 		if batch.Perishable && m.clock > m.stamp+perishSpan {
+			m.out = append(m.out, command.TenantHurried...)
+		} else if j.conditional && !m.meetsConditions(batch.Commands[j.index], j) {
 			m.out = append(m.out, command.TenantHurried...)
 		} else {
 			m.run(j)

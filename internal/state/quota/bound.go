@@ -133,7 +133,7 @@ func (m *Machine) recordsFootprint() Footprint {
 	keys, holds, ids := m.table.Usage(spaceKeys), m.table.Usage(spaceHolds), m.table.Usage(spaceOnce)
 	contents := keys.NameBytes + holds.NameBytes + ids.NameBytes + ids.ValueBytes - ids.Records*rememberedBytes
 	sparseIndex := m.table.IndexBytes() - (keys.Records+holds.Records+ids.Records)*table.IndexBytesPerRecord
-	f := m.fixed.plus(m.opaque)
+	f := m.fixed.plus(m.opaque).plus(m.claims.Footprint)
 	f.MemoryBytes += contents + keys.Records*keyMemoryBytes + holds.Records*holdMemoryBytes + ids.Records*onceMemoryBytes +
 		max(sparseIndex, 0) + m.deadlines.bytes()
 	f.SnapshotBytes += contents + keys.Records*keyEntryBytes + holds.Records*holdEntryBytes + ids.Records*onceEntryBytes

@@ -47,9 +47,11 @@ const (
 
 	// EntryTombstone is what a settled hold leaves, whatever becomes of its key: Key, Hold, Deadline.
 	EntryTombstone = EntrySortedSet + 1
+	// EntryClaims is a claim.List: Number (its proposer), Deadline, Data. It is among the first half of the chunks.
+	EntryClaims = EntryTombstone + 1
 )
 
-var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone"}
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims"}
 
 // IsOpaque reports whether only a runner understands such a value.
 func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
@@ -136,6 +138,8 @@ func (e *Entry) Append(dst []byte) []byte {
 		return appendHoldEntry(dst, append(command.AppendBytes(nil, e.Key), e.Hold...), e.hold())
 	case EntryOnce:
 		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
+	case EntryClaims:
+		return e.appendClaims(dst)
 	case EntryOutcome:
 		return appendOutcomeEntry(dst, &e.Session, outcome{e.Number, e.Fingerprint, e.Reply})
 	case EntrySession:
@@ -282,6 +286,10 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 		copy(e.Session[:], n.Take(uint64(len(e.Session))))
 		e.Kind, e.Number, e.Fingerprint, e.Reply = EntryOutcome, n.Uint64(), n.Uint64(), v.Take(uint64(len(value)))
 		ok = n.Done() && e.Number > 0 && e.Reply.Valid()
+	case spaceClaims:
+		e.Kind, e.Number, e.Deadline = EntryClaims, uint64(n.Byte()), command.Time(v.Uint64())
+		e.Data = v.Take(uint64(len(v.Rest())))
+		ok = n.Done() && e.claims().Valid()
 	}
 	return ok && !n.Broken() && !v.Broken() && v.Done() && e.Time >= 0 && e.Time <= latestTime && e.Deadline >= 0 && e.Amount >= 0
 }
@@ -355,6 +363,8 @@ func (m *Machine) ChunkOf(e *Entry) int {
 	case EntryHold, EntryTombstone:
 		key = m.holdKey(e.Key, e.Hold)
 		return m.holdChunk(&key)
+	case EntryClaims:
+		return m.config.claimsChunk(int(e.Number))
 	case EntryOutcome:
 		return m.outcomeChunk(&e.Session, e.Number, e.Fingerprint)
 	case EntrySession:

@@ -148,6 +148,8 @@ func (e *Entry) bringTo(at Moment) (exists bool) {
 		fallthrough
 	case EntryHold, EntryTombstone:
 		return e.Deadline > at.Clock
+	case EntryClaims:
+		return e.Deadline > at.Clock
 	case EntryOnce:
 		return idKept(e.Deadline, at.Clock)
 	}

@@ -38,7 +38,8 @@ type found struct {
 	need need
 	// repeat means that its id or its hold is there, so that it may have nothing to do but give a reply.
 	repeat bool
-	// paidBytes is how much of the most that the op could add is counted already, since its key exists.
+	// paidBytes is how much of the most that the record could add is counted already, since it exists.
+	// It goes by the agreed clock, so it is the same on every replica, whatever each has swept.
 	paidBytes int32
 }
 
@@ -65,14 +66,21 @@ func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most n
 			if repeat && first.deadline > now {
 				need = needRenewal // it runs only if the id ends first
 			}
-			ofID := m.orCrowded(need, &key, id, rememberedBytes+maxReplyBytes(body))
-			dst = m.find(append(dst, found{need: ofID, repeat: repeat}), command.NewReader(body), stamp, need)
+			ofID := m.orCrowded(min(most, need), &key, id, rememberedBytes+maxReplyBytes(body))
+			f := found{need: ofID, repeat: repeat}
+			if need == needRenewal {
+				f.paidBytes = int32(onceGrowth(id, command.NewReader(body)).MemoryBytes)
+			}
+			dst = m.find(append(dst, f), command.NewReader(body), stamp, min(most, need))
 		case kind.IsGroup():
 			r.Group()
 		default:
 			var op command.Op
 			if m.nextOp(&r, &op, &key); mayCreate(&op) {
 				f := m.needOf(&op, &key)
+				if f.need == needNothing {
+					f.paidBytes = int32(opGrowth(&op).MemoryBytes)
+				}
 				f.need = m.needAmongCrowds(&op, &key, min(most, f.need))
 				dst = append(dst, f)
 			}

@@ -3,6 +3,7 @@ package quota
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
@@ -20,25 +21,11 @@ type ledger struct {
 	promised, unused Footprint
 }
 
-const (
-	marginPart = 16
-	// leastMarginBytes has room for a key from each proposer, or a small share could not be filled.
-	leastMarginBytes = 4 << 10
-)
-
-// ceiling is how far renewals, values that grow and commands in flight may take a tenant.
-func ceiling(shareBytes int64) int64 {
-	if shareBytes == 0 {
-		return 0
-	}
-	return shareBytes + max(shareBytes/marginPart, leastMarginBytes)
-}
-
 // newLedger takes over used, which has an element for each tenant.
 func newLedger(tenants *tenant.Set, used []Footprint) ledger {
 	l := ledger{tenants: tenants, used: used}
 	for i, t := range tenants.All() {
-		l.promised = l.promised.plus(Footprint{1, 1}.times(ceiling(t.ShareBytes)))
+		l.promised = l.promised.plus(Footprint{1, 1}.times(claim.Ceiling(t.ShareBytes)))
 		l.unused = l.unused.plus(l.unusedBy(i))
 	}
 	return l
@@ -48,10 +35,16 @@ func emptyLedger(tenants *tenant.Set) ledger {
 	return newLedger(tenants, make([]Footprint, len(tenants.All())))
 }
 
+// Tenants implements claim.Ledger.
+func (l *ledger) Tenants() *tenant.Set { return l.tenants }
+
+// UsedBytes implements claim.Ledger.
+func (l *ledger) UsedBytes(i int) int64 { return l.used[i].MemoryBytes }
+
 func (l *ledger) shareBytes(i int) int64 { return l.tenants.All()[i].ShareBytes }
 
 func (l *ledger) unusedBy(i int) Footprint {
-	most := ceiling(l.shareBytes(i))
+	most := claim.Ceiling(l.shareBytes(i))
 	return Footprint{most, most}.minus(l.used[i]).atLeast(Footprint{})
 }
 

@@ -69,6 +69,8 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 		switch e.Kind {
 		case EntryHold, EntryTombstone, EntryOutcome:
 			return errMisplaced(e)
+		case EntryClaims:
+			return m.loadClaims(chunk, e)
 		case EntrySession:
 			sessions = append(sessions, *e)
 			m.table.Hash(&key, spaceSessions, e.Session[:])

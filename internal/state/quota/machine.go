@@ -46,6 +46,7 @@ type Machine struct {
 	clock    command.Time // the agreed clock: the highest stamp of any barrier
 	format   format.Number
 	sessions sessions
+	claims   claimBoard
 
 	// Derived, and different from replica to replica.
 	deadlines   deadlineTrees
@@ -79,6 +80,7 @@ type Machine struct {
 	holdName []byte
 	encoded  []byte
 	opened   []openedHold
+	finding  Finding
 	usage    *usage.Sheet
 	answers  bool // its reply is asked for
 }
@@ -125,5 +127,6 @@ func (m *Machine) Barrier(stamp command.Time) {
 	m.spareVitals.moment = m.Moment()
 	m.sessions.freeableBytes = 0
 	m.crowds.beginEra()
+	m.claims.endBy(m.clock)
 	m.writes.atBarrier = WriteSum{m.sessions.era, m.writes.sum}
 }

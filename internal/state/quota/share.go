@@ -69,7 +69,7 @@ type openRun struct {
 	lodged Footprint
 }
 
-// admitNumber claims room for a command's outcome, or says what to do instead.
+// admitNumber sets room aside for a command's outcome, or says what to do instead.
 func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (instead Decision, admitted bool) {
 	r := &a.run
 	if index := n.Number / pageNumbers; !r.open || r.page.index != index || r.page.session != n.Session {
@@ -189,7 +189,7 @@ func (a *Admission) closeRun() {
 		owner := r.page.session.Owner()
 		a.byOwner[owner] = a.byOwner[owner].plus(r.growth)
 		a.byPage[r.page] += r.commands
-		a.claim.runs = append(a.claim.runs, r.run)
+		a.batch.runs = append(a.batch.runs, r.run)
 	}
 	a.run = openRun{}
 }

@@ -1,7 +1,10 @@
 package quota
 
 import (
+	"log/slog"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -27,12 +30,16 @@ type Summary struct {
 	overfullPages     int
 	anyCrowded        bool
 	ledger            ledger
+	claims            claim.Board
 	// sparedNodeBytes is what holds save by sharing nodes.
 	sparedNodeBytes int64
 }
 
 // Footprint is the machine's.
 func (s *Summary) Footprint() Footprint { return s.records.plus(s.sessions) }
+
+// LogValue keeps the keys out of a trace.
+func (m *Machine) LogValue() slog.Value { return slog.AnyValue(m.Footprint()) }
 
 // Summary takes a few nanoseconds.
 func (m *Machine) Summary() (s Summary) {
@@ -48,6 +55,6 @@ func (m *Machine) Summarize(s *Summary) {
 		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
-		ledger: s.ledger, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
+		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
 	}
 }

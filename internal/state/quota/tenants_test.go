@@ -2,10 +2,12 @@ package quota
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
@@ -57,12 +59,16 @@ func (l *lanes) grab(kind, prefix string, i *int) {
 
 func TestATenantGetsItsShareAndLittleMore(t *testing.T) {
 	t.Parallel()
+	requireShareAndLittleMore(t, newTenantsLanes)
+}
+
+func requireShareAndLittleMore(t *testing.T, newLanes func(*tenant.Set) *lanes) {
 	for kind, next := range grabs {
 		t.Run(kind, func(t *testing.T) {
-			l, i := newTenantsLanes(sharing(testShareBytes, "a:", "b:")), 0
+			l, i := newLanes(sharing(testShareBytes, "a:", "b:")), 0
 			l.do(parse("mset a:budget 1000000, b:budget 1000000"))
 			l.grab(kind, "a:", &i)
-			if used := l.usedBytes(0); used < testShareBytes-2000 || used > ceiling(testShareBytes) {
+			if used := l.usedBytes(0); used < testShareBytes-2000 || used > claim.Ceiling(testShareBytes) {
 				t.Errorf("the tenant has %d bytes", used)
 			}
 			if reply := l.do(next(l.m, "a:new", i+1)); reply.Code() != command.CodeOOM || !strings.Contains(reply.String(), "tenant 'a:'") {
@@ -74,8 +80,8 @@ func TestATenantGetsItsShareAndLittleMore(t *testing.T) {
 				}
 			}
 			for _, a := range l.admissions {
-				if slices.Max(a.shares.inFlight) != 0 {
-					t.Errorf("with nothing in flight, %v is claimed", a.shares.inFlight)
+				if slices.ContainsFunc(a.bids.inFlight, func(bytes int64) bool { return bytes != 0 }) || a.Accounts().Awaits(math.MaxUint64) {
+					t.Errorf("with nothing in flight, room is set aside: %v", a.bids.inFlight)
 				}
 			}
 		})
@@ -117,7 +123,7 @@ func TestSharesThatDoNotFitAreOnlyLimits(t *testing.T) {
 		if summary := l.m.Summary(); l.admissions[0].SharesFit(&summary) != fit {
 			t.Errorf("two shares of %d fit in %d: %v", shareBytes, room, !fit)
 		}
-		if l.grab("long keys", "a:", &i); l.usedBytes(0) < shareBytes-1000 || l.usedBytes(0) > ceiling(shareBytes) {
+		if l.grab("long keys", "a:", &i); l.usedBytes(0) < shareBytes-1000 || l.usedBytes(0) > claim.Ceiling(shareBytes) {
 			t.Errorf("the first tenant got %d of %d", l.usedBytes(0), shareBytes)
 		}
 		l.grab("long keys", "", &i)
@@ -173,26 +179,6 @@ func TestATenantAtItsLimitKeepsWhatItHas(t *testing.T) {
 	expect(0, "add a:new 1")
 }
 
-// A proposer claims room for commands that it has not looked up, though their keys exist.
-func TestTrafficOnOldKeysDoesNotCrowdOutANewOne(t *testing.T) {
-	l := newTenantsLanes(sharing(testShareBytes, "a:"))
-	l.do(parse("add a:old 1"))
-	for range 400 {
-		if d := l.offer(0, parse("add a:old 1")); d.Refusal != nil {
-			t.Fatalf("an old key gets %v", d.Refusal)
-		}
-	}
-	admitted := 0
-	for ; l.offer(0, parse(fmt.Sprint("add a:", admitted, " 1"))).Refusal == nil; admitted++ {
-	}
-	if reply := l.offer(0, parse("add a:new 1")).Refusal; admitted < 300 || !reply.IsHurried() {
-		t.Errorf("after %d new keys in flight: %v", admitted, reply)
-	}
-	if l.land(); l.do(parse("add a:new 1")).Code() != 0 {
-		t.Error("it is refused with nothing in flight")
-	}
-}
-
 // BenchmarkTenants is what tenants add to a proposer's work, and to making and deleting a key.
 func BenchmarkTenants(b *testing.B) {
 	for _, count := range []int{0, 100, tenant.MaxTenants} {
@@ -210,22 +196,24 @@ func BenchmarkTenants(b *testing.B) {
 		}
 		for name, format := range map[string]string{"debit": "debit customer-%d:%08d 1", "take": "take customer-%d:%08d 1 5 10"} {
 			b.Run(fmt.Sprintf("admit-%s/%d", name, count), func(b *testing.B) {
-				a, batch := m.NewAdmission(5), batchOf(format)
+				a, batch := m.NewAdmission(0, 5), batchOf(format)
 				for i, c := range batch {
 					batch[i] = numbered(c, id, uint64(1e6+i), 1e6-1)
 				}
-				var claim Claim
+				var allotment Allotment
 				var summary Summary
 				for i := 0; i < b.N; i += len(batch) {
 					m.Summarize(&summary)
-					a.Begin(&claim, epoch, summary)
+					a.Begin(&allotment, epoch, summary)
 					for _, c := range batch {
 						if a.Admit(c).Propose == nil {
 							b.Fatal("not admitted")
 						}
 					}
 					a.End()
-					a.Release(&claim)
+					a.Release(&allotment)
+					a.Accounts().Proposed(uint64(i))
+					a.Accounts().Settled(uint64(i))
 				}
 			})
 		}

@@ -61,8 +61,8 @@ func TestOnlyACommitThatUsedTheTimeFailsAtABarrier(t *testing.T) {
 		m, cmd := NewMachine(worldConfig), parse(line)
 		commit, _ := drafted(draftOf(m, epoch, cmd), cmd)
 		m.Barrier(at(20))
-		a := m.NewAdmission(1)
-		a.Begin(new(Claim), at(20), m.Summary())
+		a := m.NewAdmission(0, 1)
+		a.Begin(new(Allotment), at(20), m.Summary())
 		if d := a.Admit(commit); (d.Propose != nil) != survives || d.Refusal.NeedsRunner() == survives {
 			t.Errorf("%s: the log gets %v, and the runner %x", line, d.Propose, []byte(d.Refusal))
 		}

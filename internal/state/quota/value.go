@@ -14,6 +14,7 @@ const (
 	spaceOnce
 	spaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
 	spaceOutcomes // only in the names of entries
+	spaceClaims   // likewise
 )
 
 // value is what a key holds.

@@ -181,8 +181,8 @@ func TestAMarkOutlivesBarriersAndRestarts(t *testing.T) {
 
 func TestAWatchThatFindsNoRoomGoesOnWithout(t *testing.T) {
 	m := NewMachine(Config{Chunks: 1})
-	a := m.NewAdmission(1)
-	a.Begin(new(Claim), epoch, m.Summary())
+	a := m.NewAdmission(0, 1)
+	a.Begin(new(Allotment), epoch, m.Summary())
 	a.refused = needNew
 	a.Consult(m)
 	d := a.Admit(parse("0#1/0 multi watch k 1"))

@@ -30,6 +30,7 @@ func main() {
 	losses := flag.Bool("losses", false, "run the seeds with a full store, power cuts, and disks that are lost for good")
 	scripts := flag.Bool("scripts", false, "run the seeds whose clients send scripts and use hashes")
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
+	claims := flag.Bool("claims", false, "run the seeds in which a tenant at its limit makes and removes keys, while commands are stranded")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
@@ -57,6 +58,8 @@ func main() {
 		run = sim.RunScripts
 	} else if *watches {
 		run = sim.RunWatches
+	} else if *claims {
+		run = sim.RunClaims
 	} else if *tenants {
 		run = sim.RunTenants
 		debug.SetGCPercent(100)

@@ -102,7 +102,7 @@ func rewind(e *quota.Entry, by time.Duration) (kept bool) {
 		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
 	}
 	e.Generation = min(e.Generation, firstGeneration)
-	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome
+	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome && e.Kind != quota.EntryClaims
 }
 
 // restored gathers a backup's entries.

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
-// How a command gets more of a share than its proposer's equal part of what is left.
+// How, in format 7, a command gets more of a share than its proposer's equal part of what is left.
 //
 // The proposer bids for the room: it tells the others, who from then on admit as if the room were
 // taken. Once what they admitted before has had time to land, the command goes if it still fits beside
@@ -54,7 +55,7 @@ type ownBid struct {
 	usedBefore int64
 }
 
-// bidding is the part of tenantShares that knows the bids.
+// bidding is the part of a biddingRule that knows the bids.
 type bidding struct {
 	// tenders are oldest first.
 	tenders []*Tender
@@ -68,15 +69,15 @@ type bidding struct {
 
 // Bids lists those that the other proposers must know of.
 func (a *Admission) Bids(now command.Time) []Bid {
-	a.shares.untold = false
-	return a.shares.appendNotices(a.standingBids(now), now)
+	a.bids.untold = false
+	return a.bids.appendNotices(a.standingBids(now), now)
 }
 
 // HasLanded reports that the others should be told at once, since they count a command both as bid for and as used.
-func (a *Admission) HasLanded() bool { return a.shares.untold }
+func (a *Admission) HasLanded() bool { return a.bids.untold }
 
 func (a *Admission) standingBids(now command.Time) (bids []Bid) {
-	s := &a.shares
+	s := &a.bids
 	s.tenders = slices.DeleteFunc(s.tenders, func(t *Tender) bool {
 		if t.landed && t.endsAt == 0 {
 			t.endsAt = now + hasteSpan // until the others have seen it land
@@ -95,7 +96,7 @@ func (a *Admission) standingBids(now command.Time) (bids []Bid) {
 // Bid is for the command that has just got a Decision with NeedsBid. It returns nil if there are too
 // many already. The tender must be withdrawn in the end, whatever becomes of its command.
 func (a *Admission) Bid(proposer int) *Tender {
-	s, t := &a.shares, new(Tender)
+	s, t := &a.bids, new(Tender)
 	standing := a.standingBids(a.stamp)
 	for _, d := range s.demands {
 		if !s.isLarge(d) {
@@ -120,16 +121,16 @@ func countBids(bids []Bid, tenant string) (count int) {
 	return count
 }
 
-// Withdraw ends a tender, unless its command has been admitted or will come again. It takes nil for none.
-func (a *Admission) Withdraw(t *Tender) {
+// withdraw ends a tender, unless its command has been admitted or will come again. It takes nil for none.
+func (s *bidding) withdraw(t *Tender) {
 	if t != nil && !t.admitted && !t.spare {
-		a.shares.tenders = slices.DeleteFunc(a.shares.tenders, func(other *Tender) bool { return other == t })
+		s.tenders = slices.DeleteFunc(s.tenders, func(other *Tender) bool { return other == t })
 	}
 }
 
 // IsContested reports whether a tender would fit but for earlier bids, or for commands in flight. It then does well to wait.
 func (a *Admission) IsContested(t *Tender, now command.Time, summary *Summary) bool {
-	s, l := &a.shares, &summary.ledger
+	s, l := &a.bids, &summary.ledger
 	s.now, s.agreed = now, summary.Clock
 	for i, tenant := range l.tenants.All() {
 		b := t.bidFor(tenant.Name)
@@ -155,8 +156,8 @@ func (t *Tender) bidFor(tenant string) *ownBid {
 }
 
 // isLarge reports whether a demand would not fit if every proposer had one like it.
-func (s *tenantShares) isLarge(d demand) bool {
-	return d.tenant != tenant.None && s.ledger.used[d.tenant].MemoryBytes+s.proposers*d.bytes > ceiling(s.ledger.shareBytes(d.tenant))
+func (s *biddingRule) isLarge(d demand) bool {
+	return d.tenant != tenant.None && s.ledger.used[d.tenant].MemoryBytes+s.proposers*d.bytes > claim.Ceiling(s.ledger.shareBytes(d.tenant))
 }
 
 // keepForNextRun is for a commit that is too late.
@@ -167,7 +168,7 @@ func (s *bidding) keepForNextRun(now command.Time) {
 }
 
 // takeSpare gives the command in hand a tender that is left over, if that wins it the room for a demand.
-func (s *tenantShares) takeSpare(d demand) {
+func (s *biddingRule) takeSpare(d demand) {
 	for _, t := range s.tenders {
 		if s.inHand = t; t.spare && s.hasWon(d) {
 			return
@@ -177,7 +178,7 @@ func (s *tenantShares) takeSpare(d demand) {
 }
 
 // bidCovering returns the bid of the command in hand for a demand, or nil.
-func (s *tenantShares) bidCovering(d demand) *ownBid {
+func (s *biddingRule) bidCovering(d demand) *ownBid {
 	if b := s.inHand.bidFor(s.ledger.tenants.All()[d.tenant].Name); b != nil && b.Bytes >= d.bytes {
 		return b
 	}
@@ -185,7 +186,7 @@ func (s *tenantShares) bidCovering(d demand) *ownBid {
 }
 
 // hasWon reports whether the command in hand has a bid that gives it the room for a demand.
-func (s *tenantShares) hasWon(d demand) bool {
+func (s *biddingRule) hasWon(d demand) bool {
 	b := s.bidCovering(d)
 	if b == nil {
 		return false
@@ -193,12 +194,12 @@ func (s *tenantShares) hasWon(d demand) bool {
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
 	after := used + s.inFlight[d.tenant] + s.bytesAhead(s.inHand, b, d.tenant) + d.bytes
 	// A tenant that has grown all the same may go on doing so at the others, unseen.
-	unseen := (s.proposers - 1) * min(max(used-b.usedBefore, 0), (ceiling(share)-share)/s.proposers)
-	return after <= tenantLimit(share, d.need) && after+unseen <= ceiling(share)
+	unseen := (s.proposers - 1) * min(max(used-b.usedBefore, 0), (claim.Ceiling(share)-share)/s.proposers)
+	return after <= tenantLimit(share, d.need) && after+unseen <= claim.Ceiling(share)
 }
 
 // bytesAhead sums what comes before one of this proposer's bids for tenant i. A silent peer may not have heard it.
-func (s *tenantShares) bytesAhead(t *Tender, b *ownBid, i int) (bytes int64) {
+func (s *biddingRule) bytesAhead(t *Tender, b *ownBid, i int) (bytes int64) {
 	for p := range s.livePeers {
 		if s.isSilent(p) {
 			bytes += s.keptFor(p, i)
@@ -229,7 +230,7 @@ func (s *bidding) wonBytes(tenant string) (bytes int64) {
 }
 
 // spokenFor is what a tenant uses, and what has been bid for. The bids that win fit in the share together.
-func (s *tenantShares) spokenFor(i int) int64 {
+func (s *biddingRule) spokenFor(i int) int64 {
 	name := s.ledger.tenants.All()[i].Name
 	used, bid := s.ledger.used[i].MemoryBytes, s.wonBytes(name)
 	for p := range s.livePeers {

@@ -4,13 +4,33 @@ import (
 	"math"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
-// writeBids comes last in a beacon, and writes nothing for none.
+// Bidding ends a beacon of format 7, which has no claims. It is how replicas then keep tenants inside their shares.
+type Bidding struct {
+	Sight quota.Sight
+	Bids  []quota.Bid
+}
+
+func (b *Bidding) write(w *wire.Writer, f format.Number) {
+	if f < format.Eight {
+		writeSight(w, b.Sight)
+		writeBids(w, b.Bids)
+	}
+}
+
+func readBidding(r *wire.Reader, f format.Number) Bidding {
+	if f >= format.Eight {
+		return Bidding{}
+	}
+	return Bidding{readSight(r), readBids(r)}
+}
+
 func writeSight(w *wire.Writer, sight quota.Sight) {
 	if w.Int(len(sight.Used)); len(sight.Used) > 0 {
 		w.Uint(uint64(sight.Order))
@@ -35,6 +55,7 @@ func readSight(r *wire.Reader) (sight quota.Sight) {
 	return sight
 }
 
+// writeBids comes last in a beacon, and writes nothing for none.
 func writeBids(w *wire.Writer, bids []quota.Bid) {
 	for _, b := range bids {
 		w.Bytes([]byte(b.Tenant))

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
-// How a share holds when another proposer's commands are held up.
+// How, in format 7, a share holds when another proposer's commands are held up.
 //
 // A proposer's part of a share's margin is safe: it may land at any time. One that has more in flight is
 // bold, and the others must not fill the room that it counts on. So they keep what it has bid for, and what
@@ -66,7 +67,7 @@ type peerNews struct {
 
 // Hear takes in a proposer's Sight and its Bids, and keeps the slice of those.
 func (a *Admission) Hear(proposer int, sight Sight, bids []Bid, now command.Time, summary *Summary) {
-	p := &a.shares.peers[proposer]
+	p := &a.bids.peers[proposer]
 	p.used = p.used[:0]
 	for _, used := range summary.ledger.used {
 		p.used = append(p.used, used.MemoryBytes)
@@ -86,7 +87,7 @@ func (a *Admission) Hear(proposer int, sight Sight, bids []Bid, now command.Time
 }
 
 // livePeers are those whose bold commands may yet run.
-func (s *tenantShares) livePeers(yield func(*peerNews) bool) {
+func (s *biddingRule) livePeers(yield func(*peerNews) bool) {
 	for i := range s.peers {
 		if p := &s.peers[i]; p.heardAt != 0 && s.agreed <= p.heardAt+keepSpan && !yield(p) {
 			return
@@ -94,17 +95,17 @@ func (s *tenantShares) livePeers(yield func(*peerNews) bool) {
 	}
 }
 
-func (s *tenantShares) isSilent(p *peerNews) bool { return s.now > p.heardAt+silenceSpan }
+func (s *biddingRule) isSilent(p *peerNews) bool { return s.now > p.heardAt+silenceSpan }
 
-func (s *tenantShares) safeBytes(i int) int64 {
+func (s *biddingRule) safeBytes(i int) int64 {
 	share := s.tenants.All()[i].ShareBytes
-	return (ceiling(share) - share) / s.proposers
+	return (claim.Ceiling(share) - share) / s.proposers
 }
 
-func (s *tenantShares) isBold(i int) bool { return s.inFlight[i] > s.safeBytes(i) }
+func (s *biddingRule) isBold(i int) bool { return s.inFlight[i] > s.safeBytes(i) }
 
 // appendNotices tells of the bold commands that are slow to land, as those of a proposer that was cut off are when it comes back.
-func (s *tenantShares) appendNotices(bids []Bid, now command.Time) []Bid {
+func (s *biddingRule) appendNotices(bids []Bid, now command.Time) []Bid {
 	for i, t := range s.tenants.All() {
 		if s.isBold(i) && now > s.boldSince[i]+noticeSpan && len(bids) < MaxBids+MaxNotices {
 			bids = append(bids, Bid{Tenant: t.Name, Bytes: s.inFlight[i] - s.safeBytes(i), MadeAt: noticeTime})
@@ -114,7 +115,7 @@ func (s *tenantShares) appendNotices(bids []Bid, now command.Time) []Bid {
 }
 
 // usedAt is what a tenant used when a peer was last heard. If the tenants have changed since, it errs low.
-func (s *tenantShares) usedAt(p *peerNews, i int) int64 {
+func (s *biddingRule) usedAt(p *peerNews, i int) int64 {
 	if p.tenants != s.tenants {
 		return 0
 	}
@@ -122,7 +123,7 @@ func (s *tenantShares) usedAt(p *peerNews, i int) int64 {
 }
 
 // keptFor is what a peer may add to a share unseen, beyond its safe part.
-func (s *tenantShares) keptFor(p *peerNews, i int) (bytes int64) {
+func (s *biddingRule) keptFor(p *peerNews, i int) (bytes int64) {
 	t := &s.tenants.All()[i]
 	for _, b := range p.bids {
 		if b.Tenant == t.Name && !b.Landed {
@@ -137,7 +138,7 @@ func (s *tenantShares) keptFor(p *peerNews, i int) (bytes int64) {
 }
 
 // takesKeptRoom reports whether a demand fits only if some peer's commands never land.
-func (s *tenantShares) takesKeptRoom(d demand) bool {
+func (s *biddingRule) takesKeptRoom(d demand) bool {
 	share, used := s.ledger.shareBytes(d.tenant), s.ledger.used[d.tenant].MemoryBytes
 	kept, least := int64(0), used
 	for p := range s.livePeers {
@@ -152,8 +153,8 @@ func (s *tenantShares) takesKeptRoom(d demand) bool {
 
 // outrunsNews reports whether a demand fits only if the peers have sent less than they may, since they were last heard.
 // Any of them may have been cut off just then, and it is too soon to tell.
-func (s *tenantShares) outrunsNews(d demand) bool {
-	most, used := ceiling(s.ledger.shareBytes(d.tenant)), s.ledger.used[d.tenant].MemoryBytes
+func (s *biddingRule) outrunsNews(d demand) bool {
+	most, used := claim.Ceiling(s.ledger.shareBytes(d.tenant)), s.ledger.used[d.tenant].MemoryBytes
 	after := used + s.inFlight[d.tenant] + d.bytes
 	for p := range s.livePeers {
 		if p.tenants == s.tenants && !s.isSilent(p) {
@@ -166,5 +167,5 @@ func (s *tenantShares) outrunsNews(d demand) bool {
 
 // HasNews reports whether each peer has been heard since a time, or has fallen silent.
 func (a *Admission) HasNews(since, now command.Time) bool {
-	return !slices.ContainsFunc(a.shares.peers, func(p peerNews) bool { return p.heardAt <= since && now <= p.heardAt+silenceSpan })
+	return !slices.ContainsFunc(a.bids.peers, func(p peerNews) bool { return p.heardAt <= since && now <= p.heardAt+silenceSpan })
 }

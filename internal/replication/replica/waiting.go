@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// A command that needs more of its tenant's share than this replica has claimed waits for that claim.
+// It leaves the lookups meanwhile, and so do the later commands of a connection that relies on order,
+// so that nobody else waits. They come back by way of the lookups, and then have their one try.
+const (
+	// waitingPoll is how often it is asked whether they may go on.
+	waitingPoll = time.Millisecond
+	// A command waits for longestWait and waitingTrips round trips at most. That outlasts a change of
+	// coordinator, but not the claims of a replica that has died, which would hold up its connection for seconds.
+	longestWait  = 500 * time.Millisecond
+	waitingTrips = 8
+)
+
+// waiting has the commands that wait, oldest first. Their memory counts as the lookups'.
+type waiting struct {
+	commands []waitingCommand
+	// leading counts, by source, those that the source's later commands must not pass.
+	leading  map[*admit.Source]int
+	polledAt time.Duration
+}
+
+type waitingCommand struct {
+	admit.Command
+	// ticket is empty for a command that only keeps its place.
+	ticket quota.Ticket
+	since  time.Duration
+	// newsSince is for format 7. Unless it is zero, the command waits for beacons from after that time.
+	newsSince command.Time
+}
+
+func (w *waiting) holdsBack(s *admit.Source) bool { return len(w.commands) > 0 && w.leading[s] > 0 }
+
+// due is when to look at them.
+func (w *waiting) due() time.Duration {
+	if len(w.commands) == 0 {
+		return never
+	}
+	return w.polledAt + waitingPoll
+}
+
+// putsOff has the command that was judged last wait, if that may help, and there is room for it.
+func (in *intake) putsOff(d quota.Decision, c *admit.Command) bool {
+	switch {
+	case d.Refusal == nil, in.lookups.bytes > in.Bounds.lookupBytes()/2:
+		return false
+	case !d.NeedsClaim:
+		return in.putsOffToBid(d, c)
+	}
+	wait := in.admission.Wait()
+	if wait != nil {
+		in.await(c, quota.Ticket{Wait: wait})
+	}
+	return wait != nil
+}
+
+// waitsUntil leaves a quarter of the caller's patience for the command itself.
+func (in *intake) waitsUntil(c *admit.Command) time.Duration {
+	deadline := in.queue.Extend(in.now, c.Source, c.Deadline)
+	return deadline - min(deadline-c.ArrivedAt, time.Second)/4
+}
+
+func (in *intake) await(c *admit.Command, ticket quota.Ticket) *waitingCommand {
+	w := waitingCommand{Command: *c, ticket: ticket, since: in.now}
+	w.Body = slices.Clone(w.Body)
+	in.waiting.commands = append(in.waiting.commands, w)
+	in.countWaiting(&w, +1)
+	return &in.waiting.commands[len(in.waiting.commands)-1]
+}
+
+func (in *intake) countWaiting(w *waitingCommand, sign int) {
+	in.lookups.bytes += sign * (len(w.Body) + lookupOverheadBytes)
+	if in.waiting.leading == nil {
+		in.waiting.leading = map[*admit.Source]int{}
+	}
+	if leading := in.waiting.leading; w.leads() {
+		if leading[w.Source] += sign; leading[w.Source] == 0 {
+			delete(leading, w.Source)
+		}
+	}
+}
+
+func (w *waitingCommand) leads() bool { return leads(w.Body) }
+
+// tendWaiting sends on the commands whose wait is over, and refuses those that cannot go on.
+func (in *intake) tendWaiting(obstacle health.Reason) {
+	all := &in.waiting
+	if len(all.commands) == 0 || isWaitedOut(obstacle) && in.now < all.due() {
+		return
+	}
+	all.polledAt = in.now
+	// A source's commands must come back in order, and not before those that have yet to join them.
+	stays := map[*admit.Source]bool{}
+	for i := range all.commands {
+		source := all.commands[i].Source
+		stays[source] = in.lookups.holdsBack(source)
+	}
+	machine := in.executor.Summary()
+	book := in.admission.Book(machine, in.beacons.Estimate(machine.Clock))
+	longest := longestWait + waitingTrips*in.paxos.Distance()
+	isOver := func(w *waitingCommand) bool {
+		if w.ticket.Wait == nil {
+			return in.hasBid(w)
+		}
+		return book.IsOver(w.ticket.Wait) || in.now >= w.since+longest
+	}
+	all.commands = slices.DeleteFunc(all.commands, func(w waitingCommand) (gone bool) {
+		switch {
+		case !isWaitedOut(obstacle) || in.lookups.isLate(&lookup{Command: w.Command}):
+			in.countWaiting(&w, -1)
+			in.admission.Withdraw(w.ticket)
+			in.shed(&w.Command, obstacle)
+			return true
+		case obstacle == health.None && !stays[w.Source] && (isOver(&w) || in.now >= in.waitsUntil(&w.Command)) && in.comeBack(&w):
+			return true
+		}
+		stays[w.Source] = stays[w.Source] || w.leads()
+		return false
+	})
+}
+
+// comeBack puts a command in the lookups again, and reports whether there was room.
+func (in *intake) comeBack(w *waitingCommand) bool {
+	if in.countWaiting(w, -1); !in.lookups.add(w.Command) {
+		in.countWaiting(w, +1)
+		return false
+	}
+	c := in.lookups.newest()
+	c.waited, c.ticket = true, in.withoutEarlyBid(w)
+	return true
+}
