@@ -185,6 +185,7 @@ If you read only a few, take 1, 2, 13, 57 and 64.
 - 1363: [One name and one rule for an id](1363-one-name-and-one-rule-for-an-id.md)
 - 1382: [Reports of usage were lost](1382-reports-of-usage-were-lost.md)
 - 1383: [What no edge can do for Envoy in a flood](1383-what-no-edge-can-do-in-a-flood.md)
+- 1461: [A folder that is too old to compare is kept](1461-a-folder-too-old-to-compare-is-kept.md)
 - 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
 
 ## Recorded runs

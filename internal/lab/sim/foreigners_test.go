@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -73,7 +72,7 @@ func (w *world) outliveTerms() { w.outliveTermsAmong(w.machines) }
 
 func (w *world) outliveTermsAmong(running []*machine) {
 	leads := func(m *machine) bool { return m.process.node.Status().Coordinator }
-	for range paxos.RecentTerms + 1 {
+	for range allTerms + 1 {
 		if !w.runUntil(recoveryLimit, func() bool { return slices.ContainsFunc(running, leads) }) {
 			return
 		}

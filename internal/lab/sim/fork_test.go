@@ -331,7 +331,7 @@ func returnsToAFork(t *testing.T, s *story, restarts int) error {
 
 func TestAReplicaKeepsItsStateIfALaterOneLacksItsBatches(t *testing.T) {
 	t.Parallel()
-	if err := missesAFork(t, "0", paxos.RecentTerms+1); err != nil {
+	if err := missesAFork(t, "0", allTerms+1); err != nil {
 		t.Error(err)
 	}
 }
@@ -364,7 +364,7 @@ func TestAForkInALaneThatHasSinceBeenClosed(t *testing.T) {
 
 func TestAForkThatIsOlderThanAllTerms(t *testing.T) {
 	t.Parallel()
-	if err := missesAFork(t, "2", paxos.RecentTerms+1); err != nil {
+	if err := missesAFork(t, "2", allTerms+1); err != nil {
 		t.Error(err)
 	}
 }

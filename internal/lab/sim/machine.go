@@ -160,7 +160,7 @@ func (m *machine) start() {
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,
 			Timeouts:      timeouts.Protocol{Heartbeat: heartbeat, Dead: w.electionTimeout, CoordinatorSilent: cmp.Or(w.leastSilence, w.electionTimeout/12)},
-			ExtensionPace: w.pace, StrictStart: w.strictStart, FoundingFormat: w.foundedIn,
+			ExtensionPace: w.pace, StrictStart: w.strictStart, FoundingFormat: w.foundedIn, RecentTerms: cmp.Or(w.recentTerms, fewTerms),
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),
@@ -230,8 +230,8 @@ func (p *process) exit(err error) {
 		p.kill()
 		p.disk = disktest.NewMemory() // as the error tells the operator to
 		p.w.after(p.w.upTo(50*ms), p.start)
-	case p.disk == p.original && errors.Is(err, paxos.ErrCopyWentOn):
-		p.wipe() // as the operator does, who knows that only the copy has served
+	case (p.disk == p.original || p.spoiled && !p.w.unattended) && errors.Is(err, paxos.ErrTooOldToCompare):
+		p.wipe() // as the operator does, who knows that this folder is the old one
 		p.w.after(p.w.upTo(50*ms), p.start)
 	case p.disk.Failed() && p.w.syncsFail:
 		p.w.reach("exited after its disk failed")

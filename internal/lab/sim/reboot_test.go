@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -129,7 +128,7 @@ func TestAColdStartServesThoughNobodyReachesAll(t *testing.T) {
 	requireLastLine(t, s, `GET k via 2: "1"`)
 }
 
-// It believes a history that has forgotten its terms only on a majority's beacons, and those make no detour.
+// It believes no history that has forgotten its terms, and stops only on a majority's beacons, which make no detour.
 // So it keeps its folder, and yet tells that history not to wait for it.
 func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 	longtest.Mark(t)
@@ -145,12 +144,14 @@ func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 				s.do("ask via 0 INCRBY k 1", "shelve 0")
 				s.outliveAllTerms()
 				s.delay += c.slower
-				s.do("crash *", "unshelve 0", "cut 0 <> "+c.unreached, "start *", "until ready 3", "ask via 3 INCRBY k 1")
+				s.do("crash *", "unshelve 0")
+				s.machines[0].original = s.machines[0].disk // so that an operator empties it once it stops
+				s.do("cut 0 <> "+c.unreached, "start *", "until ready 3", "ask via 3 INCRBY k 1")
 				if s.reached["found its disk stale"] > 0 {
 					s.failf("it has believed a minority")
 				}
 				s.do("mend 0 <> 1", "until ready 2", "ask via 2 GET k")
-				s.do("mend 0 <> 124", "until ready 0", "ask via 0 GET k")
+				s.do("kill 0", "wipe 0", "mend 0 <> 124", "start 0", "until ready 0", "ask via 0 GET k")
 			})
 			requireLastLine(t, s, `GET k via 0: "2"`)
 		})
@@ -158,7 +159,7 @@ func TestAColdStartServesThoughAVeryOldDiskReachesFew(t *testing.T) {
 }
 
 func (s *story) outliveAllTerms() {
-	for range 2 * paxos.RecentTerms {
+	for range 2 * fewTerms {
 		s.do("kill *", "start *", "until ready 0", "until ready 2", "wait 200ms", "ask via 0 INCRBY other 1", "wait 200ms", "ask via 0 INCRBY other 1")
 	}
 }

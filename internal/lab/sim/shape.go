@@ -13,7 +13,9 @@ import (
 
 // shape is what stays fixed during a run.
 type shape struct {
-	replicas int
+	// recentTerms is how many terms a history remembers, or zero for fewTerms.
+	recentTerms int
+	replicas    int
 	// foundedIn, if set, is the cluster's first format, in place of the newest.
 	foundedIn format.Number
 
@@ -109,3 +111,10 @@ func (s shape) bounds() replica.Bounds {
 		ChangesBytes: s.changesBytes, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
 	}
 }
+
+const (
+	// fewTerms is so few that short runs outlive them.
+	fewTerms = 16
+	// allTerms is so many that a history has then forgotten every term before them.
+	allTerms = fewTerms + fewTerms/4
+)

@@ -4,10 +4,11 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
@@ -29,8 +30,11 @@ func (w *world) changeCoordinator(running []*machine, times int) {
 }
 
 // forgetTerms has some machines go on until neither their recent terms nor their logs reach back to now.
-func (w *world) forgetTerms(running []*machine) {
-	w.changeCoordinator(running, paxos.RecentTerms+3)
+func (w *world) forgetTerms(running []*machine) { w.goOnForTerms(running, allTerms+3) }
+
+// goOnForTerms has some machines go on for so many terms, and until their logs no longer reach back to now.
+func (w *world) goOnForTerms(running []*machine, terms int) {
+	w.changeCoordinator(running, terms)
 	for _, m := range running {
 		askForCheckpoint(m)
 	}
@@ -54,30 +58,86 @@ func TestAnyBareMajorityServesHoweverLongItsReplicasWereAway(t *testing.T) {
 			s.forgetTerms(s.some("012"))
 			s.do("ask via 0 INCRBY k 1", "kill 01")
 			s.heal(s.some("234"))
+			s.requireAnswers(s.some("234")) // one that was only cut off is ready before it finds that it must fetch the state
 			s.do("until ready 4", "ask via 4 GET k")
 		})
 		requireLastLine(t, s, `GET k via 4: "2"`)
 	}
 }
 
-func TestDisksThatAreOlderThanAllTermsCatchUp(t *testing.T) {
+var returnsOfOldDisks = []struct{ old, stop string }{{"34", "crash 34"}, {"34", "kill 34"}, {"4", "crash *"}}
+
+// putBackAfter has the cluster count to 2 over so many terms. It then stops some machines, and gives some the disks of the count of 1.
+func (s *story) putBackAfter(terms int, old, stop string) {
+	s.do("ask via 0 INCRBY k 1")
+	disks := map[*machine]*disktest.Memory{}
+	for _, m := range s.some(old) {
+		disks[m] = m.disk.Clone()
+	}
+	s.goOnForTerms(s.machines, terms)
+	s.do("ask via 0 INCRBY k 1", stop)
+	for m, disk := range disks {
+		m.disk, m.spoiled = disk, true
+	}
+}
+
+func TestDisksThatAreManyTermsOldCatchUp(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ old, stop string }{{"34", "crash 34"}, {"34", "kill 34"}, {"4", "crash *"}} {
+	longtest.Mark(t)
+	for _, terms := range []int{19, paxos.RecentTerms - 20} {
+		for _, c := range returnsOfOldDisks {
+			shape := strictShape()
+			shape.recentTerms = paxos.RecentTerms
+			s := newStory(shape)
+			s.play(t, func() {
+				s.putBackAfter(terms, c.old, c.stop)
+				s.do("start *", "until ready 4", "ask via 4 GET k")
+			})
+			requireLastLine(t, s, `GET k via 4: "2"`)
+		}
+	}
+}
+
+// Such a disk looks just like an original beside copies, and so may hold the only record of some commands.
+func TestDisksThatAreOlderThanAllTermsAreKeptUntilAnOperatorEmptiesThem(t *testing.T) {
+	t.Parallel()
+	for _, c := range returnsOfOldDisks {
 		s := newStory(strictShape())
 		s.play(t, func() {
-			s.do("ask via 0 INCRBY k 1")
-			old := map[*machine]*disktest.Memory{}
+			s.putBackAfter(allTerms+3, c.old, c.stop)
+			s.unattended = true
+			s.do("start *")
+			exits := s.runForked(2 * time.Second)
+			if len(exits) == 0 || !errors.Is(exits[0], paxos.ErrTooOldToCompare) || slices.ContainsFunc(s.some(c.old), func(m *machine) bool { return m.process != nil }) {
+				s.failf("the old disks have not all stopped: %v", exits)
+			}
 			for _, m := range s.some(c.old) {
-				old[m] = m.disk.Clone()
+				if state, err := m.disk.Open("forked"); err != nil {
+					s.failf("replica %d would start again by itself", m.id)
+				} else {
+					state.Close()
+				}
+				m.wipe()
 			}
-			s.forgetTerms(s.machines)
-			s.do("ask via 0 INCRBY k 1", c.stop)
-			for m, disk := range old {
-				m.disk, m.spoiled = disk, true
-			}
+			s.unobserved = true
 			s.do("start *", "until ready 4", "ask via 4 GET k")
 		})
 		requireLastLine(t, s, `GET k via 4: "2"`)
+	}
+}
+
+// When it forgets its oldest terms, every cut that a catalog lists differs from the next.
+func TestAHistoryForgetsItsTermsInsideTheDiskBound(t *testing.T) {
+	t.Parallel()
+	longtest.Mark(t)
+	w := calmWorld(0)
+	w.recentTerms = paxos.RecentTerms
+	w.heal(w.machines)
+	for range paxos.RecentTerms/fewTerms + 1 {
+		w.outliveTerms()
+	}
+	if w.healAll(); w.err != nil {
+		t.Error(w.err)
 	}
 }
 
@@ -149,18 +209,11 @@ func TestAReplicaThatWasSeenLaterInItsOwnHistoryKeepsIt(t *testing.T) {
 	}
 }
 
-func TestAnOriginalThatHasNotRebootedKeepsItsStateBesideMostlyCopies(t *testing.T) {
+func TestAnOriginalKeepsItsStateBesideMostlyCopies(t *testing.T) {
 	t.Parallel()
-	for _, meanwhile := range []string{"pause 0", "kill 0"} {
+	for _, meanwhile := range []string{"pause 0", "kill 0", "crash 0"} {
 		if err := givesWayToCopies(t, "*", meanwhile); err != nil {
 			t.Errorf("after %s, %v", meanwhile, err)
 		}
 	}
-}
-
-func TestAnOriginalThatHasRebootedBesideMostlyCopies(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "A rebooted replica can give up its keys if most of its peers are copies that ran elsewhere.", func() error {
-		return givesWayToCopies(t, "*", "crash 0")
-	})
 }

@@ -110,7 +110,11 @@ func (c Cover) Encode() []byte {
 	c.joinedAt.write(&w)
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
-	if len(c.terms) > 0 {
+	switch {
+	case len(c.terms) == 0:
+	case c.Format >= format.Eight:
+		c.terms.writeNewestFirst(&w)
+	default:
 		c.terms.write(&w)
 	}
 	return w
@@ -136,7 +140,11 @@ func ParseCover(b []byte) (Cover, error) {
 		c.joinedAt = readPlaces(r)
 		c.Identity.Secrets.Entries, c.Identity.Secrets.Commands = keyed.Read(r), keyed.Read(r)
 	}
-	if len(r.Rest()) > 0 {
+	switch {
+	case len(r.Rest()) == 0:
+	case c.Format >= format.Eight:
+		c.terms = readTermsNewestFirst(r)
+	default:
 		c.terms = readTerms(r)
 	}
 	return c, r.End()

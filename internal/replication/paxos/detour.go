@@ -38,9 +38,9 @@ func (n *Node) LooksVeryOld(id int) bool {
 	return base > 0 && !known && n.base.terms.whereabouts(id).last.first > base
 }
 
-// LostTo reports that a frame's history has seen this replica further on than it is, though too few say so to be believed.
+// LostTo reports that a frame's history has seen this replica further on than it is, too long ago to compare them.
 // Whether that history is the true one or a copy's, this disk is an old one to it, and must not be waited for there.
-func (n *Node) LostTo(f *Frame) bool { return n.unproven(f.witness) && !n.outnumbered() }
+func (n *Node) LostTo(f *Frame) bool { return n.unproven(f.witness) }
 
 // DetourRequest appends to dst a frame for a peer that is Unreached.
 func (n *Node) DetourRequest(dst []byte, to int) []byte {

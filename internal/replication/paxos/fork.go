@@ -12,8 +12,8 @@ import (
 // ErrForked ends a replica that has been shown another history than its own.
 var ErrForked = errors.New("the replicas hold different histories")
 
-// ErrCopyWentOn ends a replica whose disk is no old one, and which the others have yet seen further on.
-var ErrCopyWentOn = fmt.Errorf("%w, or may: a copy of this folder went on among the others, too long ago to compare them", ErrForked)
+// ErrTooOldToCompare ends a replica that the others have seen further on, and whose place in their history they have forgotten.
+var ErrTooOldToCompare = fmt.Errorf("%w, or may: this folder is a very old copy, or the others' are copies that ran elsewhere", ErrForked)
 
 // stopIfForked stops this replica if a chosen extension cannot follow its base, and reports whether it has stopped.
 func (n *Node) stopIfForked(e *extension) (stopped bool) {

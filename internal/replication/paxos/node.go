@@ -31,6 +31,8 @@ type Config struct {
 	Disk uint64
 	// FoundingFormat is in force from the start, if this replica's Join is the first of a new cluster.
 	FoundingFormat format.Number
+	// RecentTerms must be the same on all replicas. It is zero, for the constant of that name, except on the simulator's tiny disks.
+	RecentTerms int
 	// HashKey hashes keys for the pending set. Decoders must use the same.
 	HashKey keyed.Key
 	// Secret is what the cluster's secrets are made from, if its first Join is ours. Rand is not enough: timings show its numbers.

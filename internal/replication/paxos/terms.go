@@ -1,8 +1,10 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 )
@@ -16,15 +18,17 @@ import (
 // have reached that one's disk, and the next. That is where a replica's base ends, however long it is away.
 
 const (
-	// RecentTerms is how many of the latest terms a base remembers.
-	RecentTerms = 16
-	// maxTerms adds two for each replica, and the forgotten stretch after them.
-	maxTerms = RecentTerms + 3*MaxReplicas
+	// RecentTerms is how many of the latest terms a base is sure to remember, unless Config says fewer.
+	RecentTerms = 256
+	// maxTerms is where it forgets. That leaves room for two terms for each replica, and the forgotten stretch after them.
+	maxTerms = RecentTerms + RecentTerms/4
 
 	markBits = 28
 	// forgotten is the mark of a stretch of terms that are no longer remembered.
 	forgotten = 0
 )
+
+func (c *Config) recentTerms() int { return cmp.Or(c.RecentTerms, RecentTerms) }
 
 // term is a run of extensions that one ballot built. It lasts until the next begins.
 type term struct {
@@ -44,17 +48,27 @@ func (b ballot) mark() uint32 {
 	return max(checksum(w)>>(32-markBits), forgotten+1)
 }
 
-// begin adds the term that an extension opens, and forgets those that are no longer needed.
-func (ts terms) begin(e *extension) (kept terms) {
+// begin adds the term that an extension opens. It forgets seldom, and many at once: see writeNewestFirst.
+func (ts terms) begin(e *extension, f format.Number, recent int) terms {
+	if f < format.Eight {
+		ts = ts.forget(recentTermsOfFormat7)
+	} else if len(ts) >= recent+recent/4 {
+		ts = ts.forget(recent)
+	}
+	return append(slices.Clip(ts), term{first: e.index, mark: e.origin.mark()})
+}
+
+// forget keeps the terms that say where each replica is, and the recent ones but for one that is about to begin.
+func (ts terms) forget(recent int) (kept terms) {
 	for i, t := range ts {
 		switch {
-		case i > len(ts)-RecentTerms || t.holders != 0 || i > 0 && ts[i-1].holders != 0:
+		case i > len(ts)-recent || t.holders != 0 || i > 0 && ts[i-1].holders != 0:
 			kept = append(kept, t)
 		case len(kept) > 0 && kept[len(kept)-1].mark != forgotten:
 			kept = append(kept, term{first: t.first})
 		}
 	}
-	return append(kept, term{first: e.index, mark: e.origin.mark()})
+	return kept
 }
 
 // reachedBy notes that the disks of some replicas have reached the last term.
@@ -87,10 +101,11 @@ func (ts terms) whereabouts(id int) (w whereabouts) {
 
 // from returns the term that holds an index, and all later ones. If that term is forgotten, it returns them all.
 func (ts terms) from(index uint64) terms {
-	rest := ts
-	for len(rest) > 1 && rest[1].first <= index {
-		rest = rest[1:]
+	i := max(len(ts)-1, 0) // this is for every frame, and nearly always ends at once
+	for i > 0 && ts[i].first > index {
+		i--
 	}
+	rest := ts[i:]
 	if len(rest) > 0 && rest[0].mark == forgotten {
 		return ts
 	}
@@ -112,7 +127,7 @@ func (ts terms) write(w *wire.Writer) {
 	var last uint64
 	for _, t := range ts {
 		w.Uint(t.first - last)
-		w.Uint(uint64(t.holders)<<markBits | uint64(t.mark))
+		t.writeMark(w)
 		last = t.first
 	}
 }
@@ -121,11 +136,43 @@ func readTerms(r *wire.Reader) (ts terms) {
 	var first uint64
 	for range r.Below(maxTerms + 1) {
 		first += r.Uint()
-		both := r.Uint()
-		r.Require(both>>markBits < 1<<MaxReplicas)
-		ts = append(ts, term{first, uint32(both) & (1<<markBits - 1), rejoin.Set(both >> markBits)})
+		ts = append(ts, readTerm(r, first))
 	}
 	return ts
+}
+
+// writeNewestFirst is for covers. A catalog lists hundreds of those, and keeps what they end with only
+// once. In this order a new term leaves the end as it was, except when the oldest are forgotten.
+func (ts terms) writeNewestFirst(w *wire.Writer) {
+	w.Int(len(ts))
+	var later uint64
+	for _, t := range slices.Backward(ts) {
+		w.Uint(max(later, t.first) - min(later, t.first))
+		t.writeMark(w)
+		later = t.first
+	}
+}
+
+func readTermsNewestFirst(r *wire.Reader) (ts terms) {
+	for range r.Below(maxTerms + 1) {
+		first := r.Uint()
+		if len(ts) > 0 {
+			later := ts[len(ts)-1].first
+			r.Require(first <= later)
+			first = later - first
+		}
+		ts = append(ts, readTerm(r, first))
+	}
+	slices.Reverse(ts)
+	return ts
+}
+
+func (t term) writeMark(w *wire.Writer) { w.Uint(uint64(t.holders)<<markBits | uint64(t.mark)) }
+
+func readTerm(r *wire.Reader, first uint64) term {
+	both := r.Uint()
+	r.Require(both>>markBits < 1<<MaxReplicas)
+	return term{first, uint32(both) & (1<<markBits - 1), rejoin.Set(both >> markBits)}
 }
 
 // holders returns the replicas whose disks are known to have reached the term that this coordinator is building.

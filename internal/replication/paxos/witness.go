@@ -11,7 +11,7 @@ import (
 // history. If one of them comes back, its longer history must not pass for news. The terms show
 // that (terms.go), unless a copy of this very replica went on in it. A member can then still tell, because its
 // own Join is at a known place in the true history, and no later one of its own can be. A replica that is
-// starting cannot, since its disk may be an old one. It goes by the majority.
+// starting cannot, since its disk may be an old one. If most peers are like that, it stops and keeps its folder.
 
 // places holds a length of the base for each replica.
 type places [rejoin.MaxReplicas]uint64
@@ -70,10 +70,8 @@ func (n *Node) witness(id int) Witness {
 
 // Believes reports whether what comes with a Witness may be used.
 func (n *Node) Believes(s Witness) bool {
-	return !n.lacksTerms(s) && !n.Contradicts(s) && (n.outnumbered() || !n.unproven(s))
+	return !n.lacksTerms(s) && !n.Contradicts(s) && !n.unproven(s)
 }
-
-func (n *Node) outnumbered() bool { return n.testimony.unproven.Len() >= n.cfg.quorum().majority }
 
 // forgetsBase reports that the sender's history is the longer, and no longer knows the term in which this base ends.
 func (n *Node) forgetsBase(s Witness) bool {
@@ -83,8 +81,8 @@ func (n *Node) forgetsBase(s Witness) bool {
 }
 
 // unproven reports that such a history has seen this replica's disk further on than it is. Either the disk
-// is an old one, or the history is a copy's. Only a minority of disks may be old, so in the first case
-// a majority comes to say the same. Until then the sender is not heard, which is as safe as a partition.
+// is an old one, or the history is a copy's and the disk may hold the only record of some commands.
+// Nothing tells which, so the sender is not heard, which is as safe as a partition.
 func (n *Node) unproven(s Witness) bool {
 	return !n.self.Member() && n.forgetsBase(s) && s.terms.whereabouts(n.cfg.ID).last.first > n.base.length
 }
@@ -153,7 +151,7 @@ type testimony struct {
 
 // HearWitness stops a member that has been replaced, since it may never be sent its successor's
 // Join. If that came from a copy of its own folder, only a majority can say which history is
-// the cluster's. It also stops a replica that has parted from a majority, which would wait for ever.
+// the cluster's. It also stops a replica that cannot believe a majority, which would wait for ever.
 func (n *Node) HearWitness(from int, s Witness) {
 	t, majority := &n.testimony, n.cfg.quorum().majority
 	if t.bases[from] = s.Base; n.lacksTerms(s) {
@@ -171,8 +169,8 @@ func (n *Node) HearWitness(from int, s Witness) {
 	case (t.ignoring | t.ignored).Len() >= majority:
 		n.cfg.Trace.Print("met a fork")
 		n.err = fmt.Errorf("%w: this one has parted from that of most of the others", ErrForked)
-	case n.outnumbered() && t.unproven.Has(from) && n.self.KnownCurrent() && s.Joined.OnDisk(n.cfg.Disk):
+	case t.unproven.Len() >= majority:
 		n.cfg.Trace.Print("met a fork")
-		n.err = ErrCopyWentOn
+		n.err = ErrTooOldToCompare
 	}
 }

@@ -202,9 +202,6 @@ func (r *Replica) NoteLost(id int, lost bool) { r.lost.Put(id, lost) }
 // Verify says, straight after Start, that the disk is known not to have been rolled back.
 func (r *Replica) Verify() { r.verified = true }
 
-// KnownCurrent reports that Verify was called, and that nothing has cast doubt on it.
-func (r *Replica) KnownCurrent() bool { return r.verified && r.trusted() }
-
 // Doubt takes Verify back, at any time before this replica is a Member.
 func (r *Replica) Doubt() { r.verified, r.unlogged = false, AtOnce }
 

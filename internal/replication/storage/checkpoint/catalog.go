@@ -211,13 +211,15 @@ func (v *View) encode() []byte {
 		incoming[s] = true
 	}
 	w.Int(len(all))
+	var previous Cut
 	for i, s := range all {
 		w.Bool(i < len(v.current))
 		w.Bool(incoming[s])
 		sameCut := i > 0 && all[i-1].cut.ID == s.cut.ID
 		w.Bool(sameCut)
 		if s.span.write(&w); !sameCut {
-			s.cut.writeBeside(&w, &v.Head)
+			s.cut.writeBeside(&w, &v.Head, &previous)
+			previous = s.cut
 		}
 		w.Uint(uint64(s.trimmedBytes))
 		w.Uint(uint64(s.dataBytes()))
@@ -244,7 +246,7 @@ func decodeView(data []byte, file disk.File, chunks int) (*View, error) {
 	for range r.Count(16) {
 		current, incoming, sameCut, s := r.Bool(), r.Bool(), r.Bool(), &segment{span: readSpan(r, chunks)}
 		if !sameCut {
-			cut = readCutBeside(r, &v.Head)
+			cut = readCutBeside(r, &v.Head, &cut)
 		}
 		s.cut, s.trimmedBytes = cut, readSize(r)
 		dataBytes := readSize(r)

@@ -36,9 +36,9 @@ func TestACatalogKeepsWhatItsCutsShareOnce(t *testing.T) {
 		{ID: 1, Cover: []byte("other")},
 	} {
 		var w wire.Writer
-		cut.writeBeside(&w, &head)
+		cut.writeBeside(&w, &head, &Cut{})
 		r := wire.NewReader(w)
-		if got := readCutBeside(r, &head); r.End() != nil || !reflect.DeepEqual(got, cut) || len(w) > 32 {
+		if got := readCutBeside(r, &head, &Cut{}); r.End() != nil || !reflect.DeepEqual(got, cut) || len(w) > 32 {
 			t.Errorf("%+v came back as %+v, from %d bytes", cut, got, len(w))
 		}
 	}

@@ -64,27 +64,45 @@ func readCut(r *wire.Reader) Cut {
 	return c
 }
 
-// writeBeside leaves out what the cut shares with another: its Digester, and the end of its cover,
-// which holds the cluster's secrets. A catalog lists many cuts, and counts towards the disk's bound.
-func (c Cut) writeBeside(w *wire.Writer, other *Cut) {
-	shared := 0
-	for shared < min(len(c.Cover), len(other.Cover)) && c.Cover[len(c.Cover)-1-shared] == other.Cover[len(other.Cover)-1-shared] {
-		shared++
+// The flags that say what a listed cut shares.
+const sharesDigester, sharesWithPrevious = 1, 2
+
+// leastGainFromPrevious is more than the end of any cover of format 7, whose catalogs may share only with their head.
+const leastGainFromPrevious = 600
+
+// writeBeside leaves out what the cut shares with the catalog's head, or with the cut that is listed before it: its Digester,
+// and the end of its cover, which holds the cluster's secrets and terms. A catalog lists many cuts, and counts towards the disk's bound.
+func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
+	var flags byte
+	shared := sharedEnd(c.Cover, head.Cover)
+	if more := sharedEnd(c.Cover, previous.Cover); more >= shared+leastGainFromPrevious {
+		shared, flags = more, sharesWithPrevious
 	}
-	sameDigester := c.Digester == other.Digester
-	if c.Cover = c.Cover[:len(c.Cover)-shared]; sameDigester {
-		c.Digester = quota.Digester{}
+	if c.Cover = c.Cover[:len(c.Cover)-shared]; c.Digester == head.Digester {
+		c.Digester, flags = quota.Digester{}, flags|sharesDigester
 	}
 	c.write(w)
 	w.Int(shared)
-	w.Bool(sameDigester)
+	w.Byte(flags)
 }
 
-func readCutBeside(r *wire.Reader, other *Cut) Cut {
-	c := readCut(r)
-	c.Cover = append(c.Cover, other.Cover[len(other.Cover)-r.Below(len(other.Cover)+1):]...)
-	if r.Bool() {
-		c.Digester = other.Digester
+func sharedEnd(a, b []byte) (bytes int) {
+	for bytes < min(len(a), len(b)) && a[len(a)-1-bytes] == b[len(b)-1-bytes] {
+		bytes++
+	}
+	return bytes
+}
+
+func readCutBeside(r *wire.Reader, head, previous *Cut) Cut {
+	c, shared, flags := readCut(r), r.Below(math.MaxInt32), r.Byte()
+	other := head.Cover
+	if flags&sharesWithPrevious != 0 {
+		other = previous.Cover
+	}
+	r.Require(shared <= len(other) && flags <= sharesDigester|sharesWithPrevious)
+	c.Cover = append(c.Cover, other[max(len(other)-shared, 0):]...)
+	if flags&sharesDigester != 0 {
+		c.Digester = head.Digester
 	}
 	return c
 }

@@ -1,0 +1,36 @@
+package checkpoint
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+)
+
+// When a history forgets its oldest terms, the head's cover no longer ends as the earlier cuts' do.
+func TestCutsKeepALongEndOnceThoughTheHeadLacksIt(t *testing.T) {
+	const cuts = 100
+	for endBytes, mostEach := range map[int]int{2000: 50, leastGainFromPrevious - 1: leastGainFromPrevious + 50} {
+		var w wire.Writer
+		var written []Cut
+		head, previous := Cut{Cover: []byte("head")}, Cut{}
+		for id := range uint64(cuts) {
+			cut := Cut{ID: id, Cover: slices.Concat([]byte{byte(id)}, bytes.Repeat([]byte{0xff}, endBytes))}
+			cut.writeBeside(&w, &head, &previous)
+			if readableByFormat7 := w[len(w)-1] <= 1; id > 0 && readableByFormat7 != (endBytes < leastGainFromPrevious) {
+				t.Fatalf("with an end of %d bytes, the flags are %d", endBytes, w[len(w)-1])
+			}
+			written, previous = append(written, cut), cut
+		}
+		if len(w) > cuts*mostEach {
+			t.Errorf("%d cuts that end alike in %d bytes take %d", cuts, endBytes, len(w))
+		}
+		r, cut := wire.NewReader(w), Cut{}
+		for _, want := range written {
+			if cut = readCutBeside(r, &head, &cut); r.Err() != nil || !bytes.Equal(cut.Cover, want.Cover) {
+				t.Fatalf("cut %d came back with %d bytes of cover: %v", want.ID, len(cut.Cover), r.Err())
+			}
+		}
+	}
+}
