@@ -23,7 +23,7 @@ Through an outage that could happen however late: see [1240](1240-the-agreed-clo
 
 ## The cost
 
-- A name cannot be used again for ten seconds. The guide has always said never to, but four of our own tests did.
+- A name cannot be used again for ten seconds. The guide has always said never to, but several of our own tests did.
 - A hold keeps its room, about 200 bytes and its names, for ten seconds after it is settled or purged. At 100,000 settlings a second that is about 250 MB.
 - A reserve on a counter without holds now looks its name up.
 

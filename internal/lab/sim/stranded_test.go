@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -101,6 +102,7 @@ func TestAReserveThatIsStrandedThroughAnOutageDoesNotRun(t *testing.T) {
 }
 
 func TestStrandedReservesOpenNoSettledHold(t *testing.T) {
+	longtest.Mark(t)
 	wantTrialToPass(t, (*world).tryStrandedHolds, 60)
 }
 

@@ -50,8 +50,11 @@ func (m moment) run(words ...string) string {
 	if e, ok := m.state[key]; ok && c.kind != "" && c.kind != e.kind && !(c.kind == "counter" && e.isCounter()) {
 		return wrongType
 	}
+	if m.format7 {
+		return m.runInFormat7(c, key, words)
+	}
 	if m.hasHolds(key) { // it may be deleted, but not become anything but a counter
-		trial := moment{maps.Clone(m.state), m.at}
+		trial := m.clone()
 		if c.do(trial, key, words[2:]); trial.has(key) && !trial.state[key].isCounter() {
 			return wrongType
 		}
@@ -268,7 +271,7 @@ func limit(kind string) func(moment, string, []string) string {
 
 // allOrNone is TH.ALL, for checks on different keys, with one reserve at most.
 func allOrNone(m moment, first string, args []string) string {
-	trial, granted := moment{maps.Clone(m.state), m.at}, true
+	trial, granted := m.clone(), true
 	var ifCharged, ifRefused, ifRepeated []string
 	repeated := false
 	for rest := append([]string{first}, args...); len(rest) > 0; {
@@ -291,7 +294,7 @@ func allOrNone(m moment, first string, args []string) string {
 	switch {
 	case slices.Contains(ifCharged, mistake):
 		return mistake
-	case repeated:
+	case repeated && !m.format7:
 		return Array("1", strings.Join(ifRepeated, " "))
 	case !granted:
 		return Array("0", strings.Join(ifRefused, " "))

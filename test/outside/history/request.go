@@ -65,6 +65,7 @@ type Request struct {
 	WatchID  int        `json:",omitempty"` // joins a WATCH and its EXEC
 	After    []int      `json:",omitempty"` // the requests that were pipelined before it on its keys, and ran
 	Restored []*Request `json:",omitempty"` // for a backup, what a cluster that was restored from it answered
+	Format7  bool       `json:",omitempty"` // the cluster was in that format, as beside version 0.1
 
 	Process    int
 	Sent, Done time.Duration

@@ -73,7 +73,7 @@ func (ru rules) outcomes(s state, r *Request) []state {
 	if r.Outcome != Answered {
 		at.to = never
 	}
-	return slices.DeleteFunc(s.aged(r.Keys, at), func(next state) bool { return !moment{next, at}.apply(r, ru.watchMayMiss) })
+	return slices.DeleteFunc(s.aged(r, at), func(next state) bool { return !moment{next, at, r.Format7}.apply(r, ru.watchMayMiss) })
 }
 
 func (ru rules) explainsInTurn(s state, requests []*Request) bool {

@@ -77,12 +77,23 @@ func (s state) lapse(name string) {
 	s.remove(name)
 }
 
-// aged returns each state that commands on these keys can meet at a moment. An entry
+// canTell reports whether a request may depend on whether an entry has ended. Only a reserve of its name sees a settled hold.
+func (r *Request) canTell(name string, e entry) bool {
+	if e.kind != "settled hold" {
+		return slices.Contains(r.Keys, keyOf(name))
+	}
+	return slices.ContainsFunc(r.Commands, func(words []string) bool {
+		i := max(slices.Index(words, "TH.RESERVE"), slices.Index(words, "RESERVE"))
+		return i >= 0 && holdName(words[i+1], words[i+2]) == name
+	})
+}
+
+// aged returns each state that a request can meet at a moment. An entry
 // whose end overlaps that moment may be there or not.
-func (s state) aged(keys []string, at span) []state {
+func (s state) aged(r *Request, at span) []state {
 	all := []state{maps.Clone(s)}
 	for name, e := range s {
-		if e.lasts() || e.end.from > at.to || !slices.Contains(keys, keyOf(name)) {
+		if e.lasts() || e.end.from > at.to || !r.canTell(name, e) {
 			continue
 		}
 		for _, next := range all {
@@ -123,8 +134,11 @@ func (s state) spoilWatches() {
 // A moment is a state to which one request is being applied.
 type moment struct {
 	state
-	at span
+	at      span
+	format7 bool
 }
+
+func (m moment) clone() moment { return moment{maps.Clone(m.state), m.at, m.format7} }
 
 // after is the end of what begins now, and lives for so many milliseconds.
 func (m moment) after(ms string) span {

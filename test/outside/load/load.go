@@ -47,6 +47,7 @@ type Load struct {
 	backups backups
 	serial  atomic.Int64
 	lull    atomic.Bool
+	format7 bool // no episode activates a format
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -58,6 +59,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	if err := ld.createTallies(); err != nil {
 		return nil, err
 	}
+	ld.format7 = slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" })
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
