@@ -236,6 +236,19 @@ func TestACommitSeesAChangeOfAHoldAlone(t *testing.T) {
 	if reply := apply(m, stale, epoch); !reply.NeedsRunner() {
 		t.Errorf("got %v", reply)
 	}
+
+	// One hold takes another's place, so that the number of open holds stays the same too.
+	hold := func(kind command.Kind, name string, n, ttlMs int64) []byte {
+		return command.Op{Kind: kind, Key: []byte("k"), Hold: []byte(name), N: n, TTLMs: ttlMs}.Append(nil)
+	}
+	apply(m, hold(command.KindReserve, "old", 5, 1000), epoch)
+	settle = hold(command.KindSettle, "new", 5, 0)
+	stale, _ = drafted(draftOf(m, epoch, settle), settle)
+	apply(m, hold(command.KindSettle, "old", 0, 0), epoch)
+	apply(m, hold(command.KindReserve, "new", 5, 1000), epoch)
+	if reply := apply(m, stale, epoch); !reply.NeedsRunner() {
+		t.Errorf("after a hold was opened, got %v", reply)
+	}
 }
 
 func TestNoCommitMakesARecordTooLargeForTheTable(t *testing.T) {
