@@ -24,8 +24,8 @@ type load struct {
 
 	// activating is set before the activation that succeeds, and activated after it.
 	activating, activated atomic.Bool
-	// ends is odd while a process is ending, and rises before and after that.
-	ends atomic.Int64
+	// cuts is odd while a replica closes its connections unannounced, and rises before and after that.
+	cuts atomic.Int64
 
 	requests atomic.Int64
 	// The workers share two counters. adds counts what went to the one, and
@@ -127,13 +127,13 @@ func (l *load) without(edge *local.Process, act func()) {
 	g.client = connect(l.t, edge)
 }
 
-// end ends a process in some way, such as its Stop or its Wipe.
-func (l *load) end(way func() error) {
+// cut ends a replica in a way that its clients are not told of beforehand.
+func (l *load) cut(way func() error) {
 	l.t.Helper()
-	l.ends.Add(1)
+	l.cuts.Add(1)
 	must(l.t, way())
 	time.Sleep(100 * time.Millisecond) // for the clients to see their connections close
-	l.ends.Add(1)
+	l.cuts.Add(1)
 }
 
 // try sends a command, whose words are parted by spaces.

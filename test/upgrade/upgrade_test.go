@@ -70,7 +70,7 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	t.Log("upgrading again, all but one edge")
 	u.install(this, c.Edges[0])
 	u.install(this, c.Replicas...)
-	u.load.end(c.Replicas[2].Stop)
+	u.stop(c.Replicas[2])
 	mustFail(t, "replica 2 is not voting", c.activation(this.newest)...)
 	oldCopy := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(oldCopy, os.DirFS(c.Replicas[2].Dir)))
@@ -114,7 +114,7 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 	u.t.Helper()
 	for _, p := range processes {
 		restart := func() {
-			u.load.end(p.Stop)
+			u.stop(p)
 			u.start(p, r)
 		}
 		if p.Dir == "" {
@@ -123,6 +123,16 @@ func (u upgrade) install(r release, processes ...*local.Process) {
 			restart()
 		}
 		u.load.awaitAnswers()
+	}
+}
+
+// stop stops a process in good order. A replica of version 0.1 does not wait for its clients to hear of that.
+func (u upgrade) stop(p *local.Process) {
+	u.t.Helper()
+	if p.Dir != "" && p.Binary == u.previous.binary {
+		u.load.cut(p.Stop)
+	} else {
+		must(u.t, p.Stop())
 	}
 }
 
@@ -135,7 +145,7 @@ func (u upgrade) replaceDisk(p *local.Process) {
 	}
 	before := transfers()
 	u.outgrowLogs()
-	u.load.end(p.Wipe)
+	u.load.cut(p.Wipe)
 	u.start(p, release{binary: p.Binary})
 	if transfers() == before {
 		u.t.Fatalf("%s has caught up without fetching a state", p.Name)
@@ -164,17 +174,17 @@ func (u upgrade) outgrowLogs() {
 // failToRollBack tries the previous release on a replica's folder, on an empty one, and on a copy
 // from before the activation. This release must then work on each.
 func (u upgrade) failToRollBack(p *local.Process, oldCopy string) {
-	u.load.end(p.Stop)
+	u.stop(p)
 	u.requireRefusal(p, u.previous, tooNew("the folder", u.this))
 	mustFail(u.t, tooNew("the folder", u.this), u.previous.binary, "backup", filepath.Join(u.t.TempDir(), "salvaged"), "--salvage", p.Dir)
 	u.start(p, u.this)
 
-	u.load.end(p.Wipe)
+	u.load.cut(p.Wipe)
 	u.requireRefusal(p, u.previous, tooNew("the cluster", u.this))
 	u.start(p, u.this)
 
 	// The copy is still of its own format, so the previous release opens it before it hears a peer.
-	u.load.end(p.Wipe)
+	u.load.cut(p.Wipe)
 	must(u.t, os.CopyFS(p.Dir, os.DirFS(oldCopy)))
 	u.requireExit(p, u.previous, tooNew("the cluster", u.this))
 	u.start(p, u.this)

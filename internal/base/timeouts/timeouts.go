@@ -138,6 +138,9 @@ const (
 	// ReplicaGone is the silence after which the connection is closed. Commands leave a silent replica within
 	// milliseconds, so this is only for a connection that TCP would take minutes to declare dead.
 	ReplicaGone = 5 * LongestPing
+	// NativeLeave is the longest that a process which is stopping waits for its edges and Go clients to turn away.
+	// They take about 150 ms, so only one that is frozen or cut off uses it up.
+	NativeLeave = 2 * LongestPing
 )
 
 // Clients of any front end.

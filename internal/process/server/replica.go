@@ -51,8 +51,8 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	case err = <-n.failed:
 	case <-ctx.Done():
 	}
-	// Draining comes first: it tells the edges, over connections that are
-	// still open, to send their commands elsewhere.
+	// Draining comes first: what the edges still send is refused, over connections
+	// that are still open, and so goes elsewhere.
 	n.Log.Info("stopping")
 	patiently(server.Drain)
 	n.shutFrontEnds()

@@ -195,6 +195,7 @@ func (n *node) run(flag string, serve func() error) {
 func (n *node) shutFrontEnds() {
 	patiently(func(ctx context.Context) {
 		n.resp.Shutdown(ctx)
+		n.native.Leave(ctx)
 		n.http.Shutdown(ctx)
 	})
 }

@@ -50,6 +50,8 @@ type Server struct {
 	Usage *usage.Meter
 	// Roster lists the programs that are connected.
 	Roster Roster
+
+	clients clients
 }
 
 // serverConn is the serving end of one connection.
@@ -62,6 +64,8 @@ type serverConn struct {
 	out       *frame.Outbox
 	allowance *allowance
 	source    submit.Source
+	// idlePings counts the pings that were told "not ready" since the last command, or the last "ready".
+	idlePings atomic.Int64
 
 	// Of the frame being read.
 	timeout  time.Duration
@@ -92,6 +96,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	program, err := c.greet()
 	if err == nil {
 		defer s.Roster.add(user.Name(), program)()
+		defer s.clients.add(c)()
 	}
 	for err == nil {
 		now := time.Now()
@@ -188,6 +193,9 @@ func (c *serverConn) receive() error {
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
 		c.out.Send(frame.Pong, nil, ready, micros, cluster, uint64(c.allowance.most()))
+		if c.idlePings.Add(1); ready == 1 {
+			c.idlePings.Store(0)
+		}
 		return c.receiveFailures()
 	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
 		return c.browse(k)

@@ -46,6 +46,7 @@ func (c *serverConn) receiveDatedCommands() error {
 // receiveCommands works through a frame, a buffer at a time.
 func (c *serverConn) receiveCommands(sentFor command.Owner, date command.Time) error {
 	c.sentFor, c.date = sentFor, date
+	c.idlePings.Store(0)
 	// A frame that is read and submitted whole costs half as much CPU.
 	c.allowance.raise(4 * min(c.in.left, frame.PackBytes))
 	var micros uint64
