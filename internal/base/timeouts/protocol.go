@@ -76,3 +76,12 @@ func (p Protocol) MajorityLeaderless() time.Duration { return 10 * p.MajorityAbs
 // Stuck is how long something that is merely slow never takes: a sync, the next
 // barrier, or a beacon that waits behind bulk data on a thin link.
 func (p Protocol) Stuck() time.Duration { return 20 * p.Dead }
+
+// How old a time may be when its command takes effect. These say how early an end can come, so they are promises.
+const (
+	// LateStamp is for a batch's stamp, beyond the round trip between replicas. Clocks that agree differ by less.
+	LateStamp = 30 * time.Millisecond
+	// LateDraft is from the start of a script that uses the time until its commit is proposed. One that takes
+	// longer runs again, in case it was only held up.
+	LateDraft = 100 * time.Millisecond
+)

@@ -18,6 +18,10 @@ const Level = slog.LevelDebug - 4
 const (
 	// Resumed says that the state is now that of a cut: base.
 	Resumed = "loaded the saved state"
+	// Proposed says that this replica has proposed a batch of commands: batch.
+	Proposed = "proposed a batch"
+	// Guessed says that a coordinator keeps a late stamp, since nobody can say whether it was answered: batch.
+	Guessed = "kept a late stamp for a proposer that is gone"
 	// Applying says that chosen commands go to the executor: commands, fast.
 	Applying = "applying chosen commands"
 	// Applied says that the executor has applied some, and how large the state now is: size.

@@ -162,6 +162,7 @@ func (o *oracle) copyFor(w *world) *oracle {
 		w: w, submitted: maps.Clone(o.submitted), appliedAt: maps.Clone(o.appliedAt), attempts: maps.Clone(o.attempts),
 		acknowledged: o.acknowledged, commands: maps.Clone(o.commands), eras: maps.Clone(o.eras),
 		digests: maps.Clone(o.digests), captures: maps.Clone(o.captures), origins: maps.Clone(o.origins), reigns: slices.Clone(o.reigns),
+		times:    o.times.clone(),
 		learners: slices.DeleteFunc(slices.Clone(o.learners), func(l *learner) bool { return o.eras[l.eraStart] != nil }),
 	}
 }

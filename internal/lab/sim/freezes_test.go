@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -20,6 +20,19 @@ import (
 
 func psetex(key string, life time.Duration) spoken {
 	return say(command.Op{Kind: command.KindSet, Key: []byte(key), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", key, life.Milliseconds(), 1)
+}
+
+func withLagTrialIn(t *testing.T, f format.Number, acts func(*lagTrial)) {
+	s := plainShape(5)
+	s.foundedIn = f
+	withShapedLagTrial(t, s, acts)
+}
+
+// inEachFormat is withLagTrial, whether a proposer asks for the time or leaves that to the votes.
+func inEachFormat(t *testing.T, acts func(*lagTrial)) {
+	for f := format.Supported.Oldest; f <= format.Supported.Newest; f++ {
+		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { withLagTrialIn(t, f, acts) })
+	}
 }
 
 // freeze stops some machines with all their clocks. They wake cut off from the rest.
@@ -69,7 +82,7 @@ func TestNoKindOfEndComesEarlyAfterAFreeze(t *testing.T) {
 		"bucket":      {take, take, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withLagTrial(t, func(t *lagTrial) {
+			inEachFormat(t, func(t *lagTrial) {
 				t.scripted = true
 				t.replyTo(incrBy("k", 5))
 				t.freeze(frozenFor, t.machines[:2]...)
@@ -85,74 +98,42 @@ func TestNoKindOfEndComesEarlyAfterAFreeze(t *testing.T) {
 	}
 }
 
-// The freeze begins as a question leaves. By the machine's clock, the next command comes at that very moment.
-func TestAQuestionFromBeforeAFreezeConfirmsNothingAfterIt(t *testing.T) {
-	const frozenFor, life = 400 * ms, 600 * ms
-	withLagTrial(t, func(t *lagTrial) {
-		m, first, askedAt := t.machines[4], psetex("first", life), time.Duration(0)
-		t.tap = func(from, _ int, frame []byte) {
-			if from == m.id && askedAt == 0 && replica.IsQuestion(frame) {
-				askedAt, m.process.paused = t.now, true
-			}
-		}
-		t.dial(m).send(first.args, first.command)
-		t.runFor(5 * ms)
-		t.isolate(m.id)
-		t.runFor(frozenFor)
-		m.gained -= t.now - askedAt
-		sentAt, s := t.now, psetex("k", life)
-		m.process.resume()
-		t.sendFirst(m, s)
-		t.runFor(sentAt + life - frozenFor/2 - t.now)
-		if got := t.replyTo(get("k")); got.String() != `"1"` {
-			t.failf("a key of %v is gone after %v", life, t.now-sentAt)
-		}
-	})
-}
-
-func TestOnlyCommandsThatGoByTheTimeAskForIt(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
-		asked := false
-		t.tap = func(_, _ int, frame []byte) { asked = asked || replica.IsQuestion(frame) }
-		for _, s := range []spoken{add("k", 2), debit("k", 1), incrBy("k", 1), get("k"), all(debit("k", 1), debit("j", 1)), psetex("k", time.Hour)} {
-			if t.replyTo(s); asked != (s.args[0] == "PSETEX") {
-				t.failf("%v asked for the time: %v", s.args, asked)
-			}
-		}
-	})
-}
-
 func TestAnEndedKeyIsNotFoundJustAfterASuspension(t *testing.T) {
-	if err := readAfterAFreeze(t, true); err != nil {
-		t.Error(err)
+	inEachFormat(t, func(t *lagTrial) { t.readAfterAFreeze(true, get("k"), 4) })
+}
+
+// Two machines that are frozen together bear out each other's old time.
+func TestAnEndedKeyIsNotFoundJustAfterAFreeze(t *testing.T) {
+	read := get("k")
+	for _, s := range []spoken{read, {read.args, eval(check.RelayScript, []string{"k"}, read.args...)}} {
+		for _, frozen := range [][]int{{4}, {0}, {0, 1}, {1, 0}, {3, 4}} {
+			withLagTrial(t, func(t *lagTrial) { t.readAfterAFreeze(false, s, frozen...) })
+		}
 	}
 }
 
-func TestAnEndedKeyIsNotFoundJustAfterAFreeze(t *testing.T) {
-	broken := readAfterAFreeze(t, false)
-	knownbug.Expect(t, "Just after a virtual machine was frozen, a key can outlast its end by a second.", func() error { return broken })
-}
-
-func readAfterAFreeze(t *testing.T, calendarRuns bool) (broken error) {
+// readAfterAFreeze reads through the first of the frozen machines.
+func (t *lagTrial) readAfterAFreeze(calendarRuns bool, read spoken, ids ...int) {
 	const frozenFor, life = 300 * ms, 100 * ms
-	withLagTrial(t, func(t *lagTrial) {
-		m := t.machines[4]
-		t.replyTo(psetex("k", life))
-		endsBy := t.now + life
-		if t.freeze(frozenFor, m); calendarRuns {
-			m.skew += frozenFor
-		}
-		if late := t.now - endsBy; t.sendFirst(m, get("k")).String() != "nil" {
-			broken = fmt.Errorf("a key is found %v after its end", late)
-		}
-	})
-	return broken
+	var frozen []*machine
+	for _, id := range ids {
+		frozen = append(frozen, t.machines[id])
+	}
+	t.scripted = true
+	t.replyTo(psetex("k", life))
+	endsBy := t.now + life
+	if t.freeze(frozenFor, frozen...); calendarRuns {
+		frozen[0].skew += frozenFor
+	}
+	if late := t.now - endsBy; t.sendFirst(frozen[0], read).String() != "nil" {
+		t.failf("with %v frozen, a key is found %v after its end", ids, late)
+	}
 }
 
 // The try has come in its id's life, and waits in a machine that is frozen until after that.
 func TestATryThatWaitedThroughAFreezeIsNoNewCommand(t *testing.T) {
 	for _, frozenFor := range []time.Duration{900 * ms, 3 * time.Second, 20 * time.Second} {
-		withLagTrial(t, func(t *lagTrial) {
+		inEachFormat(t, func(t *lagTrial) {
 			m := t.machines[4]
 			try := spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)}
 			t.replyTo(try)
@@ -171,7 +152,7 @@ func TestATryThatWaitedThroughAFreezeIsNoNewCommand(t *testing.T) {
 
 // The replica reads its socket only after it has heard the time, and the kernel dates the try from before the freeze.
 func TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		const unread = 400 * ms
 		m := t.machines[4]
 		try := spoken{[]string{"TH.ONCE", "id", "600", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 600), incrBy("k", 1).command...)}
@@ -192,11 +173,17 @@ func TestATryThatLayInItsSocketThroughAFreezeIsNoNewCommand(t *testing.T) {
 	})
 }
 
-// The question alone takes longer than a command may otherwise wait in the queue.
+// In format 7 the question alone takes longer than a command may otherwise wait in the queue.
 func TestAKeyWithAnEndIsMadeOverRoundTripsOfMoreThanASecond(t *testing.T) {
+	makeKeysOverLongRoundTrips(t, format.First)
+	makeKeysOverLongRoundTrips(t, format.Eight)
+}
+
+func makeKeysOverLongRoundTrips(t *testing.T, f format.Number) {
 	for _, oneWay := range []time.Duration{300 * ms, 550 * ms, 1200 * ms} {
 		s := plainShape(3)
 		s.deadline = time.Second // as in production
+		s.foundedIn = f
 		w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 		result := w.run(1, func() {
 			w.healAll()
@@ -213,7 +200,7 @@ func TestAKeyWithAnEndIsMadeOverRoundTripsOfMoreThanASecond(t *testing.T) {
 }
 
 func TestAFreezeCastsNoDoubtOnALaterTry(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		m := t.machines[4]
 		t.serve(t.machines)
 		t.freeze(10*time.Second, m)
@@ -224,7 +211,7 @@ func TestAFreezeCastsNoDoubtOnALaterTry(t *testing.T) {
 }
 
 func TestAReserveThatWaitedThroughALongFreezeDoesNotRun(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		const waited = 400 * ms
 		m := t.machines[4]
 		t.replyTo(incrBy("k", 100))
@@ -248,7 +235,7 @@ func TestAReserveThatWaitedThroughALongFreezeDoesNotRun(t *testing.T) {
 
 // The date is what an edge sends that was frozen while the reserve waited, and has yet to learn of that.
 func TestAReplicaJudgesAReserveByTheDateThatComesWithIt(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		p := t.machines[4].process
 		t.replyTo(incrBy("k", 100))
 		reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(nil)
@@ -269,7 +256,7 @@ func TestAReplicaJudgesAReserveByTheDateThatComesWithIt(t *testing.T) {
 func TestAReserveThatIsPassedToTheRunnerKeepsItsDate(t *testing.T) {
 	const pausedFor = 200 * ms
 	for _, age := range []command.Time{command.Grace - command.Time(pausedFor/2), 3 * command.Second} {
-		withLagTrial(t, func(t *lagTrial) {
+		inEachFormat(t, func(t *lagTrial) {
 			m, hset := t.machines[4], onValues("HSET hash f 1")
 			cmd := command.AppendGroup(nil, command.KindMulti, 2)
 			cmd = command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 60, TTLMs: 1}.Append(cmd)
@@ -338,20 +325,4 @@ func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
 			}
 		})
 	}
-}
-
-// No clock jumps here, so nothing but the missing answer can bring a second question.
-func TestALostQuestionIsAskedAgain(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
-		t.serve(t.machines)
-		t.runFor(time.Second)
-		m, s := t.machines[4], psetex("k", time.Minute)
-		t.isolate(m.id)
-		r := t.dial(m).send(s.args, s.command)
-		t.runFor(10 * ms)
-		t.heal(t.machines)
-		if !t.runUntil(300*ms, r.ran) {
-			t.failf("the key was not made: %v", r.reply)
-		}
-	})
 }

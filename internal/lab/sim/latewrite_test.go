@@ -3,11 +3,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // seenFor makes a key through a replica whose messages are slow, and returns for how long another's reads can have found it.
@@ -43,11 +40,9 @@ func TestAKeyWhoseWriteIsHeldUpLivesItsTime(t *testing.T) {
 	if seen := seenFor(t, life, 0); seen < life {
 		t.Fatalf("even with no delay, the key lived for at most %v", seen)
 	}
-	seen := seenFor(t, life, 450*ms)
-	knownbug.Expect(t, "A key's life includes the time for which its write was held up.", func() error {
-		if seen < life {
-			return fmt.Errorf("a key of %v lived for at most %v", life, seen)
+	for _, slow := range []time.Duration{60 * ms, 450 * ms} {
+		if seen := seenFor(t, life, slow); seen < life {
+			t.Errorf("held up for %v, a key of %v lived for at most %v", slow, life, seen)
 		}
-		return nil
-	})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
@@ -37,8 +38,12 @@ func (c *caller) send(s *story, terms submit.Terms, cmd command.Command) {
 // whileFetching acts once replica 4, which has been paused, has begun to fetch a state. Its
 // machine was frozen for so long, if that is not zero. The state takes as long as the stall.
 func whileFetching(t *testing.T, frozenFor time.Duration, stall string, acts func(s *story, thawedAt time.Duration)) {
+	whileFetchingIn(t, format.Supported.Newest, frozenFor, stall, acts)
+}
+
+func whileFetchingIn(t *testing.T, f format.Number, frozenFor time.Duration, stall string, acts func(s *story, thawedAt time.Duration)) {
 	shape := plainShape(5)
-	shape.logBytes = 32 << 10
+	shape.logBytes, shape.foundedIn = 32<<10, f
 	s := newStory(shape)
 	s.play(t, func() {
 		s.do("ask via 4 INCRBY k 100", "wait 50ms", "partition 0123", "pause 4")
@@ -92,7 +97,7 @@ func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
 	longtest.Mark(t)
 	wasWaiting := false
 	for after := time.Duration(0); after < 40*ms; after += 4 * ms {
-		whileFetching(t, 0, "1s", func(s *story, _ time.Duration) {
+		loseMajority := func(s *story, _ time.Duration) {
 			var loader caller
 			loader.send(s, submit.Terms{Deep: true}, incrBy("k", 1).command)
 			s.do("until someone installed a snapshot")
@@ -102,7 +107,9 @@ func TestALoaderWaitsOutABriefLossOfTheMajorityAfterAFetch(t *testing.T) {
 			wasWaiting = wasWaiting || node.NotReady() == health.NoMajority && !node.Waiting() && len(loader.replies) == 0
 			s.do("partition 01234", "until ready 4", "wait 100ms")
 			loader.expect(s, "101")
-		})
+		}
+		whileFetchingIn(t, format.First, 0, "1s", loseMajority)
+		whileFetchingIn(t, format.Eight, 0, "1s", loseMajority)
 	}
 	if !wasWaiting {
 		t.Error("the loader's command never waited in the queue for a majority")

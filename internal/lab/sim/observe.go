@@ -44,6 +44,11 @@ func (p *process) observe(message string, values []any) {
 	switch message {
 	case tracelog.Resumed:
 		p.observer.resumed(values[0].(uint64))
+	case tracelog.Proposed:
+		p.w.oracle.times.proposed(p.w, values[0].(*paxos.Batch))
+	case tracelog.Guessed:
+		p.w.oracle.times.guessed(values[0].(*paxos.Batch))
+		p.reach(message)
 	case tracelog.Applying:
 		p.observer.applying(values[0].(paxos.Chosen), values[1].(bool))
 	case tracelog.Applied:

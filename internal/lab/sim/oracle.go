@@ -34,6 +34,7 @@ type oracle struct {
 	captures map[uint64]learner
 	// learners includes those of dead processes: they may have answered.
 	learners []*learner
+	times    times
 	// timeAgreed is set by the first barrier with a stamp.
 	timeAgreed bool
 	// reigns has the formats that have been in force, oldest first.
@@ -59,6 +60,8 @@ type proposal struct {
 	command.Command
 	// era is the one in which it was learned.
 	era uint64
+	// time is when it ran.
+	time command.Time
 }
 
 func (c *proposal) String() string {
@@ -76,7 +79,7 @@ func newOracle(w *world) *oracle {
 	return &oracle{
 		w: w, submitted: map[string]bool{}, appliedAt: map[string]time.Duration{}, attempts: map[attempt]bool{},
 		commands: map[place]*proposal{}, eras: map[uint64]*era{}, digests: map[uint64]uint64{}, captures: map[uint64]learner{},
-		acknowledged: map[acknowledgement]bool{}, origins: map[string][]string{},
+		times: newTimes(), acknowledged: map[acknowledgement]bool{}, origins: map[string][]string{},
 	}
 }
 
@@ -120,10 +123,14 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 		at := place{b.Lane, b.Position, i}
 		c := l.commands[at]
 		if c == nil {
-			c = &proposal{at, slices.Clone(claim.Bare(b.Command(i))), l.eraStart}
+			c = &proposal{at, slices.Clone(claim.Bare(b.Command(i))), l.eraStart, command.Time(chosen.Time)}
 			l.commands[at] = c
 			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
+			l.checkTime(c, b)
+		}
+		if c.time != command.Time(chosen.Time) {
+			l.w.failf("replica %d ran %v %v later than another did", l.id, c, time.Duration(command.Time(chosen.Time)-c.time))
 		}
 		if l.w.trace != nil {
 			l.w.tracef("replica %d applies %v fast=%v", l.id, c, fast)
@@ -202,6 +209,8 @@ func (o *oracle) checkStamp(stamp command.Time) {
 func (o *oracle) checkNotAhead(stamp command.Time) {
 	if lead := time.Duration(stamp-o.w.trueTime()) - o.w.leap; lead > o.w.allowedLead() {
 		o.w.failf("a stamp is %v ahead of a majority of the clocks", lead)
+	} else if o.w.leap != 0 {
+		o.w.leeway.leapt = max(o.w.leeway.leapt, lead+o.w.leap)
 	}
 }
 

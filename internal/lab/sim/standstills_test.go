@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 )
 
@@ -208,10 +209,11 @@ func (s *story) elections() (won uint64) {
 }
 
 // Replica 0 knows that extensions are chosen, has none of them, and campaigns more often than replica 1.
+// It takes format 7, in which a coordinator of three places a batch on its own vote.
 func TestACandidateThatIsBehindDoesNotBlockElections(t *testing.T) {
 	t.Parallel()
 	shape := plainShape(3)
-	shape.logBytes, shape.electionTimeout = 128<<10, 120*ms
+	shape.logBytes, shape.electionTimeout, shape.foundedIn = 128<<10, 120*ms, format.First
 	s := newStory(shape)
 	s.play(t, func() {
 		s.do("crash 0", "until coordinator 1")

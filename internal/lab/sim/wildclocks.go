@@ -29,6 +29,8 @@ type leeway struct {
 	subtle time.Duration
 	// jumpedAt is when one was first further ahead. Its process approaches that 1% fast.
 	jumpedAt time.Duration
+	// leapt is how far ahead a stamp has been while the world had a leap. A rehearsal has none, but goes on from that time.
+	leapt time.Duration
 }
 
 func (l *leeway) note(m *machine) {
@@ -49,7 +51,7 @@ func (w *world) allowedLead() time.Duration {
 	if w.leeway.jumpedAt != 0 {
 		allowed += (w.now - w.leeway.jumpedAt) / 100
 	}
-	return min(allowed, clockTolerance)
+	return min(allowed, clockTolerance) + w.leeway.leapt
 }
 
 // wildMachine draws one of the minority whose clocks may be wrong, if the cluster is large enough to have one.

@@ -144,9 +144,6 @@ func (t *timekeeper) consider() {
 // KnowsTime reports whether this replica has found the cluster's time since it started.
 func (t *timekeeper) KnowsTime() bool { return t.clock.Known() }
 
-// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
-func (t *timekeeper) JumpedAt() time.Duration { return t.jumpedAt }
-
 // FellIn is as in package clock.
 func (t *timekeeper) FellIn() bool { return t.clock.FellIn() }
 
@@ -170,6 +167,9 @@ func (t *timekeeper) Stamp(agreed command.Time) command.Time {
 	wall, now := t.read()
 	return t.clock.Stamp(agreed, wall, now)
 }
+
+// OwnTime is Own in package clock.
+func (t *timekeeper) OwnTime() command.Time { return t.clock.Own(t.read()) }
 
 // Estimate is as in package clock.
 func (t *timekeeper) Estimate(agreed command.Time) command.Time {

@@ -21,7 +21,7 @@
 // After a reboot only the calendar measures the stop, unless some machine has stayed up (anchor.go).
 // On a new disk the calendar counts only once the others have borne it out (blank.go).
 //
-// A machine that was frozen cannot know that its time is old, so it asks (confirm.go).
+// A machine that was frozen cannot know that its time is old. The others' votes show it (package paxos).
 // Nor does it know for how long a command has waited in it, until the time leaps (leap.go).
 package clock
 
@@ -235,6 +235,14 @@ func (c *Clock) Stamp(agreed, wall command.Time, now time.Duration) command.Time
 		return wall
 	}
 	return stamp
+}
+
+// Own returns the most that this machine vouches for, whatever the others say. Its votes go by that.
+func (c *Clock) Own(wall command.Time, now time.Duration) command.Time {
+	if wall == noCalendar {
+		return command.Never
+	}
+	return max(wall, c.floor.at(now))
 }
 
 // Estimate is Stamp, but runs on by this machine alone while it hears no majority. It is only to be shown.

@@ -15,6 +15,8 @@ type Leaps struct {
 	gained, lastAt time.Duration
 	// earlier is the sum of the runs before that, of which the last ended at earlierAt.
 	earlier, earlierAt time.Duration
+	// landing is the first stamp after the last leap.
+	landing command.Time
 }
 
 // Look takes a stamp that was made between two moments. Call it every few milliseconds.
@@ -25,12 +27,16 @@ func (l *Leaps) Look(stamp command.Time, before, after time.Duration) {
 			l.earlier, l.earlierAt, l.gained = l.earlier+l.gained, l.lastAt, 0
 		}
 		l.gained, l.lastAt = l.gained+time.Duration(gain), after
+		l.landing = stamp
 	}
 	l.offset = stamp - command.Time(before)
 }
 
 // LastAt is when the last leap was seen, or zero.
 func (l *Leaps) LastAt() time.Duration { return l.lastAt }
+
+// Landing returns the first stamp after the last leap, or zero. An earlier one may be from a frozen clock.
+func (l *Leaps) Landing() command.Time { return l.landing }
 
 // Since returns how much time the steady clock may have missed since a moment.
 func (l *Leaps) Since(moment time.Duration) time.Duration {

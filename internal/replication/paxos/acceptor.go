@@ -7,9 +7,10 @@ package paxos
 // It announces a promise, an acceptance or a vote only once that is durable. The one exception
 // is that the coordinator gets votes before their sync (see takeVotes).
 type acceptor struct {
-	cfg  *Config
-	base *base
-	log  *logBuffer
+	cfg    *Config
+	base   *base
+	log    *logBuffer
+	timing *timing
 
 	// The pending set holds exactly the unsettled batches of the vote log.
 	pending pendingSet

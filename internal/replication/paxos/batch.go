@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"fmt"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
@@ -64,6 +66,9 @@ func (b *Batch) Command(i int) []byte {
 // Weight is what Commands.Describe said of the i-th command. That was worked out while
 // the command was in some core's cache, which it has left by the time it is chosen.
 func (b *Batch) Weight(i int) int { return int(b.spans[i].weight) }
+
+// String names the batch.
+func (b *Batch) String() string { return fmt.Sprintf("%v/%d", b.Lane, b.Position) }
 
 func (b *Batch) barrier() bool { return b.Kind != Ordinary }
 

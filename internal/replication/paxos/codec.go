@@ -13,6 +13,11 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 		return &fetchBatches{readLaneID(r), r.Uint(), r.Uint()}
 	case kindVotes:
 		return readVotes(r)
+	case kindAskWord:
+		return &askWord{readLaneID(r), r.Uint()}
+	case kindWord:
+		w := word(readPart(r))
+		return &w
 	case kindResendVotes:
 		return &resendVotes{r.Uint()}
 	case kindExtend:
@@ -73,8 +78,18 @@ func readVote(r *wire.Reader) vote {
 	return vote{lane: readLaneID(r), position: r.Uint(), base: r.Uint(), clean: readBits(r)}
 }
 
+// The flags of a message of votes.
+const ofMember, hasTime = 1, 2
+
 func (m *votes) write(w *wire.Writer) {
-	w.Bool(m.member)
+	flags := 0
+	if m.member {
+		flags |= ofMember
+	}
+	if m.time != 0 {
+		flags |= hasTime
+	}
+	w.Int(flags)
 	w.Uint(m.start)
 	w.Uint(m.base)
 	w.Uint(m.first)
@@ -84,13 +99,28 @@ func (m *votes) write(w *wire.Writer) {
 		m.votes[i].write(w)
 		w.Bool(m.votes[i].abstains)
 	}
+	if m.time != 0 {
+		w.Fixed(uint64(m.time))
+	}
 }
 
+func (m *askWord) write(w *wire.Writer) {
+	m.lane.write(w)
+	w.Uint(m.through)
+}
+
+func (m *word) write(w *wire.Writer) { (*part)(m).write(w) }
+
 func readVotes(r *wire.Reader) *votes {
-	m := &votes{r.Bool(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), make([]vote, r.Count(5))}
+	flags := r.Below(2 * hasTime)
+	m := &votes{member: flags&ofMember != 0, start: r.Uint(), base: r.Uint(), first: r.Uint(), durable: r.Uint(), votes: make([]vote, r.Count(5))}
 	for i := range m.votes {
 		m.votes[i] = readVote(r)
 		m.votes[i].abstains = r.Bool()
+	}
+	if flags&hasTime != 0 {
+		m.time = int64(r.Fixed())
+		r.Require(m.time != 0)
 	}
 	return m
 }

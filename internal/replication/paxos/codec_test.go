@@ -30,13 +30,16 @@ func someParts() []part {
 func everyMessage() []message {
 	lane := LaneID{2, 3<<32 | 77}
 	b1, b2 := ballot{4, lane}, ballot{5, LaneID{1, 8 << 32}}
-	run := []*extension{{21, b2, b1, someParts(), 0b10}, {22, b2, b2, []part{}, 0b1000101}}
+	run := []*extension{{21, b2, b1, someParts(), 0b10, moment{}}, {22, b2, b2, []part{}, 0b1000101, moment{1 << 60, 1<<60 - 30}}}
 	incarnations, far := rejoin.Incarnations{1, 2, 3, 4, 5, 6, 7}, rejoin.Progress{Incarnation: 9 << 32, Syncs: 1000}
-	v := vote{lane, 14, 15, firstBits(70), false}
+	v := vote{lane, 14, 15, firstBits(70), false, 0}
 	return []message{
 		batchOf(Ordinary, commandOn(command.KindAdd, "a"), commandOn(command.KindGet, "b")),
 		&fetchBatches{lane, 16, 17},
-		&votes{member: true, start: 1, base: 2, first: 3, durable: 4, votes: []vote{v, {lane, 15, 16, Bits{}, true}}},
+		&votes{member: true, start: 1, base: 2, first: 3, durable: 4, votes: []vote{v, {lane, 15, 16, Bits{}, true, 0}}},
+		&votes{start: 5, base: 6, first: 7, durable: 8, votes: []vote{v}, time: 1 << 60},
+		&askWord{lane, 28},
+		(*word)(&someParts()[1]),
 		&resendVotes{18},
 		&extend{b2, 19, run},
 		&fetchProposal{20},

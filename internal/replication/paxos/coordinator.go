@@ -17,6 +17,8 @@ type coordinator struct {
 	cfg    *Config
 	base   *base
 	lanes  *lanes
+	peers  *peers
+	timing *timing
 	voters *[MaxReplicas]voter
 	// lead is nil unless this replica is the coordinator.
 	lead *leadership
@@ -32,7 +34,9 @@ type leadership struct {
 	// joined holds the incarnations whose Joins are placed.
 	joined rejoin.Incarnations
 	// eraStart is the index of the history's last extension with a barrier.
-	eraStart   uint64
+	eraStart uint64
+	// formatAt is the index of the last that may change the format. The next must be in the new one, which may not be used until it is chosen.
+	formatAt   uint64
 	extendedAt time.Duration
 }
 
@@ -42,7 +46,7 @@ func (c *coordinator) leads() bool { return c.lead != nil }
 func (c *coordinator) begin(b ballot, adopted []*extension) *extend {
 	c.lead = &leadership{ballot: b, length: c.base.length, lastOrigin: c.base.origin, joined: c.base.joined, eraStart: c.base.eraStart}
 	for _, l := range c.lanes.all {
-		l.placed = l.settled
+		l.placed, l.doubt = l.settled, doubt{}
 		for _, s := range l.slots {
 			s.placed = s.settled
 		}
@@ -55,7 +59,7 @@ func (c *coordinator) begin(b ballot, adopted []*extension) *extend {
 	// each added its own, ballots that choose nothing would lengthen the tails without end.
 	run := slices.Clone(adopted)
 	if len(run) == 0 || len(run[len(run)-1].parts) > 0 {
-		run = append(run, c.append(nil, 0))
+		run = append(run, c.append(nil, 0, moment{}))
 	} else {
 		c.cfg.Trace.Print("opened a ballot with an earlier one's opening")
 	}
@@ -76,16 +80,20 @@ func (c *coordinator) extend(now time.Duration, holders rejoin.Set) *extend {
 	if c.lead == nil || c.lead.length >= c.base.length+maxPipeline || now < c.nextExtensionAt() {
 		return nil
 	}
-	parts := c.provedSafe()
+	if c.base.length < c.lead.formatAt {
+		return nil
+	}
+	judge := c.newJudge()
+	parts := c.provedSafe(&judge)
 	if parts == nil {
 		return nil
 	}
 	c.lead.extendedAt = now
-	return &extend{c.lead.ballot, c.lead.whole, []*extension{c.append(parts, holders)}}
+	return &extend{c.lead.ballot, c.lead.whole, []*extension{c.append(parts, holders, judge.moment)}}
 }
 
-func (c *coordinator) append(parts []part, holders rejoin.Set) *extension {
-	e := &extension{index: c.lead.length + 1, origin: c.lead.ballot, previous: c.lead.lastOrigin, parts: parts, holders: holders}
+func (c *coordinator) append(parts []part, holders rejoin.Set, at moment) *extension {
+	e := &extension{index: c.lead.length + 1, origin: c.lead.ballot, previous: c.lead.lastOrigin, parts: parts, holders: holders, moment: at}
 	c.place(e)
 	return e
 }
@@ -96,26 +104,32 @@ func (c *coordinator) append(parts []part, holders rejoin.Set) *extension {
 //
 // It only sorts commands into those that are maybe chosen and the rest. Their order within
 // the extension comes from learner.settle, which puts the former first and barriers last.
-func (c *coordinator) provedSafe() []part {
+func (c *coordinator) provedSafe(judge *stampJudge) []part {
 	voters := c.countedVoters(make([]int, 0, MaxReplicas))
 	if len(voters) < c.cfg.quorum().place {
 		return nil
 	}
 	open := func(l *lane) bool { return l.id.Incarnation >= c.lead.joined[l.id.Replica] }
-	if !slices.ContainsFunc(c.lanes.all, func(l *lane) bool { return open(l) && c.votedThrough(l, voters) > l.placed }) {
+	if !slices.ContainsFunc(c.lanes.all, func(l *lane) bool { return open(l) && c.votedThrough(l, voters, judge) > l.placed }) {
 		return nil
 	}
-	var parts []part
+	// The picks come first, since those that are undecided limit which votes count for the rest.
+	parts := make([]part, 0, len(c.lanes.all))
 	for _, l := range c.lanes.all {
-		if !open(l) {
-			continue
-		}
-		p := part{l.id, max(l.placed, c.votedThrough(l, voters)), c.maybeChosen(l, voters)}
-		if p.last() > l.placed {
-			parts = append(parts, p)
+		if open(l) {
+			parts = append(parts, part{lane: l.id, picks: c.maybeChosen(l, voters, judge)})
 		}
 	}
-	return parts
+	advances := false
+	for i := range parts {
+		l := c.lanes.find(parts[i].lane)
+		parts[i].through = max(l.placed, judge.confirmedThrough(l, c.votedThrough(l, voters, judge)))
+		advances = advances || parts[i].through > l.placed
+	}
+	if !advances {
+		return nil
+	}
+	return slices.DeleteFunc(parts, func(p part) bool { return p.last() <= c.lanes.find(p.lane).placed })
 }
 
 // countedVoters lists the replicas whose vote logs may be relied on.
@@ -135,14 +149,14 @@ func (c *coordinator) countedVoters(ids []int) []int {
 
 // votedThrough returns the lane's last position that has enough votes to be placed. A replica
 // that abstains in this era counts as having voted on every batch.
-func (c *coordinator) votedThrough(l *lane, voters []int) uint64 {
+func (c *coordinator) votedThrough(l *lane, voters []int, judge *stampJudge) uint64 {
 	positions := make([]claim, 0, MaxReplicas)
 	for _, id := range voters {
 		v, through := &c.voters[id], l.voted[id]
 		if c.lead.eraStart < v.abstainsBefore {
 			through = l.taken()
 		}
-		positions = append(positions, claim{id, through, v.needs})
+		positions = append(positions, claim{id, judge.inView(l, id, through), v.needs})
 	}
 	return reachedBy(c.cfg.quorum().place, positions)
 }
@@ -150,7 +164,7 @@ func (c *coordinator) votedThrough(l *lane, voters []int) uint64 {
 // maybeChosen picks the lane's unplaced commands that may have been chosen
 // fast. Two clean votes may be all that we hear of a fast quorum of four, so
 // these go before anything that could conflict with them.
-func (c *coordinator) maybeChosen(l *lane, voters []int) (picks []pick) {
+func (c *coordinator) maybeChosen(l *lane, voters []int, judge *stampJudge) (picks []pick) {
 	var heard uint64
 	for _, id := range voters {
 		heard = max(heard, l.voted[id])
@@ -163,7 +177,8 @@ func (c *coordinator) maybeChosen(l *lane, voters []int) (picks []pick) {
 				clean.add(s.votes[id].clean)
 			}
 		}
-		if commands := clean[c.cfg.quorum().maybeChosen].without(s.placed); !commands.empty() {
+		commands := clean[c.cfg.quorum().maybeChosen].without(s.placed)
+		if commands = judge.keep(l, s, commands, voters); !commands.empty() {
 			picks = append(picks, pick{position, commands})
 		}
 	}
@@ -185,6 +200,9 @@ func (c *coordinator) place(e *extension) {
 		if l.holdsBarrier(l.placed+1, p.through) {
 			c.lead.eraStart = e.index
 		}
+		if l.holdsFormat(l.placed+1, p.through, c.base) {
+			c.lead.formatAt = e.index
+		}
 		l.placed = max(l.placed, p.through)
 		for _, f := range p.picks {
 			s := l.slot(f.position)
@@ -192,5 +210,6 @@ func (c *coordinator) place(e *extension) {
 		}
 	}
 	e.noteJoins(&c.lead.joined)
+	c.timing.see(e.moment.time)
 	c.lead.length, c.lead.lastOrigin = e.index, e.origin
 }

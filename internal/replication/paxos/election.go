@@ -46,7 +46,10 @@ type campaign struct {
 }
 
 // SetDistance tells the Node its round trip to a majority, or zero if that is unknown.
-func (n *Node) SetDistance(roundTrip time.Duration) { n.election.distance = max(roundTrip, 0) }
+func (n *Node) SetDistance(roundTrip time.Duration) {
+	n.election.distance = max(roundTrip, 0)
+	n.timing.distance = n.election.distance
+}
 
 // Distance returns what SetDistance was last told.
 func (n *Node) Distance() time.Duration { return n.election.distance }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 )
@@ -29,10 +30,13 @@ type replica struct {
 	state notebooks
 }
 
+// timeAt is the time of day, on which these replicas agree.
+func timeAt(now time.Duration) int64 { return int64(12*time.Hour + now) }
+
 func found(id int) *replica {
 	r := &replica{id: id, state: notebooks{}}
 	r.node = paxos.New(paxos.Config{
-		ID: id, Replicas: replicas, Commands: r.state, LaneBytes: 1 << 20, Rand: rand.New(rand.NewPCG(1, uint64(id))),
+		ID: id, Replicas: replicas, Commands: r.state, LaneBytes: 1 << 20, FoundingFormat: format.Eight, Rand: rand.New(rand.NewPCG(1, uint64(id))),
 		Timeouts: timeouts.Protocol{Heartbeat: 10 * time.Millisecond, Dead: 50 * time.Millisecond, CoordinatorSilent: 50 * time.Millisecond},
 	}, paxos.Cover{})
 	r.node.Allow(paxos.Capacity{GroupBytes: math.MaxInt, LogBytes: math.MaxInt})
@@ -45,6 +49,7 @@ func found(id int) *replica {
 // turn does all that a replica can do at one moment, and returns the frames that it sends.
 func (r *replica) turn(now time.Duration) map[int][]byte {
 	r.node.Tick(now)
+	r.node.SetTime(paxos.Time{Own: timeAt(now), Cluster: timeAt(now)})
 	r.node.Flush()
 	if group := r.node.Seal(nil, func(at uint64, size int) uint64 { return at + uint64(size) }); group != nil {
 		r.node.Synced() // a real replica would first write the group to its disk
@@ -70,7 +75,7 @@ func (r *replica) turn(now time.Duration) map[int][]byte {
 func (r *replica) apply(chosen paxos.Chosen, path string) {
 	for i := range chosen.Commands.All() {
 		name, text, _ := bytes.Cut(chosen.Batch.Command(i), []byte(":"))
-		if r.state[string(name)] += string(text); r.id == replicas-1 {
+		if r.state[string(name)] += string(text); chosen.Batch.Lane.Replica == r.id {
 			fmt.Printf("%s, by the %s path\n", chosen.Batch.Command(i), path)
 		}
 	}
@@ -103,15 +108,15 @@ func Example() {
 	for id, command := range []string{"diary:a", "diary:b", "ledger:c"} {
 		var builder paxos.BatchBuilder
 		builder.Add([]byte(command))
-		cluster[id].node.Propose(&builder, 0)
+		cluster[id].node.Propose(&builder, timeAt(now))
 	}
 	run(10 * time.Millisecond)
 	for _, r := range cluster {
 		fmt.Println(r.state)
 	}
 	// Output:
-	// ledger:c, by the fast path
 	// diary:a, by the fast path
+	// ledger:c, by the fast path
 	// diary:b, by the classic path
 	// map[diary:ab ledger:c]
 	// map[diary:ab ledger:c]

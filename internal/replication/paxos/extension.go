@@ -17,6 +17,8 @@ type extension struct {
 	parts            []part // in lane order
 	// holders are the replicas whose disks had reached an earlier extension of this origin (terms.go).
 	holders rejoin.Set
+	// moment gives late batches their time (time.go).
+	moment moment
 }
 
 // part is an extension's share of one lane.
@@ -50,27 +52,40 @@ func (e *extension) noteJoins(joined *rejoin.Incarnations) {
 	}
 }
 
-// opensTerm is the lowest bit of a number whose others are an extension's holders.
-const opensTerm = 1
+// An extension's holders lie between these two flags, in one number.
+const opensTerm, hasMoment = 1, 2 << MaxReplicas
 
 func (e *extension) write(w *wire.Writer) {
 	w.Uint(e.index)
 	e.origin.write(w)
+	flags := int(e.holders) << 1
+	if e.moment.time != 0 {
+		flags |= hasMoment
+	}
 	if e.previous == e.origin {
-		w.Int(int(e.holders) << 1)
+		w.Int(flags)
 	} else {
-		w.Int(int(e.holders)<<1 | opensTerm)
+		w.Int(flags | opensTerm)
 		e.previous.write(w)
+	}
+	if flags&hasMoment != 0 {
+		w.Fixed(uint64(e.moment.time))
+		w.Uint(uint64(e.moment.time - e.moment.lateBefore))
 	}
 	writeParts(w, e.parts)
 }
 
 func readExtension(r *wire.Reader) *extension {
 	e := &extension{index: r.Uint(), origin: readBallot(r)}
-	flags := r.Below(2 << MaxReplicas)
-	e.previous, e.holders = e.origin, rejoin.Set(flags>>1)
+	flags := r.Below(2 * hasMoment)
+	e.previous, e.holders = e.origin, rejoin.Set(flags&^hasMoment>>1)
 	if flags&opensTerm != 0 {
 		e.previous = readBallot(r)
+	}
+	if flags&hasMoment != 0 {
+		e.moment.time = int64(r.Fixed())
+		e.moment.lateBefore = e.moment.time - int64(r.Uint())
+		r.Require(e.moment.time != 0)
 	}
 	e.parts = readParts(r)
 	return e
@@ -94,27 +109,35 @@ func readExtensions(r *wire.Reader) []*extension {
 
 func writeParts(w *wire.Writer, parts []part) {
 	w.Int(len(parts))
-	for _, p := range parts {
-		p.lane.write(w)
-		w.Uint(p.through)
-		w.Int(len(p.picks))
-		for _, f := range p.picks {
-			w.Uint(f.position)
-			f.commands.write(w)
-		}
+	for i := range parts {
+		parts[i].write(w)
 	}
 }
 
 func readParts(r *wire.Reader) []part {
 	parts := make([]part, r.Count(4))
 	for i := range parts {
-		p := part{lane: readLaneID(r), through: r.Uint(), picks: make([]pick, r.Count(2))}
-		for j := range p.picks {
-			p.picks[j] = pick{r.Uint(), readBits(r)}
-			r.Require(j == 0 || p.picks[j-1].position < p.picks[j].position)
-		}
-		r.Require(i == 0 || parts[i-1].lane.compare(p.lane) < 0)
-		parts[i] = p
+		parts[i] = readPart(r)
+		r.Require(i == 0 || parts[i-1].lane.compare(parts[i].lane) < 0)
 	}
 	return parts
+}
+
+func (p *part) write(w *wire.Writer) {
+	p.lane.write(w)
+	w.Uint(p.through)
+	w.Int(len(p.picks))
+	for _, f := range p.picks {
+		w.Uint(f.position)
+		f.commands.write(w)
+	}
+}
+
+func readPart(r *wire.Reader) part {
+	p := part{lane: readLaneID(r), through: r.Uint(), picks: make([]pick, r.Count(2))}
+	for i := range p.picks {
+		p.picks[i] = pick{r.Uint(), readBits(r)}
+		r.Require(i == 0 || p.picks[i-1].position < p.picks[i].position)
+	}
+	return p
 }

@@ -51,6 +51,7 @@ func (n *Node) takeEarly(l *lane) {
 func (n *Node) take(l *lane, b *Batch) {
 	s := l.append(b, n.log.at)
 	s.takenAt = n.Listened()
+	n.timing.seeBatch(b)
 	n.election.patience.probe.consider(s)
 	n.log.record(b)
 	if n.self.Voting() {
@@ -98,17 +99,13 @@ func (n *Node) gatherTail(tail []*extension, witness int) (all bool) {
 	return all
 }
 
-// watchFastQuorum abstains while this replica is one of a majority that is too small to choose anything fast.
-func (n *Node) watchFastQuorum() {
-	if n.self.Member() && n.HasMajority() && 1+n.peers.voters(anyStatus).Heads() < n.cfg.quorum().fast {
-		n.acceptor.abstain()
-	}
-}
-
 // sendVotes sends each replica, this one included, the votes that are new to it.
 func (n *Node) sendVotes(again bool) {
 	m := &n.peers.scratchVotes
 	m.member = n.self.Member()
+	if n.base.judgesStamps() {
+		m.time = n.timing.ofVoter()
+	}
 	for id := range n.cfg.Replicas {
 		if n.acceptor.takeVotes(m, id, id == n.election.following, again) {
 			n.tell(id, m)

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +13,9 @@ import (
 // maxUnreadVotes limits the votes that wait for their batches, for each voter.
 const maxUnreadVotes = 4 * maxLaneBatches
 
-// fastLearner reads every acceptor's vote log into the batches' slots, and learns
-// the commands that have a fast quorum of clean votes. It needs no coordinator.
+// fastLearner reads every acceptor's vote log into the batches' slots, and learns this replica's own
+// commands that have a fast quorum of clean votes. It needs no coordinator. Nobody here waits for
+// the others' commands, so they are left until they are settled, and one replica can say what was answered.
 type fastLearner struct {
 	cfg    *Config
 	base   *base
@@ -38,6 +41,8 @@ func (s voteLogID) less(o voteLogID) bool {
 type voter struct {
 	id    voteLogID
 	needs rejoin.Set
+	// time is its latest, from after all the votes that have arrived.
+	time int64
 	// next numbers the next vote to arrive, and durable the first not yet synced.
 	next, durable uint64
 	// skippedAt is the voter's base when it last dropped votes that we had not read. Their batches
@@ -59,10 +64,15 @@ type numberedSlot struct {
 
 // heardVote is a vote as its batch's slot keeps it.
 type heardVote struct {
+	// number is its first in the vote log, or zero if there is no vote yet.
+	number  uint64
+	time    int64
 	base    uint64
 	clean   Bits
 	durable bool
 }
+
+func (v *heardVote) heard() bool { return v.number != 0 }
 
 // hearVotes takes in a stretch of a vote log. If that leaves a gap, it may return a request to fill it.
 func (f *fastLearner) hearVotes(now time.Duration, by sender, m *votes) *resendVotes {
@@ -72,7 +82,7 @@ func (f *fastLearner) hearVotes(now time.Duration, by sender, m *votes) *resendV
 	}
 	if v.id != id {
 		f.lanes.forgetVotesOf(by.id)
-		*v = voter{id: id}
+		*v = voter{id: id, time: math.MaxInt64}
 	}
 	v.needs = by.needs
 	if m.first > v.next && m.first == m.start {
@@ -88,7 +98,11 @@ func (f *fastLearner) hearVotes(now time.Duration, by sender, m *votes) *resendV
 			return &resendVotes{v.next}
 		}
 	case known <= uint64(len(m.votes)):
-		v.unread = append(v.unread, m.votes[known:]...)
+		v.time = cmp.Or(m.time, math.MaxInt64)
+		for _, arrived := range m.votes[known:] {
+			arrived.time = v.time
+			v.unread = append(v.unread, arrived)
+		}
 		v.next = m.first + uint64(len(m.votes))
 		v.resend.Reset()
 	}
@@ -134,7 +148,10 @@ func (f *fastLearner) readVote(id int, number uint64, v *vote, needAll bool) boo
 		f.voters[id].abstainsBefore = v.base + 1
 	}
 	if s := l.slot(v.position); s != nil {
-		s.votes[id] = heardVote{base: v.base, clean: v.clean.and(firstBits(s.batch.Len()))}
+		// A vote that is read again, under a new number, keeps its place among those that have yet to be.
+		if !s.votes[id].heard() {
+			s.votes[id] = heardVote{number: number, time: v.time, base: v.base, clean: v.clean.and(firstBits(s.batch.Len()))}
+		}
 		f.voters[id].unsynced = append(f.voters[id].unsynced, numberedSlot{number, s})
 	}
 	return true
@@ -142,7 +159,7 @@ func (f *fastLearner) readVote(id int, number uint64, v *vote, needAll bool) boo
 
 func (f *fastLearner) noteDurable(s *slot, id int) {
 	s.votes[id].durable = true
-	if s.durableVotes() >= f.cfg.quorum().fast && !s.ready {
+	if s.own && s.durableVotes() >= f.cfg.quorum().fast && !s.ready {
 		s.ready = true
 		f.ready = append(f.ready, s)
 	}
@@ -181,12 +198,13 @@ func (f *fastLearner) tally(s *slot) (chosen Bits, needsBase bool) {
 // learn yields what is newly chosen, until the caller has had enough.
 func (f *fastLearner) learn(yield func(Chosen) bool) {
 	for _, s := range f.ready {
-		if s.gone {
+		if s.gone || s.batch.Position <= f.lanes.find(s.batch.Lane).spokenThrough {
+			s.ready = false
 			continue
 		}
 		chosen, needsBase := f.tally(s)
-		s.ready = needsBase
-		if fresh := s.markApplied(chosen); !fresh.empty() && !yield(Chosen{s.batch, fresh}) {
+		s.ready, s.answered = needsBase, s.answered.or(chosen)
+		if fresh := s.markApplied(chosen); !fresh.empty() && !yield(Chosen{s.batch, fresh, s.batch.Stamp}) {
 			break
 		}
 	}

@@ -28,9 +28,10 @@ func TestAnExtensionOfAnotherHistoryStopsTheReplica(t *testing.T) {
 }
 
 func TestABarrierThatLeavesOutAnAppliedCommandStopsTheReplica(t *testing.T) {
-	s, b, debit, join := member(t), ballotOf(1, 1), debitBy(1), joinOf(LaneID{4, nth(2)})
+	s, b, join := member(t), ballotOf(1, 1), joinOf(LaneID{4, nth(2)})
+	debit := s.proposeDebit(0)
 	for id := 1; id <= 3; id++ {
-		s.hear(id, debit, voteLogOf(cleanOn(debit, 0)))
+		s.hear(id, voteLogOf(cleanOn(debit, 0)))
 	}
 	s.require(s.applied == 1, "the fast path did not choose the command")
 	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}})

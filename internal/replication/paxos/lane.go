@@ -44,6 +44,9 @@ type lane struct {
 	voted [MaxReplicas]uint64
 	// placed is how far the lane is in the coordinator's history.
 	placed uint64
+	// spokenThrough is how far its proposer has given its word, and doubt is the coordinator's (stamps.go).
+	spokenThrough uint64
+	doubt         doubt
 }
 
 // slot is an unsettled batch, with each role's notes on it.
@@ -61,6 +64,9 @@ type slot struct {
 	placed Bits
 	// isPending means that the acceptor has voted on it.
 	isPending bool
+	// own means that this process proposed it. answered is the commands that its proposer has learned fast.
+	own      bool
+	answered Bits
 	// votes are the fastLearner's, and ready is set while that has the slot in its queue.
 	votes [MaxReplicas]heardVote
 	ready bool
@@ -87,6 +93,16 @@ func (l *lane) slot(position uint64) *slot {
 func (l *lane) holdsBarrier(from, through uint64) bool {
 	for position := max(from, l.settled+1); position <= through; position++ {
 		if l.slot(position).batch.barrier() {
+			return true
+		}
+	}
+	return false
+}
+
+// holdsFormat reports whether any unsettled batch from one position through another may change the base's format.
+func (l *lane) holdsFormat(from, through uint64, base *base) bool {
+	for position := max(from, l.settled+1); position <= through; position++ {
+		if b := l.slot(position).batch; b.format > base.format && (b.Kind != Join || base.format == 0) {
 			return true
 		}
 	}

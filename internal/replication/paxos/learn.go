@@ -14,11 +14,13 @@ import (
 type Chosen struct {
 	Batch    *Batch
 	Commands Bits
+	// Time is when they run, on every replica: the batch's Stamp, or later if that was found to be old.
+	Time int64
 }
 
 // Only returns one of its commands alone.
 func (c Chosen) Only(i int) Chosen {
-	one := Chosen{Batch: c.Batch}
+	one := Chosen{Batch: c.Batch, Time: c.Time}
 	one.Commands.set(i)
 	return one
 }
@@ -47,7 +49,7 @@ type Barrier struct {
 	Format format.Number
 }
 
-// LearnFast yields the commands that the fast ballot has chosen. An owner that is
+// LearnFast yields this replica's own commands that the fast ballot has chosen. An owner that is
 // short of room may stop at any point, and gets the rest from a later call.
 func (n *Node) LearnFast() iter.Seq[Chosen] {
 	return func(yield func(Chosen) bool) {
@@ -77,6 +79,9 @@ func (n *Node) settle(c *chosen) Learned {
 	s := n.learner.settle(c)
 	n.acceptor.followBase(s.gone)
 	n.fastLearner.prune()
+	if n.timing.see(c.moment.time); len(s.joins) > 0 {
+		n.timing.forgetSettled(n.lanes)
+	}
 	// A replica that has lost its promises gets back here the only one that
 	// still matters: that of the ballot which chose its Join.
 	n.promise(c.ballot)

@@ -147,14 +147,14 @@ func (l *learner) settle(c *chosen) *settlement {
 		for _, f := range p.picks {
 			s := lane.slot(f.position)
 			s.settled = s.settled.or(f.commands)
-			out.add(s, f.commands)
+			out.add(s, f.commands, s.batch.Stamp)
 		}
 	}
 	var barriers []*Batch
 	for _, p := range c.parts {
 		for lane := l.lanes.find(p.lane); lane.settled < p.through; {
 			s := lane.dropFirst()
-			out.add(s, firstBits(s.batch.Len()))
+			out.add(s, firstBits(s.batch.Len()), c.moment.timeOf(s.batch))
 			out.gone, out.Settled = append(out.gone, s), out.Settled+s.batch.Len()
 			if s.batch.barrier() {
 				barriers = append(barriers, s.batch)
@@ -175,9 +175,9 @@ func (l *learner) settle(c *chosen) *settlement {
 }
 
 // add leaves out the commands that the fast path has already had applied.
-func (out *settlement) add(s *slot, commands Bits) {
+func (out *settlement) add(s *slot, commands Bits, time int64) {
 	if fresh := s.markApplied(commands); !fresh.empty() {
-		out.Commands = append(out.Commands, Chosen{s.batch, fresh})
+		out.Commands = append(out.Commands, Chosen{s.batch, fresh, time})
 	}
 }
 

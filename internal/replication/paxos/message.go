@@ -35,6 +35,8 @@ const (
 	kindAcceptorState
 	kindProgress
 	kindRestatement
+	kindAskWord
+	kindWord
 )
 
 // fetchBatches asks for unsettled batches.
@@ -50,7 +52,18 @@ type votes struct {
 	member                      bool
 	start, base, first, durable uint64
 	votes                       []vote
+	// time is the sender's, from after it cast them. It is zero in format 7.
+	time int64
 }
+
+// askWord asks a lane's proposer which commands it has learned fast, through a position.
+type askWord struct {
+	lane    LaneID
+	through uint64
+}
+
+// word picks those, and promises that it will learn no others so.
+type word part
 
 // resendVotes asks for the vote log again from a number on.
 type resendVotes struct{ from uint64 }
@@ -153,4 +166,6 @@ func (*vote) kind() kind           { return kindVote }
 func (*votesDiscarded) kind() kind { return kindVotesDiscarded }
 func (*acceptorState) kind() kind  { return kindAcceptorState }
 func (*progress) kind() kind       { return kindProgress }
+func (*askWord) kind() kind        { return kindAskWord }
+func (*word) kind() kind           { return kindWord }
 func (*restatement) kind() kind    { return kindRestatement }

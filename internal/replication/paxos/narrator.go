@@ -1,9 +1,11 @@
 package paxos
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Narrator puts the messages of a running cluster into words, for those who are
@@ -53,6 +55,10 @@ func (n *Narrator) Describe(f *Frame) (phrases []string) {
 			}
 		case *acceptance:
 			say("accepted through %d in ballot %v", m.length-n.base, m.ballot.owner.Replica)
+		case *askWord:
+			say("late: %s; answered?", strings.Join(n.names(m.lane, m.through), ", "))
+		case *word:
+			say("word: %s", n.word(m))
 		case *status:
 		default:
 			say("%s", strings.TrimPrefix(fmt.Sprintf("%T", m), "*paxos."))
@@ -92,6 +98,16 @@ func (n *Narrator) vote(v vote) string {
 	return strings.Join(verdicts, ", ")
 }
 
+func (n *Narrator) word(m *word) string {
+	var answered []string
+	for _, p := range m.picks {
+		for i := range p.commands.All() {
+			answered = append(answered, n.names(m.lane, p.position)[i])
+		}
+	}
+	return "answered " + cmp.Or(strings.Join(answered, ", "), "nothing")
+}
+
 func (n *Narrator) tail(m *promise) string {
 	if len(m.tail) == 0 {
 		return "accepted nothing beyond the base"
@@ -122,7 +138,7 @@ func (n *Narrator) extension(e *extension) string {
 			for _, b := range n.batches {
 				if b.Lane == p.lane && b.Position <= p.through && b.barrier() == barriers {
 					for _, name := range n.names(b.Lane, b.Position) {
-						add(name, "")
+						add(name, lateness(e.moment, b))
 					}
 				}
 			}
@@ -133,4 +149,11 @@ func (n *Narrator) extension(e *extension) string {
 		added = []string{"nothing"}
 	}
 	return fmt.Sprintf("extension %d: %s", e.index-n.base, strings.Join(added, ", then "))
+}
+
+func lateness(at moment, b *Batch) string {
+	if delay := time.Duration(at.timeOf(b) - b.Stamp); delay != 0 && !b.barrier() {
+		return fmt.Sprintf(" (runs %v after its stamp)", delay.Round(time.Millisecond))
+	}
+	return ""
 }

@@ -63,11 +63,12 @@ type Node struct {
 	err      error
 
 	// What the roles work on.
-	self  *rejoin.Replica
-	peers *peers
-	lanes *lanes
-	log   *logBuffer
-	base  *base
+	self   *rejoin.Replica
+	peers  *peers
+	lanes  *lanes
+	log    *logBuffer
+	base   *base
+	timing *timing
 
 	proposer    proposer
 	acceptor    acceptor
@@ -89,16 +90,16 @@ type Node struct {
 // it, and then calls Start.
 func New(config Config, cover Cover) *Node {
 	cfg, base, log := &config, cover.base(), &logBuffer{replaying: true}
-	n := &Node{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover)}
+	n := &Node{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: &timing{}}
 	n.self = rejoin.New(rejoin.Config{
 		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart,
 		Disk: cfg.Disk, Rand: cfg.Rand, Trace: cfg.Trace,
 	}, base.joined)
 	n.proposer = proposer{cfg: cfg, decoder: Decoder{Commands: cfg.Commands, HashKey: cfg.HashKey}}
-	n.acceptor = acceptor{cfg: cfg, base: base, log: log, votes: voteLog{start: 1}}
+	n.acceptor = acceptor{cfg: cfg, base: base, log: log, timing: n.timing, votes: voteLog{start: 1}}
 	n.learner = learner{cfg: cfg, base: base, lanes: n.lanes, known: map[uint64]*chosen{}}
 	n.fastLearner = fastLearner{cfg: cfg, base: base, lanes: n.lanes}
-	n.coordinator = coordinator{cfg: cfg, base: base, lanes: n.lanes, voters: &n.fastLearner.voters}
+	n.coordinator = coordinator{cfg: cfg, base: base, lanes: n.lanes, peers: n.peers, timing: n.timing, voters: &n.fastLearner.voters}
 	n.election = election{cfg: cfg, peers: n.peers, following: nobody}
 	return n
 }
@@ -170,6 +171,10 @@ func (n *Node) dispatch(by sender, m message) {
 		n.receive(by.id, m, false)
 	case *votes:
 		n.hearVotes(by, m)
+	case *askWord:
+		n.giveWord(by.id, m)
+	case *word:
+		n.hearWord(m)
 	// Classic ballots: phases 1a, 1b, 2a and 2b.
 	case *prepare:
 		n.hearPrepare(by.id, m)
@@ -223,6 +228,7 @@ func (n *Node) Flush() {
 	if m := n.coordinator.extend(n.now, n.holders()); m != nil {
 		n.publish(m)
 	}
+	n.askForWords()
 	n.accept()
 	n.sendAcceptance(heartbeat)
 }

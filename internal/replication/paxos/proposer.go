@@ -1,6 +1,11 @@
 package paxos
 
-import "github.com/tallyhouse/tallyhouse/internal/base/format"
+import (
+	"log/slog"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+)
 
 // proposer numbers this replica's batches. Any replica may propose, each in its own lane.
 type proposer struct {
@@ -44,7 +49,11 @@ func (n *Node) CanPropose() bool {
 // Propose sends the builder's commands as the next batch, and empties the builder.
 // The caller has checked CanPropose.
 func (n *Node) Propose(d *BatchBuilder, stamp int64) *Batch {
-	return n.propose(d, Batch{Kind: Ordinary, Stamp: stamp})
+	b := n.propose(d, Batch{Kind: Ordinary, Stamp: stamp})
+	if n.cfg.Trace.On() {
+		n.cfg.Trace.Print(tracelog.Proposed, slog.Any("batch", b))
+	}
+	return b
 }
 
 // ProposeBarrier proposes a barrier other than a Join, and returns its position. It returns
@@ -92,6 +101,7 @@ func (n *Node) propose(d *BatchBuilder, header Batch) *Batch {
 	b := n.proposer.next(own, d, header)
 	n.peers.broadcast(b)
 	n.take(own, b)
+	own.slot(b.Position).own = true
 	return b
 }
 

@@ -94,9 +94,9 @@ func TestNoVoteIsCleanBeforeTheJoin(t *testing.T) {
 }
 
 func TestVotesOfDifferentErasAreNotAddedUp(t *testing.T) {
-	s, b, batch, join := member(t), ballotOf(1, 1), debitBy(1), joinOf(LaneID{4, nth(2)})
+	s, b, join := member(t), ballotOf(1, 1), joinOf(LaneID{4, nth(2)})
 	s.hear(1, join, &chosen{b, &extension{index: 1, origin: b, parts: through(join)}})
-	s.hear(1, batch)
+	batch := s.proposeDebit(0)
 	s.hear(4, voteLogOf(cleanOn(batch, 0)))
 	s.hear(1, voteLogOf(cleanOn(batch, 1)))
 	s.hear(2, voteLogOf(cleanOn(batch, 1)))

@@ -148,6 +148,13 @@ func debitBy(replica int) *Batch {
 	return d.finish(Batch{Lane: LaneID{replica, nth(1)}, Position: 2}, newDecoder())
 }
 
+// proposeDebit is debitBy for the replica under test, which learns no other's by the fast path.
+func (s *stage) proposeDebit(stamp int64) *Batch {
+	var d BatchBuilder
+	d.Add(commandOn(command.KindDebit, "k"))
+	return s.Propose(&d, stamp)
+}
+
 func joinOf(lane LaneID) *Batch {
 	return new(BatchBuilder).finish(Batch{Lane: lane, Position: 1, Kind: Join}, newDecoder())
 }

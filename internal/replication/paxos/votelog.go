@@ -13,6 +13,8 @@ type vote struct {
 	// is as good as an unclean vote on every batch that is still to come. It is not logged, since
 	// a replica that restarts votes nothing clean before its Join, which ends the era.
 	abstains bool
+	// time is that of the message which brought it. Only a receiver sets it.
+	time int64
 }
 
 // voteLog is an acceptor's votes in the order cast. They are numbered without gaps. Those
@@ -34,12 +36,15 @@ type castVote struct {
 
 func (l *voteLog) end() uint64 { return l.start + uint64(len(l.cast)) }
 
-// vote calls a batch's commands clean if they conflict with nothing in the pending set.
+// vote calls a batch's commands clean if they conflict with nothing in the pending set, and the batch is not late.
 func (a *acceptor) vote(s *slot, member bool) {
 	clean := a.pending.admit(s.batch).without(s.settled)
 	// Before its Join a replica may have forgotten votes that it sent to the
 	// coordinator unsynced, and a clean vote could contradict them.
 	if !member {
+		clean = Bits{}
+	}
+	if a.base.judgesStamps() && !a.timing.bearsOut(a.timing.ofVoter(), s.batch.Stamp) {
 		clean = Bits{}
 	}
 	v := vote{lane: s.batch.Lane, position: s.batch.Position, base: a.base.length, clean: clean}
@@ -49,12 +54,6 @@ func (a *acceptor) vote(s *slot, member bool) {
 	a.appendVote(v, s)
 	a.log.recordAct(&v)
 }
-
-// abstain gives up the fast ballot until the next barrier. That is always safe. It is worth doing
-// while no fast quorum is in reach, because the coordinator then need not wait for votes.
-func (a *acceptor) abstain() { a.abstainsBefore = a.base.length + 1 }
-
-func (a *acceptor) abstaining() bool { return a.base.eraStart < a.abstainsBefore }
 
 func (a *acceptor) appendVote(v vote, s *slot) {
 	s.isPending = true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -12,6 +13,7 @@ import (
 // runnerHost is the replica as its script.Runner sees it.
 type runnerHost struct {
 	*life
+	paxos    *paxos.Node
 	executor *executor.Executor
 	beacons  *beacon.Exchange
 }
@@ -34,7 +36,10 @@ func (h *runnerHost) Work(worker int, work, done func()) {
 	})
 }
 
-func (h *runnerHost) Stamp() command.Time { return h.beacons.Stamp(h.executor.Summary().Clock) }
+// Stamp does not wait for the next beacons to undo a freeze, or a script would run again and again at the same old time.
+func (h *runnerHost) Stamp() command.Time {
+	return h.beacons.Stamp(max(h.executor.Summary().Clock, command.Time(h.paxos.LatestTime())))
+}
 
 func (h *runnerHost) Distance() time.Duration { return h.beacons.Distance(h.now) }
 

@@ -46,9 +46,6 @@ func (f *Frame) Protocol() *paxos.Frame {
 	return body
 }
 
-// IsQuestion reports whether a frame asks for the time, or answers that.
-func IsQuestion(frame []byte) bool { return len(frame) > 0 && frame[0] == kindQuestion }
-
 // IsDetour reports whether a frame goes from one replica to another through a third.
 func IsDetour(frame []byte) bool { return len(frame) > 0 && frame[0] == kindDetour }
 
@@ -84,20 +81,6 @@ func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	f := s.Handover.format.Get() // once, since it may rise meanwhile
 	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Name(), f)
 	b.Write(&w, f)
-	s.env.Send(to, w, false)
-}
-
-func (s *sender) sendQuestion(q beacon.Question) {
-	for to := range s.Protocol.Replicas {
-		if to != s.Protocol.ID {
-			s.sendQuestionTo(to, &q)
-		}
-	}
-}
-
-func (s *sender) sendQuestionTo(to int, q *beacon.Question) {
-	w := s.begin(kindQuestion)
-	q.Write(&w)
 	s.env.Send(to, w, false)
 }
 

@@ -236,6 +236,9 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	if refusal == nil && c.ReservesLate(stamp) {
 		refusal = command.HeldUp
 	}
+	if refusal == nil && quota.IsStaleCommit(cmd, stamp, in.Handover.leaps.Landing()) {
+		refusal = command.AppendNeedsRunner(nil)
+	}
 	in.date(cmd, c.ArrivedAt, stamp)
 	if hasCall && (heldBack || in.runner.WouldRefuse(c.Source, cmd)) && in.queue.Pass() {
 		return true

@@ -119,7 +119,7 @@ func (a *applier) apply(c paxos.Chosen, fast bool) {
 	if f := a.flights.of(b); f != nil {
 		answer = func(replies []command.Reply) { a.flights.answer(f, commands, replies, fast) }
 	}
-	a.executor.Apply(a.commands, changeBytes, command.Time(b.Stamp), b.Perishable, answer)
+	a.executor.Apply(a.commands, changeBytes, quota.Timing{Stamp: command.Time(b.Stamp), Delay: command.Time(c.Time - b.Stamp), Perishable: b.Perishable}, answer)
 }
 
 // adopt takes on what the cluster's first Join decided.

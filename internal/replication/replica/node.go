@@ -76,7 +76,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.paxos = paxos.New(n.Protocol, f.cover)
 	n.executor = executor.New(f.machine, l.runMachine, l.trace)
 	n.executor.Failed = l.rebuild
-	n.clients = newClients(l, &runnerHost{life: l, executor: n.executor, beacons: beacons})
+	n.clients = newClients(l, &runnerHost{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons})
 	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
 	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
 	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
@@ -88,7 +88,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
-		confirmation: confirmation{life: l, beacons: beacons, sender: n.sender, queue: n.clients.queue},
+		confirmation: confirmation{life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, queue: n.clients.queue},
 	}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
@@ -193,6 +193,7 @@ func (n *Node) flush(evenIfNobodyWaits bool) {
 		return
 	}
 	n.room.tellProtocol()
+	n.tellTime()
 	n.paxos.Flush()
 	n.log.write(evenIfNobodyWaits)
 	for to := range n.Protocol.Replicas {
@@ -284,6 +285,7 @@ func (n *Node) Receive(from int, f *Frame) {
 	if n.standing == blank || f.name != n.Name() {
 		return
 	}
+	n.paxos.SetTime(paxos.Time{Own: int64(n.beacons.OwnTime())})
 	switch m := f.body.(type) {
 	case *paxos.Frame:
 		n.room.tellProtocol()

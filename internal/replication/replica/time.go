@@ -2,14 +2,33 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// This file carries the machine's idea of the time from one process to the next. Package clock says why.
+// This file carries the machine's idea of the time to the protocol, and from one process to the next. Package clock says why.
+
+// tellTime gives the protocol the time by which it votes, and gives late batches theirs.
+func (n *Node) tellTime() {
+	t := paxos.Time{Own: int64(n.beacons.OwnTime())}
+	if n.paxos.MayCoordinate() && n.beacons.KeepsTime(n.now) {
+		t.Cluster = int64(n.beacons.Stamp(n.executor.Summary().Clock))
+	}
+	n.paxos.SetTime(t)
+}
+
+// Distance returns this replica's round trip to a majority, by which a stamp may be older than timeouts.LateStamp.
+func (n *Node) Distance() time.Duration {
+	if n.standing == blank {
+		return 0
+	}
+	return n.paxos.Distance()
+}
 
 // recallTime comes before the first beacon.
 func (n *Node) recallTime(l label) {

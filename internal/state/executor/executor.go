@@ -64,14 +64,14 @@ func New(machine *quota.Machine, worker Worker, trace tracelog.Log) *Executor {
 // Apply queues chosen commands, whose bytes must never change. changeBytes is the sum of
 // their [quota.MaxChangeBytes]. If answer is not nil it gets their replies, on the loop.
 // They are valid only during that call.
-func (e *Executor) Apply(commands []command.Command, changeBytes int, stamp command.Time, perishable bool, answer func([]command.Reply)) {
+func (e *Executor) Apply(commands []command.Command, changeBytes int, timing quota.Timing, answer func([]command.Reply)) {
 	bytes := changeBytes
 	for _, c := range commands {
 		bytes += slotBytes + len(c)
 	}
 	j := e.openJob()
 	j.commands = append(j.commands, commands...)
-	j.tasks = append(j.tasks, task{commands: len(commands), stamp: stamp, perishable: perishable, answer: answer})
+	j.tasks = append(j.tasks, task{commands: len(commands), timing: timing, answer: answer})
 	e.charge(j, int64(bytes))
 }
 

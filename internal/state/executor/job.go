@@ -30,10 +30,9 @@ type job struct {
 
 // task either applies the job's next so many commands, or does other work.
 type task struct {
-	commands   int
-	stamp      command.Time
-	perishable bool
-	answer     func([]command.Reply)
+	commands int
+	timing   quota.Timing
+	answer   func([]command.Reply)
 
 	work func(*quota.Machine)
 	done func()
@@ -52,7 +51,7 @@ func (j *job) runTasks(m *quota.Machine, trace tracelog.Log) {
 			t.work(m)
 			continue
 		}
-		batch := quota.Batch{Commands: rest[:t.commands], Stamp: t.stamp, Perishable: t.perishable}
+		batch := quota.Batch{Commands: rest[:t.commands], Timing: t.timing}
 		if t.answer != nil {
 			batch.Reply = keep
 		}

@@ -27,15 +27,13 @@ type job struct {
 // during the call, and it must not use the machine.
 type Batch struct {
 	Commands []command.Command
-	Stamp    command.Time
-	Reply    func(i int, r command.Reply)
-	// Perishable commands do nothing once the agreed clock is perishSpan beyond their stamp. See format7_unseen.go.
-	Perishable bool
+	Timing
+	Reply func(i int, r command.Reply)
 }
 
 // Apply is ApplyBatches for one.
 func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i int, r command.Reply)) {
-	m.ApplyBatches([]Batch{{Commands: cmds, Stamp: stamp, Reply: reply}})
+	m.ApplyBatches([]Batch{{Commands: cmds, Timing: Timing{Stamp: stamp}, Reply: reply}})
 }
 
 // ApplyBatches runs commands in order. It also reclaims what has ended, as fast as
@@ -90,9 +88,10 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 	for i := range count {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]
-		m.stamp, m.out = min(batch.Stamp, command.LatestStamp), m.out[:0]
+		m.stamp, m.out = min(batch.Stamp+batch.Delay, command.LatestStamp), m.out[:0]
+		m.late = lateness{by: batch.Delay, datedHere: !j.numbered}
 		m.answers, m.writes.ordered = batch.Reply != nil, j.mode == command.ModeWrite
-		if batch.Perishable && m.clock > m.stamp+perishSpan {
+		if batch.Perishable && m.clock > m.proposedAt()+perishSpan {
 			m.out = append(m.out, command.TenantHurried...)
 		} else if j.conditional && !m.meetsConditions(batch.Commands[j.index], j) {
 			m.out = append(m.out, command.TenantHurried...)

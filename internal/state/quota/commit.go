@@ -18,12 +18,12 @@ func (m *Machine) identity(cmd command.Command) uint64 {
 // commit runs at the time of its draft, on records that are as the draft found them. So the
 // writes do here exactly what they did there, and the time that a script was told is the time at
 // which it took effect. If a barrier or a write to one of its keys has passed that time, the
-// commit fails, unless it is timeless. Then it runs later.
+// commit fails, unless it is timeless. Then it runs later. So it does if its batch was late.
 func (m *Machine) commit(r *command.Reader) {
 	whole := r.Rest()
 	h := commitHead(whole)
 	r.Group()
-	m.stamp = h.Stamp
+	m.stamp = m.stampOfCommit(&h)
 	if m.stamp = m.timeOf(*r, draftStep+h.Lead); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
 		m.endContests(&h, *r)
 		m.showGlance(whole, h.Lead)

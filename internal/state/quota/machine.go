@@ -71,6 +71,7 @@ type Machine struct {
 
 	// Scratch space for the command in hand.
 	stamp    command.Time
+	late     lateness
 	out      command.Reply
 	jobs     [pipelineDepth]job
 	keys     [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain

@@ -65,12 +65,15 @@ func (m *Machine) arrivalOf(once command.Command) (earliest, latest command.Time
 // TH.RESERVE would open again a hold that its retry has opened and settled.
 func (m *Machine) isHeldUp(part command.Command) bool {
 	kind := part.Kind()
-	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(m.stamp, m.clock.Plus(clockAge)) && part.MayReserve() {
+	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(m.proposedAt(), max(m.stamp, m.clock.Plus(clockAge))) && part.MayReserve() {
 		return true
 	} else if kind != command.KindOnce && kind != command.KindReserve {
 		return false
 	}
 	earliest, latest := m.arrivalOf(part)
+	if m.late.datedHere {
+		latest += m.late.by // its proposer may have been frozen, and have dated it by the old time
+	}
 	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
 }
 

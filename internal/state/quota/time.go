@@ -77,31 +77,6 @@ func (m *Machine) timeOfKey(name []byte) command.Time {
 	return timeOfValue(m.table.Get(&key))
 }
 
-// GoesByTime reports whether a valid command may set an end, or measure from its time. Any other
-// only finds the keys and holds that have not ended by then. A commit has its time from its call.
-func GoesByTime(c command.Command) bool {
-	r := c.Body()
-	switch kind := r.Kind(); {
-	case kind == command.KindAdd, kind == command.KindDebit, kind == command.KindGet, kind == command.KindCommit:
-		return false
-	case kind == command.KindOnce:
-		return true
-	case kind == command.KindMulti:
-		for part := range c.Parts() {
-			if GoesByTime(part) {
-				return true
-			}
-		}
-		return false
-	}
-	for op := (command.Op{}); r.NextOp(&op); {
-		if usesTime(&op) {
-			return true
-		}
-	}
-	return false
-}
-
 // usesTime reports whether an op may do or answer something else at another time, on the same value.
 func usesTime(op *command.Op) bool {
 	switch op.Kind {

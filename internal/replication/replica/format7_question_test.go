@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -11,7 +12,7 @@ import (
 // The answers are on their way when the time leaps by three seconds. That may be only the first news of a longer freeze.
 func TestAReserveAsksAgainAfterALeap(t *testing.T) {
 	for _, leap := range []command.Time{0, 3 * command.Second} {
-		s := &smallShares{lockstep: newLockstep(t, 3, nil)}
+		s := &smallShares{lockstep: newLockstepIn(t, format.First, 3, nil)}
 		s.wait(100 * time.Millisecond)
 		n, answered := s.nodes[1], false
 		reserve := command.Op{Kind: command.KindReserve, Key: []byte("k"), Hold: []byte("h"), N: 1, TTLMs: 1000}.Append(nil)

@@ -8,7 +8,7 @@ import (
 )
 
 // Question asks a peer for the time, or is its answer. Commands wait for that
-// (clock/confirm.go), so it is answered at once, and is far lighter than a Beacon.
+// in format 7, so it is answered at once, and is far lighter than a Beacon.
 type Question struct {
 	asked sending
 	// answer is zero on the way there.
@@ -32,7 +32,7 @@ func (e *Exchange) Ask(now time.Duration) Question { return Question{asked: send
 // HearQuestion takes in a Question, and reports whether it has become an answer that must be sent back.
 func (e *Exchange) HearQuestion(now time.Duration, from int, q *Question) (answered bool) {
 	if q.answer == 0 {
-		q.answer = e.clock.Answer(e.read())
+		q.answer = e.OwnTime()
 		return true
 	}
 	if q.asked.name == e.name {
@@ -45,3 +45,6 @@ func (e *Exchange) HearQuestion(now time.Duration, from int, q *Question) (answe
 func (e *Exchange) Confirmed(stamp command.Time, now time.Duration) time.Duration {
 	return e.clock.Confirmed(stamp, now)
 }
+
+// JumpedAt returns when the calendar was last seen to jump forward, or zero. It may have been set, or the machine may have slept.
+func (t *timekeeper) JumpedAt() time.Duration { return t.jumpedAt }

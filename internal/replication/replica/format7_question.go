@@ -3,17 +3,20 @@ package replica
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
-// confirmation keeps a command that goes by the time in the queue, until a majority has answered a question that
-// was sent after it came. Otherwise this machine might have been frozen just before: see clock/confirm.go.
+// confirmation is for format 7, whose votes do not check a stamp. It keeps a command that goes by the time in the queue, until a majority has answered a question that
+// was sent after it came. Otherwise this machine might have been frozen just before: see package clock.
 // One question serves all the commands that wait. The others do not ask, and so keep their two message delays.
 type confirmation struct {
 	*life
+	paxos   *paxos.Node
 	beacons *beacon.Exchange
 	sender  *sender
 	queue   *admit.Queue
@@ -27,6 +30,9 @@ type confirmation struct {
 
 // update comes before each batch, with its stamp.
 func (c *confirmation) update(stamp command.Time) {
+	if !c.needed() {
+		return
+	}
 	if confirmed := c.beacons.Confirmed(stamp, c.env.Now()); confirmed > c.confirmed {
 		c.confirmed, c.trip = confirmed, max(0, c.now-confirmed)
 	}
@@ -34,7 +40,7 @@ func (c *confirmation) update(stamp command.Time) {
 
 // holdsBack reports whether the queue's next command, which is valid or has a call, must wait.
 func (c *confirmation) holdsBack(next *admit.Command, hasCall bool) bool {
-	if c.Protocol.Replicas == 1 {
+	if !c.needed() {
 		return false
 	}
 	// The news of a freeze comes in parts, and by the first a reserve would seem younger than it is. So a leap needs a new question.
@@ -48,6 +54,10 @@ func (c *confirmation) holdsBack(next *admit.Command, hasCall bool) bool {
 	}
 	c.wantedUntil = c.now + c.Protocol.Timeouts.Beacon()
 	return next.QueuedAt >= c.confirmed
+}
+
+func (c *confirmation) needed() bool {
+	return c.Protocol.Replicas > 1 && c.paxos.Format() < format.Eight
 }
 
 func (c *confirmation) leaptAt() time.Duration { return c.Handover.leaps.LastAt() }
@@ -84,4 +94,21 @@ func (c *confirmation) due(queuedAt, again time.Duration) time.Duration {
 		return max(queuedAt+1, c.askedAt+min(c.trip/2, again))
 	}
 	return queuedAt + 1
+}
+
+// IsQuestion reports whether a frame asks for the time, or answers that.
+func IsQuestion(frame []byte) bool { return len(frame) > 0 && frame[0] == kindQuestion }
+
+func (s *sender) sendQuestion(q beacon.Question) {
+	for to := range s.Protocol.Replicas {
+		if to != s.Protocol.ID {
+			s.sendQuestionTo(to, &q)
+		}
+	}
+}
+
+func (s *sender) sendQuestionTo(to int, q *beacon.Question) {
+	w := s.begin(kindQuestion)
+	q.Write(&w)
+	s.env.Send(to, w, false)
 }

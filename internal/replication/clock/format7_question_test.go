@@ -47,7 +47,7 @@ func TestAnAnswerThatHasBeenConcededHoldsNothingUp(t *testing.T) {
 
 func TestSomeAnswersConfirmNothing(t *testing.T) {
 	c, replacement := New(3, time.Second), New(3, time.Second)
-	c.Answered(1, replacement.Answer(noCalendar, 1), 1, 1)
+	c.Answered(1, replacement.Own(noCalendar, 1), 1, 1)
 	c.Answered(2, noon, 2, 1) // to a question from after the snapshot that this machine has gone back to
 	if got := c.Confirmed(noon, 1); got != 0 {
 		t.Errorf("it is confirmed up to %d", got)

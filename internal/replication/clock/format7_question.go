@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// A machine can be frozen with all its clocks. Nothing on it shows that afterwards: its readings of the peers
+// In format 7, votes say nothing of the time. A machine can be frozen with all its clocks. Nothing on it shows that afterwards: its readings of the peers
 // look fresh, and its stamps go on from the old time. What it made then would end early. No message that
 // it has already got can rule that out, so a command that goes by the time waits for a question to the peers.
 // Once the stamp has reached what a majority answered, it is not before the time at which the command came.
@@ -38,15 +38,7 @@ func (a *answers) confirm(reached command.Time) {
 	}
 }
 
-// Answer returns the most that this machine vouches for, to tell a peer that has asked.
-func (c *Clock) Answer(wall command.Time, now time.Duration) command.Time {
-	if wall == noCalendar {
-		return command.Never
-	}
-	return max(wall, c.floor.at(now))
-}
-
-// Answered takes a peer's Answer to the question that this replica sent at askedAt.
+// Answered takes a peer's Own time, in answer to the question that this replica sent at askedAt.
 func (c *Clock) Answered(from int, vouched command.Time, askedAt, now time.Duration) {
 	// A machine that is resumed from a snapshot may get answers to what it has not asked yet.
 	if a := &c.peers[from].answers; askedAt <= now && askedAt > a.newest.askedAt {

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// The promises checked here, for every command from format 8 on. Each holds to within
+// timeouts.LateStamp and the round trip between replicas.
+//
+//   - It runs no earlier than the time that a majority had reached when it was proposed. So it finds
+//     nothing that had ended by then, even if its proposer was frozen.
+//   - It runs no earlier than any conflicting command that went before it was proposed. So what it
+//     makes lives its whole life after the last command that did not see it.
+//
+// The judge cannot see either, since the lives of its keys are shorter than its tolerance.
+
+// clockSpread allows for replicas whose clocks are right, and yet differ.
+const clockSpread = 5 * ms
+
+// times is what the oracle knows of when commands were proposed.
+type times struct {
+	// batches is by the place of a batch's first command.
+	batches map[place]origin
+	// seenAt is the latest time at which a command that has run was proposed, for each use of a key.
+	seenAt map[keyUse]command.Time
+}
+
+// origin is how things stood when a batch was proposed.
+type origin struct {
+	// reached is zero if no majority kept the time.
+	reached  command.Time
+	distance time.Duration
+	// guessed means that a coordinator could not find out whether it had been answered.
+	guessed bool
+}
+
+type keyUse struct {
+	key  string
+	mode command.Mode
+}
+
+func newTimes() times { return times{map[place]origin{}, map[keyUse]command.Time{}} }
+
+func (t times) clone() times { return times{maps.Clone(t.batches), maps.Clone(t.seenAt)} }
+
+func placeOf(b *paxos.Batch) place { return place{lane: b.Lane, position: b.Position} }
+
+func (t times) proposed(w *world, b *paxos.Batch) {
+	t.batches[placeOf(b)] = origin{reached: w.majorityTime(), distance: w.distance()}
+}
+
+func (t times) guessed(b *paxos.Batch) {
+	o := t.batches[placeOf(b)]
+	o.guessed = true
+	t.batches[placeOf(b)] = o
+}
+
+// majorityTime is the latest time that a majority of all the replicas would give to a command.
+func (w *world) majorityTime() command.Time {
+	stamps := make([]command.Time, w.replicas)
+	for id, m := range w.machines {
+		if p := m.process; p != nil && p.node != nil && p.node.KeepsTime() {
+			stamps[id] = p.node.Stamp()
+		}
+	}
+	slices.Sort(stamps)
+	return stamps[(w.replicas-1)/2]
+}
+
+// distance is the longest that any replica takes its round trip to a majority to be.
+func (w *world) distance() (longest time.Duration) {
+	for _, m := range w.machines {
+		if p := m.process; p != nil && p.node != nil {
+			longest = max(longest, p.node.Distance())
+		}
+	}
+	return longest
+}
+
+// checkTime is for the first replica that applies a command. Whatever conflicts with it, and has been applied anywhere, goes before it.
+func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
+	from := o.times.batches[placeOf(b)]
+	if c.time != command.Time(b.Stamp) {
+		o.w.reached["ran a late command at a later time"]++
+		o.checkNotAhead(c.time)
+	}
+	missedAt := o.times.noteUses(c, min(from.reached, c.time))
+	if o.formatOfEra(c.era) < format.Eight {
+		return
+	}
+	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
+	switch {
+	case max(from.reached, missedAt)-c.time <= tolerance:
+	case from.guessed:
+		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
+	case from.reached-c.time > tolerance:
+		o.w.failf("%v ran at a time %v before it was proposed", c, time.Duration(from.reached-c.time))
+	default:
+		o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(missedAt-c.time))
+	}
+}
+
+// noteUses returns the latest time at which an earlier command that conflicts was proposed.
+func (t times) noteUses(c *proposal, proposedAt command.Time) (latest command.Time) {
+	touches := c.Touches(nil)
+	for _, touch := range touches {
+		for _, mode := range []command.Mode{command.ModeRead, command.ModeAdd, command.ModeWrite} {
+			if mode != touch.Mode || mode == command.ModeWrite {
+				latest = max(latest, t.seenAt[keyUse{string(touch.Key), mode}])
+			}
+		}
+	}
+	for _, touch := range touches {
+		use := keyUse{string(touch.Key), touch.Mode}
+		t.seenAt[use] = max(t.seenAt[use], proposedAt)
+	}
+	return latest
+}

@@ -1,0 +1,56 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// Timing says when a batch was proposed, and when its commands run.
+type Timing struct {
+	Stamp command.Time
+	// Delay is not zero if the replicas found the batch late. Its commands then run so long after
+	// their stamp, and what they make lives from then on. Their age still counts from the stamp.
+	Delay command.Time
+	// Perishable commands do nothing once the agreed clock is perishSpan beyond their stamp. See format7_unseen.go.
+	Perishable bool
+}
+
+// lateness is the Delay of the command in hand.
+type lateness struct {
+	by command.Time
+	// datedHere means that its proposer gave it its arrival. A numbered command has that from its sender.
+	datedHere bool
+}
+
+// proposedAt is the stamp of the command in hand, without its delay.
+func (m *Machine) proposedAt() command.Time { return m.stamp - m.late.by }
+
+// How long after its draft a commit may take effect, and still do so at the draft's time. One that
+// insists has failed twice, and gets longer, so that replicas which are slow all round still run scripts.
+const lateCommit, lateInsistingCommit = 30 * command.Second / 1000, 100 * command.Second / 1000
+
+// stampOfCommit returns the earliest time at which the commit in hand may run. One that used the time
+// fails if that is not its draft's. Its proposer has judged its age as far as the stamp: see IsStaleCommit.
+func (m *Machine) stampOfCommit(h *command.CommitHead) command.Time {
+	allowed := lateCommit
+	if h.Insists != 0 && !h.Timeless {
+		allowed = lateInsistingCommit
+	}
+	if m.format >= format.Eight && m.stamp > h.Stamp+allowed && (h.Timeless || m.late.by > 0) {
+		return m.stamp
+	}
+	return h.Stamp
+}
+
+// IsStaleCommit reports whether a valid command is a commit that should run again, and not be proposed at that
+// stamp. Its draft used a time from before the stamp last leapt, or has been held up since. One that
+// insists has taken as long before, so its script is merely slow.
+func IsStaleCommit(c command.Command, stamp, leaptTo command.Time) bool {
+	if !c.IsCommit() {
+		return false
+	}
+	body := c.Body()
+	h := commitHead(body.Rest())
+	return !h.Timeless && (h.Stamp < leaptTo && leaptTo <= stamp || h.Insists == 0 && stamp-h.Stamp > command.Time(timeouts.LateDraft))
+}

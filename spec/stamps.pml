@@ -1,0 +1,237 @@
+/*
+ * The time at which a command runs.
+ *
+ * Two conflicting commands are proposed, by replicas 0 and 1, each with its proposer's clock
+ * as its stamp. True time takes one step, which stands for more than the tolerance. Any
+ * minority of clocks may miss that step, as those of frozen machines do, and catch up later.
+ * Messages take any time. Each extension may come from another coordinator, with a right
+ * clock or a frozen one, which has read the vote logs of any of the replicas.
+ *
+ * It shows that:
+ *   - a command that its proposer learns by the fast path keeps its stamp, and its place;
+ *   - no command runs at a time before it was sent, so a read finds no key that had ended by then;
+ *   - no command runs at a time before one that precedes it was sent, so a key lives its
+ *     whole life after the last read that missed it.
+ *
+ * The last two do not hold for a stamp that is kept because its proposer is gone, and the
+ * votes that can be heard leave open whether it was answered. WEAKEN=NO_EXCUSE shows that case.
+ */
+#include "common.h"
+
+#define NO_STALE_VOTES		1	/* a voter calls a command clean, however old its stamp */
+#define FORGETS_BASE_TIME	2	/* a voter goes by its clock alone */
+#define PICKS_UNCONFIRMED	3	/* a maybe chosen command keeps its stamp on two votes */
+#define PICKS_LATE		4	/* it keeps one that a majority confirmed, however long ago */
+#define PLACES_UNCONFIRMED	5	/* the rest run at the coordinator's time, unchecked */
+#define FORGETS_HISTORY_TIME	6	/* a coordinator goes by its clock alone */
+#define RESTAMPS_ON_FEWER	7	/* one unclean vote fewer rules out the fast path */
+#define LEARNS_AFTER_ITS_WORD	8	/* a proposer answers what it has given up */
+#define READS_PAST_DOUBT	9	/* votes count although an undecided one precedes them */
+#define IGNORES_STAMPS		10	/* an extension's time is before a stamp that its coordinator has seen */
+#define NO_EXCUSE		11
+
+#define SPARE	((MAJORITY - 1) / 2)
+#define FAST	(N - SPARE)
+#define MAYBE	(SPARE + 1)
+#define PLACE	(2 * SPARE + 1)
+
+/* A vote. CLEAN_AFTER is clean because the other command was in the voter's base. */
+#define UNCLEAN		1
+#define CLEAN		2
+#define CLEAN_AFTER	3
+
+/* A replica is one number, so that those which propose nothing can be kept sorted. */
+short replica[N];
+#define vote(i, c)	(replica[i] >> 3 * (c) & 3)
+#define votedAt(i, c)	(replica[i] >> 3 * (c) + 2 & 1)
+#define second(i)	(replica[i] >> 6 & 1)	/* the later of its votes, if it has cast both */
+#define clock(i)	(replica[i] >> 7 & 1)
+#define base(i)		(replica[i] >> 8)
+#define inBase(i, c)	(extension[c] != 0 && extension[c] <= base(i))
+
+/* What a proposer has done with its command. */
+#define LEARNED		1
+#define GIVEN_UP	2
+
+bit now;
+bit sent[2], sentAt[2], stamp[2];
+byte word[2];
+
+/* The history. extension is zero until the command is placed. */
+byte length, extension[2];
+bit first, runsAt[2], guessed[2], historyTime[3];
+
+/* What a coordinator makes of a command. */
+#define REST		0
+#define PICKED		1
+#define UNDECIDED	2
+
+hidden byte i, j, c, clean, unclean, voted, atStamp, atTime, inView, heard, verdict[2], placed[2], guess[2], late[2], time;
+hidden short swap;
+byte who, which, read, own, told, gone;
+
+#define reads(i) (read >> (i) & 1)
+
+inline tidy() {
+	for (i : 3 .. N - 1) {
+		j = i;
+		do
+		:: j > 2 && replica[j - 1] > replica[j] -> swap = replica[j]; replica[j] = replica[j - 1]; replica[j - 1] = swap; j--
+		:: else -> break
+		od
+	}
+	for (c : 0 .. 1) {
+		if
+		:: extension[c] != 0 ->
+			assert(word[c] != LEARNED || runsAt[c] == stamp[c]);
+			if
+			:: !guessed[c] || weak(NO_EXCUSE) ->
+				assert(runsAt[c] >= sentAt[c]);
+				assert(first == c || guessed[first] || runsAt[c] >= sentAt[first])
+			:: else
+			fi
+		:: else
+		fi;
+		/* A learner waits for the bases of the votes, and for nothing else. */
+		if
+		:: word[c] == LEARNED && length > 0 && first != c ->
+			heard = 0;
+			for (i : 0 .. N - 1) { heard = heard + (vote(i, c) == CLEAN_AFTER) }
+			assert(heard > 0)
+		:: else
+		fi
+	}
+	who = 0; which = 0; read = 0; own = 0; told = 0; gone = 0
+}
+
+inline cast(i, c) {
+	time = (weak(FORGETS_BASE_TIME) -> clock(i) : max(clock(i), historyTime[base(i)]));
+	if
+	:: stamp[c] < time && !weak(NO_STALE_VOTES) || vote(i, 1 - c) != 0 && !inBase(i, 1 - c) -> clean = UNCLEAN
+	:: else -> clean = (inBase(i, 1 - c) -> CLEAN_AFTER : CLEAN)
+	fi;
+	replica[i] = replica[i] | (clean | time << 2) << 3 * c | (vote(i, 1 - c) != 0 && c == 1) << 6;
+	printf("replica %d votes %d on command %d at time %d\n", i, clean, c, time)
+}
+
+/* The proposer bears out its own stamp, whether or not its vote has been read. */
+inline judge(c) {
+	clean = 0; unclean = 0; voted = 0; atStamp = 1; atTime = 1;
+	for (i : 0 .. N - 1) {
+		if
+		:: reads(i) && vote(i, c) != 0 ->
+			voted++;
+			clean = clean + (vote(i, c) >= CLEAN);
+			unclean = unclean + (vote(i, c) == UNCLEAN);
+			atStamp = atStamp + (i != c && votedAt(i, c) <= stamp[c]);
+			atTime = atTime + (i != c && votedAt(i, c) <= max(time, stamp[c]))
+		:: else
+		fi
+	}
+	late[c] = stamp[c] < time;
+	guess[c] = 0;
+	if
+	:: extension[c] != 0 || clean < MAYBE -> verdict[c] = REST
+	:: else ->
+		if
+		:: unclean > SPARE - weak(RESTAMPS_ON_FEWER) && unclean > 0 || told && word[c] == GIVEN_UP -> verdict[c] = REST
+		:: else ->
+			if
+			:: told && word[c] == LEARNED ||
+			   (!late[c] || weak(PICKS_LATE)) && (atStamp >= MAJORITY || weak(PICKS_UNCONFIRMED)) -> verdict[c] = PICKED
+			:: else -> guess[c] = gone && late[c] && voted >= MAJORITY; verdict[c] = (guess[c] -> PICKED : UNDECIDED)
+			fi
+		fi
+	fi;
+	placed[c] = extension[c] == 0 && (verdict[c] == PICKED || verdict[c] == REST && (atTime >= MAJORITY || weak(PLACES_UNCONFIRMED)))
+}
+
+/* A vote log counts only up to its first clean vote on a command that is undecided. */
+inline countInView(c) {
+	inView = 0;
+	for (i : 0 .. N - 1) {
+		inView = inView + (reads(i) && vote(i, c) != 0 &&
+			(weak(READS_PAST_DOUBT) || verdict[1 - c] != UNDECIDED || vote(i, 1 - c) < CLEAN || second(i) != c))
+	}
+	placed[c] = placed[c] && (verdict[c] == PICKED || inView >= PLACE)
+}
+
+inline place(c) {
+	first = (extension[1 - c] == 0 -> c : first);
+	extension[c] = length;
+	runsAt[c] = (verdict[c] == PICKED -> stamp[c] : max(stamp[c], time));
+	guessed[c] = guess[c];
+	historyTime[length] = max(historyTime[length], runsAt[c]);
+	printf("extension %d: command %d, sent at %d, runs at %d\n", length, c, sentAt[c], runsAt[c])
+}
+
+inline extend() {
+	time = (weak(FORGETS_HISTORY_TIME) -> own : max(own, historyTime[length]));
+	for (i : 0 .. N - 1) {
+		for (c : 0 .. 1) { time = (reads(i) && vote(i, c) != 0 && extension[c] == 0 && !weak(IGNORES_STAMPS) -> max(time, stamp[c]) : time) }
+	}
+	judge(0); judge(1);
+	countInView(0); countInView(1);
+	if
+	:: placed[0] || placed[1] ->
+		length++;
+		historyTime[length] = max(historyTime[length - 1], time);
+		for (c : 0 .. 1) { if :: placed[c] && verdict[c] == PICKED -> place(c) :: else fi }
+		for (c : 0 .. 1) { if :: placed[c] && verdict[c] == REST -> place(c) :: else fi }
+	:: else
+	fi
+}
+
+active proctype cluster() {
+end:	do
+	:: atomic { !now ->
+		choose(read, 0, (1 << N) - 1);
+		d_step {
+			if
+			:: ones(read) >= MAJORITY -> now = 1; for (i : 0 .. N - 1) { replica[i] = replica[i] | reads(i) << 7 }
+			:: else
+			fi;
+			tidy()
+		}
+	}
+	:: atomic { now ->
+		choose(who, 0, N - 1);
+		d_step { replica[who] = replica[who] | 1 << 7; tidy() }
+	}
+	:: atomic {
+		choose(who, 0, N - 1); choose(which, 0, 1);
+		d_step {
+			if
+			:: !sent[which] && who == which -> sent[who] = 1; sentAt[who] = now; stamp[who] = clock(who); cast(who, which)
+			:: sent[which] && vote(who, which) == 0 && !inBase(who, which) -> cast(who, which)
+			:: else
+			fi;
+			tidy()
+		}
+	}
+	:: atomic { length > 0 ->
+		choose(who, 0, N - 1);
+		d_step { replica[who] = replica[who] + (base(who) < length) * 256; tidy() }
+	}
+	:: atomic {
+		choose(which, 0, 1); choose(told, 0, 1);
+		d_step {
+			clean = 0;
+			for (i : 0 .. N - 1) { clean = clean + (vote(i, which) >= CLEAN) }
+			if
+			:: told && sent[which] && word[which] == 0 && extension[which] == 0 -> word[which] = GIVEN_UP
+			:: !told && clean >= FAST && !inBase(which, which) && (word[which] == 0 || weak(LEARNS_AFTER_ITS_WORD)) ->
+				word[which] = LEARNED;
+				printf("replica %d answers its command\n", which)
+			:: else
+			fi;
+			tidy()
+		}
+	}
+	:: atomic { sent[0] && extension[0] == 0 || sent[1] && extension[1] == 0 ->
+		choose(read, 1, (1 << N) - 1); choose(own, 0, now);
+		if :: told = 1 :: gone = 1 :: skip fi;
+		d_step { if :: ones(read) >= PLACE -> extend() :: else fi; tidy() }
+	}
+	od
+}
