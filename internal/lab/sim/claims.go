@@ -107,9 +107,16 @@ func (s *storm) changeShare(*machine) {
 	s.setShare(pick[int64](s.rand, tenantShareBytes/2, tenantShareBytes))
 }
 
-// strandCommands holds what a replica sends, and perhaps what it is sent. Another may restart meanwhile, and so forget all that it has heard.
+// strandCommands empties the share, and has one replica begin to fill it. It then holds what that one sends, and perhaps what it is
+// sent, while the others go on filling. One of those may restart meanwhile, and so forget all that it has heard.
 func (s *storm) strandCommands(m *machine) {
 	s.runFor(s.upTo(200 * ms))
+	for group := range churnGroups {
+		s.submitRaw(m, []command.Command{onGroup(command.KindMDel, command.Op{Kind: command.KindDel}, group, churnGroupKeys)}, func([]command.Reply) {})
+	}
+	s.runFor(300 * ms)
+	s.setGroups(m)
+	s.runFor(s.upTo(8 * (s.delay + s.jitter + s.diskTime)))
 	deaf := s.chance(0.5)
 	s.eachLink(func(from, to int) {
 		if from == m.id || deaf && to == m.id {
@@ -121,8 +128,19 @@ func (s *storm) strandCommands(m *machine) {
 		other.kill()
 		other.start()
 	}
+	for _, each := range s.machines {
+		s.setGroups(each)
+	}
 	s.runFor(s.upTo(pick(s.rand, 500*ms, 2*time.Second, 7*time.Second)))
 	s.eachLink(s.mend)
+}
+
+// setGroups sends a replica about half a share of keys.
+func (s *storm) setGroups(m *machine) {
+	for range 4 {
+		set := onGroup(command.KindMSet, command.Op{Kind: command.KindSet, N: 1}, s.rand.IntN(churnGroups), churnGroupKeys)
+		s.submitRaw(m, []command.Command{set}, func([]command.Reply) {})
+	}
 }
 
 // churnAt sends volleys to one replica until the storm is over, and does not wait for their replies.
@@ -147,24 +165,29 @@ func (s *storm) churnAt(id int, done func()) {
 	}
 }
 
-// churningCommand works on a run of keys in one of a few groups, which together take several shares.
-func (s *storm) churningCommand() command.Command {
-	const groups, groupKeys = 24, 40
-	prefix, count := fmt.Sprintf("greedy:%d:", s.rand.IntN(groups)), pick(s.rand, 1, 5, groupKeys, groupKeys)
-	group := func(kind command.Kind, op command.Op) command.Command {
-		cmd := command.AppendGroup(nil, kind, count)
-		for i := range count {
-			op.Key = largeKey(prefix, i)
-			cmd = op.Append(cmd)
-		}
-		return cmd
+// The keys are in a few groups, which together take several shares.
+const churnGroups, churnGroupKeys = 24, 40
+
+func churnKey(group, i int) []byte { return largeKey(fmt.Sprintf("greedy:%d:", group), i) }
+
+// onGroup is one command that does an op to the first so many keys of a group.
+func onGroup(kind command.Kind, op command.Op, group, count int) command.Command {
+	cmd := command.AppendGroup(nil, kind, count)
+	for i := range count {
+		op.Key = churnKey(group, i)
+		cmd = op.Append(cmd)
 	}
-	name, budget, lifeMs := largeKey(prefix, s.rand.IntN(groupKeys)), []byte("greedy:budget"), 1+s.rand.Int64N(500)
+	return cmd
+}
+
+func (s *storm) churningCommand() command.Command {
+	group, count := s.rand.IntN(churnGroups), pick(s.rand, 1, 5, churnGroupKeys, churnGroupKeys)
+	name, budget, lifeMs := churnKey(group, s.rand.IntN(churnGroupKeys)), []byte("greedy:budget"), 1+s.rand.Int64N(500)
 	switch s.rand.IntN(10) {
 	case 0:
-		return group(command.KindMDel, command.Op{Kind: command.KindDel})
+		return onGroup(command.KindMDel, command.Op{Kind: command.KindDel}, group, count)
 	case 1:
-		return group(command.KindMulti, command.Op{Kind: command.KindSet, N: 1, TTLMs: lifeMs})
+		return onGroup(command.KindMulti, command.Op{Kind: command.KindSet, N: 1, TTLMs: lifeMs}, group, count)
 	case 2:
 		return command.Op{Kind: command.KindAdd, Key: name, N: 1}.Append(nil)
 	case 3:
@@ -172,5 +195,5 @@ func (s *storm) churningCommand() command.Command {
 	case 4:
 		return command.Op{Kind: command.KindDebit, Key: budget, N: 1}.Append(command.AppendOnce(nil, name, lifeMs))
 	}
-	return group(command.KindMSet, command.Op{Kind: command.KindSet, N: 1})
+	return onGroup(command.KindMSet, command.Op{Kind: command.KindSet, N: 1}, group, count)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
 // strand cuts a replica off just after it has proposed a large command.
@@ -135,6 +136,27 @@ func TestAPipelineOfNewKeysIsTakenWhole(t *testing.T) {
 	s.send(1, "new", 0, pipeline...)
 	if got := s.finish(); strings.Count(got, "OK") != len(pipeline) {
 		t.Errorf("got %q", slices.Compact(s.replies))
+	}
+}
+
+func TestManyTenantsBurstAtOnceWithFewLists(t *testing.T) {
+	const count = 500
+	var all []tenant.Tenant
+	for i := range count {
+		all = append(all, tenant.Tenant{Name: fmt.Sprint(i), Prefixes: []string{fmt.Sprint(i, ":")}, ShareBytes: 64 * kib})
+	}
+	tenants, err := tenant.NewSet(all)
+	s := &smallShares{lockstep: newLockstep(t, 3, tenants)}
+	s.check(err)
+	s.wait(100 * time.Millisecond)
+	for i := range count {
+		for replica := range s.nodes {
+			s.send(replica, "burst", 0, manyKeys(fmt.Sprintf("%d:%d:", i, replica), 30))
+		}
+	}
+	got := s.finish()
+	if lists := s.nodes[0].Totals.applied - 3*count; strings.Count(got, "OK") != 3*count || lists > count/2 {
+		t.Errorf("with %d lists of claims, the replies are %q", lists, slices.Compact(s.replies))
 	}
 }
 

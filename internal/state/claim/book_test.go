@@ -210,6 +210,54 @@ func TestNoScheduleTakesATenantBeyondItsCeiling(t *testing.T) {
 	}
 }
 
+// newRivals has two proposers with claims for most of the share. The first has proposed
+// a command on its claim. The second could use its own, but for that one.
+func newRivals(t *testing.T) *cluster {
+	c := newCluster(t, 1, 2)
+	c.wait(0, testShare*3/4)
+	c.calm(1)
+	if c.tend(0); len(c.proposers[0].lane) != 1 || c.proposers[0].lane[0].bytes == 0 {
+		t.Fatal("the command has not been proposed")
+	}
+	w := c.book(1).Wait([]Demand{{Bytes: testShare * 3 / 4, LimitBytes: 2 * testShare}})
+	c.tend(1)
+	c.land(1, 0)
+	c.learn(1)
+	w.Withdraw()
+	return c
+}
+
+// outrunTheSecond settles the first proposer's command, and shows the second only the List that follows. That one then takes all that it can.
+func (c *cluster) outrunTheSecond(t *testing.T) {
+	c.land(0, 0)
+	c.learn(0)
+	c.now += command.Millisecond
+	if c.tend(0); len(c.proposers[0].lane) != 1 {
+		t.Fatal("the first proposer gives nothing back")
+	}
+	for c.learnFast(1, 0); c.offer(1, 100, nil); {
+		c.land(1, 0)
+	}
+	if c.most > Ceiling(testShare) {
+		t.Errorf("the tenant has %d bytes", c.most)
+	}
+}
+
+func TestAClaimIsNotLoweredBeforeTheOthersMustHaveSeenItsCommands(t *testing.T) {
+	newRivals(t).outrunTheSecond(t)
+}
+
+// A List can enter the base ahead of an earlier command of its lane.
+func TestAClaimCoversACommandUntilThatIsSettled(t *testing.T) {
+	c := newRivals(t)
+	c.now += renewalSpan
+	c.tend(0)
+	c.land(0, 1)
+	c.learn(1)
+	c.book(1).lists.settledEnds += renewalSpan // as if it had renewed its own
+	c.outrunTheSecond(t)
+}
+
 func TestOfClaimsThatDoNotFitTogetherTheOldestIsMet(t *testing.T) {
 	c := newCluster(t, 1, 5)
 	for id := range slices.Backward(c.proposers) {

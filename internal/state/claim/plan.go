@@ -29,6 +29,8 @@ const (
 	settlingTrips = 4
 	// restPerByte follows each List, so that those of a thousand tenants take little of the log.
 	restPerByte = command.Time(2 * time.Microsecond)
+	// restPerHundred follows a look at that many busy accounts, so that those looks take little of the processor.
+	restPerHundred = command.Time(300 * time.Microsecond)
 )
 
 // ownLists follows this proposer's Lists, of which one at most is unsettled.
@@ -101,6 +103,7 @@ func (b *Book) Plan(distance time.Duration) *List {
 	b.tidy()
 	inherited := l.state == noneMade && b.board[b.self] != nil
 	if !inherited && (l.claims == 0 || b.now < l.renewAt) && !slices.ContainsFunc(b.busy, b.needsListing) {
+		l.restsUntil = b.now + command.Time(len(b.busy)/100)*restPerHundred
 		return nil
 	}
 	var claims wire.Writer
