@@ -44,9 +44,19 @@ That is a window which never changes. Commands on existing keys pass no check in
 `spec/claims.pml` has ten weakened rules, each with a counterexample. Its first run broke with no rule weakened: a proposer learned a restarted peer's empty list by the fast path, without the old lane's commands. That was the model's fault, since a Join is a barrier.
 Two proposers that both claim up to two units did not finish in 34 million states, so the runs are smaller. `claim.TestNoScheduleTakesATenantBeyondItsCeiling` draws the same steps at random for the real code, with up to five.
 
+## The checks
+
+The simulator now requires every tenant to be within its ceiling at every barrier. With that check turned on for format 7, 4 of 40 seeds of `simulate -claims` failed, at 1.08 to 1.14 of the share.
+Its first failure in format 8 was the trial's own: it sent commands before the replicas had counted their first tenants.
+
+Random schedules never caught either rule for lowering a claim, and four seeds of the simulator did not catch a proposer that ignores the others' claims when it admits. It still gives way to them when it plans, which hides the bug
+outside a race. Each has a test that is aimed at it.
+
 ## The cost
 
 Half of the margin is now the standing parts, so values that grow and renewals have a thirty-second of a share beyond it, where they had a sixteenth. A burst beyond the window waits for one classic round trip,
 where a large command waited 250 ms, and a pipeline got `TRYAGAIN` from a fifth of what was left. A replica with any claim proposes a list once a second, of 10 bytes and about 12 for each tenant.
+
+A command leaves its window only when it is settled, so without a coordinator a tenant makes no more new keys than its windows hold. Admitting took the same time as before, within the noise of a crowded machine.
 
 For five seconds after the activation, a proposer still keeps the room that format 7 would keep for silent peers. Commands that were admitted before it have only format 7's guarantee.

@@ -19,10 +19,10 @@ const (
 	shareBytes = 128 << 10
 	// A tenant's key counts for its name and about 60 bytes: see docs/guides/tenants.md.
 	leastKeyBytes, mostKeyBytes = floodKeyBytes + 30, floodKeyBytes + 130
-	// mostOfShare is what the documents allow if every replica was cut off with a whole share left.
-	mostOfShare = replicas * shareBytes * 17 / 16
-	// greedyBatches would take twice as much.
-	greedyBatches = 2*mostOfShare/floodKeyBytes/floodBatch + 1
+	// mostOfShare is what the documents allow.
+	mostOfShare = shareBytes * 17 / 16
+	// greedyBatches would take twice as much for each replica.
+	greedyBatches = 2*replicas*mostOfShare/floodKeyBytes/floodBatch + 1
 )
 
 // batchesBeyond would take a little more than a share and its sixteenth.
@@ -90,9 +90,6 @@ func amidGreed(r *round, story func(*round)) {
 		r.broken("a tenant stops near its share: it has %d keys of %d bytes in a share of %d", greedy, floodKeyBytes, shareBytes)
 	}
 	r.note("the greedy tenant has %d keys, and the modest one %d", greedy, modest)
-	if greedy*leastKeyBytes > shareBytes*135/100 {
-		r.tally.Reached["a tenant got 35% beyond its share"]++
-	}
 	r.forEachBatch("DEL", "greedy:", greedyBatches)
 	r.forEachBatch("DEL", "modest:", batchesBeyond(shareBytes))
 	r.expectRoomCounted("modest", 0)

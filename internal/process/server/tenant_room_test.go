@@ -178,8 +178,7 @@ func TestAHostileTenantStopsAtItsShare(t *testing.T) {
 	}
 	c := startTenancy(t, tenants...)
 	defer c.bePolite()()
-	// On a crowded machine, each replica may admit a whole share before it has applied anything of the others'.
-	most := int64(len(c.Replicas)) * shareBytes * 17 / 16
+	most := int64(shareBytes + max(shareBytes/16, 4<<10))
 	expectFull := func(tenant string, keptBytes int64) {
 		room := c.room(tenant, "has used its share", func(r replica.TenantRoom) bool { return r.UsedBytes > shareBytes*9/10 })
 		if t.Logf("%s has used %.3f of its share", tenant, float64(room.UsedBytes)/shareBytes); room.UsedBytes > most || keptBytes > room.UsedBytes {
