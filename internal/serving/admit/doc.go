@@ -1,6 +1,6 @@
 // Package admit decides which commands a process takes on, and when. An edge
 // and a replica each have one [Queue]. It does no I/O and reads no clock, so the
-// simulator runs it. docs/concepts/overload.md states the same rules for users.
+// simulator runs it. docs/internals/overload.md has the rules in full.
 //
 // There are five parts, one to a file:
 //
