@@ -18,9 +18,10 @@ func edgeCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "edge --replicas L0,L1,.. --listen ADDR --http ADDR [--grpc ADDR --rules DIR]",
-		Short: "Run a stateless edge",
-		Long: `Runs a stateless edge. It takes the same commands as a replica, and does the
-batching, failover and exactly-once retries for the gateways behind it.`,
+		Short: "Run an edge, the proxy between gateways and replicas",
+		Long: `Runs an edge: a proxy between gateways and replicas, which stores no keys. It takes
+the same commands as a replica, batches them, and moves them to another replica
+when one fails, without charging twice.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config, err := shared.resolve()
@@ -45,7 +46,7 @@ batching, failover and exactly-once retries for the gateways behind it.`,
 	flags.StringVar(&own.GRPC, "grpc", "", "`address` for Envoy's rate limit service")
 	flags.StringVar(&own.Rules, "rules", "", "`folder` of its rules, which are reloaded when they change")
 	flags.DurationVar(&own.Tuning.MinHedgeDelay, "hedge-delay", timeouts.DefaultHedge, "the least `time` that a replica gets before its commands also go to another")
-	flags.DurationVar(&own.Tuning.Pace, "pace", session.DefaultPace, "the least mean `time` between packs of commands; slow answers stretch it, up to 8 times")
+	flags.DurationVar(&own.Tuning.Pace, "pace", session.DefaultPace, "the least mean `time` between packets to the replicas; slow answers stretch it, up to 8 times")
 	flags.DurationVar(&own.Tuning.Timeout, "deadline", timeouts.DefaultDeadline, deadlineUsage)
 	shared.declare(flags, 1)
 	cmd.MarkFlagsRequiredTogether("grpc", "rules")

@@ -59,7 +59,7 @@ func (f *identityFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.id, "id", 0, "this replica's index in --peers, from 0")
 	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, "the `addresses` at which the 1, 3, 5 or 7 replicas reach each other")
 	cmd.Flags().StringVar(&f.dir, "data", "", "this replica's `folder`")
-	cmd.Flags().StringVar(&f.markerDir, "marker-dir", "", "a `folder` in memory, for the marker that tells a restart from a reboot (default: in /dev/shm)")
+	cmd.Flags().StringVar(&f.markerDir, "marker-dir", "", "a `folder` in memory, for the file that tells a restart from a reboot (default: in /dev/shm)")
 	for _, name := range []string{"id", "peers", "data"} {
 		cmd.MarkFlagRequired(name)
 	}

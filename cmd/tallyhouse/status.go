@@ -30,8 +30,9 @@ func statusCommand() *cobra.Command {
 		Use:   "status [--http ADDR,..]",
 		Short: "Show the replicas, their roles and their use of the bounds",
 		Long: `Shows the cluster as one replica or edge sees it, or, given every replica's address
-in the order of their ids, as each sees itself. LAG is in extensions. CMD/S and FAST
-are of the replica's own commands in the last five seconds.
+in the order of their ids, as each sees itself. LAG is how many rounds of agreement a
+replica is behind. CMD/S is the rate of its own commands in the last five seconds,
+and FAST the share of those that were answered without the coordinator.
 
 With --tls-ca it asks only replicas, since it shows its secret to nobody else.
 

@@ -66,10 +66,10 @@ func scrapeReplica(m Scrape, s replica.Status) {
 func scrapeProtocol(m Scrape, s replica.Status) {
 	m.Flag("voter", "Whether this replica votes, rather than catches up.", s.Role == replica.RoleVoter)
 	m.Flag("coordinator", "Whether this replica is the coordinator.", s.Coordinator)
-	m.Gauge("incarnation", "This replica's incarnation; it rises with each start and each installed snapshot.", float64(s.Incarnation))
+	m.Gauge("incarnation", "A number that rises each time this replica starts, or fetches the keys from its peers.", float64(s.Incarnation))
 	m.Gauge("format", "The format in force here, or 0 until that is known.", float64(s.Format))
 	m.Gauge("newest_format", "The newest format that this replica's release has. It is used once it has been activated.", float64(s.NewestFormat))
-	m.Gauge("base_extensions", "Extensions applied here.", float64(s.Base))
+	m.Gauge("base_extensions", "Rounds of agreement applied here. The difference between two replicas is the lag.", float64(s.Base))
 	m.Gauge("clock_offset_seconds", "How far the cluster's time is ahead of this machine's clock.", s.ClockOffsetSeconds)
 	m.Counter("elections_total", "Elections that this replica stood in.", s.Elections)
 	m.Counter("syncs_total", "Syncs of the log.", s.Syncs)
@@ -84,7 +84,7 @@ func scrapeProtocol(m Scrape, s replica.Status) {
 }
 
 func scrapeCommands(m Scrape, s replica.Status) {
-	const learned, failed = "This replica's own commands, by the ballot in which it learned them.", "Commands that got an error from this replica, other than for a tenant's share."
+	const learned, failed = "Commands that this replica received: fast if they were answered without waiting for the coordinator, and otherwise classic.", "Commands that got an error from this replica, other than for a tenant's share."
 	m.Counter("commands_total", learned, s.CommandsFast, "ballot", "fast")
 	m.Counter("commands_total", learned, s.CommandsClassic, "ballot", "classic")
 	m.Counter("commands_failed_total", failed, s.CommandsShed, "reason", "shed")
@@ -93,7 +93,7 @@ func scrapeCommands(m Scrape, s replica.Status) {
 	m.Counter("scripts_total", "Scripts, and commands on strings, hashes, lists and sorted sets, that were run here.", s.Calls)
 	m.Counter("script_conflicts_total", "Runs of those that found their keys changed, and were repeated.", s.CallConflicts)
 	m.Counter("scripts_aborted_total", "Those that passed a limit, and wrote nothing.", s.CallsAborted)
-	m.Counter("commands_applied_total", "Commands applied here, from every lane.", s.CommandsApplied)
+	m.Counter("commands_applied_total", "Commands applied here, whichever replica received them.", s.CommandsApplied)
 	m.Durations("command_duration_seconds", "Time from a command's arrival at this replica to its answer.",
 		replica.LatencyBoundsMicros[:], s.Latency[:], s.LatencySumMicros)
 }
@@ -116,12 +116,12 @@ func scrapeBounds(m Scrape, s replica.Status) {
 
 func scrapeSavedState(m Scrape, s replica.Status) {
 	m.Gauge("changes_bytes", "Memory taken by changes that are not yet saved in a delta.", float64(s.ChangesBytes))
-	m.Counter("deltas_total", "Deltas written here.", s.Deltas)
+	m.Counter("deltas_total", "Deltas written here: files of the changes between checkpoints.", s.Deltas)
 	m.Gauge("merge_backlog_bytes", "Deltas that are not yet merged into the saved keys.", float64(s.MergeBacklogBytes))
 	m.Gauge("merge_backlog_ratio", "Share of their room that unmerged deltas take. At 1, commands wait for the merge.", s.MergeBacklog)
-	m.Counter("checkpoints_total", "Merges that have ended here.", s.Checkpoints)
+	m.Counter("checkpoints_total", "Checkpoints that have ended here.", s.Checkpoints)
 	m.Gauge("checkpoint_id", "The newest checkpoint that has been merged here.", float64(s.CheckpointID))
-	m.Flag("checkpoint_active", "Whether a merge is under way.", s.CheckpointActive)
+	m.Flag("checkpoint_active", "Whether a checkpoint is under way, which merges the saved changes into the saved keys.", s.CheckpointActive)
 	m.Counter("state_written_bytes_total", "Bytes written for deltas, merges and catch-ups. The log is not counted.", uint64(s.StateWrittenBytes))
 	m.Counter("state_fetched_bytes_total", "Bytes of the peers' states that catch-ups have received.", s.FetchedBytes)
 	m.Gauge("scrub_age_seconds", "Time since the scrub last finished checking every key, in memory and on disk.", s.ScrubAgeSeconds)

@@ -15,7 +15,7 @@ func scrapeSecurity(m admin.Scrape, trail *audit.Log, expiry auth.Expiry) {
 	for _, event := range audit.Events {
 		count := trail.Count(event)
 		m.Counter("audit_events_total", "Events for the audit log, written or not.", count.Events, "event", string(event))
-		m.Counter("audit_lines_dropped_total", "Events that got no line in the audit log, because their party had used up its allowance.", count.Dropped, "event", string(event))
+		m.Counter("audit_lines_dropped_total", "Events that got no line in the audit log, because their party had had too many lines already.", count.Dropped, "event", string(event))
 	}
 	const ends = "When the first certificate in --tls-cert, or in --tls-ca, ends, as a Unix time; +Inf without that flag."
 	m.Gauge("certificate_expiry_timestamp_seconds", ends, unixOrNever(expiry.Own), "certificate", "own")
@@ -54,7 +54,7 @@ func scrapeEdge(m admin.Scrape, s edge.Stats) {
 	m.Counter("edge_resends_total", resent, s.Probes, "reason", "probe")
 	m.Counter("edge_resends_total", resent, s.Reroutes, "reason", "reroute")
 	m.Counter("edge_resends_total", resent, s.Retries, "reason", "retry")
-	m.Counter("edge_packs_total", "Packs of commands sent to the replicas.", s.Packs)
+	m.Counter("edge_packs_total", "Packets of commands sent to the replicas.", s.Packs)
 
 	m.Gauge("edge_queued_commands", "Commands waiting to be sent.", float64(s.Queued))
 	m.Gauge("edge_in_flight_commands", "Commands sent and not yet answered.", float64(s.InFlight))
