@@ -65,6 +65,9 @@ type proposal struct {
 }
 
 func (c *proposal) String() string {
+	if c.Kind() == command.KindClaims {
+		return fmt.Sprintf("%v/%d/%d:claims(%x)", c.lane, c.position, c.index, []byte(c.Command))
+	}
 	return fmt.Sprintf("%v/%d/%d:%v", c.lane, c.position, c.index, c.Command)
 }
 
@@ -127,7 +130,9 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 			l.commands[at] = c
 			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
-			l.checkTime(c, b)
+			if c.Kind() != command.KindClaims { // which has no keys, and does the same at any time
+				l.checkTime(c, b)
+			}
 		}
 		if c.time != command.Time(chosen.Time) {
 			l.w.failf("replica %d ran %v %v later than another did", l.id, c, time.Duration(command.Time(chosen.Time)-c.time))
