@@ -50,8 +50,8 @@ type Gate struct {
 // later. It reports whether the command has to wait.
 func (g *Gate) Admit(tag uint64, cmd command.Command) (held bool) { return g.admit(tag, cmd, false) }
 
-// AdmitRoaming is Admit for a command with a script that may use keys which it does not name. All such commands
-// are kept in order with each other. The caller must see to it that the gate holds no others meanwhile.
+// AdmitRoaming is Admit for a script that may use keys which it does not name, and for the commands that go with such scripts.
+// All of them are kept in order with each other. The caller must see to it that the gate holds no others meanwhile.
 func (g *Gate) AdmitRoaming(tag uint64, cmd command.Command) (held bool) {
 	return g.admit(tag, cmd, true)
 }

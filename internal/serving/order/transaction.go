@@ -24,7 +24,9 @@ const (
 type transaction struct {
 	// ends holds where each part ends in the ticket's command.
 	ends []int
-	keys int
+	// width counts the parts as they are sent, and nests means that some are of a client's transaction: see nested.go.
+	keys, width int
+	nests       bool
 	// apart is set once the parts must go one by one, and at is the one in flight.
 	apart bool
 	at    int
@@ -47,10 +49,17 @@ func youngest(queues []*queue) (t *Ticket) {
 // Nothing in cmd's queues is younger than t, so it still waits only for older tickets.
 func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bool {
 	keys := max(t.keys, t.touches) + len(g.found)
-	unfit := !cmd.Kind().FitsInTransaction() || len(t.ends) == 0 && !t.cmd.Kind().FitsInTransaction()
-	if t.ahead == 0 || unfit || len(t.ends) == maxParts || keys > maxTransactionKeys || !t.suits(cmd, roams) {
+	if t.ahead == 0 || !mayBePart(cmd, roams) || len(t.ends) == 0 && !mayBePart(t.cmd, roams) {
 		return false
 	}
+	width := t.width + Width(cmd)
+	if len(t.ends) == 0 {
+		width += Width(t.cmd)
+	}
+	if width > maxParts || keys > maxTransactionKeys || !t.suits(cmd, roams) {
+		return false
+	}
+	t.width, t.nests = width, t.nests || cmd.Kind() == command.KindMulti || len(t.ends) == 0 && t.cmd.Kind() == command.KindMulti
 	before := t.sliceBytes()
 	var head [headBytes]byte
 	if len(t.ends) == 0 {
@@ -70,12 +79,16 @@ func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bo
 
 // suits reports whether the two are short enough to go together, and bound for the same
 // place. A call goes to the replica of its first key, so it joins only calls with that key.
-// Calls that roam join each other regardless, or each would wait a round trip for the last.
+// Commands that roam join each other regardless, or each would wait a round trip for the last.
 func (t *Ticket) suits(cmd command.Command, roams bool) bool {
-	if cmd.Kind() != command.KindCall {
-		return len(t.cmd)+len(cmd) <= maxTransactionBytes && !t.calls
+	switch size := len(t.cmd) + len(cmd); {
+	case roams:
+		return size <= maxCallsBytes
+	case cmd.Kind() == command.KindCall:
+		return size <= maxCallsBytes && t.calls && bytes.Equal(firstKey(t.cmd), firstKey(cmd))
+	default:
+		return size <= maxTransactionBytes && !t.calls
 	}
-	return len(t.cmd)+len(cmd) <= maxCallsBytes && t.calls && (roams || bytes.Equal(firstKey(t.cmd), firstKey(cmd)))
 }
 
 func firstKey(cmd command.Command) []byte {
@@ -100,12 +113,20 @@ func (t *Ticket) makePlaces(more int) {
 // Command is what to send.
 func (t *Ticket) Command() command.Command {
 	switch {
-	case !t.apart:
-		return t.cmd
-	case t.at == 0:
+	case t.apart:
+		return t.part(t.at)
+	case t.nests:
+		return t.flattened()
+	}
+	return t.cmd
+}
+
+// part returns one of those of a transaction that the gate has made.
+func (t *Ticket) part(i int) command.Command {
+	if i == 0 {
 		return t.cmd[headBytes:t.ends[0]]
 	}
-	return t.cmd[t.ends[t.at-1]:t.ends[t.at]]
+	return t.cmd[t.ends[i-1]:t.ends[i]]
 }
 
 // Tags are those of the commands that Command stands for, oldest first.
@@ -146,12 +167,12 @@ func (t *Ticket) split(reply command.Reply, yield func(uint64, command.Reply) bo
 	part, rest, own := reply, command.Reply(nil), 0
 	if whole && reply.Code() == 0 { // any other refusal is the same for all
 		_, rest, _ = reply.Next()
-		part, rest, _ = rest.Split()
+		part, rest = t.cutReply(0, rest)
 		own = len(t.ends) - 1
 	}
 	for i, tag := range tags {
-		if i >= len(tags)-own {
-			part, rest, _ = rest.Split()
+		if shared := len(tags) - own; i >= shared {
+			part, rest = t.cutReply(1+i-shared, rest)
 		}
 		if !yield(tag, part) {
 			return

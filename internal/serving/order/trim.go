@@ -68,9 +68,8 @@ func (t *Ticket) parts() (parts []command.Command) {
 	if len(t.ends) == 0 {
 		return []command.Command{t.cmd}
 	}
-	start := headBytes
-	for _, end := range t.ends {
-		parts, start = append(parts, t.cmd[start:end]), end
+	for i := range t.ends {
+		parts = append(parts, t.part(i))
 	}
 	return parts
 }

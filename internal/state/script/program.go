@@ -1,6 +1,7 @@
 package script
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -52,6 +53,15 @@ func (b *Builder) Guard(keys [][]byte, versions []command.Version) command.Comma
 		b.program = appendArgs(b.program, v.Append(nil))
 	}
 	return b.call(keys, true)
+}
+
+// IsGuarded reports whether a transaction begins with a Guard.
+func IsGuarded(transaction command.Command) bool {
+	for first := range transaction.Parts() {
+		call, ok := first.Call()
+		return ok && bytes.HasPrefix(call.Program, []byte{programGuard})
+	}
+	return false
 }
 
 func (b *Builder) call(keys [][]byte, readOnly bool) command.Command {

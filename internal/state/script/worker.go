@@ -1,7 +1,6 @@
 package script
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -170,7 +169,8 @@ func (w *worker) runParts(dst command.Reply) command.Reply {
 		return w.runPart(dst, cmd)
 	}
 	parts := slices.Collect(cmd.Parts())
-	if call, ok := parts[0].Call(); ok && bytes.HasPrefix(call.Program, []byte{programGuard}) {
+	if IsGuarded(cmd) {
+		call, _ := parts[0].Call()
 		if parts, w.part = parts[1:], 1; !w.unchanged(call) {
 			return command.AppendNilArray(dst)
 		}

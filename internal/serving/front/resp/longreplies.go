@@ -69,7 +69,7 @@ type slotRoom struct {
 	unpaid   bool
 	// viaRunner means that the command may reach a runner, and showsValue that its reply may then be long.
 	viaRunner, showsValue bool
-	// roams means that it may use keys which it does not name: see roaming.go.
+	// roams means that it may use keys which it does not name, or goes with commands that may: see roaming.go.
 	careful, roams bool
 	// optimistic marks the oldest command of a read that is in flight, and has no room.
 	optimistic bool

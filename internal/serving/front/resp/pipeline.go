@@ -63,8 +63,9 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	tag, s := p.pushCommand(cmd)
 	s.account, s.resp3, s.arrivedAt, s.earliest = account, resp3, arrivedAt, noReserve
 	if cmd.MayNeedRunner() {
-		s.room.viaRunner, s.room.showsValue, s.room.roams = true, script.MayShowValue(cmd), p.roamers.byTag[tag] != nil
+		s.room.viaRunner, s.room.showsValue = true, script.MayShowValue(cmd)
 	}
+	s.room.roams = p.goesRoaming(tag)
 	careful := p.backlog > 0 || tag < p.carefulUntil || !p.mayEnter(tag, s)
 	held = !careful && p.enter(tag, s, cmd)
 	if careful {

@@ -19,7 +19,9 @@ import (
 //
 //   - The gate holds either commands that roam or commands that do not. One of the other sort
 //     waits in the backlog until it is the oldest that is unanswered.
-//   - Those that roam all wait for each other in the gate.
+//   - Those that roam all wait for each other in the gate, and so go many at a time, as one transaction.
+//   - Commands that follow closely on a script that roams are taken along, and treated as if they did too.
+//     Otherwise a connection that many callers share would change sorts, and spend a round trip, at nearly every command.
 //
 // When a reply asks for keys, they are declared and the pipeline starts again: see script.Learner.
 
@@ -59,6 +61,8 @@ type roamers struct {
 	// triedUntil is the tag after the last that has gone for keys. Later commands stay out of the gate while several
 	// before it are unanswered. They would join those in a transaction, and get it aborted again for keys of their own.
 	triedUntil uint64
+	// takenUntil is the first tag that is too far behind the latest script to be taken along.
+	takenUntil uint64
 }
 
 // expectRoamer says that the command which is added next roams.
@@ -69,10 +73,23 @@ func (p *pipeline) expectRoamer(user *auth.User, prefix []byte) {
 	}
 	all.byTag[p.tail] = &roamer{user: user, Learner: script.Learner{Prefix: prefix}}
 	all.bytes += int(unsafe.Sizeof(roamer{}))
+	all.takenUntil = p.tail + 1 + mostTakenAlong
+}
+
+// mostTakenAlong is a few transactions' worth, which take about as many round trips as to change sorts and back.
+const mostTakenAlong = 300
+
+// goesRoaming reports whether the newest command roams, or is taken along by one that does.
+func (p *pipeline) goesRoaming(tag uint64) bool {
+	all := &p.roamers
+	return tag < all.takenUntil && (all.byTag[tag] != nil || all.inGate && tag > p.head)
 }
 
 func (all *roamers) remove(tag uint64) {
 	r := all.byTag[tag]
+	if r == nil { // it was only taken along
+		return
+	}
 	all.bytes -= int(unsafe.Sizeof(*r)) + cap(r.command)
 	if delete(all.byTag, tag); len(all.byTag) == 0 {
 		all.byTag = nil
@@ -96,8 +113,8 @@ func (p *pipeline) enter(tag uint64, s *slot, cmd command.Command) (held bool) {
 }
 
 func (p *pipeline) withLearnedKeys(tag uint64) command.Command {
-	if learned := p.roamers.byTag[tag].command; learned != nil {
-		return learned
+	if r := p.roamers.byTag[tag]; r != nil && r.command != nil {
+		return r.command
 	}
 	return p.command(tag)
 }
@@ -105,11 +122,11 @@ func (p *pipeline) withLearnedKeys(tag uint64) command.Command {
 // learn takes the reply to commands that roam and went as one, under a ticket or alone. If it asks for keys that
 // they may have, it returns nil, and they must go again. Otherwise it returns the reply to give.
 func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) command.Reply {
-	wanted, tags := script.WantsOf(reply), []uint64{tag}
+	wanted, tags, shared := script.WantsOf(reply), []uint64{tag}, 0
 	if t != nil {
-		tags = t.Tags()
+		tags, shared = t.Tags(), t.Copies()-1
 	}
-	if wanted == nil {
+	if wanted == nil || len(tags) == 1 && p.roamers.byTag[tag] == nil {
 		return reply
 	}
 	p.roamers.triedUntil = max(p.roamers.triedUntil, tags[len(tags)-1]+1)
@@ -119,16 +136,20 @@ func (p *pipeline) learn(tag uint64, t *order.Ticket, reply command.Reply) comma
 		}
 		return nil
 	}
-	// The gate has made a transaction, with a part for each tag.
-	learned := false
+	// The gate has sent several as one. Each has parts of its own, but for those that share the first.
+	learned, first := false, 0
 	for i, tag := range tags {
 		var own []script.Want
+		width := order.Width(p.command(tag))
 		for _, want := range wanted {
-			if want.Part == i {
-				own = append(own, script.Want{Name: want.Name})
+			if want.Part -= first; want.Part >= 0 && want.Part < width {
+				own = append(own, want)
 			}
 		}
-		if len(own) > 0 && p.declare(tag, own, false) == nil {
+		if i >= shared {
+			first += width
+		}
+		if len(own) > 0 && p.roamers.byTag[tag] != nil && p.declare(tag, own, false) == nil {
 			learned = true
 		}
 	}

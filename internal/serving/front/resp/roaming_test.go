@@ -164,6 +164,48 @@ func TestADeepPipelineLearnsManyKeysInARoundTrip(t *testing.T) {
 	}
 }
 
+// Many callers share one connection in ioredis, so its commands change sorts all the time.
+func TestCommandsBetweenScriptsThatRoamTakeNoRoundTripsOfTheirOwn(t *testing.T) {
+	const rounds = 200
+	for name, form := range map[string]string{
+		"a command":                    "INCR a → #",
+		"adds that go as one":          "TH.ADD a 2 → OK\nTH.ADD a -1 → OK\nGET a → \"#\"",
+		"a script that keeps its keys": `EVAL "return redis.call('INCR', KEYS[1])" 1 a → #`,
+		"a transaction":                "MULTI → OK\nINCR a → QUEUED\nMGET a none → QUEUED\nEXEC → [# [\"#\" nil]]",
+		"a transaction that learns":    "MULTI → OK\nINCR a → QUEUED\nEVAL RELAY 0 INCRBY new# # → QUEUED\nEXEC → [# #]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := submittest.New(submittest.Options{MaxDelay: time.Millisecond})
+			backend := &countingBackend{Backend: store}
+			_, addr := start(t, Config{Backend: backend, Browser: store})
+			var lines []string
+			for i := 1; i <= rounds; i++ {
+				lines = append(lines, strings.ReplaceAll(form+"\nEVAL RELAY 1 a GET a → \"#\"", "#", strconv.Itoa(i)))
+			}
+			if dial(t, addr).play("TH.DEADLINE 60000 → OK\n" + strings.Join(lines, "\n")); backend.commands.Load() > rounds/2 {
+				t.Errorf("%d rounds went as %d commands", rounds, backend.commands.Load())
+			}
+		})
+	}
+}
+
+func TestATransactionAmongScriptsThatRoamFailsAlone(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{MaxDelay: time.Millisecond})})
+	dial(t, addr).play(`
+		WATCH a                  → OK
+		EVAL RELAY 1 a INCR a    → 1
+		EVAL RELAY 1 a INCR a    → 2
+		MULTI                    → OK
+		INCR a                   → QUEUED
+		EXEC                     → nil
+		INCR a                   → 3
+		MULTI                    → OK
+		INCR a                   → QUEUED
+		EVAL "while true do end" 0 → QUEUED
+		EXEC                     → -ERR script stopped…
+		EVAL RELAY 1 a INCR a    → 4`)
+}
+
 type countingBackend struct {
 	submit.Backend
 	commands atomic.Int64
