@@ -192,18 +192,28 @@ func TestCommandsBetweenScriptsThatRoamTakeNoRoundTripsOfTheirOwn(t *testing.T) 
 func TestATransactionAmongScriptsThatRoamFailsAlone(t *testing.T) {
 	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{MaxDelay: time.Millisecond})})
 	dial(t, addr).play(`
-		WATCH a                  → OK
-		EVAL RELAY 1 a INCR a    → 1
-		EVAL RELAY 1 a INCR a    → 2
-		MULTI                    → OK
-		INCR a                   → QUEUED
-		EXEC                     → nil
-		INCR a                   → 3
-		MULTI                    → OK
-		INCR a                   → QUEUED
+		WATCH a                    → OK
+		EVAL RELAY 1 a INCR a      → 1
+		EVAL RELAY 1 a INCR a      → 2
+		MULTI                      → OK
+		INCR a                     → QUEUED
+		EXEC                       → nil
+		INCR a                     → 3`)
+	dial(t, addr).play(`
+		EVAL RELAY 1 a INCR a      → 4
+		INCR a                     → 5
+		MULTI                      → OK
+		INCR a                     → QUEUED
 		EVAL "while true do end" 0 → QUEUED
-		EXEC                     → -ERR script stopped…
-		EVAL RELAY 1 a INCR a    → 4`)
+		EXEC                       → -ERR script stopped…
+		EVAL RELAY 1 a INCR a      → 6`)
+}
+
+// A command that is too far behind to be taken along must wait for the script.
+func TestAScriptThatRoamsKeepsItsOrderWithDistantCommands(t *testing.T) {
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{MaxDelay: 20 * time.Millisecond})})
+	others := strings.Repeat("PING → PONG\n", mostTakenAlong)
+	dial(t, addr).play("EVAL RELAY 0 INCR a → 1\n" + others + "INCR a → 2\nEVAL RELAY 0 INCR a → 3\n" + others + "INCR a → 4")
 }
 
 type countingBackend struct {
