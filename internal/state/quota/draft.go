@@ -248,6 +248,12 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	}
 }
 
+// StartEmptyBeside begins a command that finds no records, at the time of another draft's.
+func (d *Draft) StartEmptyBeside(other *Draft) {
+	d.Begin(other.m, other.m.stamp)
+	d.Start(nil, 0)
+}
+
 // Insist sets how long the command's commit insists.
 func (d *Draft) Insist(i command.Insistence) { d.insists = i }
 

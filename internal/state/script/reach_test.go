@@ -102,3 +102,22 @@ func TestAScriptCannotPretendToWantKeys(t *testing.T) {
 		}
 	}
 }
+
+// A script stops at the first reply that it cannot use, and would then need a run for each key.
+func TestOneRunFindsTheKeysOfAScriptThatUsesItsReplies(t *testing.T) {
+	for number := range strings.Lines(`redis.call('INCR', key)
+		redis.call('PTTL', key)
+		redis.call('ZCARD', key)
+		redis.call('HINCRBY', key, 'field', 1)
+		#redis.call('HGETALL', key)
+		#redis.call('MGET', KEYS[1], key)
+		#redis.call('SET', key, 'text', 'PX', 100).ok
+		redis.call('TH.TAKE', key, 1, 5, 1000)[2]
+		redis.call('TH.RESERVE', key, 'hold', 0, 1000)[2]
+		redis.call('TH.ONCE', key, 1000, 'INCR', KEYS[1])`) {
+		reply := runOn(format.Eight, "local sum = 0 for i = 1, 256 do local key = 'key' .. i sum = sum + "+number+" end")
+		if wanted := WantsOf(reply); len(wanted) != 256 {
+			t.Errorf("%s found %d keys", strings.TrimSpace(number), len(wanted))
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // A script may use keys that its client did not declare. Only the front end knows the client's rights and
@@ -21,8 +22,9 @@ import (
 //
 // So the run that takes effect has declared all its keys, and is checked and committed like any other.
 //
-// To find more than one key in a round, the runner lets the script go on, and answers nil to each command that lacks
-// a key. The first key is thus one that the script does use, and the others are guesses.
+// To find more than one key in a round, the runner lets the script go on, and runs each command that lacks a key
+// on an empty store, so that its reply has the shape that the script expects. The first key is thus one that the script does use,
+// and the others are guesses.
 const (
 	// MaxRounds is how often a command is sent again.
 	MaxRounds = 16
@@ -170,6 +172,20 @@ func (w *worker) lacks(name []byte) bool {
 		w.abort(textUndeclared, syntax.Clip(name))
 		return false
 	}
-	w.skips = true
+	w.guesses = true
 	return true
+}
+
+// stepsPerBlank is what it costs to empty a draft.
+const stepsPerBlank = 64
+
+// useBlank changes to a draft without keys, and returns the one to go back to.
+func (w *worker) useBlank() (real *quota.Draft) {
+	if real = w.draft; w.blank == nil {
+		w.blank = quota.NewDraft()
+	}
+	w.steps += stepsPerBlank
+	w.blank.StartEmptyBeside(real)
+	w.use(w.blank)
+	return real
 }

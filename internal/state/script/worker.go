@@ -43,10 +43,12 @@ type worker struct {
 	readOnly bool
 	arrival  command.Time
 	doubt    time.Duration
-	// wants are the keys that it lacks, part is which of its parts is running, and skips means that the redis.call in hand lacks one.
-	wants wants
-	part  int
-	skips bool
+	// wants are the keys that it lacks, part is which of its parts is running, and guesses means that the redis.call in hand lacks one.
+	wants   wants
+	part    int
+	guesses bool
+	// blank is where such a one runs. It is made when first needed.
+	blank *quota.Draft
 
 	args       [][]byte
 	out, inner command.Reply
@@ -292,7 +294,7 @@ func (w *worker) unchanged(guard command.Call) bool {
 
 // dispatch runs one command of a call, given as Redis's arguments.
 func (w *worker) dispatch(dst command.Reply, args [][]byte) command.Reply {
-	if w.skips = false; len(args) == 0 {
+	if w.guesses = false; len(args) == 0 {
 		return failure(dst, "ERR Please specify at least one argument for this redis lib call")
 	}
 	if plain := syntax.Lookup(args[0]); plain != nil {
@@ -349,11 +351,10 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 			return dst
 		}
 	}
-	if w.skips {
-		return command.AppendNil(dst)
-	}
 	t := w.task
-	if reads, grew := t.reads.With(cmd); grew {
+	if w.guesses {
+		defer w.use(w.useBlank())
+	} else if reads, grew := t.reads.With(cmd); grew {
 		t.reads, t.lateReads = reads, t.lateReads+1
 		w.unread = t.lateReads <= maxLateReads
 		w.abort("ERR a script may use at most %d holds and ids, and must name the same ones each time that it runs", maxLateReads)
@@ -379,8 +380,8 @@ func (w *worker) runOnValues(dst command.Reply, cmd *values.Command, args [][]by
 			return dst
 		}
 	}
-	if w.skips {
-		return command.AppendNil(dst)
+	if w.guesses {
+		defer w.use(w.useBlank())
 	}
 	if w.steps += cmd.Steps(args); w.spent() > maxSteps {
 		return dst // keepLimits comes next, and aborts
