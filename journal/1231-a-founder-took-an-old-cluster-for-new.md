@@ -11,3 +11,5 @@ In `TestACopyThatRunsBesideTheOriginalsIsNotBelieved` the originals gave way to 
 It also delayed replicas on new disks, which have no agreed time either. A form that leaves those out has not been tried.
 
 **It is open.** `clock.TestAFounderThatNeverRanAwaitsAnAnchor` is expected to fail. Start every founder once, and it cannot happen.
+
+**Since then** it [has been mended](1470-a-replica-without-a-history-waits-for-an-anchor.md).

@@ -132,7 +132,15 @@ func (c *Clock) mayMissAnchor(now time.Duration) bool {
 		}
 	}
 	hearsOne := slices.ContainsFunc(c.peers, func(p peer) bool { return p.said.Anchor && p.fresh(now) })
-	return c.agreed != 0 && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+	return c.hasHistory(now) && heard < len(c.peers) && !c.isAnchor() && !hearsOne
+}
+
+// hasHistory reports that the cluster has had a time. A founder that never ran, or a new disk, has no agreed one.
+// It can tell only by a peer that has a floor before it has found the time, and it waits no longer than its peers do.
+// A machine whose last process had the time has not rebooted, and so has nothing to wait for.
+func (c *Clock) hasHistory(now time.Duration) bool {
+	hadTime := func(p peer) bool { return p.said.Starting && p.said.Floor != 0 && p.fresh(now) }
+	return c.agreed != 0 || !c.resumed && now < c.anchoring.awaitedUntil && slices.ContainsFunc(c.peers, hadTime)
 }
 
 // await begins the wait for a machine that may have stayed up. It is short, since those that wait are no anchors yet.

@@ -1,11 +1,10 @@
 package clock
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -74,17 +73,33 @@ func TestANewClusterAwaitsNoAnchor(t *testing.T) {
 
 // It has no agreed time. Its peer's floor shows that the cluster is not new, and a third machine is silent.
 func TestAFounderThatNeverRanAwaitsAnAnchor(t *testing.T) {
-	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys can end early.", func() error {
-		c := New(3, readEvery)
-		c.Consider(noon+command.Time(h+time.Minute), time.Minute)
-		for now := time.Minute; now < time.Minute+s; now += readEvery {
-			wall := noon + command.Time(h+now)
-			c.Heard(1, Reading{Wall: wall, Floor: noon, Starting: true}, now)
-			c.Echoed(1, wall, now, now)
-			if c.Advance(0, wall, now); c.Known() {
-				return errors.New("it believes the rebooted clocks while an anchor is awaited")
-			}
+	c := New(3, readEvery)
+	if waited := waitBesideARebootedPeer(&c); (waited - timeouts.MoreClocks).Abs() > readEvery {
+		t.Errorf("it believes the rebooted clocks after %v, want %v", waited, timeouts.MoreClocks)
+	}
+}
+
+// A young cluster has no agreed time, and all its processes may restart with floors.
+func TestAProcessThatOnlyRestartedAwaitsNoAnchor(t *testing.T) {
+	c := New(3, readEvery)
+	c.Resume(noon+command.Time(h), 0)
+	if waited := waitBesideARebootedPeer(&c); waited != 0 {
+		t.Errorf("it waits for %v", waited)
+	}
+}
+
+// waitBesideARebootedPeer returns how long a replica without an agreed time takes to find the time, up to a minute.
+func waitBesideARebootedPeer(c *Clock) (waited time.Duration) {
+	const start = time.Minute
+	c.Consider(noon+command.Time(h+start), start)
+	for ; waited < time.Minute; waited += readEvery {
+		now := start + waited
+		wall := noon + command.Time(h+now)
+		c.Heard(1, Reading{Wall: wall, Floor: noon, Starting: true}, now)
+		c.Echoed(1, wall, now, now)
+		if c.Advance(0, wall, now); c.Known() {
+			break
 		}
-		return nil
-	})
+	}
+	return waited
 }

@@ -54,7 +54,7 @@ type Clock struct {
 	// known is set for good by Consider. Until then, lackedMajorityAt is when it last had no fresh majority.
 	known            bool
 	lackedMajorityAt time.Duration
-	// booted means that it would be known by now, if no anchor were awaited.
+	// booted means that the wait for an anchor has been prolonged, and that this machine has a calendar to hold meanwhile.
 	booted bool
 	// unsettled means that the silent machines and some that are heard could still take time forward.
 	// stale means that readings which are late could.
@@ -200,7 +200,7 @@ func (c *Clock) Consider(wall command.Time, now time.Duration) (stuck bool) {
 	}
 	c.prolongWait(now)
 	waited := now-c.lackedMajorityAt >= timeouts.MoreClocks
-	c.booted = c.booted || waited && c.majorityHasFloors(now)
+	c.booted = c.booted || waited && c.awaitsAnchor(now) && wall != noCalendar
 	waited = waited && !c.awaitsAnchor(now)
 	c.borrowFloor(c.ifPutRight(wall, now), now, true)
 	c.borrowFloor(c.mayBorrow(wall, now), now, now-c.lackedMajorityAt >= timeouts.MoreClocks/2) // before the others stop waiting
