@@ -10,3 +10,5 @@ Its lead is then as before, and the one peer that has conceded looks like a fast
 The label does not say whose clocks were fast, which would tell that peer apart. Keys that end late are the lesser harm, so the mend was not kept.
 
 **It is open.** `sim.TestFastClocksThatRestartRememberWhomTheyHaveSeen` is expected to fail. `TestARestartedFastClockBorrowsNothingFromBeforeItsStop` has the other history, and failed with the mend.
+
+**Since then** it [has been mended](1471-a-restart-remembers-whose-clocks-were-fast.md).

@@ -175,28 +175,27 @@ func TestFastClocksThatBootRightAfterADiskWasLost(t *testing.T) {
 
 // One machine goes down after it has been seen beside the fast ones, whose processes then restart.
 func TestFastClocksThatRestartRememberWhomTheyHaveSeen(t *testing.T) {
-	var lag time.Duration
 	withLagTrial(t, func(t *lagTrial) {
-		t.serve(t.machines)
-		t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+		t.restartFastClocksAndCutThePower()
+		if t.err == nil && -t.mostLead > mostGain {
+			t.failf("time lags by %v", -t.mostLead)
+		}
+	})
+}
+
+func (t *lagTrial) restartFastClocksAndCutThePower() {
+	t.serve(t.machines)
+	t.machines[0].skew, t.machines[1].skew = time.Hour, time.Hour
+	t.runFor(2 * time.Second)
+	t.machines[3].kill()
+	for _, m := range t.machines[:2] {
 		t.runFor(2 * time.Second)
-		t.machines[3].kill()
-		for _, m := range t.machines[:2] {
-			t.runFor(2 * time.Second)
-			m.kill()
-			t.serve([]*machine{t.machines[0], t.machines[1], t.machines[2], t.machines[4]})
-		}
-		t.stopAll((*machine).crash, 0, 0)
-		t.machines[4].wipe()
-		t.serve(t.machines)
-		lag = -t.mostLead
-	})
-	knownbug.Expect(t, "A slow or frozen clock can make keys end late, in a bare majority or after most machines reboot.", func() error {
-		if lag > mostGain {
-			return fmt.Errorf("time lags by %v", lag)
-		}
-		return nil
-	})
+		m.kill()
+		t.serve([]*machine{t.machines[0], t.machines[1], t.machines[2], t.machines[4]})
+	}
+	t.stopAll((*machine).crash, 0, 0)
+	t.machines[4].wipe()
+	t.serve(t.machines)
 }
 
 // Time lags by a minute, which looks like one fast clock to those who serve. Then that clock goes back, and another
@@ -324,4 +323,28 @@ func TestARestartedFastClockBorrowsNothingFromBeforeItsStop(t *testing.T) {
 		t.stopAll((*machine).crash, 0, 0, frozenFor)
 		t.serve([]*machine{m[0], m[2], m[3]})
 	})
+}
+
+// The same, but the peer that has conceded does not give itself away: it was fast before, or its calendar is slow.
+func TestARestartedFastClockTakesNoWrongClockForAWitness(t *testing.T) {
+	const frozenFor = 20 * time.Second
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		withLagTrial(t, func(t *lagTrial) {
+			m := t.machines
+			t.serve(m)
+			m[0].skew, m[1].skew = time.Hour, skew
+			t.runFor(2 * time.Second)
+			m[0].kill()
+			m[3].kill()
+			t.freeze(frozenFor, m[2])
+			m[0].gained -= frozenFor
+			t.serve([]*machine{m[1], m[2], m[4]})
+			t.wantLead(-frozenFor)
+			m[4].kill()
+			t.runFor(2 * time.Second)
+			t.serve(m[:3])
+			t.stopAll((*machine).crash, 0, skew, frozenFor)
+			t.serve([]*machine{m[0], m[2], m[3]})
+		})
+	}
 }

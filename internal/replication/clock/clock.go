@@ -70,6 +70,8 @@ type Clock struct {
 	resumed bool
 	lag     Lag
 	fast    fastOnes
+	// mayGoOn means that fast may yet be taken from lag.
+	mayGoOn bool
 	// readEvery is how often a peer sends its Reading.
 	readEvery time.Duration
 }

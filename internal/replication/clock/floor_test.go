@@ -449,7 +449,45 @@ func TestOnlyAMinorityThatIsKnownToBeFastIsNoSignOfALag(t *testing.T) {
 		clock.Resume(noon, 0)
 		lag(c.first, c.heard, Reading{}, s)
 		got := lag(c.then, c.stillHeard, c.last, 3*s)
-		if away := !got.Anywhere && got.Away&(1<<4) != 0; got.Anywhere != c.anywhere || away != c.away || LagOf(got.By, got.Flags()) != got {
+		if away := !got.Anywhere && got.Away&(1<<4) != 0; got.Anywhere != c.anywhere || away != c.away || LagOf(got.By, got.Flags(), got.Fast) != got {
+			t.Errorf("%s: it saves %+v", c.name, got)
+		}
+	}
+}
+
+// Its own calendar and peer 1's were an hour fast, and peer 4 had been seen at the cluster's time before it went away.
+func TestANewProcessGoesOnFromItsLabelOnlyIfNothingHasChanged(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		rebooted bool
+		// by is how far its calendar is ahead at first, and third is what peer 3 says then. Later all is as it was.
+		by    time.Duration
+		third Reading
+		away  bool
+	}{
+		{"nothing has changed", false, h, Reading{Starting: true}, false},
+		{"it has rebooted", true, h, Reading{Starting: true}, true},
+		{"its lead has grown", false, h + s, Reading{Starting: true}, true},
+		{"another peer lags", false, h, Reading{Lagging: true}, true},
+		{"a peer concedes", false, h, Reading{MayRelapse: true}, true},
+	} {
+		clock := New(5, readEvery)
+		if clock.Recall(Lag{By: command.Time(h), Fast: 1 << 1}); !c.rebooted {
+			clock.Resume(noon, 0)
+		}
+		clock.known = true
+		lag := func(by time.Duration, third Reading, now time.Duration) Lag {
+			wall := noon + command.Time(now)
+			for i, r := range []Reading{{Lagging: true}, {}, third} {
+				r.Wall, r.Floor = wall, wall
+				clock.Heard(i+1, r, now)
+				clock.Echoed(i+1, wall, now, now)
+			}
+			clock.Advance(noon, wall, now)
+			return clock.Lag(command.Time(by), now)
+		}
+		lag(c.by, c.third, s)
+		if got := lag(h, Reading{}, 2*s); got.Anywhere || (got.Away&(1<<4) != 0) != c.away {
 			t.Errorf("%s: it saves %+v", c.name, got)
 		}
 	}

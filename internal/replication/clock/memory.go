@@ -26,6 +26,8 @@ type Lag struct {
 	Anywhere bool
 	// Away has a bit for each id that may have time to concede, if those few were right after all.
 	Away uint8
+	// Fast has a bit for each of those few, other than this machine.
+	Fast uint8
 }
 
 // Flags returns Anywhere and Away in one byte. An earlier build takes any but zero for Anywhere, and borrows nothing.
@@ -37,8 +39,8 @@ func (l Lag) Flags() byte {
 }
 
 // LagOf undoes Flags.
-func LagOf(by command.Time, flags byte) Lag {
-	return Lag{By: by, Anywhere: flags&1 != 0, Away: flags >> 1}
+func LagOf(by command.Time, flags byte, fast uint8) Lag {
+	return Lag{By: by, Anywhere: flags&1 != 0, Away: flags >> 1, Fast: fast}
 }
 
 // UnknownLag is for a replacement of a disk, which may have held any. Its machine vouches for nothing until it has found the time.
@@ -49,7 +51,7 @@ const noCalendar command.Time = 1
 
 // Differs reports whether a Lag is worth saving in place of another.
 func (l Lag) Differs(saved Lag) bool {
-	return l.Flags() != saved.Flags() || l.By-mostJump > saved.By || l.By.Plus(mostJump) < saved.By
+	return l.Flags() != saved.Flags() || l.Fast != saved.Fast || l.By-mostJump > saved.By || l.By.Plus(mostJump) < saved.By
 }
 
 // Resume sets the floor to that of an earlier process, which has run on since.
@@ -62,7 +64,7 @@ func (c *Clock) ResumeAsAnchor() { c.anchoring.inherited = true }
 
 // Recall takes the Lag that was last saved.
 func (c *Clock) Recall(lag Lag) {
-	c.lag = lag
+	c.lag, c.mayGoOn = lag, Notable(lag.By) && !lag.Anywhere
 	for id := range c.peers {
 		c.peers[id].wasAway = lag.Away&(1<<id) != 0
 	}
@@ -86,6 +88,9 @@ func (f fastOnes) explain(by command.Time, lagging uint8) bool {
 // Lag returns the present one, given by how much the calendar is beyond what the machine vouches for.
 func (c *Clock) Lag(by command.Time, now time.Duration) Lag {
 	lagging, inStep, conceding := c.survey(now)
+	if c.mayGoOn {
+		c.goOnFromLabel(by, lagging, inStep, conceding, now)
+	}
 	fast, everybody := bits.OnesCount8(lagging), uint8(1<<len(c.peers)-1)
 	if Notable(by) {
 		fast++
@@ -103,7 +108,27 @@ func (c *Clock) Lag(by command.Time, now time.Duration) Lag {
 		c.fast.away = everybody
 	}
 	c.fast.away &^= inStep
-	return Lag{By: by, Anywhere: !c.fast.explain(by, lagging), Away: c.fast.away}
+	return Lag{By: by, Anywhere: !c.fast.explain(by, lagging), Away: c.fast.away, Fast: c.fast.peers}
+}
+
+// goOnFromLabel has a fast machine's new process take up what the last one knew, once it is sure that the cluster
+// lost no time in between. Its own lead would have grown by that, unless it was frozen for just as long. So it also
+// needs witnesses: the rest of a majority, whose calendars show the cluster's time. A fast or slow one shows nothing.
+func (c *Clock) goOnFromLabel(by command.Time, lagging, inStep uint8, conceding bool, now time.Duration) {
+	before := fastOnes{peers: c.lag.Fast, ownBy: c.lag.By, away: c.lag.Away}
+	if !c.resumed || conceding || !before.explain(by, lagging) {
+		c.mayGoOn = false
+		return
+	}
+	witnesses := 0
+	for id := range c.peers {
+		if (inStep&^lagging)&(1<<id) != 0 && !Notable(c.last-c.peers[id].wall.earliest(now)) {
+			witnesses++
+		}
+	}
+	if witnesses >= len(c.peers)/2 {
+		c.fast, c.mayGoOn = before, false
+	}
 }
 
 // survey returns the peers whose calendars are well ahead, and those that vouch for no more than

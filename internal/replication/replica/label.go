@@ -49,7 +49,16 @@ type label struct {
 // rooms is by replica id.
 type rooms [paxos.MaxReplicas]quota.Footprint
 
+// stored is as much of the label as its format holds. Format 7 has no place for the fast clocks.
+func (l label) stored() label {
+	if l.format < format.Eight {
+		l.lag.Fast = 0
+	}
+	return l
+}
+
 func (l label) write(folder disk.Folder) error {
+	l = l.stored()
 	var w wire.Writer
 	l.format.Write(&w)
 	w.Int(l.id)
@@ -67,6 +76,9 @@ func (l label) write(folder disk.Folder) error {
 	if l.lag != (clock.Lag{}) {
 		w.Fixed(uint64(l.lag.By))
 		w.Byte(l.lag.Flags())
+	}
+	if l.lag.Fast != 0 {
+		w.Byte(l.lag.Fast)
 	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
@@ -90,7 +102,10 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 		l.home = r.Fixed()
 	}
 	if len(r.Rest()) > 0 {
-		l.lag = clock.LagOf(command.Time(r.Fixed()), r.Byte())
+		l.lag = clock.LagOf(command.Time(r.Fixed()), r.Byte(), 0)
+	}
+	if len(r.Rest()) > 0 {
+		l.lag.Fast = r.Byte()
 	}
 	return l, r.End()
 }
@@ -201,7 +216,7 @@ func (k *keptLabel) saveLag(lag clock.Lag) error {
 func (k *keptLabel) repair() (damaged bool, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if found, err := readLabel(k.folder, k.supported); k.removed || err == nil && found == k.label {
+	if found, err := readLabel(k.folder, k.supported); k.removed || err == nil && found == k.label.stored() {
 		return false, nil
 	}
 	return true, k.label.write(k.folder)
