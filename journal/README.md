@@ -521,3 +521,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1421: [What a backup carries, and where it goes](1421-what-a-backup-carries-and-where-it-goes.md)
 - 1470: [A replica without a history waits for an anchor](1470-a-replica-without-a-history-waits-for-an-anchor.md)
 - 1471: [A restart remembers whose clocks were fast](1471-a-restart-remembers-whose-clocks-were-fast.md)
+- 1472: [Which of the clocks' cases have a proof](1472-which-clock-cases-have-a-proof.md)

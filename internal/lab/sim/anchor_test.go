@@ -331,7 +331,7 @@ func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
 	s.strictStart = true
 	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
 	w.leap, w.clockError = 3*time.Hour, 3*time.Hour
-	knownbug.Expect(t, "If most clocks move forward while their machines reboot, keys can end early.", func() error {
+	knownbug.Expect(t, "A machine that stayed up can be too late to correct clocks that rebooted fast.", func() error {
 		return errors.Join(w.run(1, func() {
 			w.healAll()
 			t := &lagTrial{world: w}
