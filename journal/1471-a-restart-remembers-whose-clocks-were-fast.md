@@ -22,3 +22,6 @@ It gives the label up for good if meanwhile it sees a concession, a longer lead 
 `clock.TestANewProcessGoesOnFromItsLabelOnlyIfNothingHasChanged` and `replica.TestALabelNamesFastClocksOnlyFromFormatEight` have the rest. Nine bugs are planted in `clocks.patch`.
 
 **The cost.** The label is also written when the set of fast clocks changes. A restart without enough right clocks in sight still forgets, and must: it sees just what it sees in the last two columns.
+
+**A seed that was dealt anew.** The label's new writes shift the simulator's draws, and strict seed 334 then failed: a command ran 6.9 s before an earlier one was proposed. It fails alike with the rules of this entry and of 1470 taken out.
+A clock had gone back in a power cut, and a bare majority went on from the agreed clock, as the assumptions allow. The check of commands' times did not allow for that.
