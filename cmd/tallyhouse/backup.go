@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -38,6 +40,10 @@ FILE may be a pipe, or "-" for standard output. What went there is whole only if
 			case salvage != "":
 				summary, err = backup.Salvage(salvage, args[0], backup.Bar("salvaging"))
 			default:
+				if backup.IsStream(args[0]) {
+					// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.
+					signal.Reset(os.Interrupt, syscall.SIGTERM)
+				}
 				summary, err = backup.Save(cmd.Context(), client, addrs, args[0], backup.Bar("saving"))
 			}
 			if err != nil {

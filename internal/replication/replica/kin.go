@@ -13,7 +13,7 @@ import (
 
 // ErrForeign ends a replica that was started on another cluster's folder.
 var ErrForeign = errors.New("the folder belongs to another cluster than the other replicas do; " +
-	"use this replica's own folder, or an empty one (to restore a backup, stop every replica and restore the same file on all)")
+	"use this replica's own folder, or an empty one (to restore a backup, stop every replica and restore the same file on all, with the same release and flags)")
 
 // Name returns as much as is known of the name of the Node's cluster.
 func (n *Node) Name() lineage.Name { return n.beacons.Name() }

@@ -25,6 +25,12 @@ func IsStandardOutput(path string) bool {
 	return path == standardStream || err == nil && outErr == nil && os.SameFile(named, out)
 }
 
+// IsStream reports whether path is standard output, a pipe or a device.
+func IsStream(path string) bool {
+	info, err := os.Stat(path)
+	return IsStandardOutput(path) || err == nil && !info.Mode().IsRegular() && !info.IsDir()
+}
+
 // A destination takes a backup. A file is replaced only by one that is verified and durable.
 // A pipe or a device gets the bytes as they come, so it allows no second try once any have gone.
 type destination struct {
@@ -70,7 +76,11 @@ func (d *destination) open() (err error) {
 }
 
 func (d *destination) createFile() error {
-	target, _ := filepath.EvalSymlinks(d.path) // a link goes on leading to the backup
+	target, err := filepath.EvalSymlinks(d.path) // a link goes on leading to the backup
+	if next, notLink := os.Readlink(d.path); err != nil && notLink == nil {
+		// Its volume may not be mounted, and a file in the link's place would hide that.
+		return fmt.Errorf("it is a link to %s, which does not exist; name that file itself", next)
+	}
 	file, err := durable.Create(cmp.Or(target, d.path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the folder %s does not exist", filepath.Dir(d.path))

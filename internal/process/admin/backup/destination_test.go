@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -58,6 +59,29 @@ func TestABackupStreamsIntoANamedPipe(t *testing.T) {
 	}
 }
 
+func TestABackupWhoseReaderStallsEndsAtTheFirstSignal(t *testing.T) {
+	addrs, asked := sending(t, stream(t, 0))
+	r, w, err := os.Pipe()
+	must(t, err)
+	defer r.Close()
+	defer w.Close()
+	w.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	w.Write(make([]byte, 4<<20)) // which leaves the pipe full
+
+	ctx := localtest.Context(t)
+	cmd := exec.CommandContext(ctx, localtest.PlainBinary(t), "backup", "-", "--http", addrs[0])
+	cmd.Stdout = w
+	must(t, cmd.Start())
+	for asked.Load() == 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(100 * time.Millisecond) // for it to reach the write
+	must(t, cmd.Process.Signal(syscall.SIGTERM))
+	if err := cmd.Wait(); err == nil || ctx.Err() != nil {
+		t.Errorf("it gave %v, and the test's wait %v", err, ctx.Err())
+	}
+}
+
 func TestAStreamThatBreaksOffFailsAndGetsNoSecondBackup(t *testing.T) {
 	whole := stream(t, 0)
 	addrs, asked := sending(t, whole[:len(whole)-1], whole)
@@ -87,7 +111,9 @@ func TestABadDestinationIsFoundBeforeAnyReplicaWorks(t *testing.T) {
 	addrs, asked := sending(t, stream(t, 0), stream(t, 0))
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "file"), nil, 0o600))
+	must(t, os.Symlink("unmounted/backup", filepath.Join(dir, "link")))
 	for path, cause := range map[string]string{
+		dir + "/link":           "link to unmounted/backup, which does not exist",
 		dir + "/missing/backup": "missing does not exist",
 		dir + "/file/backup":    "not a directory",
 		dir:                     "it is a folder",

@@ -27,8 +27,8 @@ const lagMagic = "tallyhouse backup 3\n"
 const leastLag = 100 * time.Millisecond
 
 // lagOf returns how far the cluster's time is behind what a majority of the replicas' clocks show.
-// It is zero unless a majority has answered.
-func lagOf(view status.View) time.Duration {
+// It is zero unless a majority has answered. possible is the most that it may be, if the silent ones are like those that have.
+func lagOf(view status.View) (lag, possible time.Duration) {
 	var lags []time.Duration
 	for _, m := range view.Replicas {
 		if m.Voting() && m.Report != nil {
@@ -36,15 +36,23 @@ func lagOf(view status.View) time.Duration {
 		}
 	}
 	slices.Sort(lags)
-	if at := len(lags) - (len(view.Replicas)/2 + 1); at >= 0 && lags[at] >= leastLag {
-		return lags[at].Round(time.Millisecond)
+	shownBy := func(replicas int) time.Duration {
+		if at := len(lags) - max(replicas, 1); at >= 0 && lags[at] >= leastLag {
+			return lags[at].Round(time.Millisecond)
+		}
+		return 0
 	}
-	return 0
+	majority, silent := len(view.Replicas)/2+1, len(view.Replicas)-len(lags)
+	return shownBy(majority), shownBy(majority - silent)
 }
 
 // lagPreamble returns what must go before the cluster's next backup, which is mostly nothing.
 func lagPreamble(view status.View, warnings io.Writer) []byte {
-	lag := lagOf(view)
+	lag, possible := lagOf(view)
+	if lag == 0 && possible > 0 {
+		fmt.Fprintf(warnings, "the cluster's time may lag by %v, but too few replicas have answered to tell, so the backup records no lag: "+
+			"give --http all their addresses, or if their clocks are right, restore it with --rewind=-%[1]v\n", possible)
+	}
 	if lag == 0 {
 		return nil
 	}

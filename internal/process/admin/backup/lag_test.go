@@ -34,7 +34,7 @@ func TestALagIsWhatAMajorityOfTheClocksShow(t *testing.T) {
 		{[]float64{-60, 0, -3600, -61, 0}, time.Minute},
 		{[]float64{-0.5, -0.5, -0.5}, 500 * time.Millisecond},
 	} {
-		if got := lagOf(viewOf(format.Eight, c.offsets...)); got != c.want {
+		if got, _ := lagOf(viewOf(format.Eight, c.offsets...)); got != c.want {
 			t.Errorf("%v give a lag of %v, and not %v", c.offsets, got, c.want)
 		}
 	}
@@ -44,6 +44,24 @@ func TestABackupOfFormat7KeepsItsBytesAndSaysWhatToDo(t *testing.T) {
 	var warning strings.Builder
 	if preamble := lagPreamble(viewOf(format.First, -60, -60, -60), &warning); preamble != nil || !strings.Contains(warning.String(), "--rewind=-1m0s") {
 		t.Errorf("the preamble is %q, and the warning %q", preamble, &warning)
+	}
+}
+
+func TestALagThatTooFewReplicasShowIsNotPassedOverInSilence(t *testing.T) {
+	for _, c := range []struct {
+		offsets []float64
+		warns   bool
+	}{
+		{[]float64{-60, -60}, true},
+		{[]float64{-60, -60, 0}, true},
+		{[]float64{-60, -60, 0, 0, 0}, false},
+		{[]float64{0, 0}, false},
+		{nil, false},
+	} {
+		var warning strings.Builder
+		if preamble := lagPreamble(viewOf(format.Eight, c.offsets...), &warning); preamble != nil || strings.Contains(warning.String(), "--rewind=-1m0s") != c.warns {
+			t.Errorf("%v give the preamble %q, and the warning %q", c.offsets, preamble, &warning)
+		}
 	}
 }
 
