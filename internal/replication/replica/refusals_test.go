@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// The replica that lags has not yet reclaimed the room of a deleted key, nor seen the key that took it.
+func TestAKeyThatWasJustMadeInAFullShareWorksThroughEveryReplica(t *testing.T) {
+	long := strings.Repeat("x", 100) // so that no such key fits in what the others leave
+	inEachFormat(t, func(t *testing.T, s *smallShares) {
+		s.ask(0, manyKeys("a:old"+long, 1))
+		for s.fill(0) != "small OOM" {
+		}
+		s.wait(time.Second)
+		s.lag = 100 * time.Millisecond
+		s.ask(0, command.Op{Kind: command.KindDel, Key: []byte("a:old" + long + "0")}.Append(nil))
+		for until := s.now + 10*time.Second; s.ask(0, manyKeys("a:new"+long, 1)) != "OK"; s.wait(10 * time.Millisecond) {
+			if s.now > until {
+				t.Fatal("a deleted key's room does not come back")
+			}
+		}
+		reply := s.ask(4, command.Op{Kind: command.KindIncrBy, Key: []byte("a:new" + long + "0"), N: 1}.Append(nil))
+		knownbug.Expect(t, "A key that has just taken the last room can get `OOM` through another replica.", func() error {
+			if strings.HasPrefix(reply, "OOM") {
+				return fmt.Errorf("a key that exists gets %s", reply)
+			}
+			return nil
+		})
+	})
+}
