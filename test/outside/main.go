@@ -24,7 +24,7 @@ func main() {
 	flag.Uint64Var(&r.seed, "seed", 1, "fixes the faults, but not the load or the timing")
 	flag.DurationVar(&r.length, "for", 0, "play episodes for at least this long (default: each once)")
 	flag.StringVar(&r.cluster.Binary, "binary", "bin/tallyhouse-hooks", "the store, built with -tags testhooks")
-	flag.StringVar(&r.cluster.OtherRelease, "other-release", "", "a neighbouring release; each start of a process picks one of the two")
+	flag.StringVar(&r.cluster.OtherRelease, "other-release", "", "the release after -binary; each restart of a process picks one of the two")
 	flag.IntVar(&r.cluster.Port, "port", 7400, "the first of 120 ports, on a loopback address of the round's own")
 	flag.Int64Var(&r.cluster.MaxDisk, "max-disk", 32, "in MiB")
 	flag.Int64Var(&r.cluster.MaxMemory, "max-memory", 256, "in MiB")

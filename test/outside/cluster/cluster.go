@@ -34,7 +34,7 @@ const GoClient = 7
 // Config is how a cluster is set up.
 type Config struct {
 	Binary             string        // built with -tags testhooks, so that clocks can be moved
-	OtherRelease       string        // if set, each start of a process picks this binary or that one
+	OtherRelease       string        // if set, a newer release: each start after the first picks one of the two
 	Port               int           // the first of 120
 	MaxDisk, MaxMemory int64         // in MiB
 	Flags              []string      // more for the replicas
@@ -72,7 +72,10 @@ func Found(config Config, dir string, l *ledger.Ledger) *Cluster {
 			panic(fmt.Sprintf("init: %v: %s", err, out))
 		}
 	}
+	// A newer founder would choose a format that the older release lacks.
+	c.OtherRelease = ""
 	c.Start(Everybody...)
+	c.OtherRelease = config.OtherRelease
 	return c
 }
 

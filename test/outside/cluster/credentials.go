@@ -24,8 +24,8 @@ const (
 	edgeUser = "edge"
 )
 
-// Share is the room, in bytes, of each of the tenants greedy: and modest:.
-const Share = 256 << 10
+// Share is the room, in bytes, of each tenant that has one, and Shares is how many do.
+const Share, Shares = 256 << 10, 4
 
 var users = fmt.Sprintf(`
 tenants:
@@ -33,6 +33,8 @@ tenants:
   - {name: counted, prefixes: ["counted:"]}
   - {name: greedy, prefixes: ["greedy:"], share: %[1]dB}
   - {name: modest, prefixes: ["modest:"], share: %[1]dB}
+  - {name: flooded, prefixes: ["flooded:"], share: %[1]dB}
+  - {name: crowded, prefixes: ["shop:account=crowded-"], share: %[1]dB}
 users:
   - {name: ops, role: admin, secret_file: ops.secret}
   - {name: edge, role: admin, secret_file: edge.secret}

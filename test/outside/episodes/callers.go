@@ -182,7 +182,7 @@ func fillANewStore(s *Stage) {
 	}
 	room := history.Int(string(lines[len(lines)-1][1]))
 	if s.Secure {
-		room -= 2 * cluster.Share / 32 // at most so many would fit in what is kept for the tenants
+		room -= cluster.Shares * cluster.Share / 32 // at most so many would fit in what is kept for the tenants
 	}
 	conn := s.RESP(id).Dial()
 	defer conn.Close()

@@ -12,6 +12,7 @@ var clocks = []Episode{
 	{"clocks-jump", wrongClocks(clocksJump)},
 	{"clocks-and-restarts", wrongClocks(clocksAndRestarts)},
 	{"clocks-in-a-bare-majority", wrongClocks(clocksInABareMajority)},
+	{"clock-where-needed", wrongClocks(clockWhereNeeded)},
 	{"clocks-of-the-dead", wrongClocks(clocksOfTheDead)},
 }
 
@@ -64,6 +65,21 @@ func clocksInABareMajority(s *Stage, offset string) {
 		s.Start(id)
 		time.Sleep(2 * time.Second)
 	}
+}
+
+// clockWhereNeeded leaves a bare majority with one clock that has gone wrong, which must serve also after that replica's restart.
+func clockWhereNeeded(s *Stage, offset string) {
+	s.SetClock(offset, s.r[0])
+	time.Sleep(time.Second)
+	if s.coin() {
+		s.Reboot(s.r[0])
+		s.Heal()
+	}
+	s.Kill(s.r[3:]...)
+	s.mustServe(26, time.Second, s.r[:3]...)
+	s.Kill(s.r[0])
+	s.Start(s.r[0])
+	s.mustServe(26, time.Second, s.r[:3]...)
 }
 
 // clocksOfTheDead switches off each machine whose clock goes wrong. What it last said must not add up to a majority.

@@ -21,7 +21,7 @@ type Episode struct {
 
 // All returns the episodes that suit a cluster.
 func All(secure bool) []Episode {
-	all := slices.Concat(crashes, cuts, disks, clocks, mistakes, mixups, pairs, junk, callers)
+	all := slices.Concat(crashes, cuts, delays, disks, clocks, mistakes, mixups, pairs, junk, callers)
 	if secure {
 		all = append(all, intruders...)
 	}
@@ -173,6 +173,7 @@ func (s *Stage) unnoticed(promise int, during func()) {
 // silent wants no answer from some processes, which can reach no majority, while something goes on.
 func (s *Stage) silent(promise int, ids []int, during func()) {
 	since := ledger.Now()
+	defer s.load.ListAt(ids)()
 	during()
 	s.load.Probes.ExpectSilence(load.Stretch{From: since, To: ledger.Now(), Processes: slices.Clone(ids), Promises: []int{promise}})
 }

@@ -48,6 +48,7 @@ const (
 	Multi         Form = "multi"
 	Watch         Form = "watch" // WATCH of one key
 	Script        Form = "script"
+	RoamingScript Form = "roaming-script" // it declares one of its keys at most
 	FailingScript Form = "failing-script" // it ends with an error of its own, and its writes stay
 	EndlessScript Form = "endless-script" // it passes its limit of work, and must write nothing
 	HTTP          Form = "http"
@@ -72,7 +73,7 @@ type Request struct {
 	Outcome    Outcome
 	Reply      string
 	Error      string `json:",omitempty"` // in full
-	Hurried    bool   `json:",omitempty"` // it named a deadline, or was in a long pipeline, so a refusal is no surprise
+	Hurried    bool   `json:",omitempty"` // it named a deadline, was in a long pipeline or met a full share, so a refusal is no surprise
 }
 
 // OnlyReads is true of a request that can change nothing.

@@ -173,7 +173,7 @@ func (m moment) apply(r *Request, watchMayMiss bool) bool {
 
 func replyTo(form Form, replies []string) string {
 	switch form {
-	case Multi, Script:
+	case Multi, Script, RoamingScript:
 		return Array(replies...)
 	case FailingScript:
 		return "-MINE"

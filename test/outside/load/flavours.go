@@ -74,6 +74,7 @@ var flavours = []flavour{
 		mostlyPlain(history.Script, history.Script, history.Script, history.Script, history.FailingScript, history.EndlessScript),
 		slices.Concat(counting, holding, setting, expiring), nil,
 	},
+	{"undeclared", []int{13, 16}, halfPlain(history.RoamingScript), slices.Concat(counting, holding, setting, expiring, collecting), nil},
 	{"ids", []int{30}, halfPlain(once), slices.Concat(counting, holding), repeatable},
 	{"http", []int{31}, halfPlain(history.HTTP), slices.Concat(counting, holding), posting},
 	{"go", []int{29, 32}, halfPlain(history.GoClient), slices.Concat(counting, holding), calling},
@@ -86,6 +87,8 @@ var flavours = []flavour{
 
 // speaksOnlyRESP is false of flavours that use a protocol which knows only database 0.
 func (f *flavour) speaksOnlyRESP() bool { return !slices.ContainsFunc(f.forms, isOtherProtocol) }
+
+func hasText(template string) bool { return strings.Contains(template, "$text") }
 
 func isOtherProtocol(form history.Form) bool {
 	return form == history.HTTP || form == history.GoClient || form == history.GRPC
@@ -178,6 +181,8 @@ func (ld *Load) readEverything(g *group) (requests []*history.Request) {
 	switch g.name {
 	case "collections":
 		reads = "HGETALL $hash|LRANGE $list 0 -1|ZRANGE $zset 0 -1 WITHSCORES"
+	case "undeclared":
+		reads += "|HGETALL $hash|LRANGE $list 0 -1|ZRANGE $zset 0 -1 WITHSCORES"
 	case "limiters":
 		reads += "|TH.TAKE $bucket 0 300 3000000000000|TH.WINDOW $window 0 300 3000000000000"
 	}

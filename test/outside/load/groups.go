@@ -44,6 +44,9 @@ const (
 func (gs *groups) create() *group {
 	g := &group{flavour: &flavours[len(gs.all)%len(flavours)], database: "0"}
 	g.prefix = fmt.Sprint(accountPrefix, "g", len(gs.all), "-")
+	if rand.N(6) == 0 && !slices.ContainsFunc(g.commands, hasText) {
+		g.prefix = fmt.Sprint(crowdedPrefix, len(gs.all), "-")
+	}
 	if g.speaksOnlyRESP() {
 		g.database = Pick("0", "0", "7")
 	}
@@ -165,7 +168,7 @@ func (ld *Load) play(conn *talk.Conn, g *group, requests []*history.Request) {
 		conn.Patience = time.Microsecond + rand.N(3*time.Millisecond)
 	}
 	for _, r := range requests {
-		r.Process, r.Hurried = conn.Process, deadline > 0 || hangsUp || len(requests) >= deepPipeline
+		r.Process, r.Hurried = conn.Process, deadline > 0 || hangsUp || len(requests) >= deepPipeline || ld.isAtItsShare(g)
 	}
 	setup := [][]string{{"SELECT", g.database}, {"TH.DEADLINE", strconv.Itoa(deadline)}}
 	switch first := requests[0]; {
@@ -198,7 +201,7 @@ func exchange(conn *talk.Conn, setup [][]string, requests []*history.Request) {
 		replies, _ := conn.Replies(len(encode(r)))
 		r.Sent, r.Done, r.Reply = sent, ledger.Now(), replies[len(replies)-1]
 		r.Outcome = history.OutcomeOf(r.Reply)
-		if r.Form == history.EndlessScript && r.Reply[0] == '-' || (r.Reply == "-ERR" || r.Reply == "-EXECABORT") && r.Form != history.Plain {
+		if r.Form == history.EndlessScript && r.Reply[0] == '-' || (r.Reply == "-ERR" || r.Reply == "-EXECABORT") && r.Form != history.Plain && r.Form != history.RoamingScript {
 			r.Outcome = history.Refused // it passed a limit
 		}
 		if talk.IsError(r.Reply) {
@@ -225,6 +228,7 @@ end `
 
 var scriptEndings = map[history.Form]string{
 	history.Script:        "return replies",
+	history.RoamingScript: "return replies",
 	history.FailingScript: "return redis.error_reply('MINE on purpose')",
 	history.EndlessScript: "while true do end",
 }
@@ -238,7 +242,11 @@ func encode(r *history.Request) [][]string {
 	case history.Multi:
 		return slices.Concat([][]string{{"MULTI"}}, r.Commands, [][]string{{"EXEC"}})
 	}
-	eval := append([]string{"EVAL", relay + scriptEndings[r.Form], strconv.Itoa(len(r.Keys))}, r.Keys...)
+	declared := r.Keys
+	if r.Form == history.RoamingScript && !r.Format7 {
+		declared = r.Keys[:r.ID%2]
+	}
+	eval := append([]string{"EVAL", relay + scriptEndings[r.Form], strconv.Itoa(len(declared))}, declared...)
 	for _, c := range r.Commands {
 		eval = slices.Concat(eval, []string{strconv.Itoa(len(c))}, c)
 	}

@@ -4,7 +4,7 @@
 //   - Tallies are many counters that only rise, so arithmetic can judge them.
 //   - Probes ask each process for the same hot keys, and so also show who is answering.
 //   - Trials are requests that are aimed at one weak spot each.
-//   - A filler makes keys until the store is full.
+//   - A filler makes keys until the store is full. With users, others keep two tenants at their limits.
 package load
 
 import (
@@ -72,6 +72,10 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 		ld.clients.Go(func() { ld.repeat(ctx, id, 5*config.Rest, ld.raiseTallies) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, time.Second, ld.readLongReplies) })
 		ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.fill) })
+		if c.Secure {
+			ld.clients.Go(func() { ld.repeat(ctx, id, 40*time.Millisecond, ld.floodShare) })
+			ld.clients.Go(func() { ld.repeat(ctx, id, 10*time.Millisecond, ld.crowdShare) })
+		}
 	}
 	for _, t := range ld.trials() {
 		ld.clients.Go(func() { ld.repeatTrial(ctx, t) })
@@ -87,6 +91,9 @@ func (ld *Load) Stop() {
 	ld.clients.Wait()
 	ld.fronts.close()
 }
+
+// Format7 is true of a cluster that keeps the meanings of version 0.1.
+func (ld *Load) Format7() bool { return ld.format7 }
 
 // Lull has all clients but the probes rest, or go on again.
 func (ld *Load) Lull(on bool) { ld.lull.Store(on) }

@@ -59,3 +59,20 @@ func TestWrongProbesAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestALifeThatWasCutShortIsCaught(t *testing.T) {
+	const ms = time.Millisecond
+	write := look{sent: 0, done: 1000 * ms}
+	for _, c := range []struct {
+		from, to time.Duration // when the key is alive
+		fits     bool
+	}{{0, 400 * ms, true}, {900 * ms, 1300 * ms, true}, {300 * ms, 400 * ms, false}, {0, 0, false}, {900 * ms, 1500 * ms, false}} {
+		var looks []look
+		for at := time.Duration(0); at < 1600*ms; at += 25 * ms {
+			looks = append(looks, look{at, at + ms, c.from <= at && at < c.to})
+		}
+		if fitsOneLife(write, looks, 50*ms) != c.fits {
+			t.Errorf("a key that was alive from %v to %v is judged wrongly", c.from, c.to)
+		}
+	}
+}

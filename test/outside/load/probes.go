@@ -47,6 +47,7 @@ func (s Stretch) covers(process int, sent, done time.Duration) bool {
 type Probes struct {
 	mu       sync.Mutex
 	all      []probe // in the order of their replies
+	pages    []firstPage
 	silences []Stretch
 	calms    []Stretch
 }
@@ -106,6 +107,9 @@ func (ps *Probes) judge(l *ledger.Ledger, config Config) {
 	ps.judgeCounter(l)
 	for _, p := range ps.all {
 		ps.judgeSilence(l, p.process, p.sent, p.done, p.answered(), p)
+	}
+	for _, p := range ps.pages {
+		ps.judgeSilence(l, p.process, p.sent, p.done, p.answered, p)
 	}
 	if !config.Timed {
 		return

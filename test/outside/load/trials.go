@@ -43,7 +43,15 @@ func (ld *Load) trials() []trial {
 		{"limits", 300 * time.Millisecond, atAndBeyondALimit},
 		{"forged-descriptor", 200 * time.Millisecond, forgedDescriptor},
 		{"envoy-limit", 500 * time.Millisecond, envoyLimit},
+		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
+	}
+	if ld.cluster.OtherRelease == "" {
+		// Each listing makes a barrier, and frequent ones would hide a command's stale time.
+		all = append(all, trial{"fresh-listing", 2 * time.Second, freshListing})
+	}
+	if ld.Timed && !ld.format7 {
+		all = append(all, timeTrials...)
 	}
 	if ld.cluster.Secure {
 		all = append(all, trial{"trespass", 50 * time.Millisecond, trespass}, trial{"foreign-id", 200 * time.Millisecond, foreignID})
@@ -54,16 +62,15 @@ func (ld *Load) trials() []trial {
 func (ld *Load) repeatTrial(ctx context.Context, t trial) {
 	for ; ctx.Err() == nil; time.Sleep(t.rest) {
 		if !ld.lull.Load() {
-			ld.attempt(t)
+			ld.attempt(t, Pick(cluster.Everybody...))
 		}
 	}
 }
 
-func (ld *Load) attempt(t trial) {
-	dial := func() *talk.Conn {
-		return ld.cluster.RESP(Pick(cluster.Everybody...)).Within(ld.cluster.Patience / 3).Dial()
-	}
-	at := attempt{ld, dial(), dial(), ld.Key(t.name)}
+// attempt runs a trial once, with its first connection to that process.
+func (ld *Load) attempt(t trial, first int) {
+	dial := func(id int) *talk.Conn { return ld.cluster.RESP(id).Within(ld.cluster.Patience / 3).Dial() }
+	at := attempt{ld, dial(first), dial(Pick(cluster.Everybody...)), ld.Key(t.name)}
 	defer at.a.Close()
 	defer at.b.Close()
 	if !at.a.Broken() && !at.b.Broken() {
