@@ -18,7 +18,7 @@
  */
 #include "common.h"
 
-#define NO_STALE_VOTES		1	/* a voter calls a command clean, however old its stamp */
+#define LATE_VOTED_CLEAN	1	/* a voter calls a command clean, however old its stamp */
 #define FORGETS_BASE_TIME	2	/* a voter goes by its clock alone */
 #define PICKS_UNCONFIRMED	3	/* a maybe chosen command keeps its stamp on two votes */
 #define PICKS_LATE		4	/* it keeps one that a majority confirmed, however long ago */
@@ -72,7 +72,24 @@ byte who, which, read, own, told, gone;
 
 #define reads(i) (read >> (i) & 1)
 
+/* Forgets what can no longer matter, and checks the promises. */
 inline tidy() {
+	for (i : 0 .. N - 1) {
+		for (c : 0 .. 1) {
+			if
+			:: extension[c] != 0 || stamp[c] == 1 || i == c -> replica[i] = replica[i] & ~(4 << 3 * c)
+			:: else
+			fi
+		}
+		if
+		:: length > 0 -> replica[i] = replica[i] & ~64
+		:: else
+		fi;
+		if
+		:: vote(i, 0) != 0 && vote(i, 1) != 0 -> replica[i] = replica[i] & 127
+		:: else
+		fi
+	}
 	for (i : 3 .. N - 1) {
 		j = i;
 		do
@@ -107,7 +124,7 @@ inline tidy() {
 inline cast(i, c) {
 	time = (weak(FORGETS_BASE_TIME) -> clock(i) : max(clock(i), historyTime[base(i)]));
 	if
-	:: stamp[c] < time && !weak(NO_STALE_VOTES) || vote(i, 1 - c) != 0 && !inBase(i, 1 - c) -> clean = UNCLEAN
+	:: stamp[c] < time && !weak(LATE_VOTED_CLEAN) || vote(i, 1 - c) != 0 && !inBase(i, 1 - c) -> clean = UNCLEAN
 	:: else -> clean = (inBase(i, 1 - c) -> CLEAN_AFTER : CLEAN)
 	fi;
 	replica[i] = replica[i] | (clean | time << 2) << 3 * c | (vote(i, 1 - c) != 0 && c == 1) << 6;
@@ -194,24 +211,19 @@ end:	do
 			tidy()
 		}
 	}
-	:: atomic { now ->
-		choose(who, 0, N - 1);
-		d_step { replica[who] = replica[who] | 1 << 7; tidy() }
-	}
+	/* A replica's clock and base matter only when it votes, so that is when they may have moved on. */
 	:: atomic {
-		choose(who, 0, N - 1); choose(which, 0, 1);
+		choose(who, 0, N - 1); choose(which, 0, 1); choose(own, clock(who), max(clock(who), now)); choose(read, base(who), length);
 		d_step {
+			swap = replica[who];
+			replica[who] = replica[who] & 127 | own << 7 | read << 8;
 			if
 			:: !sent[which] && who == which -> sent[who] = 1; sentAt[who] = now; stamp[who] = clock(who); cast(who, which)
 			:: sent[which] && vote(who, which) == 0 && !inBase(who, which) -> cast(who, which)
-			:: else
+			:: else -> replica[who] = swap
 			fi;
 			tidy()
 		}
-	}
-	:: atomic { length > 0 ->
-		choose(who, 0, N - 1);
-		d_step { replica[who] = replica[who] + (base(who) < length) * 256; tidy() }
 	}
 	:: atomic {
 		choose(which, 0, 1); choose(told, 0, 1);
@@ -220,7 +232,7 @@ end:	do
 			for (i : 0 .. N - 1) { clean = clean + (vote(i, which) >= CLEAN) }
 			if
 			:: told && sent[which] && word[which] == 0 && extension[which] == 0 -> word[which] = GIVEN_UP
-			:: !told && clean >= FAST && !inBase(which, which) && (word[which] == 0 || weak(LEARNS_AFTER_ITS_WORD)) ->
+			:: !told && clean >= FAST && (word[which] == 0 || weak(LEARNS_AFTER_ITS_WORD)) ->
 				word[which] = LEARNED;
 				printf("replica %d answers its command\n", which)
 			:: else
