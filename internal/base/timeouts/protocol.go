@@ -81,7 +81,7 @@ func (p Protocol) Stuck() time.Duration { return 20 * p.Dead }
 const (
 	// LateStamp is for a batch's stamp, beyond the round trip between replicas. Clocks that agree differ by less.
 	LateStamp = 30 * time.Millisecond
-	// LateDraft is from the start of a script that uses the time until its commit is proposed. One that takes
-	// longer runs again, in case it was only held up.
+	// LateDraft is from the start of a script that uses the time until its commit is proposed. One that has been
+	// held up for longer runs again.
 	LateDraft = 100 * time.Millisecond
 )

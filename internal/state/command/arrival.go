@@ -95,6 +95,19 @@ func (c Command) Backdate(by time.Duration) {
 	}
 }
 
+// Postdate says that each part which has an arrival may have come up to so much later, since its date may be from a frozen clock.
+func (c Command) Postdate(by time.Duration) {
+	if !c.TakesArrival() {
+		return
+	}
+	for part := range c.Parts() {
+		if part.Arrival() != 0 {
+			le.PutUint64(arrivalField(part), uint64(part.Arrival().Plus(Time(by))))
+			part.AddDoubt(by)
+		}
+	}
+}
+
 // Lead returns the most by which a part that has no arrival yet may have come before SetArrival will say.
 func (c Command) Lead() time.Duration {
 	if field := arrivalField(c); field != nil && c.Arrival() == 0 {

@@ -45,12 +45,13 @@ func (m *Machine) stampOfCommit(h *command.CommitHead) command.Time {
 
 // IsStaleCommit reports whether a valid command is a commit that should run again, and not be proposed at that
 // stamp. Its draft used a time from before the stamp last leapt, or has been held up since. One that
-// insists has taken as long before, so its script is merely slow.
+// insists may be as old as its insistence, which allows for how long its earlier runs took.
 func IsStaleCommit(c command.Command, stamp, leaptTo command.Time) bool {
 	if !c.IsCommit() {
 		return false
 	}
 	body := c.Body()
 	h := commitHead(body.Rest())
-	return !h.Timeless && (h.Stamp < leaptTo && leaptTo <= stamp || h.Insists == 0 && stamp-h.Stamp > command.Time(timeouts.LateDraft))
+	latest := h.Stamp.PlusMs(max(timeouts.LateDraft.Milliseconds(), h.Insists.Ms()))
+	return !h.Timeless && (h.Stamp < leaptTo && leaptTo <= stamp || stamp > latest)
 }

@@ -241,7 +241,7 @@ func (r *Runner) start(u *user, j *job, worker int) {
 	w, stamp := r.occupy(worker), r.host.Stamp()
 	u.running = true
 	for _, t := range j.tasks {
-		t.startedAt = r.now
+		t.begin(r.now, stamp)
 	}
 	r.host.Read(func(m *quota.Machine) { j.load(w.draft, m, stamp) }, func() {
 		r.host.Work(worker, func() { j.run(w) }, func() { r.end(u, j, worker) })

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -44,6 +45,8 @@ type task struct {
 	// startedAt is when its latest run began, and insists is for the next one's commit.
 	startedAt time.Duration
 	insists   command.Insistence
+	// stampedAt is the cluster's time at startedAt, or zero before the first run.
+	stampedAt command.Time
 	// Until yieldsUntil it may wait for a contest, and yielding says that it does.
 	yieldsUntil time.Duration
 	yielding    bool
@@ -65,6 +68,15 @@ func newTask(r Request) *task {
 	t.bytes = t.size()
 	t.ticks = ticksOf(t.command)
 	return t
+}
+
+// begin notes the start of a run. If the cluster's time has leapt since the last, this
+// machine was frozen, and may have dated the command by the old time.
+func (t *task) begin(now time.Duration, stamp command.Time) {
+	if leap := time.Duration(stamp-t.stampedAt) - (now - t.startedAt); t.stampedAt != 0 && leap > timeouts.LateStamp {
+		t.command.Postdate(leap)
+	}
+	t.startedAt, t.stampedAt = now, stamp
 }
 
 // size is the task's memory, without its result. It grows with the holds and ids that a script turns out to name.
