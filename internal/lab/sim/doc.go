@@ -12,6 +12,8 @@
 // the clients saw must be linearizable (judge.go). A replica has no hooks for this:
 // the oracle reads its log, at the level trace (observe.go).
 //
+// Each command must also run at a time that fits when it was proposed (times.go).
+//
 // Now and then a run rehearses the loss of a minority of its disks, on copies of the
 // others (durability.go). With -losses, a seed is about that alone (losses.go).
 //

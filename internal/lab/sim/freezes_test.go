@@ -22,19 +22,6 @@ func psetex(key string, life time.Duration) spoken {
 	return say(command.Op{Kind: command.KindSet, Key: []byte(key), N: 1, TTLMs: life.Milliseconds()}, "PSETEX", key, life.Milliseconds(), 1)
 }
 
-func withLagTrialIn(t *testing.T, f format.Number, acts func(*lagTrial)) {
-	s := plainShape(5)
-	s.foundedIn = f
-	withShapedLagTrial(t, s, acts)
-}
-
-// inEachFormat is withLagTrial, whether a proposer asks for the time or leaves that to the votes.
-func inEachFormat(t *testing.T, acts func(*lagTrial)) {
-	for f := format.Supported.Oldest; f <= format.Supported.Newest; f++ {
-		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { withLagTrialIn(t, f, acts) })
-	}
-}
-
 // freeze stops some machines with all their clocks. They wake cut off from the rest.
 func (t *lagTrial) freeze(frozenFor time.Duration, machines ...*machine) {
 	for _, m := range machines {
@@ -105,10 +92,50 @@ func TestAnEndedKeyIsNotFoundJustAfterASuspension(t *testing.T) {
 // Two machines that are frozen together bear out each other's old time.
 func TestAnEndedKeyIsNotFoundJustAfterAFreeze(t *testing.T) {
 	read := get("k")
-	for _, s := range []spoken{read, {read.args, eval(check.RelayScript, []string{"k"}, read.args...)}} {
+	for _, s := range []spoken{read, relayed(read)} {
 		for _, frozen := range [][]int{{4}, {0}, {0, 1}, {1, 0}, {3, 4}} {
 			withLagTrial(t, func(t *lagTrial) { t.readAfterAFreeze(false, s, frozen...) })
 		}
+	}
+}
+
+// The frozen pair vote clean, and the only other replica does not. The two that are cut off might have made a fast quorum.
+func TestAFrozenPairInABareMajorityFindsNoEndedKey(t *testing.T) {
+	const frozenFor, life = 300 * ms, 100 * ms
+	for _, through := range []int{0, 1} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.replyTo(psetex("k", life))
+			t.freeze(frozenFor, t.machines[:2]...)
+			t.isolate(3)
+			t.isolate(4)
+			read := get("k")
+			r := t.dial(t.machines[through]).send(read.args, read.command)
+			t.runFor(10 * ms)
+			t.heal(t.machines[:3])
+			if t.runUntil(5*time.Second, func() bool { return r.reply != nil }); r.reply.String() != "nil" {
+				t.failf("through replica %d, the read got %v", through, r.reply)
+			}
+			t.heal(t.machines)
+		})
+	}
+}
+
+// The replica cannot tell whether the try came before its freeze or after, so it must not be taken for a repeat.
+func TestAnIDThatEndedDuringAFreezeIsNotFound(t *testing.T) {
+	try := spoken{[]string{"TH.ONCE", "id", "100", "INCRBY", "k", "1"}, append(command.AppendOnce(nil, []byte("id"), 100), incrBy("k", 1).command...)}
+	for _, s := range []spoken{try, {try.args, eval(check.RelayScript, []string{"id", "k"}, try.args...)}} {
+		inEachFormat(t, func(t *lagTrial) {
+			m := t.machines[4]
+			t.scripted = true
+			t.replyTo(s)
+			t.freeze(300*ms, m)
+			r := t.dial(m).send(s.args, s.command)
+			t.runFor(10 * ms)
+			t.heal(t.machines)
+			if t.runUntil(time.Second, func() bool { return r.reply != nil }); !r.reply.IsHeldUp() && r.reply.String() != "2" {
+				t.failf("a new use of the id got %v", r.reply)
+			}
+		})
 	}
 }
 
@@ -293,11 +320,16 @@ func (t *lagTrial) submitDated(p *process, cmd command.Command, age command.Time
 	return got
 }
 
-// The reserve is cut off as it is proposed. It is judged by the clock of the last barrier, which is up to a second old.
+// The reserve is cut off as it is proposed. In format 7 it is judged by the clock of the last barrier, which is up to a second old.
 func TestAReserveThatIsStrandedForJustOverItsGraceDoesNotRun(t *testing.T) {
+	strandForJustOverTheGrace(t, format.First)
+	strandForJustOverTheGrace(t, format.Eight)
+}
+
+func strandForJustOverTheGrace(t *testing.T, f format.Number) {
 	const strandedFor = time.Duration(command.Grace) + 100*ms
 	s := plainShape(5)
-	s.barrierEvery = timeouts.BarrierEvery
+	s.barrierEvery, s.foundedIn = timeouts.BarrierEvery, f
 	for phase := 0 * ms; phase < s.barrierEvery; phase += 100 * ms {
 		withShapedLagTrial(t, s, func(t *lagTrial) {
 			m := t.machines[1]

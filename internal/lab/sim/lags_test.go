@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -18,6 +19,19 @@ func withShapedLagTrial(t *testing.T, s shape, acts func(*lagTrial)) {
 	w.leap, w.clockError = 3*time.Hour, 3*time.Hour
 	for _, err := range w.run(1, func() { w.healAll(); acts(&lagTrial{world: w}) }).Failures {
 		t.Error(err)
+	}
+}
+
+func withLagTrialIn(t *testing.T, f format.Number, acts func(*lagTrial)) {
+	s := plainShape(5)
+	s.foundedIn = f
+	withShapedLagTrial(t, s, acts)
+}
+
+// inEachFormat is withLagTrial, whether a proposer asks for the time or leaves that to the votes.
+func inEachFormat(t *testing.T, acts func(*lagTrial)) {
+	for f := format.Supported.Oldest; f <= format.Supported.Newest; f++ {
+		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { withLagTrialIn(t, f, acts) })
 	}
 }
 
@@ -121,7 +135,7 @@ func TestAKeyThatIsMadeJustAfterASecondJump(t *testing.T) {
 
 func makeKeyAfterAFreeze(t *testing.T, calendarRuns bool, before ...func(*lagTrial, *machine)) (broken error) {
 	const frozenFor, life = 300 * ms, 600 * ms
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		t.serve(t.machines)
 		m := t.machines[4]
 		for _, act := range before {
@@ -229,7 +243,7 @@ func TestTwoFastClocksRebootWhileTimeLeads(t *testing.T) {
 
 // Each jump comes before the echo that the last one asked for, and the majority needs that replica.
 func TestACalendarThatKeepsJumpingStopsNoCommands(t *testing.T) {
-	withLagTrial(t, func(t *lagTrial) {
+	inEachFormat(t, func(t *lagTrial) {
 		t.serve(t.machines)
 		t.machines[3].kill()
 		t.machines[4].kill()

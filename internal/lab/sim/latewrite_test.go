@@ -3,8 +3,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/check"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // seenFor makes a key through a replica whose messages are slow, and returns for how long another's reads can have found it.
@@ -45,4 +51,137 @@ func TestAKeyWhoseWriteIsHeldUpLivesItsTime(t *testing.T) {
 			t.Errorf("held up for %v, a key of %v lived for at most %v", slow, life, seen)
 		}
 	}
+}
+
+// holdUp has a replica's messages held from the moment at which it proposes a write, and returns when they were let go.
+func (t *lagTrial) holdUp(m *machine, s spoken, heldFor time.Duration) (write *request, releasedAt time.Duration) {
+	for to := range t.replicas {
+		t.links[m.id][to].held = true
+	}
+	t.scripted = true
+	write = t.dial(m).send(s.args, s.command)
+	t.runFor(heldFor)
+	t.heal(t.machines)
+	return write, t.now
+}
+
+// requireWholeLife has the key k, which nobody could see before a time, live from then on.
+func (t *lagTrial) requireWholeLife(write *request, unseenUntil, life time.Duration) {
+	if !t.runUntil(time.Second, write.ran) {
+		t.failf("the write got %v", write.reply)
+	}
+	t.runFor(unseenUntil + life - 5*ms - t.now)
+	if got := t.replyTo(get("k")).String(); got != `"1"` {
+		t.failf("a key of %v is gone after %v", life, t.now-unseenUntil)
+	}
+}
+
+func relayed(s spoken) spoken {
+	return spoken{s.args, eval(check.RelayScript, []string{"k"}, s.args...)}
+}
+
+func TestAScriptWhoseCommitIsHeldUpRunsAgain(t *testing.T) {
+	const life = 400 * ms
+	withLagTrial(t, func(t *lagTrial) {
+		write, releasedAt := t.holdUp(t.machines[4], relayed(psetex("k", life)), 60*ms)
+		t.requireWholeLife(write, releasedAt, life)
+	})
+}
+
+// The replica stops between the script's run and its proposal, so the batch itself is not late. A frozen one learns the time first.
+func TestAScriptThatWasDraftedBeforeAPauseRunsAgain(t *testing.T) {
+	const life = 400 * ms
+	for stoppedFor, frozen := range map[time.Duration]bool{200 * ms: false, 95 * ms: true} {
+		shape := plainShape(5)
+		shape.deadline = time.Second // as in production
+		withShapedLagTrial(t, shape, func(t *lagTrial) {
+			m, s := t.machines[4], relayed(psetex("k", life))
+			t.scripted = true
+			m.process.observer = &pauseAtDraft{observer: m.process.observer, process: m.process}
+			write := t.dial(m).send(s.args, s.command)
+			if t.runFor(stoppedFor); !m.process.paused || write.reply != nil {
+				t.failf("it did not stop at its draft")
+			}
+			if frozen { // its calendar has run on, and it believes its peers
+				m.gained, m.skew = m.gained-stoppedFor, m.skew+stoppedFor
+			}
+			m.process.resume()
+			t.requireWholeLife(write, t.now, life-timeouts.LateStamp)
+		})
+	}
+}
+
+// pauseAtDraft pauses a process when it has first run a script.
+type pauseAtDraft struct {
+	observer
+	process *process
+	done    bool
+}
+
+func (p *pauseAtDraft) drafted(call, commit command.Command) {
+	p.observer.drafted(call, commit)
+	p.process.paused, p.done = !p.done, true
+}
+
+func TestAKeyWithAnEndTakesTwoDelaysAtAnyDistance(t *testing.T) {
+	for _, oneWay := range []time.Duration{0, 80 * ms} {
+		withLagTrial(t, func(t *lagTrial) {
+			t.eachLink(func(from, to int) { t.links[from][to].slow = oneWay })
+			t.runFor(3 * time.Second)
+			s := psetex("k", time.Minute)
+			r := t.dial(t.machines[3]).send(s.args, s.command)
+			if t.runUntil(time.Second, r.ran); !r.ran() || r.answeredAt-r.sentAt > 2*(oneWay+t.delay) {
+				t.failf("at %v each way it got %v after %v", oneWay, r.reply, r.answeredAt-r.sentAt)
+			}
+		})
+	}
+}
+
+// lifeLostWithItsProposer has replicas 3 and 4 alone vote on a key, and acts while they are cut off from the rest.
+// Then 4 restarts, and 0 and 1 stop. It returns how much of the key's life was gone when it could first be seen.
+func lifeLostWithItsProposer(t *testing.T, before, meanwhile func(*lagTrial)) (lost time.Duration) {
+	const life = time.Hour
+	withLagTrial(t, func(t *lagTrial) {
+		before(t)
+		t.isolate(3)
+		t.isolate(4)
+		t.heal(t.machines[3:])
+		s := psetex("k", life)
+		t.dial(t.machines[4]).send(s.args, s.command)
+		t.runFor(10 * ms)
+		meanwhile(t)
+		unseenUntil := t.now
+		for _, id := range []int{0, 1, 4} {
+			t.machines[id].kill()
+		}
+		t.heal(t.machines[2:])
+		t.runFor(time.Second)
+		t.heal(t.machines)
+		t.runFor(3 * time.Second)
+		leftMs, _, _ := t.replyTo(say(command.Op{Kind: command.KindPTTL, Key: []byte("k")}, "PTTL", "k")).CutInt()
+		if lost = life - time.Duration(leftMs)*ms - (t.now - unseenUntil); leftMs < 0 {
+			t.failf("the key was not made")
+		}
+	})
+	return lost
+}
+
+func requireNoLoss(lost time.Duration) error {
+	if lost > 2*timeouts.LateStamp {
+		return fmt.Errorf("the key lost %v of its life", lost)
+	}
+	return nil
+}
+
+func TestAKeyThatIsHeldUpAndLosesItsProposer(t *testing.T) {
+	lost := lifeLostWithItsProposer(t, func(*lagTrial) {}, func(t *lagTrial) {
+		t.runFor(300 * ms)
+		t.replyTo(get("k"))
+	})
+	knownbug.Expect(t, "A write that was held up can live less, if its replica and another then fail.", func() error { return requireNoLoss(lost) })
+}
+
+func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {
+	lost := lifeLostWithItsProposer(t, func(t *lagTrial) { t.freeze(300*ms, t.machines[3:]...) }, func(*lagTrial) {})
+	knownbug.Expect(t, "A write that two frozen machines took as they woke can end early, if its replica then crashes.", func() error { return requireNoLoss(lost) })
 }

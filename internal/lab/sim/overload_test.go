@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -36,7 +37,13 @@ type frontEnd struct {
 }
 
 func newFrontEnd(t *testing.T, seed uint64, viaEdge bool) frontEnd {
-	d := frontEnd{world: newWorld(slowShape(), rand.New(rand.NewPCG(seed, 0)), nil)}
+	return newFrontEndIn(t, format.Supported.Newest, seed, viaEdge)
+}
+
+func newFrontEndIn(t *testing.T, f format.Number, seed uint64, viaEdge bool) frontEnd {
+	s := slowShape()
+	s.foundedIn = f
+	d := frontEnd{world: newWorld(s, rand.New(rand.NewPCG(seed, 0)), nil)}
 	d.heal(d.machines)
 	d.requireAnswers(d.machines)
 	if viaEdge {
@@ -293,21 +300,23 @@ func TestARetryStormKeepsGoodputAndEnds(t *testing.T) {
 	})
 }
 
-// Each command waits for a round trip before it may leave the queue, which is longer than an overloaded user's may wait for their turn.
+// In format 7 each command waits for a round trip before it may leave the queue, which is longer than an overloaded user's may wait for their turn.
 func TestAStormOfCommandsThatGoByTheTimeKeepsGoodputAndEnds(t *testing.T) {
 	longtest.Mark(t)
 	eachFrontEnd(t, func(t *testing.T, viaEdge bool, capacity float64) {
-		d := newFrontEnd(t, 1, viaEdge)
-		d.delay = 4 * ms
-		g, start := d.newGateways(16, gateways{giveUp: 100 * ms, expiring: true}), d.now+500*ms
-		g.offer(0, 2800*ms, capacity*0.5)
-		g.offer(500*ms, 1800*ms, capacity*2.4)
-		d.runFor(2900 * ms)
-		g.checkCharges()
-		_, _, during := g.outcome(start+300*ms, start+1300*ms, g.giveUp)
-		sent, _, prompt := g.outcome(start+1900*ms, start+2300*ms, g.giveUp)
-		if float64(during) < 0.7*capacity || prompt < sent {
-			t.Errorf("of a capacity of %.0f, %d were in time; afterwards %d of %d", capacity, during, prompt, sent)
+		for _, f := range []format.Number{format.First, format.Eight} {
+			d := newFrontEndIn(t, f, 1, viaEdge)
+			d.delay = 4 * ms
+			g, start := d.newGateways(16, gateways{giveUp: 100 * ms, expiring: true}), d.now+500*ms
+			g.offer(0, 2800*ms, capacity*0.5)
+			g.offer(500*ms, 1800*ms, capacity*2.4)
+			d.runFor(2900 * ms)
+			g.checkCharges()
+			_, _, during := g.outcome(start+300*ms, start+1300*ms, g.giveUp)
+			sent, _, prompt := g.outcome(start+1900*ms, start+2300*ms, g.giveUp)
+			if float64(during) < 0.7*capacity || prompt < sent {
+				t.Errorf("of a capacity of %.0f, %d were in time; afterwards %d of %d", capacity, during, prompt, sent)
+			}
 		}
 	})
 }

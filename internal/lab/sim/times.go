@@ -96,6 +96,10 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 		return
 	}
 	tolerance := command.Time(timeouts.LateStamp + clockSpread + max(from.distance, o.w.distance()))
+	if now := o.w.majorityTime(); now != 0 {
+		// If most clocks go back in a reboot, the cluster goes on from its agreed clock, and no command can be later than that.
+		from.reached, missedAt = min(from.reached, now), min(missedAt, now)
+	}
 	switch {
 	case max(from.reached, missedAt)-c.time <= tolerance:
 	case from.guessed:

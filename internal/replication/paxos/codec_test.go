@@ -97,6 +97,7 @@ func TestAMessageOfTheWrongLengthIsRefused(t *testing.T) {
 
 func TestANodeGivesBackTheCoverThatItStartedFrom(t *testing.T) {
 	want := Cover{Base: 40, Identity: Identity{Cluster: 41, Secrets: keyed.Secrets{FormerSeed: 42}.Complete(keyed.Random())}, Format: 6, origin: ballot{43, LaneID{1, 44}}, joined: rejoin.Incarnations{5 << 32}, parts: someParts(), sinceBarrier: 7}
+	want.terms = terms{{first: 30, mark: 45, holders: 0b11}, {first: 38, mark: 46}}
 	parsed, err := ParseCover(newTestNode(0, want).Cover().Encode())
 	if err != nil || !reflect.DeepEqual(parsed, want) {
 		t.Errorf("got %+v, %v; want %+v", parsed, err, want)

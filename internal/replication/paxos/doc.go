@@ -10,7 +10,7 @@
 // every batch, with one bit for each command. The bit says clean if the command conflicts
 // with nothing that the acceptor has voted on and not yet seen settled.
 //
-//	proposer ──batch──▶ acceptors ──votes──▶ learners      four clean votes: chosen, in two delays
+//	proposer ──batch──▶ acceptors ──votes──▶ proposer      four clean votes: chosen, in two delays
 //	                        │
 //	                        └──votes──▶ coordinator ──extension──▶ acceptors ──▶ learners
 //	                                                       three acceptances: chosen, in four
@@ -26,8 +26,8 @@
 // with a command chosen fast can get ahead of it, unless it was in the base of one of those votes,
 // and a learner waits for that base.
 //
-// While no fast quorum is in reach, acceptors abstain: they call everything unclean in advance,
-// up to the next barrier. The coordinator then need not wait for their votes.
+// The votes also check a batch's stamp. If that is old, whatever has not been answered
+// runs at the time of its extension instead (time.go).
 //
 // A barrier conflicts with everything, so every replica reaches it in the same state. That
 // is what a checkpoint saves (cover.go), and the way in for a replica that has just started.
@@ -43,7 +43,8 @@
 //
 //	proposer.go      numbers this replica's batches
 //	acceptor.go      promises and accepts; votelog.go and pending.go are its fast votes
-//	coordinator.go   turns votes into extensions; election.go is phase 1, and patience.go replaces a useless one
+//	coordinator.go   turns votes into extensions, and stamps.go judges their time;
+//	                 election.go is phase 1, and patience.go replaces a useless one
 //	learner.go       grows the base; fastlearner.go counts clean votes
 //
 // They work on the unsettled batches (lane.go), and a [Node] passes results between them:
@@ -60,6 +61,7 @@
 // time, and takes away frames to send, records to log, and commands to apply:
 //
 //	node.Allow(capacity)
+//	node.SetTime(time)
 //	node.Tick(now)
 //	node.Step(now, from, frame) // any number
 //	node.Flush()
