@@ -522,3 +522,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1470: [A replica without a history waits for an anchor](1470-a-replica-without-a-history-waits-for-an-anchor.md)
 - 1471: [A restart remembers whose clocks were fast](1471-a-restart-remembers-whose-clocks-were-fast.md)
 - 1472: [Which of the clocks' cases have a proof](1472-which-clock-cases-have-a-proof.md)
+- 1300: [The vote is the question for the time](1300-the-vote-is-the-question-for-the-time.md)
+- 1301: [The stamp that nobody can vouch for](1301-the-stamp-that-nobody-can-vouch-for.md)
