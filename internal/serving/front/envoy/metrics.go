@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -69,6 +70,19 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
+// begin makes the series that can be foreseen, since Prometheus cannot see the first step of one that is new.
+func (m *metrics) begin(set *rules.Set) {
+	m.calls.WithLabelValues(rls.RateLimitResponse_OVER_LIMIT.String())
+	for code := codes.OK; code <= codes.Unauthenticated; code++ {
+		m.calls.WithLabelValues(code.String())
+	}
+	for domain, label := range set.Labels {
+		for _, outcome := range outcomes {
+			m.checks.WithLabelValues(domain, label, outcome)
+		}
+	}
+}
+
 // MetricsFor gives the series of the domains whose keys the user may all read.
 // They are not in Config.Metrics, which every user sees.
 func (s *Server) MetricsFor(user *auth.User) prometheus.Gatherer {
@@ -115,6 +129,9 @@ func (m *metrics) label(c *check) string {
 	m.details[c.Detail] = true
 	return c.Detail
 }
+
+// outcomes are all that outcome returns.
+var outcomes = []string{"within", "over", "shadow_over", "refund", "error"}
 
 func outcome(c *check) string {
 	switch {

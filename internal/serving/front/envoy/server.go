@@ -114,6 +114,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}
 	defer s.reports.start(s.config.Backend)()
+	s.metrics.begin(s.config.Rules.Rules())
 	s.warnOfRules()
 	s.health.report(s.ready())
 	served := make(chan error, 1)
@@ -145,6 +146,7 @@ func (s *Server) reload() {
 		s.metrics.rulesRefused.Set(0)
 		s.config.Log.Info("rules reloaded")
 		s.config.Audit.Reloaded("rules", "")
+		s.metrics.begin(s.config.Rules.Rules())
 		s.warnOfRules()
 	}
 }

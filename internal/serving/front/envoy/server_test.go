@@ -26,6 +26,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rpc"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -280,14 +281,41 @@ func TestHitsCountAfterEnvoyStopsWaiting(t *testing.T) {
 	}
 }
 
+func TestCountersBeginAtZero(t *testing.T) {
+	set, err := rules.Parse(rules.File{Name: "shop.yaml", Text: []byte(`
+domain: shop
+descriptors:
+- key: plan
+  value: free
+  descriptors:
+  - {key: user, rate_limit: {unit: minute, requests_per_unit: 1}}`)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := newMetrics(nil)
+	m.begin(set)
+	match, _ := set.Domain("shop").Match([]rules.Entry{{Key: "plan", Value: "free"}, {Key: "user", Value: "ann"}})
+	if series := testutil.CollectAndCount(m.checks); series != len(outcomes) || !m.checks.DeleteLabelValues("shop", match.Label, "over") {
+		t.Errorf("of %d series, none is for %s", series, match.Label)
+	}
+	for _, answer := range []string{"OK", "OVER_LIMIT", "Unavailable"} {
+		if !m.calls.DeleteLabelValues(answer) {
+			t.Errorf("no series for %s", answer)
+		}
+	}
+}
+
 func TestDetailedMetricsAreBounded(t *testing.T) {
 	f := start(t, shopAndBank, Config{})
 	conn := dial(t, f.listen(t), nil)
 	for i := range maxDetails + 7 {
 		callAs(conn, "", "shop", fmt.Sprint("user=", i))
 	}
-	checks := f.server.metrics.checks
-	if series := testutil.CollectAndCount(checks); series != maxDetails+1 {
+	checks, foreseen := f.server.metrics.checks, 0
+	for range f.server.config.Rules.Rules().Labels {
+		foreseen += len(outcomes)
+	}
+	if series := testutil.CollectAndCount(checks); series != foreseen+maxDetails {
 		t.Errorf("%d series", series)
 	}
 	for label, want := range map[string]float64{"user_3": 1, "user": 7} {

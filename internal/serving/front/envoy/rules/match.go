@@ -91,6 +91,28 @@ func labels(entries []Entry, path []*node) (label, detail string) {
 	return label, string(detailed)
 }
 
+// Labels yields each rule's domain and Match.Label.
+func (s *Set) Labels(yield func(domain, label string) bool) {
+	for name, d := range s.domains {
+		for _, label := range d.root.labelsBelow(nil) {
+			if !yield(name, label) {
+				return
+			}
+		}
+	}
+}
+
+func (n *node) labelsBelow(prefix []byte) (all []string) {
+	for _, child := range n.children {
+		label := appendLabel(prefix, child.Entry)
+		if child.rule != nil {
+			all = append(all, string(label))
+		}
+		all = append(all, child.labelsBelow(label)...)
+	}
+	return all
+}
+
 func appendLabel(label []byte, entry Entry) []byte {
 	if len(label) > 0 {
 		label = append(label, '.')
