@@ -517,6 +517,7 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1240: [The agreed clock stood still for a stranded reserve](1240-the-agreed-clock-stood-still-for-a-stranded-reserve.md)
 - 1250: [The last timing, and the last checks](1250-the-last-timing-and-checks.md)
 - 1380: [Rule files were skipped in silence](1380-rule-files-were-skipped-in-silence.md)
+- 1530: [Late answers had no cause](1530-late-answers-had-no-cause.md)
 - 1420: [The upgrade is tested against the real release](1420-the-upgrade-is-tested-against-the-real-release.md)
 - 1421: [What a backup carries, and where it goes](1421-what-a-backup-carries-and-where-it-goes.md)
 - 1470: [A replica without a history waits for an anchor](1470-a-replica-without-a-history-waits-for-an-anchor.md)

@@ -63,6 +63,15 @@ groups:
           summary: "{{ $value | humanizePercentage }} of commands fail or take over 20 ms."
           runbook: docs/operating/runbook.md#answers-are-slow
 
+      # Answers may still be in time, since a cluster does not wait for its slowest replica.
+      - alert: TallyhouseReplicaIsSlow
+        expr: avg_over_time(tallyhouse_slow[5m]) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is held up by its {{ $labels.part }}."
+          runbook: docs/operating/runbook.md#answers-are-slow
+
       - alert: TallyhouseRefusingNewKeys
         expr: sum(rate(tallyhouse_commands_failed_total{reason="oom"}[1m])) > 0
         labels: {severity: page}

@@ -43,6 +43,20 @@ tests:
           - {labels: '{alertname="TallyhouseMissingDeadlines"}', value: 1}
           - {labels: '{alertname="TallyhouseRefusingNewKeys"}', value: 1}
 
+  - name: a disk turns slow, beside cores that are short for a minute
+    interval: 15s
+    input_series:
+      - {series: 'tallyhouse_slow{instance="a", part="disk"}', values: 0x40 1x39}
+      - {series: 'tallyhouse_slow{instance="b", part="cores"}', values: 0x28 1x4 0x46}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseReplicaIsSlow"}', value: 1}
+
   - name: a stall and a wrong clock, beside a catch-up and a clock that is nearly right
     interval: 15s
     input_series:

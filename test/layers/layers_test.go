@@ -85,7 +85,7 @@ func isForTests(pkg string) bool {
 func TestTheGoClientIsSmall(t *testing.T) {
 	allowed := []string{
 		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
-		"internal/serving/front/native/frame", "internal/base/health", "internal/process/poll", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
+		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/process/poll", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
 		"github.com/zeebo/xxh3", "golang.org/x/sys/unix",
 	}
 	for pkg, chain := range read(t).reach(t, "client") {

@@ -28,7 +28,7 @@ const (
 )
 
 var stateColours = map[string]string{
-	status.Coordinator: blue, status.Voter: green, status.CatchingUp: yellow, status.Isolated: red, status.Stalled: red, status.Down: red,
+	status.Coordinator: blue, status.Voter: green, status.CatchingUp: yellow, status.Waiting: red, status.Isolated: red, status.Stalled: red, status.Down: red,
 }
 
 // screen is the live display. On a terminal it is one picture of at most 24

@@ -98,6 +98,7 @@ func New(ctx context.Context, config Config) http.Handler {
 	if s.Replica != nil {
 		s.recorder = status.NewRecorder(s.Replica.Status, s.Version)
 		go s.recorder.Run(ctx)
+		s.Metrics.MustRegister(Collector(func(m Scrape) { scrapeWaits(m, s.recorder.Report(status.JudgedSeconds)) }))
 		mux.Handle("GET /status/self", s.forUsers(s.inTurn(1, s.serveReport)))
 		mux.Handle("POST /admin/checkpoint", s.forAdmins("checkpoint", s.serveCheckpoint))
 		mux.Handle("POST /admin/backup", s.forAdmins("backup", oneAtATime(s.serveBackup)))

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
@@ -95,7 +96,7 @@ func scrapeCommands(m Scrape, s replica.Status) {
 	m.Counter("scripts_aborted_total", "Those that passed a limit, and wrote nothing.", s.CallsAborted)
 	m.Counter("commands_applied_total", "Commands applied here, whichever replica received them.", s.CommandsApplied)
 	m.Durations("command_duration_seconds", "Time from a command's arrival at this replica to its answer.",
-		replica.LatencyBoundsMicros[:], s.Latency[:], s.LatencySumMicros)
+		latency.BoundsMicros[:], s.Latency[:], s.LatencySumMicros)
 }
 
 func scrapeBounds(m Scrape, s replica.Status) {

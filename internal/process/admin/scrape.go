@@ -41,7 +41,7 @@ func (m Scrape) Flag(name, help string, set bool, labels ...string) {
 }
 
 // Durations adds a histogram. counts has a last entry for what passed every bound.
-func (m Scrape) Durations(name, help string, boundsMicros []int64, counts []uint64, sumMicros uint64) {
+func (m Scrape) Durations(name, help string, boundsMicros []int64, counts []uint64, sumMicros uint64, labels ...string) {
 	var total uint64
 	cumulative := make(map[float64]uint64, len(boundsMicros))
 	for i, count := range counts {
@@ -49,7 +49,7 @@ func (m Scrape) Durations(name, help string, boundsMicros []int64, counts []uint
 			cumulative[float64(boundsMicros[i])/1e6] = total
 		}
 	}
-	m <- prometheus.MustNewConstHistogram(describe(name, help, nil), total, float64(sumMicros)/1e6, cumulative)
+	m <- prometheus.MustNewConstHistogram(describe(name, help, labels), total, float64(sumMicros)/1e6, cumulative)
 }
 
 func describe(name, help string, pairs []string) *prometheus.Desc {

@@ -12,26 +12,35 @@ import (
 )
 
 func (s *server) serveReport(w http.ResponseWriter, r *http.Request, user *auth.User) {
-	writeJSON(w, s.report(r, user))
+	writeJSON(w, s.report(seconds(r), user))
 }
 
 func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.User) {
-	switch {
+	var answers []status.Answer
+	switch needed := max(seconds(r), status.JudgedSeconds); {
 	case len(s.ReplicasHTTP) > 0:
 		// The replicas are asked in the viewer's name, so that the viewer
 		// learns nothing through us that they would not tell it themselves.
 		client := s.Client
 		client.Authorization = r.Header.Get("Authorization")
-		writeJSON(w, status.Combine(client.Gather(r.Context(), s.ReplicasHTTP, seconds(r))))
+		answers = client.Gather(r.Context(), s.ReplicasHTTP, needed)
 	case s.recorder != nil:
-		writeJSON(w, status.Combine([]status.Answer{{HTTP: r.Host, Report: s.report(r, user)}}))
+		answers = []status.Answer{{HTTP: r.Host, Report: s.report(needed, user)}}
 	default:
 		http.Error(w, "this edge shows the cluster only if it is started with --replicas-http", http.StatusNotFound)
+		return
 	}
+	view := status.Combine(answers)
+	for _, m := range view.Replicas {
+		if m.Report != nil {
+			m.Report.Samples = status.Newest(m.Report.Samples, seconds(r))
+		}
+	}
+	writeJSON(w, view)
 }
 
-func (s *server) report(r *http.Request, user *auth.User) *status.Report {
-	report := s.recorder.Report(seconds(r))
+func (s *server) report(seconds int, user *auth.User) *status.Report {
+	report := s.recorder.Report(seconds)
 	report.HotKeys = slices.DeleteFunc(slices.Clone(report.HotKeys), func(hot replica.HotKey) bool {
 		return !user.Sees([]byte(hot.Key))
 	})

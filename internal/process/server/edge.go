@@ -51,7 +51,11 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 	}
 	defer e.Close()
 	n.scripts.Spread, n.scripts.Fetch = e.SpreadScript, e.FetchScript
-	n.collect(func(m admin.Scrape) { scrapeEdge(m, e.Stats()) })
+	n.collect(func(m admin.Scrape) {
+		stats := e.Stats()
+		scrapeEdge(m, stats)
+		m.Waits("edge_command_duration_seconds", "Time from a command's arrival at this edge to its outcome, with the queue and the way to the replicas.", stats.Waits)
+	})
 	b := backend{
 		Backend:  e,
 		Browser:  e,

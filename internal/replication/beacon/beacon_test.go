@@ -247,6 +247,9 @@ func TestTheDistanceLeavesOutHowLongAnEchoWasKept(t *testing.T) {
 	if got := n.Distance(now); got != 2*beaconDelay {
 		t.Errorf("it is %v", got)
 	}
+	if got := n.RoundTrips(1).Mean(); got != 2*beaconDelay {
+		t.Errorf("a round trip takes %v on average", got)
+	}
 	if got := n.Distance(now + 2*tripSpan); got != 0 {
 		t.Errorf("with nobody heard, it is %v", got)
 	}

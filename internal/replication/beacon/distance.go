@@ -3,6 +3,8 @@ package beacon
 import (
 	"slices"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 )
 
 // tripSpan is for how long, at least, a quick echo is remembered.
@@ -15,9 +17,12 @@ type trips struct {
 	least, next, since time.Duration
 	// lastAt is zero until the first.
 	lastAt time.Duration
+	// all is for operators, who want to see the queues and pauses too.
+	all latency.Histogram
 }
 
 func (t *trips) add(trip, now time.Duration) {
+	t.all.Observe(trip)
 	switch {
 	case t.lastAt == 0:
 		t.least, t.next, t.since = trip, trip, now
@@ -34,6 +39,9 @@ func (b *Beacon) roundTrip(now time.Duration) time.Duration {
 	whole, kept := now-b.echo.at, time.Duration(b.time.Wall-b.echoWall)
 	return max(whole-max(kept, 0), 0)
 }
+
+// RoundTrips returns all that have been timed to a peer.
+func (e *Exchange) RoundTrips(peer int) latency.Histogram { return e.peers[peer].trips.all }
 
 // Distance returns the round trip in which this replica reaches a majority, or zero if it hears none.
 func (e *Exchange) Distance(now time.Duration) time.Duration {

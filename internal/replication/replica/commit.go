@@ -89,7 +89,7 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 		defer func() { took = w.env.Now() - start }()
 		return write()
 	}, func() {
-		w.Totals.syncTime += took
+		w.Totals.syncWaits.Observe(took)
 		w.durable, w.spareGroup = w.end, group
 		w.Totals.syncs++
 		w.paxos.Synced()

@@ -33,7 +33,7 @@ func (n *Node) Status() Status {
 	n.describeStorage(&s)
 	for id := range n.Protocol.Replicas {
 		if p := n.paxos.Peer(id); id != s.ID {
-			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting && !p.Fetching, p.Coordinator, p.Base, n.beacons.News(id).NewestFormat})
+			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting && !p.Fetching, p.Coordinator, p.Base, n.beacons.News(id).NewestFormat, n.beacons.RoundTrips(id)})
 		}
 	}
 	s.HotKeys = n.applier.samples.hottest

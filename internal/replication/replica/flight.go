@@ -130,7 +130,7 @@ func (t *flights) answer(f *flight, commands paxos.Bits, replies []command.Reply
 			t.passToRunner(cmd, w)
 		default:
 			t.queue.Reply(w.source, w.tag, r)
-			t.Totals.observe(t.now - w.arrivedAt)
+			t.Totals.latency.Observe(t.now - w.arrivedAt)
 		}
 		f.waiters[i].source, replies = nil, replies[1:]
 	}

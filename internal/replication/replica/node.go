@@ -42,6 +42,7 @@ type Node struct {
 
 	detours  detours
 	choresAt time.Duration
+	cores    coreProbe
 	// rereadAt is when a blank Node tries its folder again.
 	rereadAt time.Duration
 	// resumed means that it has ended because its machine was resumed from a snapshot.
@@ -207,6 +208,7 @@ const classicTrips = 2
 
 // chores need not be done in every turn.
 func (n *Node) chores() {
+	n.cores.look(n.now, n.choresAt, &n.Totals.coreWaits)
 	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
 	n.applier.samples.count(n.now)
 	n.applier.sweep()

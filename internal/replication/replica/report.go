@@ -102,7 +102,7 @@ func (r *reporter) reportProgress() {
 		unit, gap = r.fetcher.gap()
 	}
 	r.meter.Note(r.now, unit, gap)
-	if r.now-r.progressLoggedAt > timeouts.LogProgressEvery {
+	if r.now-r.progressLoggedAt > timeouts.LogProgressEvery && !r.readiness.awaitsMore() {
 		r.progressLoggedAt = r.now
 		r.Log.Info("catching up", "stage", c.Stage, "done", c.Done, "total", c.Total, "seconds_left", int(c.SecondsLeft), "not_gaining", c.NotGaining)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 )
 
 // The values of Status.Role.
@@ -49,10 +50,12 @@ type Status struct {
 	Syncs         uint64 `json:"syncs"`
 	// SyncMicros is the time that those syncs took.
 	SyncMicros uint64 `json:"sync_micros"`
-	// Latency counts own proposals by the time from arrival to answer. Bucket
-	// i holds those of at most LatencyBoundsMicros[i], and the last the rest.
-	Latency          [len(LatencyBoundsMicros) + 1]uint64 `json:"latency"`
-	LatencySumMicros uint64                               `json:"latency_sum_micros"`
+	// Latency counts own proposals by the time from arrival to answer.
+	Latency          latency.Counts `json:"latency"`
+	LatencySumMicros uint64         `json:"latency_sum_micros"`
+	// SyncWaits has each sync of the log, and CoreWaits samples of how long work waits for the replica's thread.
+	SyncWaits latency.Histogram `json:"sync_waits"`
+	CoreWaits latency.Histogram `json:"core_waits"`
 
 	// The newest checkpoint that has been merged here.
 	CheckpointID     uint64 `json:"checkpoint_id"`
@@ -106,9 +109,6 @@ type Status struct {
 // still ready, since it serves the keys that it has.
 func (s Status) RefusesNewKeys() bool { return s.Fullness >= 1 }
 
-// LatencyBoundsMicros are the upper bounds of Status.Latency's buckets.
-var LatencyBoundsMicros = [...]int64{250, 500, 1000, 2000, 3000, 5000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000, 1_000_000}
-
 // CatchUp is the progress of a replica that is not yet a voter.
 type CatchUp struct {
 	// Stage is "loading", "snapshot", "history" or "joining".
@@ -130,6 +130,8 @@ type PeerStatus struct {
 	Base        uint64 `json:"base"`
 	// NewestFormat is the newest that its release has.
 	NewestFormat format.Number `json:"newest_format"`
+	// RoundTrips are those of the beacons, since this incarnation began.
+	RoundTrips latency.Histogram `json:"round_trips"`
 }
 
 // HotKey is a key with its estimated share of recent commands.

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"time"
-
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
@@ -11,20 +10,9 @@ import (
 type Totals struct {
 	fast, classic, applied, shed, oom, unknown uint64
 	elections, syncs, fetchedBytes             uint64
-	latency                                    [len(LatencyBoundsMicros) + 1]uint64
-	latencySumMicros                           uint64 // as a Duration it would overflow within a year
-	syncTime                                   time.Duration
+	latency, syncWaits, coreWaits              latency.Histogram
 	manager                                    checkpoint.Totals
 	calls                                      script.Totals
-}
-
-func (t *Totals) observe(latency time.Duration) {
-	bucket := 0
-	for bucket < len(LatencyBoundsMicros) && latency > time.Duration(LatencyBoundsMicros[bucket])*time.Microsecond {
-		bucket++
-	}
-	t.latency[bucket]++
-	t.latencySumMicros += uint64(latency.Microseconds())
 }
 
 func (t *Totals) answered() uint64 { return t.fast + t.classic }
@@ -36,6 +24,6 @@ func (t *Totals) fill(s *Status) {
 	s.Elections, s.Syncs, s.Checkpoints = t.elections, t.syncs, t.manager.Merges
 	s.Deltas, s.Repairs, s.FetchedBytes = t.manager.Deltas, t.manager.Repairs, t.fetchedBytes
 	s.PeakChangesBytes = t.manager.PeakChangesBytes
-	s.SyncMicros = uint64(t.syncTime.Microseconds())
-	s.Latency, s.LatencySumMicros = t.latency, t.latencySumMicros
+	s.SyncMicros, s.SyncWaits, s.CoreWaits = t.syncWaits.SumMicros, t.syncWaits, t.coreWaits
+	s.Latency, s.LatencySumMicros = t.latency.Counts, t.latency.SumMicros
 }

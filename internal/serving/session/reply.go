@@ -61,13 +61,17 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		if long {
 			c.makeGuest(cmd)
 		}
+		own, isOwn := cmd.source.Owner.(*session)
+		if !isOwn {
+			c.stats.Waits.Observe(now - cmd.arrivedAt)
+		}
 		if cmd.session != nil {
 			cmd.session.activeAt, c.failures = c.Clock(cmd.sentAt), failures{}
 			if long {
 				cmd.session.lastLong = max(cmd.session.lastLong, cmd.number)
 			}
-		} else if s, isOwn := cmd.source.Owner.(*session); isOwn {
-			s.confirmAcknowledgement(cmd.body)
+		} else if isOwn {
+			own.confirmAcknowledgement(cmd.body)
 		}
 		if cmd.mayBeMisdated() {
 			c.stats.Unknown++

@@ -42,6 +42,17 @@ func TestSessionIsBornInClusterTimeAndRenewedAfterIdleness(t *testing.T) {
 	}
 }
 
+func TestACommandIsTimedFromArrivalToOutcome(t *testing.T) {
+	s := newScript(t, Config{Replicas: 1})
+	s.submit(add("k"))
+	w := s.takeOne()
+	s.now += 30 * time.Millisecond
+	s.reply(w, ok)
+	if waits := s.Stats(s.now).Waits; waits.Counts.Total() != 1 || waits.Mean() != 30*time.Millisecond {
+		t.Errorf("got %v", waits)
+	}
+}
+
 func TestSessionInUseIsKept(t *testing.T) {
 	s := newScript(t, Config{Replicas: 1})
 	for range 30 {

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
+)
 
 // Stats counts what a client has done, and shows how it stands.
 type Stats struct {
@@ -16,6 +20,9 @@ type Stats struct {
 	Reroutes   uint64 // its replica refused it, or was lost
 	Retries    uint64 // it stayed without an outcome for long
 	Suspicions uint64 // times that a replica was found slow
+
+	// Waits is the time from arrival to outcome of each submitted command that got one.
+	Waits latency.Histogram
 
 	Queued     int
 	InFlight   int

@@ -45,7 +45,7 @@ function draw() {
   const best = reports.find(report => report.ready) ?? reports[0];
   drawFigures(timeline.span(timeline.end, 5), best);
   drawCharts(timeline.points(shownSeconds), best);
-  byId("replicas").replaceChildren(...view.replicas.map(replicaCard));
+  byId("replicas").replaceChildren(...view.replicas.map(member => replicaCard(member, view.diagnosis.causes ?? [])));
   drawTenants(view.tenants ?? {});
   byId("hot-keys").replaceChildren(...hotKeyRows(best?.hot_keys ?? []));
   byId("cluster").textContent = best ? [`cluster ${best.cluster}`, ...view.versions.lines ?? []].join(" · ") : "";

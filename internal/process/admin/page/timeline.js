@@ -1,8 +1,9 @@
 // The cluster second by second, added up from each replica's samples.
 
 export const keptSeconds = 300;
+export const lateMillis = 20;
 
-const sum = numbers => numbers.reduce((a, b) => a + b, 0);
+export const sum = numbers => numbers.reduce((a, b) => a + b, 0);
 
 export class Timeline {
   #seconds = new Map(); // unix second → replica id → sample
@@ -36,7 +37,7 @@ export class Timeline {
     const samples = each.flat();
     const total = field => sum(samples.map(s => s[field]));
     const latency = samples[0].latency.map((_, i) => sum(samples.map(s => s.latency[i])));
-    const inTime = sum(latency.filter((_, i) => this.#boundsMillis[i] <= 20));
+    const inTime = sum(latency.filter((_, i) => this.#boundsMillis[i] <= lateMillis));
     return {
       t: last,
       applied: sum(each.map(appliedByVoters)) / each.length,

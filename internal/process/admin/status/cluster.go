@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 )
 
 // errForeign is given for an address that does not lead to the same cluster as most of its list.
@@ -50,6 +52,8 @@ func (c Client) OfOneCluster(ctx context.Context, addrs []string) (kept []string
 		switch {
 		case a.Err != nil:
 			skipped = append(skipped, c.Explain(fmt.Errorf("%s: %w", a.HTTP, a.Err)))
+		case a.Report.Cluster == "" && a.Report.NotReady == health.Unverified:
+			skipped = append(skipped, fmt.Errorf("%s: it is waiting for the others or for an operator", a.HTTP))
 		case a.Report.Cluster == "":
 			skipped = append(skipped, fmt.Errorf("%s: it is catching up", a.HTTP))
 		case common == "":

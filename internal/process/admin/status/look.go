@@ -15,7 +15,7 @@ import (
 )
 
 // lookSeconds is the span over which a table's rates are taken.
-const lookSeconds = 5
+const lookSeconds = JudgedSeconds
 
 // ErrUnavailable comes with a view in which no majority votes.
 var ErrUnavailable = errors.New("the cluster is unavailable")
@@ -76,8 +76,9 @@ func (c Client) advice(err error) string {
 	return ""
 }
 
-// AwaitHealthy looks until every replica votes, full or not, and has caught up. If ctx ends first, it returns
-// an error with the last view that it completed. A mistake in the caller's settings ends it at once.
+// AwaitHealthy looks until every replica votes, full or not, and has caught up. Late answers do not hold it up,
+// since another restart is safe with those. If ctx ends first, it returns an error with the last view that it completed.
+// A mistake in the caller's settings ends it at once.
 func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) {
 	view, err := c.Look(ctx, addrs)
 	var wanted goal

@@ -38,6 +38,7 @@ type Recorder struct {
 
 	mu      sync.Mutex
 	samples []Sample
+	waits   []Waits
 }
 
 // NewRecorder returns a recorder that has no samples until it is Run.
@@ -56,7 +57,7 @@ func (r *Recorder) Run(ctx context.Context) {
 		case <-time.After(time.Until(second)):
 		}
 		after := r.status()
-		r.keep(between(before, after, second))
+		r.keep(between(before, after, second), waitsBetween(before, after))
 		before = after
 	}
 }
@@ -87,10 +88,15 @@ func growth(before, after uint64) uint64 {
 	return after - before
 }
 
-func (r *Recorder) keep(s Sample) {
+func (r *Recorder) keep(s Sample, w Waits) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.samples = append(r.samples[max(0, len(r.samples)+1-keptSamples):], s)
+	r.samples, r.waits = Newest(append(r.samples, s), keptSamples), Newest(append(r.waits, w), JudgedSeconds)
+}
+
+// Newest returns the last n of some seconds' figures, or all if there are fewer.
+func Newest[T any](seconds []T, n int) []T {
+	return seconds[len(seconds)-min(max(n, 0), len(seconds)):]
 }
 
 // Report describes the replica now, with the samples of the last few seconds.
@@ -103,7 +109,7 @@ func (r *Recorder) Report(seconds int) *Report {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	report.Samples = slices.Clone(r.samples[len(r.samples)-min(max(seconds, 0), len(r.samples)):])
+	report.Samples, report.Waits = slices.Clone(Newest(r.samples, seconds)), slices.Clone(r.waits)
 	return report
 }
 

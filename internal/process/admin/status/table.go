@@ -77,7 +77,7 @@ func (r *Report) Checkpoint() string {
 
 // absence says why a replica is missing or not yet voting, if it is.
 func (m Member) absence() string {
-	if m.Report != nil && m.Report.CatchUp != nil {
+	if m.Report != nil && m.Report.CatchUp != nil && m.State != Waiting {
 		return "catching up, " + Progress(*m.Report.CatchUp)
 	}
 	return m.Error

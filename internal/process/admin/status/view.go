@@ -9,6 +9,8 @@ package status
 import (
 	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/latency"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -21,6 +23,8 @@ type Report struct {
 	UptimeSeconds int64    `json:"uptime_seconds"`
 	ResidentBytes int64    `json:"resident_bytes"`
 	Samples       []Sample `json:"samples,omitempty"`
+	// Waits has the last JudgedSeconds, oldest first. Version 0.1 sends none.
+	Waits []Waits `json:"waits,omitempty"`
 	// Usage is this replica's part of the tenants' figures. A View has only their sum.
 	Usage usage.Report `json:"usage,omitzero"`
 	// Callers are the edges and Go clients that are connected: all for an admin, and otherwise the viewer's own.
@@ -32,6 +36,8 @@ const (
 	Coordinator = "coordinator"
 	Voter       = "voter"
 	CatchingUp  = "catching up"
+	// Waiting is a replica that cannot start until more replicas do, or an operator vouches for it.
+	Waiting = "waiting"
 	// Isolated is a voter that is not in touch with a majority.
 	Isolated = "isolated"
 	// Stalled is a voter that is in touch, and yet gets no write through.
@@ -72,8 +78,9 @@ type View struct {
 	Replicas []Member `json:"replicas"`
 	Tenants  Tenants  `json:"tenants,omitzero"`
 	Versions Versions `json:"versions"`
-	// LatencyBoundsMicros labels the buckets of every Sample.
-	LatencyBoundsMicros []int64 `json:"latency_bounds_micros"`
+	// LatencyBoundsMicros labels the buckets of every Sample and every histogram.
+	LatencyBoundsMicros []int64   `json:"latency_bounds_micros"`
+	Diagnosis           Diagnosis `json:"diagnosis"`
 }
 
 // Answer is the outcome of asking one address for its report.
@@ -104,13 +111,14 @@ func Combine(answers []Answer) View {
 	}
 	setLags(members)
 	health, summary := judge(members)
-	if refused := refusals(members); refused != "" {
-		if summary += refused; health == Healthy {
+	diagnosis := diagnose(members)
+	if trouble := refusals(members) + diagnosis.lateness(); trouble != "" {
+		if summary += trouble; health == Healthy {
 			health = Degraded
 		}
 	}
 	tenants := sumTenants(members)
-	return View{health, summary, members, tenants, versionsOf(members), replica.LatencyBoundsMicros[:]}
+	return View{health, summary, members, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
 }
 
 func clusterSize(answers []Answer) (size int) {
@@ -128,6 +136,8 @@ func clusterSize(answers []Answer) (size int) {
 
 func stateOf(s replica.Status) string {
 	switch {
+	case s.NotReady == health.Unverified:
+		return Waiting
 	case s.Role != replica.RoleVoter:
 		return CatchingUp
 	case s.NotReady.Stalled():
@@ -174,17 +184,22 @@ func setLags(members []Member) {
 func (m Member) Voting() bool { return m.State == Voter || m.State == Coordinator }
 
 func judge(members []Member) (health, summary string) {
-	voting, stalled, size := 0, 0, len(members)
+	voting, stalled, waiting, size := 0, 0, 0, len(members)
 	for _, m := range members {
 		if m.Voting() {
 			voting++
 		} else if m.State == Stalled {
 			stalled++
+		} else if m.State == Waiting {
+			waiting++
 		}
 	}
 	count, majority := fmt.Sprintf("%d of %d replicas voting", voting, size), size/2+1
 	if stalled > 0 {
 		count += fmt.Sprintf(", %d stalled", stalled)
+	}
+	if waiting > 0 {
+		count += fmt.Sprintf(", %d waiting for the others or for an operator", waiting)
 	}
 	switch {
 	case voting < majority:

@@ -90,7 +90,7 @@ func TestSampleMarksACheckpointThatBeganAndEndedWithinIt(t *testing.T) {
 func TestRecorderKeepsOnlyTheNewestSamples(t *testing.T) {
 	r := NewRecorder(func() replica.Status { return replica.Status{} }, "")
 	for second := range int64(1000) {
-		r.keep(Sample{UnixSeconds: second})
+		r.keep(Sample{UnixSeconds: second}, Waits{})
 	}
 	for asked, want := range map[int]int{-1: 0, 0: 0, 2: 2, 1e6: keptSamples} {
 		got := r.Report(asked).Samples
