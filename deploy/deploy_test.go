@@ -55,13 +55,13 @@ func TestEveryAlertHasATest(t *testing.T) {
 }
 
 func TestMetrics(t *testing.T) {
-	// Some metrics exist only with a tenant.
+	// Some metrics exist only with a tenant, or with peers.
 	dir := t.TempDir()
 	users, secret := filepath.Join(dir, "users.yaml"), filepath.Join(dir, "secret")
 	os.WriteFile(users, []byte("users: [{name: default, role: admin, secret_file: secret}]\ntenants: [{name: acme, prefixes: ['acme:'], share: 1MiB}]"), 0o600)
 	os.WriteFile(secret, []byte("a-long-enough-secret"), 0o600)
 	c := localtest.Start(t, local.Config{
-		Replicas: 1, Edges: 1, Rules: "../examples/envoy/rules",
+		Replicas: 3, Edges: 1, Rules: "../examples/envoy/rules",
 		ServeFlags: []string{"--max-disk=256MiB", "--users", users}, EdgeFlags: []string{"--users", users, "--secret-file", secret},
 	})
 	var all string
