@@ -71,6 +71,7 @@ func TestMistakesInTenantsAreRefused(t *testing.T) {
 		`{name: a, prefixes: [a], share: lots}`:  "such as 64MiB",
 		`{name: a, prefixes: [a], shares: 1MiB}`: `yaml:7: a tenant has no field "shares"`,
 		`{name: a, prefixes: [a], share: 16}`:    "yaml:7: share needs a unit: write 16MiB, or 16B",
+		`{name: a, prefixes: [“a:”]}`:            "yaml:7: an item of prefixes is in curly quotes",
 		`{name: a, prefixes: [a], share: }`:      "yaml:7: share is blank",
 
 		"{name: a, prefixes: [a]}\n- {name: a, prefixes: [b]}":  "yaml:8: two tenants are named a",

@@ -140,8 +140,18 @@ func (f Field) Text() (string, error) {
 		return "", f.Errorf("is blank: give it a value, or remove it")
 	case f.node.Kind != yaml.ScalarNode, f.node.Style&yaml.TaggedStyle != 0 && f.node.Tag != "!!str":
 		return "", f.Errorf("must be a single value: put it in quotes if it holds any of : ! [ {")
+	case InCurlyQuotes(f.node):
+		return "", f.Errorf(CurlyQuotes)
 	}
 	return f.node.Value, nil
+}
+
+// CurlyQuotes is what to say of a value that is InCurlyQuotes.
+const CurlyQuotes = `is in curly quotes, which YAML takes for part of the value: use straight ones (")`
+
+// InCurlyQuotes reports a value whose quotes a word processor has changed. As a prefix or a rule's value, it would match nothing.
+func InCurlyQuotes(n *yaml.Node) bool {
+	return n.Style == 0 && strings.IndexAny(n.Value, "“”„‘’‚") == 0
 }
 
 // Items returns those of a list, each under the given name. A blank list has none, and nor has a lone `-`.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/settings/form"
 )
 
 // parser reads one file. It keeps the first error and makes later reads
@@ -51,6 +53,8 @@ func (p *parser) mapping(n *yaml.Node, known ...string) mapping {
 			m.refuse(name, "is not known here; the fields are %s", strings.Join(known, ", "))
 		} else if !m.has(name) {
 			m.warn(name, "is blank, and is taken to be left out")
+		} else if form.InCurlyQuotes(m.get(name)) {
+			m.warn(name, form.CurlyQuotes)
 		}
 	}
 	return m

@@ -108,6 +108,7 @@ func TestWhatHasNoEffectOrIsGuessedGetsAWarning(t *testing.T) {
 	for text, want := range map[string]string{
 		list + "- key: a\n  rate_limit:":       "4: rate_limit is blank",
 		list + "- key: a\n  value:":            "4: value is blank",
+		list + "- key: a\n  value: “free”":     "4: value is in curly quotes",
 		list + "- key: a*":                     "3: key is matched as it is written",
 		list + "- key: a\n  shadow_mode: true": "4: shadow_mode has no effect without a rate_limit",
 
