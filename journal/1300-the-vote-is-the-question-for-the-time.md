@@ -58,6 +58,7 @@ only when a replica votes, and forgetting what can no longer matter, left 1.2 mi
 
 ## What the tests found
 
+- Held to the new oracle, format 7 fails 42 of the first 100 seeds for a command that was overtaken, and the trials with freezes for a read.
 - A script's call is dated once. After a freeze its second run still had the old date, and found an id that had ended.
   The runner now adds a leap between two runs to the date's doubt.
 - Counting durable votes only for a replica's own batches looked like a saving. The watch on a slow coordinator needs them all.

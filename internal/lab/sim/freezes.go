@@ -39,13 +39,16 @@ func (t *lagTrial) freezeSome() {
 	}
 }
 
-// thaw has each frozen one of some machines make a key before it has heard from anybody. It reports whether there was one.
+// thaw has each frozen one of some machines read a key and make one, before it has heard
+// from anybody. It reports whether there was one.
 func (t *lagTrial) thaw(machines []*machine) (some bool) {
 	t.frozen = slices.DeleteFunc(t.frozen, func(m *machine) bool {
 		if !slices.Contains(machines, m) || m.process == nil {
 			return m.process == nil
 		}
 		m.process.resume()
+		read := get(richKeys[0]) // the oracle checks its time
+		t.dial(m).send(read.args, read.command)
 		key := fmt.Sprint("probe", len(t.requests))
 		s := say(command.Op{Kind: command.KindSet, Key: []byte(key), N: 1, TTLMs: probeLife.Milliseconds()}, "PSETEX", key, probeLife.Milliseconds(), 1)
 		if t.scripted = true; t.chance(0.3) {
