@@ -82,8 +82,9 @@ func TestCommutingCommandsNeedNoCoordinator(t *testing.T) {
 	}
 
 	for p, was := range before {
-		eventually(t, p.Name+" has applied them all", func() bool {
-			return statusOf(t, p).CommandsApplied == was.CommandsApplied+4*(adds+debits)
+		// The others' commands wait until they are settled.
+		eventually(t, p.Name+" has applied its own", func() bool {
+			return statusOf(t, p).CommandsApplied == was.CommandsApplied+adds+debits
 		})
 		if is := statusOf(t, p); is.Base != was.Base || is.Coordinator {
 			t.Errorf("%s: a classic ballot ran: base %d became %d, coordinator: %v", p.Name, was.Base, is.Base, is.Coordinator)
