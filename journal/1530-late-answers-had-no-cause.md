@@ -27,6 +27,7 @@ Late answers give `degraded`, which no exit code and no wait depends on.
 - Links first had the disk's rule, a tenth of the waits over 5 ms. Beside three disks at 33 ms it named four links whose mean was 3.3 to 3.7 ms. They now go by the mean.
 - A replica that was too starved to answer HTTP was said to have a slow link, at 1,267 ms. Without its own report, the words are now "its link or its cores".
 - Twice the mean wait for a core (6.5 ms) did not explain a starved replica's round trips (20.6 ms), because a pause is sampled once and holds up many beacons. The longest wait now counts too.
+- With one report only, a replica with one slow peer tied with that peer, and was blamed too. An end that gives no report now takes the blame, unless most of the links of the other are slow.
 - 15 ms added to each `fdatasync` shows as 33 ms. That is right: each write syncs the log's file and `log-tail` (359 calls of each, for 355 writes).
 
 | fault | what `status` and the page said |
@@ -36,5 +37,5 @@ Late answers give `degraded`, which no exit code and no wait depends on.
 | 15 ms each way on replica 0's links | 5% late; a slow link on replica 0 (37 ms) |
 | replica 3 shares one core with three busy loops | about 1% late, so healthy and degraded in turn; too few cores on replica 3 (2.7 ms) |
 
-**Also.** A replica whose reason is `unverified` shows as `waiting`, and no longer logs "catching up". Envoy's counters of calls and checks
+**Also.** A replica whose reason is `unverified` shows as `waiting`, and no longer logs "catching up". So that one which starts alone is not said to catch up either, it too shows as `waiting`. Envoy's counters of calls and checks
 begin at 0, which costs five series for each rule. Series that are named by a request's values cannot be foreseen.

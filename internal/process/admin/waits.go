@@ -18,7 +18,7 @@ func scrapeWaits(m Scrape, r *status.Report) {
 	m.Waits("sync_duration_seconds", "Time that one write and sync of the log took.", r.SyncWaits)
 	m.Waits("core_wait_seconds", "How long work waited for the replica's thread, because that had no core or was busy. It is sampled up to 40 times a second.", r.CoreWaits)
 
-	reports := make([]*status.Report, len(r.Peers)+r.ID+1)
+	reports := make([]*status.Report, max(len(r.Peers), r.ID)+1)
 	reports[r.ID] = r
 	d := status.Diagnose(reports)
 	slow := map[status.Part]bool{}
@@ -26,10 +26,10 @@ func scrapeWaits(m Scrape, r *status.Report) {
 	for _, c := range d.Causes {
 		if c.Replica == r.ID {
 			slow[c.Part], slowPeers = true, append(slowPeers, c.Peers...)
+		} else {
+			slowPeers = append(slowPeers, c.Replica)
 		}
 	}
-	// A few slow peers are more likely their own fault.
-	slow[status.Link] = 2*len(slowPeers) > len(r.Peers)
 
 	m.Flag("answers_late", "Whether over 1% of this replica's answers took over 20 ms, in three of the last five seconds.", d.Late)
 	for _, part := range []status.Part{status.Disk, status.Link, status.Cores} {

@@ -56,18 +56,25 @@ func Diagnose(reports []*Report) Diagnosis {
 		Late:      seconds.lasts(manyAreLate),
 		LateShare: float64(all.Over(lateAnswer)) / float64(max(all.Total(), 1)),
 	}
+	// A link is put down to the end that has more slow links, or to both. Of an end that
+	// does not report its own we may know only one, so just over half are taken to be slow.
 	links := slowLinks(reports)
+	suspicion := func(id int) int {
+		if len(reports[id].cores()) == 0 {
+			return max(2*len(links[id]), len(reports))
+		}
+		return 2 * len(links[id])
+	}
 	for id, r := range reports {
 		if syncs := r.syncs(); syncs.lasts(holdsUp) && !syncs.explainedBy(r.cores()) {
 			d.Causes = append(d.Causes, Cause{id, Disk, nil, syncs.sum()})
 		}
-		// A link is put down to the end that has more slow links, or to both.
 		link := Cause{Replica: id, Part: Link}
 		if len(r.cores()) == 0 {
 			link.Part = LinkOrCores
 		}
 		for peer, trips := range links[id] {
-			if len(links[id]) >= len(links[peer]) {
+			if suspicion(id) >= suspicion(peer) {
 				link.Peers = append(link.Peers, peer)
 				link.Waits.Add(trips.sum())
 			}

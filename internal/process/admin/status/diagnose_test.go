@@ -115,6 +115,10 @@ func TestDiagnose(t *testing.T) {
 		"few cores and a worse disk":   {harms: []harm{cores(2, 30, 0, 10, 8), disk(2, 20, 50)}, causes: "2 disk[] 2 cores[] "},
 		"a replica gives no report": {
 			harms: []harm{link(2, 30, 0, 1, 3, 4)}, after: func(r []*Report) { r[2] = nil }, causes: "2 link_or_cores[0 1 3 4] "},
+		"one report, and one slow peer": {
+			harms: []harm{link(2, 30, 0, 1, 3, 4)}, after: func(r []*Report) { clear(r[1:]) }, causes: "2 link_or_cores[0] "},
+		"one report, and all peers slow": {
+			harms: []harm{link(0, 30, 1, 2, 3, 4)}, after: func(r []*Report) { clear(r[1:]) }, causes: "0 link[1 2 3 4] "},
 		"replicas of version 0.1": {harms: []harm{late}, late: true, after: func(reports []*Report) {
 			for _, r := range reports {
 				r.Waits = nil
@@ -182,12 +186,22 @@ func TestLateAnswersNeitherFailNorHoldUpTheTools(t *testing.T) {
 }
 
 func TestAReplicaThatWaitsForAnOperatorIsNotCatchingUp(t *testing.T) {
-	waiting := &Report{Status: replica.Status{Role: replica.RoleCatchingUp, NotReady: health.Unverified, CatchUp: &replica.CatchUp{Stage: "joining"}}}
-	view := Combine([]Answer{{Report: waiting}})
-	var got strings.Builder
-	view.WriteTable(&got)
-	if text := got.String(); view.Replicas[0].State != Waiting || strings.Contains(text, "catching up") || !strings.Contains(text, "1 waiting for the others or for an operator") {
-		t.Errorf("got\n%s", text)
+	for _, c := range []struct {
+		reason    health.Reason
+		hearsPeer bool
+		want      string
+	}{{health.Unverified, true, Waiting}, {health.Joining, false, Waiting}, {health.Joining, true, CatchingUp}} {
+		view := Combine([]Answer{{Report: &Report{Status: replica.Status{
+			Role: replica.RoleCatchingUp, NotReady: c.reason, CatchUp: &replica.CatchUp{Stage: "joining"},
+			Peers: []replica.PeerStatus{{ID: 1, Reachable: c.hearsPeer, Voter: true}, {ID: 2}},
+		}}}})
+		var got strings.Builder
+		view.WriteTable(&got)
+		waits := c.want == Waiting
+		if text := got.String(); view.Replicas[0].State != c.want || strings.Contains(text, "catching up") == waits ||
+			strings.Contains(text, "1 waiting for the others or for an operator") != waits {
+			t.Errorf("for %v, got\n%s", c, text)
+		}
 	}
 }
 

@@ -136,7 +136,7 @@ func clusterSize(answers []Answer) (size int) {
 
 func stateOf(s replica.Status) string {
 	switch {
-	case s.NotReady == health.Unverified:
+	case s.NotReady == health.Unverified, s.NotReady == health.Joining && hearsTooFew(s):
 		return Waiting
 	case s.Role != replica.RoleVoter:
 		return CatchingUp
@@ -148,6 +148,16 @@ func stateOf(s replica.Status) string {
 		return Coordinator
 	}
 	return Voter
+}
+
+func hearsTooFew(s replica.Status) bool {
+	unheard := 0
+	for _, peer := range s.Peers {
+		if !peer.Reachable {
+			unheard++
+		}
+	}
+	return 2*unheard > len(s.Peers)
 }
 
 func addHearsay(members []Member, peers []replica.PeerStatus) {
