@@ -92,7 +92,7 @@ func TestAfterARebootABareMajoritySaysWhatItAwaitsAndGoesOnWhenVouchedFor(t *tes
 	must(t, a.Start())
 	must(t, b.Start())
 	eventuallySays(t, a, "503 Service Unavailable: not ready: unverified", "not_ready_reason:unverified",
-		"replica 0: not ready: unverified", "tallyhouse vouch", "--strict-start=false")
+		"\n0   waiting ", "replica 0: not ready: unverified", "tallyhouse vouch", "--strict-start=false")
 	eventually(t, "the log says so", func() bool { return strings.Contains(a.LogTail(100), "tallyhouse vouch") })
 	eventuallySays(t, b, "not ready: unverified")
 	if out, err := exec.Command(a.Binary, "vouch", a.HTTP, b.HTTP).CombinedOutput(); err != nil {
