@@ -251,7 +251,8 @@ func (call *Call) send(message []byte) {
 	out.scratch = append(binary.BigEndian.AppendUint32(out.scratch, uint32(len(message))), message...)
 	call.unsent = out.scratch
 	if call.push(); len(call.unsent) > 0 && call.Shed {
-		out.frames.WriteRSTStream(call.stream, http2.ErrCodeRefusedStream) // there is no room for it to wait in
+		// There is no room for it to wait in. REFUSED_STREAM would invite a repeat, though the handler may have kept the call's usage.
+		out.frames.WriteRSTStream(call.stream, http2.ErrCodeCancel)
 		call.end()
 	} else if len(call.unsent) > 0 {
 		call.unsent = slices.Clone(call.unsent)

@@ -509,6 +509,16 @@ func TestARequestThatNeverComesEndsItsCall(t *testing.T) {
 }
 
 // Envoy admits a request whose call fails, or is not answered in time.
+// Clients repeat a refused stream by themselves.
+func TestNoCallThatWasHandledIsRefused(t *testing.T) {
+	c := start(t, 1<<30).dial(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	for i := range uint32(maxCalls) {
+		c.call(2*i+1, "/hold", "")
+	}
+	c.call(2*maxCalls+1, "/large", "") // which is shed, and whose reply cannot be sent
+	c.expect(t, "reset CANCEL")
+}
+
 func TestAShedCallIsAnsweredInTimeThoughItsRequestNeverComes(t *testing.T) {
 	for timeout, limit := range map[string]time.Duration{"20m": 10 * time.Millisecond, "1H": 2 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {

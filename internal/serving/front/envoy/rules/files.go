@@ -17,6 +17,9 @@ const maxFileBytes = 64 << 20
 // copyName matches what editors and package managers call a copy of a file, such as shop.yaml.bak or #shop.yaml#.
 var copyName = regexp.MustCompile(`^#?(.+\.ya?ml).+$`)
 
+// topField matches a field that only rules have, in YAML or JSON, and not that word in a sentence.
+var topField = regexp.MustCompile(`(domain|descriptors)["']?\s*:`)
+
 // reading is what one look at the folder found.
 type reading struct {
 	files []File
@@ -70,7 +73,7 @@ func (w *walk) folder(path string) error {
 			w.skip(child, "its name begins with a dot")
 		case name == "lost+found":
 			w.skip(child, "it belongs to the file system")
-		case original != nil && !isYAML(name) && has(original[1]):
+		case original != nil && !isYAML(name) && !isFolder(child) && has(original[1]):
 			w.skip(child, "its name is that of a copy of "+original[1])
 		default:
 			if err := w.visit(child); err != nil {
@@ -112,7 +115,7 @@ func (w *walk) file(path string) error {
 	if err != nil {
 		return err
 	}
-	if isYAML(path) || len(text) == 0 || bytes.Contains(text, []byte("domain")) || bytes.Contains(text, []byte("descriptors")) {
+	if isYAML(path) || len(text) == 0 || topField.Match(text) {
 		w.files = append(w.files, File{path, text})
 	} else {
 		w.skip(path, "it names no domain, and does not end in .yaml")
@@ -122,6 +125,11 @@ func (w *walk) file(path string) error {
 
 func (w *walk) skip(path, cause string) {
 	w.skipped = append(w.skipped, fmt.Sprintf("%s: not loaded, since %s", path, cause))
+}
+
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func isYAML(name string) bool {

@@ -99,3 +99,15 @@ func TestAConfigMapIsLoadedOnceAndFollowed(t *testing.T) {
 		t.Errorf("after the swap: %s, %v", domainsOf(folder), err)
 	}
 }
+
+func TestAFolderIsNoCopyAndProseIsNoRule(t *testing.T) {
+	dir := t.TempDir()
+	plant(t, dir, map[string]string{"a.yaml": "domain: a", "a.yaml.d/b.yaml": "domain: b", "README": "One file for each domain."})
+	folder, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := domainsOf(folder); got != "a b" {
+		t.Errorf("loaded %s", got)
+	}
+}
