@@ -115,22 +115,13 @@ func TestEnvoyAdmitsExactlyTheLimitWhileAReplicaIsKilled(t *testing.T) {
 
 // The outage is longer than an edge waits for the outcome of an ordinary command.
 func TestEnvoysReportsOfUsageAreChargedOnceThroughAnOutage(t *testing.T) {
-	const budget, tokensEach, clients = 1 << 40, 70, 32
 	needEnvoy(t)
 	cluster := localtest.Start(t, local.Config{Replicas: 3, Edges: 1, Rules: "envoy/rules"})
 	edge := cluster.Edges[0]
 	e, reached := startEnvoy(t, edge, "failure_mode_deny: true", "failure_mode_deny: false", "timeout: 5s", "timeout: 2s")
-	topUp(t, edge, "shop:tokens=red", budget)
+	topUp(t, edge, "shop:tokens=red", ampleBudget)
 
-	var crowd sync.WaitGroup
-	var over atomic.Bool
-	for range clients {
-		crowd.Go(func() {
-			for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
-				e.get("X-Team: red")
-			}
-		})
-	}
+	stop := spendTokens(e)
 	for patience := localtest.Context(t); reached.Load() < 500 && patience.Err() == nil; {
 		time.Sleep(time.Millisecond)
 	}
@@ -138,21 +129,68 @@ func TestEnvoysReportsOfUsageAreChargedOnceThroughAnOutage(t *testing.T) {
 	cluster.Replicas[1].Kill()
 	before := reached.Load()
 	time.Sleep(timeouts.DefaultOutcome + 2*time.Second)
-	over.Store(true)
-	crowd.Wait()
+	stop()
 	must(t, errors.Join(cluster.Replicas[0].Start(), cluster.Replicas[1].Start()))
 
-	balance := fmt.Sprintf(`"value":%d}`, budget-tokensEach*reached.Load())
+	expectTokensCharged(t, edge, reached.Load())
+	if reached.Load() == before {
+		t.Error("no request was served in the outage")
+	}
+	t.Logf("%d requests were served, %d of them in the outage", reached.Load(), reached.Load()-before)
+}
+
+func TestEnvoyLosesNoReportWhileItsEdgesRestartInTurn(t *testing.T) {
+	needEnvoy(t)
+	edges := localtest.Start(t, local.Config{Replicas: 1, Edges: 2, Rules: "envoy/rules"}).Edges
+	const marker = "- lb_endpoints: # one for each edge"
+	second := "\n              - endpoint: {address: {socket_address: {address: 127.0.0.1, port_value: " + port(edges[1].GRPC) + "}}}"
+	e, reached := startEnvoy(t, edges[0], marker, marker+second)
+	topUp(t, edges[0], "shop:tokens=red", ampleBudget)
+
+	stop := spendTokens(e)
+	serveSome := func() {
+		for goal, patience := reached.Load()+300, localtest.Context(t); reached.Load() < goal && patience.Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for _, edge := range edges {
+		serveSome()
+		must(t, edge.Stop())
+		serveSome()
+		must(t, errors.Join(edge.Start(), edge.WaitReady(localtest.Context(t))))
+	}
+	stop()
+	expectTokensCharged(t, edges[0], reached.Load())
+}
+
+const ampleBudget, tokensEach = 1 << 40, 70
+
+// spendTokens sends requests whose usage is reported, until stop is called.
+func spendTokens(e example) (stop func()) {
+	var crowd sync.WaitGroup
+	var over atomic.Bool
+	for range 32 {
+		crowd.Go(func() {
+			for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
+				e.get("X-Team: red")
+			}
+		})
+	}
+	return func() {
+		over.Store(true)
+		crowd.Wait()
+	}
+}
+
+func expectTokensCharged(t *testing.T, edge *local.Process, requests int64) {
+	t.Helper()
+	balance := fmt.Sprintf(`"value":%d}`, ampleBudget-tokensEach*requests)
 	read := func() response { return send("http://"+edge.HTTP+"/v1/get?key=shop:tokens=red", "") }
 	for patience := localtest.Context(t); !strings.Contains(read().body, balance) && patience.Err() == nil; {
 		time.Sleep(10 * time.Millisecond)
 	}
 	time.Sleep(2 * timeouts.LongestResendOfUsage) // for a second charge to show
 	read().expect(t, 200, balance)
-	if reached.Load() == before {
-		t.Error("no request was served in the outage")
-	}
-	t.Logf("%d requests were served, %d of them in the outage", reached.Load(), reached.Load()-before)
 }
 
 func untilRefused(e example, header string, admitted *atomic.Int64, giveUpAt int64) {

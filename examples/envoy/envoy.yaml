@@ -50,15 +50,28 @@ static_resources:
                         transport_api_version: V3
                         grpc_service:
                           envoy_grpc: {cluster_name: tallyhouse}
+                          # Try another edge if this one never took the call, as while it
+                          # restarts. A repeat for any other cause could charge twice.
+                          retry_policy:
+                            retry_on: connect-failure,refused-stream
+                            num_retries: 5
+                            # Envoy also gives up on a try after max_interval, so make that the timeout.
+                            retry_back_off: {base_interval: 0.002s, max_interval: 5s}
+                            host_selection_retry_max_attempts: 5
+                            retry_host_predicate:
+                              - name: envoy.retry_host_predicates.previous_hosts
+                                typed_config:
+                                  "@type": type.googleapis.com/envoy.extensions.retry.host.previous_hosts.v3.PreviousHostsPredicate
                   - name: envoy.filters.http.router
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
 
   clusters:
     - name: tallyhouse
-      # Left to itself, Envoy fails every call beyond 1,024 at once, and never sends it.
+      connect_timeout: 1s # leaves a call time for another edge
+      # Left to itself, Envoy fails every call beyond 1,024 at once, and every retry beyond 3.
       circuit_breakers:
-        thresholds: [{max_requests: 100000, max_pending_requests: 100000}]
+        thresholds: [{max_requests: 100000, max_pending_requests: 100000, max_retries: 100000}]
       typed_extension_protocol_options:
         envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
           "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
