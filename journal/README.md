@@ -4,7 +4,22 @@ Why Tallyhouse is as it is: each decision with its options and numbers, the desi
 An entry tells what was true when it was written, and a later one may replace it. For what is true now, read
 [the documents](../docs/README.md). The code of the losing designs is in [experiments/](../experiments/README.md).
 
-If you read only a few, take 1, 2, 13, 57 and 64.
+## Twelve decisions that explain the design
+
+| | decision | entry |
+|---|---|---|
+| 1 | The number is the share of requests that miss 20 ms in the worst 10 seconds. | [1](01-main-job-and-target.md) |
+| 2 | Fast and classic ballots run at once, so a collision costs no recovery. | [2](02-overlapping-ballots.md) |
+| 3 | Commands are shaped so that they really commute. | [13](13-making-commands-commute.md) |
+| 4 | Edges batch for gateways, since packets are the first limit. | [3](03-edges.md) |
+| 5 | One thread carries a request, and another applies it. | [64](64-one-thread-for-the-request-path.md), [87](87-the-executor.md) |
+| 6 | A checkpoint saves changes, and waits for nobody. | [57](57-checkpoints-of-changes.md) |
+| 7 | A command is admitted by the most that it could add, and tenants' room is claimed in the log. | [52](52-admission-by-construction.md), [1320](1320-claims-on-a-share.md) |
+| 8 | The votes check a command's time. | [1300](1300-the-vote-is-the-question-for-the-time.md) |
+| 9 | After a reboot, no disk is trusted by itself. | [134](134-one-old-disk-undid-a-debit.md) |
+| 10 | Scripts run on one replica, and only their effects are agreed. | [90](90-where-scripts-run.md) |
+| 11 | Overload is judged by what is measured, with one rule everywhere. | [61](61-one-rule-for-overload.md), [75](75-overload-without-guessing.md) |
+| 12 | A new format comes into force at a barrier, so an upgrade needs no stop. | [106](106-upgrades-without-a-stop.md) |
 
 ## The job, and the first version
 
