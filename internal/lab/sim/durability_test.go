@@ -37,7 +37,7 @@ func TestAReplicaThatLacksOnlyTheNewsKeepsItsState(t *testing.T) {
 	})
 }
 
-// The whole survivors have applied a command by the fast path, so they can cut only at a
+// The whole survivors have each applied a command of their own by the fast path, so they can cut only at a
 // barrier. None can be chosen without replica 2, which is hollow and waits for their cut.
 func TestADonorCutsForAHollowReplicaWithoutABarrier(t *testing.T) {
 	t.Parallel()
@@ -50,7 +50,8 @@ func TestADonorCutsForAHollowReplicaWithoutABarrier(t *testing.T) {
 			s.newCrowd()
 			s.cutAheadOfTheOthers("4", "crash 2")
 			s.do("truncate 4", "until ready 4", "partition 0134 24", "start 2", "until someone gave up its only copy", "cut 2 <> 4")
-			s.do("send fast via 1 TH.ADD fast 7", "wait 1500us", c.cut, "replies fast")
+			s.do("send a via 0 TH.ADD fast 1", "send b via 1 TH.ADD fast 2", "send c via 3 TH.ADD fast 4")
+			s.do("wait 1500us", c.cut, "replies a b c")
 			s.destroyAllBut(s.machines[c.firstSurvivor:][:3])
 			s.do("ask via 2 GET fast")
 			requireLastLine(t, s, `GET fast via 2: "7"`)

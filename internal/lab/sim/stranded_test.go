@@ -37,9 +37,12 @@ var outages = map[string]outage{
 	},
 }
 
-// strand cuts replica 4 off for twelve seconds, as it proposes a try on a counter of 100. Before the outage, the try is
+// longOutage is beyond a reserve's grace.
+const longOutage = 12 * time.Second
+
+// strand cuts replica 4 off for some time, as it proposes a try on a counter of 100. Before the outage, the try is
 // repeated elsewhere, and any further commands follow it. They must leave 90. It returns what is left in the end.
-func strand(t *testing.T, during outage, try spoken, further ...spoken) (left string) {
+func strand(t *testing.T, during outage, lasting time.Duration, try spoken, further ...spoken) (left string) {
 	s := plainShape(5)
 	s.barrierEvery = timeouts.BarrierEvery
 	withShapedLagTrial(t, s, func(t *lagTrial) {
@@ -63,7 +66,7 @@ func strand(t *testing.T, during outage, try spoken, further ...spoken) (left st
 			t.failf("before the outage, the counter is %s", got)
 		}
 		together := during(t)
-		t.runFor(12 * time.Second)
+		t.runFor(lasting)
 		t.heal(together)
 		t.runFor(3 * time.Second)
 		left = t.replyTo(get("k")).String()
@@ -78,15 +81,15 @@ var (
 	strandedSettle  = say(command.Op{Kind: command.KindSettle, Key: []byte("k"), Hold: []byte(strandedName), N: 10}, "TH.SETTLE", "k", strandedName, 10)
 )
 
-func strandAReserve(t *testing.T, during outage) error {
-	if left := strand(t, during, strandedReserve, strandedSettle); left != `"90"` {
+func strandAReserve(t *testing.T, during outage, lasting time.Duration) error {
+	if left := strand(t, during, lasting, strandedReserve, strandedSettle); left != `"90"` {
 		return fmt.Errorf("a settled hold is open again, and took the counter from 90 to %s", left)
 	}
 	return nil
 }
 
 func TestAReserveThatIsStrandedWhileTheOthersServeDoesNotRun(t *testing.T) {
-	if err := strandAReserve(t, noOutage); err != nil {
+	if err := strandAReserve(t, noOutage, longOutage); err != nil {
 		t.Error(err)
 	}
 }
@@ -94,10 +97,17 @@ func TestAReserveThatIsStrandedWhileTheOthersServeDoesNotRun(t *testing.T) {
 func TestAReserveThatIsStrandedThroughAnOutageDoesNotRun(t *testing.T) {
 	for name, during := range outages {
 		t.Run(name, func(t *testing.T) {
-			if err := strandAReserve(t, during); err != nil {
+			if err := strandAReserve(t, during, longOutage); err != nil {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// It is still within its grace, so only the tombstone stops it.
+func TestAReserveThatIsStrandedBrieflyOpensNoSettledHold(t *testing.T) {
+	if err := strandAReserve(t, noOutage, 2*time.Second); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -113,10 +123,10 @@ func TestATryThatIsStrandedThroughAnOutageChargesOnce(t *testing.T) {
 	}
 	for name, during := range outages {
 		t.Run(name, func(t *testing.T) {
-			if left := strand(t, during, once(incrBy("k", -10))); left != `"90"` {
+			if left := strand(t, during, longOutage, once(incrBy("k", -10))); left != `"90"` {
 				t.Errorf("two tries with one id took the counter to %s", left)
 			}
-			if left := strand(t, during, once(strandedReserve), strandedSettle); left != `"90"` {
+			if left := strand(t, during, longOutage, once(strandedReserve), strandedSettle); left != `"90"` {
 				t.Errorf("a reserve with an id opened a settled hold again, and left %s", left)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -42,8 +43,16 @@ func TestALagIsNeverMadeUpByAJump(t *testing.T) {
 	wantTrialToPass(t, (*world).tryLags, 60)
 }
 
+// In format 8 the votes would find such a stamp late. In format 7 nothing else stops the read.
 func TestNoCommandIsStampedWithTheTimeBeforeAPause(t *testing.T) {
-	w := newWorld(plainShape(3), rand.New(rand.NewPCG(1, 0)), nil)
+	sendInAPause(t, format.First)
+	sendInAPause(t, format.Eight)
+}
+
+func sendInAPause(t *testing.T, f format.Number) {
+	shape := plainShape(3)
+	shape.foundedIn = f
+	w := newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)
 	result := w.run(1, func() {
 		w.healAll()
 		w.insist(w.machines[0], func() spoken { return psetex("ended", time.Second) })
