@@ -540,3 +540,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1472: [Which of the clocks' cases have a proof](1472-which-clock-cases-have-a-proof.md)
 - 1300: [The vote is the question for the time](1300-the-vote-is-the-question-for-the-time.md)
 - 1301: [The stamp that nobody can vouch for](1301-the-stamp-that-nobody-can-vouch-for.md)
+- 1490: [An operator follows the pages](1490-an-operator-follows-the-pages.md)

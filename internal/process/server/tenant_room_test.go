@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -226,6 +227,20 @@ func TestAHostileTenantStopsAtItsShare(t *testing.T) {
 	for _, page := range []string{"GET /metrics", "GET /status", "GET /status/self"} {
 		if text := httpAs(t, c.Replicas[0], "rename", page); !strings.Contains(text, `"rename"`) || strings.Contains(text, `"polite"`) {
 			t.Errorf("%s should show a tenant itself and no other: %.500s", page, text)
+		}
+	}
+}
+
+func TestANewClusterGivesATenantItsWholeShareAtOnce(t *testing.T) {
+	tenants := []string{"acme", "globex", "initech"}
+	c, value := startTenancy(t, tenants...), strings.Repeat("x", 1000)
+	time.Sleep(200 * time.Millisecond) // for which format 7 takes a peer to be silent
+	for i, tenant := range tenants {
+		client := c.connectAs(tenant, c.Replicas[i], 0)
+		for key := range shareBytes * 8 / 10 / len(value) {
+			if err := insist(t, client, "SET", fmt.Sprint(tenant, ":", key), value); err != nil {
+				t.Fatalf("key %d through %s: %v", key, c.Replicas[i].Name, err)
+			}
 		}
 	}
 }

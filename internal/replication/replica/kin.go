@@ -56,7 +56,8 @@ func (n *Node) hearBeacon(from int, name lineage.Name, b *beacon.Beacon) {
 	if roomChanged := n.beacons.Hear(n.now, from, b); roomChanged {
 		n.followRooms()
 	}
-	if n.standing != blank {
+	// Before the founding Join the format is open, and a new cluster would keep room for bids that nobody makes.
+	if n.standing != blank && n.paxos.Format() != 0 {
 		n.intake.hearBids(from, &b.News)
 	}
 }
