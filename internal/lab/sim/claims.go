@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -88,6 +89,14 @@ func (s *storm) churnAtTheLimit() {
 		}
 		last.grabAt(through)
 		last.finish()
+	}
+}
+
+// outlastFounding leaves the shares to the claims alone. Replicas are in format 7 until their first Join,
+// so for some seconds a new cluster also keeps the room that it would keep after an activation.
+func (w *world) outlastFounding() {
+	if w.foundingFormat() >= format.Eight {
+		w.runFor(timeouts.GiveUp + 3*time.Second)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -17,11 +18,15 @@ const raisedDiskBytes = 256 * leastDiskBytes
 
 // underLeastDisk runs a story on three replicas that answer.
 func underLeastDisk(seed uint64, story func(s *storm)) error {
+	return underLeastDiskIn(format.Supported.Newest, seed, story)
+}
+
+func underLeastDiskIn(f format.Number, seed uint64, story func(s *storm)) error {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	shape := randomShape(rng).withRealBounds(rng)
 	shape.replicas, shape.scrubPeriod, shape.loss, shape.strictStart = 3, time.Hour, 0, false
 	shape.maxDiskBytes, shape.maxMemoryBytes = leastDiskBytes, 4<<30
-	shape.deadline, shape.delay = time.Second, 2*ms
+	shape.deadline, shape.delay, shape.foundedIn = time.Second, 2*ms, f
 	w := newWorld(shape, rng, nil)
 	return errors.Join(w.run(seed, func() {
 		s := &storm{world: w, copies: make([]*disktest.Memory, w.replicas)}
@@ -59,19 +64,21 @@ func (s *storm) outrunPeersWith(group, kind command.Kind) {
 func TestABareMajorityWithUnequalBoundsKeepsAnswering(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	outrunASmallPeer(t, command.KindMDel, command.KindDel)
+	outrunASmallPeer(t, format.Eight, command.KindMDel, command.KindDel)
 }
 
-// Reads change nothing, so only the cap on a lane's bytes holds them back.
+// Reads change nothing, so only the cap on a lane's bytes holds them back. That is most needed
+// in format 7, where a bare majority answers them before they are settled.
 func TestReadsOfLongKeysDoNotFillASmallerPeersLog(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	outrunASmallPeer(t, command.KindMGet, command.KindGet)
+	outrunASmallPeer(t, format.First, command.KindMGet, command.KindGet)
+	outrunASmallPeer(t, format.Eight, command.KindMGet, command.KindGet)
 }
 
-func outrunASmallPeer(t *testing.T, group, kind command.Kind) {
+func outrunASmallPeer(t *testing.T, f format.Number, group, kind command.Kind) {
 	for seed := range uint64(6) {
-		err := underLeastDisk(seed, func(s *storm) {
+		err := underLeastDiskIn(f, seed, func(s *storm) {
 			large, small := s.machines[0], s.machines[2]
 			small.maxDiskBytes = leastDiskBytes
 			s.restartWith(raisedDiskBytes)
@@ -195,4 +202,30 @@ func TestALargeReplicaKeepsToASmallOnesMemoryForChanges(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// While there is no coordinator nothing is settled. The small replica is needed for a fast quorum, and takes only so much of a lane.
+func TestNoMoreReadsAreProposedThanASmallerPeerTakes(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(5)
+	shape.maxDiskBytes, shape.maxMemoryBytes = leastDiskBytes, 4<<30
+	shape.electionTimeout, shape.leastSilence = time.Second, time.Second
+	s := newStory(shape)
+	for _, m := range s.machines[:4] {
+		m.maxDiskBytes = raisedDiskBytes
+	}
+	s.play(t, func() {
+		s.do("kill 0")
+		b, outcomes := s.newBallast(), map[command.Code]int{}
+		for batch := range 10 {
+			s.submitRaw(s.machines[1], []command.Command{b.command(command.KindMGet, command.KindGet, batch)}, func(replies []command.Reply) {
+				outcomes[replies[0].Code()]++
+			})
+			s.runFor(5 * ms)
+		}
+		s.runFor(600 * ms)
+		if answered, refused := outcomes[0], outcomes[command.CodeTryAgain]; answered == 0 || refused == 0 || answered+refused < 10 {
+			s.failf("of ten reads, %d were answered and %d refused", answered, refused)
+		}
+	})
 }
