@@ -541,3 +541,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1300: [The vote is the question for the time](1300-the-vote-is-the-question-for-the-time.md)
 - 1301: [The stamp that nobody can vouch for](1301-the-stamp-that-nobody-can-vouch-for.md)
 - 1490: [An operator follows the pages](1490-an-operator-follows-the-pages.md)
+- 1480: [Version 0.2 as an application meets it](1480-version-0.2-as-an-application-meets-it.md)
