@@ -113,7 +113,8 @@ func TestACopiedFolderCannotBeVouchedFor(t *testing.T) {
 	must(t, moved.Start())
 	must(t, other.Start())
 	eventuallySays(t, moved, "not ready: unverified")
-	if out, err := exec.Command(moved.Binary, "vouch", moved.HTTP).CombinedOutput(); err == nil || !strings.Contains(string(out), "copied or moved") {
+	if out, err := exec.Command(moved.Binary, "vouch", moved.HTTP).CombinedOutput(); err == nil || !strings.Contains(string(out), "copied or moved") ||
+		!strings.Contains(string(out), "--strict-start=false") {
 		t.Fatalf("%v: %s", err, out)
 	}
 	must(t, os.RemoveAll(lost.Dir))

@@ -29,7 +29,8 @@ var errLoneFolderIsOld = errors.New("the folder is older than when a replica las
 // errCopy refuses a vouch that would let a copy serve with two peers, while its original serves with the other two.
 // It does so even if those two say that their disks are lost: they may be new machines, and the old ones may return.
 var errCopy = errors.New("its folder has been copied or moved since it last served, and the original may still take itself for current; " +
-	"start all the other replicas, on empty folders if theirs are lost. If it still waits, see \"A start waits for the others\" in the runbook")
+	"start all the other replicas, of which one may have an empty folder. If you cannot, make sure that the original's machine has been switched off or rebooted since, " +
+	"or its folder emptied, and then start this replica once with --strict-start=false")
 
 // markAt describes the folder whose log holds all that the protocol has sealed or replayed.
 func (w *logWriter) markAt(end wal.Position) marker.Mark {
