@@ -26,7 +26,11 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 	if err != nil {
 		return err
 	}
-	r.playEpisodes(episodes.NewStage(c, ld, l, r.seed))
+	stage := episodes.NewStage(c, ld, l, r.seed)
+	r.playEpisodes(stage)
+	if ld.Format7() && c.Mixed() && stage.Play(episodes.Activation) {
+		r.playEpisodes(stage)
+	}
 	audit(c, ld, l)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
@@ -54,6 +55,7 @@ type Cluster struct {
 	secrets   map[string]string
 	processes [11]process
 	network   *proxy.Network
+	upgraded  atomic.Bool
 }
 
 // Found makes a new cluster in an empty folder, and starts it.
@@ -84,6 +86,19 @@ func (c *Cluster) Close() {
 	c.Kill(slices.Concat(Everybody, Spares)...)
 	c.network.Close()
 	os.RemoveAll(c.markers)
+}
+
+// Mixed is true while each start picks one of two releases.
+func (c *Cluster) Mixed() bool { return c.OtherRelease != "" && !c.upgraded.Load() }
+
+// Upgrade makes every later start, and every tool, the newer release.
+func (c *Cluster) Upgrade() { c.upgraded.Store(true) }
+
+func (c *Cluster) binary() string {
+	if c.upgraded.Load() {
+		return c.OtherRelease
+	}
+	return c.Binary
 }
 
 // Path names a file in the cluster's folder.
@@ -137,7 +152,7 @@ func (c *Cluster) Name(id int) string {
 func (c *Cluster) Tool(args ...string) (output string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 6*c.Patience)
 	defer cancel()
-	tool := exec.CommandContext(ctx, c.Binary, args...)
+	tool := exec.CommandContext(ctx, c.binary(), args...)
 	tool.Env = c.environment(Admin)
 	out, err := tool.CombinedOutput()
 	return string(out), err

@@ -73,8 +73,8 @@ func (c *Cluster) spawn(id int, args []string) {
 	if c.Running(id) {
 		return
 	}
-	binary := c.Binary
-	if c.OtherRelease != "" && rand.N(2) == 0 {
+	binary := c.binary()
+	if c.Mixed() && rand.N(2) == 0 {
 		binary = c.OtherRelease
 		c.ledger.Count("starts of the other release", 1)
 	}

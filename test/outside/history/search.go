@@ -73,7 +73,13 @@ func (ru rules) outcomes(s state, r *Request) []state {
 	if r.Outcome != Answered {
 		at.to = never
 	}
-	return slices.DeleteFunc(s.aged(r, at), func(next state) bool { return !moment{next, at, r.Format7}.apply(r, ru.watchMayMiss) })
+	in := func(format7 bool) []state {
+		return slices.DeleteFunc(s.aged(r, at), func(next state) bool { return !moment{next, at, format7}.apply(r, ru.watchMayMiss) })
+	}
+	if r.OrFormat8 {
+		return append(in(true), in(false)...)
+	}
+	return in(r.Format7)
 }
 
 func (ru rules) explainsInTurn(s state, requests []*Request) bool {

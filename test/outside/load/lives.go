@@ -19,7 +19,7 @@ var timeTrials = []trial{{"whole-life", 10 * time.Millisecond, wholeLife}, {"tim
 // TryTimeAt runs many trials of time at one process, also during a lull, until it is told to stop.
 func (ld *Load) TryTimeAt(id int) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
-	for i := 0; i < 20 && ld.Timed && !ld.format7; i++ {
+	for i := 0; i < 20 && ld.Timed; i++ {
 		ld.clients.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(rand.N(200 * time.Millisecond)) {
 				ld.attempt(Pick(timeTrials...), id)
@@ -52,7 +52,7 @@ type look struct {
 // lets a life begin when its request was sent.
 func wholeLife(at attempt) {
 	birth := Pick(births...)
-	if _, clean := at.on(at.b, birth.setup); !clean {
+	if _, clean := at.on(at.b, birth.setup); !clean || at.Format7() {
 		return
 	}
 	var looks []look
@@ -98,6 +98,9 @@ func timeInOrder(at attempt) {
 	const script = `local now = redis.call('TIME')
 now = now[1] * 1000000 + now[2]
 return {now, tonumber(redis.call('GETSET', KEYS[1], string.format('%d', now)) or 0)}`
+	if at.Format7() {
+		return
+	}
 	InParallel(2, 2, func(i int) {
 		conn := []*talk.Conn{at.a, at.b}[i]
 		for range 5 {

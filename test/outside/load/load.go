@@ -47,7 +47,9 @@ type Load struct {
 	backups backups
 	serial  atomic.Int64
 	lull    atomic.Bool
-	format7 bool // no episode activates a format
+	format7 atomic.Bool // it may still be in force
+	// activatedFrom is when format 8 may first have replaced it, or zero.
+	activatedFrom time.Duration
 
 	stop    context.CancelFunc
 	clients sync.WaitGroup
@@ -59,7 +61,7 @@ func Start(config Config, c *cluster.Cluster, l *ledger.Ledger) (*Load, error) {
 	if err := ld.createTallies(); err != nil {
 		return nil, err
 	}
-	ld.format7 = slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" })
+	ld.format7.Store(slices.ContainsFunc(cluster.Replicas, func(id int) bool { return c.Info(id)["format"] == "7" }))
 	var err error
 	if ld.fronts, err = openFronts(c); err != nil {
 		return nil, err
@@ -93,7 +95,13 @@ func (ld *Load) Stop() {
 }
 
 // Format7 is true of a cluster that keeps the meanings of version 0.1.
-func (ld *Load) Format7() bool { return ld.format7 }
+func (ld *Load) Format7() bool { return ld.format7.Load() }
+
+// WhileActivating lets requests have the meaning of either format, until format 8 is in force.
+func (ld *Load) WhileActivating(activate func() (inForce bool)) {
+	ld.activatedFrom = ledger.Now()
+	ld.format7.Store(!activate())
+}
 
 // Lull has all clients but the probes rest, or go on again.
 func (ld *Load) Lull(on bool) { ld.lull.Store(on) }

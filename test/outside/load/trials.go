@@ -45,12 +45,10 @@ func (ld *Load) trials() []trial {
 		{"envoy-limit", 500 * time.Millisecond, envoyLimit},
 		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
-	}
-	if ld.cluster.OtherRelease == "" {
 		// Each listing makes a barrier, and frequent ones would hide a command's stale time.
-		all = append(all, trial{"fresh-listing", 2 * time.Second, freshListing})
+		{"fresh-listing", 2 * time.Second, freshListing},
 	}
-	if ld.Timed && !ld.format7 {
+	if ld.Timed {
 		all = append(all, timeTrials...)
 	}
 	if ld.cluster.Secure {
