@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -31,10 +33,13 @@ type leeway struct {
 	jumpedAt time.Duration
 	// leapt is how far ahead a stamp has been while the world had a leap. A rehearsal has none, but goes on from that time.
 	leapt time.Duration
+	// slow means that a calendar has been behind by more than a stamp may be.
+	slow bool
 }
 
 func (l *leeway) note(m *machine) {
 	l.subtle = max(l.subtle, m.gain())
+	l.slow = l.slow || m.skew+m.gain() < -timeouts.LateStamp
 	if lead := m.skew + m.gain(); lead <= 2*clockTolerance {
 		l.subtle = max(l.subtle, lead)
 	} else if l.jumpedAt == 0 {
