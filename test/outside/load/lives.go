@@ -71,8 +71,8 @@ func wholeLife(at attempt) {
 	write.done = ledger.Now()
 	time.Sleep(shortLife + 2*at.Tolerance)
 	over.Store(true)
-	if reader.Wait(); written { // one whose replica has failed may keep its old time: see docs/assumptions.md
-		at.ledger.Of(19, 22).Expect(fitsOneLife(write, looks, at.Tolerance/2),
+	if reader.Wait(); written { // one whose replica has failed may keep its old time: see docs/known-issues.md
+		at.ledger.Of(19, 22, 115).Expect(fitsOneLife(write, looks, at.Tolerance/2),
 			"%q at process %d took from %v to %v, and no life explains the reads at %d: %v", birth.write, at.a.Process, write.sent, write.done, at.b.Process, looks)
 	}
 }
