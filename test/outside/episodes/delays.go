@@ -16,6 +16,7 @@ var delays = []Episode{
 	{"held-up-and-frozen", heldUp(func(s *Stage) { s.Freeze(s.r[s.dice.IntN(3)]) })},
 	{"held-up-and-all-killed", heldUp(func(s *Stage) { s.killAll(); s.Start(replicas...) })},
 	{"held-up-by-pauses", pauses},
+	{"held-up-at-random", heldUpAtRandom},
 	{"tombstones", tombstones},
 }
 
@@ -53,6 +54,34 @@ func pauses(s *Stage) {
 		s.Thaw(who...)
 		s.Mend(func() bool { return false })
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// heldUpAtRandom changes the delays of single links, while two replicas have fast clocks, and anybody may be paused or killed.
+func heldUpAtRandom(s *Stage) {
+	defer s.tryTime()()
+	defer s.SetClock("0s", replicas...)
+	for range 40 {
+		switch pair := s.dice.Perm(len(replicas))[:2]; s.dice.IntN(10) {
+		case 0:
+			s.Kill(pair[0])
+		case 1:
+			s.Freeze(pair[0])
+		case 2:
+			s.CutOneWay(pair[:1], pair[1:])
+		case 3:
+			s.SetClock(s.between(20*time.Millisecond, time.Hour).String(), s.r[s.dice.IntN(2)])
+		case 4, 5:
+			s.Thaw(replicas...)
+			s.Start(replicas...)
+		case 6:
+			s.mend()
+		default:
+			for _, to := range s.dice.Perm(len(replicas))[:1+s.dice.IntN(len(replicas))] {
+				s.Delay(pair[0], to, s.between(20*time.Millisecond, 600*time.Millisecond))
+			}
+		}
+		time.Sleep(s.between(20*time.Millisecond, 600*time.Millisecond))
 	}
 }
 
