@@ -64,6 +64,7 @@ func RunClaims(seed uint64, trace io.Writer) Result {
 
 func (s *storm) churnAtTheLimit() {
 	s.clients.stopped = true
+	s.outlastFounding()
 	s.setShare(tenantShareBytes)
 	s.awaitTenants()
 	s.runRaw(command.Op{Kind: command.KindSet, Key: []byte("greedy:budget"), N: 1e9}.Append(nil))

@@ -65,7 +65,7 @@ func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	w := wire.Writer(dst)
 	n.writeHeader(&w, to)
 	w = append(w, p.outbox...)
-	p.outbox = p.outbox[:0]
+	p.outbox, p.refilled = p.outbox[:0], p.refilled[:0]
 	return w, true
 }
 

@@ -311,7 +311,7 @@ func (ls *lanes) askForMissing(now time.Duration, peers *peers) {
 // behind, and its owner asks for history instead.
 func (ls *lanes) serve(to int, m *fetchBatches, peers *peers) {
 	l := ls.open(m.lane)
-	if l == nil {
+	if l == nil || !peers.list[to].mayRefill(l.id) {
 		return
 	}
 	for p, sent := m.from, 0; p <= m.to && l.slot(p) != nil && sent < refillBytes; p++ {

@@ -23,6 +23,8 @@ type peer struct {
 	needs  rejoin.Set
 	echo   echo
 	outbox wire.Writer
+	// refilled has the lanes for which the outbox holds an answer to a fetch.
+	refilled []LaneID
 }
 
 func newPeers(cfg *Config) *peers {
@@ -88,6 +90,16 @@ func (ps *peers) send(to int, m message) {
 	if p := &ps.list[to]; to != ps.cfg.ID && !(p.status.fetching && isLiveTraffic(m)) {
 		appendMessage(&p.outbox, m)
 	}
+}
+
+// mayRefill reports whether a fetch of a lane's batches is to be answered, and notes that it is. A link that
+// was stalled brings many repeats of one fetch at once, and their answers would make a frame of any size.
+func (p *peer) mayRefill(id LaneID) bool {
+	if slices.Contains(p.refilled, id) {
+		return len(p.outbox) < refillBytes/4
+	}
+	p.refilled = append(p.refilled, id)
+	return true
 }
 
 // isLiveTraffic reports the messages whose number follows the load.
