@@ -21,4 +21,6 @@ In the runs marked *, the host took 2 to 10% of the cores' time. No answer was w
 
 **`norrland` has gained a little,** as one round trip less would suggest. Three calm runs of f950344c gave a p99 of 15 to 17 ms, where 0.1's calm runs gave 18 to 21.
 
+**A late command needs the coordinator, even if it commutes.** `TestCommutingCommandsNeedNoCoordinator` freezes the coordinator and forbids an election for an hour. It failed under the race detector on a machine with three times as many runnable threads as cores: each replica's second or third addition got `UNKNOWN`. A batch that is 30 ms late gets no clean votes, which is the likely cause. The test is unchanged, and now runs alone. The known issue about commuting commands says so.
+
 **`metered` has lost about a tenth of its peak.** On this machine that peak is the brief's rate, so the loss shows as a queue. It has not been profiled, and the mends were not timed one by one. The first suspect is the tombstones, which keep each settled hold ten seconds longer and look its name up in each reserve.
