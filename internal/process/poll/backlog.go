@@ -55,3 +55,15 @@ func hasUrgentByte(fd int) bool {
 	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, 0)
 	return n > 0 || err != nil
 }
+
+// urgentTries bounds the reads at one urgent byte, since that may have come ahead of input that is still missing.
+const urgentTries = 256
+
+// passUrgentByte takes the outcome of a read, and reads again if that may have stopped at an urgent byte with nothing.
+// Linux says that the socket is empty if a signal is pending just then, and announces the input behind it no more.
+func (s *socket) passUrgentByte(p []byte, n int, err error) (int, error) {
+	for try := 0; try < urgentTries && err == unix.EAGAIN && hasUrgentByte(s.fd); try++ {
+		n, err = s.receive(p)
+	}
+	return n, err
+}

@@ -272,6 +272,9 @@ func (t *task) receiveDated(p []byte) (int, error) {
 	}
 	at := now()
 	n, err := t.receive(p)
+	if t.backlog.exists || t.mayHaveStopped.Load() {
+		n, err = t.passUrgentByte(p, n, err)
+	}
 	if n > 0 {
 		if t.readAfter = t.emptyAt; t.datesReads {
 			t.arrived = t.socket.arrival(t.readAfter)

@@ -117,6 +117,7 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 		for w.socket.fd, err = int(fd), unix.EINTR; err == unix.EINTR; {
 			n, err = w.socket.receive(p)
 		}
+		n, err = w.socket.passUrgentByte(p, n, err)
 		if n > 0 {
 			w.arrived = w.socket.arrival(time.Duration(emptyAt))
 		}

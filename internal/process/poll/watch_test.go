@@ -145,3 +145,18 @@ func TestAConnectionThatBeatsTheFirstAcceptIsNoOlderThanTheWatch(t *testing.T) {
 		t.Errorf("it may have come %v before anybody dialed", early)
 	}
 }
+
+// No test can time a signal so well, so this one makes up the outcome of the read that it interrupts.
+func TestAReadThatASignalStopsAtAnUrgentByteIsMadeAgain(t *testing.T) {
+	client, server := watchedPair(t)
+	raw, _ := client.(*net.TCPConn).SyscallConn()
+	raw.Control(func(fd uintptr) { unix.Sendto(int(fd), []byte("!"), unix.MSG_OOB, nil) })
+	client.Write([]byte("b"))
+	server.raw.Control(func(fd uintptr) {
+		unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 10_000)
+		s, space := socket{fd: int(fd)}, make([]byte, 8)
+		if n, err := s.passUrgentByte(space, 0, unix.EAGAIN); err != nil || string(space[:n]) != "b" {
+			t.Errorf("it read %q (%v)", space, err)
+		}
+	})
+}
