@@ -136,3 +136,36 @@ func TestFoundersThatStartOneAfterAnotherNeedNoVouching(t *testing.T) {
 		}
 	}
 }
+
+// A label gets the cluster's format before its name, so founders that have no name may come back in different formats.
+func TestAnyMajorityServesAfterAPowerCutAtEveryDiskOperationOfAFounding(t *testing.T) {
+	t.Parallel()
+	shape := plainShape(3)
+	shape.diskTime = 500 * us
+	for first := range shape.replicas {
+		for _, second := range []int{(first + 1) % 3, (first + 2) % 3} {
+			for operation := 1; ; operation++ {
+				w := newWorld(shape, rand.New(rand.NewPCG(1, 0)), nil)
+				w.heal(w.machines)
+				victim := w.machines[first]
+				victim.disk.FailAfter(operation)
+				w.runUntil(time.Second, func() bool { return victim.process == nil || victim.ready() })
+				if victim.process != nil {
+					if operation < 10 {
+						t.Errorf("the founding cannot have been done in %d operations", operation)
+					}
+					break
+				}
+				for _, m := range w.machines {
+					m.crash()
+				}
+				majority := []*machine{victim, w.machines[second]}
+				w.heal(majority)
+				w.requireAnswers(majority)
+				if w.healAll(); w.err != nil {
+					t.Fatalf("replica %d failed at operation %d, and came back with %d: %v", first, operation, second, w.err)
+				}
+			}
+		}
+	}
+}

@@ -55,7 +55,11 @@ func (n *Node) hearFormat(from int, f *Frame) (readable bool) {
 		}
 		return false
 	case !f.name.Complete():
-		// A founder's format may be that of a backup which was restored by mistake. It decides nothing.
+		// A founder's format may be that of a backup which was restored by mistake, so it stops nobody. But a power cut
+		// can leave a label with the cluster's format and without its name, and the other founders may need that one.
+		if n.standing != blank && f.name == n.Name() && f.body != nil {
+			n.Handover.format.Raise(f.format)
+		}
 		return f.format <= n.Handover.format.Get()
 	case n.standing != blank && f.name != n.Name():
 		return f.body != nil // this founder has yet to find out whether that is its own cluster
