@@ -74,7 +74,10 @@ var flavours = []flavour{
 		mostlyPlain(history.Script, history.Script, history.Script, history.Script, history.FailingScript, history.EndlessScript),
 		slices.Concat(counting, holding, setting, expiring), nil,
 	},
-	{"undeclared", []int{13, 16}, halfPlain(history.RoamingScript), slices.Concat(counting, holding, setting, expiring, collecting), nil},
+	{
+		"undeclared", []int{13, 16}, []history.Form{history.Plain, history.Plain, history.Multi, history.RoamingScript, history.RoamingScript},
+		slices.Concat(counting, holding, setting, expiring, collecting), nil,
+	},
 	{"ids", []int{30}, halfPlain(once), slices.Concat(counting, holding), repeatable},
 	{"http", []int{31}, halfPlain(history.HTTP), slices.Concat(counting, holding), posting},
 	{"go", []int{29, 32}, halfPlain(history.GoClient), slices.Concat(counting, holding), calling},
