@@ -545,5 +545,6 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1490: [An operator follows the pages](1490-an-operator-follows-the-pages.md)
 - 1480: [Version 0.2 as an application meets it](1480-version-0.2-as-an-application-meets-it.md)
 - 1540: [Planted bugs that format 8 hid](1540-planted-bugs-that-format-8-hid.md)
+- 1500: [Version 0.2, checked from outside](1500-version-0.2-checked-from-outside.md)
 - 1541: [A signal at an urgent byte](1541-a-signal-at-an-urgent-byte.md)
 - 1550: [A label with the format and without the name](1550-a-format-without-a-name.md)
