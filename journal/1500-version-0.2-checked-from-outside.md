@@ -44,7 +44,7 @@ All ten passed. The last five had 430 faults and 1.7 million checked commands.
 - **The known issue of cold starts** (P4, P37, P97), where the episodes expect it.
 - **The checker:** it allowed for two shares in a new store, and there are now four (P52). It took a tenant's documented `TRYAGAIN` at its limit for a fault that a caller noticed (P36, seed 150002).
   Beside version 0.1 it could let the newer release found the cluster in format 8, and then waited for ever.
-- **Not traced:** `loaders` took 128 s in seed 150007. It refused nothing, and was not compared with version 0.1.
+- **Not traced:** `loaders` took 128 s in seed 150007. It refused nothing. Side by side on the same cores, neither version 0.1 nor this one finished it in 200 s.
 
 ## The tests that this version changed
 
