@@ -98,6 +98,18 @@ func (l *load) audit() {
 	audits.Wait()
 }
 
+// awaitRoutes is for after an outage, when a client may take half a second to dial again.
+// It reads a key that the audit does not, so that the audit still judges the first read of each.
+func (l *load) awaitRoutes() {
+	l.t.Helper()
+	for _, w := range l.workers {
+		eventually(l.t, func() error {
+			_, err := w.try("TH.DEBIT reconnected 0")
+			return err
+		})
+	}
+}
+
 // awaitAnswers waits until every worker has taken some more steps.
 func (l *load) awaitAnswers() {
 	l.t.Helper()

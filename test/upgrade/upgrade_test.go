@@ -105,6 +105,7 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	}
 	must(t, c.Start(localtest.Context(t)))
 	c.awaitFormat(this.newest)
+	u.load.awaitRoutes()
 	u.load.audit()
 	c.requireOneState()
 }
