@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -56,6 +57,25 @@ func TestALightUserBesideAThousandWhoPileUpShortReplies(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// An edge waits for its first command, so it can acknowledge none of the later ones. Then it is killed.
+func TestAUserCanStartASessionBesideItsOwnDeadOne(t *testing.T) {
+	l := newLanes(Config{Chunks: 16, SessionHorizon: command.DefaultSessionHorizon, MaxMemoryBytes: 16 << 20, MaxSnapshotBytes: 8 << 20})
+	dead := sessionOfUser(l, 0)
+	for n := uint64(2); !l.do(numbered(parse("debit k 1"), dead, n, 0)).IsCrowded(); n++ {
+	}
+	isRefused := func() bool { return (&fleet{lanes: l, owner: dead.Owner()}).start(1) > 0 }
+	l.pass(time.Minute)
+	knownbug.Expect(t, "An edge that is killed can keep a user's new clients out for ten minutes.", func() error {
+		if isRefused() {
+			return errors.New("a minute later, the user's first write in a new session was refused")
+		}
+		return nil
+	})
+	if l.pass(command.DefaultSessionHorizon); isRefused() {
+		t.Error("it is still refused when the dead session has ended")
+	}
 }
 
 // A slow script keeps a lodger from acknowledging anything.
