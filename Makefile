@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -169,6 +169,11 @@ storms-known:
 # commands a second on 20 million keys. It takes three minutes, and needs a calm machine, redis-cli and curl.
 p99: build
 	scripts/scenario promise $(ARGS)
+
+# The miss share, p99 and peak of metered and norrland, beside the skeleton. It fails if one is much worse than
+# in docs/benchmarks.md. It takes four minutes, and needs a calm 32-core machine, redis-cli, curl and jq.
+main-job: build
+	go run ./test/benchmarks $(ARGS) main-job
 
 # Three runs of everything in docs/benchmarks.md, and then that page's tables and
 # plots; 11 minutes on a calm 32-core machine. It needs redis-cli, curl and jq.

@@ -60,9 +60,9 @@ end
 	for _, want := range []string{
 		"before\n", "after\n", "2 runs of commit new",
 		"| 8 to 41 |  | 0.01 to 3.5% | 7 |",
-		"| 0.1% | 0.01 to 3.5% | **missed** in 1 of 2 runs |",
-		"| 2x | 1.2 to 2.5x | **missed** in 1 of 2 runs |",
-		"| 2x | 1.25x | met, but measured in only 1 of 2 runs |",
+		"| at most 0.01% | 0.01 to 3.5% | **missed** in 1 of 2 runs |",
+		"| at most 2x | 1.2 to 2.5x | **missed** in 1 of 2 runs |",
+		"| at most 2x | 1.25x | met, but measured in only 1 of 2 runs |",
 		"In run 2, `norrland` had 2 wrong", "In run 2, `flat` did not finish",
 	} {
 		if !strings.Contains(page, want) {

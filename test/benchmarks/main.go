@@ -4,6 +4,7 @@
 //	go run ./test/benchmarks measure   # one run of everything, in under four minutes
 //	go run ./test/benchmarks render    # the page's tables and plots, from the data file
 //	go run ./test/benchmarks           # three runs, and then the page
+//	go run ./test/benchmarks main-job  # the main targets alone, held against the data file
 //
 // Measuring appends a run's lines to the data file, and ends by printing them.
 // Lines that were printed elsewhere can be appended by hand, as they are.
@@ -22,6 +23,7 @@ var (
 	binary   = flag.String("bin", "bin/tallyhouse", "the `program` to measure")
 	rate     = flag.Int("rate", 300_000, "commands a second")
 	scale    = flag.Float64("scale", 1, "multiplies the keys, to try this out on a small machine")
+	peakTime = flag.Int("peak-seconds", 60, "how long main-job keeps up each peak")
 	runs     = flag.Int("runs", 3, "runs to make when no step is named")
 )
 
@@ -36,10 +38,12 @@ func main() {
 		err = measureAndRecord()
 	case step == "render":
 		err = render(*dataPath, *pagePath)
+	case step == "main-job":
+		err = checkMainJob()
 	case step == "":
 		err = measureAndRender()
 	default:
-		err = fmt.Errorf("there is no step %q: choose measure or render", step)
+		err = fmt.Errorf("there is no step %q: choose measure, render or main-job", step)
 	}
 	if err != nil {
 		log.Fatal(err)
@@ -56,7 +60,7 @@ func measureAndRender() error {
 }
 
 func measureAndRecord() error {
-	text, err := measure()
+	text, err := measure((*measurer).everything)
 	if err != nil {
 		return err
 	}

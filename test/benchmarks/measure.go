@@ -26,11 +26,13 @@ var series = []struct{ keysOf, runs string }{
 	{"long-keys", "steady:long-keys:10"},
 }
 
-// faults are the scenarios that are audited and plotted.
-var faults = []struct {
+// A fault is a scenario that is audited and plotted.
+type fault struct {
 	name, seconds string
 	settings      []string
-}{
+}
+
+var faults = []fault{
 	{"catch-up", "20", []string{"AFTER=16", "DOWN=1"}},
 	{"freezes", "12", []string{"ROUNDS=2"}},
 }
@@ -51,7 +53,8 @@ type measurer struct {
 	plotted map[string]*workload.Result
 }
 
-func measure() (string, error) {
+// measure returns the lines of a run that measures what the plan says.
+func measure(plan func(*measurer)) (string, error) {
 	version, err := exec.Command(*binary, "--version").Output()
 	if err != nil {
 		return "", fmt.Errorf("%w (run make build first)", err)
@@ -63,6 +66,13 @@ func measure() (string, error) {
 	defer os.RemoveAll(dir)
 
 	m, began := &measurer{dir: dir, plotted: map[string]*workload.Result{}}, time.Now()
+	plan(m)
+	commit := strings.TrimSpace(strings.TrimPrefix(string(version), "tallyhouse version"))
+	return m.text(fmt.Sprintf("%s commit=%s rate=%d cores=%d cpu=%s took=%.0f",
+		header, commit, *rate, runtime.NumCPU(), joinWords(processor()), time.Since(began).Seconds())), nil
+}
+
+func (m *measurer) everything() {
 	m.skeleton()
 	for _, s := range series {
 		m.series(s.keysOf, s.runs)
@@ -70,9 +80,6 @@ func measure() (string, error) {
 	for _, f := range faults {
 		m.fault(f.name, f.seconds, f.settings)
 	}
-	commit := strings.TrimSpace(strings.TrimPrefix(string(version), "tallyhouse version"))
-	return m.text(fmt.Sprintf("%s commit=%s rate=%d cores=%d cpu=%s took=%.0f",
-		header, commit, *rate, runtime.NumCPU(), joinWords(processor()), time.Since(began).Seconds())), nil
 }
 
 // text draws the plots as finely as mostRunBytes allows.

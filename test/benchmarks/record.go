@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,6 +35,32 @@ const header = "run"
 func (f fields) number(name string) (value float64, found bool) {
 	value, err := strconv.ParseFloat(f[name], 64)
 	return value, err == nil
+}
+
+// troubles names the measurements that did not finish, or had wrong answers.
+func (r run) troubles() (found []string) {
+	for name, f := range r {
+		if f["broken"] != "" {
+			found = append(found, fmt.Sprintf("`%s` did not finish", name))
+		}
+		if f["wrong"] != "" {
+			found = append(found, fmt.Sprintf("`%s` had %s wrong answers, counters or digests", name, f["wrong"]))
+		}
+	}
+	slices.Sort(found)
+	return found
+}
+
+func load(path string) ([]run, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := parse(string(data))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return runs, nil
 }
 
 // parse returns the runs that were made like the last: at its commit and its rate.

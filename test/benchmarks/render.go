@@ -15,19 +15,7 @@ const (
 	endMark   = "<!-- ... to here. -->\n"
 )
 
-// The targets. Only the first is a promise.
-const (
-	promisedSlowdown = 2   // of p99, during checkpoints and catch-up
-	mostMissPercent  = 0.1 // in the worst 10 seconds
-	mostP99Ms        = 10
-	mostOverSkeleton = 1.5 // for p99, and for cores
-)
-
 func render(dataPath, pagePath string) error {
-	data, err := os.ReadFile(dataPath)
-	if err != nil {
-		return err
-	}
 	old, err := os.ReadFile(pagePath)
 	if err != nil {
 		return err
@@ -37,15 +25,15 @@ func render(dataPath, pagePath string) error {
 	if !found {
 		return fmt.Errorf("%s lacks the lines that mark where the tables go", pagePath)
 	}
-	runs, err := parse(string(data))
+	runs, err := load(dataPath)
 	if err != nil {
-		return fmt.Errorf("%s: %w", dataPath, err)
+		return err
 	}
 	p := &page{runs: runs}
 	p.introduction()
 	p.waits()
 	p.peaks()
-	p.targets()
+	p.targets(allTargets())
 	if err := p.plots(filepath.Dir(dataPath)); err != nil {
 		return err
 	}
@@ -117,16 +105,10 @@ func (p *page) introduction() {
 		len(p.runs), first["commit"], first["cores"], splitWords(first["cpu"]))
 	var troubles []string
 	for i, r := range p.runs {
-		for name, f := range r {
-			if f["broken"] != "" {
-				troubles = append(troubles, fmt.Sprintf("- **In run %d, `%s` did not finish.**\n", i+1, name))
-			}
-			if f["wrong"] != "" {
-				troubles = append(troubles, fmt.Sprintf("- **In run %d, `%s` had %s wrong answers, counters or digests.**\n", i+1, name, f["wrong"]))
-			}
+		for _, trouble := range r.troubles() {
+			troubles = append(troubles, fmt.Sprintf("- **In run %d, %s.**\n", i+1, trouble))
 		}
 	}
-	slices.Sort(troubles)
 	fmt.Fprint(p, "\n", cmp.Or(strings.Join(troubles, ""), "No answer was wrong.\n"))
 }
 
@@ -166,37 +148,6 @@ func (p *page) peaks() {
 			p.row(t.label, p.figures(line, "keys").span(""), p.figures(line, "rate").span(""), p.figures(line, "failed").sum())
 		}
 	}
-}
-
-func (p *page) targets() {
-	p.table("Targets, met and missed", "", "at most", "measured", "")
-	p.target("p99 during a checkpoint, against the baseline (a promise)", promisedSlowdown, "x", p.ratios("catch-up", "checkpoint", "catch-up", "baseline"))
-	p.target("p99 during a catch-up, against the baseline (a promise)", promisedSlowdown, "x", p.ratios("catch-up", "catch-up", "catch-up", "baseline"))
-	p.target("p99 of `norrland`", mostP99Ms, " ms", p.figures("norrland", "p99"))
-	p.target("p99 of `norrland`, against the skeleton's", mostOverSkeleton, "x", p.ratios("norrland", "p99", "skeleton", "p99"))
-	p.target("cores for `norrland`, against the skeleton's", mostOverSkeleton, "x", p.ratios("norrland", "cores", "skeleton", "cores"))
-	for _, t := range timed {
-		p.target("miss share of "+t.label, mostMissPercent, "%", p.figures(t.line, "miss"))
-	}
-}
-
-func (p *page) target(what string, most float64, unit string, measured figures) {
-	missed := 0
-	for _, value := range measured {
-		if value > most {
-			missed++
-		}
-	}
-	verdict := "met"
-	switch {
-	case len(measured) == 0:
-		verdict = "not measured at this commit"
-	case missed > 0:
-		verdict = fmt.Sprintf("**missed** in %d of %d runs", missed, len(measured))
-	case len(measured) < len(p.runs):
-		verdict = fmt.Sprintf("met, but measured in only %d of %d runs", len(measured), len(p.runs))
-	}
-	p.row(what, rounded(most, 3)+unit, measured.span(unit), verdict)
 }
 
 // plots draws each scenario's worst run, by its miss share and then its p99.

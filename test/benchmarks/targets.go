@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The most that may miss in the worst 10 seconds, in percent.
+const (
+	mostMissWhenCalm    = 0.01
+	mostMissUnderFaults = 0.1
+)
+
+// promisedSlowdown is that of p99, during checkpoints and catch-up.
+const promisedSlowdown = 2
+
+// A side says which way from its bound a figure should lie.
+type side string
+
+const (
+	atMost  side = "at most"
+	atLeast side = "at least"
+)
+
+// A target bounds one figure of each run.
+type target struct {
+	what     string
+	side     side
+	bound    float64
+	unit     string
+	measured func(*page) figures
+}
+
+// excess is how many times worse than the bound a value is.
+func (s side) excess(value, bound float64) float64 {
+	if s == atLeast {
+		return bound / value
+	}
+	return value / bound
+}
+
+func missShare(line, label string, most float64) target {
+	return target{"miss share of " + label, atMost, most, "%", func(p *page) figures { return p.figures(line, "miss") }}
+}
+
+func overSkeleton(what, line, field string, most float64) target {
+	return target{fmt.Sprintf("%s `%s`, against the skeleton's", what, line), atMost, most, "x",
+		func(p *page) figures { return p.ratios(line, field, "skeleton", field) }}
+}
+
+func peak(line string, thousands float64) target {
+	return target{fmt.Sprintf("peak of `%s`, in thousands a second", line), atLeast, thousands, "",
+		func(p *page) figures { return p.figures("peak "+line, "rate") }}
+}
+
+func slowdown(during string) target {
+	return target{fmt.Sprintf("p99 during a %s, against the baseline (a promise)", during), atMost, promisedSlowdown, "x",
+		func(p *page) figures { return p.ratios("catch-up", during, "catch-up", "baseline") }}
+}
+
+// speedTargets vary little between runs on a calm machine, so one run can tell that they have got worse.
+var speedTargets = []target{
+	overSkeleton("p99 of", "metered", "p99", 2),
+	overSkeleton("p99 of", "norrland", "p99", 1.5),
+	peak("metered", 1200),
+	peak("norrland", 2500),
+}
+
+func allTargets() []target {
+	all := slices.Concat([]target{slowdown("checkpoint"), slowdown("catch-up")}, speedTargets)
+	all = append(all, overSkeleton("cores for", "norrland", "cores", 1.5))
+	for _, t := range timed {
+		most := mostMissWhenCalm
+		if slices.ContainsFunc(faults, func(f fault) bool { return f.name == t.line }) {
+			most = mostMissUnderFaults
+		}
+		all = append(all, missShare(t.line, t.label, most))
+	}
+	return all
+}
+
+func (p *page) targets(all []target) {
+	p.table("Targets, met and missed", "", "target", "measured", "")
+	for _, t := range all {
+		measured := t.measured(p)
+		p.row(t.what, fmt.Sprint(t.side, " ", rounded(t.bound, 3), t.unit), measured.span(t.unit), t.verdict(measured, len(p.runs)))
+	}
+}
+
+func (t target) verdict(measured figures, runs int) string {
+	missed := 0
+	for _, value := range measured {
+		if t.side.excess(value, t.bound) > 1 {
+			missed++
+		}
+	}
+	switch {
+	case len(measured) == 0:
+		return "not measured at this commit"
+	case missed > 0:
+		return fmt.Sprintf("**missed** in %d of %d runs", missed, len(measured))
+	case len(measured) < runs:
+		return fmt.Sprintf("met, but measured in only %d of %d runs", len(measured), runs)
+	}
+	return "met"
+}
