@@ -28,3 +28,11 @@ func TestTheDocumentedSmokeTestKeepsToItsOwnKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryStandardWorkloadLoadsByItsName(t *testing.T) {
+	for _, name := range Names() {
+		if spec, err := Load(name); err != nil || spec.Name != name {
+			t.Errorf("%s loads as %q: %v", name, spec.Name, err)
+		}
+	}
+}
