@@ -11,7 +11,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 )
 
 // Node is one incarnation of a replica: its parts, and the order in which they take
@@ -22,29 +21,29 @@ type Node struct {
 	sender  *sender
 	clients *clients
 
-	// A blank Node has none of the rest. Each part knows only those above it.
-	paxos     *paxos.Node
-	executor  *executor.Executor
-	log       *logWriter
-	saved     *savedState
-	room      *room
-	flights   *flights
-	lookups   *lookups
-	intake    *intake
-	barriers  *barriers
-	referee   *referee
-	applier   *applier
-	fetcher   *fetcher
-	donor     *donor
-	scrubber  *scrubber
-	readiness *readiness
-	reporter  *reporter
+	role role
 
-	detours  detours
+	// A blank Node has neither of these, and only a voter has the second.
+	holding
+	voting
+
 	choresAt time.Duration
 	cores    coreProbe
 	// rereadAt is when a blank Node tries its folder again.
 	rereadAt time.Duration
+}
+
+// voting is the parts that belong to one set of members. Each knows only those above it, and the holding.
+type voting struct {
+	flights   *flights
+	lookups   *lookups
+	intake    *intake
+	referee   *referee
+	donor     *donor
+	readiness *readiness
+	reporter  *reporter
+
+	detours detours
 	// resumed means that it has ended because its machine was resumed from a snapshot.
 	resumed bool
 	// toldOfOldPeer means that a peer in a format which is too old has been logged.
@@ -64,54 +63,38 @@ func newNode(s Settings, env Env) *Node {
 		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
 		Calendar: s.Calendar,
 	})
-	return &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
+	n := &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
+	n.role = voter{n}
+	return n
 }
 
-// wire gives a blank Node the rest of its parts.
-func (n *Node) wire(f *loadedFolder) {
+// wire adds a voter's parts to the holding.
+func (n voter) wire(f *loadedFolder) {
 	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
 	admission := f.machine.NewAdmission(n.Protocol.ID, replicas)
-	if n.Handover.history == nil {
-		n.Handover.history = catchup.NewHistoryReader(n.catchUpConfig())
-	}
-	n.paxos = paxos.New(n.Protocol, f.cover)
-	n.executor = executor.New(f.machine, l.runMachine, l.trace)
-	n.executor.Failed = l.rebuild
 	n.clients = newClients(l, &runnerHost{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons})
-	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
-	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
-	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
 	n.flights = &flights{
 		life: l, queue: n.clients.queue, runner: n.clients.runner,
 		admission: admission, byPosition: map[uint64]*flight{},
 	}
+	n.applier.flights = n.flights
 	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
 		confirmation: confirmation{life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, queue: n.clients.queue},
 	}
-	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
-	n.applier = &applier{
-		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: n.flights, barriers: n.barriers,
-		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
-	}
-	n.fetcher = &fetcher{
-		life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
-		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
-	}
 	n.donor = &donor{
 		life: l, beacons: beacons, log: n.log, saved: n.saved, barriers: n.barriers,
 		streams: catchup.NewDonor(n.catchUpConfig(), f.wal, f.store),
 	}
-	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
 	n.readiness = &readiness{
 		life: l, paxos: n.paxos, beacons: beacons, log: n.log, saved: n.saved, room: n.room, flights: n.flights, intake: n.intake, barriers: n.barriers,
 		referee: n.referee,
 	}
 	n.reporter = &reporter{life: l, paxos: n.paxos, executor: n.executor, admission: admission, readiness: n.readiness, fetcher: n.fetcher}
-	n.saved.start()
+	n.recallRooms(f.label.rooms)
 }
 
 // Turn does all that can be done now, and returns when to call it again at the
@@ -119,19 +102,16 @@ func (n *Node) wire(f *loadedFolder) {
 func (n *Node) Turn() (next time.Duration) {
 	n.now = n.env.Now()
 	next = n.now + n.Protocol.Timeouts.Turn()
-	n.stopAmongForeigners()
-	n.stopIfResumed()
+	n.role.checkPlace()
 	switch {
 	case n.standing == blank:
 		n.clients.tend(n.obstacle(), false)
-		n.tellOfVacancy()
-		n.awaitCluster()
+		n.role.await()
 	case n.err != nil:
-		n.flights.giveUpBefore(never)
-		n.intake.tendLookups(n.obstacle())
+		n.role.windDown()
 		n.clients.tend(n.obstacle(), false)
 	default:
-		next = min(next, n.work())
+		next = min(next, n.role.work())
 	}
 	n.clients.deliver()
 	if !n.clients.runner.Idle() {
@@ -141,14 +121,14 @@ func (n *Node) Turn() (next time.Duration) {
 		}
 	}
 	// Commands that wait to look at the machine get it as soon as its present work is done.
-	if n.standing != blank && (!n.intake.awaitsMachine || n.err != nil) {
+	if n.standing != blank && (!n.role.awaitsMachine() || n.err != nil) {
 		n.executor.Flush()
 	}
 	return next
 }
 
 // work is the turn of a Node that is running, and returns when it has more to do.
-func (n *Node) work() (next time.Duration) {
+func (n voter) work() (next time.Duration) {
 	// Votes and the sync go first, since other replicas wait for them.
 	n.barriers.cutBetween()
 	n.room.tellProtocol()
@@ -188,7 +168,7 @@ func (n *Node) work() (next time.Duration) {
 }
 
 // flush sends and logs what the protocol has produced.
-func (n *Node) flush(evenIfNobodyWaits bool) {
+func (n voter) flush(evenIfNobodyWaits bool) {
 	// A snapshot may be from the middle of a turn, which would end in other batches than it did the first time.
 	if resumed := n.stopIfResumed(); resumed {
 		return
@@ -207,7 +187,7 @@ func (n *Node) flush(evenIfNobodyWaits bool) {
 const classicTrips = 2
 
 // chores need not be done in every turn.
-func (n *Node) chores() {
+func (n voter) chores() {
 	n.cores.look(n.now, n.choresAt, &n.Totals.coreWaits)
 	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
 	n.applier.samples.count(n.now)
@@ -230,7 +210,7 @@ func (n *Node) chores() {
 }
 
 // sendBeacons tells the peers what the parts have to say, if that is due.
-func (n *Node) sendBeacons() {
+func (n voter) sendBeacons() {
 	if !n.beacons.Due(n.now) && !n.intake.admission.HasLanded() {
 		return
 	}
@@ -264,6 +244,10 @@ func (n *Node) Receive(from int, f *Frame) {
 		return
 	}
 	n.now = n.env.Now()
+	n.role.receive(from, f)
+}
+
+func (n voter) receive(from int, f *Frame) {
 	if _, ok := f.body.(vacancy); ok {
 		n.hearVacancy(from, f.name)
 		return
@@ -304,7 +288,9 @@ func (n *Node) Receive(from int, f *Frame) {
 }
 
 // Lost says that a peer's connections have closed.
-func (n *Node) Lost(peer int) {
+func (n *Node) Lost(peer int) { n.role.lost(peer) }
+
+func (n voter) lost(peer int) {
 	n.beacons.Lost(peer)
 	if n.standing != blank {
 		n.paxos.Lost(peer)
@@ -324,8 +310,8 @@ func (n *Node) CloseSource(p *Source) { n.clients.close(p) }
 // Drain refuses new commands, and hands coordination to another replica.
 func (n *Node) Drain() {
 	n.draining = true
-	if n.standing != blank && n.Protocol.Replicas > 1 {
-		n.paxos.Resign()
+	if n.standing != blank {
+		n.role.resign()
 	}
 }
 
@@ -343,7 +329,7 @@ func (n *Node) obstacle() health.Reason {
 	if n.standing == blank {
 		return n.life.obstacle()
 	}
-	return n.readiness.obstacle()
+	return n.role.refusal()
 }
 
 // NotReady returns why an ordinary write cannot succeed here now, or health.None.
@@ -351,7 +337,7 @@ func (n *Node) NotReady() health.Reason {
 	if n.standing == blank {
 		return n.life.obstacle()
 	}
-	return n.readiness.notReady()
+	return n.role.notReady()
 }
 
 // Ready reports whether the Node would propose a new command, and expects it to succeed.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
-	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -109,8 +108,8 @@ func (n *Node) load(kept *keptLabel) error {
 	}
 	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base))
 	n.standing.become(replaying)
-	n.wire(f)
-	n.recallRooms(l.rooms)
+	n.hold(f)
+	n.role.wire(f)
 	return nil
 }
 
@@ -195,8 +194,7 @@ func (n *Node) replayLog() error {
 		n.saved.cut(false)
 	}
 	n.paxos.Start(n.now, n.log.end)
-	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
-	return n.log.verify()
+	return n.role.start(head)
 }
 
 func (n *Node) afterReplayedGroup() error {

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+)
+
+// holding is the parts that keep a copy of the state, whoever votes: they log the settled history,
+// apply it, save the result, and fetch what is missing. Each knows only those above it.
+type holding struct {
+	// paxos only learns, until a voter ticks it and gives it frames.
+	paxos    *paxos.Node
+	executor *executor.Executor
+	log      *logWriter
+	saved    *savedState
+	room     *room
+	barriers *barriers
+	applier  *applier
+	fetcher  *fetcher
+	scrubber *scrubber
+}
+
+// hold gives a blank Node its holding.
+func (n *Node) hold(f *loadedFolder) {
+	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
+	if n.Handover.history == nil {
+		n.Handover.history = catchup.NewHistoryReader(n.catchUpConfig())
+	}
+	n.paxos = paxos.New(n.Protocol, f.cover)
+	n.executor = executor.New(f.machine, l.runMachine, l.trace)
+	n.executor.Failed = l.rebuild
+	n.log = &logWriter{life: l, paxos: n.paxos, wal: f.wal}
+	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
+	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
+	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
+	n.applier = &applier{
+		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: &flights{life: l}, barriers: n.barriers,
+		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
+	}
+	n.fetcher = &fetcher{
+		life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
+		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
+	}
+	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
+	n.saved.start()
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+)
+
+// role is what a Node does in its cluster, besides holding a copy of the state.
+type role interface {
+	// wire adds the role's parts, before the log is replayed from the cut head. start follows that replay.
+	wire(f *loadedFolder)
+	start(head uint64) error
+
+	// checkPlace begins each turn, and ends a Node that is not where it takes itself to be. The rest of
+	// the turn is await for a blank Node, work for one that runs, and windDown for one that has ended.
+	checkPlace()
+	await()
+	work() (next time.Duration)
+	windDown()
+	// awaitsMachine reports that the executor is to be given nothing more just now.
+	awaitsMachine() bool
+
+	receive(from int, f *Frame)
+	lost(peer int)
+
+	// The rest is not for a blank Node. resign hands over whatever the others rely on it for.
+	resign()
+	// refusal returns why every new command is refused now, and notReady why the role is not being filled.
+	refusal() health.Reason
+	notReady() health.Reason
+}
+
+// voter is the role of a member. Its turn is in node.go.
+type voter struct{ *Node }
+
+func (n voter) start(head uint64) error {
+	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
+	return n.log.verify()
+}
+
+func (n voter) checkPlace() {
+	n.stopAmongForeigners()
+	n.stopIfResumed()
+}
+
+func (n voter) await() {
+	n.tellOfVacancy()
+	n.awaitCluster()
+}
+
+func (n voter) windDown() {
+	n.flights.giveUpBefore(never)
+	n.intake.tendLookups(n.obstacle())
+}
+
+func (n voter) awaitsMachine() bool { return n.intake.awaitsMachine }
+
+func (n voter) resign() {
+	if n.Protocol.Replicas > 1 {
+		n.paxos.Resign()
+	}
+}
+
+func (n voter) refusal() health.Reason { return n.readiness.obstacle() }
+
+func (n voter) notReady() health.Reason { return n.readiness.notReady() }
