@@ -21,38 +21,38 @@ type checks struct {
 }
 
 // all runs TH.ALL.
-func (m *Machine) all(r *command.Reader) {
-	if m.checks == nil {
-		m.checks = new(checks)
+func (e *evaluator) all(r *command.Reader) {
+	if e.checks == nil {
+		e.checks = new(checks)
 	}
-	all := m.checks
-	m.openChecks(all, r)
+	all := e.checks
+	e.openChecks(all, r)
 	if !all.wellTyped() {
-		m.out = appendWrongType(m.out)
+		e.out = appendWrongType(e.out)
 	} else if all.mixesRates() {
-		m.out = command.AppendError(m.out, command.CodeErr, textMixedRates)
-	} else if granted := m.judgeAll(all); all.namesClosedHold() {
-		m.out = appendClosedHold(m.out)
+		e.out = command.AppendError(e.out, command.CodeErr, textMixedRates)
+	} else if granted := e.judgeAll(all); all.namesClosedHold() {
+		e.out = appendClosedHold(e.out)
 	} else if all.overflows(granted) {
-		m.out = appendOverflow(m.out)
+		e.out = appendOverflow(e.out)
 	} else {
-		if m.commitAll(all, granted); m.tallies() {
-			m.tallyAll(all, granted)
+		if e.commitAll(all, granted); e.tallies() {
+			e.tallyAll(all, granted)
 		}
 	}
 	for i := range all.cells {
-		m.store(&all.cells[i])
+		e.store(&all.cells[i])
 	}
 }
 
-func (m *Machine) openChecks(all *checks, r *command.Reader) {
+func (e *evaluator) openChecks(all *checks, r *command.Reader) {
 	_, parts := r.Group()
 	all.ops, all.cells = all.ops[:0], all.cells[:0]
 	distinct := 0
 	for i := range parts {
 		all.ops = append(all.ops, command.Op{})
 		key := &all.keys[distinct]
-		m.nextOp(r, &all.ops[i], key)
+		e.nextOp(r, &all.ops[i], key)
 		for all.cellOf[i] = 0; !all.keys[all.cellOf[i]].Equal(key); {
 			all.cellOf[i]++
 		}
@@ -60,7 +60,7 @@ func (m *Machine) openChecks(all *checks, r *command.Reader) {
 	}
 	for i := range distinct {
 		all.cells = append(all.cells, cell{})
-		m.openForWrite(&all.cells[i], &all.keys[i])
+		e.openForWrite(&all.cells[i], &all.keys[i])
 	}
 }
 
@@ -96,22 +96,22 @@ func (all *checks) mixesRates() bool {
 }
 
 // judgeAll judges each check as if those before it that had room were charged.
-func (m *Machine) judgeAll(all *checks) (granted bool) {
+func (e *evaluator) judgeAll(all *checks) (granted bool) {
 	all.tentative = append(all.tentative[:0], all.cells...)
 	all.adoptRates(all.tentative) // the command may yet fail, and must then have changed nothing
 	granted = true
 	for i := range all.ops {
 		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
-		v := m.judge(op, c)
+		v := e.judge(op, c)
 		if earlier := all.opensSameHold(i); earlier != nil {
-			v = m.judgeRepeat(op, earlier.N)
+			v = e.judgeRepeat(op, earlier.N)
 		}
 		if v.charges(op, v.room()) {
 			chargeValue(op, c)
 		}
 		all.verdicts[i], granted = v, granted && v.room()
 	}
-	if all.repeat = !m.grantsAnyRepeat() && all.repeatsEveryHold(); all.repeat {
+	if all.repeat = !e.grantsAnyRepeat() && all.repeatsEveryHold(); all.repeat {
 		for i := range all.ops {
 			all.verdicts[i] = verdict{free: true}
 		}
@@ -170,17 +170,17 @@ func (all *checks) overflows(granted bool) bool {
 	return false
 }
 
-func (m *Machine) commitAll(all *checks, granted bool) {
+func (e *evaluator) commitAll(all *checks, granted bool) {
 	if !all.repeat {
 		all.adoptRates(all.cells)
 	}
 	for i := range all.ops {
 		if all.verdicts[i].charges(&all.ops[i], granted) {
-			m.charge(&all.ops[i], &all.cells[all.cellOf[i]])
+			e.charge(&all.ops[i], &all.cells[all.cellOf[i]])
 		}
 	}
-	m.out = command.AppendInt(command.AppendArray(m.out, 1+len(all.ops)), oneIf(granted))
+	e.out = command.AppendInt(command.AppendArray(e.out, 1+len(all.ops)), oneIf(granted))
 	for i := range all.ops {
-		m.report(&all.ops[i], &all.cells[all.cellOf[i]], all.verdicts[i])
+		e.report(&all.ops[i], &all.cells[all.cellOf[i]], all.verdicts[i])
 	}
 }

@@ -185,56 +185,12 @@ func (m *Machine) runWrite(j *job) {
 		m.out = command.AppendNeedsRunner(m.out)
 	case j.single:
 		m.writeOp(&j.op, j.key)
+	case j.body.Kind() == command.KindCommit:
+		m.commit(&j.body)
 	default:
 		m.write(&j.body)
 	}
 	m.stamp, m.opened = stamp, m.opened[:0]
-}
-
-// write runs the command that comes next, as a write.
-func (m *Machine) write(r *command.Reader) {
-	switch kind := r.Kind(); {
-	case kind == command.KindOnce:
-		m.once(r)
-	case kind == command.KindAll:
-		m.all(r)
-	case kind == command.KindCommit:
-		m.commit(r)
-	case kind.IsGroup():
-		m.group(r, func() bool { m.write(r); return true })
-	default:
-		var op command.Op
-		m.nextOp(r, &op, &m.partKey)
-		m.writeOp(&op, &m.partKey)
-	}
-}
-
-func (m *Machine) nextOp(r *command.Reader, op *command.Op, key *table.Key) {
-	r.Op(op)
-	m.table.Hash(key, spaceKeys, op.Key)
-}
-
-func (m *Machine) writeOp(op *command.Op, key *table.Key) {
-	switch op.Kind {
-	case command.KindForget:
-		m.forget(op.Key)
-	case command.KindPut:
-		m.putOpaque(op, key)
-	case command.KindWatch:
-		m.watch(op, key)
-	default:
-		if onlyLooks(op) && m.readOp(op, key) {
-			return // so a read leaves no trace on its key, whatever it is a part of
-		}
-		var c cell
-		m.openForWrite(&c, key)
-		m.execute(op, &c)
-		m.store(&c)
-	}
-}
-
-func onlyLooks(op *command.Op) bool {
-	return op.Kind.Mode() == command.ModeRead || op.Kind == command.KindDebit && op.N == 0
 }
 
 // read runs a read, and reports false if it met a deadline.
@@ -246,115 +202,4 @@ func (m *Machine) read(j *job) (steady bool) {
 		m.nextOp(&j.body, &j.op, j.key)
 		return m.readOp(&j.op, j.key)
 	})
-}
-
-func (m *Machine) readOp(op *command.Op, key *table.Key) (steady bool) {
-	var c cell
-	if !m.look(&c, key) {
-		return false
-	}
-	showsBalance := op.Kind == command.KindGet || op.Kind == command.KindDebit
-	if c.holds.root != 0 && showsBalance && !m.lookAtHolds(&c) {
-		return false
-	}
-	if op.Kind == command.KindInspect && !m.lookForInspection(op, &c) {
-		return false
-	}
-	m.execute(op, &c)
-	return true
-}
-
-// group runs the parts of any group but TH.ALL, and folds their replies into
-// one. It gives up as soon as runPart does.
-func (m *Machine) group(r *command.Reader, runPart func() bool) bool {
-	kind, parts := r.Group()
-	if kind == command.KindMGet || kind == command.KindMulti {
-		m.out = command.AppendArray(m.out, parts)
-	}
-	var total int64
-	for range parts {
-		start := len(m.out)
-		if !runPart() {
-			return false
-		}
-		switch part := m.out[start:]; {
-		case kind == command.KindMGet && part.Code() != 0:
-			m.out = command.AppendNil(m.out[:start])
-		case kind != command.KindMGet && kind != command.KindMulti:
-			v, _, _ := part.Next()
-			total, m.out = total+v.Int, m.out[:start]
-		}
-	}
-	switch kind {
-	case command.KindMSet:
-		m.out = command.AppendOK(m.out)
-	case command.KindMDel, command.KindMExists:
-		m.out = command.AppendInt(m.out, total)
-	}
-	return true
-}
-
-// execute does one op to a cell, and appends its reply.
-func (m *Machine) execute(op *command.Op, c *cell) {
-	if wanted := needs[op.Kind]; wanted != EntryNothing && !c.is(wanted) && !suitsOpaque(op.Kind, c.kind) {
-		m.out = appendWrongType(m.out)
-		return
-	}
-	switch op.Kind {
-	case command.KindDebit, command.KindTake, command.KindWindow, command.KindReserve:
-		m.check(op, c)
-	case command.KindAdd:
-		c.become(EntryCounter)
-		c.balance = c.balance.plus(wide(op.N))
-		m.out = command.AppendOK(m.out)
-	case command.KindSettle:
-		m.settle(op, c)
-	case command.KindThrottle:
-		m.throttle(op, c)
-	case command.KindInspect:
-		m.inspect(op, c)
-	default:
-		m.executeRedis(op, c)
-	}
-}
-
-// needs gives the kind of value that an op works on, if it cares. An op that is left
-// out runs on a value of any kind, and never answers WRONGTYPE.
-var needs = [command.OpKindsEnd]EntryKind{
-	command.KindAdd: EntryCounter, command.KindDebit: EntryCounter, command.KindReserve: EntryCounter, command.KindSettle: EntryCounter,
-	command.KindGet: EntryCounter, command.KindGetDel: EntryCounter, command.KindIncrBy: EntryCounter,
-	command.KindExpire: EntryCounter, command.KindPersist: EntryCounter,
-	command.KindTake: EntryBucket, command.KindThrottle: EntryBucket,
-	command.KindWindow: EntryWindow,
-}
-
-// blindAdd is an add that commutes: it records no time and lets no hold lapse.
-// A sum of zero still leaves a counter, as it would in any other order.
-func (m *Machine) blindAdd(op *command.Op, key *table.Key) {
-	var c cell
-	m.open(&c, key)
-	c.now = c.last
-	m.execute(op, &c)
-	m.store(&c)
-}
-
-const (
-	textWrongType  = "Operation against a key holding the wrong kind of value"
-	textNotInteger = "value is not an integer or out of range"
-	textOverflow   = "increment or decrement would overflow"
-)
-
-func appendWrongType(dst []byte) command.Reply {
-	return command.AppendError(dst, command.CodeWrongType, textWrongType)
-}
-
-func appendOverflow(dst []byte) command.Reply {
-	return command.AppendError(dst, command.CodeErr, textOverflow)
-}
-
-func oneIf(b bool) int64 {
-	if b {
-		return 1
-	}
-	return 0
 }

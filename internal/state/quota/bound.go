@@ -129,19 +129,19 @@ func (c Config) fixedFootprint() Footprint {
 	return Footprint{c.table().FixedBytes(), 0}
 }
 
-func (m *Machine) recordsFootprint() Footprint {
-	keys, holds, ids := m.table.Usage(spaceKeys), m.table.Usage(spaceHolds), m.table.Usage(spaceOnce)
+func (ks *keyspace) recordsFootprint() Footprint {
+	keys, holds, ids := ks.table.Usage(spaceKeys), ks.table.Usage(spaceHolds), ks.table.Usage(spaceOnce)
 	contents := keys.NameBytes + holds.NameBytes + ids.NameBytes + ids.ValueBytes - ids.Records*rememberedBytes
-	sparseIndex := m.table.IndexBytes() - (keys.Records+holds.Records+ids.Records)*table.IndexBytesPerRecord
-	f := m.fixed.plus(m.opaque).plus(m.claims.Footprint)
+	sparseIndex := ks.table.IndexBytes() - (keys.Records+holds.Records+ids.Records)*table.IndexBytesPerRecord
+	f := ks.fixed.plus(ks.opaque).plus(ks.claims.Footprint)
 	f.MemoryBytes += contents + keys.Records*keyMemoryBytes + holds.Records*holdMemoryBytes + ids.Records*onceMemoryBytes +
-		max(sparseIndex, 0) + m.deadlines.bytes()
+		max(sparseIndex, 0) + ks.deadlines.bytes()
 	f.SnapshotBytes += contents + keys.Records*keyEntryBytes + holds.Records*holdEntryBytes + ids.Records*onceEntryBytes
 	return f
 }
 
 // Fullness is next to zero when the machine is empty, and one when new keys are refused.
-func (m *Machine) Fullness() float64 { return m.recordsFootprint().partOf(m.limits.records) }
+func (ks *keyspace) Fullness() float64 { return ks.recordsFootprint().partOf(ks.limits.records) }
 
 // Capacity is how many counters fit, with keys of the given length.
 func (c Config) Capacity(keyBytes int) int64 {

@@ -7,7 +7,7 @@ import (
 )
 
 // Keys counts the keys, including those that have expired and are not yet swept.
-func (m *Machine) Keys() int64 { return m.table.Usage(spaceKeys).Records - m.removedKeys }
+func (ks *keyspace) Keys() int64 { return ks.table.Usage(spaceKeys).Records - ks.removedKeys }
 
 // Sessions counts the client sessions, including those that have ended and are not yet swept.
 func (m *Machine) Sessions() int { return len(m.sessions.byID) }

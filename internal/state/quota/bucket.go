@@ -170,10 +170,10 @@ func (b *bucket) untilFull(c *cell) command.Time {
 
 // throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
 // nanoseconds and answers in seconds. Unlike that, it meets a changed rate as TH.TAKE does.
-func (m *Machine) throttle(op *command.Op, c *cell) {
+func (e *evaluator) throttle(op *command.Op, c *cell) {
 	interval, limit := op.PeriodMs*int64(command.Millisecond)/op.Limit, op.Burst+1
 	b := bucket{ticksPerNs: 1, ticksPerToken: interval, capacity: product(limit, interval), burst: limit}
-	if !m.throttleCarriesTime() {
+	if !e.throttleCarriesTime() {
 		b.worth = worthOf(interval, 1)
 	}
 	if op.N != 0 {
@@ -185,14 +185,14 @@ func (m *Machine) throttle(op *command.Op, c *cell) {
 	} else if wait = b.wait(c, op.N); wait == 0 && op.N > 0 {
 		b.take(c, op.N)
 	}
-	if m.tallies() {
-		m.tally(op, wait == 0)
+	if e.tallies() {
+		e.tally(op, wait == 0)
 	}
 	retryAfter := int64(-1)
 	if wait != 0 && wait != command.Never {
 		retryAfter = throttleSeconds(wait)
 	}
-	m.out = command.AppendInts(m.out, oneIf(wait != 0), limit, b.remaining(c), retryAfter, throttleSeconds(b.untilFull(c)))
+	e.out = command.AppendInts(e.out, oneIf(wait != 0), limit, b.remaining(c), retryAfter, throttleSeconds(b.untilFull(c)))
 }
 
 // throttleSeconds rounds up, but not for less than a millisecond.

@@ -23,23 +23,23 @@ func (v verdict) charges(op *command.Op, granted bool) bool {
 }
 
 // check runs a check that stands alone.
-func (m *Machine) check(op *command.Op, c *cell) {
+func (e *evaluator) check(op *command.Op, c *cell) {
 	adoptRate(op, c)
-	v := m.judge(op, c)
+	v := e.judge(op, c)
 	if v.closed {
-		m.out = appendClosedHold(m.out)
+		e.out = appendClosedHold(e.out)
 		return
 	}
 	charges := v.charges(op, v.room())
 	if !balanceAfter(op, c, charges).fits() {
-		m.out = appendOverflow(m.out)
+		e.out = appendOverflow(e.out)
 		return
 	}
 	if charges {
-		m.charge(op, c)
+		e.charge(op, c)
 	}
-	if m.report(op, c, v); m.tallies() {
-		m.tally(op, v.room())
+	if e.report(op, c, v); e.tallies() {
+		e.tally(op, v.room())
 	}
 }
 
@@ -56,7 +56,7 @@ func adoptRate(op *command.Op, c *cell) {
 	}
 }
 
-func (m *Machine) judge(op *command.Op, c *cell) verdict {
+func (e *evaluator) judge(op *command.Op, c *cell) verdict {
 	v := verdict{free: op.N == 0}
 	switch {
 	case op.Flags.Any(command.FlagRefund):
@@ -66,7 +66,7 @@ func (m *Machine) judge(op *command.Op, c *cell) verdict {
 	case op.Kind == command.KindWindow:
 		v.wait = windowWait(op, c)
 	case op.Kind == command.KindReserve:
-		return m.judgeReserve(op, c)
+		return e.judgeReserve(op, c)
 	case c.balance.less(wide(op.N)):
 		v.wait = command.Never
 	}
@@ -88,10 +88,10 @@ func balanceAfter(op *command.Op, c *cell, charged bool) Int128 {
 	return c.balance.minus(wide(spent(op)))
 }
 
-func (m *Machine) charge(op *command.Op, c *cell) {
+func (e *evaluator) charge(op *command.Op, c *cell) {
 	chargeValue(op, c)
 	if op.Kind == command.KindReserve {
-		m.openHold(op, c)
+		e.openHold(op, c)
 	}
 }
 
@@ -112,7 +112,7 @@ func chargeValue(op *command.Op, c *cell) {
 	}
 }
 
-func (m *Machine) report(op *command.Op, c *cell, v verdict) {
+func (e *evaluator) report(op *command.Op, c *cell, v verdict) {
 	granted, retryAfterMs := oneIf(v.room()), int64(-1)
 	if v.wait != command.Never {
 		retryAfterMs = ceilMs(v.wait)
@@ -120,11 +120,11 @@ func (m *Machine) report(op *command.Op, c *cell, v verdict) {
 	switch op.Kind {
 	case command.KindTake:
 		b := bucketOf(op)
-		m.out = command.AppendInts(m.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
+		e.out = command.AppendInts(e.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
 	case command.KindWindow:
-		m.out = command.AppendInts(m.out, granted, max(op.Limit-windowUse(op, c), 0), retryAfterMs, ceilMs(windowReset(op, c)))
+		e.out = command.AppendInts(e.out, granted, max(op.Limit-windowUse(op, c), 0), retryAfterMs, ceilMs(windowReset(op, c)))
 	default:
-		m.out = appendVerdict(m.out, v.room(), int64(c.balance.lo))
+		e.out = appendVerdict(e.out, v.room(), int64(c.balance.lo))
 	}
 }
 

@@ -7,31 +7,38 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
+// committer applies the commits that runners make, if what they have read still holds.
+type committer struct {
+	evaluator
+	contests Contests
+	glances  []awaitedGlance
+}
+
 // identity is what a session knows a command by, besides its number.
-func (m *Machine) identity(cmd command.Command) uint64 {
+func (ks *keyspace) identity(cmd command.Command) uint64 {
 	if cmd.Kind() == command.KindCommit {
 		return le.Uint64(cmd[1:])
 	}
-	return m.fingerprint(cmd)
+	return ks.fingerprint(cmd)
 }
 
 // commit runs at the time of its draft, on records that are as the draft found them. So the
 // writes do here exactly what they did there, and the time that a script was told is the time at
 // which it took effect. If a barrier or a write to one of its keys has passed that time, the
 // commit fails, unless it is timeless. Then it runs later. So it does if its batch was late.
-func (m *Machine) commit(r *command.Reader) {
+func (cm *committer) commit(r *command.Reader) {
 	whole := r.Rest()
 	h := commitHead(whole)
 	r.Group()
-	m.stamp = m.stampOfCommit(&h)
-	if m.stamp = m.timeOf(*r, draftStep+h.Lead); (m.stamp == h.Stamp || h.Timeless) && m.meets(*r) {
-		m.endContests(&h, *r)
-		m.showGlance(whole, h.Lead)
-		m.commitParts(r)
-		m.out = append(m.out, h.Reply...)
+	cm.stamp = cm.stampOfCommit(&h)
+	if cm.stamp = cm.timeOf(*r, draftStep+h.Lead); (cm.stamp == h.Stamp || h.Timeless) && cm.meets(*r) {
+		cm.endContests(&h, *r)
+		cm.showGlance(whole, h.Lead)
+		cm.commitParts(r)
+		cm.out = append(cm.out, h.Reply...)
 	} else {
-		m.beginContests(&h, *r)
-		m.out = command.AppendNeedsRunner(m.out)
+		cm.beginContests(&h, *r)
+		cm.out = command.AppendNeedsRunner(cm.out)
 	}
 }
 
@@ -50,15 +57,15 @@ func isTooLate(c command.Command, clock command.Time) bool {
 }
 
 // meets checks a commit's expectations. It changes nothing, or rivals would fail each other for ever.
-func (m *Machine) meets(parts command.Reader) bool {
+func (cm *committer) meets(parts command.Reader) bool {
 	var pool []byte
 	for op := (command.Op{}); parts.NextOp(&op); {
 		if isPooled(&op) {
-			pool = m.addToPool(pool, &op)
+			pool = cm.addToPool(pool, &op)
 			if op.Flags.Any(command.FlagFacts) && !bytes.Equal(op.Facts, spellBytes(nil, pool)) {
 				return false
 			}
-		} else if !m.allows(&op) {
+		} else if !cm.allows(&op) {
 			return false
 		}
 	}
@@ -66,49 +73,49 @@ func (m *Machine) meets(parts command.Reader) bool {
 }
 
 // allows reports whether one part of a commit lets it run. One that is pooled cannot be judged alone, and does not.
-func (m *Machine) allows(op *command.Op) bool {
+func (cm *committer) allows(op *command.Op) bool {
 	switch op.Kind {
 	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:
-		return m.finds(op)
+		return cm.finds(op)
 	case command.KindExpectVersion:
-		m.table.Hash(&m.partKey, spaceKeys, op.Key)
-		same := m.version(&m.partKey).Time == command.Time(op.N)
+		cm.table.Hash(&cm.partKey, spaceKeys, op.Key)
+		same := cm.version(&cm.partKey).Time == command.Time(op.N)
 		return same != op.Flags.Any(command.FlagNX)
 	case command.KindPut:
-		return len(op.Hold) <= m.config.maxValueBytes()
+		return len(op.Hold) <= cm.config.maxValueBytes()
 	}
 	return true
 }
 
-func (m *Machine) commitParts(r *command.Reader) {
-	for start := len(m.out); !r.Done(); m.out = m.out[:start] {
+func (cm *committer) commitParts(r *command.Reader) {
+	for start := len(cm.out); !r.Done(); cm.out = cm.out[:start] {
 		var op command.Op
 		switch r.Kind() {
 		case command.KindExpectKey:
-			m.nextOp(r, &op, &m.partKey)
-			m.recordDeadlines(&m.partKey)
+			cm.nextOp(r, &op, &cm.partKey)
+			cm.recordDeadlines(&cm.partKey)
 		case command.KindExpectHold, command.KindExpectID, command.KindExpectVersion:
 			r.Op(&op)
 		default:
-			m.write(r)
+			cm.write(r)
 		}
 	}
 }
 
 // recordDeadlines makes a write of a read that has seen something end, so that
 // no later command can contradict it.
-func (m *Machine) recordDeadlines(key *table.Key) {
+func (cm *committer) recordDeadlines(key *table.Key) {
 	var c cell
-	if !m.look(&c, key) || !m.lookAtHolds(&c) {
-		m.openForWrite(&c, key)
-		m.store(&c)
+	if !cm.look(&c, key) || !cm.lookAtHolds(&c) {
+		cm.openForWrite(&c, key)
+		cm.store(&c)
 	}
 }
 
 // peek fetches a value as a write would find it, but changes nothing outside the cell.
-func (m *Machine) peek(c *cell, key *table.Key) {
-	if m.fetch(c, key); c.deadline() <= c.now {
+func (e *evaluator) peek(c *cell, key *table.Key) {
+	if e.fetch(c, key); c.deadline() <= c.now {
 		c.value = value{last: c.last}
 	}
-	c.balance = c.balance.plus(m.deadlines.sumUpTo(c.holds.root, c.now))
+	c.balance = c.balance.plus(e.deadlines.sumUpTo(c.holds.root, c.now))
 }

@@ -46,49 +46,49 @@ func searchContests(byKey []contest, key []byte) (i int, found bool) {
 	return slices.BinarySearchFunc(byKey, key, func(c contest, key []byte) int { return bytes.Compare(c.key, key) })
 }
 
-func (m *Machine) setContests(byKey []contest) {
-	m.contests = Contests{byKey: byKey}
+func (cm *committer) setContests(byKey []contest) {
+	cm.contests = Contests{byKey: byKey}
 	for _, c := range byKey {
-		m.contests.ends = max(m.contests.ends, c.ends)
+		cm.contests.ends = max(cm.contests.ends, c.ends)
 	}
 }
 
 // beginContests follows a commit that has failed. It takes only the keys that were written meanwhile.
-func (m *Machine) beginContests(h *command.CommitHead, parts command.Reader) {
+func (cm *committer) beginContests(h *command.CommitHead, parts command.Reader) {
 	if h.Insists == 0 {
 		return
 	}
-	byKey := slices.DeleteFunc(slices.Clone(m.contests.byKey), func(c contest) bool { return c.rested <= h.Stamp })
+	byKey := slices.DeleteFunc(slices.Clone(cm.contests.byKey), func(c contest) bool { return c.rested <= h.Stamp })
 	ends, rested := h.Stamp.PlusMs(h.Insists.Ms()), h.Stamp.PlusMs(2*h.Insists.Ms())
 	for op := (command.Op{}); parts.NextOp(&op) && len(byKey) < maxContests; {
-		if i, found := searchContests(byKey, op.Key); !found && m.wasOvertaken(h, &op) {
+		if i, found := searchContests(byKey, op.Key); !found && cm.wasOvertaken(h, &op) {
 			byKey = slices.Insert(byKey, i, contest{bytes.Clone(op.Key), ends, rested})
 		}
 	}
-	m.setContests(byKey)
+	cm.setContests(byKey)
 }
 
 // wasOvertaken reports whether a part of a commit expects something of a key that another write has undone.
-func (m *Machine) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
+func (cm *committer) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
 	if op.Kind != command.KindExpectKey && op.Kind != command.KindExpectHold {
 		return false
 	}
 	var c cell
-	m.table.Hash(&m.partKey, spaceKeys, op.Key)
-	m.fetch(&c, &m.partKey)
-	return !h.Timeless && c.last+draftStep > h.Stamp-h.Lead || !m.allows(op)
+	cm.table.Hash(&cm.partKey, spaceKeys, op.Key)
+	cm.fetch(&c, &cm.partKey)
+	return !h.Timeless && c.last+draftStep > h.Stamp-h.Lead || !cm.allows(op)
 }
 
 // endContests is for a commit that succeeds.
-func (m *Machine) endContests(h *command.CommitHead, parts command.Reader) {
-	if h.Insists == 0 || len(m.contests.byKey) == 0 {
+func (cm *committer) endContests(h *command.CommitHead, parts command.Reader) {
+	if h.Insists == 0 || len(cm.contests.byKey) == 0 {
 		return
 	}
-	byKey := slices.Clone(m.contests.byKey)
+	byKey := slices.Clone(cm.contests.byKey)
 	for op := (command.Op{}); parts.NextOp(&op); {
 		if i, found := searchContests(byKey, op.Key); found && op.Kind == command.KindExpectKey {
 			byKey = slices.Delete(byKey, i, i+1)
 		}
 	}
-	m.setContests(byKey)
+	cm.setContests(byKey)
 }

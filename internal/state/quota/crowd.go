@@ -19,8 +19,8 @@ const (
 
 // Many tenants together can pass those limits, so two more eighths are kept: one is divided by
 // the tenants' shares, and one evenly. What fits in a tenant's part of them is never refused.
-func (m *Machine) keptInChunk(i int) int64 {
-	l, c := &m.ledger, &m.crowds
+func (cs *census) keptInChunk(i int) int64 {
+	l, c := &cs.ledger, &cs.crowds
 	all := max(c.roomBytes, l.promised.MemoryBytes)
 	share := all - l.promised.MemoryBytes // of all who have none of their own
 	if i != tenant.None {
@@ -45,34 +45,34 @@ type tenantsPart struct{ chunk, tenant int }
 func (c *crowds) beginEra() { c.granted, c.grantedBefore = nil, c.granted }
 
 // Confine limits the chunks by the least [Config.Room] of the replicas, since each must hold them.
-func (m *Machine) Confine(room Footprint) {
+func (cs *census) Confine(room Footprint) {
 	const fewChunks, timesItsShare, leastBytes = 32, 24, 1 << 20
-	c := m.config
+	c := cs.config
 	if c.Chunks <= fewChunks || c.MaxMemoryBytes == 0 && c.MaxSnapshotBytes == 0 {
 		return
 	}
 	all := min(room.MemoryBytes, room.SnapshotBytes)
 	fullBytes := max(all/int64(c.Chunks)*timesItsShare, min(all/16, leastBytes)) // a few large values are no crowd
-	m.crowds.eighthBytes, m.crowds.roomBytes = max(fullBytes/fullAt, 1), max(all, 1)
-	m.table.SetCrowdedBytes(crowdedAt * m.crowds.eighthBytes)
+	cs.crowds.eighthBytes, cs.crowds.roomBytes = max(fullBytes/fullAt, 1), max(all, 1)
+	cs.table.SetCrowdedBytes(crowdedAt * cs.crowds.eighthBytes)
 }
 
 // orCrowded raises the need of a record, which counts for the tenant of that key or id, if its chunk has no room for it.
-func (m *Machine) orCrowded(n need, record *table.Key, name []byte, valueBytes int) need {
-	if n > needNothing && m.table.AnyCrowded() && m.chunkRefuses(record.Chunk(), n, name) &&
-		!m.grant(record.Chunk(), name, table.Weight(len(record.Name), valueBytes)) {
+func (cs *census) orCrowded(n need, record *table.Key, name []byte, valueBytes int) need {
+	if n > needNothing && cs.table.AnyCrowded() && cs.chunkRefuses(record.Chunk(), n, name) &&
+		!cs.grant(record.Chunk(), name, table.Weight(len(record.Name), valueBytes)) {
 		return needCrowded
 	}
 	return n
 }
 
 // grant reports whether a record fits in what is kept for its tenant, though every proposer took as much at once.
-func (m *Machine) grant(chunk int, name []byte, weight int64) bool {
-	if m.ledger.tenants == nil {
+func (cs *census) grant(chunk int, name []byte, weight int64) bool {
+	if cs.ledger.tenants == nil {
 		return false
 	}
-	c, part := &m.crowds, tenantsPart{chunk, m.ledger.tenantOf(name)}
-	left := m.keptInChunk(part.tenant) - m.partsOf(chunk)[part.tenant]
+	c, part := &cs.crowds, tenantsPart{chunk, cs.ledger.tenantOf(name)}
+	left := cs.keptInChunk(part.tenant) - cs.partsOf(chunk)[part.tenant]
 	if (c.granted[part]+c.grantedBefore[part]+weight)*max(c.proposers, 1) > left {
 		return false
 	}
@@ -83,53 +83,53 @@ func (m *Machine) grant(chunk int, name []byte, weight int64) bool {
 	return true
 }
 
-func (m *Machine) chunkRefuses(chunk int, n need, name []byte) bool {
-	switch eighths := m.table.ChunkBytes(chunk) / m.crowds.eighthBytes; {
+func (cs *census) chunkRefuses(chunk int, n need, name []byte) bool {
+	switch eighths := cs.table.ChunkBytes(chunk) / cs.crowds.eighthBytes; {
 	case n == needRenewal: // it needs a limit too, since another replica may have swept the record
 		return eighths >= renewalsEndAt
-	case eighths < crowdedAt || eighths >= fullAt || m.ledger.tenants == nil:
+	case eighths < crowdedAt || eighths >= fullAt || cs.ledger.tenants == nil:
 		return eighths >= fullAt
 	}
-	return m.partsOf(chunk)[m.ledger.tenantOf(name)] >= largePart*m.crowds.eighthBytes
+	return cs.partsOf(chunk)[cs.ledger.tenantOf(name)] >= largePart*cs.crowds.eighthBytes
 }
 
-func (m *Machine) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
-	if op.Kind == command.KindReserve && m.table.AnyCrowded() {
-		holdKey := m.holdKey(op.Key, op.Hold)
-		if n = m.orCrowded(n, &holdKey, op.Key, holdBytes); m.table.Get(key) != nil {
+func (ks *keyspace) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
+	if op.Kind == command.KindReserve && ks.table.AnyCrowded() {
+		holdKey := ks.holdKey(op.Key, op.Hold)
+		if n = ks.orCrowded(n, &holdKey, op.Key, holdBytes); ks.table.Get(key) != nil {
 			return n
 		}
 	}
-	return m.orCrowded(n, key, op.Key, maxValueBytes+len(op.Hold))
+	return ks.orCrowded(n, key, op.Key, maxValueBytes+len(op.Hold))
 }
 
 // partsOf walks through a chunk the first time. From then on countInCrowd follows it.
-func (m *Machine) partsOf(chunk int) map[int]int64 {
-	if parts, known := m.crowds.parts[chunk]; known {
+func (cs *census) partsOf(chunk int) map[int]int64 {
+	if parts, known := cs.crowds.parts[chunk]; known {
 		return parts
 	}
 	parts := map[int]int64{}
 	visit := func(space table.Space, name, value []byte) {
-		parts[m.ledger.tenantOfRecord(space, name)] += table.Weight(len(name), len(value))
+		parts[cs.ledger.tenantOfRecord(space, name)] += table.Weight(len(name), len(value))
 	}
-	for at := m.table.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
-		at = m.table.Walk(at, visit)
+	for at := cs.table.Walk(table.ChunkStart(chunk), visit); at != 0 && at.Chunk() == chunk; {
+		at = cs.table.Walk(at, visit)
 	}
-	if m.crowds.parts == nil {
-		m.crowds.parts = map[int]map[int]int64{}
+	if cs.crowds.parts == nil {
+		cs.crowds.parts = map[int]map[int]int64{}
 	}
-	m.crowds.parts[chunk] = parts
+	cs.crowds.parts[chunk] = parts
 	return parts
 }
 
 // countInCrowd forgets a chunk only far beneath the limit, so that each walk is paid for with many writes.
-func (m *Machine) countInCrowd(space table.Space, chunk int, name []byte, weight int64) {
-	parts, known := m.crowds.parts[chunk]
+func (cs *census) countInCrowd(space table.Space, chunk int, name []byte, weight int64) {
+	parts, known := cs.crowds.parts[chunk]
 	switch {
 	case !known:
-	case m.table.ChunkBytes(chunk) < crowdedAt*m.crowds.eighthBytes/2:
-		delete(m.crowds.parts, chunk)
+	case cs.table.ChunkBytes(chunk) < crowdedAt*cs.crowds.eighthBytes/2:
+		delete(cs.crowds.parts, chunk)
 	default:
-		parts[m.ledger.tenantOfRecord(space, name)] += weight
+		parts[cs.ledger.tenantOfRecord(space, name)] += weight
 	}
 }

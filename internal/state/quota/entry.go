@@ -208,12 +208,12 @@ func (e *Entry) appendOpaque(dst []byte) []byte {
 }
 
 // appendKeyEntry encodes a value as the table has it.
-func (m *Machine) appendKeyEntry(dst, key []byte, v *value) []byte {
+func (ks *keyspace) appendKeyEntry(dst, key []byte, v *value) []byte {
 	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Worth: v.worth, Data: v.data}
 	if root := v.holds.root; root != 0 {
-		e.Generation, e.Deadline, e.Balance = v.holds.generation, m.deadlines.latest(root), v.balance.plus(m.deadlines.sum(root))
+		e.Generation, e.Deadline, e.Balance = v.holds.generation, ks.deadlines.latest(root), v.balance.plus(ks.deadlines.sum(root))
 	}
-	if v.kind == EntryNothing && v.deadline() <= m.clock {
+	if v.kind == EntryNothing && v.deadline() <= ks.clock {
 		return append(appendName(dst, spaceKeys, key), 0)
 	}
 	return e.appendKey(dst)
@@ -357,30 +357,30 @@ func ReadEntries(entries []byte, each func(*Entry) error) error {
 }
 
 // ChunkOf is the chunk that an entry is saved in.
-func (m *Machine) ChunkOf(e *Entry) int {
+func (ks *keyspace) ChunkOf(e *Entry) int {
 	var key table.Key
 	switch e.Kind {
 	case EntryHold, EntryTombstone:
-		key = m.holdKey(e.Key, e.Hold)
-		return m.holdChunk(&key)
+		key = ks.holdKey(e.Key, e.Hold)
+		return ks.holdChunk(&key)
 	case EntryClaims:
-		return m.config.claimsChunk(int(e.Number))
+		return ks.config.claimsChunk(int(e.Number))
 	case EntryOutcome:
-		return m.outcomeChunk(&e.Session, e.Number, e.Fingerprint)
+		return ks.outcomeChunk(&e.Session, e.Number, e.Fingerprint)
 	case EntrySession:
-		m.table.Hash(&key, spaceSessions, e.Session[:])
+		ks.table.Hash(&key, spaceSessions, e.Session[:])
 	case EntryOnce:
-		m.table.Hash(&key, spaceOnce, e.Key)
+		ks.table.Hash(&key, spaceOnce, e.Key)
 	default:
-		m.table.Hash(&key, spaceKeys, e.Key)
+		ks.table.Hash(&key, spaceKeys, e.Key)
 	}
 	return key.Chunk()
 }
 
-func (m *Machine) holdChunk(key *table.Key) int { return m.config.Chunks + key.Chunk() }
+func (ks *keyspace) holdChunk(key *table.Key) int { return ks.config.Chunks + key.Chunk() }
 
-func (m *Machine) outcomeChunk(id *command.SessionID, number, fingerprint uint64) int {
+func (ks *keyspace) outcomeChunk(id *command.SessionID, number, fingerprint uint64) int {
 	var space [outcomeNameBytes]byte
 	name := le.AppendUint64(le.AppendUint64(append(space[:0], id[:]...), number), fingerprint)
-	return m.config.Chunks + int(m.hashKeys.outcomes.Sum(name)&uint64(m.config.Chunks-1))
+	return ks.config.Chunks + int(ks.hashKeys.outcomes.Sum(name)&uint64(ks.config.Chunks-1))
 }

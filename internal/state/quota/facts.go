@@ -20,9 +20,9 @@ func isPooled(op *command.Op) bool {
 	return op.N == inPool && (op.Kind == command.KindExpectKey || op.Kind == command.KindExpectHold || op.Kind == command.KindExpectID)
 }
 
-func (m *Machine) addToPool(pool []byte, op *command.Op) []byte {
+func (cm *committer) addToPool(pool []byte, op *command.Op) []byte {
 	var space [64]byte
-	return command.AppendBytes(pool, m.spellFacts(space[:0], op))
+	return command.AppendBytes(pool, cm.spellFacts(space[:0], op))
 }
 
 // pooled returns the same expectations in a form whose size does not depend on what was read.
@@ -43,50 +43,50 @@ func (reads Reads) pooled() Reads {
 }
 
 // finds reports whether a record is as an expectation says.
-func (m *Machine) finds(op *command.Op) bool {
+func (cm *committer) finds(op *command.Op) bool {
 	if op.Flags.Any(command.FlagFacts) {
 		var space [64]byte
-		return bytes.Equal(op.Facts, m.spellFacts(space[:0], op))
+		return bytes.Equal(op.Facts, cm.spellFacts(space[:0], op))
 	}
-	return op.N == anyValue || op.N == m.digest(op)
+	return op.N == anyValue || op.N == cm.digest(op)
 }
 
 // spellFacts appends all that a command could learn from the record that an expectation names. Records that
 // differ in that are spelled differently, so no collision of a short hash can make a commit miss a change.
-func (m *Machine) spellFacts(dst []byte, op *command.Op) []byte {
-	key := &m.partKey
+func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
+	key := &cm.partKey
 	if op.Kind == command.KindExpectID {
-		m.table.Hash(key, spaceOnce, op.Key)
-		m.encoded = m.appendIDFacts(m.encoded[:0], key)
-		return spellBytes(dst, m.encoded)
+		cm.table.Hash(key, spaceOnce, op.Key)
+		cm.encoded = cm.appendIDFacts(cm.encoded[:0], key)
+		return spellBytes(dst, cm.encoded)
 	}
 	var c cell
-	m.table.Hash(key, spaceKeys, op.Key)
-	if m.peek(&c, key); op.Kind == command.KindExpectHold {
-		holdKey := m.holdKey(op.Key, op.Hold)
-		if h, open := m.findHold(&holdKey, &c); open {
+	cm.table.Hash(key, spaceKeys, op.Key)
+	if cm.peek(&c, key); op.Kind == command.KindExpectHold {
+		holdKey := cm.holdKey(op.Key, op.Hold)
+		if h, open := cm.findHold(&holdKey, &c); open {
 			dst = spellNumbers(dst, int64(h.deadline), h.amount)
-		} else if h.isClosed(m.clock) {
+		} else if h.isClosed(cm.clock) {
 			dst = spellNumbers(dst) // a mark without numbers, unlike a name that is free
 		}
 		return dst
 	}
 	low := int64(c.balance.lo)
-	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), m.holdsFact(&c))
+	dst = spellNumbers(dst, int64(c.kind), low, c.balance.hi-low>>63, c.expiresMs, int64(c.ends), c.amount, int64(c.worth), cm.holdsFact(&c))
 	if c.kind.IsOpaque() {
-		m.table.CheckWhole(key)
-		dst = spellBytes(dst, m.contents(&c.value))
+		cm.table.CheckWhole(key)
+		dst = spellBytes(dst, cm.contents(&c.value))
 	}
 	return dst
 }
 
 // holdsFact is one more than the number of a key's open holds. Being never zero, it also fails
 // every commit that was drafted in format 7, whose commands may mean something else by now.
-func (m *Machine) holdsFact(c *cell) int64 {
-	if m.ignoresOpenHolds() {
+func (cm *committer) holdsFact(c *cell) int64 {
+	if cm.ignoresOpenHolds() {
 		return 0
 	}
-	return 1 + int64(m.countOpenHolds(c))
+	return 1 + int64(cm.countOpenHolds(c))
 }
 
 // spellNumbers appends a bit for each of up to eight that is not zero, and then those.
@@ -113,34 +113,34 @@ func spellBytes(dst, b []byte) []byte {
 }
 
 // digest is a hash of the same facts. No commit is made with one any more, but a log may still hold such.
-func (m *Machine) digest(op *command.Op) int64 {
+func (cm *committer) digest(op *command.Op) int64 {
 	var space [64]byte
-	facts, key := space[:0], &m.partKey
+	facts, key := space[:0], &cm.partKey
 	if op.Kind == command.KindExpectID {
-		m.table.Hash(key, spaceOnce, op.Key)
-		return m.digestOf(m.appendIDFacts(facts, key))
+		cm.table.Hash(key, spaceOnce, op.Key)
+		return cm.digestOf(cm.appendIDFacts(facts, key))
 	}
 	var c cell
-	m.table.Hash(key, spaceKeys, op.Key)
-	if m.peek(&c, key); op.Kind == command.KindExpectKey {
-		m.table.CheckWhole(key)
-		return m.digestOf(m.appendFacts(facts, &c.value))
+	cm.table.Hash(key, spaceKeys, op.Key)
+	if cm.peek(&c, key); op.Kind == command.KindExpectKey {
+		cm.table.CheckWhole(key)
+		return cm.digestOf(cm.appendFacts(facts, &c.value))
 	}
-	holdKey := m.holdKey(op.Key, op.Hold)
-	if h, open := m.findHold(&holdKey, &c); open {
+	holdKey := cm.holdKey(op.Key, op.Hold)
+	if h, open := cm.findHold(&holdKey, &c); open {
 		facts = le.AppendUint64(le.AppendUint64(facts, uint64(h.deadline)), uint64(h.amount))
 	}
-	return m.digestOf(facts)
+	return cm.digestOf(facts)
 }
 
 // digestOf is secret, like a fingerprint, and never anyValue.
-func (m *Machine) digestOf(facts []byte) int64 { return int64(m.hashKeys.facts.Sum(facts) | 1) }
+func (cm *committer) digestOf(facts []byte) int64 { return int64(cm.hashKeys.facts.Sum(facts) | 1) }
 
 // appendFacts leaves out a value's time, its mark and its holds.
-func (m *Machine) appendFacts(dst []byte, v *value) []byte {
+func (cm *committer) appendFacts(dst []byte, v *value) []byte {
 	var contents uint64
 	if v.kind.IsOpaque() {
-		contents = m.fingerprint(m.contents(v))
+		contents = cm.fingerprint(cm.contents(v))
 	}
 	dst = append(dst, byte(v.kind))
 	for _, word := range [...]uint64{v.balance.lo, uint64(v.balance.hi), uint64(v.expiresMs), uint64(v.ends), uint64(v.amount), uint64(v.worth), contents} {

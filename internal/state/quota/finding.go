@@ -47,41 +47,41 @@ type found struct {
 func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(found{})) }
 
 // Find appends a command's Finding to dst. The command must have no call in it.
-func (m *Machine) Find(dst Finding, c command.Command, stamp command.Time) Finding {
-	return m.find(dst, c.Body(), stamp, needNew)
+func (ks *keyspace) Find(dst Finding, c command.Command, stamp command.Time) Finding {
+	return ks.find(dst, c.Body(), stamp, needNew)
 }
 
 // find appends no need greater than most, but for needCrowded.
-func (m *Machine) find(dst Finding, r command.Reader, stamp command.Time, most need) Finding {
+func (ks *keyspace) find(dst Finding, r command.Reader, stamp command.Time, most need) Finding {
 	var key table.Key
 	for !r.Done() {
 		switch kind := r.Kind(); {
 		case kind == command.KindOnce:
-			once, now := command.Command(r.Rest()), max(m.clock, stamp)
+			once, now := command.Command(r.Rest()), max(ks.clock, stamp)
 			id, _ := r.Once()
-			m.table.Hash(&key, spaceOnce, id)
+			ks.table.Hash(&key, spaceOnce, id)
 			body, need, earliest := r.OnceBody(), needNew, min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
-			first := decodeRemembered(m.table.Get(&key))
-			repeat := first.reply != nil && first.deadline > earliest && m.isFingerprintOf(first.fingerprint, body)
+			first := decodeRemembered(ks.table.Get(&key))
+			repeat := first.reply != nil && first.deadline > earliest && ks.isFingerprintOf(first.fingerprint, body)
 			if repeat && first.deadline > now {
 				need = needRenewal // it runs only if the id ends first
 			}
-			ofID := m.orCrowded(min(most, need), &key, id, rememberedBytes+maxReplyBytes(body))
+			ofID := ks.orCrowded(min(most, need), &key, id, rememberedBytes+maxReplyBytes(body))
 			f := found{need: ofID, repeat: repeat}
 			if need == needRenewal {
 				f.paidBytes = int32(onceGrowth(id, command.NewReader(body)).MemoryBytes)
 			}
-			dst = m.find(append(dst, f), command.NewReader(body), stamp, min(most, need))
+			dst = ks.find(append(dst, f), command.NewReader(body), stamp, min(most, need))
 		case kind.IsGroup():
 			r.Group()
 		default:
 			var op command.Op
-			if m.nextOp(&r, &op, &key); mayCreate(&op) {
-				f := m.needOf(&op, &key)
+			if ks.nextOp(&r, &op, &key); mayCreate(&op) {
+				f := ks.needOf(&op, &key)
 				if f.need == needNothing {
 					f.paidBytes = int32(opGrowth(&op).MemoryBytes)
 				}
-				f.need = m.needAmongCrowds(&op, &key, min(most, f.need))
+				f.need = ks.needAmongCrowds(&op, &key, min(most, f.need))
 				dst = append(dst, f)
 			}
 		}
@@ -111,23 +111,23 @@ func (f *Finding) next() found {
 }
 
 // needOf looks for the key even if it finds the hold, whose record may outlive its key's.
-func (m *Machine) needOf(op *command.Op, key *table.Key) found {
-	b := m.table.Get(key)
+func (ks *keyspace) needOf(op *command.Op, key *table.Key) found {
+	b := ks.table.Get(key)
 	if b == nil {
 		return found{need: needNew}
 	}
 	var v value
 	v.decode(b)
-	live := v.deadline() > m.clock
+	live := v.deadline() > ks.clock
 	if op.Kind == command.KindPut && !(v.kind.IsOpaque() && opaqueBytes(len(op.Hold)) <= opaqueBytes(len(v.data))) {
-		return m.growthOf(op, &v, live)
+		return ks.growthOf(op, &v, live)
 	}
 	if op.Kind == command.KindReserve {
-		holdKey := m.holdKey(op.Key, op.Hold)
-		if b = m.table.Get(&holdKey); b == nil {
+		holdKey := ks.holdKey(op.Key, op.Hold)
+		if b = ks.table.Get(&holdKey); b == nil {
 			return found{need: needNew}
 		}
-		live = v.owns(decodeHold(b), m.clock)
+		live = v.owns(decodeHold(b), ks.clock)
 	}
 	if live {
 		return found{need: needNothing, repeat: op.Kind == command.KindReserve}
@@ -136,9 +136,9 @@ func (m *Machine) needOf(op *command.Op, key *table.Key) found {
 }
 
 // growthOf is needOf for a KindPut that makes a value longer.
-func (m *Machine) growthOf(put *command.Op, v *value, live bool) found {
+func (ks *keyspace) growthOf(put *command.Op, v *value, live bool) found {
 	f := found{need: needLargeGrowth}
-	if len(put.Hold) <= m.config.smallValueBytes() {
+	if len(put.Hold) <= ks.config.smallValueBytes() {
 		f.need = needSmallGrowth
 	}
 	if !live {

@@ -32,15 +32,15 @@ func Glance(serial uint64, stamp command.Time, reads Reads, steps int) command.C
 }
 
 // HoldEndsWithin reports whether a hold on one of those keys ends after the stamp, within so many ticks and starts.
-func (m *Machine) HoldEndsWithin(reads Reads, stamp command.Time, steps int) bool {
+func (cm *committer) HoldEndsWithin(reads Reads, stamp command.Time, steps int) bool {
 	for i := range reads {
 		if reads[i].Kind != command.KindExpectKey {
 			continue
 		}
 		var c cell
-		m.table.Hash(&m.partKey, spaceKeys, reads[i].Key)
-		m.fetch(&c, &m.partKey)
-		if m.deadlines.sumUpTo(c.holds.root, stamp+command.Time(steps)*draftStep) != m.deadlines.sumUpTo(c.holds.root, stamp) {
+		cm.table.Hash(&cm.partKey, spaceKeys, reads[i].Key)
+		cm.fetch(&c, &cm.partKey)
+		if cm.deadlines.sumUpTo(c.holds.root, stamp+command.Time(steps)*draftStep) != cm.deadlines.sumUpTo(c.holds.root, stamp) {
 			return true
 		}
 	}
@@ -48,20 +48,20 @@ func (m *Machine) HoldEndsWithin(reads Reads, stamp command.Time, steps int) boo
 }
 
 // AwaitGlance has see called when that glance is applied. It may Begin a Draft at the stamp, and Load it.
-func (m *Machine) AwaitGlance(commit command.Command, see func(stamp command.Time)) {
-	m.glances = append(m.glances, awaitedGlance{commit, see})
+func (cm *committer) AwaitGlance(commit command.Command, see func(stamp command.Time)) {
+	cm.glances = append(cm.glances, awaitedGlance{commit, see})
 }
 
 // ForgetGlance must follow AwaitGlance, whatever has become of the commit.
-func (m *Machine) ForgetGlance(commit command.Command) {
-	m.glances = slices.DeleteFunc(m.glances, func(g awaitedGlance) bool { return bytes.Equal(g.commit, commit) })
+func (cm *committer) ForgetGlance(commit command.Command) {
+	cm.glances = slices.DeleteFunc(cm.glances, func(g awaitedGlance) bool { return bytes.Equal(g.commit, commit) })
 }
 
 // showGlance is for a commit that is about to succeed. Only a replica's own are answered.
-func (m *Machine) showGlance(commit []byte, lead command.Time) {
-	for _, g := range m.glances {
-		if m.answers && bytes.Equal(g.commit, commit) {
-			g.see(m.stamp - lead)
+func (cm *committer) showGlance(commit []byte, lead command.Time) {
+	for _, g := range cm.glances {
+		if cm.answers && bytes.Equal(g.commit, commit) {
+			g.see(cm.stamp - lead)
 		}
 	}
 }

@@ -43,17 +43,17 @@ func (m *Machine) setHashKeys(h *hashKeys) {
 const formerBit = 1
 
 // fingerprint tells commands apart. No client is shown one, and none can aim for a collision.
-func (m *Machine) fingerprint(cmd []byte) uint64 {
-	return m.hashKeys.fingerprints.Sum(cmd) &^ formerBit
+func (ks *keyspace) fingerprint(cmd []byte) uint64 {
+	return ks.hashKeys.fingerprints.Sum(cmd) &^ formerBit
 }
 
 // isFingerprintOf reports whether a TH.ONCE id's fingerprint is that command's. Whoever makes the former
 // hash collide gets the id's first reply in place of an error, alike on every replica, and runs nothing.
-func (m *Machine) isFingerprintOf(fingerprint uint64, cmd []byte) bool {
+func (ks *keyspace) isFingerprintOf(fingerprint uint64, cmd []byte) bool {
 	if fingerprint&formerBit != 0 {
-		return fingerprint == xxh3.HashSeed(cmd, m.hashKeys.formerSeed)|formerBit
+		return fingerprint == xxh3.HashSeed(cmd, ks.hashKeys.formerSeed)|formerBit
 	}
-	return fingerprint == m.fingerprint(cmd)
+	return fingerprint == ks.fingerprint(cmd)
 }
 
 // MarkFormer must be called on each entry that comes from a backup of format 5 or less. Its

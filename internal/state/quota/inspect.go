@@ -10,23 +10,23 @@ const inspectedHolds = 10
 
 // lookForInspection is what a read must do before inspect. It reports false if the answer
 // moves with time, so that only a write can keep later commands from contradicting it.
-func (m *Machine) lookForInspection(op *command.Op, c *cell) (steady bool) {
+func (e *evaluator) lookForInspection(op *command.Op, c *cell) (steady bool) {
 	if c.kind == EntryBucket {
 		return op.Limit == 0
 	}
 	// A hold of nothing changes no balance when it lapses, but it leaves the list.
-	return !m.meetsEndOfHold(c) && m.lookAtHolds(c)
+	return !e.meetsEndOfHold(c) && e.lookAtHolds(c)
 }
 
 // inspect answers TH.INSPECT with a map, whose fields depend on the kind of value.
-func (m *Machine) inspect(op *command.Op, c *cell) {
-	reply := startMap(&m.out)
+func (e *evaluator) inspect(op *command.Op, c *cell) {
+	reply := startMap(&e.out)
 	reply.text("kind", c.kind.inspectedName())
 	reply.number("ttl_ms", wide(c.ttl(command.KindPTTL)))
 	switch {
 	case c.kind == EntryCounter:
 		reply.number("balance", c.balance)
-		m.inspectHolds(reply, c)
+		e.inspectHolds(reply, c)
 	case c.kind.IsOpaque():
 		reply.number("bytes", wide(int64(len(c.data))))
 	case c.kind == EntryWindow:
@@ -49,8 +49,8 @@ func (k EntryKind) inspectedName() string {
 
 // inspectHolds takes as many steps as the tree is deep, however many holds there are. It shows
 // no names. The tree has none, and whoever knows a hold's name can settle it.
-func (m *Machine) inspectHolds(reply mapReply, c *cell) {
-	trees, root := &m.deadlines, c.holds.root
+func (e *evaluator) inspectHolds(reply mapReply, c *cell) {
+	trees, root := &e.deadlines, c.holds.root
 	soonest, more := make([]*node, 0, inspectedHolds), false
 	for n := range trees.after(root, c.now) {
 		if more = len(soonest) == inspectedHolds; more {
@@ -60,9 +60,9 @@ func (m *Machine) inspectHolds(reply mapReply, c *cell) {
 	}
 	reply.number("held", trees.sum(root).minus(trees.sumUpTo(root, c.now)))
 	reply.name("holds")
-	m.out = command.AppendArray(m.out, len(soonest))
+	e.out = command.AppendArray(e.out, len(soonest))
 	for _, n := range soonest {
-		item := startMap(&m.out)
+		item := startMap(&e.out)
 		item.number("amount", n.amount)
 		item.number("ttl_ms", wide(ceilMs(n.deadline-c.now)))
 		item.number("count", wide(int64(n.holds)))

@@ -24,7 +24,7 @@ type lateness struct {
 }
 
 // proposedAt is the stamp of the command in hand, without its delay.
-func (m *Machine) proposedAt() command.Time { return m.stamp - m.late.by }
+func (e *evaluator) proposedAt() command.Time { return e.stamp - e.late.by }
 
 // How long after its draft a commit may take effect, and still do so at the draft's time. One that
 // insists has failed twice, and gets longer, so that replicas which are slow all round still run scripts.
@@ -32,13 +32,13 @@ const lateCommit, lateInsistingCommit = 30 * command.Second / 1000, 100 * comman
 
 // stampOfCommit returns the earliest time at which the commit in hand may run. One that used the time
 // fails if that is not its draft's. Its proposer has judged its age as far as the stamp: see IsStaleCommit.
-func (m *Machine) stampOfCommit(h *command.CommitHead) command.Time {
+func (cm *committer) stampOfCommit(h *command.CommitHead) command.Time {
 	allowed := lateCommit
 	if h.Insists != 0 && !h.Timeless {
 		allowed = lateInsistingCommit
 	}
-	if m.format >= format.Eight && m.stamp > h.Stamp+allowed && (h.Timeless || m.late.by > 0) {
-		return m.stamp
+	if cm.format >= format.Eight && cm.stamp > h.Stamp+allowed && (h.Timeless || cm.late.by > 0) {
+		return cm.stamp
 	}
 	return h.Stamp
 }

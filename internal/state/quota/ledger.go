@@ -116,6 +116,16 @@ func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 	return named(keyMemoryBytes, keyEntryBytes, nameBytes)
 }
 
+// census counts the room that a table's records take, by tenant and by chunk.
+type census struct {
+	config  Config
+	table   *table.Table
+	opaque  Footprint // what opaque values take beyond what any key does
+	ledger  ledger
+	recount *recount // nil unless the tenants have changed
+	crowds  crowds
+}
+
 // recount makes the ledger of other tenants, by a walk through the table in short steps.
 // What changes behind the walk is counted as it changes, and what lies ahead when the
 // walk gets there. Until it is complete, the earlier tenants stay in force.
@@ -126,53 +136,53 @@ type recount struct {
 
 // SetTenants says whose room to count. In an empty machine it takes effect at once, and so
 // does a change of shares alone. Otherwise calls of Sweep count the records that are there.
-func (m *Machine) SetTenants(tenants *tenant.Set) {
+func (cs *census) SetTenants(tenants *tenant.Set) {
 	switch {
-	case m.recount != nil && m.recount.tenants == tenants, m.recount == nil && m.ledger.tenants == tenants:
+	case cs.recount != nil && cs.recount.tenants == tenants, cs.recount == nil && cs.ledger.tenants == tenants:
 		return
-	case slices.EqualFunc(tenants.All(), m.ledger.tenants.All(), tenant.Tenant.HasSameNames):
-		m.ledger, m.recount = newLedger(tenants, m.ledger.used), nil
-	case tenants == nil || m.table.Records() == 0:
-		m.ledger, m.recount = emptyLedger(tenants), nil
+	case slices.EqualFunc(tenants.All(), cs.ledger.tenants.All(), tenant.Tenant.HasSameNames):
+		cs.ledger, cs.recount = newLedger(tenants, cs.ledger.used), nil
+	case tenants == nil || cs.table.Records() == 0:
+		cs.ledger, cs.recount = emptyLedger(tenants), nil
 	default:
-		m.recount = &recount{ledger: emptyLedger(tenants)}
+		cs.recount = &recount{ledger: emptyLedger(tenants)}
 	}
-	m.crowds.parts = nil
-	if m.table.Watch(nil); tenants != nil {
-		m.table.Watch(m.countRecord)
+	cs.crowds.parts = nil
+	if cs.table.Watch(nil); tenants != nil {
+		cs.table.Watch(cs.countRecord)
 	}
 }
 
-func (m *Machine) countRecord(space table.Space, at table.Position, name []byte, valueBytes int, sign int64) {
-	m.countForTenant(space, at, name, recordFootprint(space, len(name), valueBytes).times(sign))
-	m.countInCrowd(space, at.Chunk(), name, sign*table.Weight(len(name), valueBytes))
+func (cs *census) countRecord(space table.Space, at table.Position, name []byte, valueBytes int, sign int64) {
+	cs.countForTenant(space, at, name, recordFootprint(space, len(name), valueBytes).times(sign))
+	cs.countInCrowd(space, at.Chunk(), name, sign*table.Weight(len(name), valueBytes))
 }
 
 // countOpaque counts an opaque value that comes or goes.
-func (m *Machine) countOpaque(key *table.Key, dataBytes int, sign int64) {
+func (cs *census) countOpaque(key *table.Key, dataBytes int, sign int64) {
 	room := opaqueFootprint(len(key.Name), dataBytes).times(sign)
-	m.opaque = m.opaque.plus(room)
-	m.countForTenant(spaceKeys, key.Position(), key.Name, room)
+	cs.opaque = cs.opaque.plus(room)
+	cs.countForTenant(spaceKeys, key.Position(), key.Name, room)
 }
 
-func (m *Machine) countForTenant(space table.Space, at table.Position, name []byte, room Footprint) {
-	m.ledger.count(space, name, room)
-	if r := m.recount; r != nil && at < r.position {
+func (cs *census) countForTenant(space table.Space, at table.Position, name []byte, room Footprint) {
+	cs.ledger.count(space, name, room)
+	if r := cs.recount; r != nil && at < r.position {
 		r.count(space, name, room)
 	}
 }
 
 // recountSome goes on for about a tenth of a millisecond, and reports whether there is more to count.
-func (m *Machine) recountSome() (more bool) {
+func (cs *census) recountSome() (more bool) {
 	const stepRecords, stepSegments = 2048, 128
-	r, visited := m.recount, 0
+	r, visited := cs.recount, 0
 	visit := func(space table.Space, name, b []byte) {
 		r.countStored(space, name, b)
 		visited++
 	}
 	for segments := 0; segments < stepSegments && visited < stepRecords; segments++ {
-		if r.position = m.table.Walk(r.position, visit); r.position == 0 {
-			m.ledger, m.recount, m.crowds.parts = r.ledger, nil, nil
+		if r.position = cs.table.Walk(r.position, visit); r.position == 0 {
+			cs.ledger, cs.recount, cs.crowds.parts = r.ledger, nil, nil
 			return false
 		}
 	}

@@ -37,53 +37,30 @@ func (c Config) table() table.Config {
 
 // Machine is the replicated state: keys, holds, TH.ONCE ids and client
 // sessions. It is for one goroutine, except that calls of Load may overlap.
+//
+// It is built in layers. Each embeds the one before it, and cannot reach those after it:
+//
+//	census     the room that records take, by tenant and by chunk
+//	keyspace   the records, as they stand at the agreed clock
+//	recorder   changes them, and lists that for checkpoints
+//	evaluator  what each command means
+//	committer  what the commits of scripts mean
+//	Machine    batches, sessions, barriers, sweeping and loading
 type Machine struct {
-	config   Config
-	fixed    Footprint // the config's
-	limits   limits
-	hashKeys hashKeys
-	table    *table.Table
-	clock    command.Time // the agreed clock: the highest stamp of any barrier
-	format   format.Number
+	committer
 	sessions sessions
-	claims   claimBoard
-
-	// Derived, and different from replica to replica.
-	deadlines   deadlineTrees
-	removedKeys int64     // records of EntryNothing
-	opaque      Footprint // what opaque values take beyond what any key does
-	ledger      ledger
-	recount     *recount // nil unless the tenants have changed
-	crowds      crowds
-	changes     changeLog
-	writes      writeSums
-	sweeper     sweeper
-	contests    Contests
-	glances     []awaitedGlance
-	loader      loader
+	sweeper  sweeper
+	loader   loader
 
 	// spareVitals is what those should be, and damage is why the machine may not be used any more. See Guard.
 	spareVitals vitals
 	damage      error
 
-	// draft is set in the machine of a Draft.
-	draft *Draft
-
-	// Scratch space for the command in hand.
-	stamp    command.Time
-	late     lateness
-	out      command.Reply
-	jobs     [pipelineDepth]job
-	keys     [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
-	partKey  table.Key
-	hints    hints
-	checks   *checks
-	holdName []byte
-	encoded  []byte
-	opened   []openedHold
-	finding  Finding
-	usage    *usage.Sheet
-	answers  bool // its reply is asked for
+	// Scratch space for the commands in hand.
+	jobs    [pipelineDepth]job
+	keys    [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
+	hints   hints
+	finding Finding
 }
 
 // NewMachine returns an empty machine, in the newest format.
@@ -91,16 +68,9 @@ func NewMachine(config Config) *Machine {
 	if config.SessionHorizon <= 0 {
 		config.SessionHorizon = command.DefaultSessionHorizon
 	}
-	m := &Machine{
-		config:   config,
-		format:   format.Supported.Newest,
-		fixed:    config.fixedFootprint(),
-		limits:   config.limits(),
-		table:    table.New(config.table()),
-		sessions: newSessions(config),
-		changes:  newChangeLog(config),
-	}
-	m.deadlines.table, m.sweeper.records.paid = m.table, m.fixed
+	m := &Machine{sessions: newSessions(config)}
+	m.keyspace, m.changes = newKeyspace(config), newChangeLog(config)
+	m.sweeper.records.paid = m.fixed
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m

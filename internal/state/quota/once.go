@@ -29,10 +29,10 @@ func decodeRemembered(b []byte) remembered {
 	return remembered{command.Time(le.Uint64(b)), le.Uint64(b[8:]), b[rememberedBytes:]}
 }
 
-func (m *Machine) putRemembered(key *table.Key, first remembered) {
-	b := m.spaceToEncode(rememberedBytes + len(first.reply))
+func (ks *keyspace) putRemembered(key *table.Key, first remembered) {
+	b := ks.spaceToEncode(rememberedBytes + len(first.reply))
 	first.encode(b)
-	m.table.Put(key, b)
+	ks.table.Put(key, b)
 }
 
 func (first remembered) encode(b []byte) {
@@ -56,44 +56,44 @@ const clockAge = command.Second
 func idKept(deadline, at command.Time) bool { return deadline.Plus(idGrace) > at }
 
 // arrivalOf trusts no date beyond the stamp, since a client may have made it up.
-func (m *Machine) arrivalOf(once command.Command) (earliest, latest command.Time) {
-	latest = min(cmp.Or(once.Arrival(), m.stamp), m.stamp)
+func (e *evaluator) arrivalOf(once command.Command) (earliest, latest command.Time) {
+	latest = min(cmp.Or(once.Arrival(), e.stamp), e.stamp)
 	return latest - command.Time(once.Doubt()), latest
 }
 
 // isHeldUp reports whether a TH.ONCE or a TH.RESERVE is past its grace, or cannot be judged. A late
 // TH.RESERVE would open again a hold that its retry has opened and settled.
-func (m *Machine) isHeldUp(part command.Command) bool {
+func (e *evaluator) isHeldUp(part command.Command) bool {
 	kind := part.Kind()
-	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(m.proposedAt(), max(m.stamp, m.clock.Plus(clockAge))) && part.MayReserve() {
+	if (kind == command.KindAll || kind == command.KindReserve) && !idKept(e.proposedAt(), max(e.stamp, e.clock.Plus(clockAge))) && part.MayReserve() {
 		return true
 	} else if kind != command.KindOnce && kind != command.KindReserve {
 		return false
 	}
-	earliest, latest := m.arrivalOf(part)
-	if m.late.datedHere {
-		latest += m.late.by // its proposer may have been frozen, and have dated it by the old time
+	earliest, latest := e.arrivalOf(part)
+	if e.late.datedHere {
+		latest += e.late.by // its proposer may have been frozen, and have dated it by the old time
 	}
-	return !idKept(earliest, max(m.stamp, m.clock)) || earliest < latest && m.idEndedBetween(part, earliest, latest)
+	return !idKept(earliest, max(e.stamp, e.clock)) || earliest < latest && e.idEndedBetween(part, earliest, latest)
 }
 
 // idEndedBetween reports that the id of a TH.ONCE was alive at one time, and not at the other.
-func (m *Machine) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
+func (ks *keyspace) idEndedBetween(once command.Command, earliest, latest command.Time) bool {
 	r := command.NewReader(once)
 	id, _ := r.Once()
 	var key table.Key
-	m.table.Hash(&key, spaceOnce, id)
-	first := decodeRemembered(m.table.Get(&key))
+	ks.table.Hash(&key, spaceOnce, id)
+	first := decodeRemembered(ks.table.Get(&key))
 	return first.reply != nil && earliest < first.deadline && first.deadline <= latest
 }
 
 // hasHeldUpPart lets a transaction be refused as a whole.
-func (m *Machine) hasHeldUpPart(cmd command.Command) bool {
+func (e *evaluator) hasHeldUpPart(cmd command.Command) bool {
 	if cmd.Kind() != command.KindMulti {
-		return m.isHeldUp(cmd)
+		return e.isHeldUp(cmd)
 	}
 	for part := range cmd.Parts() {
-		if m.isHeldUp(part) {
+		if e.isHeldUp(part) {
 			return true
 		}
 	}
@@ -101,43 +101,43 @@ func (m *Machine) hasHeldUpPart(cmd command.Command) bool {
 }
 
 // once runs a TH.ONCE that is not held up.
-func (m *Machine) once(r *command.Reader) {
-	earliest, _ := m.arrivalOf(r.Rest())
+func (e *evaluator) once(r *command.Reader) {
+	earliest, _ := e.arrivalOf(r.Rest())
 	id, ttlMs := r.Once()
 	body := command.NewReader(r.OnceBody())
-	cmd, now := body.Rest(), max(m.stamp, m.clock)
+	cmd, now := body.Rest(), max(e.stamp, e.clock)
 	var key table.Key
-	m.table.Hash(&key, spaceOnce, id)
-	switch first := decodeRemembered(m.table.Get(&key)); {
+	e.table.Hash(&key, spaceOnce, id)
+	switch first := decodeRemembered(e.table.Get(&key)); {
 	case first.reply == nil || first.deadline <= earliest:
-		start := len(m.out)
-		m.write(&body)
-		if len(m.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
-			m.out = command.AppendError(m.out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
+		start := len(e.out)
+		e.write(&body)
+		if len(e.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
+			e.out = command.AppendError(e.out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}
-		first = remembered{now.PlusMs(ttlMs), m.fingerprint(cmd), m.out[start:]}
-		m.putRemembered(&key, first)
-		m.changedOnce(&key, first)
-	case m.isFingerprintOf(first.fingerprint, cmd):
-		m.out = append(m.out, first.reply...)
+		first = remembered{now.PlusMs(ttlMs), e.fingerprint(cmd), e.out[start:]}
+		e.putRemembered(&key, first)
+		e.changedOnce(&key, first)
+	case e.isFingerprintOf(first.fingerprint, cmd):
+		e.out = append(e.out, first.reply...)
 	default:
-		m.out = command.AppendError(m.out, command.CodeErr, textOtherCommand)
+		e.out = command.AppendError(e.out, command.CodeErr, textOtherCommand)
 	}
 }
 
 // forget runs TH.FORGET.
-func (m *Machine) forget(id []byte) {
+func (e *evaluator) forget(id []byte) {
 	var key table.Key
-	m.table.Hash(&key, spaceOnce, id)
-	m.out = command.AppendInt(m.out, oneIf(decodeRemembered(m.table.Get(&key)).deadline > max(m.stamp, m.clock)))
-	m.remove(spaceOnce, &key)
+	e.table.Hash(&key, spaceOnce, id)
+	e.out = command.AppendInt(e.out, oneIf(decodeRemembered(e.table.Get(&key)).deadline > max(e.stamp, e.clock)))
+	e.remove(spaceOnce, &key)
 }
 
 // appendIDFacts appends all that the outcome of a TH.ONCE depends on. The time is always
 // among that, so that a commit which is held up fails, and its command is judged anew.
-func (m *Machine) appendIDFacts(dst []byte, key *table.Key) []byte {
-	now := max(m.stamp, m.clock)
-	if b := m.table.Get(key); b != nil && idKept(decodeRemembered(b).deadline, now) {
+func (cm *committer) appendIDFacts(dst []byte, key *table.Key) []byte {
+	now := max(cm.stamp, cm.clock)
+	if b := cm.table.Get(key); b != nil && idKept(decodeRemembered(b).deadline, now) {
 		dst = append(dst, b...)
 	}
 	return le.AppendUint64(dst, uint64(now))

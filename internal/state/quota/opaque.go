@@ -50,13 +50,13 @@ func suitsOpaque(k command.Kind, value EntryKind) bool {
 }
 
 // needsRunner reports whether any part of a job would have to copy an opaque value.
-func (m *Machine) needsRunner(j *job) bool {
-	return m.opaque.SnapshotBytes > 0 && m.copiesAnyOpaque(j)
+func (e *evaluator) needsRunner(j *job) bool {
+	return e.opaque.SnapshotBytes > 0 && e.copiesAnyOpaque(j)
 }
 
-func (m *Machine) copiesAnyOpaque(j *job) bool {
+func (e *evaluator) copiesAnyOpaque(j *job) bool {
 	if j.single {
-		return (j.op.ShowsValue() || j.op.SetsExpiry()) && m.copiesOpaque(&j.op, j.key)
+		return (j.op.ShowsValue() || j.op.SetsExpiry()) && e.copiesOpaque(&j.op, j.key)
 	}
 	if kind := j.body.Kind(); kind == command.KindCommit || kind == command.KindAll {
 		return false
@@ -64,7 +64,7 @@ func (m *Machine) copiesAnyOpaque(j *job) bool {
 	var op command.Op
 	for r := j.body; r.NextOp(&op); {
 		if op.ShowsValue() || op.SetsExpiry() {
-			if m.table.Hash(&m.partKey, spaceKeys, op.Key); m.copiesOpaque(&op, &m.partKey) {
+			if e.table.Hash(&e.partKey, spaceKeys, op.Key); e.copiesOpaque(&op, &e.partKey) {
 				return true
 			}
 		}
@@ -72,9 +72,9 @@ func (m *Machine) copiesAnyOpaque(j *job) bool {
 	return false
 }
 
-func (m *Machine) copiesOpaque(op *command.Op, key *table.Key) bool {
+func (e *evaluator) copiesOpaque(op *command.Op, key *table.Key) bool {
 	var c cell
-	if m.fetch(&c, key); !c.kind.IsOpaque() || c.deadline() <= c.now {
+	if e.fetch(&c, key); !c.kind.IsOpaque() || c.deadline() <= c.now {
 		return false
 	}
 	return isForRunner(op, c.kind, c.data)
@@ -86,24 +86,24 @@ func isForRunner(op *command.Op, kind EntryKind, data []byte) bool {
 }
 
 // putOpaque runs KindPut.
-func (m *Machine) putOpaque(op *command.Op, key *table.Key) {
+func (e *evaluator) putOpaque(op *command.Op, key *table.Key) {
 	var c cell
-	m.openForWrite(&c, key)
-	m.clear(&c)
+	e.openForWrite(&c, key)
+	e.clear(&c)
 	if op.TTLMs != 0 && op.TTLMs < c.nowMs() { // a value may be changed in its last millisecond
-		m.store(&c)
+		e.store(&c)
 		return
 	}
 	c.become(EntryKind(op.N))
 	c.expiresMs, c.data = op.TTLMs, op.Hold
-	m.changedKey(key, &c.value)
-	m.put(&c)
+	e.changedKey(key, &c.value)
+	e.put(&c)
 }
 
 // contents is an opaque value's bytes, which a draft keeps outside its table.
-func (m *Machine) contents(v *value) []byte {
-	if m.draft != nil {
-		return m.draft.contentsOf(v)
+func (e *evaluator) contents(v *value) []byte {
+	if e.draft != nil {
+		return e.draft.contentsOf(v)
 	}
 	return v.data
 }

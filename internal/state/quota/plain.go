@@ -6,38 +6,38 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 // on a counter with no expiry and no holds, far from overflow. It works on the
 // table's bytes, without making a cell. For anything else it reports false and
 // has done nothing. The general path defines what it must do.
-func (m *Machine) changePlainCounter(j *job) (done bool) {
+func (e *evaluator) changePlainCounter(j *job) (done bool) {
 	op := &j.op
 	if op.Kind != command.KindAdd && op.Kind != command.KindDebit || op.Flags != 0 {
 		return false
 	}
-	b := m.table.Get(j.key)
+	b := e.table.Get(j.key)
 	if !isPlainCounter(b) {
 		return false
 	}
 	last, balance := decodePlainCounter(b)
-	if m.tallies() && op.Kind == command.KindDebit {
-		m.tally(op, balance >= op.N)
+	if e.tallies() && op.Kind == command.KindDebit {
+		e.tally(op, balance >= op.N)
 	}
 	switch {
 	case op.Kind == command.KindAdd:
 		if !wide(balance).plus(wide(op.N)).fits() {
 			return false
 		}
-		balance, m.out = balance+op.N, command.AppendOK(m.out)
+		balance, e.out = balance+op.N, command.AppendOK(e.out)
 	case balance >= op.N:
 		balance -= op.N
-		m.out = appendVerdict(m.out, true, balance)
+		e.out = appendVerdict(e.out, true, balance)
 	default:
-		m.out = appendVerdict(m.out, false, balance)
+		e.out = appendVerdict(e.out, false, balance)
 	}
 	if j.mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
-		last = max(m.stamp, m.clock, last)
-		m.writes.add(j.key.Name, wide(balance).lo)
+		last = max(e.stamp, e.clock, last)
+		e.writes.add(j.key.Name, wide(balance).lo)
 	}
-	b = m.spaceToEncode(plainValueBytes)
+	b = e.spaceToEncode(plainValueBytes)
 	encodePlainCounter(b, last, balance)
-	m.table.Put(j.key, b)
-	m.changedPlainCounter(j.key, last, balance)
+	e.table.Put(j.key, b)
+	e.changedPlainCounter(j.key, last, balance)
 	return true
 }

@@ -66,11 +66,11 @@ func (m *Machine) sweepIfOutrun() {
 }
 
 // roomInUse is the limit on records without the shares that tenants have not used, so that garbage does not fill the common room.
-func (m *Machine) roomInUse() Footprint {
-	if m.ledger.tenants == nil || !m.limits.hasRoomFor(&m.ledger, m.fixed) {
-		return m.limits.records
+func (ks *keyspace) roomInUse() Footprint {
+	if ks.ledger.tenants == nil || !ks.limits.hasRoomFor(&ks.ledger, ks.fixed) {
+		return ks.limits.records
 	}
-	return m.limits.records.minus(m.ledger.unused)
+	return ks.limits.records.minus(ks.ledger.unused)
 }
 
 func (m *Machine) sweepWhatIsOwed() {
@@ -176,18 +176,18 @@ func (s *sweeper) add(space table.Space, name []byte) {
 }
 
 // isGarbage reports whether a record itself shows that there is anything to reclaim from it.
-func (m *Machine) isGarbage(space table.Space, b []byte) bool {
+func (ks *keyspace) isGarbage(space table.Space, b []byte) bool {
 	switch {
 	case space == spaceHolds:
-		return decodeHold(b).deadline <= m.clock
+		return decodeHold(b).deadline <= ks.clock
 	case space == spaceOnce:
-		return !idKept(decodeRemembered(b).deadline, m.clock)
+		return !idKept(decodeRemembered(b).deadline, ks.clock)
 	case isPlainCounter(b):
 		return false
 	}
 	var v value
 	v.decode(b)
-	return v.deadline() <= m.clock || m.deadlines.earliest(v.holds.root) <= m.clock
+	return v.deadline() <= ks.clock || ks.deadlines.earliest(v.holds.root) <= ks.clock
 }
 
 // reclaim deletes a record that has ended, or gives a counter its lapsed holds back.
@@ -209,20 +209,4 @@ func (m *Machine) sweepNodes(most int) {
 	before := m.deadlines.bytes()
 	m.deadlines.reclaimNodes(most)
 	m.sweeper.records.reclaimed(Footprint{MemoryBytes: before - m.deadlines.bytes()})
-}
-
-// sweepSessions sweeps the sessions of the next chunk. It removes those that have
-// ended, and frees the replies that idle ones have acknowledged.
-func (m *Machine) sweepSessions() (visited int) {
-	s, all := &m.sweeper, &m.sessions
-	before, list := all.Footprint, all.byChunk[s.sessionChunk]
-	for i, session := range slices.Backward(list) {
-		if m.refreshSession(session); all.ended(session.lastActive, m.clock) {
-			all.removeSession(s.sessionChunk, i)
-		}
-	}
-	s.sessionChunk = (s.sessionChunk + 1) % m.config.Chunks
-	s.sessions.advanced(1 / float64(m.config.Chunks))
-	s.sessions.reclaimed(before.minus(all.Footprint))
-	return len(list)
 }

@@ -12,7 +12,7 @@ import (
 // whole cluster, however often it was sent.
 
 // tallies reports whether the command in hand is counted.
-func (m *Machine) tallies() bool { return m.usage != nil && m.answers }
+func (e *evaluator) tallies() bool { return e.usage != nil && e.answers }
 
 // asksForQuota leaves out looks, probes and refunds.
 func asksForQuota(op *command.Op) bool {
@@ -21,9 +21,9 @@ func asksForQuota(op *command.Op) bool {
 }
 
 // tally counts a check that stands alone.
-func (m *Machine) tally(op *command.Op, granted bool) {
+func (e *evaluator) tally(op *command.Op, granted bool) {
 	if asksForQuota(op) {
-		account := m.usage.Of(op.Key)
+		account := e.usage.Of(op.Key)
 		if account.CountVerdict(granted); !granted {
 			account.CountRefusedKey(op.Key)
 		}
@@ -31,14 +31,14 @@ func (m *Machine) tally(op *command.Op, granted bool) {
 }
 
 // tallyAll counts a TH.ALL once for each tenant in it, and blames only the keys that had no room.
-func (m *Machine) tallyAll(all *checks, granted bool) {
+func (e *evaluator) tallyAll(all *checks, granted bool) {
 	counted := make([]*usage.Account, 0, command.MaxChecks)
 	for i := range all.ops {
 		op := &all.ops[i]
 		if !asksForQuota(op) {
 			continue
 		}
-		account := m.usage.Of(op.Key)
+		account := e.usage.Of(op.Key)
 		if !slices.Contains(counted, account) {
 			counted = append(counted, account)
 			account.CountVerdict(granted)

@@ -37,44 +37,44 @@ func stepOf(op *command.Op) command.Time {
 }
 
 // timeOfJob is the time of a command that is no commit. For one op without a step it leaves the key's time to fetch.
-func (m *Machine) timeOfJob(j *job) command.Time {
+func (e *evaluator) timeOfJob(j *job) command.Time {
 	switch {
 	case j.body.Kind() == command.KindCommit:
-		return m.stamp
+		return e.stamp
 	case !j.single:
-		return m.timeOf(j.body, 0)
+		return e.timeOf(j.body, 0)
 	case stepOf(&j.op) != 0:
-		return max(m.stamp, max(m.clock, timeOfValue(m.table.Get(j.key)))+removalStep)
+		return max(e.stamp, max(e.clock, timeOfValue(e.table.Get(j.key)))+removalStep)
 	}
-	return m.stamp
+	return e.stamp
 }
 
 // timeOf is the time of a command that consists of the remaining ops, and takes at least that step.
-func (m *Machine) timeOf(r command.Reader, step command.Time) command.Time {
-	latest := m.clock
+func (e *evaluator) timeOf(r command.Reader, step command.Time) command.Time {
+	latest := e.clock
 	for op := (command.Op{}); r.NextOp(&op); {
 		if !op.Kind.NamesID() {
-			latest, step = max(latest, m.timeOfKey(op.Key)), max(step, stepOf(&op))
+			latest, step = max(latest, e.timeOfKey(op.Key)), max(step, stepOf(&op))
 		}
 	}
-	return max(m.stamp, latest+step)
+	return max(e.stamp, latest+step)
 }
 
 // timeOfReads is the time of a command that a runner runs at that stamp.
-func (m *Machine) timeOfReads(reads Reads, stamp command.Time) command.Time {
-	latest := m.clock
+func (ks *keyspace) timeOfReads(reads Reads, stamp command.Time) command.Time {
+	latest := ks.clock
 	for i := range reads {
 		if reads[i].Kind == command.KindExpectKey {
-			latest = max(latest, m.timeOfKey(reads[i].Key))
+			latest = max(latest, ks.timeOfKey(reads[i].Key))
 		}
 	}
 	return max(stamp, latest+draftStep)
 }
 
-func (m *Machine) timeOfKey(name []byte) command.Time {
+func (ks *keyspace) timeOfKey(name []byte) command.Time {
 	var key table.Key
-	m.table.Hash(&key, spaceKeys, name)
-	return timeOfValue(m.table.Get(&key))
+	ks.table.Hash(&key, spaceKeys, name)
+	return timeOfValue(ks.table.Get(&key))
 }
 
 // usesTime reports whether an op may do or answer something else at another time, on the same value.

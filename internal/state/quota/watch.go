@@ -29,19 +29,19 @@ const markLife = 60 * command.Second
 const unwatched command.Time = -1
 
 // watch runs KindWatch.
-func (m *Machine) watch(op *command.Op, key *table.Key) {
+func (e *evaluator) watch(op *command.Op, key *table.Key) {
 	var c cell
-	steady := m.look(&c, key) && m.lookAtHolds(&c)
+	steady := e.look(&c, key) && e.lookAtHolds(&c)
 	if !steady || c.exists() && !c.remembersTime() || !c.exists() && op.N > 0 {
-		switch m.openForWrite(&c, key); {
+		switch e.openForWrite(&c, key); {
 		case c.exists():
 			c.mark()
 		case op.N > 0:
 			c.markMissing()
 		}
-		m.store(&c)
+		e.store(&c)
 	}
-	m.out = m.version(key).Append(m.out)
+	e.out = e.version(key).Append(e.out)
 }
 
 func (c *cell) mark() {
@@ -61,12 +61,12 @@ func (c *cell) markMissing() {
 }
 
 // version is that of a key at the command's time. It changes nothing.
-func (m *Machine) version(key *table.Key) command.Version {
+func (e *evaluator) version(key *table.Key) command.Version {
 	var c cell
-	m.fetch(&c, key)
+	e.fetch(&c, key)
 	switch deadline := c.deadline(); {
-	case deadline <= m.clock:
-		return command.Version{Time: m.clock}
+	case deadline <= e.clock:
+		return command.Version{Time: e.clock}
 	case c.exists() && deadline <= c.now:
 		return command.Version{Time: c.now}
 	case c.exists() && !c.remembersTime():
@@ -74,12 +74,12 @@ func (m *Machine) version(key *table.Key) command.Version {
 	case c.isMarkedBucket():
 		return command.Version{Time: command.Time(c.amount)}
 	}
-	balance := c.balance.plus(m.deadlines.sumUpTo(c.holds.root, c.now))
+	balance := c.balance.plus(e.deadlines.sumUpTo(c.holds.root, c.now))
 	return command.Version{Time: c.last, Balance: [2]int64{int64(balance.lo), balance.hi}}
 }
 
 // keepsMark reports whether a write can leave a marked key's version alone, unless it changes the value. It cannot if
 // what it sees moves with time, and that time has no other place: a later command could contradict it.
-func (m *Machine) keepsMark(c *cell) bool {
-	return !c.exists() || c.kind != EntryWindow && c.deadline() > c.now && !m.meetsEndOfHold(c)
+func (ks *keyspace) keepsMark(c *cell) bool {
+	return !c.exists() || c.kind != EntryWindow && c.deadline() > c.now && !ks.meetsEndOfHold(c)
 }

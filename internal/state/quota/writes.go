@@ -24,15 +24,15 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // sumWrite leaves out a key's times, and whether it has holds. Those also
 // depend on what has been swept, which each replica does when it likes.
-func (m *Machine) sumWrite(key *table.Key, v *value) {
+func (rec *recorder) sumWrite(key *table.Key, v *value) {
 	if v.kind == EntryNothing {
 		return
 	}
 	balance := v.balance
 	if v.holds.root != 0 {
-		balance = balance.plus(m.deadlines.sum(v.holds.root))
+		balance = balance.plus(rec.deadlines.sum(v.holds.root))
 	}
-	m.writes.add(key.Name, balance.lo+uint64(v.amount)+uint64(crc32.Checksum(v.data, castagnoli)))
+	rec.writes.add(key.Name, balance.lo+uint64(v.amount)+uint64(crc32.Checksum(v.data, castagnoli)))
 }
 
 // add multiplies by an odd number, so that a difference in the value always makes one in the sum.

@@ -1,0 +1,173 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// evaluator gives commands their meaning. It runs one at a time on the records, and knows nothing of sessions.
+type evaluator struct {
+	recorder
+	// draft is set in the machine of a Draft.
+	draft *Draft
+
+	// Of the command in hand.
+	stamp   command.Time
+	late    lateness
+	out     command.Reply
+	checks  *checks
+	opened  []openedHold
+	usage   *usage.Sheet
+	answers bool // its reply is asked for
+}
+
+// write runs the command that comes next, as a write.
+func (e *evaluator) write(r *command.Reader) {
+	switch kind := r.Kind(); {
+	case kind == command.KindOnce:
+		e.once(r)
+	case kind == command.KindAll:
+		e.all(r)
+	case kind.IsGroup():
+		e.group(r, func() bool { e.write(r); return true })
+	default:
+		var op command.Op
+		e.nextOp(r, &op, &e.partKey)
+		e.writeOp(&op, &e.partKey)
+	}
+}
+
+func (e *evaluator) writeOp(op *command.Op, key *table.Key) {
+	switch op.Kind {
+	case command.KindForget:
+		e.forget(op.Key)
+	case command.KindPut:
+		e.putOpaque(op, key)
+	case command.KindWatch:
+		e.watch(op, key)
+	default:
+		if onlyLooks(op) && e.readOp(op, key) {
+			return // so a read leaves no trace on its key, whatever it is a part of
+		}
+		var c cell
+		e.openForWrite(&c, key)
+		e.execute(op, &c)
+		e.store(&c)
+	}
+}
+
+func onlyLooks(op *command.Op) bool {
+	return op.Kind.Mode() == command.ModeRead || op.Kind == command.KindDebit && op.N == 0
+}
+
+func (e *evaluator) readOp(op *command.Op, key *table.Key) (steady bool) {
+	var c cell
+	if !e.look(&c, key) {
+		return false
+	}
+	showsBalance := op.Kind == command.KindGet || op.Kind == command.KindDebit
+	if c.holds.root != 0 && showsBalance && !e.lookAtHolds(&c) {
+		return false
+	}
+	if op.Kind == command.KindInspect && !e.lookForInspection(op, &c) {
+		return false
+	}
+	e.execute(op, &c)
+	return true
+}
+
+// group runs the parts of any group but TH.ALL, and folds their replies into
+// one. It gives up as soon as runPart does.
+func (e *evaluator) group(r *command.Reader, runPart func() bool) bool {
+	kind, parts := r.Group()
+	if kind == command.KindMGet || kind == command.KindMulti {
+		e.out = command.AppendArray(e.out, parts)
+	}
+	var total int64
+	for range parts {
+		start := len(e.out)
+		if !runPart() {
+			return false
+		}
+		switch part := e.out[start:]; {
+		case kind == command.KindMGet && part.Code() != 0:
+			e.out = command.AppendNil(e.out[:start])
+		case kind != command.KindMGet && kind != command.KindMulti:
+			v, _, _ := part.Next()
+			total, e.out = total+v.Int, e.out[:start]
+		}
+	}
+	switch kind {
+	case command.KindMSet:
+		e.out = command.AppendOK(e.out)
+	case command.KindMDel, command.KindMExists:
+		e.out = command.AppendInt(e.out, total)
+	}
+	return true
+}
+
+// execute does one op to a cell, and appends its reply.
+func (e *evaluator) execute(op *command.Op, c *cell) {
+	if wanted := needs[op.Kind]; wanted != EntryNothing && !c.is(wanted) && !suitsOpaque(op.Kind, c.kind) {
+		e.out = appendWrongType(e.out)
+		return
+	}
+	switch op.Kind {
+	case command.KindDebit, command.KindTake, command.KindWindow, command.KindReserve:
+		e.check(op, c)
+	case command.KindAdd:
+		c.become(EntryCounter)
+		c.balance = c.balance.plus(wide(op.N))
+		e.out = command.AppendOK(e.out)
+	case command.KindSettle:
+		e.settle(op, c)
+	case command.KindThrottle:
+		e.throttle(op, c)
+	case command.KindInspect:
+		e.inspect(op, c)
+	default:
+		e.executeRedis(op, c)
+	}
+}
+
+// needs gives the kind of value that an op works on, if it cares. An op that is left
+// out runs on a value of any kind, and never answers WRONGTYPE.
+var needs = [command.OpKindsEnd]EntryKind{
+	command.KindAdd: EntryCounter, command.KindDebit: EntryCounter, command.KindReserve: EntryCounter, command.KindSettle: EntryCounter,
+	command.KindGet: EntryCounter, command.KindGetDel: EntryCounter, command.KindIncrBy: EntryCounter,
+	command.KindExpire: EntryCounter, command.KindPersist: EntryCounter,
+	command.KindTake: EntryBucket, command.KindThrottle: EntryBucket,
+	command.KindWindow: EntryWindow,
+}
+
+// blindAdd is an add that commutes: it records no time and lets no hold lapse.
+// A sum of zero still leaves a counter, as it would in any other order.
+func (e *evaluator) blindAdd(op *command.Op, key *table.Key) {
+	var c cell
+	e.open(&c, key)
+	c.now = c.last
+	e.execute(op, &c)
+	e.store(&c)
+}
+
+const (
+	textWrongType  = "Operation against a key holding the wrong kind of value"
+	textNotInteger = "value is not an integer or out of range"
+	textOverflow   = "increment or decrement would overflow"
+)
+
+func appendWrongType(dst []byte) command.Reply {
+	return command.AppendError(dst, command.CodeWrongType, textWrongType)
+}
+
+func appendOverflow(dst []byte) command.Reply {
+	return command.AppendError(dst, command.CodeErr, textOverflow)
+}
+
+func oneIf(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,43 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// keyspace is the records in memory: keys, holds, TH.ONCE ids and claims. It says what
+// they hold at the agreed clock, and how much room they take. It knows of no command in hand.
+type keyspace struct {
+	config   Config
+	fixed    Footprint // the config's
+	limits   limits
+	hashKeys hashKeys
+	table    *table.Table
+	clock    command.Time // the agreed clock: the highest stamp of any barrier
+	format   format.Number
+	claims   claimBoard
+
+	// Derived, and different from replica to replica.
+	deadlines   deadlineTrees
+	removedKeys int64 // records of EntryNothing
+	census
+
+	// Scratch space.
+	partKey  table.Key
+	holdName []byte
+	encoded  []byte
+}
+
+func newKeyspace(config Config) keyspace {
+	records := table.New(config.table())
+	return keyspace{
+		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
+		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
+	}
+}
+
+func (ks *keyspace) nextOp(r *command.Reader, op *command.Op, key *table.Key) {
+	r.Op(op)
+	ks.table.Hash(key, spaceKeys, op.Key)
+}

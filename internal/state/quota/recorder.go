@@ -1,0 +1,64 @@
+package quota
+
+import (
+	"encoding/binary"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// recorder changes records for commands, and lists each change for a checkpoint.
+type recorder struct {
+	keyspace
+	changes changeLog
+	writes  writeSums
+}
+
+func (rec *recorder) changedKey(key *table.Key, v *value) {
+	if !SavesChanges {
+		return
+	}
+	rec.changes.open = rec.appendKeyEntry(rec.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes+holdSetEntryBytes+len(v.data)), key.Name, v)
+	rec.sumWrite(key, v)
+}
+
+// changedPlainCounter is a short cut to changedKey.
+func (rec *recorder) changedPlainCounter(key *table.Key, last command.Time, balance int64) {
+	if !SavesChanges {
+		return
+	}
+	dst := append(appendName(rec.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes), spaceKeys, key.Name), 0)
+	start := len(dst)
+	if last <= rec.clock {
+		dst = append(dst, byte(EntryCounter))
+	} else {
+		dst = le.AppendUint64(append(dst, byte(EntryCounter)|tagTime), uint64(last))
+	}
+	rec.changes.open = endValue(binary.AppendVarint(dst, balance), start)
+}
+
+func (rec *recorder) changedHold(key *table.Key, h hold) {
+	if !SavesChanges {
+		return
+	}
+	rec.changes.open = appendHoldEntry(rec.changes.begin(rec.holdChunk(key), len(key.Name)+holdEntryBytes), key.Name, h)
+}
+
+func (rec *recorder) changedOnce(key *table.Key, first remembered) {
+	if !SavesChanges {
+		return
+	}
+	rec.changes.open = appendOnceEntry(rec.changes.begin(key.Chunk(), len(key.Name)+onceEntryBytes+len(first.reply)), key.Name, first)
+}
+
+// remove deletes a hold or an id for a command.
+func (rec *recorder) remove(space table.Space, key *table.Key) {
+	chunk := key.Chunk()
+	if space == spaceHolds {
+		chunk = rec.holdChunk(key)
+	}
+	if SavesChanges {
+		rec.changes.open = append(appendName(rec.changes.begin(chunk, len(key.Name)+entryFrameBytes), space, key.Name), 0)
+	}
+	rec.table.Delete(key)
+}
