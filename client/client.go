@@ -39,6 +39,8 @@ type connection struct {
 // or of some edges. It returns as soon as most of them have named one cluster
 // and one of those can serve, and keeps connecting to the rest until Close; ctx
 // limits only that first wait. An address that leads to another cluster is not used.
+//
+// For a store with several groups, give edges, or put "/" between the groups' replicas.
 func Dial(ctx context.Context, addresses []string, options ...Option) (*Client, error) {
 	s := settings{edge: edge.Config{Replicas: addresses, Program: frame.Program{Version: moduleVersion()}}}
 	for _, option := range options {

@@ -27,7 +27,7 @@ var (
 	// ErrDenied means a wrong credential, or a call that its user may not make.
 	ErrDenied = errors.New("denied")
 	// ErrInvalid means a bad argument, such as the name of a hold that was just
-	// settled, or a result that does not fit in 64 bits.
+	// settled, a result that does not fit in 64 bits, or keys of several slots in a store with groups.
 	ErrInvalid = errors.New("invalid")
 	// ErrClosed means a call after [Client.Close].
 	ErrClosed = errors.New("client is closed")
@@ -68,6 +68,8 @@ func replyError(reply command.Reply) error {
 		kind = ErrUnavailable
 	case command.CodeOOM:
 		kind = ErrFull
+	case command.CodeAborted:
+		kind = ErrInvalid
 	}
 	return &Error{Kind: kind, cause: errors.New(reply.String())}
 }

@@ -33,12 +33,13 @@ const (
 	NoReplica       Reason = "no_replica"
 	SessionsRefused Reason = "sessions_refused"
 	WritesFailing   Reason = "writes_failing"
+	WrongGroups     Reason = "wrong_groups"
 )
 
 // The reasons that each kind of process can give.
 var (
 	ReplicaReasons = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, DiskStalled, NoCoordinator, LogFull, NoProgress}
-	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing}
+	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
 )
 
 var explanations = map[Reason]string{
@@ -58,6 +59,7 @@ var explanations = map[Reason]string{
 	NoReplica:       "no replica is connected and ready",
 	SessionsRefused: "the replicas refuse its client sessions",
 	WritesFailing:   "replicas say that they are ready, but its writes all fail",
+	WrongGroups:     "the groups in --replicas are not those of one whole store; its log and its INFO say why",
 }
 
 // Explain gives the name, and what it means.

@@ -223,6 +223,9 @@ const (
 	// OutageLook is how often an edge that waits for the cluster looks whether it still does. It notices
 	// an outage later by two or three of these.
 	OutageLook = EnvoyOutage / 10
+	// One of several groups that owes answers and gives none is sent a probe after GroupProbe, which few commands take.
+	// At GroupDown its commands fail. That outlasts several elections, and is how long it can hold up a shared connection.
+	GroupProbe, GroupDown = 100 * time.Millisecond, 400 * time.Millisecond
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond

@@ -2,18 +2,24 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-var errNoReplica = errors.New("no replica is ready")
+var (
+	errNoReplica = errors.New("no replica is ready")
+	errGroupDown = errors.New("one of the groups is not answering")
+)
 
 type question func(context.Context, *upstream.Client) page
 
@@ -26,61 +32,124 @@ type page struct {
 
 // Scan returns about count keys of one replica, from the cursor on.
 func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error) {
-	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
-		p.number, p.items, p.err = c.Scan(ctx, cursor, count)
-		return p
+	return e.turnPage(ctx, cursor, func(ctx context.Context, c *upstream.Client, cursor uint64) (uint64, [][]byte, error) {
+		return c.Scan(ctx, cursor, count)
 	})
-	return p.number, p.items, p.err
 }
 
 // List is Scan for TH.ONCE ids or holds.
 func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	l.Prefix = bytes.Clone(l.Prefix) // a question that has lost the race may outlive this call
-	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) (p page) {
-		p.number, p.items, p.err = c.List(ctx, l)
+	return e.turnPage(ctx, l.Cursor, func(ctx context.Context, c *upstream.Client, cursor uint64) (uint64, [][]byte, error) {
+		own := l
+		own.Cursor = cursor
+		return c.List(ctx, own)
+	})
+}
+
+// turnPage asks the group that a cursor has reached.
+func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Context, *upstream.Client, uint64) (uint64, [][]byte, error)) (next uint64, items [][]byte, err error) {
+	groups, err := e.inOrder(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	number, inner := 0, cursor
+	if len(groups) > 1 {
+		number, inner = route.SplitCursor(cursor)
+	}
+	if number >= len(groups) {
+		return 0, nil, nil // as for any cursor beyond the end
+	}
+	p := e.browse(ctx, groups[number], func(ctx context.Context, c *upstream.Client) (p page) {
+		p.number, p.items, p.err = ask(ctx, c, inner)
 		return p
 	})
+	if len(groups) > 1 && p.err == nil {
+		p.number = route.NextCursor(cursor, p.number, len(groups))
+	}
 	return p.number, p.items, p.err
 }
 
-// Keys counts the keys of one replica.
-func (e *Edge) Keys(ctx context.Context) (int64, error) {
-	p := e.browse(ctx, func(ctx context.Context, c *upstream.Client) page {
-		keys, err := c.Keys(ctx)
-		return page{number: uint64(keys), err: err}
-	})
-	return int64(p.number), p.err
+// inOrder returns the groups by their numbers, if they are known to make a whole store.
+func (e *Edge) inOrder(ctx context.Context) (groups []*group, err error) {
+	_ = await(ctx, func() bool { return e.view.Load().Stage != route.Learning }) // the view says how that ended
+	view := e.view.Load()
+	switch {
+	case view.Stage == route.Whole:
+		return e.groups, nil
+	case view.Map == nil || view.Map.Order() == nil:
+		return nil, cmp.Or(view.Fault, errGroupDown)
+	}
+	for _, index := range view.Map.Order() {
+		groups = append(groups, e.groups[index])
+	}
+	return groups, nil
 }
 
-// SpreadScript tells one replica, which tells the others.
+// Keys counts the keys of one replica in each group.
+func (e *Edge) Keys(ctx context.Context) (total int64, err error) {
+	groups, err := e.inOrder(ctx)
+	for _, p := range atOnce(groups, func(g *group) page {
+		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page {
+			keys, err := c.Keys(ctx)
+			return page{number: uint64(keys), err: err}
+		})
+	}) {
+		total, err = total+int64(p.number), cmp.Or(err, p.err)
+	}
+	return total, err
+}
+
+func atOnce(groups []*group, ask func(*group) page) []page {
+	pages := make([]page, len(groups))
+	var asking sync.WaitGroup
+	for i, g := range groups {
+		asking.Go(func() { pages[i] = ask(g) })
+	}
+	asking.Wait()
+	return pages
+}
+
+// SpreadScript tells one replica in each group, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	news.User, news.Source = submit.PayerOf(news.User), bytes.Clone(news.Source) // the edge vouches only for its own users
-	e.browse(ctx, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
+	atOnce(e.groups, func(g *group) page {
+		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
+	})
 }
 
 // FetchScript asks for the script that has a hash. One replica may lack what the others have, as after a restart.
 func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (source []byte, ok bool) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
 	hash = bytes.Clone(hash)
 	find := func(ctx context.Context, c *upstream.Client) (p page) {
 		p.items, p.err = c.FindScript(ctx, submit.PayerOf(user), hash)
 		return p
 	}
-	p := e.browse(ctx, find)
-	if p.err == nil && len(p.items) == 0 {
-		p.items = e.askAll(ctx, find)
+	for _, p := range atOnce(e.groups, func(g *group) page {
+		p := e.browse(ctx, g, find)
+		if p.err == nil && len(p.items) == 0 {
+			p.items = e.askAll(ctx, g, find)
+		}
+		if len(p.items) > 0 {
+			found()
+		}
+		return p
+	}) {
+		if len(p.items) > 0 {
+			return p.items[0], true
+		}
 	}
-	if len(p.items) == 0 {
-		return nil, false
-	}
-	return p.items[0], true
+	return nil, false
 }
 
 // askAll returns the first items that any replica has. Once most have answered with none, the
 // rest get only a moment more, so that a frozen replica does not hold up every miss.
-func (e *Edge) askAll(ctx context.Context, ask question) [][]byte {
+func (e *Edge) askAll(ctx context.Context, g *group, ask question) [][]byte {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicas := e.browsable()
+	replicas := e.browsable(g)
 	answers := make(chan page, len(replicas))
 	for _, r := range replicas {
 		go func() { answers <- ask(ctx, r.client) }()
@@ -97,9 +166,17 @@ func (e *Edge) askAll(ctx context.Context, ask question) [][]byte {
 }
 
 // browse waits out a time in which no replica is ready, for as long as a command would.
-func (e *Edge) browse(ctx context.Context, ask question) page {
+func (e *Edge) browse(ctx context.Context, g *group, ask question) page {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if len(e.groups) > 1 {
+		go e.cancelOnceDown(ctx, g, cancel)
+	}
 	for began := time.Now(); ; {
-		p := e.askReplicas(ctx, ask)
+		p := e.askReplicas(ctx, g, ask)
+		if p.err != nil && context.Cause(ctx) == errGroupDown {
+			return page{err: errGroupDown}
+		}
 		if p.err != errNoReplica || time.Since(began) >= timeouts.DefaultDeadline {
 			return p
 		}
@@ -111,12 +188,29 @@ func (e *Edge) browse(ctx context.Context, ask question) page {
 	}
 }
 
+// cancelOnceDown keeps a question to a silent group from holding up its connection for longer than a command would.
+func (e *Edge) cancelOnceDown(ctx context.Context, g *group, cancel context.CancelCauseFunc) {
+	began := time.Now()
+	err := await(ctx, func() bool {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if time.Since(began) > timeouts.GroupProbe {
+			g.Probe(e.now())
+			e.inbox.loop.Wake()
+		}
+		return g.Down()
+	})
+	if err == nil {
+		cancel(errGroupDown)
+	}
+}
+
 // askReplicas asks one replica after another, whenever one fails or is slow, and returns the first
 // answer. These questions do no harm twice, and a cursor is good on any replica.
-func (e *Edge) askReplicas(ctx context.Context, ask question) page {
+func (e *Edge) askReplicas(ctx context.Context, g *group, ask question) page {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	left := e.browsable()
+	left := e.browsable(g)
 	answers, failure := make(chan page, len(left)), page{err: errNoReplica}
 	for waiting := 0; waiting+len(left) > 0; {
 		var slow <-chan time.Time
@@ -126,7 +220,7 @@ func (e *Edge) askReplicas(ctx context.Context, ask question) page {
 			go func() {
 				p := ask(ctx, r.client)
 				if p.err == nil && ctx.Err() == nil {
-					e.browsedLast.Store(int32(r.link))
+					g.browsedLast.Store(int32(r.link))
 				}
 				answers <- p
 			}()
@@ -150,14 +244,14 @@ type browsableReplica struct {
 
 // browsable lists the replicas to ask, best first. Among equals it begins with the one that answered
 // last, so that a long scan does not wait for a frozen replica at every page.
-func (e *Edge) browsable() (replicas []browsableReplica) {
+func (e *Edge) browsable(g *group) (replicas []browsableReplica) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	links, first := e.cluster.Stats(e.now()).Links, int(e.browsedLast.Load())
+	links, first := g.Client().Stats(e.now()).Links, int(g.browsedLast.Load())
 	var silent []browsableReplica
 	for turn := range links {
 		i := (first + turn) % len(links)
-		switch r := (browsableReplica{i, e.links[i].client}); {
+		switch r := (browsableReplica{i, g.links[i].client}); {
 		case links[i].Health <= session.Shedding:
 			replicas = append(replicas, r)
 		case links[i].Health <= session.Silent: // which it is after a few milliseconds, and a scan can wait those out

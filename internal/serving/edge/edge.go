@@ -1,8 +1,8 @@
 // Package edge is a backend that owns no data: it passes commands on to the
-// replicas, through a [session.Client] and one connection to each. Front ends
-// on top of it make the edge process, and typed calls make the Go client.
+// replicas, through a [route.Router], a [session.Client] for each group, and one connection
+// to each replica. Front ends on top of it make the edge process, and typed calls make the Go client.
 //
-// The session client takes its turns on a poll.Loop, between the reading and the writing
+// The router takes its turns on a poll.Loop, between the reading and the writing
 // of the connections. Nobody waits for it: sources and links append to its inbox,
 // which it takes whole.
 //
@@ -13,7 +13,6 @@ package edge
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -28,15 +27,17 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Config says where the replicas are. Only Replicas is required.
 type Config struct {
-	// Replicas are the --listen addresses of the replicas, or of other edges.
+	// Replicas are the --listen addresses of the replicas, or of other edges. A slash stands between two groups: see route.Groups.
 	Replicas []string
-	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it.
+	// Cluster, if not empty, is the name of the only cluster to use, as a status gives it. With several groups it is their store's.
 	Cluster string
 	// Loop is shared with the front ends. Without one, the edge starts its own.
 	Loop *poll.Loop
@@ -61,20 +62,21 @@ type Config struct {
 type Edge struct {
 	config Config
 	start  time.Time
-	links  []*link
+	groups []*group
+	links  []*link // of all groups
 	inbox  inbox
 
-	// mu lets others look at the session client between turns of the loop.
-	mu      sync.Mutex
-	cluster *session.Client
+	// mu lets others look at the router and the groups between turns of the loop.
+	mu     sync.Mutex
+	router *route.Router
+	// verdicts is the sum of the session clients'.
+	verdicts uint64
 	// turnedAt is when the last turn began, and wasOwed whether it left the cluster owing an answer.
 	turnedAt time.Time
 	wasOwed  bool
 
-	// browsedLast is the link that last answered a scan, a listing or a count.
-	browsedLast atomic.Int32
-
 	// What the loop last saw, for questions that must not wait for it.
+	view        atomic.Pointer[route.View]
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
 	clusterName atomic.Uint64
@@ -96,29 +98,10 @@ var (
 // New starts connecting to the replicas, and keeps at it until Close. Commands
 // may be submitted at once; they wait for a connection as long as their timeout.
 func New(config Config) (*Edge, error) {
-	if n := len(config.Replicas); n < 1 || n > session.MaxReplicas {
-		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, n)
+	e, err := assemble(config)
+	if err != nil {
+		return nil, err
 	}
-	if config.Cluster != "" {
-		name, err := strconv.ParseUint(config.Cluster, 16, 64)
-		if err != nil || name == 0 {
-			return nil, fmt.Errorf("%q is not a cluster's name, which is 16 hexadecimal digits", config.Cluster)
-		}
-		config.Tuning.Cluster = name
-	}
-	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	config.Tuning.Replicas, config.Tuning.Addresses = len(config.Replicas), config.Replicas
-	rand.Read(config.Tuning.Seed[:])
-
-	e := &Edge{config: config, start: time.Now(), cluster: session.New(config.Tuning)}
-	e.notReady.Store(health.NoReplica)
-	for i, address := range config.Replicas {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)
-		}
-		e.links = append(e.links, &link{replica: i, address: address})
-	}
-
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
 	if e.inbox.loop = config.Loop; config.Loop == nil {
@@ -128,6 +111,36 @@ func New(config Config) (*Edge, error) {
 	for _, l := range e.links {
 		e.running.Go(func() { e.keepConnected(ctx, l) })
 	}
+	return e, nil
+}
+
+// assemble starts nothing.
+func assemble(config Config) (*Edge, error) {
+	lists, err := route.Groups(config.Replicas)
+	if err != nil {
+		return nil, err
+	}
+	store := config.Cluster
+	if len(lists) == 1 && config.Cluster != "" {
+		name, err := strconv.ParseUint(config.Cluster, 16, 64)
+		if err != nil || name == 0 {
+			return nil, fmt.Errorf("%q is not a cluster's name, which is 16 hexadecimal digits", config.Cluster)
+		}
+		config.Tuning.Cluster, store = name, ""
+	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	e := &Edge{config: config, start: time.Now()}
+	var ways []*route.Group
+	for _, addresses := range lists {
+		g, err := newGroup(addresses, config.Tuning)
+		if err != nil {
+			return nil, err
+		}
+		e.groups, e.links, ways = append(e.groups, g), append(e.links, g.links...), append(ways, g.Group)
+	}
+	e.router = route.New(ways, store)
+	e.view.Store(e.router.View())
+	e.notReady.Store(health.NoReplica)
 	return e, nil
 }
 
@@ -143,7 +156,17 @@ func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() 
 func (e *Edge) Progress() *submit.Progress { return &e.progress }
 
 // Cluster returns the name of the cluster that most of the addresses lead to, or zero if there is none.
+// For several groups it is a hash of their store's name.
 func (e *Edge) Cluster() uint64 { return e.clusterName.Load() }
+
+// Store says how keys fall into slots. It is nil for a cluster that is no group, and while it is not known.
+func (e *Edge) Store() (store *slot.Store, known bool) {
+	view := e.view.Load()
+	if view.Map == nil {
+		return nil, view.Stage == route.Whole
+	}
+	return &view.Map.Store, true
+}
 
 // NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
 func (e *Edge) NotReady() health.Reason {
@@ -160,9 +183,12 @@ func (e *Edge) NotReady() health.Reason {
 // WaitReady returns once a replica can serve. It gives up when ctx ends, or
 // when every replica has refused the handshake, and says what each one did.
 func (e *Edge) WaitReady(ctx context.Context) error {
-	err := await(ctx, func() bool { return e.ready.Load() || e.refusedByAll() })
+	err := await(ctx, func() bool { return e.ready.Load() || e.refusedByAll() || e.view.Load().Fault != nil })
 	if e.ready.Load() {
 		return nil
+	}
+	if fault := e.view.Load().Fault; fault != nil {
+		return fault
 	}
 	problems := []error{err}
 	for _, l := range e.links {
@@ -175,7 +201,9 @@ func (e *Edge) WaitReady(ctx context.Context) error {
 func (e *Edge) Leave() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.cluster.Leave()
+	for _, g := range e.groups {
+		g.Input().Leave()
+	}
 }
 
 // Drain refuses new commands with LOADING, and returns when those already
@@ -185,7 +213,7 @@ func (e *Edge) Drain(ctx context.Context) error {
 	return await(ctx, func() bool {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		return e.cluster.Idle() && e.inbox.empty()
+		return e.router.Idle() && e.inbox.empty()
 	})
 }
 

@@ -282,7 +282,7 @@ func TestTimeInWhichAnEdgeDidNotRunIsNoOutage(t *testing.T) {
 		{"it looked all along", []time.Duration{0, 25, 150, 300, 325}, true},
 		{"held up, and then it found nothing", []time.Duration{0, 1, 900, 901}, true},
 	} {
-		e := &Edge{cluster: session.New(session.Config{Replicas: 1})}
+		e := unstarted(1)
 		var looksAgain bool
 		for _, ms := range c.turns {
 			looksAgain = e.noteProgress(at(ms), false)

@@ -32,7 +32,7 @@ const (
 	linkDown
 )
 
-// event is one input for the session client.
+// event is one input for the router, or for a group's session client.
 type event struct {
 	kind       eventKind
 	start, end int // of its pack, in the mail's bytes
@@ -43,7 +43,7 @@ type event struct {
 
 	link   *link
 	client *upstream.Client
-	pong   session.Pong
+	pong   upstream.Pong
 }
 
 // mail is a run of events. Their packs share one buffer.

@@ -14,18 +14,18 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
-	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 var (
 	errConnecting = errors.New("still connecting")
 	errNotReady   = errors.New("connected, but it is catching up or has no majority")
-	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster, or another was named")
+	errOutvoted   = errors.New("connected, but too few of the addresses lead to its cluster, or another was named (a slash must stand between groups)")
 )
 
 // link is the way to one replica.
 type link struct {
+	group   *group
 	replica int
 	address string
 	// client is nil while the session client thinks that the link is down. It is set
@@ -148,11 +148,11 @@ func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pon
 	defer context.AfterFunc(ctx, client.Close)()
 	l.connected.Store(true)
 	l.problem.Store(nil)
-	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: session.Pong(pong)}, nil)
+	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: pong}, nil)
 	defer e.inbox.post(event{kind: linkDown, link: l}, nil)
 	return client.Listen(timeouts.ReplicaGone,
 		func(replies submit.Pack) { e.inbox.post(event{kind: linkReplied, link: l}, replies) },
 		func(pong upstream.Pong) {
-			e.inbox.post(event{kind: linkPulsed, link: l, pong: session.Pong(pong)}, nil)
+			e.inbox.post(event{kind: linkPulsed, link: l, pong: pong}, nil)
 		})
 }

@@ -2,13 +2,19 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 )
 
-// drive has the loop run the session client until ctx ends.
+// drive has the loop run the router until ctx ends.
 func (e *Edge) drive(ctx context.Context) {
 	var m mail
 	defer context.AfterFunc(ctx, e.inbox.loop.Wake)()
@@ -19,49 +25,102 @@ func (e *Edge) drive(ctx context.Context) {
 	e.ready.Store(false)
 }
 
-// turn gives the session client its mail and does what it asks. It returns when the
+// turn gives the router its mail and does what it asks. It returns when the
 // next turn is due.
 func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.inbox.swap(m, e.now())
-	now, verdicts := e.now(), e.cluster.Verdicts()
+	now := e.now()
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)
 	}
 	if last {
-		e.cluster.Abandon(now)
+		e.router.Abandon(now)
 	}
-	out := e.cluster.Flush(now)
-	next = out.Next
-	if e.noteProgress(e.start.Add(now), e.cluster.Verdicts() != verdicts) {
+	next, hold := e.router.Flush(now, e.perform)
+	if e.noteProgress(e.start.Add(now), e.gotVerdict()) {
 		next = min(next, now+timeouts.OutageLook)
 	}
-	e.perform(out)
-	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
-		e.config.Loop.SetPace(e.cluster.PackInterval() / 2)
-	}
-
-	e.noteCluster()
-	if e.cluster.Ready() && e.datesFrom.Load() == 0 {
-		e.datesFrom.Store(int64(now + timeouts.SocketDoubt))
-	}
-	if reason := e.cluster.NotReady(now); reason != e.notReady.Load() {
-		e.notReady.Store(reason)
-	}
-	e.ready.Store(e.cluster.Ready())
-	if clock := e.cluster.LatestClock(0); !clock.IsZero() {
-		e.clockOffset.Store(clock.UnixNano())
-	}
-	if out.Hold > now {
-		e.inbox.hold.Store(int64(out.Hold))
-		return min(next, out.Hold)
+	e.publish(now)
+	if hold > now {
+		e.inbox.hold.Store(int64(hold))
+		return min(next, hold)
 	}
 	// A submission during this turn may have trusted the hold that ends here.
 	if e.inbox.hold.Swap(0) != 0 && !e.inbox.empty() {
 		return now
 	}
 	return next
+}
+
+func (e *Edge) gotVerdict() bool {
+	before := e.verdicts
+	e.verdicts = 0
+	for _, g := range e.groups {
+		e.verdicts += g.Client().Verdicts()
+	}
+	return e.verdicts != before
+}
+
+// speaker returns the group whose readiness, time and pace stand for all. An edge is of use as long as any group is.
+func (e *Edge) speaker() *group {
+	return e.groups[max(slices.IndexFunc(e.groups, (*group).ready), 0)]
+}
+
+// publish leaves what the turn has seen for other goroutines.
+func (e *Edge) publish(now time.Duration) {
+	for _, g := range e.groups {
+		if g.heard {
+			e.noteCluster(g)
+		}
+	}
+	view, speaker := e.noteView(), e.speaker()
+	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
+		e.config.Loop.SetPace(speaker.Client().PackInterval() / 2)
+	}
+	ready := speaker.ready() && (view.Stage == route.Whole || view.Map != nil)
+	if ready && e.datesFrom.Load() == 0 {
+		e.datesFrom.Store(int64(now + timeouts.SocketDoubt))
+	}
+	if reason := e.whyNotReady(now, view, ready); reason != e.notReady.Load() {
+		e.notReady.Store(reason)
+	}
+	if clock := speaker.Client().LatestClock(0); !clock.IsZero() {
+		e.clockOffset.Store(clock.UnixNano())
+	}
+	e.ready.Store(ready)
+}
+
+func (e *Edge) whyNotReady(now time.Duration, view *route.View, ready bool) (reason health.Reason) {
+	if view.Stage == route.Wrong {
+		return health.WrongGroups
+	}
+	reason = health.NoReplica
+	for _, g := range e.groups {
+		if ready && reason != health.None && g.ready() {
+			reason = g.Client().NotReady(now)
+		}
+	}
+	return reason
+}
+
+// noteView publishes the map and the name that goes with it, and logs what is wrong with the groups.
+func (e *Edge) noteView() *route.View {
+	view := e.router.View()
+	if view.Stage == route.Whole && e.clusterName.Load() != e.groups[0].cluster {
+		e.clusterName.Store(e.groups[0].cluster)
+	}
+	if view == e.view.Load() {
+		return view
+	}
+	if view.Map != nil {
+		e.clusterName.Store(xxh3.HashString(view.Map.Name) | 1)
+	}
+	if e.view.Store(view); view.Fault != nil {
+		e.config.Log.Error("refusing every command, since the groups are not those of one whole store", "cause", view.Fault)
+	}
+	return view
 }
 
 // noteProgress ends a wait at any verdict, and also when a ready cluster owes nothing any more.
@@ -71,7 +130,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 // only with the turn after the question, when that has been written, and counts only up to the turn before
 // this one, since which the replies have been read.
 func (e *Edge) noteProgress(now time.Time, gotVerdict bool) (undecided bool) {
-	owed := !e.cluster.Idle() || !e.cluster.Ready()
+	owed := !e.router.Idle() || !e.speaker().ready()
 	if gotVerdict || !owed {
 		e.progress.Answered(now)
 	} else if e.wasOwed {
@@ -82,18 +141,18 @@ func (e *Edge) noteProgress(now time.Time, gotVerdict bool) (undecided bool) {
 	return owed && !e.progress.Stalled(now)
 }
 
-// noteCluster publishes which cluster is in use, and logs what is left out.
-func (e *Edge) noteCluster() {
-	if name := e.cluster.Cluster(); name != e.clusterName.Load() {
-		if before := e.clusterName.Swap(name); before != 0 {
-			e.config.Log.Warn("too few of the addresses still lead to the cluster that was in use; what was in flight there is UNKNOWN")
-		}
+// noteCluster notes which cluster is in use for a group, and logs what is left out.
+func (e *Edge) noteCluster(g *group) {
+	name := g.Client().Cluster()
+	if name != g.cluster && g.cluster != 0 {
+		e.config.Log.Warn("too few of the addresses still lead to the cluster that was in use; what was in flight there is UNKNOWN")
 	}
-	for _, l := range e.links {
-		if outvoted := e.cluster.Outvoted(l.replica); outvoted != l.outvoted.Load() {
+	g.cluster, g.heard = name, false
+	for _, l := range g.links {
+		if outvoted := g.Client().Outvoted(l.replica); outvoted != l.outvoted.Load() {
 			l.outvoted.Store(outvoted)
 		}
-		foreign := e.cluster.Foreign(l.replica)
+		foreign := g.Client().Foreign(l.replica)
 		if foreign && !l.foreign {
 			e.config.Log.Error("not using an address that leads to another cluster than the one in use", "replica", l.address)
 		}
@@ -105,38 +164,43 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	switch pack := m.bytes[ev.start:ev.end]; ev.kind {
 	case sourceSubmitted:
 		ev.terms.Epoch = e.start
-		e.cluster.Submit(now, &ev.source.queue, pack, ev.terms.After(now-ev.postedAt))
+		e.router.Submit(now, &ev.source.queue, pack, ev.terms.After(now-ev.postedAt))
 	case sourceClosed:
-		e.cluster.Close(&ev.source.queue)
+		e.router.Close(&ev.source.queue)
 	case linkUp:
 		ev.link.client = ev.client
-		e.cluster.SetUser(ev.client.User())
-		e.cluster.LinkUp(now, ev.link.replica, ev.pong)
+		ev.link.group.Input().SetUser(ev.client.User())
+		ev.link.group.Input().LinkUp(now, ev.link.replica, ev.pong.Pong)
+		ev.link.hear(ev.pong)
 	case linkReplied:
-		e.cluster.Receive(now, ev.link.replica, pack)
+		ev.link.group.Input().Receive(now, ev.link.replica, pack)
 	case linkPulsed:
-		e.cluster.Pong(now, ev.link.replica, ev.pong)
+		ev.link.group.Input().Pong(now, ev.link.replica, ev.pong.Pong)
+		ev.link.hear(ev.pong)
 	case linkDown:
-		ev.link.client = nil
-		e.cluster.LinkDown(now, ev.link.replica)
+		ev.link.client, ev.link.group.heard = nil, true
+		ev.link.group.Input().LinkDown(now, ev.link.replica)
 	}
 }
 
-func (e *Edge) perform(out *session.Effects) {
+func (l *link) hear(pong upstream.Pong) {
+	l.group.heard = true
+	l.group.Hear(l.replica, pong.Cluster, pong.Ownership)
+}
+
+func (e *Edge) perform(group int, out *session.Effects) {
+	links := e.groups[group].links
 	for _, replica := range out.Questions {
-		e.links[replica].client.Ping()
+		links[replica].client.Ping()
 	}
 	for _, send := range out.Sends {
-		e.links[send.Replica].client.SendFor(send.For, send.Date, send.Commands, send.Timeout)
+		links[send.Replica].client.SendFor(send.For, send.Date, send.Commands, send.Timeout)
 	}
 	for _, replica := range out.Pings {
-		if client := e.links[replica].client; e.config.Failures == nil {
+		if client := links[replica].client; e.config.Failures == nil {
 			client.Ping()
 		} else {
 			client.PingWith(e.config.Failures)
 		}
-	}
-	for _, answer := range out.Answers {
-		answer.Source.Owner.(*source).answer(answer.Replies)
 	}
 }

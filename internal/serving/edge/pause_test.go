@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,14 +16,14 @@ import (
 func TestATryIsDatedBeforeAPauseInTheInbox(t *testing.T) {
 	const postedAt, now = time.Second, 1500 * time.Millisecond
 	zero := time.Unix(1_800_000_000, 0)
-	e := &Edge{cluster: session.New(session.Config{Replicas: 1})}
-	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
+	e := unstarted(1)
+	e.groups[0].Input().LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
 	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 100))
 	e.inbox.hold.Store(int64(now)) // so that it needs no loop to wake
 	e.inbox.submit(postedAt, event{kind: sourceSubmitted, source: &source{}}, submit.Pack(nil).Append(1, try))
 
 	e.handle(now, &e.inbox.mail.events[0], &e.inbox.mail)
-	sends := e.cluster.Flush(now).Sends
+	sends := e.groups[0].Input().Flush(now).Sends
 	if len(sends) != 1 {
 		t.Fatalf("it sent %d packs", len(sends))
 	}
@@ -36,15 +37,15 @@ func TestATryIsDatedBeforeAPauseInTheInbox(t *testing.T) {
 func TestAShortWaitInTheInboxDoesNotMoveADate(t *testing.T) {
 	const wait = 30 * time.Millisecond
 	zero := time.Unix(1_800_000_000, 0)
-	e := &Edge{cluster: session.New(session.Config{Replicas: 1}), start: time.Now()}
-	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
+	e := unstarted(1)
+	e.groups[0].Input().LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
 	try := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 10))
 	e.inbox.hold.Store(int64(time.Second))
 	terms := submit.Terms{At: e.start}
 	e.inbox.submit(0, event{kind: sourceSubmitted, source: &source{}, terms: terms}, submit.Pack(nil).Append(1, try))
 
 	e.handle(wait, &e.inbox.mail.events[0], &e.inbox.mail)
-	_, sent, _, _ := e.cluster.Flush(wait).Sends[0].Commands.Next()
+	_, sent, _, _ := e.groups[0].Input().Flush(wait).Sends[0].Commands.Next()
 	if _, inner, _ := command.Command(sent).Numbering(); int64(inner.Arrival()) != zero.UnixNano() || inner.Doubt() != 0 {
 		t.Errorf("it is dated %v late, and doubted by %v", time.Unix(0, int64(inner.Arrival())).Sub(zero), inner.Doubt())
 	}
@@ -53,13 +54,13 @@ func TestAShortWaitInTheInboxDoesNotMoveADate(t *testing.T) {
 func TestAnEdgeTellsOneTimeThoughItsReplicasDiffer(t *testing.T) {
 	zero := time.Unix(1_800_000_000, 0)
 	ahead := zero.Add(80 * time.Millisecond)
-	e := &Edge{cluster: session.New(session.Config{Replicas: 2}), start: time.Now()}
-	e.cluster.LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
-	e.cluster.LinkUp(0, 1, session.Pong{Clock: zero, Ready: true})
+	e := unstarted(2)
+	e.groups[0].Input().LinkUp(0, 0, session.Pong{Clock: zero, Ready: true})
+	e.groups[0].Input().LinkUp(0, 1, session.Pong{Clock: zero, Ready: true})
 	const later = time.Hour // so that no ping falls due in the turn, for which there is no link
-	e.cluster.Flush(later)
-	e.cluster.Pong(later, 0, session.Pong{Clock: ahead.Add(later), Ready: true})
-	e.cluster.Pong(later, 1, session.Pong{Clock: zero.Add(later), Ready: true})
+	e.groups[0].Input().Flush(later)
+	e.groups[0].Input().Pong(later, 0, session.Pong{Clock: ahead.Add(later), Ready: true})
+	e.groups[0].Input().Pong(later, 1, session.Pong{Clock: zero.Add(later), Ready: true})
 	e.turn(new(mail), false)
 	if got := time.Unix(0, e.clockOffset.Load()); !got.Equal(ahead) {
 		t.Errorf("its time went back by %v", ahead.Sub(got))
@@ -87,4 +88,12 @@ func TestATrysReplyComesAfterThePongThatChecksItsDate(t *testing.T) {
 	if got := <-c.replies; got.Code() != command.CodeUnknown {
 		t.Errorf("a try with the time from before a leap got %v", got)
 	}
+}
+
+func unstarted(replicas int) *Edge {
+	e, err := assemble(Config{Replicas: slices.Repeat([]string{"127.0.0.1:0"}, replicas)})
+	if err != nil {
+		panic(err)
+	}
+	return e
 }

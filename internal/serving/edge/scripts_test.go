@@ -146,7 +146,7 @@ func edgeOfLibraries(t *testing.T, libraries ...*library.Library) *Edge {
 		addresses = append(addresses, serve(t, submittest.New(submittest.Options{}), always, resp.Config{Scripts: l}))
 	}
 	e := start(t, Config{Replicas: addresses})
-	for deadline := time.Now().Add(20 * time.Second); len(e.browsable()) < len(libraries); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); len(e.browsable(e.groups[0])) < len(libraries); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("some replicas are never reached")
 		}

@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 // port is one conversation with the edge.
 type source struct {
 	edge   *Edge
-	queue  session.Source // the loop's
+	queue  route.Source // the loop's
 	closed atomic.Bool
 
 	// delivering keeps a refusal by Submit apart from the loop's replies.
@@ -24,7 +24,7 @@ type source struct {
 // every other port waits for it.
 func (e *Edge) Open(deliver func(replies submit.Pack)) submit.Source {
 	p := &source{edge: e, deliver: deliver}
-	p.queue.Owner = p
+	p.queue.Deliver = p.answer
 	return p
 }
 
@@ -43,7 +43,9 @@ func (p *source) Submit(commands submit.Pack, terms submit.Terms) {
 	p.answer(replies)
 }
 
-func (p *source) Overloaded(within time.Duration) bool { return p.queue.Overloaded(within) }
+func (p *source) Overloaded(within time.Duration) bool {
+	return p.queue.Overloaded(len(p.edge.groups), within)
+}
 
 func (p *source) Close() {
 	if !p.closed.Swap(true) {

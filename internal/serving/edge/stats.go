@@ -10,6 +10,17 @@ type Stats struct {
 	session.Stats
 	NotReady health.Reason
 	Replicas []ReplicaStats
+	// Groups is empty for one cluster. Otherwise the figures above are their sums, and Fault says what is wrong with the set.
+	Groups []GroupStats
+	Fault  error
+}
+
+// GroupStats is what an edge knows of one group.
+type GroupStats struct {
+	session.Stats
+	// Slots is empty until the group has been heard.
+	Slots string
+	Ready bool
 }
 
 // ReplicaStats is what an edge knows of one replica.
@@ -27,10 +38,37 @@ type ReplicaStats struct {
 // Stats returns the figures as of now.
 func (e *Edge) Stats() Stats {
 	e.mu.Lock()
-	stats := Stats{Stats: e.cluster.Stats(e.now()), NotReady: e.NotReady()}
-	e.mu.Unlock()
-	for i, l := range e.links {
-		seen := stats.Links[i]
+	defer e.mu.Unlock()
+	stats := Stats{NotReady: e.NotReady(), Fault: e.router.View().Fault}
+	for _, g := range e.groups {
+		own := GroupStats{Stats: g.Client().Stats(e.now()), Ready: g.ready()}
+		own.Commands, own.Shed = own.Commands+g.Refused(), own.Shed+g.Refused()
+		if ownership := g.Ownership(); ownership != nil {
+			own.Slots = ownership.Slots()
+		}
+		stats.add(&own.Stats)
+		stats.Replicas = append(stats.Replicas, g.replicaStats(own.Links)...)
+		if len(e.groups) > 1 {
+			stats.Groups = append(stats.Groups, own)
+		}
+	}
+	return stats
+}
+
+// add takes the longest round trip, and is overloaded if any group is.
+func (s *Stats) add(g *session.Stats) {
+	s.Commands, s.Shed, s.Unknown = s.Commands+g.Commands, s.Shed+g.Shed, s.Unknown+g.Unknown
+	s.Packs, s.Sessions, s.Suspicions = s.Packs+g.Packs, s.Sessions+g.Sessions, s.Suspicions+g.Suspicions
+	s.Hedges, s.Probes, s.Reroutes, s.Retries = s.Hedges+g.Hedges, s.Probes+g.Probes, s.Reroutes+g.Reroutes, s.Retries+g.Retries
+	s.Queued, s.InFlight, s.Limit = s.Queued+g.Queued, s.InFlight+g.InFlight, s.Limit+g.Limit
+	s.Overloaded, s.RoundTrip = s.Overloaded || g.Overloaded, max(s.RoundTrip, g.RoundTrip)
+	s.Waits.Add(g.Waits)
+	s.Links = append(s.Links, g.Links...)
+}
+
+func (g *group) replicaStats(links []session.LinkStats) (replicas []ReplicaStats) {
+	for i, l := range g.links {
+		seen := links[i]
 		replica := ReplicaStats{
 			Address: l.address, Health: seen.Health.String(), Usable: seen.Health < session.Silent,
 			Sent: seen.Sent,
@@ -38,7 +76,7 @@ func (e *Edge) Stats() Stats {
 		if problem := l.problem.Load(); problem != nil {
 			replica.Problem = (*problem).Error()
 		}
-		stats.Replicas = append(stats.Replicas, replica)
+		replicas = append(replicas, replica)
 	}
-	return stats
+	return replicas
 }

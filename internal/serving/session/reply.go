@@ -30,8 +30,8 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 		code := command.Reply(reply).Code()
 		if command.Reply(reply).IsTooLongLived() {
 			code = command.CodeNoPerm // one replica's rule, which another may not have yet
-		} else if command.Reply(reply).IsHurried() {
-			code = command.CodeOOM // one tenant's trouble, and no sign that the replica is shedding
+		} else if command.Reply(reply).IsHurried() || command.Reply(reply).IsGroupDown() {
+			code = command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding
 		} else if command.Reply(reply).IsHeldUp() {
 			code = command.CodeOOM // this command's trouble, which no later try of it can escape
 			l.pingAt = now         // in case a freeze has put this client's time behind

@@ -16,20 +16,20 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Pong is what a server says of itself.
 type Pong struct {
-	Clock time.Time // the cluster's time
-	Ready bool
-	// Cluster is the name of its cluster, or zero if it has yet to learn that.
-	Cluster uint64
-	// RoomBytes is how much of the connection's commands it holds before it stops reading.
-	RoomBytes int
+	session.Pong
+	// Ownership is its group's, if its cluster is one. It is the same pointer for as long as that stays the same.
+	Ownership *slot.Ownership
 }
 
 // RefusedError is a server's refusal of the handshake, such as a wrong password.
@@ -44,6 +44,8 @@ type Client struct {
 	conn   *poll.Conn
 	frames *frame.Reader
 	out    *frame.Outbox
+	// ownership is the last that the server has told of.
+	ownership *slot.Ownership
 	// ended is closed when Listen returns.
 	ended chan struct{}
 
@@ -66,7 +68,7 @@ func Open(ctx context.Context, socket net.Conn, user, password string, self fram
 		return nil, Pong{}, err
 	}
 	conn.SetDeadline(time.Time{})
-	return &Client{user: user, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
+	return &Client{user: user, ownership: pong.Ownership, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
 }
 
 func shakeHands(conn net.Conn, in *bufio.Reader, user, password string, self frame.Program) (_ Pong, err error) {
@@ -129,8 +131,13 @@ func askRESP(conn net.Conn, replies *bufio.Reader, words ...string) error {
 
 func readPong(payload []byte) (Pong, error) {
 	var ready, micros, cluster, room uint64
-	_, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
-	return Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}, err
+	tail, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
+	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
+	if r := wire.NewReader(tail); len(tail) > 0 {
+		pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
+		err = cmp.Or(r.Err(), err)
+	}
+	return pong, err
 }
 
 // User is the name that the client logged in under.
@@ -202,6 +209,8 @@ func (c *Client) receive(onReplies func(submit.Pack), onPong func(Pong)) error {
 	case frame.Pong:
 		pong, err := readPong(payload)
 		if err == nil {
+			c.ownership = cmp.Or(pong.Ownership, c.ownership)
+			pong.Ownership = c.ownership
 			onPong(pong)
 		}
 		return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
@@ -21,6 +22,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
@@ -42,6 +44,8 @@ type Server struct {
 	Ready func() bool
 	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
 	Cluster func() uint64
+	// Ownership, if set, returns that of the backend's group. It must be quick, and known no later than Cluster.
+	Ownership func() *slot.Ownership
 	// Buffers pays for what connections hold beyond a few kilobytes each.
 	Buffers *share.Pool
 	// Audit is told of denials.
@@ -57,8 +61,9 @@ type Server struct {
 // serverConn is the serving end of one connection.
 type serverConn struct {
 	*Server
-	// cluster is the name that the client has been told, if any.
+	// cluster and ownership are what the client has been told, if anything.
 	cluster   uint64
+	ownership *slot.Ownership
 	user      *auth.User
 	in        input
 	out       *frame.Outbox
@@ -153,7 +158,7 @@ func (c *serverConn) greet() (frame.Program, error) {
 		return frame.Program{}, err
 	}
 	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, nil, min(version, frame.Version), ready, micros, cluster, uint64(c.allowance.most()))
+	c.out.Send(frame.Hello, c.newOwnership(), min(version, frame.Version), ready, micros, cluster, uint64(c.allowance.most()))
 	return frame.ReadProgram(rest), nil
 }
 
@@ -165,6 +170,15 @@ func (c *serverConn) pong() (ready, micros, cluster uint64) {
 		c.cluster = c.Cluster()
 	}
 	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
+}
+
+// newOwnership returns the end of a pong, which is empty unless there is news.
+func (c *serverConn) newOwnership() (tail wire.Writer) {
+	if c.Ownership != nil && c.Ownership() != c.ownership {
+		c.ownership = c.Ownership()
+		tail.Bytes([]byte(c.ownership.Encode()))
+	}
+	return tail
 }
 
 func (c *serverConn) receive() error {
@@ -192,7 +206,7 @@ func (c *serverConn) receive() error {
 		return c.receiveDatedCommands()
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
-		c.out.Send(frame.Pong, nil, ready, micros, cluster, uint64(c.allowance.most()))
+		c.out.Send(frame.Pong, c.newOwnership(), ready, micros, cluster, uint64(c.allowance.most()))
 		if c.idlePings.Add(1); ready == 1 {
 			c.idlePings.Store(0)
 		}

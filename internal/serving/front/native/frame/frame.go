@@ -29,6 +29,7 @@
 // It does so for scripts too, so that its users do not push out each other's.
 // The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
 // A pong's room is how many bytes of commands the connection may have unanswered.
+// A replica of a group follows that with its slot.Ownership, behind its length, whenever the connection has yet to hear it.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
 //

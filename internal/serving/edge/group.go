@@ -1,0 +1,42 @@
+package edge
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+)
+
+// group is one cluster, and the links to its replicas.
+type group struct {
+	*route.Group
+	links []*link
+	// browsedLast is the link that last answered a scan, a listing or a count.
+	browsedLast atomic.Int32
+	// heard means that a link has come, gone or ponged since the loop last looked.
+	heard bool
+	// cluster is the name of the one that was then in use.
+	cluster uint64
+}
+
+func newGroup(addresses []string, tuning session.Config) (*group, error) {
+	if len(addresses) > session.MaxReplicas {
+		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, len(addresses))
+	}
+	tuning.Replicas, tuning.Addresses = len(addresses), addresses
+	rand.Read(tuning.Seed[:])
+	g := &group{Group: route.NewGroup(route.Name(addresses), tuning)}
+	for i, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)
+		}
+		g.links = append(g.links, &link{group: g, replica: i, address: address})
+	}
+	return g, nil
+}
+
+// ready needs Edge.mu.
+func (g *group) ready() bool { return g.Client().Ready() && !g.Down() }

@@ -1,0 +1,41 @@
+package route
+
+import "github.com/tallyhouse/tallyhouse/internal/state/command"
+
+// A listing goes through the groups in the order of their numbers, so the store's cursor is a group's number
+// and that group's cursor. A fresh one has bits to spare. Any other must stay small enough for a float.
+const (
+	groupBits    = 8
+	groupAt      = command.ShortCursorBits
+	freshGroupAt = 63 - groupBits
+)
+
+// SplitCursor returns a group's number, and the cursor to give it.
+func SplitCursor(cursor uint64) (group int, inner uint64) {
+	switch {
+	case cursor == command.FreshScan:
+		return 0, cursor
+	case command.IsFresh(cursor):
+		group, inner = int(cursor&^command.FreshCursor>>freshGroupAt), cursor%(1<<freshGroupAt)
+		if inner == 0 {
+			return group, command.FreshScan
+		}
+		return group, inner | command.FreshCursor
+	}
+	return int(cursor >> groupAt), command.LengthenCursor(cursor % (1 << groupAt))
+}
+
+// NextCursor returns what follows a cursor, once its group has answered with inner.
+func NextCursor(cursor, inner uint64, groups int) uint64 {
+	group, _ := SplitCursor(cursor)
+	if inner == 0 {
+		group++
+	}
+	switch {
+	case group == groups:
+		return 0
+	case command.IsFresh(cursor):
+		return command.FreshCursor | uint64(group)<<freshGroupAt | inner%(1<<freshGroupAt)
+	}
+	return uint64(group)<<groupAt | command.ShortenCursor(inner)
+}

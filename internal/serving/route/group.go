@@ -1,0 +1,113 @@
+package route
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+const (
+	never time.Duration = math.MaxInt64
+	// downTrips is how many of its usual round trips a distant group may be silent for.
+	downTrips = 8
+	// prober has turns of its own in the queue. No user's name has a space.
+	prober = "the router"
+)
+
+var probe = submit.Pack(nil).Append(0, []byte(command.DoNothing))
+
+// Group is the way to one group.
+//
+// Replies on a Redis connection come in order, so a command that waited out one group's outage would hold up
+// those for all the others. So a group that owes answers and gives none for timeouts.GroupDown is down: what it
+// owes is given up, and new commands are refused at once. Probes tell that from a slow script, and find when it is back.
+type Group struct {
+	client *session.Client
+	index  int
+	// said is the last word of each replica, and claim that of the cluster which the client uses.
+	said  []word
+	claim slot.Claim
+	// changed means that the Router must make its view again.
+	changed bool
+
+	pack       submit.Pack
+	next, hold time.Duration
+
+	down bool
+	// silence is for how long it has owed an answer, as of lookedAt.
+	silence, lookedAt time.Duration
+	verdicts          uint64
+	probes            session.Source
+	probeAt           time.Duration // never while one is unanswered
+	refused           uint64
+}
+
+// NewGroup takes the words by which errors name the group.
+func NewGroup(who string, config session.Config) *Group {
+	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who}}
+}
+
+// Client is for questions.
+func (g *Group) Client() *session.Client { return g.client }
+
+// Input is for calls that the next Flush must act on.
+func (g *Group) Input() *session.Client {
+	g.next = 0
+	return g.client
+}
+
+// Down reports whether the group's commands are being refused.
+func (g *Group) Down() bool { return g.down }
+
+// Refused counts the commands that came while it was down.
+func (g *Group) Refused() uint64 { return g.refused }
+
+// Ownership is nil until the group has been heard, and for a cluster that is no group.
+func (g *Group) Ownership() *slot.Ownership { return g.claim.Ownership }
+
+func (g *Group) serves() bool { return g.claim.Heard && !g.down }
+
+func (g *Group) flush(now time.Duration, watched bool) *session.Effects {
+	if watched {
+		g.watch(now)
+	}
+	out := g.client.Flush(now)
+	if g.next, g.hold = out.Next, out.Hold; watched && g.owes() {
+		g.next = min(g.next, now+timeouts.OutageLook)
+	}
+	return out
+}
+
+func (g *Group) owes() bool { return g.down || !g.client.Idle() || !g.client.Ready() }
+
+// watch counts little of a long time between two looks, since it is then this process that did not run.
+func (g *Group) watch(now time.Duration) {
+	g.silence, g.lookedAt = g.silence+min(now-g.lookedAt, 2*timeouts.OutageLook), now
+	if verdicts := g.client.Verdicts(); verdicts != g.verdicts || !g.owes() {
+		g.verdicts, g.silence, g.down = verdicts, 0, false
+	}
+	if g.silence < timeouts.GroupProbe {
+		return
+	}
+	if !g.down && g.silence > timeouts.GroupDown && g.silence > downTrips*g.client.Stats(now).RoundTrip {
+		g.down, g.changed = true, !g.claim.Heard || g.changed
+		g.client.GiveUp(now, command.GroupDown)
+	}
+	g.Probe(now)
+}
+
+// Probe has the group show that it works, unless it is doing so already.
+func (g *Group) Probe(now time.Duration) {
+	if now >= g.probeAt && g.client.Ready() {
+		g.probeAt = never
+		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober})
+	}
+}
+
+// probed takes any reply to a probe. One that shows the group to work has counted as a verdict.
+func (g *Group) probed(now time.Duration) { g.probeAt = now + timeouts.OutageLook }

@@ -1,0 +1,115 @@
+package route
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// Stage says how much a Router knows.
+type Stage uint8
+
+const (
+	// Whole is for one cluster that is no group. It gets every command.
+	Whole Stage = iota
+	// Learning lasts until each group has been heard or is down. Commands wait, since the set may yet prove wrong.
+	Learning
+	// Mapped means that those which have been heard fit together.
+	Mapped
+	// Wrong means that they do not. Every command is refused, since nobody can tell which of them was meant.
+	Wrong
+)
+
+// View is what a Router knows at one time. It never changes, so any goroutine may use it.
+type View struct {
+	Stage Stage
+	// Map is there when it is Mapped, unless no group has been heard.
+	Map *slot.Map
+	// Fault says why it is Wrong.
+	Fault error
+}
+
+func (v *View) refusal() command.Reply {
+	if v.Fault == nil {
+		return command.GroupDown
+	}
+	return command.AppendError(nil, command.CodeClusterDown, v.Fault.Error())
+}
+
+// View returns the same pointer until something changes.
+func (r *Router) View() *View { return r.view }
+
+// word is what a replica has said of its cluster.
+type word struct {
+	cluster   uint64
+	ownership *slot.Ownership
+}
+
+// Hear takes what came with a pong, after the session client has had that.
+func (g *Group) Hear(replica int, cluster uint64, ownership *slot.Ownership) {
+	said := word{cluster, ownership}
+	if cluster == 0 || g.said[replica] == said {
+		return
+	}
+	g.said[replica] = said
+	claim := slot.Claim{Who: g.claim.Who}
+	for _, w := range g.said {
+		if w.cluster != 0 && w.cluster == g.client.Cluster() && (!claim.Heard || isNewer(w.ownership, claim.Ownership)) {
+			claim.Heard, claim.Ownership = true, w.ownership
+		}
+	}
+	if claim.Heard != g.claim.Heard || claim.Ownership.Encode() != g.claim.Ownership.Encode() {
+		g.claim, g.changed = claim, true
+	}
+}
+
+func isNewer(a, b *slot.Ownership) bool { return a != nil && (b == nil || a.Version > b.Version) }
+
+// review makes the view again if a group has news.
+func (r *Router) review(now time.Duration) {
+	changed, awaited := false, false
+	for _, g := range r.groups {
+		changed, g.changed = changed || g.changed, false
+		awaited = awaited || !g.claim.Heard && !g.down
+	}
+	if !changed {
+		return
+	}
+	if view := r.judge(); view.Stage == Wrong || r.view.Stage != Learning || !awaited {
+		r.setView(now, view)
+	}
+}
+
+func (r *Router) judge() *View {
+	if len(r.groups) == 1 && r.groups[0].claim.Ownership == nil {
+		return &View{Stage: Whole}
+	}
+	claims := make([]slot.Claim, len(r.groups))
+	for i, g := range r.groups {
+		claims[i] = g.claim
+	}
+	m, err := slot.NewMap(claims)
+	if m != nil && r.store != "" && m.Name != r.store {
+		err = fmt.Errorf("the groups belong to store %s, and not to %s", m.Name, r.store)
+	}
+	if err != nil {
+		return &View{Stage: Wrong, Fault: err}
+	}
+	return &View{Stage: Mapped, Map: m}
+}
+
+func (r *Router) setView(now time.Duration, view *View) {
+	if r.view = view; view.Stage == Wrong {
+		for _, g := range r.groups {
+			g.Input().GiveUp(now, view.refusal())
+		}
+	}
+	for _, early := range r.early {
+		if !early.source.closed {
+			r.Submit(now, early.source, early.commands, early.terms.After(now-early.at))
+		}
+	}
+	r.early = nil
+}

@@ -1,0 +1,254 @@
+// Package route makes the groups of a store look like one cluster. It is what an edge or a Go client
+// decides about them, with no I/O, clock or goroutine: commands, the groups' words and the time go in.
+//
+//	order.Gate ─▶ Router ─▶ a session.Client for each group ─▶ its replicas
+//
+// The Router learns the map from the groups (map.go), sends each command to its slot's owner (here), or
+// to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
+// With one cluster it only passes commands on.
+package route
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// Router is not safe for concurrent use.
+type Router struct {
+	groups []*Group
+	// store, unless empty, is the name of the only store to use.
+	store string
+	view  *View
+	// early holds what was submitted while the view was Learning.
+	early []submission
+	// touched lists the groups that have a part of the pack in hand.
+	touched  []*Group
+	refusals submit.Pack
+}
+
+type submission struct {
+	source   *Source
+	commands submit.Pack
+	terms    submit.Terms
+	at       time.Duration
+}
+
+// New takes a single cluster, or the groups of a store, and perhaps that store's name.
+func New(groups []*Group, store string) *Router {
+	r := &Router{groups: groups, store: store, view: &View{Stage: Learning}}
+	if len(groups) == 1 {
+		r.view.Stage = Whole // its session client sends nothing before it has heard a replica
+	}
+	for i, g := range groups {
+		g.index = i
+	}
+	return r
+}
+
+// Source is one conversation with the store. Set Deliver before any use.
+type Source struct {
+	// Deliver is as in submit.Backend.
+	Deliver func(replies submit.Pack)
+
+	// first is its queue in the first group. The others are made as they are needed.
+	first  session.Source
+	others atomic.Pointer[[]atomic.Pointer[session.Source]]
+	// spread has the commands that went to every group, by tag.
+	spread map[uint64]*spread
+	closed bool
+}
+
+// queue returns nil for a group that the source has not used.
+func (s *Source) queue(group int) *session.Source {
+	if group == 0 {
+		return &s.first
+	}
+	if others := s.others.Load(); others != nil {
+		return (*others)[group-1].Load()
+	}
+	return nil
+}
+
+// Overloaded is as in submit.Source, and any goroutine may call it. It takes every group,
+// since the caller would refuse commands without a look at their keys.
+func (s *Source) Overloaded(groups int, within time.Duration) bool {
+	for group := range groups {
+		if q := s.queue(group); q == nil || !q.Overloaded(within) {
+			return false
+		}
+	}
+	return true
+}
+
+// Submit copies valid commands. Each gets exactly one reply under its tag, perhaps before Submit returns.
+func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	switch r.view.Stage {
+	case Whole:
+		r.pass(now, r.groups[0], s, commands, terms)
+	case Learning:
+		r.early = append(r.early, submission{s, slices.Clone(commands), terms, now})
+	default:
+		r.divide(now, s, commands, terms)
+	}
+}
+
+func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pack, terms submit.Terms) {
+	q := s.queue(g.index)
+	if q == nil {
+		if s.others.Load() == nil {
+			s.others.Store(new(make([]atomic.Pointer[session.Source], len(r.groups)-1)))
+		}
+		q = new(session.Source)
+		(*s.others.Load())[g.index-1].Store(q)
+	}
+	q.Owner = s
+	g.Input().Submit(now, q, commands, terms)
+}
+
+func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	r.refusals = r.refusals[:0]
+	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+		if refusal := r.place(s, tag, cmd); refusal != nil {
+			r.refusals = r.refusals.Append(tag, refusal)
+		}
+	}
+	if terms.Refused > 0 { // those were refused unread, for every group's sake
+		r.touched = append(r.touched[:0], r.groups...)
+		terms.Refused = (terms.Refused + len(r.groups) - 1) / len(r.groups)
+	}
+	for _, g := range r.touched {
+		r.pass(now, g, s, g.pack, terms)
+		g.pack = g.pack[:0]
+	}
+	if r.touched = r.touched[:0]; len(r.refusals) > 0 {
+		s.Deliver(r.refusals)
+	}
+}
+
+// place adds a command to the pack of each group that must run it, or returns why it runs nowhere.
+func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
+	m := r.view.Map
+	if m == nil {
+		return r.view.refusal()
+	}
+	var owner int
+	switch at := m.Of(cmd); at {
+	case slot.Crossed:
+		return command.CrossSlot
+	case slot.Every:
+		return r.placeEverywhere(s, tag, cmd)
+	case slot.Any:
+		owner = slices.IndexFunc(r.groups, (*Group).serves)
+	default:
+		owner, _ = m.Owner(at)
+	}
+	if owner < 0 {
+		return command.GroupDown
+	}
+	g := r.groups[owner]
+	if !g.serves() {
+		g.refused++
+		return command.GroupDown
+	}
+	r.add(g, tag, cmd)
+	return nil
+}
+
+func (r *Router) add(g *Group, tag uint64, cmd command.Command) {
+	if len(g.pack) == 0 {
+		r.touched = append(r.touched, g)
+	}
+	g.pack = g.pack.Append(tag, cmd)
+}
+
+// Close drops a source's queued commands, and the answers to those already sent.
+func (r *Router) Close(s *Source) {
+	s.closed, s.spread = true, nil
+	for i, g := range r.groups {
+		if q := s.queue(i); q != nil && q.Owner != nil {
+			g.Input().Close(q)
+		}
+	}
+}
+
+// Flush does all that is due, and delivers the replies. It has perform send what each group's session client asks
+// for. Its results are as in session.Effects. A group with no input and nothing due costs next to nothing.
+func (r *Router) Flush(now time.Duration, perform func(group int, out *session.Effects)) (next, hold time.Duration) {
+	r.review(now)
+	next, hold = never, never
+	for i, g := range r.groups {
+		if g.next <= now || len(r.groups) == 1 {
+			out := g.flush(now, len(r.groups) > 1)
+			perform(i, out)
+			for _, answer := range out.Answers {
+				r.answer(now, g, answer)
+			}
+		}
+		if next, hold = min(next, g.next), min(hold, g.hold); g.changed {
+			next = now
+		}
+	}
+	return next, hold
+}
+
+func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
+	s, ok := answer.Source.Owner.(*Source)
+	if !ok {
+		g.probed(now)
+		return
+	}
+	replies := answer.Replies
+	if len(r.groups) > 1 {
+		replies = s.gather(blameGroup(replies))
+	}
+	if len(replies) > 0 {
+		s.Deliver(replies)
+	}
+}
+
+// blameGroup rewords the refusals that would tell a Go client to leave this edge, which still serves other keys.
+func blameGroup(replies submit.Pack) submit.Pack {
+	isOutage := func(reply command.Reply) bool {
+		return reply.Code() == command.CodeClusterDown || reply.Code() == command.CodeLoading
+	}
+	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
+		if isOutage(reply) {
+			return rewrite(replies, func(_ uint64, reply command.Reply) command.Reply {
+				if isOutage(reply) {
+					return command.GroupDown
+				}
+				return reply
+			})
+		}
+	}
+	return replies
+}
+
+// rewrite leaves out the replies for which edit returns nil.
+func rewrite(replies submit.Pack, edit func(tag uint64, reply command.Reply) command.Reply) (edited submit.Pack) {
+	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if reply = edit(tag, reply); reply != nil {
+			edited = edited.Append(tag, reply)
+		}
+	}
+	return edited
+}
+
+// Idle reports whether every command submitted has been answered. A group that is down owes only a probe.
+func (r *Router) Idle() bool {
+	return len(r.early) == 0 && !slices.ContainsFunc(r.groups, func(g *Group) bool { return !g.down && !g.client.Idle() })
+}
+
+// Abandon answers every command at the next Flush, for a caller that is about to stop.
+func (r *Router) Abandon(now time.Duration) {
+	r.setView(now, &View{Stage: Mapped})
+	for _, g := range r.groups {
+		g.Input().Abandon(now)
+	}
+}

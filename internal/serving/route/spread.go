@@ -1,0 +1,68 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// spread is a command that has gone to every group: TH.FORGET, or a Go client's acknowledgement on its way through an edge.
+type spread struct {
+	due   int
+	reply command.Reply
+	// anyWillDo is for an acknowledgement. Most groups may never have heard of its session.
+	anyWillDo bool
+}
+
+var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so the id may be forgotten or not; send it again")
+
+func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
+	serving := slices.DeleteFunc(slices.Clone(r.groups), func(g *Group) bool { return !g.serves() })
+	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement()}
+	if len(serving) == 0 || len(serving) < len(r.groups) && !all.anyWillDo {
+		return command.GroupDown
+	}
+	for _, g := range serving {
+		r.add(g, tag, cmd)
+	}
+	if s.spread == nil {
+		s.spread = map[uint64]*spread{}
+	}
+	s.spread[tag] = all
+	return nil
+}
+
+// gather holds back the replies to a spread command until the last, which then speaks for all.
+func (s *Source) gather(replies submit.Pack) submit.Pack {
+	if len(s.spread) == 0 {
+		return replies
+	}
+	return rewrite(replies, func(tag uint64, reply command.Reply) command.Reply {
+		all := s.spread[tag]
+		if all == nil {
+			return reply
+		}
+		all.reply = all.merged(slices.Clone(reply))
+		if all.due--; all.due > 0 {
+			return nil
+		}
+		delete(s.spread, tag)
+		return all.reply
+	})
+}
+
+func (all *spread) merged(next command.Reply) command.Reply {
+	switch before := all.reply; {
+	case before == nil, all.anyWillDo && next.Code() == 0:
+		return next
+	case all.anyWillDo:
+		return before
+	case before.Code() != next.Code():
+		return replyPartly
+	}
+	if found, _, _ := next.CutInt(); found > 0 {
+		return next
+	}
+	return all.reply
+}

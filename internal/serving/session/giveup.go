@@ -1,0 +1,18 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// GiveUp answers every command at the next Flush, with the truth about whether it may have run, for a caller that
+// cannot wait out an outage. Those that were never sent get the refusal. A persistent one that may have run goes on.
+func (c *Client) GiveUp(now time.Duration, refusal command.Reply) {
+	for _, r := range c.flying {
+		if r.live() && !(r.command.persistent && r.command.mayRun()) {
+			c.giveUp(now, r.command)
+		}
+	}
+	c.queue.RefuseAll(refusal)
+}
