@@ -42,6 +42,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		replica:  server,
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,
+		group:    server.Ownership,
 		info:     func() []resp.Field { return replicaInfo(server.Status()) },
 	})
 

@@ -33,6 +33,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
@@ -61,6 +62,7 @@ type backend struct {
 	fence    submit.Fence // nil on an edge
 	notReady func() health.Reason
 	cluster  func() uint64
+	group    func() *slot.Ownership // nil on an edge
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
 }
@@ -149,7 +151,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Ownership: b.group, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,

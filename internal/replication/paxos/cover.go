@@ -16,6 +16,9 @@ type Identity struct {
 	Cluster uint64
 	// Secrets are what every replica hashes with. A restored cluster has some or all of them from its backup.
 	Secrets keyed.Secrets
+	// Ownership says which part of a larger store the cluster is, and means nothing here. It comes from
+	// the state that the cluster was founded with. It is empty for a cluster on its own, and before format 8.
+	Ownership string
 }
 
 // Cover says which commands a snapshot holds: a frontier, and a few single
@@ -81,7 +84,7 @@ func (c Cover) base() *base {
 // Refounded returns the cover from which a new cluster starts with the same
 // state: it has no lanes yet, and will choose a new name.
 func (c Cover) Refounded() Cover {
-	return Cover{Base: c.Base, Identity: Identity{Secrets: c.Identity.Secrets}, Format: c.Format}
+	return Cover{Base: c.Base, Identity: Identity{Secrets: c.Identity.Secrets, Ownership: c.Identity.Ownership}, Format: c.Format}
 }
 
 // Rekeyed is for the cover of a backup of format 5 or less, whose seed clients may have learned.
@@ -111,6 +114,9 @@ func (c Cover) Encode() []byte {
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
 	switch {
+	case c.Identity.Ownership != "":
+		c.terms.writeNewestFirst(&w)
+		w.Bytes([]byte(c.Identity.Ownership))
 	case len(c.terms) == 0:
 	case c.Format >= format.Eight:
 		c.terms.writeNewestFirst(&w)
@@ -146,6 +152,10 @@ func ParseCover(b []byte) (Cover, error) {
 		c.terms = readTermsNewestFirst(r)
 	default:
 		c.terms = readTerms(r)
+	}
+	if c.Format >= format.Eight && len(r.Rest()) > 0 {
+		c.Identity.Ownership = string(r.Bytes())
+		r.Require(c.Identity.Ownership != "")
 	}
 	return c, r.End()
 }

@@ -36,6 +36,7 @@ func (n *Node) Status() Status {
 			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting && !p.Fetching, p.Coordinator, p.Base, n.beacons.News(id).NewestFormat, n.beacons.RoundTrips(id)})
 		}
 	}
+	s.Group = DescribeGroup(n.Ownership())
 	s.HotKeys = n.applier.samples.hottest
 	return s
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // errDamaged covers what passes its checksums and still makes no sense.
@@ -120,7 +121,8 @@ type loadedFolder struct {
 	wal     *wal.Log
 	machine *quota.Machine
 	// cover is the history that led to the machine's state.
-	cover paxos.Cover
+	cover     paxos.Cover
+	ownership *slot.Ownership
 }
 
 // load keeps whatever it has opened or read, even if it fails.
@@ -143,6 +145,9 @@ func (f *loadedFolder) load(s *Settings, env Env) (err error) {
 		return nil
 	}
 	cover, err := paxos.ParseCover(v.Head.Cover)
+	if err == nil {
+		f.ownership, err = slot.ParseOwnership(cover.Identity.Ownership)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: the cover of cut %d", errDamaged, v.Head.ID)
 	}

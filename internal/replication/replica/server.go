@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -124,6 +125,7 @@ type Server struct {
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value
 	cluster  atomic.Uint64
+	group    atomic.Pointer[slot.Ownership]
 	closing  atomic.Bool
 	done     chan struct{}
 	err      error
@@ -328,6 +330,7 @@ func (s *Server) serve(node *Node) {
 		mail.handTo(node)
 		next := node.Turn()
 		s.env.transport.SetName(node.Name())
+		s.group.Store(node.Ownership())
 		s.cluster.Store(node.Name().Cluster)
 		s.publishReadiness(node.NotReady())
 		if node.Err() != nil && node.Idle() {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // ErrLoading is the answer to a question that needs the keys, before they are here.
@@ -92,6 +93,9 @@ func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Rea
 
 // Cluster returns the name that the first Join drew, or zero until that is known. It does not wait for the loop.
 func (s *Server) Cluster() uint64 { return s.cluster.Load() }
+
+// Ownership is Node.Ownership. It does not wait for the loop.
+func (s *Server) Ownership() *slot.Ownership { return s.group.Load() }
 
 // publishReadiness stores only a change, since storing allocates.
 func (s *Server) publishReadiness(reason health.Reason) {

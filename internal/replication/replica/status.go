@@ -100,6 +100,9 @@ type Status struct {
 	RoomForSharesBytes int64        `json:"room_for_shares_bytes"`
 	SharesOverbooked   bool         `json:"shares_overbooked,omitempty"`
 
+	// Group is there if the cluster is one of several in a store.
+	Group *Group `json:"group,omitempty"`
+
 	CatchUp *CatchUp     `json:"catch_up,omitempty"`
 	Peers   []PeerStatus `json:"peers"`
 	HotKeys []HotKey     `json:"hot_keys,omitempty"`

@@ -185,7 +185,7 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 
 func (l *link) hear(pong upstream.Pong) {
 	l.group.heard = true
-	l.group.Hear(l.replica, pong.Cluster, pong.Ownership)
+	l.group.Hear(l.replica, pong.Pong, pong.Ownership)
 }
 
 func (e *Edge) perform(group int, out *session.Effects) {

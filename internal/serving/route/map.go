@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -48,9 +49,10 @@ type word struct {
 }
 
 // Hear takes what came with a pong, after the session client has had that.
-func (g *Group) Hear(replica int, cluster uint64, ownership *slot.Ownership) {
-	said := word{cluster, ownership}
-	if cluster == 0 || g.said[replica] == said {
+func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) {
+	said := word{pong.Cluster, ownership}
+	// A replica on an empty folder learns its cluster's name before it learns whether that is a group.
+	if pong.Cluster == 0 || ownership == nil && !pong.Ready || g.said[replica] == said {
 		return
 	}
 	g.said[replica] = said

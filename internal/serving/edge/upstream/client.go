@@ -133,7 +133,7 @@ func readPong(payload []byte) (Pong, error) {
 	var ready, micros, cluster, room uint64
 	tail, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
 	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
-	if r := wire.NewReader(tail); len(tail) > 0 {
+	if r := wire.NewReader(tail); r.Byte() == frame.OwnershipMark {
 		pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
 		err = cmp.Or(r.Err(), err)
 	}

@@ -44,7 +44,7 @@ type Server struct {
 	Ready func() bool
 	// Cluster, if set, returns the name of the backend's cluster, or zero. It must be quick.
 	Cluster func() uint64
-	// Ownership, if set, returns that of the backend's group. It must be quick, and known no later than Cluster.
+	// Ownership, if set, returns that of the backend's group. It must be quick, and known before it is Ready.
 	Ownership func() *slot.Ownership
 	// Buffers pays for what connections hold beyond a few kilobytes each.
 	Buffers *share.Pool
@@ -176,6 +176,7 @@ func (c *serverConn) pong() (ready, micros, cluster uint64) {
 func (c *serverConn) newOwnership() (tail wire.Writer) {
 	if c.Ownership != nil && c.Ownership() != c.ownership {
 		c.ownership = c.Ownership()
+		tail.Byte(frame.OwnershipMark)
 		tail.Bytes([]byte(c.ownership.Encode()))
 	}
 	return tail

@@ -29,7 +29,7 @@
 // It does so for scripts too, so that its users do not push out each other's.
 // The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
 // A pong's room is how many bytes of commands the connection may have unanswered.
-// A replica of a group follows that with its slot.Ownership, behind its length, whenever the connection has yet to hear it.
+// A replica of a group follows that with OwnershipMark, a length and its slot.Ownership, whenever the connection has yet to hear it.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
 //
@@ -92,6 +92,9 @@ const (
 	// receiver can start on the first commands while the rest are on their way.
 	PackBytes = 64 << 10
 )
+
+// OwnershipMark tells a group's slots from whatever a later release may add to a pong.
+const OwnershipMark = 1
 
 // ErrMalformed ends the connection of a peer that breaks the rules.
 var ErrMalformed = errors.New("malformed frame")

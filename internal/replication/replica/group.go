@@ -1,0 +1,38 @@
+package replica
+
+import "github.com/tallyhouse/tallyhouse/internal/state/slot"
+
+// Group is a cluster's place in a store of several, for a Status.
+type Group struct {
+	Store    string   `json:"store"`
+	Slots    string   `json:"slots"`
+	Prefixes []string `json:"prefixes,omitempty"`
+}
+
+// DescribeGroup returns nil for a cluster that is no group.
+func DescribeGroup(o *slot.Ownership) *Group {
+	if o == nil {
+		return nil
+	}
+	return &Group{o.Name, o.Slots(), o.Prefixes}
+}
+
+// Claim is for slot.NewMap. A description that makes no sense counts as that of no group.
+func (g *Group) Claim(who string) slot.Claim {
+	claim := slot.Claim{Who: who, Heard: true}
+	if g == nil {
+		return claim
+	}
+	if ranges, err := slot.ParseRanges(g.Slots); err == nil {
+		claim.Ownership = &slot.Ownership{Store: slot.Store{Name: g.Store, Prefixes: g.Prefixes}, Ranges: ranges}
+	}
+	return claim
+}
+
+// Ownership is nil for a cluster that is no group, and until a replica with an empty folder has fetched the state.
+func (n *Node) Ownership() *slot.Ownership {
+	if n.standing == blank {
+		return nil
+	}
+	return n.intake.ownership
+}
