@@ -1,0 +1,216 @@
+package workload
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+var (
+	replayScale  = flag.Float64("replay.scale", 0.25, "the part of a workload's keys, and of its rate, that BenchmarkReplay has")
+	replayWarmUp = flag.Int("replay.warm-up", 50, "seconds of the workload that come first, so that ids and holds end as fast as they are made")
+)
+
+// BenchmarkReplay gives a workload's commands to the parts of one replica that look inside them, as if
+// from four edges. It has no sockets and no log, and reports the time that each part takes for a command.
+func BenchmarkReplay(b *testing.B) {
+	for _, name := range []string{"metered", "norrland", "combined", "one-hot-key", "long-keys", "holds"} {
+		b.Run(name, func(b *testing.B) {
+			r := newReplay(b, name)
+			defer r.executor.Close()
+			for range *replayWarmUp * r.perSecond / roundCommands {
+				r.round()
+			}
+			r.describing, r.admitting, r.executing = 0, 0, 0
+			r.measure(b)
+			for unit, total := range map[string]time.Duration{"describe": r.describing, "admit": r.admitting * proposers, "execute": r.executing} {
+				b.ReportMetric(float64(total)/float64(b.N*roundCommands), unit+"-ns")
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+const (
+	proposers, edges = 5, 4
+	batchCommands    = 48
+	// A round is a batch from each proposer.
+	roundCommands = proposers * batchCommands
+)
+
+type replay struct {
+	b          *testing.B
+	source     *Source
+	perSecond  int
+	now        command.Time
+	settlings  []longQueue[flight]
+	translator syntax.Translator
+	text       []byte
+	args       [][]byte
+	sessions   [edges]command.Numbering
+
+	decoder   *paxos.Decoder
+	admission *quota.Admission
+	executor  *executor.Executor
+
+	describing, admitting, executing time.Duration
+}
+
+func newReplay(b *testing.B, name string) *replay {
+	data, _ := os.ReadFile("../../../workloads/" + name + ".json")
+	spec, err := ParseSpec(data)
+	if err != nil {
+		b.Fatal(err)
+	}
+	spec.ScaleKeys(*replayScale)
+	r := &replay{
+		b: b, source: NewSource(spec, "replay"), perSecond: int(300_000 * *replayScale), now: 1_800_000_000 * command.Second,
+		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()),
+	}
+	m := quota.NewMachine(quota.Config{
+		Chunks: replica.Chunks, OffHeap: true, MaxMemoryBytes: int64(*replayScale * (6 << 30)),
+		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
+	})
+	r.admission = m.NewAdmission(0, proposers)
+	r.executor = executor.New(m, func(work, done func()) { r.executing += timed(work); done() }, tracelog.Log{})
+	for i := range r.sessions {
+		r.sessions[i].Session = command.NewSessionID(r.now, uint64(i))
+	}
+	r.load(m)
+	return r
+}
+
+func timed(work func()) time.Duration {
+	start := time.Now()
+	work()
+	return time.Since(start)
+}
+
+func (r *replay) load(m *quota.Machine) {
+	for i := range r.source.streams {
+		p := &r.source.streams[i]
+		for index := range p.Keys {
+			m.Apply([]command.Command{r.translate(p.encodeInitial(r.text[:0], uint32(index)))}, r.now, nil)
+			saveChanges(m)
+		}
+	}
+}
+
+func saveChanges(m *quota.Machine) {
+	if m.ChangedBytes() > 64<<20 {
+		m.Recycle(m.TakeChanges())
+	}
+}
+
+func (r *replay) translate(text []byte) command.Command {
+	r.text, r.args = text, r.args[:0]
+	for line := range bytes.Lines(text) {
+		if line[0] != '*' && line[0] != '$' {
+			r.args = append(r.args, line[:len(line)-2])
+		}
+	}
+	c, err := r.translator.Translate(syntax.Lookup(r.args[0]), r.args[1:], nil)
+	if err != nil {
+		r.b.Fatal(err)
+	}
+	return c
+}
+
+// next settles a hold whose time has come, or else draws a request.
+func (r *replay) next() (request Request) {
+	for i := range r.settlings {
+		if q := &r.settlings[i]; q.size > 0 && q.first().due <= int64(r.now) {
+			return q.pop().Request
+		}
+	}
+	if r.source.Next(&request); request.Op == Reserve {
+		settle := flight{Request: request, due: int64(r.now.PlusMs(r.source.Stream(&request).HoldMs))}
+		settle.Op, settle.Amount = Settle, request.Amount/2
+		r.settlings[request.stream].push(settle)
+	}
+	return request
+}
+
+func (r *replay) batch() (commands []command.Command) {
+	const unacknowledged = 1000
+	log := make([]byte, 0, 8<<10)
+	for i := range batchCommands {
+		request, n, start := r.next(), &r.sessions[i*edges/batchCommands], len(log)
+		c := r.translate(r.source.streams[request.stream].encode(r.text[:0], &request))
+		n.Number++
+		log = command.AppendNumbered(log, c, n.Session, n.Number, (n.Number-min(n.Number, unacknowledged))&^63)
+		commands = append(commands, log[start:len(log):len(log)])
+	}
+	return commands
+}
+
+// measure is a function of its own, for a profile to focus on.
+//
+//go:noinline
+func (r *replay) measure(b *testing.B) {
+	for b.Loop() {
+		r.round()
+	}
+}
+
+func (r *replay) round() {
+	var allotment quota.Allotment
+	for proposer := range proposers {
+		r.now += batchCommands * command.Second / command.Time(r.perSecond)
+		r.source.SetTime(int64(r.now))
+		commands, weight := r.batch(), 0
+		var answer func([]command.Reply)
+		if proposer == 0 {
+			r.admitting += timed(func() { r.admit(commands, &allotment) })
+			answer = r.check
+		}
+		r.describing += timed(func() { weight = r.describe(commands) })
+		r.executor.Apply(commands, weight, quota.Timing{Stamp: r.now}, answer)
+	}
+	if r.executor.WantsBarrier() || r.now >= r.executor.Summary().Clock+command.Second {
+		r.executor.Barrier(r.now)
+		r.executor.Do(saveChanges, nil)
+	}
+	r.executor.Flush()
+	r.admission.Release(&allotment)
+}
+
+func (r *replay) admit(commands []command.Command, allotment *quota.Allotment) {
+	r.admission.Begin(allotment, r.now, *r.executor.Summary())
+	for _, c := range commands {
+		if d := r.admission.Admit(c); d.Refusal != nil {
+			r.b.Fatalf("%v: %v", c, d.Refusal)
+		}
+	}
+	r.admission.End()
+}
+
+func (r *replay) describe(commands []command.Command) (weight int) {
+	var keys paxos.Keys
+	for _, c := range commands {
+		each, err := r.decoder.Commands.Describe(c, &keys)
+		if weight += each; err != nil {
+			r.b.Fatal(err)
+		}
+	}
+	return weight
+}
+
+func (r *replay) check(replies []command.Reply) {
+	for _, reply := range replies {
+		if reply.Code() != 0 {
+			r.b.Fatal(reply)
+		}
+	}
+}
