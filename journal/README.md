@@ -205,6 +205,7 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1463: [What the mends of format 8 cost](1463-what-format-8-costs.md)
 - 1462: [The figures up to version 0.1](1462-the-figures-up-to-0.1.md)
 - 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
+- 1660: [A shed call gets the verdict of its own rules](1660-a-shed-call-gets-its-own-verdict.md)
 
 ## Recorded runs
 

@@ -25,7 +25,7 @@ type check struct {
 	hits        int64
 	refund      bool
 	namesHits   bool        // the caller gave an amount, and did not leave it at one request
-	keyIsCut    bool        // it was made from the two ends of a long value, and so is not the limit's
+	keyIsLost   bool        // there was no room for the descriptor's entries, so Key is not the limit's
 	looking     bool        // asks whether the hits would fit, and charges nothing
 	alternative alternative // in quota mode only
 
@@ -39,8 +39,8 @@ type check struct {
 }
 
 // makeChecks returns a check for each descriptor. domain is nil if there are
-// no rules for it, and then nothing is limited.
-func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, error) {
+// no rules for it, and then nothing is limited. The findings are for a gist.
+func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ...finding) ([]*check, error) {
 	if hasQuotaMode(request) {
 		return nil, errQuotaMode
 	}
@@ -58,11 +58,18 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest) ([]*check, 
 		if err != nil {
 			return nil, err
 		}
-		checks[i] = &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
-		checks[i].namesHits = descriptor.HitsAddend != nil || request.HitsAddend > 1
-		if checks[i].inQuotaMode() {
-			checks[i].alternative = findAlternative(descriptor, match.Key)
+		c := &check{Match: match, hits: hits(request, descriptor), refund: descriptor.IsNegativeHits}
+		c.namesHits = descriptor.HitsAddend != nil || request.HitsAddend > 1
+		var found finding
+		if c.keyIsLost = len(stripped) > 0 && stripped[0].descriptor == i; c.keyIsLost {
+			if found, stripped = stripped[0], stripped[1:]; descriptor.Limit == nil {
+				c.Match = found.match(request.Domain)
+			}
 		}
+		if c.inQuotaMode() {
+			c.alternative = found.way.with(descriptor.Entries).alternative(c.Key)
+		}
+		checks[i] = c
 	}
 	dropReplaced(checks)
 	if len(checks) > command.MaxChecks && len(plan(checks).together) > command.MaxChecks {
@@ -231,26 +238,53 @@ func (c *check) inQuotaMode() bool { return c.Rule != nil && c.Rule.Quota }
 
 // An alternative is one way to serve a request. Several rules in quota mode may
 // limit the same one, such as a tenant's share of a model and the model's total.
-//
-// It is a hash, since its names may be long headers, which a check must not keep.
-type alternative [sha256.Size]byte
+type alternative struct {
+	way
+	// key is set for a limit whose descriptor names no way. That is an alternative by itself.
+	key digest
+}
 
-// findAlternative reads the two entries that envoyproxy/ratelimit gives this meaning.
-// A limit whose descriptor has neither is an alternative by itself.
-func findAlternative(descriptor *common.RateLimitDescriptor, key []byte) alternative {
-	var backend, model string
-	for _, entry := range descriptor.Entries {
-		switch entry.Key {
-		case "backend_name":
-			backend = entry.Value
-		case "model_name_override":
-			model = entry.Value
+// way is the values of the two entries that envoyproxy/ratelimit gives this meaning.
+type way struct{ backend, model digest }
+
+const backendKey, modelKey = "backend_name", "model_name_override"
+
+// digest stands for a text that may be a long header, which a check must not keep. It is zero for an empty one.
+type digest [16]byte
+
+func digestOf(text []byte) digest {
+	if len(text) == 0 {
+		return digest{}
+	}
+	sum := sha256.Sum256(text)
+	return digest(sum[:])
+}
+
+// part returns where the value of an entry belongs, or nil.
+func (w *way) part(key string) *digest {
+	switch key {
+	case backendKey:
+		return &w.backend
+	case modelKey:
+		return &w.model
+	}
+	return nil
+}
+
+func (w way) with(entries []*common.RateLimitDescriptor_Entry) way {
+	for _, entry := range entries {
+		if part := w.part(entry.Key); part != nil {
+			*part = digestOf([]byte(entry.Value))
 		}
 	}
-	if backend == "" && model == "" {
-		return sha256.Sum256(append([]byte{':'}, key...))
+	return w
+}
+
+func (w way) alternative(key []byte) alternative {
+	if w == (way{}) {
+		return alternative{key: digestOf(key)}
 	}
-	return sha256.Sum256(fmt.Appendf(nil, "%d:%s%s", len(backend), backend, model))
+	return alternative{way: w}
 }
 
 // exhaustedAlternatives returns those of which any limit is used up, or nil.

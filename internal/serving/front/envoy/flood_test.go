@@ -1,15 +1,20 @@
 package envoy
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -164,6 +169,73 @@ func TestARequestThatIsTooLargeIsJudgedByItsOwnRules(t *testing.T) {
 	eventually(t, "all is given back", func() bool { return pool.Taken() == 0 })
 }
 
+// Each request here follows the headers of all the calls, in the same packet.
+func TestAFloodJudgesEveryRequestThatHasComeByItsOwnRules(t *testing.T) {
+	const mostCalls = 4096
+	most := slices.Repeat([]string{"staff=bob"}, maxDescriptors-1)
+	requests := [][]string{{"staff=bob"}, {"login=bob"}, append([]string{"user=ann"}, most...), append(most, "login=ann"), {"user=bob"}}
+	conn, err := net.Dial("tcp", start(t, mixed, Config{}).listen(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	c := greet(conn)
+	go func() {
+		for i := range mostCalls {
+			writeHeaders(c.frames, i, shouldRateLimit)
+		}
+		var packet bytes.Buffer
+		frames := http2.NewFramer(&packet, nil)
+		for i := range requests {
+			writeHeaders(frames, mostCalls+i, shouldRateLimit)
+		}
+		for i, descriptors := range requests {
+			message, _ := proto.Marshal(makeRequest("shop", descriptors...))
+			frames.WriteData(uint32(2*(mostCalls+i)+1), true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+		}
+		c.Write(packet.Bytes())
+	}()
+	got := make([]string, len(requests))
+	for slices.Contains(got, "") {
+		switch frame, err := c.frames.ReadFrame(); f := frame.(type) {
+		case nil:
+			t.Fatal(err)
+		case *http2.DataFrame:
+			response := new(rls.RateLimitResponse)
+			proto.Unmarshal(f.Data()[5:], response)
+			got[f.StreamID/2-mostCalls] = response.OverallCode.String()
+		}
+	}
+	if fmt.Sprint(got) != "[OK OVER_LIMIT OK OVER_LIMIT OK]" {
+		t.Errorf("got %v", got)
+	}
+}
+
+// Its requests are the dearest to shed: as many descriptors as there may be, and values that must be searched.
+func TestAFloodOfDearRequestsEnds(t *testing.T) {
+	f := start(t, mixed, Config{Buffers: share.NewPool(1 << 20)})
+	conn := dial(t, f.listen(t), nil)
+	request := makeRequest("shop", append(slices.Repeat([]string{"agent=" + strings.Repeat("bo", 16)}, maxDescriptors-1), "login=flood")...)
+	ends := time.Now().Add(time.Second)
+	var callers sync.WaitGroup
+	for range 200 {
+		callers.Go(func() {
+			for time.Now().Before(ends) {
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				conn.Invoke(ctx, shouldRateLimit, request, new(rls.RateLimitResponse))
+				cancel()
+			}
+		})
+	}
+	callers.Wait()
+	for !strings.HasPrefix(callAs(conn, "", "shop", "login=ann"), "OK") && time.Since(ends) < time.Minute {
+	}
+	refused := testutil.ToFloat64(f.server.metrics.crowdedOut) + testutil.ToFloat64(f.server.metrics.tooLarge)
+	if t.Logf("%v calls were refused, and one was served %v after the flood", refused, time.Since(ends)); refused == 0 || time.Since(ends) > 2*time.Second {
+		t.Fail()
+	}
+}
+
 // requireOwnRulesDecide sends requests with a value of that length, for which there must be no room.
 // Of so many calls that are to be admitted, the spare ones may be refused. None may fail.
 func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes, calls, spare int) {
@@ -172,6 +244,7 @@ func requireOwnRulesDecide(t *testing.T, conn *grpc.ClientConn, bytes, calls, sp
 	for descriptors, want := range map[string]string{
 		"staff=~~": "OK", "user=~~": "OK", "unknown=~~": "OK", "login=~~,robot=di": "OK", "path=/free/~~.png": "OK",
 		"login=~~": "OVER_LIMIT", "staff=~~,login=bob": "OVER_LIMIT", "path=/free/~.png~": "OVER_LIMIT", "agent=~bot~": "OVER_LIMIT",
+		"agent=~bat~": "OK",
 	} {
 		refused := 0
 		for range calls {
@@ -196,9 +269,12 @@ func TestAFloodRefusesNoHeldUpRequestWhoseOwnRulesCannotRefuse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
+		t.Fatal(err)
+	}
 	callAs(conn, "", "shop", "staff=bob")
 	stream.SendMsg(makeRequest("shop", "staff=ann"))
-	knownbug.Expect(t, "A flood can get Envoy's requests refused, though their rules never refuse.", func() error {
+	knownbug.Expect(t, "In a flood, a call whose request is held up is refused, whatever its rules are.", func() error {
 		var response rls.RateLimitResponse
 		switch got := describe(&response, stream.RecvMsg(&response)); {
 		case strings.HasPrefix(got, "OVER_LIMIT"):

@@ -179,7 +179,11 @@ func (h *handler) shed(call *rpc.Call, user *auth.User, domain *rules.Domain, ch
 
 // tooLarge is like shed, but refuses the call in an outage too, and if its rules cannot be told.
 func (h *handler) tooLarge(call *rpc.Call, user *auth.User, message []byte) {
-	domain, checks, err := h.readShed(call, message)
+	if !call.Dropped {
+		call.Skimmed = h.server.newSkimmer()
+		call.Skimmed.Skim(message)
+	}
+	domain, checks, err := readShed(call)
 	if err != nil {
 		h.server.reports.unread(errTooLarge)
 	}
@@ -228,40 +232,19 @@ func (h *handler) crowdOutKept(call *rpc.Call) {
 }
 
 // readShed is read for a call that can pay for nothing. Its checks must be forgotten at once.
-func (h *handler) readShed(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
-	var request rls.RateLimitRequest
-	cheap, isGist := isCheap(message), call.Skimmed
-	if !cheap && !isGist {
-		message, isGist = skimmed(message), true
-		cheap = isCheap(message)
+func readShed(call *rpc.Call) (*rules.Domain, []*check, error) {
+	if s, ok := call.Skimmed.(*skimmer); ok {
+		if checks, ok := s.checks(); ok {
+			return s.domain, checks, nil
+		}
 	}
-	if !cheap || decodeRequest(message, &request) != nil {
-		return nil, nil, rpc.ErrNoMemory
-	}
-	domain := h.server.config.Rules.Rules().Domain(request.Domain)
-	checks, err := makeChecks(domain, &request)
-	if err != nil || isGist && lacksAMiddle(domain, &request) {
-		return nil, nil, rpc.ErrNoMemory
-	}
-	for i, c := range checks {
-		c.keyIsCut = isGist && slices.ContainsFunc(request.Descriptors[i].Entries, mayBeCut)
-	}
-	return domain, checks, nil
-}
-
-// isCheap reports whether a request is well formed, and may be decoded for a call without room.
-func isCheap(message []byte) bool {
-	if len(message) > maxGistBytes {
-		return false
-	}
-	parts, err := countParts(message, (*rls.RateLimitRequest)(nil).ProtoReflect().Descriptor())
-	return err == nil && bytesToDecode(message, parts) <= 2*rpc.CallBytes
+	return nil, nil, rpc.ErrNoMemory
 }
 
 // read turns a request into checks. The domain is nil if it has no rules.
 func (h *handler) read(call *rpc.Call, message []byte) (*rules.Domain, []*check, error) {
 	if call.Shed {
-		return h.readShed(call, message)
+		return readShed(call)
 	}
 	if call.Dropped {
 		return nil, nil, errTooLarge

@@ -43,7 +43,7 @@ func TestARequestIsChargedBeforeItIsDecoded(t *testing.T) {
 		"entries":     field(2, bytes.Repeat(field(1, nil), parts)),
 	} {
 		before := memory().TotalAlloc
-		got := answerTo(t, conn, append(field(1, []byte("shop")), descriptors...))
+		got := answerTo(t, conn, append(asEnvoySends("user=ann"), descriptors...)) // which has room, if it is served
 		// The client's copies are in this figure too.
 		if used := memory().TotalAlloc - before; got != "OVER_LIMIT" || used > 2*room {
 			t.Errorf("empty %s got %v, and took %d bytes", name, got, used)

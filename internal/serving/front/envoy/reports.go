@@ -101,11 +101,11 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time,
 
 // vetReport says why a report that failed must not be sent again, or nothing if it may be.
 func vetReport(c *check, s *sum) (reason string, cause error) {
+	if c.keyIsLost {
+		return lostUnread, c.err
+	}
 	if err := ask.Vet(s.user, s.op.Append(nil)); err != nil {
 		return lostRefused, err
-	}
-	if c.keyIsCut {
-		return lostUnread, c.err
 	}
 	return whyLost(c.err), c.err
 }

@@ -109,7 +109,7 @@ func New(config Config) *Server {
 // gives the calls in progress, and then the reports that wait, a little time to finish.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := rpc.Server{
-		NewHandler: s.newHandler, NewSkimmer: func() rpc.Skimmer { return new(skimmer) }, TLS: s.config.TLS, Users: s.config.Users,
+		NewHandler: s.newHandler, NewSkimmer: s.newSkimmer, TLS: s.config.TLS, Users: s.config.Users,
 		Buffers: s.config.Buffers, StrangersBuffers: s.config.StrangersBuffers, IdleTimeout: s.config.IdleTimeout,
 		Refused: func(err error) { s.metrics.countCall(nil, err) },
 	}
@@ -133,6 +133,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 	}
 }
+
+func (s *Server) newSkimmer() rpc.Skimmer { return &skimmer{rules: s.config.Rules.Rules()} }
 
 func (s *Server) ready() bool { return s.config.Ready == nil || s.config.Ready() }
 

@@ -2,8 +2,8 @@ package envoy
 
 import (
 	"math"
+	"strconv"
 
-	common "github.com/envoyproxy/go-control-plane/envoy/extensions/common/ratelimit/v3"
 	rls "github.com/envoyproxy/go-control-plane/envoy/service/ratelimit/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -11,90 +11,119 @@ import (
 )
 
 const (
-	// maxGistBytes is about as much as a call without room may decode.
-	maxGistBytes = 4 << 10
+	// maxEntriesBytes is how much of its entries a call without room may keep, for the keys of its reports.
+	maxEntriesBytes = 4 << 10
+	// maxGistBytes adds the domain, and every descriptor's hits and limit.
+	maxGistBytes = maxEntriesBytes + maxDescriptors*40
 	// maxHeadBytes is for a tag, and a length or a number.
 	maxHeadBytes = 20
 )
 
-// skimmer is an rpc.Skimmer. Its gist is the same request, with each long value cut down to its two ends.
+// skimmer is an rpc.Skimmer. It finds each descriptor's rule as the request passes by, so a call
+// for which there is no room is judged by its own rules like any other.
 //
-// Values are all that visitors can make long, and most rules can be found from their ends. So a
-// request for which there is no room can still be told to name no limit that could refuse it.
+// Its gist is the same request, without the entries of those descriptors that did not fit.
 type skimmer struct {
-	gist []byte
+	rules  *rules.Set
+	domain *rules.Domain
+	gist   []byte
+	// stripped are the descriptors that have lost their entries.
+	stripped []finding
+	// These count the descriptors that have ended, and what the gist has of their entries.
+	descriptors, entriesBytes int
+	open                      passing
+
 	// head is the beginning of the field that is arriving.
 	head []byte
-	// within are the descriptor and the entry that are open.
-	within []nested
-	// at counts the bytes so far. Until end they are a field's content, which is left out from cutFrom to cutTo.
-	at, end, cutFrom, cutTo int64
-	// lost means that the request is malformed, or too long even so.
+	// within says where the descriptor and the entry that are open end.
+	within []int64
+	// at counts the bytes so far. Until end they are the content of a field.
+	at, end int64
+	content content
+	// beginAt is where in the gist the content of the domain, or of the open descriptor, begins.
+	beginAt int
+	// disordered means that a domain or a key came after what depends on it, which no library of protobuf brings about.
+	disordered bool
+	// lost means that the request is malformed, or has more descriptors than any call may.
 	lost bool
 }
 
-// nested is a message that ends so far into the request. Its content begins so far into the gist.
-type nested struct {
-	end     int64
-	beginAt int
+// content is what the bytes of a field are to a skimmer.
+type content uint8
+
+const (
+	ignored content = iota
+	copied
+	domainName
+	entryKey
+	entryValue
+)
+
+// finding stands for the entries of a descriptor.
+type finding struct {
+	descriptor int
+	rule       *rules.Rule // may be nil
+	way        way
 }
 
-// skimmed returns the gist of a request that is at hand.
-func skimmed(request []byte) []byte {
-	var s skimmer
-	s.Skim(request)
-	return s.Gist()
-}
-
-// lacksAMiddle reports whether a gist may have lost something on which its rules depend.
-func lacksAMiddle(domain *rules.Domain, gist *rls.RateLimitRequest) bool {
-	for _, descriptor := range gist.Descriptors {
-		for _, entry := range descriptor.Entries {
-			if mayBeCut(entry) && domain != nil && domain.ReadsMiddle(entry.Key) {
-				return true
-			}
-		}
+// match has a key that is unique in the request, and is no limit's.
+func (f finding) match(domain string) rules.Match {
+	if f.rule == nil {
+		return rules.Match{}
 	}
-	return false
-}
-
-// mayBeCut is for an entry of a gist.
-func mayBeCut(entry *common.RateLimitDescriptor_Entry) bool {
-	return len(entry.Value) == 2*rules.EndBytes
+	return rules.Match{Rule: f.rule, Key: strconv.AppendInt(append(rules.KeyPrefix(domain), '#'), int64(f.descriptor), 10)}
 }
 
 func (s *skimmer) Skim(piece []byte) {
 	for len(piece) > 0 && !s.lost {
-		step := int64(len(piece))
-		switch {
-		case s.at >= s.end:
-			s.head, step = append(s.head, piece[0]), 1
-		case s.at < s.cutFrom:
-			step = min(step, s.cutFrom-s.at)
-			s.keep(piece[:step])
-		case s.at < s.cutTo:
-			step = min(step, s.cutTo-s.at)
-		default:
-			step = min(step, s.end-s.at)
-			s.keep(piece[:step])
-		}
-		if s.at, piece = s.at+step, piece[step:]; len(s.head) > 0 {
+		if step := min(int64(len(piece)), s.end-s.at); step > 0 {
+			s.at += step
+			s.take(piece[:step])
+			piece = piece[step:]
+		} else {
+			s.head, s.at, piece = append(s.head, piece[0]), s.at+1, piece[1:]
 			s.readHead()
 		}
 		s.closeNested()
 	}
 }
 
-func (s *skimmer) Gist() []byte {
-	if s.lost || len(s.head) > 0 || len(s.within) > 0 || s.at < s.end {
-		return nil
+// whole reports whether all that has come makes a request, of which the rules are known.
+func (s *skimmer) whole() bool {
+	return !s.lost && len(s.head) == 0 && len(s.within) == 0 && s.at >= s.end && !(s.disordered && len(s.stripped) > 0)
+}
+
+// checks reports false for a request that no call may have.
+func (s *skimmer) checks() ([]*check, bool) {
+	var request rls.RateLimitRequest
+	if !s.whole() {
+		return nil, false
 	}
-	return s.gist
+	if _, err := countParts(s.gist, request.ProtoReflect().Descriptor()); err != nil || decodeRequest(s.gist, &request) != nil {
+		return nil, false
+	}
+	checks, err := makeChecks(s.domain, &request, s.stripped...)
+	return checks, err == nil
 }
 
 func (s *skimmer) keep(data []byte) {
 	if s.lost = s.lost || len(s.gist)+len(data) > maxGistBytes; !s.lost {
 		s.gist = append(s.gist, data...)
+	}
+}
+
+func (s *skimmer) take(piece []byte) {
+	switch s.content {
+	case copied:
+		s.keep(piece)
+	case domainName:
+		if s.keep(piece); s.at == s.end {
+			s.domain = s.rules.Domain(string(s.gist[s.beginAt:]))
+		}
+	case entryKey:
+		s.open.takeKey(piece)
+	case entryValue:
+		s.open.takeValue(piece)
 	}
 }
 
@@ -108,46 +137,71 @@ func (s *skimmer) readHead() {
 		s.lost = true
 	case kind != protowire.BytesType:
 		if protowire.ConsumeFieldValue(number, kind, s.head[tagBytes:]) >= 0 {
-			s.keep(s.head)
+			if len(s.within) < 2 {
+				s.keep(s.head)
+			}
 			s.head = s.head[:0]
 		}
 	default:
 		if length, n := protowire.ConsumeVarint(s.head[tagBytes:]); n >= 0 {
-			s.keep(s.head[:tagBytes])
+			s.begin(number, s.head[:tagBytes], s.at+int64(min(length, math.MaxUint32+1)))
 			s.head = s.head[:0]
-			s.begin(number, int64(min(length, math.MaxUint32+1)))
 		}
 	}
 }
 
-// begin follows the tag of a string or a message.
-func (s *skimmer) begin(number protowire.Number, length int64) {
-	const descriptors, entries, value = 2, 1, 2
+// begin follows the head of a string or a message.
+func (s *skimmer) begin(number protowire.Number, tag []byte, end int64) {
+	const domain, descriptors, entries, limit, hits, key, value = 1, 2, 1, 2, 3, 1, 2
 	switch depth := len(s.within); {
-	case depth == 0 && number == descriptors, depth == 1 && number == entries:
-		s.keep([]byte{0, 0}) // for closeNested
-		s.within = append(s.within, nested{s.at + length, len(s.gist)})
+	case depth == 0 && number == descriptors:
+		s.keep(tag)
+		s.keep([]byte{0, 0}) // for closeDescriptor
+		s.within, s.beginAt = append(s.within, end), len(s.gist)
+		s.open.begin(s.domain, maxEntriesBytes-s.entriesBytes)
 		return
-	case depth == 2 && number == value && length > 2*rules.EndBytes:
-		s.end, s.cutFrom, s.cutTo = s.at+length, s.at+rules.EndBytes, s.at+length-rules.EndBytes
-		length = 2 * rules.EndBytes
+	case depth == 1 && number == entries:
+		s.within = append(s.within, end)
+		return
+	case depth == 0 && number == domain:
+		s.keep(s.head)
+		s.content, s.beginAt, s.domain = domainName, len(s.gist), nil
+		s.disordered = s.disordered || s.descriptors > 0
+	case depth == 1 && (number == limit || number == hits):
+		s.keep(s.head)
+		s.content = copied
+	case depth == 2 && (number == key || number == value):
+		s.content = entryKey + content(number-key)
+		s.disordered = s.disordered || s.open.latest >= s.content
+		s.open.beginField(s.content)
 	default:
-		s.end = s.at + length
+		s.content = ignored
 	}
-	s.keep(protowire.AppendVarint(nil, uint64(length)))
+	s.end = end
 }
 
-// closeNested gives the messages that end here their new lengths, in two bytes even if one would do.
+// closeNested closes the messages that end here.
 func (s *skimmer) closeNested() {
-	for len(s.within) > 0 && !s.lost {
-		last := len(s.within) - 1
-		m := s.within[last]
-		if s.at < m.end {
-			return
+	for last := len(s.within) - 1; last >= 0 && !s.lost && s.at >= s.within[last]; last-- {
+		s.lost = s.at > s.within[last] || s.at < s.end || len(s.head) > 0 // what it holds must end with it
+		if s.within = s.within[:last]; last > 0 {
+			s.open.closeEntry()
+		} else {
+			s.closeDescriptor()
 		}
-		s.lost = s.at > m.end || s.at < s.end || len(s.head) > 0 // what it holds must end with it
-		length := len(s.gist) - m.beginAt
-		s.gist[m.beginAt-2], s.gist[m.beginAt-1] = byte(length)|0x80, byte(length>>7)
-		s.within = s.within[:last]
 	}
+}
+
+// closeDescriptor gives it its new length, in two bytes even if one would do.
+func (s *skimmer) closeDescriptor() {
+	if s.open.fits() {
+		s.keep(s.open.entries)
+		s.entriesBytes += len(s.open.entries)
+	} else {
+		s.stripped = append(s.stripped, finding{s.descriptors, s.open.walk.Rule(), s.open.way})
+	}
+	length := len(s.gist) - s.beginAt
+	s.gist[s.beginAt-2], s.gist[s.beginAt-1] = byte(length)|0x80, byte(length>>7)
+	s.descriptors++
+	s.lost = s.lost || s.descriptors > maxDescriptors
 }

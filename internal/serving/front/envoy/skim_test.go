@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,87 +15,133 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
 
-func ends(value string) string {
-	if len(value) <= 2*rules.EndBytes {
-		return value
+var intricate = `
+domain: shop
+descriptors:
+  - {key: a, value: "*bot*", rate_limit: {unlimited: true}}
+  - {key: a, value: "x*cat*cat*dog", rate_limit: {unlimited: true, replaces: [{name: plain}]}}
+  - {key: a, value: "*dog", shadow_mode: true, rate_limit: {unit: day, requests_per_unit: 1}}
+  - {key: a, value: "` + strings.Repeat("x", 300) + `", rate_limit: {unlimited: true}}
+  - {key: a, rate_limit: {name: plain, unit: day, requests_per_unit: 2}, descriptors: [{key: a, value: "cat*", rate_limit: {unlimited: true}}]}
+  - key: backend_name
+    quota_mode: true
+    rate_limit: {unit: day, requests_per_unit: 3}
+    descriptors: [{key: a, quota_mode: true, rate_limit: {unlimited: true}}]
+  - {key: q, value: "*cat*", quota_mode: true, rate_limit: {unlimited: true}}
+  - {key: q, quota_mode: true, rate_limit: {unit: day, requests_per_unit: 4}}
+`
+
+// text has words at any distance from where a Walk's strides meet.
+func text(r *rand.Rand) (text string) {
+	for range r.IntN(4) {
+		text += strings.Repeat("x", []int{0, 300, r.IntN(3000)}[r.IntN(3)]) + []string{"", "bo", "bot", "cat", "cat", "dog"}[r.IntN(6)]
 	}
-	return value[:rules.EndBytes] + value[len(value)-rules.EndBytes:]
+	return text
 }
 
-// text has a length at which something changes.
-func text(r *rand.Rand) string {
-	letters := make([]byte, []int{2, rules.EndBytes, 2 * rules.EndBytes, 300}[r.IntN(4)]+r.IntN(4)-1)
-	for i := range letters {
-		letters[i] = 'a' + byte(r.IntN(26))
+func randomRequest(r *rand.Rand) []byte {
+	backends := []string{text(r), text(r)}
+	var descriptors []string
+	for range 1 + r.IntN(5) {
+		backend := "backend_name=" + backends[r.IntN(2)]
+		entries := []string{"a=" + text(r), "a=" + text(r) + ",a=" + text(r), backend, backend + ",a=" + text(r), "q=" + text(r), "z=" + text(r)}
+		descriptors = append(descriptors, entries[r.IntN(6)]+[]string{" hits=0", " refund hits=7", " limit=9/DAY", "", "", "", "", ""}[r.IntN(8)])
 	}
-	return string(letters)
+	message, _ := proto.Marshal(makeRequest("shop", descriptors...))
+	switch r.IntN(8) {
+	case 0:
+		message[r.IntN(min(len(message), 24))] = byte(r.IntN(256))
+	case 1:
+		message = message[:1+r.IntN(len(message))]
+	}
+	return message
 }
 
-func decoded(message []byte) *rls.RateLimitRequest {
+// readWhole is what a call with room does.
+func readWhole(set *rules.Set, message []byte) ([]*check, bool) {
 	request := new(rls.RateLimitRequest)
 	if _, err := countParts(message, request.ProtoReflect().Descriptor()); err != nil || decodeRequest(message, request) != nil {
-		return nil
+		return nil, false
 	}
-	return request
+	checks, err := makeChecks(set.Domain(request.Domain), request)
+	return checks, err == nil
 }
 
-func TestAGistIsItsRequestWithTheLongValuesCut(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 0))
-	for range 50_000 {
-		message, _ := proto.Marshal(makeRequest("shop", "a="+text(r)+",b=,c="+text(r)+" hits=0", "d="+text(r)+" refund hits=7 limit=9/DAY"))
-		for range r.IntN(4) {
-			message[r.IntN(len(message))] = byte(r.IntN(256))
-		}
-		if r.IntN(4) == 0 {
-			message = message[:1+r.IntN(len(message))]
-		}
-		var s skimmer
+func TestSkimmingFindsWhatReadingDoes(t *testing.T) {
+	r, set := rand.New(rand.NewPCG(1, 0)), start(t, intricate, Config{}).server.config.Rules.Rules()
+	stripped := 0
+	for range 30_000 {
+		message, s := randomRequest(r), skimmer{rules: set}
 		for rest := message; len(rest) > 0; {
 			n := 1 + r.IntN(len(rest))
 			s.Skim(rest[:n])
 			rest = rest[n:]
 		}
-		want, got := decoded(message), decoded(s.Gist())
-		if want == nil {
-			if s.Gist() != nil && got != nil {
-				t.Fatalf("a malformed request has the gist %v", got)
+		want, valid := readWhole(set, message)
+		got, ok := s.checks()
+		if ok != valid && !s.disordered || ok && len(got) != len(want) {
+			t.Fatalf("skimming finds %d checks and reading %d, in %q", len(got), len(want), message)
+		}
+		for i, c := range got {
+			w := want[i]
+			same := func(all []*check, c *check) int {
+				return slices.IndexFunc(all, func(other *check) bool { return other.alternative.way == c.alternative.way })
 			}
-			continue
-		}
-		for _, descriptor := range want.Descriptors {
-			for _, entry := range descriptor.Entries {
-				entry.Value = ends(entry.Value)
+			if fmt.Sprint(c.Rule, c.hits, c.refund, c.namesHits, same(got, c)) != fmt.Sprint(w.Rule, w.hits, w.refund, w.namesHits, same(want, w)) || !c.keyIsLost && !bytes.Equal(c.Key, w.Key) {
+				t.Fatalf("descriptor %d of %q is %+v, want %+v", i, message, c, w)
 			}
 		}
-		if !proto.Equal(got, want) {
-			t.Fatalf("got %v, want %v", got, want)
+		forgo(got, errNoRoom)
+		if forgo(want, errNoRoom); ok && (refused(got) || firstError(got) != nil) != (refused(want) || firstError(want) != nil) {
+			t.Fatalf("the verdicts on %q differ", message)
 		}
+		stripped += len(s.stripped)
+	}
+	if stripped < 1000 {
+		t.Errorf("only %d descriptors lost their entries", stripped)
 	}
 }
 
-func TestTheEndsOfAValuePickItsRuleUnlessThatReadsTheMiddle(t *testing.T) {
-	a := func(n int) string { return strings.Repeat("a", n) }
-	const end = rules.EndBytes
-	for _, value := range []string{"a*b", "*b*", a(end-1) + "*", a(end+1) + "*", "*" + a(end+1), a(2*end - 1), a(2 * end), a(300)} {
-		f := start(t, fmt.Sprintf("{domain: shop, descriptors: [{key: j, descriptors: [{key: k, value: %q, rate_limit: {unlimited: true}}]}]}", value), Config{})
-		domain := f.server.config.Rules.Rules().Domain("shop")
-		matches := func(v string) bool {
-			_, ok := domain.Match([]rules.Entry{{Key: "j"}, {Key: "k", Value: v}})
-			return ok
+func TestASkimmerHoldsLittle(t *testing.T) {
+	set := start(t, intricate, Config{}).server.config.Rules.Rules()
+	long := strings.Repeat("x", 1<<20)
+	for i, message := range [][]byte{
+		field(1, []byte(long)), bytes.Repeat(field(2, nil), 1<<20), bytes.Repeat([]byte{0xff}, 1<<20), asEnvoySends(long+"=", "a="+long),
+		asEnvoySends(slices.Repeat([]string{"backend_name=" + long[:4000]}, maxDescriptors)...), field(2, bytes.Repeat(field(1, nil), 1<<14)),
+	} {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		skimmers := slices.Repeat([]skimmer{{rules: set}}, 100)
+		for i := range skimmers {
+			skimmers[i].Skim(message)
 		}
-		for at := range 301 {
-			if v := (a(at) + "b" + a(300))[:300]; matches(v) != matches(ends(v)) && !domain.ReadsMiddle("k") {
-				t.Fatalf("the rule for %s tells %s from its ends", value, v)
-			}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		if held := int(after.HeapAlloc-before.HeapAlloc) / len(skimmers); held > 2*callBytes {
+			t.Errorf("of request %d it holds %d bytes", i, held)
 		}
+		runtime.KeepAlive(skimmers)
 	}
 }
 
-func TestAGistIsBounded(t *testing.T) {
-	for _, message := range [][]byte{field(1, make([]byte, 1<<20)), bytes.Repeat(field(2, nil), 1<<20), bytes.Repeat([]byte{0xff}, 1<<20)} {
-		var s skimmer
-		if s.Skim(message); s.Gist() != nil || len(s.gist)+len(s.head) > maxGistBytes+maxHeadBytes {
-			t.Errorf("it keeps %d bytes, and a head of %d", len(s.gist), len(s.head))
-		}
+func BenchmarkFindingTheRules(b *testing.B) {
+	set := start(b, intricate, Config{}).server.config.Rules.Rules()
+	for name, message := range map[string][]byte{
+		"short": asEnvoySends("a=ann"), "long": asEnvoySends("a=" + strings.Repeat("y", 60<<10)),
+		"many": asEnvoySends(slices.Repeat([]string{"a=" + strings.Repeat("y", 40)}, maxDescriptors)...),
+	} {
+		b.Run(name+"/read", func(b *testing.B) {
+			for b.Loop() {
+				readWhole(set, message)
+			}
+		})
+		b.Run(name+"/skimmed", func(b *testing.B) {
+			for b.Loop() {
+				s := skimmer{rules: set}
+				s.Skim(message)
+				s.checks()
+			}
+		})
 	}
 }

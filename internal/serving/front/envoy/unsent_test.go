@@ -33,6 +33,10 @@ func dialRaw(t *testing.T, f *fixture, settings ...http2.Setting) rawClient {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close(); stop(); <-served })
+	return greet(conn, settings...)
+}
+
+func greet(conn net.Conn, settings ...http2.Setting) rawClient {
 	c := rawClient{conn, http2.NewFramer(conn, conn)}
 	io.WriteString(conn, http2.ClientPreface)
 	c.frames.WriteSettings(settings...)

@@ -53,11 +53,11 @@ type Call struct {
 	LargeBytes int
 	Dropped    bool
 	// Nor does such a call fail because others have taken all the room, or all the time (haste.go). Handle
-	// gets it with Shed set, and must end it before it returns. The request is nil if it was held up.
+	// gets it with Shed set, and must end it before it returns.
 	Shed bool
-	// Skimmed means that Handle gets only the request's gist (skim.go), or nil if there is
-	// none. That is so for one that is dropped, and one that is shed and takes several frames.
-	Skimmed bool
+	// Skimmed takes the place of the request, in a call that is dropped or shed. It has seen all of
+	// that, or else is nil, as when the request was held up.
+	Skimmed Skimmer
 
 	conn   *Conn
 	stream uint32
@@ -125,57 +125,57 @@ func (call *Call) Abandoned() bool {
 func (call *Call) receive(data []byte, last bool, now time.Time) (request []byte, whole bool) {
 	call.inputEnded = last
 	if call.Shed {
-		return call.receiveShed(data, last)
+		return nil, call.receiveShed(data, last)
 	}
-	request, err := call.gather(data, last)
-	if err == ErrNoMemory && call.shed() {
-		return nil, true
-	}
-	if err != nil {
-		call.refuse(err)
-		return nil, false
-	}
-	if !last {
-		return nil, false
-	}
-	if call.Timeout > 0 {
-		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 && !call.shed() {
-			call.refuse(errExpired)
-			return nil, false
+	data, err := call.gather(data, last)
+	if err == nil && last && call.Timeout > 0 {
+		if call.Timeout -= now.Sub(call.Arrived); call.Timeout <= 0 {
+			err = errExpired
 		}
 	}
-	call.Arrived = now
+	if last {
+		call.Arrived = now
+	}
+	switch {
+	case (err == ErrNoMemory || err == errExpired) && call.shed():
+		return nil, call.receiveShed(data, last)
+	case err != nil:
+		call.refuse(err)
+		return nil, false
+	case !last:
+		return nil, false
+	}
 	call.forgetPartial()
-	call.stage = handling
-	return request, true
+	if call.stage = handling; call.Dropped {
+		call.endSkimming()
+		return nil, true
+	}
+	return data[prefixBytes:], true
 }
 
 // receiveShed waits for no more than the message.
-func (call *Call) receiveShed(data []byte, last bool) (request []byte, whole bool) {
-	if call.skimming == nil && checkMessage(data, true, maxFrameBytes) == nil {
-		call.stage = handling
-		return data[prefixBytes:], true
-	}
+func (call *Call) receiveShed(data []byte, last bool) (whole bool) {
 	if call.skim(data); !last && call.skimming.missing() > 0 {
-		return nil, false
+		return false
 	}
 	call.stage = handling
-	return call.gist(), true
+	call.endSkimming()
+	return true
 }
 
 // shed reports whether a call without room is to go to its handler all the same.
 func (call *Call) shed() bool {
 	if call.Shed = call.LargeBytes > 0; call.Shed {
 		call.forgetPartial()
-		call.stage = handling
 	}
 	return call.Shed
 }
 
-// gather returns the request, if data is the last of it.
-func (call *Call) gather(data []byte, last bool) (request []byte, err error) {
+// gather returns the message so far, unless that is dropped.
+func (call *Call) gather(data []byte, last bool) (message []byte, err error) {
 	if call.Dropped {
-		return call.drop(data, last), nil
+		call.skim(data)
+		return nil, nil
 	}
 	if call.partial != nil || !last {
 		before := cap(call.partial)
@@ -191,23 +191,13 @@ func (call *Call) gather(data []byte, last bool) (request []byte, err error) {
 		err = checkMessage(data, last, cmp.Or(call.LargeBytes, MaxRequestBytes))
 	}
 	tooLarge := err == errLargeRequest || err == ErrNoMemory && len(data) > smallRequestBytes
-	switch {
-	case tooLarge && call.LargeBytes > 0:
+	if tooLarge && call.LargeBytes > 0 {
 		call.Dropped = true
 		call.forgetPartial()
-		return call.drop(data, last), nil
-	case err != nil || !last:
-		return nil, err
+		call.skim(data)
+		return nil, nil
 	}
-	return data[prefixBytes:], nil
-}
-
-// drop returns the request's gist, if data is the last of it.
-func (call *Call) drop(data []byte, last bool) []byte {
-	if call.skim(data); !last {
-		return nil
-	}
-	return call.gist()
+	return data, err
 }
 
 func (call *Call) forgetPartial() {

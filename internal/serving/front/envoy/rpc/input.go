@@ -44,8 +44,7 @@ type input struct {
 	// resumed is when their turn came.
 	resumed time.Time
 	haste   haste
-	// shed is the latest call, if that was shed at its headers. Its request is most likely in the next frames.
-	shed *Call
+	shed    shedCalls
 	// unbroken is how many have been since this goroutine last let others run.
 	unbroken int
 	// unreturned is the part of the connection's window that we have yet to give back.
@@ -53,7 +52,7 @@ type input struct {
 }
 
 func newInput(c *Conn, stream io.Reader, handler Handler) *input {
-	in := &input{conn: c, stream: stream, handler: handler}
+	in := &input{conn: c, stream: stream, handler: handler, shed: shedCalls{conn: c, handler: handler}}
 	in.decoder = hpack.NewDecoder(headerTableBytes, in.headers.add)
 	in.abridger.decoder = in.decoder
 	return in
@@ -62,9 +61,11 @@ func newInput(c *Conn, stream io.Reader, handler Handler) *input {
 // Read is called when all that was read before has been handled.
 func (in *input) Read(p []byte) (int, error) {
 	c := in.conn
+	in.shed.endPassed()
 	in.handler.Flush()
 	c.place.EndTurn()
 	n, err := in.readStream(p)
+	in.shed.read(n == len(p))
 	in.arrived = time.Now()
 	in.haste.read(in.arrived, n == len(p))
 	c.mu.Lock()
@@ -85,17 +86,18 @@ func (in *input) Read(p []byte) (int, error) {
 
 // readStream does not let a call that is shed wait for its request until its client gives up, and admits it.
 func (in *input) readStream(p []byte) (int, error) {
-	if in.shed == nil || !in.conn.limitWait(in.shed) {
-		return in.stream.Read(p)
-	}
-	n, err := in.stream.Read(p)
-	isOpen := in.conn.liftLimit()
-	if failure, failed := errors.AsType[net.Error](err); !isOpen || !failed || !failure.Timeout() {
-		return n, err
-	}
-	in.endShed()
-	if in.handler.Flush(); n > 0 {
-		return n, nil
+	for len(in.shed.calls) > 0 {
+		if in.conn.limitWait(in.shed.calls[0]) {
+			n, err := in.stream.Read(p)
+			isOpen := in.conn.liftLimit()
+			if failure, failed := errors.AsType[net.Error](err); !isOpen || !failed || !failure.Timeout() {
+				return n, err
+			} else if n > 0 {
+				return n, nil
+			}
+		}
+		in.shed.endOldest(1)
+		in.handler.Flush()
 	}
 	return in.stream.Read(p)
 }
@@ -133,7 +135,7 @@ func (in *input) readLoop() error {
 	frames.SetReuseFrames()
 	for {
 		if !in.conn.mayRead() {
-			in.endShed()
+			in.shed.endOldest(len(in.shed.calls))
 			in.handler.Flush()
 			if in.conn.place.EndTurn(); !in.conn.awaitRoom() || !in.conn.place.BeginTurn() {
 				return io.ErrClosedPipe
@@ -192,7 +194,6 @@ func (in *input) readHeaders(fragment []byte, last bool) error {
 
 // begin starts a call, or refuses it.
 func (in *input) begin(h *headers) error {
-	in.endShed()
 	call := &Call{Method: h.path, Arrived: in.arrived, conn: in.conn, stream: h.stream, inputEnded: h.endsInput}
 	refusal := h.check(call)
 	if refusal == nil && !h.malformed() {
@@ -206,36 +207,9 @@ func (in *input) begin(h *headers) error {
 	}
 	err := in.open(call, h, refusal)
 	if call.Shed {
-		in.awaitRequest(call)
+		in.shed.add(call)
 	}
 	return err
-}
-
-// awaitRequest lets a call that is shed stay until the next begins or it is due. Only one waits, so a connection has at most one call too many.
-func (in *input) awaitRequest(call *Call) {
-	c := in.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	in.shed, call.stage = call, receiving
-}
-
-// endShed has the call that was shed answered without its request, if it still waits for that. Such
-// a request is held up behind others, and a client that gave up on it would take no answer at all.
-func (in *input) endShed() {
-	call := in.shed
-	if call == nil {
-		return
-	}
-	in.shed = nil
-	in.conn.mu.Lock()
-	waits := call.stage == receiving
-	if waits {
-		call.stage = handling
-	}
-	in.conn.mu.Unlock()
-	if waits {
-		in.handler.Handle(call, nil)
-	}
 }
 
 func (in *input) open(call *Call, h *headers, refusal error) error {
@@ -295,6 +269,7 @@ func (in *input) readData(f *http2.DataFrame) error {
 	}
 	c.mu.Unlock()
 	if whole {
+		in.shed.remove(call)
 		in.handler.Handle(call, request)
 	}
 	return err

@@ -47,7 +47,15 @@ func (f *fixture) Flush()   {}
 func (f *fixture) Collect() {}
 func (f *fixture) Close()   {}
 
+// keeper skims nothing off.
+type keeper []byte
+
+func (k *keeper) Skim(piece []byte) { *k = append(*k, piece...) }
+
 func (f *fixture) Handle(call *Call, request []byte) {
+	if kept, ok := call.Skimmed.(*keeper); ok {
+		request = *kept
+	}
 	switch call.Method {
 	case "/hold":
 		f.held <- call
@@ -61,7 +69,7 @@ func (f *fixture) Handle(call *Call, request []byte) {
 func start(t testing.TB, poolBytes int) *fixture {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &fixture{listener: bufconn.Listen(4096), held: make(chan *Call, 2*maxCalls), stop: stop, stopped: make(chan struct{})}
-	f.Server = &Server{NewHandler: func(*Conn) Handler { return f }, Buffers: share.NewPool(poolBytes)}
+	f.Server = &Server{NewHandler: func(*Conn) Handler { return f }, NewSkimmer: func() Skimmer { return new(keeper) }, Buffers: share.NewPool(poolBytes)}
 	go func() {
 		defer close(f.stopped)
 		f.Serve(ctx, f.listener)

@@ -67,7 +67,7 @@ type Handler interface {
 // Server serves a listener. Its fields must not change once it is in use.
 type Server struct {
 	NewHandler func(*Conn) Handler
-	// NewSkimmer may be nil, and then no request has a gist.
+	// NewSkimmer may be nil, and then no request is skimmed.
 	NewSkimmer func() Skimmer
 	TLS        *tls.Config
 	// Buffers pays for the calls in progress.

@@ -2,12 +2,10 @@ package rpc
 
 import "encoding/binary"
 
-// Skimmer reads a request for which there is no room as that comes, and keeps a few
-// kilobytes of it at most. It runs under its connection's lock, so it must be quick.
+// Skimmer reads a request for which there is no room as that comes, and keeps about
+// CallBytes of it at most. It runs under its connection's lock, so it must be quick.
 type Skimmer interface {
 	Skim(piece []byte)
-	// Gist is asked for once the whole request has come. Nil means that nothing can be told.
-	Gist() []byte
 }
 
 // skimming takes a message's prefix off for a Skimmer, and checks its length.
@@ -43,11 +41,10 @@ func (call *Call) skim(data []byte) {
 	call.skimming.add(data)
 }
 
-// gist ends the skimming. It returns nil unless that has seen exactly one plain message.
-func (call *Call) gist() []byte {
+// endSkimming sets Skimmed, if exactly one plain message has come.
+func (call *Call) endSkimming() {
 	s := call.skimming
-	if call.skimming, call.Skimmed = nil, true; s.skimmer == nil || s.missing() != 0 || s.prefix[0] != 0 {
-		return nil
+	if call.skimming = nil; s.missing() == 0 && s.prefix[0] == 0 {
+		call.Skimmed = s.skimmer
 	}
-	return s.skimmer.Gist()
 }

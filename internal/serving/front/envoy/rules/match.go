@@ -48,27 +48,47 @@ func (n *node) child(entry Entry) *node {
 		return exact
 	}
 	for _, pattern := range n.patterns {
-		if pattern.Key == entry.Key && fits(pattern.Value, entry.Value) {
+		if pattern.Key == entry.Key && fits(pattern, entry.Value) {
 			return pattern
 		}
 	}
 	return n.children[Entry{Key: entry.Key}]
 }
 
-// fits reports whether value matches a pattern with at least one star, where a
-// star stands for any text. Taking each literal part as early as possible is
-// never wrong, so a hostile value cannot cause backtracking.
-func fits(pattern, value string) bool {
-	part, pattern, _ := strings.Cut(pattern, "*")
-	value, ok := strings.CutPrefix(value, part)
-	for ok {
-		var more bool
-		if part, pattern, more = strings.Cut(pattern, "*"); !more {
-			return strings.HasSuffix(value, part)
+// fits reports whether value matches a pattern with at least one star, where a star stands for any text.
+func fits(pattern *node, value string) bool {
+	f, begins := beginFitting(pattern, value)
+	return begins && f.advance(value, 0)
+}
+
+// fitting is how far a value has been found to fit a pattern. Taking each literal part as
+// early as possible is never wrong, so a hostile value cannot cause backtracking.
+type fitting struct {
+	pattern *node
+	// The rest of the pattern follows a star, which begins so far into the value.
+	rest string
+	at   int
+}
+
+func beginFitting(pattern *node, head string) (f fitting, begins bool) {
+	part, rest, _ := strings.Cut(pattern.Value, "*")
+	return fitting{pattern, rest, len(part)}, strings.HasPrefix(head, part)
+}
+
+// advance looks at a stretch that begins at offset in the value. It reports whether the value fits, if it ends with that.
+func (f *fitting) advance(stretch string, offset int) bool {
+	for {
+		from := max(f.at-offset, 0)
+		part, rest, more := strings.Cut(f.rest, "*")
+		if !more {
+			return strings.HasSuffix(stretch[from:], part)
 		}
-		_, value, ok = strings.Cut(value, part)
+		found := strings.Index(stretch[from:], part)
+		if found < 0 {
+			return false
+		}
+		f.rest, f.at = rest, offset+from+found+len(part)
 	}
-	return false
 }
 
 // labels spells a path as envoyproxy/ratelimit does in its statistics, such as

@@ -89,7 +89,7 @@ func TestPatternsAgreeWithRegexp(t *testing.T) {
 		pattern := rapid.StringMatching(`[ab*]{0,4}\*[ab*]{0,4}`).Draw(t, "pattern")
 		oracle := regexp.MustCompile("^" + strings.ReplaceAll(pattern, "*", ".*") + "$")
 		for _, value := range rapid.SliceOfN(rapid.StringMatching(`[ab]{0,7}`), 20, 20).Draw(t, "values") {
-			if got := fits(pattern, value); got != oracle.MatchString(value) {
+			if got := fits(&node{Entry: Entry{Value: pattern}}, value); got != oracle.MatchString(value) {
 				t.Fatalf("fits(%q, %q) = %v", pattern, value, got)
 			}
 		}

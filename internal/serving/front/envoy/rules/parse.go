@@ -42,7 +42,7 @@ func Parse(files ...File) (*Set, error) {
 		domain := set.domains[name]
 		set.Warnings = append(set.Warnings, domain.idleReplaces()...)
 		set.noteRules(&domain.root)
-		domain.noteValues(&domain.root)
+		domain.longest = domain.root.longestText()
 	}
 	return set, nil
 }

@@ -14,7 +14,6 @@ package rules
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -106,26 +105,16 @@ type Domain struct {
 	// Headers asks Envoy to add RateLimit-* headers to its response.
 	Headers bool
 	root    node
-	// readsMiddle is by an entry's key.
-	readsMiddle map[string]bool
+	// longest is the length of the longest key or value in the tree.
+	longest int
 }
 
-// EndBytes at each end of a long value are enough for most rules.
-const EndBytes = 64
-
-// ReadsMiddle reports whether a long value of that key may pick another child than its two ends would, put together.
-func (d *Domain) ReadsMiddle(key string) bool { return d.readsMiddle[key] }
-
-func (d *Domain) noteValues(n *node) {
-	if stars := strings.Count(n.Value, "*"); stars > 1 || stars == 1 && len(n.Value) > EndBytes || len(n.Value) >= 2*EndBytes {
-		if d.readsMiddle == nil {
-			d.readsMiddle = map[string]bool{}
-		}
-		d.readsMiddle[n.Key] = true
-	}
+func (n *node) longestText() int {
+	longest := max(len(n.Key), len(n.Value))
 	for _, child := range n.children {
-		d.noteValues(child)
+		longest = max(longest, child.longestText())
 	}
+	return longest
 }
 
 // Entry is one step of a descriptor.
