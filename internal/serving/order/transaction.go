@@ -160,7 +160,7 @@ func (t *Ticket) Replies(reply command.Reply) iter.Seq2[uint64, command.Reply] {
 
 func (t *Ticket) split(reply command.Reply, yield func(uint64, command.Reply) bool) {
 	tags, whole := t.Tags(), len(t.ends) > 0 && !t.apart
-	if whole && (reply.Code() == command.CodeOOM || reply.Code() == command.CodeAborted || reply.IsTooLongLived() || reply.IsHurried()) {
+	if whole && (reply.Code() == command.CodeOOM || reply.Code() == command.CodeAborted || reply.BreaksRule() || reply.IsHurried()) {
 		t.apart, t.at = true, -1
 		return
 	}

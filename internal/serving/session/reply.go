@@ -28,7 +28,7 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 		sent := l.copies.at(tag)
 		sent.open = false
 		code := command.Reply(reply).Code()
-		if command.Reply(reply).IsTooLongLived() {
+		if command.Reply(reply).BreaksRule() {
 			code = command.CodeNoPerm // one replica's rule, which another may not have yet
 		} else if command.Reply(reply).IsHurried() || command.Reply(reply).IsGroupDown() {
 			code = command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding

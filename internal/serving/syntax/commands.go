@@ -18,6 +18,7 @@ type Command struct {
 
 	upperName  string
 	cellErrors bool
+	hasID      bool
 	build      func(*Translator)
 }
 
@@ -26,10 +27,11 @@ type flags uint8
 const (
 	readOnly   flags = 1 << iota
 	cellErrors       // its errors start as redis-cell's do
+	hasID            // so TH.ONCE cannot wrap it
 )
 
 func row(name string, arity int, f flags, build func(*Translator), syntax, summary string) *Command {
-	return &Command{name, arity, f&readOnly != 0, syntax, summary, strings.ToUpper(name), f&cellErrors != 0, build}
+	return &Command{name, arity, f&readOnly != 0, syntax, summary, strings.ToUpper(name), f&cellErrors != 0, f&hasID != 0, build}
 }
 
 var (
@@ -49,7 +51,9 @@ func init() {
 		row("th.reserve", 5, 0, (*Translator).reserve, "key hold n ttl_ms", "Debits n, which comes back unless it is settled in time."),
 		row("th.settle", 4, 0, (*Translator).settle, "key hold actual", "Closes a hold and charges the actual amount."),
 		row("th.all", -4, 0, (*Translator).all, "check [check ...]", "Charges every DEBIT, TAKE, WINDOW and RESERVE check, or none."),
-		row("th.once", -4, 0, (*Translator).once, "id ttl_ms command [argument ...]", "Runs a command once for each id."),
+		row("th.hold", -4, hasID, (*Translator).hold, "name ttl_ms check [check ...]", "Holds every DEBIT, TAKE and WINDOW check or none; raises and extends an open hold."),
+		row("th.close", -3, hasID, (*Translator).close, "name [KEEP ms] check [check ...]", "Settles a hold of TH.HOLD at the real amounts, once."),
+		row("th.once", -4, hasID, (*Translator).once, "id ttl_ms command [argument ...]", "Runs a command once for each id."),
 		row("th.inspect", -2, readOnly, (*Translator).inspect, "key [limit period_ms [BURST b]]", "Describes a key of any kind, and charges nothing."),
 		row("th.forget", 2, 0, (*Translator).forget, "id", "Forgets an id of TH.ONCE."),
 		row("cl.throttle", -5, cellErrors, (*Translator).throttle, "key max_burst count period [quantity]", "Applies a rate limit as redis-cell does."),

@@ -117,7 +117,7 @@ func (t *Translator) once() {
 		return
 	}
 	switch inner := Lookup(t.Args[0]); {
-	case inner == nil || inner == t.cmd:
+	case inner == nil || inner.hasID:
 		t.Fail(&NotInOnceError{t.Args})
 	case !inner.Accepts(len(t.Args)):
 		t.Fail(inner.ErrArity())

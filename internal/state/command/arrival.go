@@ -179,7 +179,7 @@ func (c Command) MayHaveID() bool {
 		return false
 	}
 	for part := range c.Parts() {
-		if kind := part.Kind(); kind == KindOnce || kind == KindCall && mentions(part, ".once") {
+		if kind := part.Kind(); kind == KindOnce || kind == KindCall && (mentions(part, ".once") || mentions(part, ".hold") || mentions(part, ".close")) {
 			return true
 		}
 	}

@@ -63,6 +63,8 @@ const (
 	KindMulti                    // MULTI..EXEC: any command but KindMulti, KindCommit and KindNumbered
 	KindCall                     // KindDeclare: see call.go
 	KindCommit                   // expectations, then writes: see commit.go
+	KindHold                     // TH.HOLD, only behind KindOnce: see joint.go
+	KindClose                    // TH.CLOSE, likewise
 )
 
 // The kinds of prefix, which wrap one command.
@@ -81,7 +83,7 @@ const (
 func (k Kind) IsOp() bool { return k >= KindAdd && k < OpKindsEnd }
 
 // IsGroup reports whether k is the kind of a group.
-func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindCommit }
+func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindClose }
 
 // FitsInTransaction reports whether a client's command of this kind may be a part of a KindMulti.
 func (k Kind) FitsInTransaction() bool { return mayHold(KindMulti, k) }
@@ -108,6 +110,8 @@ const (
 	FlagLT      // only if the new expiry is sooner
 	// FlagFacts says that an expectation has Facts.
 	FlagFacts
+	// FlagActual marks the parts of a KindClose: N is the real cost, in place of what was held.
+	FlagActual
 )
 
 // Probe is an amount that asks a bucket or a window for nothing, but as a charge does: it needs
@@ -183,6 +187,8 @@ var shapes = [kindMask + 1]struct {
 	KindCall:     {name: "call"},
 	KindCommit:   {name: "commit"},
 	KindAll:      {name: "th.all"},
+	KindHold:     {name: "th.hold"},
+	KindClose:    {name: "th.close"},
 	KindMGet:     {name: "mget"},
 	KindMSet:     {name: "mset"},
 	KindMDel:     {name: "del"},

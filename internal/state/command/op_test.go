@@ -12,6 +12,7 @@ func TestKindsKeepTheirNumbers(t *testing.T) {
 		27: "watch", 28: "expect version",
 
 		32: "th.all", 33: "mget", 34: "mset", 35: "del", 36: "exists", 37: "multi", 38: "call", 39: "commit",
+		40: "th.hold", 41: "th.close",
 		48: "th.once", 49: "numbered",
 	}
 	for kind := range Kind(len(shapes)) {

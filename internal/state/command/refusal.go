@@ -74,3 +74,9 @@ func LongestIDLifeMs(text string) (ms int64, ok bool) {
 	_, err := fmt.Sscanf(text, textTooLongLived+"an id lives at most %d ms", &ms)
 	return ms, err == nil
 }
+
+// NeedsUpgrade is a proposer's refusal of a command that the format in force does not have.
+var NeedsUpgrade = AppendError(nil, CodeErr, "TH.HOLD and TH.CLOSE need format 8: finish this cluster's upgrade from version 0.1")
+
+// BreaksRule reports the replies with ERR that are a proposer's, and no outcome. Another proposer may take the command.
+func (r Reply) BreaksRule() bool { return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) }

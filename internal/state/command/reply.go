@@ -31,6 +31,8 @@ const (
 	TypeDouble   // as TypeBulk
 	TypeMap      // as TypeArray, of names and values in turn
 	TypePairs    // as TypeArray; RESP3 puts each two elements in an array of their own
+	// TypeDraws is no reply, but what the record of an open joint hold has in place of one. It is encoded as TypeBulk is.
+	TypeDraws
 )
 
 // HasElements reports whether a value of this type is a head, which elements follow.
@@ -171,7 +173,7 @@ func (r Reply) Next() (v Value, rest Reply, ok bool) {
 	in := Reader{data: r}
 	switch v.Type = Type(in.Byte()); v.Type {
 	case TypeNil, TypeAgain, TypeNeedsRunner, TypeNilArray:
-	case TypeStatus, TypeBulk, TypeDouble:
+	case TypeStatus, TypeBulk, TypeDouble, TypeDraws:
 		v.Bytes = in.Bytes()
 	case TypeInt:
 		v.Int = in.Varint()
@@ -289,7 +291,7 @@ func (r Reply) String() string {
 		return "nil"
 	case TypeInt:
 		return strconv.FormatInt(v.Int, 10)
-	case TypeBulk, TypeDouble:
+	case TypeBulk, TypeDouble, TypeDraws:
 		return strconv.Quote(string(v.Bytes))
 	case TypeError:
 		if v.Code.IsVerbatim() {

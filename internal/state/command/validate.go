@@ -138,6 +138,8 @@ func (v *validator) command(parent Kind) error {
 
 func mayHold(parent, part Kind) bool {
 	switch part {
+	case KindHold, KindClose: // onceCommand takes these
+		return false
 	case KindCommit, KindInspect:
 		return parent == 0
 	case KindCall:
@@ -173,6 +175,8 @@ func mayHold(parent, part Kind) bool {
 func (v *validator) onceCommand() error {
 	id, ttlMs := v.Once()
 	switch {
+	case v.Kind().IsJoint():
+		return v.jointCommand(Joint{v.Kind(), id, ttlMs})
 	case !ValidName(id):
 		return errID
 	case !validPeriod(ttlMs):

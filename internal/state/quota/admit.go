@@ -247,6 +247,9 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		return Decision{Propose: inner} // without a number, so that it stores nothing
 	}
 	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {
+		if needsUpgrade(inner, a.summary.Format) {
+			return Decision{Refusal: command.NeedsUpgrade}
+		}
 		if refusal := a.config.checkLives(inner); refusal != nil {
 			if !a.find(inner) {
 				return Decision{Unsure: true, NeedsFinding: true}

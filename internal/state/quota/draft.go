@@ -307,6 +307,9 @@ func (d *Draft) Writes() int { return len(d.writes) }
 // Apply runs an ordinary command that is no transaction, and appends its reply.
 func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	m := d.m
+	if needsUpgrade(c, m.format) {
+		return append(dst, command.NeedsUpgrade...)
+	}
 	if c.Kind() == command.KindOnce && !d.remembers(c) && !d.mayWrap(c) {
 		return command.AppendError(dst, command.CodeErr, "TH.ONCE cannot wrap this command on a string, hash, list or sorted set")
 	}
@@ -382,7 +385,8 @@ func (d *Draft) remembers(once command.Command) bool {
 	id, _ := r.Once()
 	m.table.Hash(&m.partKey, spaceOnce, id)
 	earliest, _ := m.arrivalOf(once)
-	return decodeRemembered(m.table.Get(&m.partKey)).deadline > earliest
+	first := decodeRemembered(m.table.Get(&m.partKey))
+	return first.deadline > earliest && !(first.isOpenHold() && once.JointKind() != 0)
 }
 
 func (d *Draft) copiesOpaque(c command.Command) bool {

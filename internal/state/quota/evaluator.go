@@ -13,18 +13,21 @@ type evaluator struct {
 	draft *Draft
 
 	// Of the command in hand.
-	stamp   command.Time
-	late    lateness
-	out     command.Reply
-	checks  *checks
-	opened  []openedHold
-	usage   *usage.Sheet
-	answers bool // its reply is asked for
+	stamp     command.Time
+	late      lateness
+	out       command.Reply
+	checks    *checks
+	jointHold *jointHold
+	opened    []openedHold
+	usage     *usage.Sheet
+	answers   bool // its reply is asked for
 }
 
 // write runs the command that comes next, as a write.
 func (e *evaluator) write(r *command.Reader) {
 	switch kind := r.Kind(); {
+	case command.Command(r.Rest()).JointKind() != 0:
+		e.joint(r)
 	case kind == command.KindOnce:
 		e.once(r)
 	case kind == command.KindAll:

@@ -63,15 +63,18 @@ func (ks *keyspace) find(dst Finding, r command.Reader, stamp command.Time, most
 			body, need, earliest := r.OnceBody(), needNew, min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
 			first := decodeRemembered(ks.table.Get(&key))
 			repeat := first.reply != nil && first.deadline > earliest && ks.isFingerprintOf(first.fingerprint, body)
+			ofBody := needNew
 			if repeat && first.deadline > now {
-				need = needRenewal // it runs only if the id ends first
+				need, ofBody = needRenewal, needRenewal // it runs only if the id ends first
+			} else if ks.findOpenHold(first, body, now) {
+				need, ofBody = needRenewal, needSmallGrowth // one of its buckets or windows may have ended
 			}
 			ofID := ks.orCrowded(min(most, need), &key, id, rememberedBytes+maxReplyBytes(body))
 			f := found{need: ofID, repeat: repeat}
 			if need == needRenewal {
 				f.paidBytes = int32(onceGrowth(id, command.NewReader(body)).MemoryBytes)
 			}
-			dst = ks.find(append(dst, f), command.NewReader(body), stamp, min(most, need))
+			dst = ks.find(append(dst, f), command.NewReader(body), stamp, min(most, ofBody))
 		case kind.IsGroup():
 			r.Group()
 		default:

@@ -32,7 +32,7 @@ func mayCreate(op *command.Op) bool {
 		return spent(op) > 0
 	case command.KindWatch:
 		return op.N > 0
-	case command.KindDebit:
+	case command.KindDebit, command.KindSettle:
 		return op.N > 0 && op.Flags != 0
 	}
 	return false
@@ -129,7 +129,7 @@ func maxNextReplyBytes(r *command.Reader) int {
 	switch kind {
 	case command.KindMulti:
 		return groupReplyBytes + sum
-	case command.KindAll, command.KindMGet:
+	case command.KindAll, command.KindMGet, command.KindHold, command.KindClose:
 		return groupReplyBytes + parts*partReplyBytes
 	}
 	return groupReplyBytes

@@ -114,11 +114,14 @@ func (e *evaluator) judgeRepeat(op *command.Op, held int64) verdict {
 }
 
 // openHold remembers an amount that has just been debited.
-func (e *evaluator) openHold(op *command.Op, c *cell) {
+func (e *evaluator) openHold(op *command.Op, c *cell) { e.addHold(op, c, c.now.PlusMs(op.TTLMs), op.N) }
+
+// addHold writes the record of the hold that an op names, and puts it in its counter's tree.
+func (e *evaluator) addHold(op *command.Op, c *cell, deadline command.Time, amount int64) {
 	if c.holds.root == 0 {
 		c.holds.generation = uint64(c.now) + 1
 	}
-	key, h := e.holdKey(op.Key, op.Hold), hold{c.now.PlusMs(op.TTLMs), op.N, c.holds.generation}
+	key, h := e.holdKey(op.Key, op.Hold), hold{deadline, amount, c.holds.generation}
 	e.writeHold(&key, h)
 	e.opened = append(e.opened, openedHold{op.Key, op.Hold})
 	c.holds.root = e.deadlines.add(c.holds.root, h.deadline, h.amount)

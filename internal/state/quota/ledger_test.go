@@ -36,7 +36,7 @@ func expectLedgerOfTable(t *testing.T, m *Machine) {
 // With a tenant for every key and id, their room together is the machine's own figure.
 func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 	t.Parallel()
-	everything := sharing(1000, "a", "b", "c", "d")
+	everything := sharing(1000, "a", "b", "c", "d", "h", "i", "x", "y")
 	expectSum := func(m *Machine) {
 		expectLedgerOfTable(t, m)
 		var sum Footprint

@@ -80,6 +80,13 @@ func parse(line string) command.Command {
 	case "once":
 		words := strings.SplitN(rest, " ", 3)
 		return onceOf(words[0], number(words[1]), parse(words[2]))
+	case "hold", "close":
+		words := strings.SplitN(rest, " ", 3)
+		var checks []command.Command
+		for check := range strings.SplitSeq(words[2], ", ") {
+			checks = append(checks, parse(check))
+		}
+		return jointOf(map[string]command.Kind{"hold": command.KindHold, "close": command.KindClose}[word], words[0], number(words[1]), checks...)
 	case "all":
 		return parseGroup(command.KindAll, "", strings.Split(rest, ", "))
 	case "multi":

@@ -29,7 +29,7 @@ func stepOf(op *command.Op) command.Time {
 		return removalStep
 	case command.KindSet, command.KindTake, command.KindWindow, command.KindThrottle:
 		// An expiry in the past removes a key, and so does a refund that leaves nothing used.
-		if op.Flags.Any(command.FlagAt|command.FlagRefund) || op.Kind == command.KindThrottle && op.N < 0 {
+		if op.Flags.Any(command.FlagAt|command.FlagRefund|command.FlagActual) || op.Kind == command.KindThrottle && op.N < 0 {
 			return removalStep
 		}
 	}

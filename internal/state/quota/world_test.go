@@ -16,6 +16,7 @@ type world struct {
 	keys  int
 	// pools makes most commands work on holds, which need several to get interesting.
 	pools    bool
+	joints   bool // likewise, for joint holds
 	clients  [2]client
 	numbered []command.Command // sent before, and so liable to come again
 }
@@ -43,7 +44,7 @@ func (e event) applyTo(m *Machine) command.Reply {
 
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.keys, w.pools = 1+w.IntN(4), w.IntN(3) == 0
+	w.keys, w.pools, w.joints = 1+w.IntN(4), w.IntN(3) == 0, w.IntN(5) == 0
 	for i := range w.clients {
 		w.clients[i].id = command.NewSessionID(epoch, w.Uint64())
 	}
@@ -108,10 +109,15 @@ func (w *world) valid(build func() command.Command) command.Command {
 }
 
 func (w *world) unnumbered() command.Command {
+	if w.joints && w.IntN(3) > 0 {
+		return w.joint()
+	}
 	if w.pools && w.IntN(10) > 0 {
 		return w.op(pick(w, command.KindReserve, command.KindReserve, command.KindReserve, command.KindSettle, command.KindAdd, command.KindGet, command.KindWatch))
 	}
-	switch w.IntN(17) {
+	switch w.IntN(20) {
+	case 17, 18, 19:
+		return w.joint()
 	case 16:
 		return w.op(command.KindWatch)
 	case 0:
@@ -165,4 +171,19 @@ func (w *world) op(kind command.Kind) command.Command {
 		op.TTLMs += int64(at(w.nowMs-3) / command.Millisecond)
 	}
 	return op.Append(nil)
+}
+
+// joint mostly gives a key the same kind, so that later commands fit the hold. Its names are those of holds and ids too.
+func (w *world) joint() command.Command {
+	kinds := []command.Kind{command.KindDebit, command.KindTake, command.KindWindow, command.KindDebit}
+	checks := make([]command.Command, w.keys)
+	for i := range checks {
+		op, _ := w.op(kinds[(i+w.IntN(16)/15)%len(kinds)]).Op()
+		op.Key, op.Flags = []byte{'a' + byte(i)}, 0
+		checks[i] = op.Append(nil)
+	}
+	w.Shuffle(len(checks), func(i, j int) { checks[i], checks[j] = checks[j], checks[i] })
+	c := jointOf(pick(w, command.KindHold, command.KindHold, command.KindClose), pick(w, "a", "h", "i", "x", "x", "y"), 8+w.ttlMs(), checks...)
+	c.SetArrival(w.stamp() - 8*command.Millisecond)
+	return c
 }

@@ -63,7 +63,11 @@ func (g *guarded) denied(name string, lines ...string) {
 	w := g.login(name)
 	for _, line := range lines {
 		w.send(line, "MULTI", "GET a:budget", line, "EXEC", "TH.ONCE a:id 1000 "+line)
-		w.expect("-NOPERM…", "OK", "QUEUED", "-NOPERM…", "-EXECABORT…", "-NOPERM…")
+		inOnce := "-NOPERM…"
+		if strings.HasPrefix(line, "TH.HOLD") || strings.HasPrefix(line, "TH.CLOSE") {
+			inOnce = "-ERR …not allowed inside 'th.once'"
+		}
+		w.expect("-NOPERM…", "OK", "QUEUED", "-NOPERM…", "-EXECABORT…", inOnce)
 	}
 	g.login("default").play(`MGET a:budget b:budget → ["100" "100"]` + "\nTTL a:budget → -1\nDBSIZE → 2")
 }
@@ -74,6 +78,7 @@ var (
 	spending = []string{
 		"TH.DEBIT K 1", "TH.ADD K -1", "DECR K", "DECRBY K 1", "INCRBY K -1", "TH.RESERVE K h 1 1000", "TH.SETTLE K h 0",
 		"TH.TAKE K 0 1 1", "TH.WINDOW K 1 1 1", "CL.THROTTLE K 1 1 1 -5", "TH.ALL DEBIT a:x 0 DEBIT K 1",
+		"TH.HOLD a:x 1 DEBIT K 1", "TH.HOLD K 1 DEBIT a:x 1", "TH.CLOSE a:x DEBIT K 1", "TH.CLOSE K DEBIT a:x 1",
 	}
 	managing = []string{
 		"TH.ADD K 1", "INCR K", "INCRBY K 1", "DECRBY K -1", "SET K 1000", "SET K 1 NX", "SETNX K 1", "SETEX K 1 1", "PSETEX K 1 1",

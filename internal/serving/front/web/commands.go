@@ -68,7 +68,12 @@ func (a api) all(r *http.Request, user *auth.User) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	granted, parts, err := ask.ReadAll(reply, len(checks))
+	return renderChecks(reply, "granted", checks)
+}
+
+// renderChecks gives the first element of the reply that name.
+func renderChecks(reply command.Reply, verdictName string, checks []operation) (object, error) {
+	verdict, parts, err := ask.ReadAll(reply, len(checks))
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +83,7 @@ func (a api) all(r *http.Request, user *auth.User) (any, error) {
 			return nil, err
 		}
 	}
-	return object{"granted": granted, "replies": replies}, nil
+	return object{verdictName: verdict, "replies": replies}, nil
 }
 
 func readChecks(args arguments) (cmd command.Command, checks []operation, err error) {
@@ -88,12 +93,10 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 	}
 	cmd = command.AppendGroup(nil, command.KindAll, len(list))
 	for _, args := range list {
-		name, _ := text("op", args["op"])
-		check, known := operations[string(name)]
+		check, known := takeOperation(args)
 		if !known {
 			return nil, nil, badRequest(`a check's "op" must be debit, take, window or reserve`)
 		}
-		delete(args, "op")
 		op, err := check.op(args)
 		if err != nil {
 			return nil, nil, err
@@ -101,6 +104,14 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 		cmd, checks = op.Append(cmd), append(checks, check)
 	}
 	return cmd, checks, nil
+}
+
+// takeOperation removes a check's "op" from its fields.
+func takeOperation(args arguments) (check operation, known bool) {
+	name, _ := text("op", args["op"])
+	delete(args, "op")
+	check, known = operations[string(name)]
+	return check, known
 }
 
 // runOnce honours the request's Idempotency-Key, if it has one.
@@ -120,7 +131,12 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 	if err != nil {
 		return nil, err
 	}
-	if cmd = append(head, cmd...); head != nil { // its id is judged as of its arrival
+	return a.runDated(r, user, append(head, cmd...))
+}
+
+// runDated has a command's id and holds judged as of the request's arrival.
+func (a api) runDated(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
+	if cmd.Kind() == command.KindOnce {
 		at, doubt := limit.Arrival(r)
 		cmd.AddDoubt(doubt)
 		r = r.WithContext(ask.WithArrival(r.Context(), at))

@@ -167,6 +167,46 @@ paths:
               schema: {$ref: "#/components/schemas/AllReply"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/hold:
+    post:
+      operationId: hold
+      summary: Hold every check, or none
+      description: Opens, repeats, raises or extends the hold of that name. It is safe to repeat, and takes no Idempotency-Key.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Hold"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AllReply"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/close:
+    post:
+      operationId: close
+      summary: Settle a hold at the real amounts
+      description: Charges them even if the hold has lapsed. It is safe to repeat for keep_ms, and takes no Idempotency-Key.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Close"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CloseReply"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/set:
     post:
       operationId: set
@@ -430,6 +470,32 @@ components:
               - $ref: "#/components/schemas/TakeCheck"
               - $ref: "#/components/schemas/WindowCheck"
               - $ref: "#/components/schemas/ReserveCheck"
+    Hold:
+      type: object
+      additionalProperties: false
+      required: [name, ttl_ms, checks]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        ttl_ms: {$ref: "#/components/schemas/Milliseconds"}
+        checks: {$ref: "#/components/schemas/HeldChecks"}
+    Close:
+      type: object
+      additionalProperties: false
+      required: [name, checks]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        keep_ms: {type: integer, format: int64, minimum: 30000, description: How long a repeat gets the first reply. The default is 30000.}
+        checks: {$ref: "#/components/schemas/HeldChecks"}
+    HeldChecks:
+      type: array
+      description: Each has a different key.
+      minItems: 1
+      maxItems: 64
+      items:
+        oneOf:
+          - $ref: "#/components/schemas/DebitCheck"
+          - $ref: "#/components/schemas/TakeCheck"
+          - $ref: "#/components/schemas/WindowCheck"
     DebitCheck:
       type: object
       additionalProperties: false
@@ -547,6 +613,18 @@ components:
       required: [granted, replies]
       properties:
         granted: {type: boolean}
+        replies:
+          type: array
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/Balance"
+              - $ref: "#/components/schemas/Rate"
+    CloseReply:
+      type: object
+      additionalProperties: false
+      required: [found, replies]
+      properties:
+        found: {type: boolean, description: Whether the hold was open. The amounts are charged either way.}
         replies:
           type: array
           items:

@@ -50,18 +50,27 @@ func (a api) decode(r *http.Request, user *auth.User, use func(arguments) error)
 	return use(args)
 }
 
-// op accepts exactly the operation's fields.
-func (o operation) op(args arguments) (command.Op, error) {
-	op := command.Op{Kind: o.kind}
+// checkFields accepts exactly the operation's fields.
+func (o operation) checkFields(args arguments) error {
 	for _, name := range o.required {
 		if args[name] == nil {
-			return op, badRequest("%q is required", name)
+			return badRequest("%q is required", name)
 		}
 	}
-	for name, value := range args {
+	for name := range args {
 		if name != o.optional && !slices.Contains(o.required, name) || name == "" {
-			return op, badRequest("%.64q is not a field of this command", name)
+			return badRequest("%.64q is not a field of this command", name)
 		}
+	}
+	return nil
+}
+
+func (o operation) op(args arguments) (command.Op, error) {
+	op := command.Op{Kind: o.kind}
+	if err := o.checkFields(args); err != nil {
+		return op, err
+	}
+	for name, value := range args {
 		if err := setField(&op, name, value); err != nil {
 			return op, err
 		}

@@ -64,6 +64,8 @@ func New(config Config) http.Handler {
 		mux.Handle("POST /v1/"+name, a.endpoint(a.single(name)))
 	}
 	mux.Handle("POST /v1/all", a.endpoint(a.all))
+	mux.Handle("POST /v1/hold", a.endpoint(a.joint(command.KindHold, "granted")))
+	mux.Handle("POST /v1/close", a.endpoint(a.joint(command.KindClose, "found")))
 	mux.Handle("GET /v1/get", a.endpoint(a.get))
 	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
 	mux.HandleFunc(gatePath, a.gate)

@@ -39,6 +39,13 @@ func TestEveryEndpoint(t *testing.T) {
 		`{"balance":9223372036854775865,"held":1,"holds":[{"amount":1,"count":1,"ttl_ms":9}],"kind":"counter","more_holds":false,"ttl_ms":-1}`)
 	f.expect(`GET /v1/inspect?key=t&limit=6&period_ms=60000&burst=3`, 200, `{"kind":"bucket","remaining":1,"ttl_ms":20000}`)
 	f.expect(`GET /v1/inspect?key=w`, 200, `{"kind":"window","ttl_ms":50000,"used":2}`)
+	f.expect(`POST /v1/set {"key":"m","value":60}`, 200, `{}`)
+	f.expect(`POST /v1/hold {"name":"r","ttl_ms":1000,"checks":[{"op":"debit","key":"m","n":50},{"op":"window","key":"x","n":5,"limit":9,"period_ms":60000}]}`, 200,
+		`{"granted":true,"replies":[{"balance":10,"granted":true},{"granted":true,"remaining":4,`)
+	for range 2 {
+		f.expect(`POST /v1/close {"name":"r","keep_ms":60000,"checks":[{"op":"debit","key":"m","n":20},{"op":"window","key":"x","n":2,"limit":9,"period_ms":60000}]}`, 200,
+			`{"found":true,"replies":[{"balance":40,"granted":true},{"granted":true,"remaining":7,`)
+	}
 	f.expect(`POST /v1/debit {"key":"w","n":1}`, 409, `"WRONGTYPE"`)
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":true}`)
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":false}`)
@@ -68,6 +75,12 @@ func TestBadInputIsRefusedByHandlerAndDescriptionAlike(t *testing.T) {
 		`POST /v1/debit {"key":"b","n":1,"":1}`:                             `is not a field`,
 		`POST /v1/debit [1]`:                                                `one JSON object`,
 		`POST /v1/take {"key":"t","n":1,"limit":1,"period_ms":1,"burst":0}`: `at least 1`,
+		`POST /v1/hold {"name":"r","checks":[]}`:                            `ttl_ms\" is required`,
+		`POST /v1/hold {"name":"r","ttl_ms":1,"checks":[]}`:                 `1 to 64 checks`,
+		`POST /v1/close {"name":"r","ttl_ms":1,"checks":[]}`:                `is not a field`,
+		`POST /v1/close {"name":"r","keep_ms":1,"checks":[]}`:               `keep_ms must be 30000`,
+		`POST /v1/close {"name":"r","checks":[{"op":"add"}]}`:               `check 1: `,
+		`POST /v1/close {"name":"r","checks":[{"op":"debit","key":"b"}]}`:   `check 1: \"n\" is required`,
 		`POST /v1/all {"checks":[]}`:                                        `1 to 64 checks`,
 		`POST /v1/all {"checks":[{"key":"b","n":1}]}`:                       `must be debit`,
 		`POST /v1/all {"checks":[{"op":"add","key":"b","n":1}]}`:            `not allowed inside`,

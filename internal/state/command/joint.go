@@ -1,0 +1,137 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// A joint hold takes budgets, buckets and windows under one name. TH.HOLD opens or raises it, and TH.CLOSE settles it.
+//
+// Its name is an id, so each command is a group behind the head of a TH.ONCE, and nowhere else. The name therefore
+// conflicts, obeys prefixes and counts for a tenant as any id does, and each try is dated.
+//
+//	TH.HOLD   name, the hold's life;    KindHold of KindReserve, KindTake and KindWindow
+//	TH.CLOSE  name, the receipt's life; KindClose of KindSettle, KindTake and KindWindow, all with FlagActual
+//
+// On a budget it is an ordinary hold of the same name, which its op spells out.
+
+// ReceiptLifeMs is how long a TH.CLOSE is remembered, unless it asks for longer.
+const ReceiptLifeMs = 30_000
+
+// Joint encodes a TH.HOLD or a TH.CLOSE.
+type Joint struct {
+	Kind   Kind // KindHold or KindClose
+	Name   []byte
+	LifeMs int64 // of the hold, or of the receipt
+}
+
+// AppendHead starts the command. The caller then appends exactly that many checks.
+func (j Joint) AppendHead(dst []byte, checks int) Command {
+	return AppendGroup(AppendOnce(dst, j.Name, j.LifeMs), j.Kind, checks)
+}
+
+// AppendCheck appends the part that stands for a KindDebit, KindTake or KindWindow.
+func (j Joint) AppendCheck(dst []byte, check Op) Command {
+	if j.Kind == KindClose {
+		check.Flags = FlagActual
+	}
+	if check.Kind == KindDebit {
+		check.Kind, check.Hold, check.TTLMs = j.Kind.onBudget(), j.Name, j.LifeMs
+	}
+	return check.Append(dst)
+}
+
+// IsJoint reports whether k is the kind of the group in a TH.HOLD or a TH.CLOSE.
+func (k Kind) IsJoint() bool { return k == KindHold || k == KindClose }
+
+// FitsInJoint reports whether AppendCheck takes a check of this kind.
+func (k Kind) FitsInJoint() bool { return k == KindDebit || k == KindTake || k == KindWindow }
+
+// onBudget is the kind of a joint command's parts on counters.
+func (k Kind) onBudget() Kind {
+	if k == KindHold {
+		return KindReserve
+	}
+	return KindSettle
+}
+
+// JointKind returns KindHold or KindClose for such a command without a number, and otherwise zero.
+func (c Command) JointKind() Kind {
+	if c.Kind() != KindOnce {
+		return 0
+	}
+	r := Reader{data: c}
+	if r.Once(); !r.Kind().IsJoint() {
+		return 0
+	}
+	return r.Kind()
+}
+
+// HasJoint reports whether a command without a number is a TH.HOLD or a TH.CLOSE, or a transaction with one.
+func (c Command) HasJoint() bool {
+	if c.Kind() != KindMulti {
+		return c.JointKind() != 0
+	}
+	for part := range c.Parts() {
+		if part.JointKind() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// jointCommand checks what follows the name and the life.
+func (v *validator) jointCommand(j Joint) error {
+	if v.data[v.at] != byte(j.Kind) {
+		return errMalformed
+	}
+	_, checks := v.Group()
+	switch v.ops += checks; {
+	case !ValidName(j.Name):
+		return errHold
+	case !validPeriod(j.LifeMs):
+		return errTTL
+	case checks == 0 || checks > MaxChecks:
+		return fmt.Errorf("'%v' takes 1 to %d checks", j.Kind, MaxChecks)
+	case v.ops > MaxOps:
+		return errTooMany
+	}
+	keys := make([][]byte, 0, 8)
+	for i := range checks {
+		if err := v.jointCheck(j); err != nil {
+			return fmt.Errorf("check %d: %w", i+1, err)
+		}
+		if other := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, v.last.Key) }); other >= 0 {
+			return fmt.Errorf("checks %d and %d have the same key; give each key once", other+1, i+1)
+		}
+		keys = append(keys, v.last.Key)
+	}
+	return nil
+}
+
+func (v *validator) jointCheck(j Joint) error {
+	if v.Done() || v.data[v.at]&strictBit != 0 {
+		return errMalformed
+	}
+	op, flags := &v.last, Flags(0)
+	if v.Op(op); j.Kind == KindClose {
+		flags = FlagActual
+	}
+	isOwnHold := op.Kind == j.Kind.onBudget() && bytes.Equal(op.Hold, j.Name) && (op.Kind == KindSettle || op.TTLMs == j.LifeMs)
+	switch {
+	case op.Flags != flags, !isOwnHold && op.Kind != KindTake && op.Kind != KindWindow:
+		return errMalformed
+	case !ValidName(op.Key):
+		return errKey
+	}
+	return op.validateCharge()
+}
+
+// CheckReceiptLife is for the argument of that name, with which a client asks for a longer receipt.
+func CheckReceiptLife(argument string, lifeMs int64) error {
+	if lifeMs < ReceiptLifeMs || lifeMs > MaxPeriodMs {
+		return fmt.Errorf("%s must be %d to %d ms", argument, ReceiptLifeMs, int64(MaxPeriodMs))
+	}
+	return nil
+}

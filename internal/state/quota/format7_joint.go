@@ -1,0 +1,11 @@
+package quota
+
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// needsUpgrade reports that a command without a number must stay out of the log, since version 0.1 could not read it.
+func needsUpgrade(c command.Command, inForce format.Number) bool {
+	return inForce < format.Eight && c.HasJoint()
+}
