@@ -23,6 +23,8 @@ since it may have forgotten a clean vote.
 
 ## A wider case, which is not proved impossible
 
+It has since been mended ([1620](1620-closing-old-stamps.md)).
+
 The coordinator falls back on the stamp whenever the proposer is gone and the votes leave the question open. That includes a batch
 that was merely held up, while D, E and C placed a read that missed it. There the history does hold evidence: three replicas had
 passed the stamp without two clean votes, so the command cannot have been chosen fast.

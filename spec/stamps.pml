@@ -13,8 +13,10 @@
  *   - no command runs at a time before one that precedes it was sent, so a key lives its
  *     whole life after the last read that missed it.
  *
- * The last two do not hold for a stamp that is kept because its proposer is gone, and the
+ * The second does not hold for a frozen stamp that is kept because its proposer is gone, and the
  * votes that can be heard leave open whether it was answered. WEAKEN=NO_EXCUSE shows that case.
+ *
+ * Other batches, which conflict with neither command, show only in that their voters have passed the first time.
  */
 #include "common.h"
 
@@ -29,6 +31,11 @@
 #define READS_PAST_DOUBT	9	/* votes count although an undecided one precedes them */
 #define IGNORES_STAMPS		10	/* an extension's time is before a stamp that its coordinator has seen */
 #define NO_EXCUSE		11
+#define FORGETS_CLOSING		12	/* a coordinator keeps a stamp that the history has closed */
+#define CLOSES_ON_FEWER		13	/* one voter fewer closes a time */
+#define CLOSES_PAST_DOUBT	14	/* a time is closed although a command with that stamp is undecided */
+#define PLACES_UNPASSED		15	/* a command is placed before enough voters have passed the time of its sending */
+#define CLEAN_AFTER_PASSING	16	/* a voter calls a stamp clean that it has passed */
 
 #define SPARE	((MAJORITY - 1) / 2)
 #define FAST	(N - SPARE)
@@ -46,7 +53,8 @@ short replica[N];
 #define votedAt(i, c)	(replica[i] >> 3 * (c) + 2 & 1)
 #define second(i)	(replica[i] >> 6 & 1)	/* the later of its votes, if it has cast both */
 #define clock(i)	(replica[i] >> 7 & 1)
-#define base(i)		(replica[i] >> 8)
+#define passed(i)	(replica[i] >> 8 & 1)	/* it has voted on some batch with the later stamp */
+#define base(i)		(replica[i] >> 9)
 #define inBase(i, c)	(extension[c] != 0 && extension[c] <= base(i))
 
 /* What a proposer has done with its command. */
@@ -60,13 +68,14 @@ byte word[2];
 /* The history. extension is zero until the command is placed. */
 byte length, extension[2];
 bit first, runsAt[2], guessed[2], historyTime[3];
+bit closed;	/* no command with the first stamp can be answered, unless it is placed already */
 
 /* What a coordinator makes of a command. */
 #define REST		0
 #define PICKED		1
 #define UNDECIDED	2
 
-hidden byte i, j, c, clean, unclean, voted, atStamp, atTime, inView, heard, verdict[2], placed[2], guess[2], late[2], time;
+hidden byte i, j, c, clean, unclean, voted, atStamp, atTime, inView, heard, verdict[2], placed[2], guess[2], late[2], time, closes, atFirst[2];
 hidden short swap;
 byte who, which, read, own, told, gone;
 
@@ -86,7 +95,7 @@ inline tidy() {
 		:: else
 		fi;
 		if
-		:: vote(i, 0) != 0 && vote(i, 1) != 0 -> replica[i] = replica[i] & 127
+		:: vote(i, 0) != 0 && vote(i, 1) != 0 -> replica[i] = replica[i] & (127 | 256)
 		:: else
 		fi
 	}
@@ -101,12 +110,8 @@ inline tidy() {
 		if
 		:: extension[c] != 0 ->
 			assert(word[c] != LEARNED || runsAt[c] == stamp[c]);
-			if
-			:: !guessed[c] || weak(NO_EXCUSE) ->
-				assert(runsAt[c] >= sentAt[c]);
-				assert(first == c || guessed[first] || runsAt[c] >= sentAt[first])
-			:: else
-			fi
+			assert(runsAt[c] >= sentAt[c] || guessed[c] && !weak(NO_EXCUSE));
+			assert(first == c || runsAt[c] >= (sentAt[first] && runsAt[first]))
 		:: else
 		fi;
 		/* A learner waits for the bases of the votes, and for nothing else. */
@@ -123,17 +128,18 @@ inline tidy() {
 
 inline cast(i, c) {
 	time = (weak(FORGETS_BASE_TIME) -> clock(i) : max(clock(i), historyTime[base(i)]));
+	time = max(time, (passed(i) && !weak(CLEAN_AFTER_PASSING)));
 	if
 	:: stamp[c] < time && !weak(LATE_VOTED_CLEAN) || vote(i, 1 - c) != 0 && !inBase(i, 1 - c) -> clean = UNCLEAN
 	:: else -> clean = (inBase(i, 1 - c) -> CLEAN_AFTER : CLEAN)
 	fi;
-	replica[i] = replica[i] | (clean | time << 2) << 3 * c | (vote(i, 1 - c) != 0 && c == 1) << 6;
+	replica[i] = replica[i] | (clean | time << 2) << 3 * c | (vote(i, 1 - c) != 0 && c == 1) << 6 | stamp[c] << 8;
 	printf("replica %d votes %d on command %d at time %d\n", i, clean, c, time)
 }
 
 /* The proposer bears out its own stamp, whether or not its vote has been read. */
 inline judge(c) {
-	clean = 0; unclean = 0; voted = 0; atStamp = 1; atTime = 1;
+	clean = 0; unclean = 0; voted = 0; atStamp = 1; atTime = 1; atFirst[c] = 1;
 	for (i : 0 .. N - 1) {
 		if
 		:: reads(i) && vote(i, c) != 0 ->
@@ -141,6 +147,7 @@ inline judge(c) {
 			clean = clean + (vote(i, c) >= CLEAN);
 			unclean = unclean + (vote(i, c) == UNCLEAN);
 			atStamp = atStamp + (i != c && votedAt(i, c) <= stamp[c]);
+			atFirst[c] = atFirst[c] + (i != c && votedAt(i, c) == 0);
 			atTime = atTime + (i != c && votedAt(i, c) <= max(time, stamp[c]))
 		:: else
 		fi
@@ -148,7 +155,7 @@ inline judge(c) {
 	late[c] = stamp[c] < time;
 	guess[c] = 0;
 	if
-	:: extension[c] != 0 || clean < MAYBE -> verdict[c] = REST
+	:: extension[c] != 0 || clean < MAYBE || closed && stamp[c] == 0 && !weak(FORGETS_CLOSING) -> verdict[c] = REST
 	:: else ->
 		if
 		:: unclean > SPARE - weak(RESTAMPS_ON_FEWER) && unclean > 0 || told && word[c] == GIVEN_UP -> verdict[c] = REST
@@ -161,6 +168,22 @@ inline judge(c) {
 		fi
 	fi;
 	placed[c] = extension[c] == 0 && (verdict[c] == PICKED || verdict[c] == REST && (atTime >= MAJORITY || weak(PLACES_UNCONFIRMED)))
+}
+
+/* The first time is closed once enough voters have passed it, and nothing with that stamp is in doubt. Whatever may have been sent later waits for that. */
+inline awaitClosing() {
+	heard = 0;
+	for (i : 0 .. N - 1) { heard = heard + (reads(i) && passed(i)) }
+	closes = heard >= PLACE - weak(CLOSES_ON_FEWER);
+	for (c : 0 .. 1) { closes = closes && (stamp[c] == 1 || verdict[c] != UNDECIDED && !guess[c] || weak(CLOSES_PAST_DOUBT)) }
+	for (c : 0 .. 1) {
+		if
+		:: !closes && !weak(PLACES_UNPASSED) && (stamp[c] == 1 || verdict[c] == REST && atFirst[c] < MAJORITY) ->
+			placed[c] = 0;
+			verdict[c] = (verdict[c] == PICKED -> UNDECIDED : verdict[c])
+		:: else
+		fi
+	}
 }
 
 /* A vote log counts only up to its first clean vote on a command that is undecided. */
@@ -188,10 +211,12 @@ inline extend() {
 		for (c : 0 .. 1) { time = (reads(i) && vote(i, c) != 0 && extension[c] == 0 && !weak(IGNORES_STAMPS) -> max(time, stamp[c]) : time) }
 	}
 	judge(0); judge(1);
+	awaitClosing();
 	countInView(0); countInView(1);
 	if
 	:: placed[0] || placed[1] ->
 		length++;
+		closed = closed || closes;
 		historyTime[length] = max(historyTime[length - 1], time);
 		for (c : 0 .. 1) { if :: placed[c] && verdict[c] == PICKED -> place(c) :: else fi }
 		for (c : 0 .. 1) { if :: placed[c] && verdict[c] == REST -> place(c) :: else fi }
@@ -216,7 +241,7 @@ end:	do
 		choose(who, 0, N - 1); choose(which, 0, 1); choose(own, clock(who), max(clock(who), now)); choose(read, base(who), length);
 		d_step {
 			swap = replica[who];
-			replica[who] = replica[who] & 127 | own << 7 | read << 8;
+			replica[who] = replica[who] & (127 | 256) | own << 7 | read << 9;
 			if
 			:: !sent[which] && who == which -> sent[who] = 1; sentAt[who] = now; stamp[who] = clock(who); cast(who, which)
 			:: sent[which] && vote(who, which) == 0 && !inBase(who, which) -> cast(who, which)
@@ -225,6 +250,7 @@ end:	do
 			tidy()
 		}
 	}
+	:: atomic { now -> choose(who, 0, N - 1); d_step { replica[who] = replica[who] | 256; tidy() } }
 	:: atomic {
 		choose(which, 0, 1); choose(told, 0, 1);
 		d_step {

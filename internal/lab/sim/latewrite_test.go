@@ -178,7 +178,9 @@ func TestAKeyThatIsHeldUpAndLosesItsProposer(t *testing.T) {
 		t.runFor(300 * ms)
 		t.replyTo(get("k"))
 	})
-	knownbug.Expect(t, "A write that was held up can live less, if its replica and another then fail.", func() error { return requireNoLoss(lost) })
+	if err := requireNoLoss(lost); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAKeyFromAFrozenPairThatLosesItsProposer(t *testing.T) {

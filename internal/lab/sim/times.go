@@ -103,12 +103,12 @@ func (o *oracle) checkTime(c *proposal, b *paxos.Batch) {
 	}
 	switch {
 	case max(from.reached, missedAt)-c.time <= tolerance:
-	case from.guessed:
-		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
-	case from.reached-c.time > tolerance:
-		o.w.failf("%v ran at a time %v before it was proposed", c, time.Duration(from.reached-c.time))
-	default:
+	case missedAt-c.time > tolerance:
 		o.w.failf("%v ran at a time %v before a command that did not see it was proposed", c, time.Duration(missedAt-c.time))
+	case from.guessed: // the stamp was old from the start, and a second voter called it clean
+		o.w.reach("ran a command at a stamp that was too old, for want of its proposer")
+	default:
+		o.w.failf("%v ran at a time %v before it was proposed", c, time.Duration(from.reached-c.time))
 	}
 }
 

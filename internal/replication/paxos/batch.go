@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
@@ -32,6 +33,8 @@ type Batch struct {
 	// Stamp is the time of its commands, by the owner's clock. A Join has none, because a replica
 	// that is starting has not compared its clock with anybody's.
 	Stamp int64
+	// distance is its proposer's round trip to a majority, in whole milliseconds. Format 7 has none.
+	distance uint16
 	// Perishable, like Stamp, is for the state machine: the commands are not to run if they are applied long after it.
 	Perishable bool
 	// format, if not zero, is one that a barrier puts in force. A Join's counts only if none is yet.
@@ -96,8 +99,8 @@ func (d *BatchBuilder) Len() int { return d.count }
 // Bytes returns their size.
 func (d *BatchBuilder) Bytes() int { return len(d.commands) }
 
-// perishableBit shares a byte with the kind.
-const perishableBit = 1 << 6
+// These share a byte with the kind.
+const perishableBit, distanceBit = 1 << 6, 1 << 7
 
 // batchHeaderBytes is the most that precedes a batch's commands.
 const batchHeaderBytes = 56
@@ -107,12 +110,18 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 	w := make(wire.Writer, 0, batchHeaderBytes+len(d.commands))
 	h.Lane.write(&w)
 	w.Uint(h.Position)
+	kind := byte(h.Kind)
 	if d.Perishable {
-		w.Byte(byte(h.Kind) | perishableBit)
-	} else {
-		w.Byte(byte(h.Kind))
+		kind |= perishableBit
 	}
+	if h.distance != 0 {
+		kind |= distanceBit
+	}
+	w.Byte(kind)
 	w.Fixed(uint64(h.Stamp))
+	if h.distance != 0 {
+		w.Int(int(h.distance))
+	}
 	if h.Kind == Join {
 		h.secret.Write(&w)
 	}
@@ -138,7 +147,10 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	b := &Batch{encoded: r.Rest(), Lane: readLaneID(r), Position: r.Uint()}
 	b.sum = checksum(b.encoded)
 	kind := r.Byte()
-	b.Kind, b.Perishable, b.Stamp = BatchKind(kind&^perishableBit), kind&perishableBit != 0, int64(r.Fixed())
+	b.Kind, b.Perishable, b.Stamp = BatchKind(kind&^(perishableBit|distanceBit)), kind&perishableBit != 0, int64(r.Fixed())
+	if kind&distanceBit != 0 {
+		b.distance = uint16(r.Below(math.MaxUint16 + 1))
+	}
 	if b.Kind == Join {
 		b.secret = keyed.Read(r)
 	}

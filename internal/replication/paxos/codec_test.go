@@ -30,7 +30,7 @@ func someParts() []part {
 func everyMessage() []message {
 	lane := LaneID{2, 3<<32 | 77}
 	b1, b2 := ballot{4, lane}, ballot{5, LaneID{1, 8 << 32}}
-	run := []*extension{{21, b2, b1, someParts(), 0b10, moment{}}, {22, b2, b2, []part{}, 0b1000101, moment{1 << 60, 1<<60 - 30}}}
+	run := []*extension{{21, b2, b1, someParts(), 0b10, moment{}}, {22, b2, b2, []part{}, 0b1000101, moment{1 << 60, 1<<60 - 30, 3}}}
 	incarnations, far := rejoin.Incarnations{1, 2, 3, 4, 5, 6, 7}, rejoin.Progress{Incarnation: 9 << 32, Syncs: 1000}
 	v := vote{lane, 14, 15, firstBits(70), false, 0}
 	return []message{

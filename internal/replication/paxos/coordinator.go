@@ -35,6 +35,10 @@ type leadership struct {
 	joined rejoin.Incarnations
 	// eraStart is the index of the history's last extension with a barrier.
 	eraStart uint64
+	// closedBefore is the highest of the extensions after that one.
+	closedBefore int64
+	// wantsBarrier means that a late batch waits for some batch with a fresh stamp, and that none is on its way.
+	wantsBarrier bool
 	// formatAt is the index of the last that may change the format. The next must be in the new one, which may not be used until it is chosen.
 	formatAt   uint64
 	extendedAt time.Duration
@@ -45,6 +49,7 @@ func (c *coordinator) leads() bool { return c.lead != nil }
 // begin starts a ballot from the history that phase 1 adopted, and returns its first phase 2a.
 func (c *coordinator) begin(b ballot, adopted []*extension) *extend {
 	c.lead = &leadership{ballot: b, length: c.base.length, lastOrigin: c.base.origin, joined: c.base.joined, eraStart: c.base.eraStart}
+	c.lead.closedBefore = c.base.closedBefore
 	for _, l := range c.lanes.all {
 		l.placed, l.doubt = l.settled, doubt{}
 		for _, s := range l.slots {
@@ -83,6 +88,7 @@ func (c *coordinator) extend(now time.Duration, holders rejoin.Set) *extend {
 	if c.base.length < c.lead.formatAt {
 		return nil
 	}
+	c.lead.wantsBarrier = false
 	judge := c.newJudge()
 	parts := c.provedSafe(&judge)
 	if parts == nil {
@@ -109,18 +115,18 @@ func (c *coordinator) provedSafe(judge *stampJudge) []part {
 	if len(voters) < c.cfg.quorum().place {
 		return nil
 	}
-	open := func(l *lane) bool { return l.id.Incarnation >= c.lead.joined[l.id.Replica] }
-	if !slices.ContainsFunc(c.lanes.all, func(l *lane) bool { return open(l) && c.votedThrough(l, voters, judge) > l.placed }) {
+	if !slices.ContainsFunc(c.lanes.all, func(l *lane) bool { return c.open(l) && c.votedThrough(l, voters, judge) > l.placed }) {
 		return nil
 	}
+	judge.findPassed(voters)
 	// The picks come first, since those that are undecided limit which votes count for the rest.
 	parts := make([]part, 0, len(c.lanes.all))
 	for _, l := range c.lanes.all {
-		if open(l) {
+		if c.open(l) {
 			parts = append(parts, part{lane: l.id, picks: c.maybeChosen(l, voters, judge)})
 		}
 	}
-	advances := false
+	advances := judge.holdBack(parts, voters)
 	for i := range parts {
 		l := c.lanes.find(parts[i].lane)
 		parts[i].through = max(l.placed, judge.confirmedThrough(l, c.votedThrough(l, voters, judge)))
@@ -131,6 +137,9 @@ func (c *coordinator) provedSafe(judge *stampJudge) []part {
 	}
 	return slices.DeleteFunc(parts, func(p part) bool { return p.last() <= c.lanes.find(p.lane).placed })
 }
+
+// open reports that no Join in the history has closed the lane.
+func (c *coordinator) open(l *lane) bool { return l.id.Incarnation >= c.lead.joined[l.id.Replica] }
 
 // countedVoters lists the replicas whose vote logs may be relied on.
 func (c *coordinator) countedVoters(ids []int) []int {
@@ -195,10 +204,12 @@ func (c *coordinator) outdated(id int, v *heardVote) bool {
 
 // place adds an extension to the coordinator's history.
 func (c *coordinator) place(e *extension) {
+	c.lead.closedBefore = max(c.lead.closedBefore, e.moment.closedBefore)
 	for _, p := range e.parts {
 		l := c.lanes.find(p.lane)
 		if l.holdsBarrier(l.placed+1, p.through) {
 			c.lead.eraStart = e.index
+			c.lead.closedBefore = 0
 		}
 		if l.holdsFormat(l.placed+1, p.through, c.base) {
 			c.lead.formatAt = e.index

@@ -34,8 +34,9 @@ type Cover struct {
 	joinedAt places
 	parts    []part
 	terms    terms
-	// sinceBarrier counts the extensions after the last barrier.
+	// sinceBarrier counts the extensions after the last barrier, and closedBefore is the highest of theirs.
 	sinceBarrier uint64
+	closedBefore int64
 	// chosenIn is any one of the ballots that chose the last extension, or zero if none is known.
 	chosenIn ballot
 }
@@ -46,6 +47,7 @@ func (n *Node) Cover() Cover {
 	b := n.base
 	c := Cover{Base: b.length, Identity: b.identity, Format: b.format, origin: b.origin, joined: b.joined, joinedAt: b.joinedAt, sinceBarrier: b.length - b.eraStart, chosenIn: b.chosenIn}
 	c.terms = b.terms
+	c.closedBefore = b.closedBefore
 	for _, l := range n.lanes.all {
 		p := part{lane: l.id, through: l.settled}
 		for _, s := range l.slots {
@@ -78,7 +80,7 @@ func (n *Node) AtBase() bool {
 }
 
 func (c Cover) base() *base {
-	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt, terms: c.terms}
+	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt, terms: c.terms, closedBefore: c.closedBefore}
 }
 
 // Refounded returns the cover from which a new cluster starts with the same
@@ -97,6 +99,8 @@ func (c Cover) Rekeyed(rest []byte) Cover {
 	return c
 }
 
+func (c Cover) mayCloseStamps() bool { return c.Format >= format.Eight && c.sinceBarrier > 0 }
+
 // Encode returns the form that ParseCover reads.
 func (c Cover) Encode() []byte {
 	var w wire.Writer
@@ -109,6 +113,9 @@ func (c Cover) Encode() []byte {
 	w.Uint(c.sinceBarrier)
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
+	if c.mayCloseStamps() {
+		w.Fixed(uint64(c.closedBefore))
+	}
 	// These seldom change and so come last, because a catalog keeps what its covers end with only once.
 	c.joinedAt.write(&w)
 	c.Identity.Secrets.Entries.Write(&w)
@@ -141,6 +148,9 @@ func ParseCover(b []byte) (Cover, error) {
 	}
 	if len(r.Rest()) > 0 {
 		c.Format = format.Read(r)
+	}
+	if c.mayCloseStamps() {
+		c.closedBefore = int64(r.Fixed())
 	}
 	if len(r.Rest()) > 0 {
 		c.joinedAt = readPlaces(r)

@@ -59,7 +59,7 @@ func (e *extension) write(w *wire.Writer) {
 	w.Uint(e.index)
 	e.origin.write(w)
 	flags := int(e.holders) << 1
-	if e.moment.time != 0 {
+	if e.moment != (moment{}) {
 		flags |= hasMoment
 	}
 	if e.previous == e.origin {
@@ -71,6 +71,7 @@ func (e *extension) write(w *wire.Writer) {
 	if flags&hasMoment != 0 {
 		w.Fixed(uint64(e.moment.time))
 		w.Uint(uint64(e.moment.time - e.moment.lateBefore))
+		w.Uint(uint64(e.moment.time - e.moment.closedBefore))
 	}
 	writeParts(w, e.parts)
 }
@@ -85,7 +86,8 @@ func readExtension(r *wire.Reader) *extension {
 	if flags&hasMoment != 0 {
 		e.moment.time = int64(r.Fixed())
 		e.moment.lateBefore = e.moment.time - int64(r.Uint())
-		r.Require(e.moment.time != 0)
+		e.moment.closedBefore = e.moment.time - int64(r.Uint())
+		r.Require(e.moment != moment{})
 	}
 	e.parts = readParts(r)
 	return e

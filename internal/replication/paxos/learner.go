@@ -24,6 +24,8 @@ type base struct {
 	terms terms
 	// eraStart is the index of the last extension that held a barrier.
 	eraStart uint64
+	// closedBefore is the highest of the extensions after that one.
+	closedBefore int64
 	// What its Joins have decided.
 	identity Identity
 	joined   rejoin.Incarnations
@@ -166,6 +168,7 @@ func (l *learner) settle(c *chosen) *settlement {
 	}
 	l.base.terms = l.base.terms.reachedBy(c.holders)
 	l.base.length, l.base.origin, l.base.chosenIn = c.index, c.origin, c.ballot
+	l.base.closedBefore = max(l.base.closedBefore, c.moment.closedBefore)
 	delete(l.known, c.index)
 	delete(l.proposal.extensions, c.index)
 	if barriers != nil {
@@ -199,6 +202,7 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 	out.Barrier.Format = l.base.format
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length
+	l.base.closedBefore = 0
 }
 
 // activate puts a barrier's format in force, if it has one and is on time.

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"log/slog"
+	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
@@ -98,6 +99,9 @@ func (n *Node) Settled() uint64 {
 // dies with its process, so no position is ever filled twice.
 func (n *Node) propose(d *BatchBuilder, header Batch) *Batch {
 	own := n.lanes.open(n.ownLane())
+	if n.base.judgesStamps() {
+		header.distance = uint16(min(n.timing.distance.Milliseconds(), math.MaxUint16))
+	}
 	b := n.proposer.next(own, d, header)
 	n.peers.broadcast(b)
 	n.take(own, b)

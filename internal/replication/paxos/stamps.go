@@ -1,17 +1,16 @@
 package paxos
 
 import (
-	"log/slog"
 	"math"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 )
 
 // stampJudge holds a coordinator to the rules of time.go while it builds one extension. A command
 // that is maybe chosen raises a question. If it was answered it must keep its stamp, and if it is late it should not.
 //
+//	the history has closed its stamp (closing.go)                 not picked
 //	its batch is not late, and a majority bears the stamp out     picked
 //	its proposer has given its word                               picked if that has learned it
 //	too many votes are unclean for a fast quorum                  not picked
@@ -25,6 +24,7 @@ type stampJudge struct {
 	moment moment
 	// horizon is the number of each voter's first vote that does not count.
 	horizon [MaxReplicas]uint64
+	closing
 }
 
 func (c *coordinator) newJudge() stampJudge {
@@ -40,6 +40,9 @@ func (c *coordinator) newJudge() stampJudge {
 
 // keep returns those of a batch's maybe chosen commands that are picked.
 func (j *stampJudge) keep(l *lane, s *slot, commands Bits, counted []int) (picked Bits) {
+	if s.batch.Stamp < j.lead.closedBefore {
+		return Bits{}
+	}
 	late := j.moment.time == 0 || j.moment.timeOf(s.batch) != s.batch.Stamp
 	if commands.empty() || !j.base.judgesStamps() || !late && j.confirmed(s, s.batch.Stamp) {
 		return commands
@@ -50,19 +53,25 @@ func (j *stampJudge) keep(l *lane, s *slot, commands Bits, counted []int) (picke
 	if commands = commands.without(j.neverFast(s, counted)); commands.empty() {
 		return commands
 	}
+	j.leaveOpen(s.batch.Stamp)
 	if late {
 		l.doubt.raise(s.batch.Position, j.peers.Listened())
 		if j.nobodyCanTell(l, s) {
-			j.cfg.Trace.Print(tracelog.Guessed, slog.Any("batch", s.batch))
+			j.guesses = append(j.guesses, s)
 			return commands
 		}
 	}
+	j.putOff(s, commands, counted)
+	return Bits{}
+}
+
+// putOff leaves maybe chosen commands to a later extension.
+func (j *stampJudge) putOff(s *slot, commands Bits, counted []int) {
 	for _, id := range counted {
 		if v := &s.votes[id]; !v.clean.and(commands).empty() {
 			j.horizon[id] = min(j.horizon[id], v.number)
 		}
 	}
-	return Bits{}
 }
 
 // confirmed reports that a majority had not passed a time, at some moment after the batch was
@@ -125,6 +134,10 @@ func (j *stampJudge) confirmedThrough(l *lane, through uint64) uint64 {
 	for position := max(l.placed, l.settled) + 1; position <= through && j.base.judgesStamps(); position++ {
 		s := l.slot(position)
 		if !s.batch.barrier() && (j.moment.time == 0 || !j.confirmed(s, j.moment.timeOf(s.batch))) {
+			return position - 1
+		}
+		if !s.batch.barrier() && !j.sentBy(s, j.passed) {
+			j.lead.wantsBarrier = j.lead.wantsBarrier || !j.sentBy(s, j.newest)
 			return position - 1
 		}
 	}

@@ -67,6 +67,23 @@ func (s *stage) hearAlive(ids ...int) {
 	}
 }
 
+// closeStamps has the coordinator propose the barrier that it wants, if any, and some peers vote on that.
+func (s *stage) closeStamps(voters ...int) {
+	if s.WantsBarrier() {
+		position := s.ProposeBarrier(Routine, later)
+		s.hearVoteOf(vote{lane: s.ownLane(), position: position}, voters...)
+	}
+}
+
+// hearVoteOf adds a vote to some peers' logs.
+func (s *stage) hearVoteOf(v vote, voters ...int) {
+	for _, id := range voters {
+		m := votesAt(later, v)
+		m.first = max(1, s.fastLearner.voters[id].next)
+		s.hear(id, m)
+	}
+}
+
 func TestALateBatchIsUncleanUnlessDistanceExplainsIt(t *testing.T) {
 	for _, distance := range []time.Duration{0, time.Second} {
 		s := member(t).at(later)
@@ -78,7 +95,7 @@ func TestALateBatchIsUncleanUnlessDistanceExplainsIt(t *testing.T) {
 
 func TestAFrozenVoterGoesByTheExtensionsThatItHasApplied(t *testing.T) {
 	s, b := member(t).at(noon), ballotOf(1, 1)
-	s.hear(1, &chosen{b, &extension{index: 1, origin: b, moment: moment{later, later}}})
+	s.hear(1, &chosen{b, &extension{index: 1, origin: b, moment: moment{time: later, lateBefore: later}}})
 	s.hear(1, debitAt(1, noon))
 	s.require(s.lastVote().clean.empty(), "it would let a command run before those that it follows")
 
@@ -104,6 +121,7 @@ func TestALateCommandThatIsMaybeChosenGoesByItsProposersWord(t *testing.T) {
 		s.require(s.timeGiven(batch) == 0, "one unclean vote ruled out a fast quorum")
 		s.require(len(told[*askWord](s, 1)) == 1, "it did not ask the proposer")
 		s.hear(1, wordOn(batch, answered))
+		s.closeStamps(1, 2)
 		s.require(s.timeGiven(batch) == want, "it did not go by the proposer's word")
 	}
 }
@@ -128,6 +146,7 @@ func TestTwoUncleanVotesFreeALateCommandUnlessOneIsUnverified(t *testing.T) {
 		}
 		s.at(later).Step(0, 3, f)
 		s.Flush()
+		s.closeStamps(1, 2)
 		s.require(unverified || s.timeGiven(batch) == later, "it waits for a command that cannot have been answered")
 		s.require(!unverified || s.timeGiven(batch) == 0, "it relied on a disk that may have forgotten a clean vote")
 	}
@@ -183,6 +202,8 @@ func TestAFrozenCoordinatorGivesNoTimeThatAMajorityHasPassed(t *testing.T) {
 	s.hear(2)
 	s.require(s.timeGiven(batch) == 0, "it placed a batch without knowing the cluster's time")
 	s.at(later).hear(2)
+	s.require(s.timeGiven(batch) == 0, "it may have been sent after a stamp that is still open")
+	s.closeStamps(2, 3)
 	s.require(s.timeGiven(batch) == later, "it never placed the batch")
 }
 
@@ -202,6 +223,7 @@ func TestAnExtensionsTimeIsNotBeforeAStampThatItsCoordinatorHasSeen(t *testing.T
 	for _, id := range []int{1, 3} {
 		s.hear(id, old, votesAt(noon, uncleanOn(old)))
 	}
+	s.hearVoteOf(uncleanOn(fresh), 1, 3)
 	s.require(s.timeGiven(old) == later, "a command could run before one that it follows")
 }
 
@@ -247,5 +269,6 @@ func TestNoExtensionFollowsAnActivationUntilThatIsChosen(t *testing.T) {
 	}
 	s.announce() // its own time comes with its next heartbeat
 	s.Flush()
+	s.closeStamps(1, 2)
 	s.require(s.timeGiven(batch) == later, "a batch that was in flight across the activation kept its old stamp")
 }

@@ -13,6 +13,8 @@ import (
 //   - Votes travel with their voter's time, and an extension carries its coordinator's.
 //   - The commands that an extension picks keep their stamp, since they may have been answered. The
 //     rest of a late batch run at the extension's time.
+//   - A batch outdates every stamp that its proposer would have found late, and its voters call none of those clean
+//     afterwards. An extension closes the stamps that enough voters have left behind in this way (closing.go).
 //
 // stamps.go has the coordinator's part, and spec/stamps.pml is the model.
 
@@ -39,6 +41,8 @@ type timing struct {
 	// latest is the highest stamp of a batch of commands, or time of an extension. A frozen
 	// machine's clocks may be behind it, and must not put a command before one that it follows.
 	latest int64
+	// outdated is the highest Batch.outdates among those batches. Agreement rests on calling no earlier stamp clean.
+	outdated int64
 	// distance is this replica's round trip to a majority.
 	distance time.Duration
 }
@@ -57,12 +61,23 @@ func (t *timing) see(time int64) { t.latest = max(t.latest, time) }
 func (t *timing) seeBatch(b *Batch) {
 	if !b.barrier() {
 		t.see(b.Stamp)
+		t.outdated = max(t.outdated, b.outdates())
 	}
+}
+
+// outdates returns the earliest stamp that was not late for the batch's proposer.
+func (b *Batch) outdates() int64 {
+	return b.Stamp - int64(timeouts.LateStamp+time.Duration(b.distance)*time.Millisecond)
+}
+
+// findsLate reports whether this replica must call nothing clean in a batch.
+func (t *timing) findsLate(b *Batch) bool {
+	return b.Stamp < t.outdated || !t.bearsOut(t.ofVoter(), b.Stamp)
 }
 
 // forgetSettled follows a Join. After a reboot the cluster may go on from an earlier time than any barrier had yet to agree on.
 func (t *timing) forgetSettled(ls *lanes) {
-	t.latest = 0
+	t.latest, t.outdated = 0, 0
 	for s := range ls.slots {
 		t.seeBatch(s.batch)
 	}
@@ -73,6 +88,8 @@ type moment struct {
 	time int64
 	// lateBefore is the earliest stamp that is kept. Moving a stamp by less would gain nothing, and fail the scripts that used it.
 	lateBefore int64
+	// No command with a stamp before closedBefore is answered by the fast path in this era, unless it has been picked by now.
+	closedBefore int64
 }
 
 // moment returns that of the next extension, or zero if this replica does not know the time.
@@ -81,7 +98,7 @@ func (t *timing) moment() moment {
 		return moment{}
 	}
 	now := max(t.Cluster, t.latest)
-	return moment{now, now - t.tolerance()}
+	return moment{time: now, lateBefore: now - t.tolerance()}
 }
 
 // timeOf returns the time of a batch's commands, if they are placed at this moment and not picked.

@@ -44,7 +44,7 @@ func (a *acceptor) vote(s *slot, member bool) {
 	if !member {
 		clean = Bits{}
 	}
-	if a.base.judgesStamps() && !a.timing.bearsOut(a.timing.ofVoter(), s.batch.Stamp) {
+	if a.base.judgesStamps() && a.timing.findsLate(s.batch) {
 		clean = Bits{}
 	}
 	v := vote{lane: s.batch.Lane, position: s.batch.Position, base: a.base.length, clean: clean}

@@ -73,7 +73,8 @@ func (b *barriers) proposeDue() {
 	due, routine := checkpoint.NeedNothing, false
 	if b.paxos.State().Coordinator {
 		due = b.saved.due()
-		routine = b.now-b.passedAt >= b.BarrierEvery || int64(b.log.end-b.passedInLog) >= b.Bounds.LogBytes/16 || b.executor.WantsBarrier()
+		routine = b.now-b.passedAt >= b.BarrierEvery || int64(b.log.end-b.passedInLog) >= b.Bounds.LogBytes/16 ||
+			b.executor.WantsBarrier() || b.paxos.WantsBarrier()
 	}
 	switch {
 	case due == checkpoint.NeedCheckpoint || b.wanted && !b.saved.manager.Saving() || b.saved.manager.DigestUnchecked():
