@@ -95,6 +95,10 @@ inline tidy() {
 		:: else
 		fi;
 		if
+		:: passed(i) && !weak(CLEAN_AFTER_PASSING) -> replica[i] = replica[i] | 128
+		:: else
+		fi;
+		if
 		:: vote(i, 0) != 0 && vote(i, 1) != 0 -> replica[i] = replica[i] & (127 | 256)
 		:: else
 		fi
