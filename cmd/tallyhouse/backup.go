@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,31 +29,37 @@ func backupCommand() *cobra.Command {
 holds every command that was acknowledged before this one began. It needs an admin.
 Given several replicas, it tries each in turn until one gives a whole backup.
 
-FILE may be a pipe, or "-" for standard output. What went there is whole only if this succeeds.`,
+FILE may be a pipe, or "-" for standard output. What went there is whole only if this succeeds.
+
+For a store, give an edge, or put a slash between the groups' addresses. FILE is then a
+folder, which gets a file for each group.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var summary backup.Summary
+			parts := []backup.Part{{Path: args[0]}}
 			client, err := caller.Client()
 			switch {
 			case err != nil:
 			case verify:
-				summary, err = backup.VerifyFile(args[0])
+				parts, err = backup.VerifyAll(args[0])
 			case salvage != "":
-				summary, err = backup.Salvage(salvage, args[0], backup.Bar("salvaging"))
+				parts[0].Summary, err = backup.Salvage(salvage, args[0], backup.Bar("salvaging"))
 			default:
 				if backup.IsStream(args[0]) {
 					// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.
 					signal.Reset(os.Interrupt, syscall.SIGTERM)
 				}
-				summary, err = backup.Save(cmd.Context(), client, addrs, args[0], backup.Bar("saving"))
+				parts, err = backup.SaveAll(cmd.Context(), client, addrs, args[0])
 			}
 			if err != nil {
 				return err
 			}
 			if !verify && backup.IsStandardOutput(args[0]) {
-				return printSummary(os.Stderr, asJSON, "the stream", summary)
+				return printSummary(os.Stderr, asJSON, "the stream", parts[0].Summary)
 			}
-			return printSummary(os.Stdout, asJSON, args[0], summary)
+			for _, part := range parts {
+				err = errors.Join(err, printSummary(os.Stdout, asJSON, part.Path, part.Summary))
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()

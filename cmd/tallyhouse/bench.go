@@ -52,6 +52,9 @@ func declareBench(f *pflag.FlagSet, b *bench.Bench) {
 	f.Float64Var(&b.KeyScale, "key-scale", 1, "multiplies the number of keys")
 	f.IntVar(&b.Connections, "connections", 0, "connections, over all generators")
 	f.Float64Var(&b.Conflicts, "conflicts", 0, "`share` of the conflicting streams, from 0 to 1")
+	// Tags let a store with groups run a TH.ALL. They are off because they give each key fixed partners, which changes the load;
+	// turn them on for groups, and for the cluster that those are compared with. The entry journal/1721 has such runs.
+	f.BoolVar(&b.Tagged, "tagged", false, "tag the keys by customer, so that each command stays in one slot")
 	// A closed loop finds the peak. It is off because it slows down with the store, and so hides waits; turn it on to measure
 	// capacity. Against the echo it sent 9.9 million commands a second (journal/23).
 	f.IntVar(&c.Depth, "depth", 0, "close the loop: keep this many in flight on each connection")

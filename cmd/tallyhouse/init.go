@@ -17,6 +17,7 @@ func init() { root.AddCommand(initCommand()) }
 func initCommand() *cobra.Command {
 	var self identityFlags
 	var ifEmpty bool
+	var group groupFlags
 	cmd := &cobra.Command{
 		Use:   "init --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder",
@@ -29,7 +30,11 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 			if err := self.check(); err != nil {
 				return err
 			}
-			if err := replica.Init(self.dir, self.id, len(self.peers)); ifEmpty && errors.Is(err, replica.ErrNotEmpty) {
+			ownership, err := group.ownership()
+			if err != nil {
+				return err
+			}
+			if err := replica.InitGroup(self.dir, self.id, len(self.peers), ownership); ifEmpty && errors.Is(err, replica.ErrNotEmpty) {
 				fmt.Printf("%s is in use, and has been left as it is\n", self.dir)
 				return nil
 			} else if err != nil {
@@ -41,6 +46,7 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 		},
 	}
 	self.declare(cmd)
+	group.declare(cmd)
 	// This lets init run before every start of a pod that is being founded. It is off because a second init is usually a
 	// mistake that should be heard of; turn it on only in a step that may be repeated. The gain was not measured
 	// (journal/250).

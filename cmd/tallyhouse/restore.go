@@ -17,13 +17,17 @@ func restoreCommand() *cobra.Command {
 		asJSON bool
 		rewind time.Duration
 		keep   bool
+		group  int
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder from a backup",
 		Long: `Like "init", but the new cluster starts from a backup. Run it once for each replica,
 with the same FILE. The new cluster may be of another size, and is a stranger to the old.
-It is in this release's newest format. FILE may be "-" for standard input.`,
+It is in this release's newest format. FILE may be "-" for standard input.
+
+For a store with several groups, FILE is the folder that "backup" made. Its files must
+cover every slot once.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
@@ -32,6 +36,9 @@ It is in this release's newest format. FILE may be "-" for standard input.`,
 			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep}
 			if cmd.Flags().Changed("rewind") {
 				target.Rewind = &rewind
+			}
+			if cmd.Flags().Changed("group") {
+				target.Group = &group
 			}
 			summary, err := target.FromFile(args[0])
 			if err != nil {
@@ -42,6 +49,7 @@ It is in this release's newest format. FILE may be "-" for standard input.`,
 		},
 	}
 	self.declare(cmd)
+	cmd.Flags().IntVar(&group, "group", 0, "this replica's group, counted from 0 in the order of their slots")
 	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
 	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
 	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")

@@ -34,6 +34,8 @@ in the order of their ids, as each sees itself. LAG is how many rounds of agreem
 replica is behind. CMD/S is the rate of its own commands in the last five seconds,
 and FAST the share of those that were answered without the coordinator.
 
+For a store, ask an edge, or put a slash between the groups' addresses.
+
 With --tls-ca it asks only replicas, since it shows its secret to nobody else.
 
 It fails if no majority is voting. With --wait it fails unless all are.`,
@@ -50,7 +52,7 @@ It fails if no majority is voting. With --wait it fails unless all are.`,
 				look = client.AwaitHealthy
 			}
 			view, err := look(ctx, addrs)
-			if len(view.Replicas) == 0 {
+			if len(view.Replicas)+len(view.Groups) == 0 {
 				return err
 			}
 			if asJSON {

@@ -29,6 +29,7 @@ type Bench struct {
 	Workload                string
 	Rate, Seconds, KeyScale float64
 	Connections             int
+	Tagged                  bool
 	// Conflicts, which may be zero, counts only with SetsConflicts.
 	Conflicts     float64
 	SetsConflicts bool
@@ -67,6 +68,9 @@ func (b *Bench) configure(log io.Writer) (err error) {
 		return err
 	}
 	c.Spec.ScaleKeys(b.KeyScale)
+	if b.Tagged {
+		c.Spec.TagKeys()
+	}
 	c.Spec.Connections = cmp.Or(b.Connections, c.Spec.Connections)
 	if b.Rate > 0 {
 		c.Spec.SetRate(b.Rate)

@@ -28,6 +28,9 @@ type Config struct {
 	Dir      string
 	Replicas int
 	Edges    int
+	// Groups, if more than one, each have that many Replicas. Together are their store's prefixes.
+	Groups   int
+	Together []string
 	// Port is the first edge's, and fixes the others: see ports.go. Zero picks
 	// free ones.
 	Port int
@@ -41,6 +44,7 @@ type Config struct {
 
 // Cluster is a set of processes, running or not.
 type Cluster struct {
+	// Replicas has those of each group in turn.
 	Replicas []*Process
 	Edges    []*Process
 
@@ -68,12 +72,13 @@ func New(config Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
+	config.Groups = max(config.Groups, 1)
 	c := &Cluster{config: config}
-	if c.ports, err = claimPorts(config.Port, config.Replicas, config.Edges); err != nil {
+	if c.ports, err = claimPorts(config.Port, config.Groups*config.Replicas, config.Edges); err != nil {
 		return nil, err
 	}
-	for id := range config.Replicas {
-		c.Replicas = append(c.Replicas, c.newReplica(id))
+	for i := range config.Groups * config.Replicas {
+		c.Replicas = append(c.Replicas, c.newReplica(i))
 	}
 	for i := range config.Edges {
 		c.Edges = append(c.Edges, c.newEdge(i))
@@ -97,12 +102,17 @@ func (c *Cluster) newProcess(name string, slot int, flags []string) *Process {
 	}
 }
 
-func (c *Cluster) newReplica(id int) *Process {
-	p := c.newProcess(fmt.Sprint("replica-", id), 1+id, c.config.ServeFlags)
-	p.id, p.Peer = id, c.ports.addr(innerPort, 1+id)
+func (c *Cluster) newReplica(i int) *Process {
+	group, id := i/c.config.Replicas, i%c.config.Replicas
+	name := fmt.Sprint("replica-", id)
+	if c.config.Groups > 1 {
+		name = fmt.Sprint("group-", group, "-", name)
+	}
+	p := c.newProcess(name, 1+i, c.config.ServeFlags)
+	p.group, p.id, p.Peer = group, id, c.ports.addr(innerPort, 1+i)
 	p.Dir = filepath.Join(c.config.Dir, p.Name)
 	p.args = func() []string {
-		return slices.Concat([]string{"serve"}, c.identity(id), c.listeners(p))
+		return slices.Concat([]string{"serve"}, c.identity(p), listeners(p, strings.Join(each(c.Group(group), HTTP), ",")))
 	}
 	return p
 }
@@ -110,7 +120,7 @@ func (c *Cluster) newReplica(id int) *Process {
 func (c *Cluster) newEdge(i int) *Process {
 	slot := 0
 	if i > 0 {
-		slot = c.config.Replicas + i
+		slot = len(c.Replicas) + i
 	}
 	p := c.newProcess(fmt.Sprint("edge-", i), slot, c.config.EdgeFlags)
 	if c.config.Rules != "" {
@@ -118,30 +128,30 @@ func (c *Cluster) newEdge(i int) *Process {
 		p.Flags = append(p.Flags, "--grpc", p.GRPC, "--rules", c.config.Rules)
 	}
 	p.args = func() []string {
-		return append([]string{"edge", "--replicas", strings.Join(c.Addrs(), ",")}, c.listeners(p)...)
+		return append([]string{"edge", "--replicas", c.List(RESP)}, listeners(p, c.List(HTTP))...)
 	}
 	return p
 }
 
-func (c *Cluster) identity(id int) []string {
-	peers := c.Replicas[id].Peers
+func (c *Cluster) identity(p *Process) []string {
+	peers := p.Peers
 	if peers == nil {
-		peers = c.each(func(p *Process) string { return p.Peer })
+		peers = each(c.Group(p.group), func(p *Process) string { return p.Peer })
 	}
-	return []string{"--id", strconv.Itoa(id), "--peers", strings.Join(peers, ","), "--data", c.Replicas[id].Dir}
+	return []string{"--id", strconv.Itoa(p.id), "--peers", strings.Join(peers, ","), "--data", p.Dir}
 }
 
-func (c *Cluster) listeners(p *Process) []string {
-	return []string{"--listen", p.Addr, "--http", p.HTTP, "--replicas-http", strings.Join(c.HTTPAddrs(), ",")}
+func listeners(p *Process, replicasHTTP string) []string {
+	return []string{"--listen", p.Addr, "--http", p.HTTP, "--replicas-http", replicasHTTP}
 }
 
 // foundOnce formats the replicas' folders, unless a marker says that this was
 // done. The folders themselves cannot say so: a wiped replica must rejoin.
 func (c *Cluster) foundOnce() error {
-	marker, size := filepath.Join(c.config.Dir, "replicas"), fmt.Sprintln(len(c.Replicas))
+	marker, size := filepath.Join(c.config.Dir, "replicas"), fmt.Sprintln(c.config.size())
 	switch found, err := os.ReadFile(marker); {
 	case err == nil && string(found) != size:
-		return fmt.Errorf("%s holds a cluster of %s replicas, not %d", c.config.Dir, strings.TrimSpace(string(found)), len(c.Replicas))
+		return fmt.Errorf("%s holds a cluster of %s replicas, not %s", c.config.Dir, strings.TrimSpace(string(found)), c.config.size())
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
@@ -149,12 +159,12 @@ func (c *Cluster) foundOnce() error {
 	if err := os.MkdirAll(c.config.Dir, 0o750); err != nil {
 		return err
 	}
-	verb := []string{"init"}
-	if c.config.Backup != "" {
-		verb = []string{"restore", c.config.Backup}
+	verbs, err := c.config.founding()
+	if err != nil {
+		return err
 	}
-	for id, p := range c.Replicas {
-		if out, err := p.command(append(verb, c.identity(id)...)).CombinedOutput(); err != nil {
+	for _, p := range c.Replicas {
+		if out, err := p.command(slices.Concat(verbs[p.group], c.identity(p))).CombinedOutput(); err != nil {
 			return fmt.Errorf("founding %s: %w: %s", p.Name, err, out)
 		}
 	}
@@ -165,13 +175,19 @@ func (c *Cluster) foundOnce() error {
 func (c *Cluster) Processes() []*Process { return slices.Concat(c.Replicas, c.Edges) }
 
 // Addrs lists the replicas' RESP addresses.
-func (c *Cluster) Addrs() []string { return c.each(func(p *Process) string { return p.Addr }) }
+func (c *Cluster) Addrs() []string { return each(c.Replicas, RESP) }
 
 // HTTPAddrs lists the replicas' HTTP addresses.
-func (c *Cluster) HTTPAddrs() []string { return c.each(func(p *Process) string { return p.HTTP }) }
+func (c *Cluster) HTTPAddrs() []string { return each(c.Replicas, HTTP) }
 
-func (c *Cluster) each(field func(*Process) string) (values []string) {
-	for _, p := range c.Replicas {
+// RESP is a field for List.
+func RESP(p *Process) string { return p.Addr }
+
+// HTTP is another.
+func HTTP(p *Process) string { return p.HTTP }
+
+func each(processes []*Process, field func(*Process) string) (values []string) {
+	for _, p := range processes {
 		values = append(values, field(p))
 	}
 	return values

@@ -16,7 +16,7 @@ const restartDelay = 10 * time.Second
 
 // Dev runs a cluster for a person to try, until ctx ends.
 func Dev(ctx context.Context, config Config, out io.Writer) error {
-	fmt.Fprintf(out, "Starting %d replicas and an edge in %s ...\n", config.Replicas, config.Dir)
+	fmt.Fprintf(out, "Starting %s replicas and an edge in %s ...\n", config.size(), config.Dir)
 	c, err := Start(ctx, config)
 	if err != nil {
 		return err
@@ -30,7 +30,11 @@ func Dev(ctx context.Context, config Config, out io.Writer) error {
 	}
 	minders.Wait()
 
-	fmt.Fprintf(out, "\nStopping. To resume: tallyhouse dev --data %s --replicas %d\n", config.Dir, config.Replicas)
+	fmt.Fprintf(out, "\nStopping. To resume: tallyhouse dev --data %s --replicas %d", config.Dir, config.Replicas)
+	if config.Groups > 1 {
+		fmt.Fprint(out, " --groups ", config.Groups)
+	}
+	fmt.Fprintln(out)
 	return c.Stop()
 }
 
@@ -47,8 +51,12 @@ func (c *Cluster) describe(out io.Writer) {
 		fmt.Fprintf(out, "\nEnvoy's rate limit service is at %s.\n", edge.GRPC)
 	}
 	_, port, _ := net.SplitHostPort(edge.Addr)
-	fmt.Fprint(out, strings.NewReplacer("PORT", port, "HTTP", edge.HTTP).Replace(`
-Ready. Send commands through the edge or any replica:
+	where := "the edge or any replica"
+	if c.config.Groups > 1 {
+		where = "the edge"
+	}
+	fmt.Fprint(out, strings.NewReplacer("WHERE", where, "PORT", port, "HTTP", edge.HTTP).Replace(`
+Ready. Send commands through WHERE:
 
   redis-cli -p PORT SET budget:acme 100
   redis-cli -p PORT TH.DEBIT budget:acme 30

@@ -31,53 +31,64 @@ const (
 )
 
 type ports struct {
-	first, stride int
-	usedSlots     int
-	// guard holds a block's last port for the cluster's life. That keeps other
+	// first is zero unless the ports are fixed. Otherwise each of the blocks has maxSlots.
+	first     int
+	blocks    []block
+	usedSlots int
+}
+
+type block struct {
+	first int
+	// guard holds its last port for the cluster's life. That keeps other
 	// processes' clusters off the block even while our own ports are closed.
 	guard net.Listener
 }
 
 func claimPorts(first, replicas, edges int) (*ports, error) {
-	slots := replicas + max(edges, 1)
-	if replicas < 1 || slots > maxSlots {
-		return nil, fmt.Errorf("a local cluster needs a replica, and has at most %d processes", maxSlots)
+	p := &ports{first: first, usedSlots: replicas + max(edges, 1)}
+	if replicas < 1 || p.usedSlots > fixedStride {
+		return nil, fmt.Errorf("a local cluster needs a replica, and has at most %d processes", fixedStride)
 	}
 	if first != 0 {
-		p := &ports{first: first, stride: fixedStride, usedSlots: slots}
-		if err := p.checkFree(slots); err != nil {
+		if err := p.checkFree(0, p.usedSlots); err != nil {
 			return nil, fmt.Errorf("%w (choose another --port)", err)
 		}
 		return p, nil
 	}
-	for _, block := range rand.Perm(blocks) {
-		p := &ports{first: firstBlockPort + block*blockPorts, stride: maxSlots, usedSlots: slots}
-		if p.claimBlock() {
+	for _, number := range rand.Perm(blocks) {
+		if p.claimBlock(firstBlockPort + number*blockPorts); p.slots() >= p.usedSlots {
 			return p, nil
 		}
 	}
+	p.release()
 	return nil, errors.New("no block of free ports is left")
 }
 
-func (p *ports) claimBlock() bool {
-	guard, err := net.Listen("tcp", p.addr(portKinds, 0))
+func (p *ports) slots() int {
+	if p.first != 0 {
+		return fixedStride
+	}
+	return len(p.blocks) * maxSlots
+}
+
+// claimBlock adds a block if it is free.
+func (p *ports) claimBlock(first int) {
+	guard, err := net.Listen("tcp", loopback(first+blockPorts-1))
 	if err != nil {
-		return false
+		return
 	}
-	if p.checkFree(maxSlots) != nil {
+	if p.blocks = append(p.blocks, block{first, guard}); p.checkFree(p.slots()-maxSlots, p.slots()) != nil {
 		guard.Close()
-		return false
+		p.blocks = p.blocks[:len(p.blocks)-1]
 	}
-	p.guard = guard
-	return true
 }
 
 // checkFree dials rather than listens. A listener that is open while another
 // goroutine forks lives on in that child until it execs, and could turn away
 // the very process that the port was checked for.
-func (p *ports) checkFree(slots int) error {
+func (p *ports) checkFree(from, until int) error {
 	for kind := range portKinds {
-		for slot := range slots {
+		for slot := from; slot < until; slot++ {
 			if conn, err := net.Dial("tcp", p.addr(kind, slot)); err == nil {
 				conn.Close()
 				return fmt.Errorf("%s is in use", p.addr(kind, slot))
@@ -88,7 +99,7 @@ func (p *ports) checkFree(slots int) error {
 }
 
 func (p *ports) spareSlot() (int, error) {
-	if p.usedSlots == maxSlots {
+	if p.usedSlots == p.slots() {
 		return 0, errors.New("the cluster has no spare addresses left")
 	}
 	p.usedSlots++
@@ -96,11 +107,16 @@ func (p *ports) spareSlot() (int, error) {
 }
 
 func (p *ports) addr(kind, slot int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(p.first+kind*p.stride+slot))
+	if p.first != 0 {
+		return loopback(p.first + kind*fixedStride + slot)
+	}
+	return loopback(p.blocks[slot/maxSlots].first + kind*maxSlots + slot%maxSlots)
 }
 
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
 func (p *ports) release() {
-	if p.guard != nil {
-		p.guard.Close()
+	for _, b := range p.blocks {
+		b.guard.Close()
 	}
 }

@@ -39,10 +39,10 @@ type Process struct {
 	// Client reaches HTTP. Set it if Flags turn on TLS or users.
 	Client status.Client
 
-	id   int
-	args func() []string
-	env  []string
-	slot launch.Slot
+	group, id int
+	args      func() []string
+	env       []string
+	slot      launch.Slot
 }
 
 // Start starts the process and does not wait for it to be ready.

@@ -60,6 +60,8 @@ type plan struct {
 	// trend is +1 if balances only ever rise, -1 if they only fall, and else 0.
 	trend int64
 	wire  wireParts
+	// perCustomer is how many keys in a row are partners.
+	perCustomer uint64
 }
 
 // NewSource starts a fresh random sequence on the keys that runID names.
@@ -75,7 +77,8 @@ func NewSource(spec Spec, runID string) *Source {
 
 func newPlan(s Stream, runID string, seed uint64) plan {
 	p := plan{Stream: s, popularity: newZipf(s.Keys, s.Zipf), firstOffset: xxh3.HashStringSeed(s.Prefix, seed) % uint64(s.Keys)}
-	padding := strings.Repeat("-", s.KeyBytes-len(s.Prefix)-keySuffixBytes)
+	p.perCustomer = uint64(s.customerKeys())
+	padding := strings.Repeat("-", s.KeyBytes-len(s.Prefix)-s.suffixBytes())
 	p.head = appendBase32([]byte(s.Prefix+padding), xxh3.HashString(runID), tagDigits)
 	var weights []float64
 	for _, name := range slices.Sorted(maps.Keys(s.Ops)) {
@@ -128,7 +131,7 @@ func (s *Source) Next(r *Request) {
 
 func (s *Source) addPartners(p *plan, r *Request) {
 	for i, n := uint32(1), uint32(p.allKeys()); i < n; i++ {
-		if first := r.keys[0]; p.AllTogether {
+		if first := r.keys[0]; p.perCustomer > 1 {
 			r.keys[i] = first - first%n + (first+i)%n
 			continue
 		}
@@ -163,6 +166,9 @@ func (p *plan) appendKey(out []byte, generation, index uint32) []byte {
 	number := uint64(generation)<<(5*indexDigits) | uint64(index)
 	if out = append(out, p.head...); p.RandomKeys {
 		fillRandomly(out[len(out)-len(p.head)+len(p.Prefix):len(out)-tagDigits], number)
+	}
+	if p.Tagged {
+		return p.appendTagged(out, number, index)
 	}
 	return appendBase32(out, number, generationDigits+indexDigits)
 }

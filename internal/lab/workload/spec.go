@@ -74,6 +74,8 @@ type Stream struct {
 	AllKeys int `json:"all_keys,omitempty"`
 	// AllTogether gives each key fixed partners in TH.ALL, as a user has one team.
 	AllTogether bool `json:"all_together,omitempty"`
+	// Tagged puts each key's customer in braces, for a store with groups. The keys of one TH.ALL are one customer's.
+	Tagged bool `json:"tagged,omitempty"`
 	// Conflicting marks the streams whose share SetConflicts sets.
 	Conflicting bool `json:"conflicting,omitempty"`
 }
@@ -141,7 +143,7 @@ func (s *Stream) validate() error {
 			return fmt.Errorf("op %q: give a weight above 0 to some of %v", name, slices.Sorted(maps.Keys(opsByName)))
 		}
 	}
-	switch shortest := len(s.Prefix) + keySuffixBytes; {
+	switch shortest := len(s.Prefix) + s.suffixBytes(); {
 	case len(s.Ops) == 0 || s.Weight < 0 || s.Zipf < 0:
 		return errors.New("it needs ops, and a weight and zipf of 0 or more")
 	case s.Keys < 1 || s.Keys > maxKeys:
@@ -154,8 +156,8 @@ func (s *Stream) validate() error {
 		return errors.New("take and window need a stream to themselves, a limit and a period_ms")
 	case s.has("all") && (s.allKeys() < 1 || s.allKeys() > min(maxAllKeys, s.Keys)):
 		return fmt.Errorf("all_keys must be from 1 to %d, and at most keys", maxAllKeys)
-	case s.AllTogether && s.Keys%s.allKeys() != 0:
-		return errors.New("with all_together, keys must be a multiple of all_keys")
+	case s.together() && s.Keys%s.allKeys() != 0:
+		return errors.New("with all_together or tagged, keys must be a multiple of all_keys")
 	case s.FreshEveryS > 0 && s.Initial != 0:
 		return errors.New("fresh keys cannot be loaded beforehand, so initial must be 0")
 	}
@@ -204,7 +206,7 @@ func (s *Spec) ScaleKeys(factor float64) {
 	for i := range s.Streams {
 		if keys := &s.Streams[i].Keys; *keys > 1000 {
 			*keys = max(int(float64(*keys)*factor+0.5), 1000)
-			if s.Streams[i].AllTogether {
+			if s.Streams[i].together() {
 				*keys -= *keys % s.Streams[i].allKeys()
 			}
 		}

@@ -16,24 +16,29 @@ func (s *server) serveReport(w http.ResponseWriter, r *http.Request, user *auth.
 }
 
 func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.User) {
-	var answers []status.Answer
+	var view status.View
 	switch needed := max(seconds(r), status.JudgedSeconds); {
 	case len(s.ReplicasHTTP) > 0:
 		// The replicas are asked in the viewer's name, so that the viewer
 		// learns nothing through us that they would not tell it themselves.
 		client := s.Client
 		client.Authorization = r.Header.Get("Authorization")
-		answers = client.Gather(r.Context(), s.ReplicasHTTP, needed)
+		var err error
+		if view, _, err = client.GatherView(r.Context(), s.ReplicasHTTP, func(group int) int { return max(secondsOf(r, group), status.JudgedSeconds) }); err != nil {
+			http.Error(w, "--replicas-http: "+err.Error(), http.StatusInternalServerError)
+			return
+		}
 	case s.recorder != nil:
-		answers = []status.Answer{{HTTP: r.Host, Report: s.report(needed, user)}}
+		view = status.Combine([]status.Answer{{HTTP: r.Host, Report: s.report(needed, user)}})
 	default:
 		http.Error(w, "this edge shows the cluster only if it is started with --replicas-http", http.StatusNotFound)
 		return
 	}
-	view := status.Combine(answers)
-	for _, m := range view.Replicas {
-		if m.Report != nil {
-			m.Report.Samples = status.Newest(m.Report.Samples, seconds(r))
+	for group, cluster := range view.Clusters() {
+		for _, m := range cluster.Replicas {
+			if m.Report != nil {
+				m.Report.Samples = status.Newest(m.Report.Samples, secondsOf(r, group))
+			}
 		}
 	}
 	writeJSON(w, view)
@@ -56,4 +61,12 @@ func (s *server) report(seconds int, user *auth.User) *status.Report {
 func seconds(r *http.Request) int {
 	n, _ := strconv.Atoi(r.URL.Query().Get("seconds"))
 	return n
+}
+
+// secondsOf keeps the view of a large store small: only the ?group= that the page shows has more samples than a table needs.
+func secondsOf(r *http.Request, group int) int {
+	if chosen, _ := strconv.Atoi(r.URL.Query().Get("group")); chosen != group {
+		return min(seconds(r), status.JudgedSeconds)
+	}
+	return seconds(r)
 }

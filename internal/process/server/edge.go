@@ -15,7 +15,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
 
 // EdgeConfig is what only an edge has.
@@ -61,9 +60,10 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		Browser:  e,
 		notReady: untilDone(ctx, e.NotReady),
 		cluster:  e.Cluster,
+		group:    e.Ownership,
 		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
-	stopGRPC, err := n.serveGRPC(b, e.Progress(), own.GRPC, own.Rules)
+	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (n *node) name() string {
 
 // serveGRPC opens the front end for Envoy, if there is to be one. stop waits for the
 // calls in progress.
-func (n *node) serveGRPC(b backend, progress *submit.Progress, addr, rulesDir string) (stop func(), err error) {
+func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}
@@ -105,14 +105,14 @@ func (n *node) serveGRPC(b backend, progress *submit.Progress, addr, rulesDir st
 	}
 	listener = n.counted("grpc", limit.Door(listener), false)
 	server := envoy.New(envoy.Config{
-		Backend:          b.Backend,
+		Backend:          envoy.ByDomain{Backend: e, Store: e.Store},
 		Rules:            folder,
 		Users:            n.guard.Users,
 		Audit:            n.audit,
 		Usage:            n.usage,
 		TLS:              n.guard.Certs.Server(),
 		Ready:            b.ready,
-		Progress:         progress,
+		Progress:         e.Progress(),
 		Buffers:          n.buffers,
 		StrangersBuffers: n.strangersBuffers,
 		IdleTimeout:      n.Limits.IdleTimeout,

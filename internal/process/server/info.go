@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
@@ -45,6 +46,9 @@ func replicaInfo(s replica.Status) []resp.Field {
 		field("history_bytes", s.UnsavedLogBytes),
 		field("max_history_bytes", s.MaxUnsavedLogBytes),
 	}
+	if g := s.Group; g != nil {
+		fields = append(fields, field("store", g.Store), field("slots", g.Slots))
+	}
 	if c := s.CatchUp; c != nil {
 		fields = append(fields,
 			field("catch_up_stage", c.Stage),
@@ -71,6 +75,13 @@ func edgeInfo(s edge.Stats) []resp.Field {
 		field("in_flight_limit", s.Limit),
 		field("overloaded", s.Overloaded),
 		field("round_trip_ms", s.RoundTrip.Seconds()*1000),
+	}
+	if s.Fault != nil {
+		fields = append(fields, field("groups_fault", s.Fault))
+	}
+	for i, g := range s.Groups {
+		slots := strings.ReplaceAll(g.Slots, ",", " ")
+		fields = append(fields, field(fmt.Sprint("group", i), fmt.Sprintf("slots=%s,ready=%s,commands=%d", slots, field("", g.Ready).Value, g.Commands)))
 	}
 	for i, r := range s.Replicas {
 		fields = append(fields, field(fmt.Sprint("replica", i), fmt.Sprintf("address=%s,health=%s,sent=%d", r.Address, r.Health, r.Sent)))

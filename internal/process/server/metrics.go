@@ -2,6 +2,7 @@ package server
 
 import (
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
@@ -61,6 +62,12 @@ func scrapeEdge(m admin.Scrape, s edge.Stats) {
 	m.Flag("edge_overloaded", "Whether the edge is shedding load.", s.Overloaded)
 	m.Gauge("edge_round_trip_seconds", "Smoothed time from sending a command to its reply.", s.RoundTrip.Seconds())
 
+	for i, g := range s.Groups {
+		group := strconv.Itoa(i)
+		m.Flag("edge_group_ready", "Whether the group, by its place in --replicas, is answering.", g.Ready, "group", group)
+		m.Counter("edge_group_commands_total", "Commands taken for the group.", g.Commands, "group", group)
+		m.Counter("edge_group_commands_failed_total", "Commands for the group that got no outcome.", g.Shed+g.Unknown, "group", group)
+	}
 	for _, r := range s.Replicas {
 		m.Flag("edge_replica_usable", "Whether the replica is connected, ready and answering.", r.Usable, "replica", r.Address)
 		m.Counter("edge_replica_commands_total", "Commands sent to the replica, copies included.", r.Sent, "replica", r.Address)

@@ -62,9 +62,16 @@ type backend struct {
 	fence    submit.Fence // nil on an edge
 	notReady func() health.Reason
 	cluster  func() uint64
-	group    func() *slot.Ownership // nil on an edge
+	group    func() *slot.Ownership
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
+}
+
+func (b backend) store() *slot.Store {
+	if o := b.group(); o != nil {
+		return &o.Store
+	}
+	return nil
 }
 
 func (b backend) ready() bool { return b.notReady() == health.None }
@@ -155,6 +162,7 @@ func (n *node) serve(b backend) {
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,
+		Store:            b.store,
 		Fence:            b.fence,
 		Browsing:         browsing,
 		Scripts:          &n.scripts,

@@ -13,10 +13,12 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/process/thread"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // ErrNotEmpty is why Init and Restore refuse a folder that holds anything.
@@ -25,6 +27,18 @@ var ErrNotEmpty = errors.New("is in use")
 // Init formats a founding replica's folder. It refuses one that is in use.
 func Init(dir string, id, replicas int) error {
 	return found(dir, id, replicas, format.Supported.Oldest, nil, func(disk.Folder) error { return nil })
+}
+
+// InitGroup is Init for a replica of a group. That begins from a state with no keys, which says what it owns.
+func InitGroup(dir string, id, replicas int, ownership *slot.Ownership) error {
+	if ownership == nil {
+		return Init(dir, id, replicas)
+	}
+	cover := paxos.Cover{Base: 1, Identity: paxos.Identity{Ownership: ownership.Encode()}, Format: format.Supported.Newest}
+	cut := checkpoint.Cut{ID: cover.Base, Cover: cover.Encode(), Checkpoint: true}
+	return Restore(dir, id, replicas, cover.Format, cut.Cover, func(store *checkpoint.Store) error {
+		return store.Restore(cut, func(int) []byte { return nil })
+	})
 }
 
 // Restore formats a founding replica's folder with a state of format f, which fill puts in

@@ -77,6 +77,7 @@ type Edge struct {
 
 	// What the loop last saw, for questions that must not wait for it.
 	view        atomic.Pointer[route.View]
+	whole       atomic.Pointer[slot.Ownership]
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
 	clusterName atomic.Uint64
@@ -167,6 +168,9 @@ func (e *Edge) Store() (store *slot.Store, known bool) {
 	}
 	return &view.Map.Store, true
 }
+
+// Ownership presents a store to the edge's own clients, as one group that owns every slot. It is nil if Store is.
+func (e *Edge) Ownership() *slot.Ownership { return e.whole.Load() }
 
 // NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
 func (e *Edge) NotReady() health.Reason {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // drive has the loop run the router until ctx ends.
@@ -114,9 +115,12 @@ func (e *Edge) noteView() *route.View {
 	if view == e.view.Load() {
 		return view
 	}
+	var whole *slot.Ownership
 	if view.Map != nil {
+		whole = &slot.Ownership{Store: view.Map.Store, Ranges: []slot.Range{slot.Part(0, 1)}}
 		e.clusterName.Store(xxh3.HashString(view.Map.Name) | 1)
 	}
+	e.whole.Store(whole)
 	if e.view.Store(view); view.Fault != nil {
 		e.config.Log.Error("refusing every command, since the groups are not those of one whole store", "cause", view.Fault)
 	}

@@ -10,7 +10,7 @@ type Stats struct {
 	session.Stats
 	NotReady health.Reason
 	Replicas []ReplicaStats
-	// Groups is empty for one cluster. Otherwise the figures above are their sums, and Fault says what is wrong with the set.
+	// The figures above are the sums of the Groups'. Fault says what is wrong with the set.
 	Groups []GroupStats
 	Fault  error
 }
@@ -48,9 +48,7 @@ func (e *Edge) Stats() Stats {
 		}
 		stats.add(&own.Stats)
 		stats.Replicas = append(stats.Replicas, g.replicaStats(own.Links)...)
-		if len(e.groups) > 1 {
-			stats.Groups = append(stats.Groups, own)
-		}
+		stats.Groups = append(stats.Groups, own)
 	}
 	return stats
 }

@@ -33,6 +33,8 @@ type Gate struct {
 	// OrdersWrites is submit.Backend's: a write then leaves its queues as soon as
 	// it is sent, instead of when it is answered. Set it before any use.
 	OrdersWrites bool
+	// Store keeps the gate's own transactions within a slot.
+	Store Store
 
 	queues queueTable
 	// The tickets that await nothing but Release, in the order to send them.

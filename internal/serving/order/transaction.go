@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // A transaction's count must fit in one byte, and it stays far below a
@@ -27,6 +28,7 @@ type transaction struct {
 	// width counts the parts as they are sent, and nests means that some are of a client's transaction: see nested.go.
 	keys, width int
 	nests       bool
+	slot        slot.Slot
 	// apart is set once the parts must go one by one, and at is the one in flight.
 	apart bool
 	at    int
@@ -59,6 +61,11 @@ func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bo
 	if width > maxParts || keys > maxTransactionKeys || !t.suits(cmd, roams) {
 		return false
 	}
+	joint := g.slotWith(t, cmd)
+	if joint == slot.Crossed {
+		return false
+	}
+	t.slot = joint
 	t.width, t.nests = width, t.nests || cmd.Kind() == command.KindMulti || len(t.ends) == 0 && t.cmd.Kind() == command.KindMulti
 	before := t.sliceBytes()
 	var head [headBytes]byte

@@ -103,7 +103,9 @@ func (r *Router) judge() *View {
 }
 
 func (r *Router) setView(now time.Duration, view *View) {
-	if r.view = view; view.Stage == Wrong {
+	// What was queued for a whole cluster has not been looked at.
+	unfit := view.Stage == Wrong || r.view.Stage == Whole && view.Map != nil
+	if r.view = view; unfit {
 		for _, g := range r.groups {
 			g.Input().GiveUp(now, view.refusal())
 		}

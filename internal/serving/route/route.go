@@ -205,9 +205,9 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 	}
 	replies := answer.Replies
 	if len(r.groups) > 1 {
-		replies = s.gather(blameGroup(replies))
+		replies = blameGroup(replies)
 	}
-	if len(replies) > 0 {
+	if replies = s.gather(replies); len(replies) > 0 {
 		s.Deliver(replies)
 	}
 }
@@ -219,7 +219,7 @@ func blameGroup(replies submit.Pack) submit.Pack {
 	}
 	for _, reply, rest, ok := replies.Next(); ok; _, reply, rest, ok = rest.Next() {
 		if isOutage(reply) {
-			return rewrite(replies, func(_ uint64, reply command.Reply) command.Reply {
+			return replies.Rewritten(func(_ uint64, reply []byte) []byte {
 				if isOutage(reply) {
 					return command.GroupDown
 				}
@@ -228,16 +228,6 @@ func blameGroup(replies submit.Pack) submit.Pack {
 		}
 	}
 	return replies
-}
-
-// rewrite leaves out the replies for which edit returns nil.
-func rewrite(replies submit.Pack, edit func(tag uint64, reply command.Reply) command.Reply) (edited submit.Pack) {
-	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
-		if reply = edit(tag, reply); reply != nil {
-			edited = edited.Append(tag, reply)
-		}
-	}
-	return edited
 }
 
 // Idle reports whether every command submitted has been answered. A group that is down owes only a probe.

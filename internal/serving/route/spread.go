@@ -38,7 +38,7 @@ func (s *Source) gather(replies submit.Pack) submit.Pack {
 	if len(s.spread) == 0 {
 		return replies
 	}
-	return rewrite(replies, func(tag uint64, reply command.Reply) command.Reply {
+	return replies.Rewritten(func(tag uint64, reply []byte) []byte {
 		all := s.spread[tag]
 		if all == nil {
 			return reply

@@ -158,6 +158,16 @@ func (p Pack) Backdate(by time.Duration) {
 	}
 }
 
+// Rewritten returns a new pack with what edit makes of each item. It leaves out those for which that is nil.
+func (p Pack) Rewritten(edit func(tag uint64, item []byte) []byte) (edited Pack) {
+	for tag, item, rest, ok := p.Next(); ok; tag, item, rest, ok = rest.Next() {
+		if item = edit(tag, item); item != nil {
+			edited = edited.Append(tag, item)
+		}
+	}
+	return edited
+}
+
 // Count returns the number of items.
 func (p Pack) Count() (n int) {
 	for _, _, rest, ok := p.Next(); ok; _, _, rest, ok = rest.Next() {

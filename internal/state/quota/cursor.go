@@ -8,29 +8,36 @@ import (
 // listing began. A listing may move to another replica, which must not show a state from before that.
 //
 // The mark of a fresh scan is command.FreshCursor. That of any other is datedCursor,
-// which is low enough for a client that keeps a cursor in a float.
+// which is low enough for a client that keeps a cursor in a float. One that an edge of several groups has shortened
+// keeps only shortEraBits, so each page gives it a new date.
 const (
-	placeBits   = 31
-	eraBits     = 21
-	datedCursor = 1 << (placeBits + eraBits)
+	placeBits    = 31
+	eraBits      = 21
+	shortEraBits = command.ShortCursorBits - placeBits
+	datedCursor  = 1 << (placeBits + eraBits)
 )
 
 // Reached reports whether the machine is far enough on for a cursor.
 func (m *Machine) Reached(cursor uint64) bool {
-	if cursor < datedCursor || cursor == command.FreshScan {
+	eras := uint64(1) << eraBits
+	if isShort(cursor) {
+		eras = 1 << shortEraBits
+	} else if cursor < datedCursor || cursor == command.FreshScan {
 		return true
 	}
-	erasSince := (m.sessions.era - cursor>>placeBits) % (1 << eraBits)
-	return erasSince < 1<<(eraBits-1)
+	erasSince := (m.sessions.era - cursor>>placeBits) % eras
+	return erasSince < eras/2
 }
+
+func isShort(cursor uint64) bool { return cursor/command.ShortCursor == 1 }
 
 // splitCursor gives a date to a cursor that starts a listing.
 func (m *Machine) splitCursor(cursor uint64) (date, place uint64) {
 	switch {
 	case cursor == command.FreshScan:
 		return command.FreshCursor | m.sessions.era<<placeBits, 0
-	case cursor == 0 && m.datesCursors():
-		return datedCursor | m.sessions.era%(1<<eraBits)<<placeBits, 0
+	case (cursor == 0 || isShort(cursor)) && m.datesCursors():
+		return datedCursor | m.sessions.era%(1<<eraBits)<<placeBits, cursor % (1 << placeBits)
 	}
 	return cursor >> placeBits << placeBits, cursor % (1 << placeBits)
 }

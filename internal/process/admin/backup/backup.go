@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -35,6 +36,8 @@ type Summary struct {
 	Holds  int64         `json:"holds"`
 	// LagMs is how far the cluster's time was behind its machines' clocks.
 	LagMs int64 `json:"lag_ms,omitempty"`
+	// Group is there if the cluster was one of several in a store.
+	Group *replica.Group `json:"group,omitempty"`
 }
 
 func (s Summary) String() string {
@@ -42,6 +45,9 @@ func (s Summary) String() string {
 		s.CheckpointID, s.Taken.Format(time.RFC3339), s.Digest, status.Commas(s.Keys), status.Commas(s.Holds))
 	if s.Format != 0 {
 		text += fmt.Sprint(", in format ", s.Format)
+	}
+	if s.Group != nil {
+		text += fmt.Sprintf(", with slots %s of store %s", s.Group.Slots, s.Group.Store)
 	}
 	if s.LagMs != 0 {
 		text += fmt.Sprint(", from a cluster whose time lagged by ", time.Duration(s.LagMs)*time.Millisecond)
@@ -114,6 +120,8 @@ func (b opened) read(progress Progress, each func(*quota.Entry) error) (cut chec
 	s.CheckpointID, s.Digest, s.Taken = cut.ID, fmt.Sprintf("%016x", digest), utc(cut.Clock)
 	cover, _ := paxos.ParseCover(cut.Cover) // only a restore needs all of it
 	s.Format, s.LagMs = cover.Format, b.lag.Milliseconds()
+	ownership, _ := ownershipAt(cut)
+	s.Group = replica.DescribeGroup(ownership)
 	return cut, s, err
 }
 

@@ -23,6 +23,8 @@ type Export struct {
 	JSON bool
 	// Prefix leaves out the keys that do not begin with it.
 	Prefix string
+	// continued leaves out the line that names the columns.
+	continued bool
 }
 
 // row is a key or an open hold. The rest of a backup (sessions, TH.ONCE ids)
@@ -55,7 +57,7 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	out := bufio.NewWriterSize(w, 64<<10)
 	write := jsonLines(out)
 	if !x.JSON {
-		write = csvLines(out)
+		write = csvLines(out, !x.continued)
 	}
 	writeEntry := func(e *quota.Entry) error {
 		if r, ok := rowOf(e); ok {
@@ -117,9 +119,11 @@ func rowOf(e *quota.Entry) (r row, ok bool) {
 	return r, true
 }
 
-func csvLines(out *bufio.Writer) func(row) error {
+func csvLines(out *bufio.Writer, named bool) func(row) error {
 	w := csv.NewWriter(out) // adopts out as its buffer, so flushing out is enough
-	w.Write([]string{"key", "kind", "value", "hold", "expires"})
+	if named {
+		w.Write([]string{"key", "kind", "value", "hold", "expires"})
+	}
 	return func(r row) error {
 		if r.Items != nil {
 			r.Value = json.Number(itemsCell(r))

@@ -31,6 +31,9 @@ type Restore struct {
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
 	// Otherwise it gets the newest, as a new cluster does.
 	KeepFormat bool
+	// Group chooses one from the backup of a store. amongAll means that the others have been seen there.
+	Group    *int
+	amongAll bool
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
@@ -51,6 +54,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		}
 		return nil
 	})
+	if err == nil && !r.amongAll {
+		err = requireWhole(summary)
+	}
 	if err != nil {
 		return summary, err
 	}

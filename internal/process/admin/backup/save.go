@@ -16,9 +16,14 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
 
-// Save tries each replica in turn, until one gives a whole backup, and stores that at path.
-// It says on standard error whom it is waiting for.
+// Save stores the backup of one cluster at path.
 func Save(ctx context.Context, client status.Client, addrs []string, path string, progress Progress) (Summary, error) {
+	return saveSeen(ctx, client, addrs, look(ctx, client, addrs), path, progress)
+}
+
+// saveSeen tries each replica in turn, until one gives a whole backup, and stores that at path.
+// It says on standard error whom it is waiting for.
+func saveSeen(ctx context.Context, client status.Client, addrs []string, view status.View, path string, progress Progress) (Summary, error) {
 	to, err := openDestination(path)
 	if err != nil {
 		return Summary{}, err
@@ -28,7 +33,7 @@ func Save(ctx context.Context, client status.Client, addrs []string, path string
 	for _, err := range skipped {
 		fmt.Fprintln(os.Stderr, "leaving out", err)
 	}
-	s := saver{client, to, lagPreamble(look(ctx, client, addrs), os.Stderr), progress}
+	s := saver{client, to, lagPreamble(view, os.Stderr), progress}
 	failures := append([]error{errors.New("no replica gave a backup")}, skipped...)
 	for _, addr := range addrs {
 		fmt.Fprintf(os.Stderr, "waiting for %s to merge a new checkpoint\n", addr)

@@ -31,14 +31,30 @@ func VerifyFile(path string) (Summary, error) {
 	return Verify(file, Bar("verifying"))
 }
 
-// WriteFile exports a backup file. It verifies the file first, so that no bill is
-// ever made from half a backup.
+// WriteFile exports a backup file, or all those of a store. It verifies them first, so that
+// no bill is ever made from half a backup.
 func (x Export) WriteFile(w io.Writer, path string) error {
-	file, err := openFile(path)
-	if err != nil {
-		return err
+	paths, err := Files(path)
+	var files []*os.File
+	for _, path := range paths {
+		file, err := openFile(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := verifyAndGoBack(file, path); err != nil {
+			return err
+		}
+		files = append(files, file)
 	}
-	defer file.Close()
+	for i := 0; i < len(files) && err == nil; i++ {
+		x.continued = i > 0
+		_, err = x.Write(w, files[i], Bar("exporting"))
+	}
+	return err
+}
+
+func verifyAndGoBack(file *os.File, path string) error {
 	start, err := file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return fmt.Errorf("an export reads its backup twice, so it needs a file and not a pipe: %w", err)
@@ -48,14 +64,15 @@ func (x Export) WriteFile(w io.Writer, path string) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "%s holds %s\n", path, summary)
-	if _, err = file.Seek(start, io.SeekStart); err == nil {
-		_, err = x.Write(w, file, Bar("exporting"))
-	}
+	_, err = file.Seek(start, io.SeekStart)
 	return err
 }
 
-// FromFile is From for a file.
-func (r Restore) FromFile(path string) (Summary, error) {
+// FromFile is From for a file, or for the folder of a store.
+func (r Restore) FromFile(path string) (_ Summary, err error) {
+	if path, r.amongAll, err = r.fileOf(path); err != nil {
+		return Summary{}, err
+	}
 	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err

@@ -3,6 +3,7 @@
 import { hotKeyRows, replicaCard } from "./cards.js";
 import { drawChart } from "./chart.js";
 import { bytes, count, millis, percent, shortCount } from "./format.js";
+import { chosenGroup, groupLink } from "./groups.js";
 import { refusedKeyRows, tenantRow } from "./tenants.js";
 import { Timeline, keptSeconds } from "./timeline.js";
 
@@ -17,13 +18,15 @@ async function poll() {
   const seconds = Math.min(keptSeconds, Math.ceil((Date.now() - heardAtMillis) / 1000) + 2);
   try {
     // Built on the origin, because fetch refuses an address with a password in it.
-    const url = new URL(`status?seconds=${seconds}`, location.origin + location.pathname);
+    const url = new URL(`status?seconds=${seconds}&group=${chosenGroup}`, location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(5000) });
     if (!response.ok) throw new Error(await response.text());
-    view = await response.json();
+    const whole = await response.json();
+    view = whole.groups ? { ...whole.groups[chosenGroup] ?? whole.groups[0], tenants: whole.tenants } : whole;
+    byId("groups").replaceChildren(...(whole.groups ?? []).map(groupLink));
     heardAtMillis = Date.now();
     timeline.add(view);
-    showHealth(view.health, view.summary);
+    showHealth(whole.health, whole.summary);
     draw();
   } catch (error) {
     showHealth("unreachable", `${location.host}: ${error.message}`);

@@ -24,8 +24,11 @@ var ErrUnavailable = errors.New("the cluster is unavailable")
 // of several replicas. If it gets none because the caller's own settings are wrong,
 // it returns no view, since it has learnt nothing about the cluster.
 func (c Client) Look(ctx context.Context, addrs []string) (view View, err error) {
-	if len(addrs) != 1 {
-		answers := c.Gather(ctx, addrs, lookSeconds)
+	if len(addrs) != 1 || strings.Contains(addrs[0], "/") {
+		var answers []Answer
+		if view, answers, err = c.GatherView(ctx, addrs, func(int) int { return lookSeconds }); err != nil {
+			return View{}, err
+		}
 		if !slices.ContainsFunc(answers, func(a Answer) bool { return a.Report != nil }) {
 			for _, a := range answers {
 				if err := c.Explain(a.Err); isMistake(err) {
@@ -33,7 +36,6 @@ func (c Client) Look(ctx context.Context, addrs []string) (view View, err error)
 				}
 			}
 		}
-		view = Combine(answers)
 	} else if view, err = c.View(ctx, addrs[0], lookSeconds); err != nil {
 		return View{}, c.Explain(err)
 	}
@@ -81,8 +83,8 @@ func (c Client) advice(err error) string {
 // A mistake in the caller's settings ends it at once.
 func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) {
 	view, err := c.Look(ctx, addrs)
-	var wanted goal
-	for !wanted.isMet(view) {
+	wanted := goals{}
+	for !wanted.areMet(view) {
 		if isMistake(err) {
 			return view, err
 		}
@@ -101,6 +103,19 @@ func (c Client) AwaitHealthy(ctx context.Context, addrs []string) (View, error) 
 // goal is how far the cluster had got when all its replicas were first seen to vote. A peer knows only
 // that a replica votes, which one that is far behind does too. Under load they are never quite level.
 type goal struct{ base uint64 }
+
+// goals are by group.
+type goals map[int]goal
+
+func (all goals) areMet(view View) bool {
+	met := true
+	for i, cluster := range view.Clusters() {
+		g := all[i]
+		met = g.isMet(cluster) && met
+		all[i] = g
+	}
+	return met && (len(view.Groups) == 0 || view.Health != Unavailable)
+}
 
 func (g *goal) isMet(view View) bool {
 	// Peers may still vouch for a replica that has only just stopped.

@@ -14,6 +14,9 @@ import (
 // WriteTable prints the view for people: a line for each replica and tenant, then what
 // needs saying about any replica, then the versions, then the summary.
 func (v View) WriteTable(w io.Writer) error {
+	if len(v.Groups) > 0 {
+		return v.writeGroups(w)
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tSTATE\tLAG\tKEYS\tFULL\tCMD/S\tFAST\tCHECKPOINT\tUNSAVED\tDISK\tMEMORY\tVERSION")
 	for _, m := range v.Replicas {

@@ -136,6 +136,23 @@ func (c Client) Activate(ctx context.Context, addrs []string, f format.Number) e
 	if err != nil {
 		return err
 	}
+	if len(view.Groups) == 0 {
+		return c.activateIn(ctx, view, addrs, f)
+	}
+	for i, g := range view.Groups { // since it cannot be undone, it begins only if all can follow
+		if slices.ContainsFunc(g.Replicas, func(m Member) bool { return !m.Voting() || m.Report == nil || m.Report.NewestFormat < f }) && g.Versions.Format < f {
+			return fmt.Errorf("not every replica of group %d votes and has format %d, so no group was changed", i, f)
+		}
+	}
+	for i, g := range view.Groups {
+		if err := c.activateIn(ctx, g.View, g.Addresses(), f); err != nil {
+			return fmt.Errorf("group %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func (c Client) activateIn(ctx context.Context, view View, addrs []string, f format.Number) error {
 	if kept, skipped := c.OfOneCluster(ctx, addrs); len(kept) == 0 {
 		return errors.Join(skipped...)
 	}

@@ -76,6 +76,8 @@ type View struct {
 	// Summary explains Health in a sentence.
 	Summary  string   `json:"summary"`
 	Replicas []Member `json:"replicas"`
+	// Groups is there for a store of several, in place of Replicas and Versions.
+	Groups   []Group  `json:"groups,omitempty"`
 	Tenants  Tenants  `json:"tenants,omitzero"`
 	Versions Versions `json:"versions"`
 	// LatencyBoundsMicros labels the buckets of every Sample and every histogram.
@@ -118,7 +120,7 @@ func Combine(answers []Answer) View {
 		}
 	}
 	tenants := sumTenants(members)
-	return View{health, summary, members, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
+	return View{health, summary, members, nil, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
 }
 
 func clusterSize(answers []Answer) (size int) {

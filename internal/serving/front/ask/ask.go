@@ -111,7 +111,9 @@ func WithArrival(ctx context.Context, at time.Time) context.Context {
 
 // Failure returns the *Error that a reply is, or nil.
 func Failure(reply command.Reply) error {
-	if v, _, _ := reply.Next(); v.Type == command.TypeError {
+	if v, _, _ := reply.Next(); reply.IsMisplaced() {
+		return &Error{command.CodeErr, string(v.Bytes)}
+	} else if v.Type == command.TypeError {
 		return &Error{v.Code, string(v.Bytes)}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -20,6 +21,8 @@ import (
 // Config describes a server. Only Backend and Browser are required.
 type Config struct {
 	Backend submit.Backend
+	// Store is the Backend's, if that may have groups.
+	Store   order.Store
 	Browser submit.Browser
 	// Fence is the Browser's, if it needs one.
 	Fence submit.Fence

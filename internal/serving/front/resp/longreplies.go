@@ -189,7 +189,7 @@ func (p *pipeline) restart() {
 	for tag := p.head; tag < p.tail; tag++ {
 		p.freeRoom(p.slot(tag))
 	}
-	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites}
+	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}
 	p.parked, p.mustRestart, p.roamers.learned, p.backlog = nil, false, false, p.depth()
 }
 

@@ -255,7 +255,7 @@ func (p *pipeline) shrink() bool {
 // reset frees the memory, and forgets whatever is queued, but not who the client is.
 func (p *pipeline) reset() {
 	*p = pipeline{
-		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites}, longReplies: longReplies{budget: p.budget},
+		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}, longReplies: longReplies{budget: p.budget},
 		resends: p.resends, sawError: p.sawError, isExpired: p.isExpired,
 	}
 }

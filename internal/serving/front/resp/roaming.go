@@ -165,6 +165,9 @@ func (p *pipeline) declare(tag uint64, wanted []script.Want, alone bool) (refusa
 	foreign := func(w script.Want) bool { return len(r.Prefix) == 0 && isOfAnotherDatabase(w.Name) }
 	unusable := func(w script.Want) bool {
 		key := slices.Concat(r.Prefix, w.Name)
+		if store := p.gate.Store.Get(); store != nil && store.OfKey(w.Name) != store.OfKey(wanted[0].Name) {
+			return true
+		}
 		return foreign(w) || !command.ValidName(key) || !r.user.Sees(key)
 	}
 	if foreign(wanted[0]) {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -38,7 +39,19 @@ func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	case Bucket:
 		key = strconv.AppendInt(append(key, "#b"...), rule.Period.Milliseconds(), 10)
 	}
-	return shorten(key)
+	return shorten(key, maxKeyBytes)
+}
+
+// maxTagBytes is as much of a domain's name as a tag holds.
+const maxTagBytes = 64
+
+// Tagged returns a limit's key with its domain as the hash tag, as in shop:account=42{shop}. The tag
+// comes last, because users and tenants go by prefix. So a visitor's braces, which would come first, are escaped.
+func Tagged(key []byte) []byte {
+	key = bytes.ReplaceAll(bytes.ReplaceAll(key, []byte("{"), []byte("%7B")), []byte("}"), []byte("%7D"))
+	domain, _, _ := bytes.Cut(key[:min(len(key), maxTagBytes)], []byte(":"))
+	tag := slices.Concat([]byte("{"), domain, []byte("}"))
+	return append(shorten(key, maxKeyBytes-len(tag)), tag...)
 }
 
 // KeyPrefix returns what every key of a domain starts with.
@@ -60,12 +73,12 @@ func appendEscaped(key []byte, text string) []byte {
 // shorten replaces the tail of a long key by a hash of the whole. The head
 // stays, because users are confined by key prefix. The hash must be
 // cryptographic, because an attacker chooses its input.
-func shorten(key []byte) []byte {
-	if len(key) <= maxKeyBytes {
+func shorten(key []byte, most int) []byte {
+	if len(key) <= most {
 		return key
 	}
 	const mark = "#h"
 	sum := sha256.Sum256(key)
-	head := key[:maxKeyBytes-len(mark)-hex.EncodedLen(len(sum))]
+	head := key[:most-len(mark)-hex.EncodedLen(len(sum))]
 	return slices.Clone(hex.AppendEncode(append(head, mark...), sum[:])) // or it would keep the long one alive
 }
