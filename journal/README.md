@@ -551,3 +551,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1541: [A signal at an urgent byte](1541-a-signal-at-an-urgent-byte.md)
 - 1550: [A label with the format and without the name](1550-a-format-without-a-name.md)
 - 1620: [Closing old stamps](1620-closing-old-stamps.md)
+- 1680: [Anchors that have only waited are tentative](1680-anchors-that-have-only-waited.md)

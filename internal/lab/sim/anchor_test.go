@@ -327,25 +327,47 @@ func TestMachinesThatHaveWaitedKeepTheTime(t *testing.T) {
 
 // Nobody hears of it while the first three wait for the fourth, so they become anchors themselves.
 func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
-	s := plainShape(5)
-	s.strictStart = true
-	w := newWorld(s, rand.New(rand.NewPCG(1, 0)), nil)
-	w.leap, w.clockError = 3*time.Hour, 3*time.Hour
-	knownbug.Expect(t, "A machine that stayed up can be too late to correct clocks that rebooted fast.", func() error {
-		return errors.Join(w.run(1, func() {
-			w.healAll()
-			t := &lagTrial{world: w}
-			t.rebootMost(4, (*machine).kill)
-			for _, m := range t.machines[:3] {
-				m.start()
-			}
-			t.runFor(6 * time.Second)
-			t.machines[4].start()
-			t.runFor(4 * time.Second)
-			t.serve(t.machines)
-			t.wantLead(0)
-		}).Failures...)
-	})
+	nothing := func(*lagTrial) {}
+	restart := func(t *lagTrial) {
+		for _, m := range t.machines[:3] {
+			m.kill()
+			m.start()
+		}
+	}
+	loseFolder := func(m *machine) {
+		m.kill()
+		m.disk, m.damaged = disktest.NewMemory(), true
+	}
+	for name, c := range map[string]struct {
+		before, after func(*lagTrial)
+		heardFor      time.Duration
+	}{
+		"it is heard for a while":      {nothing, nothing, 4 * time.Second},
+		"it starts with the last":      {nothing, nothing, 0},
+		"they restart before":          {restart, nothing, 4 * time.Second},
+		"they restart after":           {nothing, restart, 4 * time.Second},
+		"it has lost its folder":       {func(t *lagTrial) { loseFolder(t.machines[4]) }, nothing, 4 * time.Second},
+		"one of them loses its folder": {func(t *lagTrial) { loseFolder(t.machines[0]); t.machines[0].start() }, nothing, 4 * time.Second},
+		"one of them misses it":        {func(t *lagTrial) { t.links[0][4].cut, t.links[4][0].cut = true, true }, nothing, 4 * time.Second},
+		"it restarts":                  {nothing, func(t *lagTrial) { t.machines[4].kill(); t.runFor(4 * time.Second) }, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLagTrial(t, func(t *lagTrial) {
+				t.strictStart = true
+				t.rebootMost(4, (*machine).kill)
+				for _, m := range t.machines[:3] {
+					m.start()
+				}
+				t.runFor(6 * time.Second)
+				c.before(t)
+				t.machines[4].start()
+				t.runFor(c.heardFor)
+				c.after(t)
+				t.serve(t.machines)
+				t.wantLead(0)
+			})
+		})
+	}
 }
 
 // It takes over two seconds from their votes to a reading of its clocks. One of them may not hear it at all.

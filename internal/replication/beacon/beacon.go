@@ -51,6 +51,8 @@ type Beacon struct {
 	// sender, whose clock then showed echoWall.
 	sent, echo sending
 	echoWall   command.Time
+	// readIn is the format that it came in.
+	readIn format.Number
 }
 
 // sending is a time on one Exchange's steady clock. name is drawn at random, so that
@@ -71,7 +73,7 @@ func readSending(r *wire.Reader) sending { return sending{r.Fixed(), time.Durati
 func (b *Beacon) Write(w *wire.Writer, f format.Number) {
 	w.Fixed(uint64(b.time.Wall))
 	w.Fixed(uint64(b.time.Floor))
-	b.writeFlags(w)
+	b.writeFlags(w, f)
 	b.NewestFormat.Write(w)
 	w.Bool(b.Voting)
 	w.Uint(b.AwaitedCut)
@@ -88,8 +90,8 @@ func (b *Beacon) Write(w *wire.Writer, f format.Number) {
 
 // Read reads what Write wrote.
 func Read(r *wire.Reader, f format.Number) *Beacon {
-	b := &Beacon{time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
-	b.readFlags(r)
+	b := &Beacon{readIn: f, time: clock.Reading{Wall: command.Time(r.Fixed()), Floor: command.Time(r.Fixed())}}
+	b.readFlags(r, f)
 	b.NewestFormat = format.Read(r)
 	b.Voting, b.AwaitedCut, b.Offer = r.Bool(), r.Uint(), catchup.ReadOffer(r)
 	b.Room = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
@@ -101,13 +103,17 @@ func Read(r *wire.Reader, f format.Number) *Beacon {
 }
 
 // flags share one number, from its lowest bit on.
-func (b *Beacon) flags() [4]*bool {
-	return [...]*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.time.Anchor}
+func (b *Beacon) flags(f format.Number) []*bool {
+	all := []*bool{&b.time.Starting, &b.time.Lagging, &b.time.MayRelapse, &b.time.Anchor, &b.time.Tentative}
+	if !ranksAnchors(f) {
+		return all[:len(all)-1]
+	}
+	return all
 }
 
-func (b *Beacon) writeFlags(w *wire.Writer) {
+func (b *Beacon) writeFlags(w *wire.Writer, f format.Number) {
 	bits := 0
-	for i, flag := range b.flags() {
+	for i, flag := range b.flags(f) {
 		if *flag {
 			bits |= 1 << i
 		}
@@ -115,9 +121,9 @@ func (b *Beacon) writeFlags(w *wire.Writer) {
 	w.Int(bits)
 }
 
-func (b *Beacon) readFlags(r *wire.Reader) {
-	bits := r.Below(1 << len(b.flags()))
-	for i, flag := range b.flags() {
+func (b *Beacon) readFlags(r *wire.Reader, f format.Number) {
+	bits := r.Below(1 << len(b.flags(f)))
+	for i, flag := range b.flags(f) {
 		*flag = bits>>i&1 != 0
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
+// ranksAnchors reports whether a format can say that an anchor is tentative. In format 7 all pass for firm.
+func ranksAnchors(f format.Number) bool { return f >= format.Eight }
+
 // Bidding ends a beacon of format 7, which has no claims. It is how replicas then keep tenants inside their shares.
 type Bidding struct {
 	Sight quota.Sight

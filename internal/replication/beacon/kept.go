@@ -11,23 +11,32 @@ import (
 type KeptTime struct {
 	echo sending
 	time command.Time
+	// tentative is as in a clock.Reading. It is written only if it is set.
+	tentative bool
 }
 
 // AnswerWith returns the answer of a machine whose stopwatch shows t for the beacon's cluster.
-func (b *Beacon) AnswerWith(t command.Time) KeptTime { return KeptTime{b.sent, t} }
+func (b *Beacon) AnswerWith(t command.Time, tentative bool) KeptTime {
+	return KeptTime{b.sent, t, tentative && ranksAnchors(b.readIn)}
+}
 
 // Write encodes the answer.
 func (k KeptTime) Write(w *wire.Writer) {
 	k.echo.write(w)
 	w.Fixed(uint64(k.time))
+	if k.tentative {
+		w.Bool(true)
+	}
 }
 
 // ReadKeptTime reads what Write wrote.
-func ReadKeptTime(r *wire.Reader) KeptTime { return KeptTime{readSending(r), command.Time(r.Fixed())} }
+func ReadKeptTime(r *wire.Reader) KeptTime {
+	return KeptTime{readSending(r), command.Time(r.Fixed()), len(r.Rest()) > 0 && r.Bool()}
+}
 
 // HearKeptTime takes an answer, unless it is meant for another process.
 func (e *Exchange) HearKeptTime(now time.Duration, from int, k KeptTime) {
 	if k.echo.name != 0 && k.echo.name == e.name {
-		e.clock.HeardKept(from, k.time, k.echo.at, now)
+		e.clock.HeardKept(from, k.time, k.tentative, k.echo.at, now)
 	}
 }

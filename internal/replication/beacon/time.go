@@ -70,7 +70,7 @@ func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
 		t.clock.Resume(r.Floor, now)
 	}
 	if r.Anchor {
-		t.clock.ResumeAsAnchor()
+		t.clock.ResumeAsAnchor(r.Tentative)
 	}
 }
 
@@ -81,7 +81,9 @@ func (t *timekeeper) Reckoning() clock.Reckoning {
 		return clock.Reckoning{}
 	}
 	since := command.Time(t.clocks.Now() - t.reckonedAt)
-	return clock.Reckoning{Calendar: t.reckoning.Calendar + since, Floor: t.reckoning.Floor + since, Anchor: t.reckoning.Anchor}
+	r := t.reckoning
+	r.Calendar, r.Floor = r.Calendar+since, r.Floor+since
+	return r
 }
 
 // LagToSave returns what the disk should remember, if it does not yet.
@@ -111,7 +113,7 @@ func (t *timekeeper) advance(agreed command.Time, mayServe bool) clock.Reading {
 	if t.clock.Known() {
 		believed := max(wall, reading.Floor)
 		if reading.Anchor || agreed == 0 { // the next process will pass for an anchor
-			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor}, now
+			t.reckoning, t.reckonedAt = clock.Reckoning{Calendar: believed, Floor: reading.Floor, Anchor: reading.Anchor, Tentative: reading.Tentative}, now
 		}
 		if agreed != 0 && !t.unchecked { // which limits how far back a lag that is out of date can put time
 			t.lag = t.clock.Lag(shown-believed, now)

@@ -11,29 +11,55 @@ import (
 // A machine that has rebooted has only its calendar to measure the stop. An anchor has kept the cluster's
 // time by its steady clock, which nobody can set. So time is no later than the latest anchor has it,
 // even if most machines have rebooted and agree on more. They concede the rest.
+//
+// Rebooted machines that have found a time among themselves keep it in the same way. But until a barrier has
+// agreed on that time nothing has been served at it, and they are only tentative anchors: a firm one overrules them.
 
 // anchoring is how a machine that has rebooted becomes an anchor.
 type anchoring struct {
 	// inherited means that an earlier process was one.
 	done, inherited bool
+	// firm means that the cluster has agreed on a time that it had. strayedAt is its time when that last jumped, or was out of step.
+	firm      bool
+	strayedAt command.Time
 	// offset is how far its time was beyond the steady clock at the last look, or zero.
 	offset command.Time
 	// Until readUntil, its peers may have readings from before its time went back, and would take those for an anchor's.
 	readUntil time.Duration
-	// least and most bracket the time of the anchors that were last heard.
-	least, most floor
+	// lastHeard is the time of the anchors that were last heard, of each rank or above.
+	lastHeard [ranks]runningSpan
 	// Until awaitedUntil, a machine that is up may yet break its silence.
 	// Signs of one put that off, but not beyond patientUntil.
 	awaitedUntil, patientUntil time.Duration
 }
 
+// rank is how far an anchor is trusted.
+type rank int
+
+const (
+	tentative rank = iota
+	firm
+	ranks
+)
+
+func rankOf(isTentative bool) rank {
+	if isTentative {
+		return tentative
+	}
+	return firm
+}
+
 // judge takes the machine's time, and whether that is the cluster's, and settled.
-func (a *anchoring) judge(own command.Time, now time.Duration, inStep bool) {
+func (a *anchoring) judge(own, agreed command.Time, now time.Duration, inStep bool) {
 	offset := own - command.Time(now)
 	if offset+agreement < a.offset {
 		a.readUntil = now + freshFor
 	}
-	a.offset, a.done = offset, a.done || inStep && now >= a.readUntil
+	if !inStep || offset > a.offset+agreement || now < a.readUntil {
+		a.strayedAt = own
+	}
+	inStep = inStep && now >= a.readUntil
+	a.offset, a.done, a.firm = offset, a.done || inStep, a.firm || inStep && a.strayedAt < agreed && agreed <= own.Plus(agreement)
 }
 
 // isAnchor is false until a time has been agreed, which limits how far back a frozen anchor can put it.
@@ -46,13 +72,31 @@ type span struct{ least, most command.Time }
 
 func (s span) join(o span) span { return span{max(s.least, o.least), max(s.most, o.most)} }
 
-// anchored brackets the latest time of any anchor. Both ends are Never if none has been heard.
+// runningSpan runs on by this machine's steady clock.
+type runningSpan struct{ least, most floor }
+
+func (r runningSpan) at(now time.Duration) span { return span{r.least.at(now), r.most.at(now)} }
+
+// anchored brackets the latest time of any anchor that counts. Both ends are Never if none has been heard.
 func (c *Clock) anchored(wall command.Time, now time.Duration) span {
-	latest := c.anchorsHeard(now)
-	if own := max(wall, c.floor.at(now)); c.isAnchor() {
+	if c.overruled(wall, now) {
+		return c.anchoredBy(firm, wall, now)
+	}
+	return c.anchoredBy(tentative, wall, now)
+}
+
+// overruled reports that a tentative anchor is ahead of all the firm ones, by more than sound clocks differ.
+func (c *Clock) overruled(wall command.Time, now time.Duration) bool {
+	most := c.anchoredBy(firm, wall, now).most
+	return most != command.Never && c.anchoredBy(tentative, wall, now).least > most.Plus(agreement)
+}
+
+func (c *Clock) anchoredBy(least rank, wall command.Time, now time.Duration) span {
+	latest := c.anchorsHeard(least, now)
+	if own := max(wall, c.floor.at(now)); c.isAnchor() && rankOf(!c.anchoring.firm) >= least {
 		latest = latest.join(span{own, own})
 	} else if latest == (span{}) { // a pause or a broken link does not undo what one has said
-		latest = span{c.anchoring.least.at(now), c.anchoring.most.at(now)}
+		latest = c.anchoring.lastHeard[least].at(now)
 	}
 	return span{c.unlessBehind(latest.least), c.unlessBehind(latest.most)}
 }
@@ -65,11 +109,11 @@ func (c *Clock) unlessBehind(t command.Time) command.Time {
 	return t
 }
 
-func (c *Clock) anchorsHeard(now time.Duration) (latest span) {
+func (c *Clock) anchorsHeard(least rank, now time.Duration) (latest span) {
 	for id := range c.peers {
-		if p := &c.peers[id]; p.said.Anchor && p.fresh(now) {
+		if p := &c.peers[id]; p.said.Anchor && p.fresh(now) && rankOf(p.said.Tentative) >= least {
 			latest = latest.join(p.asAnchor(now, c.readEvery))
-		} else if p.kept != (span{}) && now-p.keptAt <= freshFor {
+		} else if p.kept != (span{}) && now-p.keptAt <= freshFor && p.keptRank >= least {
 			since := command.Time(now - p.keptAt)
 			latest = latest.join(span{p.kept.least.Plus(since), p.kept.most.Plus(since)})
 		}
@@ -79,18 +123,21 @@ func (c *Clock) anchorsHeard(now time.Duration) (latest span) {
 
 // HeardKept takes the time that an anchor without a folder had when it got the message that this replica
 // sent at sentAt. That only limits the time: such a machine is no part of a majority.
-func (c *Clock) HeardKept(from int, t command.Time, sentAt, now time.Duration) {
+func (c *Clock) HeardKept(from int, t command.Time, isTentative bool, sentAt, now time.Duration) {
 	if p := &c.peers[from]; p.counts(now-sentAt, now) {
 		p.kept, p.keptAt = span{t, t.Plus(command.Time(now - sentAt))}, now
+		p.keptRank = rankOf(isTentative)
 		c.rememberAnchors(now)
 	}
 }
 
 // rememberAnchors keeps their time running by this machine's steady clock, for when they fall silent.
 func (c *Clock) rememberAnchors(now time.Duration) {
-	if a, heard := &c.anchoring, c.anchorsHeard(now); heard != (span{}) {
-		a.least = floor{time: min(max(a.least.at(now), heard.least), heard.most), since: now}
-		a.most = floor{time: heard.most, since: now}
+	for least := range ranks {
+		if a, heard := &c.anchoring.lastHeard[least], c.anchorsHeard(least, now); heard != (span{}) {
+			a.least = floor{time: min(max(a.least.at(now), heard.least), heard.most), since: now}
+			a.most = floor{time: heard.most, since: now}
+		}
 	}
 }
 
@@ -110,15 +157,18 @@ func (p *peer) asAnchor(now, readEvery time.Duration) span {
 // MostToTell is the latest time that this machine may tell its peers. It tells none beyond the anchors', even before
 // it concedes. So one that misses the anchors is held back too, unless a whole majority has missed them.
 func (c *Clock) MostToTell(now time.Duration) command.Time {
-	if c.isAnchor() {
+	if c.isAnchor() && (c.anchoring.firm || !c.overruled(0, now)) {
 		return command.Never
 	}
 	return c.anchored(0, now).most.Plus(leeway)
 }
 
-// NoLaterThan returns the Reading with its times cut down.
+// NoLaterThan returns the Reading with its times cut down. It is then no anchor's, or the firm anchors would follow its leeway.
 func (r Reading) NoLaterThan(most command.Time) Reading {
 	r.MayRelapse = r.MayRelapse || max(r.Wall, r.Floor)-most > mostJump-leeway
+	if max(r.Wall, r.Floor) > most {
+		r.Anchor, r.Tentative = false, false
+	}
 	r.Wall, r.Floor = min(r.Wall, most), min(r.Floor, most)
 	return r
 }

@@ -96,8 +96,9 @@ type peer struct {
 	// mayBeAnchor means that it last said that it is one, or that it has no folder.
 	mayBeAnchor bool
 	// kept is the time that it had at keptAt, as an anchor without a folder.
-	kept   span
-	keptAt time.Duration
+	kept     span
+	keptAt   time.Duration
+	keptRank rank
 }
 
 func (p *peer) fresh(now time.Duration) bool {
@@ -132,7 +133,8 @@ type Reading struct {
 	// means that it has conceded time, and that this is not final yet. One that is Starting has heard of an anchor.
 	Lagging, MayRelapse bool
 	// Anchor means that the sender has had the cluster's time since its machine booted.
-	Anchor bool
+	// Tentative means that it is one, but that no barrier has agreed on that time yet.
+	Anchor, Tentative bool
 }
 
 // New returns a Clock that has heard from nobody.
@@ -274,7 +276,10 @@ func (c *Clock) Advance(agreed, wall command.Time, now time.Duration) Reading {
 	}
 	own = max(own, reached)
 	c.floor = floor{time: own, since: now, ahead: own > c.latestWall(wall, now, command.Never)}
-	return Reading{Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now) || c.expectsAnchor(now), Anchor: c.isAnchor()}
+	return Reading{
+		Wall: wall, Floor: own, Starting: !c.known, MayRelapse: c.mayRelapse(now) || c.expectsAnchor(now),
+		Anchor: c.isAnchor(), Tentative: c.isAnchor() && !c.anchoring.firm,
+	}
 }
 
 // reached is the time that a majority and an anchor, if there is one, have certainly reached.

@@ -55,7 +55,7 @@ func (c *Clock) judgeSettled(wall command.Time, now time.Duration) {
 	c.stale = runOn > c.Stamp(c.agreed, wall, now).Plus(mostJump) || c.mayLagFar(wall, now)
 	// An anchor that was behind would hold the others back, and so never catch up.
 	inStep := own <= utmost.Plus(agreement) && own.Plus(mostJump) >= c.reached(wall, now)
-	c.anchoring.judge(max(wall, c.floor.at(now)), now, c.known && c.Fresh(now) && !c.unsettled && inStep)
+	c.anchoring.judge(max(wall, c.floor.at(now)), c.agreed, now, c.known && c.Fresh(now) && !c.unsettled && inStep)
 }
 
 func (r Reading) floorLead() command.Time { return max(0, r.Floor-r.Wall) }

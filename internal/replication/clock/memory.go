@@ -14,8 +14,8 @@ import (
 // Reckoning is what a machine takes the time for. It is kept for as long as the machine stays up.
 type Reckoning struct {
 	Calendar, Floor command.Time
-	// Anchor is as in a Reading.
-	Anchor bool
+	// Anchor and Tentative are as in a Reading.
+	Anchor, Tentative bool
 }
 
 // Lag is how a machine's calendar stood to the cluster's time. It is kept on the disk.
@@ -60,7 +60,9 @@ func (c *Clock) Resume(t command.Time, now time.Duration) {
 }
 
 // ResumeAsAnchor says that the earlier process was one. This one is too, even if its folder is new and has no agreed time.
-func (c *Clock) ResumeAsAnchor() { c.anchoring.inherited = true }
+func (c *Clock) ResumeAsAnchor(isTentative bool) {
+	c.anchoring.inherited, c.anchoring.firm = true, !isTentative
+}
 
 // Recall takes the Lag that was last saved.
 func (c *Clock) Recall(lag Lag) {

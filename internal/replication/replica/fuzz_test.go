@@ -33,7 +33,7 @@ func sampleFrames() [][]byte {
 	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First)):]...)
 
 	kept := appendHeader(nil, kindKeptTime, name, format.First)
-	new(beacon.Beacon).AnswerWith(9).Write(&kept)
+	new(beacon.Beacon).AnswerWith(9, false).Write(&kept)
 
 	return [][]byte{
 		protocol, news, request, piece, round, kept,

@@ -39,7 +39,9 @@ func (n *Node) recallTime(l label) {
 	if n.Stopwatch != nil && kept.Floor == 0 {
 		kept = n.Stopwatch.OfCluster(l.name.Cluster)
 	}
-	n.beacons.Recall(l.lag, clock.Reckoning{Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0})
+	n.beacons.Recall(l.lag, clock.Reckoning{
+		Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0, Tentative: kept.Tentative,
+	})
 }
 
 // tellKeptTime answers a beacon for a blank Node whose machine is an anchor of that cluster.
@@ -49,14 +51,14 @@ func (n *Node) tellKeptTime(to int, cluster uint64, b *beacon.Beacon) {
 		return
 	}
 	if kept := n.Stopwatch.OfCluster(cluster); kept.Floor != 0 {
-		n.sender.sendKeptTime(to, b.AnswerWith(command.Time(max(kept.Calendar, kept.Floor))))
+		n.sender.sendKeptTime(to, b.AnswerWith(command.Time(max(kept.Calendar, kept.Floor)), kept.Tentative))
 	}
 }
 
 // rememberTime follows each round of beacons.
 func (n *Node) rememberTime() {
 	if r := n.beacons.Reckoning(); r.Floor != 0 && n.Stopwatch != nil {
-		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor)}
+		times := marker.Times{Folder: n.Protocol.Disk, Calendar: int64(r.Calendar), Floor: int64(r.Floor), Tentative: r.Tentative}
 		if r.Anchor {
 			times.Cluster = n.Name().Cluster
 		}

@@ -20,6 +20,8 @@ type Times struct {
 	Calendar, Floor int64
 	// Cluster, unless it is zero, is the one whose settled time they are.
 	Cluster uint64
+	// Tentative means that the cluster has yet to agree on that time.
+	Tentative bool
 }
 
 // Stopwatch lets Times run on while no process does, by a clock that nobody can set. Like a
@@ -49,7 +51,8 @@ func OpenStopwatch(p Place) (*Stopwatch, error) {
 	if s.file, err = os.OpenFile(stopwatchBeside(path), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	if err := binary.Read(s.file, binary.LittleEndian, &s.atBoot); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	padded := io.MultiReader(s.file, strings.NewReader("\x00")) // version 0.1 wrote no Tentative
+	if err := binary.Read(padded, binary.LittleEndian, &s.atBoot); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		s.atBoot = Times{}
 	}
 	// This takes all the room that it will ever need, so that Set cannot run out.
@@ -101,7 +104,7 @@ func (s *Stopwatch) write() error {
 }
 
 func (t Times) plus(d time.Duration) Times {
-	return Times{t.Folder, t.Calendar + int64(d), t.Floor + int64(d), t.Cluster}
+	return Times{t.Folder, t.Calendar + int64(d), t.Floor + int64(d), t.Cluster, t.Tentative}
 }
 
 func stopwatchBeside(marker string) string {
