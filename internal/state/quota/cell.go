@@ -22,11 +22,18 @@ func (c *cell) is(kind EntryKind) bool { return c.kind == kind || c.kind == Entr
 
 func (c *cell) exists() bool { return c.kind != EntryNothing }
 
-func (e *evaluator) fetch(c *cell, key *table.Key) {
-	c.decode(e.table.Get(key))
+// load fills a cell from the table, at the earliest time that a command could have.
+func (ks *keyspace) load(c *cell, key *table.Key) {
+	c.decode(ks.table.Get(key))
 	c.key, c.wasRemoved = key, c.kind == EntryNothing && c.last != 0
 	c.wasOpaque = c.kind.IsOpaque()
-	c.now = max(e.stamp, e.clock, c.last)
+	c.now = max(ks.clock, c.last)
+}
+
+// fetch is load for the command in hand.
+func (e *evaluator) fetch(c *cell, key *table.Key) {
+	e.load(c, key)
+	c.now = max(e.stamp, c.now)
 }
 
 // look fetches a value for a read or an add, as it stands at the key's own
@@ -46,8 +53,12 @@ func (e *evaluator) look(c *cell, key *table.Key) (steady bool) {
 // clock is forgotten altogether, as if it had been swept.
 func (e *evaluator) open(c *cell, key *table.Key) {
 	e.fetch(c, key)
-	if c.deadline() <= e.clock {
-		e.dropHolds(c)
+	e.forgetIfEnded(c)
+}
+
+func (ks *keyspace) forgetIfEnded(c *cell) {
+	if c.deadline() <= ks.clock {
+		ks.deadlines.free(c.holds.root)
 		c.value = value{}
 	}
 }

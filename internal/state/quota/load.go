@@ -42,7 +42,7 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 // Loaded checks that the chunks made a whole.
 func (m *Machine) Loaded() error {
 	// The filter has left nothing to sweep.
-	m.sweeper.records.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
+	m.sweeper.records.pace.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
 	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
 		return fmt.Errorf("the holds of %d counters are missing", m.loader.bareSets)
 	}

@@ -70,7 +70,7 @@ func NewMachine(config Config) *Machine {
 	}
 	m := &Machine{sessions: newSessions(config)}
 	m.keyspace, m.changes = newKeyspace(config), newChangeLog(config)
-	m.sweeper.records.paid = m.fixed
+	m.sweeper.records = collector{keyspace: &m.keyspace, pace: sweepPace{paid: m.fixed}}
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m

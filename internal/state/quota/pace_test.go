@@ -161,14 +161,14 @@ func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
 		proposer.clock, busy.clock = now-command.Millisecond, now-command.Millisecond
 		proposer.SweepAll()
 		var next []string
-		at := busy.sweeper.cursor
+		at := busy.sweeper.records.cursor
 		busy.table.Sweep(at, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
 		for _, name := range next {
 			if strings.HasPrefix(name, "brief") {
 				run("window %s 1 5 1", name)
 			}
 		}
-		for ; busy.sweeper.cursor == at && !full; lasting++ {
+		for ; busy.sweeper.records.cursor == at && !full; lasting++ {
 			full = !run("set lasting%d 1", lasting)
 			if size := busy.Footprint(); !size.within(config.MaxFootprint()) {
 				t.Fatalf("it holds %+v", size)
