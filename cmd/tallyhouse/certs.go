@@ -17,9 +17,9 @@ func certsCommand() *cobra.Command {
 		days    int
 	)
 	cmd := &cobra.Command{
-		Use:   "certs --dir DIR --replica-hosts H0,H1,.. [--edge-hosts H,..]",
+		Use:   "certs --dir DIR --replica-hosts H0,H1,.. [--follower-hosts H0,H1,..] [--edge-hosts H,..]",
 		Short: "Make or renew a cluster's certificates",
-		Long: `Writes a certificate and a key for each replica, and one pair for all the edges.
+		Long: `Writes a certificate and a key for each replica and follower, and one pair for all the edges.
 It signs them with the authority in --dir, which it makes if there is none.
 Run it again to renew them: running processes pick up the new files by themselves.
 
@@ -38,8 +38,9 @@ command needs ca.key, and whoever has it can join the cluster: keep it elsewhere
 	flags.SortFlags = false
 	flags.StringVar(&request.Dir, "dir", "certs", "`folder` for the authority and the certificates")
 	flags.StringSliceVar(&request.ReplicaHosts, "replica-hosts", nil, "each replica's host `name` or IP address, by id; join several with +")
+	flags.StringSliceVar(&request.FollowerHosts, "follower-hosts", nil, "each follower's host `name` or IP address; its certificate can copy the state, and cannot vote")
 	flags.StringSliceVar(&request.EdgeHosts, "edge-hosts", nil, "every host `name` or IP address by which gateways reach an edge; join them with , or +")
 	flags.IntVar(&days, "days", 365, "how long the certificates last")
-	cmd.MarkFlagsOneRequired("replica-hosts", "edge-hosts")
+	cmd.MarkFlagsOneRequired("replica-hosts", "follower-hosts", "edge-hosts")
 	return cmd
 }

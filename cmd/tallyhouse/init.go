@@ -62,13 +62,18 @@ type identityFlags struct {
 }
 
 func (f *identityFlags) declare(cmd *cobra.Command) {
+	f.offer(cmd)
+	cmd.MarkFlagRequired("id")
+	cmd.MarkFlagRequired("peers")
+}
+
+// offer is declare for a command that can do without an id.
+func (f *identityFlags) offer(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.id, "id", 0, "this replica's index in --peers, from 0")
 	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, "the `addresses` at which the 1, 3, 5 or 7 replicas reach each other")
 	cmd.Flags().StringVar(&f.dir, "data", "", "this replica's `folder`")
 	cmd.Flags().StringVar(&f.markerDir, "marker-dir", "", "a `folder` in memory, for the file that tells a restart from a reboot (default: in /dev/shm)")
-	for _, name := range []string{"id", "peers", "data"} {
-		cmd.MarkFlagRequired(name)
-	}
+	cmd.MarkFlagRequired("data")
 }
 
 // markFounded only warns, since the folder is good without a marker.

@@ -2,13 +2,16 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/server"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -20,6 +23,7 @@ const deadlineUsage = "how long a caller that names no deadline is taken to wait
 func serveCommand() *cobra.Command {
 	var (
 		self   identityFlags
+		follow []string
 		shared nodeFlags
 		own    = replica.Config{MaxDiskBytes: int64(4 * settings.GiB), MaxMemoryBytes: int64(4 * settings.GiB), System: replica.OS}
 	)
@@ -27,10 +31,13 @@ func serveCommand() *cobra.Command {
 		Use:   "serve --id N --peers A0,A1,.. --data DIR --listen ADDR --http ADDR",
 		Short: "Run a replica",
 		Long: `Runs a replica. On an empty, old or damaged folder it catches up from the running
-cluster before it votes or answers. It never founds a cluster: "init" does that.`,
+cluster before it votes or answers. It never founds a cluster: "init" does that.
+
+With --follow and --peer-listen in place of --id and --peers, it runs a follower,
+which keeps a full copy, never votes, and answers no commands.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := self.check(); err != nil {
+			if err := checkRole(cmd.Flags(), self, follow, own.PeerListen); err != nil {
 				return err
 			}
 			if min(own.MaxIDLife, own.MaxHoldLife) < time.Millisecond {
@@ -44,13 +51,17 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 				return err
 			}
 			own.ID, own.Peers, own.Dir, own.MarkerDir = self.id, self.peers, self.dir, self.markerDir
+			if len(follow) > 0 {
+				own.Follow, own.Peers = true, follow
+			}
 			return server.RunReplica(cmd.Context(), config, own)
 		},
 	}
-	self.declare(cmd)
+	self.offer(cmd)
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers)")
+	flags.StringSliceVar(&follow, "follow", nil, "be a follower of the replicas at these `addresses`, which are their --peers, in that order")
+	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers); a follower is known by it")
 	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
 	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
 	flags.DurationVar(&own.MaxIDLife, "max-id-life", quota.DefaultMaxIDLife, "longest ttl of a TH.ONCE id or an HTTP idempotency key")
@@ -63,4 +74,24 @@ cluster before it votes or answers. It never founds a cluster: "init" does that.
 	shared.declare(flags, replica.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd
+}
+
+// checkRole requires the flags of a voter, or those of a follower.
+func checkRole(flags *pflag.FlagSet, self identityFlags, voters []string, peerListen string) error {
+	hasID, hasPeers := flags.Changed("id"), flags.Changed("peers")
+	switch {
+	case len(voters) == 0 && hasID && hasPeers:
+		return self.check()
+	case len(voters) == 0:
+		return errors.New("--id and --peers are required, or --follow for a follower")
+	case hasID || hasPeers:
+		return errors.New("a follower has no --id and no --peers: give those, or --follow")
+	case peerListen == "" || !follow.IsWord(peerListen):
+		return errors.New("a follower needs --peer-listen, as host:port, since it is known by that address")
+	case slices.Contains(voters, peerListen):
+		return errors.New("--follow lists the voters, and not the follower's own --peer-listen")
+	case len(slices.Compact(slices.Sorted(slices.Values(voters)))) < len(voters):
+		return errors.New("--follow lists an address twice")
+	}
+	return (&identityFlags{peers: voters}).check()
 }

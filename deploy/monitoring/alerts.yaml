@@ -39,6 +39,14 @@ groups:
           summary: "{{ $labels.instance }} is down, cut off or still catching up."
           runbook: docs/operating/runbook.md#replace-a-machine
 
+      - alert: TallyhouseFollowerNotReady
+        expr: up{job="tallyhouse-follower"} unless on (job, instance) tallyhouse_ready == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} could not take over: it is down, cut off or behind."
+          runbook: docs/operating/runbook.md#keep-a-standby
+
       - alert: TallyhouseWritesStalled
         expr: tallyhouse_not_ready{reason=~"disk_stalled|log_full|no_coordinator|no_progress|sessions_refused|writes_failing|wrong_groups"} == 1
         for: 1m

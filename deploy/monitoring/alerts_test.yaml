@@ -27,6 +27,19 @@ tests:
           - {labels: '{alertname="TallyhouseNoMajority"}', value: 1}
           - {labels: '{alertname="TallyhouseReplicaNotVoting"}', value: 3}
 
+  - name: a follower falls behind
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhouse-follower", instance="x"}', values: 1x20}
+      - {series: 'tallyhouse_ready{job="tallyhouse-follower", instance="x"}', values: 1x9 0x10}
+    promql_expr_test:
+      - expr: &follower count(ALERTS{alertstate="firing", alertname="TallyhouseFollowerNotReady"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *follower
+        eval_time: 19m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: errors are misses, however quick the answers are
     interval: 15s
     input_series:

@@ -1,4 +1,5 @@
 # The alerts and the dashboard expect these two job names, and one cluster.
+# Scrape any followers as the replicas are, but as the job tallyhouse-follower.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

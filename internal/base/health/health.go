@@ -28,6 +28,14 @@ const (
 	NoProgress    Reason = "no_progress"
 )
 
+// These are a follower's, besides some of the first. It is ready when it could take a voter's
+// place. Following is why it refuses commands even then.
+const (
+	Following   Reason = "following"
+	Unconfirmed Reason = "unconfirmed"
+	TooSmall    Reason = "too_small"
+)
+
 // These are an edge's.
 const (
 	NoReplica       Reason = "no_replica"
@@ -38,8 +46,9 @@ const (
 
 // The reasons that each kind of process can give.
 var (
-	ReplicaReasons = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, DiskStalled, NoCoordinator, LogFull, NoProgress}
-	EdgeReasons    = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
+	ReplicaReasons  = []Reason{Stopping, Loading, Joining, Unverified, Behind, NoMajority, StateDiffers, DiskStalled, NoCoordinator, LogFull, NoProgress}
+	FollowerReasons = []Reason{Stopping, Loading, Joining, Behind, NoMajority, StateDiffers, Unconfirmed, TooSmall}
+	EdgeReasons     = []Reason{Stopping, NoReplica, SessionsRefused, WritesFailing, WrongGroups}
 )
 
 var explanations = map[Reason]string{
@@ -56,6 +65,9 @@ var explanations = map[Reason]string{
 	NoCoordinator:   "no replica coordinates",
 	LogFull:         "its log is full until a checkpoint is saved",
 	NoProgress:      "nothing that it proposes is chosen; look at the other replicas",
+	Following:       "it is a follower, and answers no commands",
+	Unconfirmed:     "its digest has not yet been compared with the voters'",
+	TooSmall:        "its --max-memory or --max-disk leaves less room for keys than the voters have",
 	NoReplica:       "no replica is connected and ready",
 	SessionsRefused: "the replicas refuse its client sessions",
 	WritesFailing:   "replicas say that they are ready, but its writes all fail",

@@ -10,6 +10,11 @@ const (
 	// BarrierEvery is the time between routine barriers, which move the state machine's
 	// clock on. So it is about how long an idle cluster takes to see that a key has ended.
 	BarrierEvery = time.Second
+	// RecordStandbyEvery is how often a follower notes on its disk how current it is. A promotion
+	// may overstate its loss by that much, if the follower stopped before the cluster did.
+	RecordStandbyEvery = time.Second
+	// DeposeEvery is how often a promoted replica calls each address of the cluster that it replaced.
+	DeposeEvery = 200 * time.Millisecond
 	// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
 	DefaultScrubPeriod = 6 * time.Hour
 	// RollCallEvery is how often a lone replica looks for its files. One that is deleted is lost by a kill within about twice that.

@@ -27,6 +27,8 @@
 //
 // With -tenants, two tenants take their shares of a full store (tenants.go).
 //
+// With -followers, the cluster has followers, which meet faults of their own (followers.go).
+//
 // With -hostile, a seed has another first act (hostile.go). Most fill a store of
 // real size, and then meet hostile clients (siege.go), a thin link (thin.go) or a
 // change of the bounds.

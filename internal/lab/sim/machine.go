@@ -170,6 +170,7 @@ func (m *machine) start() {
 		Generation: func() uint64 { return m.generation - firstGeneration },
 		Tenants:    func() *tenant.Set { return w.tenants },
 	}
+	p.followIfSeated()
 	m.process, m.refusal = p, nil
 	p.open()
 }

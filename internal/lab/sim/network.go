@@ -28,7 +28,7 @@ func (w *world) send(from, to int, frame []byte) {
 	}
 	frame = bytes.Clone(frame)
 	// A frame is addressed to a process: one that starts later never gets it.
-	w.carry(l, w.machines[to].inbox(from, frame))
+	w.carry(l, w.addressee(to).inbox(from, frame))
 	for _, zombie := range w.zombies {
 		if zombie.id == to {
 			w.carry(l, zombie.inbox(from, frame))
@@ -36,7 +36,7 @@ func (w *world) send(from, to int, frame []byte) {
 	}
 	if w.chance(w.duplication) {
 		// Except this stray, which stands for anything delayed in a socket.
-		w.after(w.upTo(100*ms), func() { w.machines[to].inbox(from, frame)() })
+		w.after(w.upTo(100*ms), func() { w.addressee(to).inbox(from, frame)() })
 	}
 }
 

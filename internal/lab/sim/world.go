@@ -33,10 +33,12 @@ type world struct {
 	// that were replaced while still running.
 	machines []*machine
 	zombies  []*machine
-	links    [][]link
-	oracle   *oracle
-	name     lineage.Name
-	requests []*request
+	// followers have the links after the replicas'. Only followers.go adds any.
+	followers []*machine
+	links     [][]link
+	oracle    *oracle
+	name      lineage.Name
+	requests  []*request
 	// leap is how far clocks may have taken the cluster's time ahead, and
 	// clockError how far from true time either way. Only clocks.go sets them.
 	leap, clockError time.Duration

@@ -57,6 +57,8 @@ type Config struct {
 	NotReady func() health.Reason
 	// Replica is nil on an edge.
 	Replica Replica
+	// Follower means that the Replica is one.
+	Follower bool
 	// Callers, if set, lists the edges and Go clients that are connected to the replica.
 	Callers func() []native.Caller
 	// ReplicasHTTP lists the replicas' HTTP addresses by id, and Client reaches

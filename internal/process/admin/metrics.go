@@ -37,7 +37,9 @@ func (s *server) metrics() userHandler {
 
 func (s *server) scrapeProcess(m Scrape) {
 	kind, reasons := "edge", health.EdgeReasons
-	if s.Replica != nil {
+	if s.Follower {
+		kind, reasons = "follower", health.FollowerReasons
+	} else if s.Replica != nil {
 		kind, reasons = "replica", health.ReplicaReasons
 	}
 	m.Gauge("build_info", "Always 1; the labels say what this process is.", 1, "version", s.Version, "kind", kind)
@@ -53,6 +55,7 @@ func scrapeReplica(m Scrape, s replica.Status) {
 	scrapeCommands(m, s)
 	scrapeBounds(m, s)
 	scrapeSavedState(m, s)
+	scrapeFollowers(m, s)
 
 	var progress replica.CatchUp
 	if s.CatchUp != nil {
@@ -82,6 +85,23 @@ func scrapeProtocol(m Scrape, s replica.Status) {
 		m.Flag("peer_reachable", "Whether this replica hears from the peer.", peer.Reachable, "peer", strconv.Itoa(peer.ID))
 	}
 	m.Gauge("replicas", "Size of the cluster.", float64(size))
+}
+
+func scrapeFollowers(m Scrape, s replica.Status) {
+	var ready int
+	var lag float64
+	for _, f := range s.Followers {
+		if lag = max(lag, f.LagSeconds); f.NotReady == health.None {
+			ready++
+		}
+	}
+	if s.Following != nil {
+		lag = s.Following.LagSeconds
+	}
+	const connected = "Followers that are connected to this replica."
+	m.Gauge("followers", connected, float64(ready), "state", "ready")
+	m.Gauge("followers", connected, float64(len(s.Followers)-ready), "state", "not_ready")
+	m.Gauge("follower_lag_seconds", "On a follower, the age of its copy. On a voter, the highest among its followers.", lag)
 }
 
 func scrapeCommands(m Scrape, s replica.Status) {

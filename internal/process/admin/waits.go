@@ -18,6 +18,9 @@ func scrapeWaits(m Scrape, r *status.Report) {
 	m.Waits("sync_duration_seconds", "Time that one write and sync of the log took.", r.SyncWaits)
 	m.Waits("core_wait_seconds", "How long work waited for the replica's thread, because that had no core or was busy. It is sampled up to 40 times a second.", r.CoreWaits)
 
+	if r.Following != nil {
+		return // no answer waits for it
+	}
 	reports := make([]*status.Report, max(len(r.Peers), r.ID)+1)
 	reports[r.ID] = r
 	d := status.Diagnose(reports)

@@ -41,7 +41,9 @@ type Subject struct {
 	// Hosts are the DNS names and IP addresses that clients will dial.
 	Hosts []string
 	// Replica lets the holder take part in the protocol.
-	Replica  bool
+	Replica bool
+	// Follower lets it copy the state.
+	Follower bool
 	Lifetime time.Duration
 }
 
@@ -97,6 +99,12 @@ func (a *Authority) Issue(s Subject) (CertFiles, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
 	} else if template.VerifyHostname(PeerName) == nil {
 		return CertFiles{}, fmt.Errorf("only a replica's certificate may cover the name %s", PeerName)
+	}
+	if s.Follower {
+		template.DNSNames = append(template.DNSNames, FollowerName)
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	} else if template.VerifyHostname(FollowerName) == nil {
+		return CertFiles{}, fmt.Errorf("only a follower's certificate may cover the name %s", FollowerName)
 	}
 	return a.files(s.Name), a.sign(s.Name, template)
 }

@@ -18,6 +18,10 @@ import (
 // the gateways, must not be able to vote.
 const PeerName = "replica.tallyhouse.internal"
 
+// FollowerName marks a certificate as a follower's. Its holder may read the whole state
+// from the replicas' peer ports, and cannot vote, nor pass for a replica with an edge or a tool.
+const FollowerName = "follower.tallyhouse.internal"
+
 // CertFiles names PEM files: a certificate with its key, and the authorities
 // to trust. A process that only dials needs just CA, and one that only listens
 // for clients just Cert and Key.
@@ -147,7 +151,7 @@ func (c *Certs) Client() *tls.Config {
 		// The built-in check cannot follow a changing set of authorities.
 		// VerifyConnection does the same work, on resumed sessions too.
 		InsecureSkipVerify: true,
-		VerifyConnection:   c.verifyReplica,
+		VerifyConnection:   c.VerifyReplica,
 	}
 }
 
@@ -175,12 +179,38 @@ func (c *Certs) Peer() *tls.Config {
 	return config
 }
 
-func (c *Certs) verifyReplica(state tls.ConnectionState) error {
+// PeerPort is Peer for a port that followers may call too. VerifyReplica tells the two apart.
+func (c *Certs) PeerPort() *tls.Config {
+	config := c.Peer()
+	if config != nil {
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if c.verify(state, FollowerName) == nil {
+				return nil
+			}
+			return c.VerifyReplica(state)
+		}
+	}
+	return config
+}
+
+// VerifyReplica says why the other side of a connection is not a replica, if it is not.
+func (c *Certs) VerifyReplica(state tls.ConnectionState) error { return c.verify(state, PeerName) }
+
+// IsFollowers reports that this process's own certificate is a follower's.
+func (c *Certs) IsFollowers() bool {
+	if c == nil || c.files.Cert == "" {
+		return false
+	}
+	own := c.loaded.Load().own.Leaf
+	return own.VerifyHostname(FollowerName) == nil && own.VerifyHostname(PeerName) != nil
+}
+
+func (c *Certs) verify(state tls.ConnectionState, name string) error {
 	chain := state.PeerCertificates
 	if len(chain) == 0 {
 		return errors.New("the other side showed no certificate")
 	}
-	options := x509.VerifyOptions{Roots: c.loaded.Load().roots, Intermediates: x509.NewCertPool(), DNSName: PeerName}
+	options := x509.VerifyOptions{Roots: c.loaded.Load().roots, Intermediates: x509.NewCertPool(), DNSName: name}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

@@ -49,6 +49,15 @@ func replicaInfo(s replica.Status) []resp.Field {
 	if g := s.Group; g != nil {
 		fields = append(fields, field("store", g.Store), field("slots", g.Slots))
 	}
+	if s.Following != nil {
+		fields = append(fields, field("lag_seconds", s.Following.LagSeconds))
+	} else {
+		fields = append(fields, field("followers", len(s.Followers)))
+	}
+	for i, f := range s.Followers {
+		ready := field("ready", f.NotReady == health.None).Value
+		fields = append(fields, field(fmt.Sprint("follower", i), fmt.Sprintf("address=%s,ready=%s,base=%d,lag_seconds=%.3f", f.Address, ready, f.Base, f.LagSeconds)))
+	}
 	if c := s.CatchUp; c != nil {
 		fields = append(fields,
 			field("catch_up_stage", c.Stage),

@@ -21,11 +21,15 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		return err
 	}
 	defer n.close()
-	if err := n.guard.CheckPeerPort(cmp.Or(own.PeerListen, own.Peers[own.ID])); err != nil {
+	if err := n.guard.CheckPeerPort(cmp.Or(own.PeerListen, own.PeerAddress())); err != nil {
 		return err
 	}
 
-	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.Peer(), n.guard.Certs.Peer()
+	if !own.Follow && n.guard.Certs.IsFollowers() {
+		return errors.New("--tls-cert is a follower's, which cannot vote: make a replica's with 'tallyhouse certs --replica-hosts'")
+	}
+	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.PeerPort(), n.guard.Certs.Peer()
+	own.MayVote = n.guard.Certs.VerifyReplica
 	own.Tenants = n.guard.Users.Tenants
 	own.Audit, own.Usage, own.CheckPeerPort = n.audit, n.usage, n.guard.CheckPeerPort
 	own.HearScript = n.scripts.Hear
@@ -40,6 +44,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		Browser:  server,
 		fence:    server.Fence,
 		replica:  server,
+		follower: own.Follow,
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,
 		group:    server.Ownership,

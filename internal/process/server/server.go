@@ -65,6 +65,8 @@ type backend struct {
 	group    func() *slot.Ownership
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
+	// follower means that it takes no commands, even when it is ready.
+	follower bool
 }
 
 func (b backend) store() *slot.Store {
@@ -74,7 +76,7 @@ func (b backend) store() *slot.Store {
 	return nil
 }
 
-func (b backend) ready() bool { return b.notReady() == health.None }
+func (b backend) ready() bool { return !b.follower && b.notReady() == health.None }
 
 // untilDone says Stopping from the moment that ctx ends, before any draining begins.
 func untilDone(ctx context.Context, notReady func() health.Reason) func() health.Reason {

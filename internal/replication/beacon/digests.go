@@ -75,6 +75,15 @@ func (e *Exchange) Judge(now time.Duration, ours checkpoint.Name, isCopy bool) (
 		said[id] = e.peers[id].Testimony
 	}
 	said[e.cfg.ID] = Testimony{Checkpoints: []checkpoint.Name{ours}, Copy: isCopy}
+	verdict, theirs := Compare(said, ours)
+	if verdict == Undecided && e.allInReachHave(now, ours) {
+		return Seconded, theirs
+	}
+	return verdict, theirs
+}
+
+// Compare is Judge for what each replica has said. It knows nothing of who is in reach, so it never says Seconded.
+func Compare(said []Testimony, ours checkpoint.Name) (_ Verdict, theirs checkpoint.Name) {
 	if mostWitnessesHave(said, ours) {
 		return Confirmed, theirs
 	}
@@ -88,11 +97,8 @@ func (e *Exchange) Judge(now time.Duration, ours checkpoint.Name, isCopy bool) (
 			}
 		}
 	}
-	switch {
-	case theirs.ID != 0:
+	if theirs.ID != 0 {
 		return Disputed, theirs
-	case e.allInReachHave(now, ours):
-		return Seconded, theirs
 	}
 	return Undecided, theirs
 }

@@ -78,7 +78,7 @@ type outflow struct {
 
 // NewDonor returns a Donor that serves from a log and a store.
 func NewDonor(config Config, log *wal.Log, store *checkpoint.Store) *Donor {
-	return &Donor{Config: config, log: log, reader: store.NewReader(), peers: make([]recipient, config.Replicas)}
+	return &Donor{Config: config, log: log, reader: store.NewReader(), peers: make([]recipient, config.Replicas+config.Followers)}
 }
 
 // Hear takes in a request.

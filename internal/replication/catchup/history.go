@@ -69,6 +69,13 @@ func NewHistoryReader(config Config) *HistoryReader {
 // Reading reports whether a stream is open, or its last pieces are still to be used.
 func (h *HistoryReader) Reading() bool { return h.streamID != 0 || len(h.queue) > 0 }
 
+// BeginAfter says after which peer the search for a donor begins, so that followers do not all choose one.
+func (h *HistoryReader) BeginAfter(peer int) {
+	if !h.Reading() {
+		h.donor = peer
+	}
+}
+
 // Donor is the peer whose log is being read.
 func (h *HistoryReader) Donor() int { return h.donor }
 
@@ -86,6 +93,8 @@ type Situation struct {
 	CaughtUp, Dropping bool
 	// Busy means that the replica cannot use history just now, and soon will.
 	Busy bool
+	// Endless is for a follower, to which no live traffic comes. DonorUnfit means that it had better read another's log.
+	Endless, DonorUnfit bool
 }
 
 // Watch keeps the stream going, and decides when live traffic stops, resumes and takes over.
@@ -96,15 +105,17 @@ func (h *HistoryReader) Watch(now time.Duration, s Situation, send Send) {
 	if !h.Reading() {
 		return
 	}
-	if s.Busy && len(h.queue) > 0 {
+	if s.Busy && len(h.queue) > 0 || s.Endless && h.answered && s.Base >= s.Furthest {
 		h.movedAt = now
 	}
 	h.logEnd = max(h.logEnd, s.DonorLogEnd)
 	left := h.logEnd - min(h.used, h.logEnd)
-	if h.used != 0 {
+	if h.used != 0 && !s.Endless {
 		h.steerLiveTraffic(now, s, left)
 	}
 	switch {
+	case s.DonorUnfit && len(h.queue) == 0:
+		h.Stop(send)
 	case h.until != 0 && (s.Base >= h.until || s.Base >= s.DonorBase && left <= uint64(h.PieceBytes)):
 		h.Stop(send) // live traffic goes on from here, or else some other donor must
 	case now-h.movedAt > max(h.timeout.limit(), 2*h.roundTrip):

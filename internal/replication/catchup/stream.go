@@ -10,7 +10,8 @@ import (
 
 // Config is what catching up works with.
 type Config struct {
-	Replicas int
+	// A Donor also serves so many Followers, which are numbered after the Replicas.
+	Replicas, Followers int
 	// PieceBytes is the unit in which history and bundles move.
 	PieceBytes int
 	// ReadAheadBytes is the most history that may be on its way to a replica, or

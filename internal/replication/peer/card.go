@@ -37,11 +37,13 @@ func parseCard(body []byte) card {
 	return card{r.Fixed(), lineage.Read(r)}
 }
 
+var errNoCard = errors.New("waiting for its cluster's name")
+
 // readCard ends a handshake.
 func readCard(r io.Reader) (card, error) {
 	p := make([]byte, frameHeaderBytes+cardBytes)
 	if _, err := io.ReadFull(r, p); err != nil {
-		return card{}, fmt.Errorf("waiting for its cluster's name: %w", err)
+		return card{}, fmt.Errorf("%w: %w", errNoCard, err)
 	}
 	c := parseCard(p[frameHeaderBytes:])
 	if string(c.encode()) != string(p) {
@@ -98,6 +100,9 @@ func (t *Transport) hearCard(r *route, l *link, theirs card) {
 // whoever calls. Its own list of peers says which cluster the operator meant. Nor may a caller
 // without a name say that a peer's disk is lost, since it may be of any cluster. Only the link's reader calls this.
 func (t *Transport) listensTo(r *route, l *link) bool {
+	if t.isSeat(r.peer) {
+		return r.class == live // a follower may lack a name, and has no bulk to send
+	}
 	if l.dialled || t.card.Load().name.Complete() == l.theirs.name.Complete() {
 		return true
 	}

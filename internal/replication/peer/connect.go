@@ -142,11 +142,7 @@ func (d *dialler) call(conn *poll.Conn, limit time.Duration) error {
 // greet is the dialler's half of the handshake.
 func (t *Transport) greet(conn *poll.Conn, r *route, limit time.Duration) (cards, error) {
 	defer t.limitHandshake(conn, limit)()
-	if config := t.config.ClientTLS; config != nil {
-		if config.ServerName == "" {
-			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(t.config.Addrs[r.peer])
-		}
+	if config := t.clientTLS(t.config.Addrs[r.peer]); config != nil {
 		if err := conn.Secure(func(beneath net.Conn) poll.TLS { return tls.Client(beneath, config) }); err != nil {
 			return cards{}, err
 		}
@@ -159,7 +155,20 @@ func (t *Transport) greet(conn *poll.Conn, r *route, limit time.Duration) (cards
 	if err != nil {
 		return cards{}, err
 	}
-	return t.finishHandshake(conn, ours, theirs)
+	shown, err := t.finishHandshake(conn, ours, theirs)
+	if t.config.ID == Follower {
+		err = awaitSeat(conn, err)
+	}
+	return shown, err
+}
+
+func (t *Transport) clientTLS(addr string) *tls.Config {
+	config := t.config.ClientTLS
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return config
 }
 
 // finishHandshake swaps cards only after sound hellos. To close a connection with a card unread
@@ -209,30 +218,37 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 			err = t.serve(r, conn, false, shown, time.Since(began))
 		}
 	})
+	if err == errSuccessor {
+		return
+	}
 	if r == nil {
 		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 		t.refused("refused a connection on the peer port", host, err)
 		return
 	}
+	if t.isSeat(r.peer) {
+		t.seats.leave(r.peer - len(t.config.Addrs))
+	}
 	t.config.Log.Debug("a peer's connection ended", "peer", r.peer, "class", r.class.String(), "error", err)
 }
 
-// answer is the listener's half of the handshake. It replies even to a hello
-// that it refuses, so that both ends can log what is wrong.
+// answer is the listener's half of the handshake.
 func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, error) {
 	// Its half ends after the caller's. With less patience, it would close links that the caller has begun to use.
 	defer t.limitHandshake(conn, patient.handshake)()
+	var secured *tls.Conn
 	if config := t.config.ServerTLS; config != nil {
 		paced := &share.Paced{Claim: place}
 		limited := &limitedConn{Conn: paced, left: maxHandshakeBytes}
 		defer func() { limited.lifted = true }()
 		err := conn.Secure(func(beneath net.Conn) poll.TLS {
 			paced.Conn = beneath
-			return tls.Server(limited, config)
+			secured = tls.Server(limited, config)
+			return secured
 		})
 		if paced.Stop(); err != nil {
 			if err != io.EOF { // which is a probe of the port
-				t.config.Audit.LoginFailed(audit.Caller{FrontEnd: "peer", From: audit.AddrOf(conn.RemoteAddr())}, err.Error())
+				t.auditRefusal(conn, err)
 			}
 			return nil, cards{}, err
 		}
@@ -241,13 +257,35 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, 
 	if err != nil {
 		return nil, cards{}, err
 	}
+	if secured != nil && theirs.from != Follower && t.config.MayVote != nil {
+		if err := t.config.MayVote(secured.ConnectionState()); err != nil {
+			t.auditRefusal(conn, err)
+			return nil, cards{}, err
+		}
+	}
+	return t.answerHello(conn, theirs)
+}
+
+func (t *Transport) auditRefusal(conn net.Conn, why error) {
+	t.config.Audit.LoginFailed(audit.Caller{FrontEnd: "peer", From: audit.AddrOf(conn.RemoteAddr())}, why.Error())
+}
+
+// answerHello replies even to one that it refuses, so that both ends can log what is wrong.
+func (t *Transport) answerHello(conn net.Conn, theirs hello) (*route, cards, error) {
 	ours := t.hello(int(theirs.from), theirs.class)
 	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, cards{}, err
 	}
+	if theirs.from == successor {
+		return nil, cards{}, t.hearSuccessor(conn)
+	}
 	shown, err := t.finishHandshake(conn, ours, theirs)
 	if err != nil {
 		return nil, cards{}, err
+	}
+	if theirs.from == Follower {
+		r, err := t.seat(conn, shown.theirs.process, theirs.class)
+		return r, shown, err
 	}
 	return t.peers[theirs.from].routes[theirs.class], shown, nil
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -46,6 +47,8 @@ func appendFrame(dst, body []byte, sum uint32) []byte {
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
+	// mostBytes, if set, is a lower limit on a frame than maxBodyBytes.
+	mostBytes uint32
 	// hearCard, if set, is given the cards that come between frames.
 	hearCard func(card)
 }
@@ -69,7 +72,7 @@ func (r *frameReader) next() ([]byte, error) {
 			}
 			r.hearCard(parseCard(body))
 			continue
-		case length > maxBodyBytes:
+		case length > cmp.Or(r.mostBytes, maxBodyBytes):
 			return nil, errBadFrame
 		}
 		return r.body(int(length), binary.LittleEndian.Uint32(h[8:]))

@@ -55,16 +55,25 @@ func (h hello) check(theirs hello) error {
 	switch {
 	case theirs.version < oldestWireVersion:
 		return fmt.Errorf("it speaks wire version %d and we need at least %d: upgrade one release at a time", theirs.version, oldestWireVersion)
+	case theirs.from == Follower && h.to != Follower, h.from == Follower && (theirs.to != Follower || theirs.from == Follower):
+		return errors.New("a list of peers names a follower, and must name only voters")
 	case theirs.size != h.size:
 		return fmt.Errorf("it has %d peers and we have %d: compare the lists of peers", theirs.size, h.size)
 	case theirs.to != h.from:
 		return fmt.Errorf("it wants replica %d and we are %d: compare the order of the peers", theirs.to, h.from)
 	case theirs.from != h.to:
 		return fmt.Errorf("it is replica %d and we want %d: compare the order of the peers", theirs.from, h.to)
-	case theirs.from == h.from || theirs.from >= h.size:
+	case theirs.from == h.from || theirs.from >= h.size && theirs.from != Follower:
 		return fmt.Errorf("it claims to be replica %d and we are %d of %d: give each replica its own id", theirs.from, h.from, h.size)
-	case theirs.class != h.class || uint8(theirs.class) >= h.size:
+	case theirs.class != h.class || theirs.class > h.lastClass():
 		return fmt.Errorf("it asks for traffic of unknown class %d", theirs.class)
 	}
 	return nil
+}
+
+func (h hello) lastClass() class {
+	if h.from == Follower || h.to == Follower {
+		return followerStripes
+	}
+	return class(h.size - 1)
 }

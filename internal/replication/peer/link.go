@@ -69,7 +69,7 @@ func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards, 
 	t.introduce(r) // our name may have changed since the handshake
 	defer func() {
 		// How much silence means death is for the owner to say, who may allow more.
-		hungUp := context.Cause(ctx) != errSilent
+		hungUp := context.Cause(ctx) != errSilent || t.isSeat(r.peer) // but a seat may be another's next
 		switch last := r.remove(l); {
 		case last && r.class != live:
 			t.peers[r.peer].incoming.dropAll() // what waits for this stripe waits in vain
@@ -88,6 +88,9 @@ func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards, 
 
 func (t *Transport) keepReading(ctx context.Context, r *route, l *link, bufferBytes int, deliver func([]byte)) error {
 	frames := frameReader{source: bufio.NewReaderSize(l, bufferBytes), hearCard: func(c card) { t.hearCard(r, l, c) }}
+	if t.isSeat(r.peer) {
+		frames.mostBytes = seatFrameBytes
+	}
 	for {
 		frame, err := frames.next()
 		if err != nil || ctx.Err() != nil {

@@ -28,7 +28,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -50,13 +49,18 @@ const (
 
 // Config describes one replica's end of the transport.
 type Config struct {
+	// ID is an index in Addrs, or Follower.
 	ID int
+	// Seats is how many followers a replica serves (seats.go).
+	Seats int
 	// Addrs is where to dial each replica. Replicas may have different lists.
 	Addrs []string
 	// Listener is where the others dial us. The transport closes it.
 	Listener net.Listener
 	// ServerTLS and ClientTLS are both set or both nil.
 	ServerTLS, ClientTLS *tls.Config
+	// MayVote, if set, must also accept any caller but a follower.
+	MayVote func(tls.ConnectionState) error
 	// Audit is told of those who dial us and fail TLS's handshake, which is this port's login.
 	Audit *audit.Log
 	// QueueBytes bounds the live frames that wait for each peer, and likewise the bulk
@@ -79,6 +83,8 @@ type Config struct {
 	// Foreign, if set, is told whenever the process at one of Addrs is found to be of another
 	// cluster. Those that merely call us do not count. Foreign must not block.
 	Foreign func(peer int, theirs lineage.Name)
+	// Deposed, if set, is told that this cluster has a successor (depose.go). It must not block.
+	Deposed func()
 	Log     *slog.Logger
 }
 
@@ -87,6 +93,7 @@ type Transport struct {
 	config   Config
 	listener net.Listener
 	peers    []remote // our own is empty
+	seats    seats
 	refusals refusalLog
 	card     atomic.Pointer[card]
 
@@ -104,9 +111,15 @@ type remote struct {
 
 func newRemote(c Config, peer int, room *sliceRoom) remote {
 	stripes := len(c.Addrs) - 1
+	if c.ID == Follower || peer >= len(c.Addrs) {
+		stripes = followerStripes
+	}
 	routes := []*route{{peer: peer, class: live, queueBytes: c.QueueBytes}}
 	for i := range class(stripes) {
 		routes = append(routes, &route{peer: peer, class: firstStripe + i, queueBytes: c.QueueBytes / stripes})
+	}
+	if peer >= len(c.Addrs) {
+		routes[live].queueBytes = min(c.QueueBytes, seatQueueBytes)
 	}
 	deliver := func(frame []byte) { c.Deliver(peer, frame) }
 	return remote{routes, newSlicer(routes[firstStripe:]), room.newJoiner(stripes, deliver)}
@@ -131,17 +144,20 @@ func Start(c Config) (*Transport, error) {
 		c.Listener.Close()
 		return nil, err
 	}
-	t := &Transport{config: c, listener: c.Listener, peers: make([]remote, len(c.Addrs))}
+	t := &Transport{config: c, listener: c.Listener, peers: make([]remote, len(c.Addrs)+c.Seats)}
+	t.seats.holders = make([]holder, c.Seats)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.card.Store(&card{process: rand.Uint64()})
 	room := newSliceRoom(c.SliceBytes)
-	for peer := range c.Addrs {
+	for peer := range t.peers {
 		if peer != c.ID {
 			t.peers[peer] = newRemote(c, peer, room)
 		}
 	}
 	for r := range t.allRoutes {
-		t.startDialling(r)
+		if !t.isSeat(r.peer) {
+			t.startDialling(r)
+		}
 	}
 	t.running.Go(t.keepAccepting)
 	t.running.Go(t.keepWatch)
@@ -150,7 +166,7 @@ func Start(c Config) (*Transport, error) {
 
 func (c *Config) complete() error {
 	switch {
-	case c.ID < 0 || c.ID >= len(c.Addrs) || len(c.Addrs) > math.MaxUint8:
+	case c.ID < 0 || c.ID >= len(c.Addrs) && c.ID != Follower || len(c.Addrs) >= successor:
 		return fmt.Errorf("replica %d is not among %d peers", c.ID, len(c.Addrs))
 	case (c.ServerTLS == nil) != (c.ClientTLS == nil):
 		return errors.New("TLS between peers needs both a server and a client configuration")

@@ -136,14 +136,14 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 	}
 	sound := make(chan bool, 1)
 	var joined bool // until then the machine may be empty, or of any age
-	_ = s.look(func(n *Node) {
+	err := s.look(func(n *Node) {
 		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
 			stamp := n.Stamp()
 			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { sound <- n.err == nil })
 		}
 	})
 	if !joined {
-		return ErrLoading
+		return cmp.Or(err, ErrLoading)
 	}
 	s.mailbox.loop.Wake()
 	if !<-sound { // a Node finishes its executor's work even if it ends

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -15,7 +14,7 @@ import (
 type fetcher struct {
 	*life
 	paxos   *paxos.Node
-	beacons *beacon.Exchange
+	donors  donors
 	sender  *sender
 	log     *logWriter
 	saved   *savedState
@@ -37,23 +36,19 @@ type fetcher struct {
 // a state if the base has stalled. It reports whether it has more to do at once.
 func (f *fetcher) advance() (more bool) {
 	more = f.useHistory()
-	base, donor := f.paxos.Base(), f.history.Donor()
-	f.history.Watch(f.now, catchup.Situation{
-		Base: base, Furthest: f.paxos.FurthestBase(), CaughtUp: f.paxos.State().CaughtUp, Dropping: f.paxos.Dropping(),
-		DonorBase: f.paxos.Peer(donor).Base, DonorLogEnd: f.beacons.News(donor).Offer.LogEnd,
-		Busy: !f.room.mayApply(false) || !f.room.forBatch() && f.saved.manager.Saving(),
-	}, f.request)
+	base, situation := f.paxos.Base(), f.donors.situation(f.history.Donor())
+	situation.Base, situation.Busy = base, !f.room.mayApply(false) || !f.room.forBatch() && f.saved.manager.Saving()
+	f.history.Watch(f.now, situation, f.request)
 	switch {
 	case f.standing == fetching:
 		f.advanceTransfer()
 	case f.standing == hollow:
 		f.beginTransfer()
 	case f.history.Reading() || !f.history.Stalled(f.now, f.paxos.NextIsOnItsWay()) || !f.room.mayApply(false):
-	case base == 0 && f.anyOffer() && f.paxos.LacksChosen():
+	case base == 0 && f.anyOffer() && f.donors.lacksChosen():
 		f.beginTransfer() // it has no state to build on, and the whole log may be far longer than a state
 	case f.room.forBatch():
-		ahead := func(id int) bool { p := f.paxos.Peer(id); return p.Connected && p.Base > base }
-		if started := f.history.Start(f.now, base, ahead, f.request); !started {
+		if started := f.history.Start(f.now, base, f.donors.isAhead, f.request); !started {
 			f.beginTransfer()
 		}
 	case !f.log.syncing():
@@ -102,11 +97,10 @@ func (f *fetcher) leastCut() uint64 {
 	return f.paxos.Base() + 1
 }
 
-// offerOf returns a peer's offer, or none if that would be of no use. A peer that is
-// silent is given long, since on a thin link its beacons wait behind its pieces.
+// offerOf returns a peer's offer, or none if that would be of no use.
 func (f *fetcher) offerOf(peer int) catchup.Offer {
-	offer := f.beacons.News(peer).Offer
-	if offer.Head < f.leastCut() || f.beacons.Silence(f.now, peer) > f.Protocol.Timeouts.Stuck() {
+	offer := f.donors.offer(peer)
+	if offer.Head < f.leastCut() {
 		return catchup.Offer{}
 	}
 	return offer
@@ -142,6 +136,20 @@ func (f *fetcher) lost(peer int) {
 
 // active reports whether it is reading a peer's log or state.
 func (f *fetcher) active() bool { return f.standing == fetching || f.history.Reading() }
+
+// progress returns nil if there is neither a state nor history to fetch.
+func (f *fetcher) progress(caughtUp bool, furthest uint64) *CatchUp {
+	switch {
+	case f.standing == fetching:
+		done, total := f.chunks()
+		return &CatchUp{Stage: "snapshot", Done: uint64(done), Total: uint64(total)}
+	case f.standing == hollow:
+		return &CatchUp{Stage: "snapshot"}
+	case !caughtUp:
+		return &CatchUp{Stage: "history", Done: f.paxos.Base(), Total: furthest}
+	}
+	return nil
+}
 
 // historyLearner is a catchup.Learner that applies each extension of a peer's log
 // before it offers the protocol the next.

@@ -14,31 +14,44 @@ func (n *Node) Status() Status {
 	s.NotReady = n.NotReady()
 	if n.standing == blank {
 		s.CatchUp.Stage = "joining"
-		return s
+	} else {
+		n.describeHolding(&s)
 	}
-	state := n.paxos.State()
+	n.role.describe(&s)
+	return s
+}
+
+func (n *Node) describeHolding(s *Status) {
 	if n.Name().Complete() {
 		s.Cluster = n.Name().String()
 	}
-	s.Incarnation, s.Coordinator, s.Base = state.Incarnation.Count(), state.Coordinator, state.Base
 	machine := n.executor.Summary()
-	s.Ready, s.Keys, s.Fullness = n.Ready(), machine.Keys, n.intake.admission.Fullness(*machine)
-	s.SessionsFullness, s.RefusesNewSessions = machine.SessionsFullness, n.intake.admission.RefusesNewSessions(*machine)
-	describeTenants(&s, n.intake.admission, machine)
-	s.Format = machine.Format
+	s.Ready, s.Base, s.Keys, s.Format, s.SessionsFullness = n.Ready(), n.paxos.Base(), machine.Keys, machine.Format, machine.SessionsFullness
+	s.Group = DescribeGroup(n.Ownership())
+	s.HotKeys = n.applier.samples.hottest
+	n.describeStorage(s)
+}
+
+func (n voter) describe(s *Status) {
+	if n.standing == blank {
+		return
+	}
+	state, machine := n.paxos.State(), n.executor.Summary()
+	s.Incarnation, s.Coordinator = state.Incarnation.Count(), state.Coordinator
+	s.Fullness, s.RefusesNewSessions = n.intake.admission.Fullness(*machine), n.intake.admission.RefusesNewSessions(*machine)
+	describeTenants(s, n.intake.admission, machine)
 	s.ClockOffsetSeconds = time.Duration(n.Stamp() - n.env.Wall()).Seconds()
 	if s.CatchUp = n.reporter.progress(); s.CatchUp == nil {
 		s.Role = RoleVoter
 	}
-	n.describeStorage(&s)
 	for id := range n.Protocol.Replicas {
 		if p := n.paxos.Peer(id); id != s.ID {
 			s.Peers = append(s.Peers, PeerStatus{id, p.Connected, p.Voting && !p.Fetching, p.Coordinator, p.Base, n.beacons.News(id).NewestFormat, n.beacons.RoundTrips(id)})
 		}
 	}
-	s.Group = DescribeGroup(n.Ownership())
-	s.HotKeys = n.applier.samples.hottest
-	return s
+	for f := range n.followers.All(n.now) {
+		s.Followers = append(s.Followers, FollowerStatus{f.Address, f.Base, f.Lag.Seconds(), f.NotReady, f.NewestFormat})
+	}
 }
 
 func (n *Node) describeStorage(s *Status) {
@@ -52,8 +65,13 @@ func (n *Node) describeStorage(s *Status) {
 }
 
 func (s *Settings) loadingStatus() Status {
-	return Status{
+	status := Status{
 		ID: s.Protocol.ID, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &CatchUp{Stage: "loading"},
 		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxUnsavedLogBytes: s.Bounds.maxUnsavedLogBytes(),
 	}
+	if s.Follow != nil {
+		status.ID, status.Role = -1, RoleFollower
+		status.Following = &FollowerStatus{Address: s.Follow.Address, NotReady: health.Loading, NewestFormat: s.Formats.Newest}
+	}
+	return status
 }

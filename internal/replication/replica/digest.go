@@ -103,7 +103,7 @@ func (r *referee) judge(ours checkpoint.Name) {
 		r.dispute(ours, theirs)
 	case beacon.Outvoted:
 		if r.outvoted = true; r.mayGiveUpFor(theirs) {
-			r.diverged(ours, theirs)
+			r.saved.giveUp(ours, theirs)
 		} else {
 			r.dispute(ours, theirs)
 		}
@@ -142,19 +142,19 @@ func (r *referee) dispute(ours, theirs checkpoint.Name) {
 	r.disputedAt = max(r.disputedAt, ours.ID)
 }
 
-// diverged keeps the evidence and gives the state up, so that the next incarnation fetches it from the
+// giveUp keeps the evidence and gives the state up, so that the next incarnation fetches it from the
 // others. It keeps its promises and votes, since the copies of one wrong state may be a majority.
-func (r *referee) diverged(ours, theirs checkpoint.Name) {
-	r.trace.Print("diverged")
-	r.Log.Error("THIS REPLICA'S STATE DIFFERS FROM THE MAJORITY'S: it stops answering and rebuilds. Suspect its memory, or a bug",
+func (s *savedState) giveUp(ours, theirs checkpoint.Name) {
+	s.trace.Print("diverged")
+	s.Log.Error("THIS REPLICA'S STATE DIFFERS FROM THE MAJORITY'S: it stops answering and rebuilds. Suspect its memory, or a bug",
 		append(describeDigests(ours, theirs), "evidence", evidenceFile)...)
-	evidence := fmt.Appendf(nil, "checkpoint %d\ndigest %016x\nchunks %016x\n", ours.ID, ours.Digest, r.saved.manager.Digests())
-	r.stop(ErrReopen)
-	r.background(StateWorker, func() error {
-		if err := disk.WriteAtomic(r.Folder, evidenceFile, evidence); err != nil {
+	evidence := fmt.Appendf(nil, "checkpoint %d\ndigest %016x\nchunks %016x\n", ours.ID, ours.Digest, s.manager.Digests())
+	s.stop(ErrReopen)
+	s.background(StateWorker, func() error {
+		if err := disk.WriteAtomic(s.Folder, evidenceFile, evidence); err != nil {
 			return err
 		}
-		return r.saved.store.Discard()
+		return s.store.Discard()
 	}, nil)
 }
 

@@ -19,18 +19,24 @@
 //	life        life.go      what all share: the time, the standing, background work, the end
 //	sender      frame.go     frames for the peers
 //	clients     clients.go   the queue of commands, and the delivery of replies
+//
+// The holding (holding.go) keeps a copy of the state, whoever the members are:
+//
 //	logWriter   commit.go    the log, and group commit
 //	savedState  saved.go     cuts, and what they free
 //	room        room.go      whether the log and the executor can take more
+//	barriers    barrier.go   when the state is cut, and on a voter when a barrier is due
+//	applier     learn.go     from what the protocol has chosen to the executor
+//	fetcher     catchup.go   catching up from the log of one of its donors.go, or in transfer.go from its state
+//	scrubber    scrub.go     finding damage to the label and the log
+//
+// The rest depends on the Node's role (role.go). A follower is in follower.go, and its promotion in standby.go. A voter has these:
+//
 //	flights     flight.go    this replica's proposed batches, and who waits for them
 //	lookups     lookups.go   commands that wait for a look at their keys, near a bound or a share
 //	intake      intake.go    from the queue into batches; waiting.go and claiming.go get them room in tenants' shares
-//	barriers    barrier.go   when a barrier is due, and when the state is cut
 //	referee     digest.go    whether the state is the same as the peers', and what follows if not
-//	applier     learn.go     from what the protocol has chosen to the executor
-//	fetcher     catchup.go   catching up from a peer's log, or in transfer.go from its state
-//	donor       donate.go    serving peers that are catching up
-//	scrubber    scrub.go     finding damage to the label and the log
+//	donor       donate.go    serving peers that are catching up, and its followers.go
 //	readiness   ready.go     why writes cannot succeed, when they cannot
 //	reporter    report.go    the log lines for an operator
 //

@@ -6,12 +6,13 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 )
 
-// donor serves the peers that are catching up, from this replica's log and saved state.
+// donor serves followers, and peers that are catching up, from this replica's log and saved state.
 // The reading is done by a worker, a piece at a time.
 type donor struct {
 	*life
@@ -25,7 +26,7 @@ type donor struct {
 	// While surveying, the log's index lacks what it holds from before the start.
 	// Each peer's last request for that waits in deferred.
 	surveying bool
-	deferred  [paxos.MaxReplicas]*catchup.Request
+	deferred  [paxos.MaxReplicas + follow.Seats]*catchup.Request
 	// pieceFrame belongs to the DonorWorker.
 	pieceFrame []byte
 }
@@ -36,6 +37,15 @@ func (d *donor) offer() catchup.Offer {
 	readable := max(d.saved.keptLogBytes()-wal.AheadFiles*d.Bounds.LogFileBytes, 0)
 	if base, ok := d.log.index.BaseAt(d.log.end - min(d.log.end, uint64(readable/2))); ok {
 		offer.HistoryFrom = min(offer.HistoryFrom, base)
+	}
+	return offer
+}
+
+// offer leaves out a state that is known to be wrong.
+func (n voter) offer() catchup.Offer {
+	offer := n.donor.offer()
+	if n.referee.outvoted {
+		offer.Offer = checkpoint.Offer{}
 	}
 	return offer
 }
@@ -55,7 +65,7 @@ func (d *donor) hear(from int, m *catchup.Request) {
 // serve reads a piece for each peer whose link has room. So the link sets the
 // pace, and holds as many pieces as it needs. It returns when a rest ends, if one is under way.
 func (d *donor) serve() (next time.Duration) {
-	for to := range d.Protocol.Replicas {
+	for to := range d.Protocol.Replicas + follow.Seats {
 		if !d.streams.Serving(to) || d.env.BulkBytes(to) >= d.Bounds.PieceBytes {
 			continue
 		}

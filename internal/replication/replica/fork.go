@@ -34,12 +34,19 @@ func (n *Node) followProtocol() {
 
 // checkNotForked refuses a folder whose replica has met a fork.
 func checkNotForked(folder disk.Folder) error {
-	file, err := folder.Open(forkFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if marked, err := holdsFile(folder, forkFile); err != nil || !marked {
 		return err
 	}
-	file.Close()
 	return fmt.Errorf("%w, as the file %q records. %s", paxos.ErrForked, forkFile, forkAdvice)
+}
+
+func holdsFile(folder disk.Folder, name string) (bool, error) {
+	file, err := folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	file.Close()
+	return true, nil
 }

@@ -26,7 +26,7 @@ var ErrNotEmpty = errors.New("is in use")
 
 // Init formats a founding replica's folder. It refuses one that is in use.
 func Init(dir string, id, replicas int) error {
-	return found(dir, id, replicas, format.Supported.Oldest, nil, func(disk.Folder) error { return nil })
+	return found(dir, id, replicas, format.Supported.Oldest, nil, requireEmpty, func(disk.Folder) error { return nil })
 }
 
 // InitGroup is Init for a replica of a group. That begins from a state with no keys, which says what it owns.
@@ -45,13 +45,17 @@ func InitGroup(dir string, id, replicas int, ownership *slot.Ownership) error {
 // its store. Run for every replica with the same state, it founds a new cluster.
 // origin must differ for any two states, since it keeps their folders apart.
 func Restore(dir string, id, replicas int, f format.Number, origin []byte, fill func(*checkpoint.Store) error) error {
-	return found(dir, id, replicas, f, origin, func(folder disk.Folder) error {
+	return found(dir, id, replicas, f, origin, requireEmpty, restoring(fill))
+}
+
+func restoring(fill func(*checkpoint.Store) error) func(disk.Folder) error {
+	return func(folder disk.Folder) error {
 		err := withStore(folder, fill)
 		if err != nil {
 			_ = checkpoint.Erase(folder) // so that the next attempt finds it empty
 		}
 		return err
-	})
+	}
 }
 
 // Inspect shows the saved state in a stopped replica's folder, and writes nothing there.
@@ -128,7 +132,7 @@ func withStore(folder disk.Folder, use func(*checkpoint.Store) error) error {
 	return use(store)
 }
 
-func found(dir string, id, replicas int, f format.Number, origin []byte, fill func(disk.Folder) error) error {
+func found(dir string, id, replicas int, f format.Number, origin []byte, vacate func(dir string, folder disk.Folder) error, fill func(disk.Folder) error) error {
 	if err := checkMembership(id, replicas); err != nil {
 		return err
 	}
@@ -137,6 +141,17 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, fill fu
 		return err
 	}
 	defer folder.Close()
+	if err := vacate(dir, folder); err != nil {
+		return err
+	}
+	if err := fill(folder); err != nil {
+		return err
+	}
+	l := label{format: f, id: id, replicas: replicas, salt: rand.Uint64(), name: lineage.Founded(replicas, origin), home: disk.Home(dir)}
+	return foundAs(l, folder, 64*kib)
+}
+
+func requireEmpty(dir string, folder disk.Folder) error {
 	names, err := folder.List()
 	if err != nil {
 		return err
@@ -146,11 +161,7 @@ func found(dir string, id, replicas int, f format.Number, origin []byte, fill fu
 			return fmt.Errorf("%s %w: it holds %q, and only an empty folder can be formatted", dir, ErrNotEmpty, name)
 		}
 	}
-	if err := fill(folder); err != nil {
-		return err
-	}
-	l := label{format: f, id: id, replicas: replicas, salt: rand.Uint64(), name: lineage.Founded(replicas, origin), home: disk.Home(dir)}
-	return foundAs(l, folder, 64*kib)
+	return nil
 }
 
 // MarkFoundedAt is MarkFounded for a folder of this machine's.

@@ -5,6 +5,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 )
@@ -24,6 +25,9 @@ const (
 	kindDetour
 	// kindKeptTime is from a blank Node too, which may know no format. So its body is the same in all.
 	kindKeptTime
+	// These pass between a follower and a voter.
+	kindReport
+	kindBulletin
 )
 
 // vacancy is all that a blank Node says unasked: that it has no folder to vote from.
@@ -101,6 +105,24 @@ func (s *sender) sendRequest(to int, m *catchup.Request) {
 	s.env.Send(to, w, false)
 }
 
+// sendReport is from a blank Node too, which knows no format yet.
+func (s *sender) sendReport(to int, m *follow.Report) {
+	w := appendHeader(s.frame[:0], kindReport, s.beacons.Name(), max(s.Handover.format.Get(), s.Formats.Oldest, follow.LeastFormat))
+	m.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+func (s *sender) sendBulletin(to int, b *follow.Bulletin) {
+	w := s.begin(kindBulletin)
+	b.Write(&w)
+	s.env.Send(to, w, false)
+}
+
+// isFollowers reports whether a frame is of a kind that followers send. No other of theirs is worth parsing.
+func isFollowers(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] == kindReport || frame[0] == kindStreamRequest)
+}
+
 // ParseFrame keeps slices of data. It needs no Node, so it can run on the
 // goroutine that read the frame.
 func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Frame, err error) {
@@ -131,6 +153,10 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = readScriptMessage(r)
 	case kindQuestion:
 		f.body = beacon.ReadQuestion(r)
+	case kindReport:
+		f.body = follow.ReadReport(r)
+	case kindBulletin:
+		f.body = follow.ReadBulletin(r)
 	case kindDetour:
 		f.body, err = readDetour(r, data, decoder)
 	default:

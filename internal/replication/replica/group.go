@@ -34,5 +34,5 @@ func (n *Node) Ownership() *slot.Ownership {
 	if n.standing == blank {
 		return nil
 	}
-	return n.intake.ownership
+	return n.ownership
 }

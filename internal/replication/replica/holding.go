@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // holding is the parts that keep a copy of the state, whoever votes: they log the settled history,
@@ -19,6 +20,8 @@ type holding struct {
 	applier  *applier
 	fetcher  *fetcher
 	scrubber *scrubber
+
+	ownership *slot.Ownership
 }
 
 // hold gives a blank Node its holding.
@@ -39,9 +42,20 @@ func (n *Node) hold(f *loadedFolder) {
 		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
 	}
 	n.fetcher = &fetcher{
-		life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
+		life: l, paxos: n.paxos, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
 		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
+	n.ownership = f.ownership
 	n.saved.start()
+}
+
+// keepHouse is the chores of every role.
+func (n *Node) keepHouse() {
+	n.cores.look(n.now, n.choresAt, &n.Totals.coreWaits)
+	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
+	n.applier.samples.count(n.now)
+	n.applier.sweep()
+	n.log.prepareSpare()
+	n.scrubber.scrub()
 }

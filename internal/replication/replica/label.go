@@ -46,6 +46,23 @@ type label struct {
 	lag clock.Lag
 }
 
+// followerID stands in a label for the id that a follower does not have.
+const followerID = paxos.MaxReplicas
+
+func (s *Settings) labelID() int {
+	if s.Follow != nil {
+		return followerID
+	}
+	return s.Protocol.ID
+}
+
+func owner(id, replicas int) string {
+	if id == followerID {
+		return fmt.Sprintf("a follower of %d replicas", replicas)
+	}
+	return fmt.Sprintf("replica %d of %d", id, replicas)
+}
+
 // rooms is by replica id.
 type rooms [paxos.MaxReplicas]quota.Footprint
 
@@ -94,7 +111,7 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(paxos.MaxReplicas), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}}
+	l := label{f, r.Below(followerID + 1), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}}
 	for id := range l.rooms {
 		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
 	}
@@ -113,11 +130,11 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 // openLabel reads the label of a folder that a replica is about to use.
 func openLabel(s *Settings) (*keptLabel, error) {
 	l, err := readLabel(s.Folder, s.Formats)
-	switch id, replicas := s.Protocol.ID, s.Protocol.Replicas; {
+	switch id, replicas := s.labelID(), s.Protocol.Replicas; {
 	case err != nil:
 		return nil, err
 	case l.id != id || l.replicas != replicas:
-		return nil, fmt.Errorf("the folder belongs to replica %d of %d, not to replica %d of %d", l.id, l.replicas, id, replicas)
+		return nil, fmt.Errorf("the folder belongs to %s, not to %s", owner(l.id, l.replicas), owner(id, replicas))
 	case l.retired:
 		return nil, fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
 	}
@@ -250,7 +267,8 @@ func removeLabel(folder disk.Folder) error {
 func requireOnlyOurFiles(folder disk.Folder) error {
 	names, err := folder.List()
 	for _, name := range names {
-		if !wal.Owns(name) && !checkpoint.Owns(name) && !disk.IsChecked(name, labelFile) && !disk.IsChecked(name, evidenceFile) && !disk.IsChecked(name, forkFile) {
+		small := slices.ContainsFunc([]string{labelFile, evidenceFile, forkFile, standbyFile, deposedFile}, func(file string) bool { return disk.IsChecked(name, file) })
+		if !wal.Owns(name) && !checkpoint.Owns(name) && !small {
 			return fmt.Errorf("the folder is not a replica's, and is not empty: it holds %q. Check --data and what is mounted there, or move that file away", name)
 		}
 	}
@@ -265,13 +283,20 @@ func holdsALog(folder disk.Folder) bool {
 
 // reformat leaves a folder with an empty log, which counts as untrusted.
 func reformat(folder disk.Folder, l label) error {
-	for _, erase := range []func(disk.Folder) error{removeLabel, wal.Erase, checkpoint.Erase} {
-		if err := erase(folder); err != nil {
-			return err
-		}
+	if err := erase(folder); err != nil {
+		return err
 	}
 	l.lag = clock.UnknownLag
 	return l.write(folder)
+}
+
+func erase(folder disk.Folder) error {
+	for _, step := range []func(disk.Folder) error{removeLabel, wal.Erase, checkpoint.Erase} {
+		if err := step(folder); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Found formats an empty folder for one of a cluster's first replicas. f is the format

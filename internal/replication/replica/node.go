@@ -6,8 +6,8 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
-	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -43,7 +43,8 @@ type voting struct {
 	readiness *readiness
 	reporter  *reporter
 
-	detours detours
+	followers follow.Roll
+	detours   detours
 	// resumed means that it has ended because its machine was resumed from a snapshot.
 	resumed bool
 	// toldOfOldPeer means that a peer in a format which is too old has been logged.
@@ -64,7 +65,9 @@ func newNode(s Settings, env Env) *Node {
 		Calendar: s.Calendar,
 	})
 	n := &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
-	n.role = voter{n}
+	if n.role = (voter{n}); s.Follow != nil {
+		n.role = newFollower(n)
+	}
 	return n
 }
 
@@ -77,7 +80,7 @@ func (n voter) wire(f *loadedFolder) {
 		life: l, queue: n.clients.queue, runner: n.clients.runner,
 		admission: admission, byPosition: map[uint64]*flight{},
 	}
-	n.applier.flights = n.flights
+	n.applier.flights, n.fetcher.donors, n.followers.Waits = n.flights, fellowVoters{l, n.paxos, beacons}, n.Protocol.Timeouts
 	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
@@ -189,10 +192,7 @@ const classicTrips = 2
 
 // chores need not be done in every turn.
 func (n voter) chores() {
-	n.cores.look(n.now, n.choresAt, &n.Totals.coreWaits)
-	n.choresAt = n.now + n.Protocol.Timeouts.Turn()
-	n.applier.samples.count(n.now)
-	n.applier.sweep()
+	n.keepHouse()
 	n.intake.watchTime()
 	n.sendBeacons()
 	n.askUnreached()
@@ -200,8 +200,7 @@ func (n voter) chores() {
 	n.paxos.SetDistance(distance)
 	n.scrubber.callRoll()
 	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
-	n.log.prepareSpare()
-	n.scrubber.scrub()
+	n.tendFollowers()
 	n.reporter.report()
 	n.stopIfLogIsWedged()
 	if n.paxos.State().Member {
@@ -215,12 +214,8 @@ func (n voter) sendBeacons() {
 	if !n.beacons.Due(n.now) && !n.intake.admission.HasLanded() {
 		return
 	}
-	offer := n.donor.offer()
-	if n.referee.outvoted {
-		offer.Offer = checkpoint.Offer{}
-	}
 	n.beacons.Send(n.now, beacon.News{
-		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: offer,
+		Voting: n.paxos.State().Voting, AwaitedCut: n.fetcher.awaitedCut(), Offer: n.offer(),
 		Room: n.Bounds.Machine.Room(), Testimony: n.referee.testimony(), NewestFormat: n.Formats.Newest,
 		Bidding: n.intake.bidding(n.obstacle()),
 	}, n.executor.Summary().Clock, n.sendBeacon)
@@ -249,6 +244,10 @@ func (n *Node) Receive(from int, f *Frame) {
 }
 
 func (n voter) receive(from int, f *Frame) {
+	if from >= n.Protocol.Replicas {
+		n.hearFollower(from, f)
+		return
+	}
 	if _, ok := f.body.(vacancy); ok {
 		n.hearVacancy(from, f.name)
 		return
@@ -292,6 +291,10 @@ func (n voter) receive(from int, f *Frame) {
 func (n *Node) Lost(peer int) { n.role.lost(peer) }
 
 func (n voter) lost(peer int) {
+	if peer >= n.Protocol.Replicas {
+		n.loseFollower(peer)
+		return
+	}
 	n.beacons.Lost(peer)
 	if n.standing != blank {
 		n.paxos.Lost(peer)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -44,9 +45,9 @@ func Open(s Settings, env Env) (*Node, error) {
 	switch {
 	case !damaged && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
-	case s.Protocol.Replicas == 1 && damaged:
+	case s.lone() && damaged:
 		return nil, fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
-	case s.Protocol.Replicas == 1:
+	case s.lone():
 		return nil, errors.New("the folder is not formatted, and there is no other replica to join: run init first")
 	case damaged:
 		s.trace.Print("found its disk damaged")
@@ -78,6 +79,9 @@ func (s *Settings) complete() {
 // recover makes a blank Node one that runs on its folder.
 func (n *Node) recover() error {
 	if err := checkNotForked(n.Folder); err != nil {
+		return err
+	}
+	if err := checkNotDeposed(n.Folder); err != nil {
 		return err
 	}
 	kept, err := openLabel(&n.Settings)
@@ -215,19 +219,21 @@ func (n *Node) afterReplayedGroup() error {
 // majority of the others can refill it, because until then an operator may
 // need whatever is left there. Meanwhile it reads a damaged one again now and then:
 // storage that comes up late gives the same errors as storage that is broken.
-func (n *Node) awaitCluster() {
-	name, ok := n.beacons.VotingCluster(n.now)
+func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
 	if n.busy > 0 || n.err != nil {
 		return
 	}
-	if !ok {
+	if !canRefill {
 		if n.now >= n.rereadAt {
 			n.stop(ErrReopen)
 		}
 		return
 	}
 	// The next Node raises the format to the cluster's, with the first frame that it hears.
-	l := label{format: n.Formats.Oldest, id: n.Protocol.ID, replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), name: name}
+	l := label{format: n.Formats.Oldest, id: n.labelID(), replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), name: name}
+	if l.id == followerID {
+		l.format = max(l.format, follow.LeastFormat)
+	}
 	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }
 
@@ -240,7 +246,7 @@ func (n *Node) retire() {
 // putBackDeleted is a lone replica's last chance at files that were deleted under it: they end when
 // they are closed, and no peer has their contents.
 func (n *Node) putBackDeleted() {
-	if n.Protocol.Replicas > 1 || n.diskFailed.Load() || n.err != ErrReopen && n.err != errClosed {
+	if !n.lone() || n.diskFailed.Load() || n.err != ErrReopen && n.err != errClosed {
 		return
 	}
 	err := errors.Join(n.log.wal.PutBack(), n.saved.store.PutBack())

@@ -30,8 +30,14 @@ func (n *Node) followRooms() {
 // stopIfOutgrown ends a replica that is given more keys than its bounds hold. Among equal bounds
 // it never does: any excess there is small and alike on all, and stopping would stop them all.
 func (a *applier) stopIfOutgrown() {
+	if a.beacons.AnyLargerRoom(a.Bounds.Machine.Room()) {
+		a.stopIfBeyondBounds()
+	}
+}
+
+func (a *applier) stopIfBeyondBounds() {
 	size := a.executor.Summary().Footprint()
-	if a.weighing || size.AtMost(a.Bounds.Machine.MaxFootprint()) == size || !a.beacons.AnyLargerRoom(a.Bounds.Machine.Room()) {
+	if a.weighing || size.AtMost(a.Bounds.Machine.MaxFootprint()) == size {
 		return
 	}
 	var err error

@@ -110,21 +110,15 @@ func (r *reporter) reportProgress() {
 
 // progress returns nil for a replica that has nothing to catch up on.
 func (r *reporter) progress() *CatchUp {
-	var c CatchUp
-	switch state := r.paxos.State(); {
-	case r.standing == fetching:
-		done, total := r.fetcher.chunks()
-		c = CatchUp{Stage: "snapshot", Done: uint64(done), Total: uint64(total)}
-	case r.standing == hollow:
-		c = CatchUp{Stage: "snapshot"}
-	case !state.CaughtUp:
-		c = CatchUp{Stage: "history", Done: state.Base, Total: r.paxos.FurthestBase()}
-	case !state.Member:
-		c = CatchUp{Stage: "joining", Done: state.Base, Total: state.Base}
-	default:
+	state := r.paxos.State()
+	c := r.fetcher.progress(state.CaughtUp, r.paxos.FurthestBase())
+	if c == nil && state.Member {
 		return nil
+	}
+	if c == nil {
+		c = &CatchUp{Stage: "joining", Done: state.Base, Total: state.Base}
 	}
 	estimate := r.meter.Estimate()
 	c.SecondsLeft, c.NotGaining = estimate.Left.Seconds(), estimate.NotGaining
-	return &c
+	return c
 }

@@ -24,6 +24,7 @@ type role interface {
 
 	receive(from int, f *Frame)
 	lost(peer int)
+	describe(s *Status)
 
 	// The rest is not for a blank Node. resign hands over whatever the others rely on it for.
 	resign()
@@ -47,7 +48,7 @@ func (n voter) checkPlace() {
 
 func (n voter) await() {
 	n.tellOfVacancy()
-	n.awaitCluster()
+	n.awaitCluster(n.beacons.VotingCluster(n.now))
 }
 
 func (n voter) windDown() {

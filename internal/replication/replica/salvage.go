@@ -11,6 +11,9 @@ func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
 	// The replica's own bounds are unknown. These hold any likely state, and cost only address space.
 	ample := 32*folderBytes + 8<<30
 	config := Config{ID: l.id, Peers: make([]string, l.replicas), MaxDiskBytes: ample, MaxMemoryBytes: ample, Log: slog.New(slog.DiscardHandler)}
+	if l.id == followerID {
+		config.ID, config.Follow = 0, true
+	}
 	s, err := config.settings()
 	if err != nil {
 		return err

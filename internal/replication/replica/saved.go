@@ -39,7 +39,7 @@ func (s *savedState) start() {
 		ChangesBytes: b.ChangesBytes, DeltaLogBytes: min(b.maxUnsavedLogBytes()/4, 64*mib),
 		CheckpointBytes: s.CheckpointBytes, LeastCheckpointBytes: min(b.DiskBytes/8, 512*mib),
 		BytesPerSecond: b.CleanupBytesPerSecond, ScrubPeriod: s.ScrubPeriod,
-		OnlyCopy: func() bool { return s.Protocol.Replicas == 1 && s.standing == whole },
+		OnlyCopy: func() bool { return s.lone() && s.standing == whole },
 		Go:       s.saveInBackground,
 		Saved:    s.noteSaved, Trace: s.trace, Log: s.Log, Totals: &s.Totals.manager,
 	}, s.store, s.executor, s.now)

@@ -9,6 +9,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"os"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock/sleep"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/peer"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -38,6 +41,8 @@ import (
 type Config struct {
 	ID    int
 	Peers []string
+	// Follow makes it a follower of the Peers. It then has no ID, and needs PeerListen.
+	Follow bool
 	// PeerListen is where to listen for peers, if not at Peers[ID].
 	PeerListen string
 	// CheckPeerPort, if set, may refuse the address that has been bound, before anybody is heard there.
@@ -74,6 +79,8 @@ type Config struct {
 	// Loop is shared with the front ends.
 	Loop                 *poll.Loop
 	ServerTLS, ClientTLS *tls.Config
+	// MayVote refuses a certificate that ServerTLS accepts, but only a follower's.
+	MayVote func(tls.ConnectionState) error
 	// Audit is told of failed handshakes on the peer port.
 	Audit *audit.Log
 	Log   *slog.Logger
@@ -127,6 +134,7 @@ type Server struct {
 	cluster  atomic.Uint64
 	group    atomic.Pointer[slot.Ownership]
 	closing  atomic.Bool
+	deposed  atomic.Bool
 	done     chan struct{}
 	err      error
 }
@@ -141,7 +149,7 @@ func Start(c Config) (*Server, error) {
 	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(len(c.Peers))
 	s.takeScript = c.HearScript
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
-	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, len(c.Peers) == 1); err != nil {
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, settings.lone()); err != nil {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)
@@ -162,15 +170,21 @@ func Start(c Config) (*Server, error) {
 	b := settings.Bounds
 	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - programBytes/2)
 	debug.SetGCPercent(400)
-	settings.Log.Info("starting", "id", c.ID, "replicas", len(c.Peers),
+	settings.Log.Info("starting", "id", settings.loadingStatus().ID, "replicas", len(c.Peers),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.maxUnsavedLogBytes())
 	s.notReady.Store(health.Loading)
+	if !c.Follow {
+		s.deposePredecessor()
+	}
 	go s.run()
 	return s, nil
 }
 
 // openMarker does without one if the default place will not serve. That costs no safety.
 func (s *Server) openMarker(c Config) error {
+	if c.Follow {
+		return nil // it promises nothing, so an old folder is only further behind
+	}
 	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID}
 	file, err := marker.Open(place)
 	if err == nil {
@@ -198,7 +212,7 @@ func (s *Server) unlock() {
 }
 
 func (s *Server) connect(c Config) (*peer.Transport, error) {
-	listener, err := peer.Listen(c.Peers[c.ID], c.PeerListen)
+	listener, err := peer.Listen(c.PeerAddress(), c.listenAt())
 	if err != nil {
 		return nil, err
 	}
@@ -208,12 +222,46 @@ func (s *Server) connect(c Config) (*peer.Transport, error) {
 			return nil, err
 		}
 	}
-	return peer.Start(peer.Config{
-		ID: c.ID, Addrs: c.Peers, Listener: listener, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS, Audit: c.Audit,
+	config := peer.Config{
+		ID: c.ID, Addrs: c.Peers, Listener: listener, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS, MayVote: c.MayVote, Audit: c.Audit,
 		QueueBytes: s.settings.Bounds.PeerQueueBytes, SliceBytes: 2 * s.settings.Bounds.ReadAheadBytes,
 		Loop: c.Loop, Deliver: s.hearPeer, Log: s.settings.Log,
 		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal,
-	})
+	}
+	if c.Follow {
+		config.ID = peer.Follower
+	} else {
+		config.Seats, config.Deposed = follow.Seats, func() { s.deposed.Store(true) }
+	}
+	return peer.Start(config)
+}
+
+// PeerAddress is the one by which the others know this process.
+func (c Config) PeerAddress() string {
+	if c.Follow {
+		return c.PeerListen
+	}
+	return c.Peers[c.ID]
+}
+
+// listenAt is empty if that follows from the PeerAddress.
+func (c Config) listenAt() string {
+	if c.Follow {
+		return ""
+	}
+	return c.PeerListen
+}
+
+// following gives a follower that listens on every interface its machine's name, to tell it from the others.
+func (c Config) following() *Following {
+	if !c.Follow {
+		return nil
+	}
+	host, port, _ := net.SplitHostPort(c.PeerListen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _ = os.Hostname()
+	}
+	return &Following{Address: net.JoinHostPort(host, port), Voters: c.Peers}
 }
 
 // Bounds says how a replica with this configuration shares out its disk and memory.
@@ -234,7 +282,7 @@ func (c Config) settings() (Settings, error) {
 			Timeouts: timeouts.Defaults(c.ElectionTimeout), ExtensionPace: timeouts.ExtensionPace,
 			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
-		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
+		Follow: c.following(), Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
 		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
 		Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},
@@ -243,6 +291,9 @@ func (c Config) settings() (Settings, error) {
 
 // hearPeer runs where the frame was read: on the loop, unless the link is busy.
 func (s *Server) hearPeer(from int, data []byte) {
+	if from >= s.settings.Protocol.Replicas && !isFollowers(data) {
+		return
+	}
 	decoder := s.decoders.Get().(*paxos.Decoder)
 	frame, err := ParseFrame(data, decoder, s.settings.Formats)
 	s.decoders.Put(decoder)
@@ -260,7 +311,7 @@ func (s *Server) hearPeer(from int, data []byte) {
 // SpreadScript returns once the peers have the news, but for those that are down or whose links are busy.
 func (s *Server) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	s.scripts.Tell(ctx, news.User, func(to int, number uint64) bool {
-		if to == s.settings.Protocol.ID || s.env.BulkBytes(to) > command.MaxCommandBytes {
+		if to == s.settings.Protocol.ID || s.settings.Follow != nil || s.env.BulkBytes(to) > command.MaxCommandBytes {
 			return false
 		}
 		s.env.Send(to, s.scriptFrame(scriptMessage{number: number, news: news}), true)
@@ -323,6 +374,9 @@ func (s *Server) serve(node *Node) {
 		s.node = node
 		if s.closing.Load() {
 			node.stop(errClosed)
+		}
+		if s.deposed.Load() {
+			node.Depose()
 		}
 		if s.draining {
 			node.Drain()

@@ -54,8 +54,11 @@ func (p *serverSource) Close() {
 	}
 }
 
-// look runs f between two turns, if a Node with keys is running.
+// look runs f between two turns, if a voter with keys is running.
 func (s *Server) look(f func(*Node)) error {
+	if s.settings.Follow != nil {
+		return ErrFollower
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.node == nil || s.node.standing == blank || s.node.saved.hollow() {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
@@ -19,8 +20,10 @@ import (
 type Settings struct {
 	// Protocol's LaneBytes and EarlyBytes are taken from Bounds, and its Trace from Log.
 	Protocol paxos.Config
-	Bounds   Bounds
-	Folder   disk.Folder
+	// Follow is nil for a voter. A follower's Protocol.ID is zero, and means nothing.
+	Follow *Following
+	Bounds Bounds
+	Folder disk.Folder
 	// Marker remembers how far the Folder has got.
 	Marker marker.Marker
 	// Generation is like marker.Generation. It may be nil.
@@ -79,12 +82,15 @@ type Handover struct {
 	leaps clock.Leaps
 }
 
+// lone reports that there is no other replica from which to repair the folder.
+func (s *Settings) lone() bool { return s.Protocol.Replicas == 1 && s.Follow == nil }
+
 func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }
 
 func (s *Settings) catchUpConfig() catchup.Config {
 	source := s.rand() // the HistoryReader may outlive this Node, and must not keep it
 	return catchup.Config{
-		Replicas: s.Protocol.Replicas, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
+		Replicas: s.Protocol.Replicas, Followers: follow.Seats, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
 		Stall: s.Protocol.Timeouts.Missing(), Timeout: s.Protocol.Timeouts.Dead,
 		NewStreamID: func() uint64 { return source.Uint64() | 1 },
 	}

@@ -10,11 +10,13 @@ import (
 const (
 	RoleVoter      = "voter"
 	RoleCatchingUp = "catching_up"
+	RoleFollower   = "follower"
 )
 
 // Status is a replica's view of itself and its peers at one moment. INFO, the
 // metrics, the status page and the status command are all drawn from it.
 type Status struct {
+	// ID is -1 for a follower.
 	ID          int    `json:"id"`
 	Cluster     string `json:"cluster"`
 	Incarnation uint32 `json:"incarnation"`
@@ -23,7 +25,7 @@ type Status struct {
 	// Format is the one in force here, or zero until that is known. NewestFormat is the newest that this release has.
 	Format       format.Number `json:"format"`
 	NewestFormat format.Number `json:"newest_format"`
-	// Ready means that an ordinary write would succeed. If not, NotReady says why.
+	// Ready means that an ordinary write would succeed, or that a follower could take a voter's place. If not, NotReady says why.
 	Ready    bool          `json:"ready"`
 	NotReady health.Reason `json:"not_ready,omitempty"`
 	// ClockOffsetSeconds is how far the cluster's time is ahead of this machine's clock.
@@ -106,6 +108,21 @@ type Status struct {
 	CatchUp *CatchUp     `json:"catch_up,omitempty"`
 	Peers   []PeerStatus `json:"peers"`
 	HotKeys []HotKey     `json:"hot_keys,omitempty"`
+
+	// Followers are those that are connected to a voter, and Following is what a follower tells the voters.
+	Followers []FollowerStatus `json:"followers,omitempty"`
+	Following *FollowerStatus  `json:"following,omitempty"`
+}
+
+// FollowerStatus is a follower's account of itself.
+type FollowerStatus struct {
+	// Address is its peer port.
+	Address string `json:"address"`
+	Base    uint64 `json:"base"`
+	// LagSeconds is how long ago a serving voter had settled nothing that it lacks.
+	LagSeconds   float64       `json:"lag_seconds"`
+	NotReady     health.Reason `json:"not_ready,omitempty"`
+	NewestFormat format.Number `json:"newest_format"`
 }
 
 // RefusesNewKeys reports whether the room for keys is all taken. The replica is

@@ -9,7 +9,7 @@ import (
 
 // beginTransfer is the only way to lose the state, so this is where the proof is asked for.
 func (f *fetcher) beginTransfer() {
-	if f.standing == whole && (!f.paxos.LacksChosen() || f.paxos.StopIfLeftOut()) {
+	if f.standing == whole && (!f.donors.lacksChosen() || f.paxos.StopIfLeftOut()) {
 		return
 	}
 	if !f.anyOffer() || f.paxos.Err() != nil {

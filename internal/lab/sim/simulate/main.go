@@ -23,7 +23,7 @@ func main() {
 	// This is off because it prints every step; turn it on to follow a seed that has failed. There is no gain to measure, and
 	// no journal entry.
 	trace := flag.Bool("trace", false, "narrate the first seed, and run no other")
-	// Each of the next six reaches faults or commands that plain seeds seldom do. They are off because a run is of one kind;
+	// Each of the next few reaches faults or commands that plain seeds seldom do. They are off because a run is of one kind;
 	// turn each on after a change to what it names, as the "make sim-" targets do. Their gain was not measured; journal/29
 	// says how we know what the simulator catches.
 	hostile := flag.Bool("hostile", false, "run the seeds with hostile clients, thin links, changing bounds and failing syncs")
@@ -32,6 +32,7 @@ func main() {
 	watches := flag.Bool("watches", false, "run the seeds with scripts, and clients who take turns under a WATCH")
 	claims := flag.Bool("claims", false, "run the seeds in which a tenant at its limit makes and removes keys, while commands are stranded")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
+	followers := flag.Bool("followers", false, "run the seeds in which the cluster has followers")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
@@ -51,6 +52,8 @@ func main() {
 		debug.SetGCPercent(100) // and these hold full stores
 	} else if *strict {
 		run = sim.RunStrict
+	} else if *followers {
+		run = sim.RunFollowers
 	} else if *losses {
 		run = sim.RunLosses
 		debug.SetGCPercent(100)

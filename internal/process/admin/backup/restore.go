@@ -34,6 +34,9 @@ type Restore struct {
 	// Group chooses one from the backup of a store. amongAll means that the others have been seen there.
 	Group    *int
 	amongAll bool
+
+	// replaces is the record in the folder, if that is a follower's which is being promoted.
+	replaces *replica.Standby
 }
 
 // From formats the folder with the state in a backup, which it holds in memory meanwhile.
@@ -67,6 +70,9 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if cover.Base != cut.ID || cut.ID == 0 {
 		return summary, fmt.Errorf("the backup is of checkpoint %d, and its cover of %d: %w", cut.ID, cover.Base, checkpoint.ErrDamaged)
 	}
+	if err := r.checkReplacement(cover); err != nil {
+		return summary, err
+	}
 	origin := fmt.Appendf(nil, "%x %v %d", cut.Cover, summary.Digest, by)
 	if s.former = cover.Format < format.FirstKeyed; s.former {
 		cover = cover.Rekeyed(s.hash(cut.Clock))
@@ -85,7 +91,11 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 	if err != nil {
 		return summary, err
 	}
-	return summary, replica.Restore(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
+	found := replica.Restore
+	if r.replaces != nil {
+		found = replica.Promote
+	}
+	return summary, found(r.Dir, r.ID, r.Replicas, cover.Format, origin, func(store *checkpoint.Store) error {
 		return store.Restore(cut, func(chunk int) []byte { return chunks[chunk] })
 	})
 }

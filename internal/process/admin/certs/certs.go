@@ -16,10 +16,10 @@ import (
 type Request struct {
 	// Dir holds the authority, which is made if there is none, and gets the certificates.
 	Dir string
-	// ReplicaHosts has an item for each replica, and EdgeHosts are shared by all
+	// ReplicaHosts and FollowerHosts have an item for each process, and EdgeHosts are shared by all
 	// the edges. An item may join several names with a plus sign.
-	ReplicaHosts, EdgeHosts []string
-	Lifetime                time.Duration
+	ReplicaHosts, FollowerHosts, EdgeHosts []string
+	Lifetime                               time.Duration
 }
 
 // Issue writes the certificates, and prints the flags that each process should get.
@@ -51,6 +51,9 @@ func (r Request) subjects() (all []auth.Subject) {
 	}
 	for id, names := range r.ReplicaHosts {
 		all = append(all, auth.Subject{Name: fmt.Sprint("replica", id), Hosts: hosts(names), Replica: true, Lifetime: r.Lifetime})
+	}
+	for i, names := range r.FollowerHosts {
+		all = append(all, auth.Subject{Name: fmt.Sprint("follower", i), Hosts: hosts(names), Follower: true, Lifetime: r.Lifetime})
 	}
 	if len(r.EdgeHosts) > 0 {
 		all = append(all, auth.Subject{Name: "edge", Hosts: hosts(r.EdgeHosts...), Lifetime: r.Lifetime})

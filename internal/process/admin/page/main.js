@@ -2,6 +2,7 @@
 
 import { hotKeyRows, replicaCard } from "./cards.js";
 import { drawChart } from "./chart.js";
+import { followerRow } from "./followers.js";
 import { bytes, count, millis, percent, shortCount } from "./format.js";
 import { chosenGroup, groupLink } from "./groups.js";
 import { refusedKeyRows, tenantRow } from "./tenants.js";
@@ -49,6 +50,8 @@ function draw() {
   drawFigures(timeline.span(timeline.end, 5), best);
   drawCharts(timeline.points(shownSeconds), best);
   byId("replicas").replaceChildren(...view.replicas.map(member => replicaCard(member, view.diagnosis.causes ?? [])));
+  byId("followers").hidden = !view.followers;
+  byId("follower-rows").replaceChildren(...(view.followers ?? []).map(followerRow));
   drawTenants(view.tenants ?? {});
   byId("hot-keys").replaceChildren(...hotKeyRows(best?.hot_keys ?? []));
   byId("cluster").textContent = best ? [`cluster ${best.cluster}`, ...view.versions.lines ?? []].join(" · ") : "";

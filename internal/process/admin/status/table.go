@@ -23,6 +23,7 @@ func (v View) WriteTable(w io.Writer) error {
 		fmt.Fprintln(table, strings.Join(m.cells(), "\t"))
 	}
 	fmt.Fprintln(table)
+	writeFollowers(table, v.Followers)
 	v.Tenants.writeTables(table)
 	for _, m := range v.Replicas {
 		for _, note := range append([]string{m.absence()}, m.Notes...) {

@@ -8,6 +8,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
@@ -74,8 +75,9 @@ type Member struct {
 type View struct {
 	Health string `json:"health"`
 	// Summary explains Health in a sentence.
-	Summary  string   `json:"summary"`
-	Replicas []Member `json:"replicas"`
+	Summary   string                   `json:"summary"`
+	Replicas  []Member                 `json:"replicas"`
+	Followers []replica.FollowerStatus `json:"followers,omitempty"`
 	// Groups is there for a store of several, in place of Replicas and Versions.
 	Groups   []Group  `json:"groups,omitempty"`
 	Tenants  Tenants  `json:"tenants,omitzero"`
@@ -95,8 +97,9 @@ type Answer struct {
 // Combine makes a view. A report names its own replica; a failure cannot, and
 // is put down to the replica whose id is its index.
 func Combine(answers []Answer) View {
-	answers = withoutForeigners(answers)
-	members := make([]Member, clusterSize(answers))
+	all := withoutForeigners(answers)
+	answers = slices.DeleteFunc(slices.Clone(all), isFollowers)
+	members := make([]Member, max(clusterSize(all), len(answers)))
 	for id := range members {
 		members[id] = Member{ID: id, State: Down}
 	}
@@ -108,7 +111,11 @@ func Combine(answers []Answer) View {
 	for _, a := range answers {
 		if r := a.Report; r != nil {
 			members[r.ID] = Member{ID: r.ID, State: stateOf(r.Status), HTTP: a.HTTP, Report: r, Notes: notes(r.Status), base: r.Base}
-			addHearsay(members, r.Peers)
+		}
+	}
+	for _, a := range all {
+		if a.Report != nil {
+			addHearsay(members, a.Report.Peers)
 		}
 	}
 	setLags(members)
@@ -120,7 +127,7 @@ func Combine(answers []Answer) View {
 		}
 	}
 	tenants := sumTenants(members)
-	return View{health, summary, members, nil, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
+	return View{health, summary, members, followersOf(all), nil, tenants, versionsOf(members), latency.BoundsMicros[:], diagnosis}
 }
 
 func clusterSize(answers []Answer) (size int) {
@@ -133,7 +140,7 @@ func clusterSize(answers []Answer) (size int) {
 			size = max(size, peer.ID+1)
 		}
 	}
-	return max(size, len(answers))
+	return size
 }
 
 func stateOf(s replica.Status) string {

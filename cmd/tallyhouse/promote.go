@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
+)
+
+func init() { root.AddCommand(promoteCommand()) }
+
+func promoteCommand() *cobra.Command {
+	var (
+		self   identityFlags
+		asJSON bool
+		rewind time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "promote FILE --id N --peers A0,A1,.. --data DIR",
+		Short: "Make a follower a founding replica, when its cluster is gone",
+		Long: `Like "restore", but for a stopped follower's folder. FILE is what "backup --salvage" has
+saved of the follower that got furthest. Run it once for each follower, with the same FILE.
+
+It says what is lost. The new cluster has a new name, and while it runs it stops for good
+every replica of the old one that it can reach. So never use it for a drill: use "restore".`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := self.check(); err != nil {
+				return err
+			}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers)}
+			if cmd.Flags().Changed("rewind") {
+				target.Rewind = &rewind
+			}
+			summary, loss, err := target.Promote(args[0])
+			if err != nil {
+				return err
+			}
+			if self.markFounded(); asJSON {
+				return printJSON(os.Stdout, map[string]any{"backup": summary, "loss": loss})
+			}
+			_, err = fmt.Printf("%s holds %s\n%s\n", self.dir, summary, loss)
+			return err
+		},
+	}
+	self.declare(cmd)
+	// This is off, and is turned on, for the same reasons as restore's (journal/470).
+	cmd.Flags().DurationVar(&rewind, "rewind", 0, "as for restore; the same on every replica")
+	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

@@ -1,0 +1,158 @@
+// Package follow is what a follower and the voters know of each other.
+//
+// A follower keeps a full copy of the state, and never votes. It gets that copy as a replica
+// that is catching up does (package catchup), but it is sent no live traffic, and its stream of
+// history never ends. So it only ever sees what is settled, and no voter waits for it, or keeps
+// anything for its sake. If it falls behind the logs, it fetches the state again.
+//
+//	follower ──Report──▶ each voter       with every heartbeat
+//	follower ◀─Bulletin─ each voter       in answer
+//	follower ◀─history── one voter        a stream, which no round trip holds up
+//
+// A follower has no id. Each voter gives it one of its [Seats] for as long as it is connected,
+// and hears nothing from a seat but reports and requests for streams.
+//
+// A [Watch] is the follower's end, and a [Roll] the voter's. Neither does I/O, or reads a clock.
+package follow
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Seats is how many followers a voter serves.
+const Seats = 8
+
+// LeastFormat is the first in which a cluster can be followed.
+const LeastFormat = format.Eight
+
+// MaxAddressBytes is the longest host name, and a port.
+const MaxAddressBytes = 253 + len(":65535")
+
+// Identity is who a follower is.
+type Identity struct {
+	// Address is its peer port.
+	Address string
+	// Disk was drawn when its folder was formatted, and is zero until then.
+	Disk uint64
+}
+
+// Report is what a follower says of itself.
+type Report struct {
+	Identity
+	Base         uint64
+	Lag          time.Duration
+	NotReady     health.Reason
+	NewestFormat format.Number
+	// WantsCheckpoint asks for a digest to compare its own with, or for a cut to fetch.
+	WantsCheckpoint bool
+	asked           asking
+}
+
+// asking is a time on one Watch's steady clock. watch is drawn at random, so that an answer to an earlier one is ignored.
+type asking struct {
+	watch uint64
+	at    time.Duration
+}
+
+func (a asking) write(w *wire.Writer) {
+	w.Fixed(a.watch)
+	w.Fixed(uint64(a.at))
+}
+
+func readAsking(r *wire.Reader) asking { return asking{r.Fixed(), time.Duration(r.Fixed())} }
+
+// Write encodes the report.
+func (m *Report) Write(w *wire.Writer) {
+	m.asked.write(w)
+	w.Bytes([]byte(m.Address))
+	w.Fixed(m.Disk)
+	w.Uint(m.Base)
+	w.Uint(uint64(m.Lag))
+	w.Bytes([]byte(m.NotReady))
+	m.NewestFormat.Write(w)
+	w.Bool(m.WantsCheckpoint)
+}
+
+// ReadReport reads what Write wrote.
+func ReadReport(r *wire.Reader) *Report {
+	return &Report{
+		asked: readAsking(r), Identity: Identity{readWord(r), r.Fixed()}, Base: r.Uint(), Lag: time.Duration(r.Uint()),
+		NotReady: health.Reason(readWord(r)), NewestFormat: format.Read(r), WantsCheckpoint: r.Bool(),
+	}
+}
+
+// readWord takes only what is safe in a log, a terminal and a metric's label.
+func readWord(r *wire.Reader) string {
+	word := string(r.Bytes())
+	r.Require(IsWord(word))
+	return word
+}
+
+// IsWord reports whether a Report can carry a text as its Address.
+func IsWord(text string) bool {
+	return len(text) <= MaxAddressBytes && !strings.ContainsFunc(text, func(c rune) bool { return c <= ' ' || c > '~' })
+}
+
+// Bulletin is a voter's answer to a Report.
+type Bulletin struct {
+	// Member means that its history is the cluster's. Serving means that it is also
+	// level with a majority, so that Base and Time are those of the cluster.
+	Member, Serving bool
+	Coordinator     bool
+	Base            uint64
+	Time            command.Time
+	Offer           catchup.Offer
+	// Room is what the cluster may fill with keys.
+	Room quota.Footprint
+	// These are as in a beacon.Testimony.
+	Checkpoints   []checkpoint.Name
+	Copy, Merging bool
+	asked         asking
+}
+
+// Answering returns the bulletin as the answer to a report.
+func (b Bulletin) Answering(m *Report) *Bulletin {
+	b.asked = m.asked
+	return &b
+}
+
+// Write encodes the bulletin.
+func (b *Bulletin) Write(w *wire.Writer) {
+	b.asked.write(w)
+	for _, flag := range []bool{b.Member, b.Serving, b.Coordinator, b.Copy, b.Merging} {
+		w.Bool(flag)
+	}
+	w.Uint(b.Base)
+	w.Fixed(uint64(b.Time))
+	b.Offer.Write(w)
+	w.Uint(uint64(b.Room.MemoryBytes))
+	w.Uint(uint64(b.Room.SnapshotBytes))
+	w.Int(len(b.Checkpoints))
+	for _, c := range b.Checkpoints {
+		w.Uint(c.ID)
+		w.Fixed(c.Digest)
+	}
+}
+
+// ReadBulletin reads what Write wrote.
+func ReadBulletin(r *wire.Reader) *Bulletin {
+	b := &Bulletin{
+		asked: readAsking(r), Member: r.Bool(), Serving: r.Bool(), Coordinator: r.Bool(), Copy: r.Bool(), Merging: r.Bool(),
+		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r),
+		Room:        quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
+		Checkpoints: make([]checkpoint.Name, r.Below(3)),
+	}
+	for i := range b.Checkpoints {
+		b.Checkpoints[i] = checkpoint.Name{ID: r.Uint(), Digest: r.Fixed()}
+	}
+	return b
+}

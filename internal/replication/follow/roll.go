@@ -1,0 +1,63 @@
+package follow
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
+
+// Roll is what a voter knows of its followers.
+type Roll struct {
+	Waits timeouts.Protocol
+	seats [Seats]seat
+	// restUntil is when followers may next be given a checkpoint.
+	restUntil time.Duration
+}
+
+// seat is empty if it has no report.
+type seat struct {
+	report  *Report
+	heardAt time.Duration
+}
+
+// Hear takes in a report.
+func (r *Roll) Hear(now time.Duration, number int, m *Report) { r.seats[number] = seat{m, now} }
+
+// Lost empties a seat.
+func (r *Roll) Lost(number int) { r.seats[number] = seat{} }
+
+// All yields the followers' last reports. The lag of one that has fallen silent goes on growing.
+func (r *Roll) All(now time.Duration) iter.Seq[Report] {
+	return func(yield func(Report) bool) {
+		for _, s := range r.seats {
+			if s.report == nil {
+				continue
+			}
+			m := *s.report
+			if silence := now - s.heardAt; silence > r.Waits.DeadWhenNoisy() {
+				m.Lag, m.NotReady, m.WantsCheckpoint = m.Lag+silence, cmp.Or(m.NotReady, health.Behind), false
+			}
+			if !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// GrantCheckpoint reports whether to take one for a follower. It rests after the merge
+// of each, so that no follower can keep the voters merging.
+func (r *Roll) GrantCheckpoint(now time.Duration, merging bool) (granted bool) {
+	resting := now < r.restUntil
+	if !merging && !resting {
+		for m := range r.All(now) {
+			granted = granted || m.WantsCheckpoint
+		}
+	}
+	if granted || merging && resting {
+		r.restUntil = now + r.Waits.Stuck()
+	}
+	return granted
+}

@@ -1,0 +1,175 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// Watch is what a follower knows of the voters.
+type Watch struct {
+	waits timeouts.Protocol
+	name  uint64
+	// voters is by id.
+	voters []voter
+	dueAt  time.Duration
+
+	// The rest is from the last voter that was serving. The cluster's time was clusterTime at timeAt.
+	roundTrip   time.Duration
+	room        quota.Footprint
+	clusterTime command.Time
+	timeAt      time.Duration
+
+	// marks are those that the follower has yet to reach, oldest first, and reached is the last that it has.
+	marks   []mark
+	reached mark
+}
+
+// voter is a voter's last bulletin. heardAt is zero if there is none, or its connections have closed since.
+type voter struct {
+	Bulletin
+	heardAt time.Duration
+}
+
+// mark says that all which a serving voter had settled at some time lies within a base.
+type mark struct {
+	at   time.Duration
+	base uint64
+}
+
+// maxMarks keeps a follower that is far behind from gathering them without end. Its lag only gets coarser.
+const maxMarks = 1024
+
+// NewWatch returns a Watch that has heard nobody. Its name must be drawn at random.
+func NewWatch(replicas int, waits timeouts.Protocol, name uint64) *Watch {
+	return &Watch{waits: waits, name: name, voters: make([]voter, replicas)}
+}
+
+// Due returns when to Ask.
+func (w *Watch) Due() time.Duration { return w.dueAt }
+
+// Ask returns the report as it is to be sent to every voter.
+func (w *Watch) Ask(now time.Duration, m Report) *Report {
+	w.dueAt, m.asked = now+w.waits.Heartbeat, asking{w.name, now}
+	return &m
+}
+
+// Hear takes in a bulletin of the follower's own cluster, unless it is older than the last.
+func (w *Watch) Hear(now time.Duration, from int, b *Bulletin) {
+	if b.asked.watch != w.name || b.asked.at <= w.voters[from].asked.at || b.asked.at > now {
+		return
+	}
+	w.voters[from] = voter{*b, now}
+	if b.Serving {
+		w.roundTrip, w.room = now-b.asked.at, b.Room
+		w.clusterTime, w.timeAt = b.Time, now-w.roundTrip/2
+		w.addMark(mark{b.asked.at, w.Furthest(now)})
+	}
+}
+
+func (w *Watch) addMark(m mark) {
+	last := w.reached
+	if len(w.marks) > 0 {
+		last = w.marks[len(w.marks)-1]
+	}
+	if m.at <= last.at {
+		return
+	}
+	if len(w.marks) == maxMarks {
+		for i := range maxMarks / 2 {
+			w.marks[i] = w.marks[2*i]
+		}
+		w.marks = w.marks[:maxMarks/2]
+	}
+	w.marks = append(w.marks, m)
+}
+
+// Lost says that a voter's connections have closed.
+func (w *Watch) Lost(id int) { w.voters[id].heardAt = 0 }
+
+// Voter returns what a member said last. That is nothing if it has long been silent:
+// on a thin link, bulletins wait behind the pieces of a stream.
+func (w *Watch) Voter(now time.Duration, id int) Bulletin {
+	if v := &w.voters[id]; v.Member && v.heardAt != 0 && now-v.heardAt < w.waits.Stuck() {
+		return v.Bulletin
+	}
+	return Bulletin{}
+}
+
+// Prompt reports that a voter has only just been heard.
+func (w *Watch) Prompt(now time.Duration, id int) bool {
+	return w.voters[id].heardAt != 0 && now-w.voters[id].heardAt < w.waits.Dead
+}
+
+// Count returns how many voters pass a test.
+func (w *Watch) Count(now time.Duration, test func(Bulletin) bool) (count int) {
+	for id := range w.voters {
+		if test(w.Voter(now, id)) {
+			count++
+		}
+	}
+	return count
+}
+
+// Serving counts the voters that are.
+func (w *Watch) Serving(now time.Duration) int {
+	return w.Count(now, func(b Bulletin) bool { return b.Serving })
+}
+
+// Furthest returns the highest base among the voters.
+func (w *Watch) Furthest(now time.Duration) (base uint64) {
+	for id := range w.voters {
+		base = max(base, w.Voter(now, id).Base)
+	}
+	return base
+}
+
+// Reach says how far the follower has got.
+func (w *Watch) Reach(base uint64) {
+	for len(w.marks) > 0 && w.marks[0].base <= base {
+		w.reached, w.marks = w.marks[0], w.marks[1:]
+	}
+}
+
+// CurrentAt returns the latest time at which a serving voter had settled nothing that the follower
+// lacks. It is when the follower asked, so it relies on no other machine's clock, and includes a round trip.
+func (w *Watch) CurrentAt() (at time.Duration, known bool) { return w.reached.at, w.reached.at != 0 }
+
+// ServedAt returns when the cluster was last known to serve.
+func (w *Watch) ServedAt() time.Duration { return w.timeAt }
+
+// KeepsUp reports that the follower is no further behind than a voter may be, but for its distance.
+func (w *Watch) KeepsUp(now time.Duration) bool {
+	// A round trip that is longer still is a queue, and no distance.
+	distance := min(w.roundTrip, w.waits.Outage())
+	return w.reached.at != 0 && now-w.reached.at <= w.waits.Behind()+distance
+}
+
+// Time turns a time on the follower's steady clock into the cluster's.
+func (w *Watch) Time(at time.Duration) (_ command.Time, known bool) {
+	return w.clusterTime + command.Time(at-w.timeAt), w.clusterTime != 0
+}
+
+// Fits reports whether all that the cluster may admit would fit in some room.
+func (w *Watch) Fits(room quota.Footprint) bool { return w.room.AtMost(room) == w.room }
+
+// Judge compares one of the follower's checkpoints with the voters'. The follower is no witness.
+func (w *Watch) Judge(ours checkpoint.Name) (_ beacon.Verdict, theirs checkpoint.Name) {
+	said := make([]beacon.Testimony, len(w.voters))
+	for id, v := range w.voters {
+		said[id] = beacon.Testimony{Checkpoints: v.Checkpoints, Copy: v.Copy}
+	}
+	return beacon.Compare(said, ours)
+}
+
+// Offers reports whether a voter with some checkpoint has a state to give that is no older than a base.
+func (w *Watch) Offers(now time.Duration, name checkpoint.Name, base uint64) bool {
+	return w.Count(now, func(b Bulletin) bool {
+		return b.Base >= base && b.Offer.Head != 0 && slices.Contains(b.Checkpoints, name)
+	}) > 0
+}

@@ -1,0 +1,91 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+)
+
+// A follower has no id, and no replica dials it. It dials them all, and each gives it a seat for as
+// long as it has a link. To that replica's owner it is then the peer len(Addrs)+seat.
+
+// Follower stands for a follower's id, in its Config and in its hellos.
+const Follower = math.MaxUint8
+
+// followerStripes does not depend on the size of the cluster, since a follower may be far from a lone replica too.
+const followerStripes = 4
+
+// A follower's own frames are small, and so is all that it is sent but bulk. These keep it from taking a replica's memory.
+const seatFrameBytes, seatQueueBytes = 4 << 10, 64 << 10
+
+var errNoSeat = errors.New("the replica has as many followers as it serves")
+
+// seats is who has each.
+type seats struct {
+	mu      sync.Mutex
+	holders []holder
+}
+
+type holder struct {
+	process uint64
+	links   int
+}
+
+// take counts one more link of a process. It returns that one's seat, or -1 if all are other processes'.
+func (s *seats) take(process uint64) (seat int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seat = slices.IndexFunc(s.holders, func(h holder) bool { return h.process == process }); seat < 0 {
+		seat = slices.IndexFunc(s.holders, func(h holder) bool { return h.links == 0 })
+	}
+	if seat >= 0 {
+		s.holders[seat] = holder{process, s.holders[seat].links + 1}
+	}
+	return seat
+}
+
+func (s *seats) leave(seat int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holders[seat].links--
+}
+
+func (t *Transport) isSeat(peer int) bool { return peer >= len(t.config.Addrs) }
+
+// seat ends the handshake of a follower's link, by telling it whether it has one.
+func (t *Transport) seat(conn io.Writer, process uint64, c class) (*route, error) {
+	seat := t.seats.take(process)
+	if seat < 0 {
+		_, err := conn.Write([]byte{no})
+		return nil, cmp.Or(err, errNoSeat)
+	}
+	conn.Write([]byte{yes}) // a failure ends the link's reader
+	return t.peers[len(t.config.Addrs)+seat].routes[c], nil
+}
+
+// A replica ends the handshake of a caller that is none of its peers with one of these.
+const no, yes = 0, 1
+
+// readVerdict returns the refusal unless the replica says yes.
+func readVerdict(conn io.Reader, refusal error) error {
+	var verdict [1]byte
+	if _, err := io.ReadFull(conn, verdict[:]); err != nil || verdict[0] != yes {
+		return cmp.Or(err, refusal)
+	}
+	return nil
+}
+
+// awaitSeat is the follower's half of seat. before is how the handshake has gone so far.
+func awaitSeat(conn io.Reader, before error) error {
+	if errors.Is(before, errNoCard) {
+		return fmt.Errorf("%w; version 0.1 hangs up on followers, so upgrade it and run 'tallyhouse activate'", before)
+	}
+	if before != nil {
+		return before
+	}
+	return readVerdict(conn, errNoSeat)
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// This file is for a cluster that is gone, and whose followers take its place.
+
+const (
+	// standbyFile holds a Standby.
+	standbyFile = "standby"
+	// deposedFile keeps a replica whose cluster has a successor from starting.
+	deposedFile = "deposed"
+)
+
+// ErrDeposed ends such a replica.
+var ErrDeposed = errors.New("this cluster's followers have been promoted, and have taken its place. " +
+	"The folder is kept as it is: see \"The region is gone\" in the runbook")
+
+// Standby is what a follower's folder records of the cluster that it follows.
+type Standby struct {
+	Name   lineage.Name
+	Voters []string
+	// The folder holds at least Base, and the voters were seen to have Furthest.
+	Base, Furthest uint64
+	// By the cluster's time, it holds all that was settled at CurrentAt, and the cluster still served at ServedAt.
+	CurrentAt, ServedAt command.Time
+	// Promoted means that the folder is now a voter's of another cluster, which deposes that one.
+	Promoted bool
+}
+
+func (s Standby) write(folder disk.Folder) error {
+	var w wire.Writer
+	s.Name.Write(&w)
+	w.Uint(s.Base)
+	w.Uint(s.Furthest)
+	w.Fixed(uint64(s.CurrentAt))
+	w.Fixed(uint64(s.ServedAt))
+	w.Bool(s.Promoted)
+	w.Int(len(s.Voters))
+	for _, addr := range s.Voters {
+		w.Bytes([]byte(addr))
+	}
+	return disk.WriteAtomic(folder, standbyFile, w)
+}
+
+func readStandby(folder disk.Folder) (Standby, error) {
+	data, err := disk.ReadChecked(folder, standbyFile)
+	if err != nil {
+		return Standby{}, err
+	}
+	r := wire.NewReader(data)
+	s := Standby{Name: lineage.Read(r), Base: r.Uint(), Furthest: r.Uint(), CurrentAt: command.Time(r.Fixed()), ServedAt: command.Time(r.Fixed()), Promoted: r.Bool()}
+	for range r.Below(paxos.MaxReplicas + 1) {
+		s.Voters = append(s.Voters, string(r.Bytes()))
+	}
+	return s, r.End()
+}
+
+// recorder keeps a follower's Standby up to date.
+type recorder struct {
+	*life
+	paxos *paxos.Node
+	watch *follow.Watch
+
+	furthest uint64
+	written  Standby
+	dueAt    time.Duration
+}
+
+// record writes behind the log, so that the record never claims more than that holds.
+func (r *recorder) record(name lineage.Name) {
+	r.furthest = max(r.furthest, r.watch.Furthest(r.now))
+	currentAt, known := r.watch.CurrentAt()
+	if r.now < r.dueAt || !known || r.standing != whole || r.paxos.UnsealedBytes() > 0 {
+		return
+	}
+	s := Standby{Name: name, Voters: r.Follow.Voters, Base: r.paxos.Base(), Furthest: r.furthest}
+	s.CurrentAt, _ = r.watch.Time(currentAt)
+	s.ServedAt, _ = r.watch.Time(r.watch.ServedAt())
+	if s.Base == r.written.Base && s.Furthest == r.written.Furthest && s.ServedAt == r.written.ServedAt {
+		return
+	}
+	r.written, r.dueAt = s, never
+	r.background(LogWorker, func() error { return s.write(r.Folder) }, func() { r.dueAt = r.now + timeouts.RecordStandbyEvery })
+}
+
+// ReadStandby returns the record in a stopped follower's folder.
+func ReadStandby(dir string) (Standby, error) {
+	folder, err := disk.OpenReadOnly(dir)
+	if err != nil {
+		return Standby{}, err
+	}
+	defer folder.Close()
+	return readPromotable(folder)
+}
+
+// readPromotable accepts a folder without a label, which a promotion leaves if it is interrupted.
+func readPromotable(folder disk.Folder) (Standby, error) {
+	l, err := readLabel(folder, format.Supported)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Standby{}, err
+	}
+	if err == nil && l.id != followerID {
+		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", owner(l.id, l.replicas))
+	}
+	s, err := readStandby(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.New("no follower has ever been level with its cluster in this folder: use 'restore' on an empty one")
+	}
+	return s, err
+}
+
+// Promote is Restore for a stopped follower's folder, whose copy it replaces. The replica
+// that then runs there deposes the cluster that was followed.
+func Promote(dir string, id, replicas int, f format.Number, origin []byte, fill func(*checkpoint.Store) error) error {
+	return found(dir, id, replicas, f, origin, vacateFollower, restoring(fill))
+}
+
+func vacateFollower(_ string, folder disk.Folder) error {
+	s, err := readPromotable(folder)
+	if err != nil {
+		return err
+	}
+	if err := erase(folder); err != nil {
+		return err
+	}
+	s.Promoted = true
+	return s.write(folder)
+}
+
+// deposePredecessor is for the start of a voter's process.
+func (s *Server) deposePredecessor() {
+	switch old, err := readStandby(s.settings.Folder); {
+	case err == nil && old.Promoted:
+		s.env.transport.Depose(old.Name, old.Voters)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		s.settings.Log.Error("this replica cannot fence the cluster that it once followed", "cause", err)
+	}
+}
+
+// Depose ends a voter for good, because its cluster has a successor.
+func (n *Node) Depose() {
+	if n.err != nil && n.err != ErrReopen {
+		return
+	}
+	n.stop(ErrDeposed)
+	n.background(LogWorker, func() error { return disk.WriteAtomic(n.Folder, deposedFile, []byte(ErrDeposed.Error())) }, nil)
+}
+
+func checkNotDeposed(folder disk.Folder) error {
+	if marked, err := holdsFile(folder, deposedFile); err != nil || !marked {
+		return err
+	}
+	return ErrDeposed
+}

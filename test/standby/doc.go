@@ -1,0 +1,2 @@
+// Package standby follows the runbook's procedures for followers, with real processes, TLS and users.
+package standby
