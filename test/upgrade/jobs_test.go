@@ -195,11 +195,11 @@ func shares(w *worker) (func(int64), func()) {
 	}
 	w.running.Go(func() {
 		for ; w.going(); time.Sleep(pause) {
-			cuts := w.cuts.Load()
+			cuts, withdraws := w.cuts.Load(), w.withdraws()
 			err := grow()
 			// If one copy is lost with a replica's connection, the refusal of another proves nothing.
-			// That takes a crash, or a stop of version 0.1. A stop of this release is no excuse.
-			mayBeLost := cuts%2 == 1 || w.cuts.Load() != cuts
+			// That takes a crash, or a stop of version 0.1. A stop of this release is no excuse, nor is anything in format 8.
+			mayBeLost := !withdraws && (cuts%2 == 1 || w.cuts.Load() != cuts)
 			if err != nil && !isRefusal(err, "OOM") && !(mayBeLost && strings.Contains(err.Error(), "UNKNOWN")) {
 				w.t.Errorf("%s: a new key beyond the share gave %v", w.name, err)
 			}

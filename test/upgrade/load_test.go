@@ -45,6 +45,12 @@ type worker struct {
 	audit func()
 }
 
+// withdraws reports whether the route can have the replicas settle a write that is in doubt. The second edge is of
+// the release before when format 8 is activated, and so is one of the Go programs.
+func (w *worker) withdraws() bool {
+	return w.activated.Load() && (strings.HasSuffix(w.name, ":edge-0") || strings.HasSuffix(w.name, ":go-devel"))
+}
+
 // pause leaves a crowded machine time for the restarts.
 const pause = 5 * time.Millisecond
 

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -84,6 +86,13 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c.awaitFormat(this.newest)
 	u.load.awaitAnswers()
 	c.requireOneState()
+
+	t.Log("crashing replicas in turn")
+	time.Sleep(timeouts.LongestPing) // for the clients to hear of the format
+	for _, p := range c.Replicas[3:] {
+		u.load.cut(func() error { p.Kill(); return nil })
+		u.start(p, this)
+	}
 
 	t.Log("failing to roll back")
 	u.failToRollBack(c.Replicas[2], oldCopy)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -69,7 +70,7 @@ func (e *edge) drop(l *edgeLink) {
 }
 
 func (p *process) pong() session.Pong {
-	return session.Pong{Clock: time.Unix(0, int64(p.node.Stamp())), Ready: p.node.Ready()}
+	return session.Pong{Clock: time.Unix(0, int64(p.node.Stamp())), Ready: p.node.Ready(), Format: max(format.First, p.node.Format())}
 }
 
 // travel carries something from a replica to the edge, if it is lucky.

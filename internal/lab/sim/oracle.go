@@ -160,6 +160,10 @@ func (o *oracle) firstApplied(c *proposal) {
 		o.checkAcknowledgement(c)
 		return
 	}
+	if c.IsWithdrawal() {
+		o.w.reached["withdrew a command that was in doubt"]++
+		return
+	}
 	if c.IsCommit() {
 		o.firstAppliedCommit(c)
 		return

@@ -61,6 +61,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		notReady: untilDone(ctx, e.NotReady),
 		cluster:  e.Cluster,
 		group:    e.Ownership,
+		format:   e.Format,
 		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
 	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules)

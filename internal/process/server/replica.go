@@ -48,6 +48,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,
 		group:    server.Ownership,
+		format:   server.Format,
 		info:     func() []resp.Field { return replicaInfo(server.Status()) },
 	})
 

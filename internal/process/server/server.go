@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
@@ -63,6 +64,7 @@ type backend struct {
 	notReady func() health.Reason
 	cluster  func() uint64
 	group    func() *slot.Ownership
+	format   func() format.Number
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
 	// follower means that it takes no commands, even when it is ready.
@@ -160,7 +162,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
-	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Ownership: b.group, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
+	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Format: b.format, Ownership: b.group, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,
 		Browser:          b.Browser,

@@ -9,7 +9,10 @@ import (
 )
 
 // quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
-type quotaCommands struct{ touches []command.Touch }
+type quotaCommands struct {
+	touches []command.Touch
+	slot    []byte
+}
 
 var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos.Add, command.ModeWrite: paxos.Write}
 
@@ -28,7 +31,18 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 	if slot := command.Command(cmd).Slot(); slot != nil {
 		keys.Use(slot, paxos.Write)
 	}
+	if command.Command(cmd).IsChained() {
+		q.usePredecessors(cmd, keys)
+	}
 	return quota.MaxChangeBytes(cmd), nil
+}
+
+func (q *quotaCommands) usePredecessors(chained command.Command, keys *paxos.Keys) {
+	n, _, _ := chained.Numbering()
+	for number := range chained.Predecessors {
+		q.slot = command.AppendSlot(q.slot[:0], n.Session, number)
+		keys.Use(q.slot, paxos.Read)
+	}
 }
 
 func describeClaims(list command.Command, keys *paxos.Keys) (weight int, err error) {

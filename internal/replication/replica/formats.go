@@ -29,6 +29,9 @@ func (l *life) learnFormat(f format.Number) (supported bool) {
 	return true
 }
 
+// Format is the newest that the cluster is known to have chosen.
+func (s *Settings) Format() format.Number { return s.Handover.format.Get() }
+
 // labelAndDo does any disk work, once the label has the highest format that the work could hold.
 func (l *life) labelAndDo(work func() error) error {
 	if l.label != nil {

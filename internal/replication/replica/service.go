@@ -100,6 +100,9 @@ func (s *Server) Cluster() uint64 { return s.cluster.Load() }
 // Ownership is Node.Ownership. It does not wait for the loop.
 func (s *Server) Ownership() *slot.Ownership { return s.group.Load() }
 
+// Format is the newest that the cluster is known to have chosen.
+func (s *Server) Format() format.Number { return s.settings.Format() }
+
 // publishReadiness stores only a change, since storing allocates.
 func (s *Server) publishReadiness(reason health.Reason) {
 	if reason != s.NotReady() {

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
@@ -81,6 +82,7 @@ type Edge struct {
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
 	clusterName atomic.Uint64
+	format      atomic.Uint32
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.
@@ -171,6 +173,9 @@ func (e *Edge) Store() (store *slot.Store, known bool) {
 
 // Ownership presents a store to the edge's own clients, as one group that owns every slot. It is nil if Store is.
 func (e *Edge) Ownership() *slot.Ownership { return e.whole.Load() }
+
+// Format returns the newest whose commands the edge passes on for its own native clients.
+func (e *Edge) Format() format.Number { return format.Number(e.format.Load()) }
 
 // NotReady returns why ordinary writes cannot succeed through this edge, or health.None.
 func (e *Edge) NotReady() health.Reason {

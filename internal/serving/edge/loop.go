@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
@@ -91,6 +92,11 @@ func (e *Edge) publish(now time.Duration) {
 		e.clockOffset.Store(clock.UnixNano())
 	}
 	e.ready.Store(ready)
+	if view.Stage == route.Whole {
+		e.format.Store(uint32(speaker.Client().Format()))
+	} else {
+		e.format.Store(uint32(format.First)) // a withdrawal has no key by which to find its group
+	}
 }
 
 func (e *Edge) whyNotReady(now time.Duration, view *route.View, ready bool) (reason health.Reason) {

@@ -210,7 +210,9 @@ func TestHoldsExactlyWhatMustWait(t *testing.T) {
 			},
 		})
 	})
-	if combined[command.KindAdd] == 0 || combined[command.KindGet] == 0 || combined[command.KindDebit] == 0 {
+	// A ticket counts for its first command, and one seed in a hundred never draws a debit there.
+	writes := combined[command.KindDebit] + combined[command.KindAll] + combined[command.KindOnce]
+	if combined[command.KindAdd] == 0 || combined[command.KindGet] == 0 || writes == 0 {
 		t.Errorf("adds, reads or writes were never combined: %v", combined)
 	}
 }
@@ -225,6 +227,7 @@ func TestWhatCombines(t *testing.T) {
 		"[0 1][2]":     {add(math.MaxInt64 - 1), add(1), add(1)},
 		"[0][1 2]":     {add(math.MinInt64), add(-1), add(1)},
 		"[0][1 2 3]":   {add(1), op(command.KindGet, "a"), add(1), op(command.KindDebit, "a")},
+		"[0][1 2 3 4]": slices.Repeat([]command.Command{op(command.KindDebit, "a")}, 5),
 		"[0 1][2 3 4]": {both, both, op(command.KindDebit, "b"), both, both},
 	} {
 		var g Gate

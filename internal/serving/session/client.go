@@ -20,6 +20,7 @@
 //   - reply.go, retry.go: the first outcome wins. A refusal is passed up only
 //     if no copy can have run or still run. Otherwise the client keeps trying
 //     until its deadline, and then says UNKNOWN.
+//   - withdraw.go: if the refusal would only be repeated, the client has the replicas settle whether a copy ran.
 //   - cluster.go: only the cluster that most of the addresses lead to is used at all.
 //   - ready.go: if writes do nothing but fail, the client says that it is not ready.
 //

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+)
 
 // One of a client's addresses may lead to another cluster, by a typing error or because a host
 // name has moved. Commands that went to both would be judged against two different states. So
@@ -12,6 +16,19 @@ import "time"
 
 // Cluster returns the name of the cluster in use, or zero if there is none.
 func (c *Client) Cluster() uint64 { return c.cluster }
+
+// Format returns the newest format that can be used through every link that is up.
+func (c *Client) Format() format.Number {
+	newest := format.First
+	for i := range c.links {
+		if l := &c.links[i]; l.up && l.said.Format == 0 {
+			return format.First
+		} else if l.said.Cluster == c.cluster {
+			newest = max(newest, l.said.Format)
+		}
+	}
+	return newest
+}
 
 // Foreign reports whether a link is known to lead to another cluster than the one in use.
 func (c *Client) Foreign(replica int) bool {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -27,6 +28,7 @@ type world struct {
 	flushAt time.Duration
 
 	machine  *quota.Machine
+	format   format.Number
 	replicas [5]fakeReplica
 	// The cluster takes commands one at a time, each for cost.
 	cost, busyUntil time.Duration
@@ -61,6 +63,7 @@ type request struct {
 func newWorld(t *testing.T, seed uint64, config Config) *world {
 	config.Replicas, config.Seed = 5, [32]byte{byte(seed)}
 	w := &world{T: t, Client: New(config), random: rand.New(rand.NewPCG(seed, 0))}
+	w.format = []format.Number{format.First, format.Eight}[seed%2]
 	w.machine = quota.NewMachine(quota.Config{Chunks: 16, SessionHorizon: horizon})
 	t.Cleanup(w.machine.Close)
 	for i := range w.replicas {
@@ -73,7 +76,7 @@ func newWorld(t *testing.T, seed uint64, config Config) *world {
 func (w *world) stamp() command.Time { return command.Time(epoch.Add(w.now).UnixNano()) }
 
 func (w *world) pong(i int) Pong {
-	return Pong{Clock: epoch.Add(w.now), Ready: w.replicas[i].refuses == 0 || w.replicas[i].refuses == command.CodeTryAgain}
+	return Pong{Clock: epoch.Add(w.now), Ready: w.replicas[i].refuses == 0 || w.replicas[i].refuses == command.CodeTryAgain, Format: w.format}
 }
 
 func (w *world) at(when time.Duration, do func()) { heap.Push(&w.agenda, appointment{when, do}) }

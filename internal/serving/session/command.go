@@ -65,11 +65,15 @@ type attempts struct {
 	refusal  []byte // the latest reply that refused a copy
 	// awaitsRoom means that it goes back to the queue once every copy has been refused.
 	awaitsRoom bool
+	// withdrawing means that refusal is a verdict, and that withdrawals are sent in place of copies.
+	withdrawing bool
 
 	sentAt, retryAt, giveUpAt time.Duration
 }
 
 func (cmd *pending) mayRun() bool { return !cmd.read && (cmd.open > 0 || cmd.doubtful) }
+
+func (cmd *pending) isChained() bool { return command.Command(cmd.body).IsChained() }
 
 // ref points at a command, and notices when that has been answered.
 type ref struct {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -16,6 +17,8 @@ type Pong struct {
 	Cluster uint64
 	// RoomBytes is how much of the link's commands it holds before it stops reading, or zero if it has not said.
 	RoomBytes int
+	// Format is the cluster's, as far as it knows. It is zero for a server of release 0.1, which does not say.
+	Format format.Number
 }
 
 // Health is the client's opinion of a replica. Lower is better.

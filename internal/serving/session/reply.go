@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -26,15 +25,12 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			continue
 		}
 		sent := l.copies.at(tag)
-		sent.open = false
-		code := command.Reply(reply).Code()
-		if command.Reply(reply).BreaksRule() {
-			code = command.CodeNoPerm // one replica's rule, which another may not have yet
-		} else if command.Reply(reply).IsHurried() || command.Reply(reply).IsGroupDown() {
-			code = command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding
-		} else if command.Reply(reply).IsHeldUp() {
-			code = command.CodeOOM // this command's trouble, which no later try of it can escape
-			l.pingAt = now         // in case a freeze has put this client's time behind
+		if sent.open = false; l.said.Format == 0 && sent.live() && sent.command.isChained() {
+			reply = command.ChainBroken // release 0.1 has taken it for a malformed command, which would pass for an outcome
+		}
+		code := codeOf(reply)
+		if code != 0 && command.Reply(reply).IsHeldUp() {
+			l.pingAt = now // in case a freeze has put this client's time behind
 		}
 		if code.IsOutcome() || code == command.CodeOOM {
 			c.verdicts++
@@ -46,6 +42,22 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			sent.command.open--
 			c.settle(now, sent.command, l, code, reply)
 		}
+	}
+}
+
+// codeOf is a reply's code, unless that would mislead the client about the replica or the command.
+func codeOf(reply command.Reply) command.Code {
+	switch code := reply.Code(); {
+	case code == 0:
+		return 0
+	case reply.BreaksRule():
+		return command.CodeNoPerm // one replica's rule, which another may not have yet
+	case reply.IsHurried(), reply.IsGroupDown():
+		return command.CodeOOM // one tenant's or one group's trouble, and no sign that the replica is shedding
+	case reply.IsHeldUp(), reply.IsWithdrawn(), reply.IsChainBroken():
+		return command.CodeOOM // this command's trouble, which no later try of it can escape
+	default:
+		return code
 	}
 }
 
@@ -80,6 +92,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.finish(cmd, reply)
 		return
 	}
+	if command.Reply(reply).IsWithdrawn() {
+		c.withdrawn(cmd)
+		return
+	}
 	if command.Reply(reply).IsCrowded() {
 		c.crowded(now, cmd, from, reply)
 		return
@@ -93,17 +109,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.sessionExpired(now, cmd, from, reply)
 		return
 	case command.CodeTryAgain, command.CodeLoading, command.CodeClusterDown:
-		cmd.refusal = bytes.Clone(reply)
+		cmd.noteRefusal(reply)
 	case command.CodeOOM, command.CodeNoAuth, command.CodeNoPerm:
-		// Another replica would most likely say the same, but that is no
-		// proof: it may have let an earlier copy through.
-		if !cmd.mayRun() {
-			// It took a place in flight, so the credit must allow for it.
-			c.queue.Served(cmd.cost)
-			c.finish(cmd, reply)
-			return
-		}
-		cmd.refusal = bytes.Clone(reply)
+		c.hearVerdict(now, cmd, from, reply)
+		return
 	default: // UNKNOWN, or an error too new to trust
 		cmd.doubtful = true
 	}

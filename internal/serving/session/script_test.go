@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -32,6 +33,7 @@ type script struct {
 	*Client
 	now     time.Duration
 	leap    time.Duration // of the cluster's time
+	format  format.Number
 	source  Source
 	frozen  map[int]bool
 	wire    []wired // sent, and not yet taken
@@ -53,10 +55,12 @@ func (w wired) numbering() command.Numbering {
 	return n
 }
 
-func newScript(t *testing.T, config Config) *script {
-	s := &script{T: t, Client: New(config), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
+func newScript(t *testing.T, config Config) *script { return newScriptIn(t, 0, config) }
+
+func newScriptIn(t *testing.T, f format.Number, config Config) *script {
+	s := &script{format: f, T: t, Client: New(config), frozen: map[int]bool{}, answers: map[uint64]command.Reply{}}
 	for i := range config.Replicas {
-		s.LinkUp(0, i, Pong{Clock: epoch, Ready: true})
+		s.LinkUp(0, i, Pong{Clock: epoch, Ready: true, Format: f})
 	}
 	return s
 }
@@ -78,7 +82,7 @@ func (s *script) flush() (next time.Duration) {
 	}
 	for _, replica := range slices.Concat(out.Questions, out.Pings) {
 		if !s.frozen[replica] {
-			s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true})
+			s.Pong(s.now, replica, Pong{Clock: epoch.Add(s.now + s.leap), Ready: true, Format: s.format})
 		}
 	}
 	return out.Next

@@ -94,7 +94,7 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
 	pack := l.packFor(cmd.sentFor, cmd.date)
-	pack.Commands, pack.Date = pack.Commands.Append(tag, c.encode(cmd)), cmp.Or(pack.Date, cmd.date)
+	pack.Commands, pack.Date = pack.Commands.Append(tag, c.encode(cmd, l)), cmp.Or(pack.Date, cmd.date)
 	l.sent++
 	l.carriesID = l.carriesID || cmd.hasID
 

@@ -43,6 +43,12 @@ type session struct {
 	finished ring[bool]
 	// long has a lodger's numbers that may get a long reply, in order.
 	long []uint64
+	// stuckAt is a number that may stay unanswered for seconds.
+	stuckAt uint64
+}
+
+func (s *session) hasRoom() bool {
+	return s.finished.len() < command.MaxUnacked && s.stuckAt <= s.finished.first
 }
 
 // acknowledge lets the replicas forget a number's reply, and refuse its copies
@@ -79,7 +85,7 @@ func (c *Client) number(now time.Duration, cmd *pending) {
 // session in a fifth of a second. The rest then carry on in another.
 func (c *Client) sessionWithRoom(now time.Duration, a *account) *session {
 	for _, s := range a.sessions {
-		if s.finished.len() < command.MaxUnacked {
+		if s.hasRoom() {
 			return s
 		}
 	}
@@ -164,11 +170,14 @@ func (c *Client) sessionExpired(now time.Duration, cmd *pending, from *link, rep
 }
 
 // encode returns a command as it goes on the wire, valid until the next call.
-func (c *Client) encode(cmd *pending) []byte {
-	s := cmd.session
-	if s == nil {
+func (c *Client) encode(cmd *pending, to *link) []byte {
+	switch s := cmd.session; {
+	case cmd.withdrawing && to.takesChains():
+		c.scratch = cmd.appendWithdrawal(c.scratch[:0])
+	case s == nil:
 		return cmd.body
+	default:
+		c.scratch = command.AppendNumbered(c.scratch[:0], cmd.body, s.id, cmd.number, s.finished.first)
 	}
-	c.scratch = command.AppendNumbered(c.scratch[:0], cmd.body, s.id, cmd.number, s.finished.first)
 	return c.scratch
 }

@@ -21,6 +21,8 @@ type Stats struct {
 	Retries    uint64 // it stayed without an outcome for long
 	Suspicions uint64 // times that a replica was found slow
 
+	Withdrawals uint64 // commands that were refused while a copy was in doubt
+
 	// Waits is the time from arrival to outcome of each submitted command that got one.
 	Waits latency.Histogram
 

@@ -17,6 +17,7 @@ import (
 //	commit:   kind, identity, stamp, whether it is timeless, how long it insists, reply, count, that many commands
 //	once:     kind, arrival, id, ttl, command
 //	numbered: kind, session, number, number-acked, command
+//	chained:  see chain.go
 //
 // Only Validate, Kind and Op may be called on bytes that have not been validated.
 type Command []byte
@@ -24,7 +25,7 @@ type Command []byte
 // The first byte of a command holds its kind and two bits.
 const (
 	kindMask  = 0x3f
-	flagsBit  = 0x40 // the op has Flags
+	flagsBit  = 0x40 // the op has Flags, or the numbered command is chained
 	strictBit = 0x80 // only on the outermost form
 )
 
@@ -79,6 +80,7 @@ func appendNumbering(dst []byte, strict byte, session SessionID, number, acked u
 type Numbering struct {
 	Session       SessionID
 	Number, Acked uint64
+	Chained       bool
 }
 
 // Append starts a numbered command. Unlike AppendNumbered it makes no exception for a read.
@@ -153,6 +155,9 @@ func (c Command) String() string {
 	if numbered {
 		words = append(words, fmt.Sprintf("%x#%d/%d", n.Session, n.Number, n.Acked))
 	}
+	if n.Chained {
+		words = append(words, fmt.Sprint("after", slices.Collect(c.Predecessors)))
+	}
 	if !inner.Kind().IsOp() {
 		words = append(words, inner.Kind().String())
 	}
@@ -179,16 +184,21 @@ func (c Command) unnumbered() []byte {
 	r := Reader{data: c}
 	r.Take(1 + uint64(len(SessionID{})))
 	r.Uvarint()
-	r.Uvarint()
+	if r.Uvarint(); c[0]&flagsBit != 0 {
+		r.Bytes()
+	}
 	return r.Rest()
 }
 
-// Numbering reads the head of a numbered command.
-func (r *Reader) Numbering(n *Numbering) {
-	r.Byte()
+// Numbering reads the head of a numbered command. Only a chained one has predecessors.
+func (r *Reader) Numbering(n *Numbering) Predecessors {
+	n.Chained = r.Byte()&flagsBit != 0
 	copy(n.Session[:], r.Take(uint64(len(n.Session))))
 	n.Number = r.Uvarint()
-	n.Acked = n.Number - r.Uvarint()
+	if n.Acked = n.Number - r.Uvarint(); n.Chained {
+		return r.Bytes()
+	}
+	return nil
 }
 
 // Group reads the head of a group, which that many parts follow.

@@ -68,10 +68,10 @@ func (c Command) Mode() Mode {
 
 // IsRead reports whether the command is a read, the Strict copy of one, a call that
 // cannot write, a WATCH that takes no room, or a transaction of nothing else. All but
-// the first conflict as writes.
+// the first conflict as writes. No chained command counts, since it leaves an outcome.
 func (c Command) IsRead() bool {
 	r := c.Body()
-	return r.IsRead()
+	return r.IsRead() && !c.IsChained()
 }
 
 // IsRead is [Command.IsRead] for the command that comes next. It may pass over it.
@@ -137,7 +137,7 @@ func endsInZero(debit []byte) bool { return debit[len(debit)-1] == 0 }
 // Commands with one slot conflict, whatever their keys. A session tells them apart by a
 // hash, and if two hashes were equal, each replica would run the one that it met first.
 func (c Command) Slot() []byte {
-	if c.Kind() != KindNumbered || c.Mode() == ModeRead {
+	if c.Kind() != KindNumbered || c.Mode() == ModeRead && !c.IsChained() {
 		return nil
 	}
 	const numberAt = 1 + len(SessionID{})
@@ -148,7 +148,7 @@ func (c Command) Slot() []byte {
 // Conflicts reports whether the order of two commands can matter.
 func Conflicts(a, b Command) bool {
 	slot := a.Slot()
-	return slot != nil && bytes.Equal(slot, b.Slot()) || ConflictOnAKey(a, b)
+	return slot != nil && bytes.Equal(slot, b.Slot()) || a.follows(b) || b.follows(a) || ConflictOnAKey(a, b)
 }
 
 // ConflictOnAKey reports whether two commands use a key or an id in ways that do not commute.

@@ -110,5 +110,5 @@ func Acknowledgement(session SessionID, acked uint64) Command {
 
 // IsAcknowledgement reports whether the command came from Acknowledgement.
 func (c Command) IsAcknowledgement() bool {
-	return c.Kind() == KindNumbered && string(c.unnumbered()) == DoNothing
+	return c.Kind() == KindNumbered && !c.IsChained() && string(c.unnumbered()) == DoNothing
 }

@@ -73,10 +73,10 @@ type validator struct {
 func (v *validator) validate(c Command) error {
 	v.data = c
 	numbered := c.Kind() == KindNumbered
+	var n Numbering
+	var after Predecessors
 	if numbered {
-		var n Numbering
-		v.Numbering(&n)
-		if c[0]&flagsBit != 0 || v.broken {
+		if after = v.Numbering(&n); v.broken {
 			return errMalformed
 		}
 		if n.Acked >= n.Number || n.Number-n.Acked > MaxUnacked {
@@ -95,7 +95,7 @@ func (v *validator) validate(c Command) error {
 		return err
 	}
 	v.single, v.mode = body.Kind().IsOp(), body.Mode()
-	if !v.Done() || numbered && v.mode == ModeRead {
+	if !v.Done() || numbered && !n.Chained && v.mode == ModeRead || n.Chained && !isValidChain(n.Number, after, body.data) {
 		return errMalformed
 	}
 	if c.IsStrict() {

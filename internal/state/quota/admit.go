@@ -190,7 +190,7 @@ func (a *Admission) Withdraw(t Ticket) {
 // Admit decides on the batch's next command, which must be valid.
 func (a *Admission) Admit(c command.Command) Decision {
 	a.found, a.claims.inHand, a.bids.inHand = false, nil, nil
-	return orWatchWithoutRoom(a.admit(c, false), c)
+	return a.decide(c, false)
 }
 
 // Reserve sets room aside for a command before its Finding is made, if there is any. A key
@@ -210,7 +210,14 @@ func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(
 // AdmitFound is Admit for a command that has a reservation, and perhaps a Ticket whose wait is over.
 func (a *Admission) AdmitFound(c command.Command, f Finding, t Ticket) Decision {
 	a.finding, a.found, a.claims.inHand, a.bids.inHand = append(a.finding[:0], f...), true, t.Wait, t.Tender
-	return orWatchWithoutRoom(a.admit(c, true), c)
+	return a.decide(c, true)
+}
+
+func (a *Admission) decide(c command.Command, reserved bool) Decision {
+	if c.IsChained() {
+		return a.admitChained(c, reserved)
+	}
+	return orWatchWithoutRoom(a.admit(c, reserved), c)
 }
 
 // orWatchWithoutRoom lets a WATCH that was refused go on as a read, so that a full store still takes transactions.
@@ -244,6 +251,9 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 	}
 	inner := command.Command(r.Rest())
 	if acknowledges := n.Acked > 0 && c.IsAcknowledgement(); !acknowledges && r.IsRead() {
+		if n.Chained {
+			return a.admitOutcomeAlone(c, &n, inner)
+		}
 		return Decision{Propose: inner} // without a number, so that it stores nothing
 	}
 	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {

@@ -18,6 +18,7 @@ type job struct {
 	numbered    bool
 	conditional bool // it came with claim.Conditions
 	number      command.Numbering
+	after       command.Predecessors
 	single      bool // it is one op, and the two below are set
 	op          command.Op
 	key         *table.Key
@@ -60,7 +61,7 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 				c, j.conditional = claim.Bare(c), true
 			}
 			// A read changes nothing, so only the replica that answers it runs it.
-			if m.prepare(j, &m.keys[count], c); batch.Reply == nil && j.mode == command.ModeRead {
+			if m.prepare(j, &m.keys[count], c); batch.Reply == nil && j.mode == command.ModeRead && !j.numbered {
 				continue
 			}
 			j.batch, j.index = b, i
@@ -108,7 +109,7 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 func (m *Machine) prepare(j *job, key *table.Key, c command.Command) {
 	j.body, j.key = command.NewReader(c), key
 	if j.numbered = c.Kind() == command.KindNumbered; j.numbered {
-		j.body.Numbering(&j.number)
+		j.after = j.body.Numbering(&j.number)
 	}
 	if kind, name, n := command.Common(j.body.Rest()); kind != 0 {
 		j.op = command.Op{}
@@ -133,7 +134,7 @@ func (m *Machine) prepareUncommon(j *job) {
 
 func (m *Machine) run(j *job) {
 	switch {
-	case j.mode == command.ModeRead:
+	case j.mode == command.ModeRead && !j.numbered:
 		m.runRead(j)
 	case j.mode == command.ModeAdd && m.meetsDeadline(j.key):
 		// This comes before the check for duplicates. Two copies of one add may

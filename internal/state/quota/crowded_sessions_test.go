@@ -67,12 +67,9 @@ func TestAUserCanStartASessionBesideItsOwnDeadOne(t *testing.T) {
 	}
 	isRefused := func() bool { return (&fleet{lanes: l, owner: dead.Owner()}).start(1) > 0 }
 	l.pass(time.Minute)
-	knownbug.Expect(t, "An edge that is killed can keep a user's new clients out for ten minutes.", func() error {
-		if isRefused() {
-			return errors.New("a minute later, the user's first write in a new session was refused")
-		}
-		return nil
-	})
+	if isRefused() {
+		t.Error("a minute later, the user's first write in a new session was refused")
+	}
 	if l.pass(command.DefaultSessionHorizon); isRefused() {
 		t.Error("it is still refused when the dead session has ended")
 	}

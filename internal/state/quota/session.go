@@ -76,6 +76,7 @@ func (l *latePages) find(index uint64) *page {
 type page struct {
 	index     uint64 // number / pageNumbers
 	seen      uint16 // a bit for each number that is in the log
+	ran       uint16 // and for each of those whose command has run
 	count     uint16 // of the outcomes that were added
 	liveBytes int32
 	unlisted  int32 // the bytes at the log's end that are not among the Changes yet
@@ -84,6 +85,8 @@ type page struct {
 	log             []byte
 }
 
+func bitOf(number uint64) uint16 { return 1 << (number % pageNumbers) }
+
 func newPage(index uint64, log []byte) page {
 	p := page{index: index, log: log}
 	p.seal()
@@ -91,7 +94,7 @@ func newPage(index uint64, log []byte) page {
 }
 
 func (p *page) sum() uint32 {
-	return table.CheckOfWords(p.index, uint64(len(p.log))<<16|uint64(p.seen), uint32(p.unlisted))
+	return table.CheckOfWords(p.index, uint64(len(p.log))<<32|uint64(p.ran)<<16|uint64(p.seen), uint32(p.unlisted))
 }
 
 func (p *page) seal() { p.check = p.sum() }
@@ -132,7 +135,9 @@ func (p *page) add(o outcome) {
 		p.log = append(make([]byte, 0, len(p.log)+withSlack(size)), p.log...)
 	}
 	p.count++
-	p.seen |= 1 << (o.number % pageNumbers)
+	if p.seen |= bitOf(o.number); o.hasRun() {
+		p.ran |= bitOf(o.number)
+	}
 	p.appendToLog(o)
 	p.seal()
 }
@@ -143,7 +148,7 @@ func (p *page) overfull() int { return int(oneIf(p.count > pageNumbers)) }
 // find returns the reply of a command that has run, or nil. An outcome with a former fingerprint
 // answers for its number alone, since a commit no longer carries the command that it came from.
 func (p *page) find(number, fingerprint uint64) command.Reply {
-	if p.seen&(1<<(number%pageNumbers)) == 0 {
+	if p.seen&bitOf(number) == 0 {
 		return nil
 	}
 	for o := range p.outcomes {

@@ -62,27 +62,49 @@ func (m *Machine) runNumbered(j *job) {
 		return
 	}
 	// An acknowledgement alone comes from an owner beyond its share, and prolongs nothing.
-	onlyAcknowledges := !j.single && string(j.body.Rest()) == command.DoNothing
+	doesNothing := !j.single && string(j.body.Rest()) == command.DoNothing
+	onlyAcknowledges := doesNothing && !j.number.Chained
 	if !onlyAcknowledges {
 		s.lastActive = max(s.lastActive, m.stamp, m.clock)
 		s.seal()
 	}
 	m.sessions.acknowledge(s, j.number.Acked)
-	if m.changedSession(s); onlyAcknowledges {
+	switch m.changedSession(s); {
+	case onlyAcknowledges:
 		m.change(j)
-		return
+	case doesNothing:
+		m.withdraw(s, j.number.Number)
+	default:
+		m.runOnce(s, j)
 	}
+}
+
+func (m *Machine) runOnce(s *session, j *job) {
 	number, fingerprint := j.number.Number, m.identity(j.body.Rest())
 	p := m.sessions.page(s, number)
 	if first := p.find(number, fingerprint); first != nil {
 		m.out = append(m.out, first...)
 		return
 	}
-	if m.change(j); m.out.NeedsRunner() {
+	switch {
+	case !s.hasRunAll(number, j.after):
+		m.out = append(m.out, command.ChainBroken...)
 		return
+	case j.mode == command.ModeRead:
+		m.runRead(j)
+	default:
+		m.change(j)
 	}
+	if m.out.NeedsRunner() && j.number.Chained {
+		m.out = append(m.out[:0], command.ChainBroken...)
+	} else if !m.out.NeedsRunner() && !m.out.IsAgain() {
+		m.keepOutcome(s, p, outcome{number, fingerprint, m.out})
+	}
+}
+
+func (m *Machine) keepOutcome(s *session, p *page, o outcome) {
 	logBytes := len(p.log)
-	m.sessions.record(s, p, outcome{number, fingerprint, m.out})
+	m.sessions.record(s, p, o)
 	m.changedOutcome(s, p, logBytes)
 }
 

@@ -22,6 +22,9 @@ import (
 // A session that an edge keeps for one of them, a lodging, counts against itself several
 // times more. So it leaves room even for the long replies of the others.
 //
+// A session that piles up replies behind a number which has not run is refused as early as long replies are.
+// Its client may die before it can acknowledge them, and its owner must then have room for the next.
+//
 // A crowd of owners would leave next to nothing, however little each took. So some room
 // is kept for each, which only short replies in sessions that exist can take.
 
@@ -35,6 +38,8 @@ const (
 	// lodgingWeight gives a lodging a sixth or a seventh of what is free. It is not for
 	// replies that only wait for a barrier, or a user who acknowledges promptly would be refused.
 	lodgingWeight = 4
+	// A session piles up once it is pileNumbers beyond a number that has not run.
+	pileNumbers = 4 * pageNumbers
 
 	// keptForOwnerBytes is kept from replies that may be longer than shortReplyBytes, and half as much from new sessions.
 	keptForOwnerBytes, shortReplyBytes = 1 << 10, 256
@@ -84,6 +89,9 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	if r.session == nil {
 		weight = max(weight, newSessionWeight)
 	}
+	if a.mayPileUp(n) {
+		weight = 2 * unitWeight
+	}
 	// Every other proposer may be doing the same, unseen.
 	all, adds := a.limits.sessions, growth.times(a.proposers)
 	used := r.used.plus(r.growth.times(a.proposers))
@@ -118,6 +126,20 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 		return Decision{Refusal: slices.Clone(first)}, false
 	}
 	return Decision{Propose: a.acknowledgement(n), Refusal: command.SessionsCrowded}, false
+}
+
+// mayPileUp assumes the worst, unless the machine has been consulted.
+func (a *Admission) mayPileUp(n *command.Numbering) bool {
+	s := a.run.session
+	if s == nil {
+		return n.Number-n.Acked > pileNumbers
+	}
+	awaited := max(n.Acked, s.acked) + 1
+	if n.Number < awaited+pileNumbers {
+		return false
+	}
+	p := s.pageOf(awaited)
+	return p == nil || p.seen&bitOf(awaited) == 0
 }
 
 func (a *Admission) keptForOwners(summary *Summary) Footprint {

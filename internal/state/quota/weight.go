@@ -6,7 +6,7 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 func MaxChangeBytes(c command.Command) int {
 	const chunkBytes = 2
 	r := c.Body()
-	if r.Mode() == command.ModeRead && !c.IsStrict() {
+	if r.Mode() == command.ModeRead && !c.IsStrict() && !c.IsChained() {
 		return 0
 	}
 	bytes := 0

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
@@ -133,7 +134,8 @@ func readPong(payload []byte) (Pong, error) {
 	var ready, micros, cluster, room uint64
 	tail, err := frame.ReadNumbers(payload, &ready, &micros, &cluster, &room)
 	pong := Pong{Pong: session.Pong{Clock: time.UnixMicro(int64(micros)), Ready: ready == 1, Cluster: cluster, RoomBytes: int(min(room, math.MaxInt32))}}
-	if r := wire.NewReader(tail); r.Byte() == frame.OwnershipMark {
+	r := wire.NewReader(tail) // which is empty in version 3
+	if pong.Format = format.Number(r.Uint()); r.Byte() == frame.OwnershipMark {
 		pong.Ownership, err = slot.ParseOwnership(string(r.Bytes()))
 		err = cmp.Or(r.Err(), err)
 	}

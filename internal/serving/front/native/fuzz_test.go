@@ -53,9 +53,9 @@ func FuzzServer(f *testing.F) {
 
 // Whatever a server says, the client ends, and hands over only whole packs.
 func FuzzClient(f *testing.F) {
-	seed := frame.Append([]byte("+OK\r\n"), frame.Hello, nil, frame.Version, 1, 1e15, 1, 1<<20)
+	seed := frame.Append([]byte("+OK\r\n"), frame.Hello, nil, frame.Version, 1, 1e15, 1, 1<<20, 8)
 	seed = frame.Append(seed, frame.Replies, submit.Pack(nil).Append(1, []byte("reply")))
-	seed = frame.Append(frame.Append(seed, frame.Pong, nil, 0, 1e15, 1, 1<<20), frame.Browsed, nil, 1, 0)
+	seed = frame.Append(frame.Append(seed, frame.Pong, nil, 0, 1e15, 1, 1<<20, 8), frame.Browsed, nil, 1, 0)
 	f.Add(frame.Append(frame.Append(seed, frame.Failed, []byte("why"), 2), frame.Goodbye, []byte("bye")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		client, _, err := upstream.Open(t.Context(), &recording{says: bytes.NewReader(input)}, "", "", frame.Program{})

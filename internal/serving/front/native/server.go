@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
@@ -46,6 +47,8 @@ type Server struct {
 	Cluster func() uint64
 	// Ownership, if set, returns that of the backend's group. It must be quick, and known before it is Ready.
 	Ownership func() *slot.Ownership
+	// Format, if set, returns the newest format whose commands the backend takes. It must be quick.
+	Format func() format.Number
 	// Buffers pays for what connections hold beyond a few kilobytes each.
 	Buffers *share.Pool
 	// Audit is told of denials.
@@ -61,6 +64,8 @@ type Server struct {
 // serverConn is the serving end of one connection.
 type serverConn struct {
 	*Server
+	// version is the protocol's.
+	version uint64
 	// cluster and ownership are what the client has been told, if anything.
 	cluster   uint64
 	ownership *slot.Ownership
@@ -157,8 +162,9 @@ func (c *serverConn) greet() (frame.Program, error) {
 	if err != nil {
 		return frame.Program{}, err
 	}
+	c.version = min(version, frame.Version)
 	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, c.newOwnership(), min(version, frame.Version), ready, micros, cluster, uint64(c.allowance.most()))
+	c.out.Send(frame.Hello, c.pongTail(), c.version, ready, micros, cluster, uint64(c.allowance.most()))
 	return frame.ReadProgram(rest), nil
 }
 
@@ -172,8 +178,21 @@ func (c *serverConn) pong() (ready, micros, cluster uint64) {
 	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
 }
 
-// newOwnership returns the end of a pong, which is empty unless there is news.
-func (c *serverConn) newOwnership() (tail wire.Writer) {
+// formatInForce is the first part of pongTail.
+func (c *serverConn) formatInForce() (tail wire.Writer) {
+	newest := format.First
+	if c.Format != nil {
+		newest = max(newest, c.Format())
+	}
+	if c.version >= frame.FormatVersion {
+		tail.Uint(uint64(newest))
+	}
+	return tail
+}
+
+// pongTail is what follows the numbers that a pong has in every version. It has an ownership only if that is news.
+func (c *serverConn) pongTail() wire.Writer {
+	tail := c.formatInForce()
 	if c.Ownership != nil && c.Ownership() != c.ownership {
 		c.ownership = c.Ownership()
 		tail.Byte(frame.OwnershipMark)
@@ -207,7 +226,7 @@ func (c *serverConn) receive() error {
 		return c.receiveDatedCommands()
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
-		c.out.Send(frame.Pong, c.newOwnership(), ready, micros, cluster, uint64(c.allowance.most()))
+		c.out.Send(frame.Pong, c.pongTail(), ready, micros, cluster, uint64(c.allowance.most()))
 		if c.idlePings.Add(1); ready == 1 {
 			c.idlePings.Store(0)
 		}

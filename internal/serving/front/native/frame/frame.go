@@ -14,7 +14,7 @@
 //	commands  timeout in µs, a pack        replies   a pack
 //	for       an owner, then as commands
 //	dated     a date in ns, then as for
-//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name, room
+//	ping      perhaps a pack of failures   pong      ready (0 or 1), cluster time in µs, the cluster's name, room, format
 //	scan      id, cursor, count            browsed   id, next cursor, keys as a pack
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
@@ -29,6 +29,7 @@
 // It does so for scripts too, so that its users do not push out each other's.
 // The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
 // A pong's room is how many bytes of commands the connection may have unanswered.
+// Its format, which version 3 leaves out, says whether the client may send chained commands and withdrawals.
 // A replica of a group follows that with OwnershipMark, a length and its slot.Ownership, whenever the connection has yet to hear it.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
@@ -54,7 +55,9 @@ import (
 const (
 	// OldestVersion is that of release 0.1.
 	OldestVersion = 3
-	Version       = 3
+	// FormatVersion is the first in which a pong names the cluster's format.
+	FormatVersion = 4
+	Version       = 4
 )
 
 // Kind says what a frame holds.

@@ -1,0 +1,67 @@
+package session
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// A verdict is a refusal that every replica would most likely repeat, such as OOM. It proves nothing while another
+// copy may have run, or still run. So the client then sends withdrawals of the command's number in place of copies.
+// The first that is applied brings either the outcome, or the certainty that there will be none.
+
+// mostStuckSessions is how many of an account's sessions may be left to wait for a command that cannot be withdrawn.
+const mostStuckSessions = 4
+
+// takesChains reports whether the link's server runs chained commands and withdrawals.
+func (l *link) takesChains() bool { return l.said.Format >= format.Eight }
+
+// hearVerdict passes a verdict on if no copy can run, and otherwise sets out to make sure of that.
+func (c *Client) hearVerdict(now time.Duration, cmd *pending, from *link, verdict []byte) {
+	if !cmd.mayRun() {
+		c.passVerdict(cmd, verdict)
+		return
+	}
+	cmd.noteRefusal(verdict)
+	switch s := cmd.session; {
+	case cmd.withdrawing, cmd.open > 0 && cmd.last != from:
+	case from.takesChains():
+		cmd.withdrawing, cmd.asked = true, 0
+		c.stats.Withdrawals++
+	case s != nil && cmd.doubtful && len(s.account.sessions) < mostStuckSessions:
+		// In format 7 it keeps its number until its deadline. Later replies must not pile up behind that.
+		s.stuckAt = max(s.stuckAt, cmd.number)
+	}
+	c.reroute(now, cmd, from)
+}
+
+// withdrawn ends a command whose number will never run.
+func (c *Client) withdrawn(cmd *pending) {
+	if cmd.withdrawing {
+		c.passVerdict(cmd, cmd.refusal)
+	} else {
+		c.passVerdict(cmd, command.Withdrawn)
+	}
+}
+
+func (c *Client) passVerdict(cmd *pending, verdict []byte) {
+	c.queue.Served(cmd.cost) // it took a place in flight, so the credit must allow for it
+	c.finish(cmd, verdict)
+}
+
+// noteRefusal keeps the verdict for which a command is being withdrawn, whatever becomes of the withdrawals.
+func (cmd *pending) noteRefusal(refusal []byte) {
+	if !cmd.withdrawing {
+		cmd.refusal = bytes.Clone(refusal)
+	}
+}
+
+func (cmd *pending) appendWithdrawal(dst []byte) []byte {
+	if s := cmd.session; s != nil {
+		return command.AppendWithdrawal(dst, s.id, cmd.number, s.finished.first)
+	}
+	n, _, _ := command.Command(cmd.body).Numbering()
+	return command.AppendWithdrawal(dst, n.Session, n.Number, n.Acked)
+}
