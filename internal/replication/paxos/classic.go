@@ -1,63 +1,6 @@
 package paxos
 
-// This file is one classic ballot from start to end, as it passes between the roles.
-
-// watchCoordinator works out whom this replica follows, and campaigns if that is nobody.
-func (n *Node) watchCoordinator() {
-	e, eligible := &n.election, n.eligible()
-	if !eligible {
-		n.stepDown()
-	}
-	following := n.cfg.ID
-	if !n.coordinator.leads() {
-		following = e.findCoordinator(n.acceptor.promised)
-	}
-	if following != e.following {
-		e.following = following
-		n.announce()
-	}
-	n.watchProgress()
-	if e.watch(n.now, eligible && n.majorityWith(wantsElection)) {
-		n.campaign()
-	}
-	if c := e.campaign; c != nil && c.resend.Attempt(n.now, n.cfg.Timeouts.Heartbeat) {
-		n.peers.broadcast(&prepare{c.ballot})
-	}
-}
-
-// eligible reports whether this replica could do a coordinator's job.
-func (n *Node) eligible() bool {
-	// A replica whose log has long been full leaves the job to others, if a majority of them have room.
-	crowdedOut := n.now-n.health.roomAt > n.cfg.Timeouts.Dead && n.peers.voters(hasRoom).Reaches(n.cfg.quorum().majority)
-	// The others' promises can elect a replica whose own disk has hung, but it
-	// cannot serve them the history that they lack, nor be part of a majority
-	// that could choose anything.
-	return !n.election.resigned && n.health.caughtUp && !crowdedOut && !n.stuck() && n.HasMajority() && !n.capacity.Replacing
-}
-
-// campaign is phase 1a.
-func (n *Node) campaign() {
-	m := n.election.begin(max(n.acceptor.promised.round, n.learner.proposal.ballot.round), n.ownLane())
-	n.peers.broadcast(m)
-	n.hearPrepare(n.cfg.ID, m)
-}
-
-func (n *Node) hearPrepare(from int, m *prepare) {
-	if !n.self.Voting() || m.ballot.less(n.acceptor.promised) {
-		return
-	}
-	if m.ballot != n.acceptor.promised {
-		n.election.giveTime(n.now, m.ballot.owner.Replica)
-		n.promise(m.ballot)
-	}
-	n.acceptor.owesPromise[from] = m.ballot
-}
-
-func (n *Node) promise(b ballot) {
-	if n.acceptor.promise(b) {
-		n.yieldTo(b)
-	}
-}
+// This file passes a classic ballot between the roles, from its promises on. campaign.go begins it.
 
 // sendPromises is phase 1b.
 func (n *Node) sendPromises() {
@@ -66,25 +9,6 @@ func (n *Node) sendPromises() {
 			n.tell(id, m)
 		}
 	}
-}
-
-// countPromises makes this replica the coordinator, if phase 1 has ended.
-func (n *Node) countPromises() {
-	e := &n.election
-	if e.campaign == nil {
-		return
-	}
-	adopted, won := e.count(n.base, n.gatherTail)
-	if !won {
-		return
-	}
-	if len(adopted) > 0 {
-		n.cfg.Trace.Print("adopted an unchosen tail")
-	}
-	opening := n.coordinator.begin(e.campaign.ballot, adopted)
-	e.campaign, e.following, e.won = nil, n.cfg.ID, e.won+1
-	n.publish(opening)
-	n.announce()
 }
 
 // publish is phase 2a.
@@ -97,9 +21,9 @@ func (n *Node) hearExtend(m *extend) {
 	if m.ballot.less(n.learner.proposal.ballot) {
 		return
 	}
-	n.yieldTo(m.ballot)
+	n.election.yieldTo(m.ballot)
 	if kept := n.learner.hearExtend(m); !kept {
-		n.health.droppedAt = n.now
+		n.health.droppedAt = n.timing.now
 	}
 }
 
@@ -108,18 +32,18 @@ func (n *Node) hearExtend(m *extend) {
 // a majority's disks.
 func (n *Node) accept() {
 	p := &n.learner.proposal
-	if p.ballot.less(n.acceptor.promised) || n.capacity.Replacing {
+	if p.ballot.less(n.acceptor.promised) || n.recorder.capacity.Replacing {
 		return
 	}
 	var run []*extension
-	for e := n.acceptor.next(p, run); e != nil && n.gather(e, p.ballot.owner.Replica); e = n.acceptor.next(p, run) {
-		if n.stopIfSuperseded(e) {
+	for e := n.acceptor.next(p, run); e != nil && n.receiver.gather(e, p.ballot.owner.Replica); e = n.acceptor.next(p, run) {
+		if n.sentry.stopIfSuperseded(e) {
 			return
 		}
 		run = append(run, e)
 	}
 	if len(run) > 0 && run[len(run)-1].index >= p.whole {
-		n.promise(p.ballot)
+		n.election.promise(p.ballot)
 		n.acceptor.accept(p.ballot, run)
 	}
 }
@@ -144,7 +68,7 @@ func (n *Node) refetchProposal() {
 	}
 	if from > leads.length {
 		p.refetch.Reset()
-	} else if p.refetch.Attempt(n.now, n.cfg.Timeouts.Missing()) {
+	} else if p.refetch.Attempt(n.timing.now, n.cfg.Timeouts.Missing()) {
 		n.peers.send(coordinator, &fetchProposal{from})
 	}
 }
@@ -159,24 +83,4 @@ func (n *Node) serveProposal(to int, m *fetchProposal) {
 		run = append(run, p.extensions[i])
 	}
 	n.peers.send(to, &extend{p.ballot, p.whole, run})
-}
-
-// yieldTo abandons any ballot of this replica's that is lower than b.
-func (n *Node) yieldTo(b ballot) {
-	lead, campaign := n.coordinator.lead, n.election.campaign
-	if lead != nil && lead.ballot.less(b) {
-		// A near peer may tell of the ballot before its far owner can. Standing again at once would begin a duel.
-		n.election.giveTime(n.now, b.owner.Replica)
-	}
-	if lead != nil && lead.ballot.less(b) || campaign != nil && campaign.ballot.less(b) {
-		n.stepDown()
-	}
-}
-
-func (n *Node) stepDown() { n.coordinator.lead, n.election.campaign = nil, nil }
-
-// Resign makes this replica give up coordinating for good, before it stops.
-func (n *Node) Resign() {
-	n.election.resigned = true
-	n.stepDown()
 }

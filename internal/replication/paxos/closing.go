@@ -79,4 +79,4 @@ func (j *stampJudge) holdBack(parts []part, voters []int) (guessed bool) {
 }
 
 // WantsBarrier reports that this replica coordinates, and cannot place a late batch until some other batch closes the stamps before it.
-func (n *Node) WantsBarrier() bool { return n.coordinator.leads() && n.coordinator.lead.wantsBarrier }
+func (c *coordinator) WantsBarrier() bool { return c.leads() && c.lead.wantsBarrier }

@@ -14,11 +14,7 @@ const maxPipeline = 256
 // ballot. Its history is the base followed by its own proposal. To place a command is to put it
 // in that history, and the placed fields of the lanes and slots say which commands are.
 type coordinator struct {
-	cfg    *Config
-	base   *base
-	lanes  *lanes
-	peers  *peers
-	timing *timing
+	*shared
 	voters *[MaxReplicas]voter
 	// lead is nil unless this replica is the coordinator.
 	lead *leadership

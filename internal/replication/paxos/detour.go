@@ -20,40 +20,28 @@ type detours struct {
 
 // Unreached returns the peers that this replica may need for its start, and is not in touch with. That it is
 // verified itself is no excuse: an unverified replica may need its vote.
-func (n *Node) Unreached() (unreached rejoin.Set) {
-	if !n.cfg.StrictStart || n.self.Member() || n.detours.request == nil || n.peers.voters(anyStatus).Reaches(n.cfg.quorum().majority) {
+func (m *membership) Unreached() (unreached rejoin.Set) {
+	if !m.cfg.StrictStart || m.self.Member() || m.detours.request == nil || m.peers.voters(anyStatus).Reaches(m.cfg.quorum().majority) {
 		return 0
 	}
-	for id := range n.cfg.Replicas {
-		unreached.Put(id, id != n.cfg.ID && !n.peers.connected(id))
+	for id := range m.cfg.Replicas {
+		unreached.Put(id, id != m.cfg.ID && !m.peers.connected(id))
 	}
 	return unreached
 }
 
-// LooksVeryOld reports that this history has seen a peer further on than it last said, and has forgotten the term in
-// which it ends. Such a peer may believe nothing from here. That is a reason to ask it, and no proof: the frame may have been late.
-func (n *Node) LooksVeryOld(id int) bool {
-	base := n.testimony.bases[id]
-	_, known := n.base.terms.markAt(base)
-	return base > 0 && !known && n.base.terms.whereabouts(id).last.first > base
-}
-
-// LostTo reports that a frame's history has seen this replica further on than it is, too long ago to compare them.
-// Whether that history is the true one or a copy's, this disk is an old one to it, and must not be waited for there.
-func (n *Node) LostTo(f *Frame) bool { return n.unproven(f.witness) }
-
 // DetourRequest appends to dst a frame for a peer that is Unreached.
 func (n *Node) DetourRequest(dst []byte, to int) []byte {
-	return n.appendLone(dst, to, n.detours.request)
+	return n.appendLone(dst, to, n.membership.detours.request)
 }
 
 // DetourAnswer appends to dst the frame that answers a peer's DetourRequest, if that is ready. Call it after every Flush.
 func (n *Node) DetourAnswer(dst []byte, to int) (frame []byte, ok bool) {
-	answer := n.detours.answers[to]
-	if answer == nil || n.err != nil {
+	answer := n.membership.detours.answers[to]
+	if answer == nil || n.sentry.err != nil {
 		return dst, false
 	}
-	n.detours.answers[to] = nil
+	n.membership.detours.answers[to] = nil
 	return n.appendLone(dst, to, answer), true
 }
 
@@ -66,13 +54,13 @@ func (n *Node) appendLone(dst []byte, to int, m message) []byte {
 
 // StepDetour takes in a frame that has made a detour. Its sender does not count as heard, since nothing else would reach it.
 func (n *Node) StepDetour(from int, f *Frame) {
-	if !n.admits(from, f) {
+	if !n.sentry.admits(from, f) {
 		return
 	}
 	for _, m := range f.messages {
 		switch m.kind() {
 		case kindReserve:
-			n.detours.asked.Put(from, true)
+			n.membership.detours.asked.Put(from, true)
 		case kindReservations:
 			n.self.NoteLost(from, false) // only a trusted disk answers
 		default:

@@ -42,18 +42,22 @@
 // Each role is a type that owns its state:
 //
 //	proposer.go      numbers this replica's batches
+//	receiver.go      takes each lane's batches in order
 //	acceptor.go      promises and accepts; votelog.go and pending.go are its fast votes
-//	coordinator.go   turns votes into extensions, and stamps.go judges their time;
-//	                 election.go is phase 1, and patience.go replaces a useless one
+//	coordinator.go   turns votes into extensions; stamps.go and closing.go judge their time
+//	election.go      is phase 1, with campaign.go; patience.go replaces a useless coordinator
 //	learner.go       grows the base; fastlearner.go counts clean votes
+//	log.go           the recorder seals what must outlast a crash
+//	health.go        who is alive and caught up, with package liveness
+//	membership.go    starting, with package rejoin; detour.go gets round a broken link
+//	sentry.go        stops a replica whose past is contradicted
 //
 // They work on the unsettled batches (lane.go), and a [Node] passes results between them:
 //
-//	fast.go          a batch, from its arrival to its votes
-//	classic.go       a ballot, from its campaign to its acceptances
+//	fast.go          the votes on a batch
+//	classic.go       a ballot, from its promises to its acceptances
 //	learn.go         what the owner must apply
-//	membership.go    starting, with package rejoin; detour.go gets round a broken link
-//	heartbeat.go     who is alive and caught up, with package liveness
+//	heartbeat.go     what makes up for lost messages
 //
 // # Driving a Node
 //

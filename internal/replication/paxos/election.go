@@ -15,8 +15,13 @@ const electionTrips = 2
 
 // election knows who coordinates, and runs phase 1 of a ballot when nobody does.
 type election struct {
-	cfg   *Config
-	peers *peers
+	*shared
+	acceptor    *acceptor
+	learner     *learner
+	coordinator *coordinator
+	recorder    *recorder
+	health      *health
+	receiver    *receiver
 
 	// following is the coordinator, who may be this replica, or nobody.
 	following int
@@ -30,8 +35,6 @@ type election struct {
 	hadTurn rejoin.Set
 	// patience is with a coordinator that is heard, but slow to settle anything.
 	patience patience
-	// distance is this replica's round trip to a majority. No coordinator is blamed for that.
-	distance time.Duration
 	// campaign is nil unless this replica is a candidate.
 	campaign *campaign
 	won      uint64
@@ -45,20 +48,11 @@ type campaign struct {
 	resend liveness.Backoff
 }
 
-// SetDistance tells the Node its round trip to a majority, or zero if that is unknown.
-func (n *Node) SetDistance(roundTrip time.Duration) {
-	n.election.distance = max(roundTrip, 0)
-	n.timing.distance = n.election.distance
-}
-
-// Distance returns what SetDistance was last told.
-func (n *Node) Distance() time.Duration { return n.election.distance }
-
 // findCoordinator returns the peer that leads the highest ballot, not below the one promised, or nobody.
 func (e *election) findCoordinator(promised ballot) int {
 	best, highest := nobody, promised
 	for id := range e.peers.list {
-		if b := e.peers.list[id].status.leads.ballot; b.round > 0 && e.peers.connected(id) && !e.peers.Silent(id, e.distance) && !b.less(highest) {
+		if b := e.peers.list[id].status.leads.ballot; b.round > 0 && e.peers.connected(id) && !e.peers.Silent(id, e.timing.distance) && !b.less(highest) {
 			best, highest = id, b
 		}
 	}
@@ -86,7 +80,7 @@ func (e *election) watch(now time.Duration, needed bool) (due bool) {
 func (e *election) stagger() (wait time.Duration) {
 	for id := range e.cfg.ID {
 		if s := &e.peers.list[id].status; e.peers.connected(id) && s.eligible && wantsElection(s) && s.leads.ballot.round == 0 {
-			wait += max(e.cfg.Timeouts.Stagger(), e.distance)
+			wait += max(e.cfg.Timeouts.Stagger(), e.timing.distance)
 		}
 	}
 	return wait
@@ -115,7 +109,7 @@ func (e *election) giveTime(now time.Duration, candidate int) {
 	default:
 		e.hadTurn.Put(candidate, true)
 	}
-	wait := max(e.cfg.Timeouts.Dead<<min(e.contests, maxElectionDoublings), electionTrips*e.distance)
+	wait := max(e.cfg.Timeouts.Dead<<min(e.contests, maxElectionDoublings), electionTrips*e.timing.distance)
 	e.notBefore = now + wait + time.Duration(e.cfg.Rand.Int64N(int64(wait)))
 	e.contests++
 }

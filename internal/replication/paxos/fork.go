@@ -16,12 +16,12 @@ var ErrForked = errors.New("the replicas hold different histories")
 var ErrTooOldToCompare = fmt.Errorf("%w, or may: this folder is a very old copy, or the others' are copies that ran elsewhere", ErrForked)
 
 // stopIfForked stops this replica if a chosen extension cannot follow its base, and reports whether it has stopped.
-func (n *Node) stopIfForked(e *extension) (stopped bool) {
-	if err := n.learner.contradiction(e); err != nil && n.err == nil {
-		n.cfg.Trace.Print("met a fork")
-		n.err = fmt.Errorf("%w: %v", ErrForked, err)
+func (g *sentry) stopIfForked(e *extension) (stopped bool) {
+	if err := g.learner.contradiction(e); err != nil && g.err == nil {
+		g.cfg.Trace.Print("met a fork")
+		g.err = fmt.Errorf("%w: %v", ErrForked, err)
 	}
-	return n.err != nil
+	return g.err != nil
 }
 
 // contradiction says why an extension cannot follow the base, as far as its batches are here to tell.
@@ -86,15 +86,15 @@ func (e *extension) commandsOf(b *Batch) Bits {
 
 // StopIfLeftOut is for a replica that is about to give up its state for a later one, in which it could see no
 // contradiction. It stops if a peer is further on, and yet lacks a batch that is settled here.
-func (n *Node) StopIfLeftOut() (stopped bool) {
-	for id := range n.peers.list {
-		s := &n.peers.list[id].status
+func (g *sentry) StopIfLeftOut() (stopped bool) {
+	for id := range g.peers.list {
+		s := &g.peers.list[id].status
 		for _, t := range s.taken {
-			if l := n.lanes.find(t.lane); n.err == nil && s.base >= n.base.length && l != nil && l.settled > t.position {
-				n.cfg.Trace.Print("met a fork")
-				n.err = fmt.Errorf("%w: replica %d is further on, and lacks batch %v/%d", ErrForked, id, l.id, l.settled)
+			if l := g.lanes.find(t.lane); g.err == nil && s.base >= g.base.length && l != nil && l.settled > t.position {
+				g.cfg.Trace.Print("met a fork")
+				g.err = fmt.Errorf("%w: replica %d is further on, and lacks batch %v/%d", ErrForked, id, l.id, l.settled)
 			}
 		}
 	}
-	return n.err != nil
+	return g.err != nil
 }

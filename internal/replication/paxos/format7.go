@@ -10,7 +10,7 @@ func (b *base) judgesStamps() bool { return b.format >= format.Eight }
 
 // watchFastQuorum abstains while this replica is one of a majority that is too small to choose anything fast.
 func (n *Node) watchFastQuorum() {
-	if !n.base.judgesStamps() && n.self.Member() && n.HasMajority() && 1+n.peers.voters(anyStatus).Heads() < n.cfg.quorum().fast {
+	if !n.base.judgesStamps() && n.self.Member() && n.health.HasMajority() && 1+n.peers.voters(anyStatus).Heads() < n.cfg.quorum().fast {
 		n.acceptor.abstain()
 	}
 }

@@ -59,7 +59,7 @@ func (d *Decoder) Frame(b []byte) (f *Frame, err error) {
 // Call it after every Flush, before the Node learns any more.
 func (n *Node) Outbox(dst []byte, to int) (frame []byte, ok bool) {
 	p := &n.peers.list[to]
-	if len(p.outbox) == 0 || n.err != nil {
+	if len(p.outbox) == 0 || n.sentry.err != nil {
 		return dst, false
 	}
 	w := wire.Writer(dst)
@@ -73,8 +73,8 @@ func (n *Node) writeHeader(w *wire.Writer, to int) {
 	w.Uint(uint64(n.self.Incarnation()))
 	n.self.Needs().Write(w)
 	n.log.durable.progress.Write(w)
-	n.witness(to).Write(w)
-	n.mementoOf(to).write(w)
+	n.sentry.witness(to).Write(w)
+	n.sentry.mementoOf(to).write(w)
 }
 
 // appendMessage writes an envelope of four bytes, the kind and the length,

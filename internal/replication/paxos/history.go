@@ -9,18 +9,6 @@ import (
 // Excerpt is a stretch of a peer's log.
 type Excerpt []message
 
-// HistoryStart returns a log position from which the log holds every batch and
-// extension that comes after the present base.
-func (n *Node) HistoryStart() uint64 {
-	at := n.log.at
-	for _, l := range n.lanes.all {
-		if len(l.slots) > 0 {
-			at = min(at, l.slots[0].loggedAt)
-		}
-	}
-	return at
-}
-
 // AppendExcerpt appends to a frame's body the records of a log group that help
 // a replica whose base is the given one: batches, and later chosen extensions.
 // It stops when the body has reached limit bytes, and returns the records left.
@@ -49,16 +37,16 @@ func LastChosen(body []byte) (index uint64) {
 // StepExcerpt takes in a peer's history, as far as its next chosen extension, and returns
 // that one's index and what follows it. The caller learns up to there before it goes on.
 // The index is zero if the history ended first, or if the log has no room for the rest.
-func (n *Node) StepExcerpt(from int, excerpt Excerpt) (rest Excerpt, index uint64) {
+func (r *receiver) StepExcerpt(from int, excerpt Excerpt) (rest Excerpt, index uint64) {
 	for i, m := range excerpt {
 		switch m := m.(type) {
 		case *Batch:
-			if l := n.lanes.open(m.Lane); l != nil && m.Position > l.taken() && !n.room() {
+			if l := r.lanes.open(m.Lane); l != nil && m.Position > l.taken() && !r.recorder.room() {
 				return excerpt[i:], 0
 			}
-			n.receive(from, m, true)
+			r.receive(from, m, true)
 		case *chosen:
-			n.learner.hearChosen(m)
+			r.learner.hearChosen(m)
 			return excerpt[i+1:], m.index
 		}
 	}
@@ -67,13 +55,13 @@ func (n *Node) StepExcerpt(from int, excerpt Excerpt) (rest Excerpt, index uint6
 
 // GatherNext takes the batches of the next chosen extension, and asks the given peer for those
 // that are missing. It reports whether that extension is known, and lacks nothing but room.
-func (n *Node) GatherNext(from int) (onlyLacksRoom bool) {
-	next := n.learner.next()
+func (r *receiver) GatherNext(from int) (onlyLacksRoom bool) {
+	next := r.learner.next()
 	if next == nil {
 		return false
 	}
-	complete := n.gather(next.extension, from)
-	return complete || !n.room()
+	complete := r.gather(next.extension, from)
+	return complete || !r.recorder.room()
 }
 
 // ParseExcerpt parses what AppendExcerpt gathered, and keeps slices of it.

@@ -53,7 +53,7 @@ type Barrier struct {
 // short of room may stop at any point, and gets the rest from a later call.
 func (n *Node) LearnFast() iter.Seq[Chosen] {
 	return func(yield func(Chosen) bool) {
-		if n.err == nil {
+		if n.sentry.err == nil {
 			n.fastLearner.learn(yield)
 		}
 	}
@@ -63,11 +63,11 @@ func (n *Node) LearnFast() iter.Seq[Chosen] {
 // there is one. Learning is apart from Flush so that votes and syncs need not wait for it.
 func (n *Node) LearnOrdered() (learned Learned, ok bool) {
 	c := n.learner.next()
-	if c == nil || n.stopIfSuperseded(c.extension) {
+	if c == nil || n.sentry.stopIfSuperseded(c.extension) {
 		return learned, false
 	}
-	complete := n.gather(c.extension, c.ballot.owner.Replica)
-	if n.stopIfForked(c.extension) || !complete {
+	complete := n.receiver.gather(c.extension, c.ballot.owner.Replica)
+	if n.sentry.stopIfForked(c.extension) || !complete {
 		return learned, false
 	}
 	return n.settle(c), true
@@ -84,13 +84,10 @@ func (n *Node) settle(c *chosen) Learned {
 	}
 	// A replica that has lost its promises gets back here the only one that
 	// still matters: that of the ballot which chose its Join.
-	n.promise(c.ballot)
+	n.election.promise(c.ballot)
 	if s.Barrier != nil {
-		n.noteJoins(s.joins)
+		n.membership.noteJoins(s.joins)
 	}
 	n.acceptor.trimVotes(n.lanes.unsettled())
 	return s.Learned
 }
-
-// behind reports that more is known to be chosen than has been applied here.
-func (n *Node) behind() bool { return max(n.learner.chosenThrough(), n.FurthestBase()) > n.base.length }

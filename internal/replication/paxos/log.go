@@ -54,37 +54,46 @@ func (l *logBuffer) recordAct(m message) {
 	l.acted = true
 }
 
-func (n *Node) written() durability {
-	a := &n.acceptor
-	return durability{n.base.length, a.votes.end(), a.promised, a.through, n.log.progress, n.self.Record(), n.self.Unverified()}
+// recorder seals the groups, with whatever else a restart must find, and knows how much room is left for them.
+type recorder struct {
+	*shared
+	acceptor *acceptor
+	capacity Capacity
 }
 
-func (n *Node) recordState() {
-	n.log.record(&acceptorState{n.self.Record(), n.acceptor.promised})
-	n.log.promiseChanged, n.log.stateAt = false, n.now
-	n.self.Logged()
+func (r *recorder) written() durability {
+	a := r.acceptor
+	return durability{r.base.length, a.votes.end(), a.promised, a.through, r.log.progress, r.self.Record(), r.self.Unverified()}
+}
+
+func (r *recorder) recordState() {
+	r.log.record(&acceptorState{r.self.Record(), r.acceptor.promised})
+	r.log.promiseChanged, r.log.stateAt = false, r.timing.now
+	r.self.Logged()
 }
 
 // stateBinds reports a change to the acceptorState that must be logged at once.
-func (n *Node) stateBinds() bool { return n.log.promiseChanged || n.self.Unlogged() == rejoin.AtOnce }
+func (r *recorder) stateBinds() bool {
+	return r.log.promiseChanged || r.self.Unlogged() == rejoin.AtOnce
+}
 
 // Urgent reports whether anybody is waiting for the records gathered so far.
-func (n *Node) Urgent() bool { return n.log.acted || n.stateBinds() }
+func (r *recorder) Urgent() bool { return r.log.acted || r.stateBinds() }
 
 // UnsealedBytes returns the size of the records gathered so far.
-func (n *Node) UnsealedBytes() int { return len(n.log.records) }
+func (r *recorder) UnsealedBytes() int { return len(r.log.records) }
 
 // Seal ends the group and returns it, or nil if there is nothing to write. The
 // next is gathered in spare, and will be written where after says. The caller
 // calls Synced before it seals again.
-func (n *Node) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) []byte {
-	log := n.log
-	periodic := n.self.Unlogged() == rejoin.Eventually && n.now-log.stateAt >= n.cfg.Timeouts.LogPeerProgress() && n.room()
-	if n.stateBinds() || periodic {
-		n.recordState()
+func (r *recorder) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) []byte {
+	log := r.log
+	periodic := r.self.Unlogged() == rejoin.Eventually && r.timing.now-log.stateAt >= r.cfg.Timeouts.LogPeerProgress() && r.room()
+	if r.stateBinds() || periodic {
+		r.recordState()
 	}
-	if log.acted && n.self.Voting() {
-		log.progress = rejoin.Progress{Incarnation: n.self.Incarnation(), Syncs: log.progress.Syncs + 1}
+	if log.acted && r.self.Voting() {
+		log.progress = rejoin.Progress{Incarnation: r.self.Incarnation(), Syncs: log.progress.Syncs + 1}
 		log.record(&progress{log.progress})
 	}
 	log.acted = false
@@ -92,27 +101,27 @@ func (n *Node) Seal(spare []byte, after func(at uint64, groupBytes int) uint64) 
 	if len(group) == 0 {
 		return nil
 	}
-	log.sealed, log.syncing = n.written(), true
+	log.sealed, log.syncing = r.written(), true
 	log.records, log.at = spare[:0], after(log.at, len(group))
 	return group
 }
 
 // Synced says that the last group sealed is durable.
-func (n *Node) Synced() {
-	n.log.durable, n.log.syncing = n.log.sealed, false
-	n.self.Synced(n.log.durable.standing)
+func (r *recorder) Synced() {
+	r.log.durable, r.log.syncing = r.log.sealed, false
+	r.self.Synced(r.log.durable.standing)
 }
 
 // Restate records again everything beyond the base that this replica must not
 // forget, and returns the log position of that. With a snapshot of this base or
 // a later one, the log before that position is no longer needed.
-func (n *Node) Restate() (at uint64) {
-	log, a := n.log, &n.acceptor
+func (r *recorder) Restate() (at uint64) {
+	log, a := r.log, r.acceptor
 	log.restated = true
-	log.record(&restatement{n.base.length})
-	n.recordState()
+	log.record(&restatement{r.base.length})
+	r.recordState()
 	log.record(&progress{log.progress})
-	for s := range n.lanes.slots {
+	for s := range r.lanes.slots {
 		s.loggedAt = log.at
 		log.record(s.batch)
 	}
@@ -126,11 +135,11 @@ func (n *Node) Restate() (at uint64) {
 }
 
 // RestatementBytes estimates what Restate would write.
-func (n *Node) RestatementBytes() (size int) {
-	for _, l := range n.lanes.all {
+func (r *recorder) RestatementBytes() (size int) {
+	for _, l := range r.lanes.all {
 		size += l.slotBytes
 	}
-	return size + 256 + 32*len(n.acceptor.tail)
+	return size + 256 + 32*len(r.acceptor.tail)
 }
 
 // Founding returns the first group of the log of a replica in a new cluster. It is the only way
@@ -142,3 +151,29 @@ func Founding() []byte {
 	appendMessage(&w, &acceptorState{Record: rejoin.Record{Trusted: true}})
 	return w
 }
+
+// Allow tells the Node its Capacity, which holds until the next call. It starts with none.
+func (r *recorder) Allow(c Capacity) { r.capacity = c }
+
+// Fits reports whether a Capacity has room for another batch.
+func (r *recorder) Fits(c Capacity) bool {
+	unsealed := r.UnsealedBytes()
+	return unsealed <= c.GroupBytes && unsealed+r.RestatementBytes() <= c.LogBytes
+}
+
+func (r *recorder) room() bool { return r.Fits(r.capacity) }
+
+// HistoryStart returns a log position from which the log holds every batch and
+// extension that comes after the present base.
+func (r *recorder) HistoryStart() uint64 {
+	at := r.log.at
+	for _, l := range r.lanes.all {
+		if len(l.slots) > 0 {
+			at = min(at, l.slots[0].loggedAt)
+		}
+	}
+	return at
+}
+
+// LastVoted returns the last incarnation that has voted, in the log as far as it is sealed or replayed.
+func (r *recorder) LastVoted() rejoin.Incarnation { return r.log.progress.Incarnation }

@@ -9,12 +9,12 @@ import "slices"
 // hearBase learns that extensions in this replica's tail are chosen, if a peer has applied
 // them. So an acceptor that has missed only the others' acceptances can go on without fetching
 // anything.
-func (n *Node) hearBase(s *status) {
-	if s.chosenIn.round == 0 || !n.acceptor.inTail(s.base, s.baseOrigin) {
+func (r *receiver) hearBase(s *status) {
+	if s.chosenIn.round == 0 || !r.acceptor.inTail(s.base, s.baseOrigin) {
 		return
 	}
-	for _, e := range n.acceptor.tail[:s.base-n.base.length] {
-		n.learner.hearChosen(&chosen{s.chosenIn, e})
+	for _, e := range r.acceptor.tail[:s.base-r.base.length] {
+		r.learner.hearChosen(&chosen{s.chosenIn, e})
 	}
 }
 
@@ -24,8 +24,21 @@ func (n *Node) hearBase(s *status) {
 //
 // Then no acceptor of the newest chosen extension is ever without its state. They
 // are a majority, and each holds the whole history, so any minority may be lost.
-func (n *Node) LacksChosen() bool {
-	return slices.ContainsFunc(n.peers.list, func(p peer) bool {
-		return p.status.base > n.base.length && !n.acceptor.inTail(p.status.base, p.status.baseOrigin)
+func (r *receiver) LacksChosen() bool {
+	return slices.ContainsFunc(r.peers.list, func(p peer) bool {
+		return p.status.base > r.base.length && !r.acceptor.inTail(p.status.base, p.status.baseOrigin)
+	})
+}
+
+// NextIsOnItsWay reports that whatever the next extension still needs may only be late.
+// A link keeps its order, so it is lost only once its sender has said that it is further on.
+func (r *receiver) NextIsOnItsWay() bool {
+	maySend := func(id int) bool { return r.peers.Punctual(id) && r.peers.list[id].status.base <= r.base.length }
+	e := r.learner.proposal.extensions[r.base.length+1]
+	if e == nil {
+		return maySend(r.learner.proposal.ballot.owner.Replica)
+	}
+	return !slices.ContainsFunc(e.parts, func(p part) bool {
+		return r.lanes.closed(p.lane) || p.last() > r.lanes.taken(p.lane) && !maySend(p.lane.Replica)
 	})
 }

@@ -54,130 +54,118 @@ type Capacity struct {
 	Replacing bool
 }
 
-// Node is one incarnation of a replica. It only passes messages and results between its
-// roles, each of which keeps its own state.
+// Node is one incarnation of a replica. It only passes messages and results between its roles.
+// Each of those keeps its own state, and knows only the roles above it. Their exported methods are the Node's.
 type Node struct {
-	cfg      *Config
-	now      time.Duration
-	capacity Capacity
-	err      error
+	*shared
 
-	// What the roles work on.
-	self   *rejoin.Replica
-	peers  *peers
-	lanes  *lanes
-	log    *logBuffer
-	base   *base
-	timing *timing
-
-	proposer    proposer
 	acceptor    acceptor
-	coordinator coordinator
-	election    election
 	learner     learner
 	fastLearner fastLearner
-
-	health      health
-	heartbeatAt time.Duration
-	joinHeld    bool
-	// joinedAt is the base that ended in this replica's Join.
-	joinedAt  uint64
-	testimony testimony
-	detours   detours
+	coordinator
+	recorder
+	health
+	sentry
+	receiver
+	proposer
+	election
+	membership
 }
+
+// shared is what the roles work on.
+type shared struct {
+	cfg   *Config
+	self  *rejoin.Replica
+	peers *peers
+	lanes *lanes
+	log   *logBuffer
+	base  *base
+	*timing
+}
+
+func (s *shared) ownLane() LaneID { return LaneID{s.cfg.ID, s.self.Incarnation()} }
 
 // New returns a Node whose base is the cover. The caller replays the log into
 // it, and then calls Start.
 func New(config Config, cover Cover) *Node {
 	cfg, base, log := &config, cover.base(), &logBuffer{replaying: true}
-	n := &Node{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: &timing{}}
-	n.self = rejoin.New(rejoin.Config{
+	s := &shared{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: &timing{}}
+	s.self = rejoin.New(rejoin.Config{
 		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart,
 		Disk: cfg.Disk, Rand: cfg.Rand, Trace: cfg.Trace,
 	}, base.joined)
-	n.proposer = proposer{cfg: cfg, decoder: Decoder{Commands: cfg.Commands, HashKey: cfg.HashKey}}
+	n := &Node{shared: s}
 	n.acceptor = acceptor{cfg: cfg, base: base, log: log, timing: n.timing, votes: voteLog{start: 1}}
 	n.learner = learner{cfg: cfg, base: base, lanes: n.lanes, known: map[uint64]*chosen{}}
 	n.fastLearner = fastLearner{cfg: cfg, base: base, lanes: n.lanes}
-	n.coordinator = coordinator{cfg: cfg, base: base, lanes: n.lanes, peers: n.peers, timing: n.timing, voters: &n.fastLearner.voters}
-	n.election = election{cfg: cfg, peers: n.peers, following: nobody}
+	n.coordinator = coordinator{shared: s, voters: &n.fastLearner.voters}
+	n.recorder = recorder{shared: s, acceptor: &n.acceptor}
+	n.health = health{shared: s}
+	n.sentry = sentry{shared: s, learner: &n.learner}
+	n.receiver = receiver{shared: s, acceptor: &n.acceptor, learner: &n.learner, recorder: &n.recorder, health: &n.health, probe: &n.election.patience.probe}
+	n.proposer = proposer{shared: s, health: &n.health, receiver: &n.receiver, decoder: Decoder{Commands: cfg.Commands, HashKey: cfg.HashKey}}
+	n.election = election{
+		shared: s, acceptor: &n.acceptor, learner: &n.learner, coordinator: &n.coordinator,
+		recorder: &n.recorder, health: &n.health, receiver: &n.receiver, following: nobody,
+	}
+	n.membership = membership{shared: s, acceptor: &n.acceptor, recorder: &n.recorder, health: &n.health, sentry: &n.sentry, proposer: &n.proposer}
 	return n
 }
 
 // Start ends the replay. logEnd is where the next group of records will go.
 func (n *Node) Start(now time.Duration, logEnd uint64) {
-	n.now, n.health = now, health{roomAt: now, loggingAt: now, chasingSince: now}
+	n.timing.now, n.health = now, health{shared: n.shared, roomAt: now, loggingAt: now, chasingSince: now}
 	n.log.replaying, n.log.at, n.log.acted, n.log.promiseChanged = false, logEnd, false, false
 	n.self.Start(now, n.log.progress)
-	n.log.durable = n.written()
+	n.log.durable = n.recorder.written()
 	if !n.log.restated {
-		n.Restate()
+		n.recorder.Restate()
 	}
 }
-
-// Allow tells the Node its Capacity, which holds until the next call. It starts with none.
-func (n *Node) Allow(c Capacity) { n.capacity = c }
-
-// Fits reports whether a Capacity has room for another batch.
-func (n *Node) Fits(c Capacity) bool {
-	unsealed := n.UnsealedBytes()
-	return unsealed <= c.GroupBytes && unsealed+n.RestatementBytes() <= c.LogBytes
-}
-
-func (n *Node) room() bool { return n.Fits(n.capacity) }
 
 // Tick sets the time, and does whatever has come due. The times need only be
 // measured from some fixed moment.
 func (n *Node) Tick(now time.Duration) {
-	n.now = now
+	n.timing.now = now
 	n.peers.Tick(now, n.lanes.unsettled() > 0)
-	if n.err != nil {
+	if n.sentry.err != nil {
 		return
 	}
-	n.health.watchLog(now, n.room(), n.log.syncing)
+	n.health.watchLog(now, n.recorder.room(), n.log.syncing)
 	n.health.watchLag(now, n.base.length, n.peers.quorumBase(n.base.length), n.cfg.Timeouts.Behind())
-	n.join()
+	n.membership.join()
 	n.watchFastQuorum()
-	n.watchCoordinator()
+	n.election.watchCoordinator()
 	n.lanes.askForMissing(now, n.peers)
 	n.refetchProposal()
 }
 
 // Step takes in a peer's frame.
 func (n *Node) Step(now time.Duration, from int, f *Frame) {
-	if n.now = now; !n.admits(from, f) {
+	if n.timing.now = now; !n.sentry.admits(from, f) {
 		return
 	}
 	n.peers.Heard(now, from, n.peers.list[from].status.leads.ballot.round > 0)
-	n.self.NoteProgress(from, f.progress, n.room())
+	n.self.NoteProgress(from, f.progress, n.recorder.room())
 	for _, m := range f.messages {
 		n.dispatch(sender{from, f.incarnation, f.needs}, m)
 	}
-}
-
-// admits acts on a frame's header, and reports whether the rest may be used.
-func (n *Node) admits(from int, f *Frame) bool {
-	n.testimony.bases[from] = f.witness.Base
-	if n.err != nil || !n.Believes(f.witness) || n.stopIfRewound(n.hasForgotten(from, f)) {
-		return false
-	}
-	return true
 }
 
 func (n *Node) dispatch(by sender, m message) {
 	switch m := m.(type) {
 	// The fast ballot.
 	case *Batch:
-		n.receive(by.id, m, false)
+		n.receiver.receive(by.id, m, false)
 	case *votes:
 		n.hearVotes(by, m)
 	case *askWord:
-		n.giveWord(by.id, m)
+		n.proposer.giveWord(by.id, m)
 	case *word:
-		n.hearWord(m)
+		n.coordinator.hearWord(m)
 	// Classic ballots: phases 1a, 1b, 2a and 2b.
 	case *prepare:
-		n.hearPrepare(by.id, m)
+		n.election.hearPrepare(by.id, m)
 	case *promise:
 		n.election.hearPromise(by, m)
 	case *extend:
@@ -197,23 +185,23 @@ func (n *Node) dispatch(by sender, m message) {
 		n.serveProposal(by.id, m)
 	// Rejoining.
 	case *reserve:
-		n.self.HearRequest(by.id, (*rejoin.Request)(m), n.room())
+		n.self.HearRequest(by.id, (*rejoin.Request)(m), n.recorder.room())
 	case *reservations:
 		n.self.HearAnswer(by.id, by.incarnation, (*rejoin.Answer)(m))
-		n.stepDownUnlessVoting()
+		n.election.stepDownUnlessVoting()
 	}
 }
 
 // Flush acts on all that has been taken in, and fills the outboxes.
 func (n *Node) Flush() {
-	if n.err != nil {
+	if n.sentry.err != nil {
 		return
 	}
 	for _, l := range n.lanes.all {
-		n.takeEarly(l)
+		n.receiver.takeEarly(l)
 	}
-	n.sendReservations()
-	heartbeat := n.now >= n.heartbeatAt
+	n.membership.sendReservations()
+	heartbeat := n.timing.now >= n.health.heartbeatAt
 	if heartbeat {
 		n.heartbeat()
 	}
@@ -221,28 +209,27 @@ func (n *Node) Flush() {
 		return
 	}
 	n.sendPromises()
-	n.countPromises()
+	if opening := n.election.countPromises(); opening != nil {
+		n.publish(opening)
+	}
 	n.sendVotes(heartbeat)
-	n.fastLearner.readVotes(n.coordinator.leads() && !n.behind())
-	n.election.patience.probe.countVotes(n.Listened(), n.cfg.quorum().majority)
-	if m := n.coordinator.extend(n.now, n.holders()); m != nil {
+	n.fastLearner.readVotes(n.coordinator.leads() && !n.receiver.behind())
+	n.election.patience.probe.countVotes(n.peers.Listened(), n.cfg.quorum().majority)
+	if m := n.coordinator.extend(n.timing.now, n.coordinator.holders()); m != nil {
 		n.publish(m)
 	}
-	n.askForWords()
+	n.coordinator.askForWords(n.tell)
 	n.accept()
 	n.sendAcceptance(heartbeat)
 }
 
 // Due returns when Flush next has something to do, if nothing arrives before.
 func (n *Node) Due() time.Duration {
-	if next := n.coordinator.nextExtensionAt(); n.now < next {
-		return min(n.heartbeatAt, next)
+	if next := n.coordinator.nextExtensionAt(); n.timing.now < next {
+		return min(n.health.heartbeatAt, next)
 	}
-	return n.heartbeatAt
+	return n.health.heartbeatAt
 }
-
-// Err returns the reason why this Node has stopped, if it has.
-func (n *Node) Err() error { return n.err }
 
 // State is what a Node's owner may know of it.
 type State struct {

@@ -89,17 +89,17 @@ func (p *probe) lateThroughout(span time.Duration) bool {
 }
 
 // watchProgress works out whether batches wait too long for the present coordinator.
-func (n *Node) watchProgress() {
-	p, now, least := &n.election.patience, n.Listened(), max(n.cfg.Timeouts.Unsettled(), lateTimesVotes*n.election.distance)
-	if b := n.followedBallot(); b.round > 0 && b != p.ballot {
+func (e *election) watchProgress() {
+	p, now, least := &e.patience, e.peers.Listened(), max(e.cfg.Timeouts.Unsettled(), lateTimesVotes*e.timing.distance)
+	if b := e.followedBallot(); b.round > 0 && b != p.ballot {
 		p.beginWith(b, now)
 	}
-	oldest, lag := n.lanes.oldestTakenAt(now), p.probe.lag(now, n.election.distance)
-	waitsForOthers := n.learner.next() == nil // or else the delay is this replica's own
-	if lag > n.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
+	oldest, lag := e.lanes.oldestTakenAt(now), p.probe.lag(now, e.timing.distance)
+	waitsForOthers := e.learner.next() == nil // or else the delay is this replica's own
+	if lag > e.cfg.Timeouts.Lagging()<<p.doublings && waitsForOthers {
 		p.probe.markLate(now)
 	}
-	if now-oldest > least/2 || lag > n.cfg.Timeouts.Lagging() {
+	if now-oldest > least/2 || lag > e.cfg.Timeouts.Lagging() {
 		p.slowAt = now
 	} else if now-p.slowAt > least<<maxPatienceDoublings {
 		p.doublings = 0
@@ -107,8 +107,8 @@ func (n *Node) watchProgress() {
 	switch {
 	case now-max(p.since, oldest) <= least<<p.doublings && !p.probe.lateThroughout(2*least):
 		p.ended = false
-	case !p.ended && n.election.following != nobody && waitsForOthers:
-		n.cfg.Trace.Print("lost patience with a coordinator")
+	case !p.ended && e.following != nobody && waitsForOthers:
+		e.cfg.Trace.Print("lost patience with a coordinator")
 		p.ended, p.hasEnded = true, true
 	}
 }
@@ -122,14 +122,14 @@ func (p *patience) beginWith(b ballot, now time.Duration) {
 }
 
 // followedBallot is zero while there is no coordinator.
-func (n *Node) followedBallot() ballot {
-	switch following := n.election.following; {
-	case n.coordinator.leads():
-		return n.coordinator.lead.ballot
+func (e *election) followedBallot() ballot {
+	switch following := e.following; {
+	case e.coordinator.leads():
+		return e.coordinator.lead.ballot
 	case following == nobody:
 		return ballot{}
 	default:
-		return n.peers.list[following].status.leads.ballot
+		return e.peers.list[following].status.leads.ballot
 	}
 }
 

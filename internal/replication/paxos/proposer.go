@@ -10,7 +10,10 @@ import (
 
 // proposer numbers this replica's batches. Any replica may propose, each in its own lane.
 type proposer struct {
-	cfg     *Config
+	*shared
+	health   *health
+	receiver *receiver
+
 	decoder Decoder
 	// barrier is the position of the last barrier that it proposed.
 	barrier uint64
@@ -27,7 +30,7 @@ func (p *proposer) hasRoom(own *lane) bool {
 }
 
 // NarrowLane holds this replica's lane to what a peer with smaller bounds can take. Zero lifts that.
-func (n *Node) NarrowLane(bytes int) { n.proposer.narrowedBytes = bytes }
+func (p *proposer) NarrowLane(bytes int) { p.narrowedBytes = bytes }
 
 // next turns a builder's commands into the lane's next batch.
 func (p *proposer) next(own *lane, d *BatchBuilder, header Batch) *Batch {
@@ -40,19 +43,19 @@ func (p *proposer) next(own *lane, d *BatchBuilder, header Batch) *Batch {
 
 // CanPropose reports whether this replica's lane, and the logs of enough peers, have room
 // for another batch. Whether its own log has is for the owner to say, with Fits.
-func (n *Node) CanPropose() bool {
-	if !n.self.Member() || !n.proposer.hasRoom(n.lanes.find(n.ownLane())) {
+func (p *proposer) CanPropose() bool {
+	if !p.self.Member() || !p.hasRoom(p.lanes.find(p.ownLane())) {
 		return false
 	}
-	return n.majorityWith(hasRoom)
+	return p.health.majorityWith(hasRoom)
 }
 
 // Propose sends the builder's commands as the next batch, and empties the builder.
 // The caller has checked CanPropose.
-func (n *Node) Propose(d *BatchBuilder, stamp int64) *Batch {
-	b := n.propose(d, Batch{Kind: Ordinary, Stamp: stamp})
-	if n.cfg.Trace.On() {
-		n.cfg.Trace.Print(tracelog.Proposed, slog.Any("batch", b))
+func (p *proposer) Propose(d *BatchBuilder, stamp int64) *Batch {
+	b := p.propose(d, Batch{Kind: Ordinary, Stamp: stamp})
+	if p.cfg.Trace.On() {
+		p.cfg.Trace.Print(tracelog.Proposed, slog.Any("batch", b))
 	}
 	return b
 }
@@ -60,27 +63,27 @@ func (n *Node) Propose(d *BatchBuilder, stamp int64) *Batch {
 // ProposeBarrier proposes a barrier other than a Join, and returns its position. It returns
 // zero if one of this replica's is still unsettled. It ignores the lane's cap, because a
 // barrier is what frees room.
-func (n *Node) ProposeBarrier(kind BatchKind, stamp int64) (position uint64) {
-	return n.proposeBarrier(Batch{Kind: kind, Stamp: stamp, era: n.base.eraStart, inEra: true})
+func (p *proposer) ProposeBarrier(kind BatchKind, stamp int64) (position uint64) {
+	return p.proposeBarrier(Batch{Kind: kind, Stamp: stamp, era: p.base.eraStart, inEra: true})
 }
 
 // ProposeFormat is ProposeBarrier for a routine barrier that puts a later format in force,
 // unless another barrier is passed before it.
-func (n *Node) ProposeFormat(f format.Number, stamp int64) (position uint64) {
-	return n.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f, era: n.base.eraStart, inEra: true})
+func (p *proposer) ProposeFormat(f format.Number, stamp int64) (position uint64) {
+	return p.proposeBarrier(Batch{Kind: Routine, Stamp: stamp, format: f, era: p.base.eraStart, inEra: true})
 }
 
-func (n *Node) proposeBarrier(header Batch) (position uint64) {
-	if !n.self.Member() || n.Settled() < n.proposer.barrier {
+func (p *proposer) proposeBarrier(header Batch) (position uint64) {
+	if !p.self.Member() || p.Settled() < p.barrier {
 		return 0
 	}
-	return n.propose(&BatchBuilder{}, header).Position
+	return p.propose(&BatchBuilder{}, header).Position
 }
 
 // HoldsLateBarrier reports an unsettled barrier, in any lane, whose era has ended.
-func (n *Node) HoldsLateBarrier() bool {
-	for s := range n.lanes.slots {
-		if s.batch.inEra && s.batch.era < n.base.eraStart {
+func (p *proposer) HoldsLateBarrier() bool {
+	for s := range p.lanes.slots {
+		if s.batch.inEra && s.batch.era < p.base.eraStart {
 			return true
 		}
 	}
@@ -88,8 +91,8 @@ func (n *Node) HoldsLateBarrier() bool {
 }
 
 // Settled returns the last position of this replica's own lane that is in the base.
-func (n *Node) Settled() uint64 {
-	if l := n.lanes.find(n.ownLane()); l != nil {
+func (p *proposer) Settled() uint64 {
+	if l := p.lanes.find(p.ownLane()); l != nil {
 		return l.settled
 	}
 	return 0
@@ -97,16 +100,32 @@ func (n *Node) Settled() uint64 {
 
 // propose sends a batch before it is durable here. That is safe because a lane
 // dies with its process, so no position is ever filled twice.
-func (n *Node) propose(d *BatchBuilder, header Batch) *Batch {
-	own := n.lanes.open(n.ownLane())
-	if n.base.judgesStamps() {
-		header.distance = uint16(min(n.timing.distance.Milliseconds(), math.MaxUint16))
+func (p *proposer) propose(d *BatchBuilder, header Batch) *Batch {
+	own := p.lanes.open(p.ownLane())
+	if p.base.judgesStamps() {
+		header.distance = uint16(min(p.timing.distance.Milliseconds(), math.MaxUint16))
 	}
-	b := n.proposer.next(own, d, header)
-	n.peers.broadcast(b)
-	n.take(own, b)
+	b := p.next(own, d, header)
+	p.peers.broadcast(b)
+	p.receiver.take(own, b)
 	own.slot(b.Position).own = true
 	return b
 }
 
-func (n *Node) ownLane() LaneID { return LaneID{n.cfg.ID, n.self.Incarnation()} }
+// giveWord ends the fast path for this replica's batches through a position, and says which of their commands it has
+// learned. Nobody else learns them fast, and a lane dies with its process, so the word need not be logged.
+func (p *proposer) giveWord(to int, m *askWord) {
+	l := p.lanes.find(m.lane)
+	if m.lane != p.ownLane() || l == nil || m.through > l.taken() {
+		return
+	}
+	p.cfg.Trace.Print("gave its word on a late batch")
+	l.spokenThrough = max(l.spokenThrough, m.through)
+	w := &word{lane: l.id, through: m.through}
+	for position := l.settled + 1; position <= m.through; position++ {
+		if s := l.slot(position); !s.answered.empty() {
+			w.picks = append(w.picks, pick{position, s.answered})
+		}
+	}
+	p.peers.send(to, w)
+}

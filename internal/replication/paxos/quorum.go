@@ -1,5 +1,12 @@
 package paxos
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+)
+
 // quorums are the four thresholds of the protocol.
 //
 //	replicas  majority  fast  maybeChosen  place
@@ -29,4 +36,23 @@ func quorumsOf(replicas int) quorums {
 		maybeChosen: spare + 1,
 		place:       2*spare + 1,
 	}
+}
+
+// claim is how far one replica says that it has got, and whom it needs.
+type claim struct {
+	id      int
+	through uint64
+	needs   rejoin.Set
+}
+
+// reachedBy returns how far a quorum has got.
+func reachedBy(majority int, claims []claim) uint64 {
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(b.through, a.through) })
+	var count rejoin.Headcount
+	for _, c := range claims {
+		if count.Add(c.id, c.needs); count.Reaches(majority) {
+			return c.through
+		}
+	}
+	return 0
 }

@@ -48,13 +48,13 @@ func (n *Node) replay(m message) (*Replayed, error) {
 		if m.index <= n.base.length {
 			break
 		}
-		if ready := n.gatherLogged(m.extension); !ready {
+		if ready := n.receiver.gatherLogged(m.extension); !ready {
 			return nil, fmt.Errorf("the log lacks what precedes extension %d", m.index)
 		}
 		return &Replayed{Learned: n.settle(m)}, nil
 	case *Batch:
 		if l := n.lanes.open(m.Lane); l != nil && m.Position == l.taken()+1 {
-			n.take(l, m)
+			n.receiver.take(l, m)
 		} else if l != nil && l.slot(m.Position) != nil {
 			l.slot(m.Position).loggedAt = n.log.at
 		}
@@ -68,17 +68,11 @@ func (n *Node) replay(m message) (*Replayed, error) {
 		n.acceptor.restoreAcceptance(m)
 	case *acceptorState:
 		n.self.Restore(m.Record)
-		n.promise(m.promised)
+		n.election.promise(m.promised)
 	case *progress:
 		n.log.progress = m.Progress
 	}
 	return nil, nil
-}
-
-// gatherLogged opens the lanes of an extension that was read from the log, and takes its
-// batches. It reports whether the extension can be settled next.
-func (n *Node) gatherLogged(e *extension) (ready bool) {
-	return n.gather(e, n.cfg.ID) && n.learner.contradiction(e) == nil
 }
 
 func (a *acceptor) restoreVote(v vote, s *slot) {

@@ -51,40 +51,40 @@ func (e *echo) raise(by rejoin.Incarnation, heard rejoin.Progress) {
 	}
 }
 
-func (n *Node) mementoOf(id int) (m memento) {
-	joined := n.base.joined[id]
-	if e := n.peers.list[id].echo; e.by == joined {
+func (g *sentry) mementoOf(id int) (m memento) {
+	joined := g.base.joined[id]
+	if e := g.peers.list[id].echo; e.by == joined {
 		m.heard = e.heard
 	}
-	if l := n.lanes.find(LaneID{id, joined}); l != nil {
+	if l := g.lanes.find(LaneID{id, joined}); l != nil {
 		m.position, m.sum = l.taken(), l.lastSum
 	}
 	return m
 }
 
 // hasForgotten reports that a frame's memento is of this incarnation, and yet is news to it.
-func (n *Node) hasForgotten(from int, f *Frame) bool {
-	own, m := n.lanes.find(n.ownLane()), f.memento
+func (g *sentry) hasForgotten(from int, f *Frame) bool {
+	own, m := g.lanes.find(g.ownLane()), f.memento
 	if own == nil || f.witness.Joined != own.id.Incarnation {
 		return false
 	}
 	s := own.slot(m.position)
-	return n.self.Seen(from).Less(m.heard) || m.position > own.taken() || s != nil && m.sum != 0 && m.sum != s.batch.sum
+	return g.self.Seen(from).Less(m.heard) || m.position > own.taken() || s != nil && m.sum != 0 && m.sum != s.batch.sum
 }
 
 // isBehindItself goes by counts alone. Those outlast a restart of the peer, and need no Join.
-func (n *Node) isBehindItself(s *status) bool {
-	own := n.ownLane()
-	syncedMore := s.yours.Incarnation == own.Incarnation && s.yours.Syncs > n.log.progress.Syncs
-	proposedMore := slices.ContainsFunc(s.taken, func(t lanePosition) bool { return t.lane == own && t.position > n.lanes.taken(own) })
+func (g *sentry) isBehindItself(s *status) bool {
+	own := g.ownLane()
+	syncedMore := s.yours.Incarnation == own.Incarnation && s.yours.Syncs > g.log.progress.Syncs
+	proposedMore := slices.ContainsFunc(s.taken, func(t lanePosition) bool { return t.lane == own && t.position > g.lanes.taken(own) })
 	return syncedMore || proposedMore
 }
 
 // stopIfRewound stops this process if there is proof, and reports whether it has stopped.
-func (n *Node) stopIfRewound(proof bool) (stopped bool) {
-	if proof && n.err == nil && n.self.Incarnation() != 0 {
-		n.cfg.Trace.Print("found itself rewound")
-		n.err = ErrRewound
+func (g *sentry) stopIfRewound(proof bool) (stopped bool) {
+	if proof && g.err == nil && g.self.Incarnation() != 0 {
+		g.cfg.Trace.Print("found itself rewound")
+		g.err = ErrRewound
 	}
-	return n.err != nil
+	return g.err != nil
 }

@@ -42,7 +42,7 @@ func TestAnExtensionIsAcceptedOnlyWithItsBatches(t *testing.T) {
 // standHigh has replica 0 start a ballot above those that the tests use.
 func (s *stage) standHigh() ballot {
 	s.promise(ballotOf(8, 4))
-	s.campaign()
+	s.stand()
 	return s.election.campaign.ballot
 }
 

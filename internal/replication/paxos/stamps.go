@@ -159,40 +159,22 @@ func (d *doubt) raise(position uint64, now time.Duration) {
 }
 
 // askForWords asks the proposers of late batches that are undecided.
-func (n *Node) askForWords() {
-	if !n.coordinator.leads() {
+func (c *coordinator) askForWords(tell func(to int, m message)) {
+	if !c.leads() {
 		return
 	}
-	for _, l := range n.lanes.all {
-		d, now := &l.doubt, n.Listened()
-		again := now-d.askedAt > n.cfg.Timeouts.Missing()+n.timing.distance
+	for _, l := range c.lanes.all {
+		d, now := &l.doubt, c.peers.Listened()
+		again := now-d.askedAt > c.cfg.Timeouts.Missing()+c.timing.distance
 		if d.through > max(l.spokenThrough, l.placed) && (d.through > d.asked || again) {
 			d.asked, d.askedAt = d.through, now
-			n.tell(l.id.Replica, &askWord{l.id, d.through})
+			tell(l.id.Replica, &askWord{l.id, d.through})
 		}
 	}
 }
 
-// giveWord ends the fast path for this replica's batches through a position, and says which of their commands it has
-// learned. Nobody else learns them fast, and a lane dies with its process, so the word need not be logged.
-func (n *Node) giveWord(to int, m *askWord) {
-	l := n.lanes.find(m.lane)
-	if m.lane != n.ownLane() || l == nil || m.through > l.taken() {
-		return
-	}
-	n.cfg.Trace.Print("gave its word on a late batch")
-	l.spokenThrough = max(l.spokenThrough, m.through)
-	w := &word{lane: l.id, through: m.through}
-	for position := l.settled + 1; position <= m.through; position++ {
-		if s := l.slot(position); !s.answered.empty() {
-			w.picks = append(w.picks, pick{position, s.answered})
-		}
-	}
-	n.peers.send(to, w)
-}
-
-func (n *Node) hearWord(m *word) {
-	l := n.lanes.find(m.lane)
+func (c *coordinator) hearWord(m *word) {
+	l := c.lanes.find(m.lane)
 	if l == nil || m.through > l.taken() {
 		return
 	}

@@ -176,14 +176,14 @@ func readTerm(r *wire.Reader, first uint64) term {
 }
 
 // holders returns the replicas whose disks are known to have reached the term that this coordinator is building.
-func (n *Node) holders() (holders rejoin.Set) {
-	if !n.coordinator.leads() || n.coordinator.lead.ballot != n.base.origin {
+func (c *coordinator) holders() (holders rejoin.Set) {
+	if !c.leads() || c.lead.ballot != c.base.origin {
 		return 0
 	}
-	first := n.base.terms[len(n.base.terms)-1].first
-	for id := range n.peers.list {
-		holders.Put(id, n.peers.list[id].status.loggedBase >= first)
+	first := c.base.terms[len(c.base.terms)-1].first
+	for id := range c.peers.list {
+		holders.Put(id, c.peers.list[id].status.loggedBase >= first)
 	}
-	holders.Put(n.cfg.ID, n.log.durable.base >= first)
+	holders.Put(c.cfg.ID, c.log.durable.base >= first)
 	return holders
 }

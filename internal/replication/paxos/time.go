@@ -27,23 +27,28 @@ type Time struct {
 }
 
 // SetTime must follow the arrival of each frame, and precede each Flush.
-func (n *Node) SetTime(t Time) { n.timing.Time = t }
+func (t *timing) SetTime(clocks Time) { t.Time = clocks }
+
+// SetDistance takes this replica's round trip to a majority, or zero if that is unknown.
+func (t *timing) SetDistance(roundTrip time.Duration) { t.distance = max(roundTrip, 0) }
+
+// Distance returns what SetDistance was last told.
+func (t *timing) Distance() time.Duration { return t.distance }
 
 // LatestTime returns the latest stamp or extension's time that this replica has seen.
-func (n *Node) LatestTime() int64 { return n.timing.latest }
-
-// MayCoordinate reports whether this replica leads a ballot or stands for one, and so needs Time.Cluster.
-func (n *Node) MayCoordinate() bool { return n.coordinator.leads() || n.election.campaign != nil }
+func (t *timing) LatestTime() int64 { return t.latest }
 
 // timing is the time as the roles see it.
 type timing struct {
 	Time
+	// now is by the steady clock, as of the last Tick or Step.
+	now time.Duration
 	// latest is the highest stamp of a batch of commands, or time of an extension. A frozen
 	// machine's clocks may be behind it, and must not put a command before one that it follows.
 	latest int64
 	// outdated is the highest Batch.outdates among those batches. Agreement rests on calling no earlier stamp clean.
 	outdated int64
-	// distance is this replica's round trip to a majority.
+	// distance is this replica's round trip to a majority. No coordinator is blamed for that.
 	distance time.Duration
 }
 

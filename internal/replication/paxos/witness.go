@@ -58,43 +58,43 @@ func ReadWitness(r *wire.Reader) Witness {
 
 // Knows returns what this replica's base says of a peer, the last incarnation that the peer has
 // reserved, and whether this replica's disk is trusted to remember that.
-func (n *Node) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bool) {
-	record := n.self.Record()
-	return n.witness(id), record.Reserved[id], record.Trusted
+func (g *sentry) Knows(id int) (s Witness, reserved rejoin.Incarnation, trusted bool) {
+	record := g.self.Record()
+	return g.witness(id), record.Reserved[id], record.Trusted
 }
 
-func (n *Node) witness(id int) Witness {
-	terms := n.base.terms.from(n.testimony.bases[id])
-	return Witness{n.base.joined[id], n.base.joinedAt[id], n.base.length, n.testimony.ignored.Has(id), terms, len(terms) < len(n.base.terms)}
+func (g *sentry) witness(id int) Witness {
+	terms := g.base.terms.from(g.testimony.bases[id])
+	return Witness{g.base.joined[id], g.base.joinedAt[id], g.base.length, g.testimony.ignored.Has(id), terms, len(terms) < len(g.base.terms)}
 }
 
 // Believes reports whether what comes with a Witness may be used.
-func (n *Node) Believes(s Witness) bool {
-	return !n.lacksTerms(s) && !n.Contradicts(s) && !n.unproven(s)
+func (g *sentry) Believes(s Witness) bool {
+	return !g.lacksTerms(s) && !g.Contradicts(s) && !g.unproven(s)
 }
 
 // forgetsBase reports that the sender's history is the longer, and no longer knows the term in which this base ends.
-func (n *Node) forgetsBase(s Witness) bool {
-	_, ours := n.base.terms.markAt(n.base.length)
-	_, theirs := s.terms.markAt(n.base.length)
-	return ours && !theirs && !s.trimmed && s.Base > n.base.length
+func (g *sentry) forgetsBase(s Witness) bool {
+	_, ours := g.base.terms.markAt(g.base.length)
+	_, theirs := s.terms.markAt(g.base.length)
+	return ours && !theirs && !s.trimmed && s.Base > g.base.length
 }
 
 // unproven reports that such a history has seen this replica's disk further on than it is. Either the disk
 // is an old one, or the history is a copy's and the disk may hold the only record of some commands.
 // Nothing tells which, so the sender is not heard, which is as safe as a partition.
-func (n *Node) unproven(s Witness) bool {
-	return !n.self.Member() && n.forgetsBase(s) && s.terms.whereabouts(n.cfg.ID).last.first > n.base.length
+func (g *sentry) unproven(s Witness) bool {
+	return !g.self.Member() && g.forgetsBase(s) && s.terms.whereabouts(g.cfg.ID).last.first > g.base.length
 }
 
 // differsInWhereabouts reports that such a history last saw some replica before this base ends, and
 // at another place than this one did.
-func (n *Node) differsInWhereabouts(s Witness) bool {
-	if !n.forgetsBase(s) {
+func (g *sentry) differsInWhereabouts(s Witness) bool {
+	if !g.forgetsBase(s) {
 		return false
 	}
-	for id := range n.cfg.Replicas {
-		if theirs := s.terms.whereabouts(id); theirs.last.first <= n.base.length && theirs != n.base.terms.whereabouts(id) {
+	for id := range g.cfg.Replicas {
+		if theirs := s.terms.whereabouts(id); theirs.last.first <= g.base.length && theirs != g.base.terms.whereabouts(id) {
 			return true
 		}
 	}
@@ -103,38 +103,38 @@ func (n *Node) differsInWhereabouts(s Witness) bool {
 
 // lacksTerms reports that the sender took this base for longer than it is, and left out the term in
 // which it ends. That happens after a power cut, or if the sender has been talking to a copy of this replica.
-func (n *Node) lacksTerms(s Witness) bool {
-	_, ours := n.base.terms.markAt(n.base.length)
-	_, theirs := s.terms.markAt(n.base.length)
+func (g *sentry) lacksTerms(s Witness) bool {
+	_, ours := g.base.terms.markAt(g.base.length)
+	_, theirs := s.terms.markAt(g.base.length)
 	return ours && !theirs && s.trimmed
 }
 
 // differsInTerms reports that the last extension of the shorter base is known not to be in the longer.
-func (n *Node) differsInTerms(s Witness) bool {
-	shorter := min(s.Base, n.base.length)
-	ours, weKnow := n.base.terms.markAt(shorter)
+func (g *sentry) differsInTerms(s Witness) bool {
+	shorter := min(s.Base, g.base.length)
+	ours, weKnow := g.base.terms.markAt(shorter)
 	theirs, theyKnow := s.terms.markAt(shorter)
 	return weKnow && theyKnow && ours != theirs
 }
 
 // Contradicts reports that a peer's history has other terms or lacks this replica's last Join, or that this is a
 // member and it has a later one from a copy of its folder. Nothing that such a peer says may be believed.
-func (n *Node) Contradicts(s Witness) bool {
-	own, last := n.self.Incarnation(), n.base.joined[n.cfg.ID]
+func (g *sentry) Contradicts(s Witness) bool {
+	own, last := g.self.Incarnation(), g.base.joined[g.cfg.ID]
 	switch {
-	case n.differsInTerms(s) || n.differsInWhereabouts(s):
+	case g.differsInTerms(s) || g.differsInWhereabouts(s):
 		return true
 	case s.Joined == last || own != 0 && s.Joined == own:
 		return false
-	case s.Joined > last && s.JoinedAt <= n.base.length:
+	case s.Joined > last && s.JoinedAt <= g.base.length:
 		return true // this history has passed that place, and had no such Join there
-	case !n.self.Member():
+	case !g.self.Member():
 		// A later Join beyond this base proves nothing, since this disk may be the one that is out of date.
-		return s.Base > n.base.length && s.Joined.Count() <= last.Count()
+		return s.Base > g.base.length && s.Joined.Count() <= last.Count()
 	case s.Joined > own:
-		return s.Joined.OnDisk(n.cfg.Disk)
+		return s.Joined.OnDisk(g.cfg.Disk)
 	}
-	return s.Base > n.joinedAt
+	return s.Base > g.joinedAt
 }
 
 // testimony is what the peers' last beacons came to.
@@ -152,25 +152,37 @@ type testimony struct {
 // HearWitness stops a member that has been replaced, since it may never be sent its successor's
 // Join. If that came from a copy of its own folder, only a majority can say which history is
 // the cluster's. It also stops a replica that cannot believe a majority, which would wait for ever.
-func (n *Node) HearWitness(from int, s Witness) {
-	t, majority := &n.testimony, n.cfg.quorum().majority
-	if t.bases[from] = s.Base; n.lacksTerms(s) {
+func (g *sentry) HearWitness(from int, s Witness) {
+	t, majority := &g.testimony, g.cfg.quorum().majority
+	if t.bases[from] = s.Base; g.lacksTerms(s) {
 		return
 	}
-	t.ignored.Put(from, n.Contradicts(s))
+	t.ignored.Put(from, g.Contradicts(s))
 	t.ignoring.Put(from, s.Ignored)
-	t.unproven.Put(from, n.unproven(s) && !t.ignored.Has(from))
-	t.knowSuccessor.Put(from, n.self.Member() && s.Joined > n.self.Incarnation())
+	t.unproven.Put(from, g.unproven(s) && !t.ignored.Has(from))
+	t.knowSuccessor.Put(from, g.self.Member() && s.Joined > g.self.Incarnation())
 	switch {
-	case n.err != nil:
+	case g.err != nil:
 	case t.knowSuccessor&^t.ignored != 0 || t.knowSuccessor.Len() >= majority:
-		n.cfg.Trace.Print("was told that it is superseded")
-		n.err = ErrSuperseded
+		g.cfg.Trace.Print("was told that it is superseded")
+		g.err = ErrSuperseded
 	case (t.ignoring | t.ignored).Len() >= majority:
-		n.cfg.Trace.Print("met a fork")
-		n.err = fmt.Errorf("%w: this one has parted from that of most of the others", ErrForked)
+		g.cfg.Trace.Print("met a fork")
+		g.err = fmt.Errorf("%w: this one has parted from that of most of the others", ErrForked)
 	case t.unproven.Len() >= majority:
-		n.cfg.Trace.Print("met a fork")
-		n.err = ErrTooOldToCompare
+		g.cfg.Trace.Print("met a fork")
+		g.err = ErrTooOldToCompare
 	}
 }
+
+// LooksVeryOld reports that this history has seen a peer further on than it last said, and has forgotten the term in
+// which it ends. Such a peer may believe nothing from here. That is a reason to ask it, and no proof: the frame may have been late.
+func (g *sentry) LooksVeryOld(id int) bool {
+	base := g.testimony.bases[id]
+	_, known := g.base.terms.markAt(base)
+	return base > 0 && !known && g.base.terms.whereabouts(id).last.first > base
+}
+
+// LostTo reports that a frame's history has seen this replica further on than it is, too long ago to compare them.
+// Whether that history is the true one or a copy's, this disk is an old one to it, and must not be waited for there.
+func (g *sentry) LostTo(f *Frame) bool { return g.unproven(f.witness) }
