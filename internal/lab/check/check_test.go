@@ -59,6 +59,41 @@ var stories = []struct{ name, text, wrong string }{
 		1 2 1 | SET k 10 | OK
 		3 4 1 | TH.DEBIT k 3 | ?
 		5 6 2 | GET k | =7`, "=4"},
+	{"a repeated joint hold that charges", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.HOLD r 900 DEBIT k 3 | ?
+		5 6 2 | TH.HOLD r 900 DEBIT k 4 | 1, 1 6`, "1, 1 3"},
+	{"a refused raise that drops its hold", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.HOLD r 900 DEBIT k 3 | 1, 1 7
+		5 6 1 | TH.HOLD r 900 DEBIT k 30 | 0, 0 7
+		7 8 1 | GET k | =7`, "=10"},
+	{"a close that charges twice", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.CLOSE r DEBIT k 3 | ?
+		5 6 2 | TH.CLOSE r DEBIT k 3 | 0, 1 7
+		7 8 2 | GET k | =7`, "=4"},
+	{"a close that gets both the lapse and the refund", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.HOLD r 10 DEBIT k 6 | 1, 1 4
+		5 20 1 | TH.CLOSE r DEBIT k 2 | 1, 1 8`, "1, 1 10"},
+	{"a close that is free after the lapse", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.HOLD r 10 DEBIT k 6 | 1, 1 4
+		50 51 1 | TH.CLOSE r DEBIT k 2 | 0, 1 8`, "0, 1 10"},
+	{"a closed joint hold that opens again", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.HOLD r 900 DEBIT k 6 | ?
+		5 6 2 | TH.CLOSE r DEBIT k 2 | 0, 1 8
+		7 8 2 | GET k | =8`, "=2"},
+	{"a refund into a later window", `
+		10 10 1 | TH.HOLD r 900 WINDOW w 6 9 100 | 1, 1 3 0 90
+		110 110 1 | TH.WINDOW w 7 9 100 | 1 2 0 90
+		120 120 1 | TH.CLOSE r WINDOW w 1 9 100 | 1, 1 2 0 80`, "1, 1 7 0 80"},
+	{"a refund of tokens that were regained", `
+		10 10 1 | TH.HOLD r 9000 TAKE t 10 10 1000 | 1, 1 0 0 1000
+		460 460 1 | TH.TAKE t 4 10 1000 | 1 0 0 950
+		460 460 1 | TH.CLOSE r TAKE t 0 10 1000 | 1, 1 6 0 400`, "1, 1 10 0 0"},
 	{"one key of two with one expiry", `
 		1 2 1 | SET x 1 PXAT 50 | OK
 		1 2 1 | SET y 1 PXAT 50 | OK

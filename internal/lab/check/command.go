@@ -66,6 +66,8 @@ const (
 	flagReused
 	flagMayRepeat
 	flagFormat7
+	// flagJoint marks a check of a TH.HOLD or a TH.CLOSE.
+	flagJoint
 )
 
 func (a *action) has(f flag) bool { return a.flags&f != 0 }
@@ -77,6 +79,8 @@ type clause struct {
 	reply   reply
 	// reservesElsewhere marks the part of a TH.ALL on one key, if it has a reserve on another.
 	reservesElsewhere bool
+	// joint is nil unless it is a TH.HOLD or a TH.CLOSE.
+	joint *joint
 }
 
 // form says how a clause's reply is made from its actions.
@@ -139,6 +143,9 @@ func (c *command) inert() bool {
 }
 
 func (a *action) inert() bool {
+	if a.has(flagJoint) && !a.has(flagUncharged) {
+		return false // even with nothing to charge, it changes its hold
+	}
 	switch a.verb {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:
 		return true

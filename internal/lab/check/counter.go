@@ -39,7 +39,7 @@ func (a *action) debit(e entry, now span) (entry, bool) {
 	}
 	charged := e.credit(-a.n)
 	if a.verb == verbReserve {
-		charged.holds = slices.Insert(slices.Clone(e.holds), at, hold{a.hold, a.n, now.plus(a.ms)})
+		charged.holds = slices.Insert(slices.Clone(e.holds), at, hold{name: a.hold, amount: a.n, deadline: now.plus(a.ms)})
 	}
 	// Even in a refused TH.ALL, later checks of the key see this one's charge.
 	if a.has(flagUncharged) {

@@ -16,6 +16,7 @@ type span struct{ lo, hi float64 }
 
 func (s span) plus(ms float64) span { return span{s.lo + ms, s.hi + ms} }
 func (s span) meet(o span) span     { return span{max(s.lo, o.lo), min(s.hi, o.hi)} }
+func (s span) later(o span) span    { return span{max(s.lo, o.lo), max(s.hi, o.hi)} }
 func (s span) empty() bool          { return s.lo > s.hi }
 
 // sum is a 128-bit integer: blind adds stay exact past 64 bits.
@@ -47,6 +48,8 @@ const (
 	bucket
 	window
 	onceID
+	jointHold
+	receipt
 )
 
 // entry is the state of one key. It is never changed in place.
@@ -54,6 +57,7 @@ type entry struct {
 	fields
 	holds  []hold    // by name
 	closed []closing // likewise
+	draws  []draw    // of a jointHold, by key
 }
 
 type fields struct {
@@ -68,16 +72,19 @@ type fields struct {
 	shape float64
 	// first is the command that a TH.ONCE id belongs to.
 	first *command
+	// joint is the close that left a receipt, or the first hold that drew on a window.
+	joint *joint
 }
 
 type hold struct {
 	name     string
 	amount   int64
 	deadline span
+	joint    bool
 }
 
 func (e entry) equal(o entry) bool {
-	return e.fields == o.fields && slices.Equal(e.holds, o.holds) && slices.Equal(e.closed, o.closed)
+	return e.fields == o.fields && slices.Equal(e.holds, o.holds) && slices.Equal(e.closed, o.closed) && slices.Equal(e.draws, o.draws)
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -89,6 +96,9 @@ func (e entry) hash() uint64 {
 	}
 	for _, closed := range e.closed {
 		h += maphash.Comparable(hashSeed, closed)
+	}
+	for _, d := range e.draws {
+		h += maphash.Comparable(hashSeed, d)
 	}
 	return h
 }
@@ -113,7 +123,7 @@ func (e entry) lapsed(now span) (out []entry, complete bool) {
 	var doubtful []hold
 	for _, h := range e.holds {
 		if now.lo > h.deadline.hi {
-			e = e.release(h)
+			e = e.lapse(h)
 		} else if now.hi >= h.deadline.lo {
 			doubtful = append(doubtful, h)
 		}
@@ -127,7 +137,7 @@ func (e entry) lapsed(now span) (out []entry, complete bool) {
 			from = out[len(out)-1:]
 		}
 		for _, earlier := range from {
-			out = append(out, earlier.release(h))
+			out = append(out, earlier.lapse(h))
 		}
 	}
 	return out, complete

@@ -118,13 +118,14 @@ func (c *clause) repeats(s state) (may, must bool) {
 
 // answersAsRepeat checks that every check was granted, and shows its key as a look would.
 func (c *clause) answersAsRepeat(s state, now span) bool {
-	return !slices.ContainsFunc(c.actions, func(a action) bool {
-		e, fits := s[a.key], false
-		if a.n = 0; a.needs() == counter {
-			fits = a.suits(e.kind) && a.reports(true, e)
-		} else {
-			_, fits = a.apply(e, now)
-		}
-		return !fits || c.reply.refused()
-	})
+	return !c.reply.refused() && !slices.ContainsFunc(c.actions, func(a action) bool { return !a.showsAsGranted(s[a.key], now) })
+}
+
+// showsAsGranted checks the same of one check.
+func (a action) showsAsGranted(e entry, now span) bool {
+	if a.n = 0; a.needs() == counter {
+		return a.suits(e.kind) && a.reports(true, e)
+	}
+	_, fits := a.apply(e, now)
+	return fits && !a.reply.refused()
 }

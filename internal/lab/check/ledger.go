@@ -80,7 +80,7 @@ func (l *ledger) post(c *command, a *action) {
 func postingOf(c *command, a *action) (posting, bool) {
 	p, r := posting{command: c, sighted: !c.lost}, &a.reply
 	switch {
-	case a.has(flagVerdictOnly|flagMayRepeat) || c.garbled || abs(a.n) > maxPosting:
+	case a.has(flagVerdictOnly|flagMayRepeat|flagJoint) || c.garbled || abs(a.n) > maxPosting:
 		return p, false
 	case a.verb == verbAdd && r.isText("OK"):
 		p.delta, p.sighted = a.n, false

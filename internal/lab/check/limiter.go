@@ -42,7 +42,7 @@ func (a *action) take(e entry, now span) (entry, bool) {
 
 	full := now
 	if e.kind == bucket {
-		full = span{max(e.deadline.lo, now.lo), max(e.deadline.hi, now.hi)}
+		full = e.deadline.later(now)
 	}
 	debt := span{max(e.deadline.lo-now.hi, 0), max(e.deadline.hi-now.lo, 0)}
 	if e.kind == missing {
@@ -123,7 +123,7 @@ func (a *action) window(e entry, now span) (entry, bool) {
 	used, _ := e.value.int64()
 	end, shape := e.deadline, a.ms
 	if e.kind == missing || e.shape != a.ms {
-		end = span{(math.Floor(now.lo/a.ms) + 1) * a.ms, (math.Floor(now.hi/a.ms) + 1) * a.ms}
+		end = a.windowEnd(now)
 	}
 	if e.kind == window && e.shape != a.ms {
 		// The model does not follow the use to a new period, so
@@ -147,7 +147,7 @@ func (a *action) window(e entry, now span) (entry, bool) {
 		ok = got.remaining == max(a.limit-used-charged, 0) && (got.granted || a.windowRetryFits(got))
 	}
 	if got.granted && a.n > 0 {
-		e.fields = fields{kind: window, value: sum{}.plus(used + a.n), mortal: true, deadline: end, shape: shape}
+		e.fields = fields{kind: window, value: sum{}.plus(used + a.n), mortal: true, deadline: end, shape: shape, joint: e.joint}
 	}
 	return e, ok
 }
@@ -157,4 +157,8 @@ func (a *action) windowRetryFits(got allowance) bool {
 		return got.retry == -1
 	}
 	return got.retry == got.reset
+}
+
+func (a *action) windowEnd(now span) span {
+	return span{(math.Floor(now.lo/a.ms) + 1) * a.ms, (math.Floor(now.hi/a.ms) + 1) * a.ms}
 }

@@ -136,6 +136,9 @@ func (c *clause) run(before state, now span) []state {
 		}
 		return nil
 	}
+	if c.joint != nil {
+		return c.runJoint(before, now)
+	}
 	var out []state
 	mayRepeat, mustRepeat := c.repeats(before)
 	if mayRepeat && (c.reply.lost() || c.answersAsRepeat(before, now)) || c.reply.lost() && c.mayMeetClosedHold(before, now) {

@@ -64,8 +64,9 @@ func (p *parser) int() int64 {
 	return n
 }
 
-func (p *parser) key() int32 {
-	key := p.word()
+func (p *parser) key() int32 { return p.keyNamed(p.word()) }
+
+func (p *parser) keyNamed(key string) int32 {
 	i := slices.Index(p.keys, key)
 	if i < 0 {
 		i, p.keys = len(p.keys), append(p.keys, key)
@@ -96,6 +97,8 @@ func (p *parser) clause(r reply) {
 	switch name := strings.ToUpper(p.word()); name {
 	case "TH.ALL":
 		c = p.all(r)
+	case "TH.HOLD", "TH.CLOSE":
+		c = p.joint(r, name == "TH.CLOSE")
 	case "MGET":
 		for p.more() {
 			c.actions = append(c.actions, action{verb: verbMGet, key: p.key(), reply: r.item(len(c.actions))})

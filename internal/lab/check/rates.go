@@ -54,14 +54,19 @@ func (c *clause) afterRefusal(s state, now span) state {
 		if a.rate() == 0 || e.kind != a.needs() || e.shape == a.rate() {
 			continue
 		}
-		latest := math.Inf(1)
-		if e.kind == window {
-			latest = max(e.deadline.hi, now.hi+a.ms)
-		}
-		e.shape, e.deadline = 0, span{min(e.deadline.lo, now.lo), latest}
-		s = s.with(a.key, e)
+		s = s.with(a.key, e.atUnknownRate(a, now))
 	}
 	return s
+}
+
+// atUnknownRate is a bucket or a window that may have adopted the action's rate.
+func (e entry) atUnknownRate(a *action, now span) entry {
+	latest := math.Inf(1)
+	if e.kind == window {
+		latest = max(e.deadline.hi, now.hi+a.ms)
+	}
+	e.shape, e.deadline = 0, span{min(e.deadline.lo, now.lo), latest}
+	return e
 }
 
 func (a *action) refusesARate() bool {

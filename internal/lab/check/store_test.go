@@ -28,7 +28,15 @@ var templates = strings.Split(`TH.ADD K N; TH.ADD K -3; TH.DEBIT K N; TH.RESERVE
 	DECRBY K N; EXPIRE K N; PEXPIRE K T; PEXPIRE K T NX; PEXPIRE K T XX; PEXPIRE K T GT; PEXPIRE K T LT; PEXPIREAT K A; TTL K; PTTL K; PERSIST K;
 	TH.INSPECT K; TH.INSPECT K 7 300; TH.INSPECT K 7 300 BURST 3`, ";")
 
-func fillTemplate(random *rand.Rand, prefix string, now int64) []string {
+// Joint holds need keys that keep their kinds: B is a budget, R a bucket, W a window, and J a name.
+var jointTemplates = strings.Split(`TH.ADD B N; TH.ADD B N; TH.DEBIT B N; GET B; SET B N PX T; DEL B; TH.INSPECT B;
+	TH.RESERVE B H N T; TH.SETTLE B H N; TH.TAKE R N 12 600; TH.WINDOW W N 12 400;
+	TH.HOLD J T DEBIT B N TAKE R N 12 600 WINDOW W N 12 400; TH.HOLD J T WINDOW W N 12 400 TAKE R N 12 600 DEBIT B N;
+	TH.HOLD J T DEBIT B 0 TAKE R N 12 600 WINDOW W N 12 400; TH.HOLD J T DEBIT B 1 TAKE R 1 12 600 WINDOW W 1 12 400;
+	TH.CLOSE J DEBIT B N TAKE R N 12 600 WINDOW W N 12 400; TH.CLOSE J KEEP 40000 DEBIT B 1 TAKE R 1 12 600 WINDOW W 0 12 400;
+	TH.HOLD J T DEBIT B N`, ";")
+
+func fillTemplate(templates []string, random *rand.Rand, prefix string, now int64) []string {
 	args := strings.Fields(templates[random.IntN(len(templates))])
 	for i, arg := range args {
 		switch arg {
@@ -36,6 +44,10 @@ func fillTemplate(random *rand.Rand, prefix string, now int64) []string {
 			args[i] = prefix + ":" + strconv.Itoa(random.IntN(2))
 		case "H":
 			args[i] = prefix + "-" + strconv.Itoa(random.IntN(2))
+		case "B", "R", "W":
+			args[i] = prefix + arg
+		case "J":
+			args[i] = prefix + arg + strconv.Itoa(random.IntN(3))
 		case "N":
 			args[i] = strconv.Itoa(random.IntN(7))
 		case "T":
@@ -50,7 +62,11 @@ func fillTemplate(random *rand.Rand, prefix string, now int64) []string {
 func standsAlone(args []string) bool { return args[0] == "TH.ONCE" || args[0] == "TH.INSPECT" }
 
 // The model and the store were written apart, from the same page.
-func TestModelAcceptsTheStore(t *testing.T) {
+func TestModelAcceptsTheStore(t *testing.T) { wantAccepted(t, templates) }
+
+func TestModelAcceptsTheStoresJointHolds(t *testing.T) { wantAccepted(t, jointTemplates) }
+
+func wantAccepted(t *testing.T, templates []string) {
 	var now atomic.Int64
 	now.Store(1_800_000_000e9)
 	backend := submittest.New(submittest.Options{Now: func() time.Time { return time.Unix(0, now.Load()) }})
@@ -73,9 +89,9 @@ func TestModelAcceptsTheStore(t *testing.T) {
 		var ops []check.Op
 		for range 16 {
 			at := now.Add(1 + random.Int64N(60e6))
-			op := check.Op{Conn: 1, Call: at, Return: at, Args: fillTemplate(random, strconv.FormatUint(seed, 10), at)}
+			op := check.Op{Conn: 1, Call: at, Return: at, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
 			commands := [][]string{op.Args}
-			if second := fillTemplate(random, strconv.FormatUint(seed, 10), at); random.IntN(10) == 0 && !standsAlone(op.Args) && !standsAlone(second) {
+			if second := fillTemplate(templates, random, strconv.FormatUint(seed, 10), at); random.IntN(10) == 0 && !standsAlone(op.Args) && !standsAlone(second) {
 				commands, op.Args = [][]string{{"MULTI"}, op.Args, second, {"EXEC"}}, check.Transaction(op.Args, second)
 			}
 			for _, args := range commands {

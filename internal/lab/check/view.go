@@ -59,7 +59,7 @@ func newView(g *group, slot int32, commands []*command) *view {
 // say what happened to each, or if the key is a TH.ONCE id.
 func (c *command) partOn(key int32) *command {
 	whole := c.clauses[0]
-	if len(c.clauses) > 1 || len(c.keys) > 1 && (whole.form == formCount || whole.reply.failed()) {
+	if len(c.clauses) > 1 || whole.joint != nil || len(c.keys) > 1 && (whole.form == formCount || whole.reply.failed()) {
 		return nil
 	}
 	own := clause{form: whole.form, reply: whole.reply}

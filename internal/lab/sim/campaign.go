@@ -109,6 +109,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(strandedHoldsTrialShare) {
 		w.tryStrandedHolds()
 	}
+	if w.err == nil && w.chance(meteringTrialShare) {
+		w.tryMetering()
+	}
 }
 
 // finish makes the checks that need the whole run.

@@ -67,6 +67,11 @@ func (w *world) randomCall() spoken {
 	case s.args[0] == "INCRBY" && slices.Contains(plainKeys, s.args[1]):
 		return spoken{s.args, eval(check.IncrScript, s.args[1:2], s.args[2])}
 	}
+	return inScript(s)
+}
+
+// inScript has a script run the command.
+func inScript(s spoken) spoken {
 	var keys []string
 	for _, touch := range s.command.Touches(nil) {
 		keys = append(keys, string(touch.Key))

@@ -107,3 +107,5 @@ func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
 		}
 	}, 250)
 }
+
+func TestMeteredCallsChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).tryMetering, 100) }

@@ -1,0 +1,201 @@
+package check
+
+import (
+	"slices"
+	"strings"
+)
+
+// The rules of TH.HOLD and TH.CLOSE. The name is an id, whose entry lists what the hold has
+// drawn from each key, or else is the receipt of its close. On a counter it has an ordinary hold.
+
+// How long a receipt lasts without KEEP, and how long a lapsed hold is remembered.
+const receiptMs, lapsedMs = 30_000, 30_000
+
+// joint is what such a clause has besides its checks.
+type joint struct {
+	name string
+	// id indexes the command's keys.
+	id     int32
+	closes bool
+	lifeMs float64
+	// keys has the key of each check, and words all that follows the name and the life.
+	keys, words []string
+	reply       reply
+}
+
+// joint parses what follows TH.HOLD or TH.CLOSE.
+func (p *parser) joint(r reply, closes bool) clause {
+	j := &joint{name: p.word(), closes: closes, lifeMs: receiptMs, reply: r}
+	if !closes || p.accept("KEEP") {
+		j.lifeMs = float64(p.int())
+	}
+	if j.words = p.args; closes && r.refused() { // it is found that is 0, and all is charged
+		r.items = append([]reply{{kind: replyInt, n: 1}}, r.items[1:]...)
+	}
+	c := p.all(r)
+	for i := range c.actions {
+		a := &c.actions[i]
+		a.flags |= flagJoint
+		j.keys = append(j.keys, p.keys[a.key])
+		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbTake && a.verb != verbWindow)
+	}
+	c.joint, j.id = j, p.keyNamed(onceKey(j.name))
+	return c
+}
+
+// runJoint is run for a TH.HOLD or a TH.CLOSE that has not failed. Its errors do not reach the model.
+func (c *clause) runJoint(before state, now span) (after []state) {
+	j, id := c.joint, before[c.joint.id]
+	if j.reply.lost() {
+		after = append(after, c.afterRefusal(before, now))
+	}
+	switch {
+	case id.kind == receipt:
+		if j.closes && slices.Equal(j.words, id.joint.words) && id.joint.reply.mayBe(j.reply) {
+			after = append(after, before)
+		}
+		return after
+	case id.kind == onceID, id.kind == jointHold && !c.hasKeysOf(id):
+		return after
+	}
+	for _, open := range [...]bool{true, false} {
+		if !c.mayFind(open, before, now) {
+			continue
+		}
+		step := c.raise
+		if j.closes {
+			step = c.close
+		}
+		if s, ok := step(before, open, now); ok {
+			after = append(after, s)
+		}
+	}
+	return after
+}
+
+// mayBe reports whether a reply, which may be lost, can have been the other.
+func (r reply) mayBe(o reply) bool {
+	return r.lost() || r.kind == o.kind && r.n == o.n && r.text == o.text && slices.EqualFunc(r.items, o.items, reply.mayBe)
+}
+
+func (c *clause) hasKeysOf(id entry) bool {
+	for i, key := range c.joint.keys {
+		if id.drawOn(key).kind != c.actions[i].needs() {
+			return false
+		}
+	}
+	return len(id.draws) == len(c.actions)
+}
+
+// mayFind reports whether the hold can be open now, or can be not open. It lapses on all its keys at once.
+func (c *clause) mayFind(open bool, s state, now span) bool {
+	id := s[c.joint.id]
+	if id.kind == missing {
+		return !open
+	}
+	for _, a := range c.actions {
+		_, held := s[a.key].findHold(c.joint.name)
+		if _, lapsed := s[a.key].findClosing(lapseMark(c.joint.name)); open && lapsed || !open && held {
+			return false
+		}
+	}
+	end := id.deadline.plus(-lapsedMs)
+	return open && now.lo <= end.hi || !open && now.hi >= end.lo
+}
+
+// A counter notes a joint hold's lapse among its closings, to tell it from a hold that went with a deleted counter.
+func lapseMark(name string) string { return "\x00lapsed " + name }
+
+// lapse is release for a hold whose time is up.
+func (e entry) lapse(h hold) entry {
+	if at, marked := e.findClosing(lapseMark(h.name)); h.joint && !marked {
+		e.closed = slices.Insert(slices.Clone(e.closed), at, closing{name: lapseMark(h.name)})
+	}
+	return e.release(h)
+}
+
+// withoutJoint gives back what a counter holds under the name, and forgets that it may have lapsed.
+func (e entry) withoutJoint(name string) (_ entry, held int64) {
+	if at, marked := e.findClosing(lapseMark(name)); marked {
+		e.closed = slices.Delete(slices.Clone(e.closed), at, at+1)
+	}
+	if at, open := e.findHold(name); open {
+		return e.release(e.holds[at]), e.holds[at].amount
+	}
+	return e, 0
+}
+
+// drawOf is what the hold has drawn for one check. A lapse has given a counter's back.
+func (c *clause) drawOf(check int, s state, open bool) draw {
+	d := s[c.joint.id].drawOn(c.joint.keys[check])
+	if d.kind = c.actions[check].needs(); d.kind == counter && !open {
+		d.amount = 0
+	}
+	return d
+}
+
+// raise runs a TH.HOLD, taking a lost verdict to be a grant.
+func (c *clause) raise(before state, open bool, now span) (state, bool) {
+	j, s := c.joint, slices.Clone(before)
+	end := now.plus(j.lifeMs)
+	if open {
+		end = end.later(before[j.id].deadline.plus(-lapsedMs))
+	}
+	id := entry{fields: fields{kind: jointHold, mortal: true, deadline: end.plus(lapsedMs)}}
+	for i, a := range c.actions {
+		d := c.drawOf(i, before, open)
+		a.n = max(a.n-d.amount, 0)
+		e, ok := a.apply(s[a.key], now)
+		if a.n == 0 && (open || d.amount > 0) {
+			ok = a.showsAsGranted(e, now)
+		}
+		if !ok {
+			return nil, false
+		}
+		if d.kind == counter {
+			e = e.holdingMore(hold{j.name, a.n, end, true})
+		}
+		s[a.key] = d.add(&a, e, j, now)
+		id.draws = append(id.draws, d)
+	}
+	if c.reply.refused() {
+		return c.afterRefusal(before, now), true
+	}
+	slices.SortFunc(id.draws, func(a, b draw) int { return strings.Compare(a.key, b.key) })
+	s[j.id] = id
+	return s, true
+}
+
+// holdingMore adds an amount that has just been debited to the counter's hold of that name.
+func (e entry) holdingMore(more hold) entry {
+	e, held := e.withoutJoint(more.name)
+	if more.amount += held; more.amount > 0 {
+		at, _ := e.findHold(more.name)
+		e.value, e.holds = e.value.plus(-held), slices.Insert(slices.Clone(e.holds), at, more)
+	}
+	return e
+}
+
+// close runs a TH.CLOSE that is no repeat.
+func (c *clause) close(before state, open bool, now span) (state, bool) {
+	j, s := c.joint, slices.Clone(before)
+	for i, a := range c.actions {
+		if !a.suits(s[a.key].kind) {
+			return nil, false
+		}
+		switch d := c.drawOf(i, before, open); d.kind {
+		case counter:
+			s[a.key] = d.settleCounter(a.n, s[a.key], j.name)
+		case window:
+			s[a.key] = d.settleWindow(&a, s[a.key], now)
+		default:
+			s[a.key] = d.settleBucket(&a, s[a.key], now)
+		}
+		if !a.showsAsGranted(s[a.key], now) {
+			return nil, false
+		}
+	}
+	s[j.id] = entry{fields: fields{kind: receipt, mortal: true, deadline: now.plus(j.lifeMs), joint: j}}
+	found := j.reply.item(0)
+	return s, found.isInt(bit(open))
+}
