@@ -55,10 +55,11 @@ func (r *Result) audit() (a Audit) {
 		if !s.audited() {
 			continue
 		}
-		if opening.Keys != s.Keys || closing.Keys != s.Keys {
-			return Audit{Skipped: fmt.Sprintf("of the %d keys of %s, %d were opened and %d read back", s.Keys, s.Prefix, opening.Keys, closing.Keys)}
+		keys := s.loadedKeys()
+		if opening.Keys != keys || closing.Keys != keys {
+			return Audit{Skipped: fmt.Sprintf("of the %d keys of %s, %d were opened and %d read back", keys, s.Prefix, opening.Keys, closing.Keys)}
 		}
-		a.Keys += s.Keys
+		a.Keys += keys
 		for group, b := range r.Traffic.Streams[i].Books {
 			a.Leeway += b.MayRise + b.MayFall
 			if moved := closing.Sums[group] - opening.Sums[group]; moved < b.Moved-b.MayFall || moved > b.Moved+b.MayRise {

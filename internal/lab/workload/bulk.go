@@ -58,7 +58,7 @@ func (r *run) sweep(ctx context.Context, s sweep) ([]Tally, error) {
 	var ranges []keyRange
 	keys := 0
 	for i := range r.Spec.Streams {
-		from, to := r.share(r.Spec.Streams[i].Keys)
+		from, to := r.share(r.Spec.Streams[i].loadedKeys())
 		for ; from < to && s.covers(&r.Spec.Streams[i]); from += sweepBatch {
 			ranges = append(ranges, keyRange{i, from, min(from+sweepBatch, to)})
 			keys += min(sweepBatch, to-from)

@@ -50,6 +50,8 @@ func (p *plan) start(out []byte, beginning string, r *Request, key int) []byte {
 func (p *plan) encode(out []byte, r *Request) []byte {
 	n := int64(r.Amount)
 	switch r.Op {
+	case WholeRequest, Hold, Close:
+		return p.encodeChecks(out, r)
 	case Get:
 		return p.start(out, "*2\r\n$3\r\nGET\r\n", r, 0)
 	case Add:

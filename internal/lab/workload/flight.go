@@ -1,17 +1,19 @@
 package workload
 
+import "cmp"
+
 // flight is one attempt at a request.
 type flight struct {
 	Request
-	// due is when the request was wanted, and sent when this attempt was made.
-	due, sent int64
+	// due is when the request was wanted, sent when this attempt was made, and firstSent when the first was.
+	due, sent, firstSent int64
 	// expect is what is known of the answer beforehand: the balance that it must
 	// not fall behind, a repeat's first reply, or until when a hold is safe.
 	expect   int64
 	expected bool
 	// repeat marks a TH.ONCE that has been answered once already.
 	repeat bool
-	// doubted marks a TH.ONCE of which an earlier attempt may have run.
+	// doubted marks a request that is safe to repeat, of which an earlier attempt may have run.
 	doubted bool
 	// abandoned marks an attempt whose gateway has moved on.
 	abandoned bool
@@ -38,6 +40,7 @@ func (w *worker) issue(g *gateway, due int64) {
 	}
 	lagging := w.GiveUp > 0 && w.time-due > int64(longestLag)
 	if f.due = due; lagging || w.inFlight >= maxInFlight || w.Backlog > 0 && g.conn.flights.size >= w.Backlog {
+		w.mendCall(&f)
 		w.finish(&f, failedBacklog)
 		return
 	}
@@ -56,7 +59,7 @@ func (w *worker) takeSequel(f *flight) bool {
 
 func (w *worker) launch(g *gateway, f *flight) {
 	c := g.conn
-	f.sent = w.time
+	f.sent, f.firstSent = w.time, cmp.Or(f.firstSent, w.time)
 	*c.flights.push() = *f
 	c.out = w.source.streams[f.stream].encode(c.out, &f.Request)
 	w.inFlight++
@@ -81,7 +84,7 @@ func (w *worker) answered(c *conn, raw []byte) {
 		}
 		w.traffic.example(reply.text)
 		w.failed(&f, string(reply.errorCode()), reply.unknown(), reply.passing())
-	case f.abandoned && f.Op == Once:
+	case f.abandoned && f.Op.isSafeToRepeat():
 		// The id is accounted for by whichever attempt the gateway waited on last.
 	case w.Echo || w.verify(&f):
 		w.finish(&f, "")
@@ -101,7 +104,7 @@ func (w *worker) lost(c *conn, sent bool, why string) {
 }
 
 func (w *worker) failed(f *flight, why string, mayHaveRun, passing bool) {
-	if f.Op == Once {
+	if f.Op.isSafeToRepeat() {
 		f.doubted = f.doubted || mayHaveRun
 	} else if mayHaveRun {
 		w.doubt(f)
@@ -112,6 +115,7 @@ func (w *worker) failed(f *flight, why string, mayHaveRun, passing bool) {
 	if f.doubted {
 		w.doubt(f)
 	}
+	w.mendCall(f)
 	w.finish(f, why)
 }
 
@@ -119,7 +123,7 @@ func (w *worker) failed(f *flight, why string, mayHaveRun, passing bool) {
 func (w *worker) abandon(f *flight) {
 	moved := *f
 	f.abandoned = true
-	w.failed(&moved, failedGaveUp, moved.Op == Once, true)
+	w.failed(&moved, failedGaveUp, moved.Op.isSafeToRepeat(), true)
 }
 
 // retry sends the request again, if the gateway would. Like a real one it does

@@ -305,3 +305,44 @@ func TestEchoIsNotMistakenForAStore(t *testing.T) {
 		t.Errorf("as an echo: %+v", report.Overall)
 	}
 }
+
+func TestCallsStayExactWhenAnAddressDies(t *testing.T) {
+	for _, retries := range []int{0, 1} {
+		store := submittest.New(submittest.Options{})
+		var doomed atomic.Pointer[frontEnd]
+		var closes atomic.Int64
+		doomed.Store(openFrontEnd(t, meddler{store, func(commands submit.Pack) {
+			if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && closes.Add(1) == 300 {
+				doomed.Load().slam()
+			}
+		}}))
+		c := small("streaming", doomed.Load(), openFrontEnd(t, store))
+		c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Retries = 30, 1, retries
+		report, verdict := judged(t, c)
+		if err := errors.Join(report.Err(), verdict.Err()); err != nil {
+			t.Fatal(err)
+		}
+		if verdict.Lost == 0 || report.Audit.Keys == 0 || report.Audit.Leeway != 0 {
+			t.Errorf("with %d retries: %d lost, audit %+v", retries, verdict.Lost, report.Audit)
+		}
+	}
+}
+
+// The store forgets one receipt, and is then sent that close again.
+func TestOneCloseThatChargesTwiceIsCaught(t *testing.T) {
+	store := submittest.New(submittest.Options{})
+	var once sync.Once
+	c := small("calls", openFrontEnd(t, meddler{store, func(commands submit.Pack) {
+		if _, first, _, _ := commands.Next(); command.Command(first).JointKind() == command.KindClose {
+			once.Do(func() {
+				store.Do(first)
+				store.Do(command.Op{Kind: command.KindForget, Key: command.Command(first).Touches(nil)[0].Key}.Append(nil))
+			})
+		}
+	}}))
+	c.Spec.Streams[0].HoldMs, c.Spec.Streams[0].Amount = 10, [2]int64{1 << 29, 1 << 30} // so that none costs nothing
+	c.Spec.Streams[0].Checks, c.Spec.Phases[0].Rate = c.Spec.Streams[0].Checks[:1], 400
+	if report, verdict := judged(t, c); len(report.Audit.Mismatch) != 1 || report.Wrong != 1 || verdict.Wrong != 1 {
+		t.Fatalf("%d wrong answers, audit %+v, check %v", report.Wrong, report.Audit, verdict.Err())
+	}
+}

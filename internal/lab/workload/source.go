@@ -30,6 +30,8 @@ func appendBase32(out []byte, v uint64, digits int) []byte {
 type Request struct {
 	Op     Op
 	stream uint8
+	// grants counts the commands of a call that have been granted so far.
+	grants uint8
 	Amount int32
 	// held is what the hold that a Settle closes was for.
 	held       int32
@@ -58,8 +60,9 @@ type plan struct {
 	firstOffset, offset uint64
 	generation          uint32
 	// trend is +1 if balances only ever rise, -1 if they only fall, and else 0.
-	trend int64
-	wire  wireParts
+	trend  int64
+	wire   wireParts
+	checks []checkPlan
 	// perCustomer is how many keys in a row are partners.
 	perCustomer uint64
 }
@@ -85,6 +88,7 @@ func newPlan(s Stream, runID string, seed uint64) plan {
 		p.ops, weights = append(p.ops, opsByName[name]), append(weights, s.Ops[name])
 	}
 	p.mix, p.offset, p.wire = newChooser(weights), p.firstOffset, newWireParts(&s)
+	p.checks = newCheckPlans(&s)
 	if s.audited() && !s.has("reserve") {
 		p.trend = bit(s.has("add") || s.has("incr")) - bit(s.has("debit") || s.has("all") || s.has("once"))
 	}
@@ -124,6 +128,9 @@ func (s *Source) Next(r *Request) {
 	switch r.Op {
 	case Reserve, Once:
 		r.id = s.random.Uint64()
+	case WholeRequest, Hold:
+		r.id = s.random.Uint64()
+		p.chooseKeys(r)
 	case All:
 		s.addPartners(p, r)
 	}

@@ -68,7 +68,7 @@ type Stream struct {
 	PeriodMs int64 `json:"period_ms,omitempty"`
 	// TTLMs is the life of a hold, of a TH.ONCE id, and of a key that is set.
 	TTLMs int64 `json:"ttl_ms,omitempty"`
-	// HoldMs is the wait between a reservation and its settlement.
+	// HoldMs is the wait between a reservation and its settlement, or the length of a call.
 	HoldMs int64 `json:"hold_ms,omitempty"`
 	// AllKeys is the number of keys in a TH.ALL.
 	AllKeys int `json:"all_keys,omitempty"`
@@ -76,6 +76,9 @@ type Stream struct {
 	AllTogether bool `json:"all_together,omitempty"`
 	// Tagged puts each key's customer in braces, for a store with groups. The keys of one TH.ALL are one customer's.
 	Tagged bool `json:"tagged,omitempty"`
+	// Checks are the parts of a request or a call, and Raises is how often a call raises its hold.
+	Checks []Check `json:"checks,omitempty"`
+	Raises int     `json:"raises,omitempty"`
 	// Conflicting marks the streams whose share SetConflicts sets.
 	Conflicting bool `json:"conflicting,omitempty"`
 }
@@ -83,7 +86,7 @@ type Stream struct {
 // Op is a kind of request.
 type Op uint8
 
-// The ops. All but Settle can be named in a workload file.
+// The ops. All but Settle and Close can be named in a workload file.
 const (
 	Add Op = iota
 	Debit
@@ -96,11 +99,21 @@ const (
 	Incr
 	Set
 	Settle
+	// The rest have Checks.
+	WholeRequest
+	Hold
+	Close
 )
+
+func (op Op) hasChecks() bool { return op >= WholeRequest }
+
+// isSafeToRepeat reports whether all attempts at such a request take effect once together.
+func (op Op) isSafeToRepeat() bool { return op == Once || op.hasChecks() }
 
 var opsByName = map[string]Op{
 	"add": Add, "debit": Debit, "get": Get, "take": Take, "window": Window,
 	"reserve": Reserve, "all": All, "once": Once, "incr": Incr, "set": Set,
+	"request": WholeRequest, "call": Hold,
 }
 
 const maxAllKeys = 16
@@ -161,7 +174,7 @@ func (s *Stream) validate() error {
 	case s.FreshEveryS > 0 && s.Initial != 0:
 		return errors.New("fresh keys cannot be loaded beforehand, so initial must be 0")
 	}
-	return nil
+	return s.validateChecks()
 }
 
 func (s *Stream) has(op string) bool { return s.Ops[op] > 0 }

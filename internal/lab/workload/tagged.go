@@ -28,6 +28,9 @@ func (s *Stream) customerKeys() int {
 
 // appendTagged ends a key with the number of its customer's first key in braces, and its place after that one.
 func (p *plan) appendTagged(out []byte, number uint64, index uint32) []byte {
+	if p.checks != nil {
+		return p.appendCheckTagged(out, index)
+	}
 	place := uint64(index) % p.perCustomer
 	out = appendBase32(append(out, '{'), number-place, generationDigits+indexDigits)
 	return appendBase32(append(out, '}'), place, 1)

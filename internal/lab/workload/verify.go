@@ -55,6 +55,8 @@ func (w *worker) verify(f *flight) bool {
 		return ok && w.follows(p, f, balance, 0)
 	case Take, Window:
 		return r.count == 4 && p.limiterReplyFits(r, n)
+	case WholeRequest, Hold, Close:
+		return w.verifyChecks(p, f)
 	case All:
 		return r.count == 1+2*p.allKeys() && w.verifyAll(p, f)
 	}
@@ -73,11 +75,7 @@ func (w *worker) verifyDebit(p *plan, f *flight, granted, balance int64) bool {
 	case f.repeat:
 		return f.expect == 2*balance+granted || w.time > f.sent+p.ttlMs()*1e6/2 && w.doubtRepeat(f)
 	case f.Op == Reserve && granted == 1:
-		// Until it is settled, the hold may be open or may have lapsed.
-		w.books(f, 0).MayFall += n
-		settle := flight{Request: f.Request, due: w.time + p.HoldMs*1e6, expect: f.sent + p.ttlMs()*1e6 - holdMargin}
-		settle.Op, settle.held, settle.Amount = Settle, f.Amount, int32(f.id%uint64(n+1))
-		w.sequels[f.stream].push(settle)
+		w.settleLater(p, f)
 	case f.Op == Once && f.id%repeatOnceEvery == 0 && p.HoldMs == 0 && w.time-f.due < p.ttlMs()*1e6/4:
 		w.sequels[f.stream].push(flight{Request: f.Request, due: w.time, repeat: true, expect: 2*balance + granted})
 		fallthrough
@@ -85,6 +83,16 @@ func (w *worker) verifyDebit(p *plan, f *flight, granted, balance int64) bool {
 		w.books(f, 0).Moved -= granted * n
 	}
 	return verdictFits(granted, balance, n) && w.follows(p, f, balance, -granted*n)
+}
+
+// settleLater is for a reserve that was granted.
+func (w *worker) settleLater(p *plan, f *flight) {
+	n := int64(f.Amount)
+	// Until it is settled, the hold may be open or may have lapsed.
+	w.books(f, 0).MayFall += n
+	settle := flight{Request: f.Request, due: w.time + p.HoldMs*1e6, expect: f.sent + p.ttlMs()*1e6 - holdMargin}
+	settle.Op, settle.held, settle.Amount = Settle, f.Amount, int32(f.id%uint64(n+1))
+	w.sequels[f.stream].push(settle)
 }
 
 // doubtRepeat allows for a repeat so slow that its id may have been forgotten.
@@ -138,6 +146,10 @@ func (w *worker) doubt(f *flight) {
 		w.books(f, 0).MayRise += n
 	case Debit, Reserve, Once:
 		w.books(f, 0).MayFall += n
+	case WholeRequest:
+		for c, books := range w.counterBooks(&w.source.streams[f.stream], f) {
+			books.MayFall += f.amountFor(c)
+		}
 	case All:
 		for key := range w.source.streams[f.stream].allKeys() {
 			w.books(f, key).MayFall += n
