@@ -553,3 +553,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1550: [A label with the format and without the name](1550-a-format-without-a-name.md)
 - 1620: [Closing old stamps](1620-closing-old-stamps.md)
 - 1680: [Anchors that have only waited are tentative](1680-anchors-that-have-only-waited.md)
+- 1622: [The protocol's work for each command](1622-the-protocols-work-for-each-command.md)
+- 1621: [Roles that own their fields](1621-roles-that-own-their-fields.md)

@@ -61,6 +61,7 @@ type replay struct {
 	sessions   [edges]command.Numbering
 
 	decoder   *paxos.Decoder
+	keys      *paxos.Keys
 	admission *quota.Admission
 	executor  *executor.Executor
 
@@ -76,7 +77,7 @@ func newReplay(b *testing.B, name string) *replay {
 	spec.ScaleKeys(*replayScale)
 	r := &replay{
 		b: b, source: NewSource(spec, "replay"), perSecond: int(300_000 * *replayScale), now: 1_800_000_000 * command.Second,
-		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()),
+		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
 		Chunks: replica.Chunks, OffHeap: true, MaxMemoryBytes: int64(*replayScale * (6 << 30)),
@@ -197,9 +198,9 @@ func (r *replay) admit(commands []command.Command, allotment *quota.Allotment) {
 }
 
 func (r *replay) describe(commands []command.Command) (weight int) {
-	var keys paxos.Keys
+	r.keys.Reset()
 	for _, c := range commands {
-		each, err := r.decoder.Commands.Describe(c, &keys)
+		each, err := r.decoder.Commands.Describe(c, r.keys)
 		if weight += each; err != nil {
 			r.b.Fatal(err)
 		}

@@ -3,6 +3,7 @@ package paxos
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
@@ -159,10 +160,14 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	if b.barrier() && len(r.Rest()) > 0 {
 		b.format, b.era, b.inEra = format.Read(r), r.Uint(), true
 	}
-	b.spans, d.keys = make([]span, count), Keys{hash: d.HashKey, uses: make([]use, 0, count)}
+	if d.keys == nil {
+		d.keys = NewKeys(d.HashKey)
+	}
+	d.keys.Reset()
+	b.spans = make([]span, count)
 	for i := range b.spans {
 		c, first := r.Bytes(), len(d.keys.uses)
-		weight, err := d.Commands.Describe(c, &d.keys)
+		weight, err := d.Commands.Describe(c, d.keys)
 		if r.Require(err == nil); r.Err() != nil {
 			break
 		}
@@ -170,6 +175,6 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 		b.spans[i] = span{uint32(end - len(c)), uint32(end), uint32(weight)}
 		d.keys.endCommand(first)
 	}
-	b.uses = d.keys.uses
+	b.uses = slices.Clone(d.keys.uses)
 	return b
 }

@@ -25,9 +25,15 @@ const (
 
 // Keys gathers the keys that the commands of one batch use.
 type Keys struct {
-	hash keyed.Key
+	hash *keyed.Universal
 	uses []use
 }
+
+// NewKeys is for a Node with the given HashKey.
+func NewKeys(hashKey keyed.Key) *Keys { return &Keys{hash: hashKey.Universal()} }
+
+// Reset forgets the uses so far.
+func (k *Keys) Reset() { k.uses = k.uses[:0] }
 
 // Use says that the command uses a key.
 func (k *Keys) Use(key []byte, mode Mode) {

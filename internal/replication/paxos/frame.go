@@ -43,7 +43,7 @@ type Decoder struct {
 	// Commands and HashKey are as in the Node's Config.
 	Commands Commands
 	HashKey  keyed.Key
-	keys     Keys
+	keys     *Keys
 }
 
 // Frame parses what a Node's Outbox returned, and keeps slices of it.

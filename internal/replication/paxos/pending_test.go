@@ -74,7 +74,7 @@ func TestPendingSetFindsKeysAfterTheirNeighboursLeave(t *testing.T) {
 	var w pendingSet
 	held := map[uint32]*Batch{}
 	for range 20_000 {
-		key := uint32(rng.IntN(6))<<20 | 0xfffff - uint32(rng.IntN(3))
+		key := uint32(rng.IntN(24))<<20 | 0xfffff - uint32(rng.IntN(3))
 		b := &Batch{uses: []use{use(key)<<3 | use(Write) | useLast}}
 		if clean := !w.admit(b).empty(); clean != (held[key] == nil) {
 			t.Fatalf("key %x: clean is %v", key, clean)
@@ -119,5 +119,31 @@ func TestPendingSetGivesBackWhatABurstTook(t *testing.T) {
 	}
 	if w.used != 1 || len(w.cells) > 32 {
 		t.Errorf("%d keys in %d cells", w.used, len(w.cells))
+	}
+}
+
+// BenchmarkPendingSet gives the time for one use of a key, with so many others pending. A third are of hot keys.
+func BenchmarkPendingSet(b *testing.B) {
+	const batchUses = 128
+	for _, pending := range []int{2048, 32768} {
+		b.Run(strconv.Itoa(pending), func(b *testing.B) {
+			rng, batches := rand.New(rand.NewPCG(3, 0)), make([]Batch, 4096)
+			for i := range batches {
+				for range batchUses {
+					key := rng.Uint32()
+					if rng.IntN(3) == 0 {
+						key = key % 64 * 2654435761
+					}
+					batches[i].uses = append(batches[i].uses, use(key)<<useKeyShift|use(Write)|use(rng.IntN(2))*useLast)
+				}
+			}
+			var w pendingSet
+			for i := 0; b.Loop(); i++ {
+				if w.admit(&batches[i%len(batches)]); i >= pending/batchUses {
+					w.release(&batches[(i-pending/batchUses)%len(batches)])
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchUses), "ns/op")
+		})
 	}
 }
