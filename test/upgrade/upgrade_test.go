@@ -65,6 +65,7 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	u.install(previous, c.Replicas[:2]...)
 	c.requireOneState()
 	u.install(previous, c.Replicas[2:]...)
+	u.meter(c.Edges[0], "need format 8")
 	u.install(previous, c.Edges...)
 	c.awaitFormat(previous.newest)
 	c.requireOneState()
@@ -79,12 +80,15 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	c.start(c.Replicas[2], this)
 
 	t.Log("activating")
+	u.meter(c.Edges[0], "need format 8")
+	u.meter(c.Replicas[0], "need format 8")
 	u.load.activating.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	u.load.activated.Store(true)
 	mustRun(t, c.activation(this.newest)...)
 	c.awaitFormat(this.newest)
 	u.load.awaitAnswers()
+	u.meter(c.Edges[0], "[1 [1 3]]")
 	c.requireOneState()
 
 	t.Log("crashing replicas in turn")
@@ -117,6 +121,17 @@ func upgradeUnderLoad(t *testing.T, previous, this release) {
 	u.load.awaitRoutes()
 	u.load.audit()
 	c.requireOneState()
+}
+
+// meter sends a TH.HOLD in a pipeline, which an edge sends on as one transaction. Its neighbours must run whatever it gets.
+func (u upgrade) meter(p *local.Process, want string) {
+	u.t.Helper()
+	ctx, batch := u.t.Context(), connect(u.t, p).Pipeline()
+	batch.Set(ctx, "metered", 4, 0)
+	before, hold := batch.Incr(ctx, "metered"), batch.Do(ctx, "TH.HOLD", "call", 1000, "DEBIT", "metered", 2)
+	if batch.Exec(ctx); before.Val() != 5 || !strings.Contains(hold.String(), want) {
+		u.t.Fatalf("at %s: %v, and then %v", p.Name, before, hold)
+	}
 }
 
 // install restarts some processes in turn, as the runbook says.

@@ -25,8 +25,8 @@ func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 			continue
 		}
 		sent := l.copies.at(tag)
-		if sent.open = false; l.said.Format == 0 && sent.live() && sent.command.isChained() {
-			reply = command.ChainBroken // release 0.1 has taken it for a malformed command, which would pass for an outcome
+		if sent.open = false; l.said.Format == 0 && sent.live() {
+			reply = sent.command.replyOfFirstRelease(reply)
 		}
 		code := codeOf(reply)
 		if code != 0 && command.Reply(reply).IsHeldUp() {
