@@ -32,6 +32,12 @@ var grabs = map[string]func(m *Machine, prefix string, i int) command.Command{
 	"holds": func(_ *Machine, p string, i int) command.Command {
 		return parse(fmt.Sprintf("reserve %sbudget %0100d 1 999999", p, i))
 	},
+	"joint holds": func(_ *Machine, p string, i int) command.Command {
+		return parse(fmt.Sprintf("hold %s%0100d 999999 debit %[1]sbudget 1, window %[1]sw 1 999999 99999999", p, i))
+	},
+	"receipts": func(_ *Machine, p string, i int) command.Command {
+		return parse(fmt.Sprintf("close %s%0100d 999999 debit %[1]sx%[2]d 1", p, i))
+	},
 	"ids": func(_ *Machine, p string, i int) command.Command {
 		return parse(fmt.Sprintf("once %s%0100d 999999 debit %[1]sbudget 1", p, i))
 	},
@@ -66,6 +72,9 @@ func requireShareAndLittleMore(t *testing.T, newLanes func(*tenant.Set) *lanes) 
 	for kind, next := range grabs {
 		t.Run(kind, func(t *testing.T) {
 			l, i := newLanes(sharing(testShareBytes, "a:", "b:")), 0
+			if needsUpgrade(next(l.m, "a:", 1), l.m.format) {
+				t.Skip("this format does not have it")
+			}
 			l.do(parse("mset a:budget 1000000, b:budget 1000000"))
 			l.grab(kind, "a:", &i)
 			if used := l.usedBytes(0); used < testShareBytes-2000 || used > claim.Ceiling(testShareBytes) {

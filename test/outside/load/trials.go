@@ -45,6 +45,8 @@ func (ld *Load) trials() []trial {
 		{"envoy-limit", 500 * time.Millisecond, envoyLimit},
 		{"new-key-in-a-full-room", 20 * time.Millisecond, newKeyInAFullRoom},
 		{"huge-sum", 500 * time.Millisecond, hugeSum},
+		{"metered-call", 10 * time.Millisecond, meteredCall},
+		{"lapsed-call", 50 * time.Millisecond, lapsedCall},
 		// Each listing makes a barrier, and frequent ones would hide a command's stale time.
 		{"fresh-listing", 2 * time.Second, freshListing},
 	}

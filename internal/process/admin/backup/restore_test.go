@@ -231,3 +231,27 @@ func TestARestoreAfterALagEndsNoKeyEarly(t *testing.T) {
 		t.Errorf("a restore that was told to move nothing leaves the key %v", left)
 	}
 }
+
+func TestABackupKeepsJointHoldsAndTheirReceipts(t *testing.T) {
+	t.Parallel()
+	const centuryMs = 3_150_000_000_000
+	call := func(c *local.Cluster, amount int, head ...any) (verdict, balance, tokens, remaining any) {
+		args := append(head, "DEBIT", "b", amount, "TAKE", "t", amount, 100, centuryMs, "WINDOW", "w", amount, 100, centuryMs)
+		reply, err := connect(t, c.Replicas[0]).Do(t.Context(), args...).Slice()
+		must(t, err)
+		return reply[0], reply[1].([]any)[1], reply[2].([]any)[1], reply[3].([]any)[1]
+	}
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	must(t, connect(t, c.Replicas[0]).Set(t.Context(), "b", 100, 0).Err())
+	call(c, 7, "TH.CLOSE", "closed", "KEEP", 3_600_000)
+	call(c, 50, "TH.HOLD", "open", 3_600_000)
+	path, _ := save(t, c.Replicas[0])
+
+	c = localtest.Start(t, local.Config{Replicas: 1, Backup: path, ServeFlags: smallBounds})
+	if got := fmt.Sprint(call(c, 10, "TH.CLOSE", "open")); got != "1 83 83 83" {
+		t.Errorf("the close of a restored hold gets %s", got)
+	}
+	if got := fmt.Sprint(call(c, 7, "TH.CLOSE", "closed")); got != "0 93 93 93" {
+		t.Errorf("the repeat of a close from before the backup gets %s", got)
+	}
+}
