@@ -2,6 +2,7 @@ package examples
 
 import (
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,7 @@ func TestExamples(t *testing.T) {
 		"node-redis":         testNodeRedis,
 		"ioredis":            testIORedis,
 		"go":                 testMiddleware,
+		"metering":           testMetering,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -110,14 +112,45 @@ func testIORedis(t *testing.T, edge *local.Process) {
 	e.get("X-Api-Key: cy").expect(t, 429, "balance 50\n")
 }
 
-func testMiddleware(t *testing.T, edge *local.Process) {
-	program := filepath.Join(t.TempDir(), "middleware")
-	_, err := os.Stat("middleware/main.go") // so that go test does not reuse a result from before an edit
+func startGo(t *testing.T, edge *local.Process, name string) example {
+	program := filepath.Join(t.TempDir(), name)
+	_, err := os.Stat(name + "/main.go") // so that go test does not reuse a result from before an edit
 	must(t, err)
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "./middleware").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, "./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	e := newExample(t)
 	e.run(nil, program, "-tallyhouse", edge.Addr, "-listen", e.addr)
-	expectFiveAnHour(e, "RateLimit-Remaining", "%d")
+	return e
+}
+
+func testMiddleware(t *testing.T, edge *local.Process) {
+	expectFiveAnHour(startGo(t, edge, "middleware"), "RateLimit-Remaining", "%d")
+}
+
+func testMetering(t *testing.T, edge *local.Process) {
+	e := startGo(t, edge, "metering")
+	ask := func(words int) response {
+		return send(fmt.Sprint("http://", e.addr, "/?org=initech&team=lab&user=ann&words=", words), "say it again")
+	}
+	expectBalance := func(key string, n int) {
+		t.Helper()
+		send("http://"+edge.HTTP+"/v1/get?key="+url.QueryEscape(key), "").expect(t, 200, fmt.Sprintf(`"value":%d}`, n))
+	}
+	const org, team, user = "{initech}:budget", "{initech}:team:lab", "{initech}:user:ann"
+	topUp(t, edge, org, 10000)
+	topUp(t, edge, user, 10000)
+	ask(5).expect(t, 402, "") // the team has nothing, so nobody is charged
+	expectBalance(org, 10000)
+
+	// At 2 a token, a prompt of 3 and an answer of 250 cost 506. That takes two raises.
+	topUp(t, edge, team, 1000)
+	ask(250).expect(t, 200, "word250 \n[done]")
+	expectBalance(org, 9494)
+	expectBalance(team, 494)
+
+	// The team can pay for 200 more words, but not for 300.
+	ask(250).expect(t, 200, "word200 \n[out of quota]")
+	expectBalance(user, 9088)
+	expectBalance(team, 88)
 }
