@@ -185,7 +185,9 @@ func (c *clients) burst() {
 	for range 1 + c.rand.IntN(5) {
 		c.after(c.upTo(2*c.delay+c.jitter), func() {
 			if conn, s := c.conn(), c.command(); conn != nil && !c.stopped && !c.crowded(s) {
-				conn.send(s.args, s.command)
+				if conn.send(s.args, s.command); conn.direct == nil && c.chance(0.3) {
+					c.pipeline(conn)
+				}
 			}
 		})
 	}

@@ -16,8 +16,8 @@ import (
 type request struct {
 	conn *conn
 	args []string
-	// command is what the replicas see: for a run of adds, their sum.
-	command command.Command
+	// command is what the replicas see: for a run of adds, their sum. asked is what the client sent.
+	command, asked command.Command
 	// ticket is set on the oldest of the requests that were sent as one.
 	ticket *order.Ticket
 	// members, on each of them, lists them all.
@@ -48,7 +48,8 @@ type conn struct {
 	submit func(submit.Pack)
 	broken bool
 	// direct is nil for a connection through an edge.
-	direct *machine
+	direct   *machine
+	chaining chaining
 }
 
 // dial connects straight to a machine's process. It returns nil if there is none.
@@ -74,12 +75,14 @@ func (c *conn) send(args []string, cmd command.Command) *request {
 	tag := uint64(len(w.requests))
 	w.requests = append(w.requests, r)
 	w.tracef("request %d on connection %d: %v", tag, c.number, args)
-	c.gate.Admit(tag, cmd)
+	c.chaining.backlog = append(c.chaining.backlog, tag)
+	r.asked = cmd
 	c.release()
 	return r
 }
 
 func (c *conn) release() {
+	c.admitBacklog()
 	for t := c.gate.Release(); t != nil; t = c.gate.Release() {
 		tag := t.Tags()[0]
 		leader := c.w.requests[tag]
@@ -111,12 +114,13 @@ func (c *conn) hear(replies submit.Pack) {
 			w.failf("request %d was answered twice: %v and %v", tag, first.reply, command.Reply(reply))
 			return
 		}
-		if c.learn(tag, reply) {
+		if c.breaksChain(tag, reply) || c.learn(tag, reply) {
 			continue
 		}
 		for tag, reply := range first.ticket.Replies(reply) {
 			r := w.requests[tag]
 			r.reply, r.answeredAt = bytes.Clone(reply), w.now
+			c.chaining.admitted--
 			w.tracef("reply %d: %v", tag, r.reply)
 		}
 		if first.reply.Code() == command.CodeSessionExpired {

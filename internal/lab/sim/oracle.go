@@ -172,7 +172,10 @@ func (o *oracle) firstApplied(c *proposal) {
 	if !o.submitted[id] {
 		o.w.failf("%v was learned, and nobody had proposed it", c)
 	}
-	if n, inner, numbered := c.Numbering(); numbered {
+	for range c.Predecessors {
+		o.w.reached["applied a command that named a predecessor"]++
+	}
+	if n, inner, numbered := c.Numbering(); numbered && !n.Chained { // any copy of a chained one may be the one that runs
 		a := attempt{n.Session, n.Number, string(inner)}
 		if o.attempts[a] {
 			o.w.reached["applied a second copy of a numbered command"]++

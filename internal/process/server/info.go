@@ -78,6 +78,8 @@ func edgeInfo(s edge.Stats) []resp.Field {
 		field("commands_shed", s.Shed),
 		field("commands_unknown", s.Unknown),
 		field("commands_resent", s.Hedges+s.Probes+s.Reroutes+s.Retries),
+		field("commands_chained", s.Chained),
+		field("chains_broken", s.ChainsBroken),
 		field("packs", s.Packs),
 		field("queued", s.Queued),
 		field("in_flight", s.InFlight),

@@ -83,6 +83,7 @@ type Edge struct {
 	notReady    atomic.Value // a health.Reason
 	clusterName atomic.Uint64
 	format      atomic.Uint32
+	chains      atomic.Bool
 	clockOffset atomic.Int64 // the cluster's Unix nanoseconds at start; 0 if unknown
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.
@@ -151,6 +152,9 @@ func (e *Edge) now() time.Duration { return time.Since(e.start) }
 
 // OrdersWrites is false: a hedged command may overtake an earlier one.
 func (e *Edge) OrdersWrites() bool { return false }
+
+// Chains implements submit.Chainer.
+func (e *Edge) Chains() bool { return e.chains.Load() }
 
 // Ready reports whether some replica can serve, and the edge is not draining.
 func (e *Edge) Ready() bool { return e.ready.Load() && !e.inbox.refusing.Load() }

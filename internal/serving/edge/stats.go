@@ -58,6 +58,7 @@ func (s *Stats) add(g *session.Stats) {
 	s.Commands, s.Shed, s.Unknown = s.Commands+g.Commands, s.Shed+g.Shed, s.Unknown+g.Unknown
 	s.Packs, s.Sessions, s.Suspicions = s.Packs+g.Packs, s.Sessions+g.Sessions, s.Suspicions+g.Suspicions
 	s.Hedges, s.Probes, s.Reroutes, s.Retries = s.Hedges+g.Hedges, s.Probes+g.Probes, s.Reroutes+g.Reroutes, s.Retries+g.Retries
+	s.Withdrawals, s.Chained, s.ChainsBroken = s.Withdrawals+g.Withdrawals, s.Chained+g.Chained, s.ChainsBroken+g.ChainsBroken
 	s.Queued, s.InFlight, s.Limit = s.Queued+g.Queued, s.InFlight+g.InFlight, s.Limit+g.Limit
 	s.Overloaded, s.RoundTrip = s.Overloaded || g.Overloaded, max(s.RoundTrip, g.RoundTrip)
 	s.Waits.Add(g.Waits)

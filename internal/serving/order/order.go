@@ -18,6 +18,8 @@
 // always go, and nothing deadlocks. Each step costs a constant for each key,
 // however deep the pipeline.
 //
+// An edge can keep the order itself, with no wait at all. chain.go says when a connection leaves it to that.
+//
 // The package does no I/O, and the same calls always give the same results.
 package order
 
@@ -46,6 +48,8 @@ type Gate struct {
 	found    []*queue // of those touches
 	admitted uint64
 	bytes    int // of all tickets
+
+	conflicted bool
 }
 
 // Admit copies the connection's next command, to come out of Release now or
@@ -64,9 +68,11 @@ func (g *Gate) admit(tag uint64, cmd command.Command, roams bool) (held bool) {
 	}
 	defer clear(g.touches) // they point into the caller's buffer
 
-	g.found = g.found[:0]
+	g.found, g.conflicted = g.found[:0], false
 	for i := range g.touches {
-		g.found = append(g.found, g.queues.get(queueName(&g.touches[i])))
+		q := g.queues.get(queueName(&g.touches[i]))
+		g.conflicted = g.conflicted || q.last != nil && q.mode.Conflicts(g.touches[i].Mode)
+		g.found, q.mode = append(g.found, q), g.touches[i].Mode
 	}
 	blocker := youngest(g.found)
 	if blocker != nil && g.combine(blocker, tag, cmd) {

@@ -16,7 +16,8 @@ type queue struct {
 	hash        uint64
 	next        *queue // in its bucket, or in the list of the spare
 	last        *place
-	placeholder place // the first place, once its ticket has been swapped
+	mode        command.Mode // of the last command
+	placeholder place        // the first place, once its ticket has been swapped
 }
 
 // queueTable finds the queue of a key. Nearly every command adds a queue and

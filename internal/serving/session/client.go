@@ -12,6 +12,7 @@
 //     ones if there are any. A script goes to its key's replica instead (home.go).
 //   - session.go: on its way out a write is given a number in a client session.
 //     The state machine runs each number once, so copies are harmless.
+//   - chain.go: if its source wants order, it names the commands that must run before it.
 //   - dates.go: a try with an id or a hold is dated too, by the cluster's time when it came.
 //   - guests.go: on an edge, a user who needs more than a little has sessions, and a part of the links, of its own.
 //   - link.go, hedge.go: if its replica goes quiet while others answer, a copy
@@ -24,7 +25,7 @@
 //   - cluster.go: only the cluster that most of the addresses lead to is used at all.
 //   - ready.go: if writes do nothing but fail, the client says that it is not ready.
 //
-// The client does not order commands, not even those of one source: a copy may
+// Outside a chain the client does not order commands, not even those of one source: a copy may
 // overtake anything. A caller that needs two commands in order waits for the
 // first one's answer. After that no copy of it can run again.
 //
@@ -140,6 +141,7 @@ type Client struct {
 	clockSince  time.Duration // when that was first heard
 	readings    readings
 	scratch     []byte
+	linking     linking
 
 	out   Effects
 	stats Stats

@@ -39,6 +39,9 @@ type world struct {
 	newShare float64
 	// mischief is the chance of each kind of accident, for each pack or command.
 	mischief float64
+	// inOrder leaves out the jitter, by which a replica's packs pass each other.
+	inOrder bool
+	steps   time.Duration
 
 	sources    [64]Source
 	timeout    time.Duration
@@ -166,6 +169,11 @@ func (w *world) flush() {
 		w.travel(i, func() { w.tell(i, connection, func() { w.Pong(w.now, i, w.pong(i)) }) })
 	}
 	for _, answer := range out.Answers {
+		if hear, ok := answer.Source.Owner.(func(submit.Pack)); ok {
+			replies := bytes.Clone(answer.Replies)
+			w.at(w.now, func() { hear(replies) })
+			continue
+		}
 		for tag, reply, rest, ok := answer.Replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 			r := &w.requests[tag]
 			if r.reply != nil || answer.Source != &w.sources[int(tag)%len(w.sources)] {
@@ -178,9 +186,17 @@ func (w *world) flush() {
 
 func (w *world) accident() bool { return w.random.Float64() < w.mischief }
 
+func (w *world) jitterOf(most time.Duration) time.Duration {
+	if w.inOrder {
+		w.steps++ // the agenda keeps no order among equal times
+		return w.steps
+	}
+	return time.Duration(w.random.Int64N(int64(most)))
+}
+
 // travel carries a message to or from a replica, once that is not frozen.
 func (w *world) travel(i int, arrive func()) {
-	delay := 100*time.Microsecond + time.Duration(w.random.Int64N(100_000))
+	delay := 100*time.Microsecond + w.jitterOf(100*time.Microsecond)
 	switch {
 	case w.accident():
 		return
@@ -217,7 +233,7 @@ func (w *world) propose(i, connection int, commands submit.Pack) {
 	}
 	chosen := w.now
 	if refuses == 0 {
-		chosen = w.busyUntil + w.replicas[i].slowness + ms + time.Duration(w.random.Int64N(int64(ms/2)))
+		chosen = w.busyUntil + w.replicas[i].slowness + ms + w.jitterOf(ms/2)
 	}
 	w.at(chosen, func() { w.decide(i, connection, quick, refuses) })
 	w.at(max(chosen, w.electedAt)+ms, func() { w.decide(i, connection, hot, refuses) })

@@ -42,12 +42,16 @@ type pending struct {
 	// date is as in submit.Terms if it may reserve, and otherwise zero.
 	date command.Time
 
+	// chain is nil unless it must keep its place, behind those in after.
+	chain *chain
+	after []predecessor
+
 	attempts
 }
 
 // attempts is what a command gathers from its first sending on.
 type attempts struct {
-	session *session // nil for a read, and for a command that came numbered
+	session *session // nil for a read that is not chained, and for a command that came numbered
 	number  uint64
 	read    bool
 	// sentFor is the guest who is named with a read, or with a lodger's write.
@@ -73,7 +77,9 @@ type attempts struct {
 
 func (cmd *pending) mayRun() bool { return !cmd.read && (cmd.open > 0 || cmd.doubtful) }
 
-func (cmd *pending) isChained() bool { return command.Command(cmd.body).IsChained() }
+func (cmd *pending) isChained() bool {
+	return cmd.chain != nil || command.Command(cmd.body).IsChained()
+}
 
 // ref points at a command, and notices when that has been answered.
 type ref struct {
@@ -118,8 +124,14 @@ func (c *Client) fly(cmd *pending, sign int) {
 
 // finish gives a command its one answer, and forgets it.
 func (c *Client) finish(cmd *pending, reply []byte) {
+	ch := cmd.chain
+	if ch != nil && !cmd.provesItsPlace(reply) {
+		c.breakChain(ch)
+	}
 	c.queue.Reply(cmd.source, cmd.tag, reply)
-	c.forget(cmd)
+	if c.forget(cmd); ch != nil {
+		c.trimChain(ch)
+	}
 }
 
 // forget gives back all that a command holds.
@@ -135,7 +147,7 @@ func (c *Client) forget(cmd *pending) {
 	if cap(cmd.body) > shortBody && c.longBytes > c.config.MaxBytes/longShare {
 		c.setBody(cmd, nil)
 	}
-	*cmd = pending{body: cmd.body[:0], life: cmd.life + 1, next: c.spare}
+	*cmd = pending{body: cmd.body[:0], after: cmd.after[:0], life: cmd.life + 1, next: c.spare}
 	c.spare = cmd
 }
 

@@ -63,14 +63,14 @@ func (c *Client) invite(cmd *pending) {
 }
 
 // accountOf returns the account in whose sessions a write goes.
-func (c *Client) accountOf(now time.Duration, cmd *pending) *account {
-	g, owner := &c.guests, cmd.holding.Guest
+func (c *Client) accountOf(now time.Duration, user *admit.Holding, source *Source) *account {
+	g, owner := &c.guests, user.Guest
 	if owner == command.Nobody {
 		return &c.own
 	}
 	a := g.byOwner[owner]
 	if a == nil {
-		if a = (&account{owner: owner, guest: cmd.source.User()}); g.byOwner == nil {
+		if a = (&account{owner: owner, guest: source.User()}); g.byOwner == nil {
 			g.byOwner = map[command.Owner]*account{}
 		}
 		g.byOwner[owner], g.all = a, append(g.all, a)
@@ -132,9 +132,9 @@ func (c *Client) tendAccount(now time.Duration, a *account) (empty bool) {
 
 // lodgerHasRoom reports whether a user may send a command. The replicas hold other guests to their
 // shares, but a lodger's replies are kept in the edge's, so the edge must limit them.
-func (c *Client) lodgerHasRoom(now time.Duration, user *admit.Holding, cmd command.Command) bool {
+func (c *Client) lodgerHasRoom(now time.Duration, user *admit.Holding, cmd command.Command, chained bool) bool {
 	a := c.guests.byOwner[user.Guest]
-	if a == nil || now >= a.refusedUntil || cmd.Kind() == command.KindNumbered || cmd.IsRead() {
+	if a == nil || now >= a.refusedUntil || cmd.Kind() == command.KindNumbered || cmd.IsRead() && !chained {
 		return true
 	}
 	all, long := 0, 0

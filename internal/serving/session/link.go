@@ -83,6 +83,8 @@ type link struct {
 	outgoing Send
 	named    []Send
 	sent     uint64
+	// chains counts those that keep to this link.
+	chains int
 	// carriesID means that one of them has a try with an id.
 	carriesID bool
 }
@@ -103,16 +105,22 @@ func (s *Send) takes(owner command.Owner, date command.Time) bool {
 	return s.For == owner && (date == 0 || s.Date == 0 || s.Date == date)
 }
 
-// packFor returns the next pack of an owner's commands of some date, which may be zero.
-func (l *link) packFor(owner command.Owner, date command.Time) *Send {
-	if l.outgoing.takes(owner, date) {
-		return &l.outgoing
-	}
-	for i := range l.named {
-		if l.named[i].takes(owner, date) {
-			return &l.named[i]
+// packFor returns the pack in which a command goes. A chained one must not pass a pack that may have its predecessors.
+func (l *link) packFor(cmd *pending) *Send {
+	for i := len(l.named) - 1; i >= 0; i-- {
+		if pack := &l.named[i]; pack.takes(cmd.sentFor, cmd.date) {
+			return pack
+		} else if cmd.chain != nil && pack.For == cmd.sentFor {
+			return l.newPack(cmd.sentFor)
 		}
 	}
+	if l.outgoing.takes(cmd.sentFor, cmd.date) {
+		return &l.outgoing
+	}
+	return l.newPack(cmd.sentFor)
+}
+
+func (l *link) newPack(owner command.Owner) *Send {
 	l.named = slices.Grow(l.named, 1)[:len(l.named)+1]
 	pack := &l.named[len(l.named)-1]
 	*pack = Send{Replica: l.replica, For: owner, Commands: pack.Commands[:0]}

@@ -12,6 +12,7 @@ func (c *Client) giveBack(now time.Duration) {
 		return
 	}
 	c.givenBackAt, c.flying = now, append([]ref(nil), c.flying...)
+	c.linking = linking{}
 	for c.spare != nil {
 		cmd := c.spare
 		c.setBody(cmd, nil)

@@ -19,6 +19,7 @@ type Source = admit.Source
 // Submit copies valid commands. Each gets exactly one answer under its tag.
 func (c *Client) Submit(now time.Duration, source *Source, commands submit.Pack, terms submit.Terms) {
 	terms.Timeout = min(terms.Timeout, timeouts.LongestDeadline)
+	noteChain(source, terms.Chain)
 	c.queue.Submit(now, source, commands, terms)
 }
 
@@ -58,23 +59,26 @@ func (c *Client) maySend(credit int) bool {
 }
 
 // nextQueued takes the command whose turn it is, or returns nil if none is left.
-// It passes over the sources whose calls must wait.
-func (c *Client) nextQueued(now time.Duration) *pending {
+// It passes over the sources whose commands must wait. turn is the link whose pack is being filled.
+func (c *Client) nextQueued(now time.Duration, turn *link) *pending {
 	for next, ok := c.queue.Next(now); ok; next, ok = c.queue.Next(now) {
+		ch := chainOf(next.Source)
+		if ch != nil && ch.broken {
+			c.refuseQueued(&next, command.ChainBroken)
+			continue
+		}
 		undatable := c.cameBeforeTheTime(next.Body, next.ArrivedAt)
 		next.Date, ok = c.dateOfReserve(now, next)
 		if undatable || !ok {
-			c.queue.Reply(next.Source, next.Tag, command.HeldUp)
-			c.queue.Served(next.Cost)
-			c.queue.Take()
+			c.refuseQueued(&next, command.HeldUp)
 			continue
 		}
 		hasCall, runnerBytes := command.Command(next.Body).HasCall(), 0
 		if hasCall || len(next.Body) > shortBody && command.Command(next.Body).MayNeedRunner() {
 			runnerBytes = len(next.Body) + commandOverhead
 		}
-		crowdsLodging := next.Holding.Guest != command.Nobody && !c.lodgerHasRoom(now, next.Holding, next.Body)
-		if crowdsLodging || runnerBytes > 0 && !c.linksHaveRoom(next.Holding) {
+		crowdsLodging := next.Holding.Guest != command.Nobody && !c.lodgerHasRoom(now, next.Holding, next.Body, ch != nil)
+		if crowdsLodging || runnerBytes > 0 && !c.linksHaveRoom(next.Holding) || ch != nil && !c.findPlace(now, ch, &next, turn) {
 			c.queue.Postpone()
 			continue
 		}
@@ -84,7 +88,9 @@ func (c *Client) nextQueued(now time.Duration) *pending {
 			continue
 		}
 		cmd := c.newCommand(next, runnerBytes)
-		cmd.inCallLimit = inCallLimit
+		if cmd.inCallLimit = inCallLimit; ch != nil {
+			c.join(ch, cmd)
+		}
 		if cmd.holding.Bytes > littleBytes {
 			c.makeGuest(cmd)
 		} else if hasCall {
@@ -94,4 +100,10 @@ func (c *Client) nextQueued(now time.Duration) *pending {
 		return cmd
 	}
 	return nil
+}
+
+func (c *Client) refuseQueued(next *admit.Command, refusal command.Reply) {
+	c.queue.Reply(next.Source, next.Tag, refusal)
+	c.queue.Served(next.Cost)
+	c.queue.Take()
 }

@@ -96,6 +96,10 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.withdrawn(cmd)
 		return
 	}
+	if cmd.chain != nil && !cmd.mayRun() && asksForNewNumber(reply) {
+		c.passVerdict(cmd, reply)
+		return
+	}
 	if command.Reply(reply).IsCrowded() {
 		c.crowded(now, cmd, from, reply)
 		return

@@ -127,7 +127,9 @@ func (c *Client) giveUp(now time.Duration, cmd *pending) {
 	if cmd.session != nil && !cmd.isCrowdedGuest() {
 		c.failures.add(now, whyFailed(cmd))
 	}
-	if cmd.mayRun() {
+	if cmd.mayRun() && command.Command(cmd.body).IsRead() {
+		cmd.refusal = nil // it is chained, and a refusal might have it repeated behind its followers
+	} else if cmd.mayRun() {
 		c.stats.Unknown++
 		c.finish(cmd, replyUnknown)
 		return

@@ -58,8 +58,8 @@ func (c *Client) PackInterval() time.Duration {
 func (c *Client) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
 	overdueAt := now + c.overdueAfter(1)
-	for first := true; len(l.outgoing.Commands) < full && c.maySend(most); first = false {
-		cmd := c.nextQueued(now)
+	for probed := false; len(l.outgoing.Commands) < full && c.maySend(most); {
+		cmd := c.nextQueued(now, l)
 		if cmd == nil {
 			return
 		}
@@ -69,19 +69,31 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 		c.fly(cmd, +1)
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
-		to := cmp.Or(c.home(now, cmd), l)
+		to := c.firstLink(now, cmd, l)
 		if c.appendCopy(now, cmd, to); to != l || !l.outgoing.takes(cmd.sentFor, cmd.date) {
 			full -= len(cmd.body)
 		}
 		cmd.retryAt = overdueAt
-		if first {
+		if !probed && len(cmd.after) == 0 {
 			c.probe(now, cmd)
+			probed = true
 		}
 	}
 }
 
-// send gives a link another copy of a command.
+// firstLink returns where a command's first copy goes, if it is some link's turn.
+func (c *Client) firstLink(now time.Duration, cmd *pending, turn *link) *link {
+	if cmd.chain != nil {
+		return cmd.chain.link
+	}
+	return cmp.Or(c.home(now, cmd), turn)
+}
+
+// send gives a link another copy of a command, unless its chain has moved to one that is as good.
 func (c *Client) send(now time.Duration, cmd *pending, l *link) {
+	if cmd.chain != nil {
+		l = cmd.chain.together(now, cmd, l)
+	}
 	c.appendCopy(now, cmd, l)
 	cmd.retryAt = now + c.overdueAfter(cmd.sends)
 }
@@ -93,7 +105,7 @@ func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {
 	cmd.asked |= l.bit()
 
 	tag := l.copies.push(sentCopy{ref: ref{cmd, cmd.life}, sentAt: now, open: true})
-	pack := l.packFor(cmd.sentFor, cmd.date)
+	pack := l.packFor(cmd)
 	pack.Commands, pack.Date = pack.Commands.Append(tag, c.encode(cmd, l)), cmp.Or(pack.Date, cmd.date)
 	l.sent++
 	l.carriesID = l.carriesID || cmd.hasID

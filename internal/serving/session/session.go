@@ -64,16 +64,20 @@ func (s *session) acknowledge(number uint64) {
 // a command that has one belongs to the session of a client further out.
 func (c *Client) number(now time.Duration, cmd *pending) {
 	body := command.Command(cmd.body)
-	switch cmd.read = body.IsRead(); {
+	switch cmd.read = cmd.chain == nil && body.IsRead(); {
 	case cmd.read:
 		if cmd.holding.Guest != command.Nobody && body.MayNeedRunner() {
 			cmd.sentFor = cmd.holding.Guest
 		}
 	case body.Kind() != command.KindNumbered:
-		cmd.session = c.sessionWithRoom(now, c.accountOf(now, cmd))
+		if cmd.chain != nil {
+			cmd.session = cmd.chain.session
+		} else {
+			cmd.session = c.sessionWithRoom(now, c.accountOf(now, cmd.holding, cmd.source))
+		}
 		cmd.number = cmd.session.finished.push(false) + 1
 		if s := cmd.session; s.account.isLodging {
-			if cmd.sentFor = cmd.holding.Guest; mayGetLongReply(body) {
+			if cmd.sentFor = cmd.holding.Guest; cmd.chain == nil && mayGetLongReply(body) {
 				s.long = append(s.long, cmd.number)
 			}
 		}
@@ -176,6 +180,8 @@ func (c *Client) encode(cmd *pending, to *link) []byte {
 		c.scratch = cmd.appendWithdrawal(c.scratch[:0])
 	case s == nil:
 		return cmd.body
+	case cmd.chain != nil:
+		c.scratch = c.appendChained(c.scratch[:0], cmd)
 	default:
 		c.scratch = command.AppendNumbered(c.scratch[:0], cmd.body, s.id, cmd.number, s.finished.first)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // onlySlowed reports whether a refusal must be kept from a command's caller. A deep
@@ -29,6 +30,10 @@ func (c *Client) awaitRoom(now time.Duration, cmd *pending) {
 // requeue lets the credit and the call limit decide when a command goes again. Every
 // copy must have been refused, since it will have a new number.
 func (c *Client) requeue(now time.Duration, cmd *pending) {
+	if cmd.chain != nil {
+		c.finish(cmd, command.ChainBroken)
+		return
+	}
 	c.queue.Requeue(now, cmd.source, submit.Pack(nil).Append(cmd.tag, cmd.body), cmd.arrivedAt, cmd.date)
 	c.forget(cmd)
 }

@@ -22,6 +22,8 @@ type Stats struct {
 	Suspicions uint64 // times that a replica was found slow
 
 	Withdrawals uint64 // commands that were refused while a copy was in doubt
+	// Chained counts the commands that were sent in chains, and ChainsBroken those chains that ended for a refusal or a failure.
+	Chained, ChainsBroken uint64
 
 	// Waits is the time from arrival to outcome of each submitted command that got one.
 	Waits latency.Histogram

@@ -46,7 +46,11 @@ func (c *Client) withdrawn(cmd *pending) {
 	}
 }
 
+// passVerdict gives none to a chained command, which may have been judged before its predecessors ran.
 func (c *Client) passVerdict(cmd *pending, verdict []byte) {
+	if cmd.chain != nil {
+		verdict = command.ChainBroken
+	}
 	c.queue.Served(cmd.cost) // it took a place in flight, so the credit must allow for it
 	c.finish(cmd, verdict)
 }

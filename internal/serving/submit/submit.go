@@ -35,6 +35,12 @@ type Backend interface {
 	OrdersWrites() bool
 }
 
+// Chainer is a Backend that can take a Terms.Chain.
+type Chainer interface {
+	// Chains reports whether a chain would succeed now. It must be quick.
+	Chains() bool
+}
+
 // Source is one conversation with a backend.
 type Source interface {
 	// Submit copies the commands, which must be valid, and returns without
@@ -88,6 +94,10 @@ type Terms struct {
 	// Persistent asks an edge not to give up with UNKNOWN on a write that may have run, but to repeat it under
 	// its number until it has an outcome or its session has ended. Timeout still holds for one that surely has not run.
 	Persistent bool
+	// Chain, unless zero, asks a Chainer to keep these commands in order on each key, behind the source's earlier ones of
+	// that Chain. It may change only while nothing is unanswered, and each command must be one that MayBeChained.
+	// One that is answered ChainBroken has not run, nor will any later one on its keys. They need another Chain, or none.
+	Chain uint32
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int

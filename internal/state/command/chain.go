@@ -31,10 +31,10 @@ var Withdrawn = AppendError(nil, CodeTryAgain, "the command was withdrawn; it di
 // IsWithdrawn reports that reply.
 func (r Reply) IsWithdrawn() bool { return bytes.Equal(r, Withdrawn) }
 
-// MayBeChained reports whether AppendChained takes a valid command.
+// MayBeChained reports whether AppendChained takes a valid command. It must have a key, and a short reply.
 func (c Command) MayBeChained() bool {
 	switch c.Kind() {
-	case KindNumbered, KindCall, KindCommit, KindInspect:
+	case KindNumbered, KindCall, KindCommit, KindInspect, KindForget:
 		return false
 	case KindMulti:
 		return len(c) <= maxChainedBytes && string(c) != DoNothing && !c.HasCall()

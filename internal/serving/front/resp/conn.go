@@ -83,6 +83,7 @@ func newConn(s *Server, socket *poll.Conn, place *share.Claim, id uint64) *conn 
 	}
 	c.inbox.socket = socket
 	c.pipe.budget, c.pipe.sawError = c, c.noteError
+	c.pipe.chainer, _ = s.config.Backend.(submit.Chainer)
 	c.pipe.gate.Store = s.config.Store
 	c.pipe.gate.OrdersWrites, c.pipe.isExpired = s.config.Backend.OrdersWrites(), c.isExpired
 	return c

@@ -82,7 +82,7 @@ func isLong(reply command.Reply, commandBytes int) bool {
 
 // waitsForRoom reports that commands which have been read cannot be sent yet.
 func (p *pipeline) waitsForRoom() bool {
-	return len(p.parked) > 0 || p.backlog > 0 || p.mustRestart || p.roamers.learned
+	return len(p.parked) > 0 || p.backlog > 0 || p.mustRestart || p.mustResend
 }
 
 // nextTicket returns a ticket that may be sent now, or nil.
@@ -98,7 +98,7 @@ func (p *pipeline) nextTicket() *order.Ticket {
 			return t
 		case t != nil:
 			p.parked = append(p.parked, t)
-		case p.inFlight == 0 && (p.mustRestart || p.roamers.learned || len(p.parked) > 0):
+		case p.inFlight == 0 && (p.mustRestart || p.mustResend || len(p.parked) > 0):
 			p.restart()
 		case p.backlog == 0 || !p.admitBacklog():
 			return nil
@@ -113,7 +113,7 @@ func (p *pipeline) findRoom(t *order.Ticket) bool {
 		s := p.slot(tag)
 		lacksRoom = lacksRoom || s.room.showsValue && !s.room.careful
 	}
-	if !lacksRoom {
+	if !lacksRoom || p.chained() { // whose replies are all short
 		return true
 	}
 	switch first := p.slot(tags[0]); {
@@ -157,7 +157,7 @@ func (p *pipeline) freeRoom(s *slot) {
 // mustRepeat reports whether to throw away the reply to the commands that were sent
 // as one, of which the oldest has that tag. They have then changed nothing.
 func (p *pipeline) mustRepeat(tag uint64, reply command.Reply) bool {
-	if len(reply) < len(command.RunnerBusy) { // nearly all are, and so neither long nor that
+	if len(reply) < len(command.RunnerBusy) || p.chained() { // nearly all are, and so neither long nor that
 		return false
 	}
 	s, copies, cmd := p.slot(tag), 1, p.command(tag)
@@ -190,7 +190,7 @@ func (p *pipeline) restart() {
 		p.freeRoom(p.slot(tag))
 	}
 	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}
-	p.parked, p.mustRestart, p.roamers.learned, p.backlog = nil, false, false, p.depth()
+	p.parked, p.mustRestart, p.mustResend, p.backlog = nil, false, false, p.depth()
 }
 
 // admitBacklog puts commands in the gate while there is room for their replies, and reports whether there were any.
@@ -205,7 +205,7 @@ func (p *pipeline) admitBacklog() (admitted bool) {
 			break
 		}
 		// Room is asked even where the reply will be short, which keeps the runner from filling.
-		if s.room.viaRunner && !p.setRoomAside(s, 1, tag == p.head && p.budget.keepsUp()) {
+		if s.room.viaRunner && !p.chained() && !p.setRoomAside(s, 1, tag == p.head && p.budget.keepsUp()) {
 			p.slowed = p.slowed || p.tail <= p.carefulUntil
 			break
 		}

@@ -24,6 +24,11 @@ const noReserve time.Duration = math.MaxInt64
 // order asked. It does no I/O: the connection gives takeReady to the backend, and out to the socket.
 type pipeline struct {
 	gate order.Gate
+	// chainer is nil unless the backend is one.
+	chain   order.Chain
+	chainer submit.Chainer
+	// mustResend means that a command has to be sent again, with more keys or because its chain has broken.
+	mustResend bool
 	slots
 
 	ready submit.Pack
@@ -150,9 +155,13 @@ func (p *pipeline) complete(tag uint64, reply command.Reply) {
 		p.mustRestart, p.seen = true, true
 		return
 	}
+	if p.chained() && reply.IsChainBroken() {
+		p.breakChain()
+		return
+	}
 	if s.room.roams {
 		if reply = p.learn(tag, t, reply); reply == nil {
-			p.roamers.learned = true
+			p.mustResend = true
 			return
 		}
 	}
@@ -256,7 +265,7 @@ func (p *pipeline) shrink() bool {
 func (p *pipeline) reset() {
 	*p = pipeline{
 		gate: order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}, longReplies: longReplies{budget: p.budget},
-		resends: p.resends, sawError: p.sawError, isExpired: p.isExpired,
+		chain: p.chain, chainer: p.chainer, resends: p.resends, sawError: p.sawError, isExpired: p.isExpired,
 	}
 }
 

@@ -56,8 +56,6 @@ type roamers struct {
 	bytes int
 	// inGate says which sort of command the gate holds.
 	inGate bool
-	// learned means that a command has to be sent again, with more keys.
-	learned bool
 	// triedUntil is the tag after the last that has gone for keys. Later commands stay out of the gate while several
 	// before it are unanswered. They would join those in a transaction, and get it aborted again for keys of their own.
 	triedUntil uint64
@@ -101,7 +99,7 @@ func (p *pipeline) mayEnter(tag uint64, s *slot) bool {
 	if tried := p.roamers.triedUntil; tag >= tried && p.head+1 < tried {
 		return false
 	}
-	return s.room.roams == p.roamers.inGate || tag == p.head
+	return (s.room.roams == p.roamers.inGate || tag == p.head) && p.steer(tag, s)
 }
 
 // enter gives a command to the gate, and reports whether it has to wait there.
@@ -109,7 +107,7 @@ func (p *pipeline) enter(tag uint64, s *slot, cmd command.Command) (held bool) {
 	if p.roamers.inGate = s.room.roams; s.room.roams {
 		return p.gate.AdmitRoaming(tag, p.withLearnedKeys(tag))
 	}
-	return p.gate.Admit(tag, cmd)
+	return p.admit(tag, cmd)
 }
 
 func (p *pipeline) withLearnedKeys(tag uint64) command.Command {

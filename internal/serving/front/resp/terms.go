@@ -177,6 +177,7 @@ func (c *conn) submit() {
 			c.source = c.server.config.Backend.Open(c.inbox.deliver)
 		}
 		terms := c.terms(arrivedAt)
+		terms.Chain = c.pipe.chain.ID()
 		terms.Refused, c.admission.refused = c.admission.refused, 0
 		if earliest := c.pipe.readyReserves; earliest != noReserve {
 			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
