@@ -6,6 +6,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,7 @@ func (c *Cluster) newEdge(i int) *Process {
 		p.Flags = append(p.Flags, "--grpc", p.GRPC, "--rules", c.config.Rules)
 	}
 	p.args = func() []string {
-		return append([]string{"edge", "--replicas", c.List(RESP)}, listeners(p, c.List(HTTP))...)
+		return append([]string{"edge", "--replicas", cmp.Or(p.Replicas, c.List(RESP))}, listeners(p, c.List(HTTP))...)
 	}
 	return p
 }

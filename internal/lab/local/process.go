@@ -36,6 +36,8 @@ type Process struct {
 	// Peers, if set, is where this replica looks for each one, so that a test
 	// can stand between them.
 	Peers []string
+	// Replicas, if set, is an edge's --replicas.
+	Replicas string
 	// Client reaches HTTP. Set it if Flags turn on TLS or users.
 	Client status.Client
 
