@@ -65,7 +65,7 @@ func (e *Edge) gotVerdict() bool {
 	return e.verdicts != before
 }
 
-// speaker returns the group whose readiness, time and pace stand for all. An edge is of use as long as any group is.
+// speaker returns the group whose readiness and pace stand for all. An edge is of use as long as any group is.
 func (e *Edge) speaker() *group {
 	return e.groups[max(slices.IndexFunc(e.groups, (*group).ready), 0)]
 }
@@ -88,7 +88,7 @@ func (e *Edge) publish(now time.Duration) {
 	if reason := e.whyNotReady(now, view, ready); reason != e.notReady.Load() {
 		e.notReady.Store(reason)
 	}
-	if clock := speaker.Client().LatestClock(0); !clock.IsZero() {
+	if clock := e.router.ClockAtZero(now); !clock.IsZero() {
 		e.clockOffset.Store(clock.UnixNano())
 	}
 	e.ready.Store(ready)

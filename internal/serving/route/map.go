@@ -115,5 +115,5 @@ func (r *Router) setView(now time.Duration, view *View) {
 			r.Submit(now, early.source, early.commands, early.terms.After(now-early.at))
 		}
 	}
-	r.early = nil
+	r.early, r.timekeeper.until = nil, 0
 }

@@ -30,6 +30,8 @@ type Router struct {
 	// touched lists the groups that have a part of the pack in hand.
 	touched  []*Group
 	refusals submit.Pack
+
+	timekeeper timekeeper
 }
 
 type submission struct {

@@ -52,3 +52,16 @@ func TestAScanKeepsItsPlaceThroughAnActivation(t *testing.T) {
 		t.Errorf("it showed %d keys", count)
 	}
 }
+
+func TestAShortenedCursorKeepsItsDateHoweverLongItsScanLasts(t *testing.T) {
+	const step = 1<<(shortEraBits-1) - 1
+	cursor, _ := machineInEra(format.Eight, step).Scan(0, 10)
+	for era := uint64(step); era < 5*step; era += step {
+		cursor = command.LengthenCursor(command.ShortenCursor(cursor))
+		later := machineInEra(format.Eight, era+step)
+		if cursor == 0 || machineInEra(format.Eight, era-1).Reached(cursor) || !later.Reached(cursor) {
+			t.Fatalf("the cursor %x of era %d is misjudged", cursor, era)
+		}
+		cursor, _ = later.Scan(cursor, 10)
+	}
+}

@@ -143,21 +143,29 @@ func (a Slot) With(b Slot) Slot {
 	}
 }
 
-// crcTable is for CRC-16/XMODEM, whose polynomial is 0x1021.
-var crcTable = func() (table [256]uint16) {
-	for i := range table {
-		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ crc>>15*0x1021
+// crcTables are for CRC-16/XMODEM, whose polynomial is 0x1021. Table n is for a byte with n more behind it.
+var crcTables = func() (t [8][256]uint16) {
+	for b := range 256 {
+		crc := uint16(b) << 8
+		for n := range t {
+			for range 8 {
+				crc = crc<<1 ^ crc>>15*0x1021
+			}
+			t[n][b] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return t
 }()
 
+// crc16 takes eight bytes at a step, since their lookups then do not wait for each other.
 func crc16(data []byte) (crc uint16) {
+	t := &crcTables
+	for ; len(data) >= 8; data = data[8:] {
+		crc = t[7][byte(crc>>8)^data[0]] ^ t[6][byte(crc)^data[1]] ^ t[5][data[2]] ^ t[4][data[3]] ^
+			t[3][data[4]] ^ t[2][data[5]] ^ t[1][data[6]] ^ t[0][data[7]]
+	}
 	for _, b := range data {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+		crc = crc<<8 ^ t[0][byte(crc>>8)^b]
 	}
 	return crc
 }

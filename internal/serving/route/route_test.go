@@ -1,0 +1,247 @@
+package route
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/serving/session"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// keys are in the first, second and last third of the slots.
+var keys = []string{"b", "c", "a"}
+
+// world is a router and three groups of one replica each, on a made-up clock.
+type world struct {
+	t       *testing.T
+	now     time.Duration
+	router  *Router
+	groups  []*fakeGroup
+	source  Source
+	replies []string // by tag
+}
+
+type fakeGroup struct {
+	*Group
+	store     *submittest.Backend
+	ownership *slot.Ownership
+	skew      time.Duration
+	// ignores, if set, picks the commands that get no reply. perStep, if set, is how many get one in a millisecond.
+	ignores func(command.Command) bool
+	perStep int
+	unread  submit.Pack
+	pinged  bool
+}
+
+var zero = time.Unix(1_800_000_000, 0)
+
+func newWorld(t *testing.T, store string) *world {
+	w := &world{t: t}
+	var groups []*Group
+	for i := range keys {
+		g := &fakeGroup{Group: NewGroup(fmt.Sprint("group ", i), session.Config{Replicas: 1, Seed: [32]byte{byte(i)}})}
+		g.store = submittest.New(submittest.Options{Now: func() time.Time { return zero.Add(w.now + g.skew) }})
+		g.ownership, _ = slot.NewOwnership(slot.Store{Name: "ours"}, slot.Part(i, len(keys)))
+		w.groups, groups = append(w.groups, g), append(groups, g.Group)
+	}
+	w.router = New(groups, store)
+	w.source.Deliver = func(replies submit.Pack) {
+		for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+			if w.replies[tag] != "" {
+				t.Errorf("tag %d got a second reply", tag)
+			}
+			w.replies[tag] = command.Reply(reply).String()
+		}
+	}
+	return w
+}
+
+func (g *fakeGroup) pong() session.Pong {
+	return session.Pong{Clock: g.store.Now(), Ready: true, Cluster: uint64(1 + g.index), Format: format.First}
+}
+
+func (w *world) connect(groups ...int) *world {
+	for _, i := range groups {
+		g := w.groups[i]
+		g.Input().LinkUp(w.now, 0, g.pong())
+		g.Hear(0, g.pong(), g.ownership)
+	}
+	w.run(5 * time.Millisecond)
+	return w
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.router.Flush(w.now, func(i int, out *session.Effects) {
+			g := w.groups[i]
+			g.pinged = len(out.Pings)+len(out.Questions) > 0
+			for _, send := range out.Sends {
+				g.unread = append(g.unread, send.Commands...)
+			}
+		})
+		w.now += time.Millisecond
+		for _, g := range w.groups {
+			g.answer(w.now)
+		}
+	}
+}
+
+func (g *fakeGroup) answer(now time.Duration) {
+	if g.pinged {
+		g.pinged = false
+		g.Input().Pong(now, 0, g.pong())
+	}
+	for done := 0; len(g.unread) > 0 && (g.perStep == 0 || done < g.perStep); done++ {
+		tag, cmd, rest, _ := g.unread.Next()
+		if g.unread = rest; g.ignores == nil || !g.ignores(cmd) {
+			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, g.store.Do(cmd)))
+		}
+	}
+}
+
+func (w *world) send(kind command.Kind, key string) (tag int) {
+	tag, w.replies = len(w.replies), append(w.replies, "")
+	w.router.Submit(w.now, &w.source, submit.Pack(nil).Append(uint64(tag), command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)), submit.Terms{})
+	return tag
+}
+
+func (w *world) incr(group int) (tag int) { return w.send(command.KindIncrBy, keys[group]) }
+
+// expect waits a moment. An empty start stands for no reply.
+func (w *world) expect(tag int, start string) {
+	w.t.Helper()
+	if w.run(5 * time.Millisecond); !strings.HasPrefix(w.replies[tag], start) || start == "" && w.replies[tag] != "" {
+		w.t.Errorf("at %v: got %q, want %q", w.now, w.replies[tag], start)
+	}
+}
+
+func everything(command.Command) bool { return true }
+
+func TestNothingRunsBeforeTheSetCanBeJudged(t *testing.T) {
+	w := newWorld(t, "")
+	w.groups[0].ownership.Name = "theirs"
+	early := w.connect(0).incr(0)
+	w.expect(early, "")
+	w.connect(1).expect(early, "CLUSTERDOWN group 0 belongs to store theirs")
+	if n, _ := w.groups[0].store.Keys(t.Context()); n > 0 {
+		t.Error("it ran in the other store")
+	}
+
+	w = newWorld(t, "named").connect(0)
+	w.expect(w.incr(0), "CLUSTERDOWN the groups belong to store ours, and not to named")
+}
+
+func TestAGroupThatIsNeverHeardFailsOnlyItsOwnKeys(t *testing.T) {
+	w := newWorld(t, "").connect(1, 2)
+	missing, served := w.incr(0), w.incr(1)
+	w.run(timeouts.GroupDown + 2*timeouts.OutageLook)
+	w.expect(missing, "TRYAGAIN")
+	w.expect(served, "1")
+	w.expect(w.connect(0).incr(0), "1")
+}
+
+func TestASilentGroupIsGivenUpAndFoundAgain(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[1].ignores = everything
+	sent, forget := w.incr(1), w.send(command.KindForget, "id")
+	w.run(timeouts.GroupDown - 4*timeouts.OutageLook)
+	w.expect(sent, "")
+	w.run(5 * timeouts.OutageLook)
+	w.expect(sent, "UNKNOWN")
+	w.expect(forget, "UNKNOWN")
+	for range 20 {
+		w.expect(w.incr(1), "TRYAGAIN")
+		w.expect(w.send(command.KindForget, "id"), "TRYAGAIN")
+		w.run(777 * time.Millisecond)
+	}
+	w.expect(w.incr(2), "1")
+	w.groups[1].ignores = nil
+	w.run(time.Second)
+	w.expect(w.incr(1), "1")
+}
+
+func TestASlowCommandOrAPausedEdgeIsNoOutage(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[0].ignores = func(cmd command.Command) bool { return !cmd.IsRead() }
+	slow := w.incr(0)
+	w.run(3 * time.Second)
+	w.expect(slow, "")
+
+	w.groups[1].ignores = everything
+	waiting := w.incr(1)
+	w.expect(waiting, "")
+	w.now += time.Second
+	w.expect(waiting, "")
+}
+
+func TestAnOverloadedGroupShedsOnlyItsOwnCommands(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[0].perStep = 10
+	var calm, flood []int
+	for range 2000 {
+		for range 30 {
+			flood = append(flood, w.incr(0))
+		}
+		calm = append(calm, w.incr(1))
+		w.run(time.Millisecond)
+	}
+	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(len(keys), time.Second) {
+		t.Error("the group must count as overloaded, and the connection must not")
+	}
+	for i, tag := range calm[:len(calm)-3] {
+		if w.replies[tag] != fmt.Sprint(i+1) {
+			t.Fatalf("the calm group's command %d got %q", i, w.replies[tag])
+		}
+	}
+	for i, tag := range flood[:len(flood)-100*30] {
+		if w.replies[tag] == "" {
+			t.Fatalf("a command of the flood has held up its connection for %d ms", (len(flood)-i)/30)
+		}
+	}
+}
+
+func TestAGroupWithAWrongTimeDoesNotSetTheStores(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		w := newWorld(t, "")
+		w.groups[0].skew = skew
+		if off := w.connect(0, 1, 2).router.ClockAtZero(w.now).Sub(zero); off.Abs() > time.Second {
+			t.Errorf("it is off by %v", off)
+		}
+	}
+}
+
+func TestACursorKeepsItsGroupAndItsPlace(t *testing.T) {
+	const place, date = 1<<31 - 1, (1<<21 - 1) << 31
+	for start, mark := range map[uint64]uint64{0: 1 << 52, command.FreshScan: command.FreshCursor | 1<<60} {
+		cursor := start
+		for want := range slot.MaxGroups {
+			if group, inner := SplitCursor(cursor); group != want || inner != start {
+				t.Fatalf("%x does not begin group %d", cursor, want)
+			}
+			cursor = NextCursor(cursor, mark|date|place, slot.MaxGroups)
+			group, inner := SplitCursor(cursor)
+			if group != want || inner&place != place || command.IsFresh(inner) != (start != 0) || start == 0 && uint64(float64(cursor)) != cursor {
+				t.Fatalf("%x does not go on in group %d", cursor, want)
+			}
+			cursor = NextCursor(cursor, 0, slot.MaxGroups)
+		}
+		if cursor != 0 {
+			t.Errorf("%x follows the last group", cursor)
+		}
+	}
+}
+
+func TestASlashEndsAGroup(t *testing.T) {
+	for list, want := range map[string]string{"a,b": "[[a b]]", "a,b/c,d/e": "[[a b] [c d] [e]]", "a,/,b": "[[a] [b]]", "": "[]", "a/": "[]", "a//b": "[]"} {
+		if groups, err := Groups(strings.Split(list, ",")); fmt.Sprint(groups) != want || (err != nil) != (want == "[]") {
+			t.Errorf("%q: got %v, %v", list, groups, err)
+		}
+	}
+}
