@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 )
 
@@ -171,12 +170,7 @@ func TestADistantFollowerThatIsFrozenCostsTheVotersNoHistory(t *testing.T) {
 	alone := voter.as([]*host{voter})
 	s.run("init %s", alone)
 	voter.start(alone+" --max-disk 64MiB", "replica0")
-	network := proxy.New(proxy.Config{Processes: 2, ReadAhead: 256})
-	defer network.Close()
-	network.Change(func(_, _ int, l *proxy.Link) { l.Delay = 40 * time.Millisecond })
-	far, err := network.Listen("127.0.0.1:0", 1, 0, voter.peer)
-	s.must(err)
-	f.start(f.following(far), "follower0")
+	f.start(f.following(s.faraway(voter)), "follower0")
 	awaitReady(voter, f)
 
 	fetched := f.number("state_fetched_bytes")

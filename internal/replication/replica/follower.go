@@ -124,13 +124,17 @@ func (f *follower) receive(from int, frame *Frame) {
 	}
 }
 
-// checkFormat ends a blank Node whose cluster cannot be followed yet. One voter may only be late to hear of the new format.
+// checkFormat ends a blank Node whose cluster cannot be followed yet. One voter may only be late to hear of
+// the new format, and founders can have their cluster's name before they know its format.
 func (f *follower) checkFormat(from int, frame *Frame) (usable bool) {
-	f.tooOld.Put(from, frame.format < follow.LeastFormat)
+	tooOld := frame.format < follow.LeastFormat
+	if b, ok := frame.body.(*follow.Bulletin); ok {
+		f.tooOld.Put(from, tooOld && b.Member)
+	}
 	if f.standing == blank && f.tooOld.Len() > f.Protocol.Replicas/2 {
 		f.stop(fmt.Errorf("%w, and the cluster is in format %d: run 'tallyhouse activate' first", ErrNoFollowersYet, frame.format))
 	}
-	if f.tooOld.Has(from) {
+	if tooOld {
 		return false
 	}
 	return f.learnFormat(frame.format)
