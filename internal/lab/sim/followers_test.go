@@ -3,13 +3,16 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
+	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
 func TestFollowerSeeds(t *testing.T) {
@@ -110,6 +113,34 @@ func TestAFollowerThatIsCutOffSaysSo(t *testing.T) {
 			t.Errorf("after 5 s a voter says %+v", seen)
 		}
 	})
+}
+
+func TestAFollowerKeepsWhatAllTheVotersHaveForgotten(t *testing.T) {
+	s := plainShape(3)
+	s.logBytes = 32 << 10
+	err := withFollower(t, s, func(w *world, f *machine) {
+		var old []*disktest.Memory
+		for _, m := range w.machines {
+			old = append(old, m.disk.Clone())
+		}
+		w.requireAnswers(w.machines)
+		w.healFollowers()
+		f.kill()
+		for id, m := range w.machines {
+			m.crash()
+			m.disk = old[id]
+		}
+		w.unobserved = true
+		w.heal(w.machines)
+		for range 200 { // so that only their state is left to fetch
+			w.requireAnswers(w.machines)
+		}
+		f.start()
+		w.runFor(2 * time.Second)
+	})
+	if !errors.Is(err, paxos.ErrForked) || !strings.Contains(err.Error(), "follower") {
+		t.Errorf("it ended with %v", err)
+	}
 }
 
 // worstLag keeps a machine writing for a while.

@@ -96,6 +96,9 @@ func (d *Donor) Hear(peer int, m *Request, index Index, newest Newest) {
 			from, ok := index.Start(m.Base, newest)
 			s.start.Unit, s.ended, s.newest = from, !ok, newest
 		}
+		if peer >= d.Replicas { // all followers' bundles together must fit in the read-ahead, which a donor does not use
+			s.Bytes = min(s.Bytes, uint64(max(d.ReadAheadBytes/d.Followers, 1)))
+		}
 		*slot = s
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -111,6 +112,8 @@ type Bulletin struct {
 	Base            uint64
 	Time            command.Time
 	Offer           catchup.Offer
+	// History shows whether the follower's is a part of the voter's.
+	History paxos.Witness
 	// Room is what the cluster may fill with keys.
 	Room quota.Footprint
 	// These are as in a beacon.Testimony.
@@ -134,6 +137,7 @@ func (b *Bulletin) Write(w *wire.Writer) {
 	w.Uint(b.Base)
 	w.Fixed(uint64(b.Time))
 	b.Offer.Write(w)
+	b.History.Write(w)
 	w.Uint(uint64(b.Room.MemoryBytes))
 	w.Uint(uint64(b.Room.SnapshotBytes))
 	w.Int(len(b.Checkpoints))
@@ -147,7 +151,7 @@ func (b *Bulletin) Write(w *wire.Writer) {
 func ReadBulletin(r *wire.Reader) *Bulletin {
 	b := &Bulletin{
 		asked: readAsking(r), Member: r.Bool(), Serving: r.Bool(), Coordinator: r.Bool(), Copy: r.Bool(), Merging: r.Bool(),
-		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r),
+		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r), History: paxos.ReadWitness(r),
 		Room:        quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
 		Checkpoints: make([]checkpoint.Name, r.Below(3)),
 	}

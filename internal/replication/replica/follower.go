@@ -34,13 +34,12 @@ type follower struct {
 	// confirmed is the newest checkpoint whose digest most voters have too, and differs the newest of which some have another.
 	confirmed, differs uint64
 	recorder           recorder
-	openedAt           time.Duration
 	// logged is what the log last heard of its readiness.
 	logged health.Reason
 }
 
 func newFollower(n *Node) *follower {
-	f := &follower{Node: n, openedAt: n.now, logged: health.Loading}
+	f := &follower{Node: n, logged: health.Loading}
 	f.watchCluster(lineage.Name{})
 	return f
 }
@@ -72,6 +71,9 @@ func (f *follower) work() (next time.Duration) {
 	more = f.applier.learnOrdered() || more
 	if f.standing == whole {
 		f.watch.Reach(f.paxos.Base())
+	}
+	if at, known := f.watch.CurrentAt(); known {
+		f.Handover.currentAt = at
 	}
 	if f.now >= f.choresAt && f.err == nil {
 		f.chores()
@@ -116,12 +118,22 @@ func (f *follower) receive(from int, frame *Frame) {
 	}
 	switch m := frame.body.(type) {
 	case *follow.Bulletin:
-		f.watch.Hear(f.now, from, m)
+		f.hearBulletin(from, m)
 	case *catchup.Piece:
 		if f.standing != blank {
 			f.fetcher.hearPiece(from, m)
 		}
 	}
+}
+
+func (f *follower) hearBulletin(from int, b *follow.Bulletin) {
+	if b.Member && f.standing != blank {
+		if believed := f.paxos.HearVoter(from, b.History); !believed {
+			f.lost(from)
+			return
+		}
+	}
+	f.watch.Hear(f.now, from, b)
 }
 
 // checkFormat ends a blank Node whose cluster cannot be followed yet. One voter may only be late to hear of
@@ -236,9 +248,9 @@ func (f *follower) lag() time.Duration {
 		return f.now - at
 	}
 	if f.standing == blank || f.executor.Summary().Clock == 0 {
-		return f.now - f.openedAt
+		return f.now - f.Handover.currentAt
 	}
-	return max(time.Duration(f.env.Wall()-f.executor.Summary().Clock)+f.clockOffset(), f.now-f.openedAt)
+	return max(time.Duration(f.env.Wall()-f.executor.Summary().Clock)+f.clockOffset(), f.now-f.Handover.currentAt)
 }
 
 // clockOffset is how far the cluster's time is ahead of this machine's clock, or zero if that is not known.

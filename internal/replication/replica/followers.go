@@ -18,7 +18,7 @@ func (n voter) hearFollower(from int, f *Frame) {
 		if followable {
 			n.followers.Hear(n.now, from-n.Protocol.Replicas, m)
 		}
-		n.sender.sendBulletin(from, n.bulletin().Answering(m))
+		n.sender.sendBulletin(from, n.bulletin(m.Base).Answering(m))
 	case *catchup.Request:
 		if followable && f.name == n.Name() {
 			n.donor.hear(from, m)
@@ -26,12 +26,12 @@ func (n voter) hearFollower(from int, f *Frame) {
 	}
 }
 
-func (n voter) bulletin() follow.Bulletin {
+func (n voter) bulletin(followersBase uint64) follow.Bulletin {
 	state, testimony := n.paxos.State(), n.referee.testimony()
 	return follow.Bulletin{
 		Member: state.Member, Serving: n.Ready() && n.beacons.KnowsTime(), Coordinator: state.Coordinator,
 		Base: state.Base, Time: n.Stamp(), Offer: n.offer(), Room: n.beacons.LeastRoom(n.Bounds.Machine.Room()),
-		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging,
+		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging, History: n.paxos.WitnessFor(followersBase),
 	}
 }
 

@@ -114,10 +114,14 @@ func (s *Server) publishReadiness(reason health.Reason) {
 func (s *Server) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.node == nil {
-		return s.settings.loadingStatus()
+	if s.node != nil {
+		return s.node.Status()
 	}
-	return s.node.Status()
+	status := s.settings.loadingStatus()
+	if status.Following != nil {
+		status.Following.LagSeconds = (s.env.Now() - s.settings.Handover.currentAt).Seconds()
+	}
+	return status
 }
 
 // FrontBytes is the memory that the front ends may use for their connections.

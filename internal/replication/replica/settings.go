@@ -70,6 +70,8 @@ type Handover struct {
 	vouched bool
 	// generation is the machine's when the Marker was last known to be of this life.
 	generation uint64
+	// currentAt is when a follower's copy was last current, or else zero, which is when the process began.
+	currentAt time.Duration
 	// damage is what was last logged of a folder that cannot be opened.
 	damage string
 	// history is shared, so that a stream goes on while a fetched state is loaded.

@@ -142,10 +142,11 @@ func vacateFollower(_ string, folder disk.Folder) error {
 	return s.write(folder)
 }
 
-// deposePredecessor is for the start of a voter's process.
+// deposePredecessor is for the start of a voter's process. A promotion that never got as far as the new label deposes nobody.
 func (s *Server) deposePredecessor() {
+	own, _ := readLabel(s.settings.Folder, s.settings.Formats)
 	switch old, err := readStandby(s.settings.Folder); {
-	case err == nil && old.Promoted:
+	case err == nil && old.Promoted && own.name.Foreign(old.Name):
 		s.env.transport.Depose(old.Name, old.Voters)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		s.settings.Log.Error("this replica cannot fence the cluster that it once followed", "cause", err)

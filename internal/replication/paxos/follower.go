@@ -1,0 +1,22 @@
+package paxos
+
+import "fmt"
+
+// A Node that is given nothing but excerpts of history never takes an incarnation, and so only learns. That
+// is a follower's. It has no Join by which to know its history, so it goes by the terms alone (witness.go).
+
+// WitnessFor returns what a follower whose base has some length needs to compare its history with this one.
+func (n *Node) WitnessFor(base uint64) Witness {
+	return Witness{Base: n.base.length, terms: n.base.terms.from(base)}
+}
+
+// HearVoter reports whether a follower may believe a voter. It stops one that cannot
+// believe most of them, since its copy may be the only one with some acknowledged commands.
+func (n *Node) HearVoter(from int, s Witness) (believed bool) {
+	ignored := &n.testimony.ignored
+	if ignored.Put(from, n.differsInTerms(s)); ignored.Len() >= n.cfg.quorum().majority && n.err == nil {
+		n.cfg.Trace.Print("met a fork")
+		n.err = fmt.Errorf("%w: this follower's has parted from that of most voters", ErrForked)
+	}
+	return !ignored.Has(from)
+}
