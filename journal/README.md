@@ -555,3 +555,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1680: [Anchors that have only waited are tentative](1680-anchors-that-have-only-waited.md)
 - 1622: [The protocol's work for each command](1622-the-protocols-work-for-each-command.md)
 - 1621: [Roles that own their fields](1621-roles-that-own-their-fields.md)
+- 1700: [Followers](1700-followers.md)
+- 1701: [Promoting followers](1701-promoting-followers.md)

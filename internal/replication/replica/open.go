@@ -55,6 +55,8 @@ func Open(s Settings, env Env) (*Node, error) {
 			s.Log.Error("the folder is damaged; it will be rebuilt once a majority of the other replicas is running, and read again until then", "cause", err)
 		}
 		s.Handover.damage = err.Error()
+	case s.Follow != nil:
+		s.Log.Info("the folder is empty; waiting for a majority of the voters")
 	default:
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
 	}

@@ -14,7 +14,7 @@ type Loss struct {
 	// Cluster is the one that is replaced, and Fenced are its replicas' addresses.
 	Cluster string   `json:"cluster"`
 	Fenced  []string `json:"fenced"`
-	// Nothing is lost that it had settled at CompleteAt. It still served at ServedAt, and perhaps later.
+	// Nothing is lost that one of its serving replicas had settled at CompleteAt. It still served at ServedAt, and perhaps later.
 	CompleteAt time.Time `json:"complete_at"`
 	ServedAt   time.Time `json:"served_at"`
 	// Extensions counts the rounds of agreement that are known to be lost.
@@ -23,8 +23,8 @@ type Loss struct {
 
 func (l Loss) String() string {
 	const layout = "2006-01-02T15:04:05.000Z07:00"
-	return fmt.Sprintf("it has all that cluster %s had settled at %s\n"+
-		"LOST: whatever that cluster answered after then may be missing; it was last seen to serve %v later, and %d of its rounds of agreement are known to be missing\n"+
+	return fmt.Sprintf("it has all that a serving replica of cluster %s had settled at %s\n"+
+		"LOST: whatever that cluster answered later, or had answered and not yet settled, may be missing; it was last seen to serve %v after that, and %d of its rounds of agreement are known to be missing\n"+
 		"while this replica runs, it stops for good any replica of that cluster that it can reach at %s",
 		l.Cluster, l.CompleteAt.Format(layout), l.ServedAt.Sub(l.CompleteAt).Round(time.Millisecond), l.Extensions, strings.Join(l.Fenced, ","))
 }
