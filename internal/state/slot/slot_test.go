@@ -155,3 +155,14 @@ func BenchmarkSlotOfADebit(b *testing.B) {
 		})
 	}
 }
+
+func TestAGroupRefusesWhatIsNotItsOwn(t *testing.T) {
+	own, other := op(command.KindDebit, "b"), op(command.KindDebit, "a")
+	o := owning(t, "s", "0/3")
+	if o.Refusal(own) != nil || !o.Refusal(other).IsMisplaced() || !o.Refusal(multi(own, op(command.KindGet, "f"))).IsMisplaced() {
+		t.Error("a group must run exactly the commands that are in one of its slots")
+	}
+	if refusal := (*Ownership)(nil).Refusal(multi(own, other)); refusal != nil {
+		t.Errorf("a cluster that is no group says %v", refusal)
+	}
+}

@@ -6,7 +6,8 @@ import { count } from "./format.js";
 export const chosenGroup = Number(new URLSearchParams(location.search).get("group")) || 0;
 
 export function groupLink(group, number) {
-  const link = element("a", `state ${group.health}`, `group ${number} · ${count(group.keys)} keys`);
+  const figure = group.health === "unavailable" ? group.health : `${count(group.keys)} keys`;
+  const link = element("a", `state ${group.health}`, `group ${number} · ${figure}`);
   link.href = `?group=${number}`;
   link.title = `slots ${group.slots ?? "unknown"}; ${group.health}: ${group.summary}`;
   link.setAttribute("aria-current", number === chosenGroup);
