@@ -16,6 +16,7 @@ func (w *world) tryMetering() {
 	s := randomShape(w.rand)
 	// The usual bounds are made for commands on a key or two, and would refuse one on five as too large.
 	s.keysBytes, s.stateBytes, s.changesBytes = 8*32<<10, 8*52<<10, max(s.changesBytes, 16<<10)
+	s.cleanupPace *= 8 // so that a merge of the whole state takes as long as usual
 	trial := newWorld(s, w.rand, w.trace)
 	trial.reached, trial.scripted = w.reached, w.chance(0.3)
 	trial.tracef("a new cluster, in which calls will be metered: %+v", trial.shape)
