@@ -150,7 +150,7 @@ func testMetering(t *testing.T, edge *local.Process) {
 	expectBalance(team, 494)
 
 	// The team can pay for 200 more words, but not for 300.
-	ask(250).expect(t, 200, "word200 \n[out of quota]")
+	ask(250).expect(t, 200, "word200 \n[Payment Required]")
 	expectBalance(user, 9088)
 	expectBalance(team, 88)
 }

@@ -186,6 +186,9 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1440: [A quick suite and a long one](1440-a-quick-suite-and-a-long-one.md)
 - 1441: [Planted bugs in one build](1441-planted-bugs-in-one-build.md)
 - 1442: [Planted bugs that only pinned a tuning choice](1442-planted-bugs-that-only-pinned-a-tuning-choice.md)
+- 1740: [One hold for a whole request](1740-one-hold-for-a-whole-request.md)
+- 1741: [What a bucket gets back](1741-what-a-bucket-gets-back.md)
+- 1742: [Requests and calls in `bench`](1742-requests-and-calls-in-bench.md)
 - 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
 - 1401: [Keys that a script does not declare](1401-keys-that-a-script-does-not-declare.md)
 - 1320: [Claims on a share](1320-claims-on-a-share.md)

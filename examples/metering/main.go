@@ -87,7 +87,7 @@ func (c *call) stream(ctx context.Context, w http.ResponseWriter, words int) (en
 	for word := 1; word <= words && ctx.Err() == nil; word++ {
 		if c.usedTokens == c.heldTokens {
 			if status := c.raise(ctx); status != http.StatusOK {
-				return "out of quota"
+				return http.StatusText(status)
 			}
 		}
 		c.usedTokens++

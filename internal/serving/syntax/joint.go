@@ -50,7 +50,7 @@ func (t *Translator) jointCheck() (op command.Op) {
 		op.Limit, op.PeriodMs = t.namedInt("limit"), t.namedInt("period_ms")
 	}
 	if op.Kind == command.KindTake {
-		op.Burst = t.burst()
+		op.Burst = t.burst(func() int64 { return t.namedInt("BURST") })
 	}
 	return op
 }

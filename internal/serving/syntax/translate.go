@@ -57,13 +57,13 @@ func (t *Translator) add()   { t.emit(command.Op{Kind: command.KindAdd, Key: t.k
 func (t *Translator) debit() { t.emit(command.Op{Kind: command.KindDebit, Key: t.key(), N: t.Int()}) }
 
 func (t *Translator) take() {
-	t.emit(command.Op{Kind: command.KindTake, Key: t.key(), N: t.Int(), Limit: t.Int(), PeriodMs: t.Int(), Burst: t.burst()})
+	t.emit(command.Op{Kind: command.KindTake, Key: t.key(), N: t.Int(), Limit: t.Int(), PeriodMs: t.Int(), Burst: t.burst(t.Int)})
 }
 
 // burst reads an optional BURST b. In an Op, zero means the default.
-func (t *Translator) burst() (b int64) {
+func (t *Translator) burst(readInt func() int64) (b int64) {
 	if t.Word("BURST") {
-		if b = t.Int(); b < 1 {
+		if b = readInt(); b < 1 {
 			t.Fail(errors.New("ERR the burst must be at least 1"))
 		}
 	}
@@ -73,7 +73,7 @@ func (t *Translator) burst() (b int64) {
 func (t *Translator) inspect() {
 	op := command.Op{Kind: command.KindInspect, Key: t.key()}
 	if len(t.Args) > 0 {
-		if op.Limit, op.PeriodMs, op.Burst = t.Int(), t.Int(), t.burst(); op.Limit == 0 {
+		if op.Limit, op.PeriodMs, op.Burst = t.Int(), t.Int(), t.burst(t.Int); op.Limit == 0 {
 			t.Fail(errors.New("ERR the limit must be at least 1"))
 		}
 	}

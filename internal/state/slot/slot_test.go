@@ -49,6 +49,7 @@ func multi(parts ...command.Command) command.Command {
 func TestACommandsSlotIsThatOfItsKeys(t *testing.T) {
 	const a = 15495
 	debit, forget, session := op(command.KindDebit, "a"), op(command.KindForget, "id"), command.NewSessionID(1, 1)
+	hold := command.Joint{Kind: command.KindHold, Name: []byte("{b}call"), LifeMs: 1}
 	for _, c := range []struct {
 		cmd  command.Command
 		want Slot
@@ -56,6 +57,7 @@ func TestACommandsSlotIsThatOfItsKeys(t *testing.T) {
 		{debit, a},
 		{command.AppendNumbered(nil, debit, session, 1, 0), a},
 		{append(command.AppendOnce(nil, []byte("id"), 1000), debit...), a},
+		{hold.AppendCheck(hold.AppendHead(nil, 1), command.Op{Kind: command.KindDebit, Key: []byte("a")}), a},
 		{multi(debit, op(command.KindGet, "{a}b")), a},
 		{multi(debit, op(command.KindGet, "b"), debit), Crossed},
 		{multi(debit, forget), Crossed},
