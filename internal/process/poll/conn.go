@@ -3,6 +3,7 @@ package poll
 import (
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ type Conn struct {
 	secure atomic.Pointer[secured]
 	onWake atomic.Pointer[func()]
 	closed atomic.Bool
+	// server is nil while it runs, and done follows the last.
+	server, done func()
 
 	// writing guards the queue, which holds what the socket has had no room for.
 	writing      sync.Mutex
@@ -38,10 +41,11 @@ type secured struct{ TLS }
 
 // link is what differs between a connection on a loop and a plain one.
 type link interface {
-	start(server func())
+	// start has Conn.runServer called.
+	start()
 	read([]byte) (int, error)
-	// withoutWaiting calls f, in which read fails where it would wait; or else it does nothing.
-	withoutWaiting(f func())
+	// forbidWaiting makes read fail with ErrParked where it would wait. It reports false if it cannot.
+	forbidWaiting(bool) bool
 	isStamped() bool
 	// write needs Conn.writing.
 	write([]byte) error
@@ -61,10 +65,6 @@ type link interface {
 	interrupt()
 }
 
-func newConn(socket net.Conn) *Conn {
-	return &Conn{local: socket.LocalAddr(), remote: socket.RemoteAddr()}
-}
-
 // Go starts the connection's server. Finish follows its return.
 func (c *Conn) Go(server func()) { c.serve(server, func() {}) }
 
@@ -76,11 +76,17 @@ func (c *Conn) Run(server func()) {
 }
 
 func (c *Conn) serve(server, done func()) {
-	c.start(func() {
-		defer done()
-		server()
+	c.server, c.done = server, done
+	c.start()
+}
+
+func (c *Conn) runServer() {
+	server := c.server
+	c.server = nil
+	if server(); c.server == nil {
 		c.Finish()
-	})
+		c.done()
+	}
 }
 
 // Finish gives what has been written a moment to leave, and closes the connection.
@@ -171,7 +177,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.read(p)
 	}
 	n, err := secure.Read(p)
-	if c.overdue() { // a record of a few bytes can ask for new keys
+	if err != ErrParked && c.overdue() { // a record of a few bytes can ask for new keys
 		c.giveWay()
 	}
 	return n, err
@@ -180,8 +186,28 @@ func (c *Conn) Read(p []byte) (int, error) {
 // ReadArrived is Read for input that has already arrived. It returns zero if there is
 // none, or if the system cannot tell. Any error is left for the next Read to find.
 func (c *Conn) ReadArrived(p []byte) (n int) {
-	c.withoutWaiting(func() { n, _ = c.Read(p) })
+	if c.forbidWaiting(true) {
+		n, _ = c.Read(p)
+		c.forbidWaiting(false)
+	}
 	return n
+}
+
+// ErrParked is for ReadOrPark. It passes for a timeout, which is the one error that TLS gets over.
+var ErrParked error = &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded}
+
+// ReadOrPark is Read, but it may return ErrParked where that would wait. The server must then return without waiting
+// for anything, and next becomes the server when a read has something to say. Meanwhile the connection has no stack.
+func (c *Conn) ReadOrPark(p []byte, next func()) (int, error) {
+	c.forbidWaiting(true)
+	n, err := c.Read(p)
+	if c.forbidWaiting(false); err != ErrParked {
+		return n, err
+	} else if n > 0 {
+		return n, nil
+	}
+	c.server = next
+	return 0, ErrParked
 }
 
 // Write keeps what the socket has no room for, so the caller must watch Unsent.

@@ -10,15 +10,15 @@
 //
 // A [Conn] is still served by ordinary code that calls Read and waits, TLS
 // included. That code runs as a coroutine: where it would block, it returns to
-// the loop. Write never blocks.
+// the loop. Write never blocks. Between requests it can give its stack up: see [Conn.ReadOrPark].
 //
 // There is one batching rule. A busy loop goes round once in each pace, on
 // average, and takes whatever has gathered. A quiet one never rests, so a lone
 // request loses nothing.
 //
-// When more is ready than one thread should do in a round, the loop leaves it
-// to a pool of other threads, and goes on with the backend. There users take
-// turns, and replies go before requests.
+// Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
+// should do, whole sets leave for threads of their own, and the loop goes on with the backend.
+// They come back when it has time. Within a set users take turns, and replies go before requests.
 //
 // All this needs Linux and a TCP socket. Any other connection has the same
 // methods, and goroutines of its own.

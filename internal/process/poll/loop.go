@@ -40,7 +40,7 @@ type backend struct {
 
 // system is the part of a loop that depends on the operating system.
 type system interface {
-	adopt(net.Conn) *Conn
+	adopt(socket net.Conn, isLink bool) *Conn
 	// look finds the connections that have something to do, and reports whether there are any.
 	look() bool
 	// serve runs them.
@@ -72,11 +72,16 @@ func StartGuest() *Loop {
 
 // Adopt takes over a socket, which must not be used again, even to close it.
 // The caller must go on to [Conn.Go] or [Conn.Run]. A nil loop returns a [Plain] one.
-func (l *Loop) Adopt(socket net.Conn) *Conn {
+func (l *Loop) Adopt(socket net.Conn) *Conn { return l.adopt(socket, false) }
+
+// AdoptLink is Adopt for a connection that the backend itself needs, and which so never leaves its thread with the clients.
+func (l *Loop) AdoptLink(socket net.Conn) *Conn { return l.adopt(socket, true) }
+
+func (l *Loop) adopt(socket net.Conn, isLink bool) *Conn {
 	if l == nil {
 		return Plain(socket)
 	}
-	return l.system.adopt(socket)
+	return l.system.adopt(socket, isLink)
 }
 
 // Drive has the loop call turn, and returns when that has ended. A loop drives

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Light requests are served on the loop, those after a few slow ones by the pool, and an Aside
+// Light requests are served on the loop, those after a few slow ones on their set's thread, and an Aside
 // on a goroutine of its own. The test shows nothing without moves, and a busy host makes
 // light requests slow too. So each client goes on until its connection has moved often enough.
 func TestBytesKeepTheirOrderWhileAConnectionMoves(t *testing.T) {
@@ -26,7 +26,7 @@ func TestBytesKeepTheirOrderWhileAConnectionMoves(t *testing.T) {
 			note := func() {
 				if now := c.link.(*task).place; now != last {
 					arrivals[now], last = arrivals[now]+1, now
-					movedEnough.Store(min(arrivals[onLoop], arrivals[onPool], arrivals[alone]) >= leastMoves)
+					movedEnough.Store(min(arrivals[onLoop], arrivals[away], arrivals[alone]) >= leastMoves)
 				}
 			}
 			c.Run(func() {
@@ -41,7 +41,7 @@ func TestBytesKeepTheirOrderWhileAConnectionMoves(t *testing.T) {
 				}
 			})
 			if !movedEnough.Load() {
-				t.Errorf("it moved %d times to the loop, %d to the pool and %d aside", arrivals[onLoop], arrivals[onPool], arrivals[alone])
+				t.Errorf("it moved %d times to the loop, %d away and %d aside", arrivals[onLoop], arrivals[away], arrivals[alone])
 			}
 		})
 		all.Go(func() {
@@ -49,6 +49,10 @@ func TestBytesKeepTheirOrderWhileAConnectionMoves(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for round := 0; round < rounds || round < 50*rounds && !movedEnough.Load(); round++ {
 				sent := make([]byte, []int{8, 8, 8, 8, 1000, 48 << 10}[random.IntN(6)])
+				if now()%(10*meterPeriod) > 2*meterPeriod { // all are quiet together, so that the sets come back
+					sent = sent[:8]
+					time.Sleep(2 * time.Millisecond)
+				}
 				for i := range sent {
 					sent[i] = byte('a' + random.IntN(26))
 				}

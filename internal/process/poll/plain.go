@@ -13,7 +13,7 @@ func Plain(socket net.Conn) *Conn {
 	if c, ok := socket.(*Conn); ok {
 		return c
 	}
-	c := newConn(socket)
+	c := &Conn{local: socket.LocalAddr(), remote: socket.RemoteAddr()}
 	c.link = &plain{conn: c, socket: socket, stirred: make(chan struct{}, 1)}
 	return c
 }
@@ -25,12 +25,12 @@ type plain struct {
 	stirred chan struct{}
 }
 
-func (p *plain) start(server func())         { go server() }
+func (p *plain) start()                      { go p.conn.runServer() }
 func (p *plain) aside(f func())              { f() }
 func (p *plain) overdue() bool               { return false }
 func (p *plain) giveWay()                    {}
 func (p *plain) chargeTo(string)             {}
-func (p *plain) withoutWaiting(func())       {}
+func (p *plain) forbidWaiting(bool) bool     { return false }
 func (p *plain) isStamped() bool             { return false }
 func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
@@ -136,13 +136,13 @@ type portable struct {
 
 func newPortable() system { return portable{make(chan struct{}, 1), time.NewTimer(idleSleep)} }
 
-func (portable) adopt(socket net.Conn) *Conn { return Plain(socket) }
-func (portable) look() bool                  { return false }
-func (portable) serve()                      {}
-func (portable) rest(d time.Duration)        { time.Sleep(d) }
-func (p portable) ring()                     { signal(p.bell) }
-func (portable) hangUp()                     {}
-func (p portable) release()                  { p.alarm.Stop() }
+func (portable) adopt(socket net.Conn, _ bool) *Conn { return Plain(socket) }
+func (portable) look() bool                          { return false }
+func (portable) serve()                              {}
+func (portable) rest(d time.Duration)                { time.Sleep(d) }
+func (p portable) ring()                             { signal(p.bell) }
+func (portable) hangUp()                             {}
+func (p portable) release()                          { p.alarm.Stop() }
 
 func (p portable) sleep(d time.Duration) {
 	p.alarm.Reset(d)

@@ -47,7 +47,7 @@ type readers struct {
 	visits  uint
 }
 
-// reader is a connection's place among readers. The pool's lock guards it.
+// reader is a connection's place among readers. It belongs to the thread that has its set.
 type reader struct {
 	// among is nil while it has none.
 	among              *readers

@@ -48,8 +48,10 @@ func TestClosingTheLoopEndsItsConnections(t *testing.T) {
 	if _, err := client.Read(make([]byte, 1)); err != io.EOF {
 		t.Error(err)
 	}
-	if left := len(l.system.(*epoll).tasks); left > 0 {
-		t.Errorf("%d connections are left", left)
+	for _, s := range l.system.(*epoll).sets {
+		if left := len(s.tasks) - len(s.vacant); left > 0 {
+			t.Errorf("%d connections are left", left)
+		}
 	}
 }
 
@@ -75,15 +77,12 @@ func TestWithOneThreadTheLoopRunsEveryConnection(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	l := Start()
 	defer l.Close()
-	pool := &l.system.(*epoll).pool
 	c, _ := connect(t, l)
 	task := c.link.(*task)
-	task.cost = 2 * light // so it is left to the pool
+	task.cost = 2 * light // so its set would leave
 	c.Run(func() {
-		pool.mu.Lock()
-		defer pool.mu.Unlock()
-		if task.place != onPool || pool.workers != 0 {
-			t.Errorf("it ran in place %d, beside %d workers", task.place, pool.workers)
+		if task.place != onLoop || task.set.away.Load() {
+			t.Errorf("it ran in place %d", task.place)
 		}
 	})
 }

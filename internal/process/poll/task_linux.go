@@ -2,7 +2,6 @@ package poll
 
 import (
 	"io"
-	"iter"
 	"net"
 	"os"
 	"sync"
@@ -17,7 +16,7 @@ import (
 const (
 	// light is what the loop does itself in a round. Less is not worth another thread, which takes about as long to start.
 	light = leastPace
-	// slice is how long the loop's connections together, or one on the pool, may run before they give way.
+	// slice is how long the loop's connections together, or one in a set that is away, may run before they give way.
 	slice = 2 * light
 	// aloneSlice is for a connection on a goroutine of its own, which nobody waits
 	// for. It only keeps a link from reading far ahead of the backend.
@@ -31,8 +30,8 @@ type place int
 
 const (
 	onLoop place = iota
-	onPool
-	alone // on a goroutine of its own
+	away         // on its set's own thread
+	alone        // on a goroutine of its own
 )
 
 const (
@@ -42,11 +41,12 @@ const (
 )
 
 // task is a connection on a loop. Its server is a coroutine, which is resumed
-// by the loop, by the pool or by a goroutine of its own, one at a time.
+// by the thread that has its set or by a goroutine of its own, one at a time.
 type task struct {
 	socket
-	conn   *Conn
-	system *epoll
+	conn   Conn
+	set    *set
+	number int32 // in the set
 	state  atomic.Int32
 
 	// readable is false once the socket is known to be empty. ended stays set, unless a read belies it.
@@ -67,8 +67,7 @@ type task struct {
 	reader reader
 
 	// These belong to whoever runs the task.
-	resume             func() (struct{}, bool)
-	yield              func(struct{}) bool
+	coroutine          *coroutine // nil while it is parked
 	isAside, isReading bool
 	mayNotWait         bool
 	// isNew means that it has never run.
@@ -98,24 +97,20 @@ type task struct {
 	alarmAt  time.Duration
 }
 
-func newTask(e *epoll, c *Conn, fd int) *task {
-	t := &task{socket: socket{fd: fd}, conn: c, system: e, cost: firstCost}
+func newTask(s *set, fd int) *task {
+	t := &task{socket: socket{fd: fd}, set: s, cost: firstCost}
 	t.state.Store(claimed) // until start
-	c.link = t
+	t.conn.link = t
 	return t
 }
 
-func (t *task) start(server func()) {
-	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
-		t.yield = yield
-		server()
-	})
+func (t *task) start() {
 	t.isNew = true
-	t.system.enqueue(t)
+	t.set.enqueue(t)
 }
 
 // notice takes epoll's events, and reports whether the task should run.
-func (t *task) notice(events uint32) bool {
+func (t *task) notice(events uint32, at time.Duration) bool {
 	// As before an end, a short read before an urgent byte has not emptied the socket.
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR|unix.EPOLLPRI) != 0 {
 		t.ended.Store(true)
@@ -126,7 +121,7 @@ func (t *task) notice(events uint32) bool {
 	if events&^unix.EPOLLOUT == 0 {
 		return t.conn.Unsent() > 0
 	}
-	t.noticedAt.CompareAndSwap(0, int64(now()))
+	t.noticedAt.CompareAndSwap(0, int64(at))
 	t.readable.Store(true)
 	t.stirred.Store(true)
 	return true
@@ -150,16 +145,16 @@ func (t *task) claim() bool { return t.state.Swap(claimed) == idle }
 
 func (t *task) wake() {
 	if wasWoken := t.woken.Swap(true); t.claim() {
-		t.system.enqueue(t)
+		t.set.enqueue(t)
 	} else if !wasWoken {
-		t.system.pool.hasten(t)
+		t.set.hasten(t)
 	}
 }
 
 func (t *task) interrupt() {
 	t.stirred.Store(true)
 	if t.claim() {
-		t.system.enqueue(t)
+		t.set.enqueue(t)
 	}
 }
 
@@ -177,15 +172,28 @@ func (t *task) run(where place, began, overdueAt time.Duration) (ended time.Dura
 		}
 	} else if t.stirred.Swap(false) || !t.isReading {
 		t.place, t.overdueAt, t.hasRead = where, overdueAt, false
-		if _, alive := t.resume(); !alive {
+		if alive := t.resume(); !alive {
 			t.setReadDeadline(time.Time{})
-			t.system.forget(t)
+			t.set.forget(t)
 			return now(), false // and it is never idle again
 		}
 	}
 	ended = now()
 	t.weigh(ended - began)
 	return ended, !t.state.CompareAndSwap(running, idle)
+}
+
+// resume runs the server until it waits, parks or ends.
+func (t *task) resume() (alive bool) {
+	if t.coroutine == nil {
+		t.coroutine, t.isReading = t.set.coroutines.take(&t.conn), false
+	}
+	if t.coroutine.resume(); t.coroutine.conn != nil {
+		return true
+	}
+	t.set.coroutines.giveBack(t.coroutine)
+	t.coroutine, t.isReading = nil, true
+	return t.conn.server != nil
 }
 
 // weigh takes in the time of a run. A very long one counts for little more than
@@ -195,14 +203,14 @@ func (t *task) weigh(took time.Duration) { t.cost += (min(took, max(slice, 4*t.c
 func (t *task) runAlone() {
 	began := now()
 	if _, again := t.run(alone, began, began+aloneSlice); again {
-		t.system.enqueue(t)
+		t.set.enqueue(t)
 	}
 }
 
 // giveWay goes to the back of the queue, where the task is weighed afresh.
 func (t *task) giveWay() {
 	t.claim()
-	t.yield(struct{}{})
+	t.coroutine.yield(struct{}{})
 }
 
 func (t *task) overdue() bool { return now() > t.overdueAt && !t.preferred.Load() }
@@ -226,7 +234,7 @@ func (t *task) wait(until time.Time) {
 	if !until.IsZero() {
 		defer time.AfterFunc(time.Until(until), t.interrupt).Stop()
 	}
-	t.yield(struct{}{})
+	t.coroutine.yield(struct{}{})
 }
 
 func (t *task) read(p []byte) (int, error) {
@@ -243,10 +251,10 @@ func (t *task) read(p []byte) (int, error) {
 		}
 		if !t.readable.Swap(false) && !t.ended.Load() {
 			if t.mayNotWait {
-				return 0, os.ErrDeadlineExceeded // the one error that TLS gets over
+				return 0, ErrParked
 			}
 			t.isReading = true
-			t.yield(struct{}{})
+			t.coroutine.yield(struct{}{})
 			t.isReading = false
 			continue
 		}
@@ -300,7 +308,7 @@ func (t *task) arrival() Arrival {
 		t.arrived, t.datesReads = t.socket.arrival(t.readAfter), true
 	}
 	t.watched.needOfListener(t.arrived)
-	return t.system.vigil.note(t.arrived)
+	return t.set.system.vigil.note(t.arrived)
 }
 
 // tryRead forgets an end that the socket does not bear out, or read would spin. It does so
@@ -314,10 +322,9 @@ func (t *task) tryRead(receive func([]byte) (int, error), p []byte) (int, error)
 	return n, err
 }
 
-func (t *task) withoutWaiting(f func()) {
-	t.mayNotWait = true
-	f()
-	t.mayNotWait = false
+func (t *task) forbidWaiting(forbidden bool) bool {
+	t.mayNotWait = forbidden
+	return true
 }
 
 // ages knows the oldest bytes by when the loop first saw them. The kernel tells only of
@@ -361,7 +368,7 @@ func (t *task) write(p []byte) error {
 
 // flush reports whether the socket took any of the queue.
 func (t *task) flush() (moved bool) {
-	c := t.conn
+	c := &t.conn
 	if c.Unsent() == 0 {
 		return false
 	}

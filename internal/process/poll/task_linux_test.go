@@ -16,13 +16,13 @@ func TestAnEndThatComesDuringARead(t *testing.T) {
 	}
 	defer unix.Close(pair[0])
 	defer unix.Close(pair[1])
-	task, buffer := newTask(nil, new(Conn), pair[0]), make([]byte, 16)
+	task, buffer := newTask(nil, pair[0]), make([]byte, 16)
 	task.mayNotWait, task.overdueAt = true, 1<<62
 	task.tryRead(func(p []byte) (int, error) {
 		n, err := task.receive(p)
 		unix.Write(pair[1], []byte("last"))
 		unix.Shutdown(pair[1], unix.SHUT_WR)
-		task.notice(unix.EPOLLIN | unix.EPOLLRDHUP)
+		task.notice(unix.EPOLLIN|unix.EPOLLRDHUP, now())
 		return n, err
 	}, buffer)
 	if n, err := task.read(buffer); n != 4 || err != nil {

@@ -91,7 +91,7 @@ func (d *dialler) dial(p patience) error {
 		d.log.Debug("cannot reach peer", "error", err)
 		return err
 	}
-	conn := d.config.Loop.Adopt(socket)
+	conn := d.config.Loop.AdoptLink(socket)
 	if conn.Run(func() { err = d.call(conn, p.handshake) }); err != nil {
 		d.refused("handshake with peer failed", d.addr, err)
 	}
@@ -199,7 +199,7 @@ func (t *Transport) keepAccepting() {
 			}
 			continue
 		}
-		conn := t.config.Loop.Adopt(socket)
+		conn := t.config.Loop.AdoptLink(socket)
 		place := handshakes.Claim(conn.RemoteAddr(), func() { conn.Close() })
 		place.Hold(1) // A newcomer always gets one.
 		t.running.Go(func() { t.welcome(conn, place) })

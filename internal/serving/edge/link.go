@@ -100,7 +100,7 @@ func (e *Edge) connect(ctx context.Context, l *link, log *slog.Logger) (err erro
 	if err != nil {
 		return err
 	}
-	conn := e.inbox.loop.Adopt(socket)
+	conn := e.inbox.loop.AdoptLink(socket)
 	conn.Run(func() {
 		var client *upstream.Client
 		var pong upstream.Pong

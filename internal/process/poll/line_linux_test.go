@@ -6,11 +6,8 @@ import (
 	"time"
 )
 
-// heldPool has one worker, which the test plays itself.
-func heldPool() *pool { return &pool{maxWorkers: 1, workers: 1, byUser: map[string]*share{}} }
-
-func TestUsersHaveEqualTimeOnThePool(t *testing.T) {
-	c, costs := heldPool(), map[string]time.Duration{"crowd": slice / 50, "costly": slice, "few": slice / 50}
+func TestUsersHaveEqualTimeInALine(t *testing.T) {
+	c, costs := new(line), map[string]time.Duration{"crowd": slice / 50, "costly": slice, "few": slice / 50}
 	for user, connections := range map[string]int{"crowd": 4000, "costly": 100, "few": 2} {
 		for range connections {
 			c.post(&task{user: user}, 0)
@@ -18,10 +15,11 @@ func TestUsersHaveEqualTimeOnThePool(t *testing.T) {
 	}
 	used, last := map[string]time.Duration{}, ""
 	for range 2000 {
-		next := c.take(last, costs[last], 0)
+		next := c.take(0)
 		last = next.user
 		used[last] += costs[last]
 		c.post(next, 0)
+		c.charge(last, costs[last])
 	}
 	times := []time.Duration{used["crowd"], used["costly"], used["few"]}
 	if slices.Max(times)-slices.Min(times) > 2*slice {
@@ -30,7 +28,7 @@ func TestUsersHaveEqualTimeOnThePool(t *testing.T) {
 }
 
 func TestRepliesGoFirstAndStarveNoRequest(t *testing.T) {
-	c, answered := heldPool(), new(task)
+	c, answered := new(line), new(task)
 	for range 100 {
 		c.post(new(task), 0)
 	}
@@ -38,7 +36,7 @@ func TestRepliesGoFirstAndStarveNoRequest(t *testing.T) {
 	c.post(answered, 0)
 	order := ""
 	for range 10 {
-		if c.take("", 0, 0) == answered {
+		if c.take(0) == answered {
 			order += "w"
 			c.post(answered, 0)
 		} else {
@@ -53,17 +51,17 @@ func TestRepliesGoFirstAndStarveNoRequest(t *testing.T) {
 // If it did, it would soon have more to write, and so all would go round among the writers, in order and late.
 func TestInALongLineAWriterWaitsForItsTurnToRead(t *testing.T) {
 	for others, wantReads := range map[int]int{shortLine / 2: 1, 2 * shortLine: 0} {
-		c, reads, writes := heldPool(), 0, 0
-		busy := newTask(nil, new(Conn), -1)
+		s, reads, writes := new(set), 0, 0
+		c, busy := &s.line, newTask(s, -1)
 		busy.conn.OnWake(func() { writes++ })
-		busy.isReading, busy.resume = true, func() (struct{}, bool) { reads++; return struct{}{}, true }
+		busy.isReading, busy.conn.server = true, func() { reads++; busy.conn.server = func() {} }
 		busy.woken.Store(true)
 		busy.stirred.Store(true)
 		c.post(busy, 0)
 		for range others {
 			c.post(new(task), 0)
 		}
-		c.runNext(new(stint))
+		s.runLine(away, 0)
 		if queued := busy.reader.among != nil; writes != 1 || reads != wantReads || queued != (reads == 0) {
 			t.Errorf("beside %d others it wrote %d times and read %d; waiting to read: %t", others, writes, reads, queued)
 		}
@@ -71,18 +69,19 @@ func TestInALongLineAWriterWaitsForItsTurnToRead(t *testing.T) {
 }
 
 func TestAReplyDoesNotWaitInAStandingLine(t *testing.T) {
-	e := &epoll{pool: pool{maxWorkers: 1, workers: 1, byUser: map[string]*share{}}}
+	s := new(set)
 	var tasks []*task
 	for range 20_000 {
-		tasks = append(tasks, newTask(e, new(Conn), -1))
-		e.pool.post(tasks[len(tasks)-1], 0)
+		tasks = append(tasks, newTask(s, -1))
+		s.line.post(tasks[len(tasks)-1], 0)
 	}
 	var now time.Duration
-	for ; !e.pool.byUser[""].readers.standing(); now += 2 * visit {
-		e.pool.take("", 0, now)
+	for ; !s.line.byUser[""].readers.standing(); now += 2 * visit {
+		s.line.take(now)
 	}
 	answered := tasks[len(tasks)/2]
-	if answered.wake(); e.pool.take("", 0, now) != answered {
+	answered.wake()
+	if s.takeDue(); s.line.take(now) != answered {
 		t.Error("a reader went first")
 	}
 }

@@ -1,0 +1,64 @@
+package poll
+
+import (
+	"iter"
+	"sync"
+)
+
+// spareCoroutines are kept by a set. One is enough for any number of servers that park as soon as they have run.
+const spareCoroutines = 8
+
+// coroutine runs one server after another.
+type coroutine struct {
+	resume func() (struct{}, bool)
+	stop   func()
+	yield  func(struct{}) bool
+	// conn is nil once its server has returned.
+	conn *Conn
+}
+
+func (co *coroutine) run(yield func(struct{}) bool) {
+	co.yield = yield
+	for more := true; more; more = yield(struct{}{}) {
+		co.conn.runServer()
+		co.conn = nil
+	}
+}
+
+// coroutines are those that have no server. They are safe for concurrent use.
+type coroutines struct {
+	mu    sync.Mutex
+	spare []*coroutine
+}
+
+func (all *coroutines) take(c *Conn) (co *coroutine) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if last := len(all.spare) - 1; last >= 0 {
+		co, all.spare = all.spare[last], all.spare[:last]
+	} else {
+		co = new(coroutine)
+		co.resume, co.stop = iter.Pull(co.run)
+	}
+	co.conn = c
+	return co
+}
+
+func (all *coroutines) giveBack(co *coroutine) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.spare) == spareCoroutines {
+		co.stop()
+		return
+	}
+	all.spare = append(all.spare, co)
+}
+
+func (all *coroutines) stop() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, co := range all.spare {
+		co.stop()
+	}
+	all.spare = nil
+}

@@ -1,0 +1,298 @@
+package poll
+
+import (
+	"cmp"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A set with more connections than crowded lets their input gather for so long, or its thread would wake for each request.
+	crowded = 128
+	gather  = 2 * leastPace
+	// noTask is the number in an event of the loop's bell.
+	noTask = -1
+)
+
+// set is some of a loop's sockets, which are edge-triggered. One thread at a time does all that they need, so a
+// connection's memory stays in one core's cache. That is the loop's thread, or while the set is away, one of its own.
+type set struct {
+	system *epoll
+	fd     int
+	count  atomic.Int32
+	// sleeping means that its own thread will notice nothing but input, unless the bell is rung.
+	away, sleeping atomic.Bool
+	coroutines     coroutines
+
+	// These belong to the thread that has it.
+	line    line
+	serving []*task // the spare half of due
+	// lookedAt is when the last look began that took every event.
+	lookedAt time.Duration
+	events   [256]unix.EpollEvent
+
+	mu   sync.Mutex
+	bell bell
+	// due have been woken, and are not in the line yet. hastened were woken while they were in it.
+	due, hastened []*task
+	isDue         atomic.Bool
+
+	// roll guards the rest. An event names its task by its place in tasks.
+	roll    sync.Mutex
+	tasks   []*task
+	vacant  []int32
+	closing bool
+}
+
+func newSet(e *epoll) (*set, error) {
+	fd, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	counter, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	return &set{system: e, fd: fd, bell: bell(counter)}, cmp.Or(err1, err2)
+}
+
+func (s *set) watch(fd int, events uint32, number int32) error {
+	return unix.EpollCtl(s.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: number})
+}
+
+// adopt copies the descriptor, since closing is the only way to make Go forget one.
+func (s *set) adopt(conn net.Conn) *Conn {
+	fd, err := duplicate(conn)
+	if err != nil {
+		return Plain(conn)
+	}
+	t := newTask(s, fd)
+	t.conn.local, t.conn.remote = conn.LocalAddr(), conn.RemoteAddr()
+	s.roll.Lock()
+	defer s.roll.Unlock()
+	if len(s.vacant) == 0 {
+		s.tasks, s.vacant = append(s.tasks, nil), append(s.vacant, int32(len(s.tasks)))
+	}
+	t.number = s.vacant[len(s.vacant)-1]
+	if s.closing || s.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI, t.number) != nil {
+		unix.Close(fd)
+		return Plain(conn)
+	}
+	if w, ok := conn.(*Watched); ok {
+		t.watched, t.emptyAt = w, time.Duration(w.emptyAt.Load())
+	}
+	t.addedAt = now()
+	conn.Close()
+	s.tasks[t.number], s.vacant = t, s.vacant[:len(s.vacant)-1]
+	s.system.alive.Add(1)
+	if s.count.Add(1) == 1 {
+		s.rouse() // the loop does not wait for an empty set
+	}
+	return &t.conn
+}
+
+func (s *set) forget(t *task) {
+	s.roll.Lock()
+	unix.EpollCtl(s.fd, unix.EPOLL_CTL_DEL, t.fd, nil) // a child process may have a copy for a moment
+	s.tasks[t.number], s.vacant = nil, append(s.vacant, t.number)
+	s.roll.Unlock()
+	t.conn.writing.Lock()
+	t.conn.queue = nil
+	unix.Close(t.fd)
+	t.conn.writing.Unlock()
+	s.count.Add(-1)
+	s.system.alive.Done()
+}
+
+// enqueue takes a task that the caller has claimed.
+func (s *set) enqueue(t *task) {
+	s.mu.Lock()
+	if s.due = append(s.due, t); len(s.due) == 1 {
+		s.isDue.Store(true)
+	}
+	s.mu.Unlock()
+	s.rouse()
+}
+
+// hasten takes a task that has replies, and was claimed already.
+func (s *set) hasten(t *task) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hastened = append(s.hastened, t)
+	s.isDue.Store(true)
+}
+
+func (s *set) rouse() {
+	if !s.away.Load() {
+		s.system.loop.rouse()
+	} else if s.sleeping.Load() && s.sleeping.Swap(false) {
+		s.ring()
+	}
+}
+
+func (s *set) ring() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bell.ring()
+}
+
+func (s *set) hasWork() bool { return s.isDue.Load() || !s.line.isEmpty() || len(s.serving) > 0 }
+
+// look reports whether there were events. It holds the lock while it asks, or
+// a number could get a new owner meanwhile, who would be closed for the last one's reset.
+func (s *set) look() bool {
+	s.roll.Lock()
+	defer s.roll.Unlock()
+	// It takes every event, or a peer's could wait behind thousands of clients'.
+	seen, more, began := 0, true, now()
+	for more && seen <= len(s.tasks) {
+		events := s.poll()
+		s.notice(events)
+		seen, more = seen+len(events), len(events) == len(s.events)
+	}
+	if !more {
+		s.lookedAt = began
+	}
+	return seen > 0
+}
+
+func (s *set) notice(events []unix.EpollEvent) {
+	if len(events) == 0 {
+		return
+	}
+	at := now()
+	for _, event := range events {
+		if event.Fd == noTask {
+			continue
+		}
+		t := s.tasks[event.Fd]
+		switch t.noteQuiet(event.Events, s.lookedAt); {
+		case !t.notice(event.Events, at):
+		case t.claim():
+			s.serving = append(s.serving, t)
+		case event.Events&(unix.EPOLLIN|unix.EPOLLRDHUP) == unix.EPOLLIN:
+			s.line.renew(t, at)
+		}
+	}
+}
+
+func (s *set) poll() []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.fd), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return s.events[:n]
+}
+
+// lineUp puts the clients that have something to do in the line. Light links run at once.
+func (s *set) lineUp(at time.Duration) {
+	if s.isDue.Load() {
+		s.takeDue()
+	}
+	for _, t := range s.serving {
+		switch preferred := t.preferred.Load(); {
+		case t.isAside || preferred && t.cost > light:
+			go t.runAlone()
+		case !preferred:
+			s.line.post(t, at)
+		default:
+			if _, again := t.run(onLoop, now(), at+slice); again {
+				s.enqueue(t)
+			}
+		}
+	}
+	clear(s.serving)
+	s.serving = s.serving[:0]
+}
+
+func (s *set) takeDue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isDue.Store(false)
+	s.serving = append(s.serving, s.due...)
+	for _, t := range s.hastened {
+		s.line.hasten(t)
+	}
+	clear(s.due)
+	clear(s.hastened)
+	s.due, s.hastened = s.due[:0], s.hastened[:0]
+}
+
+// runLine runs connections until some time, and at least one. On the loop they are overdue then, and elsewhere each has a slice.
+func (s *set) runLine(where place, until time.Duration) {
+	if s.line.isEmpty() {
+		return
+	}
+	for at, more := now(), true; more; more = at < until && !s.line.isEmpty() {
+		t, overdueAt := s.line.take(at), at+slice
+		if where == onLoop {
+			overdueAt = max(until, at+light)
+		}
+		user := t.user
+		ended, again := t.run(where, at, overdueAt)
+		if again && (t.isAside || t.preferred.Load()) {
+			s.enqueue(t)
+		} else if again {
+			s.line.post(t, ended)
+		}
+		s.line.charge(user, ended-at)
+		at = ended
+	}
+}
+
+// runAway is the set's own thread. It ends when the loop has time for the set again.
+func (s *set) runAway() {
+	loop, busy := s.system.loop, meter{began: now()}
+	for !loop.stopping.Load() {
+		hadInput, began := s.look(), now()
+		s.lineUp(began)
+		if s.runLine(away, began+slice); !s.line.isEmpty() {
+			runtime.Gosched() // with few threads, the loop may be waiting for this one
+			continue
+		}
+		at := now()
+		if share, isKnown := busy.read(at); isKnown && s.system.load.takeOn(share) {
+			break
+		}
+		if hadInput && s.count.Load() > crowded {
+			s.wait(began+gather-at, -1)
+		} else {
+			s.wait(s.system.vigil.interval(), s.fd)
+		}
+		busy.idle += now() - at
+	}
+	s.away.Store(false)
+	loop.rouse()
+}
+
+// wait ends early for a task that is woken, or for input at the descriptor unless that is negative.
+func (s *set) wait(d time.Duration, fd int) {
+	// Whoever leaves work after this finds sleeping set, and rings.
+	if s.sleeping.Store(true); d > 0 && !s.isDue.Load() {
+		waits := [...]unix.PollFd{{Fd: int32(s.bell), Events: unix.POLLIN}, {Fd: int32(fd), Events: unix.POLLIN}}
+		if await(waits[:], d); waits[0].Revents != 0 {
+			s.bell.silence()
+		}
+	}
+	s.sleeping.Store(false)
+}
+
+func (s *set) hangUp() {
+	s.roll.Lock()
+	defer s.roll.Unlock()
+	s.closing = true
+	for _, t := range s.tasks {
+		if t != nil {
+			t.conn.Close()
+		}
+	}
+}
+
+func (s *set) release() {
+	s.coroutines.stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unix.Close(s.fd)
+	unix.Close(int(s.bell))
+	s.bell = -1
+}
