@@ -30,6 +30,7 @@ type epoll struct {
 
 func newSystem(l *Loop) system {
 	e := &epoll{loop: l}
+	e.load.meter.began = now()
 	// One thread is the loop's, and one is for the disk and everything else.
 	threads := runtime.GOMAXPROCS(0)
 	for range 1 + max(min(threads-1, 1), threads-2) {

@@ -12,7 +12,7 @@ import (
 // The methods in this file need mu.
 
 // userName is empty for a stranger.
-func (c *conn) userName() string {
+func (c *client) userName() string {
 	if c.user == nil {
 		return ""
 	}
@@ -23,16 +23,16 @@ func (c *conn) caller(user string) audit.Caller {
 	return audit.Caller{FrontEnd: "resp", From: audit.AddrOf(c.socket.RemoteAddr()), User: user}
 }
 
-func (c *conn) auditAction(action, detail string) {
-	c.server.config.Audit.Admin(c.caller(c.userName()), action, detail)
+func (r *request) auditAction(action, detail string) {
+	r.server.config.Audit.Admin(r.caller(r.userName()), action, detail)
 }
 
 // auditRefusal takes the error of any command that did not reach the backend.
-func (c *conn) auditRefusal(err error) {
+func (r *request) auditRefusal(err error) {
 	if denied, ok := errors.AsType[*auth.Denied](err); ok {
-		c.server.config.Audit.Denied(c.caller(c.userName()), denied.Reason)
+		r.server.config.Audit.Denied(r.caller(r.userName()), denied.Reason)
 	} else if err == auth.ErrNoCredential {
-		auth.AuditLogin(c.server.config.Audit, c.caller(c.userName()), err)
+		auth.AuditLogin(r.server.config.Audit, r.caller(r.userName()), err)
 	}
 }
 

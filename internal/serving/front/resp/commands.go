@@ -23,11 +23,11 @@ type commandSpec struct {
 	// the arguments after the name, and is set only if the others are not.
 	encode encoder
 	plain  *syntax.Command
-	answer func(*conn, [][]byte) error
+	answer func(*request, [][]byte) error
 }
 
 // encoder is given the name too. It returns a valid command, which lasts until the connection's next.
-type encoder func(*conn, [][]byte) (command.Command, error)
+type encoder func(*request, [][]byte) (command.Command, error)
 
 type commandFlags uint8
 
@@ -63,7 +63,7 @@ func addOnValues(v *values.Command) {
 	commands = append(commands, cmd)
 }
 
-func answered(name string, arity int, flags commandFlags, answer func(*conn, [][]byte) error, syntax, summary string) *commandSpec {
+func answered(name string, arity int, flags commandFlags, answer func(*request, [][]byte) error, syntax, summary string) *commandSpec {
 	return &commandSpec{name: name, arity: arity, flags: flags, answer: answer, syntax: syntax, summary: summary}
 }
 
@@ -87,33 +87,33 @@ func init() {
 		called("evalsha", -3, 0, eval(true, false), "sha1"+evalSyntax, "Runs a script that has been loaded."),
 		called("eval_ro", -3, readOnly, eval(false, true), "script"+evalSyntax, "Runs a script that only reads."),
 		called("evalsha_ro", -3, readOnly, eval(true, true), "sha1"+evalSyntax, "Runs a known script that only reads."),
-		answered("script", -2, 0, (*conn).script, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that can be called by their hashes."),
+		answered("script", -2, 0, answerScript, "LOAD|EXISTS|FLUSH [argument ...]", "Manages the scripts that can be called by their hashes."),
 
-		answered("watch", -2, inMulti|quick, (*conn).watch, "key [key ...]", "Makes the next transaction depend on keys staying unchanged."),
-		answered("unwatch", 1, quick, (*conn).unwatch, "", "Forgets the watched keys."),
-		answered("multi", 1, inMulti|quick, (*conn).multi, "", "Starts a transaction."),
-		answered("exec", 1, inMulti|quick, (*conn).exec, "", "Runs the transaction as one command."),
-		answered("discard", 1, inMulti|quick, (*conn).discard, "", "Drops the transaction."),
-		answered("scan", -2, readOnly|quick, (*conn).scan, "cursor [MATCH pattern] [COUNT n] [STALE]", "Lists keys."),
-		answered("th.list", -4, readOnly|quick, (*conn).list, "IDS|HOLDS prefix cursor [COUNT n] [STALE]", "Lists ids or holds."),
-		answered("th.purge", 4, quick, (*conn).purge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
-		answered("flushdb", -1, quick, (*conn).flushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
-		answered("flushall", -1, quick, (*conn).flushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
-		answered("dbsize", -1, readOnly|quick, (*conn).dbsize, "[STALE]", "Counts keys."),
+		answered("watch", -2, inMulti|quick, answerWatch, "key [key ...]", "Makes the next transaction depend on keys staying unchanged."),
+		answered("unwatch", 1, quick, answerUnwatch, "", "Forgets the watched keys."),
+		answered("multi", 1, inMulti|quick, answerMulti, "", "Starts a transaction."),
+		answered("exec", 1, inMulti|quick, answerExec, "", "Runs the transaction as one command."),
+		answered("discard", 1, inMulti|quick, answerDiscard, "", "Drops the transaction."),
+		answered("scan", -2, readOnly|quick, answerScan, "cursor [MATCH pattern] [COUNT n] [STALE]", "Lists keys."),
+		answered("th.list", -4, readOnly|quick, answerList, "IDS|HOLDS prefix cursor [COUNT n] [STALE]", "Lists ids or holds."),
+		answered("th.purge", 4, quick, answerPurge, "IDS|HOLDS prefix cursor", "Forgets ids, or releases holds, under a prefix."),
+		answered("flushdb", -1, quick, answerFlushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
+		answered("flushall", -1, quick, answerFlushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
+		answered("dbsize", -1, readOnly|quick, answerDBSize, "[STALE]", "Counts keys."),
 
-		answered("hello", -1, beforeAuth|quick, (*conn).hello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
-		answered("auth", -2, beforeAuth|quick, (*conn).auth, "[user] secret", "Proves who the client is."),
-		answered("quit", -1, beforeAuth|inMulti|quick, (*conn).quit, "", "Closes the connection, after every reply."),
-		answered("ping", -1, quick, (*conn).ping, "[message]", "Checks the connection, not the cluster."),
-		answered("echo", 2, quick, (*conn).echo, "message", "Returns the message."),
-		answered("select", 2, quick, (*conn).selectDB, "index", "Chooses one of 16 databases."),
-		answered("client", -2, 0, (*conn).client, "ID|INFO|LIST|KILL|GETNAME|SETNAME|SETINFO [argument ...]", "Names, describes or closes connections."),
-		answered("command", -1, 0, (*conn).command, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
-		answered("config", -2, 0, (*conn).config, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
-		answered("info", -1, 0, (*conn).info, "[section ...]", "Describes this process."),
-		answered("time", 1, 0, (*conn).time, "", "Gives the cluster's time."),
-		answered("th.deadline", 2, quick, (*conn).setDeadline, "ms", "Says how long this connection's callers wait for a reply."),
-		answered("th.native", 1, quick, (*conn).native, "", "Switches to the protocol of edges and the Go client."),
+		answered("hello", -1, beforeAuth|quick, answerHello, "[protocol [AUTH user secret] [SETNAME name]]", "Chooses RESP2 or RESP3."),
+		answered("auth", -2, beforeAuth|quick, answerAuth, "[user] secret", "Proves who the client is."),
+		answered("quit", -1, beforeAuth|inMulti|quick, answerQuit, "", "Closes the connection, after every reply."),
+		answered("ping", -1, quick, answerPing, "[message]", "Checks the connection, not the cluster."),
+		answered("echo", 2, quick, answerEcho, "message", "Returns the message."),
+		answered("select", 2, quick, answerSelect, "index", "Chooses one of 16 databases."),
+		answered("client", -2, 0, answerClient, "ID|INFO|LIST|KILL|GETNAME|SETNAME|SETINFO [argument ...]", "Names, describes or closes connections."),
+		answered("command", -1, 0, answerCommand, "[COUNT|LIST|INFO|DOCS] [name ...]", "Describes the commands."),
+		answered("config", -2, 0, answerConfig, "GET pattern [pattern ...]", "Reads the settings that Redis tools ask for."),
+		answered("info", -1, 0, answerInfo, "[section ...]", "Describes this process."),
+		answered("time", 1, 0, answerTime, "", "Gives the cluster's time."),
+		answered("th.deadline", 2, quick, answerDeadline, "ms", "Says how long this connection's callers wait for a reply."),
+		answered("th.native", 1, quick, answerNative, "", "Switches to the protocol of edges and the Go client."),
 	)
 	for _, cmd := range commands {
 		cmd.upperName = strings.ToUpper(cmd.name)

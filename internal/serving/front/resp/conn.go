@@ -10,10 +10,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
-	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
-	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
-	"github.com/tallyhouse/tallyhouse/internal/state/script"
-	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
 // phase is how far a connection is through its life. It only moves forward.
@@ -27,72 +23,87 @@ const (
 	aborted          // nothing more is read or written
 )
 
-// conn is one client. Its reader is the socket's server, and writeReplies is what
+// conn is one client's connection. Its reader is the socket's server, and writeReplies is what
 // the socket runs when it is woken (see write.go).
 type conn struct {
-	server   *Server
-	id       uint64
-	openedAt time.Duration
-	place    *share.Claim
-	socket   *poll.Conn
-	inbox    inbox
+	server *Server
+	socket *poll.Conn
+	// readOn is the method read, which would be allocated each time.
+	readOn func()
+	inbox  inbox
 
-	// mu guards the rest, and keeps calls to source.Submit apart. It is never
+	// mu guards the rest, and keeps calls to the backend's Submit apart. It is never
 	// held across anything that can wait.
-	mu     sync.Mutex
-	phase  phase
-	source submit.Source
-	pipe   pipeline
-	// delivered is the spare half of inbox.replies.
-	delivered submit.Pack
-	// charge is what this connection holds of its user's buffers.
-	buffers   *share.Portion
-	charge    int
-	overdraft overdraft
+	mu    sync.Mutex
+	phase phase
+	// While the connection is parked, the reader may be nil, and if it is also idle the pipeline: see lend.go.
+	reader    *reader
+	pipe      *lentPipeline
+	bookmark  bookmark
+	admission admission
+	account   account
 	activity  activity
+	client
+}
 
-	// Only the reader changes these.
-	in         []byte // read and not yet run
-	admission  admission
-	usage      *usage.Sheet // as of the last read
-	args       [][]byte
-	translator syntax.Translator
-	reply      output // of the command being answered on the spot
-	database   int
-	calls      script.Builder
-	// mayNameOtherDatabase means that an argument of the command at hand is spelled like a key of another database.
-	mayNameOtherDatabase bool
-	// roams means that the command or the transaction at hand has a script that roams.
-	roams bool
-	// missing has the scripts that no replica has given since the input was read. All of that input
-	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
-	missing     []script.Hash
+// client is who is at the other end, and what it has chosen. Only the reader changes it.
+type client struct {
+	// user is nil for a stranger.
+	user  *auth.User
+	resp3 bool
+	// prefix is the database's.
+	database    int
+	prefix      []byte
 	transaction transaction
 	watched     watched
-	user        *auth.User
-	name        string
-	// stranger is nil once user is set.
-	stranger       *limit.Stranger
-	handshakeBytes int64
+
+	id       uint64
+	name     string
+	openedAt time.Duration
+	place    *share.Claim
 }
 
 func newConn(s *Server, socket *poll.Conn, place *share.Claim, id uint64) *conn {
-	c := &conn{server: s, socket: socket, id: id, openedAt: sinceStart(), place: place, user: s.config.Users.Anonymous()}
-	if c.buffers = s.config.Buffers.For(c.user); c.user == nil {
-		c.stranger = limit.NewStranger(s.config.StrangersBuffers, socket)
+	c := &conn{server: s, socket: socket, client: client{id: id, openedAt: sinceStart(), place: place, user: s.config.Users.Anonymous()}}
+	if c.account.buffers = s.config.Buffers.For(c.user); c.user == nil {
+		c.account.stranger = limit.NewStranger(s.config.StrangersBuffers, socket)
 	}
-	c.inbox.socket = socket
-	c.pipe.budget, c.pipe.sawError = c, c.noteError
-	c.pipe.chainer, _ = s.config.Backend.(submit.Chainer)
-	c.pipe.gate.Store = s.config.Store
-	c.pipe.gate.OrdersWrites, c.pipe.isExpired = s.config.Backend.OrdersWrites(), c.isExpired
+	c.inbox.socket, c.readOn = socket, c.read
 	return c
 }
 
 func (c *conn) serve() {
-	defer c.server.forget(c)
 	c.socket.OnWake(c.writeReplies)
-	c.read()
+	r := c.unpark()
+	if err := r.secure(); err != nil {
+		c.server.config.Log.Debug("TLS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
+	} else if r.resume() {
+		c.read()
+		return
+	}
+	c.end()
+}
+
+// read returns when the connection has parked or ended.
+func (c *conn) read() {
+	if parked := c.unpark().readUntilParked(); !parked {
+		c.end()
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.server.lender.takeBack(c)
+}
+
+func (c *conn) unpark() *reader {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.server.lender.equip(c)
+	return c.reader
+}
+
+func (c *conn) end() {
+	defer c.server.forget(c)
 	last, buffered := c.finish()
 	if last == finishing {
 		c.linger()
@@ -116,11 +127,8 @@ func (c *conn) finish() (last phase, buffered []byte) {
 		c.phase = handedOver
 		c.socket.SetDeadline(time.Time{})
 	}
-	if c.source != nil {
-		c.source.Close()
-		c.source = nil
-	}
-	buffered = c.in
+	c.admission.closeSource()
+	buffered = c.reader.in
 	c.release()
 	return c.phase, buffered
 }
@@ -139,7 +147,9 @@ func (c *conn) linger() {
 func (c *conn) advance(to phase) { c.phase = max(c.phase, to) }
 
 // idle reports that every command read so far is answered, and written.
-func (c *conn) idle() bool { return c.pipe.depth() == 0 && len(c.pipe.out) == 0 && !c.writing() }
+func (c *conn) idle() bool {
+	return c.pipe == nil || c.pipe.depth() == 0 && len(c.pipe.out) == 0 && !c.writing()
+}
 
 // writing reports that the client has not yet taken all that was written.
 func (c *conn) writing() bool { return c.socket.Unsent() > 0 }

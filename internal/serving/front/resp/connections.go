@@ -32,10 +32,10 @@ func (c *conn) description() string {
 	if c.phase == handedOver {
 		return line + " cmd=th.native"
 	}
-	return fmt.Sprintf("%s idle=%d tot-mem=%d", line, c.activity.quietFor/time.Second, c.charge)
+	return fmt.Sprintf("%s idle=%d tot-mem=%d", line, c.activity.quietFor/time.Second, c.account.charge)
 }
 
-func (c *conn) ageSeconds() int64 { return int64((sinceStart() - c.openedAt) / time.Second) }
+func (c *client) ageSeconds() int64 { return int64((sinceStart() - c.openedAt) / time.Second) }
 
 // clientFilter chooses connections. Its zero value chooses them all.
 type clientFilter struct {
@@ -66,23 +66,23 @@ func (f *clientFilter) matches(c *conn) bool {
 }
 
 // readFilter adds the conditions in args to f, and confines it to what the user may see.
-func (c *conn) readFilter(f *clientFilter, command string, args [][]byte) error {
+func readFilter(r *request, f *clientFilter, command string, args [][]byte) error {
 	for t := (syntax.Reader{Args: args}); len(t.Args) > 0; {
-		if c.readCondition(f, &t); t.Err != nil {
+		if readCondition(r, f, &t); t.Err != nil {
 			return t.Err
 		}
 	}
-	if c.user.IsAdmin() {
+	if r.user.IsAdmin() {
 		return nil
 	}
-	if f.user != "" && f.user != c.user.Name() {
-		return c.user.AllowEverywhere(command + " user")
+	if f.user != "" && f.user != r.user.Name() {
+		return r.user.AllowEverywhere(command + " user")
 	}
-	f.user = c.user.Name()
+	f.user = r.user.Name()
 	return nil
 }
 
-func (c *conn) readCondition(f *clientFilter, t *syntax.Reader) {
+func readCondition(r *request, f *clientFilter, t *syntax.Reader) {
 	switch {
 	case t.Word("ID"):
 		f.readIDs(t)
@@ -102,7 +102,7 @@ func (c *conn) readCondition(f *clientFilter, t *syntax.Reader) {
 	case !t.Word("SKIPME"):
 		t.Fail(syntax.ErrSyntax)
 	case t.Word("YES"):
-		f.skip = c
+		f.skip = r.conn
 	case t.Word("NO"):
 		f.skip = nil
 	default:
@@ -177,14 +177,14 @@ func (s *Server) oldest(f *clientFilter) (found []*conn, leftOut int) {
 
 // listClients answers CLIENT LIST. That there are more is said in a field of the last
 // line, because clients take every line for a connection.
-func (c *conn) listClients(args [][]byte) error {
+func listClients(r *request, args [][]byte) error {
 	var filter clientFilter
-	if err := c.readFilter(&filter, "client|list", args); err != nil {
+	if err := readFilter(r, &filter, "client|list", args); err != nil {
 		return err
 	}
 	var text strings.Builder
-	c.unlocked(func() {
-		found, leftOut := c.server.oldest(&filter)
+	r.unlocked(func() {
+		found, leftOut := r.server.oldest(&filter)
 		for i, other := range found {
 			other.mu.Lock()
 			text.WriteString(other.description())
@@ -195,27 +195,27 @@ func (c *conn) listClients(args [][]byte) error {
 			text.WriteByte('\n')
 		}
 	})
-	if !c.mayList(text.Len()) {
+	if !r.mayList(text.Len()) {
 		return errNoMemory
 	}
-	c.reply.prose(text.String())
+	r.reply.prose(text.String())
 	return nil
 }
 
 // killClients answers CLIENT KILL. Its old form has only an address, and a reply of its own.
-func (c *conn) killClients(args [][]byte) error {
-	filter, oldForm := clientFilter{skip: c}, len(args) == 1
+func killClients(r *request, args [][]byte) error {
+	filter, oldForm := clientFilter{skip: r.conn}, len(args) == 1
 	if oldForm {
 		filter.skip, args = nil, [][]byte{[]byte("ADDR"), args[0]}
 	}
-	if err := c.readFilter(&filter, "client|kill", args); err != nil {
+	if err := readFilter(r, &filter, "client|kill", args); err != nil {
 		return err
 	}
 	var killed int64
-	c.unlocked(func() {
-		for other := range c.server.matching(&filter) {
+	r.unlocked(func() {
+		for other := range r.server.matching(&filter) {
 			other.mu.Lock()
-			if other == c {
+			if other == r.conn {
 				other.advance(finishing) // it still gets this reply
 			} else {
 				other.abort()
@@ -225,14 +225,14 @@ func (c *conn) killClients(args [][]byte) error {
 		}
 	})
 	if killed > 0 {
-		c.auditAction("client kill", fmt.Sprintf("closed %d for %s", killed, bytes.Join(args, []byte(" "))))
+		r.auditAction("client kill", fmt.Sprintf("closed %d for %s", killed, bytes.Join(args, []byte(" "))))
 	}
 	switch {
 	case !oldForm:
-		c.reply.integer(killed)
+		r.reply.integer(killed)
 		return nil
 	case killed == 0:
 		return errors.New("ERR No such client")
 	}
-	return c.ok()
+	return r.ok()
 }

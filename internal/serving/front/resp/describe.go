@@ -8,26 +8,26 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 )
 
-// command answers COMMAND, from which redis-cli builds its help and hints.
-func (c *conn) command(args [][]byte) error {
-	r := &c.reply
+// answerCommand is COMMAND, from which redis-cli builds its help and hints.
+func answerCommand(r *request, args [][]byte) error {
+	out := &r.reply
 	switch {
 	case len(args) == 0:
-		describeAll(r, commands)
+		describeAll(out, commands)
 	case syntax.Is(args[0], "COUNT") && len(args) == 1:
-		r.integer(int64(len(commands)))
+		out.integer(int64(len(commands)))
 	case syntax.Is(args[0], "LIST") && len(args) == 1:
-		r.array(len(commands))
+		out.array(len(commands))
 		for _, cmd := range commands {
-			r.text(cmd.name)
+			out.text(cmd.name)
 		}
 	case syntax.Is(args[0], "INFO") && len(args) <= 1+len(commands):
-		describeAll(r, named(args[1:]))
+		describeAll(out, named(args[1:]))
 	case syntax.Is(args[0], "DOCS") && len(args) <= 1+len(commands):
 		known := slices.DeleteFunc(named(args[1:]), func(cmd *commandSpec) bool { return cmd == nil })
-		r.pairs(len(known))
+		out.pairs(len(known))
 		for _, cmd := range known {
-			cmd.document(r)
+			cmd.document(out)
 		}
 	default:
 		return errSubcommand("COMMAND", args[0], "COUNT, LIST, INFO and DOCS")

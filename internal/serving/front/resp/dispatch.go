@@ -14,109 +14,128 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/script"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
 
+// request is the command that a connection is running. The commands that are answered on the spot are functions of it.
+// They and its methods need the connection's mu.
+type request struct {
+	*conn
+	usage      *usage.Sheet // as of the last read
+	translator syntax.Translator
+	calls      script.Builder
+	reply      output // if it is answered on the spot
+	// mayNameOtherDatabase means that an argument is spelled like a key of another database.
+	mayNameOtherDatabase bool
+	// roams means that the command or its transaction has a script that roams.
+	roams bool
+	// missing has the scripts that no replica has given since the input was read. All of that input
+	// was sent before they were asked, so a pipeline need not wait for a round trip at each call.
+	missing []script.Hash
+}
+
 // run gives one command its place in the pipeline, with or without an answer.
-func (c *conn) run(args [][]byte) {
-	c.pipe.resends.see(args, c.admission.last)
-	err := c.dispatch(args)
-	c.roams = c.roams && c.transaction.open
+func (r *request) run(args [][]byte) {
+	r.pipe.resends.see(args, r.admission.last)
+	err := r.dispatch(args)
+	r.roams = r.roams && r.transaction.open
 	if err != nil {
-		c.server.count.refused.Add(1)
-		c.auditRefusal(err)
-		c.transaction.spoil()
-		c.reply.buf = c.reply.buf[:0]
-		c.reply.failure(err.Error())
+		r.server.count.refused.Add(1)
+		r.auditRefusal(err)
+		r.transaction.spoil()
+		r.reply.buf = r.reply.buf[:0]
+		r.reply.failure(err.Error())
 	}
-	if c.queueReply(); c.transaction.open {
-		c.pipe.resends.queued()
+	if r.queueReply(); r.transaction.open {
+		r.pipe.resends.queued()
 	}
-	if err != nil && c.user == nil {
-		c.awaitStrangersTurn()
+	if err != nil && r.user == nil {
+		r.awaitStrangersTurn()
 	}
 }
 
-func (c *conn) queueReply() {
-	if len(c.reply.buf) > 0 {
-		c.pipe.addAnswered(c.reply.buf)
-		c.pipe.seen = c.pipe.seen || len(c.reply.buf) > allowanceBytes
-		c.reply.buf = shrunk(c.reply.buf)[:0]
+func (r *request) queueReply() {
+	if len(r.reply.buf) > 0 {
+		r.pipe.addAnswered(r.reply.buf)
+		r.pipe.seen = r.pipe.seen || len(r.reply.buf) > allowanceBytes
+		r.reply.buf = shrunk(r.reply.buf)[:0]
 	}
 }
 
 // endWith makes err the connection's last reply.
-func (c *conn) endWith(err error) {
-	c.pipe.resends.see(nil, true)
-	c.reply.failure(err.Error())
-	c.queueReply()
-	c.advance(finishing)
+func (r *request) endWith(err error) {
+	r.pipe.resends.see(nil, true)
+	r.reply.failure(err.Error())
+	r.queueReply()
+	r.advance(finishing)
 }
 
-func (c *conn) dispatch(args [][]byte) error {
+func (r *request) dispatch(args [][]byte) error {
 	cmd := lookup(args[0])
-	c.mayNameOtherDatabase = c.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase)
+	r.mayNameOtherDatabase = r.database == 0 && slices.ContainsFunc(args, isOfAnotherDatabase)
 	switch {
 	case cmd == nil && (syntax.Is(args[0], "POST") || syntax.Is(args[0], "HOST:")):
 		// A web page can make a browser post commands to a port on loopback,
 		// where no credentials are asked for. Stop before the body.
-		c.advance(finishing)
+		r.advance(finishing)
 		return errHTTP
-	case !c.user.Valid() && (cmd == nil || cmd.flags&beforeAuth == 0):
+	case !r.user.Valid() && (cmd == nil || cmd.flags&beforeAuth == 0):
 		return auth.ErrNoCredential
 	case cmd == nil:
 		return errUnknownCommand(args)
 	case !syntax.Accepts(cmd.arity, len(args)):
 		return cmd.errArity()
 	case cmd.answer == nil:
-		return c.forward(cmd, args)
-	case c.transaction.open && cmd.flags&inMulti == 0:
+		return r.forward(cmd, args)
+	case r.transaction.open && cmd.flags&inMulti == 0:
 		return errNotInMulti
 	case cmd.flags&quick == 0 && (cmd.name != "client" || surveysClients(args[1:])):
-		return c.answerAside(cmd, args[1:])
+		return r.answerAside(cmd, args[1:])
 	}
-	return cmd.answer(c, args[1:])
+	return cmd.answer(r, args[1:])
 }
 
 // answerAside leaves the loop, which other clients are waiting for. One connection
 // at a time may work there, or a few hundred would leave the loop no core. Users
 // take turns, so one with a long queue delays only itself.
-func (c *conn) answerAside(cmd *commandSpec, args [][]byte) error {
-	turns := c.server.answering
+func (r *request) answerAside(cmd *commandSpec, args [][]byte) error {
+	turns := r.server.answering
 	if cmd.name == "client" {
-		turns = c.server.surveying
+		turns = r.server.surveying
 	} else if cmd.name == "script" {
-		turns = c.server.loading
+		turns = r.server.loading
 	}
-	return c.aside(nil, turns, func() error { return cmd.answer(c, args) })
+	return r.aside(nil, turns, func() error { return cmd.answer(r, args) })
 }
 
 // aside does work off the loop, in one of the turns. The fence, if there is one, comes first, since it needs no turn.
-func (c *conn) aside(fence submit.Fence, turns *share.Turns, work func() error) (err error) {
+func (r *request) aside(fence submit.Fence, turns *share.Turns, work func() error) (err error) {
 	// Replies that came meanwhile would pile up unpaid for. And a pipeline that
 	// writes and then lists must see what it would unpipelined.
-	if !c.waitUntil(func() bool { return c.pipe.depth() == 0 }) {
+	if !r.waitUntil(func() bool { return r.pipe.depth() == 0 }) {
 		return errors.New("ERR the connection is closed")
 	}
-	c.unlocked(func() {
-		c.socket.Aside(func() {
-			ctx, cancel := context.WithTimeout(c.server.closed, timeouts.RESPBrowse)
+	r.unlocked(func() {
+		r.socket.Aside(func() {
+			ctx, cancel := context.WithTimeout(r.server.closed, timeouts.RESPBrowse)
 			defer cancel()
 			if fence != nil {
 				if err = cannotRead(fence(ctx)); err != nil {
 					return
 				}
 			}
-			if !turns.Take(c.user.Name(), ctx.Done()) {
+			if !turns.Take(r.user.Name(), ctx.Done()) {
 				err = errors.New("TRYAGAIN too many commands of this kind are waiting")
 				return
 			}
 			defer turns.Release()
 			runtime.Gosched() // or each would pass its thread straight to the next, ahead of the loop
-			if c.socket.Closed() {
+			if r.socket.Closed() {
 				return
 			}
-			c.mu.Lock()
-			defer c.mu.Unlock()
+			r.mu.Lock()
+			defer r.mu.Unlock()
 			err = work()
 		})
 	})
@@ -124,34 +143,36 @@ func (c *conn) aside(fence submit.Fence, turns *share.Turns, work func() error) 
 }
 
 // forward sends a command on its way to the backend.
-func (c *conn) forward(cmd *commandSpec, args [][]byte) error {
-	if !c.transaction.open && c.shed() {
-		c.countShed(args)
+func (r *request) forward(cmd *commandSpec, args [][]byte) error {
+	if !r.transaction.open && r.admission.sheds() {
+		r.admission.refused++
+		r.pipe.addAnswered(replyOverloaded)
+		r.countShed(args)
 		return nil
 	}
-	encoded, err := c.encode(cmd, args)
+	encoded, err := r.encode(cmd, args)
 	if err != nil {
 		return err
 	}
-	if err := c.allow(encoded); err != nil {
+	if err := r.allow(encoded); err != nil {
 		return err
 	}
-	if c.transaction.open {
-		return c.queueInTransaction(encoded)
+	if r.transaction.open {
+		return queueInTransaction(r, encoded)
 	}
-	if !c.coverCommand(encoded) {
+	if !r.coverCommand(encoded) {
 		return errNoMemory
 	}
-	c.propose(encoded)
+	r.propose(encoded)
 	return nil
 }
 
 // allow comes before any command is proposed or queued.
-func (c *conn) allow(cmd command.Command) error {
-	if c.mayNameOtherDatabase && leavesFirstDatabase(cmd) {
+func (r *request) allow(cmd command.Command) error {
+	if r.mayNameOtherDatabase && leavesFirstDatabase(cmd) {
 		return errOtherDatabase
 	}
-	return c.user.Allow(cmd)
+	return r.user.Allow(cmd)
 }
 
 var errOtherDatabase = errors.New(`ERR in database 0 a key may not start with "\xff\x00db", which marks those of the others`)
@@ -171,13 +192,13 @@ func leavesFirstDatabase(cmd command.Command) bool {
 	return false
 }
 
-func (c *conn) encode(cmd *commandSpec, args [][]byte) (command.Command, error) {
+func (r *request) encode(cmd *commandSpec, args [][]byte) (command.Command, error) {
 	if cmd.plain == nil {
-		return cmd.encode(c, args)
+		return cmd.encode(r, args)
 	}
-	encoded, err := c.translator.Translate(cmd.plain, args[1:], c.calls.Prefix)
+	encoded, err := r.translator.Translate(cmd.plain, args[1:], r.calls.Prefix)
 	if err == syntax.ErrString {
-		return cmd.encode(c, args)
+		return cmd.encode(r, args)
 	}
 	if inner, ok := err.(*syntax.NotInOnceError); ok && lookup(inner.Args[0]) == nil {
 		return nil, errUnknownCommand(inner.Args)
@@ -185,15 +206,15 @@ func (c *conn) encode(cmd *commandSpec, args [][]byte) (command.Command, error) 
 	return encoded, err
 }
 
-func (c *conn) propose(cmd command.Command) {
-	if c.markArrival(cmd); c.roams {
-		c.pipe.expectRoamer(c.user, c.calls.Prefix)
+func (r *request) propose(cmd command.Command) {
+	if r.markArrival(cmd); r.roams {
+		r.pipe.expectRoamer(r.user, r.calls.Prefix)
 	}
-	if held := c.pipe.add(cmd, c.usage.For(cmd), c.reply.resp3, c.admission.arrivedAt); held {
-		c.server.count.held.Add(1)
+	if held := r.pipe.add(cmd, r.usage.For(cmd), r.reply.resp3, r.admission.arrivedAt); held {
+		r.server.count.held.Add(1)
 	}
 	if cmd.MayReserve() {
-		c.pipe.dateReserve(c.earliest())
+		r.pipe.dateReserve(r.earliest())
 	}
 }
 

@@ -1,6 +1,12 @@
 // Package resp serves the Redis protocol, RESP2 and RESP3, over a submit.Backend.
 // It is the same on a replica and on an edge.
 //
+// # The parts of a connection
+//
+// A conn is its life and its lock. It has a client (who, and what they have chosen), an admission
+// (deadlines and overload), an account (memory) and a pipeline. A request is the command
+// at hand, on top of a conn, and a reader makes requests of the input.
+//
 // # The life of a command
 //
 // A connection's reader takes what has arrived (read.go) and splits it into
@@ -22,7 +28,7 @@
 // Connections are served on a poll.Loop, which they share with the backend. So a
 // lone request costs one read and one write, and wakes no thread. The few
 // commands that can take long step aside. Buffers grow with use and are reused,
-// so a command allocates nothing.
+// so a command allocates nothing. An idle connection has none, and no stack (lend.go).
 //
 // # Bounds
 //
@@ -32,5 +38,5 @@
 // takes buffers back from quiet connections and closes those that are
 // stuck (sweep.go). The backend is told each command's deadline and age, and
 // whether its pipeline is deep. What is too old for its deadline, or for its
-// user's overload, is refused as soon as it is parsed (terms.go).
+// user's overload, is refused as soon as it is parsed (admission.go).
 package resp

@@ -15,27 +15,27 @@ import (
 // may have come at any time since its socket was last seen to be empty, and it goes on with that doubt.
 
 // markArrival dates a command that has just been read, for now as if its terms would say that it came at zero.
-func (c *conn) markArrival(cmd command.Command) {
+func (r *request) markArrival(cmd command.Command) {
 	if !cmd.TakesArrival() {
 		return
 	}
-	a, arrived := &c.admission, c.socket.Arrival()
+	a, arrived := &r.admission, r.socket.Arrival()
 	if arrived.Latest.IsZero() {
 		cmd.Backdate(-a.arrivedAt)
 		return
 	}
 	cmd.Backdate(-arrived.Latest.Sub(started))
-	cmd.AddDoubt(c.doubt(arrived))
+	cmd.AddDoubt(r.doubt(arrived))
 }
 
 // doubt returns how long before the latest date of its read the command that is being run may have come.
-func (c *conn) doubt(arrived poll.Arrival) time.Duration {
-	a, doubt := &c.admission, arrived.Doubt()
+func (r *request) doubt(arrived poll.Arrival) time.Duration {
+	a, doubt := &r.admission, arrived.Doubt()
 	if !a.firstRead.IsZero() {
 		doubt = arrived.Latest.Sub(a.firstRead)
 	}
 	// The least doubt is not worth a system call to be rid of.
-	if doubt > command.DatePrecision && !(a.last && c.endIsDated()) {
+	if doubt > command.DatePrecision && !(a.last && r.endIsDated()) {
 		return doubt
 	}
 	return 0
@@ -43,21 +43,21 @@ func (c *conn) doubt(arrived poll.Arrival) time.Duration {
 
 // earliest returns the soonest that the command which is being run can have come. It
 // is for one that may reserve, and that needs the kernel's date only after a long wait.
-func (c *conn) earliest() time.Duration {
-	switch notBefore := cmp.Or(c.admission.firstRead, c.socket.NotBefore()); {
+func (r *request) earliest() time.Duration {
+	switch notBefore := cmp.Or(r.admission.firstRead, r.socket.NotBefore()); {
 	case notBefore.IsZero():
-		return c.admission.arrivedAt
+		return r.admission.arrivedAt
 	case time.Since(notBefore) <= timeouts.SocketDoubt:
 		return notBefore.Sub(started)
 	}
-	arrived := c.socket.Arrival()
-	return arrived.Latest.Sub(started) - c.doubt(arrived)
+	arrived := r.socket.Arrival()
+	return arrived.Latest.Sub(started) - r.doubt(arrived)
 }
 
 // endIsDated reports that the date of a read which has emptied the socket is that of its last byte. TLS keeps
 // back bytes that may be the dated ones, and a client's close renews the date as a byte would.
-func (c *conn) endIsDated() bool {
-	return c.server.config.TLS == nil && c.socket.IsStamped()
+func (r *request) endIsDated() bool {
+	return r.server.config.TLS == nil && r.socket.IsStamped()
 }
 
 // keepArrivals makes up for what the terms say, which are shared by a pack and leave some waits out.

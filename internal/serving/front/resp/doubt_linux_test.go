@@ -65,7 +65,7 @@ func sendAByteBehindATry(t *testing.T) {
 		s.mu.Lock()
 		conns := slices.Collect(maps.Keys(s.conns))
 		s.mu.Unlock()
-		conns[0].giveWay() // so that the loop sees that byte
+		conns[0].reader.giveWay() // so that the loop sees that byte
 	}
 	w.send("TH.ONCE id 50 INCR k")
 	if late := (<-backend.earliest).Sub(cameBy); late > 0 {

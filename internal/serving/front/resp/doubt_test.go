@@ -150,8 +150,8 @@ func TestATryThatWaitedToBeAcceptedIsDatedNoLaterThanItCame(t *testing.T) {
 func TestTimeBehindLongRepliesDoesNotMoveADate(t *testing.T) {
 	c := conn{admission: admission{arrivedAt: sinceStart() - time.Second, slowedAt: sinceStart()}, socket: poll.Plain(&net.TCPConn{})}
 	once := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(command.AppendOnce(nil, []byte("id"), 1))
-	c.markArrival(once)
-	pack, terms := submit.Pack(nil).Append(0, once), c.terms(c.admission.arrivedAt)
+	(&request{conn: &c}).markArrival(once)
+	pack, terms := submit.Pack(nil).Append(0, once), c.admission.terms(nil, c.admission.arrivedAt)
 	keepArrivals(pack, terms)
 	if _, marked, _, _ := pack.Next(); earliestOf(marked, terms).Sub(started) != c.admission.arrivedAt {
 		t.Errorf("it is dated %v, and came at %v", earliestOf(marked, terms).Sub(started), c.admission.arrivedAt)

@@ -13,39 +13,39 @@ import (
 // flushCount keys are listed and deleted together.
 const flushCount = 1000
 
-func (c *conn) flushDB(args [][]byte) error {
-	return c.flush("flushdb", args, func(database int) bool { return database == c.database })
+func answerFlushDB(r *request, args [][]byte) error {
+	return flushKeys(r, "flushdb", args, func(database int) bool { return database == r.database })
 }
 
-func (c *conn) flushAll(args [][]byte) error {
-	return c.flush("flushall", args, func(int) bool { return true })
+func answerFlushAll(r *request, args [][]byte) error {
+	return flushKeys(r, "flushall", args, func(int) bool { return true })
 }
 
-// flush deletes every key that was acknowledged before it began. It does so with ordinary
+// flushKeys deletes every key that was acknowledged before it began. It does so with ordinary
 // commands, so it is not atomic: a key that is written meanwhile may stay or go.
-func (c *conn) flush(name string, args [][]byte, doomed func(database int) bool) error {
+func flushKeys(r *request, name string, args [][]byte, doomed func(database int) bool) error {
 	if !isFlushMode(args) {
 		return syntax.ErrSyntax
 	}
-	if err := c.user.AllowEverywhere(name); err != nil {
+	if err := r.user.AllowEverywhere(name); err != nil {
 		return err
 	}
-	return c.atBrowser(false, func() error { return c.deleteDoomed(name, doomed) }) // a fresh scan has a fence of its own
+	return r.atBrowser(false, func() error { return deleteDoomed(r, name, doomed) }) // a fresh scan has a fence of its own
 }
 
-func (c *conn) deleteDoomed(name string, doomed func(database int) bool) error {
-	c.auditAction(name, fmt.Sprint("from database ", c.database))
+func deleteDoomed(r *request, name string, doomed func(database int) bool) error {
+	r.auditAction(name, fmt.Sprint("from database ", r.database))
 	for cursor, begun := command.FreshScan, false; cursor != 0; begun = true {
 		var keys [][]byte
-		err := c.browse(func(ctx context.Context) (err error) {
-			cursor, keys, err = c.server.config.Browser.Scan(ctx, cursor, flushCount)
+		err := r.browse(func(ctx context.Context) (err error) {
+			cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, flushCount)
 			return err
 		})
 		if err != nil && !begun {
 			return err
 		}
 		if err == nil {
-			err = c.deleteAll(slices.DeleteFunc(keys, func(key []byte) bool {
+			err = deleteAll(r, slices.DeleteFunc(keys, func(key []byte) bool {
 				database, _ := command.SplitKey(key)
 				return !doomed(database)
 			}))
@@ -54,17 +54,17 @@ func (c *conn) deleteDoomed(name string, doomed func(database int) bool) error {
 			return fmt.Errorf("UNKNOWN some keys may be deleted and others not; send it again (%w)", err)
 		}
 	}
-	return c.ok()
+	return r.ok()
 }
 
-func (c *conn) deleteAll(keys [][]byte) (err error) {
+func deleteAll(r *request, keys [][]byte) (err error) {
 	deletions := make([]command.Command, len(keys))
 	for i, key := range keys {
 		deletions[i] = command.Op{Kind: command.KindDel, Key: key}.Append(nil)
 	}
 	var replies []command.Reply
-	user := c.user
-	c.unlocked(func() { replies, err = ask.Run(c.server.closed, c.server.config.Backend, user, deletions...) })
+	user := r.user
+	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, deletions...) })
 	for _, reply := range replies {
 		if reply.Code() != 0 {
 			return ask.Failure(reply)

@@ -19,13 +19,13 @@ const redisVersion = "7.2.0"
 
 const maxNameBytes = 256
 
-func (c *conn) ok() error {
-	c.reply.status("OK")
+func (r *request) ok() error {
+	r.reply.status("OK")
 	return nil
 }
 
-func (c *conn) hello(args [][]byte) error {
-	protocol := c.protocol()
+func answerHello(r *request, args [][]byte) error {
+	protocol := r.protocol()
 	if len(args) > 0 {
 		var ok bool
 		if protocol, ok = syntax.ParseInt(args[0]); !ok {
@@ -36,25 +36,25 @@ func (c *conn) hello(args [][]byte) error {
 		}
 		args = args[1:]
 	}
-	if err := c.helloOptions(args); err != nil {
+	if err := helloOptions(r, args); err != nil {
 		return err
 	}
-	c.reply.resp3 = protocol == 3
-	c.describeServer()
+	r.resp3, r.reply.resp3 = protocol == 3, protocol == 3
+	describeServer(r)
 	return nil
 }
 
-func (c *conn) protocol() int64 {
-	if c.reply.resp3 {
+func (c *client) protocol() int64 {
+	if c.resp3 {
 		return 3
 	}
 	return 2
 }
 
 // helloOptions changes nothing unless all of them are good.
-func (c *conn) helloOptions(args [][]byte) error {
+func helloOptions(r *request, args [][]byte) error {
 	var credential [][]byte
-	name := []byte(c.name)
+	name := []byte(r.name)
 	for len(args) > 0 {
 		switch {
 		case syntax.Is(args[0], "AUTH") && len(args) >= 3:
@@ -69,34 +69,34 @@ func (c *conn) helloOptions(args [][]byte) error {
 		return err
 	}
 	if credential != nil {
-		if err := c.login(credential[0], credential[1]); err != nil {
+		if err := login(r, credential[0], credential[1]); err != nil {
 			return err
 		}
 	}
-	if !c.user.Valid() {
+	if !r.user.Valid() {
 		return errors.New("NOAUTH HELLO must be called with the client already authenticated, or as HELLO <proto> AUTH <user> <pass>")
 	}
-	c.name = string(name)
+	r.name = string(name)
 	return nil
 }
 
-func (c *conn) describeServer() {
-	r := &c.reply
-	r.pairs(7)
-	r.pair("server", "tallyhouse")
-	r.pair("version", redisVersion)
-	r.text("proto")
-	r.integer(c.protocol())
-	r.text("id")
-	r.integer(int64(c.id))
+func describeServer(r *request) {
+	out := &r.reply
+	out.pairs(7)
+	out.pair("server", "tallyhouse")
+	out.pair("version", redisVersion)
+	out.text("proto")
+	out.integer(r.protocol())
+	out.text("id")
+	out.integer(int64(r.id))
 	// To a Redis client, every replica and edge is a master: it takes writes.
-	r.pair("mode", "standalone")
-	r.pair("role", "master")
-	r.text("modules")
-	r.array(0)
+	out.pair("mode", "standalone")
+	out.pair("role", "master")
+	out.text("modules")
+	out.array(0)
 }
 
-func (c *conn) auth(args [][]byte) error {
+func answerAuth(r *request, args [][]byte) error {
 	var name []byte
 	switch len(args) {
 	case 1:
@@ -105,49 +105,49 @@ func (c *conn) auth(args [][]byte) error {
 	default:
 		return syntax.ErrSyntax
 	}
-	if err := c.login(name, args[len(args)-1]); err != nil {
+	if err := login(r, name, args[len(args)-1]); err != nil {
 		return err
 	}
-	return c.ok()
+	return r.ok()
 }
 
 // login leaves the user as it was if it fails, as Redis does.
-func (c *conn) login(name, secret []byte) error {
-	user, err := c.server.config.Users.Authenticate(string(name), string(secret))
+func login(r *request, name, secret []byte) error {
+	user, err := r.server.config.Users.Authenticate(string(name), string(secret))
 	if err != nil {
-		c.server.count.authFailures.Add(1)
-		auth.AuditLogin(c.server.config.Audit, c.caller(""), err)
+		r.server.count.authFailures.Add(1)
+		auth.AuditLogin(r.server.config.Audit, r.caller(""), err)
 		return err
 	}
-	if err := c.welcome(user); err != nil {
-		auth.AuditLogin(c.server.config.Audit, c.caller(user.Name()), err)
+	if err := welcome(r, user); err != nil {
+		auth.AuditLogin(r.server.config.Audit, r.caller(user.Name()), err)
 		return err
 	}
 	return nil
 }
 
-func (c *conn) client(args [][]byte) error {
+func answerClient(r *request, args [][]byte) error {
 	switch sub := args[0]; {
 	case syntax.Is(sub, "ID") && len(args) == 1:
-		c.reply.integer(int64(c.id))
+		r.reply.integer(int64(r.id))
 	case syntax.Is(sub, "INFO") && len(args) == 1:
-		c.reply.prose(c.description() + "\n")
+		r.reply.prose(r.description() + "\n")
 	case syntax.Is(sub, "LIST"):
-		return c.listClients(args[1:])
+		return listClients(r, args[1:])
 	case syntax.Is(sub, "KILL") && len(args) > 1:
-		return c.killClients(args[1:])
-	case syntax.Is(sub, "GETNAME") && len(args) == 1 && c.name == "":
-		c.reply.null()
+		return killClients(r, args[1:])
+	case syntax.Is(sub, "GETNAME") && len(args) == 1 && r.name == "":
+		r.reply.null()
 	case syntax.Is(sub, "GETNAME") && len(args) == 1:
-		c.reply.text(c.name)
+		r.reply.text(r.name)
 	case syntax.Is(sub, "SETNAME") && len(args) == 2:
 		if err := checkName(args[1]); err != nil {
 			return err
 		}
-		c.name = string(args[1])
-		return c.ok()
+		r.name = string(args[1])
+		return r.ok()
 	case syntax.Is(sub, "SETINFO") && len(args) == 3:
-		return c.ok()
+		return r.ok()
 	default:
 		// This is also the answer to MAINT_NOTIFICATIONS, which clients probe for.
 		return errSubcommand("CLIENT", sub, "ID, INFO, LIST, KILL, GETNAME, SETNAME and SETINFO")
@@ -165,23 +165,23 @@ func checkName(name []byte) error {
 	return nil
 }
 
-func (c *conn) ping(args [][]byte) error {
+func answerPing(r *request, args [][]byte) error {
 	switch len(args) {
 	case 0:
-		c.reply.status("PONG")
+		r.reply.status("PONG")
 		return nil
 	case 1:
-		return c.echo(args)
+		return answerEcho(r, args)
 	}
 	return syntax.ErrArity("ping")
 }
 
-func (c *conn) echo(args [][]byte) error {
-	c.reply.bulk(args[0])
+func answerEcho(r *request, args [][]byte) error {
+	r.reply.bulk(args[0])
 	return nil
 }
 
-func (c *conn) selectDB(args [][]byte) error {
+func answerSelect(r *request, args [][]byte) error {
 	index, ok := syntax.ParseInt(args[0])
 	switch {
 	case !ok:
@@ -189,25 +189,26 @@ func (c *conn) selectDB(args [][]byte) error {
 	case index < 0 || index >= command.Databases:
 		return errors.New("ERR DB index is out of range")
 	}
-	c.database, c.calls.Prefix = int(index), command.DatabasePrefix(int(index))
-	return c.ok()
+	r.database, r.prefix = int(index), command.DatabasePrefix(int(index))
+	r.calls.Prefix = r.prefix
+	return r.ok()
 }
 
-func (c *conn) time([][]byte) error {
-	now := c.server.config.Browser.Now()
-	c.reply.texts(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
+func answerTime(r *request, _ [][]byte) error {
+	now := r.server.config.Browser.Now()
+	r.reply.texts(strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000))
 	return nil
 }
 
-func (c *conn) quit([][]byte) error {
-	c.advance(finishing)
-	return c.ok()
+func answerQuit(r *request, _ [][]byte) error {
+	r.advance(finishing)
+	return r.ok()
 }
 
-func (c *conn) native([][]byte) error {
-	if c.server.config.Native == nil {
+func answerNative(r *request, _ [][]byte) error {
+	if r.server.config.Native == nil {
 		return errors.New("ERR TH.NATIVE is not served here: connect to a replica")
 	}
-	c.advance(switching)
-	return c.ok()
+	r.advance(switching)
+	return r.ok()
 }

@@ -218,10 +218,10 @@ func (sourceFunc) Close()                                        {}
 type manual struct {
 	ordersWrites bool
 	mu           sync.Mutex
-	received     []request
+	received     []question
 }
 
-type request struct {
+type question struct {
 	op command.Op
 	// text is "kind key", or several of those joined by "+" for a transaction,
 	// whose ops answer n, n+1 and so on.
@@ -241,7 +241,7 @@ func (m *manual) Open(deliver func(submit.Pack)) submit.Source {
 			for op := range command.Command(cmd).Ops() {
 				texts = append(texts, op.Kind.String()+" "+string(op.Key))
 			}
-			m.received = append(m.received, request{op, strings.Join(texts, "+"), func(n int64) {
+			m.received = append(m.received, question{op, strings.Join(texts, "+"), func(n int64) {
 				var reply command.Reply
 				if len(texts) > 1 {
 					reply = command.AppendArray(nil, len(texts))
@@ -256,7 +256,7 @@ func (m *manual) Open(deliver func(submit.Pack)) submit.Source {
 }
 
 // take waits for the next commands, given as "kind key", and allows no others.
-func (m *manual) take(t *testing.T, want ...string) (taken []request) {
+func (m *manual) take(t *testing.T, want ...string) (taken []question) {
 	t.Helper()
 	eventually(t, "the backend gets "+strings.Join(want, ", "), func() bool {
 		m.mu.Lock()

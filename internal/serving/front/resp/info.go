@@ -19,9 +19,9 @@ type section struct {
 
 func field(name string, value any) Field { return Field{name, fmt.Sprint(value)} }
 
-func (c *conn) info(args [][]byte) error {
+func answerInfo(r *request, args [][]byte) error {
 	var sections []section
-	c.unlocked(func() { sections = c.server.sections() })
+	r.unlocked(func() { sections = r.server.sections() })
 	asked := func(name string) bool {
 		upper := strings.ToUpper(name)
 		return slices.ContainsFunc(args, func(arg []byte) bool { return syntax.Is(arg, upper) })
@@ -40,7 +40,7 @@ func (c *conn) info(args [][]byte) error {
 			fmt.Fprintf(&text, "%s:%s\r\n", f.Name, f.Value)
 		}
 	}
-	c.reply.prose(text.String())
+	r.reply.prose(text.String())
 	return nil
 }
 
@@ -78,8 +78,8 @@ func (s *Server) sections() []section {
 	}
 }
 
-// config answers with the Redis settings that would come closest to ours.
-func (c *conn) config(args [][]byte) error {
+// answerConfig answers with the Redis settings that would come closest to ours.
+func answerConfig(r *request, args [][]byte) error {
 	if !syntax.Is(args[0], "GET") || len(args) < 2 {
 		return errSubcommand("CONFIG", args[0], "only GET pattern")
 	}
@@ -92,18 +92,18 @@ func (c *conn) config(args [][]byte) error {
 		field("appendfsync", "always"),
 		field("databases", command.Databases),
 		field("maxmemory-policy", "noeviction"),
-		field("maxclients", c.server.limits.MaxConnections),
-		field("timeout", int(c.server.limits.IdleTimeout.Seconds())),
-		field("proto-max-bulk-len", c.server.limits.MaxFrameBytes),
+		field("maxclients", r.server.limits.MaxConnections),
+		field("timeout", int(r.server.limits.IdleTimeout.Seconds())),
+		field("proto-max-bulk-len", r.server.limits.MaxFrameBytes),
 	}
 	settings = slices.DeleteFunc(settings, func(f Field) bool {
 		return !slices.ContainsFunc(args[1:], func(pattern []byte) bool {
 			return matchGlob([]byte(strings.ToLower(string(pattern))), []byte(f.Name))
 		})
 	})
-	c.reply.pairs(len(settings))
+	r.reply.pairs(len(settings))
 	for _, f := range settings {
-		c.reply.pair(f.Name, f.Value)
+		r.reply.pair(f.Name, f.Value)
 	}
 	return nil
 }

@@ -25,70 +25,70 @@ type transaction struct {
 func (t *transaction) spoil() { t.spoiled = t.open }
 func (t *transaction) end()   { *t = transaction{parts: t.parts[:0]} }
 
-func (c *conn) multi([][]byte) error {
-	if c.transaction.open {
+func answerMulti(r *request, _ [][]byte) error {
+	if r.transaction.open {
 		// Not returned as an error, because Redis lets the transaction go on.
-		c.reply.failure("ERR MULTI calls can not be nested")
+		r.reply.failure("ERR MULTI calls can not be nested")
 		return nil
 	}
-	c.transaction.open = true
-	return c.ok()
+	r.transaction.open = true
+	return r.ok()
 }
 
-func (c *conn) queueInTransaction(cmd command.Command) error {
-	t := &c.transaction
+func queueInTransaction(r *request, cmd command.Command) error {
+	t := &r.transaction
 	switch size := len(t.parts) + len(cmd); {
 	case t.count == command.MaxOps || size > command.MaxCommandBytes:
 		return errLongTransaction
-	case size > smallFrameBytes && c.starved():
+	case size > smallFrameBytes && r.starved():
 		return errNoMemory
 	}
 	t.parts = append(t.parts, cmd...)
 	t.count++
-	c.reply.status("QUEUED")
+	r.reply.status("QUEUED")
 	return nil
 }
 
-func (c *conn) exec([][]byte) error {
-	t := &c.transaction
+func answerExec(r *request, _ [][]byte) error {
+	t := &r.transaction
 	if !t.open {
 		return errors.New("ERR EXEC without MULTI")
 	}
-	defer c.endTransaction()
+	defer endTransaction(r)
 	switch {
 	case t.spoiled:
 		return errors.New("EXECABORT Transaction discarded because of previous errors.")
-	case c.watched.failed:
-		c.reply.nullArray()
+	case r.watched.failed:
+		r.reply.nullArray()
 		return nil
-	case len(c.watched.keys) > 0:
-		t.parts, t.count = slices.Insert(t.parts, 0, c.builder().Guard(c.watched.keys, c.watched.versions)...), t.count+1
+	case len(r.watched.keys) > 0:
+		t.parts, t.count = slices.Insert(t.parts, 0, r.builder().Guard(r.watched.keys, r.watched.versions)...), t.count+1
 	case t.count == 0:
-		c.reply.array(0)
+		r.reply.array(0)
 		return nil
 	}
-	cmd := append(command.AppendGroup(c.translator.Out[:0], command.KindMulti, t.count), t.parts...)
-	c.translator.Out = cmd
+	cmd := append(command.AppendGroup(r.translator.Out[:0], command.KindMulti, t.count), t.parts...)
+	r.translator.Out = cmd
 	if err := cmd.Validate(); err != nil {
 		return fmt.Errorf("EXECABORT Transaction discarded because of: %w", err)
 	}
 	// The user's rights may have shrunk since the parts were queued.
-	if err := c.allow(cmd); err != nil {
+	if err := r.allow(cmd); err != nil {
 		return err
 	}
-	c.propose(cmd)
+	r.propose(cmd)
 	return nil
 }
 
-func (c *conn) discard([][]byte) error {
-	if !c.transaction.open {
+func answerDiscard(r *request, _ [][]byte) error {
+	if !r.transaction.open {
 		return errors.New("ERR DISCARD without MULTI")
 	}
-	c.endTransaction()
-	return c.ok()
+	endTransaction(r)
+	return r.ok()
 }
 
-func (c *conn) endTransaction() {
-	c.transaction.end()
-	c.watched = watched{}
+func endTransaction(r *request) {
+	r.transaction.end()
+	r.watched = watched{}
 }

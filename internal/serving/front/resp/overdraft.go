@@ -54,15 +54,15 @@ func (c *conn) usersReserve() *share.Portion { return c.server.reserve.For(c.use
 
 // coverCommand reports whether there is room for a command. Most are paid for by the input
 // that they came in, but EVALSHA turns a few bytes into a whole script. It needs mu.
-func (c *conn) coverCommand(cmd command.Command) bool {
-	if len(cmd) <= max(smallFrameBytes, cap(c.in)) {
+func (r *request) coverCommand(cmd command.Command) bool {
+	if len(cmd) <= max(smallFrameBytes, cap(r.reader.in)) {
 		return true
 	}
-	o, bytes := &c.overdraft, commandCopies*len(cmd)
-	if c.account(); bytes <= c.buffers.Free() {
+	o, bytes := &r.account.overdraft, commandCopies*len(cmd)
+	if r.recount(); bytes <= r.account.buffers.Free() {
 		return true
 	}
-	if !o.cover(o.covered+bytes, c.usersReserve) {
+	if !o.cover(o.covered+bytes, r.usersReserve) {
 		return false
 	}
 	o.commandBytes += bytes
@@ -71,14 +71,14 @@ func (c *conn) coverCommand(cmd command.Command) bool {
 
 // coverReplies follows a write. It needs mu.
 func (c *conn) coverReplies() {
-	o := &c.overdraft
+	o := &c.account.overdraft
 	if !c.writing() && c.pipe.kept == 0 && o.covered == 0 {
 		return
 	}
-	c.account()
+	c.recount()
 	o.commandBytes = min(o.commandBytes, commandCopies*c.pipe.liveBytes)
 	// The connection's place pays for its allowance.
-	due := max(0, min(c.overdraft.bytes, c.outputBytes()+c.pipe.keptBytes)-allowanceBytes)
+	due := max(0, min(c.account.overdraft.bytes, c.outputBytes()+c.pipe.keptBytes)-allowanceBytes)
 	if !o.cover(max(due, o.commandBytes), c.usersReserve) {
 		c.server.count.closedStalled.Add(1)
 		c.abort()

@@ -19,8 +19,8 @@ const (
 	purgeCount = 256
 )
 
-// listing reads "IDS|HOLDS prefix cursor [COUNT n] [STALE]", and checks the user's rights.
-func (c *conn) listing(args [][]byte) (l command.Listing, fenced bool, err error) {
+// readListing reads "IDS|HOLDS prefix cursor [COUNT n] [STALE]", and checks the user's rights.
+func readListing(r *request, args [][]byte) (l command.Listing, fenced bool, err error) {
 	t := syntax.Reader{Args: args}
 	l = command.Listing{Holds: t.Word("HOLDS"), Count: 10}
 	if !l.Holds && !t.Word("IDS") {
@@ -43,42 +43,41 @@ func (c *conn) listing(args [][]byte) (l command.Listing, fenced bool, err error
 	if t.Err != nil {
 		return l, false, t.Err
 	}
-	return l, l.Cursor == 0 && !stale, c.user.AllowListing(l.Prefix)
+	return l, l.Cursor == 0 && !stale, r.user.AllowListing(l.Prefix)
 }
 
-func (c *conn) listPage(l command.Listing) (next uint64, items [][]byte, err error) {
-	err = c.browse(func(ctx context.Context) (err error) {
-		next, items, err = c.server.config.Browser.List(ctx, l)
+func listPage(r *request, l command.Listing) (next uint64, items [][]byte, err error) {
+	err = r.browse(func(ctx context.Context) (err error) {
+		next, items, err = r.server.config.Browser.List(ctx, l)
 		return err
 	})
-	if err == nil && !c.mayList(totalBytes(items)) {
+	if err == nil && !r.mayList(totalBytes(items)) {
 		err = errNoMemory
 	}
 	return next, items, err
 }
 
-// list answers TH.LIST.
-func (c *conn) list(args [][]byte) error {
-	l, fenced, err := c.listing(args)
+func answerList(r *request, args [][]byte) error {
+	l, fenced, err := readListing(r, args)
 	if err != nil {
 		return err
 	}
-	return c.atBrowser(fenced, func() error { return c.showPage(l) })
+	return r.atBrowser(fenced, func() error { return showPage(r, l) })
 }
 
-func (c *conn) showPage(l command.Listing) error {
-	next, items, err := c.listPage(l)
+func showPage(r *request, l command.Listing) error {
+	next, items, err := listPage(r, l)
 	if err != nil {
 		return err
 	}
-	c.reply.array(2)
-	c.reply.text(strconv.FormatUint(next, 10))
-	c.reply.array(len(items))
+	r.reply.array(2)
+	r.reply.text(strconv.FormatUint(next, 10))
+	r.reply.array(len(items))
 	for _, item := range items {
 		if l.Holds {
 			item = withDatabaseLast(item)
 		}
-		c.reply.buf = appendReply(c.reply.buf, item, c.reply.resp3)
+		r.reply.buf = appendReply(r.reply.buf, item, r.reply.resp3)
 	}
 	return nil
 }
@@ -94,51 +93,51 @@ func withDatabaseLast(hold command.Reply) command.Reply {
 	return command.AppendInt(append(command.AppendBulk(command.AppendArray(nil, fields+1), name), rest...), int64(database))
 }
 
-// purge answers TH.PURGE. It lists on one replica and removes with ordinary
+// answerPurge is TH.PURGE. It lists on one replica and removes with ordinary
 // commands, so it conflicts only with what uses those very ids and keys.
-func (c *conn) purge(args [][]byte) error {
-	l, fenced, err := c.listing(args)
+func answerPurge(r *request, args [][]byte) error {
+	l, fenced, err := readListing(r, args)
 	if err != nil {
 		return err
 	}
-	return c.atBrowser(fenced, func() error {
-		c.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
-		return c.purgePages(l)
+	return r.atBrowser(fenced, func() error {
+		r.auditAction("th.purge", fmt.Sprintf("%s under '%s'", bytes.ToLower(args[0]), l.Prefix))
+		return purgePages(r, l)
 	})
 }
 
-func (c *conn) purgePages(l command.Listing) error {
+func purgePages(r *request, l command.Listing) error {
 	l.Count = purgeCount
 	var removed int64
 	for began, more := time.Now(), true; more; more = l.Cursor != 0 && time.Since(began) < timeouts.RESPPurge {
-		next, items, err := c.listPage(l)
+		next, items, err := listPage(r, l)
 		if err != nil && removed == 0 {
 			return err
 		}
 		var count int64
 		if err == nil {
-			count, err = c.remove(l, items)
+			count, err = removeListed(r, l, items)
 		}
 		if err != nil {
 			return fmt.Errorf("UNKNOWN some may be removed and others not; send it again (%w)", err)
 		}
 		l.Cursor, removed = next, removed+count
 	}
-	c.reply.array(2)
-	c.reply.text(strconv.FormatUint(l.Cursor, 10))
-	c.reply.integer(removed)
+	r.reply.array(2)
+	r.reply.text(strconv.FormatUint(l.Cursor, 10))
+	r.reply.integer(removed)
 	return nil
 }
 
-// remove returns how many of the items were still there.
-func (c *conn) remove(l command.Listing, items [][]byte) (removed int64, err error) {
+// removeListed returns how many of the items were still there.
+func removeListed(r *request, l command.Listing, items [][]byte) (removed int64, err error) {
 	removals := make([]command.Command, len(items))
 	for i, item := range items {
 		removals[i] = l.Removal(item)
 	}
 	var replies []command.Reply
-	user := c.user
-	c.unlocked(func() { replies, err = ask.Run(c.server.closed, c.server.config.Backend, user, removals...) })
+	user := r.user
+	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, removals...) })
 	for _, reply := range replies {
 		// ERR is a balance that would overflow. That hold stays, and must not stop the rest.
 		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType {

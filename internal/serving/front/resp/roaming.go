@@ -32,14 +32,14 @@ func newParsingBudget() *rate.Limiter {
 }
 
 // noteReach takes each script that the command or the transaction in hand calls.
-func (c *conn) noteReach(h script.Hash, source []byte) {
-	scripts, user := c.server.scripts, c.user.Name()
+func (r *request) noteReach(h script.Hash, source []byte) {
+	scripts, user := r.server.scripts, r.user.Name()
 	reach := scripts.Reach(user, h)
-	if reach == script.UnknownReach && c.server.parsing.AllowN(time.Now(), len(source)) {
+	if reach == script.UnknownReach && r.server.parsing.AllowN(time.Now(), len(source)) {
 		reach = script.ReachOf(source)
 		scripts.SetReach(user, h, reach)
 	}
-	c.roams = c.roams || reach != script.DeclaredKeys
+	r.roams = r.roams || reach != script.DeclaredKeys
 }
 
 // roamer goes with a command that roams. Its user and database are as of that command.

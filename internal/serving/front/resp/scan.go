@@ -18,7 +18,7 @@ const (
 	maxScanCount = 2048
 )
 
-func (c *conn) scan(args [][]byte) error {
+func answerScan(r *request, args [][]byte) error {
 	cursor, err := strconv.ParseUint(string(args[0]), 10, 64)
 	if err != nil || command.IsFresh(cursor) {
 		return errors.New("ERR invalid cursor")
@@ -27,36 +27,38 @@ func (c *conn) scan(args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.atBrowser(cursor == 0 && !stale, func() error { return c.scanPage(cursor, pattern, count) })
+	return r.atBrowser(cursor == 0 && !stale, func() error { return scanPage(r, cursor, pattern, count) })
 }
 
-func (c *conn) scanPage(cursor uint64, pattern []byte, count int) error {
+func scanPage(r *request, cursor uint64, pattern []byte, count int) error {
 	var keys [][]byte
-	err := c.browse(func(ctx context.Context) (err error) {
-		cursor, keys, err = c.server.config.Browser.Scan(ctx, cursor, count)
+	err := r.browse(func(ctx context.Context) (err error) {
+		cursor, keys, err = r.server.config.Browser.Scan(ctx, cursor, count)
 		keys = slices.DeleteFunc(keys, func(key []byte) bool {
 			database, name := command.SplitKey(key)
-			return database != c.database || !c.user.Sees(key) || !matchGlob(pattern, name)
+			return database != r.database || !r.user.Sees(key) || !matchGlob(pattern, name)
 		})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if !c.mayList(totalBytes(keys)) {
+	if !r.mayList(totalBytes(keys)) {
 		return errNoMemory
 	}
-	c.reply.array(2)
-	c.reply.text(strconv.FormatUint(cursor, 10))
-	c.reply.array(len(keys))
+	r.reply.array(2)
+	r.reply.text(strconv.FormatUint(cursor, 10))
+	r.reply.array(len(keys))
 	for _, key := range keys {
-		c.reply.bulk(key[len(c.calls.Prefix):])
+		r.reply.bulk(key[len(r.calls.Prefix):])
 	}
 	return nil
 }
 
 // mayList keeps a command of a few bytes from taking megabytes that are not there.
-func (c *conn) mayList(size int) bool { return size <= max(allowanceBytes, c.buffers.Free()) }
+func (r *request) mayList(size int) bool {
+	return size <= max(allowanceBytes, r.account.buffers.Free())
+}
 
 func totalBytes(items [][]byte) (size int) {
 	for _, item := range items {
@@ -89,37 +91,37 @@ func scanOptions(args [][]byte) (pattern []byte, count int, stale bool, err erro
 	return pattern, int(min(n, maxScanCount)), stale, t.Err
 }
 
-func (c *conn) dbsize(args [][]byte) error {
+func answerDBSize(r *request, args [][]byte) error {
 	t := syntax.Reader{Args: args}
 	stale := t.Word("STALE")
 	if len(t.Args) > 0 {
 		return errors.New("ERR wrong number of arguments for 'dbsize' command")
 	}
-	return c.atBrowser(!stale, func() error {
+	return r.atBrowser(!stale, func() error {
 		var keys int64
-		err := c.browse(func(ctx context.Context) (err error) {
-			keys, err = c.server.config.Browser.Keys(ctx)
+		err := r.browse(func(ctx context.Context) (err error) {
+			keys, err = r.server.config.Browser.Keys(ctx)
 			return err
 		})
-		c.reply.integer(keys)
+		r.reply.integer(keys)
 		return err
 	})
 }
 
 // atBrowser does work that calls browse. If it is fenced, it sees every command that has been acknowledged.
-func (c *conn) atBrowser(fenced bool, work func() error) error {
-	config := &c.server.config
+func (r *request) atBrowser(fenced bool, work func() error) error {
+	config := &r.server.config
 	if !fenced {
-		return c.aside(nil, config.Browsing, work)
+		return r.aside(nil, config.Browsing, work)
 	}
-	return c.aside(config.Fence, config.Browsing, work)
+	return r.aside(config.Fence, config.Browsing, work)
 }
 
 // browse asks the Browser.
-func (c *conn) browse(ask func(context.Context) error) (err error) {
-	ctx, cancel := context.WithTimeout(c.server.closed, timeouts.RESPBrowse)
+func (r *request) browse(ask func(context.Context) error) (err error) {
+	ctx, cancel := context.WithTimeout(r.server.closed, timeouts.RESPBrowse)
 	defer cancel()
-	c.unlocked(func() { err = ask(ctx) })
+	r.unlocked(func() { err = ask(ctx) })
 	return cannotRead(err)
 }
 

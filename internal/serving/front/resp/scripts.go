@@ -23,14 +23,14 @@ var errNoScript = errors.New("NOSCRIPT No matching script. Please use EVAL.")
 const mostMissed = 16
 
 // builder returns what makes this connection's calls.
-func (c *conn) builder() *script.Builder {
-	c.calls.Owner = command.OwnerOf(c.user.Name())
-	return &c.calls
+func (r *request) builder() *script.Builder {
+	r.calls.Owner = command.OwnerOf(r.user.Name())
+	return &r.calls
 }
 
 // callOn encodes a command of package values.
 func callOn(cmd *values.Command) encoder {
-	return func(c *conn, args [][]byte) (command.Command, error) { return valid(c.builder().Command(cmd, args)) }
+	return func(r *request, args [][]byte) (command.Command, error) { return valid(r.builder().Command(cmd, args)) }
 }
 
 func valid(call command.Command) (command.Command, error) {
@@ -43,7 +43,7 @@ func valid(call command.Command) (command.Command, error) {
 // eval encodes EVAL or one of its variants. A call carries its script's source, so
 // whichever replica gets it needs no cache.
 func eval(byHash, readOnly bool) encoder {
-	return func(c *conn, args [][]byte) (command.Command, error) {
+	return func(r *request, args [][]byte) (command.Command, error) {
 		source, rest := args[1], args[3:]
 		keys, ok := syntax.ParseInt(args[2])
 		switch {
@@ -56,69 +56,69 @@ func eval(byHash, readOnly bool) encoder {
 		}
 		var h script.Hash
 		if byHash {
-			if h, source, ok = c.scriptFor(source); !ok {
+			if h, source, ok = scriptFor(r, source); !ok {
 				return nil, errNoScript
 			}
 		}
-		call, err := valid(c.builder().Eval(source, rest[:keys], rest[keys:], readOnly))
+		call, err := valid(r.builder().Eval(source, rest[:keys], rest[keys:], readOnly))
 		if err != nil {
 			return nil, err
 		}
 		if !byHash {
-			h = c.server.scripts.Add(c.user.Name(), source)
+			h = r.server.scripts.Add(r.user.Name(), source)
 		}
-		c.noteReach(h, source)
+		r.noteReach(h, source)
 		return call, nil
 	}
 }
 
 // scriptFor is for EVALSHA, which runs on the loop unless it must ask a replica.
-func (c *conn) scriptFor(hash []byte) (h script.Hash, source []byte, ok bool) {
+func scriptFor(r *request, hash []byte) (h script.Hash, source []byte, ok bool) {
 	if h, ok = script.ParseHash(hash); !ok {
 		return h, nil, false
 	}
-	if source, ok = c.server.scripts.Get(c.user.Name(), h); ok || c.server.scripts.Fetch == nil {
+	if source, ok = r.server.scripts.Get(r.user.Name(), h); ok || r.server.scripts.Fetch == nil {
 		return h, source, ok
 	}
-	if slices.Contains(c.missing, h) {
+	if slices.Contains(r.missing, h) {
 		return h, nil, false
 	}
-	_ = c.aside(nil, c.server.loading, func() error { // without a turn, the script is as good as missing
-		c.useScripts(func(ctx context.Context, user string) { source, ok = c.server.scripts.Find(ctx, user, hash) })
+	_ = r.aside(nil, r.server.loading, func() error { // without a turn, the script is as good as missing
+		r.useScripts(func(ctx context.Context, user string) { source, ok = r.server.scripts.Find(ctx, user, hash) })
 		return nil
 	})
-	if !ok && len(c.missing) < mostMissed {
-		c.missing = append(c.missing, h)
+	if !ok && len(r.missing) < mostMissed {
+		r.missing = append(r.missing, h)
 	}
 	return h, source, ok
 }
 
 // useScripts runs what may wait for other processes.
-func (c *conn) useScripts(use func(ctx context.Context, user string)) {
-	ctx, cancel := context.WithTimeout(c.server.closed, timeouts.AskAboutScript)
+func (r *request) useScripts(use func(ctx context.Context, user string)) {
+	ctx, cancel := context.WithTimeout(r.server.closed, timeouts.AskAboutScript)
 	defer cancel()
-	user := c.user.Name()
-	c.unlocked(func() { use(ctx, user) })
+	user := r.user.Name()
+	r.unlocked(func() { use(ctx, user) })
 }
 
-func (c *conn) announce(news submit.ScriptNews) {
-	c.useScripts(func(ctx context.Context, user string) {
+func announceScript(r *request, news submit.ScriptNews) {
+	r.useScripts(func(ctx context.Context, user string) {
 		news.User = user
-		c.server.scripts.Announce(ctx, news)
+		r.server.scripts.Announce(ctx, news)
 	})
 }
 
 // scriptsExist asks the replicas for only so many that are missing here, since others wait for the turn.
-func (c *conn) scriptsExist(hashes [][]byte) error {
+func scriptsExist(r *request, hashes [][]byte) error {
 	found := make([]int64, len(hashes))
-	c.useScripts(func(ctx context.Context, user string) {
+	r.useScripts(func(ctx context.Context, user string) {
 		missed := 0
 		for i, hash := range hashes {
 			h, ok := script.ParseHash(hash)
 			if ok && missed < mostMissed {
-				_, ok = c.server.scripts.Find(ctx, user, hash)
+				_, ok = r.server.scripts.Find(ctx, user, hash)
 			} else if ok {
-				_, ok = c.server.scripts.Get(user, h)
+				_, ok = r.server.scripts.Get(user, h)
 			}
 			if ok {
 				found[i] = 1
@@ -127,27 +127,26 @@ func (c *conn) scriptsExist(hashes [][]byte) error {
 			}
 		}
 	})
-	c.reply.array(len(found))
+	r.reply.array(len(found))
 	for _, n := range found {
-		c.reply.integer(n)
+		r.reply.integer(n)
 	}
 	return nil
 }
 
-// script answers SCRIPT.
-func (c *conn) script(args [][]byte) error {
+func answerScript(r *request, args [][]byte) error {
 	switch sub, rest := args[0], args[1:]; {
 	case syntax.Is(sub, "LOAD") && len(rest) == 1:
-		return c.loadScript(rest[0])
+		return loadScript(r, rest[0])
 	case syntax.Is(sub, "EXISTS") && len(rest) > 0:
-		return c.scriptsExist(rest)
+		return scriptsExist(r, rest)
 	case syntax.Is(sub, "FLUSH") && isFlushMode(rest):
-		if err := c.user.AllowEverywhere("script|flush"); err != nil {
+		if err := r.user.AllowEverywhere("script|flush"); err != nil {
 			return err
 		}
-		c.auditAction("script flush", "")
-		c.announce(submit.ScriptNews{Flush: true})
-		return c.ok()
+		r.auditAction("script flush", "")
+		announceScript(r, submit.ScriptNews{Flush: true})
+		return r.ok()
 	}
 	return errSubcommand("SCRIPT", args[0], "LOAD, EXISTS and FLUSH")
 }
@@ -157,15 +156,15 @@ func isFlushMode(args [][]byte) bool {
 	return len(args) == 0 || len(args) == 1 && (syntax.Is(args[0], "SYNC") || syntax.Is(args[0], "ASYNC"))
 }
 
-func (c *conn) loadScript(source []byte) error {
-	if _, err := valid(c.builder().Eval(source, nil, nil, false)); err != nil {
+func loadScript(r *request, source []byte) error {
+	if _, err := valid(r.builder().Eval(source, nil, nil, false)); err != nil {
 		return err
 	}
 	var mistake command.Reply
-	if c.unlocked(func() { mistake = lua.Check(source) }); mistake != nil {
+	if r.unlocked(func() { mistake = lua.Check(source) }); mistake != nil {
 		return errors.New(mistake.String())
 	}
-	c.announce(submit.ScriptNews{Source: source})
-	c.reply.text(script.HashOf(source).String())
+	announceScript(r, submit.ScriptNews{Source: source})
+	r.reply.text(script.HashOf(source).String())
 	return nil
 }

@@ -57,6 +57,7 @@ type Server struct {
 	entering  chan struct{}
 	newcomers admit.Newcomers
 
+	lender  lender
 	scripts *library.Library
 	parsing *rate.Limiter
 	count   counters
@@ -157,9 +158,7 @@ func (s *Server) forget(c *conn) {
 	defer s.mu.Unlock()
 	delete(s.conns, c)
 	c.place.Close()
-	if c.stranger != nil {
-		c.stranger.Leave()
-	}
+	c.account.leaveStrangers()
 }
 
 // connections yields each without holding mu, so that a walk over thousands delays no

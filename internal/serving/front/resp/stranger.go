@@ -11,27 +11,23 @@ import (
 // (see package share), and its buffers are paid for apart from the users'.
 
 // welcome moves the connection and its buffers to a user who has logged in. It needs mu.
-func (c *conn) welcome(user *auth.User) error {
-	if err := c.place.Trust(user, user.MaxConnections()); err != nil {
-		c.advance(finishing)
+func welcome(r *request, user *auth.User) error {
+	if err := r.place.Trust(user, user.MaxConnections()); err != nil {
+		r.advance(finishing)
 		return fmt.Errorf("ERR %w", err)
 	}
-	if c.stranger != nil {
-		c.stranger.Leave()
-		c.stranger = nil
-	}
-	c.socket.ChargeTo(user.Name())
-	c.buffers.Return(c.charge)
-	c.user, c.buffers, c.charge = user, c.server.config.Buffers.For(user), 0
+	r.socket.ChargeTo(user.Name())
+	r.account.moveTo(r.server.config.Buffers.For(user))
+	r.user = user
 	return nil
 }
 
 // awaitStrangersTurn follows a stranger's failed or empty command. A login costs
 // little and waits for nobody, but a flood of failures gets only the strangers' share of
 // the processors. It needs mu.
-func (c *conn) awaitStrangersTurn() {
-	c.dispatchQueued()
-	c.unlocked(func() { c.socket.Aside(c.place.GiveWay) })
+func (r *request) awaitStrangersTurn() {
+	r.dispatchQueued()
+	r.unlocked(func() { r.socket.Aside(r.place.GiveWay) })
 }
 
 // handshakeMeter goes beneath TLS, which buffers before we see anything.
@@ -42,11 +38,11 @@ type handshakeMeter struct {
 
 func (m handshakeMeter) Read(p []byte) (int, error) {
 	n, err := m.Conn.Read(p)
-	if c := m.conn; c.stranger != nil {
+	if c := m.conn; c.account.stranger != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.handshakeBytes += int64(n)
-		c.account()
+		c.account.handshakeBytes += int64(n)
+		c.recount()
 	}
 	return n, err
 }

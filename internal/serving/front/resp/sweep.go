@@ -67,11 +67,15 @@ func (c *conn) sweep(interval time.Duration) {
 	switch {
 	case c.stalled(interval):
 		c.server.count.closedStalled.Add(1)
-		c.server.config.Log.Info("closing a stalled connection", "client", c.socket.RemoteAddr(), "buffer_bytes", c.charge, "authenticated", c.user != nil)
+		c.server.config.Log.Info("closing a stalled connection", "client", c.socket.RemoteAddr(), "buffer_bytes", c.account.charge, "authenticated", c.user != nil)
 		c.abort()
 	case idleTimeout > 0 && a.quietFor > idleTimeout:
 		c.server.count.closedIdle.Add(1)
 		c.abort()
+	case a.quietFor > 0 && c.pipe == nil:
+		c.transaction = transaction{}
+		c.inbox.take(nil)
+		c.account.release()
 	case a.quietFor > 0 && a.untrimmed:
 		a.untrimmed = false // it has just gone quiet, and the reader trims its buffers
 		c.nudge()

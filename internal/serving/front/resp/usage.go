@@ -19,9 +19,9 @@ func (c *conn) noteError(account *usage.Account, reply command.Reply) {
 // countShed counts a command that is refused before it is translated, which is what makes
 // that cheap. Its first key is the first, second (TH.ALL) or third (EVAL) of its arguments.
 // Nobody has checked the user's rights yet, and it must not add to another tenant's failures.
-func (c *conn) countShed(args [][]byte) {
-	for i := 1; i < min(len(args), 4) && c.usage != nil; i++ {
-		if account := c.usage.Of(args[i]); account != nil && c.user.Sees(args[i]) {
+func (r *request) countShed(args [][]byte) {
+	for i := 1; i < min(len(args), 4) && r.usage != nil; i++ {
+		if account := r.usage.Of(args[i]); account != nil && r.user.Sees(args[i]) {
 			account.CountFailure()
 			return
 		}

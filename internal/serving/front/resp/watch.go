@@ -38,31 +38,31 @@ func (w *watched) note(keys [][]byte, reply command.Reply) {
 	w.failed = w.failed || len(keys) > 0
 }
 
-func (c *conn) watch(names [][]byte) error {
-	if c.transaction.open {
+func answerWatch(r *request, names [][]byte) error {
+	if r.transaction.open {
 		// Not returned as an error, because Redis lets the transaction go on.
-		c.reply.failure("ERR WATCH inside MULTI is not allowed")
+		r.reply.failure("ERR WATCH inside MULTI is not allowed")
 		return nil
 	}
 	var keys [][]byte
-	total := len(c.watched.keys)
+	total := len(r.watched.keys)
 	for _, name := range names {
-		if keys = append(keys, c.calls.Stored(name)); c.watched.index(keys[len(keys)-1]) < 0 {
+		if keys = append(keys, r.calls.Stored(name)); r.watched.index(keys[len(keys)-1]) < 0 {
 			total++
 		}
 	}
-	cmd, err := c.watchCommand(keys, total)
+	cmd, err := watchCommand(r, keys, total)
 	if err != nil {
 		// Redis has none of these limits, so a pipeline may have sent its transaction already.
-		c.watched.failed = true
+		r.watched.failed = true
 		return err
 	}
-	if err := c.allow(cmd); err != nil {
-		c.watched.failed = c.watched.failed || err == errOtherDatabase // Redis takes such a name too
+	if err := r.allow(cmd); err != nil {
+		r.watched.failed = r.watched.failed || err == errOtherDatabase // Redis takes such a name too
 		return err
 	}
-	return c.proposeAndWait(cmd, func(reply command.Reply) command.Reply {
-		if c.watched.note(keys, reply); reply.Code() != 0 {
+	return r.proposeAndWait(cmd, func(reply command.Reply) command.Reply {
+		if r.watched.note(keys, reply); reply.Code() != 0 {
 			return reply
 		}
 		return command.AppendOK(nil)
@@ -70,26 +70,26 @@ func (c *conn) watch(names [][]byte) error {
 }
 
 // watchCommand is for a connection that would then watch total keys.
-func (c *conn) watchCommand(keys [][]byte, total int) (command.Command, error) {
+func watchCommand(r *request, keys [][]byte, total int) (command.Command, error) {
 	if total > maxWatched {
 		return nil, fmt.Errorf("ERR a connection may watch at most %d keys", maxWatched)
 	}
-	return valid(command.AppendWatch(nil, keys, c.mayTakeRoomToWatch))
+	return valid(command.AppendWatch(nil, keys, func(key []byte) bool { return mayTakeRoomToWatch(r, key) }))
 }
 
-func (c *conn) mayTakeRoomToWatch(key []byte) bool {
-	return c.user.Allow(command.Op{Kind: command.KindWatch, Key: key, N: 1}.Append(nil)) == nil
+func mayTakeRoomToWatch(r *request, key []byte) bool {
+	return r.user.Allow(command.Op{Kind: command.KindWatch, Key: key, N: 1}.Append(nil)) == nil
 }
 
-func (c *conn) unwatch([][]byte) error {
-	c.watched = watched{}
-	return c.ok()
+func answerUnwatch(r *request, _ [][]byte) error {
+	r.watched = watched{}
+	return r.ok()
 }
 
 // proposeAndWait reads nothing more until the command is answered, and lets edit change its reply.
-func (c *conn) proposeAndWait(cmd command.Command, edit func(command.Reply) command.Reply) error {
-	c.pipe.edit, c.pipe.editTag = edit, c.pipe.tail
-	if c.propose(cmd); !c.waitUntil(func() bool { return c.pipe.edit == nil }) {
+func (r *request) proposeAndWait(cmd command.Command, edit func(command.Reply) command.Reply) error {
+	r.pipe.edit, r.pipe.editTag = edit, r.pipe.tail
+	if r.propose(cmd); !r.waitUntil(func() bool { return r.pipe.edit == nil }) {
 		return errors.New("ERR the connection is closed")
 	}
 	return nil

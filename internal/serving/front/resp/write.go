@@ -13,10 +13,15 @@ type inbox struct {
 	mu      sync.Mutex
 	replies submit.Pack
 	socket  *poll.Conn
+	// first is room for a lone reply, in memory that a delivery touches anyway.
+	first [72]byte
 }
 
 func (i *inbox) deliver(replies submit.Pack) {
 	i.mu.Lock()
+	if i.replies == nil {
+		i.replies = i.first[:0]
+	}
 	i.replies = append(i.replies, replies...)
 	i.mu.Unlock()
 	i.socket.Wake()
@@ -26,6 +31,10 @@ func (i *inbox) take(spare submit.Pack) submit.Pack {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	replies := i.replies
+	if cap(replies) <= len(i.first) {
+		i.replies = nil
+		return append(spare[:0], replies...)
+	}
 	i.replies = spare[:0]
 	return replies
 }
@@ -40,17 +49,18 @@ func (i *inbox) shrink() {
 func (c *conn) writeReplies() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.phase > switching {
+	if c.phase > switching || c.pipe == nil {
 		return
 	}
-	c.delivered = c.inbox.take(c.delivered)
-	if c.pipe.completeAll(c.delivered); c.pipe.seen {
-		c.delivered = shrunk(c.delivered)
+	c.pipe.delivered = c.inbox.take(c.pipe.delivered)
+	if c.pipe.completeAll(c.pipe.delivered); c.pipe.seen {
+		c.pipe.delivered = shrunk(c.pipe.delivered)
 	}
 	c.dispatchQueued()
 	if c.starved() && c.idle() {
 		c.trimPipeline()
 	}
+	c.server.lender.takeBackPipeline(c)
 }
 
 // dispatchQueued submits the commands that may go, and writes the replies whose
@@ -84,5 +94,29 @@ func (c *conn) writeOutput() {
 	}
 	if c.pipe.waitsForRoom() {
 		c.submit() // the write may have made some
+	}
+}
+
+// submit passes on the commands that are ready, and the count of those refused.
+func (c *conn) submit() {
+	for {
+		commands, arrivedAt := c.pipe.takeReady()
+		if c.pipe.slowed {
+			c.admission.slowedAt, c.pipe.slowed = sinceStart(), c.pipe.backlog > 0
+		}
+		if len(commands) == 0 && c.admission.refused == 0 {
+			return
+		}
+		if c.admission.source == nil {
+			c.admission.source = c.server.config.Backend.Open(c.inbox.deliver)
+		}
+		terms := c.admission.terms(c.user, arrivedAt)
+		terms.Chain = c.pipe.chain.ID()
+		terms.Refused, c.admission.refused = c.admission.refused, 0
+		if earliest := c.pipe.readyReserves; earliest != noReserve {
+			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
+		}
+		keepArrivals(commands, terms)
+		c.admission.source.Submit(commands, terms)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 )
@@ -23,6 +24,8 @@ const freshShare = 8
 
 // admission is a connection's side of package admit.
 type admission struct {
+	// source is nil until there is something to submit.
+	source submit.Source
 	// deadline is what TH.DEADLINE set, or zero.
 	deadline time.Duration
 	// patient means that TH.DEADLINE set zero.
@@ -61,41 +64,25 @@ var started = time.Now()
 
 func sinceStart() time.Duration { return time.Since(started) }
 
-// The methods below need mu.
-
-// setDeadline is TH.DEADLINE ms.
-func (c *conn) setDeadline(args [][]byte) error {
-	ms, err := strconv.ParseUint(string(args[0]), 10, 32)
-	if err != nil || ms > 60_000 {
-		return errDeadline
-	}
-	c.submit() // under the old one
-	c.admission.deadline, c.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
-	c.checkAge()
-	return c.ok()
-}
-
-func (c *conn) terms(arrivedAt time.Duration) submit.Terms {
-	a := &c.admission
+func (a *admission) terms(user *auth.User, arrivedAt time.Duration) submit.Terms {
 	now := sinceStart()
 	terms := submit.Terms{Timeout: a.deadline, Age: now - arrivedAt, At: started.Add(now)}
 	a.inflow.Describe(&terms)
-	if c.user != nil {
-		if terms.User = c.user.Name(); terms.Timeout == 0 {
-			terms.Timeout = c.user.Deadline()
+	if user != nil {
+		if terms.User = user.Name(); terms.Timeout == 0 {
+			terms.Timeout = user.Deadline()
 		}
 	}
-	if terms.Timeout == 0 && (a.patient || c.user != nil && c.user.Patient()) {
+	if terms.Timeout == 0 && (a.patient || user != nil && user.Patient()) {
 		terms.Deep = true
 	}
 	terms.Age -= a.excused(arrivedAt, terms)
 	return terms
 }
 
-func (c *conn) judgeNewcomer() {
-	a := &c.admission
-	if c.user != nil && a.deadline == 0 && !a.patient && c.user.Deadline() == 0 && !c.user.Patient() {
-		c.server.newcomers.Judge(sinceStart(), c.user.Name(), &a.inflow)
+func (a *admission) judgeNewcomer(user *auth.User, newcomers *admit.Newcomers) {
+	if user != nil && a.deadline == 0 && !a.patient && user.Deadline() == 0 && !user.Patient() {
+		newcomers.Judge(sinceStart(), user.Name(), &a.inflow)
 	}
 }
 
@@ -108,10 +95,9 @@ func (a *admission) excused(arrivedAt time.Duration, terms submit.Terms) time.Du
 }
 
 // checkAge comes before any input is run, and after each wait in the middle of it.
-func (c *conn) checkAge() {
-	c.judgeNewcomer()
-	a := &c.admission
-	terms := c.terms(a.arrivedAt)
+func (a *admission) checkAge(user *auth.User, newcomers *admit.Newcomers) {
+	a.judgeNewcomer(user, newcomers)
+	terms := a.terms(user, a.arrivedAt)
 	limit := admit.MayWait(terms.Timeout)
 	if a.stale {
 		limit = terms.Timeout / freshShare
@@ -120,27 +106,26 @@ func (c *conn) checkAge() {
 }
 
 // isExpired says so of every command in an overload, since to send one again would feed that.
-func (c *conn) isExpired(arrivedAt time.Duration) bool {
-	terms := c.terms(arrivedAt)
+func (a *admission) isExpired(user *auth.User, arrivedAt time.Duration) bool {
+	terms := a.terms(user, arrivedAt)
 	if terms.Timeout == 0 {
-		return c.overloaded() || terms.Age >= timeouts.DefaultDeadline
+		return a.overloaded() || terms.Age >= timeouts.DefaultDeadline
 	}
-	return c.overloaded() || terms.Age >= admit.MayWait(terms.Timeout)
+	return a.overloaded() || terms.Age >= admit.MayWait(terms.Timeout)
 }
 
 // overloaded reports whether the user has been while the input was arriving. What a
 // storm has left in the sockets is so refused however late it is read.
-func (c *conn) overloaded() bool {
-	return c.source != nil && c.source.Overloaded(c.admission.inflow.Spread())
+func (a *admission) overloaded() bool {
+	return a.source != nil && a.source.Overloaded(a.inflow.Spread())
 }
 
 // surplusBytes is how much of the input's front to refuse. It is asked again after each wait for room.
-func (c *conn) surplusBytes(input []byte) int {
-	if !c.overloaded() {
+func (a *admission) surplusBytes(user *auth.User, input []byte) int {
+	if !a.overloaded() {
 		return 0
 	}
-	a := &c.admission
-	return int(a.inflow.Surplus(c.terms(a.arrivedAt)) * float64(len(input)))
+	return int(a.inflow.Surplus(a.terms(user, a.arrivedAt)) * float64(len(input)))
 }
 
 // guessCommands counts those in the last n bytes of the input, and is far quicker than
@@ -152,37 +137,24 @@ func guessCommands(input []byte, n int) int {
 	return bytes.Count(input[len(input)-n:], []byte("\n"))
 }
 
-// shed refuses the next command if it is stale or surplus, and reports that.
-func (c *conn) shed() bool {
-	a := &c.admission
-	if !a.stale && !a.surplus {
-		return false
+// sheds reports whether the next command is stale or surplus, and so is refused unread.
+func (a *admission) sheds() bool { return a.stale || a.surplus }
+
+func (a *admission) closeSource() {
+	if a.source != nil {
+		a.source.Close()
+		a.source = nil
 	}
-	a.refused++
-	c.pipe.addAnswered(replyOverloaded)
-	return true
 }
 
-// submit passes on the commands that are ready, and the count of those refused.
-func (c *conn) submit() {
-	for {
-		commands, arrivedAt := c.pipe.takeReady()
-		if c.pipe.slowed {
-			c.admission.slowedAt, c.pipe.slowed = sinceStart(), c.pipe.backlog > 0
-		}
-		if len(commands) == 0 && c.admission.refused == 0 {
-			return
-		}
-		if c.source == nil {
-			c.source = c.server.config.Backend.Open(c.inbox.deliver)
-		}
-		terms := c.terms(arrivedAt)
-		terms.Chain = c.pipe.chain.ID()
-		terms.Refused, c.admission.refused = c.admission.refused, 0
-		if earliest := c.pipe.readyReserves; earliest != noReserve {
-			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
-		}
-		keepArrivals(commands, terms)
-		c.source.Submit(commands, terms)
+// answerDeadline is TH.DEADLINE ms.
+func answerDeadline(r *request, args [][]byte) error {
+	ms, err := strconv.ParseUint(string(args[0]), 10, 32)
+	if err != nil || ms > 60_000 {
+		return errDeadline
 	}
+	r.submit() // under the old one
+	r.admission.deadline, r.admission.patient = time.Duration(ms)*time.Millisecond, ms == 0
+	r.admission.checkAge(r.user, &r.server.newcomers)
+	return r.ok()
 }

@@ -116,7 +116,7 @@ func TestAPipelineIsDeepUntilItsBacklogIsGone(t *testing.T) {
 	w := dial(t, addr)
 	key := 0
 	// get sends its commands in one write. It then sends another alone, which comes with the verdict on them.
-	get := func(commands int, wantDeep bool) (asked []request) {
+	get := func(commands int, wantDeep bool) (asked []question) {
 		t.Helper()
 		for _, count := range []int{commands - 1, 1} {
 			var lines, texts []string
@@ -134,7 +134,7 @@ func TestAPipelineIsDeepUntilItsBacklogIsGone(t *testing.T) {
 		}
 		return asked
 	}
-	answer := func(asked []request) {
+	answer := func(asked []question) {
 		for _, a := range asked {
 			a.answer(1)
 			w.expect("1")

@@ -1,0 +1,81 @@
+package resp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/order"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
+)
+
+// Of thousands of connections, few have a request at any moment. So each borrows a reader while it has input, and a
+// pipeline until it has been answered. Those are then in the processor's cache, which a connection's own would
+// long have left, and even a first request allocates next to nothing. What has grown large stays with its connection.
+
+// lentBytes is the most that the buffers of either may hold when it is given back.
+const lentBytes = 4 << 10
+
+// lender has the readers and pipelines that no connection is using.
+type lender struct{ readers, pipelines sync.Pool }
+
+// lentPipeline knows which connection has it.
+type lentPipeline struct {
+	owner *conn
+	// delivered is the spare half of the owner's inbox.
+	delivered submit.Pack
+	pipeline
+}
+
+// bookmark is what a connection keeps of a pipeline that it has given back.
+type bookmark struct {
+	tag   uint64
+	chain order.Chain
+}
+
+func newPipeline(config *Config) *lentPipeline {
+	p := new(lentPipeline)
+	p.gate.OrdersWrites, p.gate.Store = config.Backend.OrdersWrites(), config.Store
+	p.chainer, _ = config.Backend.(submit.Chainer)
+	p.sawError = func(account *usage.Account, reply command.Reply) { p.owner.noteError(account, reply) }
+	p.isExpired = func(arrivedAt time.Duration) bool { return p.owner.admission.isExpired(p.owner.user, arrivedAt) }
+	return p
+}
+
+// equip gives a connection what it lacks for reading. Like the others here, it needs the connection's lock.
+func (l *lender) equip(c *conn) {
+	if c.reader != nil {
+		return
+	}
+	if c.reader, _ = l.readers.Get().(*reader); c.reader == nil {
+		c.reader = &reader{in: make([]byte, 0, firstInputBytes)}
+	}
+	c.reader.conn, c.reader.reply.resp3, c.reader.calls.Prefix = c, c.resp3, c.prefix
+	if c.pipe != nil {
+		return
+	}
+	if c.pipe, _ = l.pipelines.Get().(*lentPipeline); c.pipe == nil {
+		c.pipe = newPipeline(&c.server.config)
+	}
+	p := c.pipe
+	p.owner, p.budget, p.head, p.tail, p.chain = c, c, c.bookmark.tag, c.bookmark.tag, c.bookmark.chain
+}
+
+// takeBack is for a connection that waits for input.
+func (l *lender) takeBack(c *conn) {
+	if r := c.reader; len(r.in) == 0 && !c.transaction.open && c.user != nil && r.memory() <= lentBytes {
+		c.reader, r.conn = nil, nil
+		l.readers.Put(r)
+		l.takeBackPipeline(c)
+	}
+}
+
+// takeBackPipeline leaves one that is wary of long replies.
+func (l *lender) takeBackPipeline(c *conn) {
+	if p := c.pipe; c.reader == nil && c.phase == open && c.idle() && p.tail >= p.carefulUntil && p.memory()+cap(p.delivered) <= lentBytes {
+		c.pipe, c.bookmark = nil, bookmark{p.tail, p.chain}
+		p.owner, p.longReplies, p.roamers, p.resends = nil, longReplies{}, roamers{}, resends{}
+		l.pipelines.Put(p)
+	}
+}
