@@ -5,6 +5,7 @@ import (
 	byteorder "encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -54,12 +55,29 @@ func garbleEndOfLog(dir string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY, 0)
+	file, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR, 0)
 	if err != nil {
 		return err
+	}
+	if inSlots := byteorder.LittleEndian.Uint32(tail[8:]) == math.MaxUint32; inSlots {
+		if offset, err = endInSlots(file); err != nil {
+			return errors.Join(err, file.Close())
+		}
 	}
 	noise := make([]byte, disk.PhysicalSectorBytes)
 	rand.Read(noise)
 	_, err = file.WriteAt(noise, offset-offset%disk.PhysicalSectorBytes)
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// endInSlots returns where in a file the log ends, by the later of the two slots at the file's end.
+func endInSlots(file *os.File) (offset int64, err error) {
+	const slotBytes = 3 * disk.PhysicalSectorBytes
+	info, err := file.Stat()
+	for back := int64(slotBytes); err == nil && back <= 2*slotBytes; back += slotBytes {
+		var end [4]byte
+		_, err = file.ReadAt(end[:], info.Size()-back)
+		offset = max(offset, int64(byteorder.LittleEndian.Uint32(end[:])))
+	}
+	return offset, err
 }

@@ -15,6 +15,9 @@ const (
 	RecordStandbyEvery = time.Second
 	// DeposeEvery is how often a promoted replica calls each address of the cluster that it replaced.
 	DeposeEvery = 200 * time.Millisecond
+	// IdleLog is how long the log waits for another group, before it spends a sync on saying that
+	// the last is durable. A request that comes during that sync waits for it, so it must be rare.
+	IdleLog = 50 * time.Millisecond
 	// DefaultScrubPeriod finds rot long before a second replica is likely to have it too.
 	DefaultScrubPeriod = 6 * time.Hour
 	// RollCallEvery is how often a lone replica looks for its files. One that is deleted is lost by a kill within about twice that.

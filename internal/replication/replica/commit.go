@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
@@ -31,6 +33,9 @@ type logWriter struct {
 	index      catchup.Index
 	spareGroup []byte
 	preparing  bool
+	// unconfirmed means that nothing on the disk may say that the group from wroteAt is durable.
+	unconfirmed bool
+	wroteAt     time.Duration
 	// vouched means that this start is on an operator's word.
 	vouched bool
 
@@ -77,13 +82,21 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	}
 	group := w.paxos.Seal(w.spareGroup, wal.After)
 	if group == nil {
+		w.confirmIfIdle()
 		return
 	}
 	at := w.end
 	w.end, w.spareGroup = wal.After(at, len(group)), nil
 	w.indexHistory()
 	var took time.Duration
-	write := w.marked(func() error { return w.wal.Write(at, group) })
+	oneSync := w.maySyncOnce()
+	w.wroteAt, w.unconfirmed = w.now, oneSync
+	write := w.marked(func() error {
+		if oneSync {
+			w.wal.AllowOneSync()
+		}
+		return w.wal.Write(at, group)
+	})
 	w.background(LogWorker, func() error {
 		start := w.env.Now()
 		defer func() { took = w.env.Now() - start }()
@@ -94,6 +107,20 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 		w.Totals.syncs++
 		w.paxos.Synced()
 	})
+}
+
+// maySyncOnce is false for a lone replica. With one sync, wide damage to the last group
+// before a power cut passes for a torn write, and no peer would have that group.
+func (w *logWriter) maySyncOnce() bool {
+	return w.Protocol.Replicas > 1 && w.Handover.format.Get() >= format.Eight
+}
+
+// confirmIfIdle does for the last group what the next one would, if none has come.
+func (w *logWriter) confirmIfIdle() {
+	if w.unconfirmed && w.now-w.wroteAt >= timeouts.IdleLog {
+		w.unconfirmed = false
+		w.background(LogWorker, w.wal.Confirm, func() {})
+	}
 }
 
 func (w *logWriter) indexHistory() {

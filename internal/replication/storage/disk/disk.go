@@ -35,6 +35,8 @@ type File interface {
 	// may stay readable, even by the next process, and yet never reach the disk.
 	// A later Sync then succeeds. Only writing the bytes again makes them durable.
 	Sync() error
+	// Reload syncs, and has later reads come from the disk, without what a failed Sync has left readable.
+	Reload() error
 	Size() (int64, error)
 	Truncate(size int64) error
 }

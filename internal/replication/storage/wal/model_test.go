@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -63,6 +64,8 @@ type model struct {
 	entries   []entry // durable, from from on
 	inDoubt   []entry // the write that failed, if any
 	limit     Position
+	// largeBytes, if set, limits the large groups.
+	largeBytes int
 }
 
 func newModel(seed int, o Options) *model {
@@ -88,6 +91,7 @@ func (m *model) open() error {
 	if !sameEntries(got, m.entries) && !sameEntries(got, append(m.entries, m.inDoubt...)) {
 		return fmt.Errorf("replayed %d groups up to %d, but %d were durable up to %d", len(got), end, len(m.entries), m.end)
 	}
+	l.AllowOneSync() // where the files are large enough
 	m.log, m.entries, m.end, m.inDoubt, m.limit = l, got, end, nil, 0
 	return nil
 }
@@ -143,9 +147,9 @@ func (m *model) step() error {
 		return m.log.Prepare()
 	case 4:
 		m.log.Keep(m.rng.Int64N(m.options.MaxBytes))
-		return m.read()
+		return errors.Join(m.read(), m.log.Confirm())
 	case 5:
-		return m.write(noise(m.rng, m.rng.IntN(3*int(m.options.FileBytes))))
+		return m.write(noise(m.rng, m.rng.IntN(cmp.Or(m.largeBytes, 3*int(m.options.FileBytes)))))
 	case 6:
 		// Alike each time, so that two torn writes could add up to a whole one.
 		return m.write(bytes.Repeat([]byte("same"), 200))

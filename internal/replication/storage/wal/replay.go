@@ -166,5 +166,5 @@ func (l *Log) endAtSeal(s *scanner, from Position) error {
 	if err := l.ring.sync(from, end+headerBytes); err != nil {
 		return err
 	}
-	return l.commit(tail{end, page})
+	return l.commit(tail{end: end, page: page})
 }

@@ -55,7 +55,7 @@ func (l *Log) checkNames() error {
 			return fmt.Errorf("%s has %d bytes: %w", name, size, ErrDamaged)
 		}
 	}
-	_, err := l.sizeOf(tailName) // what it holds is written anew with every group
+	_, err := l.sizeOf(tailName) // a ring that is at rest does without what it holds
 	return err
 }
 

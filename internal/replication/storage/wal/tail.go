@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 )
@@ -12,17 +13,27 @@ import (
 // there. That is always a header short of a page, so the file is a page at most.
 //
 //	end (8) | length of the copy (4) | checksum (4) | the copy | zeros
-const tailName = namePrefix + "tail"
+const (
+	tailName = namePrefix + "tail"
+	// inSlotsLength is the length in a tail file that refers to the slots, and holds no copy.
+	inSlotsLength = math.MaxUint32
+)
 
 // A tail is the end of the log, and what lies before it in the same page.
 type tail struct {
 	end  Position
 	page []byte
+	// inSlots means that the log may have gone on from end, as far as the slots of that file say.
+	inSlots bool
 }
 
 func (t tail) appendTo(dst []byte, s secret) []byte {
+	length := uint32(len(t.page))
+	if t.inSlots {
+		length = inSlotsLength
+	}
 	dst = binary.LittleEndian.AppendUint64(dst, t.end)
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(t.page)))
+	dst = binary.LittleEndian.AppendUint32(dst, length)
 	dst = binary.LittleEndian.AppendUint32(dst, tailSum(header(dst), t.page, s))
 	return append(dst, t.page...)
 }
@@ -32,14 +43,20 @@ func tailSum(h header, page []byte, s secret) uint32 { return h.sumWith(page) ^ 
 
 func parseTail(data []byte, s secret) (t tail, intact bool) {
 	h := header(data)
-	if len(data) < headerBytes || int64(h.length()) > int64(len(data)-headerBytes) {
+	if len(data) < headerBytes {
 		return tail{}, false
 	}
-	t = tail{binary.LittleEndian.Uint64(data), data[headerBytes:][:h.length()]}
+	t = tail{end: binary.LittleEndian.Uint64(data), inSlots: h.length() == inSlotsLength}
+	if !t.inSlots {
+		if int64(h.length()) > int64(len(data)-headerBytes) {
+			return tail{}, false
+		}
+		t.page = data[headerBytes:][:h.length()]
+	}
 	return t, h.sum() == tailSum(h, t.page, s)
 }
 
-// openTail opens the tail file, or makes an empty one if it is missing, and returns what it says.
+// openTail opens the tail file, or makes an empty one if it is missing, and returns what it says, or the slots if it refers to them.
 func (l *Log) openTail() (t tail, intact bool, err error) {
 	if l.tailFile, err = l.folder.Open(tailName); errors.Is(err, fs.ErrNotExist) {
 		return tail{}, false, l.createTail()
@@ -60,8 +77,10 @@ func (l *Log) openTail() (t tail, intact bool, err error) {
 	} else if err != nil {
 		return tail{}, false, err
 	}
-	t, intact = parseTail(data, l.secret)
-	return t, intact, nil
+	if t, intact = parseTail(data, l.secret); intact && t.inSlots {
+		t, err = l.tailInSlots(t.end)
+	}
+	return t, intact, err
 }
 
 func (l *Log) createTail() (err error) {
@@ -73,6 +92,15 @@ func (l *Log) createTail() (err error) {
 
 // commit makes t the end of the log. The ring must be durable up to there.
 func (l *Log) commit(t tail) error {
+	if err := l.syncTail(t); err != nil {
+		return err
+	}
+	l.advance(t)
+	return nil
+}
+
+// syncTail writes the tail file. The ring must be at rest, and end in a seal.
+func (l *Log) syncTail(t tail) error {
 	l.tailBuffer = t.appendTo(l.tailBuffer[:0], l.secret)
 	// It is written whole, so that its size stays the same and no sync waits for the file system's journal.
 	padding := max(min(pageBytes, int(l.fileBytes))-len(l.tailBuffer), 0)
@@ -80,12 +108,5 @@ func (l *Log) commit(t tail) error {
 	if _, err := l.tailFile.WriteAt(l.tailBuffer, 0); err != nil {
 		return err
 	}
-	if err := l.tailFile.Sync(); err != nil {
-		return err
-	}
-	l.lastPage = append(l.lastPage[:0], t.page...)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.end = t.end
-	return nil
+	return l.tailFile.Sync()
 }

@@ -27,6 +27,8 @@
 // So one of the two is always at rest, and says how far the log had reached. Whatever is wrong
 // before that point is damage, and is reported. Whatever is wrong after it was never acknowledged.
 //
+// After AllowOneSync, most writes take both steps under one sync. slots.go says how.
+//
 // Groups and seals start with a mark made from their position and the folder's secret. What a
 // reused file held before has the marks of other positions, and clients cannot forge one.
 //
@@ -82,6 +84,7 @@ type Log struct {
 	tailFile        disk.File
 	lastPage        []byte // the page that holds end, up to end; a write appends its group here
 	tailBuffer      []byte
+	slots           slotWriter
 	failure         error // once a write has failed, what is on disk is unknown
 
 	// growing is held, across I/O, by whoever changes the set of files.

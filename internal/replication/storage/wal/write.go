@@ -40,26 +40,63 @@ func (l *Log) write(at Position, group []byte) error {
 	if err := l.begin(); err != nil {
 		return err
 	}
-	l.lastPage = appendGroup(l.lastPage, l.secret, at, group)
-	err := l.endAt(end)
+	err := l.add(at, group)
 	if cap(l.lastPage) > maxIdleBufferBytes {
 		l.lastPage = slices.Clone(l.lastPage)
 	}
 	return err
 }
 
+// add takes as few syncs as the place of the group allows.
+func (l *Log) add(at Position, group []byte) error {
+	files, _ := l.view()
+	f, end := files.from(at)[0], After(at, len(group))
+	inSlots := l.slots.allowed && f.hasSlotsBeyond(end)
+	if !inSlots {
+		if err := l.leaveSlots(); err != nil {
+			return err
+		}
+	}
+	l.lastPage = appendGroup(l.lastPage, l.secret, at, group)
+	switch {
+	case !inSlots:
+		return l.endAt(end)
+	case l.slots.state == slotsUnused:
+		return l.enterSlots(f, end)
+	}
+	return l.endInSlot(f, end)
+}
+
 // endAt takes both steps of a write, for the pages in lastPage, which run up to end.
 func (l *Log) endAt(end Position) error {
+	if err := l.syncPages(end); err != nil {
+		return err
+	}
+	return l.commit(l.tailAt(end))
+}
+
+// syncPages makes the pages in lastPage durable in the ring, with a seal at end.
+func (l *Log) syncPages(end Position) error {
 	files, _ := l.view()
-	written := len(l.lastPage)
 	l.lastPage = slices.Grow(l.lastPage, pageBytes)
 	if err := files.writePages(appendSeal(l.lastPage, l.secret, end), end+headerBytes); err != nil {
 		return err
 	}
-	if err := files.sync(end-Position(written), end+headerBytes); err != nil {
-		return err
-	}
-	return l.commit(tail{end, l.lastPage[written-int(end-files.pageStart(end)):]})
+	return files.sync(end-Position(len(l.lastPage)), end+headerBytes)
+}
+
+// tailAt returns the tail of the pages in lastPage.
+func (l *Log) tailAt(end Position) tail {
+	files, _ := l.view()
+	return tail{end: end, page: l.lastPage[len(l.lastPage)-int(end-files.pageStart(end)):]}
+}
+
+// advance makes a tail, which is durable, the end of the log.
+func (l *Log) advance(t tail) {
+	l.lastPage = append(l.lastPage[:0], t.page...)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end = t.end
 }
 
 // writePages writes p, which starts a page and ends at end, and zeros for the

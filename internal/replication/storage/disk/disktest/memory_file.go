@@ -147,6 +147,16 @@ func (f *memoryFile) Sync() error {
 	return nil
 }
 
+func (f *memoryFile) Reload() error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	f.folder.mu.Lock()
+	defer f.folder.mu.Unlock()
+	copy(f.node.visible, f.node.durable)
+	return nil
+}
+
 func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.folder.mu.Lock()
 	defer f.folder.mu.Unlock()

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package disk
+
+// Reload only syncs. It is Linux that keeps what it has failed to write, as if that had been written.
+func (f osFile) Reload() error { return f.Sync() }
