@@ -31,7 +31,11 @@ func (k KeptTime) Write(w *wire.Writer) {
 
 // ReadKeptTime reads what Write wrote.
 func ReadKeptTime(r *wire.Reader) KeptTime {
-	return KeptTime{readSending(r), command.Time(r.Fixed()), len(r.Rest()) > 0 && r.Bool()}
+	k := KeptTime{readSending(r), command.Time(r.Fixed()), len(r.Rest()) > 0}
+	if k.tentative {
+		r.Require(r.Bool())
+	}
+	return k
 }
 
 // HearKeptTime takes an answer, unless it is meant for another process.
