@@ -66,6 +66,7 @@ type model struct {
 	limit     Position
 	// largeBytes, if set, limits the large groups.
 	largeBytes int
+	oneSync    bool
 }
 
 func newModel(seed int, o Options) *model {
@@ -91,7 +92,9 @@ func (m *model) open() error {
 	if !sameEntries(got, m.entries) && !sameEntries(got, append(m.entries, m.inDoubt...)) {
 		return fmt.Errorf("replayed %d groups up to %d, but %d were durable up to %d", len(got), end, len(m.entries), m.end)
 	}
-	l.AllowOneSync() // where the files are large enough
+	if m.oneSync {
+		l.AllowOneSync()
+	}
 	m.log, m.entries, m.end, m.inDoubt, m.limit = l, got, end, nil, 0
 	return nil
 }

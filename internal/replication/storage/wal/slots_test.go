@@ -16,6 +16,7 @@ var slotted = Options{FileBytes: 12 * pageBytes, MaxBytes: 6 * 12 * pageBytes, S
 // slottedLog has groups that take so many half pages each, after a small one with which the slots begin to count.
 func slottedLog(halves ...int) *model {
 	m := newGarblingModel(1, slotted)
+	m.oneSync = true
 	check(m.open())
 	check(m.writeHalves(1))
 	for _, n := range halves {
@@ -131,7 +132,7 @@ func TestCrashesOfALogWithSlots(t *testing.T) {
 		if seed%3 == 0 {
 			m.disk.AbandonOnFailedSync()
 		}
-		m.largeBytes = 3 * pageBytes
+		m.oneSync, m.largeBytes = true, 3*pageBytes
 		for range 150 {
 			m.disk.FailAfter(1 + m.rng.IntN(60))
 			m.live(t, 30)
@@ -168,6 +169,16 @@ func TestWideDamageNeverPassesForATornWrite(t *testing.T) {
 		must(must(m.disk.Open(fileName(0))).WriteAt(make([]byte, c.pages*pageBytes), int64(c.from*pageBytes)))
 		if err := m.open(); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAnyOneUnreadablePageOfTheLastWriteCostsNothing(t *testing.T) {
+	m := slottedLog(1, 7)
+	for page := int64(1); page < slotted.FileBytes/pageBytes; page++ {
+		bad := badSector{Folder: m.disk.Clone(), name: fileName(0), offset: page * pageBytes}
+		if _, got, _, err := replay(&bad, slotted, 0); err != nil || !sameEntries(got, m.entries) {
+			t.Errorf("without page %d, replayed %d groups: %v", page, len(got), err)
 		}
 	}
 }
