@@ -560,3 +560,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1621: [Roles that own their fields](1621-roles-that-own-their-fields.md)
 - 1700: [Followers](1700-followers.md)
 - 1701: [Promoting followers](1701-promoting-followers.md)
+- 1681: [One sync for a group](1681-one-sync-for-a-group.md)

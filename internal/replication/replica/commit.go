@@ -90,7 +90,6 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	w.indexHistory()
 	var took time.Duration
 	oneSync := w.maySyncOnce()
-	w.wroteAt, w.unconfirmed = w.now, oneSync
 	write := w.marked(func() error {
 		if oneSync {
 			w.wal.AllowOneSync()
@@ -104,6 +103,7 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	}, func() {
 		w.Totals.syncWaits.Observe(took)
 		w.durable, w.spareGroup = w.end, group
+		w.wroteAt, w.unconfirmed = w.now, w.wal.WantsConfirm()
 		w.Totals.syncs++
 		w.paxos.Synced()
 	})

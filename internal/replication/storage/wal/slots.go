@@ -109,10 +109,13 @@ const (
 // AllowOneSync lets later writes use slots, which version 0.1 cannot read. It is for the writer to call.
 func (l *Log) AllowOneSync() { l.slots.allowed = true }
 
+// WantsConfirm reports whether Confirm has something to do. The writer must be at rest.
+func (l *Log) WantsConfirm() bool { return l.slots.state == slotsInDoubt }
+
 // Confirm records that the last group is durable, as the next Write would. After that no damage
 // to it, however wide, passes for a torn write. It is for a writer that has nothing else to do.
 func (l *Log) Confirm() error {
-	if l.failure == nil && l.slots.state == slotsInDoubt {
+	if l.failure == nil && l.WantsConfirm() {
 		files, end := l.view()
 		f := files.from(end)[0]
 		if l.failure = l.writeSlot(f, slot{tail: tail{end: end, page: l.lastPage}, start: end}); l.failure == nil {
