@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
@@ -171,6 +172,15 @@ func TestWideDamageNeverPassesForATornWrite(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// A power cut in the middle of that write could have left the very same bytes.
+func TestTwoRottenPagesInTheLastGroup(t *testing.T) {
+	m := slottedLog(1, 7)
+	for page := range 2 {
+		m.disk.Rot(disktest.Page{Name: fileName(0), Offset: (1 + page) * pageBytes})
+	}
+	knownbug.Expect(t, "If several pages of a log's last write rot during a power cut, that replica takes the write for torn.", m.open)
 }
 
 func TestAnyOneUnreadablePageOfTheLastWriteCostsNothing(t *testing.T) {
