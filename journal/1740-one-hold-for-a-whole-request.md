@@ -54,5 +54,7 @@ records, which only rebuild the trees after a load. The name's record could do t
 
 ## Testing
 
-The simulator's trial was wrong three times before it judged the store. Its bounds refused a command on five keys as too large. With equal amounts and many short holds, the judge could not tell which had
-lapsed, and gave up. And with eight times the state at the usual 1 KiB a second, seed 209's last merge ended 0.2 s after its limit, so the pace is now scaled with the state and the limit is kept.
+The simulator's trial was wrong four times before it judged the store. Its bounds refused a command on five keys as too large. With equal amounts and many short holds, the judge could not tell which had
+lapsed, and gave up. With eight times the state at the usual 1 KiB a second, seed 209's last merge ended 0.2 s after its limit, so the pace is now scaled with the state and the limit is kept.
+And in the trial's seed 1634 a window's reply showed a time 1.1 s behind, after a bare majority with two clocks that were hours slow. That is a stated assumption, which
+the trial of wrong clocks already allowed for, so the two now share that rule. Amounts are still judged exactly.

@@ -51,6 +51,7 @@ func (m *metering) run() {
 	m.healMajority()
 	m.healAll()
 	m.audit()
+	m.allowForSlowClocks() // unlike the other storms' replies, a window's show the time
 	m.finish()
 	m.reach("metered calls in a storm")
 }

@@ -131,12 +131,16 @@ func (w *world) outliveWrongClocks() {
 	if r := w.requests[len(w.requests)-1]; w.err == nil && r.reply.String() != `"1"` {
 		w.failf("a key with ten minutes to live reads %v", r.reply)
 	}
-	// A bare majority with a slow clock in it loses the time for which it was down.
+	w.allowForSlowClocks()
+	w.finish()
+	w.reach("ran a bare majority with wrong clocks in it")
+}
+
+// allowForSlowClocks tells the judge that a bare majority with a slow clock in it loses the time for which it was down.
+func (w *world) allowForSlowClocks() {
 	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.skew < 0 }) {
 		w.clockError = w.now
 	}
-	w.finish()
-	w.reach("ran a bare majority with wrong clocks in it")
 }
 
 // leaveBareMajority stops or cuts off the others for a long while, and may restart some that are left.
