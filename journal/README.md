@@ -561,3 +561,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1700: [Followers](1700-followers.md)
 - 1701: [Promoting followers](1701-promoting-followers.md)
 - 1681: [One sync for a group](1681-one-sync-for-a-group.md)
+- 1720: [Fixed groups](1720-fixed-groups.md)
+- 1721: [What groups cost an edge, and what would limit 200](1721-what-groups-cost-an-edge.md)

@@ -3,11 +3,11 @@ groups:
   - name: tallyhouse
     rules:
       # Voters beyond a bare majority. The size comes from the scrape targets,
-      # because dead replicas report nothing.
+      # because dead replicas report nothing. In a store with groups, give the targets a label "group".
       - record: tallyhouse:spare_voters
         expr: |
-          (sum(tallyhouse_ready{job="tallyhouse-replica"}) or vector(0))
-            - (floor(count(up{job="tallyhouse-replica"}) / 2) + 1)
+          (sum by (group) (tallyhouse_ready{job="tallyhouse-replica"}) or 0 * count by (group) (up{job="tallyhouse-replica"}))
+            - (floor(count by (group) (up{job="tallyhouse-replica"}) / 2) + 1)
 
       # Share of commands that a replica did not answer correctly within 20 ms.
       - record: tallyhouse:miss_share:rate1m
@@ -24,7 +24,7 @@ groups:
           runbook: docs/operating/runbook.md#the-majority-is-lost
 
       - alert: TallyhouseNoSpareVoter
-        expr: tallyhouse:spare_voters == 0 and count(up{job="tallyhouse-replica"}) > 1
+        expr: tallyhouse:spare_voters == 0 and count by (group) (up{job="tallyhouse-replica"}) > 1
         for: 3m
         labels: {severity: page}
         annotations:

@@ -198,3 +198,17 @@ tests:
         eval_time: 17m
         exp_samples:
           - {labels: '{alertname="TallyhouseEdgeShedding"}', value: 1}
+
+  - name: one of three groups is down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tallyhouse-replica", group="0", instance="a"}', values: 1x8}
+      - {series: 'up{job="tallyhouse-replica", group="1", instance="b"}', values: 1x8}
+      - {series: 'up{job="tallyhouse-replica", group="2", instance="c"}', values: 0x8}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", group="0", instance="a"}', values: 1x8}
+      - {series: 'tallyhouse_ready{job="tallyhouse-replica", group="1", instance="b"}', values: 1x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseNoMajority"}', value: 1}
