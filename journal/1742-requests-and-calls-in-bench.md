@@ -12,4 +12,5 @@ Each stream of `metered` has one kind of key, but a real request joins limits, b
   With a replica killed under `streaming`, 16 commands had no outcome, and all 11,100 counters were still exact. `check` decided that run too.
 - **`check` models the name as a key.** Its first sketch let a budget's hold lapse while the name stayed open, which reads as "paid by a deleted counter" and would excuse a free call. A counter now notes the lapse.
 
+Ageing each budget by itself tried the square of the sets of lapsed holds, and left one of 5,000 simulated storms undecided. Ageing them together decides it, and is stricter.
 `check` has no views for these commands, so many lost holds with short lives on one customer can leave it undecided.

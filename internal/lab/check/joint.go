@@ -114,6 +114,19 @@ func (e entry) lapse(h hold) entry {
 	return e.release(h)
 }
 
+// splitsJointHold reports that a joint hold has just lapsed on one of two counters, and not on the other.
+func splitsJointHold(before, aged state, one, other int) bool {
+	if len(aged[one].holds) == len(before[one].holds) && len(aged[other].holds) == len(before[other].holds) {
+		return false // and a hot key's holds need not be searched
+	}
+	return aged[one].kind == counter && aged[other].kind == counter && slices.ContainsFunc(before[one].holds, func(h hold) bool {
+		at, shared := before[other].findHold(h.name)
+		_, onOne := aged[one].findHold(h.name)
+		_, onOther := aged[other].findHold(h.name)
+		return h.joint && shared && before[other].holds[at].deadline == h.deadline && onOne != onOther
+	})
+}
+
 // withoutJoint gives back what a counter holds under the name, and forgets that it may have lapsed.
 func (e entry) withoutJoint(name string) (_ entry, held int64) {
 	if at, marked := e.findClosing(lapseMark(name)); marked {

@@ -63,7 +63,7 @@ func atOneMoment(before, aged state, key int) bool {
 			before[ended].kind == counter && before[ended].deadline.lo >= before[spared].deadline.hi
 	}
 	for other := range key {
-		if contradicts(key, other) || contradicts(other, key) {
+		if contradicts(key, other) || contradicts(other, key) || splitsJointHold(before, aged, key, other) {
 			return false
 		}
 	}
