@@ -60,6 +60,7 @@ type replay struct {
 	args       [][]byte
 	sessions   [edges]command.Numbering
 
+	decoded   command.Decoded
 	decoder   *paxos.Decoder
 	keys      *paxos.Keys
 	admission *quota.Admission
@@ -190,7 +191,8 @@ func (r *replay) round() {
 func (r *replay) admit(commands []command.Command, allotment *quota.Allotment) {
 	r.admission.Begin(allotment, r.now, *r.executor.Summary())
 	for _, c := range commands {
-		if d := r.admission.Admit(c); d.Refusal != nil {
+		r.decoded.Decode(c)
+		if d := r.admission.Admit(&r.decoded); d.Refusal != nil {
 			r.b.Fatalf("%v: %v", c, d.Refusal)
 		}
 	}

@@ -125,7 +125,7 @@ func TestTheLargestCommandFitsALaneUnderTheLeastBounds(t *testing.T) {
 	if err := largest.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	if bytes, lane := max(quota.MaxChangeBytes(largest), quota.MaxAddedBytes(largest)), b.laneChangeBytes(replicas); bytes > lane || b.LaneAddedBytes != lane {
+	if bytes, lane := max(quota.MaxChangeBytes(largest.Decoded()), quota.MaxAddedBytes(largest.Decoded())), b.laneChangeBytes(replicas); bytes > lane || b.LaneAddedBytes != lane {
 		t.Errorf("one command may add %d bytes, and its lane has room for %d", bytes, lane)
 	}
 }
@@ -163,8 +163,8 @@ func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
 	small, _ := planBounds(minDiskBytes, minMemoryBytes, 3)
 	n.beacons.AssumeRoom(2, small.Machine.Room())
 	n.followRooms()
-	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large) {
-		if _, held := u.holdBack(large); held {
+	for u := &n.intake.unsettled; u.bytes <= small.LaneAddedBytes; u.bytes += quota.MaxAddedBytes(large.Decoded()) {
+		if _, held := u.holdBack(large.Decoded()); held {
 			return
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
 type quotaCommands struct {
-	touches []command.Touch
+	decoded command.Decoded
 	slot    []byte
 }
 
@@ -21,26 +21,24 @@ func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err 
 	if command.Command(cmd).Kind() == command.KindClaims {
 		return describeClaims(cmd, keys)
 	}
-	cmd = claim.Bare(cmd)
-	if q.touches, err = command.Command(cmd).ValidTouches(q.touches[:0]); err != nil {
+	if err := q.decoded.DecodeForLog(claim.Bare(cmd)); err != nil {
 		return 0, err
 	}
-	for _, t := range q.touches {
-		keys.Use(t.Key, modes[t.Mode])
-	}
-	if slot := command.Command(cmd).Slot(); slot != nil {
-		keys.Use(slot, paxos.Write)
-	}
-	if command.Command(cmd).IsChained() {
-		q.usePredecessors(cmd, keys)
-	}
-	return quota.MaxChangeBytes(cmd), nil
+	q.useKeys(&q.decoded, keys)
+	return quota.MaxChangeBytes(&q.decoded), nil
 }
 
-func (q *quotaCommands) usePredecessors(chained command.Command, keys *paxos.Keys) {
-	n, _, _ := chained.Numbering()
-	for number := range chained.Predecessors {
-		q.slot = command.AppendSlot(q.slot[:0], n.Session, number)
+func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
+	for i := range d.Parts {
+		if part := &d.Parts[i]; !part.Kind.IsGroup() {
+			keys.Use(part.Key, modes[d.Mode])
+		}
+	}
+	if slot := d.Slot(); slot != nil {
+		keys.Use(slot, paxos.Write)
+	}
+	for distance := range d.Predecessors.Distances {
+		q.slot = command.AppendSlot(q.slot[:0], d.Numbering.Session, d.Numbering.Number-distance)
 		keys.Use(q.slot, paxos.Read)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"time"
@@ -50,6 +51,7 @@ type intake struct {
 	admission  *quota.Admission
 	unsettled  unsettledChanges
 	builder    paxos.BatchBuilder
+	inHand     command.Decoded // the command that is being admitted
 	touches    []command.Touch // scratch
 	proposedAt time.Duration
 	// outOfCredit means that commands had to wait for credit in this turn.
@@ -274,19 +276,18 @@ func (in *intake) checkValid(cmd command.Command, hasCall bool) (refusal command
 	if hasCall {
 		return nil
 	}
-	var err error
-	if in.touches, err = cmd.ValidTouches(in.touches[:0]); err == nil {
-		return nil
+	if err := in.inHand.DecodeForLog(cmd); err != nil {
+		return command.AppendError(nil, command.CodeErr, err.Error())
 	}
-	return command.AppendError(nil, command.CodeErr, err.Error())
+	return nil
 }
 
 // admit adds a command to the batch, refuses it or sets it aside. It reports false if the command must wait.
 func (in *intake) admit(f *flight, c *admit.Command) bool {
-	if d, held := in.unsettled.holdBack(c.Body); held {
+	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return in.follow(d, f, c)
 	}
-	decide := func() quota.Decision { return in.admission.Admit(c.Body) }
+	decide := func() quota.Decision { return in.admission.Admit(&in.inHand) }
 	d := in.guarded(decide)
 	if d.NeedsFinding && in.lookups.add(*c) {
 		in.trace.Print("set a command aside to look up its keys")
@@ -327,10 +328,11 @@ func (in *intake) addLookedUp(f *flight, c *lookup, stamp command.Time) bool {
 }
 
 func (in *intake) admitFound(c *lookup) quota.Decision {
-	if d, held := in.unsettled.holdBack(c.Body); held {
+	in.inHand.Decode(c.Body)
+	if d, held := in.unsettled.holdBack(&in.inHand); held {
 		return d
 	}
-	decide := func() quota.Decision { return in.admission.AdmitFound(c.Body, c.finding, c.ticket) }
+	decide := func() quota.Decision { return in.admission.AdmitFound(&in.inHand, c.finding, c.ticket) }
 	d := in.guarded(decide)
 	if d.Unsure && in.consult() {
 		d = in.guarded(decide)
@@ -385,10 +387,18 @@ func (in *intake) follow(d quota.Decision, f *flight, c *admit.Command) bool {
 	}
 	if d.Propose != nil {
 		in.builder.Add(d.Propose)
-		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(claim.Bare(d.Propose)), d.GrowthBytes)
+		in.unsettled.fillingBytes += max(quota.MaxChangeBytes(in.decodeProposal(d.Propose)), d.GrowthBytes)
 		f.add(w, c.Holding, c.Cost)
 	}
 	return true
+}
+
+// decodeProposal does nothing unless the admission has put another command in place of the one in hand.
+func (in *intake) decodeProposal(proposal command.Command) *command.Decoded {
+	if bare := claim.Bare(proposal); !bytes.Equal(bare, in.inHand.Command) {
+		in.inHand.Decode(bare)
+	}
+	return &in.inHand
 }
 
 // countRefusal leaves out a tenant's share, or one tenant could set off the alerts of the whole cluster.

@@ -35,12 +35,13 @@ func yieldsUntil(c *admit.Command) time.Duration {
 	return c.ArrivedAt + (c.Deadline-c.ArrivedAt)/script.YieldShare
 }
 
-// yield reports whether the queue's next command, whose touches are in hand, has been made to wait.
+// yield reports whether the queue's next command has been made to wait.
 func (in *intake) yield(c *admit.Command, stamp command.Time) bool {
 	cmd, contests := command.Command(c.Body), in.executor.Summary().Contests
 	if !contests.Any(stamp) || in.now >= yieldsUntil(c) || cmd.IsCommit() || cmd.IsStrict() {
 		return false
 	}
+	in.touches = cmd.Touches(in.touches[:0])
 	i := slices.IndexFunc(in.touches, func(t command.Touch) bool {
 		return t.Mode != command.ModeRead && !t.Once && contests.Has(t.Key, stamp)
 	})

@@ -159,7 +159,7 @@ func crowdedReply(t *testing.T) command.Reply {
 		a, c := m.NewAdmission(0, 1), command.AppendNumbered(nil, add("k"), command.NewSessionID(1e18, i), 1, 0)
 		a.Begin(new(quota.Allotment), 1e18, m.Summary())
 		a.Consult(m)
-		if refusal := a.Admit(c).Refusal; refusal.IsCrowded() {
+		if refusal := a.Admit(c.Decoded()).Refusal; refusal.IsCrowded() {
 			return refusal
 		}
 		m.Apply([]command.Command{c}, 1e18, nil)

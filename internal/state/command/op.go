@@ -120,8 +120,10 @@ const Probe = 1<<63 - 1
 
 // Op is one operation on one key. Fields that its Kind does not use are ignored.
 type Op struct {
-	Kind     Kind
-	Flags    Flags
+	Kind  Kind
+	Flags Flags
+	// Place is not encoded. Whoever has decoded the op may note here where it keeps more about it.
+	Place    uint32
 	Key      []byte
 	Hold     []byte
 	N        int64

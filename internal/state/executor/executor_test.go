@@ -90,7 +90,7 @@ func TestQueuedBytesBoundWhatIsAdded(t *testing.T) {
 	for i := range uint64(100) {
 		add := command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil)
 		first := command.AppendNumbered(nil, add, command.NewSessionID(epoch, i), 1, 0)
-		e.Apply([]command.Command{first}, quota.MaxChangeBytes(first), quota.Timing{Stamp: epoch}, nil)
+		e.Apply([]command.Command{first}, quota.MaxChangeBytes(first.Decoded()), quota.Timing{Stamp: epoch}, nil)
 	}
 	bound := e.QueuedBytes()
 	e.Flush()

@@ -9,8 +9,8 @@ import (
 
 // itemizedAsIfLarge is the MaxChangeBytes that a small command would have as parts of a large one.
 func itemizedAsIfLarge(c command.Command) int {
-	r, bytes := c.Body(), MaxChangeBytes(c)
-	if bytes == 0 || r.Kind().IsOp() || r.Kind() == command.KindCommit {
+	r, bytes := c.Decoded().Parts, MaxChangeBytes(c.Decoded())
+	if bytes == 0 || r[0].Kind.IsOp() || r[0].Kind == command.KindCommit {
 		return bytes
 	}
 	return bytes - roughChangeBytes(r) + itemizedChangeBytes(r)
@@ -37,7 +37,7 @@ func TestTheLargestCommandsAddNoMoreThanTheyClaim(t *testing.T) {
 		before := m.Footprint()
 		apply(m, c, epoch)
 		grown := m.Footprint().minus(before)
-		claimed := int64(MaxAddedBytes(c))
+		claimed := int64(MaxAddedBytes(c.Decoded()))
 		if added := max(m.ChangedBytes(), grown.SnapshotBytes, grown.MemoryBytes); added > claimed || 3*claimed > 2*MostAddedBytes {
 			t.Errorf("%q adds %d bytes, and claims %d", part, added, claimed)
 		}

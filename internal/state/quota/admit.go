@@ -58,6 +58,13 @@ type Admission struct {
 	// Of the command in hand. finding is valid if found is set.
 	finding Finding
 	found   bool
+	decoded command.Decoded // scratch
+}
+
+// decode is for a command that is off the usual way.
+func (a *Admission) decode(c command.Command) *command.Decoded {
+	a.decoded.Decode(c)
+	return &a.decoded
 }
 
 // Allotment is the room that is set aside for one batch until it has been applied. The zero value is empty.
@@ -188,7 +195,7 @@ func (a *Admission) Withdraw(t Ticket) {
 }
 
 // Admit decides on the batch's next command, which must be valid.
-func (a *Admission) Admit(c command.Command) Decision {
+func (a *Admission) Admit(c *command.Decoded) Decision {
 	a.found, a.claims.inHand, a.bids.inHand = false, nil, nil
 	return a.decide(c, false)
 }
@@ -196,8 +203,7 @@ func (a *Admission) Admit(c command.Command) Decision {
 // Reserve sets room aside for a command before its Finding is made, if there is any. A key
 // that is found may be deleted and its room be taken, so from then on the command counts as in flight.
 func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
-	_, inner, _ := c.Numbering()
-	reserved = recordsGrowth(inner)
+	reserved = recordsGrowth(a.decode(c).Parts)
 	if ok = a.records.plus(reserved).within(a.recordsLimit); ok {
 		a.records = a.records.plus(reserved)
 	}
@@ -208,16 +214,16 @@ func (a *Admission) Reserve(c command.Command) (reserved Footprint, ok bool) {
 func (a *Admission) Unreserve(reserved Footprint) { a.records = a.records.minus(reserved) }
 
 // AdmitFound is Admit for a command that has a reservation, and perhaps a Ticket whose wait is over.
-func (a *Admission) AdmitFound(c command.Command, f Finding, t Ticket) Decision {
+func (a *Admission) AdmitFound(c *command.Decoded, f Finding, t Ticket) Decision {
 	a.finding, a.found, a.claims.inHand, a.bids.inHand = append(a.finding[:0], f...), true, t.Wait, t.Tender
 	return a.decide(c, true)
 }
 
-func (a *Admission) decide(c command.Command, reserved bool) Decision {
-	if c.IsChained() {
+func (a *Admission) decide(c *command.Decoded, reserved bool) Decision {
+	if c.Numbering.Chained {
 		return a.admitChained(c, reserved)
 	}
-	return orWatchWithoutRoom(a.admit(c, reserved), c)
+	return orWatchWithoutRoom(a.admit(c, reserved), c.Command)
 }
 
 // orWatchWithoutRoom lets a WATCH that was refused go on as a read, so that a full store still takes transactions.
@@ -231,33 +237,28 @@ func orWatchWithoutRoom(d Decision, c command.Command) Decision {
 }
 
 // find reports whether the command in hand has a Finding, and makes it if it can.
-func (a *Admission) find(c command.Command) bool {
+func (a *Admission) find(c command.Parts) bool {
 	if a.found {
 		return true
 	}
-	if op, ok := c.Op(); ok && !mayCreate(&op) {
+	if op := &c[0].Op; op.Kind.IsOp() && !mayCreate(op) {
 		a.finding, a.found = a.finding[:0], true
 	} else if a.m != nil {
-		a.finding, a.found = a.m.Find(a.finding[:0], c, a.stamp), true
+		a.finding, a.found = a.m.Find(a.finding[:0], c[0].Bytes, a.stamp), true
 	}
 	return a.found
 }
 
-func (a *Admission) admit(c command.Command, reserved bool) Decision {
-	var n command.Numbering // not from Command.Numbering, whose copy stalls the processor
-	r, numbered := command.NewReader(c), c.Kind() == command.KindNumbered
-	if numbered {
-		r.Numbering(&n)
-	}
-	inner := command.Command(r.Rest())
-	if acknowledges := n.Acked > 0 && c.IsAcknowledgement(); !acknowledges && r.IsRead() {
+func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
+	c, n, inner, r := decoded.Command, &decoded.Numbering, decoded.Parts, command.NewReader(decoded.Body())
+	if acknowledges := n.Acked > 0 && string(decoded.Body()) == command.DoNothing && !n.Chained; !acknowledges && r.IsRead() {
 		if n.Chained {
-			return a.admitOutcomeAlone(c, &n, inner)
+			return a.admitOutcomeAlone(c, n, inner)
 		}
-		return Decision{Propose: inner} // without a number, so that it stores nothing
+		return Decision{Propose: decoded.Body()} // without a number, so that it stores nothing
 	}
-	if kind := inner.Kind(); !kind.IsOp() || kind == command.KindReserve {
-		if needsUpgrade(inner, a.summary.Format) {
+	if kind := decoded.Kind(); !kind.IsOp() || kind == command.KindReserve {
+		if needsUpgrade(decoded.Body(), a.summary.Format) {
 			return Decision{Refusal: command.NeedsUpgrade}
 		}
 		if refusal := a.config.checkLives(inner); refusal != nil {
@@ -267,7 +268,7 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 			return a.unlessRepeat(inner, Decision{Refusal: refusal})
 		}
 	}
-	if isTooLate(inner, a.summary.Clock) {
+	if isTooLate(decoded.Body(), a.summary.Clock) {
 		// In the log it would bring on the next barrier, and that would fail the commits behind it.
 		a.bids.keepForNextRun(a.stamp)
 		return Decision{Refusal: command.AppendNeedsRunner(nil)}
@@ -296,8 +297,8 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 		return Decision{}
 	}
 	sessionsBefore := a.sessions
-	if numbered {
-		if d, admitted := a.admitNumber(&n, inner); !admitted {
+	if decoded.Numbered {
+		if d, admitted := a.admitNumber(n, inner); !admitted {
 			return d
 		}
 	}
@@ -312,8 +313,8 @@ func (a *Admission) admit(c command.Command, reserved bool) Decision {
 // unlessRepeat keeps a refusal from telling a caller that what it has charged did not run. A repeat cannot just
 // be proposed, since its id may be forgotten first, and it would then take room that is not there. Nor can the
 // machine here answer it, which may be behind. So it goes to a runner, whose commit only checks that it is one.
-func (a *Admission) unlessRepeat(inner command.Command, refused Decision) Decision {
-	if inner.Kind() == command.KindCommit || !a.finding.hasRepeat() {
+func (a *Admission) unlessRepeat(inner command.Parts, refused Decision) Decision {
+	if inner[0].Kind == command.KindCommit || !a.finding.hasRepeat() {
 		return refused
 	}
 	return Decision{Refusal: command.AppendNeedsRunner(nil)}

@@ -64,7 +64,7 @@ func (l *lanes) send(lane int, c command.Command, allotment *Allotment) {
 func (l *lanes) offerAgain(lane int, c command.Command, ticket Ticket) Decision {
 	a, allotment := l.admissions[lane], new(Allotment)
 	a.Begin(allotment, l.now, l.m.Summary())
-	d := a.AdmitFound(c, l.m.Find(nil, c, l.now), ticket)
+	d := a.AdmitFound(c.Decoded(), l.m.Find(nil, c, l.now), ticket)
 	a.End()
 	a.Withdraw(ticket)
 	l.send(lane, d.Propose, allotment)
@@ -159,11 +159,11 @@ func admits(m *Machine, c command.Command) bool {
 func decide(a *Admission, m *Machine, c command.Command, allotment *Allotment, stamp command.Time) Decision {
 	a.Begin(allotment, stamp, m.Summary())
 	defer a.End()
-	if d := a.Admit(c); !d.Unsure {
+	if d := a.Admit(c.Decoded()); !d.Unsure {
 		return d
 	}
 	a.Consult(m)
-	return a.Admit(c)
+	return a.Admit(c.Decoded())
 }
 
 func (l *lanes) refusesNewSessions() bool { return l.admissions[0].RefusesNewSessions(l.m.Summary()) }
@@ -475,7 +475,7 @@ func BenchmarkAdmit(b *testing.B) {
 	for i := 0; i < b.N; i += len(batch) {
 		a.Begin(&allotment, epoch, m.Summary())
 		for _, c := range batch {
-			a.Admit(c)
+			a.Admit(c.Decoded())
 		}
 		a.End()
 		a.Release(&allotment)

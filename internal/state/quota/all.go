@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // checks is the working space of TH.ALL. Checks on one key share a cell.
@@ -13,7 +12,6 @@ type checks struct {
 	ops      []command.Op
 	verdicts [command.MaxChecks]verdict
 	cellOf   [command.MaxChecks]int
-	keys     [command.MaxChecks]table.Key
 	cells    []cell
 	// repeat means that an earlier try has charged all the checks, so that this one changes nothing.
 	repeat    bool
@@ -21,12 +19,12 @@ type checks struct {
 }
 
 // all runs TH.ALL.
-func (e *evaluator) all(r *command.Reader) {
+func (e *evaluator) all(p command.Parts) {
 	if e.checks == nil {
 		e.checks = new(checks)
 	}
 	all := e.checks
-	e.openChecks(all, r)
+	e.openChecks(all, p)
 	if !all.wellTyped() {
 		e.out = appendWrongType(e.out)
 	} else if all.mixesRates() {
@@ -45,22 +43,18 @@ func (e *evaluator) all(r *command.Reader) {
 	}
 }
 
-func (e *evaluator) openChecks(all *checks, r *command.Reader) {
-	_, parts := r.Group()
+func (e *evaluator) openChecks(all *checks, group command.Parts) {
 	all.ops, all.cells = all.ops[:0], all.cells[:0]
-	distinct := 0
-	for i := range parts {
-		all.ops = append(all.ops, command.Op{})
-		key := &all.keys[distinct]
-		e.nextOp(r, &all.ops[i], key)
-		for all.cellOf[i] = 0; !all.keys[all.cellOf[i]].Equal(key); {
-			all.cellOf[i]++
+	for i := range group[1:] {
+		all.ops = append(all.ops, group[1+i].Op)
+		key, at := e.keyOf(&all.ops[i]), 0
+		for at < len(all.cells) && !all.cells[at].key.Equal(key) {
+			at++
 		}
-		distinct = max(distinct, all.cellOf[i]+1)
-	}
-	for i := range distinct {
-		all.cells = append(all.cells, cell{})
-		e.openForWrite(&all.cells[i], &all.keys[i])
+		if all.cellOf[i] = at; at == len(all.cells) {
+			all.cells = append(all.cells, cell{})
+			e.openForWrite(&all.cells[at], key)
+		}
 	}
 }
 

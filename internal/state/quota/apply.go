@@ -1,27 +1,21 @@
 package quota
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// pipelineDepth is how many commands wait for memory together.
-const pipelineDepth = table.PrefetchKeys
+// A group ends with so many commands or parts. Its plan and its records then still fit in the nearest cache.
+const groupCommands, groupParts = 32, 64
 
-// job is a command, taken apart.
+// job is a command that is about to run.
 type job struct {
-	batch, index int // where it is among those given to ApplyBatches
-
-	body        command.Reader // after the numbering
-	mode        command.Mode
-	numbered    bool
-	conditional bool // it came with claim.Conditions
-	number      command.Numbering
-	after       command.Predecessors
-	single      bool // it is one op, and the two below are set
-	op          command.Op
-	key         *table.Key
+	command.Decoded
+	batch, index int  // where it is among those given to ApplyBatches
+	conditional  bool // it came with claim.Conditions
 }
 
 // Batch is valid commands that share a stamp. Reply may be nil; its r is valid only
@@ -43,55 +37,41 @@ func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i
 // A lookup among millions of keys misses the cache twice, which takes longer than all
 // the rest. So commands go in groups whose misses overlap, however short the batches are.
 func (m *Machine) ApplyBatches(batches []Batch) {
-	count := 0
-	m.usage = m.config.Usage.Sheet()
-	for b, batch := range batches {
+	m.usage, m.jobs = m.config.Usage.Sheet(), m.jobs[:0]
+	m.plan.reset()
+	for b := range batches {
+		batch := &batches[b]
 		for i, c := range batch.Commands {
-			if i%pipelineDepth == 0 {
+			if i%groupCommands == 0 {
 				prefetchCommands(batch.Commands[i:])
 			}
-			j := &m.jobs[count]
-			if j.conditional = false; c.Kind() >= command.KindClaims {
-				if c.Kind() == command.KindClaims {
-					m.runGroup(batches, count) // so that replies keep their order
-					m.applyClaims(&batch, i)
-					count = 0
-					continue
-				}
-				c, j.conditional = claim.Bare(c), true
-			}
-			// A read changes nothing, so only the replica that answers it runs it.
-			if m.prepare(j, &m.keys[count], c); batch.Reply == nil && j.mode == command.ModeRead && !j.numbered {
-				continue
-			}
-			j.batch, j.index = b, i
-			m.hintAtJob(j)
-			if count++; count == pipelineDepth {
-				m.runGroup(batches, count)
-				count = 0
+			if c.Kind() == command.KindClaims {
+				m.runGroup(batches) // so that replies keep their order
+				m.applyClaims(batch, i)
+			} else if m.prepare(batch, b, i); len(m.jobs) == groupCommands || len(m.plan.parts) >= groupParts {
+				m.runGroup(batches)
 			}
 		}
 	}
-	m.runGroup(batches, count)
+	m.runGroup(batches)
 }
 
 // prefetchCommands asks for the next few, which were last read on another core.
 func prefetchCommands(cmds []command.Command) {
-	for _, c := range cmds[:min(len(cmds), pipelineDepth)] {
+	for _, c := range cmds[:min(len(cmds), groupCommands)] {
 		table.PrefetchBytes(c)
 	}
 }
 
-// runGroup runs the first so many jobs.
-func (m *Machine) runGroup(batches []Batch, count int) {
-	m.table.Prefetch(m.keys[:count])
-	m.fetchHints()
-	for i := range count {
+// runGroup runs the jobs that have been prepared.
+func (m *Machine) runGroup(batches []Batch) {
+	m.table.FetchExpected()
+	for i := range m.jobs {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]
 		m.stamp, m.out = min(batch.Stamp+batch.Delay, command.LatestStamp), m.out[:0]
-		m.late = lateness{by: batch.Delay, datedHere: !j.numbered}
-		m.answers, m.writes.ordered = batch.Reply != nil, j.mode == command.ModeWrite
+		m.late = lateness{by: batch.Delay, datedHere: !j.Numbered}
+		m.answers, m.writes.ordered = batch.Reply != nil, j.Mode == command.ModeWrite
 		if batch.Perishable && m.clock > m.proposedAt()+perishSpan {
 			m.out = append(m.out, command.TenantHurried...)
 		} else if j.conditional && !m.meetsConditions(batch.Commands[j.index], j) {
@@ -103,45 +83,36 @@ func (m *Machine) runGroup(batches []Batch, count int) {
 			batch.Reply(j.index, m.out)
 		}
 	}
+	m.jobs = m.jobs[:0]
+	m.plan.reset()
 	m.keepPace()
 }
 
-func (m *Machine) prepare(j *job, key *table.Key, c command.Command) {
-	j.body, j.key = command.NewReader(c), key
-	if j.numbered = c.Kind() == command.KindNumbered; j.numbered {
-		j.after = j.body.Numbering(&j.number)
+// prepare makes a job of the i-th command of the b-th batch.
+func (m *Machine) prepare(batch *Batch, b, i int) {
+	jobs, c := slices.Grow(m.jobs, 1)[:len(m.jobs)+1], batch.Commands[i]
+	j := &jobs[len(m.jobs)]
+	if j.batch, j.index, j.conditional = b, i, c.Kind() == command.KindConditional; j.conditional {
+		c = claim.Bare(c)
 	}
-	if kind, name, n := command.Common(j.body.Rest()); kind != 0 {
-		j.op = command.Op{}
-		j.op.Kind, j.op.Key, j.op.N = kind, name, n
-		j.single, j.mode = true, kind.Mode()
-		m.table.Hash(key, spaceKeys, name)
-	} else {
-		m.prepareUncommon(j)
+	// A read changes nothing, so only the replica that answers it runs it.
+	if m.addToPlan(&j.Decoded, c); batch.Reply == nil && j.Mode == command.ModeRead && !j.Numbered {
+		return
 	}
-	if c.IsStrict() {
-		j.mode = command.ModeWrite
-	}
-}
-
-func (m *Machine) prepareUncommon(j *job) {
-	j.mode = j.body.Mode()
-	if j.single = j.body.Kind().IsOp(); j.single {
-		body := command.NewReader(j.body.Rest())
-		m.nextOp(&body, &j.op, j.key)
-	}
+	m.hashNames(j.Parts)
+	m.jobs = jobs
 }
 
 func (m *Machine) run(j *job) {
 	switch {
-	case j.mode == command.ModeRead && !j.numbered:
+	case j.Mode == command.ModeRead && !j.Numbered:
 		m.runRead(j)
-	case j.mode == command.ModeAdd && m.meetsDeadline(j.key):
+	case j.Mode == command.ModeAdd && m.meetsDeadline(m.keyOf(&j.Parts[0].Op)):
 		// This comes before the check for duplicates. Two copies of one add may
 		// carry stamps on either side of a deadline, and each must get the same
 		// reply whichever runs first.
 		m.out = command.AppendAgain(m.out)
-	case j.numbered:
+	case j.Numbered:
 		m.runNumbered(j)
 	default:
 		m.change(j)
@@ -150,9 +121,9 @@ func (m *Machine) run(j *job) {
 
 func (m *Machine) runRead(j *job) {
 	stamp := m.stamp
-	if m.stamp = m.timeOfJob(j); m.needsRunner(j) {
+	if m.stamp = m.timeOfJob(j); m.needsRunner(j.Parts) {
 		m.out = command.AppendNeedsRunner(m.out)
-	} else if !m.read(j) {
+	} else if !m.read(j.Parts) {
 		m.out = command.AppendAgain(m.out[:0])
 	}
 	m.stamp = stamp
@@ -169,10 +140,10 @@ func (m *Machine) meetsDeadline(key *table.Key) bool {
 // change runs an add or a write.
 func (m *Machine) change(j *job) {
 	switch {
-	case j.single && m.changePlainCounter(j):
-	case j.mode == command.ModeAdd:
-		m.blindAdd(&j.op, j.key)
-	case m.hasHeldUpPart(j.body.Rest()):
+	case m.changePlainCounter(j):
+	case j.Mode == command.ModeAdd:
+		m.blindAdd(&j.Parts[0].Op)
+	case m.hasHeldUpPart(j.Parts):
 		m.out = append(m.out, command.HeldUp...)
 	default:
 		m.runWrite(j)
@@ -182,25 +153,12 @@ func (m *Machine) change(j *job) {
 func (m *Machine) runWrite(j *job) {
 	stamp := m.stamp
 	switch m.stamp = m.timeOfJob(j); {
-	case m.needsRunner(j):
+	case m.needsRunner(j.Parts):
 		m.out = command.AppendNeedsRunner(m.out)
-	case j.single:
-		m.writeOp(&j.op, j.key)
-	case j.body.Kind() == command.KindCommit:
-		m.commit(&j.body)
+	case j.Kind() == command.KindCommit:
+		m.commit(j.Parts)
 	default:
-		m.write(&j.body)
+		m.write(j.Parts)
 	}
 	m.stamp, m.opened = stamp, m.opened[:0]
-}
-
-// read runs a read, and reports false if it met a deadline.
-func (m *Machine) read(j *job) (steady bool) {
-	if j.single {
-		return m.readOp(&j.op, j.key)
-	}
-	return m.group(&j.body, func() bool {
-		m.nextOp(&j.body, &j.op, j.key)
-		return m.readOp(&j.op, j.key)
-	})
 }

@@ -114,14 +114,14 @@ func (m *Machine) applyClaims(batch *Batch, i int) {
 // meetsConditions reports whether a command of KindConditional may run. That depends only on the agreed
 // clock and on the records that it writes, so commands that commute without their conditions still do.
 func (m *Machine) meetsConditions(wrapped command.Command, j *job) bool {
-	conditions, c := claim.Unwrap(wrapped)
+	conditions, _ := claim.Unwrap(wrapped)
 	if conditions.Before != 0 && m.clock >= conditions.Before {
 		return false
 	}
 	if !conditions.Relies() {
 		return true
 	}
-	m.finding = m.find(m.finding[:0], c.Body(), m.timeOfJob(j), needNothing) // a need would be granted room in a crowded chunk
+	m.finding = m.find(m.finding[:0], j.Parts, m.timeOfJob(j), needNothing) // a need would be granted room in a crowded chunk
 	for record, paidBytes := range conditions.Paid() {
 		if record >= len(m.finding) || uint64(m.finding[record].paidBytes) < paidBytes {
 			return false

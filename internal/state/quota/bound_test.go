@@ -35,7 +35,7 @@ func TestEstimatesAreUpperBounds(t *testing.T) {
 			if need <= needRenewal && m.recordsFootprint().SnapshotBytes > records.SnapshotBytes {
 				t.Fatalf("seed %d: %v took room that it was said not to need", seed, e.command)
 			}
-			if reply.Code() != command.CodeSessionExpired && len(reply) > maxReplyBytes(unnumbered(e.command)) {
+			if reply.Code() != command.CodeSessionExpired && len(reply) > maxReplyBytes(unnumbered(e.command).Decoded().Parts) {
 				t.Fatalf("seed %d: %v has a reply of %d bytes", seed, e.command, len(reply))
 			}
 		}
@@ -148,7 +148,7 @@ func TestApplyDoesNotAllocate(t *testing.T) {
 func maxGrowth(c command.Command) Footprint {
 	_, inner, numbered := c.Numbering()
 	if !numbered {
-		return recordsGrowth(c)
+		return recordsGrowth(c.Decoded().Parts)
 	}
-	return recordsGrowth(inner).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
+	return recordsGrowth(inner.Decoded().Parts).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner.Decoded().Parts)))
 }

@@ -55,8 +55,7 @@ func (a *Admission) WaitFound(c command.Command, f Finding) *claim.Wait {
 	if a.rule != &a.claims || c.HasCall() || c.IsRead() {
 		return nil
 	}
-	_, inner, _ := c.Numbering()
-	a.shares.gather(inner, f)
+	a.shares.gather(a.decode(c).Parts, f)
 	return a.Wait()
 }
 
@@ -77,7 +76,7 @@ func (s *claimingRule) isKept(d demand) bool { return s.takesKeptRoom != nil && 
 
 func (s *claimingRule) fitsEasily(d demand) bool { return s.book.FitsEasily(s.ask(d)) && !s.isKept(d) }
 
-func (s *claimingRule) ample(c command.Command) bool {
+func (s *claimingRule) ample(c command.Parts) bool {
 	s.gather(c, nil)
 	return !slices.ContainsFunc(s.demands, func(d demand) bool {
 		// The common room is listed only if it is full.
@@ -85,7 +84,7 @@ func (s *claimingRule) ample(c command.Command) bool {
 	})
 }
 
-func (s *claimingRule) judge(c command.Command, f Finding) (decision Decision) {
+func (s *claimingRule) judge(c command.Parts, f Finding) (decision Decision) {
 	s.gather(c, f)
 	for _, d := range s.demands {
 		if d.tenant == tenant.None {
@@ -111,7 +110,7 @@ func (s *claimingRule) judge(c command.Command, f Finding) (decision Decision) {
 }
 
 // avoidRelying charges a command as if its records had ended, if there is room for that. It then runs whatever becomes of them, and an add still commutes.
-func (s *claimingRule) avoidRelying(c command.Command, f Finding) {
+func (s *claimingRule) avoidRelying(c command.Parts, f Finding) {
 	s.ended = s.ended[:0]
 	for _, each := range f {
 		s.ended = append(s.ended, found{need: max(each.need, needRenewal)})

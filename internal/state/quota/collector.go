@@ -20,7 +20,7 @@ type collector struct {
 	// holds have not lapsed, but their keys may have dropped them. Those are looked up
 	// together, so that the cache misses overlap.
 	holds  []sweptHold
-	owners [table.PrefetchKeys]table.Key
+	owners [32]table.Key
 }
 
 // sweptHold points into the table.
@@ -58,8 +58,9 @@ func (s *collector) visitHolds() {
 		for i, h := range holds {
 			key, _ := splitHoldName(h.name)
 			s.table.Hash(&s.owners[i], spaceKeys, key)
+			s.table.Expect(&s.owners[i])
 		}
-		s.table.Prefetch(s.owners[:len(holds)])
+		s.table.FetchExpected()
 		for i, h := range holds {
 			var owner value
 			if owner.decode(s.table.Get(&s.owners[i])); !owner.owns(h.hold, s.clock) {

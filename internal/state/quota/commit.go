@@ -26,18 +26,17 @@ func (ks *keyspace) identity(cmd command.Command) uint64 {
 // writes do here exactly what they did there, and the time that a script was told is the time at
 // which it took effect. If a barrier or a write to one of its keys has passed that time, the
 // commit fails, unless it is timeless. Then it runs later. So it does if its batch was late.
-func (cm *committer) commit(r *command.Reader) {
-	whole := r.Rest()
+func (cm *committer) commit(parts command.Parts) {
+	whole := parts[0].Bytes
 	h := commitHead(whole)
-	r.Group()
 	cm.stamp = cm.stampOfCommit(&h)
-	if cm.stamp = cm.timeOf(*r, draftStep+h.Lead); (cm.stamp == h.Stamp || h.Timeless) && cm.meets(*r) {
-		cm.endContests(&h, *r)
+	if cm.stamp = cm.timeOf(parts, draftStep+h.Lead); (cm.stamp == h.Stamp || h.Timeless) && cm.meets(parts) {
+		cm.endContests(&h, parts)
 		cm.showGlance(whole, h.Lead)
-		cm.commitParts(r)
+		cm.commitParts(parts)
 		cm.out = append(cm.out, h.Reply...)
 	} else {
-		cm.beginContests(&h, *r)
+		cm.beginContests(&h, parts)
 		cm.out = command.AppendNeedsRunner(cm.out)
 	}
 }
@@ -57,15 +56,15 @@ func isTooLate(c command.Command, clock command.Time) bool {
 }
 
 // meets checks a commit's expectations. It changes nothing, or rivals would fail each other for ever.
-func (cm *committer) meets(parts command.Reader) bool {
+func (cm *committer) meets(parts command.Parts) bool {
 	var pool []byte
-	for op := (command.Op{}); parts.NextOp(&op); {
-		if isPooled(&op) {
-			pool = cm.addToPool(pool, &op)
+	for op := range parts.Ops {
+		if isPooled(op) {
+			pool = cm.addToPool(pool, op)
 			if op.Flags.Any(command.FlagFacts) && !bytes.Equal(op.Facts, spellBytes(nil, pool)) {
 				return false
 			}
-		} else if !cm.allows(&op) {
+		} else if !cm.allows(op) {
 			return false
 		}
 	}
@@ -78,8 +77,7 @@ func (cm *committer) allows(op *command.Op) bool {
 	case command.KindExpectKey, command.KindExpectHold, command.KindExpectID:
 		return cm.finds(op)
 	case command.KindExpectVersion:
-		cm.table.Hash(&cm.partKey, spaceKeys, op.Key)
-		same := cm.version(&cm.partKey).Time == command.Time(op.N)
+		same := cm.version(cm.keyOf(op)).Time == command.Time(op.N)
 		return same != op.Flags.Any(command.FlagNX)
 	case command.KindPut:
 		return len(op.Hold) <= cm.config.maxValueBytes()
@@ -87,18 +85,17 @@ func (cm *committer) allows(op *command.Op) bool {
 	return true
 }
 
-func (cm *committer) commitParts(r *command.Reader) {
-	for start := len(cm.out); !r.Done(); cm.out = cm.out[:start] {
-		var op command.Op
-		switch r.Kind() {
+func (cm *committer) commitParts(parts command.Parts) {
+	start := len(cm.out)
+	for part := range parts.Inside {
+		switch part[0].Kind {
 		case command.KindExpectKey:
-			cm.nextOp(r, &op, &cm.partKey)
-			cm.recordDeadlines(&cm.partKey)
+			cm.recordDeadlines(cm.keyOf(&part[0].Op))
 		case command.KindExpectHold, command.KindExpectID, command.KindExpectVersion:
-			r.Op(&op)
 		default:
-			cm.write(r)
+			cm.write(part)
 		}
+		cm.out = cm.out[:start]
 	}
 }
 

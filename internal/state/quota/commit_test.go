@@ -102,7 +102,7 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 					}
 					continue
 				}
-				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit)) {
+				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit.Decoded())) {
 					t.Fatalf("seed %d: the commit of %v made %d bytes of changes", seed, c, grown)
 				}
 				want := apply(twin, c.Strict(), ranAt)
@@ -176,7 +176,7 @@ func TestOrdinaryCommandsNeverCopyAnOpaqueValue(t *testing.T) {
 			}
 			_, inner, _ := e.command.Numbering()
 			changed := m.ChangedBytes()
-			if reply := e.applyTo(m); len(reply) > maxReplyBytes(inner) && reply.Code().IsOutcome() || m.ChangedBytes()-changed > int64(MaxChangeBytes(e.command)) {
+			if reply := e.applyTo(m); len(reply) > maxReplyBytes(inner.Decoded().Parts) && reply.Code().IsOutcome() || m.ChangedBytes()-changed > int64(MaxChangeBytes(e.command.Decoded())) {
 				t.Fatalf("%v answered %d bytes and saved %d", e.command, len(reply), m.ChangedBytes()-changed)
 			} else if reply.NeedsRunner() && !e.command.MayNeedRunner() {
 				t.Fatalf("%v needs a runner, and did not say that it might", e.command)
@@ -192,7 +192,7 @@ func TestOpaqueValuesCountForTheMemoryThatTheyTake(t *testing.T) {
 	for i := range 3000 {
 		key := string(rune('a' + w.IntN(1000)))
 		commit, before := putting(m, at(int64(i)), key, make([]byte, w.IntN(command.MaxValueBytes)>>w.IntN(6)), int64(epoch/command.Millisecond)+5000), m.Footprint()
-		if apply(m, commit, at(int64(i))); !m.Footprint().within(before.plus(recordsGrowth(commit))) {
+		if apply(m, commit, at(int64(i))); !m.Footprint().within(before.plus(recordsGrowth(commit.Decoded().Parts))) {
 			t.Fatalf("it grew from %v to %v", before, m.Footprint())
 		}
 	}

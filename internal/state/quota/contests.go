@@ -54,14 +54,14 @@ func (cm *committer) setContests(byKey []contest) {
 }
 
 // beginContests follows a commit that has failed. It takes only the keys that were written meanwhile.
-func (cm *committer) beginContests(h *command.CommitHead, parts command.Reader) {
+func (cm *committer) beginContests(h *command.CommitHead, parts command.Parts) {
 	if h.Insists == 0 {
 		return
 	}
 	byKey := slices.DeleteFunc(slices.Clone(cm.contests.byKey), func(c contest) bool { return c.rested <= h.Stamp })
 	ends, rested := h.Stamp.PlusMs(h.Insists.Ms()), h.Stamp.PlusMs(2*h.Insists.Ms())
-	for op := (command.Op{}); parts.NextOp(&op) && len(byKey) < maxContests; {
-		if i, found := searchContests(byKey, op.Key); !found && cm.wasOvertaken(h, &op) {
+	for op := range parts.Ops {
+		if i, found := searchContests(byKey, op.Key); !found && len(byKey) < maxContests && cm.wasOvertaken(h, op) {
 			byKey = slices.Insert(byKey, i, contest{bytes.Clone(op.Key), ends, rested})
 		}
 	}
@@ -74,18 +74,17 @@ func (cm *committer) wasOvertaken(h *command.CommitHead, op *command.Op) bool {
 		return false
 	}
 	var c cell
-	cm.table.Hash(&cm.partKey, spaceKeys, op.Key)
-	cm.fetch(&c, &cm.partKey)
+	cm.fetch(&c, cm.keyOf(op))
 	return !h.Timeless && c.last+draftStep > h.Stamp-h.Lead || !cm.allows(op)
 }
 
 // endContests is for a commit that succeeds.
-func (cm *committer) endContests(h *command.CommitHead, parts command.Reader) {
+func (cm *committer) endContests(h *command.CommitHead, parts command.Parts) {
 	if h.Insists == 0 || len(cm.contests.byKey) == 0 {
 		return
 	}
 	byKey := slices.Clone(cm.contests.byKey)
-	for op := (command.Op{}); parts.NextOp(&op); {
+	for op := range parts.Ops {
 		if i, found := searchContests(byKey, op.Key); found && op.Kind == command.KindExpectKey {
 			byKey = slices.Delete(byKey, i, i+1)
 		}

@@ -95,8 +95,8 @@ func (cs *census) chunkRefuses(chunk int, n need, name []byte) bool {
 
 func (ks *keyspace) needAmongCrowds(op *command.Op, key *table.Key, n need) need {
 	if op.Kind == command.KindReserve && ks.table.AnyCrowded() {
-		holdKey := ks.holdKey(op.Key, op.Hold)
-		if n = ks.orCrowded(n, &holdKey, op.Key, holdBytes); ks.table.Get(key) != nil {
+		holdKey := ks.holdKeyOf(op)
+		if n = ks.orCrowded(n, holdKey, op.Key, holdBytes); ks.table.Get(key) != nil {
 			return n
 		}
 	}

@@ -316,17 +316,16 @@ func (d *Draft) Apply(dst command.Reply, c command.Command) command.Reply {
 	c = c.WithoutStrict()
 	d.noteDependence(c)
 	d.repeated = d.isRepeat(c)
-	j := &m.jobs[0]
-	switch m.prepare(j, &m.keys[0], c); {
-	case j.mode == command.ModeRead, d.repeated:
-		m.write(&j.body) // which changes nothing, since Start has dealt with all that has ended
+	switch j := m.planAlone(c); {
+	case j.Mode == command.ModeRead, d.repeated:
+		m.write(j.Parts) // which changes nothing, since Start has dealt with all that has ended
 		if c.Kind() == command.KindAll {
 			d.lookAtBuckets(c)
 		}
-	case j.single && j.op.SetsExpiry() && d.copiesOpaque(c):
-		d.expireOpaque(&j.op)
+	case j.Parts[0].SetsExpiry() && d.copiesOpaque(c):
+		d.expireOpaque(&j.Parts[0].Op)
 	default:
-		m.write(&j.body)
+		m.write(j.Parts)
 		d.writes = append(d.writes, write{command: c})
 	}
 	dst, m.out = append(dst, m.out...), m.out[:0]
@@ -503,8 +502,7 @@ func (d *Draft) Delete(key []byte) { d.applySilently(command.Op{Kind: command.Ki
 
 func (d *Draft) applySilently(op command.Op) {
 	c, start := op.Append(nil), len(d.m.out)
-	r := command.NewReader(c)
-	d.m.write(&r)
+	d.m.write(d.m.planAlone(c).Parts)
 	d.writes, d.m.out = append(d.writes, write{command: c}), d.m.out[:start]
 }
 

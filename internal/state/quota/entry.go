@@ -135,7 +135,7 @@ func endValue(dst []byte, start int) []byte {
 func (e *Entry) Append(dst []byte) []byte {
 	switch e.Kind {
 	case EntryHold, EntryTombstone:
-		return appendHoldEntry(dst, append(command.AppendBytes(nil, e.Key), e.Hold...), e.hold())
+		return appendHoldEntry(dst, appendHoldName(nil, e.Key, e.Hold), e.hold())
 	case EntryOnce:
 		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
 	case EntryClaims:

@@ -23,28 +23,34 @@ type evaluator struct {
 	answers   bool // its reply is asked for
 }
 
-// write runs the command that comes next, as a write.
-func (e *evaluator) write(r *command.Reader) {
-	switch kind := r.Kind(); {
-	case command.Command(r.Rest()).JointKind() != 0:
-		e.joint(r)
+// write runs a command of the plan, as a write.
+func (e *evaluator) write(p command.Parts) {
+	switch kind := p[0].Kind; {
+	case kind.IsOp():
+		e.writeOp(&p[0].Op)
+	case kind == command.KindOnce && p[1].Kind.IsJoint():
+		e.joint(p)
 	case kind == command.KindOnce:
-		e.once(r)
+		e.once(p)
 	case kind == command.KindAll:
-		e.all(r)
-	case kind.IsGroup():
-		e.group(r, func() bool { e.write(r); return true })
+		e.all(p)
 	default:
-		var op command.Op
-		e.nextOp(r, &op, &e.partKey)
-		e.writeOp(&op, &e.partKey)
+		e.group(p, func(part command.Parts) bool { e.write(part); return true })
 	}
 }
 
-func (e *evaluator) writeOp(op *command.Op, key *table.Key) {
-	switch op.Kind {
+// read runs a read, and reports false if it met a deadline.
+func (e *evaluator) read(p command.Parts) (steady bool) {
+	if op := &p[0].Op; op.Kind.IsOp() {
+		return e.readOp(op, e.keyOf(op))
+	}
+	return e.group(p, e.read)
+}
+
+func (e *evaluator) writeOp(op *command.Op) {
+	switch key := e.keyOf(op); op.Kind {
 	case command.KindForget:
-		e.forget(op.Key)
+		e.forget(key)
 	case command.KindPut:
 		e.putOpaque(op, key)
 	case command.KindWatch:
@@ -82,15 +88,15 @@ func (e *evaluator) readOp(op *command.Op, key *table.Key) (steady bool) {
 
 // group runs the parts of any group but TH.ALL, and folds their replies into
 // one. It gives up as soon as runPart does.
-func (e *evaluator) group(r *command.Reader, runPart func() bool) bool {
-	kind, parts := r.Group()
+func (e *evaluator) group(p command.Parts, runPart func(command.Parts) bool) bool {
+	kind, parts := p[0].Kind, int(p[0].Count)
 	if kind == command.KindMGet || kind == command.KindMulti {
 		e.out = command.AppendArray(e.out, parts)
 	}
 	var total int64
-	for range parts {
+	for inside := range p.Inside {
 		start := len(e.out)
-		if !runPart() {
+		if !runPart(inside) {
 			return false
 		}
 		switch part := e.out[start:]; {
@@ -146,9 +152,9 @@ var needs = [command.OpKindsEnd]EntryKind{
 
 // blindAdd is an add that commutes: it records no time and lets no hold lapse.
 // A sum of zero still leaves a counter, as it would in any other order.
-func (e *evaluator) blindAdd(op *command.Op, key *table.Key) {
+func (e *evaluator) blindAdd(op *command.Op) {
 	var c cell
-	e.open(&c, key)
+	e.open(&c, e.keyOf(op))
 	c.now = c.last
 	e.execute(op, &c)
 	e.store(&c)

@@ -54,17 +54,15 @@ func (cm *committer) finds(op *command.Op) bool {
 // spellFacts appends all that a command could learn from the record that an expectation names. Records that
 // differ in that are spelled differently, so no collision of a short hash can make a commit miss a change.
 func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
-	key := &cm.partKey
+	key := cm.keyOf(op)
 	if op.Kind == command.KindExpectID {
-		cm.table.Hash(key, spaceOnce, op.Key)
 		cm.encoded = cm.appendIDFacts(cm.encoded[:0], key)
 		return spellBytes(dst, cm.encoded)
 	}
 	var c cell
-	cm.table.Hash(key, spaceKeys, op.Key)
 	if cm.peek(&c, key); op.Kind == command.KindExpectHold {
-		holdKey := cm.holdKey(op.Key, op.Hold)
-		if h, open := cm.findHold(&holdKey, &c); open {
+		holdKey := cm.holdKeyOf(op)
+		if h, open := cm.findHold(holdKey, &c); open {
 			dst = spellNumbers(dst, int64(h.deadline), h.amount)
 		} else if h.isClosed(cm.clock) {
 			dst = spellNumbers(dst) // a mark without numbers, unlike a name that is free
@@ -115,19 +113,17 @@ func spellBytes(dst, b []byte) []byte {
 // digest is a hash of the same facts. No commit is made with one any more, but a log may still hold such.
 func (cm *committer) digest(op *command.Op) int64 {
 	var space [64]byte
-	facts, key := space[:0], &cm.partKey
+	facts, key := space[:0], cm.keyOf(op)
 	if op.Kind == command.KindExpectID {
-		cm.table.Hash(key, spaceOnce, op.Key)
 		return cm.digestOf(cm.appendIDFacts(facts, key))
 	}
 	var c cell
-	cm.table.Hash(key, spaceKeys, op.Key)
 	if cm.peek(&c, key); op.Kind == command.KindExpectKey {
 		cm.table.CheckWhole(key)
 		return cm.digestOf(cm.appendFacts(facts, &c.value))
 	}
-	holdKey := cm.holdKey(op.Key, op.Hold)
-	if h, open := cm.findHold(&holdKey, &c); open {
+	holdKey := cm.holdKeyOf(op)
+	if h, open := cm.findHold(holdKey, &c); open {
 		facts = le.AppendUint64(le.AppendUint64(facts, uint64(h.deadline)), uint64(h.amount))
 	}
 	return cm.digestOf(facts)

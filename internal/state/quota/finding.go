@@ -48,48 +48,47 @@ func (f Finding) Bytes() int { return cap(f) * int(unsafe.Sizeof(found{})) }
 
 // Find appends a command's Finding to dst. The command must have no call in it.
 func (ks *keyspace) Find(dst Finding, c command.Command, stamp command.Time) Finding {
-	return ks.find(dst, c.Body(), stamp, needNew)
+	return ks.find(dst, ks.planAlone(c).Parts, stamp, needNew)
 }
 
 // find appends no need greater than most, but for needCrowded.
-func (ks *keyspace) find(dst Finding, r command.Reader, stamp command.Time, most need) Finding {
-	var key table.Key
-	for !r.Done() {
-		switch kind := r.Kind(); {
-		case kind == command.KindOnce:
-			once, now := command.Command(r.Rest()), max(ks.clock, stamp)
-			id, _ := r.Once()
-			ks.table.Hash(&key, spaceOnce, id)
-			body, need, earliest := r.OnceBody(), needNew, min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
-			first := decodeRemembered(ks.table.Get(&key))
-			repeat := first.reply != nil && first.deadline > earliest && ks.isFingerprintOf(first.fingerprint, body)
-			ofBody := needNew
-			if repeat && first.deadline > now {
-				need, ofBody = needRenewal, needRenewal // it runs only if the id ends first
-			} else if ks.findOpenHold(first, body, now) {
-				need, ofBody = needRenewal, needSmallGrowth // one of its buckets or windows may have ended
-			}
-			ofID := ks.orCrowded(min(most, need), &key, id, rememberedBytes+maxReplyBytes(body))
-			f := found{need: ofID, repeat: repeat}
-			if need == needRenewal {
-				f.paidBytes = int32(onceGrowth(id, command.NewReader(body)).MemoryBytes)
-			}
-			dst = ks.find(append(dst, f), command.NewReader(body), stamp, min(most, ofBody))
-		case kind.IsGroup():
-			r.Group()
-		default:
-			var op command.Op
-			if ks.nextOp(&r, &op, &key); mayCreate(&op) {
-				f := ks.needOf(&op, &key)
-				if f.need == needNothing {
-					f.paidBytes = int32(opGrowth(&op).MemoryBytes)
-				}
-				f.need = ks.needAmongCrowds(&op, &key, min(most, f.need))
-				dst = append(dst, f)
-			}
+func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
+	switch op := &p[0].Op; {
+	case op.Kind == command.KindOnce:
+		ofID, ofBody := ks.findID(p, max(ks.clock, stamp), most)
+		return ks.find(append(dst, ofID), p[1:], stamp, min(most, ofBody))
+	case op.Kind.IsGroup():
+		for inside := range p.Inside {
+			dst = ks.find(dst, inside, stamp, most)
 		}
+	case mayCreate(op):
+		key := ks.keyOf(op)
+		f := ks.needOf(op, key)
+		if f.need == needNothing {
+			f.paidBytes = int32(opGrowth(op).MemoryBytes)
+		}
+		f.need = ks.needAmongCrowds(op, key, min(most, f.need))
+		dst = append(dst, f)
 	}
 	return dst
+}
+
+// findID looks for the id of a TH.ONCE. It also returns the most that the command behind that can need.
+func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f found, ofBody need) {
+	key, once, body := ks.keyOf(&p[0].Op), p[0].Bytes, p[1].Bytes
+	first, earliest := decodeRemembered(ks.table.Get(key)), min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
+	f.repeat = first.reply != nil && first.deadline > earliest && ks.isFingerprintOf(first.fingerprint, body)
+	need, ofBody := needNew, needNew
+	if f.repeat && first.deadline > now {
+		need, ofBody = needRenewal, needRenewal // it runs only if the id ends first
+	} else if ks.findOpenHold(first, body, now) {
+		need, ofBody = needRenewal, needSmallGrowth // one of its buckets or windows may have ended
+	}
+	f.need = ks.orCrowded(min(most, need), key, key.Name, rememberedBytes+maxReplyBytes(p[1:]))
+	if need == needRenewal {
+		f.paidBytes = int32(onceGrowth(p).MemoryBytes)
+	}
+	return f, ofBody
 }
 
 func (f Finding) greatest() (most need) {
@@ -126,8 +125,8 @@ func (ks *keyspace) needOf(op *command.Op, key *table.Key) found {
 		return ks.growthOf(op, &v, live)
 	}
 	if op.Kind == command.KindReserve {
-		holdKey := ks.holdKey(op.Key, op.Hold)
-		if b = ks.table.Get(&holdKey); b == nil {
+		holdKey := ks.holdKeyOf(op)
+		if b = ks.table.Get(holdKey); b == nil {
 			return found{need: needNew}
 		}
 		live = v.owns(decodeHold(b), ks.clock)

@@ -98,7 +98,7 @@ func (s *biddingRule) grownBytes(i int) int64 {
 	return max(s.ledger.used[i].MemoryBytes-s.earlier[i], 0)
 }
 
-func (s *biddingRule) judge(c command.Command, f Finding) (d Decision) {
+func (s *biddingRule) judge(c command.Parts, f Finding) (d Decision) {
 	s.gather(c, f)
 	for _, each := range s.demands {
 		if s.inHand == nil && s.isLarge(each) {
@@ -124,7 +124,7 @@ func (s *biddingRule) judge(c command.Command, f Finding) (d Decision) {
 }
 
 // ample takes only half of what refusal allows. The rest is for commands that are known to make records.
-func (s *biddingRule) ample(c command.Command) bool {
+func (s *biddingRule) ample(c command.Parts) bool {
 	s.gather(c, nil)
 	for _, d := range s.demands {
 		if d.tenant == tenant.None {

@@ -136,7 +136,7 @@ func TestAProposerThatLagsCannotPassAShare(t *testing.T) {
 	old := l.fillBeside(lagSpan)
 	a, allotment := l.admissions[1], new(Allotment)
 	a.Begin(allotment, l.now, old)
-	d := a.Admit(manyKeys("a:late:", 300))
+	d := a.Admit(manyKeys("a:late:", 300).Decoded())
 	if a.End(); d.Propose == nil || l.usedBytes(0) < testShareBytes/2 {
 		t.Fatalf("it gets %v, and the others have made %d bytes", d.Refusal, l.usedBytes(0))
 	}

@@ -8,15 +8,14 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 const MostAddedBytes = 1 << 20
 
 // MaxAddedBytes is the most that a command can add to a machine's Changes, or to its Footprint of either kind.
-func MaxAddedBytes(c command.Command) int {
-	changes := MaxChangeBytes(c)
+func MaxAddedBytes(d *command.Decoded) int {
+	changes := MaxChangeBytes(d)
 	if changes == 0 {
 		return 0
 	}
-	_, inner, numbered := c.Numbering()
-	growth := recordsGrowth(inner)
-	if numbered {
-		growth = growth.plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner)))
+	growth := recordsGrowth(d.Parts)
+	if d.Numbered {
+		growth = growth.plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(d.Parts)))
 	}
 	return max(changes, int(growth.MemoryBytes), int(growth.SnapshotBytes))
 }
@@ -43,26 +42,26 @@ func named(memoryBytes, entryBytes int64, contentBytes int) Footprint {
 	return Footprint{memoryBytes + int64(contentBytes), entryBytes + int64(contentBytes)}
 }
 
-// recordsGrowth bounds what a command without a number adds to the keys, holds and ids.
-func recordsGrowth(c command.Command) (growth Footprint) {
-	if kind := c.Kind(); kind.IsOp() && kind != command.KindReserve {
-		return named(keyMemoryBytes, keyEntryBytes, len(c)) // not worth decoding
+// recordsGrowth bounds what a command adds to the keys, holds and ids.
+func recordsGrowth(p command.Parts) (growth Footprint) {
+	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve {
+		return named(keyMemoryBytes, keyEntryBytes, len(p[0].Bytes))
 	}
-	for r := command.NewReader(c); !r.Done(); {
-		switch kind := r.Kind(); {
-		case kind == command.KindOnce:
-			id, _ := r.Once()
-			growth = growth.plus(onceGrowth(id, r))
-		case kind.IsGroup():
-			r.Group()
-		default:
-			var op command.Op
-			if r.Op(&op); mayCreate(&op) {
-				growth = growth.plus(opGrowth(&op))
-			}
-		}
+	for i := range p {
+		growth = growth.plus(partGrowth(p, i))
 	}
 	return growth
+}
+
+// partGrowth bounds the record that a command's i-th part may make. It is zero if that makes none.
+func partGrowth(p command.Parts, i int) Footprint {
+	switch op := &p[i].Op; {
+	case op.Kind == command.KindOnce:
+		return onceGrowth(p.At(i))
+	case mayCreate(op):
+		return opGrowth(op)
+	}
+	return Footprint{}
 }
 
 // opGrowth bounds what an op that mayCreate adds.
@@ -78,9 +77,9 @@ func opGrowth(op *command.Op) Footprint {
 	return key
 }
 
-// onceGrowth bounds the record of an id, whose command comes next in body.
-func onceGrowth(id []byte, body command.Reader) Footprint {
-	return named(onceMemoryBytes, onceEntryBytes, len(id)+maxNextReplyBytes(&body))
+// onceGrowth bounds the record of a TH.ONCE's id.
+func onceGrowth(once command.Parts) Footprint {
+	return named(onceMemoryBytes, onceEntryBytes, len(once[0].Key)+maxOutcomeBytes(once))
 }
 
 // outcomeGrowth bounds what a reply adds to a page that exists.
@@ -88,49 +87,31 @@ func outcomeGrowth(replyBytes int) Footprint {
 	return Footprint{int64(withSlack(outcomeLogBytes + replyBytes)), int64(outcomeEntryBytes + replyBytes)}
 }
 
-// maxReplyBytes bounds the reply of a command without a number. That may be HeldUp, which is
+// maxReplyBytes bounds the reply of a command. That may be HeldUp, which is
 // longer than any other of one op. The bound of a TH.ALL or a transaction has room for it anyway.
-func maxReplyBytes(c command.Command) int {
-	if kind := c.Kind(); kind == command.KindReserve {
-		return len(command.HeldUp)
-	} else if kind.IsOp() {
-		return opReplyBytes
+func maxReplyBytes(p command.Parts) int {
+	switch p[0].Kind {
+	case command.KindReserve, command.KindOnce:
+		return max(maxOutcomeBytes(p), len(command.HeldUp))
+	case command.KindCommit:
+		return len(commitHead(p[0].Bytes).Reply)
 	}
-	r := command.NewReader(c)
-	if c.Kind() == command.KindCommit {
-		r.Byte()
-		return len(r.CommitHead().Reply)
-	}
-	if c.Kind() == command.KindAll { // it may be wide, and its head says enough
-		_, parts := r.Group()
-		return groupReplyBytes + parts*partReplyBytes
-	}
-	if c.Kind() == command.KindOnce {
-		return max(maxNextReplyBytes(&r), len(command.HeldUp))
-	}
-	return maxNextReplyBytes(&r)
+	return maxOutcomeBytes(p)
 }
 
-// maxNextReplyBytes is maxReplyBytes for the command that comes next, and passes over it.
-func maxNextReplyBytes(r *command.Reader) int {
-	if r.Kind() == command.KindOnce {
-		r.Once()
-	}
-	if !r.Kind().IsGroup() {
-		var op command.Op
-		r.Op(&op)
-		return opReplyBytes
-	}
-	kind, parts := r.Group()
-	sum := 0
-	for range parts {
-		sum += maxNextReplyBytes(r)
-	}
-	switch kind {
-	case command.KindMulti:
-		return groupReplyBytes + sum
+// maxOutcomeBytes bounds the reply of a command that runs.
+func maxOutcomeBytes(p command.Parts) int {
+	switch p[0].Kind {
+	case command.KindOnce:
+		return maxOutcomeBytes(p[1:])
 	case command.KindAll, command.KindMGet, command.KindHold, command.KindClose:
-		return groupReplyBytes + parts*partReplyBytes
+		return groupReplyBytes + int(p[0].Count)*partReplyBytes
+	case command.KindMulti:
+		sum := 0
+		for inside := range p.Inside {
+			sum += maxOutcomeBytes(inside)
+		}
+		return groupReplyBytes + sum
 	}
-	return groupReplyBytes
+	return opReplyBytes // any other group answers as one op does
 }

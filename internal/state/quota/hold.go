@@ -52,9 +52,13 @@ func (rec *recorder) writeHold(key *table.Key, h hold) {
 
 // holdKey names a hold's record. The result is valid until the next call.
 func (ks *keyspace) holdKey(key, name []byte) (k table.Key) {
-	ks.holdName = append(command.AppendBytes(ks.holdName[:0], key), name...)
+	ks.holdName = appendHoldName(ks.holdName[:0], key, name)
 	ks.table.Hash(&k, spaceHolds, ks.holdName)
 	return k
+}
+
+func appendHoldName(dst, key, name []byte) []byte {
+	return append(command.AppendBytes(dst, key), name...)
 }
 
 func splitHoldName(both []byte) (key, name []byte) {
@@ -91,8 +95,8 @@ func (ks *keyspace) countOpenHolds(c *cell) uint32 {
 }
 
 func (e *evaluator) judgeReserve(op *command.Op, c *cell) verdict {
-	key := e.holdKey(op.Key, op.Hold)
-	switch h, open := e.findHold(&key, c); {
+	key := e.holdKeyOf(op)
+	switch h, open := e.findHold(key, c); {
 	case open:
 		v := e.judgeRepeat(op, h.amount)
 		v.repeat = v.room()
@@ -121,15 +125,15 @@ func (e *evaluator) addHold(op *command.Op, c *cell, deadline command.Time, amou
 	if c.holds.root == 0 {
 		c.holds.generation = uint64(c.now) + 1
 	}
-	key, h := e.holdKey(op.Key, op.Hold), hold{deadline, amount, c.holds.generation}
-	e.writeHold(&key, h)
+	key, h := e.holdKeyOf(op), hold{deadline, amount, c.holds.generation}
+	e.writeHold(key, h)
 	e.opened = append(e.opened, openedHold{op.Key, op.Hold})
 	c.holds.root = e.deadlines.add(c.holds.root, h.deadline, h.amount)
 }
 
 func (e *evaluator) settle(op *command.Op, c *cell) {
-	key := e.holdKey(op.Key, op.Hold)
-	h, open := e.findHold(&key, c)
+	key := e.holdKeyOf(op)
+	h, open := e.findHold(key, c)
 	balance := c.balance
 	if open {
 		balance = balance.plus(wide(h.amount - op.N))
@@ -139,7 +143,7 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 		return
 	}
 	if open {
-		e.closeHold(&key, c.now)
+		e.closeHold(key, c.now)
 		c.change()
 		c.balance = balance
 		c.holds.shrinkTo(e.deadlines.remove(c.holds.root, h.deadline, h.amount))

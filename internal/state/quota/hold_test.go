@@ -61,8 +61,8 @@ func TestTheRefusalOfALateTryIsWithinItsEstimates(t *testing.T) {
 		m.Barrier(at(6000))
 		before := m.Footprint()
 		reply := apply(m, c, epoch)
-		if !reply.IsHeldUp() || len(reply) > maxReplyBytes(unnumbered(c)) || !m.Footprint().within(before.plus(maxGrowth(c))) {
-			t.Errorf("%s gets %d bytes, where %d are allowed for: %v", line, len(reply), maxReplyBytes(unnumbered(c)), reply)
+		if !reply.IsHeldUp() || len(reply) > maxReplyBytes(unnumbered(c).Decoded().Parts) || !m.Footprint().within(before.plus(maxGrowth(c))) {
+			t.Errorf("%s gets %d bytes, where %d are allowed for: %v", line, len(reply), maxReplyBytes(unnumbered(c).Decoded().Parts), reply)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type jointHold struct {
 	e *evaluator
 	// Each check has a cell of its own, at the same index.
 	checks
-	record table.Key
+	record *table.Key
 	now    command.Time
 
 	keysHash uint64
@@ -47,20 +47,19 @@ type jointHold struct {
 }
 
 // joint runs a TH.HOLD or a TH.CLOSE that is not held up.
-func (e *evaluator) joint(r *command.Reader) {
+func (e *evaluator) joint(p command.Parts) {
 	if e.jointHold == nil {
 		e.jointHold = &jointHold{e: e}
 	}
 	j := e.jointHold
-	earliest, latest := e.arrivalOf(r.Rest())
+	earliest, latest := e.arrivalOf(p[0].Bytes)
 	if e.late.datedHere {
 		latest += e.late.by
 	}
-	name, lifeMs := r.Once()
-	body, first := command.Command(r.OnceBody()), j.lookUp(name, earliest)
+	body, first := p[1].Bytes, j.lookUp(e.keyOf(&p[0].Op), earliest)
 	switch {
 	case first.reply == nil || first.isOpenHold():
-		j.run(body, first, latest, lifeMs)
+		j.run(p[1:], first, latest, p[0].TTLMs)
 	case body.Kind() == command.KindHold:
 		e.out = command.AppendError(e.out, command.CodeErr, textNameTaken)
 	case first.fingerprint == e.fingerprint(body):
@@ -71,18 +70,18 @@ func (e *evaluator) joint(r *command.Reader) {
 }
 
 // lookUp returns the record that a name had when the command arrived, or none.
-func (j *jointHold) lookUp(name []byte, arrival command.Time) remembered {
-	j.e.table.Hash(&j.record, spaceOnce, name)
-	if first := decodeRemembered(j.e.table.Get(&j.record)); first.deadline > arrival {
+func (j *jointHold) lookUp(name *table.Key, arrival command.Time) remembered {
+	j.record = name
+	if first := decodeRemembered(j.e.table.Get(j.record)); first.deadline > arrival {
 		return first
 	}
 	return remembered{}
 }
 
 // run is for a name that is free, or has that open or lapsed hold. An error changes nothing.
-func (j *jointHold) run(body command.Command, held remembered, arrival command.Time, lifeMs int64) {
-	e, r := j.e, command.NewReader(body)
-	e.openChecks(&j.checks, &r)
+func (j *jointHold) run(group command.Parts, held remembered, arrival command.Time, lifeMs int64) {
+	e, body := j.e, group[0].Bytes
+	e.openChecks(&j.checks, group)
 	j.now = max(e.stamp, e.clock)
 	j.byKey = sortByKey(j.byKey[:0], j.ops)
 	j.scratch = spellKeys(j.scratch[:0], j.ops, j.byKey)
@@ -150,8 +149,8 @@ func (j *jointHold) saveDraws() {
 }
 
 func (j *jointHold) save(record remembered) {
-	j.e.putRemembered(&j.record, record)
-	j.e.changedOnce(&j.record, record)
+	j.e.putRemembered(j.record, record)
+	j.e.changedOnce(j.record, record)
 }
 
 // isOpenHold reports whether the record is that of a joint hold which has not been closed. It may have lapsed.
@@ -167,8 +166,8 @@ func (j *jointHold) review() (anySettled bool) {
 			j.draws[i].review(op, c)
 			continue
 		}
-		key := j.e.holdKey(op.Key, op.Hold)
-		h, open := j.e.findHold(&key, c)
+		key := j.e.holdKeyOf(op)
+		h, open := j.e.findHold(key, c)
 		if anySettled = anySettled || h.isClosed(j.e.clock); !open {
 			h = hold{}
 		}
@@ -283,10 +282,10 @@ func (j *jointHold) closeBudget(i int) {
 		return
 	}
 	c.holds.shrinkTo(e.deadlines.remove(c.holds.root, h.deadline, h.amount))
-	if key := e.holdKey(op.Key, op.Hold); j.end != 0 {
-		e.remove(spaceHolds, &key) // the receipt keeps late tries out
+	if key := e.holdKeyOf(op); j.end != 0 {
+		e.remove(spaceHolds, key) // the receipt keeps late tries out
 	} else {
-		e.closeHold(&key, j.now) // TH.RESERVE opened it, and does not look for receipts
+		e.closeHold(key, j.now) // TH.RESERVE opened it, and does not look for receipts
 	}
 }
 

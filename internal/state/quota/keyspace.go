@@ -7,7 +7,7 @@ import (
 )
 
 // keyspace is the records in memory: keys, holds, TH.ONCE ids and claims. It says what
-// they hold at the agreed clock, and how much room they take. It knows of no command in hand.
+// they hold at the agreed clock, and how much room they take. It runs no command.
 type keyspace struct {
 	config   Config
 	fixed    Footprint // the config's
@@ -24,9 +24,10 @@ type keyspace struct {
 	census
 
 	// Scratch space.
-	partKey  table.Key
-	holdName []byte
-	encoded  []byte
+	plan              plan
+	partKey, partHold table.Key
+	holdName          []byte
+	encoded           []byte
 }
 
 func newKeyspace(config Config) keyspace {
@@ -35,9 +36,4 @@ func newKeyspace(config Config) keyspace {
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
 	}
-}
-
-func (ks *keyspace) nextOp(r *command.Reader, op *command.Op, key *table.Key) {
-	r.Op(op)
-	ks.table.Hash(key, spaceKeys, op.Key)
 }

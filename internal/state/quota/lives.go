@@ -13,28 +13,17 @@ const (
 	DefaultMaxHoldLife = 7 * 24 * time.Hour
 )
 
-// checkLives returns the refusal of a command without a number, or nil.
-func (c *Config) checkLives(cmd command.Command) command.Reply {
-	for r := command.NewReader(cmd); !r.Done(); {
-		switch kind := r.Kind(); {
-		case kind == command.KindOnce:
-			_, ttlMs := r.Once()
-			if refusal := c.checkLife(r.Kind(), ttlMs); refusal != nil {
-				return refusal
-			}
-		case kind.IsGroup():
-			r.Group()
-		default:
-			var op command.Op
-			if r.Op(&op); kind != command.KindReserve {
-				continue
-			}
-			if refusal := c.checkLife(command.KindHold, op.TTLMs); refusal != nil {
-				return refusal
-			}
+// checkLives returns the refusal of a command, or nil.
+func (c *Config) checkLives(p command.Parts) (refusal command.Reply) {
+	for i := 0; i < len(p) && refusal == nil; i++ {
+		switch p[i].Kind {
+		case command.KindOnce:
+			refusal = c.checkLife(p[i+1].Kind, p[i].TTLMs)
+		case command.KindReserve:
+			refusal = c.checkLife(command.KindHold, p[i].TTLMs)
 		}
 	}
-	return nil
+	return refusal
 }
 
 // checkLife is for a hold, or for the id before a command of any other kind.

@@ -57,9 +57,7 @@ type Machine struct {
 	damage      error
 
 	// Scratch space for the commands in hand.
-	jobs    [pipelineDepth]job
-	keys    [pipelineDepth]table.Key // the jobs'; stale ones are prefetched in vain
-	hints   hints
+	jobs    []job
 	finding Finding
 }
 

@@ -88,12 +88,12 @@ func (ks *keyspace) idEndedBetween(once command.Command, earliest, latest comman
 }
 
 // hasHeldUpPart lets a transaction be refused as a whole.
-func (e *evaluator) hasHeldUpPart(cmd command.Command) bool {
-	if cmd.Kind() != command.KindMulti {
-		return e.isHeldUp(cmd)
+func (e *evaluator) hasHeldUpPart(p command.Parts) bool {
+	if p[0].Kind != command.KindMulti {
+		return e.isHeldUp(p[0].Bytes)
 	}
-	for part := range cmd.Parts() {
-		if e.isHeldUp(part) {
+	for part := range p.Inside {
+		if e.isHeldUp(part[0].Bytes) {
 			return true
 		}
 	}
@@ -101,23 +101,20 @@ func (e *evaluator) hasHeldUpPart(cmd command.Command) bool {
 }
 
 // once runs a TH.ONCE that is not held up.
-func (e *evaluator) once(r *command.Reader) {
-	earliest, _ := e.arrivalOf(r.Rest())
-	id, ttlMs := r.Once()
-	body := command.NewReader(r.OnceBody())
-	cmd, now := body.Rest(), max(e.stamp, e.clock)
-	var key table.Key
-	e.table.Hash(&key, spaceOnce, id)
-	switch first := decodeRemembered(e.table.Get(&key)); {
+func (e *evaluator) once(p command.Parts) {
+	earliest, _ := e.arrivalOf(p[0].Bytes)
+	key, ttlMs, body := e.keyOf(&p[0].Op), p[0].TTLMs, p[1:]
+	cmd, now := body[0].Bytes, max(e.stamp, e.clock)
+	switch first := decodeRemembered(e.table.Get(key)); {
 	case first.reply == nil || first.deadline <= earliest:
 		start := len(e.out)
-		e.write(&body)
+		e.write(body)
 		if len(e.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
 			e.out = command.AppendError(e.out[:start], command.CodeErr, "the reply is too long for TH.ONCE to remember")
 		}
 		first = remembered{now.PlusMs(ttlMs), e.fingerprint(cmd), e.out[start:]}
-		e.putRemembered(&key, first)
-		e.changedOnce(&key, first)
+		e.putRemembered(key, first)
+		e.changedOnce(key, first)
 	case e.isFingerprintOf(first.fingerprint, cmd):
 		e.out = append(e.out, first.reply...)
 	default:
@@ -126,11 +123,9 @@ func (e *evaluator) once(r *command.Reader) {
 }
 
 // forget runs TH.FORGET.
-func (e *evaluator) forget(id []byte) {
-	var key table.Key
-	e.table.Hash(&key, spaceOnce, id)
-	e.out = command.AppendInt(e.out, oneIf(decodeRemembered(e.table.Get(&key)).deadline > max(e.stamp, e.clock)))
-	e.remove(spaceOnce, &key)
+func (e *evaluator) forget(key *table.Key) {
+	e.out = command.AppendInt(e.out, oneIf(decodeRemembered(e.table.Get(key)).deadline > max(e.stamp, e.clock)))
+	e.remove(spaceOnce, key)
 }
 
 // appendIDFacts appends all that the outcome of a TH.ONCE depends on. The time is always

@@ -49,24 +49,15 @@ func suitsOpaque(k command.Kind, value EntryKind) bool {
 	return false
 }
 
-// needsRunner reports whether any part of a job would have to copy an opaque value.
-func (e *evaluator) needsRunner(j *job) bool {
-	return e.opaque.SnapshotBytes > 0 && e.copiesAnyOpaque(j)
+// needsRunner reports whether any part of a command would have to copy an opaque value.
+func (e *evaluator) needsRunner(p command.Parts) bool {
+	return e.opaque.SnapshotBytes > 0 && p[0].Kind != command.KindCommit && e.copiesAnyOpaque(p)
 }
 
-func (e *evaluator) copiesAnyOpaque(j *job) bool {
-	if j.single {
-		return (j.op.ShowsValue() || j.op.SetsExpiry()) && e.copiesOpaque(&j.op, j.key)
-	}
-	if kind := j.body.Kind(); kind == command.KindCommit || kind == command.KindAll {
-		return false
-	}
-	var op command.Op
-	for r := j.body; r.NextOp(&op); {
-		if op.ShowsValue() || op.SetsExpiry() {
-			if e.table.Hash(&e.partKey, spaceKeys, op.Key); e.copiesOpaque(&op, &e.partKey) {
-				return true
-			}
+func (e *evaluator) copiesAnyOpaque(p command.Parts) bool {
+	for op := range p.Ops {
+		if (op.ShowsValue() || op.SetsExpiry()) && e.copiesOpaque(op, e.keyOf(op)) {
+			return true
 		}
 	}
 	return false

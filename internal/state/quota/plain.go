@@ -7,11 +7,12 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 // table's bytes, without making a cell. For anything else it reports false and
 // has done nothing. The general path defines what it must do.
 func (e *evaluator) changePlainCounter(j *job) (done bool) {
-	op := &j.op
+	op := &j.Parts[0].Op
 	if op.Kind != command.KindAdd && op.Kind != command.KindDebit || op.Flags != 0 {
 		return false
 	}
-	b := e.table.Get(j.key)
+	key := e.keyOf(op)
+	b := e.table.Get(key)
 	if !isPlainCounter(b) {
 		return false
 	}
@@ -31,13 +32,13 @@ func (e *evaluator) changePlainCounter(j *job) (done bool) {
 	default:
 		e.out = appendVerdict(e.out, false, balance)
 	}
-	if j.mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
+	if j.Mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
 		last = max(e.stamp, e.clock, last)
-		e.writes.add(j.key.Name, wide(balance).lo)
+		e.writes.add(key.Name, wide(balance).lo)
 	}
 	b = e.spaceToEncode(plainValueBytes)
 	encodePlainCounter(b, last, balance)
-	e.table.Put(j.key, b)
-	e.changedPlainCounter(j.key, last, balance)
+	e.table.Put(key, b)
+	e.changedPlainCounter(key, last, balance)
 	return true
 }

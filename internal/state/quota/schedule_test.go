@@ -91,7 +91,7 @@ func TestCleanupIsInvisible(t *testing.T) {
 			if want, got := e.applyTo(still), e.applyTo(busy.Machine); !bytes.Equal(want, got) {
 				t.Fatalf("seed %d: %v gave %v, and %v on a replica that never cleans up", seed, e.command, got, want)
 			}
-			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command)) {
+			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(MaxChangeBytes(e.command.Decoded())) {
 				t.Fatalf("seed %d: %v made %d bytes of changes", seed, e.command, added)
 			}
 			if added := busy.ChangedBytes() - before; e.command != nil && added > int64(itemizedAsIfLarge(e.command)) {

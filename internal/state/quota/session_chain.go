@@ -51,7 +51,7 @@ func (m *Machine) withdraw(s *session, number uint64) {
 }
 
 // admitChained is admit for a chained command or a withdrawal.
-func (a *Admission) admitChained(c command.Command, reserved bool) Decision {
+func (a *Admission) admitChained(c *command.Decoded, reserved bool) Decision {
 	if a.summary.Format < format.Eight {
 		return Decision{Refusal: command.ChainBroken}
 	}
@@ -63,7 +63,7 @@ func (a *Admission) admitChained(c command.Command, reserved bool) Decision {
 }
 
 // admitOutcomeAlone is for a chained command that adds to nothing but its session.
-func (a *Admission) admitOutcomeAlone(c command.Command, n *command.Numbering, inner command.Command) Decision {
+func (a *Admission) admitOutcomeAlone(c command.Command, n *command.Numbering, inner command.Parts) Decision {
 	before := a.sessions
 	if instead, admitted := a.admitNumber(n, inner); !admitted {
 		return instead

@@ -56,46 +56,46 @@ const (
 
 // runNumbered runs a command unless its session has done so before.
 func (m *Machine) runNumbered(j *job) {
-	s, refusal := m.openSession(&j.number)
+	s, refusal := m.openSession(&j.Numbering)
 	if s == nil {
 		m.out = command.AppendError(m.out, command.CodeSessionExpired, refusal)
 		return
 	}
 	// An acknowledgement alone comes from an owner beyond its share, and prolongs nothing.
-	doesNothing := !j.single && string(j.body.Rest()) == command.DoNothing
-	onlyAcknowledges := doesNothing && !j.number.Chained
+	doesNothing := string(j.Body()) == command.DoNothing
+	onlyAcknowledges := doesNothing && !j.Numbering.Chained
 	if !onlyAcknowledges {
 		s.lastActive = max(s.lastActive, m.stamp, m.clock)
 		s.seal()
 	}
-	m.sessions.acknowledge(s, j.number.Acked)
+	m.sessions.acknowledge(s, j.Numbering.Acked)
 	switch m.changedSession(s); {
 	case onlyAcknowledges:
 		m.change(j)
 	case doesNothing:
-		m.withdraw(s, j.number.Number)
+		m.withdraw(s, j.Numbering.Number)
 	default:
 		m.runOnce(s, j)
 	}
 }
 
 func (m *Machine) runOnce(s *session, j *job) {
-	number, fingerprint := j.number.Number, m.identity(j.body.Rest())
+	number, fingerprint := j.Numbering.Number, m.identity(j.Body())
 	p := m.sessions.page(s, number)
 	if first := p.find(number, fingerprint); first != nil {
 		m.out = append(m.out, first...)
 		return
 	}
 	switch {
-	case !s.hasRunAll(number, j.after):
+	case !s.hasRunAll(number, j.Predecessors):
 		m.out = append(m.out, command.ChainBroken...)
 		return
-	case j.mode == command.ModeRead:
+	case j.Mode == command.ModeRead:
 		m.runRead(j)
 	default:
 		m.change(j)
 	}
-	if m.out.NeedsRunner() && j.number.Chained {
+	if m.out.NeedsRunner() && j.Numbering.Chained {
 		m.out = append(m.out[:0], command.ChainBroken...)
 	} else if !m.out.NeedsRunner() && !m.out.IsAgain() {
 		m.keepOutcome(s, p, outcome{number, fingerprint, m.out})

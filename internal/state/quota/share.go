@@ -75,7 +75,7 @@ type openRun struct {
 }
 
 // admitNumber sets room aside for a command's outcome, or says what to do instead.
-func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (instead Decision, admitted bool) {
+func (a *Admission) admitNumber(n *command.Numbering, inner command.Parts) (instead Decision, admitted bool) {
 	r := &a.run
 	if index := n.Number / pageNumbers; !r.open || r.page.index != index || r.page.session != n.Session {
 		a.closeRun()
@@ -107,7 +107,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	}
 	if !inShare && r.session.waitsFor(n) && r.outcomes+r.commands < maxPageOutcomes {
 		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
-		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner)) == nil
+		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner[0].Bytes)) == nil
 	}
 	switch {
 	case !tooLarge && !mustWait && inShare:
@@ -121,7 +121,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Command) (in
 	case mustWait:
 		return Decision{}, false
 	}
-	if first := r.session.replyTo(n.Number, a.m.identity(inner)); first != nil {
+	if first := r.session.replyTo(n.Number, a.m.identity(inner[0].Bytes)); first != nil {
 		// A copy is owed its outcome. To propose it would prolong the session.
 		return Decision{Refusal: slices.Clone(first)}, false
 	}

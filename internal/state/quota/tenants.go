@@ -19,9 +19,9 @@ import (
 // shareRule decides what this proposer may add to the tenants' shares, beside what the others add.
 type shareRule interface {
 	// ample reports whether a command without a number fits even if all its records are new.
-	ample(c command.Command) bool
+	ample(c command.Parts) bool
 	// judge decides on one for which the room is not ample.
-	judge(c command.Command, f Finding) Decision
+	judge(c command.Parts, f Finding) Decision
 	// charge sets aside the room for the command that was judged last, which is c
 	// without its number. It returns what to propose, which is valid until the next call.
 	charge(batch *Allotment, c command.Command) command.Command
@@ -124,21 +124,12 @@ func (s *tenantShares) commonRefusal(d demand) command.Reply {
 }
 
 // gather lists the demands of a command. Without a Finding it takes every record to be new.
-func (s *tenantShares) gather(c command.Command, f Finding) {
+func (s *tenantShares) gather(c command.Parts, f Finding) {
 	s.demands, s.records = s.demands[:0], 0
 	s.conditions.Reset()
-	for r := command.NewReader(c); !r.Done(); {
-		switch kind := r.Kind(); {
-		case kind == command.KindOnce:
-			id, _ := r.Once()
-			s.gatherRecord(id, f.next(), onceGrowth(id, r))
-		case kind.IsGroup():
-			r.Group()
-		default:
-			var op command.Op
-			if r.Op(&op); mayCreate(&op) {
-				s.gatherRecord(op.Key, f.next(), opGrowth(&op))
-			}
+	for i := range c {
+		if growth := partGrowth(c, i); growth != (Footprint{}) {
+			s.gatherRecord(c[i].Key, f.next(), growth)
 		}
 	}
 }

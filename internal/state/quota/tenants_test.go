@@ -215,7 +215,7 @@ func BenchmarkTenants(b *testing.B) {
 					m.Summarize(&summary)
 					a.Begin(&allotment, epoch, summary)
 					for _, c := range batch {
-						if a.Admit(c).Propose == nil {
+						if a.Admit(c.Decoded()).Propose == nil {
 							b.Fatal("not admitted")
 						}
 					}

@@ -38,23 +38,18 @@ func stepOf(op *command.Op) command.Time {
 
 // timeOfJob is the time of a command that is no commit. For one op without a step it leaves the key's time to fetch.
 func (e *evaluator) timeOfJob(j *job) command.Time {
-	switch {
-	case j.body.Kind() == command.KindCommit:
+	if op := &j.Parts[0].Op; op.Kind == command.KindCommit || op.Kind.IsOp() && stepOf(op) == 0 {
 		return e.stamp
-	case !j.single:
-		return e.timeOf(j.body, 0)
-	case stepOf(&j.op) != 0:
-		return max(e.stamp, max(e.clock, timeOfValue(e.table.Get(j.key)))+removalStep)
 	}
-	return e.stamp
+	return e.timeOf(j.Parts, 0)
 }
 
-// timeOf is the time of a command that consists of the remaining ops, and takes at least that step.
-func (e *evaluator) timeOf(r command.Reader, step command.Time) command.Time {
+// timeOf is the time of a command that takes at least that step.
+func (e *evaluator) timeOf(p command.Parts, step command.Time) command.Time {
 	latest := e.clock
-	for op := (command.Op{}); r.NextOp(&op); {
+	for op := range p.Ops {
 		if !op.Kind.NamesID() {
-			latest, step = max(latest, e.timeOfKey(op.Key)), max(step, stepOf(&op))
+			latest, step = max(latest, timeOfValue(e.table.Get(e.keyOf(op)))), max(step, stepOf(op))
 		}
 	}
 	return max(e.stamp, latest+step)

@@ -63,7 +63,7 @@ func TestOnlyACommitThatUsedTheTimeFailsAtABarrier(t *testing.T) {
 		m.Barrier(at(20))
 		a := m.NewAdmission(0, 1)
 		a.Begin(new(Allotment), at(20), m.Summary())
-		if d := a.Admit(commit); (d.Propose != nil) != survives || d.Refusal.NeedsRunner() == survives {
+		if d := a.Admit(commit.Decoded()); (d.Propose != nil) != survives || d.Refusal.NeedsRunner() == survives {
 			t.Errorf("%s: the log gets %v, and the runner %x", line, d.Propose, []byte(d.Refusal))
 		}
 		if reply := apply(m, commit, at(20)); reply.NeedsRunner() == survives {

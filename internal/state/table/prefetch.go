@@ -2,34 +2,63 @@ package table
 
 import "unsafe"
 
-// PrefetchKeys is the most keys that Prefetch takes.
-const PrefetchKeys = 32
+// A lookup waits for three things in turn: the directory, a slot and the record. So keys that are expected go
+// through a pipeline. Each stage asks for what the next will read, a few keys later. The waits
+// then overlap with each other, and with whatever the caller does between two keys.
+type pipeline struct {
+	keys  [2 * recordLag]*Key
+	added uint
+}
 
-// Prefetch brings in what finding the keys will read. A lookup waits for three
-// things in turn: the directory, a slot and the record. Taking each step for all
-// keys together makes those waits overlap.
-func (t *Table) Prefetch(keys []Key) {
-	const (
-		typicalProbeBytes = 3 * 8
-		typicalValueBytes = 20
-	)
-	var segments [PrefetchKeys]offset
-	for i := range keys {
-		segments[i] = t.segmentOffset(keys[i].position)
+// A key's slot and its record are asked for when so many others have been added behind it.
+const slotLag, recordLag = 3, 8
+
+// Expect starts to bring in what finding the key will read. The key must stay as it is until FetchExpected.
+func (t *Table) Expect(k *Key) {
+	if d := &t.chunks[k.position.chunk()]; int(k.position.tag()>>(d.shift&31)) < len(d.entries) {
+		entry := unsafe.Pointer(&d.entries[k.position.tag()>>(d.shift&31)])
+		prefetch(entry, entry)
 	}
-	for i := range keys {
-		if segments[i] != 0 {
-			t.prefetch(slotOffset(segments[i], home(keys[i].position.tag())), typicalProbeBytes)
-		}
+	p := &t.expected
+	*p.at(p.added) = k
+	if p.added >= slotLag {
+		t.prefetchSlot(*p.at(p.added - slotLag))
 	}
-	for i := range keys {
-		k := &keys[i]
-		if k.likely = t.likelySlot(segments[i], k.position.tag()); k.likely != 0 {
-			k.likelyAt = t.version
-			t.prefetch(k.likely.offset(), headerBytes+len(k.Name)+typicalValueBytes)
-		} else if k.likelyAt = 0; segments[i] != 0 {
-			t.prefetchChecks(segments[i], home(k.position.tag()))
-		}
+	if p.added >= recordLag {
+		t.prefetchRecord(*p.at(p.added - recordLag))
+	}
+	p.added++
+}
+
+// FetchExpected takes the last keys through the pipeline.
+func (t *Table) FetchExpected() {
+	p := &t.expected
+	for i := p.added - min(p.added, slotLag); i < p.added; i++ {
+		t.prefetchSlot(*p.at(i))
+	}
+	for i := p.added - min(p.added, recordLag); i < p.added; i++ {
+		t.prefetchRecord(*p.at(i))
+	}
+	p.added = 0
+}
+
+func (p *pipeline) at(i uint) **Key { return &p.keys[i%uint(len(p.keys))] }
+
+func (t *Table) prefetchSlot(k *Key) {
+	const typicalProbeBytes = 3 * 8
+	if segment := t.segmentOffset(k.position); segment != 0 {
+		t.prefetch(slotOffset(segment, home(k.position.tag())), typicalProbeBytes)
+	}
+}
+
+func (t *Table) prefetchRecord(k *Key) {
+	const typicalValueBytes = 33
+	segment := t.segmentOffset(k.position)
+	if k.likely = t.likelySlot(segment, k.position.tag()); k.likely != 0 {
+		k.likelyAt = t.version
+		t.prefetch(k.likely.offset(), headerBytes+len(k.Name)+typicalValueBytes)
+	} else if k.likelyAt = 0; segment != 0 {
+		t.prefetchChecks(segment, home(k.position.tag()))
 	}
 }
 

@@ -64,6 +64,7 @@ type Table struct {
 	crowding crowding
 	filling  filling
 	watcher  Watcher
+	expected pipeline
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// spareLoan saves an allocation on the heap.
@@ -137,7 +138,7 @@ type Key struct {
 	slot    slot   // zero if the key is absent
 	value   []byte
 
-	// likely is the slot that Prefetch found, when the version was likelyAt.
+	// likely is the slot that Expect found, when the version was likelyAt.
 	likely   slot
 	likelyAt uint64
 }

@@ -35,7 +35,8 @@ func (p *pair) change(keys int, putChance float64) {
 	n := p.random.IntN(keys)
 	space, name := Space(n%Spaces), fmt.Appendf(nil, "%0*d", n/Spaces%40, n/Spaces)
 	p.Hash(&k, space, name)
-	p.Prefetch([]Key{k})
+	p.Expect(&k)
+	p.FetchExpected()
 	want, present := p.plain[plainName(space, name)]
 	if got := p.Get(&k); string(got) != want || (got != nil) != present {
 		p.t.Fatalf("%s holds %q, want %q", name, got, want)

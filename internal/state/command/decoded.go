@@ -1,0 +1,133 @@
+package command
+
+import "slices"
+
+// Decoded is a command that has been taken apart, so that many can look inside it for the price of one.
+// It points into the command. Decoding another into it uses its memory again.
+type Decoded struct {
+	Command Command
+	Mode    Mode
+	// Numbering is zero unless the command is Numbered, and only a chained one has Predecessors.
+	Numbered     bool
+	Numbering    Numbering
+	Predecessors Predecessors
+	// Parts is all that follows the numbering.
+	Parts Parts
+}
+
+// Part is an op, or the head of a group or of a TH.ONCE. Of an Op's fields a
+// group has only its Kind. A TH.ONCE also has its id as the Key, and its life as TTLMs.
+type Part struct {
+	Op
+	// Bytes is the part with all that is inside it.
+	Bytes Command
+	// Count is how many commands are directly inside it, and inner how many parts those have.
+	Count, inner int32
+}
+
+// Parts is one command without a number: its outermost part, and then all those inside that, in their order.
+type Parts []Part
+
+// At returns the command that begins with the i-th part.
+func (p Parts) At(i int) Parts { return p[i : i+1+int(p[i].inner)] }
+
+// Inside yields the commands that are directly inside this one.
+func (p Parts) Inside(yield func(Parts) bool) {
+	for i := 1; i < len(p) && yield(p.At(i)); i += 1 + int(p[i].inner) {
+	}
+}
+
+// Ops yields every op, however it is grouped.
+func (p Parts) Ops(yield func(*Op) bool) {
+	for i := range p {
+		if p[i].Kind.IsOp() && !yield(&p[i].Op) {
+			return
+		}
+	}
+}
+
+// Has reports whether any part is of that kind.
+func (p Parts) Has(kind Kind) bool {
+	for i := range p {
+		if p[i].Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
+// Decoded takes a valid command apart, in new memory.
+func (c Command) Decoded() *Decoded {
+	d := new(Decoded)
+	d.Decode(c)
+	return d
+}
+
+// Decode takes a valid command apart.
+func (d *Decoded) Decode(c Command) { d.Parts = d.DecodeBehind(d.Parts[:0], c) }
+
+// DecodeBehind is Decode for one of many commands, whose parts lie end to end. It appends its own to the others.
+func (d *Decoded) DecodeBehind(others Parts, c Command) Parts {
+	r := Reader{data: c}
+	d.readHead(&r)
+	all := r.appendParts(others)
+	d.Parts = all[len(others):]
+	return all
+}
+
+// DecodeForLog is Decode for any bytes. It is like Validate, but takes commits and refuses calls.
+func (d *Decoded) DecodeForLog(c Command) error {
+	v := validator{forLog: true}
+	if err := v.validate(c); err != nil {
+		return err
+	}
+	r := Reader{data: c}
+	if d.readHead(&r); r.Kind().IsOp() {
+		d.Parts = slices.Grow(d.Parts[:0], 1)[:1]
+		only := &d.Parts[0]
+		only.Op, only.Bytes, only.Count, only.inner = v.last, r.Rest(), 0, 0
+	} else {
+		d.Parts = r.appendParts(d.Parts[:0])
+	}
+	return nil
+}
+
+func (d *Decoded) readHead(r *Reader) {
+	d.Command, d.Numbering, d.Predecessors = r.data, Numbering{}, nil
+	if d.Numbered = r.Kind() == KindNumbered; d.Numbered {
+		d.Predecessors = r.Numbering(&d.Numbering)
+	}
+	if d.Mode = r.Mode(); d.Command.IsStrict() {
+		d.Mode = ModeWrite
+	}
+}
+
+func (r *Reader) appendParts(dst Parts) Parts {
+	first, start, count := len(dst), r.at, 0
+	dst = slices.Grow(dst, 1)[:first+1]
+	switch op, kind := &dst[first].Op, r.Kind(); {
+	case kind == KindOnce:
+		*op, count = Op{Kind: kind}, 1
+		op.Key, op.TTLMs = r.Once()
+	case kind.IsGroup():
+		*op = Op{}
+		op.Kind, count = r.Group()
+	default:
+		r.Op(op)
+	}
+	for range count {
+		dst = r.appendParts(dst)
+	}
+	p := &dst[first]
+	p.Bytes, p.Count, p.inner = r.data[start:r.at], int32(count), int32(len(dst)-first-1)
+	return dst
+}
+
+// Kind is that of the outermost part.
+func (d *Decoded) Kind() Kind { return d.Parts[0].Kind }
+
+// Body is the command without its number.
+func (d *Decoded) Body() Command { return d.Parts[0].Bytes }
+
+// Slot is [Command.Slot].
+func (d *Decoded) Slot() []byte { return d.Command.slot(d.Mode) }
