@@ -121,6 +121,10 @@ type Client struct {
 	verdicts    uint64
 	givenBackAt time.Duration
 
+	// No command needs a look before reviewAt. flying is also tidied once it has reviewAtLength.
+	reviewAt       time.Duration
+	reviewAtLength int
+
 	pace   bucket
 	budget bucket
 	trip   roundTrip

@@ -227,7 +227,7 @@ func (c *Client) Pong(now time.Duration, replica int, pong Pong) {
 func (c *Client) LinkDown(now time.Duration, replica int) {
 	c.noteReady(now)
 	l := &c.links[replica]
-	l.up = false
+	l.up, c.reviewAt = false, now
 	l.emptyOutgoing()
 	for l.copies.len() > 0 {
 		if sent := l.copies.pop(); sent.open && sent.live() {

@@ -92,7 +92,7 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		c.finish(cmd, reply)
 		return
 	}
-	if command.Reply(reply).IsWithdrawn() {
+	if c.reviewAt = now; command.Reply(reply).IsWithdrawn() {
 		c.withdrawn(cmd)
 		return
 	}

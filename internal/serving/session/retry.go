@@ -44,17 +44,28 @@ func (c *Client) sweep(now time.Duration) {
 	c.sweptAt = now
 	c.tendSessions(now, &c.own)
 	c.tendGuests(now)
+	if now >= c.reviewAt || len(c.flying) >= c.reviewAtLength {
+		c.reviewAll(now)
+	}
+	c.giveBack(now)
+}
+
+// reviewAll also drops those that are answered, and works out when it is next needed.
+func (c *Client) reviewAll(now time.Duration) {
+	const leastLength = 1 << 14
 	unanswered := c.flying[:0]
+	c.reviewAt = never
 	for _, r := range c.flying {
 		if r.live() {
 			c.review(now, r.command)
 		}
-		if r.live() {
-			unanswered = append(unanswered, r)
+		if cmd := r.command; r.live() {
+			if unanswered, c.reviewAt = append(unanswered, r), min(c.reviewAt, cmd.retryAt, cmd.giveUpAt); cmd.open == 0 {
+				c.reviewAt = now
+			}
 		}
 	}
-	c.flying = unanswered
-	c.giveBack(now)
+	c.flying, c.reviewAtLength = unanswered, max(leastLength, 4*len(unanswered))
 }
 
 func (c *Client) review(now time.Duration, cmd *pending) {

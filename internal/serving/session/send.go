@@ -58,6 +58,7 @@ func (c *Client) PackInterval() time.Duration {
 func (c *Client) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
 	overdueAt := now + c.overdueAfter(1)
+	c.reviewAt = min(c.reviewAt, overdueAt, now+c.config.Deadline)
 	for probed := false; len(l.outgoing.Commands) < full && c.maySend(most); {
 		cmd := c.nextQueued(now, l)
 		if cmd == nil {
@@ -96,6 +97,7 @@ func (c *Client) send(now time.Duration, cmd *pending, l *link) {
 	}
 	c.appendCopy(now, cmd, l)
 	cmd.retryAt = now + c.overdueAfter(cmd.sends)
+	c.reviewAt = min(c.reviewAt, cmd.retryAt)
 }
 
 func (c *Client) appendCopy(now time.Duration, cmd *pending, l *link) {

@@ -158,8 +158,12 @@ func (c Command) WithoutArrival() Command {
 
 // MayReserve reports whether a valid command can open a hold. Of a call it can only tell that the command is named in it.
 func (c Command) MayReserve() bool {
-	if kind := c.Kind(); kind == KindAdd || kind == KindDebit || kind == KindGet { // most traffic, and not worth decoding
-		return false
+	r := c.Body()
+	if r.Kind() == KindOnce {
+		r.Once()
+	}
+	if kind := r.Kind(); kind.IsOp() { // most traffic, and not worth decoding
+		return kind == KindReserve
 	}
 	for op := range c.Ops() {
 		if op.Kind == KindReserve {

@@ -121,8 +121,11 @@ func (c Command) HasCall() bool {
 func (c Command) Parts() iter.Seq[Command] {
 	return func(yield func(Command) bool) {
 		r := c.Body()
-		if r.Kind() == KindMulti {
+		if kind := r.Kind(); kind == KindMulti {
 			r.Group()
+		} else if kind == KindOnce || kind.IsOp() {
+			yield(r.Rest())
+			return
 		}
 		for !r.Done() {
 			start := r.at

@@ -7,11 +7,8 @@ const BytesPerCost = 512
 // Cost is roughly the work that a command gives the cluster. An ordinary op costs 1.
 func (c Command) Cost() int {
 	ops := 1
-	if kind := Command(c.unnumbered()).Kind(); kind.IsGroup() || kind == KindOnce {
-		ops = 0
-		for range c.Ops() {
-			ops++
-		}
+	if r := c.Body(); r.Kind().IsGroup() || r.Kind() == KindOnce {
+		ops = r.CountOps()
 	}
 	return max(ops, 1) + len(c)/BytesPerCost
 }

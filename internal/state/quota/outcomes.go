@@ -17,21 +17,31 @@ const longReplyBytes = 128
 type logged struct {
 	number, fingerprint uint64
 	unchecked           command.Reply
-	// covered is the bytes that count toward the logCheck.
-	covered []byte
+	// longCheck is the check that goes before a long reply.
+	longCheck uint32
+}
+
+// checkOfOutcome is an outcome's part of the logCheck. It is not taken from the log's bytes, since
+// to read those back would wait for memory that was last used a barrier ago.
+func checkOfOutcome(number, fingerprint uint64, replyCheck uint32) uint32 {
+	return table.CheckOfWords(fingerprint, number%(1<<8)<<32|uint64(replyCheck), 0)
+}
+
+func (l *logged) check() uint32 {
+	if len(l.unchecked) >= longReplyBytes {
+		return checkOfOutcome(l.number, l.fingerprint, l.longCheck)
+	}
+	return checkOfOutcome(l.number, l.fingerprint, table.CheckOfBytes(l.unchecked))
 }
 
 func (p *page) appendToLog(o outcome) {
-	start := len(p.log)
-	p.log = binary.AppendUvarint(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), uint64(len(o.reply)))
-	if len(o.reply) < longReplyBytes {
-		p.log = append(p.log, o.reply...)
-		p.logCheck += table.CheckOfBytes(p.log[start:])
-		return
+	replyCheck := table.CheckOfBytes(o.reply)
+	log := binary.AppendUvarint(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), uint64(len(o.reply)))
+	if len(o.reply) >= longReplyBytes {
+		log = le.AppendUint32(log, replyCheck)
 	}
-	p.log = le.AppendUint32(p.log, table.CheckOfBytes(o.reply))
-	p.logCheck += table.CheckOfBytes(p.log[start:])
-	p.log = append(p.log, o.reply...)
+	p.log = append(log, o.reply...)
+	p.logCheck += checkOfOutcome(o.number, o.fingerprint, replyCheck)
 }
 
 const damagedOutcomes = table.Damage("the outcomes of a client session")
@@ -48,9 +58,9 @@ func (p *page) cut(log []byte) (o logged, rest []byte) {
 	if size <= 0 || max(length, end) > uint64(len(log)) {
 		panic(damagedOutcomes)
 	}
-	o = logged{p.index*pageNumbers + uint64(log[0]), le.Uint64(log[1:]), log[start:end:end], log[:end]}
+	o = logged{p.index*pageNumbers + uint64(log[0]), le.Uint64(log[1:]), log[start:end:end], 0}
 	if length >= longReplyBytes {
-		o.covered = log[:start]
+		o.longCheck = le.Uint32(log[start-checkBytes:])
 	}
 	return o, log[end:]
 }
@@ -58,7 +68,7 @@ func (p *page) cut(log []byte) (o logged, rest []byte) {
 func (p *page) verifyLog() {
 	p.verify()
 	var check uint32
-	for o, rest := (logged{}), p.log; len(rest) > 0; check += table.CheckOfBytes(o.covered) {
+	for o, rest := (logged{}), p.log; len(rest) > 0; check += o.check() {
 		o, rest = p.cut(rest)
 	}
 	if check != p.logCheck {
@@ -83,7 +93,7 @@ func (p *page) outcomesFrom(start int) iter.Seq[logged] {
 func (l logged) chunkBytes() int32 { return outcome{reply: l.unchecked}.chunkBytes() }
 
 func (l logged) verified() outcome {
-	if len(l.unchecked) >= longReplyBytes && table.CheckOfBytes(l.unchecked) != le.Uint32(l.covered[len(l.covered)-4:]) {
+	if len(l.unchecked) >= longReplyBytes && table.CheckOfBytes(l.unchecked) != l.longCheck {
 		panic(damagedOutcomes)
 	}
 	return outcome{l.number, l.fingerprint, l.unchecked}

@@ -229,9 +229,10 @@ func (s *session) acknowledge(acked uint64) (freed int64) {
 	return freed
 }
 
+// liveBytesBeyond need not check the log, since no answer depends on it.
 func (p *page) liveBytesBeyond(acked uint64) (live int32) {
-	for o := range p.outcomes {
-		if o.number > acked {
+	for o, rest := (logged{}), p.log; len(rest) > 0; {
+		if o, rest = p.cut(rest); o.number > acked {
 			live += o.chunkBytes()
 		}
 	}

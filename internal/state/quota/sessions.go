@@ -64,8 +64,8 @@ func (m *Machine) runNumbered(j *job) {
 	// An acknowledgement alone comes from an owner beyond its share, and prolongs nothing.
 	doesNothing := string(j.Body()) == command.DoNothing
 	onlyAcknowledges := doesNothing && !j.Numbering.Chained
-	if !onlyAcknowledges {
-		s.lastActive = max(s.lastActive, m.stamp, m.clock)
+	if now := max(m.stamp, m.clock); !onlyAcknowledges && now > s.lastActive {
+		s.lastActive = now
 		s.seal()
 	}
 	m.sessions.acknowledge(s, j.Numbering.Acked)
@@ -125,7 +125,9 @@ func (m *Machine) openSession(n *command.Numbering) (s *session, refusal string)
 	case s == nil:
 		s = m.newSession(n.Session)
 	}
-	m.refreshSession(s)
+	if s.era != all.era {
+		m.refreshSession(s)
+	}
 	if n.Number <= s.floor {
 		return nil, textAcknowledged
 	}
@@ -288,7 +290,9 @@ func (all *sessions) newLog() []byte {
 		return make([]byte, 0, pageLogBytes)
 	}
 	log := all.spareLogs[last]
-	all.spareLogs = all.spareLogs[:last]
+	if all.spareLogs = all.spareLogs[:last]; last > 0 {
+		table.PrefetchBytes(all.spareLogs[last-1][:pageLogBytes])
+	}
 	return log
 }
 
