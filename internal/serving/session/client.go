@@ -125,9 +125,10 @@ type Client struct {
 	reviewAt       time.Duration
 	reviewAtLength int
 
-	pace   bucket
-	budget bucket
-	trip   roundTrip
+	pace      bucket
+	gathering gathering
+	budget    bucket
+	trip      roundTrip
 
 	links   []link
 	turn    int           // the link that wins a tie

@@ -42,6 +42,7 @@ func (c *Client) sweep(now time.Duration) {
 		return
 	}
 	c.sweptAt = now
+	c.measureGathering(now)
 	c.tendSessions(now, &c.own)
 	c.tendGuests(now)
 	if now >= c.reviewAt || len(c.flying) >= c.reviewAtLength {

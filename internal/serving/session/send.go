@@ -6,12 +6,6 @@ import (
 )
 
 const (
-	// paceBurst packs may leave back to back, so a client that is seldom busy
-	// never waits for the pace.
-	paceBurst = 4
-	// A busy client sends packsPerTrip in a round trip, but stretches the
-	// configured pace no more than mostStretch times for that.
-	packsPerTrip, mostStretch = 3, 8
 	// FullPackBytes is a pack that would gain nothing by waiting for more.
 	FullPackBytes = 32 << 10
 	// fullPackCommands would make such a pack, at a common size.
@@ -47,13 +41,6 @@ func (c *Client) makeFullPack(commands int) bool {
 	return commands >= fullPackCommands || commands*(c.queue.Bytes()/c.queue.Len()) >= FullPackBytes
 }
 
-// PackInterval follows the round trip. A replica that is sent more packets than
-// its network can take answers late, so all its edges then send fewer, without
-// knowing of each other. The wait adds a sixth of a round trip on average.
-func (c *Client) PackInterval() time.Duration {
-	return max(c.config.Pace, min(c.trip.mean/packsPerTrip, mostStretch*c.config.Pace))
-}
-
 // fill adds one pack's worth of queued commands to what a link will send.
 func (c *Client) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
@@ -70,6 +57,7 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 		c.fly(cmd, +1)
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
+		c.gathering.commands++
 		to := c.firstLink(now, cmd, l)
 		if c.appendCopy(now, cmd, to); to != l || !l.outgoing.takes(cmd.sentFor, cmd.date) {
 			full -= len(cmd.body)

@@ -45,11 +45,15 @@ func TestCommandsThatNobodyWaitsForAreNotSent(t *testing.T) {
 }
 
 func TestThePaceFollowsTheRoundTrip(t *testing.T) {
-	for trip, want := range map[time.Duration]int{ms / 2: 400, 3 * ms: 100, 30 * ms: 50} {
+	for _, c := range []struct {
+		trip, gap time.Duration
+		packs     int
+	}{{ms / 2, ms / 10, 400}, {3 * ms, ms / 10, 100}, {30 * ms, ms / 10, 50}, {6 * ms, ms / 50, 250}} {
+		trip, want := c.trip, c.packs
 		s := newScript(t, Config{Replicas: 1})
 		var due []time.Duration // when each command on the wire is answered
 		var before uint64
-		for ; s.now < 200*ms; s.now += ms / 10 {
+		for ; s.now < 200*ms; s.now += c.gap {
 			if s.now == 100*ms {
 				before = s.stats.Packs
 			}
