@@ -92,7 +92,10 @@ type Command struct {
 // refuses it, or its source is closed before it is taken.
 func (q *Queue) Submit(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
 	u, count, cost, missed := q.userOf(now, s, terms.User), 0, 0, terms.Missed(now)
-	for _, cmd, rest, ok := commands.Next(); ok; _, cmd, rest, ok = rest.Next() {
+	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
+		if terms.Ranked {
+			s.order.note(tag)
+		}
 		command.Command(cmd).Backdate(missed)
 		count, cost = count+1, cost+command.Command(cmd).Cost()
 	}
@@ -353,7 +356,10 @@ func (q *Queue) Tend(now time.Duration, refusal command.Reply) {
 	}
 	if now-q.sweptAt >= SweepEvery {
 		q.sweptAt = now
-		q.sweep(func(s *Source) { q.refuseLate(now, s, refusal) })
+		q.sweep(func(s *Source) {
+			q.sortIfOverdue(now, s)
+			q.refuseLate(now, s, refusal)
+		})
 	}
 	q.spares.giveBack(now)
 }

@@ -22,6 +22,7 @@ type Source struct {
 	arrivals     []arrival
 	taken, first int
 	replies      submit.Pack
+	order        tagOrder
 	// deep is the latest submission's. It covers those that came before the
 	// pipeline had grown deep.
 	deep bool

@@ -16,6 +16,8 @@ const (
 	maxParts            = 100
 	maxTransactionBytes = 8 << 10
 	maxTransactionKeys  = command.MaxOps / 2
+	// maxRankLead is how far behind a transaction's first part another may bring a new key. The first must wait for all between.
+	maxRankLead = 1024
 	// maxCallsBytes is larger, since each call carries its script.
 	maxCallsBytes = command.MaxCommandBytes / 4 * 3
 )
@@ -29,6 +31,8 @@ type transaction struct {
 	keys, width int
 	nests       bool
 	slot        slot.Slot
+	// follows is the tag of the last part to bring a key on which a write may have been sent, and be unanswered.
+	follows uint64
 	// apart is set once the parts must go one by one, and at is the one in flight.
 	apart bool
 	at    int
@@ -54,6 +58,9 @@ func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bo
 	if t.ahead == 0 || !mayBePart(cmd, roams) || len(t.ends) == 0 && !mayBePart(t.cmd, roams) {
 		return false
 	}
+	if g.OrdersWrites && len(g.found) > 1 && tag > t.tags[0]+maxRankLead {
+		return false
+	}
 	width := t.width + Width(cmd)
 	if len(t.ends) == 0 {
 		width += Width(t.cmd)
@@ -77,8 +84,12 @@ func (g *Gate) extend(t *Ticket, tag uint64, cmd command.Command, roams bool) bo
 	t.ends, t.tags, t.keys = append(t.ends, len(t.cmd)), append(t.tags, tag), keys
 	copy(t.cmd, command.AppendGroup(head[:0], command.KindMulti, len(t.ends)))
 	t.makePlaces(len(g.found))
+	had := len(t.places)
 	for _, q := range g.found {
 		t.join(q)
+	}
+	if g.OrdersWrites && len(t.places) > had {
+		t.follows = tag
 	}
 	g.bytes += t.sliceBytes() - before
 	return true
@@ -146,6 +157,13 @@ func (t *Ticket) Tags() []uint64 {
 		return t.tags[:shared]
 	}
 	return t.tags[shared+t.at-1:][:1]
+}
+
+// Rank is one of Tags, and higher than the tag of every unanswered command that must take effect before it.
+func (t *Ticket) Rank() uint64 {
+	tags := t.Tags()
+	i, _ := slices.BinarySearch(tags[:len(tags)-1], t.follows)
+	return tags[i]
 }
 
 // Copies is how many of those are given the same reply, or the same first part of one.

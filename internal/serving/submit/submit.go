@@ -98,6 +98,8 @@ type Terms struct {
 	// that Chain. It may change only while nothing is unanswered, and each command must be one that MayBeChained.
 	// One that is answered ChainBroken has not run, nor will any later one on its keys. They need another Chain, or none.
 	Chain uint32
+	// Ranked says that the source's commands may always be taken in the order of their tags, and that their replies are needed in it.
+	Ranked bool
 	// Refused counts the commands that the caller has itself refused for their age
 	// since it last submitted. To report them it may submit an empty pack.
 	Refused int

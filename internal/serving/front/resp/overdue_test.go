@@ -2,12 +2,14 @@ package resp
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -20,12 +22,9 @@ func TestALoadersRepliesKeepComingWhileItsCommandsRun(t *testing.T) {
 			if trips := longestSilence(t, ordersWrites, "first", "second"); trips > 0 {
 				t.Errorf("with no key used twice, %d round trips gave no reply", trips)
 			}
-			knownbug.Expect(t, "A deep pipeline can get no reply for seconds, while its later commands run.", func() error {
-				if trips := longestSilence(t, ordersWrites, "hot", "hot"); trips > mostTrips {
-					return fmt.Errorf("%d round trips in a row gave no reply", trips)
-				}
-				return nil
-			})
+			if trips := longestSilence(t, ordersWrites, "hot", "hot"); trips > mostTrips {
+				t.Errorf("%d round trips in a row gave no reply", trips)
+			}
 		})
 	}
 }
@@ -33,7 +32,7 @@ func TestALoadersRepliesKeepComingWhileItsCommandsRun(t *testing.T) {
 // longestSilence fills a pipeline with a read, a write, and writes of other keys. A slow cluster takes them
 // from a real queue, a few in each round trip. It returns the most round trips in a row that gave the client nothing.
 func longestSilence(t *testing.T, ordersWrites bool, read, written string) (longest int) {
-	const perTrip = 128
+	const perTrip, trip = 128, 150 * time.Millisecond
 	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
 	p.budget, p.gate.OrdersWrites = &fixedBudget{p, 100 * maxReplyBytes}, ordersWrites
 	add := func(kind command.Kind, key string) {
@@ -47,14 +46,15 @@ func longestSilence(t *testing.T, ordersWrites bool, read, written string) (long
 
 	queue := admit.New(admit.Config{Deadline: time.Second, Bytes: 1 << 20, Turn: perTrip, StartingCredit: perTrip})
 	var source admit.Source
-	for silent := 0; p.depth() > 0; p.out = p.out[:0] {
+	for silent, now := 0, time.Duration(0); p.depth() > 0; p.out, now = p.out[:0], now+trip {
 		ready, _ := p.takeReady()
-		queue.Submit(0, &source, ready, submit.Terms{Deep: true})
+		queue.Submit(now, &source, ready, submit.Terms{Deep: true, Ranked: true})
+		queue.Tend(now, admit.Overloaded)
 		if queue.Len() == 0 {
 			t.Fatalf("%d commands are stuck", p.depth())
 		}
 		for range min(perTrip, queue.Len()) {
-			next, _ := queue.Next(0)
+			next, _ := queue.Next(now)
 			queue.Take()
 			queue.Reply(next.Source, next.Tag, command.AppendInt(nil, 1))
 		}
@@ -65,4 +65,40 @@ func longestSilence(t *testing.T, ordersWrites bool, read, written string) (long
 		longest = max(longest, silent)
 	}
 	return longest
+}
+
+// A replica's gate lets a write go as soon as those before it are queued, so sorting that queue must not part them.
+func TestAPipelineKeepsItsOrderInAQueueThatIsSorted(t *testing.T) {
+	random, serial, store := rand.New(rand.NewPCG(1, 2)), submittest.New(submittest.Options{}), submittest.New(submittest.Options{})
+	keys := rand.NewZipf(random, 1.1, 5, 2000)
+	op := func(kind command.Kind) command.Command {
+		return command.Op{Kind: kind, Key: fmt.Append(nil, keys.Uint64()), N: 1 + random.Int64N(9)}.Append(nil)
+	}
+	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}}
+	p.budget, p.gate.OrdersWrites = &fixedBudget{p, 100 * maxReplyBytes}, true
+	var want []byte
+	for p.depth() < DefaultLimits.MaxPipeline {
+		cmd := op([]command.Kind{command.KindAdd, command.KindIncrBy, command.KindIncrBy}[random.IntN(3)])
+		if random.IntN(5) == 0 {
+			cmd = slices.Concat(command.AppendGroup(nil, command.KindAll, 2), op(command.KindDebit), op(command.KindDebit))
+		}
+		p.add(cmd, nil, false, 0)
+		want = appendReply(want, serial.Do(cmd), false)
+	}
+	queue := admit.New(admit.Config{Deadline: time.Second, Bytes: 1 << 20, Turn: 1, StartingCredit: 1})
+	var source admit.Source
+	for now := time.Duration(0); p.depth() > 0; now += 300 * time.Millisecond {
+		ready, _ := p.takeReady()
+		queue.Submit(now, &source, ready, submit.Terms{Deep: true, Ranked: true})
+		queue.Tend(now, admit.Overloaded)
+		for range min(64, queue.Len()) {
+			next, _ := queue.Next(now)
+			queue.Reply(next.Source, next.Tag, store.Do(next.Body))
+			queue.Take()
+		}
+		queue.Deliver(func(_ *admit.Source, replies submit.Pack) { p.completeAll(replies) })
+	}
+	if string(p.out) != string(want) || queue.Bytes() != 0 {
+		t.Errorf("the replies differ from those of one command at a time, or the queue still counts %d bytes", queue.Bytes())
+	}
 }

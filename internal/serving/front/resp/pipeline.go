@@ -109,7 +109,10 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 		case max(earliest, p.readyReserves) != noReserve && (earliest-p.readyReserves).Abs() > sameArrival:
 			return p.ready, arrivedAt
 		}
-		p.ready, p.readyReserves = p.ready.Append(tag, t.Command()), min(p.readyReserves, earliest)
+		p.ready, p.readyReserves = p.ready.Append(t.Rank(), t.Command()), min(p.readyReserves, earliest)
+		if rank := t.Rank(); rank != tag {
+			p.slot(rank).ticket = t
+		}
 		p.inFlight++
 		placeholder, swapped := p.gate.Swap(t)
 		s := p.slot(tag)
@@ -143,8 +146,21 @@ func (p *pipeline) completeAll(replies submit.Pack) {
 	}
 }
 
+// oldestOf takes the tag under which commands were sent as one, once they are answered, and returns that of the oldest.
+func (p *pipeline) oldestOf(rank uint64) (tag uint64) {
+	s := p.slot(rank)
+	if s.awaits || s.ticket == nil {
+		return rank
+	}
+	tag, s.ticket = s.ticket.Tags()[0], nil
+	return tag
+}
+
 // complete takes the backend's reply to a command.
 func (p *pipeline) complete(tag uint64, reply command.Reply) {
+	if p.depth() > 0 {
+		tag = p.oldestOf(tag)
+	}
 	if tag < p.head || tag >= p.tail || !p.slot(tag).awaits {
 		panic(fmt.Sprintf("resp: a second or stray reply to tag %d; the pipeline is [%d, %d)", tag, p.head, p.tail))
 	}

@@ -111,7 +111,7 @@ func (c *conn) submit() {
 			c.admission.source = c.server.config.Backend.Open(c.inbox.deliver)
 		}
 		terms := c.admission.terms(c.user, arrivedAt)
-		terms.Chain = c.pipe.chain.ID()
+		terms.Chain, terms.Ranked = c.pipe.chain.ID(), true
 		terms.Refused, c.admission.refused = c.admission.refused, 0
 		if earliest := c.pipe.readyReserves; earliest != noReserve {
 			terms.Doubt = max(0, terms.At.Sub(started)-terms.Age-earliest)
