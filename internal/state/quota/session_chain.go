@@ -21,6 +21,15 @@ func (s *session) hasRunAll(follower uint64, after command.Predecessors) bool {
 	return true
 }
 
+// identityUnder spares a chained command the hash, which is a fifth of a session's work on a long one. If a faulty
+// client gives one number to two of them, they conflict, and the second gets the first one's reply on every replica.
+func (m *Machine) identityUnder(n *command.Numbering, body command.Command) uint64 {
+	if n.Chained {
+		return 0
+	}
+	return m.identity(body)
+}
+
 // withdrawn is the fingerprint of a withdrawal's outcome. Like a former one, it answers for any command of its number.
 const withdrawn = formerBit
 

@@ -80,7 +80,7 @@ func (m *Machine) runNumbered(j *job) {
 }
 
 func (m *Machine) runOnce(s *session, j *job) {
-	number, fingerprint := j.Numbering.Number, m.identity(j.Body())
+	number, fingerprint := j.Numbering.Number, m.identityUnder(&j.Numbering, j.Body())
 	p := m.sessions.page(s, number)
 	if first := p.find(number, fingerprint); first != nil {
 		m.out = append(m.out, first...)

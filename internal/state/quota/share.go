@@ -107,7 +107,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Parts) (inst
 	}
 	if !inShare && r.session.waitsFor(n) && r.outcomes+r.commands < maxPageOutcomes {
 		// Nothing behind it can be acknowledged before it has run, so it may have the part that is kept for short replies.
-		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identity(inner[0].Bytes)) == nil
+		inShare = used.plus(growth).within(free.minus(adds)) && r.session.replyTo(n.Number, a.m.identityUnder(n, inner[0].Bytes)) == nil
 	}
 	switch {
 	case !tooLarge && !mustWait && inShare:
@@ -121,7 +121,7 @@ func (a *Admission) admitNumber(n *command.Numbering, inner command.Parts) (inst
 	case mustWait:
 		return Decision{}, false
 	}
-	if first := r.session.replyTo(n.Number, a.m.identity(inner[0].Bytes)); first != nil {
+	if first := r.session.replyTo(n.Number, a.m.identityUnder(n, inner[0].Bytes)); first != nil {
 		// A copy is owed its outcome. To propose it would prolong the session.
 		return Decision{Refusal: slices.Clone(first)}, false
 	}
