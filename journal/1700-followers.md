@@ -44,11 +44,14 @@ A proxy adds 40 ms each way. It has no loss and no TCP window to fill, so a real
 
 The second column includes a transfer and the checkpoint that confirms it, and the followers share the voters' cores and disk. So it is an upper bound on their cost, and does not show that there is none.
 
+With one follower, in three runs of 10 s at the same rate, the worst lag was 0.103 s with all 20 million keys, and 0.134 s with `metered` on five million.
+
 ## What went wrong
 
 - **A follower of a brand new cluster refused it as format 7** (one simulated seed in 2,000). Founders can take their cluster's name from a peer before they know its format. Only a member's word counts now.
 - **At first a follower believed any voter with the right name.** If all voters were put back to old disks and went on, it would have fetched their state over the only copy of what they had forgotten. Bulletins now carry the terms, and it stops and keeps its folder. It cannot tell once the voters have forgotten the term in which its base ends, after 256 elections.
 - **Its lag read zero while it loaded a fetched state,** since there is no Node then. The time at which it was last current now outlives the Node.
+- **One seed failed for a reason that seems not to be the followers'** (1316 of `-followers`, at 389b3ba8), and that is still open. Two processes ran with one voter's id through a long storm, and one stopped with "a very old copy", where the simulator expects only "superseded". Probably the other had taken the id on through more terms than the simulator's histories remember. Later changes have dealt the seeds anew.
 
 ## What a follower can make the voters do
 

@@ -75,7 +75,9 @@ func (s *storm) harassFollowers() {
 	if s.over {
 		return
 	}
-	pick(s.rand, s.pause, s.restartFollower, s.restartFollower, s.cutFollower, s.cutFollower, s.distanceFollower, s.stallFollower, s.askFollower)(pick(s.rand, s.followers...))
+	fault := pick(s.rand, s.pause, s.restartFollower, s.restartFollower, s.failDisk, s.corruptFollower,
+		s.cutFollower, s.cutFollower, s.distanceFollower, s.stallFollower, s.askFollower)
+	fault(pick(s.rand, s.followers...))
 	s.after(s.upTo(pick(s.rand, 50*ms, 500*ms)), s.harassFollowers)
 }
 
@@ -83,6 +85,15 @@ func (s *storm) restartFollower(m *machine) {
 	pick(s.rand, m.kill, m.crash, m.crash, m.wipe)()
 	s.tellLost(m)
 	s.after(s.upTo(pick(s.rand, 10*ms, time.Second)), m.start)
+}
+
+func (s *storm) corruptFollower(m *machine) {
+	if m.ready() {
+		m.kill()
+		m.disk.Corrupt(s.rand)
+		m.spoiled = true
+		m.start()
+	}
 }
 
 // harmFollowersLinks harms most of them, for a short or a long while.
