@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 )
 
@@ -127,6 +130,34 @@ func TestAStandbyTakesOverFromARegionThatIsGone(t *testing.T) {
 			h.kill()
 		}
 	}
+}
+
+func TestAClusterThatIsOnlyCutOffIsFencedOnceItIsReached(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old, standby := s.found("a")[0], s.hosts("x")
+	network := proxy.New(proxy.Config{Processes: 2, ReadAhead: 128})
+	defer network.Close()
+	way, err := network.Listen("127.0.0.1:0", 1, 0, old.peer)
+	s.must(err)
+	f := standby[0]
+	f.start(f.following(way), "follower0")
+	awaitReady(f)
+	network.Change(func(_, _ int, l *proxy.Link) { l.Cut, l.Resets = true, true })
+	f.process.Signal(syscall.SIGTERM)
+	s.must(f.process.Wait())
+	s.run("backup last.backup --salvage %s", f.name)
+	s.run("promote last.backup %s", f.as(standby))
+	startVoters(standby)
+	awaitReady(f)
+	knownbug.Expect(t, "A cluster whose followers have been promoted can go on answering.", func() error {
+		if old.client.Incr(t.Context(), "n").Err() == nil {
+			return errors.New("both clusters answer")
+		}
+		return nil
+	})
+	network.Change(func(_, _ int, l *proxy.Link) { l.Cut, l.Resets = false, false })
+	old.exitsWith("have been promoted")
 }
 
 func TestAFollowerAnswersNothingAndShowsItsLag(t *testing.T) {
