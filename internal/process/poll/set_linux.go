@@ -3,7 +3,6 @@ package poll
 import (
 	"cmp"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +12,10 @@ import (
 )
 
 const (
-	// A set with more connections than crowded lets their input gather for so long, or its thread would wake for each request.
-	crowded = 128
-	gather  = 2 * leastPace
+	// To wake a thread and refill its caches costs more than a request. So a set that has more connections than
+	// crowded, and has just served busyRound of them, lets requests and replies gather before its next round.
+	crowded, busyRound = 128, 6
+	gather             = 1500 * time.Microsecond
 	// noTask is the number in an event of the loop's bell.
 	noTask = -1
 )
@@ -138,9 +138,9 @@ func (s *set) ring() {
 
 func (s *set) hasWork() bool { return s.isDue.Load() || !s.line.isEmpty() || len(s.serving) > 0 }
 
-// look reports whether there were events. It holds the lock while it asks, or
+// look holds the lock while it asks, or
 // a number could get a new owner meanwhile, who would be closed for the last one's reset.
-func (s *set) look() bool {
+func (s *set) look() {
 	s.roll.Lock()
 	defer s.roll.Unlock()
 	// It takes every event, or a peer's could wait behind thousands of clients'.
@@ -153,7 +153,6 @@ func (s *set) look() bool {
 	if !more {
 		s.lookedAt = began
 	}
-	return seen > 0
 }
 
 func (s *set) notice(events []unix.EpollEvent) {
@@ -184,8 +183,8 @@ func (s *set) poll() []unix.EpollEvent {
 	return s.events[:n]
 }
 
-// lineUp puts the clients that have something to do in the line. Light links run at once.
-func (s *set) lineUp(at time.Duration) {
+// lineUp puts the clients that have something to do in the line. Light links run at once. It counts both.
+func (s *set) lineUp(at time.Duration) (count int) {
 	if s.isDue.Load() {
 		s.takeDue()
 	}
@@ -202,7 +201,8 @@ func (s *set) lineUp(at time.Duration) {
 		}
 	}
 	clear(s.serving)
-	s.serving = s.serving[:0]
+	count, s.serving = len(s.serving), s.serving[:0]
+	return count
 }
 
 func (s *set) takeDue() {
@@ -243,21 +243,24 @@ func (s *set) runLine(where place, until time.Duration) {
 // runAway is the set's own thread. It ends when the loop has time for the set again.
 func (s *set) runAway() {
 	loop, busy := s.system.loop, meter{began: now()}
+	var breath breath
 	for !loop.stopping.Load() {
-		hadInput, began := s.look(), now()
-		s.lineUp(began)
-		if s.runLine(away, began+slice); !s.line.isEmpty() {
-			runtime.Gosched() // with few threads, the loop may be waiting for this one
-			continue
+		began := now()
+		s.look()
+		served := s.lineUp(began)
+		for s.runLine(away, now()+slice); !s.line.isEmpty(); s.runLine(away, now()+slice) {
+			breath.take(breathWhenBusy)
+			s.look()
+			served += s.lineUp(now())
 		}
-		at := now()
+		at := breath.take(breathEvery)
 		if share, isKnown := busy.read(at); isKnown && s.system.load.takeOn(share) {
 			break
 		}
-		if hadInput && s.count.Load() > crowded {
-			s.wait(began+gather-at, -1)
+		if served >= busyRound && s.count.Load() > crowded {
+			pause(began + gather - at)
 		} else {
-			s.wait(s.system.vigil.interval(), s.fd)
+			s.sleep()
 		}
 		busy.idle += now() - at
 	}
@@ -265,12 +268,12 @@ func (s *set) runAway() {
 	loop.rouse()
 }
 
-// wait ends early for a task that is woken, or for input at the descriptor unless that is negative.
-func (s *set) wait(d time.Duration, fd int) {
+// sleep ends when there is input, or a task is woken.
+func (s *set) sleep() {
 	// Whoever leaves work after this finds sleeping set, and rings.
-	if s.sleeping.Store(true); d > 0 && !s.isDue.Load() {
-		waits := [...]unix.PollFd{{Fd: int32(s.bell), Events: unix.POLLIN}, {Fd: int32(fd), Events: unix.POLLIN}}
-		if await(waits[:], d); waits[0].Revents != 0 {
+	if s.sleeping.Store(true); !s.isDue.Load() {
+		waits := [...]unix.PollFd{{Fd: int32(s.bell), Events: unix.POLLIN}, {Fd: int32(s.fd), Events: unix.POLLIN}}
+		if await(waits[:], s.system.vigil.interval()); waits[0].Revents != 0 {
 			s.bell.silence()
 		}
 	}

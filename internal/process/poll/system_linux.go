@@ -20,6 +20,7 @@ type epoll struct {
 	alive, threads sync.WaitGroup
 	vigil          vigil
 	load           load
+	breath         breath
 
 	// home are the sets that the loop has looked at in this round, and waits their descriptors.
 	home  []*set
@@ -124,7 +125,7 @@ func (e *epoll) sendAway(s *set) {
 
 // sleep and rest go to the kernel, because Go's timers can be a millisecond late.
 func (e *epoll) sleep(d time.Duration) {
-	defer e.load.idledSince(now())
+	defer e.load.idledSince(e.breath.take(breathEvery))
 	await(e.waits, min(d, e.vigil.interval()))
 	e.hasSlept = true
 }
@@ -133,9 +134,8 @@ func (e *epoll) rest(d time.Duration) {
 	if !e.sets[0].line.isEmpty() {
 		return
 	}
-	defer e.load.idledSince(now())
-	timeout := unix.NsecToTimespec(int64(d))
-	unix.Nanosleep(&timeout, nil)
+	defer e.load.idledSince(e.breath.take(breathEvery))
+	pause(d)
 }
 
 // ring is never answered by a read: each write is an edge, and the count has 64 bits.

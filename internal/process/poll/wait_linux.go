@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -31,4 +32,32 @@ func peek(descriptors []unix.PollFd) {
 	for i := 0; errno != 0 && i < len(descriptors); i++ {
 		descriptors[i].Revents = unix.POLLIN
 	}
+}
+
+// pause sleeps through anything but a signal.
+func pause(d time.Duration) {
+	if timeout := unix.NsecToTimespec(int64(d)); d > 0 {
+		unix.Nanosleep(&timeout, nil)
+	}
+}
+
+const (
+	// Go takes a goroutine that has slept only in the kernel for 10 ms for one that has run so long. It takes its
+	// processor away, and then its monitor wakes every 20 µs for a while, which costs a tenth of a core.
+	breathEvery = 5 * time.Millisecond
+	// breathWhenBusy is for a thread that does not sleep, since with few threads the loop may be waiting for this one.
+	breathWhenBusy = 2 * slice
+)
+
+// breath is when a goroutine last let the others run.
+type breath time.Duration
+
+// take lets them if that was so long ago, and returns the time.
+func (b *breath) take(every time.Duration) time.Duration {
+	if at := now(); at-time.Duration(*b) < every {
+		return at
+	}
+	runtime.Gosched()
+	*b = breath(now())
+	return time.Duration(*b)
 }
