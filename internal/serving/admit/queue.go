@@ -2,6 +2,7 @@ package admit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -144,10 +145,10 @@ func (q *Queue) enqueue(s *Source, commands submit.Pack, a arrival) {
 	}
 	s.compact()
 	q.queuedAt = max(q.queuedAt, a.queuedAt)
-	if s.commands == nil && len(commands) > keptBytes {
-		s.commands = q.spares.borrow()
+	if s.arrivals == nil {
+		s.arrivals = q.spares.arrivals.pop()
 	}
-	s.commands = append(s.commands, commands...)
+	s.commands = append(q.spares.grow(s.commands, len(commands)), commands...)
 	a.end = len(s.commands)
 	s.arrivals = append(s.arrivals, a)
 	q.adjust(s, a.count, len(commands)+arrivalBytes, a.deep)
@@ -272,10 +273,9 @@ func (q *Queue) remove(s *Source, commands, bytes int) {
 	}
 	q.adjust(s, -commands, -bytes, a.deep)
 	if s.empty() {
-		s.commands, s.arrivals, s.taken, s.first = q.spares.empty(s.commands, q.config.Bytes), s.arrivals[:0], 0, 0
-		if cap(s.arrivals) > keptBytes/arrivalBytes {
-			s.arrivals = nil
-		}
+		q.spares.keep(s.commands, q.config.Bytes)
+		q.spares.arrivals.push(s.arrivals, allShortBytes/arrivalBytes)
+		s.commands, s.arrivals, s.taken, s.first = nil, nil, 0, 0
 	}
 }
 
@@ -414,10 +414,7 @@ func (q *Queue) Reply(s *Source, tag uint64, reply []byte) {
 	if len(s.replies) == 0 {
 		q.replied = append(q.replied, s)
 	}
-	if s.replies == nil {
-		s.replies = q.spares.borrow()
-	}
-	s.replies = s.replies.Append(tag, reply)
+	s.replies = q.spares.grow(s.replies, len(reply)+2*binary.MaxVarintLen32).Append(tag, reply)
 }
 
 // Deliver hands over the replies so far. They are valid until the queue's next call.
@@ -426,7 +423,8 @@ func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
 		if !s.closed {
 			deliver(s, s.replies)
 		}
-		s.replies = q.spares.empty(s.replies, q.config.Bytes)
+		q.spares.keep(s.replies, q.config.Bytes)
+		s.replies = nil
 	}
 	clear(q.replied)
 	q.replied = q.replied[:0]

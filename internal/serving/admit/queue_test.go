@@ -103,7 +103,7 @@ func TestIdleSourcesDoNotKeepTheirBursts(t *testing.T) {
 	}
 	q.RefuseAll(Overloaded)
 	q.Deliver(func(*Source, submit.Pack) {})
-	kept := q.spares.bytes
+	kept := q.spares.long.capacity + q.spares.short.capacity + q.spares.arrivals.capacity*arrivalBytes
 	for i := range sources {
 		kept += cap(sources[i].commands) + cap(sources[i].replies)
 	}
@@ -160,7 +160,7 @@ func TestAnIdleSourceDoesNotKeepItsLastQueue(t *testing.T) {
 	q.Submit(0, idle, packOf(1000, "a burst"), submit.Terms{})
 	q.RefuseAll(Overloaded)
 	q.Deliver(func(*Source, submit.Pack) {})
-	old, spareBytes := weak.Make(q), q.spares.bytes
+	old, spareBytes := weak.Make(q), q.spares.long.capacity+q.spares.short.capacity+q.spares.arrivals.capacity*arrivalBytes
 	if runtime.GC(); old.Value() != nil {
 		t.Errorf("the queue is still there, with %d spare bytes", spareBytes)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -113,41 +112,3 @@ type user struct {
 
 // longCalm is longer than any input waits.
 const longCalm = int64(time.Hour)
-
-// keptBytes is the largest buffer that an idle source keeps. There may be
-// thousands of sources, and each may once have had a burst.
-const keptBytes = 2 << 10
-
-// spares holds the larger buffers between uses, so that a busy source does not
-// allocate them again.
-type spares struct {
-	packs       []submit.Pack
-	bytes       int
-	givenBackAt time.Duration
-}
-
-func (s *spares) giveBack(now time.Duration) {
-	if now-s.givenBackAt >= timeouts.GiveBack {
-		*s = spares{givenBackAt: now}
-	}
-}
-
-// empty returns what a source keeps of a buffer that it has finished with.
-func (s *spares) empty(p submit.Pack, maxBytes int) submit.Pack {
-	if cap(p) <= keptBytes {
-		return p[:0]
-	}
-	if s.bytes+cap(p) <= maxBytes {
-		s.packs, s.bytes = append(s.packs, p[:0]), s.bytes+cap(p)
-	}
-	return nil
-}
-
-// borrow returns nil if there is none.
-func (s *spares) borrow() (p submit.Pack) {
-	if last := len(s.packs) - 1; last >= 0 {
-		p, s.packs[last] = s.packs[last], nil
-		s.packs, s.bytes = s.packs[:last], s.bytes-cap(p)
-	}
-	return p
-}
