@@ -19,13 +19,14 @@ import (
 
 var (
 	replayScale  = flag.Float64("replay.scale", 0.25, "the part of a workload's keys, and of its rate, that BenchmarkReplay has")
+	replayGiB    = flag.Float64("replay.gib", 3, "the memory for keys at the full scale; by default, about what a replica has")
 	replayWarmUp = flag.Int("replay.warm-up", 50, "seconds of the workload that come first, so that ids and holds end as fast as they are made")
 )
 
 // BenchmarkReplay gives a workload's commands to the parts of one replica that look inside them, as if
 // from four edges. It has no sockets and no log, and reports the time that each part takes for a command.
 func BenchmarkReplay(b *testing.B) {
-	for _, name := range []string{"metered", "norrland", "combined", "one-hot-key", "long-keys", "holds"} {
+	for _, name := range []string{"metered", "norrland", "combined", "one-hot-key", "long-keys", "holds", "sign-ins", "campaigns", "requests"} {
 		b.Run(name, func(b *testing.B) {
 			r := newReplay(b, name)
 			defer r.executor.Close()
@@ -37,6 +38,7 @@ func BenchmarkReplay(b *testing.B) {
 			for unit, total := range map[string]time.Duration{"describe": r.describing, "admit": r.admitting * proposers, "execute": r.executing} {
 				b.ReportMetric(float64(total)/float64(b.N*roundCommands), unit+"-ns")
 			}
+			b.ReportMetric(r.executor.Borrow().Fullness(), "fullness")
 			b.ReportMetric(0, "ns/op")
 		})
 	}
@@ -81,7 +83,7 @@ func newReplay(b *testing.B, name string) *replay {
 		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
-		Chunks: replica.Chunks, OffHeap: true, MaxMemoryBytes: int64(*replayScale * (6 << 30)),
+		Chunks: replica.Chunks, OffHeap: true, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
 		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
 	})
 	r.admission = m.NewAdmission(0, proposers)
