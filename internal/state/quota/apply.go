@@ -39,12 +39,13 @@ func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i
 func (m *Machine) ApplyBatches(batches []Batch) {
 	m.usage, m.jobs = m.config.Usage.Sheet(), m.jobs[:0]
 	m.plan.reset()
+	for i := range commandsAhead {
+		prefetchCommand(batches, i)
+	}
 	for b := range batches {
 		batch := &batches[b]
 		for i, c := range batch.Commands {
-			if i%groupCommands == 0 {
-				prefetchCommands(batch.Commands[i:])
-			}
+			prefetchCommand(batches[b:], i+commandsAhead)
 			if c.Kind() == command.KindClaims {
 				m.runGroup(batches) // so that replies keep their order
 				m.applyClaims(batch, i)
@@ -56,10 +57,18 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 	m.runGroup(batches)
 }
 
-// prefetchCommands asks for the next few, which were last read on another core.
-func prefetchCommands(cmds []command.Command) {
-	for _, c := range cmds[:min(len(cmds), groupCommands)] {
-		table.PrefetchBytes(c)
+// commandsAhead is how early a command's bytes are asked for. They were last read on another core.
+const commandsAhead = 6
+
+// prefetchCommand counts through the batches to the i-th command, if there is one.
+func prefetchCommand(batches []Batch, i int) {
+	for b := range batches {
+		commands := batches[b].Commands
+		if i < len(commands) {
+			table.PrefetchBytes(commands[i])
+			return
+		}
+		i -= len(commands)
 	}
 }
 

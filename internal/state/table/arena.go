@@ -101,6 +101,8 @@ func (a *arena) newPage() (first offset) {
 type slab struct {
 	last  offset // zero when empty
 	items int64
+	// lastPosition is that of the last item, if it is a record. Zero means that it has to be worked out.
+	lastPosition Position
 }
 
 // push adds an item to the slab and returns its place.
@@ -113,13 +115,13 @@ func (a *arena) push(s *slab, itemBytes int) offset {
 		a.setLink(first, s.last)
 		s.last = first
 	}
-	s.items++
+	s.items, s.lastPosition = s.items+1, 0
 	return s.last
 }
 
 // pop drops the slab's last item.
 func (a *arena) pop(s *slab, itemBytes int) {
-	s.items--
+	s.items, s.lastPosition = s.items-1, 0
 	if s.last&(a.pageBytes-1) != linkBytes {
 		s.last -= offset(itemBytes)
 		return

@@ -118,7 +118,7 @@ func groupSlots(groups []slotGroup, g slotGroup, maxDepth uint32) []slotGroup {
 
 // allocate finds a place for each record, and an empty segment for each group.
 func (t *Table) allocate(chunk int, b *Batch, groups []slotGroup) {
-	t.version++
+	t.forgetPlaces()
 	start := int32(0)
 	for i := range b.records {
 		r := &b.records[i]

@@ -2,25 +2,26 @@ package table
 
 import "unsafe"
 
-// A lookup waits for three things in turn: the directory, a slot and the record. So keys that are expected go
+// A lookup waits for four things in turn: the directory, its entry, a slot and the record. So keys that are expected go
 // through a pipeline. Each stage asks for what the next will read, a few keys later. The waits
 // then overlap with each other, and with whatever the caller does between two keys.
 type pipeline struct {
-	keys  [2 * recordLag]*Key
+	keys  [16]*Key
 	added uint
 }
 
-// A key's slot and its record are asked for when so many others have been added behind it.
-const slotLag, recordLag = 3, 8
+// A key's entry, its slot and its record are asked for when so many others have been added behind it.
+const entryLag, slotLag, recordLag = 2, 5, 11
 
 // Expect starts to bring in what finding the key will read. The key must stay as it is until FetchExpected.
 func (t *Table) Expect(k *Key) {
-	if d := &t.chunks[k.position.chunk()]; int(k.position.tag()>>(d.shift&31)) < len(d.entries) {
-		entry := unsafe.Pointer(&d.entries[k.position.tag()>>(d.shift&31)])
-		prefetch(entry, entry)
-	}
+	d := &t.chunks[k.position.chunk()]
+	prefetch(unsafe.Pointer(&d.entries), unsafe.Pointer(&d.shift))
 	p := &t.expected
 	*p.at(p.added) = k
+	if p.added >= entryLag {
+		t.prefetchEntry(*p.at(p.added - entryLag))
+	}
 	if p.added >= slotLag {
 		t.prefetchSlot(*p.at(p.added - slotLag))
 	}
@@ -33,6 +34,9 @@ func (t *Table) Expect(k *Key) {
 // FetchExpected takes the last keys through the pipeline.
 func (t *Table) FetchExpected() {
 	p := &t.expected
+	for i := p.added - min(p.added, entryLag); i < p.added; i++ {
+		t.prefetchEntry(*p.at(i))
+	}
 	for i := p.added - min(p.added, slotLag); i < p.added; i++ {
 		t.prefetchSlot(*p.at(i))
 	}
@@ -43,6 +47,13 @@ func (t *Table) FetchExpected() {
 }
 
 func (p *pipeline) at(i uint) **Key { return &p.keys[i%uint(len(p.keys))] }
+
+func (t *Table) prefetchEntry(k *Key) {
+	if d := &t.chunks[k.position.chunk()]; int(k.position.tag()>>(d.shift&31)) < len(d.entries) {
+		entry := unsafe.Pointer(&d.entries[k.position.tag()>>(d.shift&31)])
+		prefetch(entry, entry)
+	}
+}
 
 func (t *Table) prefetchSlot(k *Key) {
 	const typicalProbeBytes = 3 * 8
@@ -62,9 +73,21 @@ func (t *Table) prefetchRecord(k *Key) {
 	}
 }
 
-// prefetchChecks asks for what it takes to be sure that a key is absent.
+// expectMove asks for the slot of a slab's last record, which the next Delete will change, and for the record before it.
+func (t *Table) expectMove(s *slab, itemBytes int) {
+	if s.last == 0 {
+		return
+	}
+	position := t.lastPosition(s)
+	if segment := t.segmentOffset(position); segment != 0 {
+		t.prefetchChecks(segment, home(position.tag()))
+	}
+	t.prefetch(s.last-min(s.last, offset(itemBytes)), itemBytes)
+}
+
+// prefetchChecks asks for what it takes to change a slot, or to be sure that a key is absent.
 func (t *Table) prefetchChecks(segment offset, slot int) {
-	t.prefetch(segment, int(slotsBegin))
+	t.prefetch(segment, int(unsafe.Offsetof(t.segment(0).rowChecks))+(slot/rowSlots+1)*4)
 	t.prefetch(slotOffset(segment, slot-slot%rowSlots), rowSlots*8)
 }
 

@@ -53,7 +53,7 @@ func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)
 	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), sweepRecords, false)
 	for i, s := range slots {
 		if i+lookahead < len(slots) {
-			t.prefetch(slots[i+lookahead].offset(), cacheLineBytes)
+			t.prefetch(slots[i+lookahead].offset(), typicalRecordBytes)
 		}
 		r := t.record(s.offset())
 		visit(r.space(), r.name(), r.value())

@@ -21,6 +21,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 )
@@ -58,15 +59,17 @@ type Table struct {
 	spilled  int64 // slots, in all chunks
 	hashKeys [Spaces]keyed.Key
 	shift    uint // from a hash to a Position
-	// version counts the changes that may move a record or a slot.
-	version  uint64
-	usage    [Spaces]Usage
-	crowding crowding
-	filling  filling
-	watcher  Watcher
-	expected pipeline
+	// version counts the records that have come and gone, and movedAt is what it was when one last moved or went.
+	version, movedAt uint64
+	usage            [Spaces]Usage
+	crowding         crowding
+	filling          filling
+	watcher          Watcher
+	expected         pipeline
 	// page is the memory of what slotsFrom last returned.
 	page []slot
+	// fresh is where Put makes a record.
+	fresh []byte
 	// spareLoan saves an allocation on the heap.
 	spareLoan Loan
 }
@@ -84,7 +87,7 @@ func New(config Config) *Table {
 		slabs:   newSlabs(config),
 		chunks:  make([]directory, config.Chunks),
 		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
-		version: 1,
+		version: 1, movedAt: 1,
 	}
 }
 
@@ -95,7 +98,7 @@ func (t *Table) Clear() {
 	t.crowding.reset()
 	clear(t.slabs.small)
 	clear(t.slabs.large[:])
-	t.version++
+	t.forgetPlaces()
 }
 
 // SetHashKeys chooses each space's hash function. They can change only while the table is empty.
@@ -192,14 +195,22 @@ func (t *Table) Put(k *Key, value []byte) {
 		}
 		t.Delete(k)
 	}
-	t.version++
-	class := recordClass(k.Name, len(value))
-	at := t.push(t.slabs.of(class, k.Chunk()), classBytes(class))
-	t.insert(k.position, at)
-	r := record(t.memory[at:])
+	// Sealing it in its place would wait for that memory.
+	size := recordBytes(len(k.Name), len(value))
+	t.fresh = slices.Grow(t.fresh[:0], size)
+	r := record(t.fresh[:size])
 	r.init(k.space, k.Name, len(value))
 	copy(r.value(), value)
 	r.seal()
+	class := recordClass(k.Name, len(value))
+	s := t.slabs.of(class, k.Chunk())
+	at := t.push(s, classBytes(class))
+	s.lastPosition = k.position
+	t.insert(k.position, at)
+	copy(t.memory[at:], r)
+	if t.version++; t.warmer == nil {
+		t.forgetPlaces() // on the heap, all memory may have moved
+	}
 	t.count(k.Chunk(), r, 1)
 	t.tell(k, r, 1)
 }
@@ -216,25 +227,25 @@ func (t *Table) Delete(k *Key) {
 	if !t.locate(k) {
 		return
 	}
-	t.version++
+	t.forgetPlaces()
 	hole := k.slot.offset()
-	r := t.record(hole)
+	r := record(t.memory[hole:]) // checked when it was found
 	class := classOf(r.bytes())
 	t.count(k.Chunk(), r, -1)
 	t.tell(k, r, -1)
 	t.remove(k.position, hole)
 	s := t.slabs.of(class, k.Chunk())
 	if s.last != hole {
-		t.move(s.last, hole)
+		t.moveLast(s, hole)
 	}
 	record(t.memory[s.last:]).void()
 	t.pop(s, classBytes(class))
+	t.expectMove(s, classBytes(class))
 }
 
-// move puts a record in another place and tells the index.
-func (t *Table) move(from, to offset) {
-	r := t.record(from)
-	position := t.position(r.space(), r.name())
+// moveLast puts a slab's last record in another place and tells the index.
+func (t *Table) moveLast(s *slab, to offset) {
+	from, r, position := s.last, t.record(s.last), t.lastPosition(s)
 	if d := &t.chunks[position.chunk()]; t.unspill(d, newSlot(position.tag(), from)) {
 		t.spill(d, newSlot(position.tag(), to))
 	} else {
@@ -242,6 +253,20 @@ func (t *Table) move(from, to offset) {
 		segment.set(segment.indexOf(position.tag(), from), newSlot(position.tag(), to))
 	}
 	copy(t.memory[to:], r[:r.bytes()])
+}
+
+func (t *Table) lastPosition(s *slab) Position {
+	if s.lastPosition == 0 {
+		r := t.record(s.last)
+		s.lastPosition = t.position(r.space(), r.name())
+	}
+	return s.lastPosition
+}
+
+// forgetPlaces makes every Key search again.
+func (t *Table) forgetPlaces() {
+	t.version++
+	t.movedAt = t.version
 }
 
 func (t *Table) count(chunk int, r record, sign int64) {
@@ -260,7 +285,7 @@ func (t *Table) tell(k *Key, r record, sign int64) {
 
 // locate brings k's memory of its place up to date, and reports whether it is present.
 func (t *Table) locate(k *Key) bool {
-	if k.version != t.version {
+	if k.version < t.movedAt || k.slot == 0 && k.version != t.version {
 		t.search(k)
 	}
 	return k.slot != 0
@@ -268,7 +293,7 @@ func (t *Table) locate(k *Key) bool {
 
 func (t *Table) search(k *Key) {
 	k.version, k.slot = t.version, 0
-	if k.likelyAt == t.version && t.foundIn(k.likely, k) {
+	if k.likelyAt >= t.movedAt && t.foundIn(k.likely, k) {
 		return
 	}
 	segment, tag := t.segmentOffset(k.position), k.position.tag()

@@ -50,8 +50,9 @@ func (t *Table) gather(from Position, space *gathered) (records []offset, next P
 }
 
 const (
-	lookahead      = 12
-	cacheLineBytes = 64
+	lookahead          = 12
+	cacheLineBytes     = 64
+	typicalRecordBytes = 96
 )
 
 func (t *Table) prefetchAhead(records []offset, i int) {
