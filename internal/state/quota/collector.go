@@ -90,7 +90,7 @@ func (s *collector) isGarbage(space table.Space, b []byte) bool {
 	}
 	var v value
 	v.decode(b)
-	return v.deadline() <= s.clock || s.deadlines.earliest(v.holds.root) <= s.clock
+	return v.deadline() <= s.clock || v.holds.soonest <= s.clock && s.deadlines.earliest(v.holds.root) <= s.clock
 }
 
 // reclaim deletes a record that has ended, or gives a counter its lapsed holds back.

@@ -24,19 +24,20 @@ type node struct {
 	left, right nodeID
 	count       uint32 // of the subtree's holds
 	holds       uint32 // in a node that is dropped or free, the next such instead
+	priority    uint32
 	check       uint32 // see seal
 }
 
-// priority is a keyed hash, so that no choice of deadlines can unbalance a tree.
-func (t *deadlineTrees) priority(id nodeID) uint64 {
-	var deadline [8]byte
-	le.PutUint64(deadline[:], uint64(t.node(id).deadline))
-	return t.key.Sum(deadline[:])
+// priorityOf is a keyed hash, so that no choice of deadlines can unbalance a tree.
+func (t *deadlineTrees) priorityOf(deadline command.Time) uint32 {
+	var spelled [8]byte
+	le.PutUint64(spelled[:], uint64(deadline))
+	return uint32(t.key.Sum(spelled[:]) >> 32)
 }
 
 // rises reports whether a child belongs above its parent. Only the node that was just added can.
 func (t *deadlineTrees) rises(child, parent nodeID, added command.Time) bool {
-	return t.unchecked(child).deadline == added && t.priority(child) > t.priority(parent)
+	return t.unchecked(child).deadline == added && t.unchecked(child).priority > t.unchecked(parent).priority
 }
 
 func (t *deadlineTrees) sum(id nodeID) Int128 {
@@ -61,7 +62,7 @@ func (t *deadlineTrees) add(root nodeID, deadline command.Time, amount int64) no
 // insert is add for several holds that end together.
 func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128, holds uint32) nodeID {
 	if id == 0 {
-		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, count: holds, holds: holds})
+		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, count: holds, holds: holds, priority: t.priorityOf(deadline)})
 	}
 	n := t.node(id)
 	n.sum, n.count = n.sum.plus(amount), n.count+holds
@@ -125,7 +126,7 @@ func (t *deadlineTrees) join(early, late nodeID) nodeID {
 		return max(early, late)
 	}
 	e, l := t.node(early), t.node(late)
-	if t.priority(early) > t.priority(late) {
+	if e.priority > l.priority {
 		e.sum, e.count = e.sum.plus(l.sum), e.count+l.count
 		e.right = t.join(e.right, late)
 		t.seal(early)

@@ -177,7 +177,7 @@ func (d *Draft) summarizeHolds(from *Machine, v *value) {
 		root = d.m.deadlines.insert(root, d.loadedAt, ending, 1)
 	}
 	v.balance = v.balance.plus(past)
-	v.holds.shrinkTo(root)
+	d.m.deadlines.install(&v.holds, root)
 }
 
 // loadHold copies a tombstone, or an open hold, which then leaves the node that stands for the others.
@@ -190,7 +190,7 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	case open:
 		d.m.putHold(&key, h)
 		others := d.m.deadlines.remove(c.holds.root, command.Never, 0)
-		c.holds.root = d.m.deadlines.add(others, h.deadline, h.amount)
+		d.m.deadlines.install(&c.holds, d.m.deadlines.add(others, h.deadline, h.amount))
 		d.m.put(&c)
 	case h.isClosed(from.clock):
 		d.m.putHold(&key, h)

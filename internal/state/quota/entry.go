@@ -150,73 +150,77 @@ func (e *Entry) Append(dst []byte) []byte {
 		}
 		return endValue(dst, start)
 	}
-	return e.appendKey(dst)
+	v := e.keyValue()
+	v.holds.latest = e.Deadline
+	return v.appendEntry(dst, e.Key, e.Balance)
 }
 
 // timeMarked is a bit that no time uses. In an entry it stands for Marked.
 const timeMarked = 1 << 63
 
-func (e *Entry) appendKey(dst []byte) []byte {
-	if e.Kind.IsOpaque() {
-		return e.appendOpaque(dst)
+// appendEntry takes the balance that the Entry has.
+func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
+	if v.kind.IsOpaque() {
+		return v.appendOpaque(dst, key)
 	}
-	dst = append(appendName(dst, spaceKeys, e.Key), 0, 0)
-	start, tag := len(dst)-1, byte(e.Kind)
-	if e.Marked {
-		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time)|timeMarked)
-	} else if e.Time != 0 {
-		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(e.Time))
+	dst = append(appendName(dst, spaceKeys, key), 0, 0)
+	start, tag := len(dst)-1, byte(v.kind)
+	if v.marked {
+		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(v.last)|timeMarked)
+	} else if v.last != 0 {
+		tag, dst = tag|tagTime, le.AppendUint64(dst, uint64(v.last))
 	}
-	switch e.Kind {
+	switch v.kind {
 	case EntryNothing:
-		if e.Marked {
-			dst = le.AppendUint64(dst, uint64(e.Deadline))
+		if v.marked {
+			dst = le.AppendUint64(dst, uint64(v.markEnds))
 		}
 	case EntryBucket, EntryWindow:
-		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(e.Deadline)), uint64(e.Amount))
-		if e.Worth != 0 {
-			dst = le.AppendUint64(dst, uint64(e.Worth))[:len(dst)+worthBytes]
+		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount))
+		if v.worth != 0 {
+			dst = le.AppendUint64(dst, uint64(v.worth))[:len(dst)+worthBytes]
 		}
 	case EntryCounter:
-		if e.ExpiresMs != 0 {
-			tag, dst = tag|tagExpires, le.AppendUint64(dst, uint64(e.ExpiresMs))
+		if v.expiresMs != 0 {
+			tag, dst = tag|tagExpires, le.AppendUint64(dst, uint64(v.expiresMs))
 		}
-		if e.Generation != 0 {
-			tag, dst = tag|tagHolds, le.AppendUint64(le.AppendUint64(dst, e.Generation), uint64(e.Deadline))
+		if v.holds.generation != 0 {
+			tag, dst = tag|tagHolds, le.AppendUint64(le.AppendUint64(dst, v.holds.generation), uint64(v.holds.latest))
 		}
-		if n, fits := e.Balance.Int64(); fits {
+		if n, fits := balance.Int64(); fits {
 			dst = binary.AppendVarint(dst, n)
 		} else {
-			tag, dst = tag|tagWide, le.AppendUint64(le.AppendUint64(dst, e.Balance.lo), uint64(e.Balance.hi))
+			tag, dst = tag|tagWide, le.AppendUint64(le.AppendUint64(dst, balance.lo), uint64(balance.hi))
 		}
 	}
 	dst[start] = tag
 	return endValue(dst, start)
 }
 
-func (e *Entry) appendOpaque(dst []byte) []byte {
+func (v *value) appendOpaque(dst, key []byte) []byte {
 	var space [1 + 8 + 8]byte
-	head := append(space[:0], byte(e.Kind))
-	if e.Time != 0 {
-		head[0], head = head[0]|tagTime, le.AppendUint64(head, uint64(e.Time))
+	head := append(space[:0], byte(v.kind))
+	if v.last != 0 {
+		head[0], head = head[0]|tagTime, le.AppendUint64(head, uint64(v.last))
 	}
-	if e.ExpiresMs != 0 {
-		head[0], head = head[0]|tagExpires, le.AppendUint64(head, uint64(e.ExpiresMs))
+	if v.expiresMs != 0 {
+		head[0], head = head[0]|tagExpires, le.AppendUint64(head, uint64(v.expiresMs))
 	}
-	dst = binary.AppendUvarint(appendName(dst, spaceKeys, e.Key), uint64(len(head)+len(e.Data)))
-	return append(append(dst, head...), e.Data...)
+	dst = binary.AppendUvarint(appendName(dst, spaceKeys, key), uint64(len(head)+len(v.data)))
+	return append(append(dst, head...), v.data...)
 }
 
 // appendKeyEntry encodes a value as the table has it.
 func (ks *keyspace) appendKeyEntry(dst, key []byte, v *value) []byte {
-	e := Entry{Kind: v.kind, Key: key, Marked: v.marked, Time: v.last, Deadline: max(v.ends, v.markEnds), Balance: v.balance, ExpiresMs: v.expiresMs, Amount: v.amount, Worth: v.worth, Data: v.data}
-	if root := v.holds.root; root != 0 {
-		e.Generation, e.Deadline, e.Balance = v.holds.generation, ks.deadlines.latest(root), v.balance.plus(ks.deadlines.sum(root))
-	}
 	if v.kind == EntryNothing && v.deadline() <= ks.clock {
 		return append(appendName(dst, spaceKeys, key), 0)
 	}
-	return e.appendKey(dst)
+	return v.appendEntry(dst, key, ks.balanceWithHolds(v))
+}
+
+// balanceWithHolds is what a counter would have if all its holds lapsed.
+func (ks *keyspace) balanceWithHolds(v *value) Int128 {
+	return v.balance.plus(ks.deadlines.sum(v.holds.root))
 }
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.

@@ -18,6 +18,8 @@ type holdSet struct {
 	// every replica.
 	generation uint64
 	root       nodeID // the amounts by deadline; zero if there are no holds
+	// latest is the last deadline in the tree, and none comes before soonest. So most commands need not look at it.
+	soonest, latest command.Time
 }
 
 // hold is the value of a hold's record, which may be a tombstone: see closed.go.
@@ -128,7 +130,7 @@ func (e *evaluator) addHold(op *command.Op, c *cell, deadline command.Time, amou
 	key, h := e.holdKeyOf(op), hold{deadline, amount, c.holds.generation}
 	e.writeHold(key, h)
 	e.opened = append(e.opened, openedHold{op.Key, op.Hold})
-	c.holds.root = e.deadlines.add(c.holds.root, h.deadline, h.amount)
+	e.deadlines.enter(&c.holds, h)
 }
 
 func (e *evaluator) settle(op *command.Op, c *cell) {
@@ -146,7 +148,7 @@ func (e *evaluator) settle(op *command.Op, c *cell) {
 		e.closeHold(key, c.now)
 		c.change()
 		c.balance = balance
-		c.holds.shrinkTo(e.deadlines.remove(c.holds.root, h.deadline, h.amount))
+		e.deadlines.leave(&c.holds, h)
 	}
 	e.out = command.AppendInts(e.out, oneIf(open), int64(balance.lo))
 }
@@ -161,15 +163,21 @@ func (rec *recorder) closeHold(key *table.Key, now command.Time) {
 
 // lapseHolds gives back the holds that end by the given time.
 func (ks *keyspace) lapseHolds(c *cell, at command.Time) {
+	if at < c.holds.soonest {
+		return
+	}
 	root, lapsed := ks.deadlines.cut(c.holds.root, at)
 	c.balance = c.balance.plus(lapsed)
-	c.holds.shrinkTo(root)
+	ks.deadlines.install(&c.holds, root)
 }
 
 // lookAtHolds is lapseHolds for a read, which changes nothing outside the
 // cell. It reports false if an amount comes back between the agreed clock and
 // the read's time. Writes have already lapsed what ended by the key's own time.
 func (ks *keyspace) lookAtHolds(c *cell) (steady bool) {
+	if c.now < c.holds.soonest {
+		return true
+	}
 	lapsed := ks.deadlines.sumUpTo(c.holds.root, ks.clock)
 	c.balance = c.balance.plus(lapsed)
 	return ks.deadlines.sumUpTo(c.holds.root, c.now) == lapsed
@@ -191,7 +199,7 @@ func (e *evaluator) dropHolds(c *cell) {
 		return
 	}
 	e.deadlines.free(c.holds.root)
-	c.holds.shrinkTo(0)
+	c.holds = holdSet{}
 	others := e.opened[:0]
 	for _, h := range e.opened {
 		if !bytes.Equal(h.key, c.key.Name) {
@@ -206,9 +214,24 @@ func (e *evaluator) dropHolds(c *cell) {
 	e.opened = others
 }
 
-// shrinkTo installs what is left of the set's tree.
-func (s *holdSet) shrinkTo(root nodeID) {
-	if s.root = root; root == 0 {
+// install gives a set another tree, which may be empty.
+func (t *deadlineTrees) install(s *holdSet, root nodeID) {
+	if s.root, s.soonest, s.latest = root, t.earliest(root), t.latest(root); root == 0 {
 		*s = holdSet{}
+	}
+}
+
+// enter adds a hold to a set.
+func (t *deadlineTrees) enter(s *holdSet, h hold) {
+	if s.root == 0 || h.deadline < s.soonest {
+		s.soonest = h.deadline
+	}
+	s.root, s.latest = t.add(s.root, h.deadline, h.amount), max(s.latest, h.deadline)
+}
+
+// leave takes an open hold out of its set.
+func (t *deadlineTrees) leave(s *holdSet, h hold) {
+	if s.root = t.remove(s.root, h.deadline, h.amount); h.deadline == s.latest {
+		t.install(s, s.root)
 	}
 }

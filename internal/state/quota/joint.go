@@ -236,7 +236,7 @@ func (j *jointHold) raiseBudget(i int) {
 	}
 	c.change()
 	if e.addHold(op, c, end, amount); old.deadline != 0 {
-		c.holds.root = e.deadlines.remove(c.holds.root, old.deadline, old.amount)
+		e.deadlines.leave(&c.holds, old)
 	}
 }
 
@@ -281,7 +281,7 @@ func (j *jointHold) closeBudget(i int) {
 	if h.deadline == 0 {
 		return
 	}
-	c.holds.shrinkTo(e.deadlines.remove(c.holds.root, h.deadline, h.amount))
+	e.deadlines.leave(&c.holds, h)
 	if key := e.holdKeyOf(op); j.end != 0 {
 		e.remove(spaceHolds, key) // the receipt keeps late tries out
 	} else {

@@ -151,6 +151,7 @@ func (m *Machine) loadHold(e *Entry) {
 	if c.holds.root == 0 {
 		m.loader.bareSets--
 	}
-	c.holds.root, c.balance = m.deadlines.add(c.holds.root, h.deadline, h.amount), c.balance.minus(wide(h.amount))
+	m.deadlines.enter(&c.holds, h)
+	c.balance = c.balance.minus(wide(h.amount))
 	m.put(&c)
 }

@@ -57,6 +57,8 @@ func (p *nodePool) block(i int) *nodeBlock {
 const (
 	nodeBytes  = int64(unsafe.Sizeof(node{}))
 	blockNodes = nodeID(table.LoanBytes / nodeBytes)
+	// A loan ends with its page. So do the nodes, and each then has a cache line to itself.
+	firstNodeAt = table.LoanBytes % nodeBytes
 )
 
 // node returns one that is as it was sealed.
@@ -76,7 +78,7 @@ func (p *nodePool) seal(id nodeID) {
 
 func (n *node) checkAt(id nodeID) uint32 {
 	check := table.CheckOfWords(n.amount.lo, uint64(n.amount.hi), n.holds)
-	check = table.CheckOfWords(uint64(n.count), 0, check)
+	check = table.CheckOfWords(uint64(n.count), uint64(n.priority), check)
 	check = table.CheckOfWords(n.sum.lo, uint64(n.sum.hi), check)
 	return table.CheckOfWords(uint64(n.deadline), uint64(n.left)<<32|uint64(n.right), check) + uint32(id)
 }
@@ -91,7 +93,7 @@ func (p *nodePool) push(stack *nodeID, id nodeID) {
 
 func (p *nodePool) unchecked(id nodeID) *node {
 	page := p.blocks[id.block()].loan.Bytes
-	return &(*[blockNodes]node)(unsafe.Pointer(page))[(id-1)%blockNodes]
+	return &(*[blockNodes]node)(unsafe.Pointer(&page[firstNodeAt]))[(id-1)%blockNodes]
 }
 
 // bytes leaves out the rest of one started page, which is among the table's fixed bytes.

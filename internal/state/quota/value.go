@@ -74,7 +74,7 @@ const (
 
 	plainValueBytes = 1 + 8 + 8
 	maxValueBytes   = plainValueBytes + 8 + 8 // leaving out holdSetBytes, which holds pay for
-	holdSetBytes    = 8 + 4
+	holdSetBytes    = 8 + 4 + 8 + 8
 )
 
 // A packed counter has a balance of up to 137 billion either way, and expires
@@ -189,6 +189,8 @@ func (v *value) encode(b []byte, tag byte) {
 	if tag&tagHolds != 0 {
 		le.PutUint64(b, v.holds.generation)
 		le.PutUint32(b[8:], uint32(v.holds.root))
+		le.PutUint64(b[12:], uint64(v.holds.soonest))
+		le.PutUint64(b[20:], uint64(v.holds.latest))
 	}
 }
 
@@ -228,6 +230,6 @@ func (v *value) decode(b []byte) {
 		v.expiresMs, b = int64(le.Uint64(b)), b[8:]
 	}
 	if tag&tagHolds != 0 {
-		v.holds = holdSet{generation: le.Uint64(b), root: nodeID(le.Uint32(b[8:]))}
+		v.holds = holdSet{le.Uint64(b), nodeID(le.Uint32(b[8:])), command.Time(le.Uint64(b[12:])), command.Time(le.Uint64(b[20:]))}
 	}
 }

@@ -28,11 +28,11 @@ func (rec *recorder) sumWrite(key *table.Key, v *value) {
 	if v.kind == EntryNothing {
 		return
 	}
-	balance := v.balance
-	if v.holds.root != 0 {
-		balance = balance.plus(rec.deadlines.sum(v.holds.root))
+	sum := rec.balanceWithHolds(v).lo + uint64(v.amount)
+	if len(v.data) > 0 {
+		sum += uint64(crc32.Checksum(v.data, castagnoli))
 	}
-	rec.writes.add(key.Name, balance.lo+uint64(v.amount)+uint64(crc32.Checksum(v.data, castagnoli)))
+	rec.writes.add(key.Name, sum)
 }
 
 // add multiplies by an odd number, so that a difference in the value always makes one in the sum.
