@@ -19,8 +19,8 @@ type collector struct {
 	garbage []byte
 	// holds have not lapsed, but their keys may have dropped them. Those are looked up
 	// together, so that the cache misses overlap.
-	holds  []sweptHold
-	owners [32]table.Key
+	holds []sweptHold
+	keys  [32]table.Key
 }
 
 // sweptHold points into the table.
@@ -54,20 +54,20 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 
 // visitHolds notes those that were dropped, and moves the nodes of the others together.
 func (s *collector) visitHolds() {
-	for holds := range slices.Chunk(s.holds, len(s.owners)) {
+	for holds := range slices.Chunk(s.holds, len(s.keys)) {
 		for i, h := range holds {
 			key, _ := splitHoldName(h.name)
-			s.table.Hash(&s.owners[i], spaceKeys, key)
-			s.table.Expect(&s.owners[i])
+			s.table.Hash(&s.keys[i], spaceKeys, key)
+			s.table.Expect(&s.keys[i])
 		}
 		s.table.FetchExpected()
 		for i, h := range holds {
 			var owner value
-			if owner.decode(s.table.Get(&s.owners[i])); !owner.owns(h.hold, s.clock) {
+			if owner.decode(s.table.Get(&s.keys[i])); !owner.owns(h.hold, s.clock) {
 				s.add(spaceHolds, h.name)
 			} else if s.deadlines.scattered() {
 				owner.holds.root = s.deadlines.gather(owner.holds.root, h.deadline)
-				s.putValue(&s.owners[i], &owner) // of the same size, so no record moves
+				s.putValue(&s.keys[i], &owner) // of the same size, so no record moves
 			}
 		}
 	}

@@ -44,6 +44,9 @@ func (ks *keyspace) putHold(key *table.Key, h hold) {
 	le.PutUint64(b[8:], uint64(h.amount))
 	le.PutUint64(b[16:], h.generation)
 	ks.table.Put(key, b)
+	if h.isTombstone() { // an open hold seldom lives to its end
+		ks.expectEnd(key, h.deadline)
+	}
 }
 
 // writeHold is putHold for a command, whose changes a checkpoint must hear of.

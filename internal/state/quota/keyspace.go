@@ -21,6 +21,7 @@ type keyspace struct {
 	// Derived, and different from replica to replica.
 	deadlines   deadlineTrees
 	removedKeys int64 // records of EntryNothing
+	expiries    expiries
 	census
 
 	// Scratch space.
@@ -35,5 +36,6 @@ func newKeyspace(config Config) keyspace {
 	return keyspace{
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
+		expiries: expiries{bySecond: map[int64]*[]table.Position{}},
 	}
 }

@@ -33,6 +33,9 @@ func (ks *keyspace) putRemembered(key *table.Key, first remembered) {
 	b := ks.spaceToEncode(rememberedBytes + len(first.reply))
 	first.encode(b)
 	ks.table.Put(key, b)
+	if !first.isOpenHold() {
+		ks.expectEnd(key, first.deadline.Plus(idGrace))
+	}
 }
 
 func (first remembered) encode(b []byte) {

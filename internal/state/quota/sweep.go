@@ -21,6 +21,7 @@ type sweeper struct {
 // keepPace sweeps as far as the growth since the last call requires.
 func (m *Machine) keepPace() {
 	s := &m.sweeper
+	s.records.keepAheadOfExpiries()
 	if grown := s.records.pace.charge(m.recordsFootprint(), m.roomInUse()); grown.MemoryBytes > 0 {
 		s.records.sweepNodes(1 + int(grown.MemoryBytes/nodeBytes))
 		m.sweepIfOutrun()
@@ -82,7 +83,7 @@ func (m *Machine) Sweep() (more bool) {
 		s.resting = max(visited, 2*m.config.Chunks)
 	}
 	// The table is walked in hash order, so these records are a fair sample of it.
-	rich := reclaimed*10 > visited || reclaimed > 0 && m.recordsFootprint().partOf(m.roomInUse()) > 0.9
+	rich := reclaimed*10 > visited || reclaimed > 0 && m.isNearlyFull()
 	if rich {
 		s.resting = 0
 	}
@@ -90,10 +91,14 @@ func (m *Machine) Sweep() (more bool) {
 		work += 1 + m.sweepSessions()
 	}
 	s.records.sweepNodes(stepRecords)
+	expiring := true
+	for work := 0; work < stepRecords && expiring; work += len(s.records.keys) {
+		expiring = s.records.deleteExpired()
+	}
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
-	return rich || m.deadlines.dropped != 0
+	return rich || expiring && m.isNearlyFull() || m.deadlines.dropped != 0
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
@@ -102,3 +107,5 @@ func (m *Machine) SweepAll() {
 	m.sweepWhatIsOwed()
 	m.sweeper.records.sweepNodes(int(m.deadlines.nodes))
 }
+
+func (ks *keyspace) isNearlyFull() bool { return ks.recordsFootprint().partOf(ks.roomInUse()) > 0.9 }

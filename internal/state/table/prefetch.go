@@ -1,6 +1,9 @@
 package table
 
-import "unsafe"
+import (
+	"cmp"
+	"unsafe"
+)
 
 // A lookup waits for four things in turn: the directory, its entry, a slot and the record. So keys that are expected go
 // through a pipeline. Each stage asks for what the next will read, a few keys later. The waits
@@ -29,6 +32,12 @@ func (t *Table) Expect(k *Key) {
 		t.prefetchRecord(*p.at(p.added - recordLag))
 	}
 	p.added++
+}
+
+// ExpectAt is Hash and Expect for a record that is likely to be deleted, and of which only the position is known.
+func (t *Table) ExpectAt(k *Key, at Position) {
+	*k = Key{position: at}
+	t.Expect(k)
 }
 
 // FetchExpected takes the last keys through the pipeline.
@@ -63,12 +72,13 @@ func (t *Table) prefetchSlot(k *Key) {
 }
 
 func (t *Table) prefetchRecord(k *Key) {
-	const typicalValueBytes = 33
+	const typicalNameBytes, typicalValueBytes = 48, 33
 	segment := t.segmentOffset(k.position)
-	if k.likely = t.likelySlot(segment, k.position.tag()); k.likely != 0 {
+	if k.likely, k.likelyAt = t.likelySlot(segment, k.position.tag()), 0; k.likely != 0 {
 		k.likelyAt = t.version
-		t.prefetch(k.likely.offset(), headerBytes+len(k.Name)+typicalValueBytes)
-	} else if k.likelyAt = 0; segment != 0 {
+		t.prefetch(k.likely.offset(), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
+	}
+	if segment != 0 && (k.likely == 0 || k.Name == nil) {
 		t.prefetchChecks(segment, home(k.position.tag()))
 	}
 }

@@ -177,6 +177,17 @@ func (t *Table) Get(k *Key) []byte {
 	return k.value
 }
 
+// GetAt is Get for a key from ExpectAt. It finds some record of that position, though it may miss one that has spilled.
+// The key then stands for that record, for a Delete that follows at once.
+func (t *Table) GetAt(k *Key) (Space, []byte) {
+	if k.slot = t.likelySlot(t.segmentOffset(k.position), k.position.tag()); k.slot == 0 {
+		return 0, nil
+	}
+	r := t.record(k.slot.offset())
+	k.version = t.version
+	return r.space(), r.value()
+}
+
 // CheckWhole checks all of the key's value, if it has one.
 func (t *Table) CheckWhole(k *Key) {
 	if t.locate(k) {

@@ -1,0 +1,54 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func TestIDsAndTombstonesThatTakeThePlaceOfOthersDriveNoLap(t *testing.T) {
+	const perSecond = 200
+	m := NewMachine(Config{Chunks: 16, MaxMemoryBytes: 16 << 20})
+	apply(m, parse("set k 1000000"), epoch)
+	meter := func(from, to int64) (pages int) {
+		for i := from * perSecond; i < to*perSecond; i++ {
+			now, cursor := at(i*1000/perSecond), m.sweeper.records.cursor
+			if i%perSecond == 0 {
+				m.Barrier(now)
+			}
+			apply(m, parse(fmt.Sprintf("once i%06d 2000 reserve k h%06[1]d 1 1000", i)), now)
+			apply(m, parse(fmt.Sprintf("settle k h%06d 1", i)), now)
+			pages += int(oneIf(cursor != m.sweeper.records.cursor))
+		}
+		return pages
+	}
+	meter(0, 20)
+	const alive = perSecond * int64(2+(idGrace+tombstoneLife)/command.Second)
+	if pages := meter(20, 80); pages > 1 || m.table.Records() > alive+5*perSecond {
+		t.Errorf("%d pages were swept, and %d records are left where %d are alive", pages, m.table.Records(), alive)
+	}
+}
+
+func TestAnIDThatIsUsedAgainOutlivesItsFirstEnd(t *testing.T) {
+	m, charge := NewMachine(Config{Chunks: 1}), parse("once id 60000 incrby k 1")
+	m.Barrier(epoch)
+	apply(m, parse("once id 1000 incrby k 1"), epoch)
+	apply(m, charge, at(2000))
+	m.Barrier(at(10_000))
+	m.Sweep()
+	if reply := apply(m, charge, at(10_000)).String(); reply != "2" || m.expiries.count != 1 {
+		t.Errorf("the repeat gets %s, with %d ends listed", reply, m.expiries.count)
+	}
+}
+
+func TestIDsThatAreForgottenDoNotPileUpAmongTheExpiries(t *testing.T) {
+	m := NewMachine(Config{Chunks: 1})
+	m.Barrier(epoch)
+	for range 1000 {
+		apply(m, parse("multi forget id; once id 60000 incrby k 1"), epoch)
+	}
+	if m.expiries.count > 2+spareExpiries {
+		t.Errorf("%d ends are listed for one id", m.expiries.count)
+	}
+}
