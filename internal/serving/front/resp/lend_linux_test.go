@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -21,7 +22,7 @@ func TestAnIdleConnectionHasNoStackAndNoBuffers(t *testing.T) {
 			if config.ServerName = "127.0.0.1"; secure != nil {
 				socket = tls.Client(socket, config)
 			}
-			wrap(t, socket).play("GET k → nil")
+			wrap(t, socket).play("SET k 1 → OK")
 		}
 		eventually(t, "all have parked", func() bool {
 			equipped := 0
@@ -40,7 +41,7 @@ func TestAnIdleConnectionHasNoStackAndNoBuffers(t *testing.T) {
 // With one thread, each borrows just what the other has given back.
 func TestWhatIsLentCarriesNothingFromOneConnectionToAnother(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	_, addr := start(t, Config{})
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{})})
 	plain, fancy := dial(t, addr), dial(t, addr)
 	fancy.play("HELLO 3 → {…}\nSELECT 3 → OK\nSET k 3 → OK")
 	for range 20 {
