@@ -135,6 +135,7 @@ type loadedFolder struct {
 func (f *loadedFolder) load(s *Settings, env Env) (err error) {
 	options := s.Bounds.storeOptions()
 	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.holdAtLoad
+	options.Threads, options.RunBytes, options.Each = s.CleanupThreads, min(s.Bounds.ChangesBytes/8, 16*mib), env.Each
 	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type Settings struct {
 	CheckpointBytes int64
 	// ScrubPeriod is how often all keys are checked, in memory and on disk.
 	ScrubPeriod time.Duration
+	// CleanupThreads is how many threads a delta or a merge may use once it has fallen behind. Zero means one.
+	CleanupThreads int
 	// Timeout is how long a command may wait to be proposed, unless its sender
 	// says. After GiveUp more without an outcome, its answer is UNKNOWN.
 	Timeout, GiveUp time.Duration

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -25,8 +26,16 @@ type Filter struct {
 	at           Moment
 	keepRemovals bool
 	// owners is nil unless the filter sees every chunk, in order.
-	owners *Owners
-	entry  Entry
+	owners  *Owners
+	entry   Entry
+	scratch []byte
+}
+
+// Fork returns the same Filter for another goroutine. Owners and dependents must not be filtered at the same time.
+func (s *Filter) Fork() *Filter {
+	fork := *s
+	fork.entry, fork.scratch = Entry{}, nil
+	return &fork
 }
 
 // FilterForChanges is for entries that will be laid over older ones. What has
@@ -49,11 +58,12 @@ type Owners struct {
 	// first is the earliest moment of any Filter, and mixed means that there was another.
 	first        Moment
 	begun, mixed bool
+	// adding is held to add an owner.
+	adding sync.Mutex
 	// holdSets has a hash of each counter that has holds, with its generation.
 	holdSets []uint64
-	sorted   bool
+	sorted   sync.Once
 	floors   map[command.SessionID]uint64
-	scratch  []byte
 }
 
 // The most memory that a Filter takes for each owner.
@@ -74,23 +84,21 @@ func (o *Owners) Filter(at Moment) *Filter {
 
 // owns also spares a set of holds that may have been opened after its key was seen.
 // A set's generation is later than the agreed clock at which it opens.
-func (o *Owners) owns(hold *Entry) bool {
+func (s *Filter) owns(hold *Entry) bool {
+	o := s.owners
 	if o.mixed && hold.Generation > uint64(o.first.Clock) {
 		return true
 	}
-	if !o.sorted {
-		slices.Sort(o.holdSets)
-		o.sorted = true
-	}
-	_, found := slices.BinarySearch(o.holdSets, o.holdSetOf(hold))
+	o.sorted.Do(func() { slices.Sort(o.holdSets) })
+	_, found := slices.BinarySearch(o.holdSets, s.holdSetOf(hold))
 	return found
 }
 
 // holdSetOf is keyed, or a client could make a set that it has dropped pass for one that is open.
 // Only the replicas whose files still had its holds would keep them, and so their digests would differ.
-func (o *Owners) holdSetOf(e *Entry) uint64 {
-	o.scratch = append(le.AppendUint64(o.scratch[:0], e.Generation), e.Key...)
-	return keyed.Local(o.scratch)
+func (s *Filter) holdSetOf(e *Entry) uint64 {
+	s.scratch = append(le.AppendUint64(s.scratch[:0], e.Generation), e.Key...)
+	return keyed.Local(s.scratch)
 }
 
 // Append appends what is left of an entry.
@@ -125,11 +133,15 @@ func (s *Filter) keeps(e *Entry) bool {
 	switch o := s.owners; {
 	case o == nil:
 	case e.Kind == EntryCounter && e.Generation != 0:
-		o.holdSets = append(o.holdSets, o.holdSetOf(e))
+		o.adding.Lock()
+		o.holdSets = append(o.holdSets, s.holdSetOf(e))
+		o.adding.Unlock()
 	case e.Kind == EntrySession:
+		o.adding.Lock()
 		o.floors[e.Session] = e.Floor
+		o.adding.Unlock()
 	case e.Kind == EntryHold:
-		return o.owns(e)
+		return s.owns(e)
 	case e.Kind == EntryOutcome:
 		floor, open := o.floors[e.Session]
 		return e.Number > floor && (open || o.mixed)

@@ -67,10 +67,18 @@ func TestACrashAtEveryDiskOperationOfADelta(t *testing.T) {
 }
 
 // The store is full, so each new image lies where an old one did.
-func TestACrashAtEveryDiskOperationOfAMerge(t *testing.T) {
+func TestACrashAtEveryDiskOperationOfAMerge(t *testing.T) { crashInAMerge(t, newHistory(1)) }
+
+func TestACrashAtEveryDiskOperationOfAMergeInRuns(t *testing.T) {
+	h := newHistory(1)
+	h.threads, h.each = 3, inOrder
+	crashInAMerge(t, h)
+}
+
+func crashInAMerge(t *testing.T, h *history) {
 	longtest.Mark(t)
 	t.Parallel()
-	h := newHistory(1).fill(0, fullKeys)
+	h.fill(0, fullKeys)
 	n := newNode(t, h).merge(h.last())
 	at := h.churn(4, fullKeys).last()
 	want := mustOpen(t, h, n.disk.Clone()).merge(at).View().Merged

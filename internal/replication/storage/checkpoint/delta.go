@@ -23,35 +23,34 @@ type delta struct {
 	block, chunk int
 	writer       *segmentWriter
 	// doneBytes counts the changes once for each pass.
-	doneBytes int64
-	committed bool
+	// listedBytes is those that have had the first, and not the second.
+	doneBytes, listedBytes int64
+	committed              bool
+	// late lets a step use several threads.
+	late bool
 }
 
 func (d *delta) totalBytes() int64 { return 2 * d.changes.Bytes() }
 
-// deltaSpace is the memory that one delta after another works in.
-type deltaSpace struct {
-	// places says where each chunk's changes are, oldest first: a block, then an offset.
-	places [][]uint32
-	fold   fold
-}
+// places says where each chunk's changes are, oldest first: a block, then an offset. One delta after another uses it.
+type places [][]uint32
 
 // step does about so many bytes of the work, and commits the delta at its end.
-func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
+func (d *delta) step(r *Reader, listed places, bytes int64) error {
+	s := r.store
 	if d.writer == nil {
-		d.begin(s, space)
+		d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
+		d.acknowledged = quota.NewAcknowledged(d.cut.Moment)
 	}
-	until := d.doneBytes + bytes
-	for filter := quota.FilterForChanges(d.cut.Moment); d.chunk < s.Chunks && d.doneBytes < until; {
+	for until := d.doneBytes + bytes; d.chunk < s.Chunks && d.doneBytes < until; {
 		if d.block < d.changes.BlocksThrough(d.chunk) {
 			if !d.changes.Intact(d.block) {
 				return fmt.Errorf("%w: the changes that were to be saved are damaged", ErrMemoryDiffers)
 			}
-			d.list(space.places)
+			d.list(listed)
 			d.block++
-		} else {
-			d.writer.add(d.chunk, d.gather(space, filter))
-			d.chunk++
+		} else if err := d.addRun(r, listed); err != nil {
+			return err
 		}
 	}
 	if d.chunk < s.Chunks {
@@ -61,15 +60,25 @@ func (d *delta) step(s *Store, space *deltaSpace, bytes int64) error {
 	return s.commitSegment(d.writer, d.enter)
 }
 
-func (d *delta) begin(s *Store, space *deltaSpace) {
-	d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
-	d.acknowledged = quota.NewAcknowledged(d.cut.Moment)
-	if space.places == nil {
-		space.places, space.fold = make([][]uint32, s.Chunks), s.newFold()
+// addRun takes the next chunk, or if the delta is late, all whose changes have been listed.
+func (d *delta) addRun(r *Reader, listed places) error {
+	s, end := r.store, d.chunk+1
+	wide := d.late && s.Threads > 1 && d.listedBytes <= s.RunBytes
+	for wide && end < s.Chunks && d.changes.BlocksThrough(end) == d.block {
+		end++
 	}
+	results, err := r.foldRun(run{d.chunk, end}, d.writer, func(r *Reader, chunk int) folded { return d.gather(r, &listed[chunk]) })
+	if err != nil {
+		return err
+	}
+	for _, f := range results {
+		d.writer.addFolded(d.chunk, f)
+		d.chunk, d.doneBytes, d.listedBytes = d.chunk+1, d.doneBytes+f.readBytes, d.listedBytes-f.readBytes
+	}
+	return nil
 }
 
-func (d *delta) list(places [][]uint32) {
+func (d *delta) list(places places) {
 	block := d.changes.Blocks[d.block]
 	for rest := block; len(rest) > 0; {
 		chunk, name, value, after := quota.CutChange(rest)
@@ -78,16 +87,17 @@ func (d *delta) list(places [][]uint32) {
 		rest = after
 	}
 	d.doneBytes += int64(len(block))
+	d.listedBytes += int64(len(block))
 }
 
-// gather folds the next chunk's changes, which lie all over their band.
-func (d *delta) gather(space *deltaSpace, filter *quota.Filter) []byte {
+// gather folds one chunk's changes, which lie all over their band.
+func (d *delta) gather(r *Reader, listed *[]uint32) folded {
 	const lookahead, usualPlaces, usualChangeBytes = 12, 4096, 96
-	places := space.places[d.chunk]
+	places, acknowledged, readBytes := *listed, *d.acknowledged, 0
 	change := func(i int) []byte {
 		return d.changes.Blocks[places[i]/quota.MaxChangeOffset][places[i]%quota.MaxChangeOffset:]
 	}
-	space.fold.begin(filter, min(len(places), usualPlaces))
+	r.fold.begin(quota.FilterForChanges(d.cut.Moment), min(len(places), usualPlaces))
 	for i := len(places) - 1; i >= 0; i-- {
 		if i >= lookahead {
 			ahead := change(i - lookahead)
@@ -95,15 +105,17 @@ func (d *delta) gather(space *deltaSpace, filter *quota.Filter) []byte {
 		}
 		at := change(i)
 		_, name, value, rest := quota.CutChange(at)
-		if !d.acknowledged.Has(name) {
-			space.fold.add(name, value)
+		if !acknowledged.Has(name) {
+			r.fold.add(name, value)
 		}
-		d.doneBytes += int64(len(at) - len(rest))
+		readBytes += len(at) - len(rest)
 	}
-	if space.places[d.chunk] = places[:0]; cap(places) > min(4*len(places)+64, usualPlaces) {
-		space.places[d.chunk] = nil // a busy key made it large, and another chunk's may be hot next time
+	if *listed = places[:0]; cap(places) > min(4*len(places)+64, usualPlaces) {
+		*listed = nil // a busy key made it large, and another chunk's may be hot next time
 	}
-	return space.fold.entries
+	f := r.pack(r.fold.entries)
+	f.readBytes = int64(readBytes)
+	return f
 }
 
 // enter makes the delta's cut the head.

@@ -70,6 +70,8 @@ type nameSet struct {
 	count int
 }
 
+var nameHash = keyed.Random().Universal()
+
 func (s *nameSet) reset(expected int) {
 	size := 1 << bits.Len(uint(expected+expected/2)|15)
 	s.slots, s.names, s.count = slices.Grow(s.slots[:0], size)[:size], s.names[:0], 0
@@ -78,7 +80,7 @@ func (s *nameSet) reset(expected int) {
 
 // has reports whether the name is in the set. If not, it adds it if asked to.
 func (s *nameSet) has(name []byte, add bool) bool {
-	hash, mask := keyed.Local(name)>>32, uint64(len(s.slots)-1)
+	hash, mask := uint64(nameHash.Sum(name)), uint64(len(s.slots)-1)
 	i := hash & mask
 	for ; s.slots[i] != 0; i = (i + 1) & mask {
 		if slot := s.slots[i]; slot>>32 == hash {
@@ -129,6 +131,9 @@ type Reader struct {
 	fold                     fold
 	found                    layers
 	compressed, decompressed []byte
+	// packed and crew are for foldRun.
+	packed []byte
+	crew   []*Reader
 	// Folded counts the images that Receive has written to make room.
 	Folded int
 }

@@ -53,6 +53,9 @@ type history struct {
 	*rand.Rand
 	// scale multiplies the size of its stores and their number of chunks.
 	scale int
+	// threads is that of its stores, and each runs them.
+	threads int
+	each    func(int, func(int) error) error
 	// config, unless it is nil, is that of its machines whatever the scale.
 	config   *quota.Config
 	commands [][]command.Command
@@ -154,7 +157,8 @@ func open(t testing.TB, h *history, folder *disktest.Memory) (n *node, err error
 	if config.OffHeap {
 		t.Cleanup(n.machine.Close)
 	}
-	if n.Store, err = Open(folder, Options{Chunks: config.SavedChunks(), Bytes: int64(h.scale) * options.Bytes}); err != nil {
+	o := Options{Chunks: config.SavedChunks(), Bytes: int64(h.scale) * options.Bytes, Threads: h.threads, RunBytes: 8 << 10, Each: h.each}
+	if n.Store, err = Open(folder, o); err != nil {
 		return nil, err
 	}
 	if n.View().hasState() {

@@ -93,7 +93,7 @@ type Manager struct {
 	// busy means that the worker has a step, and with it what follows.
 	busy   bool
 	reader *Reader
-	space  deltaSpace
+	listed places
 
 	trouble error
 }
@@ -144,7 +144,7 @@ func (k *Manager) inflowBytes() int64 {
 // NewManager returns a Manager for a machine that is in the state of the store's head.
 func NewManager(config Config, store *Store, machine Machine, now time.Duration) *Manager {
 	v := store.View()
-	k := &Manager{Config: config, store: store, machine: machine, now: now, reader: store.NewReader()}
+	k := &Manager{Config: config, store: store, machine: machine, now: now, reader: store.NewReader(), listed: make(places, store.Chunks)}
 	k.lastCut, k.cutAtLog, k.mergeFromLog, k.inflow.log = v.Head.ID, v.LogStart, v.LogStart, v.LogStart
 	// Loading has just read everything.
 	k.scrub = scrub{dueAt: now + k.ScrubPeriod/16, endedAt: now}
@@ -367,7 +367,8 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	if bytes == 0 || !late && k.mergeIsLate() {
 		return false
 	}
-	k.work(late, func() error { return d.step(k.store, &k.space, bytes) }, func(err error) {
+	d.late = late
+	k.work(late, func() error { return d.step(k.reader, k.listed, bytes) }, func(err error) {
 		if errors.Is(err, ErrMemoryDiffers) {
 			k.trouble = err
 		}
@@ -472,7 +473,8 @@ func (k *Manager) advanceMerge(blocked bool) {
 	m.passesRot, m.rot = m.spoiled || blocked, nil
 	persists := blocked && k.OnlyCopy != nil && k.OnlyCopy()
 	var unread *Damage
-	k.work(k.late(p, share-mergeLag, m.doneBytes, m.totalBytes), func() error {
+	m.late = k.late(p, share-mergeLag, m.doneBytes, m.totalBytes)
+	k.work(m.late, func() error {
 		err := m.step(k.reader, bytes)
 		if persists && errors.As(err, &unread) {
 			return nil

@@ -24,6 +24,8 @@ type merge struct {
 	digests    []uint64 // of the chunks that are done
 	doneBytes  int64
 	pieceBytes int
+	// late lets a step use several threads.
+	late bool
 	// lastImage is the one that was committed last.
 	lastImage span
 	committed bool
@@ -54,24 +56,71 @@ func newMerge(v *View, cut Cut) *merge {
 // the step which was asked for. On a slow disk the merge falls behind, and so the pieces grow.
 func (m *merge) step(r *Reader, bytes int64) error {
 	m.pieceBytes = max(int(bytes/2), syncBytes)
+	var chunks run
 	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
-		chunk := len(m.digests)
-		entries, err := r.Read(chunk, m.cut.ID, m.filter)
-		rawBytes := r.found.rawBytes(chunk)
-		if damage, ok := errors.AsType[*Damage](err); ok && m.mayPass(r.store, damage) {
-			err = m.pass(r.store, damage)
-		} else if err == nil {
-			err = m.add(r.store, entries)
+		chunks = m.nextRun(r)
+		results, err := r.foldRun(chunks, m.writer, m.fold)
+		if err == nil {
+			err = m.addRun(r.store, results)
 		}
 		if err != nil {
 			return err
 		}
-		m.doneBytes += rawBytes
 	}
-	if m.writer == nil {
+	if m.writer == nil || chunks.end-chunks.first > 1 { // it is written beside the next run
 		return nil
 	}
 	return m.writer.flush(syncBytes)
+}
+
+// nextRun never has both owners and dependents, since the filter must see all owners first.
+func (m *merge) nextRun(r *Reader) run {
+	const mostForEachThread = 8
+	s, first := r.store, len(m.digests)
+	if !m.late || s.Threads <= 1 {
+		return run{first, first + 1}
+	}
+	end := min(first+mostForEachThread*s.Threads, (first/(s.Chunks/2)+1)*(s.Chunks/2))
+	count := 0
+	for bytes := int64(0); first+count < end; count++ {
+		r.found, _ = s.View().current.between(r.found[:0], first+count, 0, m.cut.ID)
+		if bytes += r.found.rawBytes(first + count); bytes > s.RunBytes {
+			break
+		}
+	}
+	if count > s.Threads {
+		count -= count % s.Threads
+	}
+	return run{first, first + max(count, 1)}
+}
+
+func (m *merge) fold(r *Reader, chunk int) folded {
+	entries, err := r.Read(chunk, m.cut.ID, m.filter.Fork())
+	f := folded{err: err}
+	if err == nil {
+		f = r.pack(entries)
+		f.digest = m.cut.Digester.Entries(entries)
+	}
+	f.readBytes = r.found.rawBytes(chunk)
+	return f
+}
+
+// addRun takes the next chunks. It stops after one that has rotted, since the rest need another filter.
+func (m *merge) addRun(s *Store, results []folded) error {
+	for _, f := range results {
+		if damage, ok := errors.AsType[*Damage](f.err); ok && m.mayPass(s, damage) {
+			m.doneBytes += f.readBytes
+			return m.pass(s, damage)
+		} else if f.err != nil {
+			return f.err
+		}
+		m.doneBytes += f.readBytes
+		m.image(s).addFolded(len(m.digests), f)
+		if err := m.endChunk(s, f.digest); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // add takes the next chunk.

@@ -24,9 +24,14 @@ func TestEveryUseOfAFullStoreAtOnce(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	for seed := range *mixedSeeds {
-		for _, mostlyTrimmed := range []bool{false, true} {
-			t.Run(fmt.Sprint(seed, mostlyTrimmed), func(t *testing.T) {
+		for variant := range 4 {
+			mostlyTrimmed, threaded := variant%2 == 1, variant >= 2
+			t.Run(fmt.Sprint(seed, mostlyTrimmed, threaded), func(t *testing.T) {
 				n := newLargeNode(t)
+				if threaded {
+					n.history.threads, n.history.each = 3, sideBySide
+					n = mustOpen(t, n.history, n.disk)
+				}
 				n.history.Rand = newHistory(seed).Rand
 				m := &mixer{node: n, peer: mustOpen(t, n.history, n.disk.Clone())}
 				uses := []func(){m.deltas, m.deltas, m.mergeSome, m.crash, m.serve, m.backUpAmidDeltas, m.beginTransfer, m.rotAndScrub}

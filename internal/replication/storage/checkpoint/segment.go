@@ -291,6 +291,13 @@ func (w *segmentWriter) add(chunk int, entries []byte) {
 	}
 }
 
+// addFolded is add for entries that are compressed already.
+func (w *segmentWriter) addFolded(chunk int, f folded) {
+	if w.end = chunk + 1; f.rawBytes > 0 {
+		w.addCompressed(chunk, f.compressed, f.rawBytes)
+	}
+}
+
 func (w *segmentWriter) addCompressed(chunk int, compressed []byte, rawBytes int) {
 	w.buffer = append(w.buffer, compressed...)
 	w.sections = append(w.sections, section{int32(chunk), uint32(w.bytes()), uint32(rawBytes), checksum(compressed)})

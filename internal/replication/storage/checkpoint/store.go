@@ -36,6 +36,11 @@ type Options struct {
 	// ChunkChangesBytes is how much one chunk's deltas may hold before a merge is due, since folding
 	// remembers all their names. At twice that, deltas wait for the merge. Zero means no limit.
 	ChunkChangesBytes int64
+	// Threads, if it is above one, is how many chunks work that is late may fold at once, and RunBytes is the most that they
+	// may hold together. Each must then call its work for 0 to n-1, perhaps in parallel, and return an error if any call does.
+	Threads  int
+	RunBytes int64
+	Each     func(n int, work func(i int) error) error
 	// LoadBytes is about how much Load has in memory at once. Zero means no limit.
 	LoadBytes int64
 	// CheckLoad, unless it is nil, is called after each such part. Its error ends the Load.

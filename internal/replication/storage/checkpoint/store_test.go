@@ -126,7 +126,7 @@ func TestPastBurstsKeepNoMemory(t *testing.T) {
 	}
 	n.verify()
 	kept := 0
-	for _, places := range n.manager.space.places {
+	for _, places := range n.manager.listed {
 		kept += cap(places)
 	}
 	if kept > 4*burst {
