@@ -41,6 +41,9 @@ func (c *Chain) NoteConflict(position uint64) {
 	}
 }
 
+// Awaited reports whether a chain would begin at some position, if nothing were unanswered.
+func (c *Chain) Awaited(position uint64) bool { return !c.open && position < c.until }
+
 // Pause ends the chain, or puts off the next. It takes the position of the connection's newest command.
 func (c *Chain) Pause(position uint64) { c.until, c.pausedUntil = 0, position+chainPause }
 

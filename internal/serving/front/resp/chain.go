@@ -8,6 +8,12 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
 func (p *pipeline) chained() bool { return p.chain.ID() != 0 }
 
+// changesWays reports that whatever waits in the backlog does so for that. The connection then goes on reading,
+// since input that piled up in its socket would be taken for a sign of overload.
+func (p *pipeline) changesWays() bool {
+	return (p.chained() || p.chain.Awaited(p.tail)) && len(p.parked) == 0 && !p.mustRestart && p.tail >= p.carefulUntil
+}
+
 // steer reports whether a command can go now, in whichever way is best.
 func (p *pipeline) steer(tag uint64, s *slot) bool {
 	if p.chainer == nil {
@@ -30,6 +36,15 @@ func (p *pipeline) admit(tag uint64, cmd command.Command) (held bool) {
 		p.chain.NoteConflict(tag)
 	}
 	return held
+}
+
+// chainIfUnsent takes the gate's commands out again for a chain, if none has been sent. So the first burst
+// with a conflict goes whole. In two parts it would lose a round trip, and look like a growing backlog.
+func (p *pipeline) chainIfUnsent() {
+	if p.inFlight == 0 && p.released == nil && p.chain.Awaited(p.tail) {
+		p.restart()
+		p.admitBacklog()
+	}
 }
 
 // breakChain leaves a command unanswered, for the pipeline to send again.

@@ -88,3 +88,26 @@ func TestAPipelineMeansTheSameInAndOutOfChains(t *testing.T) {
 		t.Errorf("only %d commands were chained, and %d chains broke", b.chained, b.breaks)
 	}
 }
+
+func TestTheFirstBurstWithAConflictGoesWhole(t *testing.T) {
+	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}, chainer: new(chainingBackend)}
+	p.budget = &fixedBudget{p, 100 * maxReplyBytes}
+	for i := range 256 {
+		p.add(command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, i%10), N: 1}.Append(nil), nil, false, 0)
+	}
+	if ready, _ := p.takeReady(); ready.Count() != 256 || !p.chained() {
+		t.Errorf("%d of 256 commands were sent, in chain %d", ready.Count(), p.chain.ID())
+	}
+}
+
+func TestAConnectionReadsOnWhileItWaitsToBeginAChain(t *testing.T) {
+	p := &pipeline{sawError: func(*usage.Account, command.Reply) {}, chainer: new(chainingBackend)}
+	p.budget = &fixedBudget{p, 100 * maxReplyBytes}
+	for range 100 {
+		p.add(command.Op{Kind: command.KindIncrBy, Key: []byte("k"), N: 1}.Append(nil), nil, false, 0)
+		p.takeReady()
+	}
+	if p.backlog == 0 || !p.changesWays() {
+		t.Errorf("%d commands wait, and whether that is only to change ways is %v", p.backlog, p.changesWays())
+	}
+}

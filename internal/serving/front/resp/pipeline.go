@@ -76,8 +76,10 @@ func (p *pipeline) add(cmd command.Command, account *usage.Account, resp3 bool, 
 	if careful {
 		p.backlog++
 		p.admitBacklog()
+	} else if held {
+		p.chainIfUnsent()
 	}
-	return held
+	return held && !p.chained()
 }
 
 // dateReserve says that the command which was added last may reserve, and came no sooner than some time.
