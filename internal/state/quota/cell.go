@@ -15,6 +15,8 @@ type cell struct {
 
 	wasRemoved bool // the table holds EntryNothing for it
 	wasOpaque  bool // or an opaque value
+	// knownEnd is the firstEnd of what the table holds.
+	knownEnd command.Time
 }
 
 // is reports whether the cell holds that kind, or nothing.
@@ -24,7 +26,11 @@ func (c *cell) exists() bool { return c.kind != EntryNothing }
 
 // load fills a cell from the table, at the earliest time that a command could have.
 func (ks *keyspace) load(c *cell, key *table.Key) {
-	c.decode(ks.table.Get(key))
+	b := ks.table.Get(key)
+	c.decode(b)
+	if c.knownEnd = command.Never; b != nil {
+		c.knownEnd = c.firstEnd()
+	}
 	c.key, c.wasRemoved = key, c.kind == EntryNothing && c.last != 0
 	c.wasOpaque = c.kind.IsOpaque()
 	c.now = max(ks.clock, c.last)
@@ -131,6 +137,9 @@ func (ks *keyspace) put(c *cell) {
 			return
 		}
 		ks.removedKeys++
+	}
+	if ends := c.firstEnd(); ends < c.knownEnd {
+		ks.noteEnd(c.key.Position(), ends)
 	}
 	ks.putValue(c.key, &c.value)
 }

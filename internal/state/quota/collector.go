@@ -12,11 +12,15 @@ type collector struct {
 	*keyspace
 	pace   sweepPace
 	cursor uint64
+	// mostListed is the most expiries that a lap has met.
+	mostListed int64
 
 	// Of the page in hand: how many records it has, and which are garbage,
 	// each as a space and then a name.
 	visited int
 	garbage []byte
+	// ends is the soonest at which any of the others can become garbage.
+	ends command.Time
 	// holds have not lapsed, but their keys may have dropped them. Those are looked up
 	// together, so that the cache misses overlap.
 	holds []sweptHold
@@ -29,13 +33,27 @@ type sweptHold struct {
 	hold
 }
 
+// advance goes a little further in a lap that is owed. In a whole one it also deletes all that was listed and had ended.
+func (s *collector) advance() {
+	from, lap := s.cursor, s.table.Cursors()
+	if skipped := s.skipStretch(); !skipped {
+		s.sweepPage()
+	}
+	if s.expiries.count > 0 {
+		before, laps := s.recordsFootprint(), float64((s.cursor-from-1)%lap+1)/float64(lap)
+		s.mostListed = max(s.mostListed, s.expiries.count)
+		s.deleteExpiredUpTo(1 + int(laps*float64(s.mostListed)))
+		s.pace.reclaimed(before.minus(s.recordsFootprint()))
+	}
+}
+
 // sweepPage sweeps the next two thousand records or so.
 func (s *collector) sweepPage() (reclaimed int) {
 	before := s.recordsFootprint()
-	s.visited, s.garbage = 0, s.garbage[:0]
-	var laps float64
-	s.cursor, laps = s.table.Sweep(s.cursor, s.noteGarbage)
+	s.visited, s.garbage, s.ends = 0, s.garbage[:0], command.Never
+	next, _ := s.table.Sweep(s.cursor, s.noteGarbage)
 	s.visitHolds()
+	laps := s.moveOn(next, s.ends)
 	for found := command.NewReader(s.garbage); !found.Done(); reclaimed++ {
 		s.reclaim(table.Space(found.Byte()), found.Bytes())
 	}
@@ -49,6 +67,8 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 		s.add(space, name)
 	} else if space == spaceHolds && !decodeHold(b).isTombstone() {
 		s.holds = append(s.holds, sweptHold{name, decodeHold(b)})
+	} else {
+		s.ends = min(s.ends, s.unlistedEnd(space, b))
 	}
 }
 
@@ -69,9 +89,20 @@ func (s *collector) visitHolds() {
 				owner.holds.root = s.deadlines.gather(owner.holds.root, h.deadline)
 				s.putValue(&s.keys[i], &owner) // of the same size, so no record moves
 			}
+			if owner.owns(h.hold, s.clock) {
+				s.ends = min(s.ends, owner.mayDisownAt(h.hold))
+			}
 		}
 	}
 	s.holds = s.holds[:0]
+}
+
+// mayDisownAt is zero for a hold that has lapsed by its key's own time, since nobody will count it again.
+func (v *value) mayDisownAt(h hold) command.Time {
+	if h.deadline <= v.last {
+		return 0
+	}
+	return min(h.deadline, v.deadline())
 }
 
 func (s *collector) add(space table.Space, name []byte) {
@@ -93,6 +124,27 @@ func (s *collector) isGarbage(space table.Space, b []byte) bool {
 	return v.deadline() <= s.clock || v.holds.soonest <= s.clock && s.deadlines.earliest(v.holds.root) <= s.clock
 }
 
+// unlistedEnd is when a record that is no open hold becomes garbage, unless expiries will see to it.
+func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time) {
+	switch space {
+	case spaceHolds:
+		ends = decodeHold(b).deadline
+	case spaceOnce:
+		first := decodeRemembered(b)
+		if ends = first.deadline.Plus(idGrace); first.isOpenHold() {
+			return ends
+		}
+	default:
+		var v value
+		v.decode(b)
+		return v.firstEnd()
+	}
+	if s.expiries.hasAllAt(ends) {
+		return command.Never
+	}
+	return ends
+}
+
 // reclaim deletes a record that has ended, or gives a counter its lapsed holds back.
 func (s *collector) reclaim(space table.Space, name []byte) {
 	key := &s.partKey
@@ -105,6 +157,7 @@ func (s *collector) reclaim(space table.Space, name []byte) {
 	if s.forgetIfEnded(&c); c.holds.root != 0 {
 		s.lapseHolds(&c, s.clock)
 	}
+	c.knownEnd = command.Never // its stretch has started afresh without it
 	s.put(&c)
 }
 

@@ -5,49 +5,76 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// expiries lists where ids and tombstones lie, by the second in which they end. Metering makes those by the
+// expiries lists where ids and tombstones lie, by the tick in which they end. Metering makes those by the
 // hundred thousand a second, and in a store that is nearly full a lap would visit dozens of keys to find each.
 //
-// It is only a help. Whatever it leaves out or forgets, the sweeper's laps find, and the bounds rest on those alone.
+// The outlook is told of whatever it leaves out, misses or forgets, so the sweeper's laps find that.
 type expiries struct {
-	bySecond map[int64]*[]table.Position
-	// next is the first second that may have any.
+	byTick map[int64]*[]table.Position
+	// next is the first tick that may have any.
 	next  int64
 	count int64
 	// owed is how many should be taken, to keep ahead of those that are added.
 	owed int
+	// Any that is not listed ends between these times.
+	unlistedFrom, unlistedTo command.Time
 }
 
-// expirySeconds is how far ahead they are listed. What lives longer cannot come at a high rate for long.
-const expirySeconds = 3600
+// expiryTicks is how far ahead they are listed. What lives longer cannot come at a high rate for long.
+const expiryTicks = int64(3600 * command.Second / expiryTick)
+
+const expiryTick = command.Second / 16
 
 // spareExpiries may be listed however few records there are.
 const spareExpiries = 256
 
 // add takes a record that is garbage once the agreed clock has reached ends.
-func (x *expiries) add(at table.Position, ends, clock command.Time) {
+func (x *expiries) add(at table.Position, ends, clock command.Time) (listed bool) {
 	if x.count == 0 {
-		*x = expiries{bySecond: x.bySecond, next: int64(clock / command.Second)}
+		x.next = int64(clock / expiryTick)
 	}
-	second := int64((ends-1)/command.Second) + 1
-	if second < x.next || second > x.next+expirySeconds {
-		return
+	tick := int64((ends-1)/expiryTick) + 1
+	if tick < x.next || tick > x.next+expiryTicks {
+		x.leaveOut(ends, ends, clock)
+		return false
 	}
-	list := x.bySecond[second]
+	list := x.byTick[tick]
 	if list == nil {
 		list = new([]table.Position)
-		x.bySecond[second] = list
+		x.byTick[tick] = list
 	}
 	*list, x.count, x.owed = append(*list, at), x.count+1, x.owed+2
+	return true
+}
+
+// leaveOut notes that some which end between two times are not listed.
+func (x *expiries) leaveOut(from, to, clock command.Time) {
+	if x.unlistedTo <= clock {
+		x.unlistedFrom = from
+	}
+	x.unlistedFrom, x.unlistedTo = min(x.unlistedFrom, from), max(x.unlistedTo, to)
+}
+
+// hasAllAt reports whether all that end at a time after the agreed clock are listed.
+func (x *expiries) hasAllAt(ends command.Time) bool {
+	return ends < x.unlistedFrom || ends > x.unlistedTo
+}
+
+// ending counts those of the tick in which the agreed clock stands. Some may have ended, though take does not yet return them.
+func (x *expiries) ending(clock command.Time) int64 {
+	if list := x.byTick[int64(clock/expiryTick)+1]; list != nil {
+		return int64(len(*list))
+	}
+	return 0
 }
 
 // take returns at most so many that have ended.
 func (x *expiries) take(most int, clock command.Time) []table.Position {
-	for ; x.count > 0 && x.next <= int64(clock/command.Second); x.next++ {
-		if list := x.bySecond[x.next]; list != nil {
+	for ; x.count > 0 && x.next <= int64(clock/expiryTick); x.next++ {
+		if list := x.byTick[x.next]; list != nil {
 			taken := (*list)[:min(most, len(*list))]
 			if *list, x.count = (*list)[len(taken):], x.count-int64(len(taken)); len(*list) == 0 {
-				delete(x.bySecond, x.next)
+				delete(x.byTick, x.next)
 			}
 			return taken
 		}
@@ -57,20 +84,27 @@ func (x *expiries) take(most int, clock command.Time) []table.Position {
 
 // keepWithin forgets all if most stand for records that are gone. So the
 // lists fit in what short ids and holds count for beyond the memory that they take.
-func (x *expiries) keepWithin(records int64) {
+func (x *expiries) keepWithin(records int64) (forgot bool) {
 	if x.count > 2*records+spareExpiries {
-		x.bySecond, x.count = map[int64]*[]table.Position{}, 0
+		x.byTick, x.count = map[int64]*[]table.Position{}, 0
+		return true
 	}
+	return false
 }
 
 // expectEnd lists an id or a tombstone that has just been stored.
 func (ks *keyspace) expectEnd(key *table.Key, ends command.Time) {
-	ks.expiries.add(key.Position(), ends, ks.clock)
+	if listed := ks.expiries.add(key.Position(), ends, ks.clock); !listed {
+		ks.noteEnd(key.Position(), ends)
+	}
 	ks.limitExpiries()
 }
 
 func (ks *keyspace) limitExpiries() {
-	ks.expiries.keepWithin(ks.table.Usage(spaceOnce).Records + ks.table.Usage(spaceHolds).Records)
+	if forgot := ks.expiries.keepWithin(ks.table.Usage(spaceOnce).Records + ks.table.Usage(spaceHolds).Records); forgot {
+		ks.expiries.leaveOut(0, ks.clock+command.Time(expiryTicks+1)*expiryTick, ks.clock)
+		ks.outlook.doubt()
+	}
 }
 
 // keepAheadOfExpiries deletes twice as fast as commands add, while anything has ended.
@@ -92,7 +126,17 @@ func (s *collector) deleteExpired() (more bool) {
 	for i := range ended {
 		if space, b := s.table.GetAt(&s.keys[i]); b != nil && space != spaceKeys && s.isGarbage(space, b) {
 			s.table.Delete(&s.keys[i])
+		} else if b != nil || s.table.AnySpilled() {
+			s.noteEnd(ended[i], s.clock) // it may be there, behind another
 		}
 	}
 	return len(ended) > 0
+}
+
+// deleteExpiredUpTo is deleteExpired for about so many.
+func (s *collector) deleteExpiredUpTo(most int) (more bool) {
+	for more = true; more && most > 0; most -= len(s.keys) {
+		more = s.deleteExpired()
+	}
+	return more
 }

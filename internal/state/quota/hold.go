@@ -132,6 +132,7 @@ func (e *evaluator) addHold(op *command.Op, c *cell, deadline command.Time, amou
 	}
 	key, h := e.holdKeyOf(op), hold{deadline, amount, c.holds.generation}
 	e.writeHold(key, h)
+	e.noteEnd(key.Position(), min(deadline, c.deadline()))
 	e.opened = append(e.opened, openedHold{op.Key, op.Hold})
 	e.deadlines.enter(&c.holds, h)
 }
@@ -169,7 +170,11 @@ func (ks *keyspace) lapseHolds(c *cell, at command.Time) {
 	if at < c.holds.soonest {
 		return
 	}
+	before := ks.deadlines.count(c.holds.root)
 	root, lapsed := ks.deadlines.cut(c.holds.root, at)
+	if at > ks.clock {
+		ks.loseHolds(before - ks.deadlines.count(root))
+	}
 	c.balance = c.balance.plus(lapsed)
 	ks.deadlines.install(&c.holds, root)
 }
@@ -201,6 +206,7 @@ func (e *evaluator) dropHolds(c *cell) {
 	if c.holds.root == 0 {
 		return
 	}
+	e.loseHolds(e.deadlines.count(c.holds.root))
 	e.deadlines.free(c.holds.root)
 	c.holds = holdSet{}
 	others := e.opened[:0]

@@ -22,6 +22,7 @@ type keyspace struct {
 	deadlines   deadlineTrees
 	removedKeys int64 // records of EntryNothing
 	expiries    expiries
+	outlook     outlook
 	census
 
 	// Scratch space.
@@ -36,6 +37,6 @@ func newKeyspace(config Config) keyspace {
 	return keyspace{
 		config: config, fixed: config.fixedFootprint(), limits: config.limits(), table: records, format: format.Supported.Newest,
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
-		expiries: expiries{bySecond: map[int64]*[]table.Position{}},
+		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records),
 	}
 }

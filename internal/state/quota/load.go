@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -64,6 +65,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	var key table.Key
 	var sessions []Entry
 	var opaque Footprint
+	var lastID command.Time
 	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
 	err := ReadEntries(entries, func(e *Entry) error {
 		switch e.Kind {
@@ -79,6 +81,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			b := batch.Add(&key, rememberedBytes+len(e.Reply))
 			remembered{e.Deadline, e.Fingerprint, e.Reply}.encode(b)
 			ledger.countStored(spaceOnce, e.Key, b)
+			lastID = max(lastID, e.Deadline)
 		default:
 			m.table.Hash(&key, spaceKeys, e.Key)
 			if len(e.Data) > m.config.maxValueBytes() {
@@ -107,6 +110,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	l.Lock()
 	defer l.Unlock()
 	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
+	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
 	m.opaque = m.opaque.plus(opaque)
 	for i, room := range ledger.used {
 		m.ledger.add(i, room)

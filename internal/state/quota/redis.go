@@ -123,7 +123,9 @@ func (e *evaluator) expireAt(c *cell, ms int64) {
 		e.clear(c)
 	} else {
 		c.change()
-		c.expiresMs = ms
+		if c.expiresMs = ms; c.deadline() < c.holds.latest {
+			e.loseHolds(e.deadlines.count(c.holds.root)) // its holds will end with it
+		}
 	}
 }
 

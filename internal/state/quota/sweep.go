@@ -54,7 +54,7 @@ func (ks *keyspace) roomInUse() Footprint {
 
 func (m *Machine) sweepWhatIsOwed() {
 	for m.sweeper.records.pace.owedLaps > 0 {
-		m.sweeper.records.sweepPage()
+		m.sweeper.records.advance()
 	}
 	for m.sweeper.sessions.owedLaps > 0 {
 		m.sweepSessions()
@@ -78,6 +78,9 @@ func (m *Machine) Sweep() (more bool) {
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.resting -= haste * stepRecords; s.resting <= 0 {
+		for left := len(m.outlook.quietUntil); left > 0 && s.records.skipStretch(); {
+			left--
+		}
 		reclaimed = s.records.sweepPage()
 		visited = s.records.visited
 		s.resting = max(visited, 2*m.config.Chunks)
@@ -91,10 +94,7 @@ func (m *Machine) Sweep() (more bool) {
 		work += 1 + m.sweepSessions()
 	}
 	s.records.sweepNodes(stepRecords)
-	expiring := true
-	for work := 0; work < stepRecords && expiring; work += len(s.records.keys) {
-		expiring = s.records.deleteExpired()
-	}
+	expiring := s.records.deleteExpiredUpTo(stepRecords)
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
@@ -103,6 +103,7 @@ func (m *Machine) Sweep() (more bool) {
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
 func (m *Machine) SweepAll() {
+	m.outlook.doubt()
 	m.sweeper.records.pace.owedLaps, m.sweeper.sessions.owedLaps = 1, 1
 	m.sweepWhatIsOwed()
 	m.sweeper.records.sweepNodes(int(m.deadlines.nodes))

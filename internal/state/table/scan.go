@@ -62,6 +62,14 @@ func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)
 	return next % round, float64(next-cursor) / float64(round)
 }
 
+// Cursors is how many there are in a round. It is a power of two.
+func (t *Table) Cursors() uint64 { return uint64(min(scanGroups, len(t.chunks))) << tagBits }
+
+// CursorOf is the cursor at which Scan and Sweep meet a position.
+func (t *Table) CursorOf(p Position) uint64 {
+	return uint64(p.chunk()/max(len(t.chunks)/scanGroups, 1))<<tagBits + uint64(p.tag())
+}
+
 // slotsFrom returns a group's slots whose tags are from from up to until, which it
 // chooses so that they are not too many. until becomes a cursor, so it depends only on the group's
 // tags and the table's size. If it depended on where segments end, a client could see a segment

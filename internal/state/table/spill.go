@@ -72,3 +72,6 @@ func (t *Table) searchSpilled(k *Key) {
 		}
 	}
 }
+
+// AnySpilled reports whether GetAt may miss a record.
+func (t *Table) AnySpilled() bool { return t.spilled > 0 }

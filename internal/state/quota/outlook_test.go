@@ -1,0 +1,52 @@
+package quota
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// Laps come often, so the outlook is seldom out of date by chance.
+func TestALapLeavesNoGarbageWhateverItSkips(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		for range 300 {
+			e := w.event()
+			e.applyTo(m)
+			goRound(m)
+			visit := func(space table.Space, name, b []byte) {
+				dropped := false
+				if space == spaceHolds && !decodeHold(b).isTombstone() {
+					owner := m.owner(name)
+					dropped = !owner.owns(decodeHold(b), m.clock)
+				}
+				if dropped || m.sweeper.records.isGarbage(space, b) {
+					t.Fatalf("seed %d: after %v, %q of space %d is left", seed, e.command, name, space)
+				}
+			}
+			for at := m.table.Walk(0, visit); at != 0; {
+				at = m.table.Walk(at, visit)
+			}
+		}
+	}
+}
+
+func TestALapSkipsRecordsThatLast(t *testing.T) {
+	m := NewMachine(Config{Chunks: 16})
+	m.Barrier(epoch)
+	goRound(m)
+	for i := range 5000 {
+		apply(m, parse(fmt.Sprintf("multi set k%d 5; reserve k%[1]d h 1 9000; once i%[1]d 1 window w%[1]d 1 5 86400000", i)), epoch)
+	}
+	m.Barrier(at(8000))
+	if goRound(m); m.sweeper.records.visited != 0 || m.table.Usage(spaceOnce).Records != 0 {
+		t.Errorf("the last page had %d records, and %d ids are left", m.sweeper.records.visited, m.table.Usage(spaceOnce).Records)
+	}
+}
+
+func goRound(m *Machine) {
+	m.sweeper.records.pace.owedLaps = 1
+	m.sweepWhatIsOwed()
+}
