@@ -27,3 +27,5 @@ Such a customer is limited by what calls hold, and not by what they use. The gui
 
 **The fourth should replace it.** It needs one more word in a bucket: the sum of its refunds, begun at a hash of its time so that a bucket which ended and was made again does not pass for the old one.
 A bucket already fills the 33 bytes that every key is counted for, so that word must be counted apart, as an opaque value is, or every key's room grows. The draw would keep `ends` plus that sum, in 8 more bytes.
+
+**Since then,** [entry 1770](1770-a-bucket-counts-what-is-taken.md) has built that bound.

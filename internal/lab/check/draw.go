@@ -13,7 +13,8 @@ type draw struct {
 	// inWindow is how much of that was counted in one window, which is known by the first joint hold to draw on it.
 	inWindow int64
 	window   *joint
-	// regained is when a bucket's rate has brought it all in again.
+	// regained is when a bucket's rate has brought it all in again: at the earliest if
+	// it comes before all other tokens, and at the latest if it waits for those taken earlier.
 	regained span
 }
 
@@ -30,6 +31,7 @@ func (d *draw) add(a *action, e entry, j *joint, now span) entry {
 	case a.n == 0:
 	case d.kind == bucket:
 		d.regained = d.regained.later(now).plus(a.cost())
+		d.regained.hi = max(d.regained.hi, e.deadline.hi)
 	case d.kind == window:
 		if e.joint == nil {
 			e.joint = j

@@ -126,6 +126,7 @@ func (b *bucket) wait(c *cell, tokens int64) command.Time {
 }
 
 func (b *bucket) take(c *cell, tokens int64) {
+	c.turnover = c.turnover.plus(tokens)
 	if b.excess(c) > 0 {
 		c.moveEnd(c.worth.times(tokens))
 		return

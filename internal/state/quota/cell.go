@@ -13,8 +13,9 @@ type cell struct {
 	key *table.Key
 	now command.Time // the command's time
 
-	wasRemoved bool // the table holds EntryNothing for it
-	wasOpaque  bool // or an opaque value
+	wasRemoved  bool // the table holds EntryNothing for it
+	wasOpaque   bool // or an opaque value
+	hadTurnover bool // or a bucket that has one
 	// knownEnd is the firstEnd of what the table holds.
 	knownEnd command.Time
 }
@@ -32,7 +33,7 @@ func (ks *keyspace) load(c *cell, key *table.Key) {
 		c.knownEnd = c.firstEnd()
 	}
 	c.key, c.wasRemoved = key, c.kind == EntryNothing && c.last != 0
-	c.wasOpaque = c.kind.IsOpaque()
+	c.wasOpaque, c.hadTurnover = c.kind.IsOpaque(), c.turnover != 0
 	c.now = max(ks.clock, c.last)
 }
 
@@ -130,6 +131,9 @@ func (ks *keyspace) put(c *cell) {
 	}
 	if c.kind.IsOpaque() {
 		ks.countOpaque(c.key, len(c.data), 1)
+	}
+	if has := c.turnover != 0; has != c.hadTurnover {
+		ks.countTurnover(c.key, oneIf(has)-oneIf(c.hadTurnover))
 	}
 	if !c.exists() {
 		if c.deadline() <= ks.clock {

@@ -3,6 +3,9 @@ package quota
 import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
 // draw is what a joint hold has taken from one key.
+//
+// A bucket regains tokens in the order in which they were taken, and a close gives back only those that it has not regained.
+// Two things show that it has not: too little time has passed (unregained), or it lacks more than was taken since (queued).
 type draw struct {
 	amount int64
 
@@ -12,7 +15,11 @@ type draw struct {
 	at command.Time
 	// fastest is the highest rate at which a bucket was drawn from since then.
 	fastest Worth
+	// turnover is what the bucket's would be if nobody else had drawn on it after this hold.
+	turnover Turnover
 }
+
+const bucketDrawBytes = 3*8 + 8 + turnoverBytes
 
 // The most that the reply of a TH.CLOSE takes: found, and the head of its array.
 const receiptHeadBytes = 2 + 2
@@ -31,7 +38,7 @@ func (d *draw) append(dst []byte, kind EntryKind, end command.Time) []byte {
 		dst = le.AppendUint64(le.AppendUint64(dst, uint64(d.refundable)), uint64(d.at-end))
 	}
 	if kind == EntryBucket {
-		dst = le.AppendUint64(dst, uint64(d.fastest))
+		dst = appendUint56(le.AppendUint64(dst, uint64(d.fastest)), uint64(d.turnover))
 	}
 	return dst
 }
@@ -41,7 +48,7 @@ func (d *draw) decode(r *command.Reader, kind EntryKind, end command.Time) {
 		d.refundable, d.at = int64(r.Uint64()), end+command.Time(r.Uint64())
 	}
 	if kind == EntryBucket {
-		d.fastest = Worth(r.Uint64())
+		d.fastest, d.turnover = Worth(r.Uint64()), Turnover(uint56(r.Take(turnoverBytes)))
 	}
 }
 
@@ -52,6 +59,9 @@ func (d *draw) review(op *command.Op, c *cell) {
 		over = over || c.ends != d.at
 	} else {
 		b := bucketOf(op)
+		if queued := d.queued(&b, c); d.unregained(&b, c.now).less(b.cost(queued)) {
+			d.refundable, d.at = queued, c.now
+		}
 		over = over || !d.unregained(&b, c.now).positive()
 	}
 	if over {
@@ -68,16 +78,28 @@ func (d *draw) add(op *command.Op, c *cell) {
 	case op.Kind == command.KindWindow:
 		d.at = c.ends
 	case op.Kind == command.KindTake && d.refundable == 0:
-		d.at, d.fastest = c.now, bucketOf(op).worth
+		d.at, d.fastest, d.turnover = c.now, bucketOf(op).worth, c.turnover
 	case op.Kind == command.KindTake:
-		d.fastest = min(d.fastest, bucketOf(op).worth)
+		d.fastest, d.turnover = min(d.fastest, bucketOf(op).worth), d.turnover.plus(op.N)
 	}
 	d.amount, d.refundable = d.amount+op.N, d.refundable+op.N
 }
 
-// unregained is how many ticks of the draw the bucket surely still lacks. It may be negative.
-//
-// A bucket does not know whose tokens it regains, so each hold takes all that has come in to be its own.
+// queued is how many tokens of the draw the bucket still lacks, even if none that were taken later have gone back.
+func (d *draw) queued(b *bucket, c *cell) int64 {
+	later, known := c.turnover.since(d.turnover)
+	ticks := b.debt(c).minus(b.cost(later))
+	switch {
+	case !known || !ticks.positive():
+		return 0
+	case !ticks.less(b.cost(d.refundable)):
+		return d.refundable
+	}
+	tokens, _ := ticks.divide(b.ticksPerToken)
+	return tokens
+}
+
+// unregained is how many ticks of the draw the bucket still lacks, even if it has regained no others. It may be negative.
 func (d *draw) unregained(b *bucket, now command.Time) Int128 {
 	if d.refundable == 0 {
 		return Int128{}

@@ -32,7 +32,7 @@ type EntryKind uint8
 const (
 	EntryNothing EntryKind = iota // a key removed moments ago: Key, Time; or one that is watched: also Marked, Deadline
 	EntryCounter                  // Key, Time, Balance, ExpiresMs; if it has holds, Generation and Deadline (the last one's)
-	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth
+	EntryBucket                   // Key, Time, Deadline (when it is full), Amount (a fraction of a nanosecond), Worth, Turnover
 	EntryWindow                   // Key, Time, Deadline, Amount (used)
 	EntryHold                     // Key, Hold, Deadline, Amount, Generation
 	EntryOnce                     // Key (the id), Deadline, Fingerprint, Reply
@@ -81,6 +81,7 @@ type Entry struct {
 	Generation  uint64
 	Amount      int64
 	Worth       Worth
+	Turnover    Turnover
 	Session     command.SessionID
 	Number      uint64
 	Floor, Era  uint64
@@ -178,7 +179,10 @@ func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
 	case EntryBucket, EntryWindow:
 		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount))
 		if v.worth != 0 {
-			dst = le.AppendUint64(dst, uint64(v.worth))[:len(dst)+worthBytes]
+			dst = appendUint56(dst, uint64(v.worth))
+		}
+		if v.turnover != 0 {
+			dst = appendUint56(dst, uint64(v.turnover))
 		}
 	case EntryCounter:
 		if v.expiresMs != 0 {
@@ -225,7 +229,7 @@ func (ks *keyspace) balanceWithHolds(v *value) Int128 {
 
 // keyValue is the reverse of appendKeyEntry, but for the holds' amounts.
 func (e *Entry) keyValue() value {
-	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, data: e.Data, holds: holdSet{generation: e.Generation}}
+	v := value{kind: e.Kind, last: e.Time, marked: e.Marked, balance: e.Balance, expiresMs: e.ExpiresMs, amount: e.Amount, worth: e.Worth, turnover: e.Turnover, data: e.Data, holds: holdSet{generation: e.Generation}}
 	if e.Kind == EntryNothing {
 		v.markEnds = e.Deadline
 	} else if e.Kind != EntryCounter {
@@ -313,9 +317,12 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 	case EntryBucket, EntryWindow:
 		e.Deadline, e.Amount = command.Time(v.Uint64()), int64(v.Uvarint())
 		if e.Kind == EntryBucket && !v.Done() {
-			var word [8]byte
-			copy(word[:], v.Take(worthBytes))
-			if e.Worth = Worth(le.Uint64(word[:])); e.Worth == 0 {
+			if e.Worth = Worth(uint56(v.Take(worthBytes))); e.Worth == 0 {
+				return false
+			}
+		}
+		if e.Kind == EntryBucket && !v.Done() {
+			if e.Turnover = Turnover(uint56(v.Take(turnoverBytes))); e.Turnover == 0 {
 				return false
 			}
 		}

@@ -197,6 +197,9 @@ func (j *jointHold) raise(end command.Time) {
 	if !granted {
 		return
 	}
+	if j.end == 0 {
+		j.startTurnovers()
+	}
 	j.end = end
 	for i := range j.ops {
 		op := &j.ops[i]
@@ -205,6 +208,16 @@ func (j *jointHold) raise(end command.Time) {
 		}
 	}
 	j.saveDraws()
+}
+
+// startTurnovers is only for a hold that is being opened, since a raise may not take room.
+func (j *jointHold) startTurnovers() {
+	for i := range j.cells {
+		if c := &j.cells[i]; c.worth != 0 && c.turnover == 0 {
+			j.scratch = append(le.AppendUint64(j.scratch[:0], uint64(c.now)), j.record.Name...)
+			c.turnover = startTurnover(j.e.fingerprint(j.scratch))
+		}
+	}
 }
 
 // judgeRaise turns each check into a plain one for the amount that it adds. Once the hold is open, a

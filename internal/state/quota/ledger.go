@@ -78,6 +78,9 @@ func (l *ledger) countStored(space table.Space, name, b []byte) {
 	if space == spaceKeys && EntryKind(b[0]&tagKindMask).IsOpaque() {
 		room = room.plus(opaqueFootprint(len(name), len(b)-plainValueBytes))
 	}
+	if space == spaceKeys && hasTurnover(b) {
+		room = room.plus(turnoverFootprint)
+	}
 	l.count(space, name, room)
 }
 
@@ -104,7 +107,7 @@ func (l *ledger) isPressed() bool {
 	return false
 }
 
-// recordFootprint is what a record counts for, apart from an opaque value. Holds that end
+// recordFootprint is what a record counts for, apart from an opaque value or a Turnover. Holds that end
 // at the same time share a node, but a tenant pays for one with each.
 func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 	switch space {
@@ -124,6 +127,8 @@ type census struct {
 	ledger  ledger
 	recount *recount // nil unless the tenants have changed
 	crowds  crowds
+
+	turnovers int64 // buckets that have one
 }
 
 // recount makes the ledger of other tenants, by a walk through the table in short steps.

@@ -37,7 +37,10 @@ type value struct {
 	// A bucket or window.
 	ends   command.Time // when it is full again, or over
 	amount int64        // a window's use; for a bucket see bucket.go
-	worth  Worth        // only for a bucket
+
+	// A bucket.
+	worth    Worth
+	turnover Turnover
 
 	// An opaque value has this and expiresMs. It points into the table or a command.
 	data []byte
@@ -67,6 +70,7 @@ func (v *value) deadline() command.Time {
 const (
 	tagKindMask = 0x0f
 	tagWide     = 0x10 // the balance needs 128 bits
+	tagTurnover = 0x10 // of a bucket, and only in the table
 	tagExpires  = 0x20
 	tagHolds    = 0x40
 	tagTime     = 0x80 // only in entries, which leave out a time that no longer matters
@@ -88,6 +92,17 @@ const (
 
 var le = binary.LittleEndian
 
+func appendUint56(dst []byte, n uint64) []byte {
+	return append(le.AppendUint32(dst, uint32(n)), byte(n>>32), byte(n>>40), byte(n>>48))
+}
+
+// uint56 takes bytes that are missing as zeros.
+func uint56(b []byte) uint64 {
+	var word [8]byte
+	copy(word[:7], b)
+	return le.Uint64(word[:])
+}
+
 // packs reports whether the value is a counter whose balance and expiry fit in
 // ten bytes together, and that has nothing else. That saves six bytes.
 func (v *value) packs() bool {
@@ -99,6 +114,9 @@ func (v *value) packs() bool {
 
 // isPlainCounter reports whether an encoded value is a counter that time cannot change.
 func isPlainCounter(b []byte) bool { return len(b) > 0 && b[0] == byte(EntryCounter) }
+
+// hasTurnover reports whether an encoded value is a bucket that counts its [Turnover].
+func hasTurnover(b []byte) bool { return b[0]&^tagMarked == byte(EntryBucket)|tagTurnover }
 
 // timeOfValue is that of an encoded value, or zero for nil.
 func timeOfValue(b []byte) command.Time {
@@ -128,6 +146,9 @@ func (v *value) tableLayout() (tag byte, size int) {
 
 func (v *value) layout() (tag byte, size int) {
 	tag, size = byte(v.kind), plainValueBytes
+	if v.turnover != 0 {
+		return tag | tagTurnover, size + 8 + 8 + turnoverBytes
+	}
 	if v.kind == EntryBucket {
 		return tag, size + 8 + 8
 	}
@@ -163,6 +184,9 @@ func (v *value) encode(b []byte, tag byte) {
 		le.PutUint64(b[9:], uint64(v.amount))
 		if le.PutUint64(b[17:], uint64(v.ends)); v.kind == EntryBucket {
 			le.PutUint64(b[25:], uint64(v.worth))
+		}
+		if v.turnover != 0 {
+			appendUint56(b[:33], uint64(v.turnover))
 		}
 		return
 	}
@@ -210,6 +234,9 @@ func (v *value) decode(b []byte) {
 	if v.endsByItself() {
 		if v.amount, v.ends = word, command.Time(le.Uint64(b)); v.kind == EntryBucket {
 			v.worth = Worth(le.Uint64(b[8:]))
+		}
+		if tag&tagTurnover != 0 {
+			v.turnover = Turnover(uint56(b[16:]))
 		}
 		return
 	}
