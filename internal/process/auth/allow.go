@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -37,10 +38,10 @@ func (u *User) Allow(cmd command.Command) error {
 		return u.denied(command.TextForeignSession)
 	}
 	if op, single := cmd.Op(); single {
-		return u.allowOp(r, &op)
+		return u.allowOp(r, &op, cmd)
 	}
 	for op := range cmd.Ops() {
-		if err := u.allowOp(r, &op); err != nil {
+		if err := u.allowOp(r, &op, cmd); err != nil {
 			return err
 		}
 	}
@@ -117,14 +118,15 @@ func (u *User) AllowListing(prefix []byte) error {
 
 var roleFor = [...]Role{command.AccessRead: Read, command.AccessSpend: Spend, command.AccessAdmin: Admin}
 
-func (u *User) allowOp(r *rights, op *command.Op) error {
+func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
 	has, needs := r.over(op.Key), roleFor[op.Access()]
 	switch {
 	case has == none:
 		_, name := command.SplitKey(op.Key)
 		return u.denied("has no permissions to access the '%s' key", string(name))
 	case has < needs:
-		return u.denied("has no permissions to run the '%v' command: this use of it needs the %v role", op.Kind, needs)
+		_, inner, _ := whole.Numbering()
+		return u.denied("has no permissions to run the '%v' command: this use of it needs the %v role", cmp.Or(inner.JointKind(), op.Kind), needs)
 	}
 	return nil
 }

@@ -52,11 +52,19 @@ var HeldUp = AppendError(nil, CodeTryAgain, "the command was held up for too lon
 // IsHeldUp reports that reply.
 func (r Reply) IsHeldUp() bool { return bytes.Equal(r, HeldUp) }
 
-const textTooLongLived = "ttl_ms is longer than this cluster allows: "
+const (
+	textTooLongLived = "ttl_ms is longer than this cluster allows: "
+	textKeptTooLong  = "KEEP (keep_ms) is longer than this cluster allows: "
+)
 
 // TooLongLived is a proposer's refusal of an id or a hold that would live longer than a flag allows.
 func TooLongLived(what, flag string, most time.Duration) Reply {
 	return AppendError(nil, CodeErr, fmt.Sprintf("%s%s lives at most %d ms (%s)", textTooLongLived, what, most.Milliseconds(), flag))
+}
+
+// KeptTooLong is the same for the receipt of a TH.CLOSE.
+func KeptTooLong(most time.Duration) Reply {
+	return AppendError(nil, CodeErr, fmt.Sprintf("%sa receipt lives at most %d ms (--max-id-life)", textKeptTooLong, max(most.Milliseconds(), ReceiptLifeMs)))
 }
 
 // IsTooLongLived reports that a command was refused for the life of an id or a
@@ -66,7 +74,7 @@ func (r Reply) IsTooLongLived() bool {
 		return false
 	}
 	v, _, _ := r.Next()
-	return bytes.HasPrefix(v.Bytes, []byte(textTooLongLived))
+	return bytes.HasPrefix(v.Bytes, []byte(textTooLongLived)) || bytes.HasPrefix(v.Bytes, []byte(textKeptTooLong))
 }
 
 // LongestIDLifeMs returns the limit that an error's text names, if that refuses an id for its life.

@@ -125,6 +125,10 @@ func TestTheLongestLivesOfAJointHoldAndItsReceipt(t *testing.T) {
 			t.Errorf("%s is admitted: %v", line, !want)
 		}
 	}
+	const want = "ERR KEEP (keep_ms) is longer than this cluster allows: a receipt lives at most 30000 ms (--max-id-life)"
+	if got := newLanes(m.config).do(parse("close r 30001 debit b 1")); got.String() != want || !got.BreaksRule() {
+		t.Errorf("a receipt that is kept too long gets %v", got)
+	}
 }
 
 // With closes for nothing and no other spending, a balance ends where it began, whatever names and amounts a spender tries.

@@ -32,7 +32,10 @@ func (c *Config) checkLife(of command.Kind, ttlMs int64) command.Reply {
 	case of == command.KindHold && c.MaxHoldLife > 0 && ttlMs > c.MaxHoldLife.Milliseconds():
 		return command.TooLongLived("a hold", "--max-hold-life", c.MaxHoldLife)
 	case of == command.KindHold, of == command.KindClose && ttlMs <= command.ReceiptLifeMs: // no flag may keep a hold from closing
-	case c.MaxIDLife > 0 && ttlMs > c.MaxIDLife.Milliseconds():
+	case c.MaxIDLife <= 0 || ttlMs <= c.MaxIDLife.Milliseconds():
+	case of == command.KindClose:
+		return command.KeptTooLong(c.MaxIDLife)
+	default:
 		return command.TooLongLived("an id", "--max-id-life", c.MaxIDLife)
 	}
 	return nil

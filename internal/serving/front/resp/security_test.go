@@ -101,6 +101,12 @@ func TestTheRoleListsCoverEveryCommand(t *testing.T) {
 	}
 }
 
+func TestADenialNamesTheJointCommandAndNotItsPart(t *testing.T) {
+	w := startGuarded(t, Config{}).login("viewer")
+	w.send("TH.HOLD a:x 1 DEBIT a:budget 1", "TH.CLOSE a:x TAKE a:tokens 1 1 1")
+	w.expect("-NOPERM…'th.hold' command: this use of it needs the spend role", "-NOPERM…'th.close' command: this use of it needs the spend role")
+}
+
 func TestNobodyExceedsTheirRoleOrPrefix(t *testing.T) {
 	g := startGuarded(t, Config{})
 	g.denied("gateway", on("a:budget", managing)...)
