@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/tallyhouse/tallyhouse/client"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
@@ -78,6 +79,36 @@ func shareAConnection(t *testing.T, edge gateway, round int) {
 	if took := time.Since(began); !refused || text(replies[1]) != fmt.Sprint(round) || text(replies[2]) != fmt.Sprint(round) || took > 900*time.Millisecond {
 		t.Fatalf("round %d got %v in %v", round, replies, took)
 	}
+}
+
+func TestANewEdgeOrGoClientWaitsForAGroupThatIsAMomentLate(t *testing.T) {
+	c := localtest.Start(t, threeGroups(1))
+	delay := func() {
+		c.Replicas[2].Freeze()
+		time.AfterFunc(2*timeouts.GroupDown, c.Replicas[2].Thaw)
+	}
+	must(t, c.Edges[0].Stop())
+	delay()
+	must(t, errors.Join(c.Edges[0].Start(), c.Edges[0].WaitReady(localtest.Context(t))))
+	connect(t, c.Edges[0]).expect("INCR {a}", "1", "DBSIZE", "1")
+	delay()
+	_, err := dial(t, c.List(local.RESP)).Incr(t.Context(), "{a}", 1)
+	must(t, err)
+}
+
+func TestALoaderIsOnlySlowedByAGroupThatStalls(t *testing.T) {
+	c := localtest.Start(t, threeGroups(1))
+	edge := connect(t, c.Edges[0])
+	edge.expect("TH.DEADLINE 0", "OK")
+	c.Replicas[1].Freeze()
+	time.AfterFunc(2*timeouts.GroupDown, c.Replicas[1].Thaw)
+	pipe := edge.Pipeline()
+	for i := range 10_000 {
+		pipe.Incr(t.Context(), fmt.Sprint(i%2000))
+	}
+	_, err := pipe.Exec(t.Context())
+	must(t, err)
+	edge.expect("DBSIZE", "2000", "GET 1999", "5")
 }
 
 func TestCountersStayExactWhileReplicasGroupsAndEdgesFail(t *testing.T) {

@@ -226,6 +226,9 @@ const (
 	// One of several groups that owes answers and gives none is sent a probe after GroupProbe, which few commands take.
 	// At GroupDown its commands fail. That outlasts several elections, and is how long it can hold up a shared connection.
 	GroupProbe, GroupDown = 100 * time.Millisecond, 400 * time.Millisecond
+	// GroupsGather is how long a new edge or Go client that has one group waits for the rest, before it says that it is
+	// ready without them. Groups that start together are ready a moment apart, and it may take a ping to hear of that.
+	GroupsGather = 2 * LongestPing
 	// A report of usage that could not be charged is tried again after FirstResendOfUsage, in which others can be added to it.
 	// The pause doubles while nothing is charged, up to LongestResendOfUsage, which is how late a budget can be after an outage.
 	FirstResendOfUsage, LongestResendOfUsage = 10 * time.Millisecond, 500 * time.Millisecond

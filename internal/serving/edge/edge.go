@@ -88,7 +88,9 @@ type Edge struct {
 	// datesFrom is a moment after the time was first heard. Until then a try may have lain in its
 	// socket since before that, and be refused, so the edge does not yet say that it is ready.
 	datesFrom atomic.Int64
-	progress  submit.Progress
+	// gathersUntil ends a new edge's wait for the last of its groups. It is zero once all have been ready.
+	gathersUntil atomic.Int64
+	progress     submit.Progress
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -187,16 +189,20 @@ func (e *Edge) NotReady() health.Reason {
 		return health.Stopping
 	}
 	reason := e.notReady.Load().(health.Reason)
-	if reason == health.None && e.now() < time.Duration(e.datesFrom.Load()) {
+	if now := e.now(); reason == health.None && (now < time.Duration(e.datesFrom.Load()) || e.gathers(now)) {
 		return health.NoReplica
 	}
 	return reason
 }
 
-// WaitReady returns once a replica can serve. It gives up when ctx ends, or
-// when every replica has refused the handshake, and says what each one did.
+func (e *Edge) gathers(now time.Duration) bool { return now < time.Duration(e.gathersUntil.Load()) }
+
+// WaitReady returns once a replica can serve, in each group that is up. It gives up when ctx ends,
+// or when every replica has refused the handshake, and says what each one did.
 func (e *Edge) WaitReady(ctx context.Context) error {
-	err := await(ctx, func() bool { return e.ready.Load() || e.refusedByAll() || e.view.Load().Fault != nil })
+	err := await(ctx, func() bool {
+		return e.ready.Load() && !e.gathers(e.now()) || e.refusedByAll() || e.view.Load().Fault != nil
+	})
 	if e.ready.Load() {
 		return nil
 	}

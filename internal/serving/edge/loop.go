@@ -84,6 +84,10 @@ func (e *Edge) publish(now time.Duration) {
 	ready := speaker.ready() && (view.Stage == route.Whole || view.Map != nil)
 	if ready && e.datesFrom.Load() == 0 {
 		e.datesFrom.Store(int64(now + timeouts.SocketDoubt))
+		e.gathersUntil.Store(int64(now + timeouts.GroupsGather))
+	}
+	if e.gathers(now) && !slices.ContainsFunc(e.groups, func(g *group) bool { return !g.ready() }) {
+		e.gathersUntil.Store(0)
 	}
 	if reason := e.whyNotReady(now, view, ready); reason != e.notReady.Load() {
 		e.notReady.Store(reason)

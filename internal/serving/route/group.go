@@ -21,6 +21,17 @@ const (
 
 var probe = submit.Pack(nil).Append(0, []byte(command.DoNothing))
 
+// condition is what a group's silence has come to.
+type condition uint8
+
+const (
+	answering condition = iota
+	// A stalled group keeps only the commands of deep pipelines that name no deadline, as one cluster would.
+	stalled
+	// A gone one has outlasted their patience too.
+	gone
+)
+
 // Group is the way to one group.
 //
 // Replies on a Redis connection come in order, so a command that waited out one group's outage would hold up
@@ -38,7 +49,7 @@ type Group struct {
 	pack       submit.Pack
 	next, hold time.Duration
 
-	down bool
+	condition condition
 	// silence is for how long it has owed an answer, as of lookedAt.
 	silence, lookedAt time.Duration
 	verdicts          uint64
@@ -61,8 +72,8 @@ func (g *Group) Input() *session.Client {
 	return g.client
 }
 
-// Down reports whether the group's commands are being refused.
-func (g *Group) Down() bool { return g.down }
+// Down reports whether gateways' commands for the group are being refused.
+func (g *Group) Down() bool { return g.condition != answering }
 
 // Refused counts the commands that came while it was down.
 func (g *Group) Refused() uint64 { return g.refused }
@@ -70,7 +81,7 @@ func (g *Group) Refused() uint64 { return g.refused }
 // Ownership is nil until the group has been heard, and for a cluster that is no group.
 func (g *Group) Ownership() *slot.Ownership { return g.claim.Ownership }
 
-func (g *Group) serves() bool { return g.claim.Heard && !g.down }
+func (g *Group) serves() bool { return g.claim.Heard && !g.Down() }
 
 func (g *Group) flush(now time.Duration, watched bool) *session.Effects {
 	if watched {
@@ -83,20 +94,27 @@ func (g *Group) flush(now time.Duration, watched bool) *session.Effects {
 	return out
 }
 
-func (g *Group) owes() bool { return g.down || !g.client.Idle() || !g.client.Ready() }
+func (g *Group) owes() bool { return g.Down() || !g.client.Idle() || !g.client.Ready() }
 
 // watch counts little of a long time between two looks, since it is then this process that did not run.
 func (g *Group) watch(now time.Duration) {
 	g.silence, g.lookedAt = g.silence+min(now-g.lookedAt, 2*timeouts.OutageLook), now
 	if verdicts := g.client.Verdicts(); verdicts != g.verdicts || !g.owes() {
-		g.verdicts, g.silence, g.down = verdicts, 0, false
+		g.verdicts, g.silence, g.condition = verdicts, 0, answering
 	}
 	if g.silence < timeouts.GroupProbe {
 		return
 	}
-	if !g.down && g.silence > timeouts.GroupDown && g.silence > downTrips*g.client.Stats(now).RoundTrip {
-		g.down, g.changed = true, !g.claim.Heard || g.changed
+	if !g.Down() && g.silence > timeouts.GroupDown && g.silence > downTrips*g.client.Stats(now).RoundTrip {
+		g.condition, g.changed = stalled, !g.claim.Heard || g.changed
+	}
+	switch {
+	case g.condition != stalled:
+	case g.silence > g.client.Outage():
+		g.condition = gone
 		g.client.GiveUp(now, command.GroupDown)
+	default:
+		g.client.GiveUpHurried(now, command.GroupDown)
 	}
 	g.Probe(now)
 }
@@ -105,7 +123,7 @@ func (g *Group) watch(now time.Duration) {
 func (g *Group) Probe(now time.Duration) {
 	if now >= g.probeAt && g.client.Ready() {
 		g.probeAt = never
-		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober})
+		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober, Deep: true}) // so that it outlasts a stall
 	}
 }
 

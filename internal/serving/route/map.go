@@ -74,7 +74,7 @@ func (r *Router) review(now time.Duration) {
 	changed, awaited := false, false
 	for _, g := range r.groups {
 		changed, g.changed = changed || g.changed, false
-		awaited = awaited || !g.claim.Heard && !g.down
+		awaited = awaited || !g.claim.Heard && !g.Down()
 	}
 	if !changed {
 		return

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ type world struct {
 	router  *Router
 	groups  []*fakeGroup
 	source  Source
+	terms   submit.Terms
 	replies []string // by tag
 }
 
@@ -108,7 +110,7 @@ func (g *fakeGroup) answer(now time.Duration) {
 
 func (w *world) send(kind command.Kind, key string) (tag int) {
 	tag, w.replies = len(w.replies), append(w.replies, "")
-	w.router.Submit(w.now, &w.source, submit.Pack(nil).Append(uint64(tag), command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)), submit.Terms{})
+	w.router.Submit(w.now, &w.source, submit.Pack(nil).Append(uint64(tag), command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)), w.terms)
 	return tag
 }
 
@@ -165,6 +167,39 @@ func TestASilentGroupIsGivenUpAndFoundAgain(t *testing.T) {
 	w.groups[1].ignores = nil
 	w.run(time.Second)
 	w.expect(w.incr(1), "1")
+}
+
+func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[1].ignores = everything
+	w.incr(1) // before its pipeline has grown deep
+	w.terms.Deep = true
+	for range 4 {
+		w.incr(1)
+		w.run(timeouts.GroupDown)
+	}
+	w.groups[1].ignores = nil
+	w.run(2 * time.Second)
+	if got := slices.Sorted(slices.Values(w.replies)); fmt.Sprint(got) != "[1 2 3 4 5]" {
+		t.Fatalf("after a stall: %q", got)
+	}
+
+	w.groups[1].ignores = everything
+	sent := w.incr(1)
+	w.run(w.groups[1].client.Outage() + 2*timeouts.OutageLook)
+	w.expect(sent, "UNKNOWN")
+	w.expect(w.incr(1), "TRYAGAIN")
+}
+
+func TestAGatewayThatLookedDeepForAMomentIsNotHeldUp(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[1].ignores, w.terms.Deep = everything, true
+	sent := w.incr(1)
+	w.run(2 * timeouts.GroupDown)
+	w.terms.Deep = false
+	w.expect(w.incr(0), "1")
+	w.expect(sent, "UNKNOWN")
+	w.expect(w.incr(1), "TRYAGAIN")
 }
 
 func TestASlowCommandOrAPausedEdgeIsNoOutage(t *testing.T) {
