@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +32,11 @@ func (f *groupFlags) ownership() (*slot.Ownership, error) {
 			return nil, errors.New("--together needs --store and --slots")
 		}
 		return nil, nil
+	}
+	for _, prefix := range f.together { // a slip could never be mended, since the list is fixed for good
+		if strings.HasSuffix(prefix, "*") {
+			return nil, fmt.Errorf("--together takes plain prefixes with no *, as in acme:,shop:, and not %q", prefix)
+		}
 	}
 	store, err := slot.NewStore(f.store, f.together)
 	if err != nil {

@@ -42,6 +42,9 @@ cluster with no keys. Start "serve" on the empty folder, and it will rejoin.`,
 			}
 			self.markFounded()
 			fmt.Printf("%s is ready for replica %d of %d\n", self.dir, self.id, len(self.peers))
+			if ownership != nil {
+				fmt.Printf("its group owns slots %s of store %s\n", ownership.Slots(), ownership.Name)
+			}
 			return nil
 		},
 	}

@@ -45,6 +45,25 @@ func TestAWrongSetOfGroupsIsRefusedWithItsCause(t *testing.T) {
 	connect(t, first).expect("DBSIZE", "0")
 }
 
+func TestCommasInPlaceOfSlashesAreRefusedWithTheirCause(t *testing.T) {
+	c := localtest.Start(t, threeGroups(1))
+	edge := c.Edges[0]
+	for _, slips := range []int{1, 2} {
+		edge.Kill()
+		edge.Replicas = strings.Replace(c.List(local.RESP), "/", ",", slips)
+		must(t, edge.Start())
+		connect(t, edge).await("GET {a}", "a slash between groups")
+	}
+	_, err := dial(t, strings.ReplaceAll(c.List(local.RESP), "/", " / ")).Incr(t.Context(), "{c}", 1)
+	must(t, err)
+}
+
+func TestInitShowsItsSlotsAndRefusesPatterns(t *testing.T) {
+	args := []string{"init", "--id", "0", "--peers", "127.0.0.1:1", "--data", t.TempDir(), "--store", "eu", "--slots", "1/3", "--together"}
+	tool(t, false, `not "acme:*"`, append(args, "acme:*")...)
+	tool(t, true, "slots 5461-10921 of store eu", append(args, "acme:,shop:")...)
+}
+
 func TestAStoreIsBackedUpAndRestoredWhole(t *testing.T) {
 	c := localtest.Start(t, threeGroups(1))
 	edge, folder := connect(t, c.Edges[0]), filepath.Join(t.TempDir(), "backup")

@@ -11,7 +11,7 @@ import (
 // as in "a,b,c/d,e,f". The list may have been split at its commas.
 func Groups(addresses []string) (groups [][]string, err error) {
 	for group := range strings.SplitSeq(strings.Join(addresses, ","), "/") {
-		members := strings.FieldsFunc(group, func(r rune) bool { return r == ',' })
+		members := strings.FieldsFunc(group, func(r rune) bool { return r == ',' || r == ' ' })
 		if len(members) == 0 {
 			return nil, fmt.Errorf("give addresses as host:port, with commas between replicas and a slash between groups, not %q", strings.Join(addresses, ","))
 		}

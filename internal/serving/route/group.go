@@ -43,6 +43,8 @@ type Group struct {
 	// said is the last word of each replica, and claim that of the cluster which the client uses.
 	said  []word
 	claim slot.Claim
+	// mixed means that its addresses are those of several groups, and none has most of them.
+	mixed bool
 	// changed means that the Router must make its view again.
 	changed bool
 

@@ -2,6 +2,7 @@ package route
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
@@ -65,6 +66,15 @@ func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 	if claim.Heard != g.claim.Heard || claim.Ownership.Encode() != g.claim.Ownership.Encode() {
 		g.claim, g.changed = claim, true
 	}
+	if mixed := !claim.Heard && areOfSeveralGroups(g.said); mixed != g.mixed {
+		g.mixed, g.changed = mixed, true
+	}
+}
+
+// areOfSeveralGroups needs every word, since one that is missing may yet make a majority.
+func areOfSeveralGroups(said []word) bool {
+	return !slices.Contains(said, word{}) &&
+		slices.ContainsFunc(said, func(w word) bool { return w.ownership.Encode() != said[0].ownership.Encode() })
 }
 
 func isNewer(a, b *slot.Ownership) bool { return a != nil && (b == nil || a.Version > b.Version) }
@@ -85,12 +95,14 @@ func (r *Router) review(now time.Duration) {
 }
 
 func (r *Router) judge() *View {
-	if len(r.groups) == 1 && r.groups[0].claim.Ownership == nil {
+	if len(r.groups) == 1 && r.groups[0].claim.Ownership == nil && !r.groups[0].mixed {
 		return &View{Stage: Whole}
 	}
 	claims := make([]slot.Claim, len(r.groups))
 	for i, g := range r.groups {
-		claims[i] = g.claim
+		if claims[i] = g.claim; g.mixed {
+			return &View{Stage: Wrong, Fault: fmt.Errorf("the addresses of %s lead to different groups; put commas between a group's replicas, and a slash between groups", g.claim.Who)}
+		}
 	}
 	m, err := slot.NewMap(claims)
 	if m != nil && r.store != "" && m.Name != r.store {
