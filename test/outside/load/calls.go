@@ -11,7 +11,22 @@ import (
 
 // A call is metered on the attempt's keys: a budget, a bucket and a window, which each begin with 100.
 // The limits last for a century, so that time changes none of them.
-type call struct{ attempt }
+type call struct {
+	attempt
+	// lapsedAfter is when a hold that has lapsed was sent. It is zero for any other.
+	lapsedAfter time.Time
+}
+
+const (
+	lapsedAmount = 40
+	// lapseMemory is how long a lapsed hold is remembered.
+	lapseMemory = 30 * time.Second
+)
+
+// mayBeForgotten reports whether a close may be charged to the limits on top of what was held, as P117 allows.
+func (c call) mayBeForgotten() bool {
+	return !c.lapsedAfter.IsZero() && time.Since(c.lapsedAfter) > lapseMemory
+}
 
 func (c call) command(head string, amount int) []string {
 	const limit = "100 3150000000000"
@@ -50,6 +65,9 @@ func (c call) expect(promise int, command []string, verdict, left int) (reply st
 	var other int64
 	_, err := fmt.Sscanf(reply, "[ %d [ %d %d ] [ %d %d %d %d ] [ %d %d %d %d ] ]",
 		&got[0], &other, &got[1], &other, &got[2], &other, &other, &other, &got[3], &other, &other)
+	if less := max(left-lapsedAmount, 0); command[0] == "TH.CLOSE" && c.mayBeForgotten() && err == nil && got == [4]int{verdict, left, less, less} {
+		return reply, false
+	}
 	return reply, c.ledger.Of(promise).Expect(err == nil && got == [4]int{verdict, left, left, left},
 		"%v got %s, and not the verdict %d with %d left", command, reply, verdict, left)
 }
@@ -72,7 +90,7 @@ func (c call) expectClosedOnce(found int) {
 
 // meteredCall opens a hold, raises it, is refused a raise, repeats the first amount, and closes it.
 func meteredCall(at attempt) {
-	c := call{at}
+	c := call{attempt: at}
 	defer c.forget()
 	goOn := c.begin()
 	for _, step := range []struct{ amount, verdict, left int }{{40, 1, 60}, {70, 1, 30}, {101, 0, 30}, {40, 1, 30}} {
@@ -87,9 +105,9 @@ func meteredCall(at attempt) {
 
 // lapsedCall closes a hold once its budget is seen to have come back. It has one try, since a second could open it again.
 func lapsedCall(at attempt) {
-	c := call{at}
+	c := call{attempt: at, lapsedAfter: time.Now()}
 	defer c.forget()
-	if !c.begin() || !talk.Answered(c.a.Do(c.command("TH.HOLD $ 50", 40)...)) {
+	if !c.begin() || !talk.Answered(c.a.Do(c.command("TH.HOLD $ 50", lapsedAmount)...)) {
 		return
 	}
 	if time.Sleep(100 * time.Millisecond); c.b.Do("GET", c.key) == "100" {
