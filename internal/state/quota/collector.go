@@ -14,6 +14,8 @@ type collector struct {
 	cursor uint64
 	// mostListed is the most expiries that a lap has met.
 	mostListed int64
+	// amidGarbage means that the last page had much.
+	amidGarbage bool
 
 	// Of the page in hand: how many records it has, and which are garbage,
 	// each as a space and then a name.
@@ -47,16 +49,24 @@ func (s *collector) advance() {
 	}
 }
 
-// sweepPage sweeps the next two thousand records or so.
+// A page is long, since finding its records means reading a segment of each of many chunks.
+// But to delete one takes far longer than to visit it, and commands wait meanwhile. So it is short amid much garbage.
+const longPageRecords, shortPageRecords = 2048, 256
+
+// sweepPage sweeps the next records.
 func (s *collector) sweepPage() (reclaimed int) {
-	before := s.recordsFootprint()
+	before, records := s.recordsFootprint(), longPageRecords
+	if s.amidGarbage {
+		records = shortPageRecords
+	}
 	s.visited, s.garbage, s.ends = 0, s.garbage[:0], command.Never
-	next, _ := s.table.Sweep(s.cursor, s.noteGarbage)
+	next := s.table.Sweep(s.cursor, records, s.noteGarbage)
 	s.visitHolds()
 	laps := s.moveOn(next, s.ends)
 	for found := command.NewReader(s.garbage); !found.Done(); reclaimed++ {
 		s.reclaim(table.Space(found.Byte()), found.Bytes())
 	}
+	s.amidGarbage = reclaimed*longPageRecords > s.visited*shortPageRecords
 	s.pace.advanced(laps)
 	s.pace.reclaimed(before.minus(s.recordsFootprint()))
 	return reclaimed

@@ -50,3 +50,20 @@ func goRound(m *Machine) {
 	m.sweeper.records.pace.owedLaps = 1
 	m.sweepWhatIsOwed()
 }
+
+func TestTheHoldsOfADeletedKeyAreSweptInShortSteps(t *testing.T) {
+	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 16 << 20})
+	apply(m, parse("set flood 5"), epoch)
+	floodHolds(m)
+	apply(m, parse("del flood"), epoch)
+	m.Barrier(at(1))
+	long := 0
+	for range 2000 {
+		before := m.table.Records()
+		m.Sweep()
+		long += int(oneIf(before-m.table.Records() > 2*shortPageRecords))
+	}
+	if long > 1 || m.table.Records() > 0 {
+		t.Errorf("%d steps were long, and %d records are left", long, m.table.Records())
+	}
+}

@@ -162,7 +162,7 @@ func TestRecordsThatDodgeTheSweeperStayInsideTheBound(t *testing.T) {
 		proposer.SweepAll()
 		var next []string
 		at := busy.sweeper.records.cursor
-		busy.table.Sweep(at, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
+		busy.table.Sweep(at, longPageRecords, func(_ table.Space, name, _ []byte) { next = append(next, string(name)) })
 		for _, name := range next {
 			if strings.HasPrefix(name, "brief") {
 				run("window %s 1 5 1", name)

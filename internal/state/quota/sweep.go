@@ -75,9 +75,11 @@ func (m *Machine) Sweep() (more bool) {
 		haste = 8
 	}
 	s, visited, reclaimed := &m.sweeper, 0, 0
+	// What is listed goes first. A page would find a few of those, and seem worth following with another.
+	expiring := s.records.deleteExpiredUpTo(stepRecords)
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
-	if s.resting -= haste * stepRecords; s.resting <= 0 {
+	if s.resting -= haste * stepRecords; s.resting <= 0 && !expiring {
 		for left := len(m.outlook.quietUntil); left > 0 && s.records.skipStretch(); {
 			left--
 		}
@@ -94,11 +96,10 @@ func (m *Machine) Sweep() (more bool) {
 		work += 1 + m.sweepSessions()
 	}
 	s.records.sweepNodes(stepRecords)
-	expiring := s.records.deleteExpiredUpTo(stepRecords)
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
-	return rich || expiring && m.isNearlyFull() || m.deadlines.dropped != 0
+	return rich || expiring || m.deadlines.dropped != 0
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.

@@ -8,8 +8,6 @@ const (
 	scanGroups = 8
 	// scanRecords is about how many one Scan looks at.
 	scanRecords = 1024
-	// sweepRecords is about how many one Sweep looks at. Finding them means reading a segment of each chunk in a group.
-	sweepRecords = 2 * scanRecords
 )
 
 // Scan is Walk for clients. It shows visit the records from a cursor on, until visit
@@ -44,13 +42,13 @@ func (t *Table) Scan(cursor uint64, visit func(space Space, name, value []byte) 
 	return 0
 }
 
-// Sweep shows visit the next records in Scan's order, though not sorted. It returns where to go on, and what part
-// of a whole round it has covered. It is for a walker whose progress clients can see, as they can in the count of
+// Sweep shows visit about so many records in Scan's order, though not sorted, and returns where to go on.
+// It is for a walker whose progress clients can see, as they can in the count of
 // keys. One that used Walk would show them, by the moment at which a key of theirs went, which chunk that was in.
-func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)) (next uint64, part float64) {
+func (t *Table) Sweep(cursor uint64, about int, visit func(space Space, name, value []byte)) (next uint64) {
 	groups, group := min(scanGroups, len(t.chunks)), cursor>>tagBits
 	// To miss a record does a sweep no harm, so it spares itself the checks of the index.
-	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), sweepRecords, false)
+	slots, until := t.slotsFrom(int(group), groups, Position(cursor).tag(), about, false)
 	for i, s := range slots {
 		if i+lookahead < len(slots) {
 			t.prefetch(slots[i+lookahead].offset(), typicalRecordBytes)
@@ -58,8 +56,7 @@ func (t *Table) Sweep(cursor uint64, visit func(space Space, name, value []byte)
 		r := t.record(s.offset())
 		visit(r.space(), r.name(), r.value())
 	}
-	next, round := group<<tagBits+uint64(until), uint64(groups)<<tagBits
-	return next % round, float64(next-cursor) / float64(round)
+	return (group<<tagBits + uint64(until)) % t.Cursors()
 }
 
 // Cursors is how many there are in a round. It is a power of two.
