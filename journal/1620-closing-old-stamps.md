@@ -36,3 +36,8 @@ It costs a late batch in an otherwise idle cluster two more delays, for a barrie
 - The barrier that a late batch waits for was first to count by its stamp. A coordinator whose own barrier was held up behind that batch
   could then never propose a fresh one. A pending barrier makes every vote unclean, so it closes all stamps, whatever its own.
 - A guess and a later pick in one extension run in the order of their lanes. So a guess holds later commands back for one extension.
+
+## The model
+
+Five replicas now take 12.6 million states and seven minutes, from 1.2 million, since any of them may have voted on an unrelated batch.
+One weakening no longer breaks it, even with five: a voter that ignores the times of its base. The code keeps that rule, which costs nothing.
