@@ -4,6 +4,9 @@ import "time"
 
 // These say how often a replica does its routine work. Nothing has failed when one of them runs out.
 const (
+	// BatchPace is the least time between a busy replica's batches that are not full. Each costs every
+	// replica a few messages, and would mostly wait for the same sync of the log anyway.
+	BatchPace = 500 * time.Microsecond
 	// ExtensionPace is the least time between a coordinator's extensions. Each costs every
 	// replica a message and a record, so the batches of that time share one.
 	ExtensionPace = 200 * time.Microsecond

@@ -55,6 +55,7 @@ type link interface {
 	overdue() bool
 	giveWay()
 	prefer()
+	isAway() bool
 	chargeTo(user string)
 	ages() (oldest, newest time.Duration)
 	notBefore() time.Time
@@ -111,6 +112,9 @@ func (c *Conn) Secure(wrap func(beneath net.Conn) TLS) (err error) {
 // Prefer marks a link between our own processes. It never queues behind
 // clients, and reads a limited amount in each round.
 func (c *Conn) Prefer() { c.prefer() }
+
+// IsAway reports that another thread than the loop's serves the connection for now, and so runs its OnWake function.
+func (c *Conn) IsAway() bool { return c.isAway() }
 
 // ChargeTo names the user whose share of the threads' time serves the connection.
 // Those that name none have one share between them.

@@ -9,6 +9,8 @@ import (
 const (
 	// leastPace is the mean time between the rounds of a busy loop, unless it is set.
 	leastPace = 250 * time.Microsecond
+	// quickPace is about what a round with a few system calls takes anyway.
+	quickPace = 50 * time.Microsecond
 	// idleSleep is how long a loop with no backend sleeps at a time.
 	idleSleep = time.Hour
 )
@@ -74,7 +76,7 @@ func StartGuest() *Loop {
 // The caller must go on to [Conn.Go] or [Conn.Run]. A nil loop returns a [Plain] one.
 func (l *Loop) Adopt(socket net.Conn) *Conn { return l.adopt(socket, false) }
 
-// AdoptLink is Adopt for a connection that the backend itself needs, and which so never leaves its thread with the clients.
+// AdoptLink is Adopt for a connection that the backend itself needs, and which so does not leave its thread with the clients.
 func (l *Loop) AdoptLink(socket net.Conn) *Conn { return l.adopt(socket, true) }
 
 func (l *Loop) adopt(socket net.Conn, isLink bool) *Conn {
@@ -98,6 +100,9 @@ func (l *Loop) Wake() {
 	l.wanted.Store(true)
 	l.rouse()
 }
+
+// Quicken is for a backend that paces its own work, and whose messages should not wait for a rest. Only a turn may call it.
+func (l *Loop) Quicken() { l.pacer.pace = quickPace }
 
 // SetPace lengthens the mean time between a busy loop's rounds. Only a turn may call it.
 func (l *Loop) SetPace(pace time.Duration) { l.pacer.pace = max(pace, leastPace) }

@@ -6,9 +6,8 @@ import "time"
 // for one command's way through the protocol.
 const burst = 16
 
-// pacer limits a loop to one round in each pace, on average. Each round of a
-// replica sends frames that wake four others, so left alone the loops speed each
-// other up until the processors are full of wake-ups.
+// pacer limits a loop to one round in each pace, on average. Left alone, loops
+// that send in each round speed each other up until the processors are full of wake-ups.
 type pacer struct {
 	pace time.Duration
 	// earned is the time by which the rounds so far will have been paid for.

@@ -151,3 +151,5 @@ func (p portable) sleep(d time.Duration) {
 	case <-p.alarm.C:
 	}
 }
+
+func (*plain) isAway() bool { return false }

@@ -254,7 +254,7 @@ func (s *set) runAway() {
 			served += s.lineUp(now())
 		}
 		at := breath.take(breathEvery)
-		if share, isKnown := busy.read(at); isKnown && s.system.load.takeOn(share) {
+		if share, isKnown := busy.read(at); isKnown && s.system.takesBack(s, share, at) {
 			break
 		}
 		if served >= busyRound && s.count.Load() > crowded {

@@ -14,8 +14,10 @@ import (
 // epoll is the system on Linux. It deals its sockets out to sets, and serves those that are at home.
 type epoll struct {
 	loop *Loop
-	// The first set has the links and the loop's bell, and never leaves. With one thread it has the clients too.
+	// The first set has the loop's bell, and never leaves. With few threads it has the links too, and with one the clients.
 	sets, forClients []*set
+	forLinks         *set
+	inflow           inflow
 	// alive counts the connections, and threads the sets that are away.
 	alive, threads sync.WaitGroup
 	vigil          vigil
@@ -34,7 +36,11 @@ func newSystem(l *Loop) system {
 	e.load.meter.began = now()
 	// One thread is the loop's, and one is for the disk and everything else.
 	threads := runtime.GOMAXPROCS(0)
-	for range 1 + max(min(threads-1, 1), threads-2) {
+	own := 1
+	if threads >= threadsForLinks {
+		own++
+	}
+	for range own + max(min(threads-1, 1), threads-2) {
 		s, err := newSet(e)
 		if e.sets = append(e.sets, s); err != nil {
 			e.release()
@@ -45,13 +51,13 @@ func newSystem(l *Loop) system {
 		e.release()
 		return newPortable()
 	}
-	e.forClients = e.sets[min(len(e.sets)-1, 1):]
+	e.forLinks, e.forClients = e.sets[own-1], e.sets[min(len(e.sets)-1, own):]
 	return e
 }
 
 func (e *epoll) adopt(conn net.Conn, isLink bool) *Conn {
 	if isLink {
-		return e.sets[0].adopt(conn)
+		return e.forLinks.adopt(conn)
 	}
 	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) }).adopt(conn)
 }
@@ -89,6 +95,9 @@ func (e *epoll) listHome() {
 // the loop is what the process is short of, and the heaviest sets leave.
 func (e *epoll) serve() {
 	began := now()
+	if e.linksShouldLeave(began) {
+		e.sendAway(e.forLinks)
+	}
 	for _, s := range e.home {
 		s.lineUp(began)
 	}

@@ -226,6 +226,8 @@ func (t *task) aside(f func()) {
 	f()
 }
 
+func (t *task) isAway() bool { return t.set.away.Load() }
+
 func (t *task) prefer() { t.preferred.Store(true) }
 
 func (t *task) chargeTo(user string) { t.user = user }
@@ -266,6 +268,7 @@ func (t *task) read(p []byte) (int, error) {
 		case n == 0:
 			return 0, io.EOF
 		default:
+			t.set.system.countInflow(t.set, n)
 			t.took(n == len(p))
 			return n, nil
 		}

@@ -50,7 +50,21 @@ type route struct {
 
 func (r *route) send(frame []byte) {
 	r.enqueue(frame)
-	r.flush()
+	if l := r.linkWithThread(); l != nil {
+		l.conn.Wake()
+	} else {
+		r.flush()
+	}
+}
+
+// linkWithThread returns the current link if that has a thread which can spare the loop the write, or else nil.
+func (r *route) linkWithThread() *link {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.class != live || r.current == nil || !r.current.conn.IsAway() {
+		return nil
+	}
+	return r.current
 }
 
 func (r *route) enqueue(frame []byte) {

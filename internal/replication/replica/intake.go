@@ -73,7 +73,7 @@ func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
 	defer in.queue.Resume()
 	defer in.sendLookups()
 	for in.queue.Len() > 0 || in.lookups.next() != nil {
-		due := in.proposedAt + in.BatchPace
+		due := in.batchDueAt()
 		if in.now < due && in.queue.Bytes() < fullBatchBytes {
 			return due
 		}
@@ -90,6 +90,15 @@ func (in *intake) propose(obstacle health.Reason) (next time.Duration) {
 		}
 	}
 	return never
+}
+
+// batchDueAt is for a batch that is not full. This is the one place where commands are held back
+// to gather: all that follows from a batch is sent at once. So a client that is alone never waits.
+func (in *intake) batchDueAt() time.Duration {
+	if in.flights.awaited == 0 {
+		return in.now
+	}
+	return in.proposedAt + in.BatchPace
 }
 
 func (in *intake) sendLookups() {

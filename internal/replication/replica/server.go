@@ -284,7 +284,7 @@ func (c Config) settings() (Settings, error) {
 			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
 		Follow: c.following(), Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
-		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp,
+		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp, BatchPace: timeouts.BatchPace,
 		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
 		CleanupThreads: runtime.GOMAXPROCS(0) / 2, Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},
 	}, err
@@ -369,6 +369,7 @@ func (s *Server) meanwhile(work func()) {
 func (s *Server) serve(node *Node) {
 	var mail mail
 	s.mailbox.loop.Drive(func() (time.Duration, bool) {
+		s.mailbox.loop.Quicken()
 		s.mailbox.collect(&mail)
 		s.mu.Lock()
 		defer s.mu.Unlock()

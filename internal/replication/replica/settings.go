@@ -33,8 +33,7 @@ type Settings struct {
 	// Formats are those at which this release can run.
 	Formats format.Range
 
-	// BatchPace is the least time between two batches that are not full. It
-	// is for a Node whose turns nothing else spaces out, as a poll.Loop does.
+	// BatchPace is the least time between two batches that are not full, while the first is unanswered.
 	BatchPace time.Duration
 	// BarrierEvery is the time between routine barriers.
 	BarrierEvery time.Duration

@@ -1,0 +1,48 @@
+package poll
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// The links leave the loop only under heavy traffic, since every message then waits for one more thread. They go by
+// bytes, and not by time alone: on a crowded host the loop always seems busy, and another thread makes that worse.
+const (
+	// heavyInflow is in bytes a second. They come back at three quarters of it.
+	heavyInflow = 48 << 20
+	// With fewer threads than threadsForLinks, no core would be left for them.
+	threadsForLinks = 5
+)
+
+// inflow is what the links bring. It belongs to the thread that has their set, but for bytes.
+type inflow struct {
+	bytes     atomic.Int64
+	since     time.Duration
+	perSecond float64
+}
+
+func (f *inflow) rate(at time.Duration) float64 {
+	if period := at - f.since; period >= meterPeriod {
+		f.since, f.perSecond = at, float64(f.bytes.Swap(0))/period.Seconds()
+	}
+	return f.perSecond
+}
+
+func (e *epoll) countInflow(s *set, bytes int) {
+	if s == e.forLinks {
+		e.inflow.bytes.Add(int64(bytes))
+	}
+}
+
+func (e *epoll) linksShouldLeave(at time.Duration) bool {
+	return slices.Contains(e.home[1:], e.forLinks) && e.inflow.rate(at) > heavyInflow && e.load.share.Load() > fullShare
+}
+
+// takesBack is asked by the thread of a set that is away, and was busy for that share of its time.
+func (e *epoll) takesBack(s *set, share int32, at time.Duration) bool {
+	if s == e.forLinks {
+		return e.inflow.rate(at) < heavyInflow*3/4
+	}
+	return e.load.takeOn(share)
+}
