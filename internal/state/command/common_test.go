@@ -28,7 +28,7 @@ func TestCommonFormsAgreeWithTheValidator(t *testing.T) {
 				accepted[kind]++
 				var v validator
 				err := v.validate(c)
-				if err != nil || v.mode != shapes[kind].mode || !reflect.DeepEqual(v.last, Op{Kind: kind, Key: key, N: n}) {
+				if err != nil || v.mode != shapes[kind].mode || !reflect.DeepEqual(v.last.Op, Op{Kind: kind, Key: key, N: n}) {
 					t.Fatalf("%x was taken for %v of %d, but is %+v (%v)", c, kind, n, v.last, err)
 				}
 			}

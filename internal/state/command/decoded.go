@@ -77,18 +77,12 @@ func (d *Decoded) DecodeBehind(others Parts, c Command) Parts {
 
 // DecodeForLog is Decode for any bytes. It is like Validate, but takes commits and refuses calls.
 func (d *Decoded) DecodeForLog(c Command) error {
-	v := validator{forLog: true}
+	v := validator{forLog: true, keepsParts: true, parts: d.Parts[:0]}
 	if err := v.validate(c); err != nil {
 		return err
 	}
-	r := Reader{data: c}
-	if d.readHead(&r); r.Kind().IsOp() {
-		d.Parts = slices.Grow(d.Parts[:0], 1)[:1]
-		only := &d.Parts[0]
-		only.Op, only.Bytes, only.Count, only.inner = v.last, r.Rest(), 0, 0
-	} else {
-		d.Parts = r.appendParts(d.Parts[:0])
-	}
+	d.Command, d.Mode, d.Parts = c, v.mode, v.parts
+	d.Numbered, d.Numbering, d.Predecessors = c.Kind() == KindNumbered, v.numbering, v.after
 	return nil
 }
 

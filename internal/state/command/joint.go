@@ -86,7 +86,8 @@ func (v *validator) jointCommand(j Joint) error {
 	if v.data[v.at] != byte(j.Kind) {
 		return errMalformed
 	}
-	_, checks := v.Group()
+	index, start := len(v.parts), v.at
+	_, checks := v.beginGroup()
 	switch v.ops += checks; {
 	case !ValidName(j.Name):
 		return errHold
@@ -99,33 +100,36 @@ func (v *validator) jointCommand(j Joint) error {
 	}
 	keys := make([][]byte, 0, 8)
 	for i := range checks {
-		if err := v.jointCheck(j); err != nil {
+		own, err := v.jointCheck(j)
+		if err != nil {
 			return fmt.Errorf("check %d: %w", i+1, err)
 		}
-		if other := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, v.last.Key) }); other >= 0 {
+		if other := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, own) }); other >= 0 {
 			return fmt.Errorf("checks %d and %d have the same key; give each key once", other+1, i+1)
 		}
-		keys = append(keys, v.last.Key)
+		keys = append(keys, own)
 	}
+	v.endPart(index, start)
 	return nil
 }
 
-func (v *validator) jointCheck(j Joint) error {
+func (v *validator) jointCheck(j Joint) (key []byte, err error) {
 	if v.Done() || v.data[v.at]&strictBit != 0 {
-		return errMalformed
+		return nil, errMalformed
 	}
-	op, flags := &v.last, Flags(0)
-	if v.Op(op); j.Kind == KindClose {
+	index, start := len(v.parts), v.at
+	op, flags := v.beginOp(), Flags(0)
+	if v.endPart(index, start); j.Kind == KindClose {
 		flags = FlagActual
 	}
 	isOwnHold := op.Kind == j.Kind.onBudget() && bytes.Equal(op.Hold, j.Name) && (op.Kind == KindSettle || op.TTLMs == j.LifeMs)
 	switch {
 	case op.Flags != flags, !isOwnHold && op.Kind != KindTake && op.Kind != KindWindow:
-		return errMalformed
+		return nil, errMalformed
 	case !ValidName(op.Key):
-		return errKey
+		return nil, errKey
 	}
-	return op.validateCharge()
+	return op.Key, op.validateCharge()
 }
 
 // CheckReceiptLife is for the argument of that name, with which a client asks for a longer receipt.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 // maxRelativeTTLMs keeps now+ttl inside 64 bits at any time.
@@ -63,20 +64,40 @@ type validator struct {
 	Reader
 	forLog bool
 	ops    int
-	last   Op
+	// If it keepsParts, it lists them as it goes. Otherwise each is read into last.
+	keepsParts bool
+	parts      Parts
+	last       Part
 
 	// Of the whole command, once it has proved valid.
-	single bool
-	mode   Mode
+	numbering Numbering
+	after     Predecessors
+	single    bool
+	mode      Mode
+}
+
+// beginPart returns where the next part is to be read into. That may move when another is begun.
+func (v *validator) beginPart() *Part {
+	if !v.keepsParts {
+		return &v.last
+	}
+	v.parts = slices.Grow(v.parts, 1)[:len(v.parts)+1]
+	return &v.parts[len(v.parts)-1]
+}
+
+// endPart completes the part that was begun with that index and at that byte.
+func (v *validator) endPart(index, start int) {
+	if v.keepsParts {
+		v.parts[index].Bytes, v.parts[index].inner = v.data[start:v.at], int32(len(v.parts)-index-1)
+	}
 }
 
 func (v *validator) validate(c Command) error {
 	v.data = c
 	numbered := c.Kind() == KindNumbered
-	var n Numbering
-	var after Predecessors
+	n := &v.numbering
 	if numbered {
-		if after = v.Numbering(&n); v.broken {
+		if v.after = v.Numbering(n); v.broken {
 			return errMalformed
 		}
 		if n.Acked >= n.Number || n.Number-n.Acked > MaxUnacked {
@@ -95,7 +116,7 @@ func (v *validator) validate(c Command) error {
 		return err
 	}
 	v.single, v.mode = body.Kind().IsOp(), body.Mode()
-	if !v.Done() || numbered && !n.Chained && v.mode == ModeRead || n.Chained && !isValidChain(n.Number, after, body.data) {
+	if !v.Done() || numbered && !n.Chained && v.mode == ModeRead || n.Chained && !isValidChain(n.Number, v.after, body.data) {
 		return errMalformed
 	}
 	if c.IsStrict() {
@@ -119,14 +140,37 @@ func (v *validator) command(parent Kind) error {
 	if !mayHold(parent, kind) {
 		return fmt.Errorf("'%v' is not allowed inside '%v'", kind, parent)
 	}
+	var err error
+	index, start := len(v.parts), v.at
 	switch {
 	case kind == KindOnce:
-		return v.onceCommand()
+		err = v.onceCommand()
 	case kind.IsGroup():
-		return v.groupCommand(parent)
+		err = v.groupCommand(parent)
+	default:
+		err = v.opCommand(parent)
 	}
-	op := &v.last
-	v.Op(op)
+	if err == nil {
+		v.endPart(index, start)
+	}
+	return err
+}
+
+func (v *validator) beginOp() *Op {
+	p := v.beginPart()
+	p.Count = 0
+	v.Op(&p.Op)
+	return &p.Op
+}
+
+func (v *validator) beginGroup() (kind Kind, parts int) {
+	kind, parts = v.Group()
+	*v.beginPart() = Part{Op: Op{Kind: kind}, Count: int32(parts)}
+	return kind, parts
+}
+
+func (v *validator) opCommand(parent Kind) error {
+	op := v.beginOp()
 	if v.ops++; v.ops > MaxOps {
 		return errTooMany
 	}
@@ -174,6 +218,7 @@ func mayHold(parent, part Kind) bool {
 
 func (v *validator) onceCommand() error {
 	id, ttlMs := v.Once()
+	*v.beginPart() = Part{Op: Op{Kind: KindOnce, Key: id, TTLMs: ttlMs}, Count: 1}
 	switch {
 	case v.Kind().IsJoint():
 		return v.jointCommand(Joint{v.Kind(), id, ttlMs})
@@ -189,7 +234,7 @@ func (v *validator) groupCommand(parent Kind) error {
 	if head := (Reader{data: v.Rest()}); Kind(head.Byte()&kindMask) == KindCommit && !head.CommitHead().Reply.isOutcome() {
 		return errMalformed
 	}
-	kind, parts := v.Group()
+	kind, parts := v.beginGroup()
 	switch {
 	case kind == KindAll && (parts == 0 || parts > MaxChecks):
 		return errChecks
