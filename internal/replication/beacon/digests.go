@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -115,7 +116,7 @@ func mostWitnessesHave(said []Testimony, name checkpoint.Name) bool {
 			have++
 		}
 	}
-	return have > witnesses/2
+	return have >= quorum.Majority(witnesses)
 }
 
 func (e *Exchange) allInReachHave(now time.Duration, name checkpoint.Name) bool {
@@ -127,7 +128,7 @@ func (e *Exchange) allInReachHave(now time.Duration, name checkpoint.Name) bool 
 			return false
 		}
 	}
-	return have > len(e.peers)/2
+	return have >= quorum.Majority(len(e.peers))
 }
 
 // inReach is patient, since a peer that is wrongly left out may be the only one that knows better.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 )
 
 // tripSpan is for how long, at least, a quick echo is remembered.
@@ -52,9 +53,9 @@ func (e *Exchange) Distance(now time.Duration) time.Duration {
 			all = append(all, t.least)
 		}
 	}
-	if len(all) <= len(e.peers)/2 {
+	if len(all) < quorum.Majority(len(e.peers)) {
 		return 0
 	}
 	slices.Sort(all)
-	return all[len(e.peers)/2]
+	return all[quorum.Others(len(e.peers))]
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
@@ -113,7 +114,7 @@ func (e *Exchange) mostVote(now time.Duration, thisOne bool) bool {
 			voting++
 		}
 	}
-	return voting > len(e.peers)/2
+	return voting >= quorum.Majority(len(e.peers))
 }
 
 // Reject takes nothing from a beacon but what is needed to echo it. Its sender can then tell that a verdict is meant for it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -89,5 +90,5 @@ func (e *Exchange) EchoedByMajority(since time.Duration) bool {
 			heard++
 		}
 	}
-	return heard > e.cfg.Replicas/2
+	return heard >= quorum.Majority(e.cfg.Replicas)
 }

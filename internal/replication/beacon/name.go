@@ -3,6 +3,7 @@ package beacon
 import (
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -122,5 +123,5 @@ func (e *Exchange) mostClaims(test func(*claims) bool) bool {
 			count++
 		}
 	}
-	return count > len(e.claims)/2
+	return count >= quorum.Majority(len(e.claims))
 }

@@ -29,6 +29,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -182,7 +183,7 @@ func (c *Clock) Fresh(now time.Duration) bool {
 			fresh++
 		}
 	}
-	return fresh > len(c.peers)/2
+	return fresh >= quorum.Majority(len(c.peers))
 }
 
 // Known reports whether this replica has found the cluster's time. Until then its stamps must not be used.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -57,5 +58,5 @@ func (c *Clock) Confirmed(stamp command.Time, now time.Duration) time.Duration {
 		moments = append(moments, a.confirmed)
 	}
 	slices.Sort(moments)
-	return moments[len(c.peers)-len(c.peers)/2]
+	return moments[len(c.peers)-quorum.Others(len(c.peers))]
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -97,13 +98,13 @@ func (c *Clock) Lag(by command.Time, now time.Duration) Lag {
 	if Notable(by) {
 		fast++
 	}
-	few, steady := fast <= len(c.peers)/2, bits.OnesCount8(inStep)
+	few, steady := fast < quorum.Majority(len(c.peers)), bits.OnesCount8(inStep)
 	switch c.fast.ownBy = min(c.fast.ownBy, max(by, 0)); {
 	case steady == len(c.peers)-1 && !conceding:
 		if c.fast = (fastOnes{}); few {
 			c.fast = fastOnes{peers: lagging, ownBy: max(by, 0)}
 		}
-	case steady >= len(c.peers)/2 && !conceding && few && !c.fast.explain(by, lagging):
+	case steady >= quorum.Others(len(c.peers)) && !conceding && few && !c.fast.explain(by, lagging):
 		c.fast = fastOnes{peers: lagging, ownBy: max(by, 0), away: everybody}
 	case fast > 0 && (conceding || !Notable(by)):
 		// The fast ones may be conceding to this machine, and their beacons would look the same.
@@ -128,7 +129,7 @@ func (c *Clock) goOnFromLabel(by command.Time, lagging, inStep uint8, conceding 
 			witnesses++
 		}
 	}
-	if witnesses >= len(c.peers)/2 {
+	if witnesses >= quorum.Others(len(c.peers)) {
 		c.fast, c.mayGoOn = before, false
 	}
 }

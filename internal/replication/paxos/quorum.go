@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
 )
 
@@ -28,7 +29,7 @@ type quorums struct {
 }
 
 func quorumsOf(replicas int) quorums {
-	majority := replicas/2 + 1
+	majority := quorum.Majority(replicas)
 	spare := (majority - 1) / 2 // how many replicas a fast quorum can do without
 	return quorums{
 		majority:    majority,

@@ -40,6 +40,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 )
@@ -75,7 +76,7 @@ type Config struct {
 	Trace tracelog.Log
 }
 
-func (c *Config) majority() int { return c.Replicas/2 + 1 }
+func (c *Config) majority() int { return quorum.Majority(c.Replicas) }
 
 // Record is what a replica must keep on its disk.
 type Record struct {

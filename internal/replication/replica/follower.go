@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
@@ -61,7 +62,7 @@ func (f *follower) checkPlace() { f.stopAmongForeigners() }
 
 func (f *follower) await() {
 	f.report()
-	f.awaitCluster(f.cluster, f.watch.Serving(f.now) > f.Protocol.Replicas/2)
+	f.awaitCluster(f.cluster, f.watch.Serving(f.now) >= quorum.Majority(f.Protocol.Replicas))
 }
 
 func (f *follower) work() (next time.Duration) {
@@ -143,7 +144,7 @@ func (f *follower) checkFormat(from int, frame *Frame) (usable bool) {
 	if b, ok := frame.body.(*follow.Bulletin); ok {
 		f.tooOld.Put(from, tooOld && b.Member)
 	}
-	if f.standing == blank && f.tooOld.Len() > f.Protocol.Replicas/2 {
+	if f.standing == blank && f.tooOld.Len() >= quorum.Majority(f.Protocol.Replicas) {
 		f.stop(fmt.Errorf("%w, and the cluster is in format %d: run 'tallyhouse activate' first", ErrNoFollowersYet, frame.format))
 	}
 	if tooOld {
@@ -227,7 +228,7 @@ func (f *follower) wantsCheckpoint(notReady health.Reason) bool {
 	if f.fetcher.awaitedCut() != 0 {
 		return true
 	}
-	merging := f.saved.manager.Status().Active || f.watch.Count(f.now, func(b follow.Bulletin) bool { return b.Merging }) > f.Protocol.Replicas/2
+	merging := f.saved.manager.Status().Active || f.watch.Count(f.now, func(b follow.Bulletin) bool { return b.Merging }) >= quorum.Majority(f.Protocol.Replicas)
 	return !merging && (notReady == health.Unconfirmed || notReady == health.StateDiffers || notReady == health.None && f.barriers.wanted)
 }
 

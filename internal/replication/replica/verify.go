@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
@@ -137,7 +138,7 @@ func (n *Node) Vouch() (needed bool, err error) {
 // NoDiskToSpare reports that a whole minority of the replicas says that its disks are lost. Then an unverified
 // folder can only be vouched for.
 func (n *Node) NoDiskToSpare() bool {
-	return n.standing != blank && n.paxos.LostDisks().Len() >= n.Protocol.Replicas/2
+	return n.standing != blank && n.paxos.LostDisks().Len() >= quorum.Others(n.Protocol.Replicas)
 }
 
 // MarkFounded gives a folder that has just been founded its first marker, so that a bare

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
@@ -155,7 +156,7 @@ func (e *Edge) askAll(ctx context.Context, g *group, ask question) [][]byte {
 		go func() { answers <- ask(ctx, r.client) }()
 	}
 	for answered := range replicas {
-		if answered == len(replicas)/2+1 {
+		if answered == quorum.Majority(len(replicas)) {
 			defer time.AfterFunc(timeouts.BrowseHedge, cancel).Stop()
 		}
 		if p := <-answers; len(p.items) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 )
@@ -42,7 +43,7 @@ func lagOf(view status.View) (lag, possible time.Duration) {
 		}
 		return 0
 	}
-	majority, silent := len(view.Replicas)/2+1, len(view.Replicas)-len(lags)
+	majority, silent := quorum.Majority(len(view.Replicas)), len(view.Replicas)-len(lags)
 	return shownBy(majority), shownBy(majority - silent)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
+	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
@@ -213,7 +214,7 @@ func judge(members []Member) (health, summary string) {
 			waiting++
 		}
 	}
-	count, majority := fmt.Sprintf("%d of %d replicas voting", voting, size), size/2+1
+	count, majority := fmt.Sprintf("%d of %d replicas voting", voting, size), quorum.Majority(size)
 	if stalled > 0 {
 		count += fmt.Sprintf(", %d stalled", stalled)
 	}
