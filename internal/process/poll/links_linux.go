@@ -22,17 +22,17 @@ type inflow struct {
 	perSecond float64
 }
 
+func (f *inflow) count(bytes int) {
+	if f != nil {
+		f.bytes.Add(int64(bytes))
+	}
+}
+
 func (f *inflow) rate(at time.Duration) float64 {
 	if period := at - f.since; period >= meterPeriod {
 		f.since, f.perSecond = at, float64(f.bytes.Swap(0))/period.Seconds()
 	}
 	return f.perSecond
-}
-
-func (e *epoll) countInflow(s *set, bytes int) {
-	if s == e.forLinks {
-		e.inflow.bytes.Add(int64(bytes))
-	}
 }
 
 func (e *epoll) linksShouldLeave(at time.Duration) bool {

@@ -13,8 +13,7 @@ func TestLinksLeaveUnderHeavyTrafficAndOnlyThen(t *testing.T) {
 	e.home = e.sets
 	var at time.Duration
 	bring := func(perSecond int, busyShare int32) time.Duration {
-		e.countInflow(e.forLinks, perSecond)
-		e.countInflow(e.forClients[0], heavyInflow)
+		e.inflow.count(perSecond)
 		e.load.share.Store(busyShare)
 		at += time.Second
 		return at

@@ -67,6 +67,9 @@ func (s *set) adopt(conn net.Conn) *Conn {
 		return Plain(conn)
 	}
 	t := newTask(s, fd)
+	if s == s.system.forLinks {
+		t.inflow = &s.system.inflow
+	}
 	t.conn.local, t.conn.remote = conn.LocalAddr(), conn.RemoteAddr()
 	s.roll.Lock()
 	defer s.roll.Unlock()

@@ -65,6 +65,8 @@ type task struct {
 	mayHaveStopped atomic.Bool
 
 	reader reader
+	// inflow is nil unless it is among the links.
+	inflow *inflow
 
 	// These belong to whoever runs the task.
 	coroutine          *coroutine // nil while it is parked
@@ -268,7 +270,7 @@ func (t *task) read(p []byte) (int, error) {
 		case n == 0:
 			return 0, io.EOF
 		default:
-			t.set.system.countInflow(t.set, n)
+			t.inflow.count(n)
 			t.took(n == len(p))
 			return n, nil
 		}

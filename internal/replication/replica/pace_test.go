@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -11,6 +12,7 @@ import (
 func TestCommandsGatherOnlyBehindABatchThatIsUnanswered(t *testing.T) {
 	c := newLockstep(t, 5, nil)
 	n, source := c.nodes[1], &Source{Deliver: func(submit.Pack) {}}
+	n.BatchPace = timeouts.BatchPace
 	send := func(i int) (waits bool) {
 		n.Submit(source, submit.Pack(nil).Append(uint64(i), command.Op{Kind: command.KindIncrBy, Key: fmt.Append(nil, i), N: 1}.Append(nil)), submit.Terms{})
 		n.Turn()

@@ -96,6 +96,7 @@ func newLockstepIn(t testing.TB, founding format.Number, replicas int, tenants *
 		c.check(err)
 		s.Folder, s.Protocol.HashKey, s.Protocol.Secret, s.Protocol.Rand = disktest.NewMemory(), keyed.Key{}, keyed.Key{}, rand.New(rand.NewPCG(uint64(id), 0))
 		s.Protocol.FoundingFormat = founding
+		s.BatchPace = 0 // its steps are the pace
 		c.check(Found(s.Folder, id, replicas, format.Supported.Oldest, uint64(id), s.Bounds.LogFileBytes))
 		n, err := Open(s, lockstepEnv{c, id})
 		c.check(err)
