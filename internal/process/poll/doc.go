@@ -12,13 +12,14 @@
 // included. That code runs as a coroutine: where it would block, it returns to
 // the loop. Write never blocks. Between requests it can give its stack up: see [Conn.ReadOrPark].
 //
-// There is one batching rule. A busy loop goes round once in each pace, on
+// A busy loop goes round once in each pace, on
 // average, and takes whatever has gathered. A quiet one never rests, so a lone
-// request loses nothing.
+// request loses nothing. A replica paces its batches instead: see [Loop.Quicken].
 //
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
 // should do, whole sets leave for threads of their own, and the loop goes on with the backend.
 // They come back when it has time. Within a set users take turns, and replies go before requests.
+// The backend's own links leave only under heavy traffic.
 //
 // All this needs Linux and a TCP socket. Any other connection has the same
 // methods, and goroutines of its own.
