@@ -14,3 +14,5 @@ publishes it, and the coordinator is given the function by which it asks for a w
 | **Embedding** | Chosen. The owner still sees about 70 methods on one type, which is the price. |
 
 The planted bugs are found by the shape of their code, so all but two followed a mechanical rewrite of their receivers.
+
+Majorities were worked out in fifteen files, and are now in package `quorum`. An edge's search for a script still has its own, since the Go client's list of packages is fixed.

@@ -67,10 +67,11 @@ func (b Bits) All() iter.Seq[int] {
 type counter [MaxReplicas + 1]Bits
 
 func (c *counter) add(vote Bits) {
-	for k := MaxReplicas; k > 1; k-- {
-		c[k] = c[k].or(c[k-1].and(vote))
+	for word, carried := range vote {
+		for k := 1; carried != 0 && k <= MaxReplicas; k++ {
+			c[k][word], carried = c[k][word]|carried, c[k][word]&carried
+		}
 	}
-	c[1] = c[1].or(vote)
 }
 
 func (b Bits) write(w *wire.Writer) {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/quorum"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
@@ -156,7 +155,7 @@ func (e *Edge) askAll(ctx context.Context, g *group, ask question) [][]byte {
 		go func() { answers <- ask(ctx, r.client) }()
 	}
 	for answered := range replicas {
-		if answered == quorum.Majority(len(replicas)) {
+		if answered == len(replicas)/2+1 {
 			defer time.AfterFunc(timeouts.BrowseHedge, cancel).Stop()
 		}
 		if p := <-answers; len(p.items) > 0 {

@@ -50,7 +50,8 @@ func (p Predecessors) Append(distance uint64) Predecessors { return binary.Appen
 
 // Distances yields what was appended.
 func (p Predecessors) Distances(yield func(distance uint64) bool) {
-	for r := (Reader{data: p}); !r.Done() && yield(r.Uvarint()); {
+	r := Reader{data: p}
+	for !r.Done() && yield(r.Uvarint()) {
 	}
 }
 
