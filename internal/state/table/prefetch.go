@@ -5,33 +5,16 @@ import (
 	"unsafe"
 )
 
-// A lookup waits for four things in turn: the directory, its entry, a slot and the record. So keys that are expected go
-// through a pipeline. Each stage asks for what the next will read, a few keys later. The waits
-// then overlap with each other, and with whatever the caller does between two keys.
-type pipeline struct {
-	keys  [16]*Key
-	added uint
-}
-
-// A key's entry, its slot and its record are asked for when so many others have been added behind it.
-const entryLag, slotLag, recordLag = 2, 5, 11
-
-// Expect starts to bring in what finding the key will read. The key must stay as it is until FetchExpected.
+// Expect notes a key that is about to be looked up. It must stay as it is until FetchExpected.
 func (t *Table) Expect(k *Key) {
 	d := &t.chunks[k.position.chunk()]
 	prefetch(unsafe.Pointer(&d.entries), unsafe.Pointer(&d.shift))
-	p := &t.expected
-	*p.at(p.added) = k
-	if p.added >= entryLag {
-		t.prefetchEntry(*p.at(p.added - entryLag))
-	}
-	if p.added >= slotLag {
-		t.prefetchSlot(*p.at(p.added - slotLag))
-	}
-	if p.added >= recordLag {
-		t.prefetchRecord(*p.at(p.added - recordLag))
-	}
-	p.added++
+	t.expected = append(t.expected, expectation{key: k})
+}
+
+type expectation struct {
+	key     *Key
+	segment offset
 }
 
 // ExpectAt is Hash and Expect for a record that is likely to be deleted, and of which only the position is known.
@@ -40,22 +23,28 @@ func (t *Table) ExpectAt(k *Key, at Position) {
 	t.Expect(k)
 }
 
-// FetchExpected takes the last keys through the pipeline.
+// FetchExpected brings in what finding those keys will read. A lookup waits for three things in turn: the directory's
+// entry, a slot and the record. Taking each step for all keys together makes those waits overlap. No other work
+// comes between two keys, since even a prefetch holds the processor up while it walks the page tables.
 func (t *Table) FetchExpected() {
-	p := &t.expected
-	for i := p.added - min(p.added, entryLag); i < p.added; i++ {
-		t.prefetchEntry(*p.at(i))
+	const typicalProbeBytes = 3 * 8
+	all := t.expected
+	t.expected = all[:0]
+	for _, x := range all {
+		t.prefetchEntry(x.key)
 	}
-	for i := p.added - min(p.added, slotLag); i < p.added; i++ {
-		t.prefetchSlot(*p.at(i))
+	for i, x := range all {
+		all[i].segment = t.segmentOffset(x.key.position)
 	}
-	for i := p.added - min(p.added, recordLag); i < p.added; i++ {
-		t.prefetchRecord(*p.at(i))
+	for _, x := range all {
+		if x.segment != 0 {
+			t.prefetch(slotOffset(x.segment, home(x.key.position.tag())), typicalProbeBytes)
+		}
 	}
-	p.added = 0
+	for _, x := range all {
+		t.prefetchRecord(x.key, x.segment)
+	}
 }
-
-func (p *pipeline) at(i uint) **Key { return &p.keys[i%uint(len(p.keys))] }
 
 func (t *Table) prefetchEntry(k *Key) {
 	if d := &t.chunks[k.position.chunk()]; int(k.position.tag()>>(d.shift&31)) < len(d.entries) {
@@ -64,16 +53,8 @@ func (t *Table) prefetchEntry(k *Key) {
 	}
 }
 
-func (t *Table) prefetchSlot(k *Key) {
-	const typicalProbeBytes = 3 * 8
-	if segment := t.segmentOffset(k.position); segment != 0 {
-		t.prefetch(slotOffset(segment, home(k.position.tag())), typicalProbeBytes)
-	}
-}
-
-func (t *Table) prefetchRecord(k *Key) {
+func (t *Table) prefetchRecord(k *Key, segment offset) {
 	const typicalNameBytes, typicalValueBytes = 48, 33
-	segment := t.segmentOffset(k.position)
 	if k.likely, k.likelyAt = t.likelySlot(segment, k.position.tag()), 0; k.likely != 0 {
 		k.likelyAt = t.version
 		t.prefetch(k.likely.offset(), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)

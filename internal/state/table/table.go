@@ -65,7 +65,7 @@ type Table struct {
 	crowding         crowding
 	filling          filling
 	watcher          Watcher
-	expected         pipeline
+	expected         []expectation
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// fresh is where Put makes a record.
