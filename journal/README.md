@@ -183,6 +183,9 @@ An entry tells what was true when it was written, and a later one may replace it
 
 ## Version 0.2
 
+- 1600: [Decode a command once](1600-decode-a-command-once.md)
+- 1601: [Sweeping a store that is nearly full](1601-sweeping-a-nearly-full-store.md)
+- 1602: [Executors that own their keys](1602-executors-that-own-their-keys.md)
 - 1440: [A quick suite and a long one](1440-a-quick-suite-and-a-long-one.md)
 - 1441: [Planted bugs in one build](1441-planted-bugs-in-one-build.md)
 - 1442: [Planted bugs that only pinned a tuning choice](1442-planted-bugs-that-only-pinned-a-tuning-choice.md)
