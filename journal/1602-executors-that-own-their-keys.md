@@ -14,7 +14,7 @@ Wall time for a command, in ns, with a tenth of the keys. Three runs on four cor
 | combined | 859; 750; 1,059 | 878; 658; 854 | 2,640; 852; 825 |
 | one-hot-key | 342; 273; 285 | 186; 168; 213 | 109; 149; 178 |
 | long-keys | 360; 440; 427 | 209; 225; 339 | 128; 187; 486 |
-| holds | 471; 500 | 305; 306 | 438; 173 |
+| holds | 471; 500; 482 | 305; 306; 608 | 438; 173; 385 |
 
 With two owners 18% of `metered`'s commands meet, and with four 22%. Of `combined`'s 3% do, and in the other three none.
 

@@ -131,3 +131,19 @@ func TestADamagedSlotDoesNotLeadToAnOldValue(t *testing.T) {
 		t.Errorf("it reads %s", table.Get(k))
 	}
 }
+
+func TestADamagedPositionFindsNothingOrIsReported(t *testing.T) {
+	table := New(Config{Chunks: 4})
+	var k, kept Key
+	table.Hash(&k, 0, []byte("name"))
+	table.Put(&k, []byte("value"))
+	for bit := range 64 {
+		Catch(func() {
+			table.ExpectAt(&kept, k.position^1<<bit)
+			table.FetchExpected()
+			if _, value := table.GetAt(&kept); value != nil {
+				t.Errorf("with bit %d flipped it finds %q", bit, value)
+			}
+		})
+	}
+}

@@ -19,7 +19,7 @@ type expectation struct {
 
 // ExpectAt is Hash and Expect for a record that is likely to be deleted, and of which only the position is known.
 func (t *Table) ExpectAt(k *Key, at Position) {
-	*k = Key{position: at}
+	*k = Key{position: t.kept(at)}
 	t.Expect(k)
 }
 

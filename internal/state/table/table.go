@@ -271,7 +271,15 @@ func (t *Table) lastPosition(s *slab) Position {
 		r := t.record(s.last)
 		s.lastPosition = t.position(r.space(), r.name())
 	}
-	return s.lastPosition
+	return t.kept(s.lastPosition)
+}
+
+// kept returns a position that has lain in memory without a check. It may be wrong, but is safe to look up.
+func (t *Table) kept(p Position) Position {
+	if p.chunk() >= len(t.chunks) {
+		panic(Damage("a position that was kept"))
+	}
+	return p
 }
 
 // forgetPlaces makes every Key search again.
