@@ -18,6 +18,7 @@ func restoreCommand() *cobra.Command {
 		rewind time.Duration
 		keep   bool
 		group  int
+		alone  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
@@ -27,13 +28,13 @@ with the same FILE. The new cluster may be of another size, and is a stranger to
 It is in this release's newest format. FILE may be "-" for standard input.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
-cover every slot once.`,
+cover every slot once. With --alone, FILE is one group's, such as a salvaged one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := self.check(); err != nil {
 				return err
 			}
-			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep}
+			target := backup.Restore{Dir: self.dir, ID: self.id, Replicas: len(self.peers), KeepFormat: keep, Alone: alone}
 			if cmd.Flags().Changed("rewind") {
 				target.Rewind = &rewind
 			}
@@ -50,6 +51,9 @@ cover every slot once.`,
 	}
 	self.declare(cmd)
 	cmd.Flags().IntVar(&group, "group", 0, "this replica's group, counted from 0 in the order of their slots")
+	// This lets one group be salvaged or resized while the others run. It is off so that one file is not taken for a
+	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.
+	cmd.Flags().BoolVar(&alone, "alone", false, "restore one group of a store from its own file, without the other groups' files")
 	// This gives keys their right lives back after the cluster's clock has been wrong. It is off because it would shift every
 	// life in a sound backup; turn it on only after such a jump. The gain was not measured (journal/470).
 	cmd.Flags().DurationVar(&rewind, "rewind", 0, "move every time in the backup back by this much, after the cluster's clock has jumped forward, or forward if negative; the same on every replica (default: forward by the lag that the backup records)")

@@ -3,6 +3,7 @@ package standby
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/proxy"
@@ -158,6 +160,45 @@ func TestAClusterThatIsOnlyCutOffIsFencedOnceItIsReached(t *testing.T) {
 	})
 	network.Change(func(_, _ int, l *proxy.Link) { l.Cut, l.Resets = false, false })
 	old.exitsWith("have been promoted")
+}
+
+func TestAGroupsFollowersArePromotedBesideANewMachine(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old, standby := s.hosts("a"), s.hosts("x", "y", "z")
+	s.run("init %s --store eu --slots 0/3", old[0].as(old))
+	startVoters(old)
+	best, absent, fresh := standby[0], standby[1], standby[2]
+	best.start(best.following(old[0].peer), "follower0")
+	absent.start(absent.following(old[0].peer), "follower1")
+	awaitReady(old[0], best, absent)
+	s.await("the follower has a record", func() bool {
+		_, err := os.Stat(s.path(absent.name + "/standby"))
+		return err == nil
+	})
+	absent.kill()
+	time.Sleep(3 * timeouts.RecordStandbyEvery)
+	s.must(old[0].client.Set(t.Context(), "{b}", 70, 0).Err())
+	best.awaitAllOf(old[0])
+	old[0].kill()
+	s.await("the follower's lag grows", func() bool { return best.number("lag_seconds") > 1.5 })
+	best.kill()
+
+	s.run("backup last.backup --salvage %s", best.name)
+	s.run("promote last.backup %s", best.as(standby))
+	if said := s.run("promote last.backup %s", absent.as(standby)); !strings.Contains(said, "lost touch") {
+		t.Errorf("a follower that was away claims to know what is lost:\n%s", said)
+	}
+	s.refuses("--alone", "restore last.backup %s", fresh.as(standby))
+	s.run("restore last.backup --alone %s", fresh.as(standby))
+	startVoters(standby)
+	awaitReady(standby...)
+	for _, h := range standby {
+		own, foreign := h.client.Get(t.Context(), "{b}"), h.client.Get(t.Context(), "{a}")
+		if own.Val() != "70" || !strings.HasPrefix(fmt.Sprint(foreign.Err()), "WRONGGROUP") {
+			t.Errorf("%s answers %v, and %v", h.name, own, foreign)
+		}
+	}
 }
 
 func TestAFollowerAnswersNothingAndShowsItsLag(t *testing.T) {

@@ -158,6 +158,8 @@ func (r Restore) fileOf(path string) (file string, inFolder bool, err error) {
 		return "", false, err
 	case r.Group == nil && len(paths) == 1:
 		return paths[0], paths[0] != path, nil
+	case paths[0] == path:
+		return "", false, fmt.Errorf("--group chooses from a folder, and %s is a file", path)
 	case r.Group == nil || *r.Group < 0 || *r.Group >= len(paths):
 		return "", false, fmt.Errorf("%s holds the groups from 0 to %d: say with --group which one this replica belongs to", path, len(paths)-1)
 	}
@@ -170,7 +172,7 @@ func requireWhole(s Summary) error {
 		return nil
 	}
 	if _, err := slot.NewMap([]slot.Claim{s.Group.Claim("the backup")}); err != nil {
-		return fmt.Errorf("%w; give the folder that has a backup of each group, and --group", err)
+		return fmt.Errorf("%w; give the folder that has a backup of each group, and --group. To restore just this group, give --alone", err)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 )
@@ -19,14 +20,21 @@ type Loss struct {
 	ServedAt   time.Time `json:"served_at"`
 	// Extensions counts the rounds of agreement that are known to be lost.
 	Extensions uint64 `json:"extensions"`
+	// Outdated means that the file ends well after ServedAt, so the follower that it came from knows more.
+	Outdated bool `json:"outdated"`
 }
 
 func (l Loss) String() string {
 	const layout = "2006-01-02T15:04:05.000Z07:00"
+	seen := fmt.Sprintf("it was last seen to serve %v after that, and %d of its rounds of agreement are known to be missing",
+		l.ServedAt.Sub(l.CompleteAt).Round(time.Millisecond), l.Extensions)
+	if l.Outdated {
+		seen = "this follower lost touch before the file ends, so go by what the file's own follower says"
+	}
 	return fmt.Sprintf("it has all that a serving replica of cluster %s had settled at %s\n"+
-		"LOST: whatever that cluster answered later, or had answered and not yet settled, may be missing; it was last seen to serve %v after that, and %d of its rounds of agreement are known to be missing\n"+
+		"LOST: whatever that cluster answered later, or had answered and not yet settled, may be missing; %s\n"+
 		"while this replica runs, it stops for good any replica of that cluster that it can reach at %s",
-		l.Cluster, l.CompleteAt.Format(layout), l.ServedAt.Sub(l.CompleteAt).Round(time.Millisecond), l.Extensions, strings.Join(l.Fenced, ","))
+		l.Cluster, l.CompleteAt.Format(layout), seen, strings.Join(l.Fenced, ","))
 }
 
 // Promote is FromFile for a stopped follower's folder, whose copy it replaces.
@@ -35,12 +43,14 @@ func (r Restore) Promote(path string) (Summary, Loss, error) {
 	if err != nil {
 		return Summary{}, Loss{}, fmt.Errorf("%s: %w", r.Dir, err)
 	}
-	r.replaces, r.amongAll = &old, true // each group of a store has followers of its own
+	r.replaces, r.Alone = &old, true // each group of a store has followers of its own
 	summary, err := r.FromFile(path)
-	return summary, Loss{
+	loss := Loss{
 		Cluster: old.Name.String(), Fenced: old.Voters, Extensions: old.Furthest - min(old.Furthest, summary.CheckpointID),
 		CompleteAt: time.Unix(0, int64(old.CurrentAt)).UTC(), ServedAt: time.Unix(0, int64(old.ServedAt)).UTC(),
-	}, err
+	}
+	loss.Outdated = summary.Taken.Sub(loss.ServedAt) > 2*timeouts.RecordStandbyEvery
+	return summary, loss, err
 }
 
 // checkReplacement keeps a follower's copy from being given up for one that is worth less.

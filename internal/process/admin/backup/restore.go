@@ -31,9 +31,9 @@ type Restore struct {
 	// KeepFormat leaves the new cluster in the backup's format, so that the release before can still run it.
 	// Otherwise it gets the newest, as a new cluster does.
 	KeepFormat bool
-	// Group chooses one from the backup of a store. amongAll means that the others have been seen there.
-	Group    *int
-	amongAll bool
+	// Group chooses one from the backup of a store. Alone takes one group's file without the others.
+	Group *int
+	Alone bool
 
 	// replaces is the record in the folder, if that is a follower's which is being promoted.
 	replaces *replica.Standby
@@ -57,7 +57,7 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		}
 		return nil
 	})
-	if err == nil && !r.amongAll {
+	if err == nil && !r.Alone {
 		err = requireWhole(summary)
 	}
 	if err != nil {

@@ -69,10 +69,12 @@ func verifyAndGoBack(file *os.File, path string) error {
 }
 
 // FromFile is From for a file, or for the folder of a store.
-func (r Restore) FromFile(path string) (_ Summary, err error) {
-	if path, r.amongAll, err = r.fileOf(path); err != nil {
+func (r Restore) FromFile(path string) (Summary, error) {
+	path, inFolder, err := r.fileOf(path)
+	if err != nil {
 		return Summary{}, err
 	}
+	r.Alone = r.Alone || inFolder // where the others have been seen
 	file, err := openFile(path)
 	if err != nil {
 		return Summary{}, err
