@@ -193,6 +193,7 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1741: [What a bucket gets back](1741-what-a-bucket-gets-back.md)
 - 1742: [Requests and calls in `bench`](1742-requests-and-calls-in-bench.md)
 - 1770: [A bucket counts what is taken](1770-a-bucket-counts-what-is-taken.md)
+- 1771: [Metering from outside](1771-metering-from-outside.md)
 - 1400: [Settings and users, as people write them](1400-settings-and-users-as-people-write-them.md)
 - 1401: [Keys that a script does not declare](1401-keys-that-a-script-does-not-declare.md)
 - 1320: [Claims on a share](1320-claims-on-a-share.md)
