@@ -568,4 +568,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1681: [One sync for a group](1681-one-sync-for-a-group.md)
 - 1720: [Fixed groups](1720-fixed-groups.md)
 - 1721: [What groups cost an edge, and what would limit 200](1721-what-groups-cost-an-edge.md)
+- 1780: [Operating groups and followers](1780-operating-groups-and-followers.md)
 - 1623: [Pace the batches, and not the loop](1623-pace-the-batches-and-not-the-loop.md)

@@ -307,6 +307,15 @@ func (q *Queue) RefuseAll(refusal command.Reply) {
 	q.sweep(func(s *Source) { q.clear(s, refusal) })
 }
 
+// RefuseUnless is RefuseAll, but spares some sources.
+func (q *Queue) RefuseUnless(spared func(*Source) bool, refusal command.Reply) {
+	q.sweep(func(s *Source) {
+		if !spared(s) {
+			q.clear(s, refusal)
+		}
+	})
+}
+
 // RefuseHurried is RefuseAll, but spares the deep pipelines that name no deadline.
 func (q *Queue) RefuseHurried(refusal command.Reply) {
 	q.sweep(func(s *Source) {

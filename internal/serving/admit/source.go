@@ -52,9 +52,6 @@ func (s *Source) Overloaded(within time.Duration) bool {
 	return calmFor != nil && time.Duration(calmFor.Load()) <= within
 }
 
-// Unhurried reports whether its latest commands were of a deep pipeline that names no deadline.
-func (s *Source) Unhurried() bool { return s.unhurried }
-
 // User is the name under which the source's latest commands were queued.
 func (s *Source) User() string { return s.user.name }
 

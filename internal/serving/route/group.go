@@ -110,22 +110,31 @@ func (g *Group) watch(now time.Duration) {
 	if !g.Down() && g.silence > timeouts.GroupDown && g.silence > downTrips*g.client.Stats(now).RoundTrip {
 		g.condition, g.changed = stalled, !g.claim.Heard || g.changed
 	}
-	switch {
-	case g.condition != stalled:
-	case g.silence > g.client.Outage():
-		g.condition = gone
-		g.client.GiveUp(now, command.GroupDown)
-	default:
-		g.client.GiveUpHurried(now, command.GroupDown)
+	if g.condition == stalled {
+		if g.silence > g.client.Outage() {
+			g.condition = gone
+		}
+		g.client.GiveUpUnless(now, g.spares, command.GroupDown)
 	}
 	g.Probe(now)
+}
+
+// keeps reports that a source's commands may wait although the group is down. It must have been a
+// loader all through the silence, since that makes a busy gateway's backlog look like a deep pipeline too.
+func (g *Group) keeps(s *Source) bool {
+	return g.condition == stalled && s.hurriedUntil <= g.lookedAt-g.silence
+}
+
+func (g *Group) spares(queue *session.Source) bool {
+	s, ok := queue.Owner.(*Source)
+	return !ok || g.keeps(s) // the probes have no owner
 }
 
 // Probe has the group show that it works, unless it is doing so already.
 func (g *Group) Probe(now time.Duration) {
 	if now >= g.probeAt && g.client.Ready() {
 		g.probeAt = never
-		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober, Deep: true}) // so that it outlasts a stall
+		g.Input().Submit(now, &g.probes, probe, submit.Terms{User: prober})
 	}
 }
 

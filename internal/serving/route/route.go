@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -63,9 +64,9 @@ type Source struct {
 	others atomic.Pointer[[]atomic.Pointer[session.Source]]
 	// spread has the commands that went to every group, by tag.
 	spread map[uint64]*spread
-	// patient is what its latest terms said.
-	patient bool
-	closed  bool
+	// hurriedUntil is a moment after it last sent anything but a deep pipeline that names no deadline.
+	hurriedUntil time.Duration
+	closed       bool
 }
 
 // queue returns nil for a group that the source has not used.
@@ -116,19 +117,18 @@ func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pa
 }
 
 func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	if terms.Timeout > 0 || !terms.Deep && !terms.MayBeLoader {
+		s.hurriedUntil = now + timeouts.GroupProbe
+	}
 	r.refusals = r.refusals[:0]
 	for tag, cmd, rest, ok := commands.Next(); ok; tag, cmd, rest, ok = rest.Next() {
-		if refusal := r.place(s, tag, cmd, &terms); refusal != nil {
+		if refusal := r.place(s, tag, cmd); refusal != nil {
 			r.refusals = r.refusals.Append(tag, refusal)
 		}
 	}
 	if terms.Refused > 0 { // those were refused unread, for every group's sake
 		r.touched = append(r.touched[:0], r.groups...)
 		terms.Refused = (terms.Refused + len(r.groups) - 1) / len(r.groups)
-	}
-	if patient := isPatient(&terms); patient != s.patient {
-		s.patient = patient
-		r.touchUsed(s)
 	}
 	for _, g := range r.touched {
 		r.pass(now, g, s, g.pack, terms)
@@ -139,22 +139,8 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 	}
 }
 
-// touchUsed passes a source's terms to all its queues, since they cover the commands that wait there too.
-func (r *Router) touchUsed(s *Source) {
-	for i, g := range r.groups {
-		if q := s.queue(i); q != nil && q.Owner != nil && !slices.Contains(r.touched, g) {
-			r.touched = append(r.touched, g)
-		}
-	}
-}
-
-// isPatient reports that commands may be of a deep pipeline that names no deadline. A group's queue has the last word.
-func isPatient(terms *submit.Terms) bool {
-	return terms.Timeout == 0 && (terms.Deep || terms.MayBeLoader)
-}
-
 // place adds a command to the pack of each group that must run it, or returns why it runs nowhere.
-func (r *Router) place(s *Source, tag uint64, cmd command.Command, terms *submit.Terms) (refusal command.Reply) {
+func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
 	m := r.view.Map
 	if m == nil {
 		return r.view.refusal()
@@ -174,7 +160,7 @@ func (r *Router) place(s *Source, tag uint64, cmd command.Command, terms *submit
 		return command.GroupDown
 	}
 	g := r.groups[owner]
-	if !g.serves() && (g.condition != stalled || !isPatient(terms)) {
+	if !g.serves() && !g.keeps(s) {
 		g.refused++
 		return command.GroupDown
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
@@ -172,7 +174,6 @@ func TestASilentGroupIsGivenUpAndFoundAgain(t *testing.T) {
 func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {
 	w := newWorld(t, "").connect(0, 1, 2)
 	w.groups[1].ignores = everything
-	w.incr(1) // before its pipeline has grown deep
 	w.terms.Deep = true
 	for range 4 {
 		w.incr(1)
@@ -180,7 +181,7 @@ func TestALoaderWaitsOutAStallButNotAnOutage(t *testing.T) {
 	}
 	w.groups[1].ignores = nil
 	w.run(2 * time.Second)
-	if got := slices.Sorted(slices.Values(w.replies)); fmt.Sprint(got) != "[1 2 3 4 5]" {
+	if got := slices.Sorted(slices.Values(w.replies)); fmt.Sprint(got) != "[1 2 3 4]" {
 		t.Fatalf("after a stall: %q", got)
 	}
 
@@ -198,8 +199,57 @@ func TestAGatewayThatLookedDeepForAMomentIsNotHeldUp(t *testing.T) {
 	w.run(2 * timeouts.GroupDown)
 	w.terms.Deep = false
 	w.expect(w.incr(0), "1")
+	w.run(timeouts.OutageLook)
 	w.expect(sent, "UNKNOWN")
 	w.expect(w.incr(1), "TRYAGAIN")
+}
+
+func TestAGatewayWhoseBacklogGrowsDeepInAStallIsNotHeldUp(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[1].ignores = everything
+	w.incr(1)
+	w.run(20 * time.Millisecond)
+	w.terms.Deep = true
+	sent := w.incr(1)
+	w.run(timeouts.GroupDown + timeouts.OutageLook)
+	w.expect(sent, "UNKNOWN")
+	w.expect(w.incr(1), "TRYAGAIN")
+}
+
+func TestAPipelineThatBeginsInAStallIsOnlySlowed(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[1].ignores = everything
+	first := w.incr(1)
+	w.terms.Deep = true
+	w.incr(1)
+	w.run(2 * timeouts.GroupDown)
+	knownbug.Expect(t, "A pipeline that begins as a group stalls can be refused.", func() error {
+		if w.replies[first] != "" {
+			return errors.New(w.replies[first])
+		}
+		return nil
+	})
+}
+
+func TestAGroupThatSlowsDownHoldsUpNobody(t *testing.T) {
+	w := newWorld(t, "").connect(0, 1, 2)
+	w.groups[0].perStep, w.terms.Timeout = 10, 20*time.Millisecond
+	const each = 8
+	for ms := range 5000 {
+		if ms == 1000 {
+			w.groups[0].perStep = 2
+		}
+		for range each {
+			w.incr(0)
+		}
+		w.run(time.Millisecond)
+	}
+	knownbug.Expect(t, "A very slow group delays the others on a shared connection.", func() error {
+		if ms := (len(w.replies) - slices.Index(w.replies, "")) / each; ms > 50 {
+			return fmt.Errorf("the oldest command has waited for %d ms", ms)
+		}
+		return nil
+	})
 }
 
 func TestASlowCommandOrAPausedEdgeIsNoOutage(t *testing.T) {
