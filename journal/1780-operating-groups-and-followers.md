@@ -37,7 +37,7 @@ The third fails a pipeline whose first few commands come alone just as the stall
 | 8,000 come, and it slows to 2,000 | 170, 1,223 | 155, 829 |
 
 A deadline of 20 ms sheds about as soon as anything could, and gains little. So the wait is for what has been sent, which can only be called `UNKNOWN`.
-That would turn a slow group into a dead one, so it was left. About 300 commands stay in flight there, and a smaller credit has not been tried.
+That would turn a slow group into a dead one, so it was left. About 300 commands stay in flight there, since the credit accepts a slow round trip of up to 100 ms for the sake of busy hosts. Less for groups has not been tried.
 
 ## A group could not be promoted
 
