@@ -48,6 +48,12 @@ But P127 promises the refusal, so `restore` takes `--alone`, and the refusal nam
 A follower that had been frozen for seconds before the end said that the cluster "was last seen to serve 1ms after" its copy. It now says that it lost touch.
 In three promotions, a ledger lacked only commands that were answered after the time that `promote` printed.
 
+## Nor could a quiet cluster
+
+A salvage kept the last checkpoint's base if the log held no command, while stamps had moved the follower's record on. So `promote` refused a follower's
+own file as too old, in all six tries after two idle seconds. Stopping the traffic and taking a backup before a planned move is enough for that.
+A follower's salvage now cuts at the end of its log whenever the base has moved. Comparing only bases with commands would have needed a new field in the record.
+
 ## Slips
 
 Commas in place of slashes gave "no replica is ready" and nothing in the log. `--together acme:*` was accepted, for good. Both are now refused with the cause.

@@ -201,6 +201,27 @@ func TestAGroupsFollowersArePromotedBesideANewMachine(t *testing.T) {
 	}
 }
 
+func TestTheFollowerOfAQuietClusterIsPromoted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	old, standby := s.found("a")[0], s.hosts("x")
+	s.must(old.client.Set(t.Context(), "n", 70, 0).Err())
+	f := standby[0]
+	f.start(f.following(old.peer), "follower0")
+	awaitReady(f) // which takes a checkpoint, after the last command
+	saved := f.number("base")
+	s.await("only the time has moved on", func() bool { return f.number("base") > saved+3 })
+	old.kill()
+	f.kill()
+	s.run("backup last.backup --salvage %s", f.name)
+	s.run("promote last.backup %s", f.as(standby))
+	startVoters(standby)
+	awaitReady(f)
+	if got := f.client.Get(t.Context(), "n"); got.Val() != "70" {
+		t.Error(got)
+	}
+}
+
 func TestAFollowerAnswersNothingAndShowsItsLag(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

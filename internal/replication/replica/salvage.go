@@ -26,8 +26,13 @@ func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
 		return err
 	}
 	n.room.tellProtocol()
-	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil || n.Totals.applied == 0 {
+	savedBase := n.paxos.Base()
+	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil {
 		return err
+	}
+	// A promotion compares bases, so a follower's counts even if only the time has moved it.
+	if n.Totals.applied == 0 && (!config.Follow || n.paxos.Base() == savedBase) {
+		return nil
 	}
 	n.saved.cut(false)
 	return n.saved.saveWhile(n.saved.manager.Saving)
