@@ -45,6 +45,7 @@ func TestWhatIsLentCarriesNothingFromOneConnectionToAnother(t *testing.T) {
 	plain, fancy := dial(t, addr), dial(t, addr)
 	fancy.play("HELLO 3 → {…}\nSELECT 3 → OK\nSET k 3 → OK")
 	for range 20 {
+		plain.play("GET k → nil")
 		fancy.play("MULTI → OK")
 		plain.play("GET k → nil")
 		fancy.play("GET k → QUEUED")
