@@ -17,7 +17,7 @@
 // request loses nothing. A replica paces its batches instead: see [Loop.Quicken].
 //
 // Clients are dealt out to a few sets, each with an epoll of its own. When more is ready than one thread
-// should do, whole sets leave for threads of their own, and the loop goes on with the backend.
+// should do, whole sets leave for as few extra threads as keep up, and the loop goes on with the backend.
 // They come back when it has time. Within a set users take turns, and replies go before requests.
 // The backend's own links leave only under heavy traffic.
 //

@@ -35,14 +35,12 @@ func (f *inflow) rate(at time.Duration) float64 {
 	return f.perSecond
 }
 
-func (e *epoll) linksShouldLeave(at time.Duration) bool {
-	return slices.Contains(e.home[1:], e.forLinks) && e.inflow.rate(at) > heavyInflow && e.load.share.Load() > fullShare
+// linksShouldLeave is asked by the loop, which was busy for that share of its time.
+func (e *epoll) linksShouldLeave(at time.Duration, share percent) bool {
+	return slices.Contains(e.home.sets[1:], e.forLinks) && e.inflow.rate(at) > heavyInflow && share > fullShare
 }
 
-// takesBack is asked by the thread of a set that is away, and was busy for that share of its time.
-func (e *epoll) takesBack(s *set, share int32, at time.Duration) bool {
-	if s == e.forLinks {
-		return e.inflow.rate(at) < heavyInflow*3/4
-	}
-	return e.load.takeOn(share)
-}
+func (e *epoll) linksShouldReturn(at time.Duration) bool { return e.inflow.rate(at) < heavyInflow*3/4 }
+
+// isForLinks reports an extra thread that has the links. It never has anything else.
+func (t *thread) isForLinks() bool { return !t.isLoop() && t.system.forLinks.owner.Load() == t }

@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,24 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// To wake a thread and refill its caches costs more than a request. So a set that has more connections than
-	// crowded, and has just served busyRound of them, lets requests and replies gather before its next round.
-	crowded, busyRound = 128, 6
-	gather             = 1500 * time.Microsecond
-	// noTask is the number in an event of the loop's bell.
-	noTask = -1
-)
+// noTask is the number in an event of the loop's bell.
+const noTask = -1
 
 // set is some of a loop's sockets, which are edge-triggered. One thread at a time does all that they need, so a
-// connection's memory stays in one core's cache. That is the loop's thread, or while the set is away, one of its own.
+// connection's memory stays in one core's cache.
 type set struct {
 	system *epoll
 	fd     int
 	count  atomic.Int32
-	// sleeping means that its own thread will notice nothing but input, unless the bell is rung.
-	away, sleeping atomic.Bool
-	coroutines     coroutines
+	// Only the owner gives the set to another.
+	owner      atomic.Pointer[thread]
+	coroutines coroutines
 
 	// These belong to the thread that has it.
 	line    line
@@ -37,8 +30,7 @@ type set struct {
 	lookedAt time.Duration
 	events   [256]unix.EpollEvent
 
-	mu   sync.Mutex
-	bell bell
+	mu sync.Mutex
 	// due have been woken, and are not in the line yet. hastened were woken while they were in it.
 	due, hastened []*task
 	isDue         atomic.Bool
@@ -48,12 +40,6 @@ type set struct {
 	tasks   []*task
 	vacant  []int32
 	closing bool
-}
-
-func newSet(e *epoll) (*set, error) {
-	fd, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	counter, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	return &set{system: e, fd: fd, bell: bell(counter)}, cmp.Or(err1, err2)
 }
 
 func (s *set) watch(fd int, events uint32, number int32) error {
@@ -89,7 +75,7 @@ func (s *set) adopt(conn net.Conn) *Conn {
 	s.tasks[t.number], s.vacant = t, s.vacant[:len(s.vacant)-1]
 	s.system.alive.Add(1)
 	if s.count.Add(1) == 1 {
-		s.rouse() // the loop does not wait for an empty set
+		s.rouse() // nobody waits for an empty set
 	}
 	return &t.conn
 }
@@ -125,19 +111,7 @@ func (s *set) hasten(t *task) {
 	s.isDue.Store(true)
 }
 
-func (s *set) rouse() {
-	if !s.away.Load() {
-		s.system.loop.rouse()
-	} else if s.sleeping.Load() && s.sleeping.Swap(false) {
-		s.ring()
-	}
-}
-
-func (s *set) ring() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bell.ring()
-}
+func (s *set) rouse() { s.owner.Load().rouse() }
 
 func (s *set) hasWork() bool { return s.isDue.Load() || !s.line.isEmpty() || len(s.serving) > 0 }
 
@@ -243,46 +217,6 @@ func (s *set) runLine(where place, until time.Duration) {
 	}
 }
 
-// runAway is the set's own thread. It ends when the loop has time for the set again.
-func (s *set) runAway() {
-	loop, busy := s.system.loop, meter{began: now()}
-	var breath breath
-	for !loop.stopping.Load() {
-		began := now()
-		s.look()
-		served := s.lineUp(began)
-		for s.runLine(away, now()+slice); !s.line.isEmpty(); s.runLine(away, now()+slice) {
-			breath.take(breathWhenBusy)
-			s.look()
-			served += s.lineUp(now())
-		}
-		at := breath.take(breathEvery)
-		if share, isKnown := busy.read(at); isKnown && s.system.takesBack(s, share, at) {
-			break
-		}
-		if served >= busyRound && s.count.Load() > crowded {
-			pause(began + gather - at)
-		} else {
-			s.sleep()
-		}
-		busy.idle += now() - at
-	}
-	s.away.Store(false)
-	loop.rouse()
-}
-
-// sleep ends when there is input, or a task is woken.
-func (s *set) sleep() {
-	// Whoever leaves work after this finds sleeping set, and rings.
-	if s.sleeping.Store(true); !s.isDue.Load() {
-		waits := [...]unix.PollFd{{Fd: int32(s.bell), Events: unix.POLLIN}, {Fd: int32(s.fd), Events: unix.POLLIN}}
-		if await(waits[:], s.system.vigil.interval()); waits[0].Revents != 0 {
-			s.bell.silence()
-		}
-	}
-	s.sleeping.Store(false)
-}
-
 func (s *set) hangUp() {
 	s.roll.Lock()
 	defer s.roll.Unlock()
@@ -296,9 +230,5 @@ func (s *set) hangUp() {
 
 func (s *set) release() {
 	s.coroutines.stop()
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	unix.Close(s.fd)
-	unix.Close(int(s.bell))
-	s.bell = -1
 }

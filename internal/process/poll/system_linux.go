@@ -11,48 +11,51 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// epoll is the system on Linux. It deals its sockets out to sets, and serves those that are at home.
+// epoll is the system on Linux. It deals its sockets out to sets, and those to threads.
 type epoll struct {
 	loop *Loop
 	// The first set has the loop's bell, and never leaves. With few threads it has the links too, and with one the clients.
 	sets, forClients []*set
 	forLinks         *set
 	inflow           inflow
-	// alive counts the connections, and threads the sets that are away.
-	alive, threads sync.WaitGroup
-	vigil          vigil
-	load           load
-	breath         breath
-
-	// home are the sets that the loop has looked at in this round, and waits their descriptors.
-	home  []*set
-	waits []unix.PollFd
-	// hasSlept means that waits say which of them have something.
-	hasSlept bool
+	// home is the loop's thread, and the first of threads. There is one for each set.
+	home    thread
+	threads []*thread
+	// mu is held while sets change owners.
+	mu sync.Mutex
+	// alive counts the connections, and extras the other threads that run.
+	alive, extras sync.WaitGroup
+	vigil         vigil
 }
 
 func newSystem(l *Loop) system {
 	e := &epoll{loop: l}
-	e.load.meter.began = now()
+	e.home.running, e.home.meter.began = true, now()
 	// One thread is the loop's, and one is for the disk and everything else.
 	threads := runtime.GOMAXPROCS(0)
-	own := 1
+	own, err := 1, e.addSet(&e.home)
 	if threads >= threadsForLinks {
 		own++
 	}
-	for range own + max(min(threads-1, 1), threads-2) {
-		s, err := newSet(e)
-		if e.sets = append(e.sets, s); err != nil {
-			e.release()
-			return newPortable()
-		}
+	for range own - 1 + max(min(threads-1, 1), threads-2) {
+		err = cmp.Or(err, e.addSet(new(thread)))
 	}
-	if first := e.sets[0]; first.watch(int(first.bell), unix.EPOLLIN, noTask) != nil {
+	if err != nil || e.sets[0].watch(int(e.home.bell), unix.EPOLLIN, noTask) != nil {
 		e.release()
 		return newPortable()
 	}
 	e.forLinks, e.forClients = e.sets[own-1], e.sets[min(len(e.sets)-1, own):]
 	return e
+}
+
+func (e *epoll) addSet(t *thread) error {
+	fd, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	counter, err2 := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	s := &set{system: e, fd: fd}
+	s.owner.Store(&e.home)
+	t.system, t.bell = e, bell(counter)
+	e.sets, e.threads = append(e.sets, s), append(e.threads, t)
+	return cmp.Or(err1, err2)
 }
 
 func (e *epoll) adopt(conn net.Conn, isLink bool) *Conn {
@@ -62,93 +65,25 @@ func (e *epoll) adopt(conn net.Conn, isLink bool) *Conn {
 	return slices.MinFunc(e.forClients, func(a, b *set) int { return cmp.Compare(a.count.Load(), b.count.Load()) }).adopt(conn)
 }
 
-func (e *epoll) look() (busy bool) {
-	began, isFresh := now(), !e.hasSlept
-	if e.hasSlept = false; isFresh {
-		e.listHome()
-	}
-	for i, s := range e.home {
-		if e.waits[i].Revents != 0 {
-			s.look()
-		} else if isFresh {
-			s.lookedAt = began
-		}
-		busy = busy || s.hasWork()
-	}
-	return busy
-}
+func (e *epoll) look() bool            { return e.home.look() }
+func (e *epoll) sleep(d time.Duration) { e.home.sleep(d) }
+func (e *epoll) rest(d time.Duration)  { e.home.rest(d) }
 
-// listHome asks once for all the sets, unless it is as cheap to ask each.
-func (e *epoll) listHome() {
-	e.home, e.waits = e.home[:0], e.waits[:0]
-	for i, s := range e.sets {
-		if i == 0 || s.count.Load() > 0 && !s.away.Load() {
-			e.home, e.waits = append(e.home, s), append(e.waits, unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN, Revents: unix.POLLIN})
-		}
-	}
-	if len(e.home) > 2 {
-		peek(e.waits)
-	}
-}
-
-// serve runs the connections on the loop if together they are light. Otherwise
-// the loop is what the process is short of, and the heaviest sets leave.
+// serve gives the loop's connections one slice together.
 func (e *epoll) serve() {
-	began := now()
-	if e.linksShouldLeave(began) {
-		e.sendAway(e.forLinks)
-	}
-	for _, s := range e.home {
-		s.lineUp(began)
-	}
-	for allowance := e.load.allowance(began); e.cost() > allowance; {
-		e.sendAway(slices.MaxFunc(e.home[1:], func(a, b *set) int { return cmp.Compare(a.line.cost, b.line.cost) }))
-	}
-	for _, s := range e.home {
+	t, began := &e.home, now()
+	_, cost := t.lineUp(began)
+	e.balance(t, began, cost)
+	for _, s := range t.sets {
 		s.runLine(onLoop, began+slice)
 	}
-	for i := len(e.home) - 1; i > 0; i-- {
-		if s := e.home[i]; !s.line.isEmpty() { // its costs have misled
-			e.sendAway(s)
-		}
+	if len(e.threads) == 1 && t.isBehind() {
+		runtime.Gosched() // the loop will not sleep, and nothing else runs until it does
 	}
-	if !e.sets[0].line.isEmpty() {
-		runtime.Gosched() // the loop will not sleep, and with one thread nothing else runs until it does
-	}
-}
-
-// cost is that of the connections which wait in the sets that could leave.
-func (e *epoll) cost() (total time.Duration) {
-	for _, s := range e.home[1:] {
-		total += s.line.cost
-	}
-	return total
-}
-
-func (e *epoll) sendAway(s *set) {
-	at := slices.Index(e.home, s)
-	e.home, e.waits = slices.Delete(e.home, at, at+1), slices.Delete(e.waits, at, at+1)
-	s.away.Store(true)
-	e.threads.Go(s.runAway)
-}
-
-// sleep and rest go to the kernel, because Go's timers can be a millisecond late.
-func (e *epoll) sleep(d time.Duration) {
-	defer e.load.idledSince(e.breath.take(breathEvery))
-	await(e.waits, min(d, e.vigil.interval()))
-	e.hasSlept = true
-}
-
-func (e *epoll) rest(d time.Duration) {
-	if !e.sets[0].line.isEmpty() {
-		return
-	}
-	defer e.load.idledSince(e.breath.take(breathEvery))
-	pause(d)
 }
 
 // ring is never answered by a read: each write is an edge, and the count has 64 bits.
-func (e *epoll) ring() { e.sets[0].ring() }
+func (e *epoll) ring() { e.home.ring() }
 
 func (e *epoll) hangUp() {
 	for _, s := range e.sets {
@@ -158,11 +93,12 @@ func (e *epoll) hangUp() {
 }
 
 func (e *epoll) release() {
-	for _, s := range e.sets {
-		s.ring()
+	for _, t := range e.threads {
+		t.ring()
 	}
-	e.threads.Wait()
-	for _, s := range e.sets {
+	e.extras.Wait()
+	for i, s := range e.sets {
 		s.release()
+		e.threads[i].release()
 	}
 }

@@ -79,9 +79,9 @@ func TestWithOneThreadTheLoopRunsEveryConnection(t *testing.T) {
 	defer l.Close()
 	c, _ := connect(t, l)
 	task := c.link.(*task)
-	task.cost = 2 * light // so its set would leave
+	task.cost = 2 * longestLine // so its set would leave
 	c.Run(func() {
-		if task.place != onLoop || task.set.away.Load() {
+		if task.place != onLoop || !task.set.owner.Load().isLoop() {
 			t.Errorf("it ran in place %d", task.place)
 		}
 	})

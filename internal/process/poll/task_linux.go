@@ -14,9 +14,9 @@ import (
 // Work is weighed by the time that it took lately. Its size says little: a command
 // with a long key is ten times the bytes of a short one, and hardly more work.
 const (
-	// light is what the loop does itself in a round. Less is not worth another thread, which takes about as long to start.
+	// light is the most that a link may cost and still run on the loop. Less is not worth another thread, which takes about as long to start.
 	light = leastPace
-	// slice is how long the loop's connections together, or one in a set that is away, may run before they give way.
+	// slice is how long the loop's connections together, or one on an extra thread, may run before they give way.
 	slice = 2 * light
 	// aloneSlice is for a connection on a goroutine of its own, which nobody waits
 	// for. It only keeps a link from reading far ahead of the backend.
@@ -30,7 +30,7 @@ type place int
 
 const (
 	onLoop place = iota
-	away         // on its set's own thread
+	away         // on an extra thread
 	alone        // on a goroutine of its own
 )
 
@@ -228,7 +228,7 @@ func (t *task) aside(f func()) {
 	f()
 }
 
-func (t *task) isAway() bool { return t.set.away.Load() }
+func (t *task) isAway() bool { return !t.set.owner.Load().isLoop() }
 
 func (t *task) prefer() { t.preferred.Store(true) }
 

@@ -1,0 +1,109 @@
+package poll
+
+import (
+	"slices"
+	"time"
+)
+
+// Each extra thread costs wake-ups and hand-offs, so there are as few as keep up. One that
+// is full passes sets to a new thread, and one that another has time for gives it all its own.
+
+type percent int
+
+const (
+	// A thread's busy share is measured over so long.
+	meterPeriod = 20 * time.Millisecond
+	// A thread is full beyond fullShare, and takes on sets as long as it stays below roomyShare.
+	roomyShare, fullShare percent = 55, 75
+	// It is also full at once, if so much waits. Every command waits for the loop, so that may have less.
+	longestLine, loopsLongestLine = 4 * time.Millisecond, time.Millisecond
+)
+
+// meter measures the share of its time for which a thread does not sleep.
+type meter struct{ began, idle time.Duration }
+
+func (m *meter) idledSince(began time.Duration) { m.idle += now() - began }
+
+// read returns the share once in each period.
+func (m *meter) read(at time.Duration) (share percent, isKnown bool) {
+	period := at - m.began
+	if period < meterPeriod {
+		return 0, false
+	}
+	share, *m = percent(100*(period-m.idle)/period), meter{began: at}
+	return share, true
+}
+
+// balance is called by each thread before it serves its lines, which have that cost. It reports false if the thread is to end at once.
+func (e *epoll) balance(t *thread, at, cost time.Duration) (goesOn bool) {
+	share, isKnown := t.meter.read(at)
+	if isKnown {
+		t.wasFull = share > fullShare
+	}
+	isFull := t.wasFull && (isKnown || cost > 0) || cost > longestLine || cost > loopsLongestLine && t.isLoop()
+	if !isKnown && !isFull {
+		return true
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch t.share = share; {
+	case t.isForLinks():
+		if !e.linksShouldReturn(at) {
+			return true
+		}
+		e.bequeath(t, &e.home)
+		return false
+	case t.isLoop() && e.linksShouldLeave(at, share):
+		e.handOver(t, 1, 2)
+	case isFull:
+		if t.share = fullShare; cost > 0 { // to be rid of idle sets would gain nothing
+			e.relieve(t)
+		}
+	case !t.isLoop():
+		return !e.retire(t)
+	}
+	return true
+}
+
+// relieve leaves the loop no clients, and any other thread half of its sets.
+func (e *epoll) relieve(t *thread) {
+	kept := (len(t.sets) + 1) / 2
+	if t.isLoop() {
+		kept = max(slices.Index(t.sets, e.forLinks), 0) + 1
+	}
+	e.handOver(t, kept, len(t.sets))
+}
+
+// handOver gives a range of a thread's sets to a new one.
+func (e *epoll) handOver(t *thread, from, to int) {
+	free := slices.IndexFunc(e.threads, func(other *thread) bool { return !other.running })
+	if from >= to || free < 0 {
+		return
+	}
+	extra := e.threads[free]
+	for _, s := range t.sets[from:to] {
+		s.owner.Store(extra)
+	}
+	t.sets, t.waits = slices.Delete(t.sets, from, to), slices.Delete(t.waits, from, to)
+	extra.running, extra.share = true, fullShare
+	e.extras.Go(extra.run)
+}
+
+// retire reports whether another thread has taken all the sets of this one. The loop is asked first.
+func (e *epoll) retire(t *thread) bool {
+	at := slices.IndexFunc(e.threads, func(other *thread) bool {
+		return other != t && other.running && !other.isForLinks() && other.share+t.share < roomyShare
+	})
+	if at >= 0 {
+		e.bequeath(t, e.threads[at])
+	}
+	return at >= 0
+}
+
+func (e *epoll) bequeath(t, heir *thread) {
+	for _, s := range e.sets {
+		s.owner.CompareAndSwap(t, heir)
+	}
+	t.running, heir.share = false, heir.share+t.share
+	heir.rouse()
+}

@@ -1,0 +1,49 @@
+package poll
+
+import (
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestAFullLoopPassesAllItsClientsToOneThreadAndGetsThemBack(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	l := new(Loop)
+	e := newSystem(l).(*epoll)
+	l.system = e
+	l.stopping.Store(true) // so the test plays each thread
+	defer e.release()
+	for _, s := range e.sets {
+		s.count.Store(1)
+	}
+	spend := func(on *thread, share percent) (goesOn bool) {
+		on.listSets()
+		on.meter = meter{idle: meterPeriod * time.Duration(100-share) / 100}
+		defer e.extras.Wait()
+		return e.balance(on, meterPeriod, firstCost)
+	}
+	expect := func(extras int, when string) {
+		t.Helper()
+		owners := map[*thread]bool{}
+		for _, s := range e.forClients {
+			owners[s.owner.Load()] = true
+		}
+		if isHome := owners[&e.home]; isHome != (extras == 0) || len(owners) != max(extras, 1) || !e.forLinks.owner.Load().isLoop() {
+			t.Fatalf("%s, the clients have %d threads; the loop is one: %t", when, len(owners), isHome)
+		}
+	}
+	spend(&e.home, fullShare)
+	expect(0, "while the loop keeps up")
+	spend(&e.home, 100)
+	expect(1, "once it is full")
+	first, second := e.threads[1], e.threads[2]
+	spend(first, 100)
+	expect(2, "once that thread is full too")
+	spend(first, 20)
+	spend(second, 20)
+	expect(1, "when one has time for both")
+	if spend(&e.home, 10); spend(first, 40) {
+		t.Error("a thread without sets goes on")
+	}
+	expect(0, "when the loop has time again")
+}
