@@ -215,6 +215,8 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1462: [The figures up to version 0.1](1462-the-figures-up-to-0.1.md)
 - 1460: [The known issues of version 0.1, in full](1460-the-known-issues-of-0.1-in-full.md)
 - 1660: [A shed call gets the verdict of its own rules](1660-a-shed-call-gets-its-own-verdict.md)
+- 1661: [Threads that own their connections](1661-threads-that-own-their-connections.md)
+- 1662: [An idle connection holds nothing](1662-an-idle-connection-holds-nothing.md)
 
 ## Recorded runs
 

@@ -87,8 +87,8 @@ descriptors:
 			t.Fatal(err)
 		}
 	}
-	tooManyToRead := slices.Repeat([]string{"user=ann"}, maxDescriptors)
-	for _, descriptors := range [][]string{{"user=ann"}, {"user=" + strings.Repeat("x", 20_000)}, tooManyToRead} {
+	tooManyToRead := slices.Repeat([]string{"user=ann"}, maxDescriptors+1)
+	for _, descriptors := range [][]string{{"user=ann"}, {"user=" + strings.Repeat("x", 20_000)}, tooManyToRead[1:], tooManyToRead} {
 		if got := callAs(conn, "", "shop", descriptors...); !strings.HasPrefix(got, "OK") || !strings.Contains(got, "uncounted") {
 			t.Errorf("a call without room got %s", got)
 		}
