@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
@@ -90,10 +91,17 @@ func (n *Node) recover() error {
 	if err != nil {
 		return err
 	}
+	began := n.env.Now()
 	if err := n.load(kept); err != nil {
 		return err
 	}
-	return n.replayLog()
+	loaded, logStart := n.env.Now(), n.log.start
+	if err := n.replayLog(); err != nil {
+		return err
+	}
+	n.Log.Info("read the folder", "state_took", (loaded - began).Round(time.Millisecond),
+		"log_took", (n.env.Now() - loaded).Round(time.Millisecond), "log_bytes", n.log.end-logStart)
+	return nil
 }
 
 // load leaves the Node ready to replay its log.
