@@ -572,3 +572,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1721: [What groups cost an edge, and what would limit 200](1721-what-groups-cost-an-edge.md)
 - 1780: [Operating groups and followers](1780-operating-groups-and-followers.md)
 - 1623: [Pace the batches, and not the loop](1623-pace-the-batches-and-not-the-loop.md)
+- 1682: [What is left of a write of the log](1682-what-is-left-of-a-write.md)
