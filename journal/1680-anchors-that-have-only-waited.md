@@ -19,5 +19,6 @@ The second form ignored tentative anchors whenever a firm one was heard. Right c
 In the third, overruled machines still called themselves anchors. They told the firm one's time plus their leeway, it followed them, and time gained 10 ms with each beacon.
 
 **Tests.** `TestAnAnchorThatStartsLateIsAwaited` has eight cases, with restarts, lost folders and a broken link, and two planted bugs.
+Five older planted bugs were then no longer caught, since a later overruling makes up for most of them. Two tests now run in format 7 as well, and the wait for a concession has a test of its own.
 
 **The cost.** Clocks that booted less than a quarter of a second fast are not overruled, since a firm anchor on a new disk may itself be behind by a delay. If the late machine was frozen, keys end late, as [823](823-a-machine-that-stayed-up-was-outvoted-on-the-time.md) chose for one that is heard at once. Once the others have served it is too late, which [1074](1074-what-is-left-of-the-clocks.md) proves.

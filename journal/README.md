@@ -573,3 +573,5 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1780: [Operating groups and followers](1780-operating-groups-and-followers.md)
 - 1623: [Pace the batches, and not the loop](1623-pace-the-batches-and-not-the-loop.md)
 - 1682: [What is left of a write of the log](1682-what-is-left-of-a-write.md)
+- 1683: [Cleanup that is late uses several threads](1683-cleanup-on-several-threads.md)
+- 1684: [Where a restart takes its time](1684-where-a-restart-takes-its-time.md)

@@ -174,7 +174,7 @@ func TestAnAnchorCountsThoughItIsNotAlwaysHeard(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withLagTrial(t, func(t *lagTrial) {
+			inEachFormat(t, func(t *lagTrial) {
 				t.strictStart = true
 				t.rebootMost(4, func(*machine) {})
 				for _, m := range t.machines[:3] {
@@ -374,7 +374,7 @@ func TestAnAnchorThatStartsLateIsAwaited(t *testing.T) {
 func TestAnAnchorWithoutAFolderIsAwaitedOverSlowLinks(t *testing.T) {
 	longtest.Mark(t)
 	for _, deaf := range []int{-1, 0, 1, 2, 3} {
-		withLagTrial(t, func(t *lagTrial) {
+		inEachFormat(t, func(t *lagTrial) {
 			t.strictStart, t.barrierEvery = true, time.Second
 			t.rebootMost(4, func(m *machine) {
 				m.kill()

@@ -73,6 +73,23 @@ func TestAFourthReplicaBringsNoJump(t *testing.T) {
 	})
 }
 
+// The others return in the very moment at which one of the three would first give a key its time.
+func TestNoTimeIsKeptBeforeTheConcession(t *testing.T) {
+	withLagTrial(t, func(t *lagTrial) {
+		t.serve(t.machines)
+		t.stopAll((*machine).crash, -time.Hour, -time.Hour)
+		for _, m := range t.machines[:3] {
+			m.start()
+		}
+		m := t.machines[0]
+		if !t.runUntil(10*time.Second, func() bool { return m.process.node != nil && m.process.node.KeepsTime() }) {
+			t.failf("the three find no time")
+		}
+		t.checkLead(t.machines[:1])
+		t.serve(t.machines)
+	})
+}
+
 // The only one of the three that has conceded has rebooted since, or has lost its disk.
 func TestWhatWasConcededStaysSo(t *testing.T) {
 	for _, forget := range []func(*machine){(*machine).kill, (*machine).crash, (*machine).wipe} {
