@@ -73,6 +73,16 @@ var stories = []struct{ name, text, wrong string }{
 		3 4 1 | TH.CLOSE r DEBIT k 3 | ?
 		5 6 2 | TH.CLOSE r DEBIT k 3 | 0, 1 7
 		7 8 2 | GET k | =7`, "=4"},
+	{"a receipt that shows what never was", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.CLOSE r DEBIT k 3 | ?
+		5 6 2 | TH.DEBIT k 1 | 1 6
+		7 8 2 | TH.CLOSE r DEBIT k 3 | 0, 1 7`, "0, 1 6"},
+	{"a lost close that runs again once its receipt has ended", `
+		1 2 1 | SET k 10 | OK
+		3 4 1 | TH.CLOSE r KEEP 20 DEBIT k 3 | ?
+		5 6 2 | TH.CLOSE r KEEP 20 DEBIT k 3 | 0, 1 7
+		50 51 2 | GET k | =4`, "=1"},
 	{"a close that gets both the lapse and the refund", `
 		1 2 1 | SET k 10 | OK
 		3 4 1 | TH.HOLD r 10 DEBIT k 6 | 1, 1 4

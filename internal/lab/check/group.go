@@ -113,6 +113,7 @@ func newGroup(name string, commands []*command, options Options, report *Report)
 		return nil
 	}
 	slices.SortStableFunc(commands, byCall)
+	readReceipts(commands, options)
 	markMixedRates(commands)
 	markReusedHolds(commands)
 	g := &group{commands: commands, options: options}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"fmt"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -152,7 +151,7 @@ func (g *group) prepareSearch() {
 	latest := map[string]*command{}
 	for _, c := range g.commands {
 		if c.plain = plainPosting(c); c.lost {
-			words := fmt.Sprintf("%q", c.op.Args)
+			words := c.words()
 			c.twin, latest[words] = latest[words], c
 		}
 	}
