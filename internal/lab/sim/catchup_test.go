@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+)
 
 // A piece of history is large, and a busy donor or a thin link makes it late.
 // If late ones were always given up, asking again would never help.
@@ -52,4 +57,25 @@ func TestAPeerWhoseDiskHasHungDoesNotKeepAnotherFromFetchingAState(t *testing.T)
 		s.do("start 2", "until someone installed a snapshot", "until ready 02", "ask via 2 GET k")
 		s.do("stall log 1 0ms", "stall snapshots 1 0ms", "stall reads 1 0ms", "restart 1")
 	})
+}
+
+// A snapshot points at a restatement in the log, so it may be installed only once that is durable. Here the transfer
+// is far quicker than the log, and the replica is needed for a majority, so it cannot afford to forget anything.
+//
+// Its last restatement must be too old to be used again. With a log as large as the others', every delta would bring a
+// new one before that. With a small log it depends on the size of records, so histories of many lengths are tried.
+func TestAnInstallWaitsForASlowLog(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	for seen := 30; seen <= 120; seen += 10 {
+		shape := plainShape(5)
+		shape.logBytes = 64 << 10
+		s := newStory(shape)
+		s.play(t, func() {
+			s.do("shrink 2 24576", "start 2", "until ready 2", "checkpoint 0", fmt.Sprint("repeat ", seen, " via 1 TH.ADD k 1"))
+			s.do("partition 0134", "repeat 600 via 1 TH.ADD k 1")
+			s.do("stall log 2 300ms", "partition 234", "until someone installed a snapshot", "restart 2", "ask via 2 GET k")
+		})
+		requireLastLine(t, s, fmt.Sprintf(`GET k via 2: "%d"`, seen+600))
+	}
 }
