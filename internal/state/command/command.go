@@ -193,7 +193,9 @@ func (c Command) unnumbered() []byte {
 // Numbering reads the head of a numbered command. Only a chained one has predecessors.
 func (r *Reader) Numbering(n *Numbering) Predecessors {
 	n.Chained = r.Byte()&flagsBit != 0
-	copy(n.Session[:], r.Take(uint64(len(n.Session))))
+	if id := r.Take(uint64(len(n.Session))); id != nil {
+		n.Session = SessionID(id)
+	}
 	n.Number = r.Uvarint()
 	if n.Acked = n.Number - r.Uvarint(); n.Chained {
 		return r.Bytes()

@@ -21,6 +21,7 @@ type session struct {
 	floor      uint64 // acked, as of the last barrier; no number up to it runs
 	pages      []page // by index
 	late       *latePages
+	recentPage int // where to look first, since numbers come in runs
 
 	era     uint64 // in which floor was last raised
 	changed bool   // since it was last listed among the Changes
@@ -172,6 +173,7 @@ func (s *session) replyTo(number, fingerprint uint64) command.Reply {
 // pageOf returns nil if the number has no page yet.
 func (s *session) pageOf(number uint64) *page {
 	if i, found := s.search(number); found {
+		s.recentPage = i
 		return &s.pages[i]
 	}
 	if s.late != nil {
@@ -192,6 +194,11 @@ func (s *session) search(number uint64) (i int, found bool) {
 }
 
 func (s *session) place(index uint64) (i int, found bool) {
+	for i := s.recentPage; i < min(s.recentPage+2, len(s.pages)); i++ {
+		if s.pages[i].index == index {
+			return i, true
+		}
+	}
 	last := len(s.pages) - 1
 	if last < 0 || s.pages[last].index < index {
 		return last + 1, false

@@ -254,7 +254,7 @@ func (all *sessions) page(s *session, number uint64) *page {
 		}
 		all.grow(s, Footprint{MemoryBytes: pageBytes + int64(cap(p.log))})
 		i, _ := s.search(number)
-		s.pages = slices.Insert(s.pages, i, p)
+		s.pages, s.recentPage = slices.Insert(s.pages, i, p), i
 		s.seal()
 		return &s.pages[i]
 	}
