@@ -209,6 +209,9 @@ An entry tells what was true when it was written, and a later one may replace it
 - 1382: [Reports of usage were lost](1382-reports-of-usage-were-lost.md)
 - 1383: [What no edge can do for Envoy in a flood](1383-what-no-edge-can-do-in-a-flood.md)
 - 1461: [A folder that is too old to compare is kept](1461-a-folder-too-old-to-compare-is-kept.md)
+- 1643: [Sorting a long queue](1643-sorting-a-long-queue.md)
+- 1642: [What an edge's pace and sessions cost](1642-what-pace-and-sessions-cost.md)
+- 1641: [Order without round trips](1641-order-without-round-trips.md)
 - 1640: [Withdrawing a number, and room beside a dead session](1640-withdrawing-a-number.md)
 - 1464: [A killed edge kept a new client out](1464-a-killed-edge-kept-a-new-client-out.md)
 - 1463: [What the mends of format 8 cost](1463-what-format-8-costs.md)

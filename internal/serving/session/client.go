@@ -175,6 +175,7 @@ func New(config Config) *Client {
 		}
 		c.links[i].outgoing.Replica = i
 	}
+	c.gathering.takes = 2 * mostStretch * config.Pace // until it is known to be busy
 	c.turn = c.random.IntN(config.Replicas)
 	return c
 }

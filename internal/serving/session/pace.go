@@ -9,8 +9,8 @@ const (
 	// A busy client sends packsPerTrip in a round trip, but stretches the
 	// configured pace no more than mostStretch times for that.
 	packsPerTrip, mostStretch = 3, 8
-	// The pace is stretched only until worthAPack commands have gathered, or worthALink for each link that has chains.
-	worthAPack, worthALink = 20, 8
+	// The pace is stretched only until worthAPack commands have gathered. Smaller packs cost cores, and save no time.
+	worthAPack = 100
 )
 
 // gathering measures how long it takes to gather that many.
@@ -20,11 +20,8 @@ type gathering struct {
 }
 
 func (c *Client) measureGathering(now time.Duration) {
-	links, g := 0, &c.gathering
-	for i := range c.links {
-		links += min(c.links[i].chains, 1)
-	}
-	sample := (now - g.since) * time.Duration(max(worthAPack, worthALink*links)) / time.Duration(max(g.commands, 1))
+	g := &c.gathering
+	sample := (now - g.since) * worthAPack / time.Duration(max(g.commands, 1))
 	*g = gathering{takes: g.takes + (min(sample, 2*mostStretch*c.config.Pace)-g.takes)/4, since: now}
 }
 

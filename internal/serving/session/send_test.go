@@ -48,7 +48,7 @@ func TestThePaceFollowsTheRoundTrip(t *testing.T) {
 	for _, c := range []struct {
 		trip, gap time.Duration
 		packs     int
-	}{{ms / 2, ms / 10, 400}, {3 * ms, ms / 10, 100}, {30 * ms, ms / 10, 50}, {6 * ms, ms / 50, 250}} {
+	}{{ms / 2, ms / 10, 400}, {3 * ms, ms / 10, 100}, {30 * ms, ms / 10, 50}, {6 * ms, ms / 100, 100}} {
 		trip, want := c.trip, c.packs
 		s := newScript(t, Config{Replicas: 1})
 		var due []time.Duration // when each command on the wire is answered
