@@ -47,10 +47,10 @@ func TestBytesKeepTheirOrderWhileAConnectionMoves(t *testing.T) {
 		all.Go(func() {
 			defer client.Close()
 			random := rand.New(rand.NewPCG(seed, 0))
-			for round := 0; round < rounds || round < 50*rounds && !movedEnough.Load(); round++ {
+			for round, quiet := 0, 0; round-quiet < rounds || round < 50*rounds && !movedEnough.Load(); round++ {
 				sent := make([]byte, []int{8, 8, 8, 8, 1000, 48 << 10}[random.IntN(6)])
 				if now()%(10*meterPeriod) > 2*meterPeriod { // all are quiet together, so that the sets come back
-					sent = sent[:8]
+					sent, quiet = sent[:8], quiet+1
 					time.Sleep(2 * time.Millisecond)
 				}
 				for i := range sent {
