@@ -237,6 +237,13 @@ func TestWhatCombines(t *testing.T) {
 		got := ""
 		for ticket := g.Release(); ticket != nil; ticket = g.Release() {
 			got += fmt.Sprint(ticket.Tags())
+			var parts []command.Command
+			for _, tag := range ticket.Tags() {
+				parts = append(parts, commands[tag])
+			}
+			if !standsFor(ticket.Command(), parts) {
+				t.Errorf("%v was sent for %v", ticket.Command(), parts)
+			}
 			g.Done(ticket)
 		}
 		if got != want {
