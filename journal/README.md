@@ -580,3 +580,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1684: [Where a restart takes its time](1684-where-a-restart-takes-its-time.md)
 - 1790: [A lost close is read off its receipt](1790-a-lost-close-is-read-off-its-receipt.md)
 - 1791: [Three stories that had gone blind](1791-three-stories-that-had-gone-blind.md)
+- 1800: [The main job after the first rebuild](1800-the-main-job-after-the-first-rebuild.md)
