@@ -107,7 +107,7 @@ func (p *Process) Reboot() error {
 }
 
 // Freeze suspends the process. Its sockets stay open and say nothing.
-func (p *Process) Freeze() { p.slot.Signal(syscall.SIGSTOP) }
+func (p *Process) Freeze() { p.slot.Freeze() }
 
 // Thaw undoes Freeze.
 func (p *Process) Thaw() { p.slot.Signal(syscall.SIGCONT) }
