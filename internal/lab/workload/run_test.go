@@ -306,18 +306,21 @@ func TestEchoIsNotMistakenForAStore(t *testing.T) {
 	}
 }
 
+// Each gateway waits for its reply. Otherwise a slow host would lose a whole backlog of holds, which check cannot decide.
 func TestCallsStayExactWhenAnAddressDies(t *testing.T) {
+	pace := func(submit.Pack) { time.Sleep(2 * time.Millisecond) }
 	for _, retries := range []int{0, 1} {
 		store := submittest.New(submittest.Options{})
 		var doomed atomic.Pointer[frontEnd]
-		var closes atomic.Int64
+		var seen atomic.Int64
 		doomed.Store(openFrontEnd(t, meddler{store, func(commands submit.Pack) {
-			if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && closes.Add(1) == 300 {
+			pace(commands)
+			if _, first, _, _ := commands.Next(); command.Command(first).HasJoint() && seen.Add(1) == 100 {
 				doomed.Load().slam()
 			}
 		}}))
-		c := small("streaming", doomed.Load(), openFrontEnd(t, store))
-		c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Retries = 30, 1, retries
+		c := small("streaming", doomed.Load(), openFrontEnd(t, meddler{store, pace}))
+		c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Depth, c.Retries = 30, 1.5, 1, retries
 		report, verdict := judged(t, c)
 		if err := errors.Join(report.Err(), verdict.Err()); err != nil {
 			t.Fatal(err)
