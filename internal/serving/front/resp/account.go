@@ -42,13 +42,13 @@ func (a *account) isStarved() bool { return a.charge > allowanceBytes && a.buffe
 func (a *account) moveTo(buffers *share.Portion) {
 	a.leaveStrangers()
 	a.buffers.Return(a.charge)
-	a.buffers, a.charge = buffers, 0
+	a.stranger, a.buffers, a.charge = nil, buffers, 0
 }
 
+// leaveStrangers changes no field, so a connection that ends may call it without its lock.
 func (a *account) leaveStrangers() {
 	if a.stranger != nil {
 		a.stranger.Leave()
-		a.stranger = nil
 	}
 }
 
