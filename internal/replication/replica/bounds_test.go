@@ -159,6 +159,7 @@ func TestNoBoundsRefuseTheLogThatTheyWrote(t *testing.T) {
 }
 
 func TestALaneMayAddNoMoreThanItsSmallestPeerHasRoomFor(t *testing.T) {
+	t.Parallel()
 	n, large := newLockstep(t, 3, nil).nodes[0], manyKeys(strings.Repeat("k", 50), 1000)
 	small, _ := planBounds(minDiskBytes, minMemoryBytes, 3)
 	n.beacons.AssumeRoom(2, small.Machine.Room())

@@ -36,6 +36,7 @@ func (s *smallShares) expectFullShare(through int) {
 }
 
 func TestATenantGetsAllOfItsShareThroughAnyReplicaBesideTheOthersClaims(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	for replica := range s.nodes {
 		s.send(replica, "warm", 0, manyKeys(fmt.Sprintf("a:warm:%d:", replica), 10))
@@ -48,6 +49,7 @@ func TestATenantGetsAllOfItsShareThroughAnyReplicaBesideTheOthersClaims(t *testi
 }
 
 func TestAStrandedCommandThatTakesMostOfAShareFindsItsRoom(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	s.strand(3, 700)
 	if got := s.fill(0); got != "small TRYAGAIN" {
@@ -62,6 +64,7 @@ func TestAStrandedCommandThatTakesMostOfAShareFindsItsRoom(t *testing.T) {
 
 // Only a bare majority is left, and the two others have claims.
 func TestTheRoomOfReplicasThatAreCutOffIsKeptUntilTheirClaimsEnd(t *testing.T) {
+	t.Parallel()
 	for away, refusal := range map[time.Duration]string{time.Second: "small TRYAGAIN", 7 * time.Second: "small OOM"} {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +90,7 @@ func TestTheRoomOfReplicasThatAreCutOffIsKeptUntilTheirClaimsEnd(t *testing.T) {
 }
 
 func TestAShareHoldsWhileAReplicaWithAClaimLags(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	s.lag = 600 * time.Millisecond
 	s.wait(2 * time.Second)
@@ -105,6 +109,7 @@ func TestAShareHoldsWhileAReplicaWithAClaimLags(t *testing.T) {
 
 // After its first burst, a tenant's new keys take no longer than those of no tenant.
 func TestOrdinaryWritesDoNotWaitForAClaim(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	s.setShare(4 * mib)
 	burst := func(prefix string, round int) (took time.Duration) {
@@ -128,6 +133,7 @@ func TestOrdinaryWritesDoNotWaitForAClaim(t *testing.T) {
 }
 
 func TestAPipelineOfNewKeysIsTakenWhole(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	var pipeline []command.Command
 	for i := range 800 {
@@ -140,6 +146,7 @@ func TestAPipelineOfNewKeysIsTakenWhole(t *testing.T) {
 }
 
 func TestManyTenantsBurstAtOnceWithFewLists(t *testing.T) {
+	t.Parallel()
 	const count = 500
 	var all []tenant.Tenant
 	for i := range count {
@@ -161,6 +168,7 @@ func TestManyTenantsBurstAtOnceWithFewLists(t *testing.T) {
 }
 
 func TestAnIdleTenantLeavesNoClaims(t *testing.T) {
+	t.Parallel()
 	s := newSmallShares(t)
 	s.ask(1, manyKeys("a:", 100))
 	s.wait(3 * time.Second)
@@ -172,6 +180,7 @@ func TestAnIdleTenantLeavesNoClaims(t *testing.T) {
 }
 
 func TestATenantIsServedThroughTheActivation(t *testing.T) {
+	t.Parallel()
 	s := newSmallSharesIn(t, format.First)
 	s.setShare(4 * mib)
 	s.wait(10 * time.Millisecond)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReplicaThatCatchesUpKeepsALoaderWaiting(t *testing.T) {
+	t.Parallel()
 	node := newNeighbours(t).node
 	c, add := node.clients, submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))
 	var loader, gateway admit.Source

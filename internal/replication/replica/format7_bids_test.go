@@ -12,6 +12,7 @@ import (
 )
 
 func TestACommandWithoutTimeToBidIsToldAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newSmallSharesIn(t, format.First)
 	s.send(0, "large", 20*time.Millisecond, manyKeys("a:", 800))
 	if got := s.finish(); got != "large TRYAGAIN" {
@@ -20,6 +21,7 @@ func TestACommandWithoutTimeToBidIsToldAtOnce(t *testing.T) {
 }
 
 func TestCommandsOfReplicasThatAreCutOffCannotPassAShare(t *testing.T) {
+	t.Parallel()
 	longtest.Mark(t)
 	propose := map[string]func(*smallShares){
 		"a command that has bid": func(s *smallShares) {
@@ -64,6 +66,7 @@ func TestCommandsOfReplicasThatAreCutOffCannotPassAShare(t *testing.T) {
 
 // The share would be full long before the others could notice the silence.
 func TestAShareHoldsInTheFirstMomentOfAFault(t *testing.T) {
+	t.Parallel()
 	s := newSmallSharesIn(t, format.First)
 	s.cutOff = []int{3, 4}
 	for _, replica := range s.cutOff {
@@ -79,6 +82,7 @@ func TestAShareHoldsInTheFirstMomentOfAFault(t *testing.T) {
 }
 
 func TestAShareHoldsWhileAReplicaLags(t *testing.T) {
+	t.Parallel()
 	s := newSmallSharesIn(t, format.First)
 	s.lag = 600 * time.Millisecond
 	s.wait(2 * time.Second)

@@ -11,6 +11,7 @@ import (
 
 // The answers are on their way when the time leaps by three seconds. That may be only the first news of a longer freeze.
 func TestAReserveAsksAgainAfterALeap(t *testing.T) {
+	t.Parallel()
 	for _, leap := range []command.Time{0, 3 * command.Second} {
 		s := &smallShares{lockstep: newLockstepIn(t, format.First, 3, nil)}
 		s.wait(100 * time.Millisecond)

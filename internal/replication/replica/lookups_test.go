@@ -88,6 +88,7 @@ func (c *neighbours) finish(want map[string]string) {
 }
 
 func TestATenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
+	t.Parallel()
 	for _, throughAnEdge := range []bool{false, true} {
 		t.Run(fmt.Sprint("edge=", throughAnEdge), func(t *testing.T) {
 			c := newNeighbours(t)
@@ -116,6 +117,7 @@ func TestATenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
 }
 
 func TestAConnectionsCommandsStayBehindOneThatIsSetAside(t *testing.T) {
+	t.Parallel()
 	c := newNeighbours(t)
 	source, key := c.connect(), []byte("rival:old")
 	get := command.Op{Kind: command.KindGet, Key: key}.Append(nil)
@@ -129,6 +131,7 @@ func TestAConnectionsCommandsStayBehindOneThatIsSetAside(t *testing.T) {
 }
 
 func TestACommandThatIsSetAsideDoesNotRunOnceNobodyWaits(t *testing.T) {
+	t.Parallel()
 	for name, happen := range map[string]func(*neighbours, *Source){
 		"TRYAGAIN": func(c *neighbours, _ *Source) { c.run(600) },
 		"LOADING":  func(c *neighbours, _ *Source) { c.node.Drain() },
@@ -153,6 +156,7 @@ func TestACommandThatIsSetAsideDoesNotRunOnceNobodyWaits(t *testing.T) {
 }
 
 func TestWhatIsSetAsideStaysInsideItsMemory(t *testing.T) {
+	t.Parallel()
 	c := newNeighbours(t)
 	c.node.Bounds.QueueBytes = 64 * kib
 	source, want := c.connect(), map[string]string{}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestCommandsGatherOnlyBehindABatchThatIsUnanswered(t *testing.T) {
+	t.Parallel()
 	c := newLockstep(t, 5, nil)
 	n, source := c.nodes[1], &Source{Deliver: func(submit.Pack) {}}
 	n.BatchPace = timeouts.BatchPace

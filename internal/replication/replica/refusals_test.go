@@ -12,6 +12,7 @@ import (
 
 // The replica that lags has not yet reclaimed the room of a deleted key, nor seen the key that took it.
 func TestAKeyThatWasJustMadeInAFullShareWorksThroughEveryReplica(t *testing.T) {
+	t.Parallel()
 	long := strings.Repeat("x", 100) // so that no such key fits in what the others leave
 	inEachFormat(t, func(t *testing.T, s *smallShares) {
 		s.ask(0, manyKeys("a:old"+long, 1))

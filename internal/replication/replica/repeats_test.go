@@ -60,6 +60,7 @@ func reserve(hold string) command.Command {
 }
 
 func TestARepeatGetsItsFirstReplyWhereNothingNewIsTaken(t *testing.T) {
+	t.Parallel()
 	longtest.Mark(t)
 	lower := map[string]func(*smallShares){
 		"a share": func(s *smallShares) { s.setShare(1) },
@@ -113,6 +114,7 @@ func TestARepeatGetsItsFirstReplyWhereNothingNewIsTaken(t *testing.T) {
 
 // Each looks like a repeat when it is admitted.
 func TestWhatIsEndedAndMadeAgainIsNoRepeat(t *testing.T) {
+	t.Parallel()
 	forget := command.Op{Kind: command.KindForget, Key: []byte("a:x")}
 	settle := command.Op{Kind: command.KindSettle, Key: []byte("a:pool"), Hold: []byte("a:x")}
 	for end, cmd := range map[*command.Op]command.Command{&forget: charge("a:x"), &settle: reserve("a:x")} {

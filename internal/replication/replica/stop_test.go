@@ -22,6 +22,7 @@ func largeBurst() (burst submit.Pack) {
 }
 
 func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		replicas int
 		cutOff   []int
@@ -57,6 +58,7 @@ func TestABoundCanBeLoweredAfterABurstAndAStopInGoodOrder(t *testing.T) {
 
 // All resign, so no barrier follows the last fast command, and no cut can fall after it.
 func TestAStopOfAllAtOnceSavesABurst(t *testing.T) {
+	t.Parallel()
 	s := &smallShares{lockstep: newLockstep(t, 5, nil)}
 	n, source := s.nodes[0], &Source{Deliver: func(submit.Pack) {}}
 	add := submit.Pack(nil).Append(0, command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil))

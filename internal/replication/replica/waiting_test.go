@@ -82,6 +82,7 @@ func manyKeys(prefix string, count int) command.Command {
 }
 
 func TestOfFiveCommandsThatEachFitAShareOneIsTaken(t *testing.T) {
+	t.Parallel()
 	inEachFormat(t, func(t *testing.T, s *smallShares) {
 		for replica := range s.nodes {
 			s.send(replica, "large", 0, manyKeys(fmt.Sprintf("a:%d:", replica), 800))
@@ -93,6 +94,7 @@ func TestOfFiveCommandsThatEachFitAShareOneIsTaken(t *testing.T) {
 }
 
 func TestACommandThatWaitsForRoomKeepsItsPlaceAndHoldsUpNobodyElse(t *testing.T) {
+	t.Parallel()
 	inEachFormat(t, func(t *testing.T, s *smallShares) {
 		long := "a:" + strings.Repeat("x", 500) // few keys, so that the credit lets the next commands follow at once
 		increment := command.Op{Kind: command.KindIncrBy, Key: []byte(long + "0"), N: 1}.Append(nil)
@@ -110,6 +112,7 @@ func TestACommandThatWaitsForRoomKeepsItsPlaceAndHoldsUpNobodyElse(t *testing.T)
 }
 
 func TestAScriptMayStoreAValueThatTakesHalfAShare(t *testing.T) {
+	t.Parallel()
 	inEachFormat(t, func(t *testing.T, s *smallShares) {
 		source := "redis.call('set', KEYS[1], string.rep('x', 30000), 'EX', 60) return 1"
 		s.send(2, "script", 0, new(script.Builder).Eval([]byte(source), [][]byte{[]byte("a:k")}, nil, false))

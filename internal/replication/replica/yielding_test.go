@@ -79,6 +79,7 @@ func (h *hotKey) eval(source string, readOnly bool) (reply string) {
 }
 
 func TestWritesToAHotKeyYieldToAScript(t *testing.T) {
+	t.Parallel()
 	for _, numbered := range []bool{false, true} {
 		t.Run(fmt.Sprint("from an edge: ", numbered), func(t *testing.T) {
 			h := newHotKey(t, submit.Terms{}, numbered)
@@ -103,6 +104,7 @@ func TestWritesToAHotKeyYieldToAScript(t *testing.T) {
 }
 
 func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "Writes with short deadlines can starve a script on a hot key.", func() error {
 		// Here a round trip takes under a millisecond, so this stands for a real gateway's 20.
 		h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
@@ -114,6 +116,7 @@ func TestHurriedWritesToAHotKeyLetAScriptRun(t *testing.T) {
 }
 
 func TestHurriedWritesToAHotKeyLetAReadersScriptRun(t *testing.T) {
+	t.Parallel()
 	h := newHotKey(t, submit.Terms{Timeout: 2 * time.Millisecond}, false)
 	if reply := h.eval("return redis.call('GET', KEYS[1])", true); strings.Contains(reply, "TRYAGAIN") {
 		t.Errorf("the script gets %s", reply)
@@ -148,6 +151,7 @@ func TestAScriptThatMayWriteDoesNotSlowAHotKeysWriters(t *testing.T) {
 
 // Adds commute, so between two other commands each replica applies them in its own order. A reader must not see that.
 func TestReadersOfAHotKeySeeOneHistory(t *testing.T) {
+	t.Parallel()
 	h := newHotKey(t, submit.Terms{}, false)
 	const digit = 1000 // each replica counts in one
 	var seen [][3]int64
