@@ -13,7 +13,7 @@ import (
 // longestFreezing limits the wait for a process that somebody else may thaw meanwhile.
 const longestFreezing = 2 * time.Second
 
-// Freeze returns once the process runs no more. The signal alone does not see to that: it goes
+// Freeze returns once the system has begun to stop the threads. The signal goes
 // to one thread, and the others run on until that one has a core, or has come back from the disk.
 func (s *Slot) Freeze() {
 	s.Signal(syscall.SIGSTOP)

@@ -306,7 +306,7 @@ func TestEchoIsNotMistakenForAStore(t *testing.T) {
 	}
 }
 
-// Each gateway waits for its reply. Otherwise a slow host would lose a whole backlog of holds, which check cannot decide.
+// Pipelines are two deep. Otherwise a slow host would lose a whole backlog of holds, which check cannot decide.
 func TestCallsStayExactWhenAnAddressDies(t *testing.T) {
 	pace := func(submit.Pack) { time.Sleep(2 * time.Millisecond) }
 	for _, retries := range []int{0, 1} {
@@ -320,7 +320,7 @@ func TestCallsStayExactWhenAnAddressDies(t *testing.T) {
 			}
 		}}))
 		c := small("streaming", doomed.Load(), openFrontEnd(t, meddler{store, pace}))
-		c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Depth, c.Retries = 30, 1.5, 1, retries
+		c.Spec.Streams[0].HoldMs, c.Spec.Phases[0].Seconds, c.Depth, c.Retries = 30, 1.5, 2, retries
 		report, verdict := judged(t, c)
 		if err := errors.Join(report.Err(), verdict.Err()); err != nil {
 			t.Fatal(err)
