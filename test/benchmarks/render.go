@@ -121,7 +121,7 @@ var timed = []struct{ line, label string }{
 	{"holds", "`holds`"},
 	{"combined", "`combined`"},
 	{"catch-up", "`norrland`, with a replica wiped"},
-	{"freezes", "`norrland`, with followers and coordinators frozen"},
+	{"freezes", "`norrland`, with replicas frozen in turn"},
 }
 
 func (p *page) waits() {
@@ -168,6 +168,10 @@ func (p *page) plots(dir string) error {
 		chart, err := decodeChart(worst["plot "+t.line])
 		if err != nil {
 			return err
+		}
+		// A scenario's "follower" is a voter that is not the coordinator. The manual's has no vote.
+		for i, mark := range chart.Marks {
+			chart.Marks[i].Label = strings.ReplaceAll(mark.Label, "follower", "voter")
 		}
 		label := strings.ReplaceAll(t.label, "`", "")
 		chart.Title = fmt.Sprintf("%s: the worst of %d runs", label, len(runs))
