@@ -23,6 +23,17 @@ Each run was 10 s at 300,000 commands a second, and then 6 s of the peak. No ans
 
 So the peaks rose by 40%, where we need them to triple, and the same load takes about a quarter more processor time.
 
+These are single runs of e27526d5, on a calm host. None had a wrong answer.
+
+| | |
+|---|---|
+| `make main-job`: `norrland` | p99 11 ms, which is 3.3x the skeleton's; 0.02% missed; a peak of 898,000 for a minute |
+| `make main-job`: `metered` | 32 ms, or 9.5x; 8.2% missed; 464,000 |
+| `make p99` | 1.04x in checkpoints and 1.18x in catch-ups; 0.13% missed; 14 million counters exact |
+| `norrland` on 40,000 connections, a tenth of the keys | p99 66 ms; 22% missed |
+| `one-customer`, 30,000 calls a second | p99 32 ms; 6.5% missed; none failed |
+| `calls`, 100,000 calls a second, a tenth of the keys | overloaded: 61,000 of the 200,000 commands a second were answered, and the rest failed |
+
 ## The roofline
 
 At the target peaks, no thread of a replica may spend more than 0.4 µs on a command of `norrland`, or 0.83 on one of `metered`.
