@@ -45,8 +45,11 @@ func (j Joint) AppendCheck(dst []byte, check Op) Command {
 // IsJoint reports whether k is the kind of the group in a TH.HOLD or a TH.CLOSE.
 func (k Kind) IsJoint() bool { return k == KindHold || k == KindClose }
 
+// IsLimit reports whether k is a check on a key that recovers by itself, unlike a budget.
+func (k Kind) IsLimit() bool { return k == KindTake || k == KindWindow }
+
 // FitsInJoint reports whether AppendCheck takes a check of this kind.
-func (k Kind) FitsInJoint() bool { return k == KindDebit || k == KindTake || k == KindWindow }
+func (k Kind) FitsInJoint() bool { return k == KindDebit || k.IsLimit() }
 
 // onBudget is the kind of a joint command's parts on counters.
 func (k Kind) onBudget() Kind {
@@ -124,7 +127,7 @@ func (v *validator) jointCheck(j Joint) (key []byte, err error) {
 	}
 	isOwnHold := op.Kind == j.Kind.onBudget() && bytes.Equal(op.Hold, j.Name) && (op.Kind == KindSettle || op.TTLMs == j.LifeMs)
 	switch {
-	case op.Flags != flags, !isOwnHold && op.Kind != KindTake && op.Kind != KindWindow:
+	case op.Flags != flags, !isOwnHold && !op.Kind.IsLimit():
 		return nil, errMalformed
 	case !ValidName(op.Key):
 		return nil, errKey

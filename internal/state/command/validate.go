@@ -199,7 +199,7 @@ func mayHold(parent, part Kind) bool {
 	case KindCall:
 		return false
 	case KindAll:
-		return part == KindDebit || part == KindTake || part == KindWindow || part == KindReserve
+		return part.FitsInJoint() || part == KindReserve
 	case KindMGet:
 		return part == KindGet
 	case KindMSet:

@@ -169,6 +169,31 @@ func (b *bucket) untilFull(c *cell) command.Time {
 	return max(c.ends-c.now, 0)
 }
 
+type bucketMeter struct{}
+
+func (bucketMeter) adopt(op *command.Op, c *cell) {
+	b := bucketOf(op)
+	b.adoptRate(c)
+}
+
+func (bucketMeter) wait(op *command.Op, c *cell) command.Time {
+	b := bucketOf(op)
+	return b.wait(c, op.N)
+}
+
+func (bucketMeter) charge(op *command.Op, c *cell, n int64) {
+	if b := bucketOf(op); n < 0 {
+		b.giveBack(c, -n)
+	} else {
+		b.take(c, n)
+	}
+}
+
+func (bucketMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict) command.Reply {
+	b := bucketOf(op)
+	return appendLimitVerdict(dst, v, b.remaining(c), b.untilFull(c))
+}
+
 // throttle is redis-cell's CL.THROTTLE, which cuts a token's worth to whole
 // nanoseconds and answers in seconds. Unlike that, it meets a changed rate as TH.TAKE does.
 func (e *evaluator) throttle(op *command.Op, c *cell) {

@@ -46,29 +46,18 @@ func (e *evaluator) check(op *command.Op, c *cell) {
 // adoptRate gives a bucket the op's rate, or a window its period, unless the op only looks. It does so
 // even if the op is then refused, or the old one would go on refusing for as long as it lasts.
 func adoptRate(op *command.Op, c *cell) {
-	switch {
-	case op.N == 0 || !c.exists():
-	case op.Kind == command.KindTake:
-		b := bucketOf(op)
-		b.adoptRate(c)
-	case op.Kind == command.KindWindow && c.ends != c.now+untilWindowEnds(op, c):
-		useWindow(op, c, 0)
+	if op.N != 0 && c.exists() {
+		meters[op.Kind].adopt(op, c)
 	}
 }
 
 func (e *evaluator) judge(op *command.Op, c *cell) verdict {
-	v := verdict{free: op.N == 0}
-	switch {
-	case op.Flags.Any(command.FlagRefund):
-	case op.Kind == command.KindTake:
-		b := bucketOf(op)
-		v.wait = b.wait(c, op.N)
-	case op.Kind == command.KindWindow:
-		v.wait = windowWait(op, c)
-	case op.Kind == command.KindReserve:
+	if op.Kind == command.KindReserve {
 		return e.judgeReserve(op, c)
-	case c.balance.less(wide(op.N)):
-		v.wait = command.Never
+	}
+	v := verdict{free: op.N == 0}
+	if !op.Flags.Any(command.FlagRefund) {
+		v.wait = meters[op.Kind].wait(op, c)
 	}
 	return v
 }
@@ -96,41 +85,10 @@ func (e *evaluator) charge(op *command.Op, c *cell) {
 }
 
 // chargeValue is the part of a charge that changes nothing but the cell.
-func chargeValue(op *command.Op, c *cell) {
-	switch op.Kind {
-	case command.KindTake:
-		if b := bucketOf(op); op.Flags.Any(command.FlagRefund) {
-			b.giveBack(c, op.N)
-		} else {
-			b.take(c, op.N)
-		}
-	case command.KindWindow:
-		useWindow(op, c, spent(op))
-	default:
-		c.become(EntryCounter)
-		c.balance = c.balance.minus(wide(spent(op)))
-	}
-}
+func chargeValue(op *command.Op, c *cell) { meters[op.Kind].charge(op, c, spent(op)) }
 
 func (e *evaluator) report(op *command.Op, c *cell, v verdict) {
-	granted, retryAfterMs := oneIf(v.room()), int64(-1)
-	if v.wait != command.Never {
-		retryAfterMs = ceilMs(v.wait)
-	}
-	switch op.Kind {
-	case command.KindTake:
-		b := bucketOf(op)
-		e.out = command.AppendInts(e.out, granted, b.remaining(c), retryAfterMs, ceilMs(b.untilFull(c)))
-	case command.KindWindow:
-		e.out = command.AppendInts(e.out, granted, max(op.Limit-windowUse(op, c), 0), retryAfterMs, ceilMs(windowReset(op, c)))
-	default:
-		e.out = appendVerdict(e.out, v.room(), int64(c.balance.lo))
-	}
-}
-
-// appendVerdict appends the reply of a check on a counter.
-func appendVerdict(dst []byte, granted bool, balance int64) command.Reply {
-	return command.AppendInt(command.AppendInt(command.AppendArray(dst, 2), oneIf(granted)), balance)
+	e.out = meters[op.Kind].report(e.out, op, c, v)
 }
 
 // ceilMs converts a duration, rounding up so that a client that waits that

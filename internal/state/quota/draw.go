@@ -52,37 +52,54 @@ func (d *draw) decode(r *command.Reader, kind EntryKind, end command.Time) {
 	}
 }
 
-// review gives up the refund if the window is over, or the bucket has regained it all.
+// review gives up the refund of a limit that has recovered from the draw.
 func (d *draw) review(op *command.Op, c *cell) {
-	over := !c.exists()
-	if op.Kind == command.KindWindow {
-		over = over || c.ends != d.at
-	} else {
-		b := bucketOf(op)
-		if queued := d.queued(&b, c); d.unregained(&b, c.now).less(b.cost(queued)) {
-			d.refundable, d.at = queued, c.now
-		}
-		over = over || !d.unregained(&b, c.now).positive()
-	}
-	if over {
+	if d.refundable == 0 || !c.exists() || !meters[op.Kind].(limitMeter).review(d, op, c) {
 		*d = draw{amount: d.amount}
 	}
 }
 
 // add notes a check that has just been charged.
 func (d *draw) add(op *command.Op, c *cell) {
-	if op.N == 0 {
-		return
-	}
-	switch {
-	case op.Kind == command.KindWindow:
-		d.at = c.ends
-	case op.Kind == command.KindTake && d.refundable == 0:
-		d.at, d.fastest, d.turnover = c.now, bucketOf(op).worth, c.turnover
-	case op.Kind == command.KindTake:
-		d.fastest, d.turnover = min(d.fastest, bucketOf(op).worth), d.turnover.plus(op.N)
+	if op.N != 0 && op.Kind.IsLimit() {
+		meters[op.Kind].(limitMeter).note(d, op, c)
 	}
 	d.amount, d.refundable = d.amount+op.N, d.refundable+op.N
+}
+
+// settle brings what a limit was charged to the op's amount, as far as that can be undone.
+func (d *draw) settle(op *command.Op, c *cell) {
+	switch m, unused := meters[op.Kind].(limitMeter), d.amount-op.N; {
+	case unused < 0:
+		adoptRate(op, c)
+		m.charge(op, c, -unused)
+	case unused > 0 && d.refundable > 0:
+		m.refund(d, op, c, unused)
+	}
+}
+
+func (windowMeter) note(d *draw, _ *command.Op, c *cell) { d.at = c.ends }
+
+func (windowMeter) review(d *draw, _ *command.Op, c *cell) bool { return c.ends == d.at }
+
+func (windowMeter) refund(d *draw, op *command.Op, c *cell, unused int64) {
+	useWindow(op, c, -min(unused, d.refundable))
+}
+
+func (bucketMeter) note(d *draw, op *command.Op, c *cell) {
+	if d.refundable == 0 {
+		d.at, d.fastest, d.turnover = c.now, bucketOf(op).worth, c.turnover
+	} else {
+		d.fastest, d.turnover = min(d.fastest, bucketOf(op).worth), d.turnover.plus(op.N)
+	}
+}
+
+func (bucketMeter) review(d *draw, op *command.Op, c *cell) bool {
+	b := bucketOf(op)
+	if queued := d.queued(&b, c); d.unregained(&b, c.now).less(b.cost(queued)) {
+		d.refundable, d.at = queued, c.now
+	}
+	return d.unregained(&b, c.now).positive()
 }
 
 // queued is how many tokens of the draw the bucket still lacks, even if none that were taken later have gone back.
@@ -111,25 +128,9 @@ func (d *draw) unregained(b *bucket, now command.Time) Int128 {
 	return b.cost(d.refundable).minus(product(int64(elapsed), b.ticksPerNs))
 }
 
-// settle brings what a bucket or a window was charged to the op's amount, as far as that can be undone.
-func (d *draw) settle(op *command.Op, c *cell) {
-	switch unused := d.amount - op.N; {
-	case unused < 0:
-		more := *op
-		more.N = -unused
-		adoptRate(&more, c)
-		chargeValue(&more, c)
-	case unused == 0 || d.refundable == 0:
-	case op.Kind == command.KindWindow:
-		useWindow(op, c, -min(unused, d.refundable))
-	default:
-		b := bucketOf(op)
-		d.refill(&b, c, unused)
-	}
-}
-
-func (d *draw) refill(b *bucket, c *cell, unused int64) {
-	switch most := d.unregained(b, c.now); {
+func (bucketMeter) refund(d *draw, op *command.Op, c *cell, unused int64) {
+	b := bucketOf(op)
+	switch most := d.unregained(&b, c.now); {
 	case !most.less(b.cost(unused)):
 		b.giveBack(c, unused)
 	case b.excess(c) > 0:

@@ -16,6 +16,7 @@ type evaluator struct {
 	stamp     command.Time
 	late      lateness
 	out       command.Reply
+	alone     cell // of an op that is in no group of checks
 	checks    *checks
 	jointHold *jointHold
 	opened    []openedHold
@@ -59,10 +60,10 @@ func (e *evaluator) writeOp(op *command.Op) {
 		if onlyLooks(op) && e.readOp(op, key) {
 			return // so a read leaves no trace on its key, whatever it is a part of
 		}
-		var c cell
-		e.openForWrite(&c, key)
-		e.execute(op, &c)
-		e.store(&c)
+		c := &e.alone
+		e.openForWrite(c, key)
+		e.execute(op, c)
+		e.store(c)
 	}
 }
 
@@ -71,18 +72,18 @@ func onlyLooks(op *command.Op) bool {
 }
 
 func (e *evaluator) readOp(op *command.Op, key *table.Key) (steady bool) {
-	var c cell
-	if !e.look(&c, key) {
+	c := &e.alone
+	if !e.look(c, key) {
 		return false
 	}
 	showsBalance := op.Kind == command.KindGet || op.Kind == command.KindDebit
-	if c.holds.root != 0 && showsBalance && !e.lookAtHolds(&c) {
+	if c.holds.root != 0 && showsBalance && !e.lookAtHolds(c) {
 		return false
 	}
-	if op.Kind == command.KindInspect && !e.lookForInspection(op, &c) {
+	if op.Kind == command.KindInspect && !e.lookForInspection(op, c) {
 		return false
 	}
-	e.execute(op, &c)
+	e.execute(op, c)
 	return true
 }
 
@@ -153,11 +154,11 @@ var needs = [command.OpKindsEnd]EntryKind{
 // blindAdd is an add that commutes: it records no time and lets no hold lapse.
 // A sum of zero still leaves a counter, as it would in any other order.
 func (e *evaluator) blindAdd(op *command.Op) {
-	var c cell
-	e.open(&c, e.keyOf(op))
+	c := &e.alone
+	e.open(c, e.keyOf(op))
 	c.now = c.last
-	e.execute(op, &c)
-	e.store(&c)
+	e.execute(op, c)
+	e.store(c)
 }
 
 const (

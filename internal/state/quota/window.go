@@ -9,14 +9,26 @@ import (
 // A window stores what has been used (amount) and when it is over (ends). The
 // limit comes with each command, so a new one applies at once. So does a new
 // period, whether or not there is room: the use so far counts in the window it defines.
+type windowMeter struct{}
+
+func (windowMeter) adopt(op *command.Op, c *cell) {
+	if c.ends != c.now+untilWindowEnds(op, c) {
+		useWindow(op, c, 0)
+	}
+}
+
+func (windowMeter) charge(op *command.Op, c *cell, n int64) { useWindow(op, c, n) }
+
+func (windowMeter) report(dst command.Reply, op *command.Op, c *cell, v verdict) command.Reply {
+	return appendLimitVerdict(dst, v, max(op.Limit-windowUse(op, c), 0), windowReset(op, c))
+}
 
 func untilWindowEnds(op *command.Op, c *cell) command.Time {
 	period := command.Time(op.PeriodMs) * command.Millisecond
 	return period - c.now%period
 }
 
-// windowWait is how long until op.N fits: zero if it does, never if it cannot.
-func windowWait(op *command.Op, c *cell) command.Time {
+func (windowMeter) wait(op *command.Op, c *cell) command.Time {
 	switch {
 	case op.N > op.Limit:
 		return command.Never
