@@ -151,6 +151,9 @@ const (
 	// Farewell is how long a client gets to take the last bytes of a connection that we end.
 	// One that reads at all needs a round trip.
 	Farewell = time.Second
+	// A client's connection is ended once its machine has answered nothing for ClientSilent, which is judged every ClientSilentLook.
+	// TCP doubles its waits, so a shorter cut delays a command by at most twice their sum, which a close's receipt outlasts.
+	ClientSilent, ClientSilentLook = 10 * time.Second, time.Second
 )
 
 // Clients of our own protocol.

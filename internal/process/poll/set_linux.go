@@ -69,6 +69,7 @@ func (s *set) adopt(conn net.Conn) *Conn {
 	}
 	if w, ok := conn.(*Watched); ok {
 		t.watched, t.emptyAt = w, time.Duration(w.emptyAt.Load())
+		clients.add(&t.socket, fd)
 	}
 	t.addedAt = now()
 	conn.Close()
@@ -81,6 +82,7 @@ func (s *set) adopt(conn net.Conn) *Conn {
 }
 
 func (s *set) forget(t *task) {
+	clients.remove(&t.socket)
 	s.roll.Lock()
 	unix.EpollCtl(s.fd, unix.EPOLL_CTL_DEL, t.fd, nil) // a child process may have a copy for a moment
 	s.tasks[t.number], s.vacant = nil, append(s.vacant, t.number)

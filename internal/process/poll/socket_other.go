@@ -18,3 +18,6 @@ func (s *socket) receive(p []byte) (int, error) { return unix.Read(s.fd, p) }
 func (s *socket) arrival(notBefore time.Duration) Arrival {
 	return Arrival{Earliest: epoch.Add(notBefore), Latest: time.Now()}
 }
+
+// isCutOff leaves it to the kernel's keepalive, which ends only idle connections.
+func isCutOff(int) bool { return false }

@@ -87,6 +87,7 @@ func (l *watchedListener) watch(conn *net.TCPConn, emptyAt time.Duration) (net.C
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
+	_ = conn.SetKeepAliveConfig(keepAlive) // it fails only if the connection has ended
 	w := &Watched{TCPConn: conn, raw: raw, listener: l, acceptedAfter: emptyAt}
 	w.emptyAt.Store(int64(emptyAt))
 	return w, nil
@@ -138,6 +139,7 @@ func (w *Watched) Read(p []byte) (n int, err error) {
 func (w *Watched) beginWatch(fd uintptr) {
 	askForDates(fd)
 	watcher.add(w, int32(fd))
+	clients.add(&w.socket, int(fd))
 }
 
 func (w *Watched) readError(cause error) error {
@@ -148,6 +150,7 @@ func (w *Watched) readError(cause error) error {
 func (w *Watched) Close() error {
 	w.enlist.Do(func() {})
 	watcher.remove(w)
+	clients.remove(&w.socket)
 	return w.TCPConn.Close()
 }
 

@@ -1,0 +1,72 @@
+package poll
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
+
+// After a partition, TCP delivers what a client wrote up to a quarter of an hour ago. By then the client has sent it
+// again elsewhere and its receipt has ended, so it would be charged twice. It cannot arrive on a connection that we
+// have ended. So we end those whose client's machine has stopped answering.
+//
+// TCP_USER_TIMEOUT would do that too, but would also end the connection of a client that is only slow to read.
+
+// keepAlive makes the machine of an idle client answer.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: timeouts.ClientSilent / 2, Interval: timeouts.ClientSilentLook, Count: -1}
+
+// clients has every client's socket. It has a timer only while there are any.
+var clients = roster{descriptors: map[*socket]int{}}
+
+type roster struct {
+	mu          sync.Mutex
+	descriptors map[*socket]int
+	lookIsDue   bool
+}
+
+func (r *roster) add(s *socket, fd int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.descriptors[s] = fd
+	r.planLook()
+}
+
+// remove must come before the descriptor is closed, since that may get a new owner.
+func (r *roster) remove(s *socket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.descriptors, s)
+}
+
+func (r *roster) planLook() {
+	if !r.lookIsDue && len(r.descriptors) > 0 {
+		r.lookIsDue = true
+		time.AfterFunc(timeouts.ClientSilentLook, r.look)
+	}
+}
+
+func (r *roster) look() {
+	r.mu.Lock()
+	sockets := slices.AppendSeq(make([]*socket, 0, len(r.descriptors)), maps.Keys(r.descriptors))
+	r.lookIsDue = false
+	r.planLook()
+	r.mu.Unlock()
+	for _, s := range sockets {
+		r.endIfCutOff(s)
+	}
+}
+
+// endIfCutOff leaves the socket to its reader, who finds the end of the input. The kernel answers any more with a reset.
+func (r *roster) endIfCutOff(s *socket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if fd, ok := r.descriptors[s]; ok && isCutOff(fd) {
+		_ = unix.Shutdown(fd, unix.SHUT_RDWR)
+	}
+}
