@@ -29,6 +29,11 @@ func Window(key string, n, limit int64, period time.Duration) Check {
 	return Check{kind: command.KindWindow, key: key, n: n, rate: Rate{Limit: limit, Period: period}}
 }
 
+// Slide is the check that [Client.Slide] makes.
+func Slide(key string, n, limit int64, period time.Duration) Check {
+	return Check{kind: command.KindSlide, key: key, n: n, rate: Rate{Limit: limit, Period: period}}
+}
+
 // Reserve is the check that [Client.Reserve] makes.
 func Reserve(key, hold string, n int64, ttl time.Duration) Check {
 	return Check{kind: command.KindReserve, key: key, hold: hold, n: n, ttl: ttl}

@@ -62,6 +62,12 @@ func (c commands) Window(ctx context.Context, key string, n, limit int64, period
 	return do(ctx, c, Window(key, n, limit, period).op(), decodeDecision)
 }
 
+// Slide counts n against a sliding window, which grants at most limit in any stretch of time as long
+// as the period. A grant counts for one period, and for at most a sixteenth more. Counting 0 only looks.
+func (c commands) Slide(ctx context.Context, key string, n, limit int64, period time.Duration) (Decision, error) {
+	return do(ctx, c, Slide(key, n, limit, period).op(), decodeDecision)
+}
+
 // Reserve debits n and remembers it under the name hold, for work whose cost
 // is known only afterwards. If the hold is not settled within ttl, n comes
 // back. Repeating a hold that is open charges nothing more, and is granted unless

@@ -16,6 +16,7 @@ const (
 	verbTake
 	verbThrottle
 	verbWindow
+	verbSlide
 	verbGet
 	verbMGet
 	verbGetDel
@@ -149,7 +150,7 @@ func (a *action) inert() bool {
 	switch a.verb {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:
 		return true
-	case verbDebit, verbTake, verbWindow:
+	case verbDebit, verbTake, verbWindow, verbSlide:
 		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.failed()
 	case verbReserve, verbSettle:
 		return a.reply.refused() || a.has(flagUncharged) || a.reply.failed()

@@ -14,7 +14,7 @@ type draw struct {
 	inWindow int64
 	window   *joint
 	// regained is when a bucket's rate has brought it all in again: at the earliest if
-	// it comes before all other tokens, and at the latest if it waits for those taken earlier.
+	// it comes before all other tokens, and at the latest if it waits for those taken earlier. See also addSliding.
 	regained span
 }
 
@@ -32,6 +32,8 @@ func (d *draw) add(a *action, e entry, j *joint, now span) entry {
 	case d.kind == bucket:
 		d.regained = d.regained.later(now).plus(a.cost())
 		d.regained.hi = max(d.regained.hi, e.deadline.hi)
+	case d.kind == sliding:
+		d.addSliding(a, now)
 	case d.kind == window:
 		if e.joint == nil {
 			e.joint = j

@@ -47,6 +47,7 @@ const (
 	counter
 	bucket
 	window
+	sliding
 	onceID
 	jointHold
 	receipt
@@ -58,6 +59,7 @@ type entry struct {
 	holds  []hold    // by name
 	closed []closing // likewise
 	draws  []draw    // of a jointHold, by key
+	uses   []use     // of a sliding window, by time
 }
 
 type fields struct {
@@ -84,7 +86,8 @@ type hold struct {
 }
 
 func (e entry) equal(o entry) bool {
-	return e.fields == o.fields && slices.Equal(e.holds, o.holds) && slices.Equal(e.closed, o.closed) && slices.Equal(e.draws, o.draws)
+	return e.fields == o.fields && slices.Equal(e.holds, o.holds) && slices.Equal(e.closed, o.closed) && slices.Equal(e.draws, o.draws) &&
+		slices.Equal(e.uses, o.uses)
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -96,6 +99,9 @@ func (e entry) hash() uint64 {
 	}
 	for _, closed := range e.closed {
 		h += maphash.Comparable(hashSeed, closed)
+	}
+	for _, u := range e.uses {
+		h += maphash.Comparable(hashSeed, u)
 	}
 	for _, d := range e.draws {
 		h += maphash.Comparable(hashSeed, d)

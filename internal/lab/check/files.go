@@ -106,7 +106,7 @@ func (d *dealer) setOf(key string) int32 {
 }
 
 var oneKeyCommands = map[string]bool{
-	"TH.ADD": true, "TH.DEBIT": true, "TH.TAKE": true, "TH.WINDOW": true, "TH.RESERVE": true, "TH.SETTLE": true,
+	"TH.ADD": true, "TH.DEBIT": true, "TH.TAKE": true, "TH.WINDOW": true, "TH.SLIDE": true, "TH.RESERVE": true, "TH.SETTLE": true,
 	"GET": true, "SET": true, "INCRBY": true,
 }
 

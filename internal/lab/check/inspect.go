@@ -2,7 +2,7 @@ package check
 
 import "slices"
 
-var kindNames = [...]string{missing: "none", counter: "counter", bucket: "bucket", window: "window"}
+var kindNames = [...]string{missing: "none", counter: "counter", bucket: "bucket", window: "window", sliding: "sliding"}
 
 // describes reports whether the reply of a TH.INSPECT fits the entry.
 func (a *action) describes(e entry, now span) bool {
@@ -19,6 +19,10 @@ func (a *action) describes(e entry, now span) bool {
 		return (balance.isInt(used) || balance.isText(e.value.String())) && listsHolds(&a.reply, e.holds, now)
 	case e.kind == window:
 		return e.shape == 0 || field("used").isInt(used) && (a.limit == 0 || field("remaining").isInt(max(a.limit-used, 0)))
+	case e.kind == sliding:
+		least, most := e.usedAt(now)
+		used = field("used").n
+		return e.shape == 0 || least <= used && used <= most && (a.limit == 0 || field("remaining").isInt(max(a.limit-used, 0)))
 	case a.limit == 0:
 		return true
 	case e.kind == bucket && e.shape != a.tokenMs():

@@ -37,7 +37,7 @@ func (p *parser) joint(r reply, closes bool) clause {
 		a := &c.actions[i]
 		a.flags |= flagJoint
 		j.keys = append(j.keys, p.keys[a.key])
-		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbTake && a.verb != verbWindow)
+		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbTake && a.verb != verbWindow && a.verb != verbSlide)
 	}
 	c.joint, j.id = j, p.keyNamed(onceKey(j.name))
 	return c
@@ -201,6 +201,8 @@ func (c *clause) close(before state, open bool, now span) (state, bool) {
 			s[a.key] = d.settleCounter(a.n, s[a.key], j.name)
 		case window:
 			s[a.key] = d.settleWindow(&a, s[a.key], now)
+		case sliding:
+			s[a.key] = d.settleSliding(&a, s[a.key], now)
 		default:
 			s[a.key] = d.settleBucket(&a, s[a.key], now)
 		}

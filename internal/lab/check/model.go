@@ -119,7 +119,9 @@ func (c *command) run(s state, now span) []state {
 
 // setsDate reports an action whose deadline may have passed already, so that
 // the key is gone for the rest of its transaction.
-func (a action) setsDate() bool { return a.has(flagAbsolute) }
+func (a action) setsDate() bool {
+	return a.has(flagAbsolute) || a.verb == verbSlide && a.has(flagJoint)
+}
 
 func (c *command) ageAll(states []state, now span) (out []state) {
 	for _, s := range states {
@@ -160,7 +162,7 @@ func (c *clause) run(before state, now span) []state {
 }
 
 func (a action) hangsOnTime() bool {
-	return a.verb == verbTake || a.verb == verbThrottle || a.verb == verbWindow || a.has(flagGT|flagLT)
+	return a.verb == verbTake || a.verb == verbThrottle || a.verb == verbWindow || a.verb == verbSlide || a.has(flagGT|flagLT)
 }
 
 func (c *clause) meetsWrongType(s state) bool {
@@ -206,6 +208,8 @@ func (a *action) needs() kind {
 		return bucket
 	case verbWindow:
 		return window
+	case verbSlide:
+		return sliding
 	case verbAdd, verbIncr, verbDebit, verbReserve, verbSettle, verbGet, verbGetDel, verbExpire, verbPersist:
 		return counter
 	}
@@ -237,6 +241,8 @@ func (a *action) apply(e entry, now span) (entry, bool) {
 		return a.take(e, now)
 	case verbWindow:
 		return a.window(e, now)
+	case verbSlide:
+		return a.slide(e, now)
 	case verbGet, verbMGet:
 		return e, e.readsAs(&a.reply)
 	case verbGetDel:

@@ -170,6 +170,8 @@ func (p *parser) action(name string) action {
 		a.verb, a.hold, a.n = verbSettle, p.word(), p.int()
 	case "TH.WINDOW":
 		a.verb, a.n, a.limit, a.ms = verbWindow, p.int(), p.int(), float64(p.int())
+	case "TH.SLIDE":
+		a.verb, a.n, a.limit, a.ms = verbSlide, p.int(), p.int(), float64(p.int())
 	case "TH.TAKE":
 		a.verb, a.n, a.limit, a.ms = verbTake, p.int(), p.int(), float64(p.int())
 		if a.burst = a.limit; p.accept("BURST") {

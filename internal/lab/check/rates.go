@@ -11,7 +11,7 @@ func (a *action) rate() float64 {
 	case a.n == 0:
 	case a.verb == verbTake, a.verb == verbThrottle:
 		return a.tokenMs()
-	case a.verb == verbWindow:
+	case a.verb == verbWindow, a.verb == verbSlide:
 		return a.ms
 	}
 	return 0
@@ -73,5 +73,5 @@ func (a *action) refusesARate() bool {
 	if a.verb == verbThrottle { // whose first number says that it was limited
 		return !a.reply.lost() && !a.reply.refused()
 	}
-	return (a.verb == verbTake || a.verb == verbWindow) && a.reply.refused()
+	return (a.verb == verbTake || a.verb == verbWindow || a.verb == verbSlide) && a.reply.refused()
 }

@@ -66,6 +66,12 @@ func TestModelAcceptsTheStore(t *testing.T) { wantAccepted(t, templates) }
 
 func TestModelAcceptsTheStoresJointHolds(t *testing.T) { wantAccepted(t, jointTemplates) }
 
+func TestModelAcceptsTheStoresSlidingWindows(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.SLIDE W N 12 160; TH.SLIDE W N 12 160; TH.SLIDE W N 5 160; TH.ALL SLIDE W N 12 160 SLIDE W N 12 160;
+		TH.ONCE H 150 TH.SLIDE W 1 12 160; TH.INSPECT W 12 160; EXISTS W; DEL W; TH.SLIDE R N 9 100; TH.SLIDE R N 9 300;
+		TH.HOLD J T SLIDE W N 12 160; TH.HOLD J T SLIDE W N 12 160; TH.CLOSE J SLIDE W N 12 160; TH.CLOSE J SLIDE W 0 12 160`, ";"))
+}
+
 func wantAccepted(t *testing.T, templates []string) {
 	var now atomic.Int64
 	now.Store(1_800_000_000e9)

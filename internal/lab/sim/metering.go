@@ -26,7 +26,7 @@ func (w *world) tryMetering() {
 }
 
 // metering sends the commands of a few calls at a time, in any order and any number of times, as retries and
-// stranded tries would arrive. Each call draws on two budgets, a bucket and a window, and counts its usage in another window.
+// stranded tries would arrive. Each call draws on two budgets, a bucket and a window of each kind, and counts its usage in another window.
 type metering struct {
 	*world
 	// calls counts those that have begun. Each costs as much as its number.
@@ -107,7 +107,9 @@ func meter(kind command.Kind, call, amount, lifeMs int64) spoken {
 	}
 	const limit, periodMs = 50_000, 60_000
 	take := say(command.Op{Kind: command.KindTake, Key: []byte("bucket"), N: amount, Limit: limit, PeriodMs: periodMs}, "TH.TAKE", "bucket", amount, limit, periodMs)
-	checks := []spoken{debit("org", amount), debit("team", amount), take, window("window", amount, limit, periodMs), usageWindow(used)}
+	const slidingMs = 320 // so that steps end within a storm
+	slide := say(command.Op{Kind: command.KindSlide, Key: []byte("sliding"), N: amount, Limit: limit, PeriodMs: slidingMs}, "TH.SLIDE", "sliding", amount, limit, slidingMs)
+	checks := []spoken{debit("org", amount), debit("team", amount), take, slide, window("window", amount, limit, periodMs), usageWindow(used)}
 	s := spoken{append(args, all(checks...).args[1:]...), j.AppendHead(nil, len(checks))}
 	for _, check := range checks {
 		op, _ := check.command.Op()

@@ -11,7 +11,7 @@ import (
 
 // Check is one part of a stream's "request" or "call". Such a stream's Keys are its users, and each check has keys of its own.
 type Check struct {
-	// Op is debit, take, window or, in a request, reserve.
+	// Op is debit, take, window, slide or, in a request, reserve.
 	Op string `json:"op"`
 	// SharedBy is how many users have one key, as a team does. Zero means one, and Everybody all.
 	SharedBy  int  `json:"shared_by,omitempty"`
@@ -48,8 +48,8 @@ func (s *Stream) validateChecks() error {
 		switch {
 		case c.reserves() && (s.has("call") || slices.ContainsFunc(s.Checks[:i], Check.reserves)):
 			return fmt.Errorf("check %d: a request may have one reserve, and a call none", i+1)
-		case !c.onCounter() && (c.Op != "take" && c.Op != "window" || c.Limit < 1 || c.PeriodMs < 1):
-			return fmt.Errorf("check %d: op must be debit or reserve, or else take or window with a limit and a period_ms", i+1)
+		case !c.onCounter() && (c.Op != "take" && c.Op != "window" && c.Op != "slide" || c.Limit < 1 || c.PeriodMs < 1):
+			return fmt.Errorf("check %d: op must be debit or reserve, or else take, window or slide with a limit and a period_ms", i+1)
 		case slices.ContainsFunc(s.Checks, func(wider Check) bool {
 			return c.SharedBy > 0 && wider.SharedBy > c.SharedBy && wider.SharedBy%c.SharedBy != 0
 		}):

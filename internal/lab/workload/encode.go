@@ -64,6 +64,8 @@ func (p *plan) encode(out []byte, r *Request) []byte {
 		return append(appendNumber(p.start(out, "*5\r\n$7\r\nTH.TAKE\r\n", r, 0), n), p.wire.limitAndPeriod...)
 	case Window:
 		return append(appendNumber(p.start(out, "*5\r\n$9\r\nTH.WINDOW\r\n", r, 0), n), p.wire.limitAndPeriod...)
+	case Slide:
+		return append(appendNumber(p.start(out, "*5\r\n$8\r\nTH.SLIDE\r\n", r, 0), n), p.wire.limitAndPeriod...)
 	case Reserve:
 		out = appendID(p.start(out, "*5\r\n$10\r\nTH.RESERVE\r\n", r, 0), r.id)
 		return append(appendNumber(out, n), p.wire.ttl...)

@@ -93,6 +93,7 @@ const (
 	Get
 	Take
 	Window
+	Slide
 	Reserve
 	All
 	Once
@@ -111,7 +112,7 @@ func (op Op) hasChecks() bool { return op >= WholeRequest }
 func (op Op) isSafeToRepeat() bool { return op == Once || op.hasChecks() }
 
 var opsByName = map[string]Op{
-	"add": Add, "debit": Debit, "get": Get, "take": Take, "window": Window,
+	"add": Add, "debit": Debit, "get": Get, "take": Take, "window": Window, "slide": Slide,
 	"reserve": Reserve, "all": All, "once": Once, "incr": Incr, "set": Set,
 	"request": WholeRequest, "call": Hold,
 }
@@ -166,7 +167,7 @@ func (s *Stream) validate() error {
 	case s.Amount[0] < 1 || s.Amount[1] < s.Amount[0] || s.Amount[1] > 1<<30:
 		return errors.New("amount must be [least, most], from 1 to 2^30")
 	case s.limiter() && (len(s.Ops) > 1 || s.Limit < 1 || s.PeriodMs < 1):
-		return errors.New("take and window need a stream to themselves, a limit and a period_ms")
+		return errors.New("take, window and slide need a stream to themselves, a limit and a period_ms")
 	case s.has("all") && (s.allKeys() < 1 || s.allKeys() > min(maxAllKeys, s.Keys)):
 		return fmt.Errorf("all_keys must be from 1 to %d, and at most keys", maxAllKeys)
 	case s.together() && s.Keys%s.allKeys() != 0:
@@ -178,7 +179,7 @@ func (s *Stream) validate() error {
 }
 
 func (s *Stream) has(op string) bool { return s.Ops[op] > 0 }
-func (s *Stream) limiter() bool      { return s.has("take") || s.has("window") }
+func (s *Stream) limiter() bool      { return s.has("take") || s.has("window") || s.has("slide") }
 func (s *Stream) allKeys() int       { return cmp.Or(s.AllKeys, 2) }
 func (s *Stream) ttlMs() int64       { return cmp.Or(s.TTLMs, 30_000) }
 

@@ -53,8 +53,8 @@ func (w *worker) verify(f *flight) bool {
 	case Get:
 		balance, ok := r.counter()
 		return ok && w.follows(p, f, balance, 0)
-	case Take, Window:
-		return r.count == 4 && p.limiterReplyFits(r, n)
+	case Take, Window, Slide:
+		return r.count == 4 && p.limiterReplyFits(f.Op, r, n)
 	case WholeRequest, Hold, Close:
 		return w.verifyChecks(p, f)
 	case All:
@@ -126,10 +126,10 @@ func (w *worker) verifyAll(p *plan, f *flight) bool {
 	return ok && granted == room && w.follows(p, f, w.reply.ints[2], -granted*n)
 }
 
-func (p *plan) limiterReplyFits(r *frame, n int64) bool {
+func (p *plan) limiterReplyFits(op Op, r *frame, n int64) bool {
 	granted, remaining, retry, reset := r.ints[0], r.ints[1], r.ints[2], r.ints[3]
 	switch {
-	case remaining < 0 || reset < 0 || reset > p.PeriodMs+1:
+	case remaining < 0 || reset < 0 || reset > p.PeriodMs+bit(op == Slide)*p.PeriodMs/16+1:
 		return false
 	case granted == 1:
 		return retry == 0 && remaining <= p.Limit-n

@@ -8,7 +8,7 @@ func (cmd *pending) replyOfFirstRelease(reply []byte) []byte {
 	switch _, inner, _ := command.Command(cmd.body).Numbering(); {
 	case cmd.isChained():
 		return command.ChainBroken
-	case command.Reply(reply).Code() == command.CodeErr && inner.HasJoint():
+	case command.Reply(reply).Code() == command.CodeErr && inner.NeedsFormat8():
 		return command.NeedsUpgrade
 	}
 	return reply

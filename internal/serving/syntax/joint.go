@@ -42,8 +42,10 @@ func (t *Translator) jointCheck() (op command.Op) {
 		op.Kind = command.KindTake
 	case t.Word("WINDOW"):
 		op.Kind = command.KindWindow
+	case t.Word("SLIDE"):
+		op.Kind = command.KindSlide
 	default:
-		t.Fail(fmt.Errorf("ERR it must start with DEBIT, TAKE or WINDOW, not '%s'", Clip(t.Args[0])))
+		t.Fail(fmt.Errorf("ERR it must start with DEBIT, TAKE, WINDOW or SLIDE, not '%s'", Clip(t.Args[0])))
 	}
 	t.expect("key")
 	if op.Key, op.N = t.key(), t.namedInt("n"); op.Kind != command.KindDebit {

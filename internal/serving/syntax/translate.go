@@ -84,6 +84,11 @@ func (t *Translator) window() {
 	t.emit(command.Op{Kind: command.KindWindow, Key: t.key(), N: t.Int(), Limit: t.Int(), PeriodMs: t.Int()})
 }
 
+func (t *Translator) slide() {
+	t.expect("key")
+	t.emit(command.Op{Kind: command.KindSlide, Key: t.key(), N: t.namedInt("n"), Limit: t.namedInt("limit"), PeriodMs: t.namedInt("period_ms")})
+}
+
 func (t *Translator) reserve() {
 	t.emit(command.Op{Kind: command.KindReserve, Key: t.key(), Hold: t.Bytes(), N: t.Int(), TTLMs: t.Int()})
 }
@@ -102,10 +107,12 @@ func (t *Translator) all() {
 			t.take()
 		case t.Word("WINDOW"):
 			t.window()
+		case t.Word("SLIDE"):
+			t.slide()
 		case t.Word("RESERVE"):
 			t.reserve()
 		default:
-			t.Fail(fmt.Errorf("ERR check %d must start with DEBIT, TAKE, WINDOW or RESERVE, not '%s'", checks+1, Clip(t.Args[0])))
+			t.Fail(fmt.Errorf("ERR check %d must start with DEBIT, TAKE, WINDOW, SLIDE or RESERVE, not '%s'", checks+1, Clip(t.Args[0])))
 		}
 	}
 	var head [4]byte

@@ -46,7 +46,7 @@ func (j Joint) AppendCheck(dst []byte, check Op) Command {
 func (k Kind) IsJoint() bool { return k == KindHold || k == KindClose }
 
 // IsLimit reports whether k is a check on a key that recovers by itself, unlike a budget.
-func (k Kind) IsLimit() bool { return k == KindTake || k == KindWindow }
+func (k Kind) IsLimit() bool { return k == KindTake || k == KindWindow || k == KindSlide }
 
 // FitsInJoint reports whether AppendCheck takes a check of this kind.
 func (k Kind) FitsInJoint() bool { return k == KindDebit || k.IsLimit() }

@@ -48,14 +48,16 @@ const (
 	KindWatch = KindInspect + 1
 	// KindExpectVersion is a part of a commit: N (the Time of the key's Version); FlagNX (any other).
 	KindExpectVersion = KindWatch + 1
+	// KindSlide is TH.SLIDE, with the fields and options of a KindWindow.
+	KindSlide = KindExpectVersion + 1
 	// OpKindsEnd follows the last kind of Op, to size tables with.
 	// docs/internals/adding-a-command.md lists what else a new kind needs.
-	OpKindsEnd = KindExpectVersion + 1
+	OpKindsEnd = KindSlide + 1
 )
 
 // The kinds of group, each with the parts that it takes.
 const (
-	KindAll     Kind = iota + 32 // TH.ALL: KindDebit, KindTake, KindWindow, KindReserve
+	KindAll     Kind = iota + 32 // TH.ALL: KindDebit, KindTake, KindWindow, KindSlide, KindReserve
 	KindMGet                     // MGET: KindGet
 	KindMSet                     // MSET: KindSet without options
 	KindMDel                     // DEL of several keys: KindDel
@@ -118,6 +120,9 @@ const (
 // room for the key, and sets its rate. It is refused, and that is not counted as a verdict.
 const Probe = 1<<63 - 1
 
+// SlidingSteps is how many steps the period of a sliding window has. A grant counts until a period after the end of its step.
+const SlidingSteps = 16
+
 // Op is one operation on one key. Fields that its Kind does not use are ignored.
 type Op struct {
 	Kind  Kind
@@ -159,6 +164,7 @@ var shapes = [kindMask + 1]struct {
 	KindDebit:    {"th.debit", HasN, FlagForce | FlagRefund, ModeWrite, AccessSpend},
 	KindTake:     {"th.take", HasN | HasRate | HasBurst, FlagForce | FlagRefund, ModeWrite, AccessSpend},
 	KindWindow:   {"th.window", HasN | HasRate, FlagForce | FlagRefund, ModeWrite, AccessSpend},
+	KindSlide:    {"th.slide", HasN | HasRate, FlagForce | FlagRefund, ModeWrite, AccessSpend},
 	KindReserve:  {"th.reserve", HasHold | HasN | HasTTL, 0, ModeWrite, AccessSpend},
 	KindSettle:   {"th.settle", HasHold | HasN, 0, ModeWrite, AccessSpend},
 	KindThrottle: {"cl.throttle", HasN | HasRate | HasBurst, 0, ModeWrite, AccessSpend},

@@ -278,7 +278,7 @@ func (op *Op) validate() error {
 		return errSyntax
 	}
 	switch op.Kind {
-	case KindDebit, KindTake, KindWindow, KindReserve, KindSettle:
+	case KindDebit, KindTake, KindWindow, KindSlide, KindReserve, KindSettle:
 		return op.validateCharge()
 	case KindInspect:
 		return op.validateInspect()
@@ -298,7 +298,7 @@ func (op *Op) validateCharge() error {
 		return errCost
 	case op.Kind == KindReserve && !validPeriod(op.TTLMs):
 		return errTTL
-	case op.Kind != KindTake && op.Kind != KindWindow:
+	case !op.Kind.IsLimit():
 		return nil
 	case !validPeriod(op.PeriodMs):
 		return errPeriod

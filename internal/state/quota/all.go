@@ -81,7 +81,7 @@ func (all *checks) mixesRates() bool {
 		switch other := first[at]; {
 		case other == nil:
 			first[at] = op
-		case op.Kind == command.KindWindow && op.PeriodMs != other.PeriodMs,
+		case (op.Kind == command.KindWindow || op.Kind == command.KindSlide) && op.PeriodMs != other.PeriodMs,
 			op.Kind == command.KindTake && bucketOf(op).worth != bucketOf(other).worth:
 			return true
 		}

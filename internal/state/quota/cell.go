@@ -16,6 +16,7 @@ type cell struct {
 	wasRemoved  bool // the table holds EntryNothing for it
 	wasOpaque   bool // or an opaque value
 	hadTurnover bool // or a bucket that has one
+	wasSliding  bool // or a sliding window
 	// knownEnd is the firstEnd of what the table holds.
 	knownEnd command.Time
 }
@@ -34,6 +35,9 @@ func (ks *keyspace) load(c *cell, key *table.Key) {
 	}
 	c.key, c.wasRemoved = key, c.kind == EntryNothing && c.last != 0
 	c.wasOpaque, c.hadTurnover = c.kind.IsOpaque(), c.turnover != 0
+	if c.wasSliding = c.kind == EntrySliding; c.wasSliding {
+		c.data = slices.Clone(c.data) // the table may move it when another cell is stored
+	}
 	c.now = max(ks.clock, c.last)
 }
 
@@ -131,6 +135,9 @@ func (ks *keyspace) put(c *cell) {
 	}
 	if c.kind.IsOpaque() {
 		ks.countOpaque(c.key, len(c.data), 1)
+	}
+	if is := c.kind == EntrySliding; is != c.wasSliding {
+		ks.countSliding(c.key, oneIf(is)-oneIf(c.wasSliding))
 	}
 	if has := c.turnover != 0; has != c.hadTurnover {
 		ks.countTurnover(c.key, oneIf(has)-oneIf(c.hadTurnover))

@@ -2,7 +2,7 @@ package quota
 
 import "github.com/tallyhouse/tallyhouse/internal/state/command"
 
-// A check (DEBIT, TAKE, WINDOW or RESERVE) runs in three steps, so that TH.ALL
+// A check (DEBIT, TAKE, WINDOW, SLIDE or RESERVE) runs in three steps, so that TH.ALL
 // can put its verdict between them: judge, charge, report.
 
 // verdict is what judging a check found.

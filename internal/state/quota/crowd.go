@@ -100,7 +100,7 @@ func (ks *keyspace) needAmongCrowds(op *command.Op, key *table.Key, n need) need
 			return n
 		}
 	}
-	return ks.orCrowded(n, key, op.Key, maxValueBytes+len(op.Hold))
+	return ks.orCrowded(n, key, op.Key, maxValueBytes+len(op.Hold)+slidingChangeBytes(op))
 }
 
 // partsOf walks through a chunk the first time. From then on countInCrowd follows it.

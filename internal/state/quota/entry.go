@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -49,15 +50,18 @@ const (
 	EntryTombstone = EntrySortedSet + 1
 	// EntryClaims is a claim.List: Number (its proposer), Deadline, Data. It is among the first half of the chunks.
 	EntryClaims = EntryTombstone + 1
+
+	// EntrySliding is a sliding window: Key, Time, Deadline, Amount (used, as of its last charge), Data. In a tag it is a window with one more bit.
+	EntrySliding = EntryWindow | 0x10
 )
 
-var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims"}
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims", EntrySliding: "sliding"}
 
 // IsOpaque reports whether only a runner understands such a value.
 func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
 
 func (k EntryKind) String() string {
-	if int(k) >= len(entryNames) {
+	if int(k) >= len(entryNames) || entryNames[k] == "" {
 		return "unknown"
 	}
 	return entryNames[k]
@@ -131,6 +135,12 @@ func endValue(dst []byte, start int) []byte {
 	return dst
 }
 
+// endLongValue is endValue for one whose length may take more than a byte.
+func endLongValue(dst []byte, start int) []byte {
+	var length [binary.MaxVarintLen64]byte
+	return slices.Replace(dst, start-1, start, binary.AppendUvarint(length[:0], uint64(len(dst)-start))...)
+}
+
 // Append encodes the entry. Each has exactly one encoding, so replicas in the
 // same state hold the same set of bytes.
 func (e *Entry) Append(dst []byte) []byte {
@@ -176,6 +186,9 @@ func (v *value) appendEntry(dst, key []byte, balance Int128) []byte {
 		if v.marked {
 			dst = le.AppendUint64(dst, uint64(v.markEnds))
 		}
+	case EntrySliding:
+		dst[start] = tag
+		return endLongValue(append(binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount)), v.data...), start)
 	case EntryBucket, EntryWindow:
 		dst = binary.AppendUvarint(le.AppendUint64(dst, uint64(v.ends)), uint64(v.amount))
 		if v.worth != 0 {
@@ -307,6 +320,12 @@ func (e *Entry) decodeKey(v *command.Reader) bool {
 	if e.Kind = EntryKind(tag & tagKindMask); tag&tagTime != 0 {
 		word := v.Uint64()
 		e.Time, e.Marked = command.Time(word&^timeMarked), word&timeMarked != 0
+	}
+	if tag&^tagTime == byte(EntrySliding) {
+		e.Kind, e.Deadline, e.Amount = EntrySliding, command.Time(v.Uint64()), int64(v.Uvarint())
+		e.Data = v.Take(uint64(len(v.Rest())))
+		_, ok := decodeSteps(e.Data, e.Amount)
+		return ok && e.Deadline > e.Time
 	}
 	switch e.Kind {
 	case EntryNothing:

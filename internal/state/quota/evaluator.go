@@ -124,7 +124,7 @@ func (e *evaluator) execute(op *command.Op, c *cell) {
 		return
 	}
 	switch op.Kind {
-	case command.KindDebit, command.KindTake, command.KindWindow, command.KindReserve:
+	case command.KindDebit, command.KindTake, command.KindWindow, command.KindSlide, command.KindReserve:
 		e.check(op, c)
 	case command.KindAdd:
 		c.become(EntryCounter)
@@ -148,7 +148,7 @@ var needs = [command.OpKindsEnd]EntryKind{
 	command.KindGet: EntryCounter, command.KindGetDel: EntryCounter, command.KindIncrBy: EntryCounter,
 	command.KindExpire: EntryCounter, command.KindPersist: EntryCounter,
 	command.KindTake: EntryBucket, command.KindThrottle: EntryBucket,
-	command.KindWindow: EntryWindow,
+	command.KindWindow: EntryWindow, command.KindSlide: EntrySliding,
 }
 
 // blindAdd is an add that commutes: it records no time and lets no hold lapse.

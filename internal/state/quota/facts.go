@@ -74,6 +74,8 @@ func (cm *committer) spellFacts(dst []byte, op *command.Op) []byte {
 	if c.kind.IsOpaque() {
 		cm.table.CheckWhole(key)
 		dst = spellBytes(dst, cm.contents(&c.value))
+	} else if c.kind == EntrySliding {
+		dst = spellBytes(dst, c.data)
 	}
 	return dst
 }

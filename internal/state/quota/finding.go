@@ -124,6 +124,9 @@ func (ks *keyspace) needOf(op *command.Op, key *table.Key) found {
 	if op.Kind == command.KindPut && !(v.kind.IsOpaque() && opaqueBytes(len(op.Hold)) <= opaqueBytes(len(v.data))) {
 		return ks.growthOf(op, &v, live)
 	}
+	if op.Kind == command.KindSlide && v.kind != EntrySliding {
+		return found{need: needSmallGrowth} // the other value may go first
+	}
 	if op.Kind == command.KindReserve {
 		holdKey := ks.holdKeyOf(op)
 		if b = ks.table.Get(holdKey); b == nil {

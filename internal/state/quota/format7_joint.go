@@ -7,5 +7,5 @@ import (
 
 // needsUpgrade reports that a command without a number must stay out of the log, since version 0.1 could not read it.
 func needsUpgrade(c command.Command, inForce format.Number) bool {
-	return inForce < format.Eight && c.HasJoint()
+	return inForce < format.Eight && c.NeedsFormat8()
 }

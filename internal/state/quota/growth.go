@@ -27,7 +27,7 @@ func mayCreate(op *command.Op) bool {
 		return true
 	case command.KindSet:
 		return !op.Flags.Any(command.FlagXX)
-	case command.KindTake, command.KindWindow, command.KindThrottle:
+	case command.KindTake, command.KindWindow, command.KindSlide, command.KindThrottle:
 		return spent(op) > 0
 	case command.KindWatch:
 		return op.N > 0
@@ -44,7 +44,7 @@ func named(memoryBytes, entryBytes int64, contentBytes int) Footprint {
 
 // recordsGrowth bounds what a command adds to the keys, holds and ids.
 func recordsGrowth(p command.Parts) (growth Footprint) {
-	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve {
+	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSlide {
 		return named(keyMemoryBytes, keyEntryBytes, len(p[0].Bytes))
 	}
 	for i := range p {
@@ -68,6 +68,8 @@ func partGrowth(p command.Parts, i int) Footprint {
 func opGrowth(op *command.Op) Footprint {
 	key := named(keyMemoryBytes, keyEntryBytes, len(op.Key))
 	switch op.Kind {
+	case command.KindSlide:
+		return key.plus(slidingFootprint)
 	case command.KindPut:
 		return key.plus(opaqueFootprint(len(op.Key), len(op.Hold)))
 	case command.KindReserve:

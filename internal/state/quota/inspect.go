@@ -14,6 +14,9 @@ func (e *evaluator) lookForInspection(op *command.Op, c *cell) (steady bool) {
 	if c.kind == EntryBucket {
 		return op.Limit == 0
 	}
+	if c.kind == EntrySliding {
+		return !e.meetsEndOfCount(c)
+	}
 	// A hold of nothing changes no balance when it lapses, but it leaves the list.
 	return !e.meetsEndOfHold(c) && e.lookAtHolds(c)
 }
@@ -30,9 +33,9 @@ func (e *evaluator) inspect(op *command.Op, c *cell) {
 	case c.kind.IsOpaque():
 		reply.number("bytes", wide(int64(len(c.data))))
 	case c.kind == EntryWindow:
-		if reply.number("used", wide(windowUse(op, c))); op.Limit > 0 {
-			reply.number("remaining", wide(max(op.Limit-windowUse(op, c), 0)))
-		}
+		reply.use(windowUse(op, c), op.Limit)
+	case c.kind == EntrySliding:
+		reply.use(slidingUse(c), op.Limit)
 	case op.Limit > 0: // A missing key is a full bucket.
 		b := bucketOf(op)
 		reply.number("remaining", wide(b.remaining(c)))
@@ -99,5 +102,12 @@ func (r mapReply) number(name string, value Int128) {
 		*r.out = command.AppendInt(*r.out, n)
 	} else {
 		r.text(name, value.String())
+	}
+}
+
+// use describes a window. The limit is zero if none was given.
+func (r mapReply) use(used, limit int64) {
+	if r.number("used", wide(used)); limit > 0 {
+		r.number("remaining", wide(max(limit-used, 0)))
 	}
 }

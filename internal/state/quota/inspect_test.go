@@ -43,7 +43,7 @@ func TestInspectionAgreesWithTheOtherCommands(t *testing.T) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 60 {
 			w.event().applyTo(m)
-			now := at(w.nowMs + 5) // after every stamp so far, so that the key's time is this too
+			now := max(at(w.nowMs+5), m.timeOfKey([]byte("a"))) // after every stamp and step so far, so that the key's time is this too
 			got := maps.Collect(ask(m, "inspect a", now).Fields())
 			var count, amount int64
 			for item := range got["holds"].Elements() {
@@ -61,7 +61,7 @@ func TestInspectionAgreesWithTheOtherCommands(t *testing.T) {
 			withHolds += int(oneIf(count > 1))
 		}
 	}
-	if len(kinds) != 4 || withHolds == 0 {
+	if len(kinds) != 5 || withHolds == 0 {
 		t.Errorf("it met %v, and several holds %d times", kinds, withHolds)
 	}
 }

@@ -81,6 +81,9 @@ func (l *ledger) countStored(space table.Space, name, b []byte) {
 	if space == spaceKeys && hasTurnover(b) {
 		room = room.plus(turnoverFootprint)
 	}
+	if space == spaceKeys && isSliding(b) {
+		room = room.plus(slidingFootprint)
+	}
 	l.count(space, name, room)
 }
 
@@ -129,6 +132,7 @@ type census struct {
 	crowds  crowds
 
 	turnovers int64 // buckets that have one
+	slidings  int64 // sliding windows
 }
 
 // recount makes the ledger of other tenants, by a walk through the table in short steps.

@@ -65,7 +65,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	var key table.Key
 	var sessions []Entry
 	var opaque Footprint
-	var turnovers int64
+	var turnovers, slidings int64
 	var lastID command.Time
 	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
 	err := ReadEntries(entries, func(e *Entry) error {
@@ -94,7 +94,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 			v.encode(b, tag)
 			ledger.countStored(spaceKeys, e.Key, b)
 			removed, sets = removed+int(oneIf(e.Kind == EntryNothing)), sets+int(oneIf(e.Generation != 0))
-			turnovers += oneIf(e.Turnover != 0)
+			turnovers, slidings = turnovers+oneIf(e.Turnover != 0), slidings+oneIf(e.Kind == EntrySliding)
 			if e.Kind.IsOpaque() {
 				opaque = opaque.plus(opaqueFootprint(len(e.Key), len(e.Data)))
 			}
@@ -113,7 +113,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	defer l.Unlock()
 	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
 	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
-	m.opaque, m.turnovers = m.opaque.plus(opaque), m.turnovers+turnovers
+	m.opaque, m.turnovers, m.slidings = m.opaque.plus(opaque), m.turnovers+turnovers, m.slidings+slidings
 	for i, room := range ledger.used {
 		m.ledger.add(i, room)
 	}

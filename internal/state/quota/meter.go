@@ -34,6 +34,7 @@ var meters = [command.OpKindsEnd]meter{
 	command.KindSettle:  budgetMeter{},
 	command.KindTake:    bucketMeter{},
 	command.KindWindow:  windowMeter{},
+	command.KindSlide:   slidingMeter{},
 }
 
 // budgetMeter is for checks on a counter.

@@ -16,7 +16,7 @@ func (e *evaluator) tallies() bool { return e.usage != nil && e.answers }
 
 // asksForQuota leaves out looks, probes and refunds.
 func asksForQuota(op *command.Op) bool {
-	probes := op.N == command.Probe && op.Flags == 0 && (op.Kind == command.KindTake || op.Kind == command.KindWindow)
+	probes := op.N == command.Probe && op.Flags == 0 && op.Kind.IsLimit()
 	return spent(op) > 0 && !probes || op.Kind == command.KindReserve
 }
 

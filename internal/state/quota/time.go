@@ -27,7 +27,7 @@ func stepOf(op *command.Op) command.Time {
 	switch op.Kind {
 	case command.KindDel, command.KindGetDel, command.KindExpire, command.KindWatch:
 		return removalStep
-	case command.KindSet, command.KindTake, command.KindWindow, command.KindThrottle:
+	case command.KindSet, command.KindTake, command.KindWindow, command.KindSlide, command.KindThrottle:
 		// An expiry in the past removes a key, and so does a refund that leaves nothing used.
 		if op.Flags.Any(command.FlagAt|command.FlagRefund|command.FlagActual) || op.Kind == command.KindThrottle && op.N < 0 {
 			return removalStep

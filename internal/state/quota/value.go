@@ -19,7 +19,7 @@ const (
 
 // value is what a key holds.
 type value struct {
-	// kind is EntryCounter, EntryBucket, EntryWindow, an opaque kind, or EntryNothing for a
+	// kind is EntryCounter, EntryBucket, EntryWindow, EntrySliding, an opaque kind, or EntryNothing for a
 	// missing key. A key that was removed stays as nothing until the agreed
 	// clock passes its time, so that its time cannot run backwards.
 	kind EntryKind
@@ -42,12 +42,14 @@ type value struct {
 	worth    Worth
 	turnover Turnover
 
-	// An opaque value has this and expiresMs. It points into the table or a command.
+	// An opaque value has this and expiresMs. It points into the table or a command. For a sliding window see sliding.go.
 	data []byte
 }
 
 // endsByItself reports whether it is a bucket or a window.
-func (v *value) endsByItself() bool { return v.kind == EntryBucket || v.kind == EntryWindow }
+func (v *value) endsByItself() bool {
+	return v.kind == EntryBucket || v.kind == EntryWindow || v.kind == EntrySliding
+}
 
 // remembersTime reports whether the key's time is its version, and so matters after the agreed clock has passed it.
 func (v *value) remembersTime() bool { return v.marked || v.kind.IsOpaque() }
@@ -152,8 +154,8 @@ func (v *value) layout() (tag byte, size int) {
 	if v.kind == EntryBucket {
 		return tag, size + 8 + 8
 	}
-	if v.kind == EntryWindow {
-		return tag, size + 8
+	if v.kind == EntryWindow || v.kind == EntrySliding {
+		return tag, size + 8 + len(v.data)
 	}
 	if v.kind.IsOpaque() {
 		return tag, size + len(v.data)
@@ -184,6 +186,8 @@ func (v *value) encode(b []byte, tag byte) {
 		le.PutUint64(b[9:], uint64(v.amount))
 		if le.PutUint64(b[17:], uint64(v.ends)); v.kind == EntryBucket {
 			le.PutUint64(b[25:], uint64(v.worth))
+		} else if v.kind == EntrySliding {
+			copy(b[25:], v.data)
 		}
 		if v.turnover != 0 {
 			appendUint56(b[:33], uint64(v.turnover))
@@ -235,7 +239,9 @@ func (v *value) decode(b []byte) {
 		if v.amount, v.ends = word, command.Time(le.Uint64(b)); v.kind == EntryBucket {
 			v.worth = Worth(le.Uint64(b[8:]))
 		}
-		if tag&tagTurnover != 0 {
+		if tag == byte(EntrySliding) {
+			v.kind, v.data = EntrySliding, b[8:]
+		} else if tag&tagTurnover != 0 {
 			v.turnover = Turnover(uint56(b[16:]))
 		}
 		return

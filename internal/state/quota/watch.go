@@ -81,5 +81,8 @@ func (e *evaluator) version(key *table.Key) command.Version {
 // keepsMark reports whether a write can leave a marked key's version alone, unless it changes the value. It cannot if
 // what it sees moves with time, and that time has no other place: a later command could contradict it.
 func (ks *keyspace) keepsMark(c *cell) bool {
+	if ks.meetsEndOfCount(c) {
+		return false
+	}
 	return !c.exists() || c.kind != EntryWindow && c.deadline() > c.now && !ks.meetsEndOfHold(c)
 }

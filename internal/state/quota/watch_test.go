@@ -143,8 +143,8 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 		var c cell
 		m.stamp = m.timeOfReads(ReadsOf(read), stamp) // the latest time that the reader can reach
 		m.table.Hash(&m.partKey, spaceKeys, []byte("a"))
-		// A key or a hold that ends by then counts as a write.
-		if m.fetch(&c, &m.partKey); !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) {
+		// A key, a hold or a sliding window's count that ends by then counts as a write.
+		if m.fetch(&c, &m.partKey); !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
 			continue
 		}
 		watchedKinds[c.kind]++

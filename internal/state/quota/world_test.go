@@ -115,14 +115,16 @@ func (w *world) unnumbered() command.Command {
 	if w.pools && w.IntN(10) > 0 {
 		return w.op(pick(w, command.KindReserve, command.KindReserve, command.KindReserve, command.KindSettle, command.KindAdd, command.KindGet, command.KindWatch))
 	}
-	switch w.IntN(20) {
+	switch w.IntN(21) {
+	case 20:
+		return w.op(command.KindSlide)
 	case 17, 18, 19:
 		return w.joint()
 	case 16:
 		return w.op(command.KindWatch)
 	case 0:
 		return w.group(command.KindAll, func() command.Command {
-			return w.op(pick(w, command.KindDebit, command.KindTake, command.KindWindow, command.KindReserve))
+			return w.op(pick(w, command.KindDebit, command.KindTake, command.KindWindow, command.KindSlide, command.KindReserve))
 		})
 	case 1:
 		kinds := pick(w, [2]command.Kind{command.KindMGet, command.KindGet}, [2]command.Kind{command.KindMExists, command.KindExists}, [2]command.Kind{command.KindMDel, command.KindDel}, [2]command.Kind{command.KindMSet, command.KindSet})
@@ -176,6 +178,9 @@ func (w *world) op(kind command.Kind) command.Command {
 // joint mostly gives a key the same kind, so that later commands fit the hold. Its names are those of holds and ids too.
 func (w *world) joint() command.Command {
 	kinds := []command.Kind{command.KindDebit, command.KindTake, command.KindWindow, command.KindDebit}
+	if w.nowMs/64%2 == 1 {
+		kinds[1] = command.KindSlide
+	}
 	checks := make([]command.Command, w.keys)
 	for i := range checks {
 		op, _ := w.op(kinds[(i+w.IntN(16)/15)%len(kinds)]).Op()

@@ -34,6 +34,7 @@ func (ld *Load) trials() []trial {
 	all := []trial{
 		{"keyless-script", 50 * time.Millisecond, pipelineBehindAKeylessScript},
 		{"sliding-log", 400 * time.Millisecond, slidingLog},
+		{"sliding-window", 100 * time.Millisecond, slidingWindow},
 		{"undone-change", 40 * time.Millisecond, undoneChange},
 		{"holds-that-end-together", 10 * time.Millisecond, holdsThatEndTogether},
 		{"keys-that-end-together", 10 * time.Millisecond, keysThatEndTogether},

@@ -144,7 +144,7 @@ func readChunks(r io.Reader, progress Progress, each func(*quota.Entry) error) (
 
 func (s *Summary) count(e *quota.Entry) {
 	switch kind := e.Kind; {
-	case kind == quota.EntryCounter, kind == quota.EntryBucket, kind == quota.EntryWindow, kind.IsOpaque():
+	case kind == quota.EntryCounter, kind == quota.EntryBucket, kind == quota.EntryWindow, kind == quota.EntrySliding, kind.IsOpaque():
 		s.Keys++
 	case kind == quota.EntryHold:
 		s.Holds++

@@ -108,7 +108,7 @@ func rowOf(e *quota.Entry) (r row, ok bool) {
 		r.Value = json.Number(e.Balance.String())
 	case quota.EntryString, quota.EntryHash, quota.EntryList, quota.EntrySortedSet:
 		r.Items = script.Items(e.Kind, e.Data)
-	case quota.EntryWindow, quota.EntryHold:
+	case quota.EntryWindow, quota.EntrySliding, quota.EntryHold:
 		r.Value = json.Number(strconv.FormatInt(e.Amount, 10))
 		r.Expires = utc(e.Deadline).Format(milliseconds)
 	case quota.EntryBucket:

@@ -32,7 +32,7 @@ type sum struct {
 
 type sumID struct {
 	user, key string
-	// window counts a fixed window's periods since the epoch.
+	// window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	window int64
 }
 
@@ -43,11 +43,15 @@ func newSum(domain string, user *auth.User, op command.Op, at time.Time) *sum {
 	switch op.Kind {
 	case command.KindWindow:
 		s.id.window = at.UnixMilli() / op.PeriodMs
+	case command.KindSlide:
+		s.id.window = s.stepAt(at)
 	case command.KindTake: // it may have been empty
 		s.refilledAt = float64(at.UnixMilli()) + s.refillMs(op.Burst) + s.refillMs(op.N)
 	}
 	return s
 }
+
+func (s *sum) stepAt(t time.Time) int64 { return t.UnixMilli() * command.SlidingSteps / s.op.PeriodMs }
 
 func (s *sum) refillMs(hits int64) float64 {
 	return float64(hits) * float64(s.op.PeriodMs) / float64(s.op.Limit)
@@ -69,6 +73,10 @@ func (s *sum) lapse(now time.Time) {
 	switch s.op.Kind {
 	case command.KindWindow:
 		if now.UnixMilli()/s.op.PeriodMs > s.id.window {
+			s.op.N = 0
+		}
+	case command.KindSlide:
+		if s.stepAt(now) > s.id.window+command.SlidingSteps {
 			s.op.N = 0
 		}
 	case command.KindTake:

@@ -148,10 +148,10 @@ func (c *check) looksAtBudget() bool {
 
 // looksAtBan reports whether the check only looks, at a window whose limit is 0.
 func (c *check) looksAtBan() bool {
-	return c.Rule.Algorithm == rules.Window && c.Rule.Limit == 0 && c.hits == 0 && !c.refund
+	return (c.Rule.Algorithm == rules.Window || c.Rule.Algorithm == rules.Sliding) && c.Rule.Limit == 0 && c.hits == 0 && !c.refund
 }
 
-var kinds = [...]command.Kind{rules.Window: command.KindWindow, rules.Bucket: command.KindTake, rules.Budget: command.KindDebit}
+var kinds = [...]command.Kind{rules.Window: command.KindWindow, rules.Sliding: command.KindSlide, rules.Bucket: command.KindTake, rules.Budget: command.KindDebit}
 
 func (c *check) op() command.Op {
 	op := command.Op{

@@ -203,11 +203,12 @@ func TestTheBacklogIsBoundedAndOneDomainLeavesRoomForAnother(t *testing.T) {
 func TestUsageThatWouldHaveLapsedIsNotChargedLate(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(6000+seconds, 0) }
 	window := command.Op{Kind: command.KindWindow, Key: []byte("k"), N: 100, Limit: 60, PeriodMs: 60_000}
+	sliding := command.Op{Kind: command.KindSlide, Key: []byte("k"), N: 100, Limit: 60, PeriodMs: 60_000}
 	bucket := command.Op{Kind: command.KindTake, Key: []byte("k"), N: 100, Limit: 60, PeriodMs: 60_000, Burst: 10}
 	for _, c := range []struct {
 		op        command.Op
 		now, want int64
-	}{{window, 65, 100}, {window, 120, 0}, {bucket, 60, 200}, {bucket, 160, 100}, {bucket, 260, 0}} {
+	}{{window, 65, 100}, {window, 120, 0}, {sliding, 110, 200}, {sliding, 115, 100}, {sliding, 124, 0}, {bucket, 60, 200}, {bucket, 160, 100}, {bucket, 260, 0}} {
 		b := newBacklog()
 		b.add(newSum("shop", anyone, c.op, at(50)))
 		b.add(newSum("shop", anyone, c.op, at(60)))

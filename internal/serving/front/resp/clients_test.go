@@ -38,6 +38,7 @@ const tour = `
 	TH.TAKE @t 2 1 3600000 BURST 3  → [1 1 0 …]
 	TH.INSPECT @t 1 3600000 BURST 3 → …remaining?1…
 	TH.WINDOW @w 3 5 3150000000000  → [1 2 0 …]
+	TH.SLIDE @sliding 3 5 3600000 → [1 2 0 …]
 	TH.ALL DEBIT @b 1 WINDOW @w 3 5 3150000000000 → [0 [1 60] [0 2 …]]
 	TH.HOLD @call 3600000 DEBIT @b 9 WINDOW @w 2 5 3150000000000 → [1 [1 51] [1 0 …]]
 	TH.CLOSE @call DEBIT @b 0 WINDOW @w 1 5 3150000000000 → [1 [1 60] [1 1 …]]

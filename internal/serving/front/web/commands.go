@@ -29,6 +29,7 @@ var operations = map[string]operation{
 	"debit":   {command.KindDebit, []string{"key", "n"}, "", renderBalance},
 	"take":    {command.KindTake, []string{"key", "n", "limit", "period_ms"}, "burst", renderRate},
 	"window":  {command.KindWindow, []string{"key", "n", "limit", "period_ms"}, "", renderRate},
+	"slide":   {command.KindSlide, []string{"key", "n", "limit", "period_ms"}, "", renderRate},
 	"reserve": {command.KindReserve, []string{"key", "hold", "n", "ttl_ms"}, "", renderBalance},
 	"settle":  {command.KindSettle, []string{"key", "hold", "actual"}, "", renderSettlement},
 	"set":     {command.KindSet, []string{"key", "value"}, "", renderNothing},
@@ -95,7 +96,7 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 	for _, args := range list {
 		check, known := takeOperation(args)
 		if !known {
-			return nil, nil, badRequest(`a check's "op" must be debit, take, window or reserve`)
+			return nil, nil, badRequest(`a check's "op" must be debit, take, window, slide or reserve`)
 		}
 		op, err := check.op(args)
 		if err != nil {

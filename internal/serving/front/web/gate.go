@@ -105,8 +105,8 @@ func readGate(r *http.Request) (op command.Op, refusal int, err error) {
 		return cmp.Or(query.Get(name), otherwise)
 	}
 	name, key, header := take("op", "take"), take("key", ""), take("header", "")
-	if name != "take" && name != "window" && name != "debit" {
-		return op, 0, badRequest(`"op" must be take, window or debit`)
+	if name != "debit" && !operations[name].kind.IsLimit() {
+		return op, 0, badRequest(`"op" must be take, window, slide or debit`)
 	}
 	if header != "" && r.Header.Get(header) == "" {
 		return op, 0, badRequest("the request needs the header %s", header)

@@ -67,7 +67,7 @@ func readJointChecks(j command.Joint, encoded json.RawMessage) (cmd command.Comm
 	for i, args := range list {
 		check, _ := takeOperation(args)
 		if !check.kind.FitsInJoint() {
-			return nil, nil, badRequest(`check %d: "op" must be debit, take or window`, i+1)
+			return nil, nil, badRequest(`check %d: "op" must be debit, take, window or slide`, i+1)
 		}
 		op, err := check.op(args)
 		if bad, ok := errors.AsType[*ask.Error](err); ok {

@@ -101,6 +101,28 @@ paths:
               schema: {$ref: "#/components/schemas/Rate"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/slide:
+    post:
+      operationId: slide
+      summary: Count n against a sliding window
+      description: A grant counts for a period, and for at most a sixteenth more. With n = 0 it only looks.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Window"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rate"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/reserve:
     post:
       operationId: reserve
@@ -296,12 +318,12 @@ paths:
         - bearer: []
         - {}
       parameters:
-        - {name: op, in: query, schema: {type: string, enum: [take, window, debit], default: take}}
+        - {name: op, in: query, schema: {type: string, enum: [take, window, slide, debit], default: take}}
         - {name: key, in: query, description: "The key, or its start if header is given.", schema: {type: string}}
         - {name: header, in: query, description: The request header whose value completes the key., schema: {type: string}}
         - {name: "n", in: query, description: The cost. The default is 1., schema: {$ref: "#/components/schemas/Amount"}}
-        - {name: limit, in: query, description: For take and window., schema: {$ref: "#/components/schemas/Amount"}}
-        - {name: period_ms, in: query, description: For take and window., schema: {$ref: "#/components/schemas/Milliseconds"}}
+        - {name: limit, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: period_ms, in: query, description: "For take, window and slide.", schema: {$ref: "#/components/schemas/Milliseconds"}}
         - {name: burst, in: query, description: For take., schema: {type: integer, format: int64, minimum: 1}}
         - {name: refuse_with, in: query, description: nginx needs 403., schema: {type: integer, enum: [429, 403], default: 429}}
       responses:
@@ -520,7 +542,7 @@ components:
       additionalProperties: false
       required: [op, key, "n", limit, period_ms]
       properties:
-        op: {type: string, enum: [window]}
+        op: {type: string, enum: [window, slide]}
         key: {$ref: "#/components/schemas/Name"}
         "n": {$ref: "#/components/schemas/Amount"}
         limit: {$ref: "#/components/schemas/Amount"}
@@ -579,7 +601,7 @@ components:
       required: [kind, ttl_ms]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [none, counter, bucket, window, string, hash, list, zset]}
+        kind: {type: string, enum: [none, counter, bucket, window, sliding, string, hash, list, zset]}
         ttl_ms: {type: integer, format: int64, description: "The time left; -1 if the key never ends, and -2 if it is missing."}
         balance: {type: integer, description: A counter's. It may pass 64 bits.}
         held: {type: integer, description: What a counter's open holds have taken from its balance.}

@@ -28,6 +28,8 @@ func TestEveryEndpoint(t *testing.T) {
 		`{"granted":true,"remaining":1,"reset_after_ms":20000,"retry_after_ms":0}`)
 	f.expect(`POST /v1/window {"key":"w","n":2,"limit":3,"period_ms":60000}`, 200,
 		`{"granted":true,"remaining":1,"reset_after_ms":50000,"retry_after_ms":0}`)
+	f.expect(`POST /v1/slide {"key":"s","n":2,"limit":3,"period_ms":16000}`, 200,
+		`{"granted":true,"remaining":1,"reset_after_ms":17000,"retry_after_ms":0}`)
 	f.expect(`POST /v1/all {"checks":[{"op":"debit","key":"b","n":1},{"op":"window","key":"w","n":2,"limit":3,"period_ms":60000}]}`, 200,
 		`{"granted":false,"replies":[{"balance":60,"granted":true},{"granted":false,"remaining":1,"reset_after_ms":50000,"retry_after_ms":50000}]}`)
 	f.expect(`POST /v1/all {"checks":[{"op":"reserve","key":"b","hold":"i","n":1,"ttl_ms":9},{"op":"take","key":"u","n":1,"limit":1,"period_ms":9}]}`, 200,
@@ -120,6 +122,7 @@ func TestStrangersAreRefused(t *testing.T) {
 		`POST /v1/debit {"key":"shop:b","n":1}`,
 		`POST /v1/take {"key":"shop:t","n":1,"limit":1,"period_ms":1}`,
 		`POST /v1/window {"key":"shop:w","n":1,"limit":1,"period_ms":1}`,
+		`POST /v1/slide {"key":"shop:s","n":1,"limit":1,"period_ms":1}`,
 		`POST /v1/reserve {"key":"shop:b","hold":"h","n":1,"ttl_ms":1}`,
 		`POST /v1/settle {"key":"shop:b","hold":"h","actual":1}`,
 		`POST /v1/all {"checks":[{"op":"debit","key":"shop:b","n":1},{"op":"debit","key":"shop:c","n":0}]}`,

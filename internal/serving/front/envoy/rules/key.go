@@ -14,6 +14,7 @@ const maxKeyBytes = 512
 // makeKey names the state of one limit:
 //
 //	shop:plan=free:user=ann#w60000   a window of 60,000 ms
+//	shop:plan=free:user=ann#s60000   a sliding one
 //	shop:plan=free:user=ann#b1000    a bucket, refilled over 1,000 ms
 //	shop:account=42                  a budget, spelled so that people can top it up
 //
@@ -36,6 +37,8 @@ func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	switch rule.Algorithm {
 	case Window:
 		key = strconv.AppendInt(append(key, "#w"...), rule.Period.Milliseconds(), 10)
+	case Sliding:
+		key = strconv.AppendInt(append(key, "#s"...), rule.Period.Milliseconds(), 10)
 	case Bucket:
 		key = strconv.AppendInt(append(key, "#b"...), rule.Period.Milliseconds(), 10)
 	}

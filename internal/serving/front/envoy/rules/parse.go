@@ -220,13 +220,15 @@ func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 	rule.StatesCharge = m.has("charge")
 	switch algorithm := m.text("algorithm"); algorithm {
 	case "", "window":
-		window(rule, m)
+		window(rule, m, Window, Always)
+	case "sliding":
+		window(rule, m, Sliding, Admitted) // for a bucket's reason
 	case "bucket":
 		bucket(rule, m)
 	case "budget":
 		budget(rule, m)
 	default:
-		m.refuse("algorithm", "must be window, bucket or budget, not %q", algorithm)
+		m.refuse("algorithm", "must be window, sliding, bucket or budget, not %q", algorithm)
 	}
 }
 
@@ -242,9 +244,9 @@ func replaces(m mapping, self string) (names []string) {
 	return names
 }
 
-func window(rule *Rule, m mapping) {
+func window(rule *Rule, m mapping, algorithm Algorithm, byDefault Charge) {
 	m.forbid("a window; add algorithm: bucket", "burst")
-	rule.Algorithm, rule.Charge = Window, charge(m, Always)
+	rule.Algorithm, rule.Charge = algorithm, charge(m, byDefault)
 	rule.Limit, rule.Period = m.count("requests_per_unit"), period(m)
 	multiply(rule, m)
 	if !m.has("requests_per_unit") {

@@ -77,7 +77,7 @@ func TestBadFilesAreRefusedWithTheirLine(t *testing.T) {
 		limit + "period: 1s\n    unit: day":                                          "6: unit has no meaning",
 		limit + "unit: day\n    burst: 3":                                            "6: burst has no meaning",
 		limit + "unit: day\n    charge: never":                                       "6: charge must be always or admitted",
-		limit + "algorithm: sliding":                                                 "5: algorithm must be",
+		limit + "algorithm: leaking":                                                 "5: algorithm must be",
 		limit + "algorithm: bucket\n    unit: day":                                   "5: requests_per_unit must be at least 1",
 		limit + "{algorithm: bucket, unit: day, requests_per_unit: 1, burst: 50000}": "5: burst is too large",
 		limit + "algorithm: budget":                                                  "5: charge is required",

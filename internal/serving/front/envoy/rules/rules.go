@@ -26,9 +26,10 @@ type Algorithm uint8
 
 // The algorithms. Only Window exists in envoyproxy/ratelimit.
 const (
-	Window Algorithm = iota // a fixed window, aligned to the Unix epoch
-	Bucket                  // a token bucket
-	Budget                  // a counter that an operator tops up
+	Window  Algorithm = iota // a fixed window, aligned to the Unix epoch
+	Bucket                   // a token bucket
+	Budget                   // a counter that an operator tops up
+	Sliding                  // a sliding window
 )
 
 // Charge says whether a refused request still costs something.
