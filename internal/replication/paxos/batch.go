@@ -45,6 +45,8 @@ type Batch struct {
 	// has given it up and rolled back. Or it could make time jump, after the others have gone on from an earlier one.
 	era   uint64
 	inEra bool
+	// amendment, if not empty, is the Identity.Ownership that a barrier puts in force. See amend.go.
+	amendment string
 
 	// secret is a Join's offer of an identity. The first one placed wins.
 	secret keyed.Key
@@ -131,6 +133,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 		h.format.Write(&w)
 		w.Uint(h.era)
 	}
+	h.writeAmendment(&w)
 	w = append(w, d.commands...)
 	*d = BatchBuilder{commands: d.commands[:0]}
 
@@ -159,6 +162,7 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
 	if b.barrier() && len(r.Rest()) > 0 {
 		b.format, b.era, b.inEra = format.Read(r), r.Uint(), true
+		b.readAmendment(r)
 	}
 	if d.keys == nil {
 		d.keys = NewKeys(d.HashKey)

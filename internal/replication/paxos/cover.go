@@ -17,7 +17,7 @@ type Identity struct {
 	// Secrets are what every replica hashes with. A restored cluster has some or all of them from its backup.
 	Secrets keyed.Secrets
 	// Ownership says which part of a larger store the cluster is, and means nothing here. It comes from
-	// the state that the cluster was founded with. It is empty for a cluster on its own, and before format 8.
+	// the state that the cluster was founded with, or from an amendment. It is empty until then, and before format 8.
 	Ownership string
 }
 

@@ -199,6 +199,7 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 			l.base.activate(b)
 		}
 	}
+	l.base.amend(batches)
 	out.Barrier.Format = l.base.format
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length

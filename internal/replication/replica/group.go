@@ -11,7 +11,7 @@ type Group struct {
 
 // DescribeGroup returns nil for a cluster that is no group.
 func DescribeGroup(o *slot.Ownership) *Group {
-	if o == nil {
+	if !o.IsGroup() {
 		return nil
 	}
 	return &Group{o.Name, o.Slots(), o.Prefixes}
@@ -29,10 +29,10 @@ func (g *Group) Claim(who string) slot.Claim {
 	return claim
 }
 
-// Ownership is nil for a cluster that is no group, and until a replica with an empty folder has fetched the state.
+// Ownership is nil for a cluster that has never been asked to split, and until a replica with an empty folder has fetched the state.
 func (n *Node) Ownership() *slot.Ownership {
 	if n.standing == blank {
 		return nil
 	}
-	return n.ownership
+	return n.place.ownership
 }

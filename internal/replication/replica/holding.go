@@ -4,7 +4,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // holding is the parts that keep a copy of the state, whoever votes: they log the settled history,
@@ -17,11 +16,10 @@ type holding struct {
 	saved    *savedState
 	room     *room
 	barriers *barriers
+	place    *place
 	applier  *applier
 	fetcher  *fetcher
 	scrubber *scrubber
-
-	ownership *slot.Ownership
 }
 
 // hold gives a blank Node its holding.
@@ -37,16 +35,16 @@ func (n *Node) hold(f *loadedFolder) {
 	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
 	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
+	n.place = &place{life: l, executor: n.executor, ownership: f.ownership, encoded: f.cover.Identity.Ownership}
 	n.applier = &applier{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: &flights{life: l}, barriers: n.barriers,
-		secrets: f.cover.Identity.Secrets, format: f.cover.Format,
+		place: n.place, secrets: f.cover.Identity.Secrets, format: f.cover.Format,
 	}
 	n.fetcher = &fetcher{
 		life: l, paxos: n.paxos, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
 		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
-	n.ownership = f.ownership
 	n.saved.start()
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 const (
@@ -44,8 +43,7 @@ type intake struct {
 	stamping struct{ from, to time.Duration }
 
 	confirmation confirmation
-	// ownership is nil unless the cluster is a group.
-	ownership *slot.Ownership
+	place        *place
 
 	// admission is shared with the flights, which hold its allotments.
 	admission  *quota.Admission
@@ -242,8 +240,10 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 	cmd, heldBack := command.Command(c.Body), in.lookups.holdsBack(c.Source)
 	hasCall := cmd.HasCall()
 	refusal := in.checkValid(cmd, hasCall)
-	if refusal == nil {
-		refusal = in.ownership.Refusal(cmd)
+	if refusal == nil && in.place.ownership != nil {
+		if turnedAway := in.turnAway(&c); turnedAway {
+			return true
+		}
 	}
 	if refusal == nil && in.confirmation.holdsBack(&c, hasCall) {
 		in.queue.Postpone()

@@ -29,6 +29,7 @@ type applier struct {
 	room     *room
 	flights  *flights
 	barriers *barriers
+	place    *place
 
 	commands []command.Command
 	samples  keySamples
@@ -91,6 +92,7 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 			return
 		}
 	}
+	a.place.adopt(a.paxos.State().Identity.Ownership)
 	a.executor.Barrier(command.Time(b.Stamp))
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
 	a.barriers.pass(b.Kind)

@@ -87,7 +87,7 @@ func (n voter) wire(f *loadedFolder) {
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
 		confirmation: confirmation{life: l, paxos: n.paxos, beacons: beacons, sender: n.sender, queue: n.clients.queue},
 	}
-	n.intake.ownership = f.ownership
+	n.intake.place = n.place
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
 	n.donor = &donor{
 		life: l, beacons: beacons, log: n.log, saved: n.saved, barriers: n.barriers,

@@ -171,9 +171,11 @@ func (f *loadedFolder) load(s *Settings, env Env) (err error) {
 	f.machine.SetSecrets(cover.Identity.Secrets)
 	if v.Hollow {
 		f.machine.Resume(v.Head.Moment)
-		return nil
+	} else if err := f.store.Load(f.machine, env.Each); err != nil {
+		return err
 	}
-	return f.store.Load(f.machine, env.Each)
+	f.machine.SetOwnership(f.ownership)
+	return nil
 }
 
 func (f *loadedFolder) close() {

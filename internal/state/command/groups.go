@@ -16,18 +16,27 @@ const (
 var CrossSlot = AppendError(nil, CodeAborted, textCrossSlot+
 	"Keys in request don't hash to the same slot; give them one tag, as in {acme}:a and {acme}:b, and send TH.FORGET alone. The command did not run")
 
-// WrongGroup is a replica's refusal of a command for another group.
+// CrossSlotOutcome is CrossSlot as a session remembers it.
+var CrossSlotOutcome = AppendError(nil, CodeAborted, textCrossSlot+"Keys in request don't hash to the same slot")
+
+// WrongGroup is a replica's refusal of a command for another group. No session remembers it. It is given only
+// once the command's session is known to have no reply to it, so no copy has run in this group, and none will.
 func WrongGroup(slot int) Reply {
 	return AppendError(nil, CodeAborted, fmt.Sprintf("%sslot %d belongs to another group; send the command through an edge. It did not run", textWrongGroup, slot))
 }
 
-// IsMisplaced reports either of those.
-func (r Reply) IsMisplaced() bool {
+// IsMisplaced reports any of those.
+func (r Reply) IsMisplaced() bool { return r.isAbortedAs(textCrossSlot) || r.IsWrongGroup() }
+
+// IsWrongGroup reports that refusal.
+func (r Reply) IsWrongGroup() bool { return r.isAbortedAs(textWrongGroup) }
+
+func (r Reply) isAbortedAs(prefix string) bool {
 	if r.Code() != CodeAborted {
 		return false
 	}
 	v, _, _ := r.Next()
-	return bytes.HasPrefix(v.Bytes, []byte(textCrossSlot)) || bytes.HasPrefix(v.Bytes, []byte(textWrongGroup))
+	return bytes.HasPrefix(v.Bytes, []byte(prefix))
 }
 
 // GroupDown is the refusal of an edge or a Go client that cannot reach one of its groups.

@@ -114,6 +114,8 @@ func (m *Machine) prepare(batch *Batch, b, i int) {
 
 func (m *Machine) run(j *job) {
 	switch {
+	case m.place.judges && m.misplacement(j) != nil:
+		m.runMisplaced(j)
 	case j.Mode == command.ModeRead && !j.Numbered:
 		m.runRead(j)
 	case j.Mode == command.ModeAdd && m.meetsDeadline(m.keyOf(&j.Parts[0].Op)):

@@ -38,7 +38,7 @@ func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, n
 	count = max(count, 1, int(min(m.table.Records()/int64(m.config.Chunks), leastFromLargeTable)))
 	date, place := m.splitCursor(cursor)
 	next = m.table.Scan(place, func(space table.Space, name, b []byte) (enough bool) {
-		if visit(space, name, b) {
+		if m.shows(space, name) && visit(space, name, b) {
 			count--
 		}
 		return count <= 0

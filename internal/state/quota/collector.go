@@ -68,12 +68,13 @@ func (s *collector) sweepPage() (reclaimed int) {
 	}
 	s.amidGarbage = reclaimed*longPageRecords > s.visited*shortPageRecords
 	s.pace.advanced(laps)
+	s.place.sheddingLaps -= laps
 	s.pace.reclaimed(before.minus(s.recordsFootprint()))
 	return reclaimed
 }
 
 func (s *collector) noteGarbage(space table.Space, name, b []byte) {
-	if s.visited++; s.isGarbage(space, b) {
+	if s.visited++; s.isGarbage(space, b) || s.place.kept.lacks(space, name) {
 		s.add(space, name)
 	} else if space == spaceHolds && !decodeHold(b).isTombstone() {
 		s.holds = append(s.holds, sweptHold{name, decodeHold(b)})
@@ -163,7 +164,10 @@ func (s *collector) reclaim(space table.Space, name []byte) {
 		return
 	}
 	var c cell
-	s.load(&c, key)
+	if s.load(&c, key); s.place.kept.lacks(space, name) {
+		s.deadlines.free(c.holds.root)
+		c.value = value{}
+	}
 	if s.forgetIfEnded(&c); c.holds.root != 0 {
 		s.lapseHolds(&c, s.clock)
 	}

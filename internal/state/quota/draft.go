@@ -580,10 +580,14 @@ func (d *Draft) appendParts(dst []byte, c command.Command, reply command.Reply, 
 	return dst, readsFit && ops <= command.MaxOps && len(dst)-start <= maxCommitBytes && len(reply) <= command.MaxCommandBytes
 }
 
-// identity leaves out what Restrict and Retrail change, which may differ from one copy to the next.
 func (d *Draft) identity(c command.Command) uint64 {
 	d.scratch = append(d.scratch[:0], c...)
-	command.Command(d.scratch).Restrict(func(command.Owner) command.Owner { return command.Nobody }, func([]byte) command.Access { return command.AccessRead })
-	command.Command(d.scratch).Retrail(func(uint64) uint64 { return 0 })
-	return d.m.fingerprint(d.scratch)
+	return d.m.identityOfCall(d.scratch)
+}
+
+// identityOfCall wipes out what Restrict and Retrail change, which may differ from one copy to the next.
+func (ks *keyspace) identityOfCall(c command.Command) uint64 {
+	c.Restrict(func(command.Owner) command.Owner { return command.Nobody }, func([]byte) command.Access { return command.AccessRead })
+	c.Retrail(func(uint64) uint64 { return 0 })
+	return ks.fingerprint(c)
 }

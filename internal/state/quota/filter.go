@@ -14,16 +14,19 @@ type Moment struct {
 	// Clock is the agreed clock, and Era counts the barriers.
 	Clock command.Time
 	Era   uint64
+	// Kept is slot.Ownership's: unless it is empty, the keys of other slots are gone.
+	Kept string
 }
 
 // Moment is where the machine stands.
-func (m *Machine) Moment() Moment { return Moment{m.clock, m.sessions.era} }
+func (m *Machine) Moment() Moment { return Moment{m.clock, m.sessions.era, m.place.kept.encoded} }
 
 // Filter brings entries to a later moment: it drops those that have ended by
 // then, and puts the rest in the one form that they have there. It needs no
 // machine, and is for one goroutine.
 type Filter struct {
 	at           Moment
+	kept         keptSlots
 	keepRemovals bool
 	// owners is nil unless the filter sees every chunk, in order.
 	owners  *Owners
@@ -40,11 +43,13 @@ func (s *Filter) Fork() *Filter {
 
 // FilterForChanges is for entries that will be laid over older ones. What has
 // ended becomes a removal, so that the older entry does not show through.
-func FilterForChanges(at Moment) *Filter { return &Filter{at: at, keepRemovals: true} }
+func FilterForChanges(at Moment) *Filter {
+	return &Filter{at: at, kept: parseKept(at.Kept), keepRemovals: true}
+}
 
 // FilterForChunks is for chunks of a state, in any order. It cannot tell that a
 // hold's key or an outcome's session is done with it; Load can.
-func FilterForChunks(at Moment) *Filter { return &Filter{at: at} }
+func FilterForChunks(at Moment) *Filter { return &Filter{at: at, kept: parseKept(at.Kept)} }
 
 // FilterForState is for all chunks of a state, in order. What passes is canonical:
 // the same set of entries on every replica, whatever files it came from.
@@ -79,7 +84,7 @@ func (o *Owners) Filter(at Moment) *Filter {
 	if !o.begun || at.Era < o.first.Era {
 		o.first, o.begun = at, true
 	}
-	return &Filter{at: at, owners: o}
+	return &Filter{at: at, kept: parseKept(at.Kept), owners: o}
 }
 
 // owns also spares a set of holds that may have been opened after its key was seen.
@@ -104,7 +109,7 @@ func (s *Filter) holdSetOf(e *Entry) uint64 {
 // Append appends what is left of an entry.
 func (s *Filter) Append(dst, name, value []byte) []byte {
 	switch {
-	case len(value) == 0:
+	case len(value) == 0, s.kept.lacks(table.Space(name[0]), name[1:]):
 	case table.Space(name[0]) == spaceKeys && s.unchanged(value):
 		return append(append(command.AppendBytes(dst, name), byte(len(value))), value...)
 	case s.entry.decode(name, value) && s.keeps(&s.entry):

@@ -17,6 +17,7 @@ type keyspace struct {
 	clock    command.Time // the agreed clock: the highest stamp of any barrier
 	format   format.Number
 	claims   claimBoard
+	place    place
 
 	// Derived, and different from replica to replica.
 	deadlines   deadlineTrees

@@ -20,6 +20,7 @@ type loader struct {
 // Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
 func (m *Machine) Resume(at Moment) {
 	m.clock, m.sessions.era, m.spareVitals.moment = at.Clock, at.Era, at
+	m.place.kept = parseKept(at.Kept)
 }
 
 // Load adds one chunk of a saved state, which has been through a Filter at the

@@ -87,6 +87,10 @@ func (m *Machine) runOnce(s *session, j *job) {
 		return
 	}
 	switch {
+	case m.place.judges && m.place.refusal != nil:
+		if m.out = append(m.out, m.place.refusal...); m.out.IsWrongGroup() {
+			return
+		}
 	case !s.hasRunAll(number, j.Predecessors):
 		m.out = append(m.out, command.ChainBroken...)
 		return

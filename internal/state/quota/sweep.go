@@ -88,7 +88,7 @@ func (m *Machine) Sweep() (more bool) {
 		s.resting = max(visited, 2*m.config.Chunks)
 	}
 	// The table is walked in hash order, so these records are a fair sample of it.
-	rich := reclaimed*10 > visited || reclaimed > 0 && m.isNearlyFull()
+	rich := reclaimed*10 > visited || reclaimed > 0 && m.isNearlyFull() || m.Shedding()
 	if rich {
 		s.resting = 0
 	}

@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -12,6 +13,11 @@ type Claim struct {
 	// Heard means that Ownership is the group's own word.
 	Heard     bool
 	Ownership *Ownership
+	// Optional is for a group that is known only from its parent's word, and that the store may be whole without.
+	// By that word it was Born as in Ownership, and has been Given some slots, or none yet.
+	Optional bool
+	Born     uint64
+	Given    Set
 }
 
 // Map says which group owns each slot. It never changes once made.
@@ -40,18 +46,40 @@ func NewMap(claims []Claim) (m *Map, err error) {
 			return nil, err
 		}
 	}
-	if m == nil || slices.ContainsFunc(claims, func(c Claim) bool { return !c.Heard }) {
+	if m == nil {
+		return nil, nil
+	}
+	for i, c := range claims {
+		for s := range c.Given.All {
+			if m.owners[s] == 0 && !c.Heard {
+				m.owners[s] = uint16(i + 1)
+			}
+		}
+	}
+	if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Heard && !c.Optional }) {
 		return m, nil
 	}
-	if gaps := m.gaps(); len(gaps) > 0 {
-		return nil, fmt.Errorf("a group of store %s is missing: none of those given owns slots %s", m.Name, list(gaps))
+	if gaps := SetOf(func(s Slot) bool { return m.owners[s] == 0 }); len(gaps) > 0 {
+		return nil, fmt.Errorf("a group of store %s is missing: none of those given owns slots %s", m.Name, gaps)
 	}
+	m.number(claims)
+	return m, nil
+}
+
+func (m *Map) number(claims []Claim) {
 	for s, owner := range m.owners {
 		if (s == 0 || owner != m.owners[s-1]) && !slices.Contains(m.order, int(owner-1)) {
 			m.order = append(m.order, int(owner-1))
 		}
 	}
-	return m, nil
+	slices.SortStableFunc(m.order, func(a, b int) int { return cmp.Compare(claims[a].born(), claims[b].born()) })
+}
+
+func (c Claim) born() uint64 {
+	if c.Heard {
+		return c.Ownership.Born
+	}
+	return c.Born
 }
 
 func (c Claim) belongsWith(first Claim) error {
@@ -67,33 +95,24 @@ func (c Claim) belongsWith(first Claim) error {
 }
 
 func (m *Map) add(group int, claims []Claim) error {
-	for _, r := range claims[group].Ownership.owned() {
-		for s := r.First; s <= r.Last; s++ {
-			if other, taken := m.Owner(s); taken {
-				return fmt.Errorf("the groups overlap: both %s and %s own slot %d", claims[other].Who, claims[group].Who, s)
-			}
+	ours := claims[group].Ownership
+	for s := range ours.Ranges.All {
+		switch other, taken := m.Owner(s); {
+		case !taken || ours.supersedes(claims[other].Ownership):
 			m.owners[s] = uint16(group + 1)
+		case !claims[other].Ownership.supersedes(ours):
+			return fmt.Errorf("the groups overlap: both %s and %s own slot %d", claims[other].Who, claims[group].Who, s)
 		}
 	}
 	return nil
 }
 
-func (m *Map) gaps() (gaps []Range) {
-	for s := range Slot(Count) {
-		if m.owners[s] != 0 {
-			continue
-		}
-		if s == 0 || m.owners[s-1] != 0 {
-			gaps = append(gaps, Range{First: s})
-		}
-		gaps[len(gaps)-1].Last = s
-	}
-	return gaps
-}
+// supersedes reports that the other's word is from before this group got its slots.
+func (o *Ownership) supersedes(other *Ownership) bool { return o.Born != 0 && other.Version <= o.Born }
 
 // Owner returns the index of the claim that has a key's slot, unless that group has yet to be heard.
 func (m *Map) Owner(s Slot) (group int, known bool) { return int(m.owners[s]) - 1, m.owners[s] != 0 }
 
-// Order lists the claims by their lowest slots, which is the same however they were given.
+// Order lists the claims by their births and then their lowest slots, which is the same however they were given.
 // A group's number is its place here. It is nil until all have been heard.
 func (m *Map) Order() []int { return m.order }

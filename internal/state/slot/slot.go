@@ -3,6 +3,7 @@
 // A group is a whole cluster. A key belongs to one of Redis's 16,384 hash slots (slot.go), each
 // group's replicated state says which slots it owns (ownership.go), and whoever has heard
 // that from all the groups has the map (map.go). A cluster that is no group has no slots.
+// A split (split.go) gives some of a group's slots to a new one, after a look at its load (survey.go).
 package slot
 
 import (
@@ -35,6 +36,8 @@ type Store struct {
 	Name string
 	// Prefixes keep keys together: all that start with one have its slot. They are sorted, and none starts another.
 	Prefixes []string
+	// Origin is the name of the cluster that the store has grown from, or zero if it was founded with groups.
+	Origin uint64
 }
 
 // The limits keep an Ownership small enough to go with every saved state.
@@ -45,7 +48,7 @@ const (
 
 // NewStore takes the prefixes in any order.
 func NewStore(name string, prefixes []string) (Store, error) {
-	s := Store{name, slices.Compact(slices.Sorted(slices.Values(prefixes)))}
+	s := Store{Name: name, Prefixes: slices.Compact(slices.Sorted(slices.Values(prefixes)))}
 	return s, s.check()
 }
 

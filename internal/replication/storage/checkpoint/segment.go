@@ -31,7 +31,7 @@ type Cut struct {
 }
 
 // The flags that end a cut. Backups of format 5 have only the first.
-const cutIsCheckpoint, cutHasKey = 1, 2
+const cutIsCheckpoint, cutHasKey, cutHasKept = 1, 2, 4
 
 func (c *Cut) write(w *wire.Writer) {
 	w.Uint(c.ID)
@@ -44,12 +44,18 @@ func (c *Cut) write(w *wire.Writer) {
 	if c.Checkpoint {
 		flags = cutIsCheckpoint
 	}
-	if c.Digester == (quota.Digester{}) {
-		w.Byte(flags)
-		return
+	if c.Digester != (quota.Digester{}) {
+		flags |= cutHasKey
 	}
-	w.Byte(flags | cutHasKey)
-	c.Digester.Key.Write(w)
+	if c.Kept != "" {
+		flags |= cutHasKept
+	}
+	if w.Byte(flags); flags&cutHasKey != 0 {
+		c.Digester.Key.Write(w)
+	}
+	if c.Kept != "" {
+		w.Bytes([]byte(c.Kept))
+	}
 }
 
 func readCut(r *wire.Reader) Cut {
@@ -61,11 +67,14 @@ func readCut(r *wire.Reader) Cut {
 	if c.Checkpoint = flags&cutIsCheckpoint != 0; flags&cutHasKey != 0 {
 		c.Digester.Key = keyed.Read(r)
 	}
+	if flags&cutHasKept != 0 {
+		c.Kept = string(r.Bytes())
+	}
 	return c
 }
 
 // The flags that say what a listed cut shares.
-const sharesDigester, sharesWithPrevious = 1, 2
+const sharesDigester, sharesWithPrevious, sharesKept = 1, 2, 4
 
 // leastGainFromPrevious is more than the end of any cover of format 7, whose catalogs may share only with their head.
 const leastGainFromPrevious = 600
@@ -80,6 +89,9 @@ func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
 	}
 	if c.Cover = c.Cover[:len(c.Cover)-shared]; c.Digester == head.Digester {
 		c.Digester, flags = quota.Digester{}, flags|sharesDigester
+	}
+	if c.Kept != "" && c.Kept == head.Kept {
+		c.Kept, flags = "", flags|sharesKept
 	}
 	c.write(w)
 	w.Int(shared)
@@ -99,10 +111,13 @@ func readCutBeside(r *wire.Reader, head, previous *Cut) Cut {
 	if flags&sharesWithPrevious != 0 {
 		other = previous.Cover
 	}
-	r.Require(shared <= len(other) && flags <= sharesDigester|sharesWithPrevious)
+	r.Require(shared <= len(other) && flags <= sharesDigester|sharesWithPrevious|sharesKept)
 	c.Cover = append(c.Cover, other[max(len(other)-shared, 0):]...)
 	if flags&sharesDigester != 0 {
 		c.Digester = head.Digester
+	}
+	if flags&sharesKept != 0 {
+		c.Kept = head.Kept
 	}
 	return c
 }

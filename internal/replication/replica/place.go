@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/executor"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// place is the cluster's slots as of the last barrier. The machine has the same, once it has done what it has been given.
+type place struct {
+	*life
+	executor  *executor.Executor
+	ownership *slot.Ownership
+	encoded   string
+}
+
+// adopt takes what a barrier has left in force.
+func (p *place) adopt(encoded string) {
+	if encoded == p.encoded {
+		return
+	}
+	ownership, err := slot.ParseOwnership(encoded)
+	if err != nil {
+		p.stop(err)
+		return
+	}
+	p.ownership, p.encoded = ownership, encoded
+	p.executor.Do(func(m *quota.Machine) { m.SetOwnership(ownership) }, nil)
+	if p.standing != replaying {
+		p.Log.Info("a step of a split is in force", "stage", ownership.Stage(), "slots", ownership.Slots())
+	}
+}
+
+// turnAway takes a command from the queue if the machine would only refuse it, which spares the log and the runner.
+func (in *intake) turnAway(c *admit.Command) (turnedAway bool) {
+	cmd, source, tag, cost := command.Command(c.Body), c.Source, c.Tag, c.Cost
+	refusal := in.place.ownership.Refusal(cmd)
+	switch {
+	case refusal == nil:
+		return false
+	case cmd.Kind() != command.KindNumbered:
+		in.queue.Reply(source, tag, refusal)
+	case !in.place.ownership.IsGroup():
+		return false // the rule may be lifted before another copy comes, so its session must remember the refusal
+	default:
+		cmd, reply := bytes.Clone(cmd), refusal
+		in.queue.Fly(cost)
+		in.executor.Do(func(m *quota.Machine) { reply = m.RememberedOr(cmd, reply) }, func() {
+			if in.queue.Fly(-cost); in.err != nil {
+				reply = replyLoading // the machine may be what is wrong
+			}
+			in.queue.Reply(source, tag, reply)
+		})
+	}
+	in.queue.Served(cost)
+	in.queue.Take()
+	return true
+}

@@ -1,0 +1,117 @@
+package quota
+
+import (
+	"bytes"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// place is what the machine knows of its group's slots.
+//
+// A command may be proposed before a slot leaves, and chosen after. A copy of it may have run
+// before that. So the machine looks at the session first, then at the slots, and only then at the keys.
+type place struct {
+	ownership *slot.Ownership
+	// judges is false for a cluster that runs any command. Otherwise refusal is that of the job in hand, or nil.
+	judges  bool
+	refusal command.Reply
+	kept    keptSlots
+	// sheddingLaps is how far the sweeper has to go until it has freed all that is not kept.
+	sheddingLaps float64
+}
+
+// SetOwnership says which slots the commands that follow may use. It changes only at a barrier.
+func (m *Machine) SetOwnership(o *slot.Ownership) {
+	m.place.ownership, m.place.judges = o, o.Refuses()
+	if kept := o.Kept(); kept != m.place.kept.encoded {
+		m.place.kept, m.place.sheddingLaps, m.spareVitals.moment.Kept = parseKept(kept), 1, kept
+		m.outlook.doubt()
+	}
+}
+
+// Shedding reports whether keys that another group has taken over may still take memory here.
+func (m *Machine) Shedding() bool { return m.place.sheddingLaps > 0 }
+
+// serves reports whether a key is this group's.
+func (ks *keyspace) serves(key []byte) bool {
+	return !ks.place.judges || ks.place.ownership.Owns(ks.place.ownership.OfKey(key))
+}
+
+// shows reports whether a listing has a record.
+func (ks *keyspace) shows(space table.Space, name []byte) bool {
+	key, has := keyOfRecord(space, name)
+	return !has || ks.serves(key)
+}
+
+// keyOfRecord returns the key whose slot a record goes with. An id has none, and stays on both sides of a split.
+func keyOfRecord(space table.Space, name []byte) (key []byte, has bool) {
+	if space == spaceHolds {
+		name, _ = splitHoldName(name)
+	}
+	return name, space == spaceKeys || space == spaceHolds
+}
+
+// misplacement returns why the group may not run a job, if it may not.
+func (m *Machine) misplacement(j *job) command.Reply {
+	p := &m.place
+	if p.refusal = nil; p.ownership.OwnsAll(j.Parts) {
+		return nil
+	}
+	if p.refusal = p.ownership.Refusal(j.Command); p.refusal != nil && !p.refusal.IsWrongGroup() {
+		p.refusal = command.CrossSlotOutcome
+	}
+	return p.refusal
+}
+
+func (m *Machine) runMisplaced(j *job) {
+	if j.Numbered {
+		m.runNumbered(j)
+	} else {
+		m.out = append(m.out, m.place.refusal...)
+	}
+}
+
+// RememberedOr answers a numbered command that this group will never run again, and may spoil its bytes. It changes no state.
+// Any replica that has passed the barrier which settled that can tell, since every copy that ran lies before it.
+func (m *Machine) RememberedOr(cmd command.Command, refusal command.Reply) command.Reply {
+	n, body, _ := cmd.Numbering()
+	identity := m.identityUnder(&n, body)
+	if body.HasCall() {
+		identity = m.identityOfCall(body)
+	}
+	s := m.findSurely(n.Session)
+	switch first := s.replyTo(n.Number, identity); {
+	case first != nil:
+		return bytes.Clone(first)
+	case s == nil && m.sessions.ended(n.Session.Birth(), m.clock):
+		return command.AppendError(nil, command.CodeSessionExpired, textSessionEnded)
+	case s != nil && n.Number <= s.acked:
+		return command.AppendError(nil, command.CodeSessionExpired, textAcknowledged)
+	}
+	return refusal
+}
+
+// keptSlots is Moment.Kept, ready for use.
+type keptSlots struct {
+	encoded string
+	// slots is nil if all keys are kept.
+	slots *slot.Ownership
+}
+
+// parseKept keeps everything if it cannot read what to keep.
+func parseKept(encoded string) keptSlots {
+	slots, _ := slot.ParseOwnership(encoded)
+	return keptSlots{encoded, slots}
+}
+
+// lacks reports whether a record has gone to another group for good.
+func (k *keptSlots) lacks(space table.Space, name []byte) bool {
+	return k.slots != nil && k.lacksSlotOf(space, name)
+}
+
+func (k *keptSlots) lacksSlotOf(space table.Space, name []byte) bool {
+	key, has := keyOfRecord(space, name)
+	return has && !k.slots.Owns(k.slots.OfKey(key))
+}
