@@ -229,6 +229,8 @@ const (
 	// One of several groups that owes answers and gives none is sent a probe after GroupProbe, which few commands take.
 	// At GroupDown its commands fail. That outlasts several elections, and is how long it can hold up a shared connection.
 	GroupProbe, GroupDown = 100 * time.Millisecond, 400 * time.Millisecond
+	// A group that has just been given slots is ready within milliseconds. Until GroupProbe, commands that wait for it have it pinged every NewGroupPing.
+	NewGroupPing = 2 * time.Millisecond
 	// GroupsGather is how long a new edge or Go client that has one group waits for the rest, before it says that it is
 	// ready without them. Groups that start together are ready a moment apart, and it may take a ping to hear of that.
 	GroupsGather = 2 * LongestPing

@@ -72,7 +72,7 @@ type backend struct {
 }
 
 func (b backend) store() *slot.Store {
-	if o := b.group(); o != nil {
+	if o := b.group(); o.HasSlots() {
 		return &o.Store
 	}
 	return nil

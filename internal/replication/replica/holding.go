@@ -45,6 +45,7 @@ func (n *Node) hold(f *loadedFolder) {
 		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
+	n.place.publish()
 	n.saved.start()
 }
 

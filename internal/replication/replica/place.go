@@ -29,9 +29,17 @@ func (p *place) adopt(encoded string) {
 		return
 	}
 	p.ownership, p.encoded = ownership, encoded
+	p.publish()
 	p.executor.Do(func(m *quota.Machine) { m.SetOwnership(ownership) }, nil)
 	if p.standing != replaying {
 		p.Log.Info("a step of a split is in force", "stage", ownership.Stage(), "slots", ownership.Slots())
+	}
+}
+
+// publish keeps a follower silent, or edges would take it for its parent while they wait for it to be the child.
+func (p *place) publish() {
+	if p.Follow == nil {
+		p.Handover.ownership.Store(p.ownership)
 	}
 }
 

@@ -33,7 +33,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -133,7 +132,6 @@ type Server struct {
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value
 	cluster  atomic.Uint64
-	group    atomic.Pointer[slot.Ownership]
 	closing  atomic.Bool
 	deposed  atomic.Bool
 	done     chan struct{}
@@ -386,7 +384,6 @@ func (s *Server) serve(node *Node) {
 		mail.handTo(node)
 		next := node.Turn()
 		s.env.transport.SetName(node.Name())
-		s.group.Store(node.Ownership())
 		s.cluster.Store(node.Name().Cluster)
 		s.publishReadiness(node.NotReady())
 		if node.Err() != nil && node.Idle() {

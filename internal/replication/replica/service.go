@@ -98,7 +98,7 @@ func (s *Server) NotReady() health.Reason { return s.notReady.Load().(health.Rea
 func (s *Server) Cluster() uint64 { return s.cluster.Load() }
 
 // Ownership is Node.Ownership. It does not wait for the loop.
-func (s *Server) Ownership() *slot.Ownership { return s.group.Load() }
+func (s *Server) Ownership() *slot.Ownership { return s.settings.Handover.ownership.Load() }
 
 // Format is the newest that the cluster is known to have chosen.
 func (s *Server) Format() format.Number { return s.settings.Format() }

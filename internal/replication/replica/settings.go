@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
 
@@ -83,6 +85,8 @@ type Handover struct {
 	loaders loaders
 	// leaps outlast a Node, as the commands that have waited through them do.
 	leaps clock.Leaps
+	// ownership is for other goroutines, which must have it before any reply that follows its barrier.
+	ownership atomic.Pointer[slot.Ownership]
 }
 
 // lone reports that there is no other replica from which to repair the folder.

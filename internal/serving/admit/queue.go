@@ -426,6 +426,9 @@ func (q *Queue) Reply(s *Source, tag uint64, reply []byte) {
 	s.replies = q.spares.grow(s.replies, len(reply)+2*binary.MaxVarintLen32).Append(tag, reply)
 }
 
+// Disown is Reply for a command that somebody else will answer.
+func (q *Queue) Disown(s *Source) { s.owed, s.opening = s.owed-1, false }
+
 // Deliver hands over the replies so far. They are valid until the queue's next call.
 func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
 	for _, s := range q.replied {

@@ -55,7 +55,7 @@ func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Con
 	}
 	number, inner := 0, cursor
 	if len(groups) > 1 {
-		number, inner = route.SplitCursor(cursor)
+		number, inner = route.SplitCursor(route.StoreCursor(cursor, len(groups)))
 	}
 	if number >= len(groups) {
 		return 0, nil, nil // as for any cursor beyond the end
@@ -64,22 +64,28 @@ func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Con
 		p.number, p.items, p.err = ask(ctx, c, inner)
 		return p
 	})
+	if p.err == nil {
+		groups, p.err = e.inOrder(ctx) // the page may lack the keys of one that is new
+	}
 	if len(groups) > 1 && p.err == nil {
-		p.number = route.NextCursor(cursor, p.number, len(groups))
+		p.number = route.NextCursor(route.StoreCursor(cursor, len(groups)), p.number, len(groups))
 	}
 	return p.number, p.items, p.err
 }
 
 // inOrder returns the groups by their numbers, if they are known to make a whole store.
 func (e *Edge) inOrder(ctx context.Context) (groups []*group, err error) {
-	_ = await(ctx, func() bool { return e.view.Load().Stage != route.Learning }) // the view says how that ended
+	posted := e.news.posted.Load()
+	_ = await(ctx, func() bool { return e.news.published.Load() >= posted && e.view.Load().Stage != route.Learning }) // the view says how that ended
 	view := e.view.Load()
 	switch {
 	case view.Stage == route.Whole:
-		return e.groups, nil
+		return e.groupsInUse()[:1], nil
 	case view.Map == nil || view.Map.Order() == nil:
 		return nil, cmp.Or(view.Fault, errGroupDown)
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	for _, index := range view.Map.Order() {
 		groups = append(groups, e.groups[index])
 	}
@@ -113,7 +119,7 @@ func atOnce(groups []*group, ask func(*group) page) []page {
 // SpreadScript tells one replica in each group, which tells the others.
 func (e *Edge) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	news.User, news.Source = submit.PayerOf(news.User), bytes.Clone(news.Source) // the edge vouches only for its own users
-	atOnce(e.groups, func(g *group) page {
+	atOnce(e.groupsInUse(), func(g *group) page {
 		return e.browse(ctx, g, func(ctx context.Context, c *upstream.Client) page { return page{err: c.Announce(ctx, news)} })
 	})
 }
@@ -127,7 +133,7 @@ func (e *Edge) FetchScript(ctx context.Context, user string, hash []byte) (sourc
 		p.items, p.err = c.FindScript(ctx, submit.PayerOf(user), hash)
 		return p
 	}
-	for _, p := range atOnce(e.groups, func(g *group) page {
+	for _, p := range atOnce(e.groupsInUse(), func(g *group) page {
 		p := e.browse(ctx, g, find)
 		if p.err == nil && len(p.items) == 0 {
 			p.items = e.askAll(ctx, g, find)
@@ -169,7 +175,7 @@ func (e *Edge) askAll(ctx context.Context, g *group, ask question) [][]byte {
 func (e *Edge) browse(ctx context.Context, g *group, ask question) page {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if len(e.groups) > 1 {
+	if len(e.groupsInUse()) > 1 {
 		go e.cancelOnceDown(ctx, g, cancel)
 	}
 	for began := time.Now(); ; {

@@ -63,13 +63,14 @@ type Config struct {
 type Edge struct {
 	config Config
 	start  time.Time
-	groups []*group
-	links  []*link // of all groups
+	links  []*link // of the groups that it was given
 	inbox  inbox
 
 	// mu lets others look at the router and the groups between turns of the loop.
 	mu     sync.Mutex
 	router *route.Router
+	// groups has one for each of the router's.
+	groups []*group
 	// verdicts is the sum of the session clients'.
 	verdicts uint64
 	// turnedAt is when the last turn began, and wasOwed whether it left the cluster owing an answer.
@@ -78,6 +79,8 @@ type Edge struct {
 
 	// What the loop last saw, for questions that must not wait for it.
 	view        atomic.Pointer[route.View]
+	news        news
+	inUse       atomic.Pointer[[]*group]
 	whole       atomic.Pointer[slot.Ownership]
 	ready       atomic.Bool
 	notReady    atomic.Value // a health.Reason
@@ -110,6 +113,7 @@ func New(config Config) (*Edge, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
+	e.router.Reach = func(addresses []string) *route.Group { return e.reach(ctx, addresses) }
 	if e.inbox.loop = config.Loop; config.Loop == nil {
 		e.inbox.loop = poll.StartGuest()
 	}
@@ -138,14 +142,15 @@ func assemble(config Config) (*Edge, error) {
 	e := &Edge{config: config, start: time.Now()}
 	var ways []*route.Group
 	for _, addresses := range lists {
-		g, err := newGroup(addresses, config.Tuning)
-		if err != nil {
+		if err := checkAddresses(addresses); err != nil {
 			return nil, err
 		}
+		g := newGroup(addresses, config.Tuning)
 		e.groups, e.links, ways = append(e.groups, g), append(e.links, g.links...), append(ways, g.Group)
 	}
 	e.router = route.New(ways, store)
 	e.view.Store(e.router.View())
+	e.inUse.Store(new(e.groups))
 	e.notReady.Store(health.NoReplica)
 	return e, nil
 }
@@ -177,7 +182,7 @@ func (e *Edge) Store() (store *slot.Store, known bool) {
 	return &view.Map.Store, true
 }
 
-// Ownership presents a store to the edge's own clients, as one group that owns every slot. It is nil if Store is.
+// Ownership presents a store to the edge's own clients, as one group that owns every slot.
 func (e *Edge) Ownership() *slot.Ownership { return e.whole.Load() }
 
 // Format returns the newest whose commands the edge passes on for its own native clients.

@@ -20,22 +20,30 @@ type group struct {
 	heard bool
 	// cluster is the name of the one that was then in use.
 	cluster uint64
+	// hangUp ends the links of a group that the edge was not given.
+	hangUp func()
 }
 
-func newGroup(addresses []string, tuning session.Config) (*group, error) {
+func checkAddresses(addresses []string) error {
 	if len(addresses) > session.MaxReplicas {
-		return nil, fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, len(addresses))
+		return fmt.Errorf("give 1 to %d replica addresses, not %d", session.MaxReplicas, len(addresses))
 	}
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("a replica's address must be host:port: %w", err)
+		}
+	}
+	return nil
+}
+
+func newGroup(addresses []string, tuning session.Config) *group {
 	tuning.Replicas, tuning.Addresses = len(addresses), addresses
 	rand.Read(tuning.Seed[:])
 	g := &group{Group: route.NewGroup(route.Name(addresses), tuning)}
 	for i, address := range addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("a replica's address must be host:port: %w", err)
-		}
 		g.links = append(g.links, &link{group: g, replica: i, address: address})
 	}
-	return g, nil
+	return g
 }
 
 // ready needs Edge.mu.

@@ -29,6 +29,7 @@ const (
 	linkUp
 	linkReplied
 	linkPulsed
+	linkToldSlots
 	linkDown
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 var (
@@ -146,6 +147,10 @@ func (e *Edge) secure(ctx context.Context, conn *poll.Conn, address string) erro
 // listen posts what one connection says, from its start to its end.
 func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pong upstream.Pong) error {
 	defer context.AfterFunc(ctx, client.Close)()
+	client.OnSlots = func(o *slot.Ownership) {
+		e.news.posted.Add(1)
+		e.inbox.post(event{kind: linkToldSlots, link: l, pong: upstream.Pong{Ownership: o}}, nil)
+	}
 	l.connected.Store(true)
 	l.problem.Store(nil)
 	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: pong}, nil)

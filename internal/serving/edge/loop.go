@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
 	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
-	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // drive has the loop run the router until ctx ends.
@@ -76,8 +76,13 @@ func (e *Edge) publish(now time.Duration) {
 		if g.heard {
 			e.noteCluster(g)
 		}
+		if g.hangUp != nil && g.Dropped() {
+			g.hangUp()
+			g.hangUp = nil
+		}
 	}
 	view, speaker := e.noteView(), e.speaker()
+	e.news.publish()
 	if e.config.Loop != nil { // more than two rounds for each pack would only make system calls
 		e.config.Loop.SetPace(speaker.Client().PackInterval() / 2)
 	}
@@ -86,7 +91,7 @@ func (e *Edge) publish(now time.Duration) {
 		e.datesFrom.Store(int64(now + timeouts.SocketDoubt))
 		e.gathersUntil.Store(int64(now + timeouts.GroupsGather))
 	}
-	if e.gathers(now) && !slices.ContainsFunc(e.groups, func(g *group) bool { return !g.ready() }) {
+	if e.gathers(now) && !slices.ContainsFunc(e.groupsInUse(), func(g *group) bool { return !g.ready() }) {
 		e.gathersUntil.Store(0)
 	}
 	if reason := e.whyNotReady(now, view, ready); reason != e.notReady.Load() {
@@ -96,7 +101,7 @@ func (e *Edge) publish(now time.Duration) {
 		e.clockOffset.Store(clock.UnixNano())
 	}
 	e.ready.Store(ready)
-	e.chains.Store(!slices.ContainsFunc(e.groups, func(g *group) bool { return g.Client().Format() < format.Eight }))
+	e.chains.Store(!slices.ContainsFunc(e.groupsInUse(), func(g *group) bool { return g.Client().Format() < format.Eight }))
 	if view.Stage == route.Whole {
 		e.format.Store(uint32(speaker.Client().Format()))
 	} else {
@@ -126,12 +131,10 @@ func (e *Edge) noteView() *route.View {
 	if view == e.view.Load() {
 		return view
 	}
-	var whole *slot.Ownership
 	if view.Map != nil {
-		whole = &slot.Ownership{Store: view.Map.Store, Ranges: []slot.Range{slot.Part(0, 1)}}
-		e.clusterName.Store(xxh3.HashString(view.Map.Name) | 1)
+		e.clusterName.Store(cmp.Or(view.Map.Origin, xxh3.HashString(view.Map.Name)|1))
 	}
-	e.whole.Store(whole)
+	e.present(view)
 	if e.view.Store(view); view.Fault != nil {
 		e.config.Log.Error("refusing every command, since the groups are not those of one whole store", "cause", view.Fault)
 	}
@@ -192,6 +195,9 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	case linkPulsed:
 		ev.link.group.Input().Pong(now, ev.link.replica, ev.pong.Pong)
 		ev.link.hear(ev.pong)
+	case linkToldSlots:
+		e.news.handled++
+		ev.link.group.HearSlots(ev.link.replica, ev.pong.Ownership)
 	case linkDown:
 		ev.link.client, ev.link.group.heard = nil, true
 		ev.link.group.Input().LinkDown(now, ev.link.replica)

@@ -44,7 +44,7 @@ func (p *source) Submit(commands submit.Pack, terms submit.Terms) {
 }
 
 func (p *source) Overloaded(within time.Duration) bool {
-	return p.queue.Overloaded(len(p.edge.groups), within)
+	return p.queue.Overloaded(p.edge.view.Load(), within)
 }
 
 func (p *source) Close() {

@@ -40,10 +40,10 @@ func (e *Edge) Stats() Stats {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	stats := Stats{NotReady: e.NotReady(), Fault: e.router.View().Fault}
-	for _, g := range e.groups {
+	for _, g := range e.groupsInUse() {
 		own := GroupStats{Stats: g.Client().Stats(e.now()), Ready: g.ready()}
 		own.Commands, own.Shed = own.Commands+g.Refused(), own.Shed+g.Refused()
-		if ownership := g.Ownership(); ownership != nil {
+		if ownership := g.Ownership(); ownership.IsGroup() {
 			own.Slots = ownership.Slots()
 		}
 		stats.add(&own.Stats)

@@ -16,11 +16,11 @@ type timekeeper struct {
 // ClockAtZero is the store's time when now was zero, or the zero Time. Each group keeps its own, and a Go client
 // behind an edge dates its tries by this one. It is their median, so that a group whose time is wrong misleads no others.
 func (r *Router) ClockAtZero(now time.Duration) time.Time {
-	if len(r.groups) == 1 {
-		return r.groups[0].clock()
+	if len(r.inUse) == 1 {
+		return r.inUse[0].clock()
 	}
 	if now >= r.timekeeper.until {
-		known := slices.DeleteFunc(slices.Clone(r.groups), func(g *Group) bool { return g.clock().IsZero() })
+		known := slices.DeleteFunc(slices.Clone(r.inUse), func(g *Group) bool { return g.clock().IsZero() })
 		if len(known) == 0 {
 			return time.Time{}
 		}

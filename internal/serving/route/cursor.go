@@ -39,3 +39,12 @@ func NextCursor(cursor, inner uint64, groups int) uint64 {
 	}
 	return uint64(group)<<groupAt | command.ShortenCursor(inner)
 }
+
+// StoreCursor lets a listing go on that began while the store was one cluster. That is now its first group.
+// A cluster's cursor has the highest bit of a group's number set.
+func StoreCursor(cursor uint64, groups int) uint64 {
+	if group := cursor >> groupAt; group>>(groupBits-1) == 1 && group >= uint64(groups) {
+		return command.ShortenCursor(cursor)
+	}
+	return cursor
+}

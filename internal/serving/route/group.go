@@ -48,6 +48,8 @@ type Group struct {
 	// changed means that the Router must make its view again.
 	changed bool
 
+	kin
+
 	pack       submit.Pack
 	next, hold time.Duration
 
@@ -62,7 +64,7 @@ type Group struct {
 
 // NewGroup takes the words by which errors name the group.
 func NewGroup(who string, config session.Config) *Group {
-	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who}}
+	return &Group{client: session.New(config), said: make([]word, config.Replicas), claim: slot.Claim{Who: who, MayLag: true}}
 }
 
 // Client is for questions.
@@ -83,7 +85,7 @@ func (g *Group) Refused() uint64 { return g.refused }
 // Ownership is nil until the group has been heard, and for a cluster that is no group.
 func (g *Group) Ownership() *slot.Ownership { return g.claim.Ownership }
 
-func (g *Group) serves() bool { return g.claim.Heard && !g.Down() }
+func (g *Group) serves() bool { return g.inUse() && g.isKnown() && !g.Down() }
 
 func (g *Group) flush(now time.Duration, watched bool) *session.Effects {
 	if watched {

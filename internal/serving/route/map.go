@@ -31,6 +31,19 @@ type View struct {
 	Map *slot.Map
 	// Fault says why it is Wrong.
 	Fault error
+	// InUse lists the groups that have slots, or may have.
+	InUse []int
+}
+
+// owner returns where a command of some slot would go, or -1.
+func (v *View) owner(at slot.Slot) (group int) {
+	if v.Stage == Whole {
+		return 0
+	} else if v.Map == nil || at >= slot.Count {
+		return -1
+	}
+	group, _ = v.Map.Owner(at)
+	return group
 }
 
 func (v *View) refusal() command.Reply {
@@ -57,7 +70,18 @@ func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 		return
 	}
 	g.said[replica] = said
-	claim := slot.Claim{Who: g.claim.Who}
+	g.weighWords()
+}
+
+// HearSlots takes a replica's news between two pongs.
+func (g *Group) HearSlots(replica int, ownership *slot.Ownership) {
+	g.said[replica].ownership = ownership
+	g.weighWords()
+}
+
+func (g *Group) weighWords() {
+	claim := g.claim
+	claim.Heard, claim.Ownership = false, nil
 	for _, w := range g.said {
 		if w.cluster != 0 && w.cluster == g.client.Cluster() && (!claim.Heard || isNewer(w.ownership, claim.Ownership)) {
 			claim.Heard, claim.Ownership = true, w.ownership
@@ -84,10 +108,13 @@ func (r *Router) review(now time.Duration) {
 	changed, awaited := false, false
 	for _, g := range r.groups {
 		changed, g.changed = changed || g.changed, false
-		awaited = awaited || !g.claim.Heard && !g.Down()
+		awaited = awaited || g.claim.Born == 0 && !g.claim.Heard && !g.Down()
 	}
 	if !changed {
 		return
+	}
+	if r.view.Stage != Learning || !awaited {
+		r.followSplits(now)
 	}
 	if view := r.judge(); view.Stage == Wrong || r.view.Stage != Learning || !awaited {
 		r.setView(now, view)
@@ -95,12 +122,14 @@ func (r *Router) review(now time.Duration) {
 }
 
 func (r *Router) judge() *View {
-	if len(r.groups) == 1 && r.groups[0].claim.Ownership == nil && !r.groups[0].mixed {
+	if len(r.inUse) == 1 && !r.groups[0].claim.Ownership.HasSlots() && !r.groups[0].mixed {
 		return &View{Stage: Whole}
 	}
 	claims := make([]slot.Claim, len(r.groups))
 	for i, g := range r.groups {
-		if claims[i] = g.claim; g.mixed {
+		if claims[i] = g.claim; !g.inUse() {
+			claims[i] = slot.Claim{Given: slot.Set{}}
+		} else if g.mixed {
 			return &View{Stage: Wrong, Fault: fmt.Errorf("the addresses of %s lead to different groups; put commas between a group's replicas, and a slash between groups", g.claim.Who)}
 		}
 	}
@@ -115,8 +144,16 @@ func (r *Router) judge() *View {
 }
 
 func (r *Router) setView(now time.Duration, view *View) {
-	// What was queued for a whole cluster has not been looked at.
-	unfit := view.Stage == Wrong || r.view.Stage == Whole && view.Map != nil
+	for _, g := range r.inUse {
+		view.InUse = append(view.InUse, g.index)
+	}
+	// What was queued for a whole cluster has not been looked at. If it was never one, Envoy's keys lack their tags.
+	unfit := view.Stage == Wrong || r.view.Stage == Whole && view.Map != nil && view.Map.Origin == 0
+	if r.view.Stage == Whole && view.Map != nil {
+		r.groups[0].Input().DoubtEarlier(now, func(cmd command.Command) bool {
+			return len(r.inUse) > 1 && view.Map.Of(cmd) == slot.Every && !cmd.IsAcknowledgement()
+		})
+	}
 	if r.view = view; unfit {
 		for _, g := range r.groups {
 			g.Input().GiveUp(now, view.refusal())

@@ -5,7 +5,7 @@
 //
 // The Router learns the map from the groups (map.go), sends each command to its slot's owner (here), or
 // to all of them (spread.go), and fails those of a group that has stopped answering (group.go).
-// With one cluster it only passes commands on.
+// It follows a split (split.go). With one cluster it only passes commands on.
 package route
 
 import (
@@ -22,7 +22,11 @@ import (
 
 // Router is not safe for concurrent use.
 type Router struct {
-	groups []*Group
+	// Reach makes the way to a group that a split has founded, with NewGroup. Its index is the next. Set it before any use.
+	Reach func(addresses []string) *Group
+
+	// groups has all that there have been, and inUse those that have slots, or may have.
+	groups, inUse []*Group
 	// store, unless empty, is the name of the only store to use.
 	store string
 	view  *View
@@ -44,12 +48,12 @@ type submission struct {
 
 // New takes a single cluster, or the groups of a store, and perhaps that store's name.
 func New(groups []*Group, store string) *Router {
-	r := &Router{groups: groups, store: store, view: &View{Stage: Learning}}
+	r := &Router{groups: groups, store: store, inUse: groups, view: &View{Stage: Learning}}
 	if len(groups) == 1 {
 		r.view.Stage = Whole // its session client sends nothing before it has heard a replica
 	}
 	for i, g := range groups {
-		g.index = i
+		g.index, r.view.InUse = i, append(r.view.InUse, i)
 	}
 	return r
 }
@@ -67,6 +71,9 @@ type Source struct {
 	// hurriedUntil is a moment after it last sent anything but a deep pipeline that names no deadline.
 	hurriedUntil time.Duration
 	closed       bool
+	// chainView is the view in which its latest chain began.
+	chain     uint32
+	chainView *View
 }
 
 // queue returns nil for a group that the source has not used.
@@ -74,7 +81,7 @@ func (s *Source) queue(group int) *session.Source {
 	if group == 0 {
 		return &s.first
 	}
-	if others := s.others.Load(); others != nil {
+	if others := s.others.Load(); others != nil && group <= len(*others) {
 		return (*others)[group-1].Load()
 	}
 	return nil
@@ -82,8 +89,8 @@ func (s *Source) queue(group int) *session.Source {
 
 // Overloaded is as in submit.Source, and any goroutine may call it. It takes every group,
 // since the caller would refuse commands without a look at their keys.
-func (s *Source) Overloaded(groups int, within time.Duration) bool {
-	for group := range groups {
+func (s *Source) Overloaded(view *View, within time.Duration) bool {
+	for _, group := range view.InUse {
 		if q := s.queue(group); q == nil || !q.Overloaded(within) {
 			return false
 		}
@@ -93,6 +100,9 @@ func (s *Source) Overloaded(groups int, within time.Duration) bool {
 
 // Submit copies valid commands. Each gets exactly one reply under its tag, perhaps before Submit returns.
 func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, terms submit.Terms) {
+	if terms.Chain != s.chain && r.view.Stage != Learning {
+		s.chain, s.chainView = terms.Chain, r.view
+	}
 	switch r.view.Stage {
 	case Whole:
 		r.pass(now, r.groups[0], s, commands, terms)
@@ -106,8 +116,12 @@ func (r *Router) Submit(now time.Duration, s *Source, commands submit.Pack, term
 func (r *Router) pass(now time.Duration, g *Group, s *Source, commands submit.Pack, terms submit.Terms) {
 	q := s.queue(g.index)
 	if q == nil {
-		if s.others.Load() == nil {
-			s.others.Store(new(make([]atomic.Pointer[session.Source], len(r.groups)-1)))
+		if others := s.others.Load(); others == nil || len(*others) < g.index {
+			longer := make([]atomic.Pointer[session.Source], len(r.groups)-1)
+			for i := range longer {
+				longer[i].Store(s.queue(i + 1))
+			}
+			s.others.Store(&longer)
 		}
 		q = new(session.Source)
 		(*s.others.Load())[g.index-1].Store(q)
@@ -127,8 +141,8 @@ func (r *Router) divide(now time.Duration, s *Source, commands submit.Pack, term
 		}
 	}
 	if terms.Refused > 0 { // those were refused unread, for every group's sake
-		r.touched = append(r.touched[:0], r.groups...)
-		terms.Refused = (terms.Refused + len(r.groups) - 1) / len(r.groups)
+		r.touched = append(r.touched[:0], r.inUse...)
+		terms.Refused = (terms.Refused + len(r.inUse) - 1) / len(r.inUse)
 	}
 	for _, g := range r.touched {
 		r.pass(now, g, s, g.pack, terms)
@@ -147,17 +161,27 @@ func (r *Router) place(s *Source, tag uint64, cmd command.Command) (refusal comm
 	}
 	var owner int
 	switch at := m.Of(cmd); at {
-	case slot.Crossed:
-		return command.CrossSlot
 	case slot.Every:
 		return r.placeEverywhere(s, tag, cmd)
+	case slot.Crossed:
+		// A copy of a numbered one may have run before the store had slots. Any group would then have inherited its reply.
+		if m.Final && (m.Origin == 0 || cmd.Kind() != command.KindNumbered) {
+			return command.CrossSlot
+		}
+		fallthrough
 	case slot.Any:
+		if cmd.IsWithdrawal() && len(r.inUse) > 1 {
+			return replyNoWithdrawal
+		}
 		owner = slices.IndexFunc(r.groups, (*Group).serves)
 	default:
 		owner, _ = m.Owner(at)
 	}
 	if owner < 0 {
 		return command.GroupDown
+	}
+	if s.chain != 0 && s.chainView != r.view && s.chainView.owner(m.Of(cmd)) != owner {
+		return command.ChainBroken // its predecessors may be on their way to another group
 	}
 	g := r.groups[owner]
 	if !g.serves() && !g.keeps(s) {
@@ -192,12 +216,17 @@ func (r *Router) Flush(now time.Duration, perform func(group int, out *session.E
 	next, hold = never, never
 	for i, g := range r.groups {
 		if g.next <= now || len(r.groups) == 1 {
-			out := g.flush(now, len(r.groups) > 1)
+			out := g.flush(now, len(r.inUse) > 1 && g.inUse())
 			perform(i, out)
 			for _, answer := range out.Answers {
 				r.answer(now, g, answer)
 			}
+			for _, moved := range out.Moved {
+				r.forward(now, g, moved)
+			}
 		}
+	}
+	for _, g := range r.groups {
 		if next, hold = min(next, g.next), min(hold, g.hold); g.changed {
 			next = now
 		}
@@ -212,10 +241,10 @@ func (r *Router) answer(now time.Duration, g *Group, answer session.Answer) {
 		return
 	}
 	replies := answer.Replies
-	if len(r.groups) > 1 {
+	if len(r.inUse) > 1 {
 		replies = blameGroup(replies)
 	}
-	if replies = s.gather(replies); len(replies) > 0 {
+	if replies = r.gather(now, answer.Source.User(), s, replies); len(replies) > 0 {
 		s.Deliver(replies)
 	}
 }

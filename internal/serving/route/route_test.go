@@ -277,7 +277,7 @@ func TestAnOverloadedGroupShedsOnlyItsOwnCommands(t *testing.T) {
 		calm = append(calm, w.incr(1))
 		w.run(time.Millisecond)
 	}
-	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(len(keys), time.Second) {
+	if !w.source.queue(0).Overloaded(time.Second) || w.source.Overloaded(w.router.View(), time.Second) {
 		t.Error("the group must count as overloaded, and the connection must not")
 	}
 	for i, tag := range calm[:len(calm)-3] {

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -13,14 +14,17 @@ type spread struct {
 	reply command.Reply
 	// anyWillDo is for an acknowledgement. Most groups may never have heard of its session.
 	anyWillDo bool
+	// sentTo may lack a group that a split has founded meanwhile.
+	sentTo []*Group
+	cmd    command.Command
 }
 
 var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so the id may be forgotten or not; send it again")
 
 func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
-	serving := slices.DeleteFunc(slices.Clone(r.groups), func(g *Group) bool { return !g.serves() })
-	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement()}
-	if len(serving) == 0 || len(serving) < len(r.groups) && !all.anyWillDo {
+	serving := slices.DeleteFunc(slices.Clone(r.inUse), func(g *Group) bool { return !g.serves() })
+	all := &spread{due: len(serving), anyWillDo: cmd.IsAcknowledgement(), sentTo: serving, cmd: slices.Clone(cmd)}
+	if len(serving) == 0 || len(serving) < len(r.inUse) && !all.anyWillDo {
 		return command.GroupDown
 	}
 	for _, g := range serving {
@@ -34,7 +38,7 @@ func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (re
 }
 
 // gather holds back the replies to a spread command until the last, which then speaks for all.
-func (s *Source) gather(replies submit.Pack) submit.Pack {
+func (r *Router) gather(now time.Duration, user string, s *Source, replies submit.Pack) submit.Pack {
 	if len(s.spread) == 0 {
 		return replies
 	}
@@ -44,6 +48,12 @@ func (s *Source) gather(replies submit.Pack) submit.Pack {
 			return reply
 		}
 		all.reply = all.merged(slices.Clone(reply))
+		for _, g := range r.inUse {
+			if !all.anyWillDo && g.claim.Born != 0 && !slices.Contains(all.sentTo, g) {
+				all.sentTo, all.due = append(all.sentTo, g), all.due+1
+				r.pass(now, g, s, submit.Pack(nil).Append(tag, all.cmd), submit.Terms{User: user})
+			}
+		}
 		if all.due--; all.due > 0 {
 			return nil
 		}

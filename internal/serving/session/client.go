@@ -22,6 +22,7 @@
 //     if no copy can have run or still run. Otherwise the client keeps trying
 //     until its deadline, and then says UNKNOWN.
 //   - withdraw.go: if the refusal would only be repeated, the client has the replicas settle whether a copy ran.
+//   - moved.go: a command whose slot has gone to another group is handed back.
 //   - cluster.go: only the cluster that most of the addresses lead to is used at all.
 //   - ready.go: if writes do nothing but fail, the client says that it is not ready.
 //
@@ -139,6 +140,7 @@ type Client struct {
 	heardName bool
 
 	failures failures
+	moves    moves
 
 	own         account
 	guests      guests
@@ -187,6 +189,7 @@ type Effects struct {
 	Sends     []Send
 	Pings     []int // replicas to ask for a Pong
 	Answers   []Answer
+	Moved     []Moved
 	// Next is when to call Flush again, if no input comes first.
 	Next time.Duration
 	// Hold is a time before which new commands would only wait for the pace or
@@ -222,6 +225,7 @@ func (c *Client) Flush(now time.Duration) *Effects {
 	out.Next = min(c.ping(now), c.nextDue(out.Hold))
 	c.queue.Resume() // only a reply makes room for what was passed over, so it needs no wake-up
 	c.collect(now)
+	out.Moved, c.moves.list = c.moves.list, nil
 	return out
 }
 

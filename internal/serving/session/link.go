@@ -278,7 +278,7 @@ func (c *Client) ping(now time.Duration) (next time.Duration) {
 			l.pingAt = now + l.pingGap
 		}
 		if stranded {
-			l.pingAt = min(l.pingAt, now+timeouts.FirstPing)
+			l.pingAt = min(l.pingAt, now+c.moves.strandedPing(now))
 		}
 		next = min(next, l.pingAt)
 	}

@@ -63,6 +63,10 @@ func codeOf(reply command.Reply) command.Code {
 
 // settle decides what the reply to one copy means for its command.
 func (c *Client) settle(now time.Duration, cmd *pending, from *link, code command.Code, reply []byte) {
+	if code == command.CodeAborted && command.Reply(reply).IsWrongGroup() {
+		c.handBack(now, cmd)
+		return
+	}
 	if code.IsOutcome() {
 		c.queue.Served(cmd.cost)
 		cmd.holding.ServedAt = now
@@ -88,6 +92,9 @@ func (c *Client) settle(now time.Duration, cmd *pending, from *link, code comman
 		if cmd.mayBeMisdated() {
 			c.stats.Unknown++
 			reply = replyMisdated
+		} else if c.moves.mayBePartial(cmd) {
+			c.stats.Unknown++
+			reply = replyUnknown
 		}
 		c.finish(cmd, reply)
 		return

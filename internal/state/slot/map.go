@@ -13,16 +13,18 @@ type Claim struct {
 	// Heard means that Ownership is the group's own word.
 	Heard     bool
 	Ownership *Ownership
-	// Optional is for a group that is known only from its parent's word, and that the store may be whole without.
-	// By that word it was Born as in Ownership, and has been Given some slots, or none yet.
-	Optional bool
-	Born     uint64
-	Given    Set
+	// MayLag lets a group's word give way to that of a child which has since taken some of its slots.
+	MayLag bool
+	// Born and Given are its parent's word, which stands in until it has been heard.
+	Born  uint64
+	Given Set
 }
 
 // Map says which group owns each slot. It never changes once made.
 type Map struct {
 	Store
+	// Final is false while the one cluster may yet go back to running any command.
+	Final bool
 	// owners holds a group's index plus one.
 	owners [Count]uint16
 	order  []int
@@ -42,6 +44,7 @@ func NewMap(claims []Claim) (m *Map, err error) {
 		if m == nil {
 			m = &Map{Store: c.Ownership.Store}
 		}
+		m.Final = m.Final || c.Ownership.IsGroup()
 		if err := m.add(i, claims); err != nil {
 			return nil, err
 		}
@@ -56,7 +59,7 @@ func NewMap(claims []Claim) (m *Map, err error) {
 			}
 		}
 	}
-	if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Heard && !c.Optional }) {
+	if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Heard && c.Given == nil }) {
 		return m, nil
 	}
 	if gaps := SetOf(func(s Slot) bool { return m.owners[s] == 0 }); len(gaps) > 0 {
@@ -98,17 +101,19 @@ func (m *Map) add(group int, claims []Claim) error {
 	ours := claims[group].Ownership
 	for s := range ours.Ranges.All {
 		switch other, taken := m.Owner(s); {
-		case !taken || ours.supersedes(claims[other].Ownership):
+		case !taken || claims[other].yieldsTo(ours):
 			m.owners[s] = uint16(group + 1)
-		case !claims[other].Ownership.supersedes(ours):
+		case !claims[group].yieldsTo(claims[other].Ownership):
 			return fmt.Errorf("the groups overlap: both %s and %s own slot %d", claims[other].Who, claims[group].Who, s)
 		}
 	}
 	return nil
 }
 
-// supersedes reports that the other's word is from before this group got its slots.
-func (o *Ownership) supersedes(other *Ownership) bool { return o.Born != 0 && other.Version <= o.Born }
+// yieldsTo reports that a claim is from before the other group got its slots.
+func (c Claim) yieldsTo(other *Ownership) bool {
+	return c.MayLag && other.Born != 0 && c.Ownership.Version <= other.Born
+}
 
 // Owner returns the index of the claim that has a key's slot, unless that group has yet to be heard.
 func (m *Map) Owner(s Slot) (group int, known bool) { return int(m.owners[s]) - 1, m.owners[s] != 0 }

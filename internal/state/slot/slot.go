@@ -52,8 +52,9 @@ func NewStore(name string, prefixes []string) (Store, error) {
 	return s, s.check()
 }
 
+func unprintable(r rune) bool { return r <= ' ' || r > '~' }
+
 func (s *Store) check() error {
-	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
 	if s.Name == "" || len(s.Name) > maxNameBytes || strings.ContainsFunc(s.Name, unprintable) {
 		return fmt.Errorf("a store's name is 1 to %d ASCII characters without spaces, and not %q", maxNameBytes, s.Name)
 	}

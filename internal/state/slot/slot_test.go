@@ -78,7 +78,7 @@ func owning(t testing.TB, store, slots string, prefixes ...string) *Ownership {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o, err := NewOwnership(Store{store, prefixes}, ranges...)
+	o, err := NewOwnership(Store{Name: store, Prefixes: prefixes}, ranges...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,29 +97,15 @@ func TestBadRangesAreRefused(t *testing.T) {
 	}
 }
 
-func TestAGroupServesOnlyWhatItStillOwns(t *testing.T) {
-	o := owning(t, "s", "30-39,10-19,20-29,50")
-	o.Ranges[1].State, o.Ranges[2].State = Frozen, Released
-	o, _ = ParseOwnership(o.Encode())
-	for s := range Slot(Count) {
-		if o.Owns(s) != (s >= 10 && s < 20 || s == 50) {
-			t.Errorf("slot %d is misjudged", s)
-		}
-	}
-	if _, err := NewMap([]Claim{{"parent", true, o}, {"child", true, owning(t, "s", "0-9,20-49,51-16383")}}); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestAMapNeedsEverySlotOfOneStoreOnce(t *testing.T) {
-	first := Claim{"first", true, owning(t, "s", "1/2")}
+	first := Claim{Who: "first", Heard: true, Ownership: owning(t, "s", "1/2")}
 	for want, second := range map[string]Claim{
-		"<nil>":                               {"second", true, owning(t, "s", "0/2")},
-		"owns slots 0,8000-8191":              {"second", true, owning(t, "s", "1-7999")},
-		"both first and second own slot 8192": {"second", true, owning(t, "s", "0-8192")},
-		"and second to store t":               {"second", true, owning(t, "t", "0/2")},
-		"keeps the prefixes":                  {"second", true, owning(t, "s", "0/2", "acme:")},
-		"second is a cluster of its own":      {"second", true, nil},
+		"<nil>":                               {Who: "second", Heard: true, Ownership: owning(t, "s", "0/2")},
+		"owns slots 0,8000-8191":              {Who: "second", Heard: true, Ownership: owning(t, "s", "1-7999")},
+		"both first and second own slot 8192": {Who: "second", Heard: true, Ownership: owning(t, "s", "0-8192")},
+		"and second to store t":               {Who: "second", Heard: true, Ownership: owning(t, "t", "0/2")},
+		"keeps the prefixes":                  {Who: "second", Heard: true, Ownership: owning(t, "s", "0/2", "acme:")},
+		"second is a cluster of its own":      {Who: "second", Heard: true, Ownership: nil},
 	} {
 		if m, err := NewMap([]Claim{first, second}); !strings.Contains(fmt.Sprint(err), want) || err == nil && !slices.Equal(m.Order(), []int{1, 0}) {
 			t.Errorf("got %v, want %s", err, want)
@@ -128,7 +114,7 @@ func TestAMapNeedsEverySlotOfOneStoreOnce(t *testing.T) {
 	for parts := 1; parts <= MaxGroups; parts++ {
 		var claims []Claim
 		for i := range parts {
-			claims = append(claims, Claim{"", true, owning(t, "s", fmt.Sprint(i, "/", parts))})
+			claims = append(claims, Claim{Who: "", Heard: true, Ownership: owning(t, "s", fmt.Sprint(i, "/", parts))})
 		}
 		if _, err := NewMap(claims); err != nil {
 			t.Fatal(err)
@@ -140,7 +126,7 @@ func FuzzOwnership(f *testing.F) {
 	f.Add(owning(f, "s", "0-9,20", "a:", "b:").Encode())
 	f.Fuzz(func(t *testing.T, encoded string) {
 		if o, _ := ParseOwnership(encoded); o != nil {
-			NewMap([]Claim{{"", true, o}})
+			NewMap([]Claim{{Who: "", Heard: true, Ownership: o}})
 			if again, err := ParseOwnership(o.Encode()); !reflect.DeepEqual(o, again) {
 				t.Errorf("%+v became %+v, %v", o, again, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A split is a series of steps, each of which is a barrier of the parent that replaces its Ownership:
@@ -47,6 +48,11 @@ const (
 func (c *Child) check() error {
 	if len(c.Addresses) > maxAddresses {
 		return fmt.Errorf("a group has at most %d replicas, not %d", maxAddresses, len(c.Addresses))
+	}
+	for _, address := range c.Addresses {
+		if colon := strings.LastIndexByte(address, ':'); colon <= 0 || colon == len(address)-1 || strings.ContainsFunc(address, unprintable) {
+			return fmt.Errorf("a replica's address must be host:port, not %q", address)
+		}
 	}
 	return c.Ranges.check()
 }

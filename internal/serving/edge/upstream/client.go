@@ -41,6 +41,9 @@ func (e *RefusedError) Error() string { return e.Text }
 // Client is the calling end of a connection. Whoever opened it runs Listen; the
 // other methods are safe for concurrent use.
 type Client struct {
+	// OnSlots, if set before Listen, is told when the ownership changes.
+	OnSlots func(*slot.Ownership)
+
 	user   string
 	conn   *poll.Conn
 	frames *frame.Reader
@@ -211,9 +214,13 @@ func (c *Client) receive(onReplies func(submit.Pack), onPong func(Pong)) error {
 	case frame.Pong:
 		pong, err := readPong(payload)
 		if err == nil {
-			c.ownership = cmp.Or(pong.Ownership, c.ownership)
 			pong.Ownership = c.ownership
 			onPong(pong)
+		}
+		return err
+	case frame.Slots:
+		if c.ownership, err = slot.ParseOwnership(string(payload)); err == nil && c.OnSlots != nil {
+			c.OnSlots(c.ownership)
 		}
 		return err
 	case frame.Browsed, frame.Failed:

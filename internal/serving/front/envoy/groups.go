@@ -12,6 +12,7 @@ import (
 
 // ByDomain is the backend for a Server whose store may have groups. A request's limits are charged together,
 // so it keeps each domain's keys in one slot: it tags them, unless the store keeps them together as they are.
+// A store that has grown from one cluster gets no tags, since its keys would lose their values with their names.
 type ByDomain struct {
 	submit.Backend
 	// Store is nil for a cluster that is no group.
@@ -40,7 +41,7 @@ func (s *domainSource) Submit(commands submit.Pack, terms submit.Terms) {
 	switch store, known := s.store(); {
 	case !known:
 		s.deliver(commands.Rewritten(func(uint64, []byte) []byte { return command.GroupDown }))
-	case store == nil:
+	case store == nil, store.Origin != 0:
 		s.Source.Submit(commands, terms)
 	default:
 		s.Source.Submit(commands.Rewritten(func(_ uint64, cmd []byte) []byte { return inOneSlot(store, cmd) }), terms)

@@ -59,6 +59,7 @@ func (c *serverConn) browse(k frame.Kind) error {
 func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
 	c.browsers.Add(-1)
 	c.auditDenial(answer.err)
+	c.tellSlots()
 	if !c.allowance.endScan(room, len(answer.keys)) {
 		answer.err = errors.New("no memory for the keys")
 	}

@@ -41,7 +41,7 @@ func (s *Server) Leave(ctx context.Context) {
 		for c := range s.clients.unaware {
 			if !told[c] {
 				// The zeros are "not ready", and the cluster and the room that a client need not be told again.
-				c.out.Send(frame.Pong, c.formatInForce(), 0, uint64(s.Browser.Now().UnixMicro()), 0, 0)
+				c.out.Send(frame.Pong, c.pongTail(), 0, uint64(s.Browser.Now().UnixMicro()), 0, 0)
 			}
 			told[c], waiting = true, true
 		}

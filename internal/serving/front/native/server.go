@@ -66,9 +66,10 @@ type serverConn struct {
 	*Server
 	// version is the protocol's.
 	version uint64
-	// cluster and ownership are what the client has been told, if anything.
+	// cluster and ownership are what the client has been told, if anything, and served that it has been told "ready".
 	cluster   uint64
-	ownership *slot.Ownership
+	served    bool
+	ownership toldOwnership
 	user      *auth.User
 	in        input
 	out       *frame.Outbox
@@ -100,7 +101,10 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	c.in.from = io.MultiReader(bytes.NewReader(buffered), c.allowance)
 	c.in.resize(leastAllowanceBytes)
 	defer c.allowance.close()
-	c.source = s.Backend.Open(c.allowance.deliver)
+	c.source = s.Backend.Open(func(replies submit.Pack) {
+		c.tellSlots()
+		c.allowance.deliver(replies)
+	})
 
 	conn.SetReadDeadline(time.Now().Add(timeouts.NativeHello))
 	program, err := c.greet()
@@ -164,7 +168,7 @@ func (c *serverConn) greet() (frame.Program, error) {
 	}
 	c.version = min(version, frame.Version)
 	ready, micros, cluster := c.pong()
-	c.out.Send(frame.Hello, c.pongTail(), c.version, ready, micros, cluster, uint64(c.allowance.most()))
+	c.out.Send(frame.Hello, c.withSlots(c.pongTail()), c.version, ready, micros, cluster, uint64(c.allowance.most()))
 	return frame.ReadProgram(rest), nil
 }
 
@@ -172,31 +176,21 @@ func (c *serverConn) pong() (ready, micros, cluster uint64) {
 	if c.Ready() {
 		ready = 1
 	}
-	if c.cluster == 0 && c.Cluster != nil {
+	if (c.cluster == 0 || !c.served) && c.Cluster != nil { // a follower may become another cluster's voter
 		c.cluster = c.Cluster()
 	}
+	c.served = c.served || ready == 1
 	return ready, uint64(c.Browser.Now().UnixMicro()), c.cluster
 }
 
-// formatInForce is the first part of pongTail.
-func (c *serverConn) formatInForce() (tail wire.Writer) {
+// pongTail follows the numbers that a pong has in every version.
+func (c *serverConn) pongTail() (tail wire.Writer) {
 	newest := format.First
 	if c.Format != nil {
 		newest = max(newest, c.Format())
 	}
 	if c.version >= frame.FormatVersion {
 		tail.Uint(uint64(newest))
-	}
-	return tail
-}
-
-// pongTail is what follows the numbers that a pong has in every version. It has an ownership only if that is news.
-func (c *serverConn) pongTail() wire.Writer {
-	tail := c.formatInForce()
-	if c.Ownership != nil && c.Ownership() != c.ownership {
-		c.ownership = c.Ownership()
-		tail.Byte(frame.OwnershipMark)
-		tail.Bytes([]byte(c.ownership.Encode()))
 	}
 	return tail
 }
@@ -211,7 +205,7 @@ func (c *serverConn) receive() error {
 		return errRevoked
 	}
 	// An edge can move to another cluster, where its client's retries must not follow unawares.
-	if c.cluster != 0 && c.cluster != c.Cluster() {
+	if c.served && c.cluster != 0 && c.cluster != c.Cluster() {
 		return errMoved
 	}
 	if !c.allowance.awaitOutput() {
@@ -226,6 +220,7 @@ func (c *serverConn) receive() error {
 		return c.receiveDatedCommands()
 	case frame.Ping:
 		ready, micros, cluster := c.pong()
+		c.tellSlots()
 		c.out.Send(frame.Pong, c.pongTail(), ready, micros, cluster, uint64(c.allowance.most()))
 		if c.idlePings.Add(1); ready == 1 {
 			c.idlePings.Store(0)

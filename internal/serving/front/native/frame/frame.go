@@ -23,6 +23,7 @@
 //	find      id, an owner, a hash         browsed   id, 0, a pack with the script or nothing
 //	flush     id                           browsed   id, 0
 //	                                       failed    id, text
+//	                                       slots     a slot.Ownership
 //	                                       goodbye   text
 //
 // An edge names the owner for whom it sends some reads, since a read has no session that would tell.
@@ -30,7 +31,8 @@
 // The date is the cluster's time before which none of the commands that may reserve came to an edge or a Go client.
 // A pong's room is how many bytes of commands the connection may have unanswered.
 // Its format, which version 3 leaves out, says whether the client may send chained commands and withdrawals.
-// A replica of a group follows that with OwnershipMark, a length and its slot.Ownership, whenever the connection has yet to hear it.
+// In a hello, a replica of a group follows that with OwnershipMark, a length and its slot.Ownership. If that changes, the
+// new one comes ahead of any later pong or answer. So no client takes a part of the store for the whole.
 //
 // Each failure is a tenant's name, under a tag that counts its failed commands: see package usage.
 //
@@ -84,6 +86,7 @@ const (
 	LoadScript
 	FindScript
 	CommandsDated
+	Slots
 )
 
 const (
