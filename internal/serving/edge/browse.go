@@ -55,7 +55,7 @@ func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Con
 	}
 	number, inner := 0, cursor
 	if len(groups) > 1 {
-		number, inner = route.SplitCursor(route.StoreCursor(cursor, len(groups)))
+		number, inner = route.SplitCursor(e.view.Load().StoreCursor(cursor))
 	}
 	if number >= len(groups) {
 		return 0, nil, nil // as for any cursor beyond the end
@@ -68,7 +68,7 @@ func (e *Edge) turnPage(ctx context.Context, cursor uint64, ask func(context.Con
 		groups, p.err = e.inOrder(ctx) // the page may lack the keys of one that is new
 	}
 	if len(groups) > 1 && p.err == nil {
-		p.number = route.NextCursor(route.StoreCursor(cursor, len(groups)), p.number, len(groups))
+		p.number = route.NextCursor(e.view.Load().StoreCursor(cursor), p.number, len(groups))
 	}
 	return p.number, p.items, p.err
 }

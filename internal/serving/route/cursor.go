@@ -42,8 +42,9 @@ func NextCursor(cursor, inner uint64, groups int) uint64 {
 
 // StoreCursor lets a listing go on that began while the store was one cluster. That is now its first group.
 // A cluster's cursor has the highest bit of a group's number set.
-func StoreCursor(cursor uint64, groups int) uint64 {
-	if group := cursor >> groupAt; group>>(groupBits-1) == 1 && group >= uint64(groups) {
+func (v *View) StoreCursor(cursor uint64) uint64 {
+	grown := v.Map != nil && v.Map.Origin != 0
+	if group := cursor >> groupAt; grown && group>>(groupBits-1) == 1 && group >= uint64(len(v.InUse)) {
 		return command.ShortenCursor(cursor)
 	}
 	return cursor
