@@ -14,6 +14,9 @@ type Check struct {
 	n         int64
 	rate      Rate
 	ttl       time.Duration
+	// sources is a pointer so that checks can be compared.
+	sources *[]Source
+	options command.Flags
 }
 
 // Debit is the check that [Client.Debit] makes.
@@ -60,9 +63,11 @@ type Verdict struct {
 // reserves and all of them repeat open holds, it is granted and charges nothing.
 func (c commands) All(ctx context.Context, checks ...Check) (Verdict, error) {
 	x := c.begin()
-	x.command = command.AppendGroup(x.command, command.KindAll, len(checks))
+	x.command = command.AppendGroup(x.command, command.KindAll, countOps(checks))
 	for _, check := range checks {
-		x.command = check.op().Append(x.command)
+		for op := range check.ops {
+			x.command = op.Append(x.command)
+		}
 	}
 	return finish(ctx, c, x, decodeVerdict)
 }

@@ -134,7 +134,7 @@ func TestDialSaysWhatIsWrong(t *testing.T) {
 	wantError(t, client.ErrDenied)(client.Dial(ctx, addresses))
 	wantError(t, client.ErrDenied)(client.Dial(ctx, addresses, client.WithPassword("ann", "guess")))
 	c := dial(t, addresses, client.WithPassword("ann", secret))
-	want(t, "{false 0 0s 0s} <nil>")(c.Debit(ctx, "k", 1))
+	want(t, "{false 0 0s 0s 0 [0 0 0 0 0 0 0 0]} <nil>")(c.Debit(ctx, "k", 1))
 	wantError(t, client.ErrDenied)(c.Add(ctx, "k", 1))
 
 	wantError(t, client.ErrInvalid)(client.Dial(ctx, []string{"no port"}))

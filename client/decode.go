@@ -37,10 +37,13 @@ func decodeCounter(reply command.Reply) (*big.Int, error) {
 	return value, nil
 }
 
-// decodeDecision reads the two integers of a budget, or the four of a rate limit.
+// decodeDecision reads the two integers of a budget, the four of a rate limit, or those of a Spend.
 func decodeDecision(reply command.Reply) (Decision, error) {
-	var space [4]int64
+	var space [4 + command.MaxSources]int64
 	ints, ok := reply.Ints(space[:0])
+	if len(ints) > 4 {
+		return decodeSpent(reply)
+	}
 	if !ok || len(ints) != 2 && len(ints) != 4 {
 		return Decision{}, unexpected(reply)
 	}

@@ -20,7 +20,7 @@ type Receipt struct {
 }
 
 // Hold sees that the amounts of 1 to 64 checks are held under a name, for at least ttl from now.
-// The checks are [Debit], [Take], [Window] and [Slide], each on a different key. It charges only what is
+// The checks are [Debit], [Spend], [Take], [Window] and [Slide], each on a different key. It charges only what is
 // not held yet, on all keys or none. So the same call opens, repeats, raises and extends a
 // hold, and a raise that is refused leaves it as it was.
 //
@@ -50,13 +50,15 @@ func (c *Client) CloseHoldAndKeep(ctx context.Context, name string, keep time.Du
 func (c *Client) joint(ctx context.Context, j command.Joint, checks []Check) (Verdict, error) {
 	for i, check := range checks {
 		if !check.kind.FitsInJoint() {
-			return Verdict{}, &Error{Kind: ErrInvalid, cause: fmt.Errorf("check %d must be a Debit, a Take, a Window or a Slide", i+1)}
+			return Verdict{}, &Error{Kind: ErrInvalid, cause: fmt.Errorf("check %d must be a Debit, a Spend, a Take, a Window or a Slide", i+1)}
 		}
 	}
 	x := c.begin()
-	x.command = j.AppendHead(x.command, len(checks))
+	x.command = j.AppendHead(x.command, countOps(checks))
 	for _, check := range checks {
-		x.command = j.AppendCheck(x.command, check.op())
+		for op := range check.ops {
+			x.command = j.AppendCheck(x.command, op)
+		}
 	}
 	return finish(ctx, c.commands, x, decodeVerdict)
 }

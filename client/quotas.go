@@ -19,6 +19,11 @@ type Decision struct {
 	RetryAfter time.Duration
 	// ResetAfter is how long until a bucket is full, or a window starts anew.
 	ResetAfter time.Duration
+
+	// Amount is what a Spend has taken or holds, and Shares has each source's part of that, in their order.
+	// Its Remaining is what the sources could still give. Its ResetAfter is how long until an allowance renews, or negative.
+	Amount int64
+	Shares [MaxSources]int64
 }
 
 // Rate describes a token bucket. Its zero Burst means Limit.

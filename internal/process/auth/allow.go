@@ -107,11 +107,19 @@ func (u *User) AllowEverywhere(cmd string) error {
 	return nil
 }
 
-// AllowListing is Allow for listing the TH.ONCE ids or the holds under a prefix.
+// AllowListing is Allow for listing or purging the TH.ONCE ids, the holds or the plans under a prefix.
 // Whoever knows their names can use them, so it is for admins.
 func (u *User) AllowListing(prefix []byte) error {
 	if u.current().over(prefix) < Admin {
-		return u.denied("has no permissions to list ids or holds under '%s': that needs the admin role there", string(prefix))
+		return u.denied("has no permissions to list ids or holds, plans or books under '%s': that needs the admin role there", string(prefix))
+	}
+	return nil
+}
+
+// AllowBooks is Allow for reading the books of the keys under a prefix.
+func (u *User) AllowBooks(prefix []byte) error {
+	if u.current().over(prefix) < Read {
+		return u.denied("has no permissions to read the books under '%s'", string(prefix))
 	}
 	return nil
 }
@@ -121,6 +129,8 @@ var roleFor = [...]Role{command.AccessRead: Read, command.AccessSpend: Spend, co
 func (u *User) allowOp(r *rights, op *command.Op, whole command.Command) error {
 	has, needs := r.over(op.Key), roleFor[op.Access()]
 	switch {
+	case op.Kind == command.KindPlan && needs == Admin: // any key may be spent under any plan
+		return u.AllowEverywhere(op.Kind.String())
 	case has == none:
 		_, name := command.SplitKey(op.Key)
 		return u.denied("has no permissions to access the '%s' key", string(name))

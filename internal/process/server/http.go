@@ -59,7 +59,7 @@ func (n *node) screen(next http.Handler) http.Handler {
 
 func (n *node) routes(b backend) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Users: n.guard.Users, Audit: n.audit, Usage: n.usage, Buffers: n.buffers}))
+	mux.Handle("/v1/", web.New(web.Config{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: n.browsing, Users: n.guard.Users, Audit: n.audit, Usage: n.usage, Buffers: n.buffers}))
 	mux.Handle("/", admin.New(n.life, admin.Config{
 		Version:      n.Version,
 		Users:        n.guard.Users,

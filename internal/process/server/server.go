@@ -106,6 +106,7 @@ type node struct {
 	// These count what every front end holds.
 	connections, requestBytes, strangersBuffers *share.Room
 	buffers                                     *share.Pool
+	browsing                                    *share.Turns
 
 	// life outlasts the request to stop, and ends in close.
 	life context.Context
@@ -162,6 +163,7 @@ func (n *node) listen(flag, addr string) (net.Listener, error) {
 
 func (n *node) serve(b backend) {
 	browsing := share.NewTurns(1)
+	n.browsing = browsing
 	n.native = &native.Server{Backend: b.Backend, Browser: b.Browser, Fence: b.fence, Browsing: browsing, Scripts: &n.scripts, Ready: b.ready, Cluster: b.cluster, Format: b.format, Ownership: b.group, Buffers: n.buffers, Audit: n.audit, Usage: n.usage}
 	n.resp = resp.NewServer(resp.Config{
 		Backend:          b.Backend,

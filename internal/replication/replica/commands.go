@@ -10,8 +10,8 @@ import (
 
 // quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
 type quotaCommands struct {
-	decoded command.Decoded
-	slot    []byte
+	decoded      command.Decoded
+	slot, planID []byte
 }
 
 var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos.Add, command.ModeWrite: paxos.Write}
@@ -32,6 +32,9 @@ func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
 	for i := range d.Parts {
 		if part := &d.Parts[i]; !part.Kind.IsGroup() {
 			keys.Use(part.Key, modes[d.Mode])
+			if part.Flags.Any(command.FlagPlan) || part.Kind == command.KindPlan {
+				q.usePlans(&part.Op, keys)
+			}
 		}
 	}
 	if slot := d.Slot(); slot != nil {
@@ -40,6 +43,13 @@ func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
 	for distance := range d.Predecessors.Distances {
 		q.slot = command.AppendSlot(q.slot[:0], d.Numbering.Session, d.Numbering.Number-distance)
 		keys.Use(q.slot, paxos.Read)
+	}
+}
+
+func (q *quotaCommands) usePlans(op *command.Op, keys *paxos.Keys) {
+	for name, mode := range op.Plans {
+		q.planID = command.AppendPlanID(q.planID[:0], name)
+		keys.Use(q.planID, modes[mode])
 	}
 }
 

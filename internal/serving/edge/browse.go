@@ -37,7 +37,7 @@ func (e *Edge) Scan(ctx context.Context, cursor uint64, count int) (next uint64,
 	})
 }
 
-// List is Scan for TH.ONCE ids or holds.
+// List is Scan for other records.
 func (e *Edge) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
 	l.Prefix = bytes.Clone(l.Prefix) // a question that has lost the race may outlive this call
 	return e.turnPage(ctx, l.Cursor, func(ctx context.Context, c *upstream.Client, cursor uint64) (uint64, [][]byte, error) {

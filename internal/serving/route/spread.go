@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// spread is a command that has gone to every group: TH.FORGET, or a Go client's acknowledgement on its way through an edge.
+// spread is a command that has gone to every group: TH.FORGET, TH.PLAN, or a Go client's acknowledgement on its way through an edge.
 type spread struct {
 	due   int
 	reply command.Reply
@@ -19,7 +20,9 @@ type spread struct {
 	cmd    command.Command
 }
 
-var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so the id may be forgotten or not; send it again")
+var replyPartly = command.AppendError(nil, command.CodeUnknown, "not every group answered, so it may have taken effect in some and not in others; send it again")
+
+var replyPlansDiffer = command.AppendError(nil, command.CodeTryAgain, "the groups have different versions of this plan; if that lasts, set it again")
 
 func (r *Router) placeEverywhere(s *Source, tag uint64, cmd command.Command) (refusal command.Reply) {
 	serving := slices.DeleteFunc(slices.Clone(r.inUse), func(g *Group) bool { return !g.serves() })
@@ -66,10 +69,12 @@ func (all *spread) merged(next command.Reply) command.Reply {
 	switch before := all.reply; {
 	case before == nil, all.anyWillDo && next.Code() == 0:
 		return next
-	case all.anyWillDo:
+	case all.anyWillDo, bytes.Equal(before, replyPlansDiffer):
 		return before
 	case before.Code() != next.Code():
 		return replyPartly
+	case before.Code() == 0 && command.Type(next[0]) != command.TypeInt && !bytes.Equal(before, next):
+		return replyPlansDiffer
 	}
 	if found, _, _ := next.CutInt(); found > 0 {
 		return next

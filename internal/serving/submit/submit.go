@@ -114,7 +114,7 @@ type Browser interface {
 	// Scan returns about count keys from the cursor on. Zero starts and ends.
 	// Only an admin of every key may start with command.FreshScan.
 	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
-	// List is Scan for TH.ONCE ids or holds, as in quota.Machine.
+	// List is Scan for other records, as in quota.Machine.
 	List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error)
 	// Keys counts the stored keys.
 	Keys(ctx context.Context) (int64, error)

@@ -1,6 +1,9 @@
 package syntax
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
 // Reader reads arguments. It remembers the first mistake and yields zeros from then
 // on, so that each command reads as a plain list of its arguments.
@@ -36,6 +39,30 @@ func (r *Reader) Int() int64 {
 		return 0
 	}
 	return n
+}
+
+// expect fails, with the argument's name, if there is none left.
+func (r *Reader) expect(name string) {
+	if len(r.Args) == 0 && r.Err == nil {
+		r.Fail(fmt.Errorf("ERR %s is missing", name))
+	}
+}
+
+// NamedInt is Int with errors that say which argument is wrong.
+func (r *Reader) NamedInt(name string) int64 {
+	r.expect(name)
+	text := r.Bytes()
+	n, ok := ParseInt(text)
+	if !ok && r.Err == nil {
+		r.Fail(fmt.Errorf("ERR %s is not an integer or out of range: '%s'", name, Clip(text)))
+	}
+	return n
+}
+
+// Named is Bytes with an error that says which argument is missing.
+func (r *Reader) Named(name string) []byte {
+	r.expect(name)
+	return r.Bytes()
 }
 
 // Word reads the next argument only if it is the given upper-case word.

@@ -17,6 +17,7 @@ type Translator struct {
 	cmd *Command
 	// prefix is the database's, and prefixed the latest key behind it.
 	prefix, prefixed []byte
+	sources          []command.Source // scratch
 }
 
 // Translate returns a valid command, which lasts until the next call. args follow the
@@ -42,8 +43,9 @@ func (t *Translator) Translate(cmd *Command, args [][]byte, prefix []byte) (comm
 func (t *Translator) emit(op command.Op) { t.Out = op.Append(t.Out) }
 
 // key reads a key, which lasts until the next one.
-func (t *Translator) key() []byte {
-	key := t.Bytes()
+func (t *Translator) key() []byte { return t.inDatabase(t.Bytes()) }
+
+func (t *Translator) inDatabase(key []byte) []byte {
 	if len(t.prefix) == 0 || len(key) > command.MaxKeyBytes {
 		return key
 	}
@@ -86,7 +88,7 @@ func (t *Translator) window() {
 
 func (t *Translator) slide() {
 	t.expect("key")
-	t.emit(command.Op{Kind: command.KindSlide, Key: t.key(), N: t.namedInt("n"), Limit: t.namedInt("limit"), PeriodMs: t.namedInt("period_ms")})
+	t.emit(command.Op{Kind: command.KindSlide, Key: t.key(), N: t.NamedInt("n"), Limit: t.NamedInt("limit"), PeriodMs: t.NamedInt("period_ms")})
 }
 
 func (t *Translator) reserve() {
@@ -98,11 +100,13 @@ func (t *Translator) settle() {
 }
 
 func (t *Translator) all() {
-	start, checks := len(t.Out), 0
+	start, checks, laterSources := len(t.Out), 0, 0
 	for ; len(t.Args) > 0; checks++ {
 		switch {
 		case t.Word("DEBIT"):
 			t.debit()
+		case t.Word("SPEND"):
+			laterSources += t.spend(t.emit) - 1
 		case t.Word("TAKE"):
 			t.take()
 		case t.Word("WINDOW"):
@@ -112,11 +116,11 @@ func (t *Translator) all() {
 		case t.Word("RESERVE"):
 			t.reserve()
 		default:
-			t.Fail(fmt.Errorf("ERR check %d must start with DEBIT, TAKE, WINDOW, SLIDE or RESERVE, not '%s'", checks+1, Clip(t.Args[0])))
+			t.Fail(fmt.Errorf("ERR check %d must start with DEBIT, SPEND, TAKE, WINDOW, SLIDE or RESERVE, not '%s'", checks+1, Clip(t.Args[0])))
 		}
 	}
 	var head [4]byte
-	t.Out = slices.Insert(t.Out, start, command.AppendGroup(head[:0], command.KindAll, checks)...)
+	t.Out = slices.Insert(t.Out, start, command.AppendGroup(head[:0], command.KindAll, checks+laterSources)...)
 }
 
 func (t *Translator) once() {

@@ -19,6 +19,10 @@ func (op Op) Access() Access {
 		if op.N > 0 {
 			return AccessAdmin
 		}
+	case KindPlan:
+		if op.Flags == FlagGet {
+			return AccessRead
+		}
 	case KindWatch:
 		if op.N > 0 {
 			return AccessSpend // it takes room

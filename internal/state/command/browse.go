@@ -11,10 +11,20 @@ const FreshCursor = 1 << 63
 // IsFresh reports whether a cursor belongs to a fresh scan.
 func IsFresh(cursor uint64) bool { return cursor >= FreshCursor }
 
+// Listed is a kind of record.
+type Listed uint8
+
+// A Listing's prefix is that of an id or a plan, or of the key that has the holds or the books.
+const (
+	IDs Listed = iota
+	Holds
+	Plans
+	Books
+)
+
 // Listing asks for a page of the records that a scan of the keys does not show.
 type Listing struct {
-	// Holds asks for the holds on keys with the prefix, and not for the ids with it.
-	Holds  bool
+	Of     Listed
 	Prefix []byte
 	// Cursor and Count are as for a scan.
 	Cursor uint64
@@ -27,8 +37,13 @@ type Listing struct {
 func (l Listing) Removal(item Reply) Command {
 	_, rest, _ := item.Next()
 	name, rest, _ := rest.Next()
-	if !l.Holds {
+	switch l.Of {
+	case IDs:
 		return Op{Kind: KindForget, Key: name.Bytes}.Append(nil)
+	case Plans:
+		return DeletePlan(name.Bytes).Append(nil)
+	case Books:
+		return Op{Kind: KindDel, Flags: FlagBooks, Key: name.Bytes}.Append(nil)
 	}
 	hold, _, _ := rest.Next()
 	return Op{Kind: KindSettle, Key: name.Bytes, Hold: hold.Bytes}.Append(nil)

@@ -34,7 +34,7 @@ func (r Reply) IsWithdrawn() bool { return bytes.Equal(r, Withdrawn) }
 // MayBeChained reports whether AppendChained takes a valid command. It must have a key, and a short reply.
 func (c Command) MayBeChained() bool {
 	switch c.Kind() {
-	case KindNumbered, KindCall, KindCommit, KindInspect, KindForget:
+	case KindNumbered, KindCall, KindCommit, KindInspect, KindForget, KindPlan:
 		return false
 	case KindMulti:
 		return len(c) <= maxChainedBytes && string(c) != DoNothing && !c.HasCall()

@@ -118,6 +118,8 @@ func (r *Reader) Mode() Mode {
 		if endsInZero(r.data) {
 			return ModeRead
 		}
+	case kind == KindPlan:
+		return r.planMode()
 	case kind.IsOp():
 		return shapes[kind].mode
 	case kind == KindMGet, kind == KindMExists:
@@ -153,7 +155,7 @@ func Conflicts(a, b Command) bool {
 	return slot != nil && bytes.Equal(slot, b.Slot()) || a.follows(b) || b.follows(a) || ConflictOnAKey(a, b)
 }
 
-// ConflictOnAKey reports whether two commands use a key or an id in ways that do not commute.
+// ConflictOnAKey reports whether two commands use a key, an id or a plan in ways that do not commute.
 func ConflictOnAKey(a, b Command) bool {
 	var spaceA, spaceB [4]Touch
 	touchesB := b.Touches(spaceB[:0])
@@ -164,5 +166,5 @@ func ConflictOnAKey(a, b Command) bool {
 			}
 		}
 	}
-	return false
+	return conflictOnAPlan(a, b) || conflictOnAPlan(b, a)
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -34,7 +35,7 @@ func (j Joint) AppendHead(dst []byte, checks int) Command {
 // AppendCheck appends the part that stands for a KindDebit, KindTake or KindWindow.
 func (j Joint) AppendCheck(dst []byte, check Op) Command {
 	if j.Kind == KindClose {
-		check.Flags = FlagActual
+		check.Flags = FlagActual | check.Flags&SourceFlags&^FlagUpTo
 	}
 	if check.Kind == KindDebit {
 		check.Kind, check.Hold, check.TTLMs = j.Kind.onBudget(), j.Name, j.LifeMs
@@ -105,10 +106,10 @@ func (v *validator) jointCommand(j Joint) error {
 	for i := range checks {
 		own, err := v.jointCheck(j)
 		if err != nil {
-			return fmt.Errorf("check %d: %w", i+1, err)
+			return fmt.Errorf("check %d: %w", checkNumber(v.data[start:], i), err)
 		}
 		if other := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, own) }); other >= 0 {
-			return fmt.Errorf("checks %d and %d have the same key; give each key once", other+1, i+1)
+			return fmt.Errorf("checks %d and %d have the same key; give each key once", checkNumber(v.data[start:], other), checkNumber(v.data[start:], i))
 		}
 		keys = append(keys, own)
 	}
@@ -127,10 +128,12 @@ func (v *validator) jointCheck(j Joint) (key []byte, err error) {
 	}
 	isOwnHold := op.Kind == j.Kind.onBudget() && bytes.Equal(op.Hold, j.Name) && (op.Kind == KindSettle || op.TTLMs == j.LifeMs)
 	switch {
-	case op.Flags != flags, !isOwnHold && !op.Kind.IsLimit():
+	case op.Flags&^SourceFlags != flags, !isOwnHold && !op.Kind.IsLimit():
 		return nil, errMalformed
 	case !ValidName(op.Key):
 		return nil, errKey
+	case op.IsSource():
+		return op.Key, cmp.Or(v.source(op, start), op.validateCharge())
 	}
 	return op.Key, op.validateCharge()
 }

@@ -50,9 +50,11 @@ const (
 	KindExpectVersion = KindWatch + 1
 	// KindSlide is TH.SLIDE, with the fields and options of a KindWindow.
 	KindSlide = KindExpectVersion + 1
+	// KindPlan is TH.PLAN, and its Key is a plan's name: FlagPlan (set), FlagGet, or neither (delete). It stands alone.
+	KindPlan = KindSlide + 1
 	// OpKindsEnd follows the last kind of Op, to size tables with.
 	// docs/internals/adding-a-command.md lists what else a new kind needs.
-	OpKindsEnd = KindSlide + 1
+	OpKindsEnd = KindPlan + 1
 )
 
 // The kinds of group, each with the parts that it takes.
@@ -67,6 +69,7 @@ const (
 	KindCommit                   // expectations, then writes: see commit.go
 	KindHold                     // TH.HOLD, only behind KindOnce: see joint.go
 	KindClose                    // TH.CLOSE, likewise
+	KindSpend                    // TH.SPEND: the sources of one SPEND, see spend.go
 )
 
 // The kinds of prefix, which wrap one command.
@@ -85,13 +88,13 @@ const (
 func (k Kind) IsOp() bool { return k >= KindAdd && k < OpKindsEnd }
 
 // IsGroup reports whether k is the kind of a group.
-func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindClose }
+func (k Kind) IsGroup() bool { return k >= KindAll && k <= KindSpend }
 
 // FitsInTransaction reports whether a client's command of this kind may be a part of a KindMulti.
 func (k Kind) FitsInTransaction() bool { return mayHold(KindMulti, k) }
 
-// NamesID reports whether the Key of such an op is a TH.ONCE id.
-func (k Kind) NamesID() bool { return k == KindForget || k == KindExpectID }
+// NamesID reports whether the Key of such an op is a TH.ONCE id, or the name of a plan.
+func (k Kind) NamesID() bool { return k == KindForget || k == KindExpectID || k == KindPlan }
 
 // Flags are an Op's options.
 type Flags uint16
@@ -114,6 +117,11 @@ const (
 	FlagFacts
 	// FlagActual marks the parts of a KindClose: N is the real cost, in place of what was held.
 	FlagActual
+	FlagSpend // the first source of a SPEND
+	FlagThen  // a later one
+	FlagUpTo  // the SPEND takes as much as there is, up to N
+	// FlagPlan says that Facts names a source's plan, or is the Plan that a KindPlan sets.
+	FlagPlan
 )
 
 // Probe is an amount that asks a bucket or a window for nothing, but as a charge does: it needs
@@ -136,7 +144,7 @@ type Op struct {
 	PeriodMs int64
 	Burst    int64
 	TTLMs    int64
-	// Facts is what an expectation must find, as package quota spells that.
+	// Facts is what an expectation must find, as package quota spells that. See also FlagPlan.
 	Facts []byte
 }
 
@@ -183,6 +191,7 @@ var shapes = [kindMask + 1]struct {
 	KindForget:   {"th.forget", 0, 0, ModeWrite, AccessAdmin},
 	KindInspect:  {"th.inspect", HasRate | HasBurst, 0, ModeRead, AccessRead},
 	KindWatch:    {"watch", HasN, 0, ModeWrite, AccessRead},
+	KindPlan:     {"th.plan", 0, FlagPlan | FlagGet, ModeWrite, AccessAdmin},
 
 	KindDeclare:    {"declare", HasN, 0, ModeWrite, AccessRead},
 	KindExpectKey:  {"expect key", HasN, FlagFacts, ModeWrite, AccessAdmin},
@@ -197,6 +206,7 @@ var shapes = [kindMask + 1]struct {
 	KindAll:      {name: "th.all"},
 	KindHold:     {name: "th.hold"},
 	KindClose:    {name: "th.close"},
+	KindSpend:    {name: "th.spend"},
 	KindMGet:     {name: "mget"},
 	KindMSet:     {name: "mset"},
 	KindMDel:     {name: "del"},
@@ -231,7 +241,7 @@ func (op Op) Append(dst []byte) Command {
 	}
 	dst = AppendBytes(append(dst, first), op.Key)
 	if op.Flags != 0 {
-		if dst = binary.AppendUvarint(dst, uint64(op.Flags)); op.Flags.Any(FlagFacts) {
+		if dst = binary.AppendUvarint(dst, uint64(op.Flags)); op.Flags.Any(FlagFacts | FlagPlan) {
 			dst = AppendBytes(dst, op.Facts)
 		}
 	}
@@ -260,7 +270,7 @@ func (r *Reader) Op(op *Op) {
 	op.Kind, op.Key = Kind(first&kindMask), r.Bytes()
 	has := shapes[first&kindMask].fields
 	if first&flagsBit != 0 {
-		if op.Flags = Flags(min(r.Uvarint(), 1<<16-1)); op.Flags.Any(FlagFacts) {
+		if op.Flags = Flags(min(r.Uvarint(), 1<<16-1)); op.Flags.Any(FlagFacts | FlagPlan) {
 			op.Facts = r.Bytes()
 		}
 	}

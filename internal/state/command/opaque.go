@@ -24,7 +24,7 @@ func (op *Op) SetsExpiry() bool { return op.Kind == KindExpire || op.Kind == Kin
 // or without, or its keys may hold opaque values. It may then take effect after commands
 // that were submitted later.
 func (c Command) MayNeedRunner() bool {
-	if kind := c.Kind(); kind <= KindGet || kind == KindAll || kind == KindIncrBy { // most traffic, and not worth decoding
+	if kind := c.Kind(); kind <= KindGet || kind == KindAll || kind == KindSpend || kind == KindIncrBy { // most traffic, and not worth decoding
 		return kind == KindGet
 	}
 	for op := range c.Ops() {

@@ -84,7 +84,7 @@ func LongestIDLifeMs(text string) (ms int64, ok bool) {
 }
 
 // NeedsUpgrade is a proposer's refusal of a command that the format in force does not have.
-var NeedsUpgrade = AppendError(nil, CodeErr, "TH.HOLD and TH.CLOSE need format 8: finish this cluster's upgrade from version 0.1")
+var NeedsUpgrade = AppendError(nil, CodeErr, "commands that are new in version 0.2 need format 8: finish this cluster's upgrade from version 0.1")
 
 // BreaksRule reports the replies with ERR that are a proposer's, and no outcome. Another proposer may take the command.
 func (r Reply) BreaksRule() bool { return r.IsTooLongLived() || bytes.Equal(r, NeedsUpgrade) }

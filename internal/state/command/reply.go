@@ -33,6 +33,9 @@ const (
 	TypePairs    // as TypeArray; RESP3 puts each two elements in an array of their own
 	// TypeDraws is no reply, but what the record of an open joint hold has in place of one. It is encoded as TypeBulk is.
 	TypeDraws
+	// TypePlan and TypeBooks are the same for the record of a plan, and of a key's books.
+	TypePlan
+	TypeBooks
 )
 
 // HasElements reports whether a value of this type is a head, which elements follow.
@@ -173,7 +176,7 @@ func (r Reply) Next() (v Value, rest Reply, ok bool) {
 	in := Reader{data: r}
 	switch v.Type = Type(in.Byte()); v.Type {
 	case TypeNil, TypeAgain, TypeNeedsRunner, TypeNilArray:
-	case TypeStatus, TypeBulk, TypeDouble, TypeDraws:
+	case TypeStatus, TypeBulk, TypeDouble, TypeDraws, TypePlan, TypeBooks:
 		v.Bytes = in.Bytes()
 	case TypeInt:
 		v.Int = in.Varint()
@@ -291,7 +294,7 @@ func (r Reply) String() string {
 		return "nil"
 	case TypeInt:
 		return strconv.FormatInt(v.Int, 10)
-	case TypeBulk, TypeDouble, TypeDraws:
+	case TypeBulk, TypeDouble, TypeDraws, TypePlan, TypeBooks:
 		return strconv.Quote(string(v.Bytes))
 	case TypeError:
 		if v.Code.IsVerbatim() {

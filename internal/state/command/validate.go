@@ -57,7 +57,7 @@ func (c Command) ValidTouches(dst []Touch) ([]Touch, error) {
 	if !v.single {
 		return c.Touches(dst), nil
 	}
-	return append(dst, Touch{Key: v.last.Key, Mode: v.mode, Once: v.last.Kind == KindForget}), nil
+	return append(dst, Touch{Key: v.last.Key, Mode: v.mode, Once: v.last.Kind.NamesID()}), nil
 }
 
 type validator struct {
@@ -68,6 +68,7 @@ type validator struct {
 	keepsParts bool
 	parts      Parts
 	last       Part
+	spend      spendSpan
 
 	// Of the whole command, once it has proved valid.
 	numbering Numbering
@@ -170,9 +171,19 @@ func (v *validator) beginGroup() (kind Kind, parts int) {
 }
 
 func (v *validator) opCommand(parent Kind) error {
+	start := v.at
 	op := v.beginOp()
 	if v.ops++; v.ops > MaxOps {
 		return errTooMany
+	}
+	if parent == KindSpend || parent == KindAll && op.IsSource() {
+		return v.sourceCheck(op, parent, start)
+	}
+	if op.Flags == FlagBooks && op.Kind == KindDel && parent != KindMDel && ValidName(op.Key) && len(op.Key) <= MaxAccountBytes {
+		return nil
+	}
+	if op.Kind == KindForget && !v.forLog && IsMarkedID(op.Key) {
+		return errMarkedID
 	}
 	if parent == KindMSet && (op.Flags != 0 || op.TTLMs != 0) {
 		return errSyntax
@@ -184,7 +195,7 @@ func mayHold(parent, part Kind) bool {
 	switch part {
 	case KindHold, KindClose: // onceCommand takes these
 		return false
-	case KindCommit, KindInspect:
+	case KindCommit, KindInspect, KindPlan:
 		return parent == 0
 	case KindCall:
 		return parent == 0 || parent == KindMulti
@@ -200,6 +211,8 @@ func mayHold(parent, part Kind) bool {
 		return false
 	case KindAll:
 		return part.FitsInJoint() || part == KindReserve
+	case KindSpend:
+		return part == KindDebit
 	case KindMGet:
 		return part == KindGet
 	case KindMSet:
@@ -220,6 +233,8 @@ func (v *validator) onceCommand() error {
 	id, ttlMs := v.Once()
 	*v.beginPart() = Part{Op: Op{Kind: KindOnce, Key: id, TTLMs: ttlMs}, Count: 1}
 	switch {
+	case !v.forLog && IsMarkedID(id):
+		return errMarkedID
 	case v.Kind().IsJoint():
 		return v.jointCommand(Joint{v.Kind(), id, ttlMs})
 	case !ValidName(id):
@@ -238,6 +253,8 @@ func (v *validator) groupCommand(parent Kind) error {
 	switch {
 	case kind == KindAll && (parts == 0 || parts > MaxChecks):
 		return errChecks
+	case kind == KindSpend && parts == 0:
+		return errSources
 	case kind == KindMGet && parent == KindOnce && parts > MaxChecks:
 		return errOnceMGet
 	case parts > MaxOps:
@@ -266,6 +283,8 @@ func (f Flags) all(of Flags) bool { return f&of == of }
 func (op *Op) validate() error {
 	shape := &shapes[op.Kind]
 	switch {
+	case op.Kind == KindPlan:
+		return op.validatePlan()
 	case !ValidName(op.Key):
 		return errKey
 	case op.Kind == KindPut:

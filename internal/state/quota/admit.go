@@ -251,6 +251,9 @@ func (a *Admission) find(c command.Parts) bool {
 
 func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 	c, n, inner, r := decoded.Command, &decoded.Numbering, decoded.Parts, command.NewReader(decoded.Body())
+	if needsUpgrade(decoded.Body(), a.summary.Format) {
+		return Decision{Refusal: command.NeedsUpgrade}
+	}
 	if acknowledges := n.Acked > 0 && string(decoded.Body()) == command.DoNothing && !n.Chained; !acknowledges && r.IsRead() {
 		if n.Chained {
 			return a.admitOutcomeAlone(c, n, inner)
@@ -258,9 +261,6 @@ func (a *Admission) admit(decoded *command.Decoded, reserved bool) Decision {
 		return Decision{Propose: decoded.Body()} // without a number, so that it stores nothing
 	}
 	if kind := decoded.Kind(); !kind.IsOp() || kind == command.KindReserve {
-		if needsUpgrade(decoded.Body(), a.summary.Format) {
-			return Decision{Refusal: command.NeedsUpgrade}
-		}
 		if refusal := a.config.checkLives(inner); refusal != nil {
 			if !a.find(inner) {
 				return Decision{Unsure: true, NeedsFinding: true}

@@ -16,9 +16,14 @@ type checks struct {
 	// repeat means that an earlier try has charged all the checks, so that this one changes nothing.
 	repeat    bool
 	tentative []cell // copies, to try the charges on
+	// alone means that the command is a TH.SPEND, whose reply is that of its one check.
+	alone bool
+	// hasSpend says whether any check is a SPEND. Only then is spending in use.
+	hasSpend bool
+	spending spending
 }
 
-// all runs TH.ALL.
+// all runs TH.ALL or TH.SPEND.
 func (e *evaluator) all(p command.Parts) {
 	if e.checks == nil {
 		e.checks = new(checks)
@@ -29,6 +34,8 @@ func (e *evaluator) all(p command.Parts) {
 		e.out = appendWrongType(e.out)
 	} else if all.mixesRates() {
 		e.out = command.AppendError(e.out, command.CodeErr, textMixedRates)
+	} else if err := e.openSpends(all, nil); err != nil {
+		e.out = command.AppendError(e.out, command.CodeErr, err.Error())
 	} else if granted := e.judgeAll(all); all.namesClosedHold() {
 		e.out = appendClosedHold(e.out)
 	} else if all.overflows(granted) {
@@ -45,8 +52,10 @@ func (e *evaluator) all(p command.Parts) {
 
 func (e *evaluator) openChecks(all *checks, group command.Parts) {
 	all.ops, all.cells = all.ops[:0], all.cells[:0]
+	all.alone, all.hasSpend = group[0].Kind == command.KindSpend, false
 	for i := range group[1:] {
 		all.ops = append(all.ops, group[1+i].Op)
+		all.hasSpend = all.hasSpend || all.ops[i].IsSource()
 		key, at := e.keyOf(&all.ops[i]), 0
 		for at < len(all.cells) && !all.cells[at].key.Equal(key) {
 			at++
@@ -97,7 +106,9 @@ func (e *evaluator) judgeAll(all *checks) (granted bool) {
 	for i := range all.ops {
 		op, c := &all.ops[i], &all.tentative[all.cellOf[i]]
 		v := e.judge(op, c)
-		if earlier := all.opensSameHold(i); earlier != nil {
+		if op.IsSource() {
+			v = all.spending.judge(i)
+		} else if earlier := all.opensSameHold(i); earlier != nil {
 			v = e.judgeRepeat(op, earlier.N)
 		}
 		if v.charges(op, v.room()) {
@@ -169,12 +180,38 @@ func (e *evaluator) commitAll(all *checks, granted bool) {
 		all.adoptRates(all.cells)
 	}
 	for i := range all.ops {
-		if all.verdicts[i].charges(&all.ops[i], granted) {
-			e.charge(&all.ops[i], &all.cells[all.cellOf[i]])
+		switch op := &all.ops[i]; {
+		case !all.verdicts[i].charges(op, granted):
+		case op.IsSource():
+			all.spending.charge(i)
+		default:
+			e.charge(op, &all.cells[all.cellOf[i]])
 		}
 	}
-	e.out = command.AppendInt(command.AppendArray(e.out, 1+len(all.ops)), oneIf(granted))
+	if all.hasSpend {
+		all.spending.save()
+	}
+	if !all.alone {
+		e.out = command.AppendInt(command.AppendArray(e.out, 1+all.count()), oneIf(granted))
+	}
+	e.reportChecks(all)
+}
+
+// count is the number of checks as their sender counts them, for whom a SPEND is one.
+func (all *checks) count() int {
+	checks := len(all.ops)
+	for i := 0; all.hasSpend && i < len(all.ops); i++ {
+		checks -= int(oneIf(all.ops[i].Flags.Any(command.FlagThen)))
+	}
+	return checks
+}
+
+func (e *evaluator) reportChecks(all *checks) {
 	for i := range all.ops {
-		e.report(&all.ops[i], &all.cells[all.cellOf[i]], all.verdicts[i])
+		if op := &all.ops[i]; !op.IsSource() {
+			e.report(op, &all.cells[all.cellOf[i]], all.verdicts[i])
+		} else if op.Flags.Any(command.FlagSpend) {
+			e.out = all.spending.report(e.out, i)
+		}
 	}
 }

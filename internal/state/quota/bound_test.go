@@ -15,7 +15,7 @@ func snapshotBytes(m *Machine) int64 { return size(snapshot(m).chunks) }
 
 func TestEstimatesAreUpperBounds(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*seeds / 50) {
+	for seed := range worldSeeds(*seeds / 50) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 300 {
 			e, before := w.event(), m.Footprint()

@@ -57,7 +57,7 @@ func FuzzCommand(f *testing.F) {
 func FuzzChunk(f *testing.F) {
 	config := worldConfig
 	config.Chunks = 1
-	for seed := range uint64(30) {
+	for seed := range worldSeeds(30) {
 		w, m := newWorld(seed), NewMachine(config)
 		for range 20 {
 			w.event().applyTo(m)

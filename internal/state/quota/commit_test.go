@@ -56,12 +56,14 @@ func valuesAt(m *Machine, stamp command.Time, reads Reads) (digests []int64) {
 // does and answers what its command would have, had that been applied in its place.
 func TestACommitIsItsCommandOrNothing(t *testing.T) {
 	committed, failed := 0, 0
-	for seed := range uint64(150) {
+	for seed := range worldSeeds(150) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 40 {
 			var commands []command.Command
 			for len(commands) < 3 {
-				if e := w.event(); e.command != nil && len(ReadsOf(e.command)) > 0 {
+				if e := w.event(); unnumbered(e.command).Kind() == command.KindPlan { // which no runner gets
+					e.applyTo(m)
+				} else if e.command != nil && len(ReadsOf(e.command)) > 0 {
 					_, inner, _ := e.command.Numbering()
 					commands = append(commands, inner)
 				}
@@ -164,7 +166,7 @@ func TestACallIsTheSameWhateverRightsItCarries(t *testing.T) {
 
 // A short command on a long value must answer and save as little as on any other.
 func TestOrdinaryCommandsNeverCopyAnOpaqueValue(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range worldSeeds(300) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 20 {
 			e := w.event()

@@ -61,7 +61,7 @@ func shareAKey(a, b command.Command) bool { return command.ConflictOnAKey(a.Stri
 func TestCommandsDeclaredToCommuteDo(t *testing.T) {
 	t.Parallel()
 	reached := map[string]int{}
-	for seed := range uint64(*seeds) {
+	for seed := range worldSeeds(*seeds) {
 		s := newSwap(seed)
 		a, b := s.a.command, s.b.command
 		difference, replyA, replyB := s.difference(t)

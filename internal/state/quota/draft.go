@@ -68,6 +68,9 @@ func ReadsOf(c command.Command) (reads Reads) {
 				reads = append(reads, command.Op{Kind: command.KindExpectID, Key: op.Key})
 				continue
 			}
+			if op.UsesBooks() {
+				reads = appendAccountReads(reads, &op)
+			}
 			if reads = append(reads, command.Op{Kind: command.KindExpectKey, Key: op.Key}); len(op.Hold) > 0 {
 				reads = append(reads, command.Op{Kind: command.KindExpectHold, Key: op.Key, Hold: op.Hold})
 			}
@@ -84,7 +87,7 @@ func compareReads(a, b command.Op) int {
 
 // With adds the holds and ids that a command names, and reports whether any was new.
 func (reads Reads) With(c command.Command) (all Reads, grew bool) {
-	if kind := c.Kind(); kind.IsOp() && kind.Fields()&command.HasHold == 0 && kind != command.KindForget {
+	if kind := c.Kind(); kind.IsOp() && kind.Fields()&command.HasHold == 0 && kind != command.KindForget && kind != command.KindDel {
 		return reads, false
 	}
 	for _, read := range ReadsOf(c) {
@@ -171,7 +174,7 @@ func (d *Draft) summarizeHolds(from *Machine, v *value) {
 	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
 	open, root := from.deadlines.countAfter(v.holds.root, d.loadedAt), nodeID(0)
 	if open > 0 {
-		root = d.m.deadlines.insert(root, command.Never, Int128{}, open)
+		root = d.m.deadlines.insert(root, command.Never, from.deadlines.sum(v.holds.root).minus(past).minus(ending), open)
 	}
 	if ending.positive() {
 		root = d.m.deadlines.insert(root, d.loadedAt, ending, 1)
@@ -189,7 +192,7 @@ func (d *Draft) loadHold(from *Machine, op *command.Op) {
 	case d.m.table.Get(&key) != nil: // an earlier command has had it copied
 	case open:
 		d.m.putHold(&key, h)
-		others := d.m.deadlines.remove(c.holds.root, command.Never, 0)
+		others := d.m.deadlines.remove(c.holds.root, command.Never, h.amount)
 		d.m.deadlines.install(&c.holds, d.m.deadlines.add(others, h.deadline, h.amount))
 		d.m.put(&c)
 	case h.isClosed(from.clock):
@@ -512,7 +515,7 @@ func (d *Draft) Commit(dst []byte, c command.Command, reply command.Reply) (comm
 	reads := d.expected
 	if _, inner, _ := c.Numbering(); inner.Kind() == command.KindOnce && d.repeated {
 		// Its reply rests on the id alone, so the writers of a busy key cannot keep it failing.
-		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID })
+		reads = slices.DeleteFunc(slices.Clone(reads), func(op command.Op) bool { return op.Kind != command.KindExpectID || command.IsMarkedID(op.Key) })
 	}
 	return d.appendCommit(dst, c, reply, reads, d.writes)
 }

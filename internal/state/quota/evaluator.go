@@ -33,7 +33,7 @@ func (e *evaluator) write(p command.Parts) {
 		e.joint(p)
 	case kind == command.KindOnce:
 		e.once(p)
-	case kind == command.KindAll:
+	case kind == command.KindAll, kind == command.KindSpend:
 		e.all(p)
 	default:
 		e.group(p, func(part command.Parts) bool { e.write(part); return true })
@@ -42,7 +42,10 @@ func (e *evaluator) write(p command.Parts) {
 
 // read runs a read, and reports false if it met a deadline.
 func (e *evaluator) read(p command.Parts) (steady bool) {
-	if op := &p[0].Op; op.Kind.IsOp() {
+	if op := &p[0].Op; op.Kind == command.KindPlan {
+		e.planOp(op)
+		return true
+	} else if op.Kind.IsOp() {
 		return e.readOp(op, e.keyOf(op))
 	}
 	return e.group(p, e.read)
@@ -52,6 +55,8 @@ func (e *evaluator) writeOp(op *command.Op) {
 	switch key := e.keyOf(op); op.Kind {
 	case command.KindForget:
 		e.forget(key)
+	case command.KindPlan:
+		e.planOp(op)
 	case command.KindPut:
 		e.putOpaque(op, key)
 	case command.KindWatch:

@@ -61,11 +61,17 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 		for inside := range p.Inside {
 			dst = ks.find(dst, inside, stamp, most)
 		}
+	case op.Kind == command.KindPlan && mayCreate(op):
+		dst = append(dst, ks.findPlan(op))
 	case mayCreate(op):
 		key := ks.keyOf(op)
 		f := ks.needOf(op, key)
 		if f.need == needNothing {
 			f.paidBytes = int32(opGrowth(op).MemoryBytes)
+		}
+		if op.IsSource() {
+			dst = append(dst, ks.findSource(op, key, f, most))
+			break
 		}
 		f.need = ks.needAmongCrowds(op, key, min(most, f.need))
 		dst = append(dst, f)

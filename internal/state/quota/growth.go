@@ -32,7 +32,9 @@ func mayCreate(op *command.Op) bool {
 	case command.KindWatch:
 		return op.N > 0
 	case command.KindDebit, command.KindSettle:
-		return op.N > 0 && op.Flags != 0
+		return op.N > 0 && op.Flags != 0 || op.UsesBooks()
+	case command.KindPlan:
+		return op.Flags.Any(command.FlagPlan)
 	}
 	return false
 }
@@ -44,7 +46,7 @@ func named(memoryBytes, entryBytes int64, contentBytes int) Footprint {
 
 // recordsGrowth bounds what a command adds to the keys, holds and ids.
 func recordsGrowth(p command.Parts) (growth Footprint) {
-	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSlide {
+	if kind := p[0].Kind; kind.IsOp() && kind != command.KindReserve && kind != command.KindSlide && kind != command.KindPlan {
 		return named(keyMemoryBytes, keyEntryBytes, len(p[0].Bytes))
 	}
 	for i := range p {
@@ -67,9 +69,14 @@ func partGrowth(p command.Parts, i int) Footprint {
 // opGrowth bounds what an op that mayCreate adds.
 func opGrowth(op *command.Op) Footprint {
 	key := named(keyMemoryBytes, keyEntryBytes, len(op.Key))
+	if op.UsesBooks() {
+		key = key.plus(booksFootprint(op))
+	}
 	switch op.Kind {
 	case command.KindSlide:
 		return key.plus(slidingFootprint)
+	case command.KindPlan:
+		return planFootprint(op)
 	case command.KindPut:
 		return key.plus(opaqueFootprint(len(op.Key), len(op.Hold)))
 	case command.KindReserve:
@@ -106,7 +113,7 @@ func maxOutcomeBytes(p command.Parts) int {
 	switch p[0].Kind {
 	case command.KindOnce:
 		return maxOutcomeBytes(p[1:])
-	case command.KindAll, command.KindMGet, command.KindHold, command.KindClose:
+	case command.KindAll, command.KindMGet, command.KindHold, command.KindClose, command.KindSpend:
 		return groupReplyBytes + int(p[0].Count)*partReplyBytes
 	case command.KindMulti:
 		sum := 0

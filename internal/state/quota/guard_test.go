@@ -52,7 +52,7 @@ func TestAFlippedBitChangesNoAnswer(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
 	found := map[string]int{}
-	for seed := range uint64(3000) {
+	for seed := range worldSeeds(3000) {
 		w, sound, harmed := newWorld(seed), NewMachine(worldConfig), NewMachine(worldConfig)
 		for range 60 {
 			e := w.event()
@@ -125,7 +125,7 @@ func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 }
 
 func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range worldSeeds(100) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 1 + w.IntN(60) {
 			m.Guard(func() { apply(m, w.op(command.KindAdd), epoch) })

@@ -107,6 +107,9 @@ func sweepAll(m *Machine) {
 }
 
 func groupOf(kind command.Kind, parts ...command.Command) command.Command {
+	if kind == command.KindAll {
+		parts = withSourcesApart(parts)
+	}
 	return append(command.AppendGroup(nil, kind, len(parts)), slices.Concat(parts...)...)
 }
 

@@ -24,7 +24,7 @@ func intOf(r command.Reply) int64 {
 
 // listedHolds sums the holds on a key as TH.LIST finds them, which is without the trees.
 func listedHolds(m *Machine, key string, stamp command.Time) (count, amount int64) {
-	for l := (command.Listing{Holds: true, Prefix: []byte(key), Count: 100}); ; {
+	for l := (command.Listing{Of: command.Holds, Prefix: []byte(key), Count: 100}); ; {
 		var items [][]byte
 		l.Cursor, items = m.List(l, stamp)
 		for _, item := range items {

@@ -86,11 +86,14 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	j.byKey = sortByKey(j.byKey[:0], j.ops)
 	j.scratch = spellKeys(j.scratch[:0], j.ops, j.byKey)
 	j.keysHash = e.fingerprint(j.scratch)
-	switch sameKeys := j.loadDraws(held); {
+	sameKeys := j.loadDraws(held)
+	switch badPlan := e.openSpends(&j.checks, j.draws[:]); {
 	case !sameKeys:
 		e.out = command.AppendError(e.out, command.CodeErr, textOtherKeys)
 	case !j.wellTyped():
 		e.out = appendWrongType(e.out)
+	case badPlan != nil:
+		e.out = command.AppendError(e.out, command.CodeErr, badPlan.Error())
 	case body.Kind() == command.KindHold:
 		// Its life counts from its arrival, so a copy that was delayed extends nothing.
 		j.raise(max(j.end, min(arrival, j.now).PlusMs(lifeMs), j.now+1))
@@ -142,6 +145,9 @@ func (j *jointHold) saveDraws() {
 	for _, i := range j.byKey {
 		kind := needs[j.ops[i].Kind]
 		b, size = j.draws[i].append(b, kind, j.end), size+receiptBytes(kind)
+		if j.ops[i].Flags.Any(command.FlagSpend) {
+			size += spendReplyBytes - receiptBytes(kind)
+		}
 	}
 	b = append(b, make([]byte, max(size-len(b), 0))...) // the room for its receipt
 	j.scratch = command.AppendBytes(append(b, byte(command.TypeDraws)), b)
@@ -256,7 +262,9 @@ func (j *jointHold) raiseBudget(i int) {
 // close runs TH.CLOSE.
 func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	e := j.e
-	j.review()
+	if j.review(); j.hasSpend {
+		j.spending.settle()
+	}
 	for i := range j.ops {
 		if j.ops[i].Kind == command.KindSettle && !j.settledBalance(i).fits() {
 			e.out = appendOverflow(e.out)
@@ -264,7 +272,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 		}
 	}
 	start := len(e.out)
-	e.out = command.AppendInt(command.AppendArray(e.out, 1+len(j.ops)), oneIf(j.end > j.now))
+	e.out = command.AppendInt(command.AppendArray(e.out, 1+j.count()), oneIf(j.end > j.now))
 	for i := range j.ops {
 		op, c := &j.ops[i], &j.cells[i]
 		if op.Kind == command.KindSettle {
@@ -272,8 +280,13 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 		} else {
 			j.draws[i].settle(op, c)
 		}
-		e.report(op, c, verdict{})
 	}
+	clear(j.verdicts[:len(j.ops)])
+	if j.hasSpend {
+		j.spending.save()
+		j.spending.reckon()
+	}
+	e.reportChecks(&j.checks)
 	j.save(remembered{j.now.PlusMs(lifeMs), fingerprint, e.out[start:]})
 }
 

@@ -14,6 +14,7 @@ import (
 // jointOf makes a TH.HOLD or a TH.CLOSE of debits, takes and windows.
 func jointOf(kind command.Kind, name string, lifeMs int64, checks ...command.Command) command.Command {
 	j := command.Joint{Kind: kind, Name: []byte(name), LifeMs: lifeMs}
+	checks = withSourcesApart(checks)
 	c := j.AppendHead(nil, len(checks))
 	for _, check := range checks {
 		op, _ := check.Op()
@@ -103,7 +104,10 @@ func TestOpenHoldsAreRaisedAndClosedWhereNothingNewIsTaken(t *testing.T) {
 func TestFormat7TakesNoJointCommand(t *testing.T) {
 	m := NewMachine(Config{Chunks: 1})
 	m.SetFormat(format.Eight - 1)
-	for _, line := range []string{"hold r 9 window w 1 5 1000", "0#1/0 close r 9 debit b 1", "multi add b 1; close r 9 debit b 1"} {
+	for _, line := range []string{
+		"hold r 9 window w 1 5 1000", "0#1/0 close r 9 debit b 1", "multi add b 1; close r 9 debit b 1",
+		"plan get p", "plan set p 1 0 9", "spend 0 b", "once r 9 all spend 1 b", "del b books", "slide s 1 5 1000",
+	} {
 		if d := decide(m.NewAdmission(0, 1), m, parse(line), new(Allotment), epoch); d.Propose != nil || !bytes.Equal(d.Refusal, command.NeedsUpgrade) {
 			t.Errorf("%s: %+v", line, d)
 		}

@@ -29,6 +29,7 @@ type keyspace struct {
 	// Scratch space.
 	plan              plan
 	partKey, partHold table.Key
+	marked            markedKey
 	holdName          []byte
 	encoded           []byte
 }

@@ -35,7 +35,7 @@ func TestEveryOpAnswers(t *testing.T) {
 func TestEveryOpSaysWhatItWorksOn(t *testing.T) {
 	takeAnyValue := []command.Kind{
 		command.KindSet, command.KindSetNX, command.KindDel, command.KindExists, command.KindType,
-		command.KindTTL, command.KindPTTL, command.KindForget, command.KindInspect, command.KindWatch,
+		command.KindTTL, command.KindPTTL, command.KindForget, command.KindInspect, command.KindWatch, command.KindPlan,
 	}
 	for _, op := range clientOps(t) {
 		if (needs[op.Kind] == EntryNothing) != slices.Contains(takeAnyValue, op.Kind) {
@@ -46,7 +46,7 @@ func TestEveryOpSaysWhatItWorksOn(t *testing.T) {
 
 func TestTheWorldDrawsEveryOp(t *testing.T) {
 	drawn := map[command.Kind]bool{command.KindInspect: true} // not drawn, and tested in inspect_test.go
-	for seed := range uint64(5000) {
+	for seed := range worldSeeds(5000) {
 		for op := range newWorld(seed).command().Ops() {
 			drawn[op.Kind] = true
 		}

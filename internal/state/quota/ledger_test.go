@@ -48,7 +48,7 @@ func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 			t.Fatalf("the tenants have %+v, and the machine %+v", sum, want)
 		}
 	}
-	for seed := range uint64(100) {
+	for seed := range worldSeeds(100) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		m.SetTenants(everything)
 		for range 200 {

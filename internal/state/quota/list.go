@@ -2,23 +2,30 @@ package quota
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// List is Scan for live ids or open holds. Each item is a Reply: [id, ms left],
-// or [key, hold, amount, ms left]. The prefix applies in every database, and a key is as it is stored.
+// List is Scan for other records. Each item is a Reply: [id, ms left], [key, hold, amount, ms left], [plan], or for books
+// [key, [start, end, whether it is closed, used, allowance, balance, others] ...]. The prefix applies in every database, and a key is as it is stored.
 func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, items [][]byte) {
 	now := max(m.clock, stamp)
 	next = m.walk(l.Cursor, l.Count, func(space table.Space, name, b []byte) (listed bool) {
 		var item command.Reply
 		switch {
-		case space == spaceOnce && !l.Holds:
-			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) {
+		case space == spaceOnce && l.Of == command.Books:
+			item = m.listBooks(name, decodeRemembered(b), l.Prefix)
+		case space == spaceOnce && l.Of == command.Plans:
+			if plan, ok := command.PlanOf(name); ok && bytes.HasPrefix(plan, l.Prefix) {
+				item = command.AppendBulk(command.AppendArray(nil, 1), plan)
+			}
+		case space == spaceOnce && l.Of == command.IDs:
+			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) && !command.IsMarkedID(name) {
 				item = command.AppendInt(command.AppendBulk(command.AppendArray(nil, 2), name), ceilMs(ends-now))
 			}
-		case space == spaceHolds && l.Holds:
+		case space == spaceHolds && l.Of == command.Holds:
 			key, hold := splitHoldName(name)
 			if _, inDatabase := command.SplitKey(key); !bytes.HasPrefix(inDatabase, l.Prefix) {
 				break
@@ -34,4 +41,20 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 		return item != nil
 	})
 	return next, items
+}
+
+// listBooks goes by the agreed clock, before which no command can run any more.
+func (ks *keyspace) listBooks(id []byte, record remembered, prefix []byte) (item command.Reply) {
+	key, ok := command.BooksOf(id)
+	if _, inDatabase := command.SplitKey(key); !ok || record.deadline <= ks.clock || !bytes.HasPrefix(inDatabase, prefix) {
+		return nil
+	}
+	var b books
+	b.decode(record.contents(command.TypeBooks))
+	periods := slices.Collect(b.periods)
+	item = command.AppendBulk(command.AppendArray(nil, 1+len(periods)), key)
+	for _, p := range periods {
+		item = command.AppendInts(item, p.start, p.end, oneIf(command.Time(0).PlusMs(p.end) <= ks.clock), p.used(), p.allowance, p.balance, p.others)
+	}
+	return item
 }

@@ -21,8 +21,8 @@ func TestListedItemsAreLiveAndCanBeRemoved(t *testing.T) {
 	m := NewMachine(Config{Chunks: 2})
 	apply(m, parse("multi mset a:k 10, a:gone 10, b:k 10; reserve a:k open 3 50; reserve a:k over 1 5; reserve a:gone h 1 50; "+
 		"reserve b:k a:h 1 50; del a:gone; once a:live 50 incrby a:n 1; once a:over 5 get k; once b:live 50 get k"), epoch)
-	for holds, want := range map[bool]string{false: `["a:live" 40] 1`, true: `["a:k" "open" 3 40] [1 10]`} {
-		l := command.Listing{Holds: holds, Prefix: []byte("a:"), Count: 100}
+	for of, want := range map[command.Listed]string{command.IDs: `["a:live" 40] 1`, command.Holds: `["a:k" "open" 3 40] [1 10]`} {
+		l := command.Listing{Of: of, Prefix: []byte("a:"), Count: 100}
 		var got []string
 		next, items := m.List(l, at(10))
 		for _, item := range items {

@@ -10,7 +10,7 @@ import (
 // Laps come often, so the outlook is seldom out of date by chance.
 func TestALapLeavesNoGarbageWhateverItSkips(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(300) {
+	for seed := range worldSeeds(300) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range 300 {
 			e := w.event()

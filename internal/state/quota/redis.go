@@ -18,6 +18,10 @@ func (e *evaluator) executeRedis(op *command.Op, c *cell) {
 		e.get(c)
 		e.clear(c)
 	case command.KindDel:
+		if op.UsesBooks() {
+			e.deleteBooks(op.Key)
+			return
+		}
 		e.out = command.AppendInt(e.out, oneIf(c.exists()))
 		e.clear(c)
 	case command.KindExists:

@@ -83,7 +83,7 @@ func (r *busyReplica) restart() {
 func TestCleanupIsInvisible(t *testing.T) {
 	t.Parallel()
 	restarts := 0
-	for seed := range uint64(*seeds / 40) {
+	for seed := range worldSeeds(*seeds / 40) {
 		w := newWorld(seed)
 		still, busy := NewMachine(worldConfig), newBusyReplica(t, w)
 		for range 400 {
@@ -125,13 +125,15 @@ func TestCleanupIsInvisible(t *testing.T) {
 func size(chunks [][]byte) int64 { return int64(len(slices.Concat(chunks...))) }
 
 func TestSweepingReclaimsEverything(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range worldSeeds(100) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		empty := m.Footprint()
 		for range 200 {
 			w.event().applyTo(m)
 		}
-		apply(m, parse("mdel a b c d"), w.stamp())
+		for _, line := range []string{"mdel a b c d", "plan del a", "plan del b"} {
+			apply(m, parse(line), w.stamp())
+		}
 		m.Barrier(at(w.nowMs + 1<<62/int64(command.Millisecond)))
 		sweepAll(m)
 		if m.Sessions() != 0 || m.Keys() != 0 || m.Footprint() != empty {

@@ -87,6 +87,10 @@ func parse(line string) command.Command {
 			checks = append(checks, parse(check))
 		}
 		return jointOf(map[string]command.Kind{"hold": command.KindHold, "close": command.KindClose}[word], words[0], number(words[1]), checks...)
+	case "spend":
+		return parseSpend(rest).Append(nil)
+	case "plan":
+		return parsePlan(rest).Append(nil)
 	case "all":
 		return parseGroup(command.KindAll, "", strings.Split(rest, ", "))
 	case "multi":
@@ -110,7 +114,7 @@ func parseGroup(kind command.Kind, prefix string, lines []string) command.Comman
 
 var flagNames = map[string]command.Flags{
 	"force": command.FlagForce, "refund": command.FlagRefund, "nx": command.FlagNX, "xx": command.FlagXX, "get": command.FlagGet,
-	"keepttl": command.FlagKeepTTL, "gt": command.FlagGT, "lt": command.FlagLT, "at": command.FlagAt,
+	"keepttl": command.FlagKeepTTL, "gt": command.FlagGT, "lt": command.FlagLT, "at": command.FlagAt, "books": command.FlagBooks,
 }
 
 func parseOp(name string, words []string) command.Op {

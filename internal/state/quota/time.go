@@ -77,7 +77,7 @@ func usesTime(op *command.Op) bool {
 	switch op.Kind {
 	case command.KindAdd, command.KindDebit, command.KindIncrBy, command.KindSettle, command.KindSetNX, command.KindPersist,
 		command.KindGet, command.KindGetDel, command.KindDel, command.KindExists, command.KindType:
-		return false
+		return op.UsesBooks()
 	case command.KindSet:
 		return op.TTLMs != 0
 	}

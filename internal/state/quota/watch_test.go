@@ -32,7 +32,7 @@ func writesKeyA(e event, reply command.Reply) bool {
 func TestAVersionNeverComesBack(t *testing.T) {
 	t.Parallel()
 	kept, undone := 0, 0
-	for seed := range uint64(*seeds / 4) {
+	for seed := range worldSeeds(*seeds / 4) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range w.IntN(12) {
 			w.event().applyTo(m)
@@ -129,7 +129,7 @@ func TestAReaderOfABucketLeavesItsVersion(t *testing.T) {
 func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 	t.Parallel()
 	watchedKinds := map[EntryKind]int{}
-	for seed := range uint64(2500) {
+	for seed := range worldSeeds(2500) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
 		for range w.IntN(12) {
 			w.event().applyTo(m)
@@ -144,7 +144,9 @@ func TestNothingThatAReaderSendsChangesAVersion(t *testing.T) {
 		m.stamp = m.timeOfReads(ReadsOf(read), stamp) // the latest time that the reader can reach
 		m.table.Hash(&m.partKey, spaceKeys, []byte("a"))
 		// A key, a hold or a sliding window's count that ends by then counts as a write.
-		if m.fetch(&c, &m.partKey); !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
+		m.fetch(&c, &m.partKey)
+		c.now = max(c.now, c.last+removalStep) // the WATCH below takes that step
+		if !read.IsRead() || c.deadline() <= c.now+draftStep || m.meetsEndOfHold(&c) || m.meetsEndOfCount(&c) {
 			continue
 		}
 		watchedKinds[c.kind]++

@@ -33,7 +33,7 @@ func MaxChangeBytes(d *command.Decoded) int {
 func roughChangeBytes(p command.Parts) int {
 	bytes := 2*len(p[0].Bytes) + maxReplyBytes(p)
 	for op := range p.Ops {
-		bytes += 3*chunkBytes + keyEntryBytes + holdEntryBytes + onceEntryBytes + slidingChangeBytes(op)
+		bytes += 3*chunkBytes + keyEntryBytes + holdEntryBytes + onceEntryBytes + slidingChangeBytes(op) + booksChangeBytes(op)
 		if op.Kind == command.KindReserve && p[0].Kind == command.KindMulti { // a later part may drop its hold again
 			bytes += len(op.Key) + len(op.Hold) + holdEntryBytes
 		}
@@ -48,7 +48,7 @@ func itemizedChangeBytes(p command.Parts) (bytes int) {
 		case kind == command.KindOnce:
 			bytes += chunkBytes + int(onceGrowth(p.At(i)).SnapshotBytes)
 		case kind.IsOp():
-			bytes += chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(op)
+			bytes += chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(op) + booksChangeBytes(op)
 			if kind == command.KindReserve || kind == command.KindSettle { // its hold may be written, and removed
 				bytes += 2 * (chunkBytes + len(op.Key) + len(op.Hold) + holdEntryBytes)
 			}
@@ -60,7 +60,7 @@ func itemizedChangeBytes(p command.Parts) (bytes int) {
 // touchedBytes bounds the changes of a command's ops, apart from the records that they add.
 func touchedBytes(p command.Parts) (bytes int) {
 	for op := range p.Ops {
-		bytes += 3*chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(op)
+		bytes += 3*chunkBytes + len(op.Key) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(op) + booksChangeBytes(op)
 		if op.Kind == command.KindSettle || op.Kind == command.KindReserve { // either may have its hold removed
 			bytes += len(op.Key) + len(op.Hold) + holdEntryBytes
 		}

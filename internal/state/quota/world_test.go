@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -17,6 +18,7 @@ type world struct {
 	// pools makes most commands work on holds, which need several to get interesting.
 	pools    bool
 	joints   bool // likewise, for joint holds
+	spends   bool // and for plans
 	clients  [2]client
 	numbered []command.Command // sent before, and so liable to come again
 }
@@ -42,9 +44,23 @@ func (e event) applyTo(m *Machine) command.Reply {
 	return apply(m, e.command, e.stamp)
 }
 
+const firstSeedWithPlans = 1 << 32
+
+// worldSeeds yields so many seeds, and a third as many of worlds that have plans.
+func worldSeeds(count int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for seed := range uint64(count) {
+			if !yield(seed) || seed%3 == 0 && !yield(firstSeedWithPlans+seed) {
+				return
+			}
+		}
+	}
+}
+
 func newWorld(seed uint64) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0))}
 	w.keys, w.pools, w.joints = 1+w.IntN(4), w.IntN(3) == 0, w.IntN(5) == 0
+	w.spends = seed >= firstSeedWithPlans
 	for i := range w.clients {
 		w.clients[i].id = command.NewSessionID(epoch, w.Uint64())
 	}
@@ -109,6 +125,9 @@ func (w *world) valid(build func() command.Command) command.Command {
 }
 
 func (w *world) unnumbered() command.Command {
+	if w.spends && w.IntN(3) > 0 {
+		return w.underPlans()
+	}
 	if w.joints && w.IntN(3) > 0 {
 		return w.joint()
 	}

@@ -25,7 +25,7 @@ type Slot uint16
 const (
 	// Any is for a command without keys, which any one group can run.
 	Any Slot = Count + iota
-	// Every is for a command that each group must run, since it is about an id or a session, and those have no key.
+	// Every is for a command that each group must run, since it is about an id, a plan or a session, and those have no key.
 	Every
 	// Crossed is for a command that no group may run.
 	Crossed
@@ -122,7 +122,7 @@ func (s *Store) Of(cmd command.Command) Slot {
 		return s.OfKey(key)
 	}
 	r := cmd.Body()
-	if r.Kind() == command.KindForget || cmd.IsAcknowledgement() {
+	if r.Kind() == command.KindForget || r.Kind() == command.KindPlan || cmd.IsAcknowledgement() {
 		return Every
 	}
 	found := Any

@@ -22,13 +22,12 @@ func (c *Client) Scan(ctx context.Context, cursor uint64, count int) (next uint6
 	return c.ask(ctx, frame.Scan, nil, cursor, uint64(max(count, 1))).page()
 }
 
-// List is Scan for TH.ONCE ids or holds.
+// List is Scan for other records.
 func (c *Client) List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error) {
-	k := frame.ListIDs
-	if l.Holds {
-		k = frame.ListHolds
+	if l.Of > command.Holds && c.version < frame.FormatVersion {
+		return 0, nil, errors.New("plans and books need format 8: finish this cluster's upgrade from version 0.1")
 	}
-	return c.ask(ctx, k, l.Prefix, l.Cursor, uint64(max(l.Count, 1))).page()
+	return c.ask(ctx, frame.Listings[l.Of], l.Prefix, l.Cursor, uint64(max(l.Count, 1))).page()
 }
 
 func (b browsed) page() (next uint64, items [][]byte, err error) {

@@ -31,6 +31,7 @@ type Pong struct {
 	session.Pong
 	// Ownership is its group's, if its cluster is one. It is the same pointer for as long as that stays the same.
 	Ownership *slot.Ownership
+	version   uint64 // of the frames; only a hello has it
 }
 
 // RefusedError is a server's refusal of the handshake, such as a wrong password.
@@ -44,10 +45,11 @@ type Client struct {
 	// OnSlots, if set before Listen, is told when the ownership changes.
 	OnSlots func(*slot.Ownership)
 
-	user   string
-	conn   *poll.Conn
-	frames *frame.Reader
-	out    *frame.Outbox
+	user    string
+	version uint64
+	conn    *poll.Conn
+	frames  *frame.Reader
+	out     *frame.Outbox
 	// ownership is the last that the server has told of.
 	ownership *slot.Ownership
 	// ended is closed when Listen returns.
@@ -72,7 +74,7 @@ func Open(ctx context.Context, socket net.Conn, user, password string, self fram
 		return nil, Pong{}, err
 	}
 	conn.SetDeadline(time.Time{})
-	return &Client{user: user, ownership: pong.Ownership, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
+	return &Client{user: user, version: pong.version, ownership: pong.Ownership, conn: conn, frames: frame.NewReader(in), out: frame.NewOutbox(conn), ended: make(chan struct{}), questions: map[uint64]chan<- browsed{}}, pong, nil
 }
 
 func shakeHands(conn net.Conn, in *bufio.Reader, user, password string, self frame.Program) (_ Pong, err error) {
@@ -107,7 +109,9 @@ func readHello(frames *frame.Reader) (pong Pong, err error) {
 	if version < frame.OldestVersion {
 		return pong, &RefusedError{fmt.Sprintf("the server speaks only version %d, and this client needs %d: upgrade the server", version, frame.OldestVersion)}
 	}
-	return readPong(payload)
+	pong, err = readPong(payload)
+	pong.version = version
+	return pong, err
 }
 
 // askRESP sends a command that should be answered OK.

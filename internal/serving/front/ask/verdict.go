@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -25,6 +26,15 @@ func ReadVerdict(reply command.Reply) (Verdict, error) {
 		return Verdict{}, unexpected(reply)
 	}
 	return Verdict{fields[0] == 1, fields[1], fields[2], fields[3]}, nil
+}
+
+// ReadSpent decodes the reply to a SPEND.
+func ReadSpent(reply command.Reply) (command.Spent, error) {
+	s, ok := reply.Spent()
+	if !ok {
+		return s, cmp.Or(Failure(reply), unexpected(reply))
+	}
+	return s, nil
 }
 
 // ReadAll splits the reply to a TH.ALL into the replies of its checks.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
@@ -44,7 +45,7 @@ func (c *serverConn) browse(k frame.Kind) error {
 	if c.in.left > command.MaxKeyBytes {
 		return frame.ErrMalformed
 	}
-	l := command.Listing{Holds: k == frame.ListHolds, Prefix: bytes.Clone(prefix), Cursor: cursor}
+	l := command.Listing{Of: command.Listed(max(slices.Index(frame.Listings, k), 0)), Prefix: bytes.Clone(prefix), Cursor: cursor}
 	// The count is only a hint, so a small allowance gives short pages.
 	room := c.allowance.beginScan(int(min(max(count, 1), maxScanCount)) * scanKeyBytes)
 	if c.browsers.Add(1) > maxBrowsers || room < scanKeyBytes {
@@ -105,7 +106,11 @@ func (c *serverConn) look(k frame.Kind, l command.Listing) browsed {
 }
 
 func (c *serverConn) list(ctx context.Context, l command.Listing) browsed {
-	if err := c.user.AllowListing(l.Prefix); err != nil {
+	allow := c.user.AllowListing
+	if l.Of == command.Books {
+		allow = c.user.AllowBooks
+	}
+	if err := allow(l.Prefix); err != nil {
 		return browsed{err: err}
 	}
 	next, items, err := c.Browser.List(ctx, l)

@@ -226,7 +226,7 @@ func (c *serverConn) receive() error {
 			c.idlePings.Store(0)
 		}
 		return c.receiveFailures()
-	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds:
+	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds, frame.ListPlans, frame.ListBooks:
 		return c.browse(k)
 	case frame.LoadScript, frame.FindScript, frame.FlushScripts:
 		return c.tendScripts(k)

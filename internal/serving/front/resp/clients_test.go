@@ -47,6 +47,10 @@ const tour = `
 	TH.LIST IDS @i 0 COUNT 1000     → [[0-9]… […]]
 	TH.FORGET @id                   → 1
 	TH.PURGE HOLDS @b 0             → [[0-9]… 0]
+	TH.PLAN SET tour ALLOWANCE 9    → OK
+	TH.SPEND @use 4 PLAN tour THEN @b → [1 60 4 … 4 0]
+	TH.BOOKS @use 0 COUNT 1000      → [[0-9]… […]]
+	TH.TOP @use 1                   → [[…use … 4 4 0 0]]
 	CL.THROTTLE @c 15 30 60         → [0 16 15 -1 2]
 	GET @t                          → WRONGTYPE …
 	TH.DEBIT @b -1                  → ERR …

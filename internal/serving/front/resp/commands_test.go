@@ -254,7 +254,7 @@ var scripts = map[string]string{
 		TH.TAKE a 1 1 1 BURST 0   → -ERR the burst must be at least 1
 		TH.TAKE a 1 1 1 2         → -ERR syntax error
 		TH.RESERVE a h 1 0        → -ERR ttl_ms must be…
-		TH.ALL TAKE a 1 1 1 SET b → -ERR check 2 must start with DEBIT, TAKE, WINDOW, SLIDE or RESERVE, not 'SET'
+		TH.ALL TAKE a 1 1 1 SET b → -ERR check 2 must start with DEBIT, SPEND, TAKE, WINDOW, SLIDE or RESERVE, not 'SET'
 		TH.ALL WINDOW a 1         → -ERR syntax error
 		TH.ONCE id 1 PING         → -ERR 'ping' is not allowed inside 'th.once'
 		TH.ONCE id 1 TH.ONCE b 1 INCR a → -ERR 'th.once' is not allowed inside 'th.once'

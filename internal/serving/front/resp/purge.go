@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,11 +20,13 @@ const (
 	purgeCount = 256
 )
 
-// readListing reads "IDS|HOLDS prefix cursor [COUNT n] [STALE]", and checks the user's rights.
+var listedWords = []string{command.IDs: "IDS", command.Holds: "HOLDS", command.Plans: "PLANS", command.Books: "BOOKS"}
+
+// readListing reads "IDS|HOLDS|PLANS|BOOKS prefix cursor [COUNT n] [STALE]", and checks the user's rights.
 func readListing(r *request, args [][]byte) (l command.Listing, fenced bool, err error) {
 	t := syntax.Reader{Args: args}
-	l = command.Listing{Holds: t.Word("HOLDS"), Count: 10}
-	if !l.Holds && !t.Word("IDS") {
+	of := slices.IndexFunc(listedWords, t.Word)
+	if l = (command.Listing{Of: command.Listed(of), Count: 10}); of < 0 {
 		t.Fail(syntax.ErrSyntax)
 	}
 	l.Prefix = append(l.Prefix, t.Bytes()...)
@@ -74,7 +77,7 @@ func showPage(r *request, l command.Listing) error {
 	r.reply.text(strconv.FormatUint(next, 10))
 	r.reply.array(len(items))
 	for _, item := range items {
-		if l.Holds {
+		if l.Of == command.Holds || l.Of == command.Books {
 			item = withDatabaseLast(item)
 		}
 		r.reply.buf = appendReply(r.reply.buf, item, r.reply.resp3)
@@ -82,7 +85,7 @@ func showPage(r *request, l command.Listing) error {
 	return nil
 }
 
-// withDatabaseLast shows a listed hold's key as a client names it. Any database but the first follows as a fifth field.
+// withDatabaseLast shows the key of a listed hold or of books as a client names it. Any database but the first follows as a fifth field.
 func withDatabaseLast(hold command.Reply) command.Reply {
 	fields, rest, _ := hold.CutArray()
 	key, rest, _ := rest.Next()
@@ -143,7 +146,7 @@ func removeListed(r *request, l command.Listing, items [][]byte) (removed int64,
 		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType {
 			return 0, ask.Failure(reply)
 		}
-		if l.Holds {
+		if l.Of == command.Holds {
 			_, reply, _ = reply.CutArray()
 		}
 		found, _, _ := reply.CutInt()

@@ -78,6 +78,7 @@ var (
 	spending = []string{
 		"TH.DEBIT K 1", "TH.ADD K -1", "DECR K", "DECRBY K 1", "INCRBY K -1", "TH.RESERVE K h 1 1000", "TH.SETTLE K h 0",
 		"TH.TAKE K 0 1 1", "TH.WINDOW K 1 1 1", "TH.SLIDE K 1 1 1", "CL.THROTTLE K 1 1 1 -5", "TH.ALL DEBIT a:x 0 DEBIT K 1",
+		"TH.SPEND K 1 PLAN p", "TH.SPEND a:x 1 THEN K",
 		"TH.HOLD a:x 1 DEBIT K 1", "TH.HOLD K 1 DEBIT a:x 1", "TH.CLOSE a:x DEBIT K 1", "TH.CLOSE K DEBIT a:x 1",
 	}
 	managing = []string{

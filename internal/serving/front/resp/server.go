@@ -47,7 +47,8 @@ type Server struct {
 	// answering has the turns of answerAside. Those who browse wait for the backend
 	// in theirs, so they take Config.Browsing. CLIENT LIST and KILL take surveying.
 	// Those who load or look for a script wait for other processes, and take loading.
-	answering, surveying, loading *share.Turns
+	// TH.PLAN waits for the cluster, and takes planning. TH.TOP takes ranking.
+	answering, surveying, loading, planning, ranking *share.Turns
 
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool
@@ -83,6 +84,7 @@ func NewServer(config Config) *Server {
 	}
 	s.reserve = share.NewPool(int(ReserveBytes(s.limits.MaxBufferBytes)))
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
+	s.planning, s.ranking = share.NewTurns(16), share.NewTurns(1)
 	s.scripts, s.parsing = cmp.Or(config.Scripts, new(library.Library)), newParsingBudget()
 	s.entering = make(chan struct{}, enteringForEachThread*runtime.GOMAXPROCS(0))
 	s.closed, s.cancel = context.WithCancel(context.Background())

@@ -92,17 +92,21 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 	if len(args) != 1 || json.Unmarshal(args["checks"], &list) != nil {
 		return nil, nil, badRequest(`the body must hold only "checks", a list of objects`)
 	}
-	cmd = command.AppendGroup(nil, command.KindAll, len(list))
+	var all []command.Op
 	for _, args := range list {
 		check, known := takeOperation(args)
 		if !known {
-			return nil, nil, badRequest(`a check's "op" must be debit, take, window, slide or reserve`)
+			return nil, nil, badRequest(`a check's "op" must be debit, spend, take, window, slide or reserve`)
 		}
-		op, err := check.op(args)
+		ops, err := check.ops(args)
 		if err != nil {
 			return nil, nil, err
 		}
-		cmd, checks = op.Append(cmd), append(checks, check)
+		all, checks = append(all, ops...), append(checks, check)
+	}
+	cmd = command.AppendGroup(nil, command.KindAll, len(all))
+	for _, op := range all {
+		cmd = op.Append(cmd)
 	}
 	return cmd, checks, nil
 }
@@ -111,6 +115,9 @@ func readChecks(args arguments) (cmd command.Command, checks []operation, err er
 func takeOperation(args arguments) (check operation, known bool) {
 	name, _ := text("op", args["op"])
 	delete(args, "op")
+	if string(name) == "spend" {
+		return spendCheck, true
+	}
 	check, known = operations[string(name)]
 	return check, known
 }

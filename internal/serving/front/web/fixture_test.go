@@ -27,7 +27,8 @@ type fixture struct {
 
 func start(t *testing.T, users *auth.Users) *fixture {
 	now := func() time.Time { return time.Date(2027, 1, 1, 0, 0, 10, 0, time.UTC) }
-	return startWith(t, Config{Backend: submittest.New(submittest.Options{Now: now}), Users: users})
+	store := submittest.New(submittest.Options{Now: now})
+	return startWith(t, Config{Backend: store, Browser: store, Users: users})
 }
 
 func startWith(t *testing.T, config Config) *fixture {

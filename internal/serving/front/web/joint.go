@@ -63,17 +63,21 @@ func readJointChecks(j command.Joint, encoded json.RawMessage) (cmd command.Comm
 	if json.Unmarshal(encoded, &list) != nil {
 		return nil, nil, badRequest(`"checks" must be a list of objects`)
 	}
-	cmd = j.AppendHead(nil, len(list))
+	var all []command.Op
 	for i, args := range list {
 		check, _ := takeOperation(args)
-		if !check.kind.FitsInJoint() {
-			return nil, nil, badRequest(`check %d: "op" must be debit, take, window or slide`, i+1)
+		if !check.kind.FitsInJoint() && check.kind != command.KindSpend {
+			return nil, nil, badRequest(`check %d: "op" must be debit, spend, take, window or slide`, i+1)
 		}
-		op, err := check.op(args)
+		ops, err := check.ops(args)
 		if bad, ok := errors.AsType[*ask.Error](err); ok {
 			return nil, nil, badRequest("check %d: %s", i+1, bad.Text)
 		}
-		cmd, checks = j.AppendCheck(cmd, op), append(checks, check)
+		all, checks = append(all, ops...), append(checks, check)
+	}
+	cmd = j.AppendHead(nil, len(all))
+	for _, op := range all {
+		cmd = j.AppendCheck(cmd, op)
 	}
 	return cmd, checks, nil
 }

@@ -229,6 +229,113 @@ paths:
               schema: {$ref: "#/components/schemas/CloseReply"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/spend:
+    post:
+      operationId: spend
+      summary: Draw n from allowances and credits, in order
+      description: With n = 0 it only looks.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/IdempotencyTTL"
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Spend"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Spent"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plan:
+    post:
+      operationId: setPlan
+      summary: Make or replace a plan
+      description: Needs an admin of every key.
+      parameters:
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Plan"}
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getPlan
+      summary: Show a plan
+      description: Its defaults are filled in.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The plan, if there is one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FoundPlan"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deletePlan
+      summary: Delete a plan
+      description: Needs an admin of every key.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The command ran, and is durable on a majority.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Deletion"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/books:
+    get:
+      operationId: books
+      summary: List what keys under plans have used
+      description: Go on with each page's cursor until that is "0". A page may be empty, and no row comes twice.
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: at_ms, in: query, description: "A Unix time, which chooses each key's period. The default is all that are kept.", schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: count, in: query, description: About how many keys a page has., schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Books"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/top:
+    get:
+      operationId: top
+      summary: List the keys that have used the most
+      description: It reads through the whole store.
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: at_ms, in: query, description: "A Unix time, which chooses each key's period. The default is now.", schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: "n", in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 10}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: The rows, the most first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Books"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/set:
     post:
       operationId: set
@@ -489,6 +596,7 @@ components:
           items:
             oneOf:
               - $ref: "#/components/schemas/DebitCheck"
+              - $ref: "#/components/schemas/SpendCheck"
               - $ref: "#/components/schemas/TakeCheck"
               - $ref: "#/components/schemas/WindowCheck"
               - $ref: "#/components/schemas/ReserveCheck"
@@ -516,8 +624,95 @@ components:
       items:
         oneOf:
           - $ref: "#/components/schemas/DebitCheck"
+          - $ref: "#/components/schemas/SpendCheck"
           - $ref: "#/components/schemas/TakeCheck"
           - $ref: "#/components/schemas/WindowCheck"
+    Spend:
+      type: object
+      additionalProperties: false
+      required: [key, "n"]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        plan: {$ref: "#/components/schemas/PlanName"}
+        then: {$ref: "#/components/schemas/LaterSources"}
+        up_to: {type: boolean, description: "Take as much as there is, up to n."}
+    SpendCheck:
+      type: object
+      additionalProperties: false
+      required: [op, key, "n"]
+      properties:
+        op: {type: string, enum: [spend]}
+        key: {$ref: "#/components/schemas/Name"}
+        "n": {$ref: "#/components/schemas/Amount"}
+        plan: {$ref: "#/components/schemas/PlanName"}
+        then: {$ref: "#/components/schemas/LaterSources"}
+        up_to: {type: boolean, description: "Take as much as there is, up to n."}
+    PlanName: {type: string, minLength: 1, description: "In pro@tokyo, the plan pro follows the calendar of the plan tokyo."}
+    LaterSources:
+      type: array
+      description: The keys to draw on next, in order.
+      maxItems: 7
+      items:
+        type: object
+        additionalProperties: false
+        required: [key]
+        properties:
+          key: {$ref: "#/components/schemas/Name"}
+          plan: {$ref: "#/components/schemas/PlanName"}
+    Spent:
+      type: object
+      additionalProperties: false
+      required: [granted, available, amount, renews_after_ms, shares]
+      properties:
+        granted: {type: boolean}
+        available: {$ref: "#/components/schemas/Amount"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        renews_after_ms: {type: integer, format: int64, minimum: -1, description: -1 without a plan.}
+        shares: {type: array, description: Each key's part of the amount., items: {$ref: "#/components/schemas/Amount"}}
+    Plan:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string, minLength: 1, maxLength: 64}
+        allowance: {$ref: "#/components/schemas/Amount"}
+        every: {type: string, enum: [day, week, month, fixed], description: "The default is month, or with period_ms fixed."}
+        period_ms: {$ref: "#/components/schemas/Milliseconds"}
+        from: {type: integer, minimum: 1, maximum: 31, description: "The day of the month, or of the week from Monday."}
+        zone: {type: string, example: Europe/Stockholm}
+        overdraft: {$ref: "#/components/schemas/Amount"}
+        prefix: {type: string, description: What a key must start with to be spent under this plan.}
+        alerts: {type: array, maxItems: 8, description: Percentages of the allowance., items: {type: integer, minimum: 1, maximum: 100}}
+    FoundPlan:
+      type: object
+      additionalProperties: false
+      required: [found]
+      properties:
+        found: {type: boolean}
+        plan: {$ref: "#/components/schemas/Plan"}
+    Books:
+      type: object
+      additionalProperties: false
+      required: [rows]
+      properties:
+        cursor: {type: string}
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [key, start_ms, end_ms, closed, used, allowance, balance, others]
+            properties:
+              key: {type: string}
+              key_base64: {type: string, description: For a key that is not UTF-8.}
+              start_ms: {type: integer, format: int64}
+              end_ms: {type: integer, format: int64}
+              closed: {type: boolean, description: Whether the figures are final.}
+              used: {type: integer, format: int64, description: The sum of the next three.}
+              allowance: {$ref: "#/components/schemas/Amount"}
+              balance: {$ref: "#/components/schemas/Amount"}
+              others: {type: integer, format: int64, description: What the keys without a plan paid.}
     DebitCheck:
       type: object
       additionalProperties: false
@@ -640,6 +835,7 @@ components:
           items:
             oneOf:
               - $ref: "#/components/schemas/Balance"
+              - $ref: "#/components/schemas/Spent"
               - $ref: "#/components/schemas/Rate"
     CloseReply:
       type: object
@@ -652,6 +848,7 @@ components:
           items:
             oneOf:
               - $ref: "#/components/schemas/Balance"
+              - $ref: "#/components/schemas/Spent"
               - $ref: "#/components/schemas/Rate"
     Error:
       type: object

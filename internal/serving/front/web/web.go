@@ -7,6 +7,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -39,9 +40,13 @@ var openAPI []byte
 // Config describes the API. Without Users it asks for no credentials.
 type Config struct {
 	Backend submit.Backend
-	Users   *auth.Users
-	Audit   *audit.Log
-	Usage   *usage.Meter
+	// Browser is used after the Fence, if there is one, and in one of the turns of Browsing.
+	Browser  submit.Browser
+	Fence    submit.Fence
+	Browsing *share.Turns
+	Users    *auth.Users
+	Audit    *audit.Log
+	Usage    *usage.Meter
 	// Buffers pays for long replies until their clients have read them. Nil means no limit.
 	Buffers *share.Pool
 }
@@ -58,6 +63,7 @@ func New(config Config) http.Handler {
 	if config.Buffers == nil {
 		config.Buffers = share.NewPool(math.MaxInt32)
 	}
+	config.Browsing = cmp.Or(config.Browsing, share.NewTurns(1))
 	a := api{config, share.NewTurns(1)}
 	mux := http.NewServeMux()
 	for name := range operations {
@@ -66,6 +72,12 @@ func New(config Config) http.Handler {
 	mux.Handle("POST /v1/all", a.endpoint(a.all))
 	mux.Handle("POST /v1/hold", a.endpoint(a.joint(command.KindHold, "granted")))
 	mux.Handle("POST /v1/close", a.endpoint(a.joint(command.KindClose, "found")))
+	mux.Handle("POST /v1/spend", a.endpoint(a.spend))
+	mux.Handle("POST /v1/plan", a.endpoint(a.setPlan))
+	mux.Handle("GET /v1/plan", a.endpoint(a.getPlan))
+	mux.Handle("DELETE /v1/plan", a.endpoint(a.deletePlan))
+	mux.Handle("GET /v1/books", a.endpoint(a.books))
+	mux.Handle("GET /v1/top", a.endpoint(a.top))
 	mux.Handle("GET /v1/get", a.endpoint(a.get))
 	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
 	mux.HandleFunc(gatePath, a.gate)

@@ -51,6 +51,7 @@ func TestEveryEndpoint(t *testing.T) {
 	f.expect(`POST /v1/debit {"key":"w","n":1}`, 409, `"WRONGTYPE"`)
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":true}`)
 	f.expect(`POST /v1/delete {"key":"w"}`, 200, `{"found":false}`)
+	f.spendUnderAPlan()
 
 	for path := range f.spec.Paths.Map() {
 		if !f.used[path] {

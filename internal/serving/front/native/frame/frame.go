@@ -19,6 +19,8 @@
 //	count     id                           browsed   id, number of keys
 //	ids       as scan, then a prefix       browsed   as for scan, with quota.Machine.List's items
 //	holds     the same
+//	plans     the same, from version 4
+//	books     the same, from version 4
 //	load      id, an owner, a script       browsed   id, 0
 //	find      id, an owner, a hash         browsed   id, 0, a pack with the script or nothing
 //	flush     id                           browsed   id, 0
@@ -50,6 +52,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 // This release speaks the versions from OldestVersion to Version, at either end. Each connection
@@ -80,14 +83,17 @@ const (
 	ListIDs
 	ListHolds
 	CommandsFor
-	_ // two that are not in use
-	_
+	ListPlans
+	ListBooks
 	FlushScripts
 	LoadScript
 	FindScript
 	CommandsDated
 	Slots
 )
+
+// Listings has the frame that asks for each kind of record.
+var Listings = []Kind{command.IDs: ListIDs, command.Holds: ListHolds, command.Plans: ListPlans, command.Books: ListBooks}
 
 const (
 	// HeaderBytes come before each payload.

@@ -1,0 +1,57 @@
+package resp
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit/submittest"
+)
+
+func TestPlansAndBooks(t *testing.T) {
+	now := func() time.Time { return time.UnixMilli(1_800_000_000_400) }
+	_, addr := start(t, Config{Backend: submittest.New(submittest.Options{Now: now})})
+	dial(t, addr).play(`
+		TH.PLAN SET pro ALLOWANCE 10 EVERY 1000 → OK
+		TH.SPEND a:1 4 PLAN pro           → [1 6 4 600 4]
+		TH.PLAN SET pro ALLOWANCE 20 EVERY 1000 ALERT 80 → OK
+		TH.SPEND a:2 25 UPTO PLAN pro     → [1 0 20 600 20]
+		TH.SPEND b 9 PLAN pro             → [1 11 9 600 9]
+		TH.TOP a: 1                       → [["a:2" 1800000000000 1800000001000 0 20 20 0 0]]
+		TH.TOP a: 5 AT 1800000001000      → []
+		TH.LIST PLANS p 0 COUNT 100       → ["0" [["pro"]]]
+		TH.LIST IDS p 0 COUNT 100         → ["0" []]
+		TH.PURGE IDS p 0                  → ["0" 0]
+		FLUSHALL                          → OK
+		TH.BOOKS b 0                      → ["0" [["b" 1800000000000 1800000001000 0 9 9 0 0]]]
+		SELECT 1                          → OK
+		TH.BOOKS b 0                      → ["0" []]
+		TH.SPEND x 1 THEN b PLAN pro      → [1 19 1 600 0 1]
+		TH.PURGE BOOKS b 0                → ["0" 2]
+		TH.SPEND b 0 PLAN pro             → [1 20 0 600 0]
+		TH.PLAN SET pro ALLOWANCE         → -ERR ALLOWANCE is missing
+		TH.PLAN SET pro ALLOWANCE -1      → -ERR the allowance must not be negative
+		TH.PLAN SET pro EVERY YEAR        → -ERR EVERY takes DAY, WEEK, MONTH or milliseconds, not 'YEAR'
+		TH.PLAN SET pro EVERY WEEK FROM 8 → -ERR from must be a day of the week…
+		TH.PLAN SET pro ZONE Mars/Olympus → -ERR the zone "Mars/Olympus" is unknown…
+		TH.PLAN SET pro ZONE Local        → -ERR the zone "Local" is unknown…
+		TH.PLAN SET a@b                   → -ERR a plan's name must be…
+		TH.PLAN GET pro                   → ["name" "pro" "allowance" 20 "every" "fixed" "period_ms" 1000 "overdraft" 0 "prefix" "" "alerts" [80]]
+		TH.TOP a: 0                       → -ERR n must be 1 to 1000
+		TH.PLAN DEL pro                   → 1`)
+}
+
+func TestOnlyAnAdminOfEveryKeyChangesAPlan(t *testing.T) {
+	g := startGuarded(t, Config{})
+	for _, name := range []string{"viewer", "gateway"} {
+		g.login(name).play(`
+			TH.PLAN SET a:plan ALLOWANCE 9     → -NOPERM…needs an admin of every key
+			TH.PLAN SET usage:plan ALLOWANCE 9 → -NOPERM…needs an admin of every key
+			TH.PLAN DEL a:plan                 → -NOPERM…needs an admin of every key
+			TH.PURGE BOOKS a: 0                → -NOPERM…
+			TH.BOOKS b: 0                      → -NOPERM…
+			TH.TOP a: 1                        → []`)
+	}
+	w := g.login("default")
+	w.send("TH.FORGET kb\xff\x00tally", "TH.ONCE prop\xff\x00tally 1 GET k")
+	w.expect("-ERR an id may not end in…", "-ERR an id may not end in…")
+}

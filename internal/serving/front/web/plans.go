@@ -1,0 +1,206 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+	"github.com/tallyhouse/tallyhouse/internal/serving/books"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+func (a api) setPlan(r *http.Request, user *auth.User) (any, error) {
+	var op command.Op
+	err := a.decode(r, user, func(args arguments) (err error) {
+		op, err = readPlan(args)
+		return err
+	})
+	if err == nil {
+		_, err = a.changePlan(r, user, "set", op)
+	}
+	return object{}, err
+}
+
+func readPlan(args arguments) (command.Op, error) {
+	f, hasFrom := fields{args: args}, args["from"] != nil
+	f.require("name")
+	p := command.Plan{Allowance: f.integer("allowance"), Overdraft: f.integer("overdraft"), Prefix: f.text("prefix")}
+	if args["period_ms"] != nil {
+		p.Unit, p.LengthMs = command.Fixed, f.integer("period_ms")
+	}
+	if every := f.text("every"); every != nil {
+		var known bool
+		if p.Unit, known = command.UnitNamed(string(every)); !known {
+			f.fail(badRequest(`"every" must be day, week, month, or fixed with "period_ms"`))
+		}
+	}
+	if p.From = f.integer("from"); hasFrom && p.From == 0 {
+		f.fail(badRequest(`"from" must be at least 1`))
+	}
+	var err error
+	if zone := f.text("zone"); zone != nil {
+		p.Zone, err = ask.Zone(string(zone))
+	}
+	for _, percent := range optional[[]int64](&f, "alerts", "a list of percentages") {
+		err = cmp.Or(err, p.AddAlert(percent))
+	}
+	if err != nil {
+		f.fail(badRequest("%v", err))
+	}
+	return command.SetPlan(f.text("name"), &p), f.end()
+}
+
+func (a api) changePlan(r *http.Request, user *auth.User, verb string, op command.Op) (command.Reply, error) {
+	if cmd := op.Append(nil); ask.Vet(user, cmd) == nil {
+		a.Audit.Admin(audit.OverHTTP(r.RemoteAddr, user.Name()), "th.plan", verb+" "+string(op.Key))
+	}
+	return a.run(r, user, op.Append(nil))
+}
+
+func (a api) deletePlan(r *http.Request, user *auth.User) (any, error) {
+	reply, err := a.changePlan(r, user, "del", command.DeletePlan([]byte(r.URL.Query().Get("name"))))
+	if err != nil {
+		return nil, err
+	}
+	return renderDeletion(reply)
+}
+
+func (a api) getPlan(r *http.Request, user *auth.User) (any, error) {
+	reply, err := a.run(r, user, command.GetPlan([]byte(r.URL.Query().Get("name"))).Append(nil))
+	plan := object{}
+	for name, value := range reply.Fields() {
+		switch v, _, _ := value.Next(); v.Type {
+		case command.TypeBulk:
+			plan[name] = string(v.Bytes)
+		case command.TypeArray:
+			plan[name], _ = value.Ints([]int64{})
+		default:
+			plan[name] = v.Int
+		}
+	}
+	if len(plan) == 0 {
+		return object{"found": false}, err
+	}
+	return object{"found": true, "plan": plan}, err
+}
+
+func (a api) books(r *http.Request, user *auth.User) (any, error) {
+	cursor, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("cursor"), "0"), 10, 64)
+	if err != nil {
+		return nil, badRequest(`"cursor" must be 0, or what the last page gave`)
+	}
+	q, err := a.readQuery(r, user, books.EveryPeriod, 1)
+	if err != nil {
+		return nil, err
+	}
+	next, rows, err := q.Page(cursor)
+	return object{"cursor": strconv.FormatUint(next, 10), "rows": showRows(rows)}, cmp.Or(err, payForRows(r, rows))
+}
+
+func (a api) top(r *http.Request, user *auth.User) (any, error) {
+	n, err := natural(r.URL.Query(), "n", 10)
+	if err != nil {
+		return nil, err
+	}
+	q, err := a.readQuery(r, user, a.Browser.Now().UnixMilli(), n)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := q.Top(int(n))
+	return object{"rows": showRows(rows)}, cmp.Or(err, payForRows(r, rows))
+}
+
+// natural reads a parameter that must not be negative.
+func natural(query url.Values, name string, otherwise int64) (int64, error) {
+	if !query.Has(name) {
+		return otherwise, nil
+	}
+	n, err := integer(name, query.Get(name))
+	if n < 0 {
+		return 0, badRequest("%q must not be negative", name)
+	}
+	return n, err
+}
+
+func (a api) readQuery(r *http.Request, user *auth.User, defaultAtMs, top int64) (books.Query, error) {
+	query := r.URL.Query()
+	atMs, badTime := natural(query, "at_ms", defaultAtMs)
+	count, badCount := natural(query, "count", books.PageKeys)
+	q := books.Query{Prefix: []byte(query.Get("prefix")), AtMs: atMs, Count: int(min(count, books.PageKeys))}
+	q.List = func(l command.Listing) (uint64, [][]byte, error) {
+		next, items, err := a.list(r.Context(), user, l)
+		return next, items, cannotList(err)
+	}
+	if err := cmp.Or(badTime, badCount); err != nil {
+		return q, err
+	}
+	if err := q.Check(top); err != nil {
+		return q, badRequest("%v", err)
+	}
+	if denied, ok := errors.AsType[*auth.Denied](user.AllowBooks(q.Prefix)); ok {
+		return q, a.audited(r, user, &ask.Error{Code: denied.Code, Text: denied.Reason})
+	}
+	return q, nil
+}
+
+func (a api) list(ctx context.Context, user *auth.User, l command.Listing) (next uint64, items [][]byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.RESPBrowse)
+	defer cancel()
+	if a.Fence != nil && l.Cursor == 0 {
+		if err := a.Fence(ctx); err != nil {
+			return 0, nil, err
+		}
+	}
+	if !a.Browsing.Take(user.Name(), ctx.Done()) {
+		return 0, nil, ctx.Err()
+	}
+	defer a.Browsing.Release()
+	return a.Browser.List(ctx, l)
+}
+
+func cannotList(err error) error {
+	if err == nil {
+		return nil
+	}
+	if reason, denied := strings.CutPrefix(err.Error(), command.CodeNoPerm.String()+" "); denied { // to the edge's own user
+		return &ask.Error{Code: command.CodeNoPerm, Text: reason}
+	}
+	return &ask.Error{Code: command.CodeTryAgain, Text: "cannot read the books now: " + err.Error()}
+}
+
+func payForRows(r *http.Request, rows []books.Row) error {
+	const figuresBytes = 32
+	bytes := 0
+	for _, row := range rows {
+		bytes += len(row.Key) + figuresBytes
+	}
+	if !r.Context().Value(roomKey{}).(*replyRoom).take(replyGrowth * bytes) {
+		return ask.Failure(noRoomForReply)
+	}
+	return nil
+}
+
+// shownRow also has a key that JSON cannot spell, and the encoder would make one with others.
+type shownRow struct {
+	books.Row
+	KeyBase64 []byte `json:"key_base64,omitempty"`
+}
+
+func showRows(rows []books.Row) []shownRow {
+	shown := make([]shownRow, len(rows))
+	for i, row := range rows {
+		if shown[i].Row = row; !utf8.ValidString(row.Key) {
+			shown[i].Key, shown[i].KeyBase64 = "", []byte(row.Key)
+		}
+	}
+	return shown
+}

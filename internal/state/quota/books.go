@@ -1,0 +1,193 @@
+package quota
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// A key that is spent under a plan has books: what it has used in its latest periods. They are a record among the
+// ids, and only commands on the key touch them. The counter itself knows nothing of them, so no top-up, expiry
+// or deletion of it can cancel an allowance or lose what was used.
+//
+// Nothing is entered while it is only held, and a close is entered in the period in which it runs. So a
+// period's figures only rise, and are final once the agreed clock has passed its end.
+
+// keptPeriods is how many later periods must end before one is forgotten.
+const keptPeriods = 3
+
+// period is what a key has used in one, by who paid. Its times are Unix milliseconds.
+type period struct {
+	start, end int64
+	// others were the SPEND's keys without a plan.
+	allowance, balance, others int64
+}
+
+func (p *period) used() int64 { return sumOrMost(sumOrMost(p.allowance, p.balance), p.others) }
+
+// sumOrMost adds two amounts that are not negative.
+func sumOrMost(a, b int64) int64 { return a + min(b, math.MaxInt64-a) }
+
+func (p *period) append(dst []byte) []byte {
+	for _, n := range [...]int64{p.start, p.end - p.start, p.allowance, p.balance, p.others} {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+func (p *period) decode(r *command.Reader) {
+	p.start = int64(r.Uvarint())
+	p.end, p.allowance, p.balance, p.others = p.start+int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+}
+
+// books are the contents of that record.
+type books struct {
+	open period // the latest, which may have ended
+	// carried counts against the open period's allowance, though an earlier one used it. See turnTo.
+	carried int64
+	// closed are the periods before it in which anything was used, encoded, the latest first.
+	closed []byte
+}
+
+const maxBooksBytes = markedHeadBytes + 9 + (1+keptPeriods)*(2*7+3*9)
+
+// decode takes no bytes as empty books. It copies what it keeps.
+func (b *books) decode(contents []byte) {
+	r := command.NewReader(contents)
+	b.carried = int64(r.Uvarint())
+	b.open.decode(&r)
+	b.closed = append(b.closed[:0], r.Rest()...)
+}
+
+func (b *books) append(dst []byte) []byte {
+	return append(b.open.append(binary.AppendUvarint(dst, uint64(b.carried))), b.closed...)
+}
+
+// periods yields those in which anything was used, the latest first.
+func (b *books) periods(yield func(period) bool) {
+	more := b.open.used() == 0 || yield(b.open)
+	for r := command.NewReader(b.closed); more && !r.Done(); {
+		var p period
+		p.decode(&r)
+		more = yield(p)
+	}
+}
+
+// drawn is how much of the open period's allowance is gone.
+func (b *books) drawn() int64 { return sumOrMost(b.carried, b.open.allowance) }
+
+// turnTo opens the calendar's period that has a time.
+//
+// A period runs to the end with which it began. If the calendar has changed meanwhile, a short one leads up to the new
+// calendar's next. It brings no fresh allowance, or a spender could get one each day by naming one calendar after another.
+func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
+	var next period
+	next.start, next.end = calendar.Period(nowMs)
+	if b.carried = b.drawn(); next.start < b.open.end && b.open.end <= nowMs {
+		next.start = b.open.end
+	} else {
+		b.carried = 0
+	}
+	closed, count := make([]byte, 0, maxBooksBytes), 0
+	for p := range b.periods {
+		if count++; count <= keptPeriods {
+			closed = p.append(closed)
+		}
+	}
+	b.open, b.closed = next, append(b.closed[:0], closed...)
+}
+
+// account is a key's books while a command works on them.
+type account struct {
+	books
+	record markedKey
+	// found is the record's deadline, or zero if there is none. kept is the one that it will get.
+	found, kept command.Time
+	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
+	allowance, drawnBefore int64
+	alerts                 []byte
+	// turned means that the command opened a period.
+	loaded, turned, changed bool
+	encoded                 []byte
+}
+
+// load reads the books, whose record has been named, and brings them to the cell's time.
+func (a *account) load(ks *keyspace, c *cell, p *command.Plan) {
+	record := decodeRemembered(ks.table.Get(&a.record.Key))
+	if record.deadline <= c.now {
+		record = remembered{}
+	}
+	a.decode(record.contents(command.TypeBooks))
+	a.found, a.kept, a.loaded = record.deadline, record.deadline, true
+	// Only a restore that puts the time back can make it earlier than the open period.
+	now := c.nowMs()
+	if a.turned = now >= a.open.end || now < a.open.start; a.turned {
+		a.turnTo(&p.Calendar, now)
+		a.kept = max(a.found, command.Time(0).PlusMs(a.open.end+keptPeriods*p.LongestMs()))
+		a.changed = a.found != 0
+	}
+	a.allowance, a.drawnBefore, a.alerts = p.Allowance, a.drawn(), append(a.alerts[:0], p.Alerts...)
+}
+
+// enter adds to one of the open period's figures.
+func (a *account) enter(figure *int64, n int64) {
+	*figure, a.changed = sumOrMost(*figure, n), a.changed || n > 0
+}
+
+// save writes books that have changed.
+func (a *account) save(rec *recorder, c *cell) {
+	if a.turned {
+		c.change() // even a missing key then remembers the time, so no later command falls in the period before
+	}
+	contents := a.append(a.encoded[:0])
+	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
+	record := remembered{deadline: a.kept, reply: a.encoded[len(contents):]}
+	rec.putRemembered(&a.record.Key, record)
+	rec.changedOnce(&a.record.Key, record)
+}
+
+// deleteBooks runs a KindDel with FlagBooks.
+func (e *evaluator) deleteBooks(key []byte) { e.forget(e.marked.nameBooks(e.table, key)) }
+
+// booksFootprint bounds the record of the books that an op uses.
+func booksFootprint(op *command.Op) Footprint {
+	return named(onceMemoryBytes, onceEntryBytes, len(op.Key)+command.MarkBytes+maxBooksBytes)
+}
+
+func booksChangeBytes(op *command.Op) int {
+	if !op.UsesBooks() {
+		return 0
+	}
+	return chunkBytes + onceEntryBytes + len(op.Key) + command.MarkBytes + maxBooksBytes
+}
+
+// findSource completes what a Finding says of a source, given that of its counter and hold.
+//
+// A full store must go on serving its customers, though their promotions have expired and their allowances need no
+// counter. So a missing key is small growth: only a debt or a hold makes it, or for a moment the start of a period.
+func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most need) found {
+	if op.Kind != command.KindReserve {
+		f.need = min(f.need, needSmallGrowth)
+	}
+	if f.need = ks.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {
+		return f
+	}
+	record, ofBooks := ks.marked.nameBooks(ks.table, op.Key), needNew
+	f.paidBytes = max(f.paidBytes-int32(booksFootprint(op).MemoryBytes), 0)
+	if b := ks.table.Get(record); decodeRemembered(b).deadline > ks.clock {
+		ofBooks = needSmallGrowth
+		f.paidBytes += int32(recordFootprint(spaceOnce, len(record.Name), len(b)).MemoryBytes)
+	}
+	f.need = max(f.need, ks.orCrowded(min(most, ofBooks), record, op.Key, rememberedBytes+maxBooksBytes))
+	return f
+}
+
+// appendAccountReads appends the books and the plans that an op uses.
+func appendAccountReads(reads Reads, op *command.Op) Reads {
+	for name := range op.Plans {
+		reads = append(reads, command.Op{Kind: command.KindExpectID, Key: command.AppendPlanID(nil, name)})
+	}
+	return append(reads, command.Op{Kind: command.KindExpectID, Key: command.AppendBooksID(nil, op.Key)})
+}
