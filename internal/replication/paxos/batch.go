@@ -55,6 +55,7 @@ type Batch struct {
 	sum     uint32
 	spans   []span
 	uses    []use
+	numbers numberUses
 }
 
 // span locates a command in Batch.encoded.
@@ -180,5 +181,6 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 		d.keys.endCommand(first)
 	}
 	b.uses = slices.Clone(d.keys.uses)
+	b.numbers = numberUses{slices.Clone(d.keys.numbers.runs), slices.Clone(d.keys.numbers.uses)}
 	return b
 }

@@ -21,19 +21,29 @@ const (
 	Add
 	// Write commutes with nothing.
 	Write
+	modes
 )
 
 // Keys gathers the keys that the commands of one batch use.
 type Keys struct {
 	hash *keyed.Universal
 	uses []use
+	// commands counts those that are complete.
+	commands int
+
+	numbers numberUses
+	// series is the last that was used, and seriesBlock the block of its number zero.
+	series      []byte
+	seriesBlock blockID
 }
 
 // NewKeys is for a Node with the given HashKey.
 func NewKeys(hashKey keyed.Key) *Keys { return &Keys{hash: hashKey.Universal()} }
 
 // Reset forgets the uses so far.
-func (k *Keys) Reset() { k.uses = k.uses[:0] }
+func (k *Keys) Reset() {
+	k.uses, k.commands, k.numbers = k.uses[:0], 0, numberUses{k.numbers.runs[:0], k.numbers.uses[:0]}
+}
 
 // Use says that the command uses a key.
 func (k *Keys) Use(key []byte, mode Mode) {
@@ -46,6 +56,7 @@ func (k *Keys) endCommand(first int) {
 		k.uses = append(k.uses, use(Read))
 	}
 	k.uses[len(k.uses)-1] |= useLast
+	k.commands++
 }
 
 // use is one use of one key by a command: 29 bits of the key's hash, whether it is the

@@ -6,6 +6,7 @@ package paxos
 type pendingSet struct {
 	cells    []cell
 	used     int
+	numbers  pendingNumbers
 	barriers int
 	// mostKeys is the most that it had to hold in the last few batches, which number batches.
 	mostKeys, batches int
@@ -57,7 +58,7 @@ func (p *pendingSet) admit(b *Batch) (clean Bits) {
 			command, collided = command+1, false
 		}
 	}
-	if p.barriers > 0 {
+	if clean = clean.without(p.numbers.admit(b.numbers)); p.barriers > 0 {
 		return Bits{}
 	}
 	return clean
@@ -68,6 +69,7 @@ func (p *pendingSet) release(b *Batch) {
 	if b.barrier() {
 		p.barriers--
 	}
+	p.numbers.release(b.numbers)
 	p.fetch(b.uses)
 	for _, u := range b.uses {
 		i := p.find(u.key())

@@ -10,8 +10,8 @@ import (
 
 // quotaCommands tells the protocol which of the store's commands conflict. It is for one goroutine.
 type quotaCommands struct {
-	decoded      command.Decoded
-	slot, planID []byte
+	decoded command.Decoded
+	planID  []byte
 }
 
 var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos.Add, command.ModeWrite: paxos.Write}
@@ -37,12 +37,12 @@ func (q *quotaCommands) useKeys(d *command.Decoded, keys *paxos.Keys) {
 			}
 		}
 	}
-	if slot := d.Slot(); slot != nil {
-		keys.Use(slot, paxos.Write)
+	n := &d.Numbering
+	if d.HasSlot() {
+		keys.UseNumber(n.Session[:], n.Number, paxos.Write)
 	}
 	for distance := range d.Predecessors.Distances {
-		q.slot = command.AppendSlot(q.slot[:0], d.Numbering.Session, d.Numbering.Number-distance)
-		keys.Use(q.slot, paxos.Read)
+		keys.UseNumber(n.Session[:], n.Number-distance, paxos.Read)
 	}
 }
 

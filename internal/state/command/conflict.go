@@ -138,15 +138,17 @@ func endsInZero(debit []byte) bool { return debit[len(debit)-1] == 0 }
 //
 // Commands with one slot conflict, whatever their keys. A session tells them apart by a
 // hash, and if two hashes were equal, each replica would run the one that it met first.
-func (c Command) Slot() []byte { return c.slot(c.Mode()) }
-
-func (c Command) slot(mode Mode) []byte {
-	if c.Kind() != KindNumbered || mode == ModeRead && !c.IsChained() {
+func (c Command) Slot() []byte {
+	if !c.hasSlot(c.Mode()) {
 		return nil
 	}
 	const numberAt = 1 + len(SessionID{})
 	_, size := binary.Uvarint(c[numberAt:])
 	return c[1 : numberAt+size]
+}
+
+func (c Command) hasSlot(mode Mode) bool {
+	return c.Kind() == KindNumbered && (mode != ModeRead || c.IsChained())
 }
 
 // Conflicts reports whether the order of two commands can matter.

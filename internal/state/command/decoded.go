@@ -123,5 +123,5 @@ func (d *Decoded) Kind() Kind { return d.Parts[0].Kind }
 // Body is the command without its number.
 func (d *Decoded) Body() Command { return d.Parts[0].Bytes }
 
-// Slot is [Command.Slot].
-func (d *Decoded) Slot() []byte { return d.Command.slot(d.Mode) }
+// HasSlot reports whether the command has a [Command.Slot].
+func (d *Decoded) HasSlot() bool { return d.Command.hasSlot(d.Mode) }

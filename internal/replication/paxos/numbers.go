@@ -1,0 +1,154 @@
+package paxos
+
+import "bytes"
+
+// Most commands use a number of their sender's, so that two copies conflict. A sender counts upwards,
+// and the numbers of a batch lie together. So they are kept as bits, and 64 of them are hashed and found as one.
+
+// blockID names 64 neighbouring numbers of one series. Two with the same id look like a conflict, as keys do.
+type blockID uint64
+
+// run is the numbers that a batch uses in one block. A batch may have several for the same.
+type run struct {
+	block   blockID
+	numbers [modes]uint64
+}
+
+// numberUse is one use of one number by a command.
+type numberUse struct {
+	run          uint32
+	command, bit uint8
+	mode         Mode
+}
+
+// numberUses are those of one batch, in the order of its commands.
+type numberUses struct {
+	runs []run
+	uses []numberUse
+}
+
+// UseNumber is Use for a key that is one of a numbered series. It conflicts with no key that is given to Use.
+func (k *Keys) UseNumber(series []byte, number uint64, mode Mode) {
+	if k.series == nil || !bytes.Equal(series, k.series) {
+		k.series, k.seriesBlock = append(k.series[:0], series...), blockID(k.hash.Sum(series))<<32
+	}
+	n, bit := &k.numbers, uint8(number%64)
+	at := n.runOf(k.seriesBlock + blockID(number/64))
+	n.runs[at].numbers[mode] |= 1 << bit
+	n.uses = append(n.uses, numberUse{uint32(at), uint8(k.commands), bit, mode})
+}
+
+func (n *numberUses) runOf(id blockID) int {
+	const recent = 8
+	for at := len(n.runs) - 1; at >= max(0, len(n.runs)-recent); at-- {
+		if n.runs[at].block == id {
+			return at
+		}
+	}
+	n.runs = append(n.runs, run{block: id})
+	return len(n.runs) - 1
+}
+
+// pendingNumbers is the part of a pendingSet that holds numbers.
+type pendingNumbers struct {
+	blocks map[blockID]*block
+	spare  []*block
+	ofRuns []*block // scratch
+}
+
+// block counts the runs that use each of its numbers, by mode. used has those for which that is not zero.
+type block struct {
+	used   [modes]uint64
+	counts [modes]bitCounts
+}
+
+// against returns the numbers whose use in a mode would conflict.
+func (b *block) against(mode Mode) uint64 {
+	switch mode {
+	case Read:
+		return b.used[Add] | b.used[Write]
+	case Add:
+		return b.used[Read] | b.used[Write]
+	}
+	return b.used[Read] | b.used[Add] | b.used[Write]
+}
+
+// admit adds a batch's numbers, and returns its commands that conflict over one.
+func (p *pendingNumbers) admit(n numberUses) (collided Bits) {
+	for _, r := range n.runs {
+		b := p.open(r.block)
+		for mode, numbers := range r.numbers {
+			b.counts[mode].add(numbers)
+		}
+		p.ofRuns = append(p.ofRuns, b)
+	}
+	for _, u := range n.uses {
+		b := p.ofRuns[u.run]
+		collided[u.command/64] |= b.against(u.mode) >> u.bit & 1 << (u.command % 64)
+		b.used[u.mode] |= 1 << u.bit
+	}
+	p.ofRuns = emptied(p.ofRuns)
+	return collided
+}
+
+func (p *pendingNumbers) open(id blockID) *block {
+	b := p.blocks[id]
+	if b != nil {
+		return b
+	}
+	if last := len(p.spare) - 1; last >= 0 {
+		b, p.spare = p.spare[last], p.spare[:last]
+	} else {
+		b = new(block)
+	}
+	if p.blocks == nil {
+		p.blocks = map[blockID]*block{}
+	}
+	p.blocks[id] = b
+	return b
+}
+
+// release removes numbers that were admitted.
+func (p *pendingNumbers) release(n numberUses) {
+	for _, r := range n.runs {
+		b := p.blocks[r.block]
+		for mode, numbers := range r.numbers {
+			b.used[mode] = b.counts[mode].subtract(numbers)
+		}
+		if b.used == [modes]uint64{} {
+			p.close(r.block, b)
+		}
+	}
+}
+
+// close keeps a block for reuse. A map never shrinks, so that goes once a burst has passed.
+func (p *pendingNumbers) close(id blockID, b *block) {
+	const mostSpare = 2048
+	if delete(p.blocks, id); len(p.spare) < mostSpare {
+		p.spare = append(p.spare, b)
+	} else if len(p.blocks) == 0 {
+		p.blocks = nil
+	}
+}
+
+// bitCounts is 64 counts side by side. Element k has bit k of each.
+type bitCounts []uint64
+
+// add counts one more for each bit that is set.
+func (c *bitCounts) add(carry uint64) {
+	for k := 0; carry != 0; k++ {
+		if k == len(*c) {
+			*c = append(*c, 0)
+		}
+		(*c)[k], carry = (*c)[k]^carry, (*c)[k]&carry
+	}
+}
+
+// subtract undoes an add, and returns the bits whose counts are still above zero.
+func (c bitCounts) subtract(borrow uint64) (left uint64) {
+	for k := range c {
+		c[k], borrow = c[k]^borrow, borrow&^c[k]
+		left |= c[k]
+	}
+	return left
+}
