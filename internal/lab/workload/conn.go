@@ -58,9 +58,13 @@ func (w *worker) newConn(g *gateway) *conn {
 	return c
 }
 
+const usualRequestBytes = 256
+
+// addGateway makes room for a first request, so that the start of a run allocates nothing.
 func (w *worker) addGateway(home int, a arrival) {
 	a.gateway = &gateway{home: home}
 	a.gateway.conn = w.newConn(a.gateway)
+	a.gateway.conn.out, a.gateway.conn.flights.ring = make([]byte, 0, usualRequestBytes), make([]flight, 1)
 	w.gateways = append(w.gateways, a.gateway)
 	w.welcome(a)
 }

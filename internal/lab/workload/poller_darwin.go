@@ -44,3 +44,5 @@ func (p *poller) wait(ready []int, timeout time.Duration) []int {
 	}
 	return ready
 }
+
+func doze(d time.Duration) { time.Sleep(d) }

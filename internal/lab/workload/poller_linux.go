@@ -44,3 +44,10 @@ func (p *poller) wait(ready []int, timeout time.Duration) []int {
 	}
 	return ready
 }
+
+// doze is not ended by a reply, so no server on this machine has to wake the thread.
+func doze(d time.Duration) {
+	if spec := unix.NsecToTimespec(int64(d)); d > 0 {
+		unix.Nanosleep(&spec, nil)
+	}
+}

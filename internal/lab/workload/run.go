@@ -40,6 +40,8 @@ type Config struct {
 	Threads int
 	// Tick, if set, gathers the requests of so long into one write. Their wait counts.
 	Tick time.Duration
+	// Rounds has replies read only once in a Tick too. Their wait counts.
+	Rounds bool
 
 	// Timeout is how long a connection may owe a reply before it is dropped. Zero means 10 s.
 	Timeout time.Duration
@@ -135,6 +137,8 @@ func newRun(c Config) (*run, error) {
 	switch {
 	case len(c.Addresses) == 0:
 		return nil, errors.New("there is no address to send to")
+	case c.Rounds && (c.Tick <= 0 || c.Depth > 0):
+		return nil, errors.New("rounds need a tick, and an open loop")
 	case c.Generator < 0 || c.Generator >= c.Generators:
 		return nil, fmt.Errorf("there is no generator %d of %d; they count from 0", c.Generator, c.Generators)
 	case c.Generators > 1 && c.RunID == "" && !c.Echo:
@@ -162,6 +166,7 @@ func (r *run) send(ctx context.Context) error {
 		}
 	}()
 	if err == nil {
+		runtime.GC() // what dialling has left would otherwise be collected in the first moments, and charged to the store
 		err = r.schedule()
 	}
 	if err != nil {

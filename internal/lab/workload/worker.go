@@ -24,6 +24,8 @@ type worker struct {
 	time, due int64
 	// stopAt is the run's end, unless it is cancelled sooner.
 	stopAt int64
+	// offset keeps workers' rounds apart. Together they would hand the store batches that no gateways do.
+	offset int64
 
 	poller   *poller
 	ready    []int
@@ -75,6 +77,9 @@ func newWorker(r *run, fraction float64) (*worker, error) {
 	}
 	w.traffic.Streams = make([]StreamTraffic, streams)
 	w.dialContext, w.stopDialing = context.WithCancel(context.Background())
+	if r.Rounds {
+		w.offset = rand.Int64N(int64(r.Tick))
+	}
 	var err error
 	w.poller, err = newPoller()
 	return w, err
@@ -86,6 +91,8 @@ func (w *worker) loop(ctx context.Context) {
 	patrolEvery, nextPatrol := int64(20*time.Millisecond), w.begin
 	if w.GiveUp > 0 {
 		patrolEvery = min(patrolEvery, int64(w.GiveUp)/4)
+	} else if w.Rounds { // a walk over thousands of connections takes longer than a round
+		patrolEvery = max(patrolEvery, int64(w.Timeout)/10)
 	}
 	w.lookedAt = w.time
 	for w.time < w.stopAt || w.windDown() {
@@ -102,7 +109,12 @@ func (w *worker) loop(ctx context.Context) {
 		}
 		w.offer(offersInATurn)
 		w.flush()
-		w.readReplies(w.idleFor(nextPatrol))
+		if idle := w.idleFor(nextPatrol); w.Rounds {
+			doze(idle)
+			w.readReplies(0)
+		} else {
+			w.readReplies(idle)
+		}
 		w.time = w.now()
 	}
 	w.traffic.End = max(w.stopAt, w.start)
@@ -146,7 +158,7 @@ func (w *worker) idleFor(nextPatrol int64) time.Duration {
 // release is when a request that is due may be written.
 func (w *worker) release(due int64) int64 {
 	if tick := int64(w.Tick); tick > 0 {
-		return due + tick - due%tick
+		return due + tick - (due+w.offset)%tick
 	}
 	return due
 }
