@@ -27,9 +27,13 @@ func (p *pipeline) steer(tag uint64, s *slot) bool {
 
 // admit gives the gate a command that does not roam, and reports whether it has to wait there.
 func (p *pipeline) admit(tag uint64, cmd command.Command) (held bool) {
-	if p.chained() {
-		p.gate.Pass(tag, cmd)
+	if p.chained() || tag == p.head && !p.slot(tag).room.viaRunner {
+		p.bypass.isLone = !p.chained()
+		p.bypassGate(tag)
 		return false
+	}
+	if p.bypass.isLone {
+		p.placeLone()
 	}
 	held = p.gate.Admit(tag, cmd)
 	if p.gate.Conflicted() && p.chainer != nil && p.chainer.Chains() {

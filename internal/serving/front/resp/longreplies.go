@@ -98,6 +98,8 @@ func (p *pipeline) nextTicket() *order.Ticket {
 			return t
 		case t != nil:
 			p.parked = append(p.parked, t)
+		case p.bypass.from < p.bypass.to:
+			p.releaseBypassed()
 		case p.inFlight == 0 && (p.mustRestart || p.mustResend || len(p.parked) > 0):
 			p.restart()
 		case p.backlog == 0 || !p.admitBacklog():
@@ -190,6 +192,7 @@ func (p *pipeline) restart() {
 		p.freeRoom(p.slot(tag))
 	}
 	p.gate = order.Gate{OrdersWrites: p.gate.OrdersWrites, Store: p.gate.Store}
+	p.bypass = bypass{}
 	p.parked, p.mustRestart, p.mustResend, p.backlog = nil, false, false, p.depth()
 }
 

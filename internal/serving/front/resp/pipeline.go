@@ -23,7 +23,8 @@ const noReserve time.Duration = math.MaxInt64
 // pipeline turns commands that are answered in any order into replies in the
 // order asked. It does no I/O: the connection gives takeReady to the backend, and out to the socket.
 type pipeline struct {
-	gate order.Gate
+	gate   order.Gate
+	bypass bypass
 	// chainer is nil unless the backend is one.
 	chain   order.Chain
 	chainer submit.Chainer
@@ -116,13 +117,17 @@ func (p *pipeline) takeReady() (commands submit.Pack, arrivedAt time.Duration) {
 			p.slot(rank).ticket = t
 		}
 		p.inFlight++
-		placeholder, swapped := p.gate.Swap(t)
-		s := p.slot(tag)
-		if s.placeholder, s.awaits = placeholder, true; !swapped {
-			s.ticket = t
-		}
+		p.awaitReply(t)
 	}
 	return p.ready, arrivedAt
+}
+
+func (p *pipeline) awaitReply(t *order.Ticket) {
+	s := p.slot(t.Tags()[0])
+	placeholder, swapped := p.gate.Swap(t)
+	if s.placeholder, s.awaits = placeholder, true; !swapped {
+		s.ticket = t
+	}
 }
 
 // addAnswered queues a reply that needed no backend.
@@ -266,6 +271,7 @@ func (p *pipeline) retire() {
 	if p.slot(p.head).room.long {
 		p.kept--
 	}
+	p.bypass.isLone = false
 	p.pop()
 }
 
