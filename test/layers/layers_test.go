@@ -87,7 +87,7 @@ func TestTheGoClientIsSmall(t *testing.T) {
 		"internal/serving/admit", "internal/serving/submit", "internal/state/command", "internal/serving/edge", "internal/serving/edge/upstream",
 		"internal/serving/route", "internal/state/slot", "internal/serving/books",
 		"internal/serving/front/native/frame", "internal/base/health", "internal/base/latency", "internal/process/poll", "internal/serving/session", "internal/base/timeouts", "internal/base/wire",
-		"internal/base/format",
+		"internal/base/format", "internal/base/prefetch",
 		"github.com/zeebo/xxh3", "golang.org/x/sys/unix",
 	}
 	for pkg, chain := range read(t).reach(t, "client") {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 )
 
@@ -57,6 +58,7 @@ type link interface {
 	prefer()
 	isAway() bool
 	chargeTo(user string)
+	uses(prefetch.Span)
 	ages() (oldest, newest time.Duration)
 	notBefore() time.Time
 	arrival() Arrival
@@ -119,6 +121,10 @@ func (c *Conn) IsAway() bool { return c.isAway() }
 // ChargeTo names the user whose share of the threads' time serves the connection.
 // Those that name none have one share between them.
 func (c *Conn) ChargeTo(user string) { c.chargeTo(user) }
+
+// Uses names a value that the server needs whenever it runs, by a pointer. Among thousands of connections
+// that has always left the cache, so the loop asks for it while others run. Only the first two count.
+func (c *Conn) Uses(pointer any) { c.uses(prefetch.SpanOf(pointer)) }
 
 // OnWake sets what runs after a Wake, and when unsent output has moved. It runs
 // while the server waits, or beside it, and must not block.

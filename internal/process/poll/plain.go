@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
 
 // Plain returns a connection that is on no loop. Its server is a goroutine like
@@ -25,11 +27,13 @@ type plain struct {
 	stirred chan struct{}
 }
 
-func (p *plain) start()                      { go p.conn.runServer() }
-func (p *plain) aside(f func())              { f() }
-func (p *plain) overdue() bool               { return false }
-func (p *plain) giveWay()                    {}
-func (p *plain) chargeTo(string)             {}
+func (p *plain) start()          { go p.conn.runServer() }
+func (p *plain) aside(f func())  { f() }
+func (p *plain) overdue() bool   { return false }
+func (p *plain) giveWay()        {}
+func (p *plain) chargeTo(string) {}
+
+func (p *plain) uses(prefetch.Span)          {}
 func (p *plain) forbidWaiting(bool) bool     { return false }
 func (p *plain) isStamped() bool             { return false }
 func (p *plain) prefer()                     {}

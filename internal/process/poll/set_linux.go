@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"golang.org/x/sys/unix"
 )
 
@@ -140,6 +141,11 @@ func (s *set) notice(events []unix.EpollEvent) {
 	}
 	at := now()
 	for _, event := range events {
+		if event.Fd != noTask {
+			prefetch.Value(s.tasks[event.Fd])
+		}
+	}
+	for _, event := range events {
 		if event.Fd == noTask {
 			continue
 		}
@@ -165,13 +171,18 @@ func (s *set) poll() []unix.EpollEvent {
 // lineUp puts the clients that have something to do in the line. Light links run at once. It counts both.
 func (s *set) lineUp(at time.Duration) (count int) {
 	if s.isDue.Load() {
+		noticed := len(s.serving)
 		s.takeDue()
+		for _, t := range s.serving[noticed:] {
+			prefetch.Value(t)
+		}
 	}
 	for _, t := range s.serving {
 		switch preferred := t.preferred.Load(); {
 		case t.isAside || preferred && t.cost > light:
 			go t.runAlone()
 		case !preferred:
+			t.fetchUsed()
 			s.line.post(t, at)
 		default:
 			if _, again := t.run(onLoop, now(), at+slice); again {

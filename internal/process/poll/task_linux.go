@@ -4,10 +4,12 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"golang.org/x/sys/unix"
 )
 
@@ -91,6 +93,7 @@ type task struct {
 	arrived    Arrival
 	datesReads bool
 	user       string
+	used       [2]prefetch.Span
 
 	// deadline is zero if there is none. The alarm may be set for an earlier one.
 	deadline atomic.Int64
@@ -233,6 +236,21 @@ func (t *task) isAway() bool { return !t.set.owner.Load().isLoop() }
 func (t *task) prefer() { t.preferred.Store(true) }
 
 func (t *task) chargeTo(user string) { t.user = user }
+
+func (t *task) uses(span prefetch.Span) {
+	if free := slices.Index(t.used[:], prefetch.Span{}); free >= 0 {
+		t.used[free] = span
+	}
+}
+
+// fetchUsed is for a task that has been claimed.
+func (t *task) fetchUsed() {
+	for _, span := range t.used {
+		span.Fetch()
+	}
+	prefetch.Func(t.conn.server)
+	prefetch.Value(t.conn.onWake.Load())
+}
 
 func (t *task) wait(until time.Time) {
 	if !until.IsZero() {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
@@ -55,6 +56,14 @@ type mail struct {
 }
 
 func (m *mail) size() int { return len(m.events)*eventBytes + len(m.bytes) }
+
+// fetch asks for the memory that its events will need.
+func (m *mail) fetch() {
+	prefetch.Slice(m.bytes)
+	for i := range m.events {
+		prefetch.Value(m.events[i].source)
+	}
+}
 
 func (m *mail) reset(now time.Duration) {
 	if m.size() > keptInboxBytes || now-m.madeAt >= timeouts.GiveBack {

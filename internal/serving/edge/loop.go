@@ -34,6 +34,7 @@ func (e *Edge) turn(m *mail, last bool) (next time.Duration) {
 	defer e.mu.Unlock()
 	e.inbox.swap(m, e.now())
 	now := e.now()
+	m.fetch()
 	for i := range m.events {
 		e.handle(now, &m.events[i], m)
 	}

@@ -1,5 +1,9 @@
 package order
 
+import (
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
+)
+
 // Placeholder stands in for a ticket that has been sent, and holds only its place.
 //
 // In a deep pipeline a ticket has left the cache by the time of its reply, and
@@ -33,11 +37,5 @@ func (g *Gate) Redeem(s Placeholder) {
 	}
 }
 
-// Fetch reads what Redeem will, and returns nothing of meaning. Fetching the
-// placeholders of many replies first lets their cache misses overlap.
-func (s Placeholder) Fetch() uint64 {
-	if s.queue == nil {
-		return 0
-	}
-	return s.queue.hash
-}
+// Fetch asks for the memory that Redeem will use.
+func (s Placeholder) Fetch() { prefetch.Value(s.queue) }

@@ -95,6 +95,7 @@ func (c *Client) newCommand(queued admit.Command, runnerBytes int) *pending {
 		cmd = new(pending)
 	}
 	c.spare, cmd.next = cmd.next, nil
+	c.fetchSpares()
 	cmd.source, cmd.tag, cmd.cost, cmd.holding, cmd.patientUntil = queued.Source, queued.Tag, queued.Cost, queued.Holding, queued.Deadline
 	cmd.arrivedAt, cmd.unhurried = queued.ArrivedAt, queued.Unhurried
 	cmd.persistent = queued.Persistent

@@ -20,7 +20,11 @@ var (
 func (c *Client) Receive(now time.Duration, replica int, replies submit.Pack) {
 	l := &c.links[replica]
 	l.hear(now)
+	unfetched := replies
 	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
+		if len(rest) < len(unfetched) {
+			unfetched = l.fetchAnswered(unfetched)
+		}
 		if !l.copies.holds(tag) || !l.copies.at(tag).open {
 			continue
 		}

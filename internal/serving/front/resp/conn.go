@@ -73,6 +73,7 @@ func newConn(s *Server, socket *poll.Conn, place *share.Claim, id uint64) *conn 
 }
 
 func (c *conn) serve() {
+	c.socket.Uses(c)
 	c.socket.OnWake(c.writeReplies)
 	r := c.unpark()
 	if err := r.secure(); err != nil {

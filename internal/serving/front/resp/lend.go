@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -26,6 +27,14 @@ type lentPipeline struct {
 	// delivered is the spare half of the owner's inbox.
 	delivered submit.Pack
 	pipeline
+}
+
+// fetch asks for the memory that replies will pass through. It has left the cache while they were awaited.
+func (p *lentPipeline) fetch() {
+	prefetch.Value(p)
+	prefetch.Slice(p.ring)
+	prefetch.Room(p.delivered)
+	prefetch.Room(p.out)
 }
 
 // bookmark is what a connection keeps of a pipeline that it has given back.
@@ -59,6 +68,8 @@ func (l *lender) equip(c *conn) {
 		c.pipe = newPipeline(&c.server.config)
 	}
 	p := c.pipe
+	prefetch.Room(p.commands.bytes)
+	prefetch.Room(p.ready)
 	p.owner, p.budget, p.head, p.tail, p.chain = c, c, c.bookmark.tag, c.bookmark.tag, c.bookmark.chain
 }
 

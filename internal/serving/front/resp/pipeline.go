@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/order"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -52,8 +53,6 @@ type pipeline struct {
 	// edit, if set, changes the reply under editTag.
 	edit    func(command.Reply) command.Reply
 	editTag uint64
-
-	fetched uint64 // stored only so that the compiler keeps the reads
 }
 
 // owed describes the commands whose replies are still owed.
@@ -146,7 +145,9 @@ func (p *pipeline) addAnswered(reply []byte) {
 // completeAll takes a pack of the backend's replies.
 func (p *pipeline) completeAll(replies submit.Pack) {
 	for tag, _, rest, ok := replies.Next(); ok && p.depth() > 0; tag, _, rest, ok = rest.Next() {
-		p.fetched += p.slot(tag).placeholder.Fetch()
+		s := p.slot(tag)
+		s.placeholder.Fetch()
+		prefetch.Room(s.reply)
 	}
 	for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 		p.complete(tag, command.Reply(reply))

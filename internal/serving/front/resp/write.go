@@ -52,6 +52,7 @@ func (c *conn) writeReplies() {
 	if c.phase > switching || c.pipe == nil {
 		return
 	}
+	c.pipe.fetch()
 	c.pipe.delivered = c.inbox.take(c.pipe.delivered)
 	if c.pipe.completeAll(c.pipe.delivered); c.pipe.seen {
 		c.pipe.delivered = shrunk(c.pipe.delivered)
@@ -109,6 +110,7 @@ func (c *conn) submit() {
 		}
 		if c.admission.source == nil {
 			c.admission.source = c.server.config.Backend.Open(c.inbox.deliver)
+			c.socket.Uses(c.admission.source)
 		}
 		terms := c.admission.terms(c.user, arrivedAt)
 		terms.Chain, terms.Ranked = c.pipe.chain.ID(), true
