@@ -6,8 +6,10 @@ import (
 	"slices"
 )
 
-// toleratedExcess is how many times worse than every recorded run a figure may be.
-const toleratedExcess = 1.5
+// toleratedExcess is how many times worse than every recorded run a figure may be. The cores vary less than the rest.
+const toleratedExcess, toleratedCores = 1.5, 1.15
+
+var crowds = []int{16_000, 40_000}
 
 var mainWorkloads = []string{"norrland", "metered"}
 
@@ -29,8 +31,11 @@ func checkMainJob() error {
 	for _, name := range mainWorkloads {
 		misses = append(misses, missShare(name, "`"+name+"`", mostMissWhenCalm))
 	}
+	for _, connections := range crowds {
+		misses = append(misses, crowdTargets(connections)...)
+	}
 	now := &page{runs: runs}
-	now.targets(slices.Concat(misses, speedTargets))
+	now.targets(slices.Concat(misses, speedTargets, coreTargets))
 	fmt.Print(now.String(), "\n", text)
 	return setbacks(now, &page{runs: recorded})
 }
@@ -40,6 +45,9 @@ func (m *measurer) mainJob() {
 	for _, name := range mainWorkloads {
 		m.series(name, fmt.Sprintf("steady:%s:10 saturated:%[1]s:%d", name, *peakTime))
 	}
+	for _, connections := range crowds {
+		m.crowd(connections)
+	}
 }
 
 // setbacks names what went wrong in a run, and each figure that is much worse than in all the recorded ones.
@@ -48,14 +56,18 @@ func setbacks(now, recorded *page) error {
 	for _, trouble := range now.runs[0].troubles() {
 		found = append(found, errors.New(trouble))
 	}
-	for _, t := range speedTargets {
+	return errors.Join(slices.Concat(found, worse(now, recorded, speedTargets, toleratedExcess), worse(now, recorded, coreTargets, toleratedCores))...)
+}
+
+func worse(now, recorded *page, targets []target, tolerated float64) (found []error) {
+	for _, t := range targets {
 		before := t.measured(recorded)
 		for _, value := range t.measured(now) {
-			near := func(old float64) bool { return t.side.excess(value, old) <= toleratedExcess }
+			near := func(old float64) bool { return t.side.excess(value, old) <= tolerated }
 			if len(before) > 0 && !slices.ContainsFunc(before, near) {
 				found = append(found, fmt.Errorf("%s: %s%s, and it was %s", t.what, rounded(value, 3), t.unit, before.span(t.unit)))
 			}
 		}
 	}
-	return errors.Join(found...)
+	return found
 }

@@ -147,12 +147,34 @@ func (m *measurer) series(keysOf, runs string) {
 		report := result.Report()
 		figures := fmt.Sprintf("rate=%.0f", report.Overall.Rate/1000)
 		if kind != "saturated" {
-			text, _ := os.ReadFile(path + ".cores") // written with the result
-			cores, _ := strconv.ParseFloat(strings.TrimSpace(string(text)), 64)
-			figures = fmt.Sprintf("%s cores=%.1f", waits(report), cores)
+			figures = fmt.Sprintf("%s cores=%.1f", waits(report), numberIn(path+".cores"))
 		}
 		m.add(name, result, figures)
 	}
+}
+
+// numberIn reads a file that was written with a result.
+func numberIn(path string) float64 {
+	text, _ := os.ReadFile(path)
+	number, _ := strconv.ParseFloat(strings.TrimSpace(string(text)), 64)
+	return number
+}
+
+func crowdOf(connections int) string { return fmt.Sprint("crowd of ", connections) }
+
+// crowd sends norrland's commands one at a time, on so many connections.
+func (m *measurer) crowd(connections int) {
+	name := crowdOf(connections)
+	out := filepath.Join(m.dir, fmt.Sprint(connections))
+	script([]string{"OUT=" + out, fmt.Sprint("CROWD=", connections), "SERIES=crowd:norrland:10"}, "scripts/scenario", "series")
+	path := filepath.Join(out, "crowd-norrland")
+	result, err := workload.LoadResult(path + ".gz")
+	if err != nil {
+		m.fail(name, err)
+		return
+	}
+	report := result.Report()
+	m.add(name, result, fmt.Sprintf("%s cores=%.1f edge=%.1f", waits(report), numberIn(path+".cores"), numberIn(path+".edge-cores")*1e6/report.Overall.Rate))
 }
 
 var votedAgain = regexp.MustCompile(`voted again after \d+ s`)

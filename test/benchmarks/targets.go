@@ -66,9 +66,18 @@ var speedTargets = []target{
 	peak("norrland", 2500),
 }
 
+var coreTargets = []target{overSkeleton("cores for", "metered", "cores", 2), overSkeleton("cores for", "norrland", "cores", 1.5)}
+
+func crowdTargets(connections int) []target {
+	line := crowdOf(connections)
+	return []target{
+		missShare(line, "a "+line, mostMissUnderFaults),
+		{"an edge's time for a request in a " + line, atMost, 15, " µs", func(p *page) figures { return p.figures(line, "edge") }},
+	}
+}
+
 func allTargets() []target {
-	all := slices.Concat([]target{slowdown("checkpoint"), slowdown("catch-up")}, speedTargets)
-	all = append(all, overSkeleton("cores for", "norrland", "cores", 1.5))
+	all := slices.Concat([]target{slowdown("checkpoint"), slowdown("catch-up")}, speedTargets, coreTargets)
 	for _, t := range timed {
 		most := mostMissWhenCalm
 		if slices.ContainsFunc(faults, func(f fault) bool { return f.name == t.line }) {
