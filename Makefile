@@ -4,7 +4,7 @@
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 
-.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -163,6 +163,10 @@ soak: build
 # cause. It takes ten minutes, and needs Linux and 20 calm cores. For some: make storms ARGS='-only http'
 storms: build
 	go run ./test/storms $(ARGS)
+
+# Times RESP, a script, HTTP, gRPC and the Go client, with and without TLS, and checks every answer; 80 s on a calm machine.
+interfaces: build
+	go run ./test/interfaces $(ARGS)
 
 # One of those that still last, as a test that is expected to fail. It takes a minute, and needs a calm machine.
 storms-known:
