@@ -115,6 +115,8 @@ func dialFlooded(t *testing.T, server, client *tls.Config) *grpc.ClientConn {
 		if _, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, shouldRateLimit); err != nil {
 			t.Fatal(err)
 		}
+		// Without this wait, refusals pile up and hold room, which they give back after the flood.
+		callAs(conn, "", "shop", "staff=flood")
 	}
 	return conn
 }

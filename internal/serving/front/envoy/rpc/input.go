@@ -135,7 +135,7 @@ func (in *input) readLoop() error {
 	frames.SetReuseFrames()
 	for {
 		if !in.conn.mayRead() {
-			in.shed.endOldest(len(in.shed.calls))
+			in.shed.endOldest(len(in.shed.calls) - 1) // the latest one's request may be the next frame
 			in.handler.Flush()
 			if in.conn.place.EndTurn(); !in.conn.awaitRoom() || !in.conn.place.BeginTurn() {
 				return io.ErrClosedPipe
