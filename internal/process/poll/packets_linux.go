@@ -27,9 +27,9 @@ func (p *packets) count(n, room int) {
 
 // arrival dates the latest read, of which no byte came before some time.
 func (s *socket) arrival(notBefore time.Duration) Arrival {
+	info := s.info() // first, or a stall between the two would pass for a clock that was put back
 	at := time.Now()
-	a := Arrival{Earliest: epoch.Add(notBefore), Latest: at}
-	info, age := s.info(), s.ageAt(at)
+	a, age := Arrival{Earliest: epoch.Add(notBefore), Latest: at}, s.ageAt(at)
 	isOnePacket := info != nil && s.isOnePacket(info)
 	if age == 0 || info == nil || !agrees(info, age) {
 		return a
