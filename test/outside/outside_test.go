@@ -35,6 +35,7 @@ func shortRound(t *testing.T, secure bool, chosen string) round {
 		load:     load.Config{Tolerance: 20 * time.Minute, Rest: 10 * time.Millisecond},
 		episodes: choose(chosen, secure),
 		seed:     1,
+		failFast: true,
 	}
 }
 

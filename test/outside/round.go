@@ -16,6 +16,8 @@ type round struct {
 	episodes []episodes.Episode // each is played at least once
 	length   time.Duration
 	seed     uint64
+	// failFast ends it after the episode that breaks a promise. In a wrecked cluster, each further step waits for minutes.
+	failFast bool
 }
 
 // play writes its findings in the ledger. An error means that it could not begin.
@@ -27,22 +29,28 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 		return err
 	}
 	stage := episodes.NewStage(c, ld, l, r.seed)
-	r.playEpisodes(stage)
+	r.playEpisodes(stage, l)
 	if ld.Format7() && c.Mixed() && stage.Play(episodes.Activation) {
-		r.playEpisodes(stage)
+		r.playEpisodes(stage, l)
+	}
+	if r.hasFailed(l) {
+		ld.Stop()
+		return nil
 	}
 	audit(c, ld, l)
 	return nil
 }
 
-func (r round) playEpisodes(stage *episodes.Stage) {
+func (r round) hasFailed(l *ledger.Ledger) bool { return r.failFast && len(l.Broken()) > 0 }
+
+func (r round) playEpisodes(stage *episodes.Stage, l *ledger.Ledger) {
 	end := ledger.Now() + r.length
 	if !stage.Heal() {
 		return
 	}
 	for pass := 0; pass == 0 || ledger.Now() < end; pass++ {
 		for _, e := range stage.Shuffled(r.episodes) {
-			if pass > 0 && ledger.Now() > end || !stage.Play(e) {
+			if pass > 0 && ledger.Now() > end || !stage.Play(e) || r.hasFailed(l) {
 				return
 			}
 		}

@@ -87,8 +87,8 @@ func (v variant) test(dir, pattern string, flags ...string) (output string, pass
 	switch dir {
 	case simDir: // on one core, so that seeds run in order, and with as much garbage as every core can afford at once
 		timeout, env = "30m", append(env, "GOMAXPROCS=1", "GOGC=800", "GOMEMLIMIT=600MiB")
-	case outsideDir: // it builds a store of its own
-		env = append(env, fmt.Sprintf("GOFLAGS=%s '-overlay=%s'", os.Getenv("GOFLAGS"), v.overlay))
+	case outsideDir: // it builds a store of its own, and gives a wrecked one many minutes to recover
+		timeout, env = "30m", append(env, fmt.Sprintf("GOFLAGS=%s '-overlay=%s'", os.Getenv("GOFLAGS"), v.overlay))
 	}
 	cmd := exec.Command(program, append(flags, "-test.run", pattern, "-test.failfast", "-test.timeout", timeout)...)
 	cmd.Dir, cmd.Env = filepath.Join(v.root, dir), env
