@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/server"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
-	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -34,7 +36,9 @@ func serveCommand() *cobra.Command {
 cluster before it votes or answers. It never founds a cluster: "init" does that.
 
 With --follow and --peer-listen in place of --id and --peers, it runs a follower,
-which keeps a full copy, never votes, and answers no commands.`,
+which keeps a full copy, never votes, and answers no commands.
+
+After "members set" its folder says which of the two it is, so its flags may stay as they are.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := checkRole(cmd.Flags(), self, follow, own.PeerListen); err != nil {
@@ -45,6 +49,9 @@ which keeps a full copy, never votes, and answers no commands.`,
 			}
 			if own.ElectionTimeout != 0 && own.ElectionTimeout < time.Millisecond {
 				return errors.New("--election-timeout must be at least 1ms")
+			}
+			if own.SpareAfter != 0 && own.SpareAfter < time.Second {
+				return errors.New("--spare-after must be at least 1s")
 			}
 			config, err := shared.resolve()
 			if err != nil {
@@ -60,7 +67,10 @@ which keeps a full copy, never votes, and answers no commands.`,
 	self.offer(cmd)
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&follow, "follow", nil, "be a follower of the replicas at these `addresses`, which are their --peers, in that order")
+	flags.StringSliceVar(&follow, "follow", nil, "be a follower of the cluster that has a replica at any of these peer `addresses`")
+	// This is off because a standby in another region must not begin to vote by itself; turn it on for followers that are as near as
+	// the voters. It ends a bare majority with no operator (journal/1891).
+	flags.DurationVar(&own.SpareAfter, "spare-after", 0, "whenever it is a follower, take the place of a voter that has been dead for this long (default: never)")
 	flags.StringVar(&own.PeerListen, "peer-listen", "", "`address` to listen on for the other replicas (default: its own in --peers); a follower is known by it")
 	flags.Var((*settings.Size)(&own.MaxDiskBytes), "max-disk", "bound on all files in --data, at their peak")
 	flags.Var((*settings.Size)(&own.MaxMemoryBytes), "max-memory", "bound on the process's memory")
@@ -86,12 +96,15 @@ func checkRole(flags *pflag.FlagSet, self identityFlags, voters []string, peerLi
 		return errors.New("--id and --peers are required, or --follow for a follower")
 	case hasID || hasPeers:
 		return errors.New("a follower has no --id and no --peers: give those, or --follow")
-	case peerListen == "" || !follow.IsWord(peerListen):
+	case peerListen == "" || !roster.IsWord(peerListen):
 		return errors.New("a follower needs --peer-listen, as host:port, since it is known by that address")
 	case slices.Contains(voters, peerListen):
 		return errors.New("--follow lists the voters, and not the follower's own --peer-listen")
 	case len(slices.Compact(slices.Sorted(slices.Values(voters)))) < len(voters):
 		return errors.New("--follow lists an address twice")
 	}
-	return (&identityFlags{peers: voters}).check()
+	if len(voters) > paxos.MaxReplicas {
+		return fmt.Errorf("--follow lists %d addresses, and no cluster has over %d voters", len(voters), paxos.MaxReplicas)
+	}
+	return roster.CheckAddresses(voters)
 }

@@ -306,9 +306,9 @@ func TestWrongFlagsAreRefused(t *testing.T) {
 	for flags, reason := range map[string]string{
 		"":                     "--id and --peers are required",
 		"--follow 127.0.0.1:1": "needs --peer-listen",
-		"--follow 127.0.0.1:1 --peer-listen 127.0.0.1:2 --id 0":      "has no --id",
-		"--follow 127.0.0.1:1 --peer-listen 127.0.0.1:1":             "not the follower's own",
-		"--follow 127.0.0.1:1,127.0.0.1:3 --peer-listen 127.0.0.1:2": "1, 3, 5 or 7",
+		"--follow 127.0.0.1:1 --peer-listen 127.0.0.1:2 --id 0": "has no --id",
+		"--follow 127.0.0.1:1 --peer-listen 127.0.0.1:1":        "not the follower's own",
+		"--follow 127.0.0.1:1,voter --peer-listen 127.0.0.1:2":  "not a host:port",
 	} {
 		own := strings.NewReplacer("127.0.0.1:1", s.address(), "127.0.0.1:2", s.address(), "127.0.0.1:3", s.address())
 		s.refuses(reason, "serve --data x %s", own.Replace(flags))

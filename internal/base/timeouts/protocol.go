@@ -43,6 +43,9 @@ func (p Protocol) NoMajority() time.Duration { return 2 * p.Heartbeat }
 // Beacon is the time between comparisons of clocks, digests and offers, which change slowly.
 func (p Protocol) Beacon() time.Duration { return 3 * p.Heartbeat }
 
+// Handover is how far behind a follower may be, beyond its distance, if it is to be made a voter. Commands may wait so long for it.
+func (p Protocol) Handover() time.Duration { return 3 * p.Heartbeat }
+
 // LogPeerProgress is how often the peers' progress is logged. It is the most of it that a power cut forgets.
 func (p Protocol) LogPeerProgress() time.Duration { return 10 * p.Heartbeat }
 

@@ -214,7 +214,7 @@ func (c *clients) conn() *conn {
 	case i/2 < len(c.edges):
 		c.conns[i] = c.edges[i/2].dial()
 	default:
-		c.conns[i] = c.dial(c.machines[i%c.replicas])
+		c.conns[i] = c.dial(c.addressee(i % c.reachable()))
 	}
 	return c.conns[i]
 }

@@ -192,7 +192,8 @@ func (p *process) checkDoubt() {
 	case health.None:
 		p.rebooted = false
 	case health.Unverified:
-		if !p.rebooted && !p.damaged && !p.spoiled && !p.rivalled {
+		hadMarker := p.w.roster.Epoch == 0 // a follower has none when a Stop names it
+		if hadMarker && !p.rebooted && !p.damaged && !p.spoiled && !p.rivalled {
 			p.w.failf("replica %d doubts its disk, and has only been killed", p.id)
 		}
 	}
@@ -203,8 +204,8 @@ func (p *process) needsAnOperator() bool {
 	if p.w.unattended || p.damaged || !p.node.NoDiskToSpare() || p.node.NotReady() != health.Unverified {
 		return false
 	}
-	harmed := slices.DeleteFunc(slices.Clone(p.w.machines), func(m *machine) bool { return !m.damaged })
-	return len(harmed) >= p.w.replicas/2
+	harmed := slices.DeleteFunc(slices.Clone(p.w.voters()), func(m *machine) bool { return !m.damaged })
+	return len(harmed) >= len(p.w.voters())/2
 }
 
 // vouchFor is the operator, who knows these disks to be sound, and speaks only for those that cannot know it.

@@ -28,6 +28,7 @@
 // With -tenants, two tenants take their shares of a full store (tenants.go).
 //
 // With -followers, the cluster has followers, which meet faults of their own (followers.go).
+// With -members, they become its voters, and faults are aimed at each step of that (members.go).
 //
 // With -hostile, a seed has another first act (hostile.go). Most fill a store of
 // real size, and then meet hostile clients (siege.go), a thin link (thin.go) or a

@@ -31,18 +31,18 @@ type edgeLink struct {
 }
 
 func (w *world) newEdge() *edge {
-	config := session.Config{Replicas: w.replicas, Timeout: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
+	config := session.Config{Replicas: w.reachable(), Timeout: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
 	config.SessionLife, config.HasUsers = cmp.Or(w.sessionLife, config.SessionLife), w.scripted
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
-	e := &edge{w: w, cluster: session.New(config), links: make([]*edgeLink, w.replicas), loss: pick(w.rand, 0, 0.05, 0.3)}
+	e := &edge{w: w, cluster: session.New(config), links: make([]*edgeLink, w.reachable()), loss: pick(w.rand, 0, 0.05, 0.3)}
 	e.reconnect()
 	return e
 }
 
 // reconnect runs again and again.
 func (e *edge) reconnect() {
-	for id, m := range e.w.machines {
-		if p := m.process; e.links[id] == nil && p != nil && !p.paused {
+	for id := range e.links {
+		if p := e.w.addressee(id).process; e.links[id] == nil && p != nil && !p.paused {
 			e.connect(p)
 		}
 	}

@@ -165,7 +165,7 @@ func (s *storm) restart(m *machine) {
 func (s *storm) tellLost(m *machine) {
 	for _, other := range s.machines {
 		if p := other.process; p != nil && other != m && s.chance(0.5) {
-			s.after(s.delay+s.upTo(s.jitter), func() { p.do(func() { p.node.Lost(m.id) }) })
+			s.after(s.delay+s.upTo(s.jitter), func() { p.do(func() { p.lose(m.id) }) })
 		}
 	}
 }

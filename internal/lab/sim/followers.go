@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk/disktest"
 )
 
@@ -38,13 +36,6 @@ func (w *world) addressee(id int) *machine {
 		return w.followers[id-w.replicas]
 	}
 	return w.machines[id]
-}
-
-// followIfSeated makes a voter's settings those of a follower.
-func (p *process) followIfSeated() {
-	if p.id >= p.w.replicas {
-		p.settings.Protocol.ID, p.settings.Follow = 0, &replica.Following{Address: fmt.Sprint("follower:", p.id)}
-	}
 }
 
 func (w *world) followThroughStorm() {

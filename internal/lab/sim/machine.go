@@ -77,6 +77,8 @@ type machine struct {
 	// rivalled means that two machines have started with its id at once. Either
 	// may then lose, and the other's disk counts as damaged for good.
 	rivalled bool
+	// knowsOneVoter means that a follower's flags name no more.
+	knowsOneVoter bool
 	// release is how many releases after this one it runs. Each has a format of its own, and the one before.
 	release format.Number
 	// refusal is why its last process stopped, if that was for a format.
@@ -97,6 +99,7 @@ type process struct {
 	diskBusyUntil time.Duration
 	node          *replica.Node
 	settings      replica.Settings
+	ties          replica.Ties
 	folder        countingFolder
 	decoder       *paxos.Decoder
 	learner       *learner
@@ -170,7 +173,7 @@ func (m *machine) start() {
 		Generation: func() uint64 { return m.generation - firstGeneration },
 		Tenants:    func() *tenant.Set { return w.tenants },
 	}
-	p.followIfSeated()
+	p.giveFlags()
 	m.process, m.refusal = p, nil
 	p.open()
 }
@@ -191,6 +194,9 @@ func (m *machine) reach(path string) {
 		m.w.failf("replica %d %s, and gave up a sound folder", m.id, path)
 	}
 	m.w.rehearsals.note(m, path)
+	if m.w.trap != nil {
+		m.w.trap(m, path)
+	}
 	m.staleUnnoticed = m.staleUnnoticed && path != "found its disk stale"
 	if m.process != nil {
 		m.process.lastReached = path
@@ -337,12 +343,16 @@ func (m *machine) inbox(from int, data []byte) func() {
 	}
 	return func() {
 		p.do(func() {
+			link, data := p.unwrap(from, data)
+			if link < 0 {
+				return
+			}
 			frame, err := replica.ParseFrame(data, p.decoder, p.settings.Formats)
 			if err != nil {
 				m.w.failf("replica %d cannot parse a frame from %d: %w", m.id, from, err)
 				return
 			}
-			p.node.Receive(from, frame)
+			p.node.Receive(link, frame)
 		})
 	}
 }
@@ -383,7 +393,7 @@ func (p *process) turn() {
 	if p.checkDoubt(); p.attended && p.rebooted || p.needsAnOperator() {
 		p.vouch()
 	}
-	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0
+	p.forgetful = p.forgetful && p.node.Status().Incarnation == 0 && !p.node.Ready() // as a follower, which a Stop may name
 	switch err := p.node.Err(); {
 	case err == nil || !p.node.Idle():
 		p.wake(max(next-p.Now(), 20*us))
@@ -410,9 +420,6 @@ func (p *process) Wall() command.Time {
 	p.w.leeway.note(p.machine)
 	return epoch + command.Time(p.w.now+p.skew+p.gain())
 }
-
-// Send implements replica.Env.
-func (p *process) Send(to int, frame []byte, bulk bool) { p.w.transmit(p.id, to, frame, bulk) }
 
 // BulkBytes implements replica.Env.
 func (p *process) BulkBytes(to int) int { return p.w.unsentBytes(p.id, to) }

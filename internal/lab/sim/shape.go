@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -16,6 +17,8 @@ type shape struct {
 	// recentTerms is how many terms a history remembers, or zero for fewTerms.
 	recentTerms int
 	replicas    int
+	// pool, if set, is how many machines may come to vote.
+	pool int
 	// foundedIn, if set, is the cluster's first format, in place of the newest.
 	foundedIn format.Number
 
@@ -53,6 +56,9 @@ type shape struct {
 	// maxDiskBytes, if set, is shared out as in production, in place of the sizes above. maxMemoryBytes is the least unless set.
 	maxDiskBytes, maxMemoryBytes int64
 }
+
+// reachable is how many machines the clients know of.
+func (s shape) reachable() int { return max(s.replicas, s.pool) }
 
 func (s shape) foundingFormat() format.Number { return cmp.Or(s.foundedIn, format.Supported.Newest) }
 
@@ -107,7 +113,7 @@ func (s shape) bounds() replica.Bounds {
 			MaxMemoryBytes: cmp.Or(s.keysMemoryBytes, 1<<30), MaxSnapshotBytes: snapshotBytes,
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,
-		LaneBytes: int(s.logBytes) / 20 / s.replicas, PieceBytes: int(s.logBytes) / 32, ReadAheadBytes: cmp.Or(s.readAheadBytes, int(s.logBytes)/4),
+		LaneBytes: int(s.logBytes) / 20 / min(s.reachable(), paxos.MaxReplicas), PieceBytes: int(s.logBytes) / 32, ReadAheadBytes: cmp.Or(s.readAheadBytes, int(s.logBytes)/4),
 		ChangesBytes: s.changesBytes, QueueBytes: cmp.Or(s.queueBytes, 4<<10), CleanupBytesPerSecond: s.cleanupPace,
 	}
 }

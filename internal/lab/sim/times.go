@@ -64,19 +64,20 @@ func (t times) guessed(b *paxos.Batch) {
 
 // majorityTime is the latest time that a majority of all the replicas would give to a command.
 func (w *world) majorityTime() command.Time {
-	stamps := make([]command.Time, w.replicas)
-	for id, m := range w.machines {
+	voters := w.voters()
+	stamps := make([]command.Time, len(voters))
+	for id, m := range voters {
 		if p := m.process; p != nil && p.node != nil && p.node.KeepsTime() {
 			stamps[id] = p.node.Stamp()
 		}
 	}
 	slices.Sort(stamps)
-	return stamps[(w.replicas-1)/2]
+	return stamps[(len(voters)-1)/2]
 }
 
 // distance is the longest that any replica takes its round trip to a majority to be.
 func (w *world) distance() (longest time.Duration) {
-	for _, m := range w.machines {
+	for _, m := range w.voters() {
 		if p := m.process; p != nil && p.node != nil {
 			longest = max(longest, p.node.Distance())
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant"
 )
@@ -72,6 +73,12 @@ type world struct {
 	scripted bool
 	// tenants are in every replica's users file. Only the runs of tenants.go and claims.go have any.
 	tenants *tenant.Set
+
+	// roster is the newest that any process has had. Only members.go changes it, and sets the next two.
+	roster roster.Roster
+	// spareAfter is in every machine's flags, and trap is told of every rare path.
+	spareAfter time.Duration
+	trap       func(m *machine, path string)
 
 	rehearsals rehearsals
 	upgrade    upgrade

@@ -9,6 +9,7 @@
 //	admins      POST /admin/checkpoint   take a checkpoint and wait for it
 //	            POST /admin/backup       take a checkpoint and stream it
 //	            POST /admin/activate     put the ?format= in force, if every replica has it
+//	            POST /admin/members    make the ?peers= the voters, and wait until they serve
 //	            POST /admin/vouch        say that the folder is not an old copy
 //	            GET  /debug/pprof/       profiles
 //
@@ -44,6 +45,7 @@ type Replica interface {
 	Checkpoint(ctx context.Context) error
 	Backup(ctx context.Context, w io.Writer) error
 	Activate(ctx context.Context, f format.Number) error
+	SetMembers(ctx context.Context, peers []string) error
 	Vouch() (needed bool, err error)
 }
 
@@ -57,8 +59,8 @@ type Config struct {
 	NotReady func() health.Reason
 	// Replica is nil on an edge.
 	Replica Replica
-	// Follower means that the Replica is one.
-	Follower bool
+	// Follows, if set, reports that the Replica is a follower at present.
+	Follows func() bool
 	// Callers, if set, lists the edges and Go clients that are connected to the replica.
 	Callers func() []native.Caller
 	// ReplicasHTTP lists the replicas' HTTP addresses by id, and Client reaches
@@ -105,6 +107,7 @@ func New(ctx context.Context, config Config) http.Handler {
 		mux.Handle("POST /admin/checkpoint", s.forAdmins("checkpoint", s.serveCheckpoint))
 		mux.Handle("POST /admin/backup", s.forAdmins("backup", oneAtATime(s.serveBackup)))
 		mux.Handle("POST /admin/activate", s.forAdmins("activate", s.serveActivate))
+		mux.Handle("POST /admin/members", s.forAdmins("members", s.serveMembers))
 		mux.Handle("POST /admin/vouch", s.forAdmins("vouch", s.serveVouch))
 	}
 	// A browser that has shown an admin's credential for the status page would

@@ -44,6 +44,7 @@ func (f *fakeReplica) Status() replica.Status {
 
 func (f *fakeReplica) Checkpoint(context.Context) error { return nil }
 
+func (f *fakeReplica) SetMembers(context.Context, []string) error    { return nil }
 func (f *fakeReplica) Vouch() (bool, error)                          { return false, nil }
 func (f *fakeReplica) Activate(context.Context, format.Number) error { return nil }
 

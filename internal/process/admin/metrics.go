@@ -37,7 +37,7 @@ func (s *server) metrics() userHandler {
 
 func (s *server) scrapeProcess(m Scrape) {
 	kind, reasons := "edge", health.EdgeReasons
-	if s.Follower {
+	if s.Follows != nil && s.Follows() {
 		kind, reasons = "follower", health.FollowerReasons
 	} else if s.Replica != nil {
 		kind, reasons = "replica", health.ReplicaReasons

@@ -62,6 +62,7 @@ func RunEdge(ctx context.Context, config Config, own EdgeConfig) error {
 		cluster:  e.Cluster,
 		group:    e.Ownership,
 		format:   e.Format,
+		follows:  func() bool { return false },
 		info:     func() []resp.Field { return edgeInfo(e.Stats()) },
 	}
 	stopGRPC, err := n.serveGRPC(b, e, own.GRPC, own.Rules)

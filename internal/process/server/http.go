@@ -67,7 +67,7 @@ func (n *node) routes(b backend) http.Handler {
 		Usage:        n.usage,
 		NotReady:     b.notReady,
 		Replica:      b.replica,
-		Follower:     b.follower,
+		Follows:      b.follows,
 		Callers:      n.native.Roster.Callers,
 		ReplicasHTTP: n.ReplicasHTTP,
 		Client:       status.NewClient(n.guard.Certs.Client()),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
@@ -25,13 +26,14 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		return err
 	}
 
-	if !own.Follow && n.guard.Certs.IsFollowers() {
+	if (!own.Follow || own.SpareAfter != 0) && n.guard.Certs.IsFollowers() {
 		return errors.New("--tls-cert is a follower's, which cannot vote: make a replica's with 'tallyhouse certs --replica-hosts'")
 	}
 	own.Loop, own.Log, own.ServerTLS, own.ClientTLS = n.loop, n.Log, n.guard.Certs.PeerPort(), n.guard.Certs.Peer()
 	own.MayVote = n.guard.Certs.VerifyReplica
 	own.Tenants = n.guard.Users.Tenants
 	own.Audit, own.Usage, own.CheckPeerPort = n.audit, n.usage, n.guard.CheckPeerPort
+	own.Listen, own.HTTP, own.Barred = boundAs(config.Listen, n.respPort), boundAs(config.HTTP, n.httpPort), n.guard.Certs.IsFollowers
 	own.HearScript = n.scripts.Hear
 	server, err := replica.Start(own)
 	if err != nil {
@@ -44,7 +46,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		Browser:  server,
 		fence:    server.Fence,
 		replica:  server,
-		follower: own.Follow,
+		follows:  server.Follows,
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,
 		group:    server.Ownership,
@@ -64,4 +66,11 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	patiently(server.Drain)
 	n.shutFrontEnds()
 	return errors.Join(err, server.Close())
+}
+
+// boundAs has the host that was asked for, and the port that was got.
+func boundAs(asked string, port net.Listener) string {
+	host, _, _ := net.SplitHostPort(asked)
+	_, number, _ := net.SplitHostPort(port.Addr().String())
+	return net.JoinHostPort(host, number)
 }

@@ -67,8 +67,8 @@ type backend struct {
 	format   func() format.Number
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
-	// follower means that it takes no commands, even when it is ready.
-	follower bool
+	// follows reports that it takes no commands at present, even when it is ready.
+	follows func() bool
 }
 
 func (b backend) store() *slot.Store {
@@ -78,7 +78,7 @@ func (b backend) store() *slot.Store {
 	return nil
 }
 
-func (b backend) ready() bool { return !b.follower && b.notReady() == health.None }
+func (b backend) ready() bool { return !b.follows() && b.notReady() == health.None }
 
 // untilDone says Stopping from the moment that ctx ends, before any draining begins.
 func untilDone(ctx context.Context, notReady func() health.Reason) func() health.Reason {

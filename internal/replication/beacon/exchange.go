@@ -74,6 +74,15 @@ func NewExchange(cfg Config) *Exchange {
 	return &Exchange{cfg: cfg, peers: make([]peer, cfg.Replicas), claims: make([]claims, cfg.Replicas), timekeeper: newTimekeeper(cfg)}
 }
 
+// Among starts the Exchange again among other replicas. It keeps only the cluster's name, and returns the Lag that the disk has.
+func (e *Exchange) Among(id, replicas int) (saved clock.Lag) {
+	cfg, cluster, saved := e.cfg, e.cluster, e.saved
+	cfg.ID, cfg.Replicas = id, replicas
+	*e = *NewExchange(cfg)
+	e.cluster = cluster
+	return saved
+}
+
 // Due reports whether it is time to Send.
 func (e *Exchange) Due(now time.Duration) bool { return now >= e.dueAt }
 

@@ -74,6 +74,24 @@ func (t *timekeeper) Recall(lag clock.Lag, r clock.Reckoning) {
 	}
 }
 
+// Observe takes the cluster's time from a follower, so that there is a LagToSave.
+func (t *timekeeper) Observe(cluster command.Time) {
+	by := t.clocks.Wall() - cluster
+	t.lag = clock.Lag{By: by, Anywhere: clock.Notable(by)}
+}
+
+// GoOnFrom follows Recall at a change of members. This machine has just had the time from the
+// old voters, and so is an anchor: the new ones' calendars cannot make time jump, however wrong they all are.
+func (t *timekeeper) GoOnFrom(cluster command.Time) {
+	now := t.clocks.Now()
+	t.Observe(cluster)
+	t.blank, t.unchecked = false, false
+	t.calendar.Follow(cluster, cluster, now)
+	t.clock.Recall(t.lag)
+	t.clock.Resume(cluster, now)
+	t.clock.ResumeAsAnchor(false)
+}
+
 // Reckoning returns what the machine should remember, or zero. It has run on since the last beacons:
 // the next process would be behind by any pause in sending them.
 func (t *timekeeper) Reckoning() clock.Reckoning {

@@ -16,7 +16,6 @@
 package follow
 
 import (
-	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
@@ -24,19 +23,17 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
 // Seats is how many followers a voter serves.
-const Seats = 8
+const Seats = 16
 
 // LeastFormat is the first in which a cluster can be followed.
 const LeastFormat = format.Eight
-
-// MaxAddressBytes is the longest host name, and a port.
-const MaxAddressBytes = 253 + len(":65535")
 
 // Identity is who a follower is.
 type Identity struct {
@@ -55,7 +52,11 @@ type Report struct {
 	NewestFormat format.Number
 	// WantsCheckpoint asks for a digest to compare its own with, or for a cut to fetch.
 	WantsCheckpoint bool
-	asked           asking
+	// WantsEpoch is the first whose voters it does not know.
+	WantsEpoch uint64
+	// SpareAfter, unless it is zero, offers it in place of a voter that has been dead for so long.
+	SpareAfter time.Duration
+	asked      asking
 }
 
 // asking is a time on one Watch's steady clock. watch is drawn at random, so that an answer to an earlier one is ignored.
@@ -81,30 +82,26 @@ func (m *Report) Write(w *wire.Writer) {
 	w.Bytes([]byte(m.NotReady))
 	m.NewestFormat.Write(w)
 	w.Bool(m.WantsCheckpoint)
+	w.Uint(m.WantsEpoch)
+	w.Uint(uint64(m.SpareAfter))
 }
 
 // ReadReport reads what Write wrote.
 func ReadReport(r *wire.Reader) *Report {
 	return &Report{
-		asked: readAsking(r), Identity: Identity{readWord(r), r.Fixed()}, Base: r.Uint(), Lag: time.Duration(r.Uint()),
-		NotReady: health.Reason(readWord(r)), NewestFormat: format.Read(r), WantsCheckpoint: r.Bool(),
+		asked: readAsking(r), Identity: Identity{roster.ReadWord(r), r.Fixed()}, Base: r.Uint(), Lag: time.Duration(r.Uint()),
+		NotReady: health.Reason(roster.ReadWord(r)), NewestFormat: format.Read(r), WantsCheckpoint: r.Bool(),
+		WantsEpoch: r.Uint(), SpareAfter: time.Duration(r.Uint()),
 	}
 }
 
-// readWord takes only what is safe in a log, a terminal and a metric's label.
-func readWord(r *wire.Reader) string {
-	word := string(r.Bytes())
-	r.Require(IsWord(word))
-	return word
-}
-
-// IsWord reports whether a Report can carry a text as its Address.
-func IsWord(text string) bool {
-	return len(text) <= MaxAddressBytes && !strings.ContainsFunc(text, func(c rune) bool { return c <= ' ' || c > '~' })
-}
-
-// Bulletin is a voter's answer to a Report.
+// Bulletin is the answer to a Report. Followers give it too, since some were voters when the asker last heard.
 type Bulletin struct {
+	// Epoch is that of the sender's base, and ID is the sender's there, if it is a Member.
+	Epoch uint64
+	ID    int
+	// Voters are the newest that it knows of, if the Report wants them.
+	Voters roster.Roster
 	// Member means that its history is the cluster's. Serving means that it is also
 	// level with a majority, so that Base and Time are those of the cluster.
 	Member, Serving bool
@@ -134,6 +131,9 @@ func (b *Bulletin) Write(w *wire.Writer) {
 	for _, flag := range []bool{b.Member, b.Serving, b.Coordinator, b.Copy, b.Merging} {
 		w.Bool(flag)
 	}
+	w.Uint(b.Epoch)
+	w.Int(b.ID)
+	b.Voters.Write(w)
 	w.Uint(b.Base)
 	w.Fixed(uint64(b.Time))
 	b.Offer.Write(w)
@@ -151,6 +151,7 @@ func (b *Bulletin) Write(w *wire.Writer) {
 func ReadBulletin(r *wire.Reader) *Bulletin {
 	b := &Bulletin{
 		asked: readAsking(r), Member: r.Bool(), Serving: r.Bool(), Coordinator: r.Bool(), Copy: r.Bool(), Merging: r.Bool(),
+		Epoch: r.Uint(), ID: r.Below(paxos.MaxReplicas), Voters: roster.Read(r),
 		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r), History: paxos.ReadWitness(r),
 		Room:        quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
 		Checkpoints: make([]checkpoint.Name, r.Below(3)),

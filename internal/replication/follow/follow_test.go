@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
@@ -16,9 +17,9 @@ import (
 var waits = timeouts.Defaults(0)
 
 func TestMessagesSurviveTheWire(t *testing.T) {
-	report := &Report{Identity{"standby0:7000", 1}, 2, 3, health.Behind, 8, true, asking{4, 5}}
+	report := &Report{Identity{"standby0:7000", 1}, 2, 3, health.Behind, 8, true, 1, time.Minute, asking{4, 5}}
 	bulletin := Bulletin{
-		Member: true, Coordinator: true, Merging: true, Base: 6, Time: 7, Offer: catchup.Offer{LogEnd: 8},
+		Epoch: 2, ID: 1, Voters: roster.Of(2, []string{"voter0:7000"}), Member: true, Coordinator: true, Merging: true, Base: 6, Time: 7, Offer: catchup.Offer{LogEnd: 8},
 		Room: quota.Footprint{MemoryBytes: 9, SnapshotBytes: 10}, Checkpoints: []checkpoint.Name{{ID: 11, Digest: 12}},
 	}.Answering(report)
 	var w wire.Writer
@@ -40,7 +41,7 @@ func TestAnAddressThatATerminalWouldObeyIsRefused(t *testing.T) {
 }
 
 func TestAFollowerThatIsFarBehindKeepsFewMarksAndNeverUnderstatesItsLag(t *testing.T) {
-	w := NewWatch(1, waits, 1)
+	w := NewWatch(waits, 1)
 	const rounds = 20 * maxMarks
 	for base := uint64(1); base <= rounds; base++ {
 		now := time.Duration(base) * waits.Heartbeat

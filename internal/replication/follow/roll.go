@@ -29,6 +29,14 @@ func (r *Roll) Hear(now time.Duration, number int, m *Report) { r.seats[number] 
 // Lost empties a seat.
 func (r *Roll) Lost(number int) { r.seats[number] = seat{} }
 
+// Address returns that of the follower in a seat, or nothing.
+func (r *Roll) Address(number int) string {
+	if report := r.seats[number].report; report != nil {
+		return report.Address
+	}
+	return ""
+}
+
 // All yields the followers' last reports. The lag of one that has fallen silent goes on growing.
 func (r *Roll) All(now time.Duration) iter.Seq[Report] {
 	return func(yield func(Report) bool) {

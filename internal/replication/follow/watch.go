@@ -6,6 +6,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
+	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
@@ -15,8 +17,9 @@ import (
 type Watch struct {
 	waits timeouts.Protocol
 	name  uint64
-	// voters is by id.
-	voters []voter
+	// voters is by link. Those that are no members count only if they are beyond epoch, which is the follower's own.
+	voters [roster.FirstSeat]voter
+	epoch  uint64
 	dueAt  time.Duration
 
 	// The rest is from the last voter that was serving. The cluster's time was clusterTime at timeAt.
@@ -46,8 +49,8 @@ type mark struct {
 const maxMarks = 1024
 
 // NewWatch returns a Watch that has heard nobody. Its name must be drawn at random.
-func NewWatch(replicas int, waits timeouts.Protocol, name uint64) *Watch {
-	return &Watch{waits: waits, name: name, voters: make([]voter, replicas)}
+func NewWatch(waits timeouts.Protocol, name uint64) *Watch {
+	return &Watch{waits: waits, name: name}
 }
 
 // Due returns when to Ask.
@@ -92,13 +95,23 @@ func (w *Watch) addMark(m mark) {
 // Lost says that a voter's connections have closed.
 func (w *Watch) Lost(id int) { w.voters[id].heardAt = 0 }
 
+// Forget says that a link no longer leads where it did.
+func (w *Watch) Forget(link int) { w.voters[link] = voter{} }
+
+// Enter says that the follower's base has reached an epoch.
+func (w *Watch) Enter(epoch uint64) { w.epoch = epoch }
+
 // Voter returns what a member said last. That is nothing if it has long been silent:
 // on a thin link, bulletins wait behind the pieces of a stream.
 func (w *Watch) Voter(now time.Duration, id int) Bulletin {
-	if v := &w.voters[id]; v.Member && v.heardAt != 0 && now-v.heardAt < w.waits.Stuck() {
+	if v := &w.voters[id]; w.hears(now, v) {
 		return v.Bulletin
 	}
 	return Bulletin{}
+}
+
+func (w *Watch) hears(now time.Duration, v *voter) bool {
+	return v.heardAt != 0 && (v.Member || v.Epoch > w.epoch) && now-v.heardAt < w.waits.Stuck()
 }
 
 // Prompt reports that a voter has only just been heard.
@@ -107,13 +120,14 @@ func (w *Watch) Prompt(now time.Duration, id int) bool {
 }
 
 // Count returns how many voters pass a test.
-func (w *Watch) Count(now time.Duration, test func(Bulletin) bool) (count int) {
-	for id := range w.voters {
-		if test(w.Voter(now, id)) {
-			count++
+func (w *Watch) Count(now time.Duration, test func(Bulletin) bool) int {
+	var passed rejoin.Set // two addresses may lead to one
+	for link := range w.voters {
+		if v := &w.voters[link]; v.Member && w.hears(now, v) && test(v.Bulletin) {
+			passed.Put(v.ID, true)
 		}
 	}
-	return count
+	return passed.Len()
 }
 
 // Serving counts the voters that are.
@@ -124,7 +138,9 @@ func (w *Watch) Serving(now time.Duration) int {
 // Furthest returns the highest base among the voters.
 func (w *Watch) Furthest(now time.Duration) (base uint64) {
 	for id := range w.voters {
-		base = max(base, w.Voter(now, id).Base)
+		if v := &w.voters[id]; w.hears(now, v) {
+			base = max(base, v.Base)
+		}
 	}
 	return base
 }
@@ -155,14 +171,34 @@ func (w *Watch) Time(at time.Duration) (_ command.Time, known bool) {
 	return w.clusterTime + command.Time(at-w.timeAt), w.clusterTime != 0
 }
 
+// Reckon returns the cluster's time, if that has lately been heard. It is the given
+// calendar's if that may be right, and otherwise errs behind.
+func (w *Watch) Reckon(now time.Duration, calendar command.Time) (_ command.Time, known bool) {
+	middle, known := w.Time(now)
+	if doubt := command.Time(w.roundTrip / 2); calendar < middle-doubt || calendar > middle+doubt {
+		calendar = middle - doubt
+	}
+	return calendar, known && now-w.timeAt < w.waits.Stuck()
+}
+
+// IsClose reports that the follower could take over with no pause worth the name.
+func (w *Watch) IsClose(now time.Duration) bool {
+	return w.KeepsUp(now) && now-w.reached.at <= w.waits.Handover()+w.roundTrip
+}
+
+// Room returns what the cluster may fill with keys, or zero.
+func (w *Watch) Room() quota.Footprint { return w.room }
+
 // Fits reports whether all that the cluster may admit would fit in some room.
 func (w *Watch) Fits(room quota.Footprint) bool { return w.room.AtMost(room) == w.room }
 
-// Judge compares one of the follower's checkpoints with the voters'. The follower is no witness.
-func (w *Watch) Judge(ours checkpoint.Name) (_ beacon.Verdict, theirs checkpoint.Name) {
-	said := make([]beacon.Testimony, len(w.voters))
-	for id, v := range w.voters {
-		said[id] = beacon.Testimony{Checkpoints: v.Checkpoints, Copy: v.Copy}
+// Judge compares one of the follower's checkpoints with those of a roster's voters. The follower is no witness.
+func (w *Watch) Judge(ours checkpoint.Name, by roster.Roster) (_ beacon.Verdict, theirs checkpoint.Name) {
+	said := make([]beacon.Testimony, len(by.Members))
+	for link := range w.voters {
+		if v := &w.voters[link]; v.Member && v.Epoch == by.Epoch && v.ID < len(said) {
+			said[v.ID] = beacon.Testimony{Checkpoints: v.Checkpoints, Copy: v.Copy}
+		}
 	}
 	return beacon.Compare(said, ours)
 }

@@ -76,6 +76,9 @@ func (d *Detector) Heard(now time.Duration, id int, coordinator bool) {
 // Lost says that a peer's connections have closed. It is dead until it is heard again.
 func (d *Detector) Lost(id int) { d.peers[id].heard = false }
 
+// ExpectSilence excuses a coordinator's, as if one had just come back from as much.
+func (d *Detector) ExpectSilence(gap time.Duration) { d.coordinatorGap = gap }
+
 // Decay forgets a little of the noise seen so far. Call it once for each heartbeat.
 func (d *Detector) Decay() {
 	for id := range d.peers {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // BatchKind says what a batch holds. Every kind but Ordinary is a barrier.
@@ -47,6 +48,8 @@ type Batch struct {
 	inEra bool
 	// amendment, if not empty, is the Identity.Ownership that a barrier puts in force. See amend.go.
 	amendment string
+	// stop, if not nil, is the roster that a barrier hands the cluster to (epoch.go).
+	stop *roster.Roster
 
 	// secret is a Join's offer of an identity. The first one placed wins.
 	secret keyed.Key
@@ -134,6 +137,7 @@ func (d *BatchBuilder) finish(h Batch, decoder *Decoder) *Batch {
 		h.format.Write(&w)
 		w.Uint(h.era)
 	}
+	h.writeStop(&w)
 	h.writeAmendment(&w)
 	w = append(w, d.commands...)
 	*d = BatchBuilder{commands: d.commands[:0]}
@@ -163,6 +167,7 @@ func (d *Decoder) readBatch(r *wire.Reader) *Batch {
 	r.Require(b.Kind <= Join && b.barrier() == (count == 0) && (b.Kind == Join) == (b.Position == 1))
 	if b.barrier() && len(r.Rest()) > 0 {
 		b.format, b.era, b.inEra = format.Read(r), r.Uint(), true
+		b.readStop(r)
 		b.readAmendment(r)
 	}
 	if d.keys == nil {

@@ -48,7 +48,11 @@ func (d *Decoder) readMessage(k kind, r *wire.Reader) message {
 	case kindProgress:
 		return &progress{rejoin.ReadProgress(r)}
 	case kindRestatement:
-		return &restatement{r.Uint()}
+		return &restatement{base: r.Uint()}
+	case kindLaterRestatement:
+		m := &restatement{r.Uint(), r.Uint()}
+		r.Require(m.epoch != 0)
+		return m
 	}
 	r.Require(false)
 	return nil
@@ -218,4 +222,7 @@ func readAcceptorState(r *wire.Reader) *acceptorState {
 
 func (m *restatement) write(w *wire.Writer) {
 	w.Uint(m.base)
+	if m.epoch != 0 {
+		w.Uint(m.epoch)
+	}
 }

@@ -59,7 +59,7 @@ func everyMessage() []message {
 		&votesDiscarded{},
 		&acceptorState{rejoin.Record{Trusted: true, Reserved: incarnations, Seen: [MaxReplicas]rejoin.Progress{1: far, 6: {Incarnation: 1, Syncs: 2}}}, b1},
 		&progress{far},
-		&restatement{27},
+		&restatement{27, 0}, &restatement{27, 2},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // Identity is what the first Join of a cluster decides for good.
@@ -28,7 +29,9 @@ type Cover struct {
 	Base     uint64
 	Identity Identity
 	// Format is the one in force. It is zero until a first Join has set it.
-	Format   format.Number
+	Format format.Number
+	// Roster is zero in the first epoch.
+	Roster   roster.Roster
 	origin   ballot
 	joined   rejoin.Incarnations
 	joinedAt places
@@ -47,6 +50,7 @@ func (n *Node) Cover() Cover {
 	b := n.base
 	c := Cover{Base: b.length, Identity: b.identity, Format: b.format, origin: b.origin, joined: b.joined, joinedAt: b.joinedAt, sinceBarrier: b.length - b.eraStart, chosenIn: b.chosenIn}
 	c.terms = b.terms
+	c.Roster = b.roster
 	c.closedBefore = b.closedBefore
 	for _, l := range n.lanes.all {
 		p := part{lane: l.id, through: l.settled}
@@ -80,7 +84,7 @@ func (n *Node) AtBase() bool {
 }
 
 func (c Cover) base() *base {
-	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt, terms: c.terms, closedBefore: c.closedBefore}
+	return &base{length: c.Base, origin: c.origin, chosenIn: c.chosenIn, eraStart: c.Base - c.sinceBarrier, identity: c.Identity, format: c.Format, joined: c.joined, joinedAt: c.joinedAt, terms: c.terms, closedBefore: c.closedBefore, roster: c.Roster}
 }
 
 // Refounded returns the cover from which a new cluster starts with the same
@@ -121,7 +125,7 @@ func (c Cover) Encode() []byte {
 	c.Identity.Secrets.Entries.Write(&w)
 	c.Identity.Secrets.Commands.Write(&w)
 	switch {
-	case c.Identity.Ownership != "":
+	case c.Identity.Ownership != "" || c.Roster.Epoch != 0:
 		c.terms.writeNewestFirst(&w)
 		w.Bytes([]byte(c.Identity.Ownership))
 	case len(c.terms) == 0:
@@ -129,6 +133,9 @@ func (c Cover) Encode() []byte {
 		c.terms.writeNewestFirst(&w)
 	default:
 		c.terms.write(&w)
+	}
+	if c.Roster.Epoch != 0 {
+		c.Roster.Write(&w)
 	}
 	return w
 }
@@ -165,7 +172,10 @@ func ParseCover(b []byte) (Cover, error) {
 	}
 	if c.Format >= format.Eight && len(r.Rest()) > 0 {
 		c.Identity.Ownership = string(r.Bytes())
-		r.Require(c.Identity.Ownership != "")
+		if len(r.Rest()) > 0 {
+			c.Roster = roster.Read(r)
+		}
+		r.Require(c.Identity.Ownership != "" || c.Roster.Epoch != 0)
 	}
 	return c, r.End()
 }

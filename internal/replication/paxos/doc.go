@@ -57,6 +57,7 @@
 //	fast.go          the votes on a batch
 //	classic.go       a ballot, from its promises to its acceptances
 //	learn.go         what the owner must apply
+//	epoch.go         a change of the voters
 //	heartbeat.go     what makes up for lost messages
 //
 // # Driving a Node

@@ -10,13 +10,13 @@ func (n *Node) WitnessFor(base uint64) Witness {
 	return Witness{Base: n.base.length, terms: n.base.terms.from(base)}
 }
 
-// HearVoter reports whether a follower may believe a voter. It stops one that cannot
-// believe most of them, since its copy may be the only one with some acknowledged commands.
-func (n *Node) HearVoter(from int, s Witness) (believed bool) {
-	ignored := &n.testimony.ignored
-	if ignored.Put(from, n.differsInTerms(s)); ignored.Len() >= n.cfg.quorum().majority && n.err == nil {
+// SharesHistory reports whether a follower may believe the sender of a WitnessFor.
+func (n *Node) SharesHistory(s Witness) bool { return !n.differsInTerms(s) }
+
+// StopAsForked is for a follower that cannot believe most voters. Its copy may be the only one with some acknowledged commands.
+func (n *Node) StopAsForked() {
+	if n.err == nil {
 		n.cfg.Trace.Print("met a fork")
 		n.err = fmt.Errorf("%w: this follower's has parted from that of most voters", ErrForked)
 	}
-	return !ignored.Has(from)
 }

@@ -103,3 +103,8 @@ func (h *health) Absent() (absent rejoin.Set) {
 	}
 	return absent
 }
+
+// HeardByAnyone reports whether this replica hears another, or any peer that it is in touch with does.
+func (h *health) HeardByAnyone(id int) bool {
+	return h.peers.Alive(id) || h.peers.voters(func(s *status) bool { return s.hears&(1<<id) != 0 }).Heads() > 0
+}

@@ -47,6 +47,8 @@ type Barrier struct {
 	Kind BatchKind
 	// Format is in force for the commands that follow.
 	Format format.Number
+	// Stop means that the epoch ends here: see epoch.go.
+	Stop bool
 }
 
 // LearnFast yields this replica's own commands that the fast ballot has chosen. An owner that is
@@ -75,6 +77,9 @@ func (n *Node) LearnOrdered() (learned Learned, ok bool) {
 
 // settle tells every role of the base's next extension.
 func (n *Node) settle(c *chosen) Learned {
+	if n.base.successor != nil {
+		panic("paxos: the owner has gone on learning after a Stop")
+	}
 	n.log.record(c)
 	s := n.learner.settle(c)
 	n.acceptor.followBase(s.gone)

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/liveness"
 	"github.com/tallyhouse/tallyhouse/internal/replication/rejoin"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // maxAhead limits how far beyond the base extensions are kept. The history with which a ballot
@@ -33,6 +34,9 @@ type base struct {
 	joinedAt places
 	// format is the one in force. The first Join sets it, and other barriers may raise it.
 	format format.Number
+	// roster is zero in the first epoch. successor is nil unless the base ends in a Stop.
+	roster    roster.Roster
+	successor *roster.Roster
 }
 
 // continuedBy reports whether an extension could come next.
@@ -172,6 +176,7 @@ func (l *learner) settle(c *chosen) *settlement {
 	delete(l.known, c.index)
 	delete(l.proposal.extensions, c.index)
 	if barriers != nil {
+		l.base.successor = l.base.stopAmong(barriers, c.moment)
 		l.passBarrier(barriers, out)
 	}
 	return out
@@ -186,7 +191,7 @@ func (out *settlement) add(s *slot, commands Bits, time int64) {
 
 // passBarrier ends an era. The barriers of one extension act as one.
 func (l *learner) passBarrier(batches []*Batch, out *settlement) {
-	out.Barrier = &Barrier{Kind: Routine}
+	out.Barrier = &Barrier{Kind: Routine, Stop: l.base.successor != nil}
 	for _, b := range batches {
 		if !b.inEra || b.era == l.base.eraStart {
 			out.Barrier.Stamp = max(out.Barrier.Stamp, b.Stamp)

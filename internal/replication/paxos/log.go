@@ -118,7 +118,7 @@ func (r *recorder) Synced() {
 func (r *recorder) Restate() (at uint64) {
 	log, a := r.log, r.acceptor
 	log.restated = true
-	log.record(&restatement{r.base.length})
+	log.record(&restatement{r.base.length, r.base.roster.Epoch})
 	r.recordState()
 	log.record(&progress{log.progress})
 	for s := range r.lanes.slots {

@@ -37,6 +37,7 @@ const (
 	kindRestatement
 	kindAskWord
 	kindWord
+	kindLaterRestatement
 )
 
 // fetchBatches asks for unsettled batches.
@@ -146,7 +147,7 @@ type progress struct{ rejoin.Progress }
 
 // restatement opens the records that Restate writes.
 type restatement struct {
-	base uint64
+	base, epoch uint64
 }
 
 func (*Batch) kind() kind          { return kindBatch }
@@ -168,4 +169,10 @@ func (*acceptorState) kind() kind  { return kindAcceptorState }
 func (*progress) kind() kind       { return kindProgress }
 func (*askWord) kind() kind        { return kindAskWord }
 func (*word) kind() kind           { return kindWord }
-func (*restatement) kind() kind    { return kindRestatement }
+
+func (m *restatement) kind() kind {
+	if m.epoch != 0 {
+		return kindLaterRestatement
+	}
+	return kindRestatement
+}

@@ -42,3 +42,6 @@ func (r *receiver) NextIsOnItsWay() bool {
 		return r.lanes.closed(p.lane) || p.last() > r.lanes.taken(p.lane) && !maySend(p.lane.Replica)
 	})
 }
+
+// AcceptedLength is that of the base and the tail together.
+func (r *receiver) AcceptedLength() uint64 { return r.base.length + uint64(len(r.acceptor.tail)) }

@@ -88,14 +88,21 @@ func (s *shared) ownLane() LaneID { return LaneID{s.cfg.ID, s.self.Incarnation()
 // New returns a Node whose base is the cover. The caller replays the log into
 // it, and then calls Start.
 func New(config Config, cover Cover) *Node {
-	cfg, base, log := &config, cover.base(), &logBuffer{replaying: true}
-	s := &shared{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: &timing{}}
+	n := new(Node)
+	n.begin(config, cover, &logBuffer{replaying: true}, &timing{})
+	return n
+}
+
+// begin makes the roles of one epoch. The log and the time outlast them.
+func (n *Node) begin(config Config, cover Cover, log *logBuffer, t *timing) {
+	cfg, base := &config, cover.base()
+	s := &shared{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: t}
 	s.self = rejoin.New(rejoin.Config{
 		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart,
 		Disk: cfg.Disk, Rand: cfg.Rand, Trace: cfg.Trace,
 	}, base.joined)
-	n := &Node{shared: s}
-	n.acceptor = acceptor{cfg: cfg, base: base, log: log, timing: n.timing, votes: voteLog{start: 1}}
+	*n = Node{shared: s}
+	n.acceptor = acceptor{cfg: cfg, base: base, log: log, timing: n.timing, votes: voteLog{start: 1}, promised: base.firstBallot()}
 	n.learner = learner{cfg: cfg, base: base, lanes: n.lanes, known: map[uint64]*chosen{}}
 	n.fastLearner = fastLearner{cfg: cfg, base: base, lanes: n.lanes}
 	n.coordinator = coordinator{shared: s, voters: &n.fastLearner.voters}
@@ -109,18 +116,21 @@ func New(config Config, cover Cover) *Node {
 		recorder: &n.recorder, health: &n.health, receiver: &n.receiver, following: nobody,
 	}
 	n.membership = membership{shared: s, acceptor: &n.acceptor, recorder: &n.recorder, health: &n.health, sentry: &n.sentry, proposer: &n.proposer}
-	return n
 }
 
 // Start ends the replay. logEnd is where the next group of records will go.
 func (n *Node) Start(now time.Duration, logEnd uint64) {
-	n.timing.now, n.health = now, health{shared: n.shared, roomAt: now, loggingAt: now, chasingSince: now}
 	n.log.replaying, n.log.at, n.log.acted, n.log.promiseChanged = false, logEnd, false, false
-	n.self.Start(now, n.log.progress)
+	n.startRoles(now)
 	n.log.durable = n.recorder.written()
 	if !n.log.restated {
 		n.recorder.Restate()
 	}
+}
+
+func (n *Node) startRoles(now time.Duration) {
+	n.timing.now, n.health = now, health{shared: n.shared, roomAt: now, loggingAt: now, chasingSince: now}
+	n.self.Start(now, n.log.progress)
 }
 
 // Tick sets the time, and does whatever has come due. The times need only be

@@ -41,6 +41,9 @@ func (n *Node) replay(m message) (*Replayed, error) {
 		if m.base > n.base.length {
 			return nil, fmt.Errorf("the log resumes at extension %d, but what precedes it ends at %d", m.base, n.base.length)
 		}
+		if m.epoch < n.base.roster.Epoch {
+			return nil, nil // the snapshot is beyond a Stop, and what was promised before that means nothing now
+		}
 		n.log.restated, n.acceptor.tail = true, nil
 		n.acceptor.discardVotes()
 		return &Replayed{Restatement: true}, nil

@@ -85,6 +85,15 @@ func (ts terms) reachedBy(holders rejoin.Set) terms {
 	return ts
 }
 
+// withoutHolders is for a Stop, after which the ids are other replicas'.
+func (ts terms) withoutHolders() terms {
+	ts = slices.Clone(ts)
+	for i := range ts {
+		ts[i].holders = 0
+	}
+	return ts
+}
+
 // whereabouts is the last term that a replica's disk is known to have reached, and the next, without their holders.
 // It is zero if none is known.
 type whereabouts struct{ last, next term }

@@ -95,6 +95,7 @@ func (s slice) size() int64 { return int64(len(s.part)) + sliceOverheadBytes }
 // sliceRoom is the memory for slices that wait, which all joiners share.
 type sliceRoom struct {
 	freeBytes atomic.Int64
+	mu        sync.Mutex
 	joiners   []*joiner
 }
 
@@ -104,17 +105,27 @@ func newSliceRoom(bytes int) *sliceRoom {
 	return r
 }
 
-// newJoiner must not be called once slices arrive.
 func (r *sliceRoom) newJoiner(stripes int, deliver func(frame []byte)) *joiner {
 	j := &joiner{deliver: deliver, room: r, waiting: make([][]slice, stripes)}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.joiners = append(r.joiners, j)
 	return j
+}
+
+func (r *sliceRoom) remove(j *joiner) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.joiners = slices.DeleteFunc(r.joiners, func(other *joiner) bool { return other == j })
+	j.dropAll()
 }
 
 // enforce drops every peer's slices if there are too many. It would not do to drop only those of
 // the latest sender: the room may be full of what others left behind before they fell silent.
 func (r *sliceRoom) enforce() {
 	if r.freeBytes.Load() < 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		for _, j := range r.joiners {
 			j.dropAll()
 		}

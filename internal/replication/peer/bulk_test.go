@@ -128,12 +128,12 @@ func TestSlicesThatOnePeerLeftBehindDoNotShutAnotherOut(t *testing.T) {
 	far := start(t, Config{Addrs: addrs, SliceBytes: roomBytes, Deliver: func(int, []byte) { delivered++ }})
 	part := string(make([]byte, roomBytes/10-sliceOverheadBytes))
 	for number := range 10 {
-		far.peers[1].incoming.hear(0, sliceOf(number, part))
+		far.peer(1).incoming.hear(0, sliceOf(number, part))
 	}
 	const frames = 100
 	for number := range frames {
-		far.peers[2].incoming.hear(0, sliceOf(number, part))
-		far.peers[2].incoming.hear(1, sliceOf(number, part))
+		far.peer(2).incoming.hear(0, sliceOf(number, part))
+		far.peer(2).incoming.hear(1, sliceOf(number, part))
 	}
 	if delivered < frames-1 {
 		t.Errorf("%d of %d frames arrived", delivered, frames)
@@ -163,7 +163,7 @@ func TestBulkFramesStayWholeWhileStripesAreCut(t *testing.T) {
 			frame := func(i uint32) []byte { return bytes.Repeat(binary.LittleEndian.AppendUint32(nil, i), 1+int(i*i%5000)) }
 			var sent uint32
 			for range 20 {
-				stripes := far.peers[0].routes[firstStripe:]
+				stripes := far.peer(0).routes[firstStripe:]
 				stripes[rand.IntN(len(stripes))].hangUp()
 				before := len(far.received(0))
 				eventually(t, "frames arrive again", func() bool {
@@ -183,7 +183,7 @@ func TestBulkFramesStayWholeWhileStripesAreCut(t *testing.T) {
 				seen[i] = true
 			}
 			donor.Close()
-			eventually(t, "all the room is free", func() bool { return far.peers[0].incoming.room.freeBytes.Load() == roomBytes })
+			eventually(t, "all the room is free", func() bool { return far.peer(0).incoming.room.freeBytes.Load() == roomBytes })
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // A card says who is at one end of a link. It follows the hello, and is sent again between
@@ -62,6 +63,23 @@ func (c card) check(theirs card) error {
 	return nil
 }
 
+// checkIn is check for a link in a circle. A later one's key stands for its voters' disks, and so says more than a name.
+func (c card) checkIn(circle uint64, theirs card) error {
+	if circle != 0 {
+		return nil
+	}
+	return c.check(theirs)
+}
+
+// cardFor makes a follower another process to each address. Two may lead to one voter, whose answers must not change links.
+func (t *Transport) cardFor(link roster.Link) card {
+	ours := *t.card.Load()
+	if link.Follows() {
+		ours.process ^= uint64(checksum([]byte(link.Address)))
+	}
+	return ours
+}
+
 // SetName says which cluster this replica is in. Links to any other are closed, and no more are made.
 func (t *Transport) SetName(name lineage.Name) {
 	if ours := t.card.Load(); ours.name != name {
@@ -76,13 +94,13 @@ func (t *Transport) SetName(name lineage.Name) {
 func (t *Transport) introduce(r *route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	ours := *t.card.Load()
+	ours := t.cardFor(r.peer.link)
 	for _, l := range r.links {
 		if l.ours != ours {
 			l.ours = ours
 			l.conn.Write(ours.encode())
 		}
-		if err := ours.check(l.theirs); err != nil {
+		if err := ours.checkIn(r.peer.link.Circle, l.theirs); err != nil {
 			l.fail(err)
 		}
 	}
@@ -100,7 +118,7 @@ func (t *Transport) hearCard(r *route, l *link, theirs card) {
 // whoever calls. Its own list of peers says which cluster the operator meant. Nor may a caller
 // without a name say that a peer's disk is lost, since it may be of any cluster. Only the link's reader calls this.
 func (t *Transport) listensTo(r *route, l *link) bool {
-	if t.isSeat(r.peer) {
+	if r.peer.isSeat() {
 		return r.class == live // a follower may lack a name, and has no bulk to send
 	}
 	if l.dialled || t.card.Load().name.Complete() == l.theirs.name.Complete() {

@@ -19,7 +19,7 @@ func caller(t *testing.T, callee *node, c Config) *node {
 }
 
 func (n *node) links(peer int) int {
-	r := n.peers[peer].routes[live]
+	r := n.peer(peer).routes[live]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.links)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 )
 
@@ -46,8 +47,8 @@ type dialler struct {
 }
 
 func (t *Transport) startDialling(r *route) {
-	addr := t.config.Addrs[r.peer]
-	log := t.config.Log.With("peer", r.peer, "addr", addr, "class", r.class.String())
+	addr := r.peer.link.Address
+	log := t.config.Log.With("peer", r.peer.link.To, "addr", addr, "class", r.class.String())
 	d := &dialler{Transport: t, route: r, addr: addr, log: log, timedOut: make(chan struct{})}
 	t.running.Go(d.keepDialling)
 	t.running.Go(d.dialPatiently)
@@ -64,7 +65,7 @@ func (d *dialler) keepDialling() {
 			default: // a patient call is under way
 			}
 		}
-		if !d.pause(backoff) {
+		if !d.pause(backoff) || d.route.peer.number.Load() == unnumbered {
 			return
 		}
 	}
@@ -92,7 +93,7 @@ func (d *dialler) dial(p patience) error {
 		return err
 	}
 	conn := d.config.Loop.AdoptLink(socket)
-	if conn.Run(func() { err = d.call(conn, p.handshake) }); err != nil {
+	if conn.Run(func() { err = d.call(conn, p.handshake) }); err != nil && err != errElsewhere {
 		d.refused("handshake with peer failed", d.addr, err)
 	}
 	return err
@@ -127,13 +128,13 @@ func (d *dialler) call(conn *poll.Conn, limit time.Duration) error {
 	r, began := d.route, time.Now()
 	shown, err := d.greet(conn, r, limit)
 	if errors.Is(err, errForeign) && r.class == live && d.config.Foreign != nil {
-		d.config.Foreign(r.peer, shown.theirs.name)
+		r.peer.tell(func(number int) { d.config.Foreign(number, shown.theirs.name) })
 	}
 	if err != nil || !d.linked.TryLock() { // the other kind of call was quicker
 		return err
 	}
 	ended := d.serve(r, conn, true, shown, time.Since(began))
-	if d.linked.Unlock(); d.ctx.Err() == nil && r.class == live {
+	if d.linked.Unlock(); d.ctx.Err() == nil && r.peer.number.Load() != unnumbered && r.class == live {
 		d.log.Info("lost the connection to a peer", "error", ended)
 	}
 	return nil
@@ -142,21 +143,24 @@ func (d *dialler) call(conn *poll.Conn, limit time.Duration) error {
 // greet is the dialler's half of the handshake.
 func (t *Transport) greet(conn *poll.Conn, r *route, limit time.Duration) (cards, error) {
 	defer t.limitHandshake(conn, limit)()
-	if config := t.clientTLS(t.config.Addrs[r.peer]); config != nil {
+	if config := t.clientTLS(r.peer.link.Address); config != nil {
 		if err := conn.Secure(func(beneath net.Conn) poll.TLS { return tls.Client(beneath, config) }); err != nil {
 			return cards{}, err
 		}
 	}
-	ours := t.hello(r.peer, r.class)
-	if _, err := conn.Write(ours.encode()); err != nil {
+	ours := helloOn(r.peer.link, r.class)
+	if _, err := conn.Write(ours.inCircle(r.peer.link.Circle)); err != nil {
 		return cards{}, err
 	}
 	theirs, err := readHello(conn)
 	if err != nil {
 		return cards{}, err
 	}
-	shown, err := t.finishHandshake(conn, ours, theirs)
-	if t.config.ID == Follower {
+	if theirs.from == elsewhere {
+		return t.swapNotices(conn, true)
+	}
+	shown, err := t.finishHandshake(conn, r.peer.link, ours, theirs)
+	if r.peer.link.Follows() {
 		err = awaitSeat(conn, err)
 	}
 	return shown, err
@@ -173,11 +177,11 @@ func (t *Transport) clientTLS(addr string) *tls.Config {
 
 // finishHandshake swaps cards only after sound hellos. To close a connection with a card unread
 // would reset it, and the other end might never see the hello that explains why.
-func (t *Transport) finishHandshake(conn io.ReadWriter, ours, theirs hello) (cards, error) {
+func (t *Transport) finishHandshake(conn io.ReadWriter, link roster.Link, ours, theirs hello) (cards, error) {
 	if err := ours.check(theirs); err != nil {
 		return cards{}, err
 	}
-	ourCard := *t.card.Load()
+	ourCard := t.cardFor(link)
 	if _, err := conn.Write(ourCard.encode()); err != nil {
 		return cards{}, err
 	}
@@ -185,7 +189,7 @@ func (t *Transport) finishHandshake(conn io.ReadWriter, ours, theirs hello) (car
 	if err != nil {
 		return cards{}, err
 	}
-	return cards{ourCard, theirCard}, ourCard.check(theirCard)
+	return cards{ourCard, theirCard}, ourCard.checkIn(link.Circle, theirCard)
 }
 
 func (t *Transport) keepAccepting() {
@@ -218,7 +222,7 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 			err = t.serve(r, conn, false, shown, time.Since(began))
 		}
 	})
-	if err == errSuccessor {
+	if err == errSuccessor || err == errElsewhere {
 		return
 	}
 	if r == nil {
@@ -226,10 +230,10 @@ func (t *Transport) welcome(conn *poll.Conn, place *share.Claim) {
 		t.refused("refused a connection on the peer port", host, err)
 		return
 	}
-	if t.isSeat(r.peer) {
-		t.seats.leave(r.peer - len(t.config.Addrs))
+	if r.peer.isSeat() {
+		t.seats.leave(int(r.peer.number.Load()) - roster.FirstSeat)
 	}
-	t.config.Log.Debug("a peer's connection ended", "peer", r.peer, "class", r.class.String(), "error", err)
+	t.config.Log.Debug("a peer's connection ended", "peer", r.peer.number.Load(), "class", r.class.String(), "error", err)
 }
 
 // answer is the listener's half of the handshake.
@@ -253,7 +257,7 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, 
 			return nil, cards{}, err
 		}
 	}
-	theirs, err := readHello(conn)
+	theirs, circle, err := readCall(conn)
 	if err != nil {
 		return nil, cards{}, err
 	}
@@ -263,7 +267,7 @@ func (t *Transport) answer(conn *poll.Conn, place *share.Claim) (*route, cards, 
 			return nil, cards{}, err
 		}
 	}
-	return t.answerHello(conn, theirs)
+	return t.answerHello(conn, theirs, circle)
 }
 
 func (t *Transport) auditRefusal(conn net.Conn, why error) {
@@ -271,15 +275,19 @@ func (t *Transport) auditRefusal(conn net.Conn, why error) {
 }
 
 // answerHello replies even to one that it refuses, so that both ends can log what is wrong.
-func (t *Transport) answerHello(conn net.Conn, theirs hello) (*route, cards, error) {
-	ours := t.hello(int(theirs.from), theirs.class)
+func (t *Transport) answerHello(conn net.Conn, theirs hello, circle uint64) (*route, cards, error) {
+	ours, own := t.helloFor(theirs, circle)
 	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, cards{}, err
 	}
 	if theirs.from == successor {
 		return nil, cards{}, t.hearSuccessor(conn)
 	}
-	shown, err := t.finishHandshake(conn, ours, theirs)
+	if ours.from == elsewhere {
+		_, err := t.swapNotices(conn, false)
+		return nil, cards{}, err
+	}
+	shown, err := t.finishHandshake(conn, own, ours, theirs)
 	if err != nil {
 		return nil, cards{}, err
 	}
@@ -287,7 +295,27 @@ func (t *Transport) answerHello(conn net.Conn, theirs hello) (*route, cards, err
 		r, err := t.seat(conn, shown.theirs.process, theirs.class)
 		return r, shown, err
 	}
-	return t.peers[theirs.from].routes[theirs.class], shown, nil
+	if p := t.fellow(circle, int(theirs.from)); p != nil {
+		return p.routes[theirs.class], shown, nil
+	}
+	return nil, cards{}, errElsewhere
+}
+
+// helloFor also returns our own entry in the caller's circle, if we have one.
+func (t *Transport) helloFor(theirs hello, circle uint64) (hello, roster.Link) {
+	ours := hello{wireVersion, 1, 0, theirs.from, theirs.class}
+	own, found := t.placeIn(circle)
+	switch {
+	case theirs.from == Follower:
+		return ours, roster.Link{}
+	case found:
+		ours.size, ours.from = uint8(own.Size), uint8(own.From)
+	case circle != 0 || t.ties.Load().notice != nil:
+		ours.from = elsewhere
+	default:
+		ours.from = Follower
+	}
+	return ours, own
 }
 
 // limitHandshake makes I/O on socket fail after the limit or on Close,

@@ -31,7 +31,7 @@ func TestFramesKeepTheirOrderWhileTheLinksLeaveTheLoopAndReturn(t *testing.T) {
 			if away {
 				other.Send(1, flood)
 			}
-			if (busy.peers[0].routes[live].linkWithThread() != nil) == away {
+			if (busy.peer(0).routes[live].linkWithThread() != nil) == away {
 				inPlace++
 			}
 			busy.Send(0, binary.LittleEndian.AppendUint32(nil, uint32(sent)))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // Each end of a connection starts with a hello. Its layout must stay the same in
@@ -28,8 +30,12 @@ type hello struct {
 	class                   class
 }
 
-func (t *Transport) hello(to int, c class) hello {
-	return hello{wireVersion, uint8(len(t.config.Addrs)), uint8(t.config.ID), uint8(to), c}
+// helloOn is a caller's. To a follower, whoever it calls is the first of one.
+func helloOn(link roster.Link, c class) hello {
+	if link.Follows() {
+		return hello{wireVersion, 1, Follower, 0, c}
+	}
+	return hello{wireVersion, uint8(link.Size), uint8(link.From), uint8(link.To), c}
 }
 
 func (h hello) encode() []byte {

@@ -58,10 +58,10 @@ type cards struct {
 
 // serve carries a route's frames over conn until it fails, and returns why.
 func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards, handshake time.Duration) error {
-	ctx, fail := context.WithCancelCause(t.ctx)
+	ctx, fail := context.WithCancelCause(r.peer.ctx)
 	defer conn.Close()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l := &link{conn: conn, dialled: dialled, preferred: dialled == (t.config.ID < r.peer), fail: fail, cards: shown}
+	l := &link{conn: conn, dialled: dialled, preferred: dialled == (r.peer.link.From < r.peer.link.To), fail: fail, cards: shown}
 	l.tripTicks, l.timed = int(handshake/tickInterval), !dialled
 	conn.Prefer()
 	conn.OnWake(r.flush)
@@ -69,26 +69,26 @@ func (t *Transport) serve(r *route, conn *poll.Conn, dialled bool, shown cards, 
 	t.introduce(r) // our name may have changed since the handshake
 	defer func() {
 		// How much silence means death is for the owner to say, who may allow more.
-		hungUp := context.Cause(ctx) != errSilent || t.isSeat(r.peer) // but a seat may be another's next
+		hungUp := context.Cause(ctx) != errSilent || r.peer.isSeat() // but a seat may be another's next
 		switch last := r.remove(l); {
 		case last && r.class != live:
-			t.peers[r.peer].incoming.dropAll() // what waits for this stripe waits in vain
+			r.peer.incoming.dropAll() // what waits for this stripe waits in vain
 		case last && hungUp && t.config.Lost != nil:
-			t.config.Lost(r.peer)
+			r.peer.tell(t.config.Lost)
 		}
 	}()
 	if r.class == live {
-		fail(t.keepReading(ctx, r, l, liveBufferBytes, func(frame []byte) { t.config.Deliver(r.peer, frame) }))
+		fail(t.keepReading(ctx, r, l, liveBufferBytes, func(frame []byte) { t.deliver(r.peer, frame) }))
 	} else {
 		stripe := int(r.class - firstStripe)
-		fail(t.keepReading(ctx, r, l, bulkBufferBytes, func(slice []byte) { t.peers[r.peer].incoming.hear(stripe, slice) }))
+		fail(t.keepReading(ctx, r, l, bulkBufferBytes, func(slice []byte) { r.peer.incoming.hear(stripe, slice) }))
 	}
 	return context.Cause(ctx)
 }
 
 func (t *Transport) keepReading(ctx context.Context, r *route, l *link, bufferBytes int, deliver func([]byte)) error {
 	frames := frameReader{source: bufio.NewReaderSize(l, bufferBytes), hearCard: func(c card) { t.hearCard(r, l, c) }}
-	if t.isSeat(r.peer) {
+	if r.peer.isSeat() {
 		frames.mostBytes = seatFrameBytes
 	}
 	for {

@@ -40,6 +40,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 const (
@@ -49,7 +50,7 @@ const (
 
 // Config describes one replica's end of the transport.
 type Config struct {
-	// ID is an index in Addrs, or Follower.
+	// ID is an index in Addrs, or Follower. They give the links that are kept until SetLinks.
 	ID int
 	// Seats is how many followers a replica serves (seats.go).
 	Seats int
@@ -83,6 +84,8 @@ type Config struct {
 	// Foreign, if set, is told whenever the process at one of Addrs is found to be of another
 	// cluster. Those that merely call us do not count. Foreign must not block.
 	Foreign func(peer int, theirs lineage.Name)
+	// Notified, if set, is given the notice of a process that is not among the same voters (circles.go). It must not block.
+	Notified func(theirs lineage.Name, notice []byte, dialled bool)
 	// Deposed, if set, is told that this cluster has a successor (depose.go). It must not block.
 	Deposed func()
 	Log     *slog.Logger
@@ -92,7 +95,10 @@ type Config struct {
 type Transport struct {
 	config   Config
 	listener net.Listener
-	peers    []remote // our own is empty
+	// peers is by the number of the link. Our own is nil.
+	peers    []atomic.Pointer[remote]
+	ties     atomic.Pointer[ties]
+	room     *sliceRoom
 	seats    seats
 	refusals refusalLog
 	card     atomic.Pointer[card]
@@ -100,29 +106,6 @@ type Transport struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-}
-
-// A remote is our side of the traffic with one peer.
-type remote struct {
-	routes   []*route // by class
-	outgoing *slicer
-	incoming *joiner
-}
-
-func newRemote(c Config, peer int, room *sliceRoom) remote {
-	stripes := len(c.Addrs) - 1
-	if c.ID == Follower || peer >= len(c.Addrs) {
-		stripes = followerStripes
-	}
-	routes := []*route{{peer: peer, class: live, queueBytes: c.QueueBytes}}
-	for i := range class(stripes) {
-		routes = append(routes, &route{peer: peer, class: firstStripe + i, queueBytes: c.QueueBytes / stripes})
-	}
-	if peer >= len(c.Addrs) {
-		routes[live].queueBytes = min(c.QueueBytes, seatQueueBytes)
-	}
-	deliver := func(frame []byte) { c.Deliver(peer, frame) }
-	return remote{routes, newSlicer(routes[firstStripe:]), room.newJoiner(stripes, deliver)}
 }
 
 // Listen opens the port for a replica whose peers know it as own. If at is empty it listens
@@ -144,21 +127,14 @@ func Start(c Config) (*Transport, error) {
 		c.Listener.Close()
 		return nil, err
 	}
-	t := &Transport{config: c, listener: c.Listener, peers: make([]remote, len(c.Addrs)+c.Seats)}
+	t := &Transport{config: c, listener: c.Listener, peers: make([]atomic.Pointer[remote], roster.FirstSeat+c.Seats), room: newSliceRoom(c.SliceBytes)}
 	t.seats.holders = make([]holder, c.Seats)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.card.Store(&card{process: rand.Uint64()})
-	room := newSliceRoom(c.SliceBytes)
-	for peer := range t.peers {
-		if peer != c.ID {
-			t.peers[peer] = newRemote(c, peer, room)
-		}
+	for seat := range c.Seats {
+		t.peers[roster.FirstSeat+seat].Store(t.newRemote(roster.FirstSeat+seat, roster.Link{}))
 	}
-	for r := range t.allRoutes {
-		if !t.isSeat(r.peer) {
-			t.startDialling(r)
-		}
-	}
+	t.SetLinks(c.firstLinks(), nil)
 	t.running.Go(t.keepAccepting)
 	t.running.Go(t.keepWatch)
 	return t, nil
@@ -166,7 +142,7 @@ func Start(c Config) (*Transport, error) {
 
 func (c *Config) complete() error {
 	switch {
-	case c.ID < 0 || c.ID >= len(c.Addrs) && c.ID != Follower || len(c.Addrs) >= successor:
+	case c.ID < 0 || c.ID >= len(c.Addrs) && c.ID != Follower || len(c.Addrs) > roster.FirstPlanned:
 		return fmt.Errorf("replica %d is not among %d peers", c.ID, len(c.Addrs))
 	case (c.ServerTLS == nil) != (c.ClientTLS == nil):
 		return errors.New("TLS between peers needs both a server and a client configuration")
@@ -209,8 +185,8 @@ func defaultListen(addr string) string {
 }
 
 func (t *Transport) allRoutes(yield func(*route) bool) {
-	for _, peer := range t.peers {
-		for _, r := range peer.routes {
+	for peer := range t.peers {
+		for _, r := range t.routesTo(peer) {
 			if !yield(r) {
 				return
 			}
@@ -219,19 +195,33 @@ func (t *Transport) allRoutes(yield func(*route) bool) {
 }
 
 // Send writes a frame to another replica, or queues a copy. It never blocks.
-func (t *Transport) Send(to int, frame []byte) { t.addressee(to, frame).routes[live].send(frame) }
+func (t *Transport) Send(to int, frame []byte) {
+	if p := t.addressee(to, frame); p != nil {
+		p.routes[live].send(frame)
+	}
+}
 
 // SendBulk is Send on other connections, for large frames that can wait.
-func (t *Transport) SendBulk(to int, frame []byte) { t.addressee(to, frame).outgoing.send(frame) }
+func (t *Transport) SendBulk(to int, frame []byte) {
+	if p := t.addressee(to, frame); p != nil {
+		p.outgoing.send(frame)
+	}
+}
 
 // BulkBytes is how much of what SendBulk was given for a peer has not reached a socket yet.
-func (t *Transport) BulkBytes(to int) int { return t.peers[to].outgoing.waitingBytes() }
+func (t *Transport) BulkBytes(to int) int {
+	if p := t.peer(to); p != nil {
+		return p.outgoing.waitingBytes()
+	}
+	return 0
+}
 
+// addressee returns nil for a link that is not kept. A worker may still send on one that has just been given up.
 func (t *Transport) addressee(to int, frame []byte) *remote {
-	if to == t.config.ID || len(frame) > MaxFrameBytes {
+	if len(frame) > MaxFrameBytes {
 		panic(fmt.Sprintf("peer: replica %d sends %d bytes to replica %d", t.config.ID, len(frame), to))
 	}
-	return &t.peers[to]
+	return t.peer(to)
 }
 
 // Stats describes the routes to one peer.
@@ -244,7 +234,7 @@ type Stats struct {
 
 // Stats describes the routes to a peer. For ourselves it is zero.
 func (t *Transport) Stats(peer int) (s Stats) {
-	for _, r := range t.peers[peer].routes {
+	for _, r := range t.routesTo(peer) {
 		r.addTo(&s)
 	}
 	return s

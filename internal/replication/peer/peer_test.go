@@ -105,7 +105,7 @@ func (n *node) logged(text string) int {
 
 // settle waits until frames no longer have a reason to change links.
 func (n *node) settle(t testing.TB, peer int) {
-	for _, r := range n.peers[peer].routes {
+	for _, r := range n.peer(peer).routes {
 		eventually(t, "the preferred link carries", func() bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()
@@ -322,7 +322,7 @@ func TestAPeerIsLostWhenItHangsUpAndNotWhenItIsSilent(t *testing.T) {
 		if hangsUp {
 			theirs.Close()
 		}
-		if cause := a.serve(a.peers[1].routes[live], poll.Plain(ours), true, cards{}, 0); lost != hangsUp {
+		if cause := a.serve(a.peer(1).routes[live], poll.Plain(ours), true, cards{}, 0); lost != hangsUp {
 			t.Errorf("the link ended with %q, and lost is %t", cause, lost)
 		}
 	}

@@ -33,7 +33,7 @@ const (
 
 // A route is the queue of one class to one peer, and the links that can carry it.
 type route struct {
-	peer       int
+	peer       *remote
 	class      class
 	queueBytes int
 

@@ -8,10 +8,12 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // A follower has no id, and no replica dials it. It dials them all, and each gives it a seat for as
-// long as it has a link. To that replica's owner it is then the peer len(Addrs)+seat.
+// long as it has a link. To that replica's owner it is then the peer roster.FirstSeat+seat.
 
 // Follower stands for a follower's id, in its Config and in its hellos.
 const Follower = math.MaxUint8
@@ -54,8 +56,6 @@ func (s *seats) leave(seat int) {
 	s.holders[seat].links--
 }
 
-func (t *Transport) isSeat(peer int) bool { return peer >= len(t.config.Addrs) }
-
 // seat ends the handshake of a follower's link, by telling it whether it has one.
 func (t *Transport) seat(conn io.Writer, process uint64, c class) (*route, error) {
 	seat := t.seats.take(process)
@@ -64,7 +64,7 @@ func (t *Transport) seat(conn io.Writer, process uint64, c class) (*route, error
 		return nil, cmp.Or(err, errNoSeat)
 	}
 	conn.Write([]byte{yes}) // a failure ends the link's reader
-	return t.peers[len(t.config.Addrs)+seat].routes[c], nil
+	return t.peer(roster.FirstSeat + seat).routes[c], nil
 }
 
 // A replica ends the handshake of a caller that is none of its peers with one of these.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // startHost starts replica 0 of two, whose peer never answers.
@@ -22,12 +23,12 @@ func (n *node) reachesFrom(t *testing.T, host *node, seat int) {
 	t.Helper()
 	before := len(host.received(seat))
 	eventually(t, "a frame comes from the seat", func() bool {
-		n.Send(0, []byte("report"))
+		n.Send(roster.FirstSource, []byte("report"))
 		return len(host.received(seat)) > before
 	})
 	eventually(t, "bulk reaches the follower", func() bool {
 		host.SendBulk(seat, make([]byte, 1<<20))
-		return len(n.received(0)) > 0
+		return len(n.received(roster.FirstSource)) > 0
 	})
 }
 
@@ -36,11 +37,11 @@ func TestASeatGoesToTheNextFollowerOnceItIsFree(t *testing.T) {
 	var lost atomic.Int64
 	host := startHost(t, Config{Seats: 1, Lost: func(peer int) { lost.Store(int64(peer)) }})
 	first := start(t, Config{ID: Follower, Addrs: host.config.Addrs})
-	first.reachesFrom(t, host, 2)
+	first.reachesFrom(t, host, roster.FirstSeat)
 	second := start(t, Config{ID: Follower, Addrs: host.config.Addrs})
 	eventually(t, "the second is told why", func() bool { return second.logged(errNoSeat.Error()) > 0 })
 	first.Close()
-	if second.reachesFrom(t, host, 2); lost.Load() != 2 {
+	if second.reachesFrom(t, host, roster.FirstSeat); lost.Load() != roster.FirstSeat {
 		t.Error("the owner was not told that the seat had been left")
 	}
 }
@@ -74,7 +75,7 @@ func TestAFollowersCertificateOnlyGetsASeat(t *testing.T) {
 
 	host = newHost()
 	follower := start(t, secure(followers, Config{ID: Follower, Addrs: host.config.Addrs}))
-	follower.reachesFrom(t, host, 2)
+	follower.reachesFrom(t, host, roster.FirstSeat)
 	follower.Depose(name, host.config.Addrs[:1])
 	if eventually(t, "it is refused as a successor", refuses(host)); deposed.Load() {
 		t.Error("it has deposed a replica")

@@ -21,6 +21,11 @@ type Incarnation uint64
 
 const randomBits = 12
 
+// Named returns the incarnation that a change of members gives a disk. No other can have its count, so it needs no luck.
+func Named(count uint32, disk uint64) Incarnation {
+	return Incarnation(count)<<32 | Incarnation(uint32(disk)<<randomBits)
+}
+
 // Count returns how many incarnations the replica has begun.
 func (i Incarnation) Count() uint32 { return uint32(i >> 32) }
 

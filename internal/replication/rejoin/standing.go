@@ -298,6 +298,12 @@ func (r *Replica) BecomeMember() {
 	r.unlogged = AtOnce
 }
 
+// Seed makes a Member of a replica that has been given an incarnation, and has not used it before.
+func (r *Replica) Seed(given Incarnation) {
+	r.incarnation = given
+	r.BecomeMember()
+}
+
 // NoteProgress remembers how far a peer's disk has got. That a peer has restarted is logged at
 // once, if there is room, because a copy of a disk is most often taken while its replica is
 // down.

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -118,6 +119,24 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 
 		CleanupBytesPerSecond: 16 * mib,
 	}
+}
+
+// divideAmong is for a change of members. The room for keys stays as it is.
+func (b *Bounds) divideAmong(replicas int) {
+	if b.arePlanned() {
+		planned := shareOut(b.DiskBytes, b.MemoryBytes, replicas)
+		b.LaneBytes, b.PeerQueueBytes, b.LaneAddedBytes = planned.LaneBytes, planned.PeerQueueBytes, b.laneChangeBytes(replicas)
+	}
+}
+
+// planFollowersBounds leaves as much room for keys as voters with the same flags have, however many they are.
+func planFollowersBounds(diskBytes, memoryBytes int64) (Bounds, error) {
+	b, err := planBounds(diskBytes, memoryBytes, 1)
+	for replicas := 3; replicas <= paxos.MaxReplicas; replicas += 2 {
+		other, _ := planBounds(diskBytes, memoryBytes, replicas)
+		b.Machine.MaxMemoryBytes = max(b.Machine.MaxMemoryBytes, other.Machine.MaxMemoryBytes)
+	}
+	return b, err
 }
 
 func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*kib - 1) }

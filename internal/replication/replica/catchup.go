@@ -107,7 +107,7 @@ func (f *fetcher) offerOf(peer int) catchup.Offer {
 }
 
 func (f *fetcher) anyOffer() bool {
-	for peer := range f.Protocol.Replicas {
+	for peer := range f.offers {
 		if f.offerOf(peer).Head != 0 {
 			return true
 		}

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // Status describes the Node.
 func (n *Node) Status() Status {
-	s := n.Settings.loadingStatus()
+	s := n.loadingStatus(n.seatUnder(n.Handover.newest).id, n.Handover.newest)
 	n.Totals.fill(&s)
 	s.NotReady = n.NotReady()
 	if n.standing == blank {
@@ -17,7 +18,9 @@ func (n *Node) Status() Status {
 	} else {
 		n.describeHolding(&s)
 	}
-	n.role.describe(&s)
+	if !n.scout.isBehind() { // or else its peers are not the voters
+		n.role.describe(&s)
+	}
 	return s
 }
 
@@ -50,7 +53,7 @@ func (n voter) describe(s *Status) {
 		}
 	}
 	for f := range n.followers.All(n.now) {
-		s.Followers = append(s.Followers, FollowerStatus{f.Address, f.Base, f.Lag.Seconds(), f.NotReady, f.NewestFormat})
+		s.Followers = append(s.Followers, FollowerStatus{f.Address, f.Base, f.Lag.Seconds(), f.NotReady, f.NewestFormat, f.SpareAfter.Seconds()})
 	}
 }
 
@@ -64,14 +67,17 @@ func (n *Node) describeStorage(s *Status) {
 	s.DiskBytes, s.UnsavedLogBytes, s.StateWrittenBytes = n.log.wal.Bytes()+n.saved.store.DiskBytes(), n.log.unsavedBytes(), n.saved.store.WrittenBytes()
 }
 
-func (s *Settings) loadingStatus() Status {
+func (s *Settings) loadingStatus(id int, voters roster.Roster) Status {
 	status := Status{
-		ID: s.Protocol.ID, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &CatchUp{Stage: "loading"},
+		ID: id, Address: s.Self.Address, Epoch: voters.Epoch, NewestFormat: s.Formats.Newest, Role: RoleCatchingUp, NotReady: health.Loading, CatchUp: &CatchUp{Stage: "loading"},
 		MaxDiskBytes: s.Bounds.DiskBytes, MaxMemoryBytes: s.Bounds.MemoryBytes, MaxUnsavedLogBytes: s.Bounds.maxUnsavedLogBytes(),
 	}
-	if s.Follow != nil {
-		status.ID, status.Role = -1, RoleFollower
-		status.Following = &FollowerStatus{Address: s.Follow.Address, NotReady: health.Loading, NewestFormat: s.Formats.Newest}
+	for _, m := range voters.Members {
+		status.Voters = append(status.Voters, m.Contact)
+	}
+	if id == roster.Nobody {
+		status.Role = RoleFollower
+		status.Following = &FollowerStatus{Address: s.Self.Address, NotReady: health.Loading, NewestFormat: s.Formats.Newest, SpareAfterSeconds: s.SpareAfter.Seconds()}
 	}
 	return status
 }

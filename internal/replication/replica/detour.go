@@ -137,7 +137,7 @@ func (n *Node) hearDetouredRequest(via int, f *Frame, m *detour) {
 		}
 	}
 	// A blank Node has no format of its own.
-	answer := n.address(appendHeader(nil, kindDetour, n.Name(), f.format), m.from, purposeLost, m.ticket)
+	answer := n.address(appendHeader(nil, kindDetour, n.Name(), f.format, f.epoch), m.from, purposeLost, m.ticket)
 	if n.sendRound(m.from, answer); via == m.from {
 		n.env.Send(via, answer, false)
 	}

@@ -40,6 +40,9 @@
 //	readiness   ready.go     why writes cannot succeed, when they cannot
 //	reporter    report.go    the log lines for an operator
 //
+// A change of members (change.go, or heal.go) gets the next voters ready (muster.go, candidate.go), and each
+// Node takes its new role at the Stop (epoch.go). Whoever is not among the newest voters finds them by scout.go.
+//
 // Beside them stand a paxos.Node, an executor.Executor and a beacon.Exchange. A command goes
 //
 //	clients ─▶ intake ─▶ paxos ─▶ applier ─▶ executor ─▶ flights ─▶ clients

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
-	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
 )
@@ -26,7 +26,7 @@ type donor struct {
 	// While surveying, the log's index lacks what it holds from before the start.
 	// Each peer's last request for that waits in deferred.
 	surveying bool
-	deferred  [paxos.MaxReplicas + follow.Seats]*catchup.Request
+	deferred  [roster.FirstSeat + follow.Seats]*catchup.Request
 	// pieceFrame belongs to the DonorWorker.
 	pieceFrame []byte
 }
@@ -42,7 +42,7 @@ func (d *donor) offer() catchup.Offer {
 }
 
 // offer leaves out a state that is known to be wrong.
-func (n voter) offer() catchup.Offer {
+func (n *Node) offer() catchup.Offer {
 	offer := n.donor.offer()
 	if n.referee.outvoted {
 		offer.Offer = checkpoint.Offer{}
@@ -66,6 +66,9 @@ func (d *donor) hear(from int, m *catchup.Request) {
 // pace, and holds as many pieces as it needs. It returns when a rest ends, if one is under way.
 func (d *donor) serve() (next time.Duration) {
 	for to := range d.Protocol.Replicas + follow.Seats {
+		if to >= d.Protocol.Replicas {
+			to += roster.FirstSeat - d.Protocol.Replicas
+		}
 		if !d.streams.Serving(to) || d.env.BulkBytes(to) >= d.Bounds.PieceBytes {
 			continue
 		}
@@ -85,7 +88,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 	var piece *catchup.Piece
 	var rot error
 	var took time.Duration
-	name := d.beacons.Name()
+	name, epoch := d.beacons.Name(), d.seat.voters.Epoch
 	read := func() error {
 		start := d.env.Now()
 		piece, rot = step.Read()
@@ -100,7 +103,7 @@ func (d *donor) donate(to int, step catchup.Step) {
 		}
 		if piece != nil { // not at low priority, since sending takes locks that the loop needs
 			// The format is looked up after the read, which may have found a newer cut.
-			w := appendHeader(d.pieceFrame[:0], kindStreamPiece, name, d.Handover.format.Get())
+			w := appendHeader(d.pieceFrame[:0], kindStreamPiece, name, d.Handover.format.Get(), epoch)
 			piece.Write(&w)
 			d.env.Send(to, w, true)
 			d.pieceFrame = w
@@ -138,4 +141,7 @@ func (d *donor) surveyLog(survey *catchup.Survey) {
 	})
 }
 
-func (d *donor) lost(peer int) { d.streams.Lost(peer) }
+func (d *donor) lost(peer int) {
+	d.streams.Lost(peer)
+	d.deferred[peer] = nil
+}

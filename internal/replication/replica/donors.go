@@ -3,93 +3,90 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
-	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
-// donors is what a fetcher knows of the replicas from which it can fetch.
-type donors interface {
-	// situation leaves Base and Busy to the fetcher.
-	situation(donor int) catchup.Situation
-	// isAhead reports whether a peer's log is worth reading.
-	isAhead(peer int) bool
-	offer(peer int) catchup.Offer
-	// lacksChosen reports proof that this Node's state is not the newest, without which it may not be replaced.
-	lacksChosen() bool
-}
-
-// fellowVoters are the donors of a voter.
-type fellowVoters struct {
+// donors is what a fetcher knows of those from whom it can fetch, by their links: a voter's fellows, and the scout's sources.
+type donors struct {
 	*life
 	paxos   *paxos.Node
 	beacons *beacon.Exchange
+	scout   *scout
 }
 
-func (v fellowVoters) situation(donor int) catchup.Situation {
-	return catchup.Situation{
-		Furthest: v.paxos.FurthestBase(), CaughtUp: v.paxos.State().CaughtUp, Dropping: v.paxos.Dropping(),
-		DonorBase: v.paxos.Peer(donor).Base, DonorLogEnd: v.beacons.News(donor).Offer.LogEnd,
+func (d donors) isFellow(link int) bool { return d.seat.votes() && link < d.Protocol.Replicas }
+
+// situation leaves Base and Busy to the fetcher.
+func (d donors) situation(donor int) catchup.Situation {
+	if !d.seat.votes() || d.sourceIsAhead() {
+		return catchup.Situation{Furthest: d.scout.watch.Furthest(d.now), Endless: true, DonorUnfit: d.fitness(donor) < fit && d.bestAhead() >= fit}
 	}
+	s := catchup.Situation{Furthest: d.paxos.FurthestBase(), CaughtUp: d.paxos.State().CaughtUp, Dropping: d.paxos.Dropping()}
+	if d.isFellow(donor) {
+		s.DonorBase, s.DonorLogEnd = d.paxos.Peer(donor).Base, d.beacons.News(donor).Offer.LogEnd
+	}
+	return s
 }
 
-func (v fellowVoters) isAhead(peer int) bool {
-	p := v.paxos.Peer(peer)
-	return p.Connected && p.Base > v.paxos.Base()
+// isAhead reports whether a peer's log is worth reading.
+func (d donors) isAhead(peer int) bool {
+	if d.isFellow(peer) {
+		p := d.paxos.Peer(peer)
+		return p.Connected && p.Base > d.paxos.Base()
+	}
+	return d.scout.watch.Voter(d.now, peer).Base > d.paxos.Base() && d.fitness(peer) == d.bestAhead()
 }
 
 // offer gives a silent peer long, since on a thin link its beacons wait behind its pieces.
-func (v fellowVoters) offer(peer int) catchup.Offer {
-	if v.beacons.Silence(v.now, peer) > v.Protocol.Timeouts.Stuck() {
+func (d donors) offer(peer int) catchup.Offer {
+	switch {
+	case !d.isFellow(peer):
+		return d.scout.watch.Voter(d.now, peer).Offer
+	case d.beacons.Silence(d.now, peer) > d.Protocol.Timeouts.Stuck():
 		return catchup.Offer{}
 	}
-	return v.beacons.News(peer).Offer
+	return d.beacons.News(peer).Offer
 }
 
-func (v fellowVoters) lacksChosen() bool { return v.paxos.LacksChosen() }
-
-// followedVoters are the donors of a follower.
-type followedVoters struct {
-	*life
-	paxos *paxos.Node
-	watch *follow.Watch
+// lacksChosen reports proof that this Node's state is not the newest, without which it may not be replaced.
+//
+// The Stop itself is no proof to a voter that may have accepted it. But once a source is
+// beyond that, a majority of the new voters holds the whole history.
+func (d donors) lacksChosen() bool {
+	stop := d.Handover.newest.Since
+	mayHoldStop := d.scout.isBehind() && d.paxos.AcceptedLength() >= stop && d.scout.watch.Furthest(d.now) <= stop
+	return d.paxos.LacksChosen() || d.sourceIsAhead() && !mayHoldStop
 }
 
-func (v followedVoters) situation(donor int) catchup.Situation {
-	return catchup.Situation{Furthest: v.watch.Furthest(v.now), Endless: true, DonorUnfit: v.fitness(donor) < fit && v.bestAhead() >= fit}
+func (d donors) sourceIsAhead() bool {
+	return d.scout.isNeeded() && d.scout.watch.Furthest(d.now) > d.paxos.Base()
 }
 
-func (v followedVoters) isAhead(peer int) bool {
-	return v.watch.Voter(v.now, peer).Base > v.paxos.Base() && v.fitness(peer) == v.bestAhead()
-}
-
-// How fit a voter is to be read from. One that does not serve may be cut off, or slow,
-// but is still better than none. The coordinator is spared, since commands wait for it.
+// How fit a source is to be read from. One that does not serve may be cut off, or slow, but is still better
+// than none. It is as good if it has the next Stop. The coordinator is spared, since commands wait for it.
 const (
 	lastResort = iota
 	fit
 	fitAndIdle
 )
 
-func (v followedVoters) fitness(peer int) int {
-	switch b := v.watch.Voter(v.now, peer); {
-	case !b.Serving || !v.watch.Prompt(v.now, peer):
+func (d donors) fitness(peer int) int {
+	switch b := d.scout.watch.Voter(d.now, peer); {
+	case !b.Serving && b.Epoch <= d.seat.voters.Epoch || !d.scout.watch.Prompt(d.now, peer):
 		return lastResort
-	case b.Coordinator:
+	case b.Coordinator || !b.Serving:
 		return fit
 	}
 	return fitAndIdle
 }
 
-// bestAhead is the highest fitness among the voters that have more history.
-func (v followedVoters) bestAhead() (best int) {
-	for peer := range v.Protocol.Replicas {
-		if v.watch.Voter(v.now, peer).Base > v.paxos.Base() {
-			best = max(best, v.fitness(peer))
+// bestAhead is the highest fitness among the sources that have more history.
+func (d donors) bestAhead() (best int) {
+	for peer := roster.FirstSource; peer < roster.FirstSeat; peer++ {
+		if d.scout.watch.Voter(d.now, peer).Base > d.paxos.Base() {
+			best = max(best, d.fitness(peer))
 		}
 	}
 	return best
 }
-
-func (v followedVoters) offer(peer int) catchup.Offer { return v.watch.Voter(v.now, peer).Offer }
-
-func (v followedVoters) lacksChosen() bool { return v.watch.Furthest(v.now) > v.paxos.Base() }

@@ -16,6 +16,9 @@ type Env interface {
 	// Send copies a frame for a peer, and may lose it. Bulk frames must not
 	// delay the others. Background work may call it too.
 	Send(to int, frame []byte, bulk bool)
+	// Connect says which links to keep from now on, and Linked whether one of them works.
+	Connect(Ties)
+	Linked(link int) bool
 	// BulkBytes is how much of the bulk frames for a peer the link has not taken yet.
 	BulkBytes(to int) int
 	// Go runs work in the background, after that worker's earlier work, and

@@ -3,12 +3,14 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
-// This file is all that a voter does for followers, besides the donor's streams.
+// This file is all that a Node does for followers, besides the donor's streams. One that is a follower
+// itself does the same, for those who still take it for a voter.
 
 // hearFollower takes in a frame from a seat. Nothing of it reaches the protocol, the clock or the format.
-func (n voter) hearFollower(from int, f *Frame) {
+func (n *Node) hearFollower(from int, f *Frame) {
 	if n.standing == blank || !n.Name().Complete() || n.Name().Foreign(f.name) {
 		return
 	}
@@ -16,9 +18,11 @@ func (n voter) hearFollower(from int, f *Frame) {
 	switch m := f.body.(type) {
 	case *follow.Report:
 		if followable {
-			n.followers.Hear(n.now, from-n.Protocol.Replicas, m)
+			n.followers.Hear(n.now, from-roster.FirstSeat, m)
 		}
-		n.sender.sendBulletin(from, n.bulletin(m.Base).Answering(m))
+		n.sender.sendBulletin(from, n.bulletin(m).Answering(m))
+	case *candidacy:
+		n.hearCandidacy(from, m)
 	case *catchup.Request:
 		if followable && f.name == n.Name() {
 			n.donor.hear(from, m)
@@ -26,12 +30,17 @@ func (n voter) hearFollower(from int, f *Frame) {
 	}
 }
 
-func (n voter) bulletin(followersBase uint64) follow.Bulletin {
+func (n *Node) bulletin(m *follow.Report) follow.Bulletin {
 	state, testimony := n.paxos.State(), n.referee.testimony()
+	var voters roster.Roster
+	if newest := n.Handover.newest; newest.Epoch >= m.WantsEpoch {
+		voters = newest
+	}
 	return follow.Bulletin{
-		Member: state.Member, Serving: n.Ready() && n.beacons.KnowsTime(), Coordinator: state.Coordinator,
+		Epoch: n.seat.voters.Epoch, ID: n.Protocol.ID, Voters: voters,
+		Member: state.Member, Serving: state.Member && n.Ready() && n.beacons.KnowsTime(), Coordinator: state.Coordinator,
 		Base: state.Base, Time: n.Stamp(), Offer: n.offer(), Room: n.beacons.LeastRoom(n.Bounds.Machine.Room()),
-		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging, History: n.paxos.WitnessFor(followersBase),
+		Checkpoints: testimony.Checkpoints, Copy: testimony.Copy, Merging: testimony.Merging, History: n.paxos.WitnessFor(m.Base),
 	}
 }
 
@@ -46,9 +55,9 @@ func (n voter) tendFollowers() {
 	}
 }
 
-func (n voter) loseFollower(peer int) {
+func (n *Node) loseFollower(peer int) {
 	if n.standing != blank {
-		n.followers.Lost(peer - n.Protocol.Replicas)
+		n.followers.Lost(peer - roster.FirstSeat)
 		n.donor.lost(peer)
 	}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
@@ -8,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // A frame between replicas is a kind, its cluster's name, a format, and a body in that
@@ -28,7 +31,13 @@ const (
 	// These pass between a follower and a voter.
 	kindReport
 	kindBulletin
+	// These prepare a change of members.
+	kindInvitation
+	kindCandidacy
 )
+
+// hasEpoch is added to the kind if the sender's epoch follows the format. The first is left out.
+const hasEpoch = 1 << 7
 
 // vacancy is all that a blank Node says unasked: that it has no folder to vote from.
 type vacancy struct{}
@@ -37,6 +46,8 @@ type vacancy struct{}
 type Frame struct {
 	name   lineage.Name
 	format format.Number
+	epoch  uint64
+	bytes  int
 	// body is nil if this release does not have the format.
 	body any
 }
@@ -51,13 +62,16 @@ func (f *Frame) Protocol() *paxos.Frame {
 }
 
 // IsDetour reports whether a frame goes from one replica to another through a third.
-func IsDetour(frame []byte) bool { return len(frame) > 0 && frame[0] == kindDetour }
+func IsDetour(frame []byte) bool { return len(frame) > 0 && frame[0]&^hasEpoch == kindDetour }
 
-func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number) wire.Writer {
+func appendHeader(dst []byte, kind byte, name lineage.Name, f format.Number, epoch uint64) wire.Writer {
 	w := wire.Writer(dst)
 	w.Byte(kind)
 	name.Write(&w)
-	f.Write(&w)
+	if f.Write(&w); epoch != 0 {
+		w[len(dst)] |= hasEpoch
+		w.Uint(epoch)
+	}
 	return w
 }
 
@@ -70,7 +84,7 @@ type sender struct {
 }
 
 func (s *sender) begin(kind byte) wire.Writer {
-	return appendHeader(s.frame[:0], kind, s.beacons.Name(), s.Handover.format.Get())
+	return appendHeader(s.frame[:0], kind, s.beacons.Name(), s.Handover.format.Get(), s.seat.voters.Epoch)
 }
 
 func (s *sender) sendProtocol(to int, p *paxos.Node) {
@@ -83,7 +97,7 @@ func (s *sender) sendProtocol(to int, p *paxos.Node) {
 
 func (s *sender) sendBeacon(to int, b beacon.Beacon) {
 	f := s.Handover.format.Get() // once, since it may rise meanwhile
-	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Name(), f)
+	w := appendHeader(s.frame[:0], kindBeacon, s.beacons.Name(), f, s.seat.voters.Epoch)
 	b.Write(&w, f)
 	s.env.Send(to, w, false)
 }
@@ -107,7 +121,7 @@ func (s *sender) sendRequest(to int, m *catchup.Request) {
 
 // sendReport is from a blank Node too, which knows no format yet.
 func (s *sender) sendReport(to int, m *follow.Report) {
-	w := appendHeader(s.frame[:0], kindReport, s.beacons.Name(), max(s.Handover.format.Get(), s.Formats.Oldest, follow.LeastFormat))
+	w := appendHeader(s.frame[:0], kindReport, s.beacons.Name(), max(s.Handover.format.Get(), s.Formats.Oldest, follow.LeastFormat), 0)
 	m.Write(&w)
 	s.env.Send(to, w, false)
 }
@@ -120,7 +134,7 @@ func (s *sender) sendBulletin(to int, b *follow.Bulletin) {
 
 // isFollowers reports whether a frame is of a kind that followers send. No other of theirs is worth parsing.
 func isFollowers(frame []byte) bool {
-	return len(frame) > 0 && (frame[0] == kindReport || frame[0] == kindStreamRequest)
+	return len(frame) > 0 && slices.Contains([]byte{kindReport, kindStreamRequest, kindCandidacy}, frame[0]&^hasEpoch)
 }
 
 // ParseFrame keeps slices of data. It needs no Node, so it can run on the
@@ -128,7 +142,10 @@ func isFollowers(frame []byte) bool {
 func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f *Frame, err error) {
 	r := wire.NewReader(data)
 	kind := r.Byte()
-	f = &Frame{name: lineage.Read(r), format: format.Read(r)}
+	f = &Frame{name: lineage.Read(r), format: format.Read(r), bytes: len(data)}
+	if kind&hasEpoch != 0 {
+		kind, f.epoch = kind&^hasEpoch, r.Uint()
+	}
 	if kind == kindVacancy {
 		f.body = vacancy{}
 		return f, r.End()
@@ -157,6 +174,10 @@ func ParseFrame(data []byte, decoder *paxos.Decoder, supported format.Range) (f 
 		f.body = follow.ReadReport(r)
 	case kindBulletin:
 		f.body = follow.ReadBulletin(r)
+	case kindInvitation:
+		f.body = &invitation{roster.Read(r)}
+	case kindCandidacy:
+		f.body = readCandidacy(r)
 	case kindDetour:
 		f.body, err = readDetour(r, data, decoder)
 	default:

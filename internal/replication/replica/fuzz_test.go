@@ -19,20 +19,20 @@ func sampleFrames() [][]byte {
 	n := paxos.New(paxos.Config{Replicas: 3, Rand: rand.New(rand.NewPCG(1, 2))}, paxos.Cover{})
 	n.Start(0, 0)
 	n.Flush()
-	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First), 1)
+	protocol, _ := n.Outbox(appendHeader(nil, kindProtocol, name, format.First, 0), 1)
 
-	news := appendHeader(nil, kindBeacon, name, format.First)
+	news := appendHeader(nil, kindBeacon, name, format.First, 0)
 	(&beacon.Beacon{News: beacon.News{Voting: true, Offer: catchup.Offer{LogEnd: 100}, Testimony: beacon.Testimony{Checkpoints: []checkpoint.Name{{ID: 42, Digest: 0xd16e57}}}}}).Write(&news, format.First)
 
-	request, piece := appendHeader(nil, kindStreamRequest, name, format.First), appendHeader(nil, kindStreamPiece, name, format.First)
+	request, piece := appendHeader(nil, kindStreamRequest, name, format.First, 0), appendHeader(nil, kindStreamPiece, name, format.First, 0)
 	(&catchup.Request{Slot: 1, StreamID: 42, Bytes: 99, Want: checkpoint.Want{First: 3, End: 4, Since: 10, Until: 20}}).Write(&request)
 	(&catchup.Piece{StreamID: 9, Next: catchup.Cursor{Unit: 100, Offset: 5}, Data: paxos.Founding(), LogEnd: 200}).Write(&piece)
 
 	// From 0 to 1, with the ticket 9.
-	round := append(appendHeader(nil, kindDetour, name, format.First), 0, 1, byte(purposeRequest), 9)
-	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First)):]...)
+	round := append(appendHeader(nil, kindDetour, name, format.First, 0), 0, 1, byte(purposeRequest), 9)
+	round = append(round, protocol[len(appendHeader(nil, kindProtocol, name, format.First, 0)):]...)
 
-	kept := appendHeader(nil, kindKeptTime, name, format.First)
+	kept := appendHeader(nil, kindKeptTime, name, format.First, 0)
 	new(beacon.Beacon).AnswerWith(9, false).Write(&kept)
 
 	return [][]byte{

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
 )
 
@@ -24,7 +25,7 @@ type holding struct {
 
 // hold gives a blank Node its holding.
 func (n *Node) hold(f *loadedFolder) {
-	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
+	l, beacons := n.life, n.beacons
 	if n.Handover.history == nil {
 		n.Handover.history = catchup.NewHistoryReader(n.catchUpConfig())
 	}
@@ -37,12 +38,12 @@ func (n *Node) hold(f *loadedFolder) {
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
 	n.place = &place{life: l, executor: n.executor, ownership: f.ownership, encoded: f.cover.Identity.Ownership}
 	n.applier = &applier{
-		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, flights: &flights{life: l}, barriers: n.barriers,
+		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, barriers: n.barriers, enter: n.enter,
 		place: n.place, secrets: f.cover.Identity.Secrets, format: f.cover.Format,
 	}
 	n.fetcher = &fetcher{
 		life: l, paxos: n.paxos, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
-		history: n.Handover.history, offers: make([]catchup.Offer, replicas), receiver: f.store.NewReader(),
+		history: n.Handover.history, offers: make([]catchup.Offer, roster.FirstSeat), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}
 	n.place.publish()
@@ -57,4 +58,8 @@ func (n *Node) keepHouse() {
 	n.applier.sweep()
 	n.log.prepareSpare()
 	n.scrubber.scrub()
+	n.forgetOldPlan()
+	n.tendLinks()
+	n.report()
+	n.labelVoters()
 }

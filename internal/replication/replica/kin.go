@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/beacon"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // This file keeps a replica apart from other clusters, and from a process that has replaced it.
@@ -20,7 +21,11 @@ func (n *Node) Name() lineage.Name { return n.beacons.Name() }
 
 // Refused says that the process at a peer's address is of another cluster.
 func (n *Node) Refused(peer int, theirs lineage.Name) {
-	if n.Name().Foreign(theirs) {
+	switch {
+	case !n.Name().Foreign(theirs):
+	case peer >= roster.FirstSource:
+		n.scout.foreignAt[peer-roster.FirstSource] = n.env.Now()
+	case peer < n.Protocol.Replicas:
 		n.beacons.HearName(n.env.Now(), peer, theirs, false)
 	}
 }

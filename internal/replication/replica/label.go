@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,8 +12,10 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
@@ -44,21 +47,54 @@ type label struct {
 	home uint64
 	// lag keeps a reboot from taking the cluster's time forward to this machine's calendar.
 	lag clock.Lag
+	// voters is the newest roster that the process at address has heard of, encoded. A voter of the first epoch has neither.
+	voters, address string
 }
 
 // followerID stands in a label for the id that a follower does not have.
 const followerID = paxos.MaxReplicas
 
-func (s *Settings) labelID() int {
-	if s.Follow != nil {
-		return followerID
+// isFor reports whether the folder was formatted for a seat in the first epoch.
+func (l label) isFor(first seat) bool {
+	id, replicas := first.inLabel()
+	return l.id == id && (l.replicas == replicas || id == followerID)
+}
+
+func (s seat) inLabel() (id, replicas int) {
+	if !s.votes() {
+		return followerID, 1
 	}
-	return s.Protocol.ID
+	return s.id, len(s.voters.Members)
+}
+
+// roster is zero if the label has none.
+func (l label) roster() roster.Roster {
+	r, _ := roster.Parse([]byte(l.voters))
+	return r
+}
+
+// role returns the id and the number of voters that the folder was last known to have.
+func (l label) role() (id, replicas int) {
+	if r := l.roster(); r.Epoch != 0 {
+		return seat{r, r.Find(l.address)}.inLabel()
+	}
+	return l.id, l.replicas
+}
+
+// checkOwner goes by the flags until the voters have changed. From then on a voter is known by its address.
+func (l label) checkOwner(first seat, address string) error {
+	switch r := l.roster(); {
+	case r.Epoch == 0 && !l.isFor(first):
+		return fmt.Errorf("the folder belongs to %s, not to %s", owner(l.id, l.replicas), owner(first.inLabel()))
+	case r.Epoch != 0 && address != l.address && max(r.Find(address), r.Find(l.address)) != roster.Nobody:
+		return fmt.Errorf("the folder belongs to the process at %s, not to one at %s; to move a voter, start a follower there and run 'tallyhouse members set'", l.address, address)
+	}
+	return nil
 }
 
 func owner(id, replicas int) string {
 	if id == followerID {
-		return fmt.Sprintf("a follower of %d replicas", replicas)
+		return "a follower"
 	}
 	return fmt.Sprintf("replica %d of %d", id, replicas)
 }
@@ -87,15 +123,19 @@ func (l label) write(folder disk.Folder) error {
 		w.Uint(uint64(room.MemoryBytes))
 		w.Uint(uint64(room.SnapshotBytes))
 	}
-	if l.home != 0 || l.lag != (clock.Lag{}) {
+	if l.home != 0 || l.lag != (clock.Lag{}) || l.voters != "" {
 		w.Fixed(l.home)
 	}
-	if l.lag != (clock.Lag{}) {
+	if l.lag != (clock.Lag{}) || l.voters != "" {
 		w.Fixed(uint64(l.lag.By))
 		w.Byte(l.lag.Flags())
 	}
-	if l.lag.Fast != 0 {
+	if l.lag.Fast != 0 || l.voters != "" {
 		w.Byte(l.lag.Fast)
+	}
+	if l.voters != "" {
+		w.Bytes([]byte(l.voters))
+		w.Bytes([]byte(l.address))
 	}
 	return disk.WriteAtomic(folder, labelFile, w)
 }
@@ -111,7 +151,7 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if err := supported.Check("the folder", f); err != nil {
 		return label{}, fmt.Errorf("%w. The folder has not been touched", err)
 	}
-	l := label{f, r.Below(followerID + 1), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}}
+	l := label{f, r.Below(followerID + 1), r.Below(paxos.MaxReplicas + 1), r.Fixed(), lineage.Read(r), r.Bool(), rooms{}, 0, clock.Lag{}, "", ""}
 	for id := range l.rooms {
 		l.rooms[id] = quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())}
 	}
@@ -124,17 +164,18 @@ func readLabel(folder disk.Folder, supported format.Range) (label, error) {
 	if len(r.Rest()) > 0 {
 		l.lag.Fast = r.Byte()
 	}
+	if len(r.Rest()) > 0 {
+		l.voters, l.address = string(r.Bytes()), string(r.Bytes())
+	}
 	return l, r.End()
 }
 
 // openLabel reads the label of a folder that a replica is about to use.
 func openLabel(s *Settings) (*keptLabel, error) {
 	l, err := readLabel(s.Folder, s.Formats)
-	switch id, replicas := s.labelID(), s.Protocol.Replicas; {
+	switch err = cmp.Or(err, l.checkOwner(s.Handover.first, s.Self.Address)); {
 	case err != nil:
 		return nil, err
-	case l.id != id || l.replicas != replicas:
-		return nil, fmt.Errorf("the folder belongs to %s, not to %s", owner(l.id, l.replicas), owner(id, replicas))
 	case l.retired:
 		return nil, fmt.Errorf("%w; to run this one instead, stop that one and empty this folder", paxos.ErrSuperseded)
 	}
@@ -229,6 +270,21 @@ func (k *keptLabel) saveLag(lag clock.Lag) error {
 	return k.label.write(k.folder)
 }
 
+// saveVoters is like saveLag.
+func (k *keptLabel) saveVoters(r roster.Roster, address string) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before := k.label
+	if k.label.noteVoters(r, address); k.removed || k.label == before {
+		return nil
+	}
+	return k.label.write(k.folder)
+}
+
+func (l *label) noteVoters(r roster.Roster, address string) {
+	l.format, l.voters, l.address = max(l.format, follow.LeastFormat), string(r.Encode()), address
+}
+
 // repair writes the label again if the disk's is not right.
 func (k *keptLabel) repair() (damaged bool, err error) {
 	k.mu.Lock()
@@ -321,8 +377,8 @@ func foundAs(l label, folder disk.Folder, logFileBytes int64) error {
 }
 
 func checkMembership(id, replicas int) error {
-	if replicas < 1 || replicas > paxos.MaxReplicas || replicas%2 == 0 {
-		return fmt.Errorf("a cluster has 1, 3, 5 or 7 replicas, not %d", replicas)
+	if err := roster.CheckSize(replicas); err != nil {
+		return err
 	}
 	if id < 0 || id >= replicas {
 		return fmt.Errorf("the id must be from 0 to %d, not %d", replicas-1, id)

@@ -30,6 +30,8 @@ type applier struct {
 	flights  *flights
 	barriers *barriers
 	place    *place
+	// enter begins the next epoch: see epoch.go.
+	enter func(cover paxos.Cover, cut func())
 
 	commands []command.Command
 	samples  keySamples
@@ -95,6 +97,10 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 	a.place.adopt(a.paxos.State().Identity.Ownership)
 	a.executor.Barrier(command.Time(b.Stamp))
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
+	if b.Stop {
+		a.enter(a.paxos.Cover().Under(a.paxos.Successor()), func() { a.barriers.pass(b.Kind) })
+		return
+	}
 	a.barriers.pass(b.Kind)
 }
 

@@ -26,6 +26,9 @@ type life struct {
 	// now is read once for each turn or frame, so that all its decisions see one time.
 	now      time.Duration
 	standing standing
+	seat     seat
+	// Until excusedUntil, a voter that has been seeded lets commands wait for its first sync and its peers' clocks.
+	excusedUntil time.Duration
 	// draining means that the process is about to stop, and takes no new commands.
 	draining bool
 	// cameLate means that a founder has heard of a cluster from a peer which had never heard of its id.

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -65,6 +66,17 @@ func (m *mailbox) postFinished(done func()) {
 // postRefusal says that the process at a peer's address is of another cluster.
 func (m *mailbox) postRefusal(peer int, theirs lineage.Name) {
 	m.postFrame(peer, &Frame{name: theirs, body: refusal{}})
+}
+
+// postNotice passes on what a process among other voters has said.
+func (m *mailbox) postNotice(theirs lineage.Name, encoded []byte, dialled bool) {
+	m.postFrame(roster.Nobody, &Frame{name: theirs, body: &notice{encoded, dialled}})
+}
+
+// notice stands for a frame from such a process.
+type notice struct {
+	encoded []byte
+	dialled bool
 }
 
 // refusal stands for a frame from a peer that was not let in.
@@ -139,6 +151,8 @@ func (m *mail) handTo(n *Node) {
 			n.Lost(f.from)
 		} else if f.frame.body == (refusal{}) {
 			n.Refused(f.from, f.frame.name)
+		} else if told, ok := f.frame.body.(*notice); ok {
+			n.Notified(f.frame.name, told.encoded, told.dialled)
 		} else {
 			n.Receive(f.from, f.frame)
 		}

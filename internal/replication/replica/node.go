@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -21,9 +22,11 @@ type Node struct {
 	sender  *sender
 	clients *clients
 
-	role role
+	scout *scout
+	role  role
+	succession
 
-	// A blank Node has neither of these, and only a voter has the second.
+	// A blank Node has neither of these, and a follower leaves most of the second idle.
 	holding
 	voting
 
@@ -33,7 +36,22 @@ type Node struct {
 	rereadAt time.Duration
 }
 
-// voting is the parts that belong to one set of members. Each knows only those above it, and the holding.
+// succession is what a Node keeps for changes of members.
+type succession struct {
+	// process is drawn when it is first invited. A Stop that names it seeds this Node, and no later one.
+	process   uint64
+	candidate candidate
+	// muster is the last that it has advanced, if any.
+	muster *muster
+	healer healer
+	// untied means that the Env has yet to hear of a change in the Ties.
+	untied bool
+	// labelled is the first epoch whose voters the label has not been given, and roomsDueAt is when it gets their rooms.
+	labelled   uint64
+	roomsDueAt time.Duration
+}
+
+// voting is the parts that a voter needs. Each knows only those above it, and the holding.
 type voting struct {
 	flights   *flights
 	lookups   *lookups
@@ -61,18 +79,17 @@ type voting struct {
 func newNode(s Settings, env Env) *Node {
 	l := &life{Settings: s, env: env, now: env.Now()}
 	beacons := beacon.NewExchange(beacon.Config{
-		ID: s.Protocol.ID, Replicas: s.Protocol.Replicas, Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
+		Timeouts: s.Protocol.Timeouts, Clocks: env, Rand: s.rand(), Log: s.Log,
 		Calendar: s.Calendar,
 	})
 	n := &Node{life: l, beacons: beacons, sender: &sender{life: l, beacons: beacons}, clients: newClients(l, nil), rereadAt: never}
-	if n.role = (voter{n}); s.Follow != nil {
-		n.role = newFollower(n)
-	}
+	n.scout = &scout{life: l, watch: follow.NewWatch(s.Protocol.Timeouts, 0)}
+	n.take(n.seatUnder(s.Handover.newest))
 	return n
 }
 
 // wire adds a voter's parts to the holding.
-func (n voter) wire(f *loadedFolder) {
+func (n *Node) wire(f *loadedFolder) {
 	l, beacons, replicas := n.life, n.beacons, n.Protocol.Replicas
 	admission := f.machine.NewAdmission(n.Protocol.ID, replicas)
 	n.clients = newClients(l, &runnerHost{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons})
@@ -80,7 +97,7 @@ func (n voter) wire(f *loadedFolder) {
 		life: l, queue: n.clients.queue, runner: n.clients.runner,
 		admission: admission, byPosition: map[uint64]*flight{},
 	}
-	n.applier.flights, n.fetcher.donors, n.followers.Waits = n.flights, fellowVoters{l, n.paxos, beacons}, n.Protocol.Timeouts
+	n.applier.flights, n.fetcher.donors, n.followers.Waits = n.flights, donors{l, n.paxos, beacons, n.scout}, n.Protocol.Timeouts
 	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
@@ -98,7 +115,8 @@ func (n voter) wire(f *loadedFolder) {
 		referee: n.referee,
 	}
 	n.reporter = &reporter{life: l, paxos: n.paxos, executor: n.executor, admission: admission, readiness: n.readiness, fetcher: n.fetcher}
-	n.recallRooms(f.label.rooms)
+	n.assumeRooms(f.label.rooms, n.Bounds.Machine.Room())
+	n.followRooms()
 }
 
 // Turn does all that can be done now, and returns when to call it again at the
@@ -107,6 +125,11 @@ func (n *Node) Turn() (next time.Duration) {
 	n.now = n.env.Now()
 	next = n.now + n.Protocol.Timeouts.Turn()
 	n.role.checkPlace()
+	n.stopIfResumed()
+	n.hearEarly()
+	if n.untied || n.standing == blank {
+		n.tendLinks()
+	}
 	switch {
 	case n.standing == blank:
 		n.clients.tend(n.obstacle(), false)
@@ -146,10 +169,13 @@ func (n voter) work() (next time.Duration) {
 	next = min(next, n.intake.propose(obstacle))
 	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.waiting.due())
 	n.flush(false)
-	unnamed := !n.Name().Complete()
+	unnamed, epoch := !n.Name().Complete(), n.seat.voters.Epoch
 	more := n.applier.learn()
-	if unnamed && n.Name().Complete() {
-		n.sendBeacons() // the other founders believe no frame with the new name before one of these
+	if n.seat.voters.Epoch != epoch {
+		return n.now
+	}
+	if unnamed && n.Name().Complete() || n.now < n.excusedUntil {
+		n.sendBeacons() // founders believe no frame with the new name before one of these, and new voters wait for them
 	}
 	if n.intake.regainedCredit() || more {
 		next = n.now
@@ -163,6 +189,9 @@ func (n voter) work() (next time.Duration) {
 	n.barriers.proposeDue()
 	if more := n.fetcher.advance(); more {
 		next = n.now
+	}
+	if n.seat.voters.Epoch != epoch {
+		return n.now
 	}
 	next = min(next, n.donor.serve())
 	n.flush(choresDue)
@@ -201,6 +230,7 @@ func (n voter) chores() {
 	n.scrubber.callRoll()
 	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
 	n.tendFollowers()
+	n.heal()
 	n.reporter.report()
 	n.stopIfLogIsWedged()
 	if n.paxos.State().Member {
@@ -234,20 +264,26 @@ func (n *Node) Stamp() command.Time {
 // KeepsTime reports whether this replica would give commands that time.
 func (n *Node) KeepsTime() bool { return n.beacons.KeepsTime(n.env.Now()) }
 
-// Receive takes in a peer's frame.
+// Receive takes in a frame that has come on a link.
 func (n *Node) Receive(from int, f *Frame) {
 	if n.err != nil {
 		return
 	}
 	n.now = n.env.Now()
-	n.role.receive(from, f)
+	// A link may have changed its number while the frame waited, so the epoch says whose that is.
+	switch id, epoch := from%paxos.MaxReplicas, n.seat.voters.Epoch; {
+	case from >= roster.FirstSeat:
+		n.hearFollower(from, f)
+	case from >= roster.FirstSource:
+		n.hearSource(from, f)
+	case f.epoch == epoch+1 && from >= roster.FirstPlanned:
+		n.keepEarly(from, f)
+	case f.epoch == epoch && n.seat.votes() && id < n.Protocol.Replicas && id != n.seat.id:
+		voter{n}.receive(id, f)
+	}
 }
 
 func (n voter) receive(from int, f *Frame) {
-	if from >= n.Protocol.Replicas {
-		n.hearFollower(from, f)
-		return
-	}
 	if _, ok := f.body.(vacancy); ok {
 		n.hearVacancy(from, f.name)
 		return
@@ -280,6 +316,10 @@ func (n voter) receive(from int, f *Frame) {
 		if answered := n.beacons.HearQuestion(n.now, from, m); answered {
 			n.sender.sendQuestionTo(from, m)
 		}
+	case *invitation:
+		n.hearInvitation(from, m)
+	case *candidacy:
+		n.hearCandidacy(from, m)
 	case *catchup.Request:
 		n.donor.hear(from, m)
 	case *catchup.Piece:
@@ -288,13 +328,20 @@ func (n voter) receive(from int, f *Frame) {
 }
 
 // Lost says that a peer's connections have closed.
-func (n *Node) Lost(peer int) { n.role.lost(peer) }
+func (n *Node) Lost(peer int) {
+	switch {
+	case peer >= roster.FirstSeat:
+		n.loseFollower(peer)
+	case peer >= roster.FirstSource:
+		if n.scout.watch.Lost(peer); n.standing != blank {
+			n.fetcher.lost(peer)
+		}
+	case peer < n.Protocol.Replicas:
+		voter{n}.lost(peer)
+	}
+}
 
 func (n voter) lost(peer int) {
-	if peer >= n.Protocol.Replicas {
-		n.loseFollower(peer)
-		return
-	}
 	n.beacons.Lost(peer)
 	if n.standing != blank {
 		n.paxos.Lost(peer)

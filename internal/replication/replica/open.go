@@ -11,9 +11,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
-	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/wal"
@@ -41,14 +42,15 @@ func Open(s Settings, env Env) (*Node, error) {
 			return nil, err
 		}
 	}
+	n.take(n.seatUnder(s.Handover.newest))
 	damaged := slices.ContainsFunc([]error{errDamaged, disk.ErrDamaged, checkpoint.ErrBeyondRepair},
 		func(kind error) bool { return errors.Is(err, kind) })
 	switch {
 	case !damaged && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
-	case s.lone() && damaged:
+	case n.lone() && damaged:
 		return nil, fmt.Errorf("%w; with no other replica to repair it from, restore a backup", err)
-	case s.lone():
+	case n.lone():
 		return nil, errors.New("the folder is not formatted, and there is no other replica to join: run init first")
 	case damaged:
 		s.trace.Print("found its disk damaged")
@@ -56,7 +58,7 @@ func Open(s Settings, env Env) (*Node, error) {
 			s.Log.Error("the folder is damaged; it will be rebuilt once a majority of the other replicas is running, and read again until then", "cause", err)
 		}
 		s.Handover.damage = err.Error()
-	case s.Follow != nil:
+	case !n.seat.votes():
 		s.Log.Info("the folder is empty; waiting for a majority of the voters")
 	default:
 		s.Log.Info("the folder is empty; waiting for a majority of the other replicas (to found a cluster, run init)")
@@ -71,6 +73,11 @@ func Open(s Settings, env Env) (*Node, error) {
 
 // complete fills in the settings that follow from others.
 func (s *Settings) complete() {
+	if h := s.Handover; h.first.voters.Members == nil {
+		if h.first = (seat{roster.Of(0, s.Peers), s.Protocol.ID}); s.Follow {
+			h.first = seat{id: roster.Nobody}
+		}
+	}
 	s.trace = tracelog.New(s.Log)
 	s.Protocol.Trace = s.trace
 	s.Protocol.Commands = new(quotaCommands)
@@ -111,7 +118,7 @@ func (n *Node) load(kept *keptLabel) error {
 	n.Handover.format.Raise(l.format)
 	n.beacons.Adopt(l.name)
 	n.Protocol.Disk = l.salt
-	n.recallTime(l)
+	n.recallVoters(l)
 	f := &loadedFolder{label: l}
 	err := f.load(&n.Settings, n.env)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
@@ -121,10 +128,15 @@ func (n *Node) load(kept *keptLabel) error {
 		f.close()
 		return err
 	}
+	n.take(n.seatUnder(f.cover.Roster))
+	n.recallTime(l.lag)
 	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base))
 	n.standing.become(replaying)
 	n.hold(f)
-	n.role.wire(f)
+	n.wire(f)
+	if n.namesDisk(n.seat) {
+		n.paxos.Trust()
+	}
 	return nil
 }
 
@@ -216,7 +228,8 @@ func (n *Node) replayLog() error {
 		n.saved.cut(false)
 	}
 	n.paxos.Start(n.now, n.log.end)
-	return n.role.start(head)
+	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
+	return n.log.verify()
 }
 
 func (n *Node) afterReplayedGroup() error {
@@ -243,9 +256,9 @@ func (n *Node) awaitCluster(name lineage.Name, canRefill bool) {
 		return
 	}
 	// The next Node raises the format to the cluster's, with the first frame that it hears.
-	l := label{format: n.Formats.Oldest, id: n.labelID(), replicas: n.Protocol.Replicas, salt: n.rand().Uint64(), name: name}
-	if l.id == followerID {
-		l.format = max(l.format, follow.LeastFormat)
+	l := label{format: n.Formats.Oldest, salt: n.rand().Uint64(), name: name}
+	if l.id, l.replicas = n.Handover.first.inLabel(); l.id == followerID || n.Handover.newest.Epoch != 0 {
+		l.noteVoters(n.Handover.newest, n.Self.Address)
 	}
 	n.background(StateWorker, func() error { return reformat(n.Folder, l) }, func() { n.stop(ErrReopen) })
 }

@@ -10,12 +10,13 @@ import (
 // This file is for replicas whose bounds differ. Proposers admit only what the smallest has room
 // for. One that has lost its folder may not know how small that is, so each also watches its own keys.
 
-// recallRooms takes a peer that has never been heard to have the bounds that this replica had at its first start.
-func (n *Node) recallRooms(saved rooms) {
+// assumeRooms is for the time until the peers are heard. One of which nothing is saved is taken to have the usual room.
+func (n *Node) assumeRooms(saved rooms, usual quota.Footprint) {
 	for id := range n.Protocol.Replicas {
-		n.beacons.AssumeRoom(id, cmp.Or(saved[id], n.Bounds.Machine.Room()))
+		if n.seat.votes() {
+			n.beacons.AssumeRoom(id, cmp.Or(saved[id], usual))
+		}
 	}
-	n.followRooms()
 }
 
 func (n *Node) followRooms() {

@@ -38,7 +38,7 @@ func (p *place) adopt(encoded string) {
 
 // publish keeps a follower silent, or edges would take it for its parent while they wait for it to be the child.
 func (p *place) publish() {
-	if p.Follow == nil {
+	if p.seat.votes() {
 		p.Handover.ownership.Store(p.ownership)
 	}
 }

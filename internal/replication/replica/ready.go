@@ -61,7 +61,7 @@ func (r *readiness) obstacle() health.Reason {
 		return reason
 	}
 	switch state := r.paxos.State(); {
-	case !state.Member || !r.beacons.FellIn() || r.saved.hollow():
+	case (!state.Member || !r.beacons.FellIn()) && r.now >= r.excusedUntil || r.saved.hollow():
 		return health.Joining
 	case r.referee.disputed():
 		return health.StateDiffers

@@ -18,9 +18,11 @@ const LeastThreads = 4
 
 // realEnv is the Env of a Server.
 type realEnv struct {
-	start      time.Time
-	wall       func() time.Time
-	transport  *peer.Transport
+	start     time.Time
+	wall      func() time.Time
+	transport *peer.Transport
+	// tied is told of each Connect.
+	tied       func(*Ties)
 	workers    [Workers]*thread.Queue[job]
 	background *thread.Background
 }
@@ -55,6 +57,13 @@ func (e *realEnv) Send(to int, frame []byte, bulk bool) {
 		e.transport.Send(to, frame)
 	}
 }
+
+func (e *realEnv) Connect(t Ties) {
+	e.transport.SetLinks(t.Links, t.Notice)
+	e.tied(&t)
+}
+
+func (e *realEnv) Linked(link int) bool { return e.transport.Stats(link).Connected }
 
 func (e *realEnv) BulkBytes(to int) int { return e.transport.BulkBytes(to) }
 

@@ -4,14 +4,10 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
-	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 )
 
 // role is what a Node does in its cluster, besides holding a copy of the state.
 type role interface {
-	// wire adds the role's parts, before the log is replayed from the cut head. start follows that replay.
-	wire(f *loadedFolder)
-	start(head uint64) error
 
 	// checkPlace begins each turn, and ends a Node that is not where it takes itself to be. The rest of
 	// the turn is await for a blank Node, work for one that runs, and windDown for one that has ended.
@@ -22,8 +18,6 @@ type role interface {
 	// awaitsMachine reports that the executor is to be given nothing more just now.
 	awaitsMachine() bool
 
-	receive(from int, f *Frame)
-	lost(peer int)
 	describe(s *Status)
 
 	// The rest is not for a blank Node. resign hands over whatever the others rely on it for.
@@ -36,15 +30,7 @@ type role interface {
 // voter is the role of a member. Its turn is in node.go.
 type voter struct{ *Node }
 
-func (n voter) start(head uint64) error {
-	n.donor.surveyLog(catchup.NewSurvey(n.catchUpConfig(), n.log.wal, head, n.log.end))
-	return n.log.verify()
-}
-
-func (n voter) checkPlace() {
-	n.stopAmongForeigners()
-	n.stopIfResumed()
-}
+func (n voter) checkPlace() { n.stopAmongForeigners() }
 
 func (n voter) await() {
 	n.tellOfVacancy()

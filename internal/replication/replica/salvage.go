@@ -30,8 +30,9 @@ func saveLog(folder disk.Folder, l label, folderBytes int64, env Env) error {
 	if err := n.log.replay(n.applier.applyExtension, n.saved.saveDuringReplay); err != nil {
 		return err
 	}
+	id, _ := l.role()
 	// A promotion compares bases, so a follower's counts even if only the time has moved it.
-	if n.Totals.applied == 0 && (!config.Follow || n.paxos.Base() == savedBase) {
+	if n.Totals.applied == 0 && (id != followerID || n.paxos.Base() == savedBase) {
 		return nil
 	}
 	n.saved.cut(false)

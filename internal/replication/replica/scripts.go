@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/wire"
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -33,6 +34,9 @@ func readScriptMessage(r *wire.Reader) *scriptMessage {
 }
 
 func (s *Server) hearScript(from int, m *scriptMessage) {
+	if from >= paxos.MaxReplicas {
+		return
+	}
 	if m.receipt {
 		s.scripts.Confirm(from, m.number)
 		return
@@ -47,7 +51,7 @@ func (s *Server) hearScript(from int, m *scriptMessage) {
 
 // scriptFrame names no cluster, since a script is the same in all.
 func (s *Server) scriptFrame(m scriptMessage) []byte {
-	w := appendHeader(nil, kindScript, lineage.Name{}, max(s.settings.Formats.Oldest, s.settings.Handover.format.Get()))
+	w := appendHeader(nil, kindScript, lineage.Name{}, max(s.settings.Formats.Oldest, s.settings.Handover.format.Get()), 0)
 	m.write(&w)
 	return w
 }

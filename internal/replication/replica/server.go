@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/peer"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
@@ -45,6 +47,11 @@ type Config struct {
 	Follow bool
 	// PeerListen is where to listen for peers, if not at Peers[ID].
 	PeerListen string
+	// Listen and HTTP are its other ports, of which edges and operators are told after a change of members.
+	Listen, HTTP string
+	// SpareAfter and Barred are as in Settings.
+	SpareAfter time.Duration
+	Barred     func() bool
 	// CheckPeerPort, if set, may refuse the address that has been bound, before anybody is heard there.
 	CheckPeerPort func(bound string) error
 	Dir           string
@@ -131,6 +138,8 @@ type Server struct {
 
 	// notReady holds the Node's health.Reason as of its last turn.
 	notReady atomic.Value
+	ties     atomic.Pointer[Ties]
+	retied   chan struct{}
 	cluster  atomic.Uint64
 	closing  atomic.Bool
 	deposed  atomic.Bool
@@ -144,15 +153,17 @@ func Start(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, done: make(chan struct{})}
-	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(len(c.Peers))
+	s := &Server{settings: settings, mailbox: &mailbox{loop: c.Loop}, retied: make(chan struct{}, 1), done: make(chan struct{})}
+	s.browsing, s.scripts = make(chan struct{}, 1), library.NewExchange(paxos.MaxReplicas)
 	s.takeScript = c.HearScript
 	s.decoders.New = func() any { return NewDecoder(settings.Protocol.HashKey) }
-	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, settings.lone()); err != nil {
+	found := c.peekAtLabel()
+	id, replicas := found.role()
+	if s.settings.Folder, s.lock, err = c.System.OpenFolder(c.Dir, id != followerID && replicas == 1); err != nil {
 		return nil, err
 	}
 	s.settings.Home = disk.Home(c.Dir)
-	if err := s.openMarker(c); err != nil {
+	if err := s.openMarker(c, found); err != nil {
 		s.unlock()
 		return nil, err
 	}
@@ -162,14 +173,25 @@ func Start(c Config) (*Server, error) {
 		return nil, err
 	}
 	s.transport.Store(transport)
+	if id == followerID {
+		id = roster.Nobody
+	}
+	s.ties.Store(&Ties{ID: id, Voters: found.roster()})
 	s.env = newRealEnv(transport, s.mailbox, c.System.WallClock)
+	s.env.tied = func(t *Ties) {
+		s.ties.Store(t)
+		select {
+		case s.retied <- struct{}{}:
+		default:
+		}
+	}
 
 	// The keys live outside Go's heap, which gets what is left. The heap is
 	// small, so letting it grow well beyond its live size makes collections rare.
 	b := settings.Bounds
 	debug.SetMemoryLimit(b.MemoryBytes - b.Machine.MaxMemoryBytes - programBytes/2)
 	debug.SetGCPercent(400)
-	settings.Log.Info("starting", "id", settings.loadingStatus().ID, "replicas", len(c.Peers),
+	settings.Log.Info("starting", "id", id, "replicas", cmp.Or(len(found.roster().Members), len(c.Peers)),
 		"room_for_keys_of_32_bytes", b.Machine.Capacity(32), "max_unsaved_log_bytes", b.maxUnsavedLogBytes())
 	s.notReady.Store(health.Loading)
 	if !c.Follow {
@@ -179,12 +201,27 @@ func Start(c Config) (*Server, error) {
 	return s, nil
 }
 
-// openMarker does without one if the default place will not serve. That costs no safety.
-func (s *Server) openMarker(c Config) error {
-	if c.Follow {
-		return nil // it promises nothing, so an old folder is only further behind
+// peekAtLabel returns the folder's, or else as much as the flags would put in it. Open says what is wrong with it.
+func (c Config) peekAtLabel() label {
+	if folder, err := disk.OpenReadOnly(c.Dir); err == nil {
+		defer folder.Close()
+		if l, err := readLabel(folder, format.Supported); err == nil {
+			return l
+		}
 	}
-	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: c.ID}
+	if c.Follow {
+		return label{id: followerID}
+	}
+	return label{id: c.ID, replicas: len(c.Peers)}
+}
+
+// openMarker does without one if the default place will not serve. That costs no safety.
+func (s *Server) openMarker(c Config, l label) error {
+	// A folder keeps its place, whichever ids it has later.
+	place := marker.Place{Dir: c.MarkerDir, Folder: c.Dir, Replica: l.id}
+	if l.id == followerID {
+		place.Replica += int(crc32.ChecksumIEEE([]byte(s.settings.Self.Address)) >> 2)
+	}
 	file, err := marker.Open(place)
 	if err == nil {
 		s.settings.Marker = file
@@ -225,12 +262,11 @@ func (s *Server) connect(c Config) (*peer.Transport, error) {
 		ID: c.ID, Addrs: c.Peers, Listener: listener, ServerTLS: c.ServerTLS, ClientTLS: c.ClientTLS, MayVote: c.MayVote, Audit: c.Audit,
 		QueueBytes: s.settings.Bounds.PeerQueueBytes, SliceBytes: 2 * s.settings.Bounds.ReadAheadBytes,
 		Loop: c.Loop, Deliver: s.hearPeer, Log: s.settings.Log,
-		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal,
+		Lost: func(peer int) { s.mailbox.postFrame(peer, nil) }, Foreign: s.mailbox.postRefusal, Notified: s.mailbox.postNotice,
+		Seats: follow.Seats, Deposed: func() { s.deposed.Store(true) },
 	}
 	if c.Follow {
 		config.ID = peer.Follower
-	} else {
-		config.Seats, config.Deposed = follow.Seats, func() { s.deposed.Store(true) }
 	}
 	return peer.Start(config)
 }
@@ -251,25 +287,30 @@ func (c Config) listenAt() string {
 	return c.PeerListen
 }
 
-// following gives a follower that listens on every interface its machine's name, to tell it from the others.
-func (c Config) following() *Following {
-	if !c.Follow {
-		return nil
+// contact gives a process that listens on every interface a host by which others can reach it.
+func (c Config) contact() roster.Contact {
+	on := func(host, address string) string {
+		if own, port, err := net.SplitHostPort(address); err == nil && (own == "" || net.ParseIP(own).IsUnspecified()) {
+			return net.JoinHostPort(host, port)
+		}
+		return address
 	}
-	host, port, _ := net.SplitHostPort(c.PeerListen)
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _ = os.Hostname()
-	}
-	return &Following{Address: net.JoinHostPort(host, port), Voters: c.Peers}
+	machine, _ := os.Hostname()
+	address := on(machine, c.PeerAddress())
+	host, _, _ := net.SplitHostPort(address)
+	return roster.Contact{Address: address, Clients: on(host, c.Listen), HTTP: on(host, c.HTTP)}
 }
 
 // Bounds says how a replica with this configuration shares out its disk and memory.
 func (c Config) Bounds() (Bounds, error) {
+	if c.Follow {
+		return planFollowersBounds(c.MaxDiskBytes, c.MaxMemoryBytes)
+	}
 	return planBounds(c.MaxDiskBytes, c.MaxMemoryBytes, len(c.Peers))
 }
 
 func (c Config) settings() (Settings, error) {
-	if err := checkMembership(c.ID, len(c.Peers)); err != nil {
+	if err := checkMembership(c.ID, len(c.Peers)); err != nil && !c.Follow {
 		return Settings{}, err
 	}
 	bounds, err := c.Bounds()
@@ -281,7 +322,8 @@ func (c Config) settings() (Settings, error) {
 			Timeouts: timeouts.Defaults(c.ElectionTimeout), ExtensionPace: timeouts.ExtensionPace,
 			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
-		Follow: c.following(), Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
+		Peers: c.Peers, Follow: c.Follow, Self: c.contact(), SpareAfter: c.SpareAfter, Barred: c.Barred,
+		Formats: format.Supported, Bounds: bounds, BarrierEvery: timeouts.BarrierEvery, CheckpointBytes: c.CheckpointBytes, ScrubPeriod: cmp.Or(c.ScrubPeriod, timeouts.DefaultScrubPeriod),
 		Timeout: cmp.Or(max(c.Deadline, 0), timeouts.DefaultDeadline), GiveUp: timeouts.GiveUp, BatchPace: timeouts.BatchPace,
 		Marker: new(marker.Memory), Tenants: c.Tenants, Totals: &Totals{}, Handover: &Handover{generation: marker.Generation()}, Log: cmp.Or(c.Log, slog.Default()),
 		CleanupThreads: runtime.GOMAXPROCS(0) / 2, Generation: marker.Generation, Calendar: &clock.Calendar{Slept: sleep.Total},
@@ -290,7 +332,7 @@ func (c Config) settings() (Settings, error) {
 
 // hearPeer runs where the frame was read: on the loop, unless the link is busy.
 func (s *Server) hearPeer(from int, data []byte) {
-	if from >= s.settings.Protocol.Replicas && !isFollowers(data) {
+	if from >= roster.FirstSeat && !isFollowers(data) {
 		return
 	}
 	decoder := s.decoders.Get().(*paxos.Decoder)
@@ -310,7 +352,7 @@ func (s *Server) hearPeer(from int, data []byte) {
 // SpreadScript returns once the peers have the news, but for those that are down or whose links are busy.
 func (s *Server) SpreadScript(ctx context.Context, news submit.ScriptNews) {
 	s.scripts.Tell(ctx, news.User, func(to int, number uint64) bool {
-		if to == s.settings.Protocol.ID || s.settings.Follow != nil || s.env.BulkBytes(to) > command.MaxCommandBytes {
+		if !s.env.Linked(to) || s.env.BulkBytes(to) > command.MaxCommandBytes {
 			return false
 		}
 		s.env.Send(to, s.scriptFrame(scriptMessage{number: number, news: news}), true)
@@ -375,7 +417,7 @@ func (s *Server) serve(node *Node) {
 		if s.closing.Load() {
 			node.stop(errClosed)
 		}
-		if s.deposed.Load() {
+		if s.deposed.Load() && node.seat.votes() {
 			node.Depose()
 		}
 		if s.draining {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -56,7 +58,7 @@ func (p *serverSource) Close() {
 
 // look runs f between two turns, if a voter with keys is running.
 func (s *Server) look(f func(*Node)) error {
-	if s.settings.Follow != nil {
+	if s.Follows() {
 		return ErrFollower
 	}
 	s.mu.Lock()
@@ -117,7 +119,8 @@ func (s *Server) Status() Status {
 	if s.node != nil {
 		return s.node.Status()
 	}
-	status := s.settings.loadingStatus()
+	ties := s.ties.Load()
+	status := s.settings.loadingStatus(ties.ID, ties.Voters)
 	if status.Following != nil {
 		status.Following.LagSeconds = (s.env.Now() - s.settings.Handover.currentAt).Seconds()
 	}
@@ -143,6 +146,52 @@ func (s *Server) Activate(ctx context.Context, f format.Number) error {
 		return obstacle == nil || errors.Is(obstacle, errNotActivatable)
 	})
 	return cmp.Or(obstacle, err)
+}
+
+// Follows reports whether the process is a follower at present. It does not wait for the loop.
+func (s *Server) Follows() bool { return s.ties.Load().ID == roster.Nobody }
+
+// WatchVoters calls tell whenever the voters, the planned ones or this process's role may have changed. It returns when the replica stops.
+func (s *Server) WatchVoters(tell func(voters, planned roster.Roster)) {
+	for {
+		select {
+		case <-s.done:
+			return
+		case <-s.retied:
+			ties := s.ties.Load()
+			tell(ties.Voters, ties.Planned)
+		}
+	}
+}
+
+// SetMembers makes the processes at some peer ports the voters, and returns once they all serve. It waits a while for them to get ready.
+func (s *Server) SetMembers(ctx context.Context, addresses []string) error {
+	change, obstacle := NewChange(addresses)
+	for began := time.Now(); !errors.Is(obstacle, ErrUnchanged); time.Sleep(timeouts.LookEvery) {
+		obstacle = s.advance(change)
+		switch waited := time.Since(began); {
+		case obstacle == nil || obstacle == ErrFollower:
+			return obstacle
+		case change.InDoubt() && waited < 2*timeouts.Muster && ctx.Err() == nil, waited < timeouts.Muster && ctx.Err() == nil:
+		case errors.Is(obstacle, errInForce):
+			return obstacle
+		case change.InDoubt():
+			return errProposed
+		default:
+			return fmt.Errorf("%w; %w", obstacle, ErrUnchanged)
+		}
+	}
+	return obstacle
+}
+
+func (s *Server) advance(change *Change) error {
+	defer s.mailbox.loop.Wake()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node == nil {
+		return ErrLoading
+	}
+	return change.Advance(s.node)
 }
 
 // Vouch is Node.Vouch.

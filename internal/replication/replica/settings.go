@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/marker"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -22,8 +23,15 @@ import (
 type Settings struct {
 	// Protocol's LaneBytes and EarlyBytes are taken from Bounds, and its Trace from Log.
 	Protocol paxos.Config
-	// Follow is nil for a voter. A follower's Protocol.ID is zero, and means nothing.
-	Follow *Following
+	// Peers are the first voters, by id. If Follow is set they are only some to begin with, and Protocol's ID and
+	// Replicas mean nothing. A Node keeps those two up to date in its own copy.
+	Peers  []string
+	Follow bool
+	Self   roster.Contact
+	// SpareAfter, unless it is zero, has it take the place of a voter that has been dead for so long, whenever it is a follower.
+	SpareAfter time.Duration
+	// Barred reports that its certificate is a follower's. It may be nil.
+	Barred func() bool
 	Bounds Bounds
 	Folder disk.Folder
 	// Marker remembers how far the Folder has got.
@@ -67,6 +75,9 @@ type Settings struct {
 
 // Handover is what a Node leaves for the next one in the same process, besides the folder.
 type Handover struct {
+	// first is the process's seat in the first epoch, and newest the last voters that it has heard of.
+	first  seat
+	newest roster.Roster
 	// joined is set once any of them has joined.
 	joined bool
 	// vouched means that an operator has just said that the folder is not an old copy.
@@ -90,14 +101,16 @@ type Handover struct {
 }
 
 // lone reports that there is no other replica from which to repair the folder.
-func (s *Settings) lone() bool { return s.Protocol.Replicas == 1 && s.Follow == nil }
+func (s *Settings) lone() bool { return s.Protocol.Replicas == 1 }
+
+func (s *Settings) mayVote() bool { return s.Barred == nil || !s.Barred() }
 
 func (s *Settings) rand() *rand.Rand { return s.Protocol.Rand }
 
 func (s *Settings) catchUpConfig() catchup.Config {
 	source := s.rand() // the HistoryReader may outlive this Node, and must not keep it
 	return catchup.Config{
-		Replicas: s.Protocol.Replicas, Followers: follow.Seats, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
+		Replicas: roster.FirstSeat, Followers: follow.Seats, PieceBytes: s.Bounds.PieceBytes, ReadAheadBytes: s.Bounds.ReadAheadBytes,
 		Stall: s.Protocol.Timeouts.Missing(), Timeout: s.Protocol.Timeouts.Dead,
 		NewStreamID: func() uint64 { return source.Uint64() | 1 },
 	}

@@ -73,8 +73,6 @@ func readStandby(folder disk.Folder) (Standby, error) {
 // recorder keeps a follower's Standby up to date.
 type recorder struct {
 	*life
-	paxos *paxos.Node
-	watch *follow.Watch
 
 	furthest uint64
 	written  Standby
@@ -82,15 +80,15 @@ type recorder struct {
 }
 
 // record writes behind the log, so that the record never claims more than that holds.
-func (r *recorder) record(name lineage.Name) {
-	r.furthest = max(r.furthest, r.watch.Furthest(r.now))
-	currentAt, known := r.watch.CurrentAt()
-	if r.now < r.dueAt || !known || r.standing != whole || r.paxos.UnsealedBytes() > 0 {
+func (r *recorder) record(name lineage.Name, p *paxos.Node, watch *follow.Watch) {
+	r.furthest = max(r.furthest, watch.Furthest(r.now))
+	currentAt, known := watch.CurrentAt()
+	if r.now < r.dueAt || !known || r.standing != whole || p.UnsealedBytes() > 0 {
 		return
 	}
-	s := Standby{Name: name, Voters: r.Follow.Voters, Base: r.paxos.Base(), Furthest: r.furthest}
-	s.CurrentAt, _ = r.watch.Time(currentAt)
-	s.ServedAt, _ = r.watch.Time(r.watch.ServedAt())
+	s := Standby{Name: name, Voters: r.Handover.newest.Addresses(), Base: p.Base(), Furthest: r.furthest}
+	s.CurrentAt, _ = watch.Time(currentAt)
+	s.ServedAt, _ = watch.Time(watch.ServedAt())
 	if s.Base == r.written.Base && s.Furthest == r.written.Furthest && s.ServedAt == r.written.ServedAt {
 		return
 	}
@@ -114,8 +112,8 @@ func readPromotable(folder disk.Folder) (Standby, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Standby{}, err
 	}
-	if err == nil && l.id != followerID {
-		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", owner(l.id, l.replicas))
+	if id, replicas := l.role(); err == nil && id != followerID {
+		return Standby{}, fmt.Errorf("the folder belongs to %s, and only a follower can be promoted", owner(id, replicas))
 	}
 	s, err := readStandby(folder)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/latency"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // The values of Status.Role.
@@ -22,6 +23,10 @@ type Status struct {
 	Incarnation uint32 `json:"incarnation"`
 	Role        string `json:"role"`
 	Coordinator bool   `json:"coordinator"`
+	// Address is its peer port. Voters are the newest that it knows of, by id, and Epoch counts the changes that led to them.
+	Address string           `json:"address,omitempty"`
+	Voters  []roster.Contact `json:"voters,omitempty"`
+	Epoch   uint64           `json:"epoch"`
 	// Format is the one in force here, or zero until that is known. NewestFormat is the newest that this release has.
 	Format       format.Number `json:"format"`
 	NewestFormat format.Number `json:"newest_format"`
@@ -123,6 +128,8 @@ type FollowerStatus struct {
 	LagSeconds   float64       `json:"lag_seconds"`
 	NotReady     health.Reason `json:"not_ready,omitempty"`
 	NewestFormat format.Number `json:"newest_format"`
+	// SpareAfterSeconds is zero unless it is a spare.
+	SpareAfterSeconds float64 `json:"spare_after_seconds,omitempty"`
 }
 
 // RefusesNewKeys reports whether the room for keys is all taken. The replica is

@@ -31,15 +31,15 @@ func (n *Node) Distance() time.Duration {
 }
 
 // recallTime comes before the first beacon.
-func (n *Node) recallTime(l label) {
+func (n *Node) recallTime(lag clock.Lag) {
 	var kept marker.Times
 	if n.Stopwatch != nil {
-		kept = n.Stopwatch.Get(l.salt)
+		kept = n.Stopwatch.Get(n.Protocol.Disk)
 	}
 	if n.Stopwatch != nil && kept.Floor == 0 {
-		kept = n.Stopwatch.OfCluster(l.name.Cluster)
+		kept = n.Stopwatch.OfCluster(n.Name().Cluster)
 	}
-	n.beacons.Recall(l.lag, clock.Reckoning{
+	n.beacons.Recall(lag, clock.Reckoning{
 		Calendar: command.Time(kept.Calendar), Floor: command.Time(kept.Floor), Anchor: kept.Cluster != 0, Tentative: kept.Tentative,
 	})
 }
@@ -66,6 +66,10 @@ func (n *Node) rememberTime() {
 			n.stop(fmt.Errorf("marker: %w", err))
 		}
 	}
+	n.saveLag()
+}
+
+func (n *Node) saveLag() {
 	if lag, due := n.beacons.LagToSave(); due && !n.savingLag {
 		n.savingLag = true
 		n.background(SpareWorker, func() error { return n.label.saveLag(lag) }, func() {

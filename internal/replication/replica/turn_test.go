@@ -51,6 +51,8 @@ func (e lockstepEnv) Now() time.Duration                    { return e.now }
 func (e lockstepEnv) Wall() command.Time                    { return command.Time(1_800_000_000*time.Second + e.now) }
 func (e lockstepEnv) BulkBytes(int) int                     { return 0 }
 func (e lockstepEnv) AtLowPriority(work func() error) error { return work() }
+func (lockstepEnv) Connect(Ties)                            {}
+func (lockstepEnv) Linked(int) bool                         { return true }
 func (lockstepEnv) GiveWay()                                {}
 
 func (lockstepEnv) Each(n int, work func(int) error) (err error) {

@@ -115,7 +115,7 @@ func (n *Node) hearVacancy(from int, name lineage.Name) {
 // Vouch takes an operator's word that the folder has not been put back to an older copy. It
 // reports whether that was needed, and then the Node ends, so that the next starts verified.
 func (n *Node) Vouch() (needed bool, err error) {
-	if n.Follow != nil {
+	if !n.seat.votes() {
 		return false, ErrFollower
 	}
 	if n.standing == blank || n.err != nil {

@@ -49,13 +49,22 @@ func NewBook(self, proposers int) *Book {
 	return &Book{self: self, proposers: proposers, byID: map[tenantID]*account{}}
 }
 
+// Among is for a change of members. The Lists of ids that are gone count until they end, since their lanes may go on under others.
+func (b *Book) Among(self, proposers int) {
+	for proposer := range b.board {
+		b.replaceList(proposer, nil)
+	}
+	b.self, b.proposers = self, proposers
+	b.openAccounts(b.tenants)
+}
+
 // See gives the Book the state to go by: a ledger, a board and the agreed clock, all of one moment. The
 // ledger must stay as it is while the Book is used. now is the stamp that a batch would get.
 func (b *Book) See(ledger Ledger, board *Board, agreed, now command.Time) {
 	if b.ledger, b.now = ledger, now; ledger.Tenants() != b.tenants {
 		b.openAccounts(ledger.Tenants())
 	}
-	for proposer, list := range board[:b.proposers] {
+	for proposer, list := range board {
 		if list != nil && agreed >= list.Ends {
 			list = nil
 		}

@@ -114,6 +114,11 @@ func (m *Machine) NewAdmission(self, proposers int) *Admission {
 // Confine has it go by the least [Config.Room] of the replicas, since each must hold what it admits.
 func (a *Admission) Confine(room Footprint) {
 	a.limits = a.config.limitsWithin(room)
+	a.divide()
+}
+
+// divide works out this proposer's part of the limits.
+func (a *Admission) divide() {
 	a.recordsLimit, a.sessionsLimit = a.limits.inFlight.over(a.proposers), a.limits.sessions.over(4*a.proposers)
 }
 

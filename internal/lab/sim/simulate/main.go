@@ -33,6 +33,7 @@ func main() {
 	claims := flag.Bool("claims", false, "run the seeds in which a tenant at its limit makes and removes keys, while commands are stranded")
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	followers := flag.Bool("followers", false, "run the seeds in which the cluster has followers")
+	members := flag.Bool("members", false, "run the seeds in which the voters are changed, by operators and by spares")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
@@ -54,6 +55,8 @@ func main() {
 		run = sim.RunStrict
 	} else if *followers {
 		run = sim.RunFollowers
+	} else if *members {
+		run = sim.RunMembers
 	} else if *losses {
 		run = sim.RunLosses
 		debug.SetGCPercent(100)

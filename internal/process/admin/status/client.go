@@ -68,7 +68,7 @@ func (c Client) Do(ctx context.Context, method, addr, path string) (io.ReadClose
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 500))
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 2000))
 		return nil, &answerError{addr, response.StatusCode, strings.TrimSpace(string(reason))}
 	}
 	return response.Body, nil

@@ -46,7 +46,7 @@ func (c Client) OfOneCluster(ctx context.Context, addrs []string) (kept []string
 	if len(addrs) == 1 {
 		return addrs, nil
 	}
-	answers := c.Gather(ctx, addrs, 0)
+	answers := c.gatherVoters(ctx, addrs, 0)
 	common, _ := commonCluster(answers)
 	for _, a := range answers {
 		switch {

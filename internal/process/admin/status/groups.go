@@ -55,7 +55,7 @@ func (c Client) GatherView(ctx context.Context, addrs []string, seconds func(gro
 	answers := make([][]Answer, len(lists))
 	var asking sync.WaitGroup
 	for i, list := range lists {
-		asking.Go(func() { answers[i] = c.Gather(ctx, list, seconds(i)) })
+		asking.Go(func() { answers[i] = c.gatherVoters(ctx, list, seconds(i)) })
 	}
 	if asking.Wait(); len(lists) == 1 {
 		return Combine(answers[0]), answers[0], nil

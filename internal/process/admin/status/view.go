@@ -58,6 +58,8 @@ const (
 type Member struct {
 	ID    int    `json:"id"`
 	State string `json:"state"`
+	// Peer is its peer port, by which a change of members names it.
+	Peer string `json:"peer,omitempty"`
 	// Lag counts the extensions that some other replica has applied and this
 	// one has not. The replicas are not asked at one instant, so a few are noise.
 	Lag  uint64 `json:"lag"`
@@ -120,6 +122,7 @@ func Combine(answers []Answer) View {
 		}
 	}
 	setLags(members)
+	namePeers(members, all)
 	health, summary := judge(members)
 	diagnosis := diagnose(members)
 	if trouble := refusals(members) + diagnosis.lateness(); trouble != "" {

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+// This file takes a Node from one set of voters to the next. Its holding goes on, and so do its clients.
+// Whether it votes follows from the roster in its base alone, and so is as durable as the history.
+
+// seat is a Node's part in the epoch of its base.
+type seat struct {
+	// voters may lack its Members in the first epoch, until a follower has heard of them.
+	voters roster.Roster
+	// id is roster.Nobody for a follower.
+	id int
+}
+
+func (s seat) votes() bool { return s.id != roster.Nobody }
+
+// seatUnder goes by the flags in the first epoch, and then by the process's address.
+func (n *Node) seatUnder(r roster.Roster) seat {
+	if r.Epoch == 0 {
+		return n.Handover.first
+	}
+	return seat{r, r.Find(n.Self.Address)}
+}
+
+// take sets all that follows from a seat, but for the parts that a blank Node lacks. It returns the Lag on the disk.
+func (n *Node) take(s seat) (saved clock.Lag) {
+	n.seat, n.role = s, voter{n}
+	n.Protocol.ID, n.Protocol.Replicas = s.id, len(s.voters.Members)
+	if !s.votes() { // it learns from lanes of any id, and its own means nothing
+		n.Protocol.ID, n.Protocol.Replicas, n.role = 0, paxos.MaxReplicas, newFollower(n)
+	}
+	if n.Handover.learn(s.voters); !s.votes() || n.Handover.newest.Epoch != 0 {
+		n.Bounds.divideAmong(n.Protocol.Replicas)
+	}
+	n.scout.watch.Enter(s.voters.Epoch)
+	n.scout.heardAt, n.healer, n.untied = n.now, healer{}, true
+	return n.beacons.Among(n.Protocol.ID, n.Protocol.Replicas)
+}
+
+// enter begins the epoch of a cover. The executor has been given exactly that, live or in a replay, and cut saves it if that is due.
+//
+// The Stop and the new epoch's restatement are in one group of the log. So a start finds
+// either the old epoch with all that was promised there, or the new one.
+func (n *Node) enter(cover paxos.Cover, cut func()) {
+	n.trace.Print("passed a Stop")
+	left, was := n.paxos.Unsettled(), n.paxos.State()
+	clusterTime, knowsTime := n.reckon()
+	next := n.seatUnder(cover.Roster)
+	seeded := n.namesDisk(next) && n.process != 0 && next.voters.Members[next.id].Process == n.process
+	knownToBeOld := !was.Member && (was.Stale || n.log.behindMarker)
+	// A lone voter has no peer to tell it so. But its epoch cannot have ended without it.
+	knownToBeOld = knownToBeOld || len(next.voters.Members) == 1 && n.Handover.newest.Epoch > next.voters.Epoch
+	trusted := seeded || n.namesDisk(next) && !knownToBeOld
+
+	if n.recallTime(n.take(next)); knowsTime {
+		n.beacons.GoOnFrom(clusterTime)
+	}
+	if n.paxos.Succeed(n.now, n.Protocol, cover); trusted {
+		n.paxos.Trust()
+	}
+	if seeded {
+		n.trace.Print("was seeded")
+		n.paxos.Seed()
+	} else if trusted && was.Verified {
+		n.paxos.Verify()
+	}
+	if n.standing != replaying {
+		n.log.restate()
+	}
+	cut()
+	if n.excusedUntil = 0; seeded {
+		n.flights.lane, n.excusedUntil = n.paxos.ProposeAgain(left), n.now+n.Protocol.Timeouts.Outage()
+	} else {
+		n.closeLane(left)
+	}
+	n.meetNewPeers()
+}
+
+// namesDisk reports that a seat is this very folder's, and not one that it has only by its address.
+func (n *Node) namesDisk(s seat) bool {
+	return s.votes() && s.voters.Epoch != 0 && s.voters.Members[s.id].Disk == n.Protocol.Disk
+}
+
+// reckon returns the cluster's time, if this Node has it from a majority.
+func (n *Node) reckon() (_ command.Time, known bool) {
+	if n.seat.votes() && n.beacons.KeepsTime(n.now) {
+		return n.Stamp(), true
+	}
+	return n.scout.watch.Reckon(n.env.Now(), n.env.Wall())
+}
+
+// closeLane refuses the commands that a Stop has left out. None of them can run any more.
+func (n *Node) closeLane(left []paxos.Chosen) {
+	for _, c := range left {
+		if f := n.flights.of(c.Batch); f != nil && c.Commands != (paxos.Bits{}) {
+			n.trace.Print("refused what a Stop had left out")
+			var replies []command.Reply
+			for range c.Commands.All() {
+				replies = append(replies, replyFollowing)
+			}
+			n.flights.answer(f, c.Commands, replies, false)
+		}
+	}
+	n.flights.oldest, n.flights.newest = 0, 0
+	n.intake.unsettled.settle(math.MaxUint64)
+	n.intake.settleClaims(math.MaxUint64)
+	n.intake.claiming = claiming{}
+}
+
+// meetNewPeers drops what the parts know of the old voters, whose ids are now others'.
+func (n *Node) meetNewPeers() {
+	for id := range paxos.MaxReplicas {
+		n.donor.lost(id)
+		n.fetcher.lost(id)
+	}
+	n.detours, n.toldOfCopy, n.muster, n.candidate = detours{}, 0, nil, candidate{early: n.candidate.early}
+	n.shareAdmission(n.Protocol.Replicas)
+	n.assumeRooms(rooms{}, cmp.Or(n.intake.machineRoom, n.scout.watch.Room(), n.Bounds.Machine.Room()))
+	n.intake.confine()
+	n.place.publish()
+	if n.standing != replaying {
+		n.Log.Info("the voters have changed", "epoch", n.seat.voters.Epoch, "voters", strings.Join(n.seat.voters.Addresses(), ","), "id", n.seat.id)
+		n.Handover.currentAt, n.choresAt, n.roomsDueAt = n.now, n.now, n.now+n.Protocol.Timeouts.Outage()
+		n.tendLinks()
+	}
+}
+
+// shareAdmission leaves this replica its part of the room that so many proposers give out.
+func (n *Node) shareAdmission(proposers int) {
+	n.intake.admission.Among(n.Protocol.ID, proposers)
+	n.executor.Do(func(m *quota.Machine) { m.SetProposers(proposers) }, nil)
+}
+
+// Ties is how a process is to be connected with the others.
+type Ties struct {
+	Links roster.Links
+	// Notice is for Node.Notified, at any process that calls for other links. It is nil in the first epoch.
+	Notice []byte
+	// ID is roster.Nobody for a follower.
+	ID int
+	// Voters are the newest that are known, and Planned those who may be next.
+	Voters, Planned roster.Roster
+}
+
+// tendLinks tells the Env of any change in the Ties.
+func (n *Node) tendLinks() {
+	for _, link := range n.scout.chooseSources() {
+		n.Lost(link)
+		n.untied = true
+	}
+	if !n.untied {
+		return
+	}
+	t := Ties{ID: n.seat.id, Voters: n.Handover.newest, Planned: n.candidate.plan}
+	t.Links.Circle(0, n.seat.voters, n.seat.id)
+	t.Links.Circle(roster.FirstPlanned, t.Planned, n.plannedID())
+	for i, address := range n.scout.sources {
+		t.Links[roster.FirstSource+i].Address = address
+	}
+	if t.Voters.Epoch != 0 {
+		t.Notice = t.Voters.Encode()
+	}
+	n.untied = false
+	n.env.Connect(t)
+}
+
+// Notified takes the Notice of another process, which this one has dialled or else been called by.
+func (n *Node) Notified(theirs lineage.Name, notice []byte, dialled bool) {
+	n.now = n.env.Now()
+	r, err := roster.Parse(notice)
+	switch {
+	case err != nil || n.err != nil || !theirs.Complete() || n.Name().Foreign(theirs):
+	case n.standing == blank:
+		// Its flags say which cluster is meant. But all whom they name may be gone.
+		if dialled || r.Find(n.Self.Address) != roster.Nobody && n.now-n.scout.heardAt > n.Protocol.Timeouts.Stuck() {
+			n.hearOfVoters(r)
+		}
+	case theirs == n.Name():
+		n.hearOfVoters(r)
+	case !n.cameLate:
+		n.cameLate = true
+		n.Log.Error("this folder was formatted by init or restore, and the cluster at its peers' addresses has changed its voters since; empty the folder to join that one")
+	}
+}
+
+// hearOfVoters sends the scout to them. Only a blank Node takes a seat on hearsay, since it has no base to go by.
+func (n *Node) hearOfVoters(r roster.Roster) {
+	ofAnotherHistory := n.standing != blank && r.Epoch > n.seat.voters.Epoch && r.Since <= n.paxos.Base()
+	if r.Epoch == 0 && len(r.Members) == len(n.Peers) {
+		r = roster.Of(0, n.Peers) // this machine may know them by other names
+	}
+	if ofAnotherHistory {
+		return
+	}
+	if isNews := n.Handover.learn(r); !isNews {
+		return
+	}
+	n.untied = true
+	if r.Epoch == 0 {
+		n.seat.voters, n.Handover.first.voters = r, r
+	} else if n.trace.Print("heard of later voters"); n.standing == blank {
+		n.take(n.seatUnder(r))
+	}
+}
+
+// learn keeps the newest roster.
+func (h *Handover) learn(r roster.Roster) (isNews bool) {
+	if isNews = r.Epoch > h.newest.Epoch || h.newest.Members == nil && r.Members != nil; isNews {
+		h.newest = r
+	}
+	return isNews
+}
+
+// labelVoters is a chore. The label only says where to look for the cluster, so it may follow the log at leisure.
+func (n *Node) labelVoters() {
+	if n.roomsDueAt != 0 && n.now >= n.roomsDueAt {
+		n.roomsDueAt = 0
+		n.followRooms()
+	}
+	newest := n.Handover.newest
+	if known := newest.Epoch + 1; known > n.labelled && newest.Members != nil && (newest.Epoch != 0 || !n.seat.votes()) {
+		n.labelled = known
+		n.background(SpareWorker, func() error { return n.label.saveVoters(newest, n.Self.Address) }, func() {})
+	}
+}
+
+// recallVoters takes what the label knows. Flags that differ from the folder's first say nothing of the first epoch.
+func (n *Node) recallVoters(l label) {
+	if !l.isFor(n.Handover.first) {
+		n.Handover.first.id = roster.Nobody
+	}
+	if r := l.roster(); r.Members != nil {
+		n.hearOfVoters(r)
+	}
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/health"
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+)
+
+// healer puts spares in the places of voters that have long been dead. That is an ordinary Change, so a wrong
+// guess costs no answer: the voter that was taken for dead comes back as a follower.
+//
+// Every voter keeps count, so that an election does not start the wait again. Only the coordinator acts.
+type healer struct {
+	// deadFor is by id. It counts only while this replica serves, and by the clock that leaves out its stalls.
+	deadFor  [paxos.MaxReplicas]time.Duration
+	lookedAt time.Duration
+	// change is the present attempt, which began at triedAt. Each that fails moves the choice of spares on by one.
+	change   *Change
+	triedAt  time.Duration
+	failures int
+}
+
+// heal is a chore.
+func (n voter) heal() {
+	h := &n.healer
+	h.count(n.Node)
+	var wanted []string
+	if slices.Max(h.deadFor[:]) > 0 && n.paxos.State().Coordinator {
+		wanted = h.choose(n.Node)
+	}
+	if wanted == nil {
+		h.change = nil
+		return
+	}
+	if h.change == nil || !slices.Equal(wanted, h.change.muster.addresses) {
+		n.trace.Print("began to heal")
+		n.Log.Warn("replacing dead voters by spares", "voters", strings.Join(wanted, ","))
+		h.change, h.triedAt, n.muster = &Change{muster: muster{addresses: wanted, keepsAbsent: true}}, n.now, nil
+	}
+	if obstacle := h.change.Advance(n.Node); n.now-h.triedAt > timeouts.Muster {
+		n.Log.Error("cannot replace dead voters by spares", "cause", obstacle)
+		// The rest lets an operator's change have its turn.
+		*h = healer{lookedAt: h.lookedAt, failures: h.failures + 1}
+	}
+}
+
+func (h *healer) count(n *Node) {
+	elapsed, serving := n.paxos.Listened()-h.lookedAt, n.obstacle() == health.None
+	h.lookedAt += elapsed
+	for id := range n.Protocol.Replicas {
+		if id == n.seat.id || n.paxos.HeardByAnyone(id) {
+			h.deadFor[id] = 0
+		} else if serving {
+			h.deadFor[id] += elapsed
+		}
+	}
+}
+
+// choose returns the voters that there should be, or nil if no spare is due.
+func (h *healer) choose(n *Node) (wanted []string) {
+	var spares []follow.Report
+	for f := range n.followers.All(n.now) {
+		if f.SpareAfter > 0 && f.NotReady == health.None {
+			spares = append(spares, f)
+		}
+	}
+	addresses, deadFor := n.seat.voters.Addresses(), h.deadFor
+	for i := range spares {
+		spare, longest := spares[(i+h.failures)%len(spares)], slices.Max(deadFor[:])
+		if id := slices.Index(deadFor[:], longest); longest >= spare.SpareAfter && !slices.Contains(addresses, spare.Address) {
+			addresses[id], deadFor[id], wanted = spare.Address, 0, addresses
+		}
+	}
+	return wanted
+}
