@@ -33,7 +33,7 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 	if ld.Format7() && c.Mixed() && stage.Play(episodes.Activation) {
 		r.playEpisodes(stage, l)
 	}
-	if r.hasFailed(l) {
+	if r.hasFailed(c, l) {
 		ld.Stop()
 		return nil
 	}
@@ -41,7 +41,13 @@ func (r round) play(dir string, l *ledger.Ledger) error {
 	return nil
 }
 
-func (r round) hasFailed(l *ledger.Ledger) bool { return r.failFast && len(l.Broken()) > 0 }
+func (r round) hasFailed(c *cluster.Cluster, l *ledger.Ledger) bool {
+	if !r.failFast {
+		return false
+	}
+	c.JudgeLogs()
+	return len(l.Broken()) > 0
+}
 
 func (r round) playEpisodes(stage *episodes.Stage, l *ledger.Ledger) {
 	end := ledger.Now() + r.length
@@ -50,7 +56,7 @@ func (r round) playEpisodes(stage *episodes.Stage, l *ledger.Ledger) {
 	}
 	for pass := 0; pass == 0 || ledger.Now() < end; pass++ {
 		for _, e := range stage.Shuffled(r.episodes) {
-			if pass > 0 && ledger.Now() > end || !stage.Play(e) || r.hasFailed(l) {
+			if pass > 0 && ledger.Now() > end || !stage.Play(e) || r.hasFailed(stage.Cluster, l) {
 				return
 			}
 		}
@@ -69,5 +75,6 @@ func audit(c *cluster.Cluster, ld *load.Load, l *ledger.Ledger) {
 	c.Kill(cluster.Replicas...)
 	ld.RestoreBackups()
 	c.JudgeLogs()
+	c.CountStarts()
 	ld.Judge()
 }

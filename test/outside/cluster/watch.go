@@ -91,6 +91,13 @@ func (c *Cluster) JudgeLogs() {
 		for user, secret := range c.secrets {
 			c.ledger.Of(86).Expect(!bytes.Contains(log, []byte(secret)), "process %d logs the secret of %s", id, user)
 		}
+	}
+}
+
+// CountStarts adds to the report how often processes have started, and have fetched a state.
+func (c *Cluster) CountStarts() {
+	for id := range c.processes {
+		log := c.Log(id)
 		c.ledger.Count("starts", bytes.Count(log, []byte("msg=starting")))
 		c.ledger.Count("states fetched", bytes.Count(log, []byte("installed a snapshot")))
 	}
