@@ -39,7 +39,7 @@ race-build:
 test-simulated test-race test-alone test-rounds:
 	@scripts/test $(@:test-%=%)
 
-# Envoy, h2spec, and the Redis clients that the examples use, into .tools.
+# Envoy, h2spec, SeaweedFS, and the Redis clients that the examples use, into .tools.
 tools:
 	@examples/install.sh
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/archive"
 	"github.com/tallyhouse/tallyhouse/internal/process/settings"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/envoy/rules"
 )
@@ -64,7 +66,9 @@ func TestMetrics(t *testing.T) {
 		Replicas: 3, Edges: 1, Rules: "../examples/envoy/rules",
 		ServeFlags: []string{"--max-disk=256MiB", "--users", users}, EdgeFlags: []string{"--users", users, "--secret-file", secret},
 	})
-	var all string
+	scheduled := httptest.NewRecorder()
+	new(archive.Schedule).Metrics().ServeHTTP(scheduled, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	all := scheduled.Body.String()
 	for _, p := range c.Processes() {
 		p.Client.Authorization = "Bearer a-long-enough-secret"
 		body, err := p.Client.Do(t.Context(), http.MethodGet, p.HTTP, "/metrics")
@@ -97,7 +101,7 @@ func TestAlertsPointIntoTheRunbook(t *testing.T) {
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
-	for _, name := range []string{"tallyhouse-replica.service", "tallyhouse-edge.service"} {
+	for _, name := range []string{"tallyhouse-replica.service", "tallyhouse-edge.service", "tallyhouse-backup.service"} {
 		path := filepath.Join(t.TempDir(), name)
 		unit := strings.Replace(read(t, "systemd/"+name), "/usr/local/bin/tallyhouse", localtest.Binary(t), 1)
 		os.WriteFile(path, []byte(unit), 0o644)
@@ -115,9 +119,12 @@ func TestSettingsFilesNameRealFlags(t *testing.T) {
 		{"edge", "--config=systemd/edge.yaml"},
 		{"serve", "--config=kubernetes/base/settings.yaml", "--id=0"},
 		{"edge", "--config=kubernetes/base/settings.yaml"},
+		{"backup", "s3://backups", "--config=systemd/backup.yaml", "--s3-endpoint=http://127.0.0.1:1"},
 	} {
-		out, _ := exec.Command(localtest.Binary(t), append(args, "--users=/missing")...).CombinedOutput()
-		if !bytes.Contains(out, []byte("users file: open")) && !bytes.Contains(out, []byte("secret file: open")) {
+		cmd := exec.Command(localtest.Binary(t), args...)
+		cmd.Env = []string{"TALLYHOUSE_USERS=/missing"}
+		out, _ := cmd.CombinedOutput()
+		if !bytes.Contains(out, []byte("users file: open")) && !bytes.Contains(out, []byte("open /etc/tallyhouse/")) && !bytes.Contains(out, []byte("secret file: open")) {
 			t.Errorf("%v: %s", args, out)
 		}
 	}

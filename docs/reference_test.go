@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -21,6 +22,8 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/archive"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/serving/syntax"
 )
 
@@ -154,6 +157,8 @@ func callAsEnvoy(t *testing.T, edge *local.Process) {
 	must(t, err)
 }
 
+const metricsHead = "\n## %s\n\n| name | type | labels | meaning |\n|---|---|---|---|\n"
+
 func TestTheMetricsAreTheBinarys(t *testing.T) {
 	// A lone replica would have no metrics of its peers.
 	cluster := localtest.New(t, local.Config{Replicas: 3, Edges: 1, Rules: "../examples/envoy/rules", ServeFlags: smallBounds})
@@ -169,13 +174,18 @@ func TestTheMetricsAreTheBinarys(t *testing.T) {
 		title             string
 		onReplica, onEdge bool
 	}{{"On every process", true, true}, {"On a replica", true, false}, {"On an edge", false, true}} {
-		fmt.Fprintf(&want, "\n## %s\n\n| name | type | labels | meaning |\n|---|---|---|---|\n", section.title)
+		fmt.Fprintf(&want, metricsHead, section.title)
 		for _, name := range slices.Sorted(maps.Keys(all)) {
 			if (replica[name] != "") == section.onReplica && (edge[name] != "") == section.onEdge {
 				want.WriteString(all[name])
 			}
 		}
 	}
+	schedule := httptest.NewServer(new(archive.Schedule).Metrics())
+	defer schedule.Close()
+	backups := scrape(t, &local.Process{HTTP: schedule.Listener.Addr().String(), Client: status.NewClient(nil)})
+	maps.Copy(all, backups)
+	fmt.Fprintf(&want, metricsHead+"%s", "On a schedule of backups", strings.Join(slices.Sorted(maps.Values(backups)), ""))
 	expectGenerated(t, "reference/metrics.md", want.String()+"\n")
 
 	for _, p := range usersPages(t) {

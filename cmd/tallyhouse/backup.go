@@ -1,15 +1,19 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/archive"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/backup"
 )
 
@@ -18,6 +22,7 @@ func init() { root.AddCommand(backupCommand()) }
 func backupCommand() *cobra.Command {
 	var (
 		caller         callerFlags
+		storage        archiveFlags
 		addrs          []string
 		salvage        string
 		verify, asJSON bool
@@ -32,34 +37,48 @@ Given several replicas, it tries each in turn until one gives a whole backup.
 FILE may be a pipe, or "-" for standard output. What went there is whole only if this succeeds.
 
 For a store, give an edge, or put a slash between the groups' addresses. FILE is then a
-folder, which gets a file for each group.`,
+folder, which gets a file for each group.
+
+FILE may be s3://bucket/prefix, where each backup gets a name of its own. The key comes from
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from AWS's credentials file.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			parts := []backup.Part{{Path: args[0]}}
-			client, err := caller.Client()
-			switch {
-			case err != nil:
-			case verify:
-				parts, err = backup.VerifyAll(args[0])
-			case salvage != "":
-				parts[0].Summary, err = backup.Salvage(salvage, args[0], backup.Bar("salvaging"))
-			default:
-				if backup.IsStream(args[0]) {
-					// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.
-					signal.Reset(os.Interrupt, syscall.SIGTERM)
-				}
-				parts, err = backup.SaveAll(cmd.Context(), client, addrs, args[0])
+			ctx, place := cmd.Context(), args[0]
+			if verify {
+				return storage.read(ctx, place, func(name, path string) error {
+					parts, err := backup.VerifyAll(path)
+					for i := range parts {
+						parts[i].Path = strings.Replace(parts[i].Path, path, name, 1)
+					}
+					return errors.Join(err, printParts(parts, asJSON))
+				})
 			}
+			client, err := caller.Client()
+			if err = cmp.Or(err, storage.check(place)); err != nil {
+				return err
+			}
+			save := func(ctx context.Context, path string) ([]backup.Part, error) {
+				if salvage == "" {
+					return backup.SaveAll(ctx, client, addrs, path)
+				}
+				summary, err := backup.Salvage(salvage, path, backup.Bar("salvaging"))
+				return []backup.Part{{Path: path, Summary: summary}}, err
+			}
+			if archive.IsPlace(place) {
+				return storage.run(ctx, place, save, asJSON)
+			}
+			if salvage == "" && backup.IsStream(place) {
+				// A pipe's reader can keep it waiting for ever, and there is no partial file to remove.
+				signal.Reset(os.Interrupt, syscall.SIGTERM)
+			}
+			parts, err := save(ctx, place)
 			if err != nil {
 				return err
 			}
-			if !verify && backup.IsStandardOutput(args[0]) {
+			if backup.IsStandardOutput(place) {
 				return printSummary(os.Stderr, asJSON, "the stream", parts[0].Summary)
 			}
-			for _, part := range parts {
-				err = errors.Join(err, printSummary(os.Stdout, asJSON, part.Path, part.Summary))
-			}
-			return err
+			return printParts(parts, asJSON)
 		},
 	}
 	flags := cmd.Flags()
@@ -73,8 +92,17 @@ folder, which gets a file for each group.`,
 	// JSON is for programs, so it is off for people; turn it on in scripts. There is no gain to measure, and no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	caller.declare(flags)
-	cmd.MarkFlagsMutuallyExclusive("verify", "salvage")
+	storage.declare(flags)
+	cmd.MarkFlagsMutuallyExclusive("verify", "salvage", "list")
+	cmd.MarkFlagsMutuallyExclusive("salvage", "every")
 	return cmd
+}
+
+func printParts(parts []backup.Part, asJSON bool) (err error) {
+	for _, part := range parts {
+		err = errors.Join(err, printSummary(os.Stdout, asJSON, part.Path, part.Summary))
+	}
+	return err
 }
 
 func printSummary(w io.Writer, asJSON bool, place string, summary backup.Summary) error {

@@ -12,6 +12,7 @@ func init() { root.AddCommand(exportCommand()) }
 
 func exportCommand() *cobra.Command {
 	var export backup.Export
+	var storage storageFlags
 	cmd := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write a backup's keys as CSV or JSON lines",
@@ -24,13 +25,14 @@ func exportCommand() *cobra.Command {
   hold      amount held                   when that comes back`,
 		Example: "  tallyhouse export march.backup --prefix usage: > usage.csv",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			return export.WriteFile(os.Stdout, args[0])
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return storage.read(cmd.Context(), args[0], func(_, path string) error { return export.WriteFile(os.Stdout, path) })
 		},
 	}
 	// JSON lines are off because spreadsheets read CSV; turn them on for programs. There is no gain to measure, and no journal
 	// entry.
 	cmd.Flags().BoolVar(&export.JSON, "json", false, "write JSON lines instead of CSV")
 	cmd.Flags().StringVar(&export.Prefix, "prefix", "", "only the keys that begin with this `text`")
+	storage.declare(cmd.Flags())
 	return cmd
 }

@@ -13,19 +13,21 @@ func init() { root.AddCommand(restoreCommand()) }
 
 func restoreCommand() *cobra.Command {
 	var (
-		self   identityFlags
-		asJSON bool
-		rewind time.Duration
-		keep   bool
-		group  int
-		alone  bool
+		self    identityFlags
+		storage storageFlags
+		asJSON  bool
+		rewind  time.Duration
+		keep    bool
+		group   int
+		alone   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --id N --peers A0,A1,.. --data DIR",
 		Short: "Format one founding replica's folder from a backup",
 		Long: `Like "init", but the new cluster starts from a backup. Run it once for each replica,
 with the same FILE. The new cluster may be of another size, and is a stranger to the old.
-It is in this release's newest format. FILE may be "-" for standard input.
+It is in this release's newest format. FILE may be "-" for standard input,
+or a place that "backup s3://bucket/prefix --list" shows.
 
 For a store with several groups, FILE is the folder that "backup" made. Its files must
 cover every slot once. With --alone, FILE is one group's, such as a salvaged one.`,
@@ -41,15 +43,18 @@ cover every slot once. With --alone, FILE is one group's, such as a salvaged one
 			if cmd.Flags().Changed("group") {
 				target.Group = &group
 			}
-			summary, err := target.FromFile(args[0])
-			if err != nil {
-				return err
-			}
-			self.markFounded()
-			return printSummary(os.Stdout, asJSON, self.dir, summary)
+			return storage.read(cmd.Context(), args[0], func(_, path string) error {
+				summary, err := target.FromFile(path)
+				if err != nil {
+					return err
+				}
+				self.markFounded()
+				return printSummary(os.Stdout, asJSON, self.dir, summary)
+			})
 		},
 	}
 	self.declare(cmd)
+	storage.declare(cmd.Flags())
 	cmd.Flags().IntVar(&group, "group", 0, "this replica's group, counted from 0 in the order of their slots")
 	// This lets one group be salvaged or resized while the others run. It is off so that one file is not taken for a
 	// whole store's backup. There is no gain to measure; journal/1780 has the reasons.

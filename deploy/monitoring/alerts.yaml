@@ -209,3 +209,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets no answer for {{ $value | humanizePercentage }} of its commands."
           runbook: docs/operating/runbook.md#answers-are-slow
+
+      - alert: TallyhouseBackupOld
+        expr: time() - tallyhouse_backup_newest_timestamp_seconds > 2 * tallyhouse_backup_interval_seconds or up{job="tallyhouse-backup"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or its newest backup is over two intervals old. Its log says why."
+          runbook: docs/operating/backups.md#when-the-alert-fires

@@ -212,3 +212,24 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="TallyhouseNoMajority"}', value: 1}
+
+  - name: one schedule of backups works, one fails, and one is down
+    interval: 1m
+    input_series:
+      - {series: 'tallyhouse_backup_newest_timestamp_seconds{instance="works"}', values: 0+60x60}
+      - {series: 'tallyhouse_backup_interval_seconds{instance="works"}', values: 600x60}
+      - {series: 'tallyhouse_backup_newest_timestamp_seconds{instance="fails"}', values: 0x60}
+      - {series: 'tallyhouse_backup_interval_seconds{instance="fails"}', values: 600x60}
+      - {series: 'up{job="tallyhouse-backup", instance="down"}', values: 1x35 0x25}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 34m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 37m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseBackupOld"}', value: 1}
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="TallyhouseBackupOld"}', value: 2}

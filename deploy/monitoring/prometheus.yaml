@@ -1,4 +1,4 @@
-# The alerts and the dashboard expect these two job names, and one cluster.
+# The alerts and the dashboard expect these job names, and one cluster.
 # Scrape any followers as the replicas are, but as the job tallyhouse-follower.
 global:
   scrape_interval: 5s
@@ -18,3 +18,6 @@ scrape_configs:
     basic_auth: *credential
     static_configs:
       - targets: [edge0:8379, edge1:8379]
+  - job_name: tallyhouse-backup
+    static_configs:
+      - targets: [backup0:8479]

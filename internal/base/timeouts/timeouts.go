@@ -55,6 +55,10 @@ const (
 	BackupLook, BackupSilent = time.Second, 10 * time.Second
 	// BackupStalled is how long that replica may neither merge nor send. A working one does one or the other many times a second.
 	BackupStalled = time.Minute
+	// ScheduledBackup ends a scheduled backup that hangs, unless the interval is longer. A full store of the default size needs 1 MB a second.
+	ScheduledBackup = time.Hour
+	// FirstBackupRetry follows one that failed. It outlasts an election or a restart, and doubles up to the interval.
+	FirstBackupRetry = 10 * time.Second
 	// ShutdownStep is what each step of a shutdown gets: more than a command's deadline,
 	// and together less than a service manager waits.
 	ShutdownStep = 6 * time.Second
