@@ -148,12 +148,20 @@ func (r *replay) next() (request Request) {
 
 func (r *replay) batch() (commands []command.Command) {
 	const unacknowledged = 1000
-	log := make([]byte, 0, 8<<10)
+	log, lastOnKey := make([]byte, 0, 8<<10), map[string]command.Numbering{}
 	for i := range batchCommands {
 		request, n, start := r.next(), &r.sessions[i*edges/batchCommands], len(log)
 		c := r.translate(r.source.streams[request.stream].encode(r.text[:0], &request))
 		n.Number++
-		log = command.AppendNumbered(log, c, n.Session, n.Number, (n.Number-min(n.Number, unacknowledged))&^63)
+		n.Acked = (n.Number - min(n.Number, unacknowledged)) / 60 * 60
+		var after command.Predecessors
+		for op := range c.Ops() {
+			if last := lastOnKey[string(op.Key)]; last.Session == n.Session && last.Number < n.Number {
+				after = after.Append(n.Number - last.Number)
+			}
+			lastOnKey[string(op.Key)] = *n
+		}
+		log = command.AppendChained(log, c, *n, after)
 		commands = append(commands, log[start:len(log):len(log)])
 	}
 	return commands
