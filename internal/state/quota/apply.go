@@ -92,6 +92,7 @@ func (m *Machine) runGroup(batches []Batch) {
 			batch.Reply(j.index, m.out)
 		}
 	}
+	m.endStreak()
 	m.jobs = m.jobs[:0]
 	m.plan.reset()
 	m.keepPace()

@@ -137,7 +137,7 @@ func (m *Machine) loadDependent(chunk int, e *Entry) error {
 		key := m.holdKey(e.Key, e.Hold)
 		m.putHold(&key, e.hold())
 	} else if s := m.sessions.find(e.Session); s != nil && e.Number > s.floor {
-		m.sessions.record(s, m.sessions.page(s, e.Number), outcome{e.Number, e.Fingerprint, e.Reply})
+		m.sessions.restore(s, outcome{e.Number, e.Fingerprint, e.Reply})
 	}
 	return nil
 }

@@ -2,16 +2,21 @@ package quota
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"iter"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// In a page's log, an outcome is its number in the page, its fingerprint, its reply's length, and the reply.
-// The page's logCheck covers all of that, except that a long reply is stood for by a check which goes
+// In a page's log, an outcome is its number in the page, its fingerprint unless that is zero, its reply's length, and
+// the reply. The page's logCheck covers all of that, except that a long reply is stood for by a check which goes
 // before it. Otherwise each copy of a short command could have all the long replies beside it read.
-const longReplyBytes = 128
+const (
+	longReplyBytes = 128
+	// fingerprintBit shares a byte with the number.
+	fingerprintBit = 1 << 7
+)
 
 // logged is an outcome whose reply, if it is long, has not been checked yet.
 type logged struct {
@@ -21,34 +26,66 @@ type logged struct {
 	longCheck uint32
 }
 
-// checkOfOutcome is an outcome's part of the logCheck. It is not taken from the log's bytes, since
-// to read those back would wait for memory that was last used a barrier ago.
-func checkOfOutcome(number, fingerprint uint64, replyCheck uint32) uint32 {
-	return table.CheckOfWords(fingerprint, number%(1<<8)<<32|uint64(replyCheck), 0)
+// addition gathers outcomes for one page. Its log was last used a barrier ago, and is slow to reach, so they go there together.
+type addition struct {
+	session          *session
+	page             *page
+	seen, ran, count uint16
+	log              []byte
+	// logCheck is the page's, extended over the first checkedBytes of log.
+	logCheck     uint32
+	checkedBytes int
+	// What they take in a chunk: all of them, and those beyond the session's acked.
+	chunkBytes, liveBytes int32
 }
 
-func (l *logged) check() uint32 {
-	if len(l.unchecked) >= longReplyBytes {
-		return checkOfOutcome(l.number, l.fingerprint, l.longCheck)
+func (a *addition) add(o outcome) {
+	log := a.log
+	if place := byte(o.number % pageNumbers); o.fingerprint == 0 {
+		log = append(log, place)
+	} else {
+		log = le.AppendUint64(append(log, place|fingerprintBit), o.fingerprint)
 	}
-	return checkOfOutcome(l.number, l.fingerprint, table.CheckOfBytes(l.unchecked))
+	if log = binary.AppendUvarint(log, uint64(len(o.reply))); len(o.reply) >= longReplyBytes {
+		log = le.AppendUint32(log, table.CheckOfBytes(o.reply))
+		a.logCheck, a.checkedBytes = crc32.Update(a.logCheck, castagnoli, log[a.checkedBytes:]), len(log)+len(o.reply)
+	}
+	a.log = append(log, o.reply...)
+	a.count++
+	if a.seen |= bitOf(o.number); o.hasRun() {
+		a.ran |= bitOf(o.number)
+	}
+	if a.chunkBytes += o.chunkBytes(); o.number > a.session.acked {
+		a.liveBytes += o.chunkBytes()
+	}
 }
 
-func (p *page) appendToLog(o outcome) {
-	replyCheck := table.CheckOfBytes(o.reply)
-	log := binary.AppendUvarint(le.AppendUint64(append(p.log, byte(o.number%pageNumbers)), o.fingerprint), uint64(len(o.reply)))
-	if len(o.reply) >= longReplyBytes {
-		log = le.AppendUint32(log, replyCheck)
+// begin empties the addition, and aims it at a page that has been verified.
+func (a *addition) begin(s *session, p *page) {
+	a.session, a.page, a.log, a.logCheck = s, p, a.log[:0], p.logCheck
+	a.seen, a.ran, a.count, a.checkedBytes, a.chunkBytes, a.liveBytes = 0, 0, 0, 0, 0, 0
+}
+
+// moveToPage leaves the totals of sessions to the caller.
+func (a *addition) moveToPage() {
+	p := a.page
+	if len(p.log)+len(a.log) > cap(p.log) {
+		p.log = append(make([]byte, 0, len(p.log)+withSlack(len(a.log))), p.log...)
 	}
-	p.log = append(log, o.reply...)
-	p.logCheck += checkOfOutcome(o.number, o.fingerprint, replyCheck)
+	p.log, p.logCheck = append(p.log, a.log...), crc32.Update(a.logCheck, castagnoli, a.log[a.checkedBytes:])
+	p.seen, p.ran, p.count, p.liveBytes = p.seen|a.seen, p.ran|a.ran, p.count+a.count, p.liveBytes+a.liveBytes
+	p.seal()
 }
 
 const damagedOutcomes = table.Damage("the outcomes of a client session")
 
-// cut takes the first outcome from a part of the log.
+// cut takes the first outcome from a part of the log that is not empty.
 func (p *page) cut(log []byte) (o logged, rest []byte) {
-	const lengthAt, checkBytes = 1 + 8, 4
+	const checkBytes = 4
+	lengthAt := 1
+	if log[0]&fingerprintBit != 0 {
+		lengthAt += 8
+	}
 	length, size := binary.Uvarint(log[min(lengthAt, len(log)):])
 	start := uint64(lengthAt + size)
 	if length >= longReplyBytes {
@@ -58,7 +95,10 @@ func (p *page) cut(log []byte) (o logged, rest []byte) {
 	if size <= 0 || max(length, end) > uint64(len(log)) {
 		panic(damagedOutcomes)
 	}
-	o = logged{p.index*pageNumbers + uint64(log[0]), le.Uint64(log[1:]), log[start:end:end], 0}
+	o = logged{number: p.index*pageNumbers + uint64(log[0]%pageNumbers), unchecked: log[start:end:end]}
+	if lengthAt > 1 {
+		o.fingerprint = le.Uint64(log[1:])
+	}
 	if length >= longReplyBytes {
 		o.longCheck = le.Uint32(log[start-checkBytes:])
 	}
@@ -68,10 +108,13 @@ func (p *page) cut(log []byte) (o logged, rest []byte) {
 func (p *page) verifyLog() {
 	p.verify()
 	var check uint32
-	for o, rest := (logged{}), p.log; len(rest) > 0; check += o.check() {
-		o, rest = p.cut(rest)
+	unchecked := p.log
+	for o, rest := (logged{}), p.log; len(rest) > longReplyBytes; {
+		if o, rest = p.cut(rest); len(o.unchecked) >= longReplyBytes {
+			check, unchecked = crc32.Update(check, castagnoli, unchecked[:len(unchecked)-len(rest)-len(o.unchecked)]), rest
+		}
 	}
-	if check != p.logCheck {
+	if crc32.Update(check, castagnoli, unchecked) != p.logCheck {
 		panic(damagedOutcomes)
 	}
 }

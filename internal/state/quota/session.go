@@ -1,9 +1,6 @@
 package quota
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -64,7 +61,7 @@ type latePages struct {
 func (l *latePages) find(index uint64) *page {
 	i, found := l.byIndex[index]
 	if j, foundAgain := l.again[index]; j != i || foundAgain != found {
-		panic(table.Damage("the way to a page of outcomes"))
+		panic(damagedWayToPage)
 	}
 	if !found {
 		return nil
@@ -131,18 +128,6 @@ func (o outcome) chunkBytes() int32 { return int32(outcomeEntryBytes + len(o.rep
 // append's growth it does not depend on the log, so admission can count it.
 func withSlack(bytes int) int { return bytes + min(3*bytes, pageLogBytes) }
 
-func (p *page) add(o outcome) {
-	if size := outcomeLogBytes + len(o.reply); len(p.log)+size > cap(p.log) {
-		p.log = append(make([]byte, 0, len(p.log)+withSlack(size)), p.log...)
-	}
-	p.count++
-	if p.seen |= bitOf(o.number); o.hasRun() {
-		p.ran |= bitOf(o.number)
-	}
-	p.appendToLog(o)
-	p.seal()
-}
-
 // overfull is one if some number has been given to several commands, for certain, and otherwise zero.
 func (p *page) overfull() int { return int(oneIf(p.count > pageNumbers)) }
 
@@ -182,35 +167,44 @@ func (s *session) pageOf(number uint64) *page {
 	return nil
 }
 
-// search finds where the number's page is, or belongs. A damaged index can mislead it, but then it ends beside that page.
+// search finds where the number's page is, or belongs. A damaged index can mislead it, so it checks the pages on both sides.
 func (s *session) search(number uint64) (i int, found bool) {
-	if i, found = s.place(number / pageNumbers); i < len(s.pages) {
+	index := number / pageNumbers
+	if i, found = s.place(index); found {
 		s.pages[i].verify()
-	}
-	if !found && i > 0 {
-		s.pages[i-1].verify()
+	} else if i < len(s.pages) && s.pages[i].verifiedIndex() < index || i > 0 && s.pages[i-1].verifiedIndex() >= index {
+		panic(damagedWayToPage)
 	}
 	return i, found
 }
 
+const damagedWayToPage = table.Damage("the way to a page of outcomes")
+
+func (p *page) verifiedIndex() uint64 {
+	p.verify()
+	return p.index
+}
+
 func (s *session) place(index uint64) (i int, found bool) {
-	for i := s.recentPage; i < min(s.recentPage+2, len(s.pages)); i++ {
-		if s.pages[i].index == index {
-			return i, true
-		}
-	}
 	last := len(s.pages) - 1
 	if last < 0 || s.pages[last].index < index {
 		return last + 1, false
 	}
-	// Counting back from the last page finds it at once if there are no gaps,
-	// and otherwise leaves only the pages that follow to be searched.
-	from := last - int(min(s.pages[last].index-index, uint64(last)))
-	if s.pages[from].index == index {
-		return from, true
+	// Indexes rise by one at least. So a page is no further from another than its index is, and just that far if there are no gaps.
+	low, high := last-int(min(s.pages[last].index-index, uint64(last))), last
+	if near := min(s.recentPage, last); s.pages[near].index < index {
+		low, high = max(low, near+1), near+int(min(index-s.pages[near].index, uint64(last-near)))
+	} else {
+		low, high = near-int(min(s.pages[near].index-index, uint64(near))), near
 	}
-	i, found = slices.BinarySearchFunc(s.pages[from:], index, func(p page, index uint64) int { return cmp.Compare(p.index, index) })
-	return from + i, found
+	for middle := low; low < high; middle = (low + high) / 2 {
+		if s.pages[middle].index < index {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return high, s.pages[high].index == index
 }
 
 // unacked returns the pages that may hold numbers beyond acked.

@@ -11,10 +11,9 @@ import (
 // with every command of that number, and because only a barrier makes a session forget one.
 
 // hasRunAll reports whether a command's predecessors are known to have run.
-func (s *session) hasRunAll(follower uint64, after command.Predecessors) bool {
+func (k *streak) hasRunAll(follower uint64, after command.Predecessors) bool {
 	for distance := range after.Distances {
-		number := follower - distance
-		if p := s.pageOf(number); number <= s.floor || p == nil || p.ran&bitOf(number) == 0 {
+		if number := follower - distance; number <= k.session.floor || !k.hasRun(number) {
 			return false
 		}
 	}
@@ -49,13 +48,13 @@ func (p *page) outcomeOf(number uint64) command.Reply {
 func (o outcome) hasRun() bool { return o.reply.Code().IsOutcome() }
 
 func (m *Machine) withdraw(s *session, number uint64) {
-	p := m.sessions.page(s, number)
+	p := m.pageFor(s, number)
 	if reply := p.outcomeOf(number); reply != nil {
 		m.out = append(m.out, reply...)
 		return
 	}
 	if m.out = append(m.out, command.Withdrawn...); p.find(number, withdrawn) == nil {
-		m.keepOutcome(s, p, outcome{number, withdrawn, m.out})
+		m.sessions.streak.add(outcome{number, withdrawn, m.out})
 	}
 }
 

@@ -6,14 +6,15 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
-// changedOutcome follows adding m.out to a page whose log had the given length.
-func (m *Machine) changedOutcome(s *session, p *page, logBytes int) {
+// changedOutcomes follows an addition to a page.
+func (m *Machine) changedOutcomes(a *addition) {
 	if !SavesChanges {
 		return
 	}
-	p.unlisted += int32(len(p.log) - logBytes)
+	s, p := a.session, a.page
+	p.unlisted += int32(len(a.log))
 	p.seal()
-	m.changes.sessionBytes += int64(2 + outcomeEntryBytes + len(m.out))
+	m.changes.sessionBytes += chunkBytes*int64(a.count) + int64(a.chunkBytes)
 	mayBeLate := p.index < s.acked/pageNumbers // listSession does not look at latePages
 	if unacknowledged := m.sessions.SnapshotBytes - m.sessions.freeableBytes; mayBeLate || unacknowledged > mostUnlistedBytes {
 		m.listOutcomes(s, p, s.floor)

@@ -21,6 +21,7 @@ type sessions struct {
 	byID    map[command.SessionID]*session
 	byChunk [][]*session
 	recent  *session // commands come in runs from one client
+	streak  streak
 
 	spareLogs    [][]byte
 	maxSpareLogs int
@@ -56,7 +57,7 @@ const (
 
 // runNumbered runs a command unless its session has done so before.
 func (m *Machine) runNumbered(j *job) {
-	s, refusal := m.openSession(&j.Numbering)
+	s, refusal := m.sessionFor(&j.Numbering)
 	if s == nil {
 		m.out = command.AppendError(m.out, command.CodeSessionExpired, refusal)
 		return
@@ -68,8 +69,7 @@ func (m *Machine) runNumbered(j *job) {
 		s.lastActive = now
 		s.seal()
 	}
-	m.sessions.acknowledge(s, j.Numbering.Acked)
-	switch m.changedSession(s); {
+	switch {
 	case onlyAcknowledges:
 		m.change(j)
 	case doesNothing:
@@ -81,8 +81,7 @@ func (m *Machine) runNumbered(j *job) {
 
 func (m *Machine) runOnce(s *session, j *job) {
 	number, fingerprint := j.Numbering.Number, m.identityUnder(&j.Numbering, j.Body())
-	p := m.sessions.page(s, number)
-	if first := p.find(number, fingerprint); first != nil {
+	if first := m.pageFor(s, number).find(number, fingerprint); first != nil {
 		m.out = append(m.out, first...)
 		return
 	}
@@ -91,7 +90,7 @@ func (m *Machine) runOnce(s *session, j *job) {
 		if m.out = append(m.out, m.place.refusal...); m.out.IsWrongGroup() {
 			return
 		}
-	case !s.hasRunAll(number, j.Predecessors):
+	case !m.sessions.streak.hasRunAll(number, j.Predecessors):
 		m.out = append(m.out, command.ChainBroken...)
 		return
 	case j.Mode == command.ModeRead:
@@ -102,14 +101,8 @@ func (m *Machine) runOnce(s *session, j *job) {
 	if m.out.NeedsRunner() && j.Numbering.Chained {
 		m.out = append(m.out[:0], command.ChainBroken...)
 	} else if !m.out.NeedsRunner() && !m.out.IsAgain() {
-		m.keepOutcome(s, p, outcome{number, fingerprint, m.out})
+		m.sessions.streak.add(outcome{number, fingerprint, m.out})
 	}
-}
-
-func (m *Machine) keepOutcome(s *session, p *page, o outcome) {
-	logBytes := len(p.log)
-	m.sessions.record(s, p, o)
-	m.changedOutcome(s, p, logBytes)
 }
 
 // openSession returns the session, ready to be changed, or why the number is refused.
@@ -209,12 +202,14 @@ func (m *Machine) trimFirstPage(s *session) {
 	old := s.pages[0]
 	// An outcome is shorter in a log than in a chunk, so this is large enough.
 	kept := newPage(old.index, make([]byte, 0, min(int(old.liveBytes), cap(old.log))))
-	kept.liveBytes = old.liveBytes
+	a := addition{log: kept.log}
+	a.begin(s, &kept)
 	for o := range old.outcomes {
 		if o.number > s.floor {
-			kept.add(o.verified())
+			a.add(o.verified())
 		}
 	}
+	a.moveToPage()
 	s.pages[0] = kept
 	m.sessions.overfullPages += kept.overfull() - old.overfull()
 	m.sessions.grow(s, Footprint{MemoryBytes: int64(cap(kept.log) - cap(old.log))})
@@ -300,19 +295,23 @@ func (all *sessions) newLog() []byte {
 	return log
 }
 
-func (all *sessions) record(s *session, p *page, o outcome) {
+// record gives a page what has been gathered for it.
+func (all *sessions) record(a *addition) {
+	s, p := a.session, a.page
 	before, overfull := cap(p.log), p.overfull()
-	p.add(o)
+	a.moveToPage()
 	all.overfullPages += p.overfull() - overfull
-	bytes := o.chunkBytes()
-	all.grow(s, Footprint{int64(cap(p.log) - before), int64(bytes)})
-	if o.number > s.acked {
-		p.liveBytes += bytes
-		s.liveBytes += int64(bytes)
-	} else {
-		s.ackedBytes += int64(bytes)
-		all.freeableBytes += int64(bytes)
-	}
+	all.grow(s, Footprint{int64(cap(p.log) - before), int64(a.chunkBytes)})
+	acked := int64(a.chunkBytes - a.liveBytes)
+	s.liveBytes, s.ackedBytes, all.freeableBytes = s.liveBytes+int64(a.liveBytes), s.ackedBytes+acked, all.freeableBytes+acked
+}
+
+// restore adds an outcome of a saved state.
+func (all *sessions) restore(s *session, o outcome) {
+	var a addition
+	a.begin(s, all.page(s, o.number))
+	a.add(o)
+	all.record(&a)
 }
 
 // dropPages frees a session's first n pages.
