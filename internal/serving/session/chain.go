@@ -109,7 +109,7 @@ func (k *linking) takeSpare() *keyUses {
 func (c *Client) join(ch *chain, cmd *pending) {
 	cmd.chain = ch
 	for _, p := range c.linking.predecessors {
-		cmd.after = append(cmd.after, predecessor{ref{p, p.life}, p.number})
+		cmd.after = append(cmd.after, predecessor{ref: ref{p, p.life}})
 	}
 	for _, hash := range c.linking.hashes {
 		ch.uses.add(hash, ref{cmd, cmd.life})

@@ -52,6 +52,8 @@ type link struct {
 	// clockAtZero is as in Client, by this link's pongs alone.
 	clockAtZero time.Time
 
+	// boarded are the chained commands that the pack being filled has for it.
+	boarded []*pending
 	// copies holds what was sent here, oldest first. A position is a tag.
 	// Four cursors move through it, and none moves back:
 	copies ring[sentCopy]

@@ -46,36 +46,58 @@ func (c *Client) fill(now time.Duration, l *link, most int) {
 	full := len(l.outgoing.Commands) + FullPackBytes
 	overdueAt := now + c.overdueAfter(1)
 	c.reviewAt = min(c.reviewAt, overdueAt, now+c.config.Deadline)
-	for probed := false; len(l.outgoing.Commands) < full && c.maySend(most); {
+	var probing *pending
+	for len(l.outgoing.Commands) < full && c.maySend(most) {
 		cmd := c.nextQueued(now, l)
 		if cmd == nil {
-			return
+			break
 		}
-		c.number(now, cmd)
-		cmd.sentAt, cmd.giveUpAt = now, now+c.config.Deadline
+		cmd.sentAt, cmd.retryAt, cmd.giveUpAt = now, overdueAt, now+c.config.Deadline
+		if cmd.chain != nil {
+			cmd.board()
+			full -= len(cmd.body)
+		} else {
+			c.number(now, cmd)
+			to := cmp.Or(c.home(now, cmd), l)
+			if c.appendCopy(now, cmd, to); to != l || !l.outgoing.takes(cmd.sentFor, cmd.date) {
+				full -= len(cmd.body)
+			}
+		}
 		most -= cmd.cost
 		c.fly(cmd, +1)
 		c.flying = append(c.flying, ref{cmd, cmd.life})
 		c.budget.earn(budgetShare)
 		c.gathering.commands++
-		to := c.firstLink(now, cmd, l)
-		if c.appendCopy(now, cmd, to); to != l || !l.outgoing.takes(cmd.sentFor, cmd.date) {
-			full -= len(cmd.body)
+		if probing == nil && len(cmd.after) == 0 {
+			probing = cmd
 		}
-		cmd.retryAt = overdueAt
-		if !probed && len(cmd.after) == 0 {
-			c.probe(now, cmd)
-			probed = true
-		}
+	}
+	if c.sendBoarded(now); probing != nil {
+		c.probe(now, probing)
 	}
 }
 
-// firstLink returns where a command's first copy goes, if it is some link's turn.
-func (c *Client) firstLink(now time.Duration, cmd *pending, turn *link) *link {
-	if cmd.chain != nil {
-		return cmd.chain.link
+// board gives a chained command its link, and room in its session, but no number yet.
+func (cmd *pending) board() {
+	cmd.last, cmd.session = cmd.chain.link, cmd.chain.session
+	cmd.session.reserve()
+	cmd.last.boarded = append(cmd.last.boarded, cmd)
+}
+
+// sendBoarded numbers one link's commands after another's. Chains leave the queue by turns, a command
+// each, and a replica remembers a run of numbers for little more than it spends on one that is alone.
+func (c *Client) sendBoarded(now time.Duration) {
+	for i := range c.links {
+		l := &c.links[i]
+		for _, cmd := range l.boarded {
+			cmd.takeNumber()
+			for k, p := range cmd.after {
+				cmd.after[k].number = p.command.number
+			}
+			c.appendCopy(now, cmd, l)
+		}
+		l.boarded = l.boarded[:0]
 	}
-	return cmp.Or(c.home(now, cmd), turn)
 }
 
 // send gives a link another copy of a command, unless its chain has moved to one that is as good.

@@ -41,6 +41,8 @@ type session struct {
 	// finished has an entry for each number from the lowest unanswered one on.
 	// Number n is at position n-1, so finished.first is what is acknowledged.
 	finished ring[bool]
+	// unnumbered counts its last entries, whose commands are about to take their numbers.
+	unnumbered uint64
 	// long has a lodger's numbers that may get a long reply, in order.
 	long []uint64
 	// stuckAt is a number that may stay unanswered for seconds.
@@ -75,11 +77,23 @@ func (c *Client) number(now time.Duration, cmd *pending) {
 		} else {
 			cmd.session = c.sessionWithRoom(now, c.accountOf(now, cmd.holding, cmd.source))
 		}
-		cmd.number = cmd.session.finished.push(false) + 1
-		if s := cmd.session; s.account.isLodging {
-			if cmd.sentFor = cmd.holding.Guest; cmd.chain == nil && mayGetLongReply(body) {
-				s.long = append(s.long, cmd.number)
-			}
+		cmd.session.reserve()
+		cmd.takeNumber()
+	}
+}
+
+// reserve makes room for a command, which must take a number before the client does anything but reserve others.
+func (s *session) reserve() {
+	s.finished.push(false)
+	s.unnumbered++
+}
+
+func (cmd *pending) takeNumber() {
+	s := cmd.session
+	s.unnumbered--
+	if cmd.number = s.finished.end - s.unnumbered; s.account.isLodging {
+		if cmd.sentFor = cmd.holding.Guest; cmd.chain == nil && mayGetLongReply(cmd.body) {
+			s.long = append(s.long, cmd.number)
 		}
 	}
 }
