@@ -39,13 +39,13 @@ func (m *Machine) Apply(cmds []command.Command, stamp command.Time, reply func(i
 func (m *Machine) ApplyBatches(batches []Batch) {
 	m.usage, m.jobs = m.config.Usage.Sheet(), m.jobs[:0]
 	m.plan.reset()
-	for i := range commandsAhead {
-		prefetchCommand(batches, i)
-	}
+	fetched := 0
 	for b := range batches {
 		batch := &batches[b]
 		for i, c := range batch.Commands {
-			prefetchCommand(batches[b:], i+commandsAhead)
+			if fetched--; fetched <= 0 {
+				fetched = m.fetchCommands(batches[b:], i)
+			}
 			if c.Kind() == command.KindClaims {
 				m.runGroup(batches) // so that replies keep their order
 				m.applyClaims(batch, i)
@@ -57,19 +57,18 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 	m.runGroup(batches)
 }
 
-// commandsAhead is how early a command's bytes are asked for. They were last read on another core.
-const commandsAhead = 6
-
-// prefetchCommand counts through the batches to the i-th command, if there is one.
-func prefetchCommand(batches []Batch, i int) {
-	for b := range batches {
-		commands := batches[b].Commands
-		if i < len(commands) {
-			table.PrefetchBytes(commands[i])
-			return
+// fetchCommands asks for the bytes of some commands, from the i-th of the first batch on. Another core read them last.
+func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
+	const most = 2 * groupCommands
+	for b := 0; b < len(batches) && fetched < most; b, i = b+1, 0 {
+		commands := batches[b].Commands[i:]
+		for _, c := range commands[:min(len(commands), most-fetched)] {
+			m.burst.AddBytes(c)
+			fetched++
 		}
-		i -= len(commands)
 	}
+	m.burst.Fetch()
+	return fetched
 }
 
 // runGroup runs the jobs that have been prepared.

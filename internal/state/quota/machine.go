@@ -58,6 +58,7 @@ type Machine struct {
 
 	// Scratch space for the commands in hand.
 	jobs    []job
+	burst   table.Burst
 	finding Finding
 }
 

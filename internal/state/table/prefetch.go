@@ -6,11 +6,7 @@ import (
 )
 
 // Expect notes a key that is about to be looked up. It must stay as it is until FetchExpected.
-func (t *Table) Expect(k *Key) {
-	d := &t.chunks[k.position.chunk()]
-	prefetch(unsafe.Pointer(&d.entries), unsafe.Pointer(&d.shift))
-	t.expected = append(t.expected, expectation{key: k})
-}
+func (t *Table) Expect(k *Key) { t.expected = append(t.expected, expectation{key: k}) }
 
 type expectation struct {
 	key     *Key
@@ -24,62 +20,66 @@ func (t *Table) ExpectAt(k *Key, at Position) {
 }
 
 // FetchExpected brings in what finding those keys will read. A lookup waits for three things in turn: the directory's
-// entry, a slot and the record. Taking each step for all keys together makes those waits overlap. No other work
-// comes between two keys, since even a prefetch holds the processor up while it walks the page tables.
+// entry, a slot and the record. Taking each step for all keys in one Burst makes those waits overlap.
 func (t *Table) FetchExpected() {
-	const typicalProbeBytes = 3 * 8
-	all := t.expected
+	const typicalProbeBytes = 4 * 8
+	all, b := t.expected, &t.burst
 	t.expected = all[:0]
 	for _, x := range all {
-		t.prefetchEntry(x.key)
-	}
-	for i, x := range all {
-		all[i].segment = t.segmentOffset(x.key.position)
-	}
-	for _, x := range all {
-		if x.segment != 0 {
-			t.prefetch(slotOffset(x.segment, home(x.key.position.tag())), typicalProbeBytes)
+		p := x.key.position
+		if d := &t.chunks[p.chunk()]; int(p.tag()>>(d.shift&31)) < len(d.entries) {
+			b.Add(unsafe.Pointer(&d.entries[p.tag()>>(d.shift&31)]))
 		}
 	}
+	b.Fetch()
+	for i, x := range all {
+		all[i].segment = t.segmentOffset(x.key.position)
+		first := t.address(slotOffset(all[i].segment, home(x.key.position.tag())))
+		b.addresses = append(b.addresses, first, first+typicalProbeBytes)
+	}
+	b.Fetch()
 	for _, x := range all {
-		t.prefetchRecord(x.key, x.segment)
+		t.expectRecord(x.key, x.segment)
 	}
+	b.Fetch()
 }
 
-func (t *Table) prefetchEntry(k *Key) {
-	if d := &t.chunks[k.position.chunk()]; int(k.position.tag()>>(d.shift&31)) < len(d.entries) {
-		entry := unsafe.Pointer(&d.entries[k.position.tag()>>(d.shift&31)])
-		prefetch(entry, entry)
-	}
-}
-
-func (t *Table) prefetchRecord(k *Key, segment offset) {
+func (t *Table) expectRecord(k *Key, segment offset) {
 	const typicalNameBytes, typicalValueBytes = 48, 33
 	if k.likely, k.likelyAt = t.likelySlot(segment, k.position.tag()), 0; k.likely != 0 {
 		k.likelyAt = t.version
-		t.prefetch(k.likely.offset(), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
+		t.burst.addRun(t.address(k.likely.offset()), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
 	}
 	if segment != 0 && (k.likely == 0 || k.Name == nil) {
-		t.prefetchChecks(segment, home(k.position.tag()))
+		t.expectChecks(segment, home(k.position.tag()))
 	}
 }
 
 // expectMove asks for the slot of a slab's last record, which the next Delete will change, and for the record before it.
+// They come with the next FetchExpected.
 func (t *Table) expectMove(s *slab, itemBytes int) {
+	const mostAddresses = 256
 	if s.last == 0 {
 		return
 	}
 	position := t.lastPosition(s)
 	if segment := t.segmentOffset(position); segment != 0 {
-		t.prefetchChecks(segment, home(position.tag()))
+		t.expectChecks(segment, home(position.tag()))
 	}
-	t.prefetch(s.last-min(s.last, offset(itemBytes)), itemBytes)
+	if t.burst.addRun(t.address(s.last-min(s.last, offset(itemBytes))), itemBytes); len(t.burst.addresses) > mostAddresses {
+		t.burst.Fetch()
+	}
 }
 
-// prefetchChecks asks for what it takes to change a slot, or to be sure that a key is absent.
-func (t *Table) prefetchChecks(segment offset, slot int) {
-	t.prefetch(segment, int(unsafe.Offsetof(t.segment(0).rowChecks))+(slot/rowSlots+1)*4)
-	t.prefetch(slotOffset(segment, slot-slot%rowSlots), rowSlots*8)
+// expectChecks asks for what it takes to change a slot, or to be sure that a key is absent.
+func (t *Table) expectChecks(segment offset, slot int) {
+	t.burst.addRun(t.address(segment), int(unsafe.Offsetof(t.segment(0).rowChecks))+(slot/rowSlots+1)*4)
+	t.burst.addRun(t.address(slotOffset(segment, slot-slot%rowSlots)), rowSlots*8)
+}
+
+// address is for a Burst, so the place need not have been checked.
+func (a *arena) address(at offset) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(a.memory))) + uintptr(at)
 }
 
 // PrefetchBytes asks for b, which must not be empty. Of a long one it asks only for

@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetch(first, last unsafe.Pointer)
+
+// prefetchEach asks for the cache line at each address, of which there must be at least one.
+//
+//go:noescape
+func prefetchEach(addresses []uintptr)

@@ -5,3 +5,5 @@ package table
 import "unsafe"
 
 func prefetch(_, _ unsafe.Pointer) {}
+
+func prefetchEach([]uintptr) {}

@@ -66,6 +66,7 @@ type Table struct {
 	filling          filling
 	watcher          Watcher
 	expected         []expectation
+	burst            Burst
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// fresh is where Put makes a record.
