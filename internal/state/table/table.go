@@ -59,14 +59,16 @@ type Table struct {
 	spilled  int64 // slots, in all chunks
 	hashKeys [Spaces]keyed.Key
 	shift    uint // from a hash to a Position
-	// version counts the records that have come and gone, and movedAt is what it was when one last moved or went.
-	version, movedAt uint64
-	usage            [Spaces]Usage
-	crowding         crowding
-	filling          filling
-	watcher          Watcher
-	expected         []expectation
-	burst            Burst
+	// version counts the records that have come, moved and gone. movedAt is what it was after the last of those, by
+	// the low bits of their positions, and allMovedAt after all may have moved. So a Key knows whether to search again.
+	version, allMovedAt uint64
+	movedAt             [256]uint64
+	usage               [Spaces]Usage
+	crowding            crowding
+	filling             filling
+	watcher             Watcher
+	expected            []expectation
+	burst               Burst
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// fresh is where Put makes a record.
@@ -88,7 +90,7 @@ func New(config Config) *Table {
 		slabs:   newSlabs(config),
 		chunks:  make([]directory, config.Chunks),
 		shift:   uint(64 - tagBits - bits.TrailingZeros(uint(config.Chunks))),
-		version: 1, movedAt: 1,
+		version: 1, allMovedAt: 1,
 	}
 }
 
@@ -199,14 +201,16 @@ func (t *Table) CheckWhole(k *Key) {
 // Put stores a copy of the value, which must not point into the table. If the key
 // has a value of that size already, nothing moves.
 func (t *Table) Put(k *Key, value []byte) {
-	if t.locate(k) {
-		if len(k.value) == len(value) {
-			copy(k.value, value)
-			record(t.memory[k.slot.offset():]).seal()
-			return
-		}
-		t.Delete(k)
+	if t.locate(k) && len(k.value) == len(value) {
+		copy(k.value, value)
+		record(t.memory[k.slot.offset():]).seal()
+	} else {
+		t.putAnew(k, value)
 	}
+}
+
+// putAnew makes a record for a key that has been located. It takes over the slot of any that the key has.
+func (t *Table) putAnew(k *Key, value []byte) {
 	// Sealing it in its place would wait for that memory.
 	size := recordBytes(len(k.Name), len(value))
 	t.fresh = slices.Grow(t.fresh[:0], size)
@@ -216,15 +220,29 @@ func (t *Table) Put(k *Key, value []byte) {
 	r.seal()
 	class := recordClass(k.Name, len(value))
 	s := t.slabs.of(class, k.Chunk())
+	old := k.slot.offset()
+	if k.slot != 0 {
+		t.account(k, t.memory[old:], -1)
+	}
+	t.account(k, r, 1)
+	t.noteMove(k.position)
+	if k.slot != 0 && classOf(record(t.memory[old:]).bytes()) == class {
+		copy(t.memory[old:], r)
+		return
+	}
 	at := t.push(s, classBytes(class))
 	s.lastPosition = k.position
-	t.insert(k.position, at)
 	copy(t.memory[at:], r)
-	if t.version++; t.warmer == nil {
+	t.prefetch(at+offset(size), min(size, 2*cacheLineBytes)) // for the slab's next record
+	if k.slot == 0 {
+		t.insert(k.position, at)
+	} else {
+		t.repoint(k.position, old, at)
+		t.vacate(k.Chunk(), old)
+	}
+	if t.warmer == nil {
 		t.forgetPlaces() // on the heap, all memory may have moved
 	}
-	t.count(k.Chunk(), r, 1)
-	t.tell(k, r, 1)
 }
 
 func recordClass(name []byte, valueBytes int) int {
@@ -239,32 +257,36 @@ func (t *Table) Delete(k *Key) {
 	if !t.locate(k) {
 		return
 	}
-	t.forgetPlaces()
+	t.noteMove(k.position)
 	hole := k.slot.offset()
-	r := record(t.memory[hole:]) // checked when it was found
-	class := classOf(r.bytes())
-	t.count(k.Chunk(), r, -1)
-	t.tell(k, r, -1)
+	t.account(k, t.memory[hole:], -1)
 	t.remove(k.position, hole)
-	s := t.slabs.of(class, k.Chunk())
+	t.vacate(k.Chunk(), hole)
+}
+
+// vacate frees a record that has been checked, and has no slot any more. The last of its slab takes its place.
+func (t *Table) vacate(chunk int, hole offset) {
+	class := classOf(record(t.memory[hole:]).bytes())
+	s := t.slabs.of(class, chunk)
 	if s.last != hole {
-		t.moveLast(s, hole)
+		r, position := t.record(s.last), t.lastPosition(s)
+		t.repoint(position, s.last, hole)
+		t.noteMove(position)
+		copy(t.memory[hole:], r[:r.bytes()])
 	}
 	record(t.memory[s.last:]).void()
 	t.pop(s, classBytes(class))
 	t.expectMove(s, classBytes(class))
 }
 
-// moveLast puts a slab's last record in another place and tells the index.
-func (t *Table) moveLast(s *slab, to offset) {
-	from, r, position := s.last, t.record(s.last), t.lastPosition(s)
+// repoint makes a record's slot lead to another place.
+func (t *Table) repoint(position Position, from, to offset) {
 	if d := &t.chunks[position.chunk()]; t.unspill(d, newSlot(position.tag(), from)) {
 		t.spill(d, newSlot(position.tag(), to))
 	} else {
 		segment := t.segmentAt(position)
 		segment.set(segment.indexOf(position.tag(), from), newSlot(position.tag(), to))
 	}
-	copy(t.memory[to:], r[:r.bytes()])
 }
 
 func (t *Table) lastPosition(s *slab) Position {
@@ -286,7 +308,25 @@ func (t *Table) kept(p Position) Position {
 // forgetPlaces makes every Key search again.
 func (t *Table) forgetPlaces() {
 	t.version++
-	t.movedAt = t.version
+	t.allMovedAt = t.version
+}
+
+// noteMove makes the Keys of a record search again.
+func (t *Table) noteMove(p Position) {
+	t.version++
+	t.movedAt[uint8(p)] = t.version
+}
+
+// isUnmoved reports that a key's record has not come, moved or gone since some version.
+func (t *Table) isUnmoved(k *Key, since uint64) bool {
+	return since >= max(t.allMovedAt, t.movedAt[uint8(k.position)])
+}
+
+// account is for a record that comes, with a sign of 1, or goes, with -1.
+func (t *Table) account(k *Key, r record, sign int64) {
+	if t.count(k.Chunk(), r, sign); t.watcher != nil {
+		t.watcher(r.space(), k.position, r.name(), r.valueBytes(), sign)
+	}
 }
 
 func (t *Table) count(chunk int, r record, sign int64) {
@@ -297,15 +337,9 @@ func (t *Table) count(chunk int, r record, sign int64) {
 	usage.ValueBytes += sign * int64(r.valueBytes())
 }
 
-func (t *Table) tell(k *Key, r record, sign int64) {
-	if t.watcher != nil {
-		t.watcher(r.space(), k.position, r.name(), r.valueBytes(), sign)
-	}
-}
-
 // locate brings k's memory of its place up to date, and reports whether it is present.
 func (t *Table) locate(k *Key) bool {
-	if k.version < t.movedAt || k.slot == 0 && k.version != t.version {
+	if !t.isUnmoved(k, k.version) {
 		t.search(k)
 	}
 	return k.slot != 0
@@ -313,7 +347,7 @@ func (t *Table) locate(k *Key) bool {
 
 func (t *Table) search(k *Key) {
 	k.version, k.slot = t.version, 0
-	if k.likelyAt >= t.movedAt && t.foundIn(k.likely, k) {
+	if t.isUnmoved(k, k.likelyAt) && t.foundIn(k.likely, k) {
 		return
 	}
 	segment, tag := t.segmentOffset(k.position), k.position.tag()
