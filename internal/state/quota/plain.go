@@ -34,7 +34,7 @@ func (e *evaluator) changePlainCounter(j *job) (done bool) {
 	}
 	if j.Mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
 		last = max(e.stamp, e.clock, last)
-		e.writes.add(key.Name, wide(balance).lo)
+		e.addToWriteSum(key, wide(balance).lo)
 	}
 	b = e.spaceToEncode(plainValueBytes)
 	encodePlainCounter(b, last, balance)

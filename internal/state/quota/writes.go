@@ -3,6 +3,7 @@ package quota
 import (
 	"hash/crc32"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -32,12 +33,17 @@ func (rec *recorder) sumWrite(key *table.Key, v *value) {
 	if len(v.data) > 0 {
 		sum += uint64(crc32.Checksum(v.data, castagnoli))
 	}
-	rec.writes.add(key.Name, sum)
+	rec.addToWriteSum(key, sum)
 }
 
-// add multiplies by an odd number, so that a difference in the value always makes one in the sum.
-func (w *writeSums) add(key []byte, value uint64) {
-	if w.ordered {
-		w.sum += (uint64(crc32.Checksum(key, castagnoli))<<1 | 1) * value
+// addToWriteSum multiplies by an odd number, so that a difference in the value always makes one in the sum.
+func (rec *recorder) addToWriteSum(key *table.Key, value uint64) {
+	if !rec.writes.ordered {
+		return
 	}
+	hash := uint64(key.Position())
+	if rec.format < format.Eight {
+		hash = formerWriteHash(key)
+	}
+	rec.writes.sum += (hash<<1 | 1) * value
 }
