@@ -67,6 +67,7 @@ func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
 			fetched++
 		}
 	}
+	m.sessions.expectLogs(&m.burst, fetched)
 	m.burst.Fetch()
 	return fetched
 }

@@ -289,10 +289,16 @@ func (all *sessions) newLog() []byte {
 		return make([]byte, 0, pageLogBytes)
 	}
 	log := all.spareLogs[last]
-	if all.spareLogs = all.spareLogs[:last]; last > 0 {
-		table.PrefetchBytes(all.spareLogs[last-1][:pageLogBytes])
-	}
+	all.spareLogs = all.spareLogs[:last]
 	return log
+}
+
+// expectLogs asks for those that so many commands are likely to begin.
+func (all *sessions) expectLogs(b *table.Burst, commands int) {
+	for _, log := range all.spareLogs[max(len(all.spareLogs)-1-commands/pageNumbers, 0):] {
+		b.AddBytes(log[:pageLogBytes])
+		b.AddBytes(log[pageLogBytes/3 : pageLogBytes])
+	}
 }
 
 // record gives a page what has been gathered for it.
