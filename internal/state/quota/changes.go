@@ -48,18 +48,17 @@ func (c *Changes) Bytes() int64 { return c.bytes }
 // changeLog gathers Changes. All that a command pays for checkpoints is to
 // append to it, while the new value is still in the cache.
 type changeLog struct {
-	// Each band has full blocks, and one that is filling. For the band of the last
-	// change, that is open.
-	blocks          [bands][][]byte
-	filling         [bands][]byte
-	band, bandShift int
-	open            []byte
-	bytes           int64 // in all blocks but open
-	// checks are those of the full blocks, and seals of those that are filling.
-	// unsealed has a bit for each band that may have grown beyond its seal.
-	checks   [bands][]uint32
-	seals    [bands]seal
-	unsealed uint64
+	// open has the latest changes in their order, each behind two bytes of its name's hash. When
+	// it is full they are dealt out to the bands, without those that a later one has replaced.
+	open     []byte
+	openSeal seal
+	bands    [bands]band
+	// bytes counts all that were dealt out, and replacedBytes those of them that were left out.
+	bytes, replacedBytes int64
+	// hashBytes are those in open.
+	hashBytes int
+	bandShift int
+	sifter    sifter
 	// sessions have changed, and are listed later, all at once. By then most of
 	// their new outcomes are acknowledged, and need not be saved.
 	sessions []*session
@@ -79,13 +78,16 @@ func (s *seal) extend(block []byte) {
 	*s = seal{len(block), crc32.Update(s.check, castagnoli, block[s.bytes:])}
 }
 
-// seal extends the checks over the latest changes.
-func (l *changeLog) seal() {
-	for l.filling[l.band] = l.open; l.unsealed != 0; l.unsealed &= l.unsealed - 1 {
-		band := bits.TrailingZeros64(l.unsealed)
-		l.seals[band].extend(l.filling[band])
-	}
+// band has full blocks with their checks, and one that is filling.
+type band struct {
+	blocks  [][]byte
+	checks  []uint32
+	filling []byte
+	seal    seal
 }
+
+// seal extends the checks over the latest changes.
+func (l *changeLog) seal() { l.openSeal.extend(l.open) }
 
 // What is left for a barrier to list takes about a millisecond, at most.
 const mostUnlistedSessions, mostUnlistedBytes = 1024, 2 << 20
@@ -100,49 +102,76 @@ func newChangeLog(config Config) changeLog {
 
 // begin starts a change whose entry takes at most the given size. The caller
 // appends that to the result, and stores it in open.
-func (l *changeLog) begin(chunk, entryBytes int) []byte {
-	l.turnTo(chunk >> l.bandShift)
-	l.unsealed |= 1 << l.band
-	if len(l.open)+2+entryBytes > min(cap(l.open), MaxChangeOffset) {
-		l.nextBlock(2 + entryBytes)
-	}
-	// Another core read this block last, long ago.
-	const aheadBytes = 128
-	if ahead := len(l.open) + aheadBytes; ahead < cap(l.open) {
-		table.PrefetchBytes(l.open[ahead:min(ahead+entryBytes, cap(l.open))])
-	}
-	return le.AppendUint16(l.open, uint16(chunk))
+func (l *changeLog) begin(chunk, entryBytes int) []byte { return l.beginWithHash(chunk, 0, entryBytes) }
+
+// beginKey is begin for a key, which may well change again soon.
+func (l *changeLog) beginKey(key *table.Key, entryBytes int) []byte {
+	return l.beginWithHash(key.Chunk(), uint16(key.Position())|1, entryBytes)
 }
 
-func (l *changeLog) turnTo(band int) {
-	l.filling[l.band] = l.open
-	l.bytes += int64(len(l.open) - len(l.filling[band]))
-	l.band, l.open = band, l.filling[band]
+func (l *changeLog) beginWithHash(chunk int, hash uint16, entryBytes int) []byte {
+	const openBlocks = 16
+	if len(l.open)+changeHashBytes+chunkBytes+entryBytes > cap(l.open) {
+		if l.deal(); cap(l.open) != openBlocks*l.blockBytes {
+			l.open = make([]byte, 0, openBlocks*l.blockBytes)
+		}
+	}
+	l.hashBytes += changeHashBytes
+	return le.AppendUint32(l.open, uint32(chunk)<<16|uint32(hash))
 }
 
-func (l *changeLog) nextBlock(bytes int) {
-	l.closeBlock()
+// deal empties open.
+func (l *changeLog) deal() {
+	if sealed := l.openSeal; crc32.Checksum(l.open[:sealed.bytes], castagnoli) != sealed.check {
+		panic(table.Damage("the changes that wait to be saved"))
+	}
+	for _, at := range l.sifter.sift(l.open) {
+		change := l.open[at.start:at.end]
+		if l.bytes += int64(len(change)); at.replaced {
+			l.replacedBytes += int64(len(change))
+			continue
+		}
+		b := &l.bands[le.Uint16(change)>>l.bandShift]
+		if len(b.filling)+len(change) > min(cap(b.filling), MaxChangeOffset) {
+			l.nextBlock(b, len(change))
+		}
+		b.filling = append(b.filling, change...)
+		// Another core read this block last, long ago.
+		const aheadBytes = 192
+		if ahead := len(b.filling) + aheadBytes; ahead < cap(b.filling) {
+			table.PrefetchBytes(b.filling[ahead:min(ahead+len(change), cap(b.filling))])
+		}
+	}
+	for i := range l.bands {
+		if b := &l.bands[i]; b.seal.bytes < len(b.filling) {
+			b.seal.extend(b.filling)
+		}
+	}
+	l.open, l.openSeal, l.hashBytes = l.open[:0], seal{}, 0
+}
+
+func (l *changeLog) nextBlock(b *band, bytes int) {
+	l.closeBlock(b)
 	if last := len(l.spare) - 1; last >= 0 && bytes <= l.blockBytes {
-		l.open, l.spare = l.spare[last], l.spare[:last]
+		b.filling, l.spare = l.spare[last], l.spare[:last]
 	} else {
-		l.open = l.allocate(max(bytes, l.blockBytes))
+		b.filling = l.allocate(max(bytes, l.blockBytes))
 	}
 }
 
 // closeBlock swaps a block that is far from full for one of the right size. Changes
 // are counted by their length, and those of half a block would take twice that.
-func (l *changeLog) closeBlock() {
-	block, sealed := l.open, l.seals[l.band]
-	sealed.extend(block)
-	l.seals[l.band] = seal{}
+func (l *changeLog) closeBlock(b *band) {
+	block := b.filling
+	b.seal.extend(block)
 	if cap(block)-len(block) > l.blockBytes/16 {
 		block = append(l.allocate(len(block)), block...)
-		l.keepSpare(l.open)
+		l.keepSpare(b.filling)
 	}
-	if l.open = nil; len(block) > 0 {
-		l.blocks[l.band], l.bytes = append(l.blocks[l.band], block), l.bytes+int64(len(block))
-		l.checks[l.band] = append(l.checks[l.band], sealed.check)
+	if len(block) > 0 {
+		b.blocks, b.checks = append(b.blocks, block), append(b.checks, b.seal.check)
 	}
+	b.filling, b.seal = nil, seal{}
 }
 
 // allocate gives up as many spare blocks as it takes new memory, so that blocks of
@@ -159,26 +188,27 @@ func (l *changeLog) keepSpare(block []byte) {
 	}
 }
 
-// ChangedBytes is at least the size of what TakeChanges would return.
+// ChangedBytes is at least the size of what TakeChanges would return. It counts the changes that were
+// replaced, since a replay would leave out others, and must need no more room than the first run.
 func (m *Machine) ChangedBytes() int64 {
 	l := &m.changes
-	return l.bytes + int64(len(l.open)) + l.sessionBytes
+	return l.bytes + int64(len(l.open)-l.hashBytes) + l.sessionBytes
 }
 
 // TakeChanges returns what has changed since the last call, for another
-// goroutine to read. It copies only the last few changes to sessions, and each band's last block.
+// goroutine to read. It copies only the last few thousand changes, and each band's last block.
 func (m *Machine) TakeChanges() *Changes {
 	l := &m.changes
 	m.listSessions()
 	taken := &Changes{bandShift: l.bandShift}
-	for band := range bands {
-		l.turnTo(band)
-		l.closeBlock()
-		taken.Blocks, l.blocks[band] = append(taken.Blocks, l.blocks[band]...), nil
-		taken.checks, l.checks[band] = append(taken.checks, l.checks[band]...), nil
-		taken.bandEnds[band] = len(taken.Blocks)
+	l.deal()
+	for i := range l.bands {
+		b := &l.bands[i]
+		l.closeBlock(b)
+		taken.Blocks, taken.checks = append(taken.Blocks, b.blocks...), append(taken.checks, b.checks...)
+		taken.bandEnds[i], *b = len(taken.Blocks), band{}
 	}
-	taken.bytes, l.bytes = l.bytes, 0
+	taken.bytes, l.bytes, l.replacedBytes = l.bytes-l.replacedBytes, 0, 0
 	return taken
 }
 

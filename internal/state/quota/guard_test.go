@@ -127,14 +127,19 @@ func TestTheEndOfALongValueIsCheckedByWhateverReadsIt(t *testing.T) {
 func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
 	for seed := range worldSeeds(100) {
 		w, m := newWorld(seed), NewMachine(worldConfig)
-		for range 1 + w.IntN(60) {
+		for range 1 + w.IntN(1000) {
 			m.Guard(func() { apply(m, w.op(command.KindAdd), epoch) })
 		}
 		harmed := seed%2 == 0
-		if b := pick(w, append(m.changes.blocks[m.changes.band], m.changes.open)...); harmed {
+		kept := [][]byte{m.changes.open}
+		for _, b := range m.changes.bands {
+			kept = append(append(kept, b.blocks...), b.filling)
+		}
+		if b := pick(w, slices.DeleteFunc(kept, func(b []byte) bool { return len(b) == 0 })...); harmed {
 			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
 		}
-		changes, intact := m.TakeChanges(), true
+		changes := new(Changes)
+		intact := m.Guard(func() { changes = m.TakeChanges() }) == nil
 		for block := range changes.Blocks {
 			intact = intact && changes.Intact(block)
 		}
