@@ -20,7 +20,8 @@ type Changes struct {
 	checks    []uint32
 	bandEnds  [bands]int
 	bandShift int
-	bytes     int64
+	// bytes includes replacedBytes, which are in no block.
+	bytes, replacedBytes int64
 }
 
 const bands = 64
@@ -42,8 +43,12 @@ func CutChange(block []byte) (chunk int, name, value, rest []byte) {
 	return int(le.Uint16(block)), name, value, rest
 }
 
-// Bytes is the size of the changes.
+// Bytes is what the changes count for. That includes those which were replaced and left out, since a
+// replay or another replica would leave out others, and must not need more room for that.
 func (c *Changes) Bytes() int64 { return c.bytes }
+
+// BlockBytes is the length of the Blocks.
+func (c *Changes) BlockBytes() int64 { return c.bytes - c.replacedBytes }
 
 // changeLog gathers Changes. All that a command pays for checkpoints is to
 // append to it, while the new value is still in the cache.
@@ -188,8 +193,7 @@ func (l *changeLog) keepSpare(block []byte) {
 	}
 }
 
-// ChangedBytes is at least the size of what TakeChanges would return. It counts the changes that were
-// replaced, since a replay would leave out others, and must need no more room than the first run.
+// ChangedBytes is at least the size of what TakeChanges would return.
 func (m *Machine) ChangedBytes() int64 {
 	l := &m.changes
 	return l.bytes + int64(len(l.open)-l.hashBytes) + l.sessionBytes
@@ -208,7 +212,7 @@ func (m *Machine) TakeChanges() *Changes {
 		taken.Blocks, taken.checks = append(taken.Blocks, b.blocks...), append(taken.checks, b.checks...)
 		taken.bandEnds[i], *b = len(taken.Blocks), band{}
 	}
-	taken.bytes, l.bytes, l.replacedBytes = l.bytes-l.replacedBytes, 0, 0
+	taken.bytes, taken.replacedBytes, l.bytes, l.replacedBytes = l.bytes, l.replacedBytes, 0, 0
 	return taken
 }
 

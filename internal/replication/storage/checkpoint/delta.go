@@ -30,7 +30,7 @@ type delta struct {
 	late bool
 }
 
-func (d *delta) totalBytes() int64 { return 2 * d.changes.Bytes() }
+func (d *delta) totalBytes() int64 { return 2 * d.changes.BlockBytes() }
 
 // places says where each chunk's changes are, oldest first: a block, then an offset. One delta after another uses it.
 type places [][]uint32
