@@ -2,8 +2,10 @@ package quota
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -46,5 +48,27 @@ func TestChangesTakeWhatTheyAreCountedAt(t *testing.T) {
 			t.Errorf("%s are counted at %d bytes, and take %d", c.name, counted, held)
 		}
 		m.Recycle(changes)
+	}
+}
+
+func TestReplacedChangesAreLeftOutButStillCount(t *testing.T) {
+	defer keyed.Weaken()() // so that names must be compared
+	m, balances := NewMachine(Config{Chunks: 2}), map[string]int64{}
+	for i := range 2000 {
+		key := fmt.Sprint("k", i/4%100)
+		apply(m, parse("incrby "+key+" 1"), epoch)
+		balances[key]++
+	}
+	counted, changes, saved := m.ChangedBytes(), m.TakeChanges(), map[string]int64{}
+	for _, block := range changes.Blocks {
+		for len(block) > 0 {
+			var e Entry
+			_, name, value, rest := CutChange(block)
+			e.decode(name, value)
+			saved[string(e.Key)], block = int64(e.Balance.lo), rest
+		}
+	}
+	if !maps.Equal(saved, balances) || changes.Bytes() != counted || changes.BlockBytes() > counted/3 {
+		t.Errorf("%d bytes count for %d and take %d, and the last changes are %v", counted, changes.Bytes(), changes.BlockBytes(), saved)
 	}
 }
