@@ -299,8 +299,11 @@ func TestDeltasWaitForAMergeRatherThanPassTheBound(t *testing.T) {
 	shape.diskTime = 5 * ms
 	s := newStory(shape)
 	s.play(t, func() {
-		s.newCrowd().churnFor(ms/2, 2*time.Second)
+		c := s.newCrowd()
+		c.churn(ms / 2)
 		s.do("wait 2s")
+		s.waitFor(func() bool { return s.reached["made a delta wait for a merge"] > 0 })
+		c.stopped = true
 		s.require("made a delta wait for a merge")
 	})
 }
