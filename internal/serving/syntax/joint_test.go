@@ -12,7 +12,7 @@ func TestABadArgumentOfAJointCommandIsNamed(t *testing.T) {
 		"TH.HOLD r 0 DEBIT b 1":                    "ERR ttl_ms must be 1 to",
 		"TH.HOLD r 9 DEBIT":                        "ERR check 1: key is missing",
 		"TH.HOLD r 9 DEBIT b -1":                   "ERR check 1: the amount must not be negative",
-		"TH.HOLD r 9 DEBIT b 1 RESERVE c h 1 9":    "ERR check 2: it must start with DEBIT, SPEND, TAKE or WINDOW, not 'RESERVE'",
+		"TH.HOLD r 9 DEBIT b 1 RESERVE c h 1 9":    "ERR check 2: it must start with DEBIT, SPEND, TAKE, WINDOW or SLIDE, not 'RESERVE'",
 		"TH.HOLD r 9 DEBIT b 1 WINDOW w 1 5":       "ERR check 2: period_ms is missing",
 		"TH.HOLD r 9 TAKE t 1 5 9 BURST many":      "ERR check 1: BURST is not an integer",
 		"TH.CLOSE r DEBIT b 1 DEBIT c 1 DEBIT b 1": "ERR checks 1 and 3 have the same key",

@@ -70,6 +70,8 @@ func (c *check) status() *descriptorStatus {
 	s.LimitRemaining = c.remaining()
 	if c.Rule.Algorithm != rules.Budget {
 		s.CurrentLimit = currentLimit(c.Rule)
+	}
+	if c.Rule.Algorithm != rules.Budget || c.verdict.ResetAfterMs > 0 {
 		s.DurationUntilReset = durationpb.New(c.verdict.Wait())
 	}
 	return s

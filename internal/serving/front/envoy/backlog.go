@@ -25,6 +25,7 @@ type sum struct {
 	// user and op are those of the latest report, but op.N has the hits of all.
 	user    *auth.User
 	op      command.Op
+	sources []command.Source
 	reports int
 	// refilledAt is when a bucket would have got over the hits, had they been charged in time. It is in Unix milliseconds.
 	refilledAt float64
@@ -34,6 +35,8 @@ type sumID struct {
 	user, key string
 	// window counts a fixed window's periods since the epoch, or a sliding one's steps.
 	window int64
+	// sources counts those of a budget, for the room that they take.
+	sources int
 }
 
 // newSum takes one report, which came at some time by the cluster's clock.
@@ -64,7 +67,7 @@ func (s *sum) add(later *sum) {
 	}
 	hits := s.op.N + later.op.N
 	s.user, s.op, s.reports = later.user, later.op, s.reports+later.reports
-	s.op.N = hits
+	s.op.N, s.sources = hits, later.sources
 }
 
 // lapse drops the hits that would no longer count had they been charged in time: those of a window that has ended,
@@ -86,7 +89,9 @@ func (s *sum) lapse(now time.Time) {
 	}
 }
 
-func (s *sum) bytes() int { return sumBytes + 2*len(s.id.key) }
+func (s *sum) bytes() int { return (sumBytes + 2*len(s.id.key)) * (1 + s.id.sources) }
+
+func (s *sum) command() command.Command { return appendAlone(nil, s.op, s.sources) }
 
 // backlog holds sums in bounded memory. One that has been taken keeps its room, and takes in
 // no more reports, until it is put back or dropped. It is safe for concurrent use.

@@ -221,14 +221,14 @@ func (c *check) waitsForOthers() bool {
 func (r round) commands() []command.Command {
 	commands := make([]command.Command, 0, len(r.apart)+1)
 	for _, c := range r.apart {
-		commands = append(commands, c.op().Append(make([]byte, 0, len(c.Key)+opBytes)))
+		commands = append(commands, appendAlone(make([]byte, 0, len(c.Key)+opBytes), c.op(), c.Sources))
 	}
 	if len(r.together) == 0 {
 		return commands
 	}
-	all := command.AppendGroup(nil, command.KindAll, len(r.together))
+	all := command.AppendGroup(nil, command.KindAll, countOps(r.together))
 	for _, c := range r.together {
-		all = c.op().Append(all)
+		all = c.appendInAll(all)
 	}
 	return append(commands, all)
 }

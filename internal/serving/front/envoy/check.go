@@ -72,7 +72,7 @@ func makeChecks(domain *rules.Domain, request *rls.RateLimitRequest, stripped ..
 		checks[i] = c
 	}
 	dropReplaced(checks)
-	if len(checks) > command.MaxChecks && len(plan(checks).together) > command.MaxChecks {
+	if countOps(checks) > command.MaxChecks && countOps(plan(checks).together) > command.MaxChecks {
 		return nil, errTooLarge
 	}
 	return checks, nil
@@ -165,8 +165,12 @@ func (c *check) op() command.Op {
 	switch {
 	case c.hits == 0 || c.looking: // a plain read, which commutes with other reads
 		op.N = 0
+	case c.refund && c.Sources != nil: // a top-up
+		op.Flags, op.Key = command.FlagRefund, c.Sources[len(c.Sources)-1].Key
 	case c.refund:
 		op.Flags = command.FlagRefund
+	case c.Rule.UpTo:
+		op.Flags = command.FlagUpTo
 	case c.Rule.Charge == rules.Always:
 		op.Flags = command.FlagForce
 	}
@@ -204,7 +208,7 @@ func (c *check) capacity() int64 {
 }
 
 func (c *check) record(reply command.Reply) {
-	c.verdict, c.err = ask.ReadVerdict(reply)
+	c.verdict, c.err = readVerdict(reply, c.Sources)
 	// An empty budget has room for a debit of nothing. But whoever looks is
 	// about to spend, and an account that never paid must not get a free call.
 	hadRoom := c.verdict.Granted && !(c.looksAtBudget() && c.verdict.Left <= 0) && !(c.looking && c.verdict.Left < c.hits)

@@ -48,7 +48,7 @@ func (s *domainSource) Submit(commands submit.Pack, terms submit.Terms) {
 	}
 }
 
-// inOneSlot takes an op or a TH.ALL.
+// inOneSlot takes an op, a TH.SPEND or a TH.ALL.
 func inOneSlot(store *slot.Store, cmd command.Command) (out command.Command) {
 	if r := cmd.Body(); r.Kind().IsGroup() {
 		kind, parts := r.Group()
@@ -58,7 +58,11 @@ func inOneSlot(store *slot.Store, cmd command.Command) (out command.Command) {
 		if store.KeepsTogether(op.Key[:bytes.IndexByte(op.Key, ':')+1]) {
 			return cmd
 		}
-		op.Key = rules.Tagged(op.Key)
+		if op.UsesBooks() {
+			op.Key = rules.TaggedWithin(op.Key, command.MaxAccountBytes)
+		} else {
+			op.Key = rules.Tagged(op.Key)
+		}
 		out = op.Append(out)
 	}
 	return out

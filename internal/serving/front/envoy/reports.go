@@ -87,6 +87,7 @@ func (r *reports) keep(domain *rules.Domain, user *auth.User, arrived time.Time,
 			continue
 		}
 		s := newSum(domain.Name, user, c.op(), r.now().Add(-time.Since(arrived)))
+		s.sources, s.id.sources = c.Sources, len(c.Sources)
 		if reason, err := vetReport(c, s); reason != "" {
 			r.lose(s, reason, err)
 		} else if !r.backlog.add(s) {
@@ -104,7 +105,7 @@ func vetReport(c *check, s *sum) (reason string, cause error) {
 	if c.keyIsLost {
 		return lostUnread, c.err
 	}
-	if err := ask.Vet(s.user, s.op.Append(nil)); err != nil {
+	if err := ask.Vet(s.user, s.command()); err != nil {
 		return lostRefused, err
 	}
 	return whyLost(c.err), c.err
@@ -205,7 +206,7 @@ func (r *reports) sendSome(ctx context.Context, line *ask.Line, woken <-chan str
 	left := len(sums)
 	for i, s := range sums {
 		caller := ask.Caller{User: s.user, Arrived: now, Persistent: true}
-		line.Ask(caller, []command.Command{s.op.Append(nil)}, func(replies []command.Reply, err error) {
+		line.Ask(caller, []command.Command{s.command()}, func(replies []command.Reply, err error) {
 			if err == nil {
 				err = ask.Failure(replies[0])
 			}

@@ -25,6 +25,7 @@ import (
 //	                   one descriptor a line: a=1,b=2 [hits=N] [refund] [limit=N/UNIT [times=N]]
 //	add n=N            tops up the key that follows
 //	spend n=N daily=L  charges the bucket that follows, as an earlier rule of L a day did
+//	plan daily=N       sets the plan that follows
 //	wait for=D         moves the clock
 //	break with=CODE    fails every command on the key that follows
 //	shed               refuses every command on the keys that follow, as in a flood
@@ -55,6 +56,10 @@ func TestStoriesOfCalls(t *testing.T) {
 				d.ScanArgs(t, "n", &op.N)
 				d.ScanArgs(t, "daily", &op.Limit)
 				f.backend.Do(op.Append(nil))
+			case "plan":
+				p := command.Plan{Calendar: command.Calendar{Unit: command.Daily}}
+				d.ScanArgs(t, "daily", &p.Allowance)
+				f.backend.Do(command.SetPlan([]byte(d.Input), &p).Append(nil))
 			case "wait":
 				var length time.Duration
 				d.ScanArgs(t, "for", &length)

@@ -27,6 +27,9 @@ const maxKeyBytes = 512
 func makeKey(domain string, entries []Entry, path []*node, rule *Rule) []byte {
 	key := appendEscaped(make([]byte, 0, 96), domain)
 	for i, entry := range entries {
+		if rule.takesPlanFrom(entry) && len(entries) > 1 {
+			continue
+		}
 		key = appendEscaped(append(key, ':'), entry.Key)
 		if path != nil && path[i].pooled {
 			key = appendEscaped(append(key, '~'), path[i].Value)
@@ -50,11 +53,14 @@ const maxTagBytes = 64
 
 // Tagged returns a limit's key with its domain as the hash tag, as in shop:account=42{shop}. The tag
 // comes last, because users and tenants go by prefix. So a visitor's braces, which would come first, are escaped.
-func Tagged(key []byte) []byte {
+func Tagged(key []byte) []byte { return TaggedWithin(key, maxKeyBytes) }
+
+// TaggedWithin is Tagged for a key that may have so many bytes.
+func TaggedWithin(key []byte, mostBytes int) []byte {
 	key = bytes.ReplaceAll(bytes.ReplaceAll(key, []byte("{"), []byte("%7B")), []byte("}"), []byte("%7D"))
 	domain, _, _ := bytes.Cut(key[:min(len(key), maxTagBytes)], []byte(":"))
 	tag := slices.Concat([]byte("{"), domain, []byte("}"))
-	return append(shorten(key, maxKeyBytes-len(tag)), tag...)
+	return append(shorten(key, mostBytes-len(tag)), tag...)
 }
 
 // KeyPrefix returns what every key of a domain starts with.

@@ -3,6 +3,8 @@ package rules
 import (
 	"strings"
 	"unicode/utf8"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
 const maxDetailBytes = 200
@@ -12,6 +14,8 @@ type Match struct {
 	Rule *Rule
 	// Key holds the state of the limit.
 	Key []byte
+	// Sources take its place if the rule has any.
+	Sources []command.Source
 	// Label names the rule in metrics. Detail is the same with those of the
 	// request's values that the rule asks to show, so callers must bound how
 	// many different ones they keep. It is Label if those values are long, or not text.
@@ -33,6 +37,7 @@ func (d *Domain) Match(entries []Entry) (Match, bool) {
 		return Match{}, false
 	}
 	match := Match{Rule: at.rule, Key: makeKey(d.Name, entries, path, at.rule)}
+	match.Sources = at.rule.sourcesFor(match.Key, entries)
 	match.Label, match.Detail = labels(entries, path)
 	return match, true
 }

@@ -204,7 +204,10 @@ func metadata(m mapping) *structpb.Struct {
 
 func (p *parser) rateLimit(rule *Rule, n *yaml.Node) {
 	m := p.mapping(n, "unit", "unit_multiplier", "requests_per_unit", "unlimited", "name", "replaces",
-		"algorithm", "period", "burst", "charge")
+		"algorithm", "period", "burst", "charge", "plan", "plan_from", "sources", "up_to")
+	if m.text("algorithm") != "budget" {
+		m.forbid("this rule; add algorithm: budget", "plan", "plan_from", "sources", "up_to")
+	}
 	rule.Name = m.text("name")
 	rule.Replaces = replaces(m, rule.Name)
 	// This spares a rule its command. It is off because the rule then limits nobody; turn it on to exempt a value from a wider
@@ -285,6 +288,7 @@ func budget(rule *Rule, m mapping) {
 		m.refuse("charge", "is required in a budget: always if usage is reported after the response, else admitted")
 	}
 	rule.Algorithm, rule.Charge = Budget, charge(m, Admitted)
+	sources(rule, m)
 }
 
 func charge(m mapping, usual Charge) Charge {

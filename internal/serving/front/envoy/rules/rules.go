@@ -58,6 +58,10 @@ type Rule struct {
 	Multiplier   uint32        // if not 0, Period was given as so many of one of the Units
 	Burst        uint32        // a bucket's size
 
+	// Sources is nil unless a budget has a plan, several counters or UpTo.
+	Sources []Source
+	UpTo    bool
+
 	Shadow   bool             // counts, but never refuses
 	Quota    bool             // refuses only if every such rule on the request is exhausted
 	Metadata *structpb.Struct // handed to Envoy while the rule has room; may be nil
