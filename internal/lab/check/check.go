@@ -14,7 +14,7 @@
 // order is NP-complete, so there are three outcomes: an order was found, none
 // exists, or the search gave up. Only the first is a pass.
 //
-// The model is in entry.go, counter.go, holds.go, joint.go, draw.go, limiter.go and model.go. once.go and
+// The model is in entry.go, counter.go, holds.go, joint.go, draw.go, plans.go, spend.go, limiter.go and model.go. once.go and
 // receipts.go read the replies of lost commands off their repeats. search.go looks
 // for an order of any commands, and reach.go spares it the sets of lost adds and
 // debits that cannot add up. If it gives up on joined keys, view.go has it look

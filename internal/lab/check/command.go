@@ -29,6 +29,8 @@ const (
 	verbTTL
 	verbPersist
 	verbInspect
+	verbSpend
+	verbPlan
 )
 
 // action is what a command does to one key.
@@ -43,6 +45,9 @@ type action struct {
 	hold         string
 	flags        flag
 	reply        reply
+	// The first action of a SPEND has spend, and a TH.PLAN SET has terms.
+	spend *spend
+	terms *terms
 }
 
 type flag uint16
@@ -150,7 +155,7 @@ func (a *action) inert() bool {
 	switch a.verb {
 	case verbGet, verbMGet, verbExists, verbType, verbTTL, verbInspect:
 		return true
-	case verbDebit, verbTake, verbWindow, verbSlide:
+	case verbDebit, verbSpend, verbTake, verbWindow, verbSlide:
 		return a.n == 0 || (a.reply.refused() || a.has(flagUncharged)) && !a.has(flagMixedRates) || a.reply.failed()
 	case verbReserve, verbSettle:
 		return a.reply.refused() || a.has(flagUncharged) || a.reply.failed()

@@ -51,6 +51,8 @@ const (
 	onceID
 	jointHold
 	receipt
+	plan
+	books
 )
 
 // entry is the state of one key. It is never changed in place.
@@ -76,6 +78,7 @@ type fields struct {
 	first *command
 	// joint is the close that left a receipt, or the first hold that drew on a window.
 	joint *joint
+	terms *terms // of a plan
 }
 
 type hold struct {

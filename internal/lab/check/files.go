@@ -122,7 +122,7 @@ func keysOf(op rawOp) (first uint64, all []string) {
 		return xxh3.Hash(lines[4]), nil
 	}
 	parsed := op.op()
-	c, err := parseCommand(&parsed, reply{})
+	c, err := parseCommand(&parsed, reply{}, nil)
 	if err != nil {
 		return 0, nil // Recording will object to it.
 	}

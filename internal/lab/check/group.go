@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 )
 
 // group is a set of keys that no command links to any other, with its commands.
@@ -21,11 +22,11 @@ type group struct {
 // partition parses the ops and yields them group by group. A key's ops are
 // parsed for good only when its turn comes, because parsed ops are large.
 func partition(ops []Op, report *Report) iter.Seq2[string, []*command] {
-	sets, ids := disjointSets{}, map[string]int32{}
+	sets, ids, plans := disjointSets{}, map[string]int32{}, indexPlans(ops)
 	first := make([]int32, len(ops))
 	for i := range ops {
 		first[i] = -1
-		for _, key := range keysToJudge(&ops[i], report) {
+		for _, key := range keysToJudge(&ops[i], plans, report) {
 			id, known := ids[key]
 			if !known {
 				id = sets.add()
@@ -48,7 +49,7 @@ func partition(ops []Op, report *Report) iter.Seq2[string, []*command] {
 		for _, ops := range members {
 			commands := make([]*command, len(ops))
 			for i, op := range ops {
-				commands[i], _ = parseCommand(op, parseReply(op.Reply))
+				commands[i], _ = parseCommand(op, parseReply(op.Reply), plans)
 			}
 			if len(ops) > 0 && !yield(commands[0].keys[0], commands) {
 				return
@@ -58,7 +59,7 @@ func partition(ops []Op, report *Report) iter.Seq2[string, []*command] {
 }
 
 // keysToJudge counts the op, and names its keys unless it tells us nothing.
-func keysToJudge(op *Op, report *Report) []string {
+func keysToJudge(op *Op, plans *planIndex, report *Report) []string {
 	r := reply{}
 	if op.Reply != "" && op.Reply[0] == replyError {
 		if r = parseReply(op.Reply); r.rejected() {
@@ -68,7 +69,7 @@ func keysToJudge(op *Op, report *Report) []string {
 	}
 	lost := op.Reply == "" || op.Reply[0] == replyError && r.lost()
 	report.Lost += bit(lost)
-	c, err := parseCommand(op, r)
+	c, err := parseCommand(op, r, plans)
 	switch {
 	case err != nil:
 		report.doubt(Finding{Why: err.Error(), Ops: []string{op.String()}})
@@ -137,7 +138,7 @@ func (g *group) link() {
 				slots[key] = slot
 			}
 			c.slots = append(c.slots, slot)
-			if c.conn == 0 {
+			if c.conn == 0 || strings.HasPrefix(key, planKeyPrefix) { // to share a plan is not to share a key
 				continue
 			}
 			if before := last[connKey{c.conn, slot}]; before != nil && before.ret >= c.call {

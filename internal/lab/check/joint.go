@@ -37,7 +37,7 @@ func (p *parser) joint(r reply, closes bool) clause {
 		a := &c.actions[i]
 		a.flags |= flagJoint
 		j.keys = append(j.keys, p.keys[a.key])
-		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbTake && a.verb != verbWindow && a.verb != verbSlide)
+		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbSpend && a.verb != verbTake && a.verb != verbWindow && a.verb != verbSlide)
 	}
 	c.joint, j.id = j, p.keyNamed(onceKey(j.name))
 	return c
@@ -156,6 +156,15 @@ func (c *clause) raise(before state, open bool, now span) (state, bool) {
 	}
 	id := entry{fields: fields{kind: jointHold, mortal: true, deadline: end.plus(lapsedMs)}}
 	for i, a := range c.actions {
+		if a.spend != nil {
+			draws, ok := c.raiseSpend(i, s, open, end, now)
+			if id.draws = append(id.draws, draws...); !ok {
+				return nil, false
+			}
+		}
+		if a.verb == verbSpend {
+			continue
+		}
 		d := c.drawOf(i, before, open)
 		a.n = max(a.n-d.amount, 0)
 		e, ok := a.apply(s[a.key], now)
@@ -193,8 +202,11 @@ func (e entry) holdingMore(more hold) entry {
 func (c *clause) close(before state, open bool, now span) (state, bool) {
 	j, s := c.joint, slices.Clone(before)
 	for i, a := range c.actions {
-		if !a.suits(s[a.key].kind) {
+		if !a.suits(s[a.key].kind) || a.spend != nil && !c.closeSpend(i, s, open, now) {
 			return nil, false
+		}
+		if a.verb == verbSpend {
+			continue
 		}
 		switch d := c.drawOf(i, before, open); d.kind {
 		case counter:

@@ -185,6 +185,12 @@ func (c *clause) apply(before state, now span) (state, bool) {
 	s, existed := before, int64(0)
 	for i := range c.actions {
 		a := &c.actions[i]
+		if a.spend != nil {
+			var ok bool
+			if s, ok = a.spendNow(s, now); !ok {
+				return nil, false
+			}
+		}
 		if s[a.key].kind != missing {
 			existed++
 		}
@@ -210,7 +216,7 @@ func (a *action) needs() kind {
 		return window
 	case verbSlide:
 		return sliding
-	case verbAdd, verbIncr, verbDebit, verbReserve, verbSettle, verbGet, verbGetDel, verbExpire, verbPersist:
+	case verbAdd, verbIncr, verbDebit, verbSpend, verbReserve, verbSettle, verbGet, verbGetDel, verbExpire, verbPersist:
 		return counter
 	}
 	if a.has(flagGet) {
@@ -259,6 +265,8 @@ func (a *action) apply(e entry, now span) (entry, bool) {
 		return e, a.ttl(e, now)
 	case verbPersist:
 		return a.persist(e)
+	case verbPlan:
+		return a.setPlan(e)
 	case verbInspect:
 		return e, a.describes(e, now)
 	}

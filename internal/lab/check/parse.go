@@ -9,12 +9,12 @@ import (
 
 var errNotModelled = errors.New("the model does not know this command")
 
-func parseCommand(op *Op, r reply) (*command, error) {
+func parseCommand(op *Op, r reply, plans *planIndex) (*command, error) {
 	c := &command{op: op, call: op.Call, ret: op.Return, conn: op.Conn, lost: r.lost()}
 	if c.lost {
 		c.ret, c.conn = never, 0
 	}
-	p := parser{command: c, args: op.Args}
+	p := parser{command: c, args: op.Args, plans: plans}
 	id := ""
 	if p.accept("TH.ONCE") {
 		id, c.onceMs = p.word(), float64(p.int())
@@ -37,6 +37,7 @@ func parseCommand(op *Op, r reply) (*command, error) {
 type parser struct {
 	*command
 	args   []string
+	plans  *planIndex
 	failed bool
 }
 
@@ -99,6 +100,11 @@ func (p *parser) clause(r reply) {
 		c = p.all(r)
 	case "TH.HOLD", "TH.CLOSE":
 		c = p.joint(r, name == "TH.CLOSE")
+	case "TH.SPEND":
+		c.actions = p.spend(r)
+	case "TH.PLAN":
+		c.actions = []action{p.plan()}
+		c.actions[0].reply = r
 	case "MGET":
 		for p.more() {
 			c.actions = append(c.actions, action{verb: verbMGet, key: p.key(), reply: r.item(len(c.actions))})
@@ -133,10 +139,12 @@ func (p *parser) eachKey(v verb) (actions []action) {
 
 func (p *parser) all(r reply) clause {
 	c := clause{form: formAll, reply: r}
-	room := int64(1)
-	for p.more() {
-		a := p.action("TH." + strings.ToUpper(p.word()))
-		a.reply = r.item(1 + len(c.actions))
+	room, checks := int64(1), 0
+	var actions []action
+	for ; p.more(); checks++ {
+		actions = append(actions, p.check(r.item(1+checks))...)
+	}
+	for _, a := range actions {
 		if a.reply.refused() {
 			room = 0
 		}
@@ -147,14 +155,24 @@ func (p *parser) all(r reply) clause {
 			if c.actions[i].key == a.key {
 				c.actions[i].flags |= flagVerdictOnly
 				a.flags |= flagVerdictOnly
+				p.failed = p.failed || !r.rejected() && (a.verb == verbSpend || c.actions[i].verb == verbSpend)
 			}
 		}
 		c.actions = append(c.actions, a)
 	}
-	if verdict := r.item(0); r.kind != replyError && !(r.isArray(1+len(c.actions)) && verdict.isInt(room)) {
+	if verdict := r.item(0); r.kind != replyError && !(r.isArray(1+checks) && verdict.isInt(room)) {
 		p.garbled = true
 	}
 	return c
+}
+
+func (p *parser) check(r reply) []action {
+	if p.accept("SPEND") {
+		return p.spend(r)
+	}
+	a := p.action("TH." + strings.ToUpper(p.word()))
+	a.reply = r
+	return []action{a}
 }
 
 func (p *parser) action(name string) action {

@@ -44,7 +44,7 @@ func fillTemplate(templates []string, random *rand.Rand, prefix string, now int6
 			args[i] = prefix + ":" + strconv.Itoa(random.IntN(2))
 		case "H":
 			args[i] = prefix + "-" + strconv.Itoa(random.IntN(2))
-		case "B", "R", "W":
+		case "B", "R", "W", "P", "Q":
 			args[i] = prefix + arg
 		case "J":
 			args[i] = prefix + arg + strconv.Itoa(random.IntN(3))
@@ -59,7 +59,9 @@ func fillTemplate(templates []string, random *rand.Rand, prefix string, now int6
 	return args
 }
 
-func standsAlone(args []string) bool { return args[0] == "TH.ONCE" || args[0] == "TH.INSPECT" }
+func standsAlone(args []string) bool {
+	return args[0] == "TH.ONCE" || args[0] == "TH.INSPECT" || args[0] == "TH.PLAN"
+}
 
 // The model and the store were written apart, from the same page.
 func TestModelAcceptsTheStore(t *testing.T) { wantAccepted(t, templates) }
@@ -72,7 +74,18 @@ func TestModelAcceptsTheStoresSlidingWindows(t *testing.T) {
 		TH.HOLD J T SLIDE W N 12 160; TH.HOLD J T SLIDE W N 12 160; TH.CLOSE J SLIDE W N 12 160; TH.CLOSE J SLIDE W 0 12 160`, ";"))
 }
 
-func wantAccepted(t *testing.T, templates []string) {
+// P and Q are plans, and B, R and W all budgets.
+func TestModelAcceptsTheStoresPlans(t *testing.T) {
+	wantAccepted(t, strings.Split(`TH.PLAN SET P ALLOWANCE N OVERDRAFT N EVERY 200; TH.PLAN DEL Q; TH.ADD W N; TH.ADD R N; SET B N PX T; DEL R; GET R; GET W;
+		TH.SPEND R N PLAN P; TH.SPEND B N THEN R PLAN P THEN W UPTO; TH.SPEND R N PLAN P THEN W PLAN Q; TH.ONCE H 150 TH.SPEND B 2 THEN R PLAN P;
+		TH.ALL SPEND R N PLAN P THEN W DEBIT B N; TH.RESERVE R H N T;
+		TH.HOLD J T SPEND B N THEN R PLAN P THEN W; TH.HOLD J T SPEND B 9 THEN R PLAN P THEN W UPTO; TH.HOLD J T SPEND R N PLAN P THEN W DEBIT B N;
+		TH.CLOSE J SPEND B N THEN R PLAN P THEN W; TH.CLOSE J SPEND B 9 THEN R PLAN P THEN W PLAN Q`, ";"),
+		"TH.PLAN SET P ALLOWANCE 8 EVERY 200", "TH.PLAN SET Q ALLOWANCE 5 FROM 31 ZONE America/New_York")
+}
+
+// wantAccepted begins each recording with the openings.
+func wantAccepted(t *testing.T, templates []string, openings ...string) {
 	var now atomic.Int64
 	now.Store(1_800_000_000e9)
 	backend := submittest.New(submittest.Options{Now: func() time.Time { return time.Unix(0, now.Load()) }})
@@ -93,9 +106,12 @@ func wantAccepted(t *testing.T, templates []string) {
 	for seed := uint64(0); seed < 1000 && failures < 8; seed++ {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var ops []check.Op
-		for range 16 {
+		for i := range 16 {
 			at := now.Add(1 + random.Int64N(60e6))
 			op := check.Op{Conn: 1, Call: at, Return: at, Args: fillTemplate(templates, random, strconv.FormatUint(seed, 10), at)}
+			if i < len(openings) {
+				op.Args = fillTemplate(openings[i:i+1], random, strconv.FormatUint(seed, 10), at)
+			}
 			commands := [][]string{op.Args}
 			if second := fillTemplate(templates, random, strconv.FormatUint(seed, 10), at); random.IntN(10) == 0 && !standsAlone(op.Args) && !standsAlone(second) {
 				commands, op.Args = [][]string{{"MULTI"}, op.Args, second, {"EXEC"}}, check.Transaction(op.Args, second)

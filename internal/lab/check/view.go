@@ -64,6 +64,9 @@ func (c *command) partOn(key int32) *command {
 	}
 	own := clause{form: whole.form, reply: whole.reply}
 	for _, a := range whole.actions {
+		if a.verb == verbSpend {
+			return nil
+		}
 		if a.key == key {
 			a.key = 0
 			own.actions = append(own.actions, a)

@@ -112,6 +112,9 @@ func (w *world) weatherStorm() {
 	if w.err == nil && w.chance(meteringTrialShare) {
 		w.tryMetering()
 	}
+	if w.err == nil && w.chance(spendingTrialShare) {
+		w.trySpending()
+	}
 }
 
 // finish makes the checks that need the whole run.

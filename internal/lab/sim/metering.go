@@ -13,6 +13,13 @@ const meteringTrialShare = 0.1
 
 // tryMetering runs such a cluster, and reports as this one.
 func (w *world) tryMetering() {
+	trial := w.newMeteredWorld()
+	if (&metering{world: trial}).run(); trial.err != nil {
+		w.failf("in the cluster of metered calls, %w", trial.err)
+	}
+}
+
+func (w *world) newMeteredWorld() *world {
 	s := randomShape(w.rand)
 	// The usual bounds are made for commands on a key or two, and would refuse one on five as too large.
 	s.keysBytes, s.stateBytes, s.changesBytes = 8*32<<10, 8*52<<10, max(s.changesBytes, 16<<10)
@@ -20,9 +27,7 @@ func (w *world) tryMetering() {
 	trial := newWorld(s, w.rand, w.trace)
 	trial.reached, trial.scripted = w.reached, w.chance(0.3)
 	trial.tracef("a new cluster, in which calls will be metered: %+v", trial.shape)
-	if (&metering{world: trial}).run(); trial.err != nil {
-		w.failf("in the cluster of metered calls, %w", trial.err)
-	}
+	return trial
 }
 
 // metering sends the commands of a few calls at a time, in any order and any number of times, as retries and
@@ -44,16 +49,20 @@ func (m *metering) run() {
 	for _, key := range []string{"org", "team"} {
 		m.insist(m.machines[0], func() spoken { return set(key, meteredBudget) })
 	}
-	clients := newClients(m.world)
-	clients.command = m.nextCommand
-	(&storm{world: m.world, clients: clients}).rage(pick(m.rand, 200*ms, 500*ms, 1200*ms))
-	clients.stopped = true
-	m.healMajority()
-	m.healAll()
-	m.audit()
-	m.allowForSlowClocks() // unlike the other storms' replies, a window's show the time
-	m.finish()
+	m.meterInAStorm(m.nextCommand, m.audit)
 	m.reach("metered calls in a storm")
+}
+
+func (w *world) meterInAStorm(nextCommand func() spoken, audit func()) {
+	clients := newClients(w)
+	clients.command = nextCommand
+	(&storm{world: w, clients: clients}).rage(pick(w.rand, 200*ms, 500*ms, 1200*ms))
+	clients.stopped = true
+	w.healMajority()
+	w.healAll()
+	audit()
+	w.allowForSlowClocks() // unlike the other storms' replies, a window's show the time
+	w.finish()
 }
 
 func (m *metering) nextCommand() spoken {
@@ -124,12 +133,15 @@ func (m *metering) audit() {
 	for call := range calls {
 		m.insist(pick(m.rand, m.machines...), func() spoken { return closeCall(call + 1) })
 	}
-	m.runFor(100 * ms)
-	left := meteredBudget - calls*(calls+1)/2
-	for _, look := range []spoken{debit("org", 0), debit("team", 0), usageWindow(0)} {
-		m.insist(pick(m.rand, m.machines...), func() spoken { return look })
-		if got := m.requests[len(m.requests)-1].reply.String(); m.err == nil && !strings.HasPrefix(got, fmt.Sprint("[1 ", left)) {
-			m.failf("after %d calls, %v gets %s, but %d should be left", calls, look.args, got, left)
+	m.wantLeft(meteredBudget-calls*(calls+1)/2, debit("org", 0), debit("team", 0), usageWindow(0))
+}
+
+func (w *world) wantLeft(left int64, looks ...spoken) {
+	w.runFor(100 * ms)
+	for _, look := range looks {
+		w.insist(pick(w.rand, w.machines...), func() spoken { return look })
+		if got := w.requests[len(w.requests)-1].reply.String(); w.err == nil && !strings.HasPrefix(got, fmt.Sprint("[1 ", left)) {
+			w.failf("after all calls, %v gets %s, but %d should be left", look.args, got, left)
 		}
 	}
 }

@@ -109,3 +109,5 @@ func TestRebootedClocksGainNothingOverAnyNetwork(t *testing.T) {
 }
 
 func TestMeteredCallsChargeOnce(t *testing.T) { wantTrialToPass(t, (*world).tryMetering, 100) }
+
+func TestSpendingUnderPlansThatChange(t *testing.T) { wantTrialToPass(t, (*world).trySpending, 60) }

@@ -32,6 +32,9 @@ type sweep struct {
 // load gives this generator's share of the keys their initial values. Counters
 // that start at 0 are set too, so that the store is full from the start.
 func (r *run) load(ctx context.Context) ([]Tally, error) {
+	if err := r.setPlans(ctx); err != nil {
+		return nil, err
+	}
 	return r.sweep(ctx, sweep{
 		stage:  "loading",
 		covers: func(s *Stream) bool { return s.audited() || s.Initial != 0 },

@@ -26,26 +26,30 @@ func (r *Request) amountFor(c *checkPlan) int64 {
 // dearest is the most that a call costs, which is somewhat more than it held.
 func dearest(held int64) int64 { return held + held/8 }
 
+// shares has what a request takes from each check's key, if it is granted.
+type shares [maxChecks]int64
+
 // verifyChecks is verify for the ops that have checks.
 func (w *worker) verifyChecks(p *plan, f *flight) bool {
-	verdict, room, fits := w.readChecks(p, f)
+	var taken shares
+	verdict, room, fits := w.readChecks(p, f, &taken)
 	if !fits {
 		return false
 	}
 	switch f.Op {
 	case WholeRequest:
-		w.bookRequest(p, f, verdict)
+		w.bookRequest(p, f, verdict, &taken)
 	case Hold:
 		w.continueCall(p, f, verdict, f.doubted)
 	default:
-		w.bookClose(p, f)
+		w.bookClose(p, f, &taken)
 		return room && (verdict || w.time > f.expect)
 	}
 	return verdict == room
 }
 
 // readChecks returns the reply's first number, whether all checks had room, and whether each one's numbers make sense.
-func (w *worker) readChecks(p *plan, f *flight) (verdict, room, fits bool) {
+func (w *worker) readChecks(p *plan, f *flight, taken *shares) (verdict, room, fits bool) {
 	if w.reply.count < 1 || w.reply.count > len(w.reply.ints) {
 		return false, false, false
 	}
@@ -53,11 +57,22 @@ func (w *worker) readChecks(p *plan, f *flight) (verdict, room, fits bool) {
 	room, fits = true, first&^1 == 0
 	for i := range p.checks {
 		c := &p.checks[i]
+		if c.Op == "spend" {
+			size, spendFits := f.readSpend(p, i, ints, taken)
+			if charged := first == 1 || f.Op == Close; !spendFits || charged && ints[2] != f.amountFor(c) {
+				return false, false, false
+			}
+			room, ints = room && ints[0] == 1, ints[size:]
+		}
+		if c.isSource() {
+			continue
+		}
+		taken[i] = f.amountFor(c)
 		size := 4 - 2*int(bit(c.onCounter()))
 		if len(ints) < size {
 			return false, false, false
 		}
-		had, left, n := ints[0], ints[1], f.amountFor(c)
+		had, left, n := ints[0], ints[1], taken[i]
 		fits = fits && (had == 1 || had == 0 && left < n) && (c.onCounter() || left >= 0 && left <= c.Limit && (had == 1) == (ints[2] == 0))
 		room, ints = room && had == 1, ints[size:]
 	}
@@ -75,12 +90,12 @@ func (w *worker) counterBooks(p *plan, f *flight) func(func(*checkPlan, *Books) 
 	}
 }
 
-func (w *worker) bookRequest(p *plan, f *flight, granted bool) {
+func (w *worker) bookRequest(p *plan, f *flight, granted bool, taken *shares) {
 	if !granted {
 		return
 	}
 	for c, books := range w.counterBooks(p, f) {
-		books.Moved -= f.amountFor(c) * bit(!c.reserves())
+		books.Moved -= taken[c.index] * bit(!c.reserves())
 	}
 	if i := slices.IndexFunc(p.Checks, Check.reserves); i >= 0 {
 		reserve := *f
@@ -117,12 +132,12 @@ func (w *worker) bookOpenCall(p *plan, f *flight, sign int64) {
 	}
 }
 
-func (w *worker) bookClose(p *plan, f *flight) {
+func (w *worker) bookClose(p *plan, f *flight, taken *shares) {
 	if mayHaveRunTwice := f.doubted && w.time > f.firstSent+receiptLife; !mayHaveRunTwice {
 		w.bookOpenCall(p, f, -1)
 	}
 	for c, books := range w.counterBooks(p, f) {
-		books.Moved -= f.amountFor(c)
+		books.Moved -= taken[c.index]
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // Check is one part of a stream's "request" or "call". Such a stream's Keys are its users, and each check has keys of its own.
 type Check struct {
-	// Op is debit, take, window, slide or, in a request, reserve.
+	// Op is debit, take, window, slide, spend, then or, in a request, reserve.
 	Op string `json:"op"`
 	// SharedBy is how many users have one key, as a team does. Zero means one, and Everybody all.
 	SharedBy  int  `json:"shared_by,omitempty"`
@@ -20,17 +20,21 @@ type Check struct {
 	Amount   int64 `json:"amount,omitempty"`
 	Limit    int64 `json:"limit,omitempty"`
 	PeriodMs int64 `json:"period_ms,omitempty"`
+	// Allowance puts the key of a spend or a then under a plan. That renews each PeriodMs, or else each month.
+	Allowance int64 `json:"allowance,omitempty"`
 }
 
-// maxChecks replies of four numbers fit in a frame.
+// maxChecks replies of five numbers fit in a frame.
 const maxChecks, maxRaises = maxAllKeys / 2, 100
 
 // A tagged key has a digit more than another, and no generation, to spell its customer with.
 const customerDigits = generationDigits + 1
 const maxUsers = 1 << (5 * customerDigits)
 
-func (c Check) onCounter() bool { return c.Op == "debit" || c.reserves() }
-func (c Check) reserves() bool  { return c.Op == "reserve" }
+func (c Check) onCounter() bool {
+	return c.Op == "debit" || c.reserves() || c.isSource() && c.Allowance == 0
+}
+func (c Check) reserves() bool { return c.Op == "reserve" }
 
 func (s *Stream) validateChecks() error {
 	if len(s.Checks) == 0 && !s.has("request") && !s.has("call") && s.Raises == 0 {
@@ -45,11 +49,14 @@ func (s *Stream) validateChecks() error {
 		return fmt.Errorf("raises is for a call, and must be from 0 to %d", maxRaises)
 	}
 	for i, c := range s.Checks {
+		if err := c.validateSource(s.Checks[:i]); err != nil {
+			return err
+		}
 		switch {
 		case c.reserves() && (s.has("call") || slices.ContainsFunc(s.Checks[:i], Check.reserves)):
 			return fmt.Errorf("check %d: a request may have one reserve, and a call none", i+1)
-		case !c.onCounter() && (c.Op != "take" && c.Op != "window" && c.Op != "slide" || c.Limit < 1 || c.PeriodMs < 1):
-			return fmt.Errorf("check %d: op must be debit or reserve, or else take, window or slide with a limit and a period_ms", i+1)
+		case !c.onCounter() && !c.isSource() && (c.Op != "take" && c.Op != "window" && c.Op != "slide" || c.Limit < 1 || c.PeriodMs < 1):
+			return fmt.Errorf("check %d: op must be debit, spend, then or reserve, or else take, window or slide with a limit and a period_ms", i+1)
 		case slices.ContainsFunc(s.Checks, func(wider Check) bool {
 			return c.SharedBy > 0 && wider.SharedBy > c.SharedBy && wider.SharedBy%c.SharedBy != 0
 		}):
@@ -85,6 +92,7 @@ func (s *Stream) loadedKeys() (keys int) {
 // checkPlan is a Check, made ready to send.
 type checkPlan struct {
 	Check
+	index                int
 	firstKey, usersOfKey uint32
 	// verb comes before its key, and rest after its amount. It has so many words in all.
 	verb  string
@@ -95,10 +103,12 @@ type checkPlan struct {
 func newCheckPlans(s *Stream) (plans []checkPlan) {
 	nextKey := map[bool]int{true: 0, false: s.loadedKeys()}
 	for _, c := range s.Checks {
-		p := checkPlan{Check: c, firstKey: uint32(nextKey[c.onCounter()]), usersOfKey: uint32(s.usersOfKey(c)), words: 3}
+		p := checkPlan{Check: c, index: len(plans), firstKey: uint32(nextKey[c.onCounter()]), usersOfKey: uint32(s.usersOfKey(c)), words: 3}
 		p.verb = "$" + strconv.Itoa(len(c.Op)) + "\r\n" + strings.ToUpper(c.Op) + "\r\n"
 		if c.reserves() {
 			p.rest, p.words = appendNumber(nil, s.ttlMs()), 5
+		} else if c.isSource() {
+			p.prepareSource()
 		} else if !c.onCounter() {
 			p.rest, p.words = appendNumber(appendNumber(nil, c.Limit), c.PeriodMs), 5
 		}
@@ -141,7 +151,10 @@ func (p *plan) encodeChecks(out []byte, r *Request) []byte {
 		if out = p.start(out, c.verb, r, i); c.reserves() {
 			out = appendID(out, r.id)
 		}
-		out = append(appendNumber(out, r.amountFor(c)), c.rest...)
+		if c.Op != "then" {
+			out = appendNumber(out, r.amountFor(c))
+		}
+		out = append(out, c.rest...)
 	}
 	return out
 }

@@ -36,6 +36,8 @@ func TestTheKeysOfATaggedCallHaveOneTag(t *testing.T) {
 func TestBadChecksAreRefused(t *testing.T) {
 	for _, c := range []struct{ op, checks, want string }{
 		{"debit", `{"op": "debit"}`, "only request or only call"},
+		{"call", `{"op": "debit"}, {"op": "then"}`, "must follow a spend"},
+		{"call", `{"op": "debit", "allowance": 5}`, "may have an allowance"},
 		{"call", ``, "1 to 8 checks"},
 		{"call", `{"op": "reserve"}`, "a call none"},
 		{"request", `{"op": "reserve"}, {"op": "reserve"}`, "check 2"},

@@ -12,7 +12,7 @@ type frame struct {
 	// text is a string's or an error's.
 	text []byte
 	// ints are the first integers in it, of count in all.
-	ints  [1 + 2*maxAllKeys]int64
+	ints  [1 + max(2*maxAllKeys, 5*maxChecks)]int64
 	count int
 }
 
