@@ -137,7 +137,9 @@ func testMetering(t *testing.T, edge *local.Process) {
 		t.Helper()
 		send("http://"+edge.HTTP+"/v1/get?key="+url.QueryEscape(key), "").expect(t, 200, fmt.Sprintf(`"value":%d}`, n))
 	}
-	const org, team, user = "{initech}:budget", "{initech}:team:lab", "{initech}:user:ann"
+	const org, team, user = "{initech}:prepaid", "{initech}:team:lab", "{initech}:user:ann"
+	send("http://"+edge.HTTP+"/v1/plan", `{"name": "pro", "allowance": 300, "period_ms": 3150000000000}`).expect(t, 200, "")
+	topUp(t, edge, "{initech}:promo", 100)
 	topUp(t, edge, org, 10000)
 	topUp(t, edge, user, 10000)
 	ask(5).expect(t, 402, "") // the team has nothing, so nobody is charged
@@ -146,11 +148,13 @@ func testMetering(t *testing.T, edge *local.Process) {
 	// At 2 a token, a prompt of 3 and an answer of 250 cost 506. That takes two raises.
 	topUp(t, edge, team, 1000)
 	ask(250).expect(t, 200, "word250 \n[done]")
-	expectBalance(org, 9494)
+	expectBalance("{initech}:promo", 0)
+	expectBalance(org, 9894)
 	expectBalance(team, 494)
 
 	// The team can pay for 200 more words, but not for 300.
 	ask(250).expect(t, 200, "word200 \n[Payment Required]")
 	expectBalance(user, 9088)
 	expectBalance(team, 88)
+	send("http://"+e.addr+"/invoices?org=initech", "").expect(t, 200, "so far: 912 used, 300 in the plan, 612 from credit\n")
 }

@@ -1,10 +1,13 @@
-// Metering is a streaming model API. Each call is charged to a user's, a team's and an
-// organisation's budgets, and counts against limits on requests and tokens. Its cost is known
-// only at the end, so it holds a little, raises that as the answer grows, and then closes the hold.
+// Metering is a streaming model API. An organisation pays for each call from a promotion, then its plan's
+// allowance, and then prepaid credit. The call also counts against a team's and a user's budgets, and limits on
+// requests and tokens. Its cost is known only at the end, so it holds a little, raises that as the answer
+// grows, and then closes the hold. The invoice is read from the books.
 //
 //	go run ./examples/metering
-//	redis-cli -p 7379 MSET {acme}:budget 9000 {acme}:team:lab 1000 {acme}:user:ann 9000
+//	redis-cli -p 7379 TH.PLAN SET pro ALLOWANCE 300 EVERY MONTH ZONE Europe/Stockholm
+//	redis-cli -p 7379 MSET {acme}:promo 100 {acme}:prepaid 9000 {acme}:team:lab 1000 {acme}:user:ann 9000
 //	curl -N 'localhost:8000/?org=acme&team=lab&user=ann&words=250' -d 'the prompt'
+//	curl 'localhost:8000/invoices?org=acme'
 package main
 
 import (
@@ -15,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,6 +27,7 @@ import (
 )
 
 const (
+	plan          = "pro" // a real service would have each organisation's with its API keys
 	pricePerToken = 2
 	// Each raise holds so many more tokens, for so long.
 	stepTokens, holdLife = 100, time.Minute
@@ -37,22 +40,22 @@ type call struct {
 	heldTokens, usedTokens int64
 }
 
-// checks charge so many tokens, and count so many as the day's usage. The budgets come first.
-func (c *call) checks(tokens, usage int64) []client.Check {
+// checks charge so many tokens. The budgets come first.
+func (c *call) checks(tokens int64) []client.Check {
 	return []client.Check{
-		client.Debit(c.org+":budget", tokens*pricePerToken),
+		client.Spend(tokens*pricePerToken,
+			client.Source{Key: c.org + ":promo"}, client.Source{Key: c.org + ":month", Plan: plan}, client.Source{Key: c.org + ":prepaid"}),
 		client.Debit(c.org+":team:"+c.team, tokens*pricePerToken),
 		client.Debit(c.org+":user:"+c.user, tokens*pricePerToken),
 		client.Take(c.org+":requests", 1, client.Rate{Limit: 600, Period: time.Minute}),
 		client.Window(c.org+":tokens", tokens, 100_000, time.Minute),
-		client.Window(c.org+":usage", usage, math.MaxInt64, 24*time.Hour),
 	}
 }
 
 // raise opens the hold, or adds a step to it. Its status is 200 if that was granted.
 func (c *call) raise(ctx context.Context) (status int) {
 	wanted := c.usedTokens + stepTokens
-	switch v, err := c.store.Hold(ctx, c.name, holdLife, c.checks(wanted, 0)...); {
+	switch v, err := c.store.Hold(ctx, c.name, holdLife, c.checks(wanted)...); {
 	case err != nil:
 		log.Print(err)
 		return http.StatusServiceUnavailable
@@ -70,7 +73,7 @@ func (c *call) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), client.ReceiptLife*2/3)
 	defer cancel()
 	for {
-		_, err := c.store.CloseHold(ctx, c.name, c.checks(c.usedTokens, c.usedTokens)...)
+		_, err := c.store.CloseHold(ctx, c.name, c.checks(c.usedTokens)...)
 		if err == nil {
 			return
 		}
@@ -116,6 +119,24 @@ func answer(store *client.Client, w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, "\n[%s]\n", ending)
 }
 
+// invoices has a line for each month that is kept. One that is closed will never change.
+func invoices(store *client.Client, w http.ResponseWriter, r *http.Request) {
+	var lines strings.Builder
+	for month, err := range store.Books(r.Context(), "{"+r.URL.Query().Get("org")+"}:month", time.Time{}) {
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		state := "so far"
+		if month.Closed {
+			state = "final"
+		}
+		fmt.Fprintf(&lines, "until %s, %s: %d used, %d in the plan, %d from credit\n",
+			month.End.UTC().Format(time.RFC3339), state, month.Used, month.Allowance, month.Used-month.Allowance)
+	}
+	io.WriteString(w, lines.String())
+}
+
 func main() {
 	addresses := flag.String("tallyhouse", "127.0.0.1:7379", "replicas or edges, separated by commas")
 	listen := flag.String("listen", "127.0.0.1:8000", "address to serve on")
@@ -125,5 +146,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(http.ListenAndServe(*listen, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { answer(store, w, r) })))
+	http.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { answer(store, w, r) })
+	http.HandleFunc("/invoices", func(w http.ResponseWriter, r *http.Request) { invoices(store, w, r) })
+	log.Fatal(http.ListenAndServe(*listen, nil))
 }

@@ -132,6 +132,11 @@ func (u upgrade) meter(p *local.Process, want string) {
 	if batch.Exec(ctx); before.Val() != 5 || !strings.Contains(hold.String(), want) {
 		u.t.Fatalf("at %s: %v, and then %v", p.Name, before, hold)
 	}
+	for _, args := range [][]any{{"TH.PLAN", "SET", "pro"}, {"TH.PLAN", "GET", "pro"}, {"TH.SPEND", "metered", 0, "PLAN", "pro"}} {
+		if reply := connect(u.t, p).Do(ctx, args...); fmt.Sprint(reply.Err()) != fmt.Sprint(hold.Err()) {
+			u.t.Fatalf("at %s: %v, but %v", p.Name, hold, reply)
+		}
+	}
 }
 
 // install restarts some processes in turn, as the runbook says.

@@ -191,3 +191,10 @@ func appendAccountReads(reads Reads, op *command.Op) Reads {
 	}
 	return append(reads, command.Op{Kind: command.KindExpectID, Key: command.AppendBooksID(nil, op.Key)})
 }
+
+// Periods yields the end of each period in the entry of a key's books, and what was used in it. Any other entry has none.
+func (e *Entry) Periods(yield func(end command.Time, used int64) bool) {
+	var b books
+	b.decode(remembered{reply: e.Reply}.contents(command.TypeBooks))
+	b.periods(func(p period) bool { return yield(command.Time(0).PlusMs(p.end), p.used()) })
+}

@@ -1,7 +1,9 @@
 package quota
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,5 +114,107 @@ func BenchmarkSpend(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// listedPeriods has each period in the books of the key b, by its start: [start end closed used allowance balance others].
+func listedPeriods(m *Machine) map[int64][]int64 {
+	periods := map[int64][]int64{}
+	for l := (command.Listing{Of: command.Books, Prefix: []byte("b"), Count: 100}); ; {
+		next, items := m.List(l, command.LatestStamp)
+		for _, item := range items {
+			for element := range command.Reply(item).Elements() {
+				if figures, ok := element.Ints(nil); ok {
+					periods[figures[0]] = figures
+				}
+			}
+		}
+		if l.Cursor = next; next == 0 {
+			return periods
+		}
+	}
+}
+
+// Whatever a spender sends, with stamps on either side of a period's end: no period gives more than
+// its allowance, a closed one never changes, and the books account for every unit that the counters have lost.
+func TestTheBooksBalanceAndStayClosed(t *testing.T) {
+	t.Parallel()
+	const allowance, funds = 9, 20 + 20 + 20
+	for seed := range uint64(1000) {
+		w, m := newWorld(seed), NewMachine(worldConfig)
+		apply(m, parse("plan set p 9 4 10"), epoch)
+		apply(m, parse("mset a 20, b 20, c 20"), epoch)
+		seen, charged := map[int64][]int64{}, int64(0)
+		for i := range 40 {
+			w.nowMs += pick[int64](w, 0, 0, 1, 3)
+			line := pick(w, "spend", fmt.Sprintf("hold x%d %d spend", i/4, w.ttlMs()))
+			if i%4 == 3 && w.IntN(4) > 0 {
+				line = fmt.Sprintf("close x%d 30000 spend", i/4)
+			}
+			reply := apply(m, parse(fmt.Sprint(line, " ", w.IntN(12), " a b=p c", pick(w, "", " upto"))), w.stamp())
+			for element := range reply.Elements() {
+				if _, isSpend := element.Spent(); isSpend && line[0] == 'c' {
+					reply = element
+				}
+			}
+			spent, _ := reply.Spent()
+			if charged += spent.Amount; w.IntN(3) == 0 {
+				m.Barrier(w.stamp())
+			}
+			for start, figures := range listedPeriods(m) {
+				if old := seen[start]; figures[4] > allowance || old != nil && old[2] == 1 && !slices.Equal(old, figures) {
+					t.Fatalf("seed %d: a period that was %v is %v", seed, old, figures)
+				}
+				seen[start] = figures
+			}
+		}
+		var used, fromCounters, left int64
+		for _, figures := range seen {
+			used, fromCounters = used+figures[3], fromCounters+figures[5]+figures[6]
+		}
+		for _, key := range []string{"a", "b", "c"} {
+			left += number(strings.Trim(apply(m, parse("strict get "+key), at(w.nowMs+1000)).String(), `"`))
+		}
+		if used != charged || left+fromCounters != funds {
+			t.Fatalf("seed %d: %d were charged and %d are left, but the books have %d used and %d from counters", seed, charged, left, used, fromCounters)
+		}
+	}
+}
+
+func TestAPeriodIsKeptUntilThreeMoreHaveEnded(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("plan set p 9 0 10"), epoch)
+	empty := m.Footprint()
+	for ms := int64(0); ms < 100; ms += 10 {
+		apply(m, parse("spend 1 b=p"), at(ms))
+	}
+	if m.Barrier(at(129)); len(listedPeriods(m)) != 1+keptPeriods {
+		t.Errorf("the books have %v", listedPeriods(m))
+	}
+	m.Barrier(at(130) + idGrace)
+	if sweepAll(m); m.Footprint() != empty {
+		t.Errorf("books that are not used still take room: %v", entries(stateOf(m)))
+	}
+}
+
+func TestCustomersAreServedWhereNothingNewIsTaken(t *testing.T) {
+	t.Parallel()
+	for room, l := range map[string]*lanes{"store": newLanes(leastConfig), "share": newTenantsLanes(sharing(testShareBytes, "a:"))} {
+		l.do(parse("plan set a:pro 9 0 1000"))
+		l.do(parse("spend 1 a:old=a:pro"))
+		customers := 0
+		for l.do(parse(fmt.Sprintf("spend 1 a:%0300d=a:pro", customers))).Code() == 0 {
+			customers++
+		}
+		l.grab("keys", "a:", new(int))
+		l.now += command.Second
+		for _, step := range [][2]string{
+			{"spend 1 a:new=a:pro", "OOM"}, {"plan set a:new 9 0 1000", "OOM"},
+			{"plan set a:pro 99999 0 1000", "OK"}, {"spend 500 a:promo a:old=a:pro a:paid", "[1 99499 500 "},
+		} {
+			if reply := l.do(parse(step[0])).String(); customers < 100 || !strings.HasPrefix(reply, step[1]) {
+				t.Errorf("after %d customers in a %s, %s gets %s", customers, room, step[0], reply)
+			}
+		}
 	}
 }

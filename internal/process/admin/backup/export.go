@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -27,7 +28,7 @@ type Export struct {
 	continued bool
 }
 
-// row is a key or an open hold. The rest of a backup (sessions, TH.ONCE ids)
+// row is a key, an open hold, or a period in a key's books. The rest of a backup (sessions, TH.ONCE ids)
 // means nothing outside the cluster.
 type row struct {
 	Key  string `json:"key,omitempty"`
@@ -63,7 +64,7 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		if r, ok := rowOf(e); ok {
 			return write(r)
 		}
-		return nil
+		return writeBooks(e, write)
 	}
 	// A counter with holds waits for them, since its entry leaves them in its balance.
 	waiting := map[string]*quota.Entry{}
@@ -96,8 +97,20 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 	return summary, out.Flush()
 }
 
+const milliseconds = "2006-01-02T15:04:05.000Z"
+
+// writeBooks writes a row for each period, if the entry is a key's books.
+func writeBooks(e *quota.Entry, write func(row) error) (err error) {
+	key, isBooks := command.BooksOf(e.Key)
+	if database, name := command.SplitKey(key); isBooks {
+		for end, used := range e.Periods {
+			err = cmp.Or(err, write(row{Key: string(name), Database: database, Kind: "books", Value: json.Number(strconv.FormatInt(used, 10)), Expires: utc(end).Format(milliseconds)}))
+		}
+	}
+	return err
+}
+
 func rowOf(e *quota.Entry) (r row, ok bool) {
-	const milliseconds = "2006-01-02T15:04:05.000Z"
 	database, name := command.SplitKey(e.Key)
 	r = row{Key: string(name), Database: database, Kind: e.Kind.String(), Hold: string(e.Hold)}
 	if e.ExpiresMs != 0 {
