@@ -583,3 +583,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1800: [The main job after the first rebuild](1800-the-main-job-after-the-first-rebuild.md)
 - 1970: [A partition ends the connection](1970-a-partition-ends-the-connection.md)
 - 1971: [Backups in S3](1971-backups-in-s3.md)
+- 1972: [Four of five after a power cut](1972-four-of-five-after-a-power-cut.md)

@@ -81,6 +81,9 @@ After "members set" its folder says which of the two it is, so its flags may sta
 	flags.DurationVar(&own.ElectionTimeout, "election-timeout", 0, "least silence from the coordinator before an election, unless its connections close (default: follows the network, from 8ms)")
 	flags.DurationVar(&own.Deadline, "deadline", timeouts.DefaultDeadline, deadlineUsage)
 	flags.BoolVar(&own.StrictStart, "strict-start", true, "after a reboot, wait for all replicas or a majority that has not rebooted, in case folders are old copies")
+	// This lets four of five serve after a power cut with no operator. It is off because two old disks could then undo commands;
+	// turn it on where disks are never put back to old copies. journal/1972 has the reasons.
+	flags.BoolVar(&own.ResumeEarly, "resume-early", false, "after a reboot, wait only for one more than a majority, such as four of five; that is safe from one old folder, but not from two")
 	shared.declare(flags, replica.LeastThreads)
 	declareTestHooks(flags, &own)
 	return cmd

@@ -55,7 +55,7 @@ var explanations = map[Reason]string{
 	Stopping: "it is shutting down",
 	Loading:  "it is reading its folder",
 	Joining:  "it has not joined the others since it started",
-	Unverified: "its folder could be an old copy, as after any reboot, so it waits for all the other replicas, or for a majority that has not rebooted. " +
+	Unverified: "its folder could be an old copy, as after any reboot, so it waits for all the other replicas, or for a majority that has not rebooted. With --resume-early, one more than a majority is enough. " +
 		"Start the missing ones, on an empty folder if theirs is lost, and see that every volume is mounted. " +
 		"If you cannot, or only a bare majority has its folders, and no folder was put back, go on with 'tallyhouse vouch' (this once) or --strict-start=false (for good)",
 	Behind:          "it is catching up with the others",

@@ -163,7 +163,7 @@ func (m *machine) start() {
 		Protocol: paxos.Config{
 			ID: m.id, Replicas: w.replicas,
 			Timeouts:      timeouts.Protocol{Heartbeat: heartbeat, Dead: w.electionTimeout, CoordinatorSilent: cmp.Or(w.leastSilence, w.electionTimeout/12)},
-			ExtensionPace: w.pace, StrictStart: w.strictStart, FoundingFormat: w.foundedIn, RecentTerms: cmp.Or(w.recentTerms, fewTerms),
+			ExtensionPace: w.pace, StrictStart: w.strictStart, ResumeEarly: w.resumeEarly, FoundingFormat: w.foundedIn, RecentTerms: cmp.Or(w.recentTerms, fewTerms),
 			Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		},
 		Bounds: m.bounds(), Folder: &p.folder, Marker: &m.marker, Home: m.home, Formats: m.formats(),

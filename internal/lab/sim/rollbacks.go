@@ -21,8 +21,15 @@ func (w *world) tryRollbacks() {
 }
 
 func (w *world) rollBackInTurn() {
+	s := w.rollBackEach(unseenRollbacks...)
+	s.coldStartAroundAHub(pick(w.rand, w.machines...))
+	s.endRollbacks()
+}
+
+// rollBackEach leaves a whole cluster, whose clients go on.
+func (w *world) rollBackEach(ways ...func(*storm, *machine)) *storm {
 	s := &storm{world: w, clients: newClients(w), copies: make([]*disktest.Memory, w.replicas)}
-	for _, rollBack := range unseenRollbacks {
+	for _, rollBack := range ways {
 		w.heal(w.machines)
 		w.requireAnswers(w.machines)
 		w.reached["faults"]++
@@ -32,8 +39,11 @@ func (w *world) rollBackInTurn() {
 	}
 	w.heal(w.machines)
 	w.requireAnswers(w.machines)
-	s.coldStartAroundAHub(pick(w.rand, w.machines...))
+	return s
+}
+
+func (s *storm) endRollbacks() {
 	s.over, s.clients.stopped = true, true
-	w.healAll()
-	w.finish()
+	s.healAll()
+	s.finish()
 }

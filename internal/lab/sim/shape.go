@@ -40,7 +40,7 @@ type shape struct {
 	electionTimeout           time.Duration
 	sessionHorizon            time.Duration
 	leastSilence              time.Duration
-	strictStart               bool
+	strictStart, resumeEarly  bool
 
 	// queueBytes and deadline, if set, are in place of the usual ones.
 	queueBytes int

@@ -101,6 +101,20 @@ func TestAfterARebootABareMajoritySaysWhatItAwaitsAndGoesOnWhenVouchedFor(t *tes
 	must(t, a.WaitReady(localtest.Context(t)))
 }
 
+func TestAfterARebootFourOfFiveResumeEarly(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 5, ServeFlags: []string{"--resume-early"}})
+	for _, p := range c.Replicas {
+		must(t, p.Reboot())
+	}
+	for _, p := range c.Replicas[:3] {
+		must(t, p.Start())
+	}
+	eventuallySays(t, c.Replicas[0], "not ready: unverified")
+	must(t, c.Replicas[3].Start())
+	must(t, c.Replicas[0].WaitReady(localtest.Context(t)))
+}
+
 func TestACopiedFolderCannotBeVouchedFor(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Config{Replicas: 3})

@@ -27,6 +27,8 @@ type Config struct {
 	// StrictStart makes a quorum that relies on this disk need all the others,
 	// until its Join or a call of Verify.
 	StrictStart bool
+	// ResumeEarly lowers that to one more than a majority.
+	ResumeEarly bool
 	// Disk is a random number that was drawn when the folder was formatted.
 	Disk uint64
 	// FoundingFormat is in force from the start, if this replica's Join is the first of a new cluster.
@@ -98,7 +100,7 @@ func (n *Node) begin(config Config, cover Cover, log *logBuffer, t *timing) {
 	cfg, base := &config, cover.base()
 	s := &shared{cfg: cfg, base: base, log: log, peers: newPeers(cfg), lanes: newLanes(cfg, base, cover), timing: t}
 	s.self = rejoin.New(rejoin.Config{
-		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart,
+		ID: cfg.ID, Replicas: cfg.Replicas, Timeouts: cfg.Timeouts, Strict: cfg.StrictStart, ResumeEarly: cfg.ResumeEarly,
 		Disk: cfg.Disk, Rand: cfg.Rand, Trace: cfg.Trace,
 	}, base.joined)
 	*n = Node{shared: s}

@@ -69,6 +69,8 @@ type Config struct {
 	Timeouts     timeouts.Protocol
 	// Strict makes a quorum that relies on this disk need all the others, unless the disk is verified.
 	Strict bool
+	// ResumeEarly lowers that to one more than a majority, which allows for one old disk and not for two.
+	ResumeEarly bool
 	// Disk is a random number that was drawn when the folder was formatted.
 	Disk uint64
 	Rand *rand.Rand
@@ -190,6 +192,8 @@ func (r *Replica) Unverified() bool {
 func (r *Replica) Needs() Set {
 	if !r.Unverified() {
 		return 0
+	} else if r.cfg.ResumeEarly {
+		return 1 << r.cfg.ID
 	}
 	return Everybody(r.cfg.Replicas) &^ r.lost
 }

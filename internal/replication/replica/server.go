@@ -61,6 +61,8 @@ type Config struct {
 	MaxIDLife, MaxHoldLife time.Duration
 	// StrictStart makes a quorum that relies on this disk need all the others, unless its marker vouches for it.
 	StrictStart bool
+	// ResumeEarly lowers that to one more than a majority.
+	ResumeEarly bool
 	// MarkerDir holds that marker. Empty means marker.DefaultDir.
 	MarkerDir string
 	// ElectionTimeout is the least silence before an election. Zero means 8 ms
@@ -318,7 +320,7 @@ func (c Config) settings() (Settings, error) {
 	bounds.Machine.Usage = c.Usage
 	return Settings{
 		Protocol: paxos.Config{
-			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart,
+			ID: c.ID, Replicas: len(c.Peers), StrictStart: c.StrictStart, ResumeEarly: c.ResumeEarly,
 			Timeouts: timeouts.Defaults(c.ElectionTimeout), ExtensionPace: timeouts.ExtensionPace,
 			HashKey: keyed.Random(), Secret: keyed.Random(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		},
