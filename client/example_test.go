@@ -152,3 +152,20 @@ func ExampleError() {
 	}
 	// Output: over budget
 }
+
+func ExampleClient_Events() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+
+	query := client.EventQuery{Cursor: client.FromNow, Only: "budgets"}
+	for ctx.Err() == nil {
+		page, err := c.Events(ctx, query)
+		if err == nil {
+			fmt.Println(page.Events, page.Dropped)
+			query.Cursor = page.Cursor
+		}
+		if !page.More {
+			time.Sleep(time.Second)
+		}
+	}
+}

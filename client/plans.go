@@ -164,11 +164,18 @@ func (c *connection) list(ctx context.Context, l command.Listing) (next uint64, 
 	if c.closed.Load() {
 		return 0, nil, &Error{Kind: ErrClosed}
 	}
-	switch next, items, err = c.edge.List(ctx, l); {
+	next, items, err = c.edge.List(ctx, l)
+	return next, items, c.listingError(err)
+}
+
+func (c *connection) listingError(err error) error {
+	switch {
 	case err == nil:
-		return next, items, nil
+		return nil
+	case c.closed.Load():
+		return &Error{Kind: ErrClosed}
 	case strings.HasPrefix(err.Error(), command.CodeNoPerm.String()):
-		return 0, nil, &Error{Kind: ErrDenied, cause: err}
+		return &Error{Kind: ErrDenied, cause: err}
 	}
-	return 0, nil, &Error{Kind: ErrUnavailable, cause: err}
+	return &Error{Kind: ErrUnavailable, cause: err}
 }

@@ -41,6 +41,9 @@ func (p *process) checkShares(m *quota.Machine) {
 
 // conflicts is command.Conflicts for all that a log may hold.
 func conflicts(a, b command.Command) bool {
+	if a.Kind() == command.KindResizeFeed || b.Kind() == command.KindResizeFeed {
+		return a.Kind() == b.Kind()
+	}
 	if a.Kind() == command.KindClaims || b.Kind() == command.KindClaims {
 		return a.Kind() == b.Kind() && bytes.Equal(claim.ConflictKey(a), claim.ConflictKey(b))
 	}

@@ -58,6 +58,11 @@ func (w *world) judge() {
 	if err := report.Err(); err != nil {
 		w.failf("%w", err)
 	}
+	if w.feed != "" {
+		if err := check.Feed(ops, w.feed, check.Options{Tolerance: clockTolerance + w.clockError}); err != nil {
+			w.failf("%w", err)
+		}
+	}
 	for _, key := range plainKeys {
 		if result := porcupine.CheckOperationsTimeout(counterModel, plain[key], time.Minute); result != porcupine.Ok {
 			w.failf("Porcupine's verdict on key %s is %s", key, result)

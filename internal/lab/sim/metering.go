@@ -23,6 +23,7 @@ func (w *world) newMeteredWorld() *world {
 	s := randomShape(w.rand)
 	// The usual bounds are made for commands on a key or two, and would refuse one on five as too large.
 	s.keysBytes, s.stateBytes, s.changesBytes = 8*32<<10, 8*52<<10, max(s.changesBytes, 16<<10)
+	s.feedBytes *= 8
 	s.cleanupPace *= 8 // so that a merge of the whole state takes as long as usual
 	trial := newWorld(s, w.rand, w.trace)
 	trial.reached, trial.scripted = w.reached, w.chance(0.3)
@@ -61,11 +62,15 @@ func (w *world) meterInAStorm(nextCommand func() spoken, audit func()) {
 	w.healMajority()
 	w.healAll()
 	audit()
+	w.readFeeds()
 	w.allowForSlowClocks() // unlike the other storms' replies, a window's show the time
 	w.finish()
 }
 
 func (m *metering) nextCommand() spoken {
+	if m.chance(0.05) {
+		return m.walletCommand()
+	}
 	call := &m.current[m.rand.IntN(len(m.current))]
 	if *call == 0 || m.chance(0.2) {
 		m.calls++

@@ -65,7 +65,9 @@ type proposal struct {
 }
 
 func (c *proposal) String() string {
-	if c.Kind() == command.KindClaims {
+	if c.Kind() == command.KindResizeFeed {
+		return fmt.Sprintf("%v/%d/%d:resize(%x)", c.lane, c.position, c.index, []byte(c.Command))
+	} else if c.Kind() == command.KindClaims {
 		return fmt.Sprintf("%v/%d/%d:claims(%x)", c.lane, c.position, c.index, []byte(c.Command))
 	}
 	return fmt.Sprintf("%v/%d/%d:%v", c.lane, c.position, c.index, c.Command)
@@ -130,7 +132,7 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 			l.commands[at] = c
 			l.firstApplied(c)
 			l.checkStamp(command.Time(b.Stamp))
-			if c.Kind() != command.KindClaims { // which has no keys, and does the same at any time
+			if !c.Kind().IsUpkeep() { // which has no keys, and does the same at any time
 				l.checkTime(c, b)
 			}
 		}
@@ -154,6 +156,8 @@ func (l *learner) applying(chosen paxos.Chosen, fast bool) {
 func (o *oracle) firstApplied(c *proposal) {
 	if c.Kind() == command.KindClaims {
 		o.checkClaims(c)
+	}
+	if c.Kind().IsUpkeep() {
 		return
 	}
 	if c.IsAcknowledgement() {

@@ -50,6 +50,8 @@ type shape struct {
 	commandCost, executorLag time.Duration
 	// diskBytesPerSecond, if set, makes all work on a disk wait until what was written before it has gone.
 	diskBytesPerSecond int64
+	// feedBytes is the least size of the feed of events. With zero there is none.
+	feedBytes int64
 	// readAheadBytes, if set, is in place of a quarter of the log.
 	readAheadBytes int
 
@@ -97,6 +99,7 @@ func randomShape(r *rand.Rand) shape {
 		sessionHorizon:  pick(r, 300*ms, time.Hour, time.Hour),
 		strictStart:     r.IntN(16) < 3,
 		scrubPeriod:     pick(r, 300*ms, time.Hour),
+		feedBytes:       1 << 10,
 		executorLag:     pick(r, 0, 100*us, ms, 5*ms),
 	}
 }
@@ -109,7 +112,7 @@ func (s shape) bounds() replica.Bounds {
 	return replica.Bounds{
 		DiskBytes: s.logBytes + stateBytes + smallFilesBytes, StateBytes: stateBytes,
 		Machine: quota.Config{
-			Chunks: s.chunks, SessionHorizon: s.sessionHorizon,
+			Chunks: s.chunks, SessionHorizon: s.sessionHorizon, FeedBytes: s.feedBytes,
 			MaxMemoryBytes: cmp.Or(s.keysMemoryBytes, 1<<30), MaxSnapshotBytes: snapshotBytes,
 		},
 		LogBytes: s.logBytes, LogFileBytes: s.logBytes / 32,

@@ -23,6 +23,9 @@ const (
 
 // world is one simulated cluster, with its clients.
 type world struct {
+	// feed is what readFeeds has found, if it was called.
+	feed string
+
 	shape
 	rand   *rand.Rand
 	now    time.Duration

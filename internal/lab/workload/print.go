@@ -28,6 +28,9 @@ func (r *Report) Print(out io.Writer) {
 	line := func(name, format string, args ...any) { fmt.Fprintf(w, name+"\t"+format+"\n", args...) }
 	r.printWaits(line)
 	r.printChecks(line)
+	if r.Events != nil {
+		line("events", "%v", r.Events)
+	}
 	w.Flush()
 }
 

@@ -21,6 +21,7 @@ var (
 	replayScale  = flag.Float64("replay.scale", 0.25, "the part of a workload's keys, and of its rate, that BenchmarkReplay has")
 	replayGiB    = flag.Float64("replay.gib", 3, "the memory for keys at the full scale; by default, about what a replica has")
 	replayWarmUp = flag.Int("replay.warm-up", 50, "seconds of the workload that come first, so that ids and holds end as fast as they are made")
+	replayFeed   = flag.Int64("replay.feed", 16<<20, "the bytes of the feed of events, or 0 for none")
 )
 
 // BenchmarkReplay gives a workload's commands to the parts of one replica that look inside them, as if
@@ -83,7 +84,7 @@ func newReplay(b *testing.B, name string) *replay {
 		settlings: make([]longQueue[flight], len(spec.Streams)), decoder: replica.NewDecoder(keyed.Random()), keys: paxos.NewKeys(keyed.Random()),
 	}
 	m := quota.NewMachine(quota.Config{
-		Chunks: replica.Chunks, OffHeap: true, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
+		Chunks: replica.Chunks, OffHeap: true, FeedBytes: *replayFeed, MaxMemoryBytes: int64(*replayScale * *replayGiB * (1 << 30)),
 		MaxIDLife: quota.DefaultMaxIDLife, MaxHoldLife: quota.DefaultMaxHoldLife,
 	})
 	r.admission = m.NewAdmission(0, proposers)

@@ -59,6 +59,7 @@ type Report struct {
 	Streams []Summary `json:"streams"`
 	// Conditions split the run by what the watched replicas were doing.
 	Conditions []Summary `json:"conditions,omitempty"`
+	Events     *Feed     `json:"events,omitempty"`
 	// WorstMissShare is that of the worst 10 seconds: the number that matters.
 	WorstMissShare float64 `json:"worst_miss_share"`
 	WorstAt        float64 `json:"worst_at"`
@@ -90,7 +91,7 @@ func (r *Result) Report() *Report {
 	t := &r.Traffic
 	seconds := float64(t.End-t.Start) / 1e9
 	out := &Report{
-		Workload: r.Spec.Name, RunID: r.RunID, Mode: "open loop", Senders: len(r.Senders), Connections: r.Spec.Connections,
+		Workload: r.Spec.Name, RunID: r.RunID, Events: r.Events, Mode: "open loop", Senders: len(r.Senders), Connections: r.Spec.Connections,
 		StartUnixMs: t.Start / 1e6, LongestWaitMs: float64(t.LongestWait) / 1e6, Lateness: (&Step{Waits: t.Lateness}).summary(seconds),
 		Unread:   (&Step{Waits: t.Unread}).summary(seconds),
 		Failures: t.Failures, Errors: t.Errors, Unknown: t.Unknown, Retries: t.Retries, Reconnects: t.Reconnects,
@@ -193,6 +194,8 @@ func (r *Report) Err() error {
 		return fmt.Errorf("%d wrong answers, such as: %s", r.Wrong, r.Wrongs[0])
 	case len(r.Audit.Mismatch) > 0:
 		return fmt.Errorf("the audit failed: %s", r.Audit.Mismatch[0])
+	case r.Events != nil && r.Events.Repeats > 0:
+		return fmt.Errorf("%d events came twice or out of order", r.Events.Repeats)
 	case r.Cluster != nil && len(r.Cluster.Diverged) > 0:
 		return fmt.Errorf("replicas diverged: %s", r.Cluster.Diverged[0])
 	case r.Overall.Requests > 0 && r.Overall.Failed == r.Overall.Requests:

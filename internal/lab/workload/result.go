@@ -28,6 +28,7 @@ type Result struct {
 	Closing []Tally  `json:"closing,omitempty"`
 	Samples []Sample `json:"samples,omitempty"`
 	Marks   []Mark   `json:"marks,omitempty"`
+	Events  *Feed    `json:"events,omitempty"`
 }
 
 // Mark is an event to show on the timeline.
@@ -67,6 +68,9 @@ func (r *Result) Merge(o *Result) error {
 		}
 	}
 	r.Senders, r.Samples, r.Marks = append(r.Senders, o.Senders...), append(r.Samples, o.Samples...), append(r.Marks, o.Marks...)
+	if r.Events == nil { // each consumer sees them all
+		r.Events = o.Events
+	}
 	r.Traffic.merge(&o.Traffic)
 	for i := range o.Opening {
 		grown(&r.Opening, i).merge(&o.Opening[i])

@@ -61,6 +61,8 @@ type Config struct {
 	Echo bool
 	// Watch lists the replicas whose INFO to follow.
 	Watch []string
+	// Events has a consumer follow the feed meanwhile.
+	Events bool
 	// Recorder, if set, gets every command and reply. The caller closes it.
 	Recorder *check.Recorder
 	// Progress, if set, is called about once a second, from one goroutine.
@@ -173,7 +175,7 @@ func (r *run) send(ctx context.Context) error {
 		return err
 	}
 	r.setStage("sending", r.Spec.Seconds())
-	stopWatching := r.watch(ctx)
+	stopWatching, stopFollowing := r.watch(ctx), r.followEvents(ctx)
 	var running sync.WaitGroup
 	for _, w := range workers {
 		running.Go(func() { w.loop(ctx) })
@@ -181,6 +183,7 @@ func (r *run) send(ctx context.Context) error {
 	running.Wait()
 
 	r.result.Samples, r.result.Senders = stopWatching(), []int{r.Generator}
+	r.result.Events = stopFollowing()
 	for _, w := range workers {
 		r.result.Traffic.merge(&w.traffic)
 	}

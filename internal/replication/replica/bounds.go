@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -18,6 +19,8 @@ const (
 
 	// Chunks is part of the disk format, and the same in every cluster.
 	Chunks = 1024
+	// feedBytes is the same in every cluster too. On disk it comes out of the room for deltas.
+	feedBytes = 256 * kib
 
 	minDiskBytes   = 16 * mib
 	minMemoryBytes = 160 * mib
@@ -103,7 +106,7 @@ func shareOut(diskBytes, memoryBytes int64, replicas int) Bounds {
 	return Bounds{
 		DiskBytes: diskBytes, MemoryBytes: memoryBytes,
 		Machine: quota.Config{
-			Chunks: Chunks, SessionHorizon: command.DefaultSessionHorizon, OffHeap: true,
+			Chunks: Chunks, SessionHorizon: command.DefaultSessionHorizon, FeedBytes: feedBytes, OffHeap: true,
 			MaxMemoryBytes: free - buffers + unsettled, MaxSnapshotBytes: state - diskBytes/100*27 + unsettled,
 			UnsettledBytes: unsettled,
 		},
@@ -145,7 +148,7 @@ func logFileBytes(logBytes int64) int64 { return min(logBytes/32, 32*mib) &^ (4*
 func (b Bounds) peakMemoryBytes(replicas int64) int64 {
 	unsettled := 2 * replicas * int64(b.LaneBytes) // an acceptor takes twice a proposer's cap
 	lookups := 3 * int64(b.lookupBytes())          // in buffers that grow by doubling, and as much again that is spare
-	return programBytes + overseeingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
+	return programBytes + overseeingBytes + feedBytes + events.WaitingBytes + b.Machine.MaxFootprint().MemoryBytes + b.ChangesBytes/2*3 + b.FrontBytes + b.ReplyReserveBytes +
 		b.TenantBytes + int64(b.QueueBytes) + lookups + replicas*int64(b.PeerQueueBytes) + 2*unsettled + 2*int64(b.ReadAheadBytes)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/health"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 )
 
@@ -135,12 +136,10 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 		return ctx.Err()
 	}
 	sound := make(chan bool, 1)
-	var joined bool // until then the machine may be empty, or of any age
+	var joined bool
 	err := s.look(func(n *Node) {
-		if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
-			stamp := n.Stamp()
-			n.executor.Do(func(m *quota.Machine) { work(m, stamp) }, func() { sound <- n.err == nil })
-		}
+		stamp := n.Stamp()
+		joined = n.Browse(func(m *quota.Machine) { work(m, stamp) }, func(isSound bool) { sound <- isSound })
 	})
 	if !joined {
 		return cmp.Or(err, ErrLoading)
@@ -150,6 +149,14 @@ func (s *Server) browse(ctx context.Context, work func(m *quota.Machine, stamp c
 		return ErrLoading
 	}
 	return nil
+}
+
+// Browse queues work that reads the machine, unless the replica has not joined. Until then the machine may be empty, or of any age.
+func (n *Node) Browse(work func(*quota.Machine), done func(sound bool)) (joined bool) {
+	if joined = n.paxos.State().Member && !n.referee.disputed(); joined {
+		n.executor.Do(work, func() { done(n.err == nil) })
+	}
+	return joined
 }
 
 // page is browse for work that goes on from a cursor.
@@ -188,6 +195,19 @@ func (s *Server) List(ctx context.Context, l command.Listing) (next uint64, item
 	l.Count = min(l.Count, mostAtOnce)
 	err = s.page(ctx, l.Cursor, func(m *quota.Machine, stamp command.Time) { next, items = m.List(l, stamp) })
 	return next, items, err
+}
+
+// Events implements submit.Browser. Commands run between its steps.
+func (s *Server) Events(ctx context.Context, q events.Query) (events.Page, error) {
+	const mostSteps = 32
+	// A replica that is cut off must not pass for one with no news.
+	r, err := q.Begin(events.FeedOf(s.Cluster())), s.whyNoFence()
+	for steps := 0; err == nil && !r.Done() && steps < mostSteps; steps++ {
+		if failed := s.browse(ctx, func(m *quota.Machine, _ command.Time) { err = m.ReadEvents(r) }); failed != nil {
+			return events.Page{}, failed
+		}
+	}
+	return r.Page(), err
 }
 
 // Keys implements submit.Browser.

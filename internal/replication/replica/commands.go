@@ -20,6 +20,10 @@ var modes = [...]paxos.Mode{command.ModeRead: paxos.Read, command.ModeAdd: paxos
 func (q *quotaCommands) Describe(cmd []byte, keys *paxos.Keys) (weight int, err error) {
 	if command.Command(cmd).Kind() == command.KindClaims {
 		return describeClaims(cmd, keys)
+	} else if command.Command(cmd).Kind() == command.KindResizeFeed {
+		keys.Use(cmd[:1], paxos.Write)
+		_, err = command.Command(cmd).FeedBytes()
+		return 0, err
 	}
 	if err := q.decoded.DecodeForLog(claim.Bare(cmd)); err != nil {
 		return 0, err

@@ -26,7 +26,7 @@ func (s *keySamples) offer(commands []command.Command) {
 	const every, kept = 251, 1024
 	for ; s.skip < len(commands); s.skip += every {
 		c := claim.Bare(commands[s.skip])
-		if c.Kind() == command.KindClaims {
+		if c.Kind().IsUpkeep() {
 			continue
 		}
 		if s.touches = c.Touches(s.touches[:0]); len(s.touches) == 0 {

@@ -60,6 +60,8 @@ type intake struct {
 	awaitsMachine bool
 	// machineRoom is what the machine has been confined to. It is zero while that is its own room.
 	machineRoom quota.Footprint
+	// feedReviewedAt is when the size of the feed of events was last looked at.
+	feedReviewedAt time.Duration
 }
 
 // propose sends the batches that are due, unless there is an obstacle. It returns when the next is due.

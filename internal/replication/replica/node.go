@@ -165,6 +165,7 @@ func (n voter) work() (next time.Duration) {
 	obstacle := n.obstacle()
 	n.clients.tend(obstacle, n.fetcher.active())
 	n.intake.tendLookups(obstacle)
+	n.intake.resizeFeed(obstacle)
 	next = n.intake.proposeClaims(obstacle)
 	next = min(next, n.intake.propose(obstacle))
 	next = min(next, n.intake.confirmation.ask(), n.intake.yielding.due(n.now), n.intake.waiting.due())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 // Backend answers commands.
@@ -116,6 +117,8 @@ type Browser interface {
 	Scan(ctx context.Context, cursor uint64, count int) (next uint64, keys [][]byte, err error)
 	// List is Scan for other records, as in quota.Machine.
 	List(ctx context.Context, l command.Listing) (next uint64, items [][]byte, err error)
+	// Events reads the feed. The caller screens and finishes the page.
+	Events(ctx context.Context, q events.Query) (events.Page, error)
 	// Keys counts the stored keys.
 	Keys(ctx context.Context) (int64, error)
 	// Now is the cluster's estimate of the time.

@@ -84,6 +84,9 @@ const (
 	KindConditional                  // a command, behind what its proposer relied on
 )
 
+// KindResizeFeed is another that only a replica makes: see feed.go.
+const KindResizeFeed Kind = 61
+
 // IsOp reports whether k is the kind of a single Op.
 func (k Kind) IsOp() bool { return k >= KindAdd && k < OpKindsEnd }
 

@@ -176,6 +176,9 @@ func (all *checks) overflows(granted bool) bool {
 }
 
 func (e *evaluator) commitAll(all *checks, granted bool) {
+	if !granted {
+		e.noteRefusals(all)
+	}
 	if !all.repeat {
 		all.adoptRates(all.cells)
 	}

@@ -46,9 +46,9 @@ func (m *Machine) ApplyBatches(batches []Batch) {
 			if fetched--; fetched <= 0 {
 				fetched = m.fetchCommands(batches[b:], i)
 			}
-			if c.Kind() == command.KindClaims {
+			if c.Kind().IsUpkeep() {
 				m.runGroup(batches) // so that replies keep their order
-				m.applyClaims(batch, i)
+				m.applyUpkeep(batch, i)
 			} else if m.prepare(batch, b, i); len(m.jobs) == groupCommands || len(m.plan.parts) >= groupParts {
 				m.runGroup(batches)
 			}

@@ -98,16 +98,24 @@ func (m *Machine) loadClaims(chunk int, e *Entry) error {
 	return nil
 }
 
-// applyClaims runs a batch's i-th command, which is a valid one of KindClaims.
-func (m *Machine) applyClaims(batch *Batch, i int) {
-	l, _ := claim.ReadList(batch.Commands[i])
+// applyUpkeep runs a batch's i-th command, which is a valid one of a kind that IsUpkeep.
+func (m *Machine) applyUpkeep(batch *Batch, i int) {
+	if c := batch.Commands[i]; c.Kind() == command.KindClaims {
+		m.applyClaims(c)
+	} else if bytes, _ := c.FeedBytes(); m.hasFeed() {
+		m.feed.Resize(min(bytes, mostFeedBytes))
+	}
+	if batch.Reply != nil {
+		batch.Reply(i, command.AppendOK(m.out[:0]))
+	}
+}
+
+func (m *Machine) applyClaims(c command.Command) {
+	l, _ := claim.ReadList(c)
 	m.claims.put(l)
 	m.claims.endBy(m.clock)
 	if SavesChanges {
 		m.changes.open = claimsEntry(l).Append(m.changes.begin(m.config.claimsChunk(l.Proposer), claimsEntryBytes+len(l.Claims)))
-	}
-	if batch.Reply != nil {
-		batch.Reply(i, command.AppendOK(m.out[:0]))
 	}
 }
 

@@ -214,6 +214,9 @@ func (e *evaluator) throttle(op *command.Op, c *cell) {
 	if e.tallies() {
 		e.tally(op, wait == 0)
 	}
+	if wait != 0 {
+		e.noteRefusal(op, c.now, c.balance)
+	}
 	retryAfter := int64(-1)
 	if wait != 0 && wait != command.Never {
 		retryAfter = throttleSeconds(wait)

@@ -17,6 +17,8 @@ type cell struct {
 	wasOpaque   bool // or an opaque value
 	hadTurnover bool // or a bucket that has one
 	wasSliding  bool // or a sliding window
+	// hadFunds means that a write has found a budget that had not run out.
+	hadFunds bool
 	// knownEnd is the firstEnd of what the table holds.
 	knownEnd command.Time
 }
@@ -38,6 +40,7 @@ func (ks *keyspace) load(c *cell, key *table.Key) {
 	if c.wasSliding = c.kind == EntrySliding; c.wasSliding {
 		c.data = slices.Clone(c.data) // the table may move it when another cell is stored
 	}
+	c.hadFunds = false
 	c.now = max(ks.clock, c.last)
 }
 
@@ -80,6 +83,10 @@ func (e *evaluator) openForWrite(c *cell, key *table.Key) {
 	if !c.exists() && c.last == 0 {
 		return // a write that leaves a missing key missing must not take room
 	}
+	if c.holds.root != 0 && c.holds.soonest <= c.now && e.hasFeed() {
+		e.noteLapsesOf(key.Name, c.value, c.now)
+	}
+	c.hadFunds = c.deadline() > c.now && e.hasFunds(c)
 	if !c.marked || !e.keepsMark(c) {
 		c.change()
 	} else if c.kind == EntryBucket {
@@ -118,6 +125,9 @@ func (c *cell) become(kind EntryKind) {
 func (rec *recorder) store(c *cell) {
 	if c.kind.IsOpaque() {
 		return // only putOpaque writes one
+	}
+	if c.hadFunds && c.kind == EntryCounter && !rec.hasFunds(c) {
+		rec.noteExhaustion(c.key.Name, c.now, rec.balanceWithHolds(&c.value))
 	}
 	if c.exists() || rec.table.Get(c.key) != nil || c.last > rec.clock {
 		rec.changedKey(c.key, &c.value)

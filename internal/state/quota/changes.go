@@ -204,6 +204,9 @@ func (m *Machine) ChangedBytes() int64 {
 func (m *Machine) TakeChanges() *Changes {
 	l := &m.changes
 	m.listSessions()
+	if m.feed != nil {
+		m.feed.SaveLoose(m.changedEvents)
+	}
 	taken := &Changes{bandShift: l.bandShift}
 	l.deal()
 	for i := range l.bands {

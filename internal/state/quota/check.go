@@ -35,6 +35,9 @@ func (e *evaluator) check(op *command.Op, c *cell) {
 		e.out = appendOverflow(e.out)
 		return
 	}
+	if !v.room() {
+		e.noteRefusal(op, c.now, c.balance)
+	}
 	if charges {
 		e.charge(op, c)
 	}

@@ -160,6 +160,9 @@ func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time)
 func (s *collector) reclaim(space table.Space, name []byte) {
 	key := &s.partKey
 	if s.table.Hash(key, space, name); space != spaceKeys {
+		if space == spaceHolds {
+			s.unlistHold(key)
+		}
 		s.table.Delete(key)
 		return
 	}

@@ -70,7 +70,7 @@ func (c *Copier) Step(dst []byte) (entries []byte, done bool) {
 		for _, s := range m.sessions.byChunk[c.chunk] {
 			dst = m.appendSessionEntry(dst, s)
 		}
-		return m.claims.appendChunk(dst, m.config, c.chunk), true
+		return m.claims.appendChunk(m.appendEventsOfChunk(dst, c.chunk), m.config, c.chunk), true
 	}
 	const stepPages = 256 // a session or a chunk of them counts as one too
 	for range stepPages {
@@ -153,7 +153,7 @@ func (m *Machine) SavedBytes() SavedBytes {
 	keys, holds, ids := m.table.Usage(spaceKeys), m.table.Usage(spaceHolds), m.table.Usage(spaceOnce)
 	sessions := m.sessions.SnapshotBytes // with their outcomes, so they count in both halves
 	return SavedBytes{
-		Owners:     keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.claims.SnapshotBytes,
+		Owners:     keys.NameBytes + keys.ValueBytes + ids.NameBytes + ids.ValueBytes + (keys.Records+ids.Records)*longerAsEntry + sessions + m.claims.SnapshotBytes + m.savedFeedBytes(),
 		Dependents: holds.NameBytes + holds.Records*holdEntryBytes + sessions,
 	}
 }

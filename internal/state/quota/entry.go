@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -53,9 +54,11 @@ const (
 
 	// EntrySliding is a sliding window: Key, Time, Deadline, Amount (used, as of its last charge), Data. In a tag it is a window with one more bit.
 	EntrySliding = EntryWindow | 0x10
+	// EntryEvents is a record of an events.Feed: Key (its name), Data, and Era if it ends with that. It is among the first half of the chunks.
+	EntryEvents = EntrySliding + 1
 )
 
-var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims", EntrySliding: "sliding"}
+var entryNames = [...]string{"nothing", "counter", "bucket", "window", "hold", "once", "session", "outcome", "string", "hash", "list", "zset", "tombstone", "claims", EntrySliding: "sliding", EntryEvents: "events"}
 
 // IsOpaque reports whether only a runner understands such a value.
 func (k EntryKind) IsOpaque() bool { return k >= EntryString && k <= EntrySortedSet }
@@ -149,6 +152,8 @@ func (e *Entry) Append(dst []byte) []byte {
 		return appendHoldEntry(dst, appendHoldName(nil, e.Key, e.Hold), e.hold())
 	case EntryOnce:
 		return appendOnceEntry(dst, e.Key, remembered{e.Deadline, e.Fingerprint, e.Reply})
+	case EntryEvents:
+		return appendEventsEntry(dst, e.Key, e.Data, e.Era)
 	case EntryClaims:
 		return e.appendClaims(dst)
 	case EntryOutcome:
@@ -307,6 +312,12 @@ func (e *Entry) decode(name, value []byte) (ok bool) {
 		copy(e.Session[:], n.Take(uint64(len(e.Session))))
 		e.Kind, e.Number, e.Fingerprint, e.Reply = EntryOutcome, n.Uint64(), n.Uint64(), v.Take(uint64(len(value)))
 		ok = n.Done() && e.Number > 0 && e.Reply.Valid()
+	case spaceEvents:
+		if e.Kind, e.Key = EntryEvents, n.Rest(); events.Passing(e.Key) {
+			e.Era = v.Uint64()
+		}
+		e.Data = v.Take(uint64(len(v.Rest())))
+		ok = events.Valid(e.Key, e.Data)
 	case spaceClaims:
 		e.Kind, e.Number, e.Deadline = EntryClaims, uint64(n.Byte()), command.Time(v.Uint64())
 		e.Data = v.Take(uint64(len(v.Rest())))
@@ -393,6 +404,8 @@ func (ks *keyspace) ChunkOf(e *Entry) int {
 	case EntryHold, EntryTombstone:
 		key = ks.holdKey(e.Key, e.Hold)
 		return ks.holdChunk(&key)
+	case EntryEvents:
+		return ks.config.eventsChunk(e.Key)
 	case EntryClaims:
 		return ks.config.claimsChunk(int(e.Number))
 	case EntryOutcome:

@@ -163,6 +163,9 @@ func (e *evaluator) blindAdd(op *command.Op) {
 	e.open(c, e.keyOf(op))
 	c.now = c.last
 	e.execute(op, c)
+	if c.kind == EntryCounter {
+		e.noteBlindAdd(op, c.last, e.balanceWithHolds(&c.value).clamped())
+	}
 	e.store(c)
 }
 

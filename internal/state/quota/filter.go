@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -156,6 +157,8 @@ func (s *Filter) keeps(e *Entry) bool {
 
 func (e *Entry) bringTo(at Moment) (exists bool) {
 	switch e.Kind {
+	case EntryEvents:
+		return !events.Passing(e.Key) || e.Era == at.Era
 	case EntryOutcome:
 		return true
 	case EntrySession:

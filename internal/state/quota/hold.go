@@ -39,6 +39,7 @@ func decodeHold(b []byte) hold {
 }
 
 func (ks *keyspace) putHold(key *table.Key, h hold) {
+	ks.listHold(key, h)
 	b := ks.spaceToEncode(holdBytes)
 	le.PutUint64(b, uint64(h.deadline))
 	le.PutUint64(b[8:], uint64(h.amount))

@@ -36,7 +36,9 @@ func BenchmarkWholeCall(b *testing.B) {
 
 func (mix callMix) run(b *testing.B) {
 	const batchCalls, batches = 16, 256
-	m, now := NewMachine(benchConfig), epoch
+	config := benchConfig
+	config.FeedBytes = *benchFeed
+	m, now := NewMachine(config), epoch
 	defer m.Close()
 	for kind, keys := range map[byte]int{'u': mix.users, 't': mix.users / 10, 'o': mix.users / mix.usersOfOrg} {
 		for i := range keys {

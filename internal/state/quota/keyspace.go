@@ -3,6 +3,7 @@ package quota
 import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
@@ -17,12 +18,14 @@ type keyspace struct {
 	clock    command.Time // the agreed clock: the highest stamp of any barrier
 	format   format.Number
 	claims   claimBoard
+	feed     *events.Feed // nil without Config.FeedBytes
 	place    place
 
 	// Derived, and different from replica to replica.
 	deadlines   deadlineTrees
 	removedKeys int64 // records of EntryNothing
 	expiries    expiries
+	openHolds   endings // if there is a feed
 	outlook     outlook
 	census
 

@@ -115,7 +115,7 @@ func (l *ledger) isPressed() bool {
 func recordFootprint(space table.Space, nameBytes, valueBytes int) Footprint {
 	switch space {
 	case spaceHolds:
-		return named(holdMemoryBytes+nodeBytes, holdEntryBytes, nameBytes)
+		return named(holdMemoryBytes+nodeBytes+endingBytes, holdEntryBytes, nameBytes)
 	case spaceOnce:
 		return named(onceMemoryBytes, onceEntryBytes, nameBytes+valueBytes-rememberedBytes)
 	}

@@ -43,6 +43,9 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 
 // Loaded checks that the chunks made a whole.
 func (m *Machine) Loaded() error {
+	if m.feed != nil {
+		m.feed.Loaded(m.clock)
+	}
 	// The filter has left nothing to sweep.
 	m.sweeper.records.pace.paid, m.sweeper.sessions.paid = m.recordsFootprint(), m.sessions.Footprint
 	if m.loader.spareBatches = nil; m.loader.bareSets != 0 {
@@ -73,6 +76,8 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 		switch e.Kind {
 		case EntryHold, EntryTombstone, EntryOutcome:
 			return errMisplaced(e)
+		case EntryEvents:
+			return m.loadEvents(chunk, e)
 		case EntryClaims:
 			return m.loadClaims(chunk, e)
 		case EntrySession:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 	"github.com/tallyhouse/tallyhouse/internal/state/tenant/usage"
 )
@@ -25,6 +26,9 @@ type Config struct {
 	SessionHorizon time.Duration
 	// MaxIDLife and MaxHoldLife are the longest ttl that an Admission takes. Zero means any.
 	MaxIDLife, MaxHoldLife time.Duration
+	// FeedBytes is the least size of the feed of events, which is not within those bounds. It must be
+	// the same on every replica. With zero, no events are recorded.
+	FeedBytes int64
 	// OffHeap keeps the keys in mapped memory. Use it for all but tiny machines.
 	OffHeap bool
 	// Usage, if set, counts the verdicts of the commands whose replies are asked for.
@@ -70,6 +74,9 @@ func NewMachine(config Config) *Machine {
 	m := &Machine{sessions: newSessions(config)}
 	m.keyspace, m.changes = newKeyspace(config), newChangeLog(config)
 	m.sweeper.records = collector{keyspace: &m.keyspace, pace: sweepPace{paid: m.fixed}}
+	if config.FeedBytes > 0 {
+		m.feed = events.NewFeed(config.FeedBytes)
+	}
 	m.spareVitals = m.vitals()
 	m.Confine(config.Room())
 	return m
@@ -92,7 +99,9 @@ func (m *Machine) Clock() command.Time { return m.clock }
 // that takes effect when something is next looked at, so it costs nothing here.
 func (m *Machine) Barrier(stamp command.Time) {
 	m.checkVitals()
-	m.clock = max(m.clock, min(stamp, command.LatestStamp))
+	clock := max(m.clock, min(stamp, command.LatestStamp))
+	m.closeEvents(clock)
+	m.clock = clock
 	m.sessions.era++
 	m.spareVitals.moment = m.Moment()
 	m.sessions.freeableBytes = 0

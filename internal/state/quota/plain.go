@@ -26,11 +26,16 @@ func (e *evaluator) changePlainCounter(j *job) (done bool) {
 			return false
 		}
 		balance, e.out = balance+op.N, command.AppendOK(e.out)
+		e.notePlainAdd(j, last, balance)
 	case balance >= op.N:
 		balance -= op.N
 		e.out = appendVerdict(e.out, true, balance)
+		if balance == 0 && op.N > 0 {
+			e.noteExhaustion(op.Key, max(e.stamp, e.clock, last), Int128{})
+		}
 	default:
 		e.out = appendVerdict(e.out, false, balance)
+		e.noteRefusal(op, max(e.stamp, e.clock, last), wide(balance))
 	}
 	if j.Mode != command.ModeAdd && (op.N != 0 || op.Kind == command.KindAdd) { // see blindAdd and onlyLooks
 		last = max(e.stamp, e.clock, last)

@@ -245,5 +245,6 @@ func (m *Machine) SessionsFullness() float64 { return m.sessions.partOf(m.limits
 // WantsBarrier reports that many replies have been acknowledged, and are kept
 // only because no barrier has passed since.
 func (m *Machine) WantsBarrier() bool {
-	return m.sessions.freeableBytes > min(m.limits.sessions.MemoryBytes, m.limits.sessions.SnapshotBytes)/8
+	return m.sessions.freeableBytes > min(m.limits.sessions.MemoryBytes, m.limits.sessions.SnapshotBytes)/8 ||
+		m.feed != nil && m.feed.WantsBarrier()
 }

@@ -43,6 +43,8 @@ type source struct {
 	allowance, overdraft int64
 	// account has the books in which its share is entered: its own if it has a plan, or else those of the SPEND's first key with one.
 	account *account
+	// hadFunds means that the command found something left of its allowance, balance or overdraft.
+	hadFunds bool
 	// verdict is the whole SPEND's.
 	verdict verdict
 }
@@ -66,6 +68,7 @@ func (e *evaluator) openSpends(all *checks, draws []draw) error {
 		}
 	}
 	s.reckon()
+	s.noteFunds()
 	return nil
 }
 
@@ -260,6 +263,7 @@ func (s *spending) settle() {
 
 // save writes the books that have changed.
 func (s *spending) save() {
+	s.noteUse()
 	for i := range s.all.cells {
 		if a := &s.accounts[i]; a.changed {
 			a.save(&s.e.recorder, &s.all.cells[i])

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/claim"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 // Summary is a machine's totals at one moment, for a goroutine that may not touch it.
@@ -21,6 +22,9 @@ type Summary struct {
 	// Writes is as of the last barrier.
 	Writes WriteSum
 
+	// Feed is the size of the feed of events.
+	Feed events.Size
+
 	// Contests are the keys whose writes should wait.
 	Contests Contests
 
@@ -31,7 +35,7 @@ type Summary struct {
 	anyCrowded        bool
 	ledger            ledger
 	claims            claim.Board
-	// sparedNodeBytes is what holds save by sharing nodes.
+	// sparedNodeBytes is what holds save by sharing nodes, or by being closed.
 	sparedNodeBytes int64
 }
 
@@ -52,9 +56,9 @@ func (m *Machine) Summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
 		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
-		SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
+		Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
-		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*nodeBytes-m.deadlines.bytes(), 0),
+		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.deadlines.bytes()-m.openHolds.bytes(), 0),
 	}
 }

@@ -15,6 +15,8 @@ const (
 	spaceSessions // holds nothing: sessions only borrow its hash, to find their chunk
 	spaceOutcomes // only in the names of entries
 	spaceClaims   // likewise
+
+	spaceEvents table.Space = 15 // likewise
 )
 
 // value is what a key holds.

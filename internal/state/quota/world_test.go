@@ -28,7 +28,7 @@ type client struct {
 	number, acked uint64
 }
 
-var worldConfig = Config{Chunks: 2, SessionHorizon: 40 * time.Millisecond}
+var worldConfig = Config{Chunks: 2, FeedBytes: 1024, SessionHorizon: 40 * time.Millisecond}
 
 // event is a command, or a barrier if it has none.
 type event struct {

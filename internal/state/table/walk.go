@@ -60,3 +60,25 @@ func (t *Table) prefetchAhead(records []offset, i int) {
 		t.prefetch(records[i+lookahead], cacheLineBytes)
 	}
 }
+
+// VisitAt shows visit the records of a space at one position. There is seldom more than one. visit must not change the table.
+func (t *Table) VisitAt(at Position, space Space, visit func(name, value []byte)) {
+	segment, tag := t.segmentOffset(at), at.tag()
+	if segment == 0 {
+		return
+	}
+	show := func(s slot) {
+		if r := t.record(s.offset()); r.space() == space {
+			visit(r.name(), r.value())
+		}
+	}
+	t.segmentAt(at).checkRun(home(tag))
+	for i, left := home(tag), segmentSlots; left > 0 && t.slotIn(segment, i) != 0; i, left = following(i), left-1 {
+		if s := t.slotIn(segment, i); s.tag() == tag {
+			show(s)
+		}
+	}
+	for _, s := range t.chunks[at.chunk()].spilledBetween(tag, tag+1) {
+		show(s)
+	}
+}

@@ -50,6 +50,7 @@ func (ld *Load) trials() []trial {
 		{"lapsed-call", 50 * time.Millisecond, lapsedCall},
 		// Each listing makes a barrier, and frequent ones would hide a command's stale time.
 		{"fresh-listing", 2 * time.Second, freshListing},
+		{"events", 3 * time.Second, followEvents},
 		{"credits-in-order", 3 * time.Second, creditsInOrder},
 		{"books-that-close", 5 * time.Second, booksThatClose},
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 // browsed is the answer to a scan or a count.
@@ -28,6 +29,15 @@ func (c *Client) List(ctx context.Context, l command.Listing) (next uint64, item
 		return 0, nil, errors.New("plans and books need format 8: finish this cluster's upgrade from version 0.1")
 	}
 	return c.ask(ctx, frame.Listings[l.Of], l.Prefix, l.Cursor, uint64(max(l.Count, 1))).page()
+}
+
+// Events returns an encoded events.Page.
+func (c *Client) Events(ctx context.Context, q events.Query) ([]byte, error) {
+	if c.version < frame.FormatVersion {
+		return nil, events.ErrFormat7
+	}
+	answer := c.ask(ctx, frame.Events, q.Encode())
+	return answer.keys, answer.err
 }
 
 func (b browsed) page() (next uint64, items [][]byte, err error) {

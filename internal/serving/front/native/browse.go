@@ -46,15 +46,21 @@ func (c *serverConn) browse(k frame.Kind) error {
 		return frame.ErrMalformed
 	}
 	l := command.Listing{Of: command.Listed(max(slices.Index(frame.Listings, k), 0)), Prefix: bytes.Clone(prefix), Cursor: cursor}
-	// The count is only a hint, so a small allowance gives short pages.
-	room := c.allowance.beginScan(int(min(max(count, 1), maxScanCount)) * scanKeyBytes)
+	c.answerLater(id, int(min(max(count, 1), maxScanCount)), cursor == 0, func(ctx context.Context, count int) browsed {
+		l.Count = count
+		return c.look(ctx, k, l)
+	})
+	return nil
+}
+
+// answerLater runs work at the Browser, in the background. The count is only a hint, so a small allowance gives short pages.
+func (c *serverConn) answerLater(id uint64, count int, fenced bool, work func(ctx context.Context, count int) browsed) {
+	room := c.allowance.beginScan(count * scanKeyBytes)
 	if c.browsers.Add(1) > maxBrowsers || room < scanKeyBytes {
 		c.answerScan(id, room, browsed{err: errors.New("too many scans and commands at once")})
-		return nil
+		return
 	}
-	l.Count = room / scanKeyBytes
-	c.background.Go(func() { c.answerScan(id, room, c.look(k, l)) })
-	return nil
+	c.background.Go(func() { c.answerScan(id, room, c.inTurn(room/scanKeyBytes, fenced, work)) })
 }
 
 func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
@@ -71,10 +77,10 @@ func (c *serverConn) answerScan(id uint64, room int, answer browsed) {
 	}
 }
 
-func (c *serverConn) look(k frame.Kind, l command.Listing) browsed {
+func (c *serverConn) inTurn(count int, fenced bool, work func(context.Context, int) browsed) browsed {
 	ctx, cancel := context.WithTimeout(c.ctx, timeouts.NativeBrowse)
 	defer cancel()
-	if l.Cursor == 0 && c.Fence != nil {
+	if fenced && c.Fence != nil {
 		if err := c.Fence(ctx); err != nil {
 			return browsed{err: err}
 		}
@@ -85,6 +91,10 @@ func (c *serverConn) look(k frame.Kind, l command.Listing) browsed {
 		}
 		defer c.Browsing.Release()
 	}
+	return work(ctx, count)
+}
+
+func (c *serverConn) look(ctx context.Context, k frame.Kind, l command.Listing) browsed {
 	if k == frame.Count {
 		n, err := c.Browser.Keys(ctx)
 		return browsed{number: uint64(n), err: err}

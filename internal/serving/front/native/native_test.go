@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 var (
@@ -38,6 +39,10 @@ func (mirror) Close()                                                          {
 func (mirror) Now() time.Time                                                  { return clock }
 func (mirror) List(context.Context, command.Listing) (uint64, [][]byte, error) { return 0, nil, nil }
 func (mirror) Keys(context.Context) (int64, error)                             { return 0, errors.New("cannot count") }
+
+func (mirror) Events(context.Context, events.Query) (events.Page, error) {
+	return events.Page{}, events.ErrFormat7
+}
 
 func (mirror) Scan(_ context.Context, cursor uint64, count int) (uint64, [][]byte, error) {
 	return cursor + uint64(count), [][]byte{[]byte("a:1"), []byte("b:1")}, nil

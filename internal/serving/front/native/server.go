@@ -228,6 +228,8 @@ func (c *serverConn) receive() error {
 		return c.receiveFailures()
 	case frame.Scan, frame.Count, frame.ListIDs, frame.ListHolds, frame.ListPlans, frame.ListBooks:
 		return c.browse(k)
+	case frame.Events:
+		return c.browseEvents()
 	case frame.LoadScript, frame.FindScript, frame.FlushScripts:
 		return c.tendScripts(k)
 	}

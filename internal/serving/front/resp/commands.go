@@ -100,6 +100,7 @@ func init() {
 		answered("th.plan", -3, quick, answerPlan, "SET|GET|DEL name [option ...]", "Sets, shows or deletes a plan: an allowance that renews, and an overdraft."),
 		answered("th.books", -3, readOnly|quick, answerBooks, "prefix cursor [AT unix_ms] [COUNT n]", "Lists what keys under plans have used in each period."),
 		answered("th.top", -3, readOnly|quick, answerTop, "prefix n [AT unix_ms]", "Lists the keys that have used the most in a period."),
+		answered("th.events", -2, readOnly|quick, answerEvents, "cursor [PREFIX prefix] [ONLY BUDGETS|LIMITS] [COUNT n]", "Reads the feed of thresholds, refusals and lapsed holds."),
 		answered("flushdb", -1, quick, answerFlushDB, "[ASYNC|SYNC]", "Deletes the keys of this database, a few at a time."),
 		answered("flushall", -1, quick, answerFlushAll, "[ASYNC|SYNC]", "Deletes the keys of every database, a few at a time."),
 		answered("dbsize", -1, readOnly|quick, answerDBSize, "[STALE]", "Counts keys."),

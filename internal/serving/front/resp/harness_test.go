@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
 // timeout only turns a hang into a failure.
@@ -206,7 +207,11 @@ func (c constant) Open(deliver func(submit.Pack)) submit.Source {
 func (constant) Scan(context.Context, uint64, int) (uint64, [][]byte, error)     { return 0, nil, nil }
 func (constant) List(context.Context, command.Listing) (uint64, [][]byte, error) { return 0, nil, nil }
 func (constant) Keys(context.Context) (int64, error)                             { return 0, errors.New("catching up") }
-func (constant) Now() time.Time                                                  { return time.Unix(1700000000, 5000) }
+
+func (constant) Events(context.Context, events.Query) (events.Page, error) {
+	return events.Page{}, events.ErrFormat7
+}
+func (constant) Now() time.Time { return time.Unix(1700000000, 5000) }
 
 type sourceFunc func(submit.Pack)
 

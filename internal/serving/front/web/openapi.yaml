@@ -336,6 +336,25 @@ paths:
               schema: {$ref: "#/components/schemas/Books"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/events:
+    get:
+      operationId: events
+      summary: Read the feed of thresholds, refusals and lapsed holds
+      description: Go on with each page's cursor, at once if there is more, and otherwise after about a second.
+      parameters:
+        - {name: cursor, in: query, description: "0 for the oldest event, now for the next, or that of the last page.", schema: {type: string, default: "0"}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: only, in: query, schema: {type: string, enum: [budgets, limits]}}
+        - {name: count, in: query, description: "The most events, up to 1,000.", schema: {type: integer, minimum: 1, default: 100}}
+        - $ref: "#/components/parameters/Deadline"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Events"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/set:
     post:
       operationId: set
@@ -691,6 +710,31 @@ components:
       properties:
         found: {type: boolean}
         plan: {$ref: "#/components/schemas/Plan"}
+    Events:
+      type: object
+      required: [cursor, dropped, more, events]
+      properties:
+        cursor: {type: string}
+        dropped: {type: boolean, description: Events after the cursor that was given may be missing.}
+        more: {type: boolean}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Event:
+      type: object
+      required: [id, time_ms, kind, key]
+      properties:
+        id: {type: string}
+        time_ms: {type: integer, format: int64}
+        kind: {type: string, enum: [threshold, exhausted, refused, limited, lapsed]}
+        key: {type: string}
+        key_base64: {type: string, description: In place of a key that is not UTF-8.}
+        database: {type: integer, description: Left out for the first.}
+        amount: {type: integer, format: int64, description: "What was asked for, or what a lapsed hold gave back."}
+        left: {type: integer, format: int64}
+        percent: {type: integer}
+        limit: {type: integer, format: int64}
+        period_ms: {type: integer, format: int64}
+        hold: {type: string, description: Only for an admin of the key.}
+        hold_base64: {type: string}
     Books:
       type: object
       additionalProperties: false

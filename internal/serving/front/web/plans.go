@@ -138,7 +138,7 @@ func (a api) readQuery(r *http.Request, user *auth.User, defaultAtMs, top int64)
 	q := books.Query{Prefix: []byte(query.Get("prefix")), AtMs: atMs, Count: int(min(count, books.PageKeys))}
 	q.List = func(l command.Listing) (uint64, [][]byte, error) {
 		next, items, err := a.list(r.Context(), user, l)
-		return next, items, cannotList(err)
+		return next, items, cannotRead("books", err)
 	}
 	if err := cmp.Or(badTime, badCount); err != nil {
 		return q, err
@@ -153,28 +153,37 @@ func (a api) readQuery(r *http.Request, user *auth.User, defaultAtMs, top int64)
 }
 
 func (a api) list(ctx context.Context, user *auth.User, l command.Listing) (next uint64, items [][]byte, err error) {
+	err = a.browse(ctx, user, l.Cursor == 0, func(ctx context.Context) (err error) {
+		next, items, err = a.Browser.List(ctx, l)
+		return err
+	})
+	return next, items, err
+}
+
+// browse asks the Browser in the user's turn. If it is fenced, it sees every command that has been acknowledged.
+func (a api) browse(ctx context.Context, user *auth.User, fenced bool, work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.RESPBrowse)
 	defer cancel()
-	if a.Fence != nil && l.Cursor == 0 {
+	if a.Fence != nil && fenced {
 		if err := a.Fence(ctx); err != nil {
-			return 0, nil, err
+			return err
 		}
 	}
 	if !a.Browsing.Take(user.Name(), ctx.Done()) {
-		return 0, nil, ctx.Err()
+		return ctx.Err()
 	}
 	defer a.Browsing.Release()
-	return a.Browser.List(ctx, l)
+	return work(ctx)
 }
 
-func cannotList(err error) error {
+func cannotRead(what string, err error) error {
 	if err == nil {
 		return nil
 	}
 	if reason, denied := strings.CutPrefix(err.Error(), command.CodeNoPerm.String()+" "); denied { // to the edge's own user
 		return &ask.Error{Code: command.CodeNoPerm, Text: reason}
 	}
-	return &ask.Error{Code: command.CodeTryAgain, Text: "cannot read the books now: " + err.Error()}
+	return &ask.Error{Code: command.CodeTryAgain, Text: "cannot read the " + what + " now: " + err.Error()}
 }
 
 func payForRows(r *http.Request, rows []books.Row) error {

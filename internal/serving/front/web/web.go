@@ -78,6 +78,7 @@ func New(config Config) http.Handler {
 	mux.Handle("DELETE /v1/plan", a.endpoint(a.deletePlan))
 	mux.Handle("GET /v1/books", a.endpoint(a.books))
 	mux.Handle("GET /v1/top", a.endpoint(a.top))
+	mux.Handle("GET /v1/events", a.endpoint(a.events))
 	mux.Handle("GET /v1/get", a.endpoint(a.get))
 	mux.Handle("GET /v1/inspect", a.endpoint(a.inspect))
 	mux.HandleFunc(gatePath, a.gate)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/script"
 )
@@ -43,7 +44,7 @@ func New(options Options) *Backend {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4})}
+	return &Backend{options: options, machine: quota.NewMachine(quota.Config{Chunks: 4, FeedBytes: 64 << 10})}
 }
 
 // Do runs one command at once, for a test to set up or look at the state.
@@ -71,6 +72,16 @@ func (b *Backend) List(_ context.Context, l command.Listing) (next uint64, items
 	defer b.mu.Unlock()
 	next, items = b.machine.List(l, command.Time(b.Now().UnixNano()))
 	return next, items, nil
+}
+
+// Events passes a barrier first.
+func (b *Backend) Events(_ context.Context, q events.Query) (events.Page, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.machine.Barrier(command.Time(b.Now().UnixNano()))
+	r := q.Begin(0)
+	err := b.machine.ReadEvents(r)
+	return r.Page(), err
 }
 
 func (b *Backend) Keys(context.Context) (int64, error) {

@@ -21,6 +21,7 @@
 //	holds     the same
 //	plans     the same, from version 4
 //	books     the same, from version 4
+//	events    id, an events.Query          browsed   id, 0, an events.Page; from version 4
 //	load      id, an owner, a script       browsed   id, 0
 //	find      id, an owner, a hash         browsed   id, 0, a pack with the script or nothing
 //	flush     id                           browsed   id, 0
@@ -90,6 +91,7 @@ const (
 	FindScript
 	CommandsDated
 	Slots
+	Events
 )
 
 // Listings has the frame that asks for each kind of record.

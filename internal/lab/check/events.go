@@ -1,0 +1,120 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+)
+
+// quietMs is how long a key that goes on refusing is not reported again.
+const quietMs = 60_000
+
+// cause is an action that an event may come from.
+type cause struct {
+	*action
+	joint *joint
+	when  span
+}
+
+// Feed judges a reply to TH.EVENTS 0 that has the whole feed, against all the commands that came before it.
+// Each event needs a command that can have caused it. Unless some were dropped, what replies showed must be among them.
+func Feed(ops []Op, page string, options Options) error {
+	causes, r := causesByKey(ops, float64(options.Tolerance)/1e6+1), parseReply(page)
+	feed := r.field("events").items
+	for i := range feed {
+		if e := &feed[i]; !slices.ContainsFunc(causes[e.field("key").text], func(c cause) bool { return c.explains(e) }) {
+			return fmt.Errorf("%w: nothing explains the event %s, that %s was %s", ErrWrong, e.field("id").text, e.field("key").text, e.field("kind").text)
+		}
+	}
+	if r.field("dropped").n == 1 {
+		return nil
+	}
+	for key, own := range causes {
+		for _, c := range own {
+			kind, since := c.shows(own)
+			tells := func(e reply) bool {
+				return e.field("key").text == key && e.field("kind").text == kind && float64(e.field("time_ms").n) >= since &&
+					(kind != "lapsed" || e.field("hold").text == c.joint.name)
+			}
+			if kind != "" && !slices.ContainsFunc(feed, tells) {
+				return fmt.Errorf("%w: no event says that %s was %s, as a reply showed at %.0f", ErrWrong, key, kind, c.when.hi)
+			}
+		}
+	}
+	return nil
+}
+
+func causesByKey(ops []Op, toleranceMs float64) map[string][]cause {
+	causes := map[string][]cause{}
+	for i := range ops {
+		c, err := parseCommand(&ops[i], parseReply(ops[i].Reply), nil)
+		if err != nil {
+			continue // Recording reports it
+		}
+		for _, clause := range c.clauses {
+			for j := range clause.actions {
+				a := &clause.actions[j]
+				causes[c.keys[a.key]] = append(causes[c.keys[a.key]], cause{a, clause.joint, span{float64(c.call)/1e6 - toleranceMs, float64(c.ret)/1e6 + toleranceMs}})
+			}
+		}
+	}
+	return causes
+}
+
+func (c cause) refusal() (kind string) {
+	switch {
+	case c.refusesARate():
+		return "limited"
+	case (c.verb == verbDebit || c.verb == verbReserve || c.spend != nil) && c.reply.refused():
+		return "refused"
+	}
+	return ""
+}
+
+// holds returns the name and the life of a hold that the action may have opened or extended.
+func (c cause) holds() (name string, lifeMs float64) {
+	switch {
+	case c.reply.refused() || c.has(flagUncharged):
+	case c.verb == verbReserve:
+		return c.hold, c.ms
+	case (c.verb == verbDebit || c.verb == verbSpend) && c.joint != nil && !c.joint.closes:
+		return c.joint.name, c.joint.lifeMs
+	}
+	return "", 0
+}
+
+func (c cause) explains(event *reply) bool {
+	at, amount, left := float64(event.field("time_ms").n), event.field("amount").n, event.field("left").n
+	during := func(s span) bool { return s.lo <= at && at <= s.hi }
+	switch kind := event.field("kind").text; kind {
+	case "refused", "limited":
+		asked := amount == c.n || c.joint != nil && amount < c.n // a raise asks only for what it adds
+		return asked && during(c.when) && (c.reply.lost() || c.refusal() == kind && (kind == "limited" || c.reply.item(1).n == left))
+	case "lapsed":
+		name, lifeMs := c.holds()
+		return name != "" && name == event.field("hold").text && during(c.when.plus(lifeMs))
+	case "exhausted":
+		return left <= 0 && !c.inert()
+	case "threshold":
+		return c.verb == verbSpend && !c.inert() && during(c.when) && 100*left <= event.field("limit").n*(100-event.field("percent").n)
+	}
+	return false
+}
+
+// shows returns the kind of event that the action's reply calls for, if any, and how early that can be.
+func (c cause) shows(others []cause) (kind string, since float64) {
+	wasHeld := func(o cause) bool {
+		name, _ := o.holds()
+		return name == c.joint.name && o.n > 0 && o.verb != verbSpend && o.when.hi < c.when.lo
+	}
+	switch {
+	case c.reply.lost() || c.n == 0:
+	case c.refusal() != "":
+		return c.refusal(), c.when.lo - quietMs
+	case c.joint != nil && c.joint.closes && c.joint.reply.refused() && slices.ContainsFunc(others, wasHeld):
+		return "lapsed", 0
+	case c.verb == verbDebit && c.joint == nil && !c.inert() && c.reply.item(1).n == 0 &&
+		!slices.ContainsFunc(others, func(o cause) bool { name, _ := o.holds(); return name != "" }):
+		return "exhausted", 0
+	}
+	return "", 0
+}

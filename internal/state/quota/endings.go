@@ -1,0 +1,120 @@
+package quota
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+)
+
+// ending says when a record ends, and where it is.
+type ending struct {
+	time  command.Time
+	place uint64
+}
+
+func (a ending) before(b ending) bool {
+	return a.time < b.time || a.time == b.time && a.place < b.place
+}
+
+// endings is a sorted list, in short blocks that are never empty. Most are added near its end, and so in the cache.
+type endings struct {
+	blocks [][]ending
+	// bounds has, for each block, an ending that none of its own comes after, and none of the next block's before.
+	bounds []ending
+	count  int64
+}
+
+const (
+	blockEndings = 64
+	// endingBytes is what one takes in a block that is half full.
+	endingBytes = 2 * 16
+)
+
+func (l *endings) bytes() int64 { return l.count * endingBytes }
+
+// find returns where the first ending that is not before x is, or would be added to its block.
+func (l *endings) find(x ending) (block, at int) {
+	block = sort.Search(len(l.bounds), func(i int) bool { return !l.bounds[i].before(x) })
+	if block < len(l.blocks) {
+		list := l.blocks[block]
+		at = sort.Search(len(list), func(i int) bool { return !list[i].before(x) })
+	}
+	return block, at
+}
+
+func (l *endings) add(x ending) {
+	block, at := l.find(x)
+	if len(l.blocks) == 0 {
+		l.blocks, l.bounds = append(l.blocks, nil), append(l.bounds, x)
+	} else if block == len(l.blocks) {
+		block--
+		at, l.bounds[block] = len(l.blocks[block]), x
+	}
+	l.count++
+	list := slices.Insert(l.blocks[block], at, x)
+	if l.blocks[block] = list; len(list) == blockEndings {
+		early := slices.Clone(list[:blockEndings/2])
+		l.blocks[block] = list[:copy(list, list[len(early):])]
+		l.blocks, l.bounds = slices.Insert(l.blocks, block, early), slices.Insert(l.bounds, block, early[len(early)-1])
+	}
+}
+
+func (l *endings) remove(x ending) {
+	block, at := l.find(x)
+	if block < len(l.blocks) && at == len(l.blocks[block]) { // its twin was there
+		block, at = block+1, 0
+	}
+	if block < len(l.blocks) && l.blocks[block][at] == x {
+		l.blocks[block] = slices.Delete(l.blocks[block], at, at+1)
+		l.count--
+		l.tidy(block)
+	}
+}
+
+// tidy frees what a block no longer needs.
+func (l *endings) tidy(block int) {
+	if list := l.blocks[block]; len(list) == 0 {
+		l.blocks, l.bounds = without(l.blocks, block), without(l.bounds, block)
+	} else if 8*len(list) <= cap(list) {
+		l.blocks[block] = slices.Clone(list)
+	}
+}
+
+// without moves the shorter side.
+func without[T any](list []T, at int) []T {
+	if at > len(list)/2 {
+		return slices.Delete(list, at, at+1)
+	}
+	copy(list[1:], list[:at])
+	clear(list[:1])
+	return list[1:]
+}
+
+// from yields those that are not before x, in order. None may be added or removed meanwhile.
+func (l *endings) from(x ending) iter.Seq[ending] {
+	return func(yield func(ending) bool) {
+		for block, at := l.find(x); block < len(l.blocks); block, at = block+1, 0 {
+			for _, each := range l.blocks[block][at:] {
+				if !yield(each) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// dropThrough removes all that end by a time.
+func (l *endings) dropThrough(time command.Time) {
+	block, at := l.find(ending{time: time + 1})
+	l.count -= int64(at)
+	for _, list := range l.blocks[:block] {
+		l.count -= int64(len(list))
+	}
+	clear(l.blocks[:block])
+	if l.blocks, l.bounds = l.blocks[block:], l.bounds[block:]; at > 0 {
+		l.blocks[0] = slices.Delete(l.blocks[0], 0, at)
+		l.tidy(0)
+	}
+}

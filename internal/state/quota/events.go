@@ -1,0 +1,233 @@
+package quota
+
+import (
+	"errors"
+	"math"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// This file says what is an event, and saves the feed with the rest of the state. lapses.go does the same for holds.
+//
+// A budget has run out when it would have nothing even if all its holds came back. So an estimate raises no alarm.
+
+// noteRefusal is for a check that had no room.
+func (e *evaluator) noteRefusal(op *command.Op, now command.Time, balance Int128) {
+	if !e.hasFeed() || op.N == 0 || !asksForQuota(op) {
+		return
+	}
+	event := events.Event{Kind: events.Refused, Time: now, Key: op.Key, Amount: op.N, Left: balance.clamped()}
+	if needs[op.Kind] != EntryCounter {
+		event.Kind, event.Limit, event.PeriodMs = events.Limited, op.Limit, op.PeriodMs
+	}
+	e.feed.Note(&event)
+}
+
+// noteRefusals blames only the keys that had no room.
+func (e *evaluator) noteRefusals(all *checks) {
+	for i := range all.ops {
+		switch op, c := &all.ops[i], &all.cells[all.cellOf[i]]; {
+		case all.verdicts[i].room():
+		case !op.IsSource():
+			e.noteRefusal(op, c.now, c.balance)
+		case op.Flags.Any(command.FlagSpend):
+			all.spending.noteRefusal(i)
+		}
+	}
+}
+
+// noteRefusal tells of the SPEND that begins at an index under its first key, with what all its keys had together.
+func (s *spending) noteRefusal(first int) {
+	whole, available := s.all.ops[first], int64(0)
+	for i := first; i < s.sources[first].end; i++ {
+		available = sumOrMost(available, s.sources[i].room(s.cell(i)))
+	}
+	whole.N = s.sources[first].asked
+	s.e.noteRefusal(&whole, s.cell(first).now, wide(available))
+}
+
+func (src *source) hasFunds(owned Int128) bool {
+	return src.allowanceLeft() > 0 || owned.Plus(src.overdraft).positive()
+}
+
+// noteFunds takes over from the cells of keys with a plan, whose counters alone do not say whether they have run out.
+func (s *spending) noteFunds() {
+	for i := range s.all.ops {
+		if src := &s.sources[i]; s.all.ops[i].UsesBooks() {
+			src.hadFunds, s.cell(i).hadFunds = src.hasFunds(src.owned), false
+		}
+	}
+}
+
+// usualAlerts are for a plan that names none.
+var usualAlerts = []byte{80}
+
+// noteUse follows the entries in the books.
+func (s *spending) noteUse() {
+	for i := range s.all.ops {
+		src, c := &s.sources[i], s.cell(i)
+		if !s.all.ops[i].UsesBooks() || !s.e.hasFeed() {
+			continue
+		}
+		alerts := src.account.alerts
+		if len(alerts) == 0 {
+			alerts = usualAlerts
+		}
+		for _, percent := range alerts {
+			s.noteThreshold(src.account, c, percent)
+		}
+		s.noteThreshold(src.account, c, 100)
+		owned := src.owned
+		if s.draws == nil { // other checks may have the same key
+			owned = s.e.balanceWithHolds(&c.value)
+		}
+		if src.hadFunds && !src.hasFunds(owned) {
+			s.e.noteExhaustion(c.key.Name, c.now, owned)
+		}
+	}
+}
+
+func (s *spending) noteThreshold(a *account, c *cell, percent byte) {
+	if mark := product(a.allowance, int64(percent)); product(a.drawnBefore, 100).less(mark) && !product(a.drawn(), 100).less(mark) {
+		s.e.feed.Note(&events.Event{Kind: events.Threshold, Percent: percent, Time: c.now, Key: c.key.Name, Limit: a.allowance, Left: max(a.allowance-a.drawn(), 0)})
+	}
+}
+
+func (ks *keyspace) hasFunds(c *cell) bool {
+	return c.balance.positive() || c.holds.root != 0 && ks.balanceWithHolds(&c.value).positive()
+}
+
+// noteExhaustion is for a write that has found a budget with something, and left it with nothing.
+func (ks *keyspace) noteExhaustion(key []byte, now command.Time, left Int128) {
+	if ks.hasFeed() {
+		ks.feed.Note(&events.Event{Kind: events.Exhausted, Time: now, Key: key, Left: left.clamped()})
+	}
+}
+
+// noteBlindAdd takes the key's time, and its balance with its holds.
+func (ks *keyspace) noteBlindAdd(op *command.Op, last command.Time, left int64) {
+	if ks.hasFeed() {
+		ks.feed.Added(op.Key, op.N, left, max(last, ks.clock))
+	}
+}
+
+// notePlainAdd is for the short cut, which also takes an add that runs as a write.
+func (e *evaluator) notePlainAdd(j *job, last command.Time, left int64) {
+	if op := &j.Parts[0].Op; j.Mode == command.ModeAdd {
+		e.noteBlindAdd(op, last, left)
+	} else if left <= 0 && left-op.N > 0 {
+		e.noteExhaustion(op.Key, max(e.stamp, e.clock, last), wide(left))
+	}
+}
+
+func (n Int128) clamped() int64 {
+	if small, fits := n.Int64(); fits {
+		return small
+	} else if n.positive() {
+		return math.MaxInt64
+	}
+	return math.MinInt64
+}
+
+// closeEvents is for a barrier that is about to move the agreed clock to that time.
+func (m *Machine) closeEvents(clock command.Time) {
+	if m.hasFeed() {
+		m.noteLapsesThrough(clock)
+		m.feed.Barrier(clock, m.changedEvents)
+	}
+	m.openHolds.dropThrough(clock)
+}
+
+// ForgetEvents empties the feed just after a barrier, in a group that has been split off there.
+func (m *Machine) ForgetEvents() {
+	if m.feed != nil {
+		m.feed.Forget(m.changedEvents)
+	}
+}
+
+// ReadEvents does a short step of a reading.
+func (m *Machine) ReadEvents(r *events.Reading) error {
+	if !m.hasFeed() {
+		return events.ErrFormat7
+	}
+	err := m.feed.Read(r)
+	if errors.Is(err, events.ErrDamaged) {
+		panic(table.Damage(err.Error()))
+	}
+	return err
+}
+
+func (c Config) eventsChunk(name []byte) int { return int(events.Spread(name) % uint32(c.Chunks)) }
+
+// appendEventsEntry puts the era before a value that ends with it.
+func appendEventsEntry(dst, name, value []byte, era uint64) []byte {
+	if events.Passing(name) && value != nil {
+		value = append(le.AppendUint64(nil, era), value...)
+	}
+	return command.AppendBytes(appendName(dst, spaceEvents, name), value)
+}
+
+func (m *Machine) changedEvents(name, value []byte) {
+	if SavesChanges {
+		m.changes.open = appendEventsEntry(m.changes.begin(m.config.eventsChunk(name), len(name)+len(value)+events.AroundBytes), name, value, m.sessions.era)
+	}
+}
+
+func (m *Machine) appendEventsOfChunk(dst []byte, chunk int) []byte {
+	if m.feed == nil {
+		return dst
+	}
+	if sound := m.feed.Copy(uint32(chunk), uint32(m.config.Chunks), func(name, value []byte) { dst = appendEventsEntry(dst, name, value, m.sessions.era) }); !sound {
+		panic(table.Damage(events.ErrDamaged.Error()))
+	}
+	return dst
+}
+
+func (m *Machine) loadEvents(chunk int, e *Entry) error {
+	if m.ChunkOf(e) != chunk {
+		return errMisplaced(e)
+	}
+	m.loader.Lock()
+	defer m.loader.Unlock()
+	if m.feed != nil {
+		m.feed.Load(e.Key, e.Data)
+	}
+	return nil
+}
+
+// The feed begins with Config.FeedBytes, since its size must be the same on every replica and their bounds need not be.
+// Once it is half full, the coordinator proposes one part in feedPart of the room that all have. That counts among the records.
+const feedPart, mostFeedBytes = 128, 64 << 20
+
+// grownFeed is what the feed may take beyond Config.FeedBytes.
+func (ks *keyspace) grownFeed() Footprint {
+	bytes := max(ks.feedSize().Bytes-ks.config.FeedBytes, 0)
+	return Footprint{bytes, bytes}
+}
+
+func (ks *keyspace) feedSize() (size events.Size) {
+	if ks.feed != nil {
+		size = ks.feed.Size()
+	}
+	return size
+}
+
+func (ks *keyspace) savedFeedBytes() int64 {
+	if !ks.hasFeed() {
+		return 0
+	}
+	return ks.feed.SavedBytes()
+}
+
+// ResizeFeed returns the command that gives the feed the size that it should have, or nil.
+func (a *Admission) ResizeFeed(s *Summary) command.Command {
+	limit := a.limits.records
+	bytes := max(min(limit.MemoryBytes/feedPart, limit.SnapshotBytes/feedPart, mostFeedBytes), a.config.FeedBytes)
+	growth := bytes - s.Feed.Bytes
+	if growth < 0 || growth > 0 && 2*s.Feed.UsedBytes > s.Feed.Bytes && s.records.plus(a.keptForTenants(s)).plus(Footprint{growth, growth}.times(4)).below(limit) {
+		return command.ResizeFeed(bytes)
+	}
+	return nil
+}

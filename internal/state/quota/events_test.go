@@ -1,0 +1,200 @@
+package quota
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+)
+
+var benchFeed = flag.Int64("feed", 16<<20, "the bytes of the feed of events in BenchmarkWholeCall, or 0 for none")
+
+var feedConfig = Config{Chunks: 4, FeedBytes: 1 << 20}
+
+// feedEntryBytes is exactly what the feed takes of a saved state.
+func feedEntryBytes(m *Machine) (bytes int64) {
+	for chunk := range m.config.Chunks {
+		bytes += int64(len(m.appendEventsOfChunk(nil, chunk)))
+	}
+	return bytes
+}
+
+func feedOf(t *testing.T, m *Machine) (lines []string, dropped bool) {
+	r := events.Query{Count: 1 << 30}.Begin(0)
+	for !r.Done() {
+		if err := m.ReadEvents(r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, e := range r.Events {
+		lines = append(lines, fmt.Sprintf("%d %v %s%s %d %d", (e.Time-epoch)/command.Millisecond, e.Kind, e.Key, e.Hold, e.Amount+int64(e.Percent), e.Left))
+	}
+	return lines, r.Dropped
+}
+
+func TestWhatIsAnEvent(t *testing.T) {
+	for story, want := range map[string]string{
+		"set k 9; debit k 5; @1; debit k 5; @2; debit k 4; debit k 0":                                                                    "1 refused k 5 4; 2 exhausted k 0 0",
+		"debit k 1; debit k 2; barrier; @59999; debit k 3; barrier; @60000; debit k 4":                                                   "0 refused k 1 0; 60000 refused k 4 0",
+		"debit k 1; barrier; @1; add k 2; debit k 2; barrier; debit k 3":                                                                 "0 refused k 1 0; 1 exhausted k 0 0; 1 refused k 3 0",
+		"set k 5; reserve k h 5 9; @1; settle k h 4; @20":                                                                                "",
+		"set k 5; reserve k h 5 9; @1; settle k h 7; @20":                                                                                "1 exhausted k 0 -2",
+		"set k 5; reserve k h 2 9; reserve k i 3 99; @20":                                                                                "9 lapsed kh 2 0",
+		"set k 5; reserve k h 2 9; @20; reserve k h 3 9; barrier; @40":                                                                   "9 lapsed kh 2 0; 29 lapsed kh 3 0",
+		"set k 5; reserve k h 2 9; del k; set k 1; @20":                                                                                  "",
+		"set k 5; add k -9; add k 9":                                                                                                     "",
+		"add k 5; add k -9; add k 1; barrier; add k -1":                                                                                  "0 exhausted k 0 -3",
+		"take k 3 3 1000; take k 0 3 1000; @1; take k 2 3 1000; window w 9 3 1000":                                                       "1 limited k 2 0; 1 limited w 9 0",
+		"set k 5; all debit k 1, window w 9 3 1000; @1; all debit k 5, window w 1 3 1000; @2; all debit j 1, debit k 0":                  "1 exhausted k 0 0; 2 refused j 1 0; 0 limited w 9 0",
+		"plan set p 100 0 1000; spend 79 k=p; @1; spend 1 k=p; spend 5 k=p; @2; spend 15 k=p; spend 2 k=p; barrier; @1000; spend 90 k=p": "1 threshold k 80 20; 2 threshold k 100 0; 2 exhausted k 0 0; 2 refused k 2 0; 1000 threshold k 80 10",
+		"plan set p 0 3 1000; set k 2; spend 4 k=p; @1; spend 2 k=p; @2; spend 1 k=p":                                                    "1 refused k 2 1; 2 exhausted k 0 -3",
+		"plan set p 100 0 1000; hold h 50 spend 100 k=p; @1; close h 30000 spend 85 k=p":                                                 "1 threshold k 80 15",
+		"set k 5; debit k 6; barrier; add k -9":                                                                                          "0 refused k 6 5; 0 exhausted k 0 -4",
+	} {
+		m, now := NewMachine(feedConfig), epoch
+		for line := range strings.SplitSeq("barrier; "+story+"; barrier", "; ") {
+			var ms int64
+			if _, err := fmt.Sscanf(line, "@%d", &ms); err == nil {
+				now = at(ms)
+			} else if line == "barrier" {
+				m.Barrier(now)
+			} else {
+				apply(m, parse(line), now)
+			}
+			m = restore(t, feedConfig, stateOf(m))
+		}
+		if got, dropped := feedOf(t, m); strings.Join(got, "; ") != want || dropped {
+			t.Errorf("%s: got %q, dropped: %v; want %q", story, got, dropped, want)
+		}
+	}
+}
+
+func TestAJointHoldLapsesOnEachBudget(t *testing.T) {
+	for _, closedLate := range []bool{false, true} {
+		m := NewMachine(feedConfig)
+		call := func(kind command.Kind, name string, lifeMs, atMs int64) {
+			apply(m, jointOf(kind, name, lifeMs, parse("debit a 2"), parse("debit b 3"), parse("window w 1 9 1000")), at(atMs))
+		}
+		apply(m, parse("multi set a 9; set b 9"), epoch)
+		call(command.KindHold, "h", 5, 0)
+		call(command.KindHold, "i", 5, 0)
+		call(command.KindHold, "h", 8, 1)
+		if call(command.KindClose, "i", 30_000, 2); closedLate {
+			call(command.KindClose, "h", 30_000, 15)
+		}
+		m = restore(t, feedConfig, stateOf(m))
+		m.Barrier(at(20))
+		if got, _ := feedOf(t, m); strings.Join(got, "; ") != "9 lapsed ah 2 0; 9 lapsed bh 3 0" {
+			t.Errorf("closed late: %v; got %q", closedLate, got)
+		}
+	}
+}
+
+func TestManyLapsesAtOnceAreCutShort(t *testing.T) {
+	for most, write := range map[int]string{events.MostAtABarrier: "get j", mostLapsesAtAWrite: "debit k 1"} {
+		m := NewMachine(feedConfig)
+		apply(m, parse("set k 9000"), epoch)
+		for i := range 5000 {
+			apply(m, parse(fmt.Sprint("reserve k ", i, " 1 ", 1+i%7)), epoch)
+		}
+		apply(m, parse(write), at(10))
+		m.Barrier(at(10))
+		if got, dropped := feedOf(t, m); len(got) != most || !dropped || m.openHolds.count != 0 {
+			t.Errorf("after %s: %d events, dropped: %v, and %d holds are listed", write, len(got), dropped, m.openHolds.count)
+		}
+	}
+}
+
+// A replica that catches up may get a cut between barriers from one peer, and then the changes of another that never cut there.
+func TestOnePeersChangesOverAnothersCut(t *testing.T) {
+	t.Parallel()
+	feed := func(s state) []string {
+		return slices.DeleteFunc(entries(s), func(line string) bool { return !strings.Contains(line, "Kind:events") })
+	}
+	for seed := range uint64(500) {
+		w := newWorld(seed)
+		first, second := newBusyReplica(t, w), newBusyReplica(t, w)
+		second.disk = first.disk
+		for _, cutting := range []*busyReplica{first, second} {
+			for range w.IntN(30) {
+				e := w.event()
+				e.applyTo(first.Machine)
+				e.applyTo(second.Machine)
+			}
+			cutting.cut()
+		}
+		caughtUp := restore(t, worldConfig, second.read(FilterForChunks(second.at), false))
+		if got, want := feed(snapshot(caughtUp)), feed(snapshot(second.Machine)); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: it has %v\nand its peer %v", seed, got, want)
+		}
+	}
+}
+
+func TestFormat7SavesNoEvents(t *testing.T) {
+	m := NewMachine(feedConfig)
+	m.SetFormat(format.Eight - 1)
+	for _, line := range []string{"debit k 1", "add j -1", "set i 1", "reserve i h 1 1"} {
+		apply(m, parse(line), epoch)
+	}
+	if m.Barrier(at(5)); feedEntryBytes(m) != 0 || m.ReadEvents(events.Query{}.Begin(0)) != events.ErrFormat7 {
+		t.Errorf("it saves %v", entries(stateOf(m)))
+	}
+}
+
+func TestTheFeedGrowsWithinTheRoomOfAll(t *testing.T) {
+	m := NewMachine(Config{Chunks: 4, FeedBytes: 4 << 10, MaxMemoryBytes: 64 << 20, MaxSnapshotBytes: 64 << 20})
+	a := m.NewAdmission(0, 1)
+	resize := func() int64 {
+		s := m.Summary()
+		if c := a.ResizeFeed(&s); c != nil {
+			apply(m, c, epoch)
+		}
+		m = restore(t, m.config, snapshot(m))
+		return m.feedSize().Bytes
+	}
+	if got := resize(); got != 4<<10 {
+		t.Errorf("an empty feed has grown to %d", got)
+	}
+	for i := range 2000 {
+		apply(m, parse(fmt.Sprint("debit ", i, " 1")), epoch)
+		m.Barrier(epoch)
+	}
+	if got := resize(); got < 400<<10 || got > 512<<10 || m.Footprint().SnapshotBytes != got-4<<10 {
+		t.Errorf("a full feed has grown to %d, and counts for %+v", got, m.Footprint())
+	}
+	if a.Confine(Footprint{1 << 20, 1 << 20}); resize() > 8<<10 {
+		t.Errorf("in a small room it has %d", m.feedSize().Bytes)
+	}
+}
+
+func TestEndingsAgainstASortedSlice(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var list endings
+	var want []ending
+	for step := range 60_000 {
+		x := ending{command.Time(step/100 + random.IntN(100)), random.Uint64N(5)}
+		at, found := slices.BinarySearchFunc(want, x, func(a, b ending) int { return int(oneIf(b.before(a)) - oneIf(a.before(b))) })
+		switch draw := random.IntN(1000); {
+		case draw == 0:
+			list.dropThrough(x.time - 80)
+			want = slices.DeleteFunc(want, func(e ending) bool { return e.time <= x.time-80 })
+		case draw < 20:
+			if got := slices.Collect(list.from(x)); !slices.Equal(got, want[at:]) || list.count != int64(len(want)) {
+				t.Fatalf("from %v it has %v of %d, and not %v", x, got, list.count, want[at:])
+			}
+		case draw < 450:
+			list.add(x)
+			want = slices.Insert(want, at, x)
+		default:
+			if list.remove(x); found {
+				want = slices.Delete(want, at, at+1)
+			}
+		}
+	}
+}

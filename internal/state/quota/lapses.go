@@ -1,0 +1,109 @@
+package quota
+
+import (
+	"bytes"
+	"hash/crc32"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/events"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// Each replica sweeps when it likes, so the sweeper cannot report a lapse. Whichever passes a
+// hold's end first does: the agreed clock at a barrier, or the time of its key at a write.
+
+// mostLapsesAtAWrite keeps a command from waiting for the lapses of a gateway that has died.
+const mostLapsesAtAWrite = 256
+
+// In an ending, a few bits of a hash of the hold's key lie above the position of its record.
+const positionBits = 44
+
+func ownerBits(key []byte) uint64 { return uint64(crc32.Checksum(key, castagnoli)) << positionBits }
+
+func endingOf(record *table.Key, h hold) ending {
+	key, _ := splitHoldName(record.Name)
+	return ending{h.deadline, ownerBits(key) | uint64(record.Position())}
+}
+
+// listHold is for a hold's record that is about to be stored.
+func (ks *keyspace) listHold(record *table.Key, h hold) {
+	if ks.unlistHold(record); ks.feed != nil && !h.isTombstone() {
+		ks.openHolds.add(endingOf(record, h))
+	}
+}
+
+// unlistHold is for one that is about to be replaced or deleted, if it exists.
+func (ks *keyspace) unlistHold(record *table.Key) {
+	if ks.feed == nil {
+		return
+	}
+	if b := ks.table.Get(record); b != nil {
+		if h := decodeHold(b); !h.isTombstone() && h.deadline > ks.clock {
+			ks.openHolds.remove(endingOf(record, h))
+		}
+	}
+}
+
+// lapseCount bounds the reports of one barrier or write. It counts none for holds that were dropped, which another replica may have swept.
+type lapseCount struct {
+	left int
+	// last is the ending that was looked at last, since two holds may share one.
+	last ending
+}
+
+// noteLapsesAt reports the holds with that ending whose counters have them until then, and have not passed it. ownerOf may return nil.
+func (ks *keyspace) noteLapsesAt(at ending, count *lapseCount, ownerOf func(holdName []byte) *value) {
+	if at == count.last {
+		return
+	}
+	count.last = at
+	ks.table.VisitAt(table.Position(at.place%(1<<positionBits)), spaceHolds, func(both, b []byte) {
+		key, name := splitHoldName(both)
+		if h := decodeHold(b); h.deadline == at.time && ownerBits(key)>>positionBits == at.place>>positionBits && ks.serves(key) {
+			if v := ownerOf(both); v != nil && v.owns(h, v.last) && v.deadline() > h.deadline {
+				ks.feed.Note(&events.Event{Kind: events.Lapsed, Time: h.deadline, Key: key, Hold: name, Amount: h.amount})
+				count.left--
+			}
+		}
+	})
+}
+
+// noteLapsesThrough is for a barrier.
+func (ks *keyspace) noteLapsesThrough(clock command.Time) {
+	count := lapseCount{left: events.MostAtABarrier + 1}
+	var owner value
+	for at := range ks.openHolds.from(ending{}) {
+		if at.time > clock {
+			return
+		}
+		if ks.noteLapsesAt(at, &count, func(name []byte) *value { owner = ks.owner(name); return &owner }); count.left <= 0 {
+			ks.feed.LoseAny()
+			return
+		}
+	}
+}
+
+// noteLapsesOf is for a write, before it brings the counter up to its time.
+func (ks *keyspace) noteLapsesOf(key []byte, v value, now command.Time) {
+	count, own := lapseCount{left: mostLapsesAtAWrite}, ownerBits(key)
+	ownerOf := func(name []byte) *value {
+		if other, _ := splitHoldName(name); !bytes.Equal(other, key) {
+			return nil
+		}
+		return &v
+	}
+	for n := range ks.deadlines.after(v.holds.root, ks.clock) {
+		if n.deadline > now || n.deadline >= v.deadline() {
+			return
+		}
+		for at := range ks.openHolds.from(ending{n.deadline, own}) {
+			if at.time != n.deadline || at.place>>positionBits != own>>positionBits {
+				break
+			}
+			if ks.noteLapsesAt(at, &count, ownerOf); count.left <= 0 {
+				ks.feed.Lose(key)
+				return
+			}
+		}
+	}
+}
