@@ -36,10 +36,6 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	s := &site{T: t, dir: t.TempDir(), tls: &tls.Config{RootCAs: x509.NewCertPool()}}
-	spare, release, err := local.Reserve()
-	s.must(err)
-	s.spare = spare
-	t.Cleanup(release)
 	s.must(os.WriteFile(s.path("ops.secret"), []byte(secret+"\n"), 0o600))
 	s.must(os.WriteFile(s.path("users.yaml"), []byte("users:\n  - {name: ops, role: admin, secret_file: ops.secret}\n"), 0o600))
 	s.run("certs --dir certs --replica-hosts a,b,c --follower-hosts x,y,z")
@@ -110,6 +106,12 @@ func (s *site) hosts(names ...string) (all []*host) {
 }
 
 func (s *site) address() (addr string) {
+	if len(s.spare) == 0 {
+		spare, release, err := local.Reserve()
+		s.must(err)
+		s.spare = spare
+		s.Cleanup(release)
+	}
 	addr, s.spare = s.spare[0], s.spare[1:]
 	return addr
 }

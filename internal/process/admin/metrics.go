@@ -85,14 +85,18 @@ func scrapeProtocol(m Scrape, s replica.Status) {
 		m.Flag("peer_reachable", "Whether this replica hears from the peer.", peer.Reachable, "peer", strconv.Itoa(peer.ID))
 	}
 	m.Gauge("replicas", "Size of the cluster.", float64(size))
+	m.Gauge("epoch", "How many times the cluster's voters have been changed, by an operator or for a spare.", float64(s.Epoch))
 }
 
 func scrapeFollowers(m Scrape, s replica.Status) {
-	var ready int
+	var ready, spares int
 	var lag float64
 	for _, f := range s.Followers {
 		if lag = max(lag, f.LagSeconds); f.NotReady == health.None {
 			ready++
+		}
+		if f.NotReady == health.None && f.SpareAfterSeconds > 0 {
+			spares++
 		}
 	}
 	if s.Following != nil {
@@ -101,6 +105,7 @@ func scrapeFollowers(m Scrape, s replica.Status) {
 	const connected = "Followers that are connected to this replica."
 	m.Gauge("followers", connected, float64(ready), "state", "ready")
 	m.Gauge("followers", connected, float64(len(s.Followers)-ready), "state", "not_ready")
+	m.Gauge("spares", "Followers of this replica that are ready to take a dead voter's place.", float64(spares))
 	m.Gauge("follower_lag_seconds", "On a follower, the age of its copy. On a voter, the highest among its followers.", lag)
 }
 

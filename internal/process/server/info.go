@@ -49,6 +49,7 @@ func replicaInfo(s replica.Status) []resp.Field {
 	if g := s.Group; g != nil {
 		fields = append(fields, field("store", g.Store), field("slots", g.Slots))
 	}
+	fields = append(fields, field("epoch", s.Epoch))
 	if s.Following != nil {
 		fields = append(fields, field("lag_seconds", s.Following.LagSeconds))
 	} else {

@@ -7,6 +7,9 @@ import (
 	"net"
 
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
 )
 
@@ -53,6 +56,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		format:   server.Format,
 		info:     func() []resp.Field { return replicaInfo(server.Status()) },
 	})
+	go tellClientsOfVoters(server, n.native)
 
 	select {
 	case <-server.Done():
@@ -73,4 +77,16 @@ func boundAs(asked string, port net.Listener) string {
 	host, _, _ := net.SplitHostPort(asked)
 	_, number, _ := net.SplitHostPort(port.Addr().String())
 	return net.JoinHostPort(host, number)
+}
+
+// tellClientsOfVoters says nothing until a first change of members is planned.
+func tellClientsOfVoters(server *replica.Server, clients *native.Server) {
+	told := false
+	server.WatchTies(func(t *replica.Ties) {
+		if told = told || t.Voters.Epoch+t.Planned.Epoch != 0; told {
+			clients.TellVoters(&frame.VoterList{
+				Cluster: t.Cluster, Epoch: t.Voters.Epoch, FromVoter: t.ID != roster.Nobody, Present: t.Voters.Clients(), Planned: t.Planned.Clients(),
+			})
+		}
+	})
 }

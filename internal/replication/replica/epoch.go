@@ -147,7 +147,8 @@ func (n *Node) shareAdmission(proposers int) {
 type Ties struct {
 	Links roster.Links
 	// Notice is for Node.Notified, at any process that calls for other links. It is nil in the first epoch.
-	Notice []byte
+	Notice  []byte
+	Cluster uint64
 	// ID is roster.Nobody for a follower.
 	ID int
 	// Voters are the newest that are known, and Planned those who may be next.
@@ -163,7 +164,7 @@ func (n *Node) tendLinks() {
 	if !n.untied {
 		return
 	}
-	t := Ties{ID: n.seat.id, Voters: n.Handover.newest, Planned: n.candidate.plan}
+	t := Ties{Cluster: n.Name().Cluster, ID: n.seat.id, Voters: n.Handover.newest, Planned: n.candidate.plan}
 	t.Links.Circle(0, n.seat.voters, n.seat.id)
 	t.Links.Circle(roster.FirstPlanned, t.Planned, n.plannedID())
 	for i, address := range n.scout.sources {

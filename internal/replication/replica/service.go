@@ -151,15 +151,14 @@ func (s *Server) Activate(ctx context.Context, f format.Number) error {
 // Follows reports whether the process is a follower at present. It does not wait for the loop.
 func (s *Server) Follows() bool { return s.ties.Load().ID == roster.Nobody }
 
-// WatchVoters calls tell whenever the voters, the planned ones or this process's role may have changed. It returns when the replica stops.
-func (s *Server) WatchVoters(tell func(voters, planned roster.Roster)) {
+// WatchTies calls tell whenever the voters, the planned ones or this process's role may have changed. It returns when the replica stops.
+func (s *Server) WatchTies(tell func(*Ties)) {
 	for {
 		select {
 		case <-s.done:
 			return
 		case <-s.retied:
-			ties := s.ties.Load()
-			tell(ties.Voters, ties.Planned)
+			tell(s.ties.Load())
 		}
 	}
 }

@@ -74,6 +74,16 @@ func (r Roster) Addresses() (addresses []string) {
 	return addresses
 }
 
+// Clients lists the ports for clients, as far as they are known.
+func (r Roster) Clients() (addresses []string) {
+	for _, m := range r.Members {
+		if m.Clients != "" {
+			addresses = append(addresses, m.Clients)
+		}
+	}
+	return addresses
+}
+
 // Key tells a roster from others that were planned for its epoch, and stays the same once it is chosen. The first epoch's is zero.
 func (r Roster) Key() uint64 {
 	if r.Epoch == 0 {

@@ -95,6 +95,7 @@ type Edge struct {
 	gathersUntil atomic.Int64
 	progress     submit.Progress
 
+	life    context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -112,7 +113,7 @@ func New(config Config) (*Edge, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e.stop = stop
+	e.life, e.stop = ctx, stop
 	e.router.Reach = func(addresses []string) *route.Group { return e.reach(ctx, addresses) }
 	if e.inbox.loop = config.Loop; config.Loop == nil {
 		e.inbox.loop = poll.StartGuest()

@@ -18,6 +18,8 @@ type group struct {
 	browsedLast atomic.Int32
 	// heard means that a link has come, gone or ponged since the loop last looked.
 	heard bool
+	// retold means that the links may no longer be those to the voters.
+	retold bool
 	// cluster is the name of the one that was then in use.
 	cluster uint64
 	// hangUp ends the links of a group that the edge was not given.

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
@@ -31,7 +32,9 @@ const (
 	linkReplied
 	linkPulsed
 	linkToldSlots
+	linkToldVoters
 	linkDown
+	linkEnded
 )
 
 // event is one input for the router, or for a group's session client.
@@ -46,6 +49,7 @@ type event struct {
 	link   *link
 	client *upstream.Client
 	pong   upstream.Pong
+	voters *frame.VoterList
 }
 
 // mail is a run of events. Their packs share one buffer.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/edge/upstream"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
@@ -32,6 +33,12 @@ type link struct {
 	// client is nil while the session client thinks that the link is down. It is set
 	// by the loop, under Edge.mu.
 	client *upstream.Client
+	// told is its last list of voters. unlisted means that it is not known to lead to one of the newest.
+	told     *frame.VoterList
+	unlisted bool
+	// hangUp is nil for an address that the edge was given. dropped means that it has been called, and ended that it has had its effect.
+	hangUp         func()
+	dropped, ended bool
 	// problem is why the latest connection failed or ended.
 	problem   atomic.Pointer[error]
 	connected atomic.Bool // at any time so far
@@ -151,6 +158,7 @@ func (e *Edge) listen(ctx context.Context, l *link, client *upstream.Client, pon
 		e.news.posted.Add(1)
 		e.inbox.post(event{kind: linkToldSlots, link: l, pong: upstream.Pong{Ownership: o}}, nil)
 	}
+	client.OnVoters = func(list *frame.VoterList) { e.inbox.post(event{kind: linkToldVoters, link: l, voters: list}, nil) }
 	l.connected.Store(true)
 	l.problem.Store(nil)
 	e.inbox.post(event{kind: linkUp, link: l, client: client, pong: pong}, nil)

@@ -166,7 +166,10 @@ func (e *Edge) noteCluster(g *group) {
 	if name != g.cluster && g.cluster != 0 {
 		e.config.Log.Warn("too few of the addresses still lead to the cluster that was in use; what was in flight there is UNKNOWN")
 	}
-	g.cluster, g.heard = name, false
+	retold := g.retold || name != g.cluster
+	if g.cluster, g.heard, g.retold = name, false, false; retold {
+		e.followVoters(g)
+	}
 	for _, l := range g.links {
 		if outvoted := g.Client().Outvoted(l.replica); outvoted != l.outvoted.Load() {
 			l.outvoted.Store(outvoted)
@@ -199,6 +202,11 @@ func (e *Edge) handle(now time.Duration, ev *event, m *mail) {
 	case linkToldSlots:
 		e.news.handled++
 		ev.link.group.HearSlots(ev.link.replica, ev.pong.Ownership)
+	case linkToldVoters:
+		ev.link.told, ev.link.group.heard, ev.link.group.retold = ev.voters, true, true
+		ev.link.group.Input().AskAgain(now, ev.link.replica)
+	case linkEnded:
+		ev.link.ended, ev.link.group.heard, ev.link.group.retold = true, true, true
 	case linkDown:
 		ev.link.client, ev.link.group.heard = nil, true
 		ev.link.group.Input().LinkDown(now, ev.link.replica)

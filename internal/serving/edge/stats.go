@@ -68,6 +68,9 @@ func (s *Stats) add(g *session.Stats) {
 func (g *group) replicaStats(links []session.LinkStats) (replicas []ReplicaStats) {
 	for i, l := range g.links {
 		seen := links[i]
+		if l.unlisted && seen.Health >= session.NotReady {
+			continue // nobody is to be alarmed by that
+		}
 		replica := ReplicaStats{
 			Address: l.address, Health: seen.Health.String(), Usable: seen.Health < session.Silent,
 			Sent: seen.Sent,

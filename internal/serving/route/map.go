@@ -73,6 +73,13 @@ func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) 
 	g.weighWords()
 }
 
+// Repoint is session.Client's.
+func (g *Group) Repoint(replica int, address string) {
+	if g.Input().Repoint(replica, address); replica == len(g.said) {
+		g.said = append(g.said, word{})
+	}
+}
+
 // HearSlots takes a replica's news between two pongs.
 func (g *Group) HearSlots(replica int, ownership *slot.Ownership) {
 	g.said[replica].ownership = ownership

@@ -168,14 +168,14 @@ func New(config Config) *Client {
 		budget: fullBucket(budgetMost, budgetRefillEvery),
 		trip:   roundTrip{mean: config.MinHedgeDelay / 5},
 		queue:  admit.New(admit.Config{Deadline: config.Timeout, Bytes: config.MaxBytes / 2, Turn: 1, StartingCredit: startingCredit}),
-		links:  make([]link, config.Replicas),
+		links:  make([]link, config.Replicas, min(config.Replicas+learnedLinks, MaxReplicas)),
 	}
 	for i := range c.links {
 		c.links[i].replica, c.links[i].name = i, uint64(i)
 		if i < len(config.Addresses) {
 			c.links[i].name = xxh3.HashString(config.Addresses[i])
 		}
-		c.links[i].outgoing.Replica = i
+		c.links[i].outgoing.Replica, c.links[i].listed = i, true
 	}
 	c.gathering.takes = 2 * mostStretch * config.Pace // until it is known to be busy
 	c.turn = c.random.IntN(config.Replicas)

@@ -103,19 +103,21 @@ func (c *Client) chooseCluster(now time.Duration) {
 	}
 }
 
-// commonCluster returns the name that more than half of the links hold, unless the client was given one.
+// commonCluster returns the name that more than half of the listed links hold, unless the client was given one.
 func (c *Client) commonCluster() uint64 {
 	if c.config.Cluster != 0 {
 		return c.config.Cluster
 	}
 	for i := range c.links {
-		name, holders := c.links[i].said.Cluster, 0
+		name, lead := c.links[i].said.Cluster, 0
 		for j := range c.links {
-			if c.links[j].said.Cluster == name {
-				holders++
+			if l := &c.links[j]; l.listed && l.said.Cluster == name {
+				lead++
+			} else if l.listed {
+				lead--
 			}
 		}
-		if name != 0 && 2*holders > len(c.links) {
+		if name != 0 && lead > 0 {
 			return name
 		}
 	}

@@ -43,6 +43,8 @@ type link struct {
 	// name is what other clients know the same replica by.
 	name      uint64
 	up, ready bool
+	// listed means that it is taken to lead to a voter.
+	listed bool
 	// said is its last pong, which came at saidAt.
 	said   Pong
 	saidAt time.Duration

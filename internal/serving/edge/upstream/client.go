@@ -44,6 +44,8 @@ func (e *RefusedError) Error() string { return e.Text }
 type Client struct {
 	// OnSlots, if set before Listen, is told when the ownership changes.
 	OnSlots func(*slot.Ownership)
+	// OnVoters is the same for the cluster's members.
+	OnVoters func(*frame.VoterList)
 
 	user    string
 	version uint64
@@ -225,6 +227,12 @@ func (c *Client) receive(onReplies func(submit.Pack), onPong func(Pong)) error {
 	case frame.Slots:
 		if c.ownership, err = slot.ParseOwnership(string(payload)); err == nil && c.OnSlots != nil {
 			c.OnSlots(c.ownership)
+		}
+		return err
+	case frame.Voters:
+		list, err := frame.ReadVoterList(payload)
+		if err == nil && c.OnVoters != nil {
+			c.OnVoters(list)
 		}
 		return err
 	case frame.Browsed, frame.Failed:

@@ -59,6 +59,7 @@ type Server struct {
 	Roster Roster
 
 	clients clients
+	voters  toldVoters
 }
 
 // serverConn is the serving end of one connection.
@@ -111,6 +112,7 @@ func (s *Server) Serve(socket net.Conn, buffered []byte, user *auth.User) error 
 	if err == nil {
 		defer s.Roster.add(user.Name(), program)()
 		defer s.clients.add(c)()
+		c.tellVoters()
 	}
 	for err == nil {
 		now := time.Now()

@@ -27,6 +27,7 @@
 //	flush     id                           browsed   id, 0
 //	                                       failed    id, text
 //	                                       slots     a slot.Ownership
+//	                                       voters    a VoterList, after the hello and at each change of members
 //	                                       goodbye   text
 //
 // An edge names the owner for whom it sends some reads, since a read has no session that would tell.
@@ -92,6 +93,7 @@ const (
 	CommandsDated
 	Slots
 	Events
+	Voters
 )
 
 // Listings has the frame that asks for each kind of record.

@@ -1,0 +1,73 @@
+package edge
+
+import (
+	"context"
+	"slices"
+)
+
+// After a change of members the replicas say where the voters are. An edge adds links to those, and drops them again when they
+// are no longer named. It keeps the addresses that it was given, since those may be other names for the same machines.
+
+// hasList does not count a follower's for the group of a split, since that may still be following the parent.
+func (g *group) hasList(l *link) bool {
+	return l.told != nil && l.told.Cluster == g.cluster && g.cluster != 0 && (l.told.FromVoter || g.hangUp == nil && !g.Dropped())
+}
+
+// newestLists returns what the links have been told of the latest epoch of the cluster in use.
+func (g *group) newestLists() (present, all []string) {
+	var epoch uint64
+	for _, l := range g.links {
+		if t := l.told; g.hasList(l) && t.Epoch >= epoch {
+			if t.Epoch > epoch {
+				epoch, all = t.Epoch, nil
+			}
+			present, all = t.Present, append(all, t.Present...)
+			if l.client != nil {
+				all = append(all, t.Planned...)
+			}
+		}
+	}
+	return present, all
+}
+
+// followVoters runs in a turn.
+func (e *Edge) followVoters(g *group) {
+	if !slices.ContainsFunc(g.links, g.hasList) {
+		return // which keeps the links that have led to a restored cluster
+	}
+	present, wanted := g.newestLists()
+	for _, l := range g.links {
+		if l.hangUp != nil && !slices.Contains(wanted, l.address) {
+			l.hangUp()
+			l.dropped = true
+		}
+	}
+	for _, address := range wanted {
+		if !slices.ContainsFunc(g.links, func(l *link) bool { return l.address == address && !l.dropped }) {
+			e.addLink(g, address)
+		}
+	}
+	for _, l := range g.links {
+		l.unlisted = l.dropped || !slices.Contains(present, l.address) && (len(present) > 0 || l.hangUp != nil)
+	}
+	g.Input().List(func(replica int) bool { return !g.links[replica].unlisted })
+}
+
+// addLink takes the place of one that has ended, if there is any. If there is no room, the next that ends will make some.
+func (e *Edge) addLink(g *group, address string) {
+	replica := slices.IndexFunc(g.links, func(l *link) bool { return l.ended })
+	if replica < 0 && len(g.links) == g.Client().Room() || e.life.Err() != nil {
+		return
+	}
+	if replica < 0 {
+		replica, g.links = len(g.links), append(g.links, nil)
+	}
+	ctx, hangUp := context.WithCancel(e.life)
+	l := &link{group: g, replica: replica, address: address, hangUp: hangUp}
+	g.links[replica] = l
+	g.Repoint(replica, address)
+	e.running.Go(func() {
+		e.keepConnected(ctx, l)
+		e.inbox.post(event{kind: linkEnded, link: l}, nil)
+	})
+}

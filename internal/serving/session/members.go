@@ -1,0 +1,37 @@
+package session
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
+
+// learnedLinks is how many links a client can have beyond those that it was given. That allows
+// for the voters, those who are planned to be next, and those before, whose links may not have closed yet.
+const learnedLinks = 21
+
+// Room returns how many links the client can have.
+func (c *Client) Room() int { return cap(c.links) }
+
+// Repoint gives a link that is down another address. The link may be one beyond the last, within the Room.
+func (c *Client) Repoint(replica int, address string) {
+	c.links = c.links[:max(len(c.links), replica+1)]
+	l := &c.links[replica]
+	l.replica, l.outgoing.Replica, l.name = replica, replica, xxh3.HashString(address)
+	l.said, l.sent, l.listed = Pong{Cluster: c.cluster}, 0, false
+}
+
+// List says which links lead to the voters. From then on only those have a say in which cluster
+// is used, since a machine that has been retired may be put to any use.
+func (c *Client) List(isVoter func(replica int) bool) {
+	for i := range c.links {
+		c.links[i].listed = isVoter(i)
+	}
+}
+
+// AskAgain has a link pinged at once, since its replica may have become a voter or ceased to be one.
+func (c *Client) AskAgain(now time.Duration, replica int) {
+	c.links[replica].pingAt, c.links[replica].pingGap = now, timeouts.FirstPing
+}
