@@ -35,9 +35,25 @@ func (t *deadlineTrees) priorityOf(deadline command.Time) uint32 {
 	return uint32(t.key.Sum(spelled[:]) >> 32)
 }
 
-// rises reports whether a child belongs above its parent. Only the node that was just added can.
-func (t *deadlineTrees) rises(child, parent nodeID, added command.Time) bool {
-	return t.unchecked(child).deadline == added && t.unchecked(child).priority > t.unchecked(parent).priority
+// toward is the child on the way to another deadline.
+func (n *node) toward(deadline command.Time) nodeID {
+	if deadline < n.deadline {
+		return n.left
+	}
+	return n.right
+}
+
+// replace puts a subtree where the way to a deadline leaves parent, which is nil above the root. It returns the new root.
+func replace(root nodeID, parent *node, deadline command.Time, subtree nodeID) nodeID {
+	switch {
+	case parent == nil:
+		return subtree
+	case deadline < parent.deadline:
+		parent.setLeft(subtree)
+	default:
+		parent.setRight(subtree)
+	}
+	return root
 }
 
 func (t *deadlineTrees) sum(id nodeID) Int128 {
@@ -60,65 +76,70 @@ func (t *deadlineTrees) add(root nodeID, deadline command.Time, amount int64) no
 }
 
 // insert is add for several holds that end together.
-func (t *deadlineTrees) insert(id nodeID, deadline command.Time, amount Int128, holds uint32) nodeID {
-	if id == 0 {
-		return t.newNode(node{deadline: deadline, amount: amount, sum: amount, count: holds, holds: holds, priority: t.priorityOf(deadline)})
-	}
-	n := t.node(id)
-	n.sum, n.count = n.sum.plus(amount), n.count+holds
-	switch {
-	case deadline == n.deadline:
-		n.amount, n.holds = n.amount.plus(amount), n.holds+holds
-		t.seal(id)
-	case deadline < n.deadline:
-		n.left = t.insert(n.left, deadline, amount, holds)
-		if t.seal(id); t.rises(n.left, id, deadline) {
-			return t.rotate(id, &n.left, &t.node(n.left).right)
+func (t *deadlineTrees) insert(root nodeID, deadline command.Time, amount Int128, holds uint32) nodeID {
+	var parent *node
+	id, priority := root, t.priorityOf(deadline)
+	for id != 0 {
+		n := t.node(id)
+		if n.priority < priority {
+			break
 		}
-	default:
-		n.right = t.insert(n.right, deadline, amount, holds)
-		if t.seal(id); t.rises(n.right, id, deadline) {
-			return t.rotate(id, &n.right, &t.node(n.right).left)
+		if n.setTotal(n.sum.plus(amount), n.count+holds); deadline == n.deadline {
+			n.amount, n.holds = n.amount.plus(amount), n.holds+holds
+			t.seal(id)
+			return root
 		}
+		parent, id = n, n.toward(deadline)
 	}
-	return id
+	added := node{deadline: deadline, amount: amount, holds: holds, priority: priority}
+	early, late := t.split(id, deadline)
+	added.left, added.right = early.root, late.root
+	added.sum, added.count = amount.plus(early.sum).plus(late.sum), holds+early.count+late.count
+	return replace(root, parent, deadline, t.newNode(added))
 }
 
-// rotate lifts a child above its parent, which takes over its inner subtree.
-func (t *deadlineTrees) rotate(parent nodeID, child, inner *nodeID) nodeID {
-	lifted := *child
-	p, c := t.node(parent), t.node(lifted)
-	p.sum, c.sum = p.sum.minus(c.sum).plus(t.sum(*inner)), p.sum
-	p.count, c.count = p.count-c.count+t.count(*inner), p.count
-	*child, *inner = *inner, parent
-	t.seal(parent)
-	t.seal(lifted)
-	return lifted
+// subtree is a root with its totals.
+type subtree struct {
+	sum   Int128
+	count uint32
+	root  nodeID
+}
+
+// split parts a tree into the holds that end by the given time, and the others.
+func (t *deadlineTrees) split(id nodeID, at command.Time) (early, late subtree) {
+	if id == 0 {
+		return early, late
+	}
+	n := t.node(id)
+	if early, late = t.split(n.toward(at), at); at < n.deadline {
+		n.setLeft(late.root)
+		n.setTotal(n.sum.minus(early.sum), n.count-early.count)
+		return early, subtree{n.sum, n.count, id}
+	}
+	n.setRight(early.root)
+	n.setTotal(n.sum.minus(late.sum), n.count-late.count)
+	return subtree{n.sum, n.count, id}, late
 }
 
 // remove takes one hold out, and returns the new root.
-func (t *deadlineTrees) remove(id nodeID, deadline command.Time, amount int64) nodeID {
-	if id == 0 {
-		panic(fmt.Sprintf("quota: an open hold of %d until %d is not in its tree", amount, deadline))
+func (t *deadlineTrees) remove(root nodeID, deadline command.Time, amount int64) nodeID {
+	var parent *node
+	for id := root; id != 0; {
+		n := t.node(id)
+		switch n.setTotal(n.sum.minus(wide(amount)), n.count-1); {
+		case deadline != n.deadline:
+			parent, id = n, n.toward(deadline)
+		case n.holds > 1:
+			n.amount, n.holds = n.amount.minus(wide(amount)), n.holds-1
+			t.seal(id)
+			return root
+		default:
+			rest := t.join(n.left, n.right)
+			t.putBack(id)
+			return replace(root, parent, deadline, rest)
+		}
 	}
-	n := t.node(id)
-	n.sum, n.count = n.sum.minus(wide(amount)), n.count-1
-	switch {
-	case deadline < n.deadline:
-		n.left = t.remove(n.left, deadline, amount)
-	case deadline > n.deadline:
-		n.right = t.remove(n.right, deadline, amount)
-	case n.holds > 1:
-		n.amount, n.holds = n.amount.minus(wide(amount)), n.holds-1
-	default:
-		rest := t.join(n.left, n.right)
-		n.left, n.right = 0, 0
-		t.seal(id)
-		t.free(id)
-		return rest
-	}
-	t.seal(id)
-	return id
+	panic(fmt.Sprintf("quota: an open hold of %d until %d is not in its tree", amount, deadline))
 }
 
 func (t *deadlineTrees) join(early, late nodeID) nodeID {
@@ -127,36 +148,20 @@ func (t *deadlineTrees) join(early, late nodeID) nodeID {
 	}
 	e, l := t.node(early), t.node(late)
 	if e.priority > l.priority {
-		e.sum, e.count = e.sum.plus(l.sum), e.count+l.count
-		e.right = t.join(e.right, late)
-		t.seal(early)
+		e.setTotal(e.sum.plus(l.sum), e.count+l.count)
+		e.setRight(t.join(e.right, late))
 		return early
 	}
-	l.sum, l.count = l.sum.plus(e.sum), l.count+e.count
-	l.left = t.join(early, l.left)
-	t.seal(late)
+	l.setTotal(l.sum.plus(e.sum), l.count+e.count)
+	l.setLeft(t.join(early, l.left))
 	return late
 }
 
 // cut takes out every hold that ends by the given time, and returns their sum.
 func (t *deadlineTrees) cut(id nodeID, at command.Time) (root nodeID, lapsed Int128) {
-	if id == 0 {
-		return 0, lapsed
-	}
-	n := t.node(id)
-	if n.deadline > at {
-		others := n.count - t.count(n.left)
-		n.left, lapsed = t.cut(n.left, at)
-		n.sum, n.count = n.sum.minus(lapsed), others+t.count(n.left)
-		t.seal(id)
-		return id, lapsed
-	}
-	later, mine := n.right, n.amount.plus(t.sum(n.left))
-	n.right = 0
-	t.seal(id)
-	t.free(id)
-	root, lapsed = t.cut(later, at)
-	return root, lapsed.plus(mine)
+	early, late := t.split(id, at)
+	t.free(early.root)
+	return late.root, early.sum
 }
 
 // gather moves the node with a deadline down in the pool, if there is one, and returns the new root.

@@ -27,10 +27,16 @@ type nodePool struct {
 	dropped nodeID
 }
 
-// nodeID is one more than a node's place among all blocks, and zero for no node.
+// nodeID is a node's block, and then one more than its place there. It is zero for no node.
 type nodeID uint32
 
-func (id nodeID) block() int { return int((id - 1) / blockNodes) }
+const (
+	nodeBits = 10
+
+	_ = uint(1<<nodeBits - 1 - blockNodes)
+)
+
+func (id nodeID) block() int { return int(id >> nodeBits) }
 
 // nodeBlock has no loan while it is empty.
 type nodeBlock struct {
@@ -70,30 +76,47 @@ func (p *nodePool) node(id nodeID) *node {
 	return n
 }
 
-// seal must follow every change to a node, before anything looks at it again.
+// seal must follow every direct change to a node, before anything looks at it again.
 func (p *nodePool) seal(id nodeID) {
 	n := p.unchecked(id)
 	n.check = n.checkAt(id)
 }
 
+// checkAt is a sum of parts, so a change need replace only its own.
 func (n *node) checkAt(id nodeID) uint32 {
-	check := table.CheckOfWords(n.amount.lo, uint64(n.amount.hi), n.holds)
-	check = table.CheckOfWords(uint64(n.count), uint64(n.priority), check)
-	check = table.CheckOfWords(n.sum.lo, uint64(n.sum.hi), check)
-	return table.CheckOfWords(uint64(n.deadline), uint64(n.left)<<32|uint64(n.right), check) + uint32(id)
+	return checkOfTotal(n.sum, n.count) + 3*checkOfTotal(n.amount, n.holds) +
+		table.CheckOfWords(uint64(n.deadline), uint64(n.priority), uint32(id)) + leftCheck*uint32(n.left) + rightCheck*uint32(n.right)
 }
+
+// Both are odd, so any other child makes another check.
+const leftCheck, rightCheck = 0x85ebca6b, 0xc2b2ae35
+
+func checkOfTotal(sum Int128, count uint32) uint32 {
+	return table.CheckOfWords(sum.lo, uint64(sum.hi), count)
+}
+
+// setTotal, setLeft and setRight keep a node sealed.
+func (n *node) setTotal(sum Int128, count uint32) {
+	n.check += checkOfTotal(sum, count) - checkOfTotal(n.sum, n.count)
+	n.sum, n.count = sum, count
+}
+
+func (n *node) setLeft(id nodeID) { n.left, n.check = id, n.check+leftCheck*uint32(id-n.left) }
+
+func (n *node) setRight(id nodeID) { n.right, n.check = id, n.check+rightCheck*uint32(id-n.right) }
 
 func (p *nodePool) nextFreed(id nodeID) nodeID { return nodeID(p.node(id).holds) }
 
 // push puts a node on a stack of dropped or free ones.
 func (p *nodePool) push(stack *nodeID, id nodeID) {
-	p.node(id).holds, *stack = uint32(*stack), id
-	p.seal(id)
+	n := p.unchecked(id)
+	n.check += 3 * (checkOfTotal(n.amount, uint32(*stack)) - checkOfTotal(n.amount, n.holds))
+	n.holds, *stack = uint32(*stack), id
 }
 
 func (p *nodePool) unchecked(id nodeID) *node {
 	page := p.blocks[id.block()].loan.Bytes
-	return &(*[blockNodes]node)(unsafe.Pointer(&page[firstNodeAt]))[(id-1)%blockNodes]
+	return &(*[blockNodes]node)(unsafe.Pointer(&page[firstNodeAt]))[id%(1<<nodeBits)-1]
 }
 
 // bytes leaves out the rest of one started page, which is among the table's fixed bytes.
@@ -126,7 +149,7 @@ func (p *nodePool) place(n node) nodeID {
 		b.free = p.nextFreed(id)
 	} else {
 		b.issued++
-		id = nodeID(i)*blockNodes + nodeID(b.issued)
+		id = nodeID(i)<<nodeBits + nodeID(b.issued)
 	}
 	p.nodes++
 	if b.used++; nodeID(b.used) == blockNodes {
