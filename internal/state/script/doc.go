@@ -18,6 +18,7 @@
 //   - program.go: what a call carries, and how a front end makes one.
 //   - runner.go, waiting.go: which calls run when, and what becomes of their commits.
 //   - worker.go: one run of one command. keyspace.go: what it may do to its keys.
+//   - scouting.go: how it finds out which holds and ids a script names.
 //   - undeclared.go: how a call comes by the keys that its client did not declare. reach.go: which scripts may need that.
 //   - cache.go: the scripts that a front end knows by their hashes. Package library adds those of other processes.
 package script

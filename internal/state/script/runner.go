@@ -244,8 +244,17 @@ func (r *Runner) start(u *user, j *job, worker int) {
 		t.begin(r.now, stamp)
 	}
 	r.host.Read(func(m *quota.Machine) { j.load(w.draft, m, stamp) }, func() {
-		r.host.Work(worker, func() { j.run(w) }, func() { r.end(u, j, worker) })
+		r.host.Work(worker, func() { j.run(w) }, func() { r.repeatOrEnd(u, j, worker) })
 	})
+}
+
+func (r *Runner) repeatOrEnd(u *user, j *job, worker int) {
+	if !j.scouted || j.repeated {
+		r.end(u, j, worker)
+		return
+	}
+	j.repeat()
+	r.start(u, j, worker)
 }
 
 func (r *Runner) occupy(worker int) *worker {

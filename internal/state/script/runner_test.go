@@ -24,6 +24,7 @@ type bench struct {
 	queue   *admit.Queue
 	runner  *Runner
 	jobs    []func()
+	reads   int
 	// replies are by user.
 	replies map[string][]string
 	// meddle, if set, is applied before each commit.
@@ -37,7 +38,7 @@ func newBench(maxBytes int) *bench {
 	return b
 }
 
-func (b *bench) Read(work func(*quota.Machine), done func()) { work(b.machine); done() }
+func (b *bench) Read(work func(*quota.Machine), done func()) { b.reads++; work(b.machine); done() }
 func (b *bench) Work(_ int, work, done func())               { b.jobs = append(b.jobs, work, done) }
 func (b *bench) Distance() time.Duration                     { return 0 }
 func (b *bench) Contests() quota.Contests                    { return quota.Contests{} }
@@ -51,8 +52,8 @@ func (b *bench) send(user, source string, keys ...string) {
 func (b *bench) step() {
 	b.takeQueued()
 	b.runner.Turn(0, nil)
-	for _, job := range b.jobs {
-		job()
+	for i := 0; i < len(b.jobs); i++ { // one may add another
+		b.jobs[i]()
 	}
 	b.jobs = nil
 	b.takeQueued()

@@ -39,9 +39,10 @@ type task struct {
 	caller   *caller
 	bytes    int
 
-	reads           quota.Reads
-	runs, lateReads int
-	ticks           int // see ticker
+	reads quota.Reads
+	runs  int
+	scouting
+	ticks int // see ticker
 	// startedAt is when its latest run began, and insists is for the next one's commit.
 	startedAt time.Duration
 	insists   command.Insistence
@@ -103,6 +104,8 @@ type job struct {
 	tooMany quota.Reads
 	// drafted is false if the machine has failed, and the replica is about to refuse everything.
 	drafted bool
+	// scouted means that its latest run lacked a record, and repeated that this was its second. See scouting.go.
+	scouted, repeated bool
 }
 
 // A job ends when it has this many tasks, or has done this much work (a few milliseconds),
@@ -134,10 +137,25 @@ func (j *job) run(w *worker) {
 	}
 	steps, bytes := 0, 0
 	for _, t := range j.tasks[:j.loaded] {
-		spoiled := w.runChecked(t)
-		if steps, bytes = steps+w.spent(), bytes+len(t.commit)+len(t.reply); spoiled || steps > jobSteps || bytes > jobBytes {
+		if j.scouted && t.wary {
 			return
 		}
+		spoiled := w.runChecked(t)
+		steps, bytes = steps+w.spent(), bytes+len(t.commit)+len(t.reply)
+		if j.scouted = j.scouted || w.unread; j.scouted {
+			t.reply, t.commit = nil, nil
+		}
+		if spoiled || steps > jobSteps || bytes > jobBytes {
+			return
+		}
+	}
+}
+
+// repeat readies a job for its second run.
+func (j *job) repeat() {
+	j.loaded, j.drafted, j.scouted, j.repeated = 0, false, false, true
+	for _, t := range j.tasks {
+		t.reply, t.commit = nil, nil
 	}
 }
 

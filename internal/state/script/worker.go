@@ -23,8 +23,6 @@ const (
 
 	// maxWrites keeps a script from filling its draft with what no commit could carry.
 	maxWrites = command.MaxOps
-	// maxLateReads is how many holds and ids a script may use. Each is found out by running it again.
-	maxLateReads = 16
 )
 
 // worker runs commands in a draft, one at a time.
@@ -77,7 +75,7 @@ func (w *worker) run(t *task) (spoiled bool) {
 		w.abortTooLarge()
 	}
 	t.reply, t.commit = w.out, nil
-	if w.abortion == nil && len(t.reads) > 0 {
+	if w.abortion == nil && !w.unread && len(t.reads) > 0 {
 		var fits bool
 		if t.commit, fits = w.draft.Commit(nil, t.command, t.reply); !fits {
 			w.abortTooLarge()
@@ -153,7 +151,7 @@ func (w *worker) abort(format string, args ...any) {
 }
 
 func (w *worker) abortTooLarge() {
-	w.abort("ERR the writes and the reply of one command may take at most %d bytes and %d operations", command.MaxCommandBytes, command.MaxOps)
+	w.abortUnlessGuessing("ERR the writes and the reply of one command may take at most %d bytes and %d operations", command.MaxCommandBytes, command.MaxOps)
 }
 
 // keepLimits comes between any two operations.
@@ -351,13 +349,9 @@ func (w *worker) runPlain(dst command.Reply, cmd command.Command) command.Reply 
 			return dst
 		}
 	}
-	t := w.task
 	if w.guesses {
 		defer w.use(w.useBlank())
-	} else if reads, grew := t.reads.With(cmd); grew {
-		t.reads, t.lateReads = reads, t.lateReads+1
-		w.unread = t.lateReads <= maxLateReads
-		w.abort("ERR a script may use at most %d holds and ids, and must name the same ones each time that it runs", maxLateReads)
+	} else if goesOn := w.noteReads(cmd); !goesOn {
 		return dst
 	}
 	start := len(dst)
