@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/executor"
@@ -137,11 +139,12 @@ func (l *lookups) send(stamp command.Time) {
 
 // find runs on the executor's worker.
 func (g *lookupGroup) find(m *quota.Machine, stamp command.Time) {
-	for i := range g.commands {
-		if c, from := &g.commands[i], len(g.findings); !command.Command(c.Body).HasCall() {
-			g.findings = m.Find(g.findings, c.Body, stamp)
-			c.finding = g.findings[from:]
+	var bodies [64]command.Command
+	for some := range slices.Chunk(g.commands, len(bodies)) {
+		for i := range some {
+			bodies[i] = some[i].Body
 		}
+		g.findings = m.FindEach(g.findings, bodies[:len(some)], stamp, func(i int, f quota.Finding) { some[i].finding = f })
 	}
 }
 

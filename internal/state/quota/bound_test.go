@@ -3,6 +3,7 @@ package quota
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -151,4 +152,25 @@ func maxGrowth(c command.Command) Footprint {
 		return recordsGrowth(c.Decoded().Parts)
 	}
 	return recordsGrowth(inner.Decoded().Parts).plus(emptySession).plus(emptyPage).plus(outcomeGrowth(maxReplyBytes(inner.Decoded().Parts)))
+}
+
+func TestCommandsAreFoundTogetherAsTheyAreAlone(t *testing.T) {
+	w, m := newWorld(3), NewMachine(worldConfig)
+	cmds, alone := make([]command.Command, 300), []Finding(nil)
+	for i := range cmds {
+		cmds[i] = w.command()
+		w.event().applyTo(m)
+	}
+	for _, c := range cmds {
+		alone = append(alone, m.Find(nil, c, at(w.nowMs)))
+	}
+	found := 0
+	m.FindEach(nil, cmds, at(w.nowMs), func(i int, f Finding) {
+		if found++; !slices.Equal(f, alone[i]) {
+			t.Errorf("%v has %v, and alone %v", cmds[i], f, alone[i])
+		}
+	})
+	if found != len(cmds) {
+		t.Errorf("%d were found", found)
+	}
 }

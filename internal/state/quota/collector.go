@@ -14,8 +14,8 @@ type collector struct {
 	cursor uint64
 	// mostListed is the most expiries that a lap has met.
 	mostListed int64
-	// amidGarbage means that the last page had much.
-	amidGarbage bool
+	// amidGarbage means that the last page had much, and allQuiet that sweepWhereDue last found none due.
+	amidGarbage, allQuiet bool
 
 	// Of the page in hand: how many records it has, and which are garbage,
 	// each as a space and then a name.
@@ -38,8 +38,8 @@ type sweptHold struct {
 // advance goes a little further in a lap that is owed. In a whole one it also deletes all that was listed and had ended.
 func (s *collector) advance() {
 	from, lap := s.cursor, s.table.Cursors()
-	if skipped := s.skipStretch(); !skipped {
-		s.sweepPage()
+	if skipped := s.skipQuiet(s.pace.owedLaps); skipped == 0 {
+		s.sweepPage(longPageRecords)
 	}
 	if s.expiries.count > 0 {
 		before, laps := s.recordsFootprint(), float64((s.cursor-from-1)%lap+1)/float64(lap)
@@ -51,11 +51,19 @@ func (s *collector) advance() {
 
 // A page is long, since finding its records means reading a segment of each of many chunks.
 // But to delete one takes far longer than to visit it, and commands wait meanwhile. So it is short amid much garbage.
-const longPageRecords, shortPageRecords = 2048, 256
+const longPageRecords, shortPageRecords = 1024, 256
 
-// sweepPage sweeps the next records.
-func (s *collector) sweepPage() (reclaimed int) {
-	before, records := s.recordsFootprint(), longPageRecords
+// sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the outlook misses.
+func (s *collector) sweepWhereDue() (reclaimed int) {
+	if s.allQuiet = s.skipQuiet(1) == 1; s.allQuiet {
+		return s.sweepPage(shortPageRecords)
+	}
+	return s.sweepPage(longPageRecords)
+}
+
+// sweepPage sweeps about so many records.
+func (s *collector) sweepPage(records int) (reclaimed int) {
+	before := s.recordsFootprint()
 	if s.amidGarbage {
 		records = shortPageRecords
 	}

@@ -51,6 +51,30 @@ func (ks *keyspace) Find(dst Finding, c command.Command, stamp command.Time) Fin
 	return ks.find(dst, ks.planAlone(c).Parts, stamp, needNew)
 }
 
+// FindEach is Find for several commands, whose misses of the cache then overlap. It passes over those with a call.
+func (m *Machine) FindEach(dst Finding, cmds []command.Command, stamp command.Time, each func(i int, f Finding)) Finding {
+	for next := 0; next < len(cmds); {
+		m.plan.reset()
+		m.sought = m.sought[:0]
+		for ; next < len(cmds) && len(m.plan.parts) < groupParts; next++ {
+			var d command.Decoded
+			if !cmds[next].HasCall() {
+				m.addToPlan(&d, cmds[next])
+				m.hashNames(d.Parts)
+			}
+			m.sought = append(m.sought, d.Parts)
+		}
+		m.table.FetchExpected()
+		for i, parts := range m.sought {
+			if from := len(dst); parts != nil {
+				dst = m.find(dst, parts, stamp, needNew)
+				each(next-len(m.sought)+i, dst[from:])
+			}
+		}
+	}
+	return dst
+}
+
 // find appends no need greater than most, but for needCrowded.
 func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most need) Finding {
 	switch op := &p[0].Op; {

@@ -64,6 +64,7 @@ type Machine struct {
 	jobs    []job
 	burst   table.Burst
 	finding Finding
+	sought  []command.Parts
 }
 
 // NewMachine returns an empty machine, in the newest format.

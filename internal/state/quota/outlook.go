@@ -56,8 +56,11 @@ func (v *value) firstEnd() command.Time {
 
 // isQuiet reports whether the sweeper can leave a stretch out.
 func (s *collector) isQuiet(stretch uint64) bool {
-	return s.outlook.quietUntil[stretch] > s.clock && s.outlook.doubtedLaps <= 0 && !s.wastesNodes() &&
-		s.expiries.ending(s.clock) <= s.table.Records()/littleOfALap
+	return s.outlook.quietUntil[stretch] > s.clock && s.trustsOutlook()
+}
+
+func (s *collector) trustsOutlook() bool {
+	return s.outlook.doubtedLaps <= 0 && !s.wastesNodes() && s.expiries.ending(s.clock) <= s.table.Records()/littleOfALap
 }
 
 // littleOfALap is a part of the store, as one in so many, that is small beside the garbage which a lap may leave.
@@ -68,16 +71,20 @@ func (s *collector) wastesNodes() bool {
 	return s.deadlines.scattered() && s.deadlines.bytes()-s.deadlines.nodes*nodeBytes > s.limits.records.MemoryBytes/littleOfALap
 }
 
-// skipStretch passes over the next stretch, if it is quiet and the sweeper stands at its start.
-func (s *collector) skipStretch() (skipped bool) {
+// skipQuiet passes over the quiet stretches at whose start the sweeper stands, for up to that part of a lap,
+// rounded up to a stretch. It returns the part that it has skipped.
+func (s *collector) skipQuiet(mostLaps float64) (laps float64) {
 	o, stretches := &s.outlook, uint64(len(s.outlook.quietUntil))
-	stretch := o.stretchOf(s.cursor)
-	if s.cursor != o.startOf(stretch) || !s.isQuiet(stretch) {
-		return false
+	first, skipped := o.stretchOf(s.cursor), uint64(1)
+	if s.cursor != o.startOf(first) || !s.isQuiet(first) {
+		return 0
 	}
-	s.cursor = o.startOf((stretch + 1) % stretches)
-	s.pace.advanced(1 / float64(stretches))
-	return true
+	for most := uint64(mostLaps * float64(stretches)); skipped < most && o.quietUntil[(first+skipped)&(stretches-1)] > s.clock; {
+		skipped++
+	}
+	s.cursor, laps = o.startOf((first+skipped)%stretches), float64(skipped)/float64(stretches)
+	s.pace.advanced(laps)
+	return laps
 }
 
 // moveOn follows a page from the cursor up to next, where what is left becomes garbage no sooner than ends.

@@ -67,3 +67,44 @@ func TestTheHoldsOfADeletedKeyAreSweptInShortSteps(t *testing.T) {
 		t.Errorf("%d steps were long, and %d records are left", long, m.table.Records())
 	}
 }
+
+func TestGarbageWaitsForCommandsUnlessItsRoomIsWanted(t *testing.T) {
+	m := NewMachine(Config{Chunks: 4, MaxMemoryBytes: 16 << 20})
+	apply(m, parse("set flood 5"), epoch)
+	floodHolds(m)
+	apply(m, parse("del flood"), epoch)
+	m.Barrier(at(1))
+	hurried := 0
+	for range 2000 {
+		apply(m, parse("add other 1"), at(1))
+		if more := m.Sweep(); more && !m.isNearlyFull() {
+			t.Fatalf("among commands, a store that is %.2f full asks for another step at once", m.Fullness())
+		} else if more {
+			hurried++
+		}
+	}
+	if hurried == 0 || m.table.Records() != 1 {
+		t.Errorf("%d steps were hurried while the store was full, and %d records are left", hurried, m.table.Records())
+	}
+}
+
+func TestAShareThatIDsHaveFilledCostsTheSweeperLittle(t *testing.T) {
+	const steps = 64
+	m := NewMachine(Config{Chunks: 1024})
+	m.SetTenants(sharing(1<<20, "a:"))
+	m.Barrier(epoch)
+	for i := range 20_000 {
+		apply(m, parse(fmt.Sprintf("once a:%d 600000 add a:b 1", i)), epoch)
+	}
+	goRound(m)
+	goRound(m)
+	visited := 0
+	for range steps {
+		m.sweeper.records.visited = 0
+		m.Sweep()
+		visited += m.sweeper.records.visited
+	}
+	if !m.ledger.isPressed() || visited > steps*shortPageRecords/2 {
+		t.Errorf("%d steps visited %d records, of which none had ended", steps, visited)
+	}
+}

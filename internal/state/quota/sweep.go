@@ -16,11 +16,14 @@ type sweeper struct {
 	outrunAt Footprint
 	// resting is the work, in records, that Sweep has done ahead.
 	resting int
+	// busy means that commands have run since the last Sweep.
+	busy bool
 }
 
 // keepPace sweeps as far as the growth since the last call requires.
 func (m *Machine) keepPace() {
 	s := &m.sweeper
+	s.busy = true
 	s.records.keepAheadOfExpiries()
 	if grown := s.records.pace.charge(m.recordsFootprint(), m.roomInUse()); grown.MemoryBytes > 0 {
 		s.records.sweepNodes(1 + int(grown.MemoryBytes/nodeBytes))
@@ -64,14 +67,15 @@ func (m *Machine) sweepWhatIsOwed() {
 // Sweep does one short step of reclaiming. Apply does all that the bounds need, so
 // this is for time to spare: it frees room in a store that is idle, or so full that
 // it refuses to grow. more says that there is enough garbage to be worth another step
-// at once, or that the tenants' records are being counted anew.
+// at once, or that the tenants' records are being counted anew. While commands keep
+// coming, garbage is worth that only if its room is wanted.
 func (m *Machine) Sweep() (more bool) {
 	// On average a step sees about this much, which takes tens of microseconds.
 	const stepRecords, stepSessions = 256, 64
 	// A tenant's garbage lies all over the table, and may fill its share long before growth has
 	// driven the sweeper round. Its growth cannot set the pace, or a small share would take the processor.
-	haste := 1
-	if m.ledger.isPressed() {
+	haste, pressed := 1, m.ledger.isPressed()
+	if pressed && !m.sweeper.records.allQuiet {
 		haste = 8
 	}
 	s, visited, reclaimed := &m.sweeper, 0, 0
@@ -80,12 +84,9 @@ func (m *Machine) Sweep() (more bool) {
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.resting -= haste * stepRecords; s.resting <= 0 && !expiring {
-		for left := len(m.outlook.quietUntil); left > 0 && s.records.skipStretch(); {
-			left--
-		}
-		reclaimed = s.records.sweepPage()
+		reclaimed = s.records.sweepWhereDue()
 		visited = s.records.visited
-		s.resting = max(visited, 2*m.config.Chunks)
+		s.resting = max(visited, m.config.Chunks)
 	}
 	// The table is walked in hash order, so these records are a fair sample of it.
 	rich := reclaimed*10 > visited || reclaimed > 0 && m.isNearlyFull() || m.Shedding()
@@ -99,7 +100,9 @@ func (m *Machine) Sweep() (more bool) {
 	if m.recount != nil && m.recountSome() {
 		return true
 	}
-	return rich || expiring || m.deadlines.dropped != 0
+	yields := s.busy && !pressed && !m.isNearlyFull()
+	s.busy = false
+	return !yields && (rich || expiring || m.deadlines.dropped != 0)
 }
 
 // SweepAll reclaims everything that has ended, and takes about a second for 20 million records.
