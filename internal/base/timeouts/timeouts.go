@@ -263,6 +263,8 @@ const (
 	Status = 5 * time.Second
 	// StatusRetry is the wait between two looks of status --wait. A person sees no delay, and a replica no load.
 	StatusRetry = 200 * time.Millisecond
+	// ImportPage is how long import waits for a page of keys, which can be 48 MB, or repeats one that the cluster refuses.
+	ImportPage = time.Minute
 	// HTTPClientIdle is how long the tools keep an unused connection, so that they close it before HTTPIdle does.
 	HTTPClientIdle = time.Minute
 )

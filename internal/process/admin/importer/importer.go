@@ -1,0 +1,198 @@
+// Package importer copies keys from a running Redis, and checks the copy.
+package importer
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+)
+
+// So many pages of so many keys are under way at once. That fills the cluster's batches, and a page takes Redis about a millisecond.
+const pagesAtOnce, pageKeys = 16, 1000
+
+// Import says what to copy.
+type Import struct {
+	// From may be any node of a Redis Cluster. To gets the keys in the database of the same number.
+	From, To *redis.Options
+	// Patterns are SCAN's.
+	Patterns []string
+	// Progress is told of each page that is done, and Problem of each key that is skipped or differs. They get one call at a time.
+	Progress func(doing string, keys int)
+	Problem  func(key, what string)
+}
+
+// Result counts keys. SCAN may give one twice, which then counts twice among the copied and the verified.
+type Result struct {
+	Copied   int
+	Skipped  int
+	Verified int
+	Differ   int
+}
+
+// job is an Import that runs.
+type job struct {
+	Import
+	to *redis.Client
+
+	mu     sync.Mutex
+	result Result
+	named  map[string]bool
+}
+
+// Run copies the keys, and then scans them again to compare both sides.
+func (im Import) Run(ctx context.Context) (Result, error) {
+	to := *im.To
+	to.DB, to.MaxRetries = im.From.DB, -1
+	to.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
+		err := conn.Do(ctx, "TH.DEADLINE", 0).Err() // so that a busy cluster slows us, and refuses nothing
+		if hasCode(err, "ERR") {
+			return fmt.Errorf("it is not Tallyhouse: %v", err)
+		}
+		return err
+	}
+	j := &job{Import: im, to: connect(to), named: map[string]bool{}}
+	defer j.to.Close()
+	err := j.atTarget(ctx, func() error { return j.to.Ping(ctx).Err() })
+	if err == nil {
+		err = j.scan(ctx, j.copy)
+	}
+	if err == nil {
+		err = j.scan(ctx, j.verify)
+	}
+	return j.result, err
+}
+
+func connect(options redis.Options) *redis.Client {
+	options.PoolSize, options.ReadTimeout, options.Protocol = pagesAtOnce+1, timeouts.ImportPage, 2
+	return redis.NewClient(&options)
+}
+
+type pageFunc func(ctx context.Context, originals []entry) error
+
+// scan reads the chosen keys of a Redis, or of each master of its cluster.
+func (j *job) scan(ctx context.Context, use pageFunc) error {
+	from := connect(*j.From)
+	defer from.Close()
+	// A server that hides INFO may still be asked for its slots, and only a cluster has any.
+	slots, err := from.ClusterSlots(ctx).Result()
+	if err != nil && !strings.Contains(from.Info(ctx, "cluster").Val(), "cluster_enabled:1") {
+		return j.scanNode(ctx, from, use)
+	}
+	scanned := map[string]bool{}
+	for _, slot := range slots {
+		node := *j.From
+		if node.Addr = slot.Nodes[0].Addr; !scanned[node.Addr] {
+			master := connect(node)
+			err := j.scanNode(ctx, master, use)
+			if master.Close(); err != nil {
+				return err
+			}
+			scanned[node.Addr] = true
+		}
+	}
+	return blame("Redis", from, err)
+}
+
+func (j *job) scanNode(ctx context.Context, from *redis.Client, use pageFunc) error {
+	pages, ctx := errgroup.WithContext(ctx)
+	pages.SetLimit(pagesAtOnce + 1)
+	pages.Go(func() error {
+		for _, pattern := range j.Patterns {
+			for cursor, more := uint64(0), true; more; more = cursor != 0 {
+				keys, next, err := from.Scan(ctx, cursor, pattern, pageKeys).Result()
+				if cursor = next; err != nil {
+					return blame("Redis", from, err)
+				}
+				pages.Go(func() error {
+					originals, err := read(ctx, from, keys)
+					if err != nil {
+						return blame("Redis", from, err)
+					}
+					return use(ctx, originals)
+				})
+			}
+		}
+		return nil
+	})
+	return pages.Wait()
+}
+
+func blame(name string, server *redis.Client, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s at %s: %w", name, server.Options().Addr, err)
+}
+
+// atTarget outlasts a failover. All that we send is safe to repeat.
+func (j *job) atTarget(ctx context.Context, try func() error) error {
+	err := try()
+	for began := time.Now(); hasCode(err, "TRYAGAIN", "LOADING", "CLUSTERDOWN", "UNKNOWN") && time.Since(began) < timeouts.ImportPage && ctx.Err() == nil; err = try() {
+		time.Sleep(timeouts.StatusRetry)
+	}
+	return blame("the target", j.to, err)
+}
+
+func (j *job) copy(ctx context.Context, originals []entry) error {
+	if err := j.atTarget(ctx, func() error { return forEach(ctx, j.to, originals, write) }); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, e := range originals {
+		if e.obstacle != "" {
+			j.name(e.key, "skipped: "+e.obstacle, &j.result.Skipped)
+		} else if e.kind != missing {
+			j.result.Copied++
+		}
+	}
+	j.Progress("copying", j.result.Copied)
+	return nil
+}
+
+func (j *job) verify(ctx context.Context, originals []entry) error {
+	var keys []string
+	for _, e := range originals {
+		if e.obstacle == "" && e.kind != missing {
+			keys = append(keys, e.key)
+		}
+	}
+	var copies []entry
+	if err := j.atTarget(ctx, func() (err error) { copies, err = read(ctx, j.to, keys); return err }); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, e := range originals {
+		if e.obstacle != "" {
+			j.name(e.key, "skipped: "+e.obstacle, &j.result.Skipped)
+			continue
+		} else if e.kind == missing {
+			continue
+		}
+		if how := difference(e, copies[0]); how != "" {
+			j.name(e.key, how, &j.result.Differ)
+		} else {
+			j.result.Verified++
+		}
+		copies = copies[1:]
+	}
+	j.Progress("verifying", j.result.Verified)
+	return nil
+}
+
+// name reports and counts a key's first problem.
+func (j *job) name(key, problem string, count *int) {
+	if !j.named[key] {
+		j.named[key] = true
+		*count++
+		j.Problem(key, problem)
+	}
+}
