@@ -3,15 +3,24 @@
 # .ci/run installs them all, and runs both. See docs/internals/testing.md.
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
+BINARY = bin/tallyhouse
 
-.PHONY: build build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
 build:
-	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -ldflags '-X main.version=$(VERSION)' -o bin/tallyhouse ./cmd/tallyhouse
+	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -ldflags '-X main.version=$(VERSION)' -o $(BINARY) ./cmd/tallyhouse
 
-# The same with the flags that fault tests need.
+# Archives, Debian packages and checksums, in out/: make release VERSION=0.2.0
+release:
+	@scripts/release $(VERSION)
+
+# The one that deploy/release_test.go tries.
+test-release:
+	@ARCHES=$$(go env GOARCH) scripts/release 0.0.0-test
+
+# The binary with the flags that fault tests need.
 build-hooks:
 	CGO_ENABLED=0 go build -trimpath -pgo=cmd/tallyhouse/cpu.pgo -tags testhooks -ldflags '-X main.version=$(VERSION)' -o bin/tallyhouse-hooks ./cmd/tallyhouse
 
@@ -26,7 +35,7 @@ unit:
 
 # Targets in one pair of quotes run side by side, because none of them judges timing.
 test-all:
-	@scripts/phases 'tools lint-others kubernetes spec-quick race-build test-simulated' test-race test-alone test-rounds mutants
+	@scripts/phases 'tools test-release lint-others kubernetes spec-quick race-build test-simulated' test-race test-alone test-rounds mutants
 
 lint-others:
 	CGO_ENABLED=0 scripts/lint others

@@ -103,7 +103,7 @@ func TestAlertsPointIntoTheRunbook(t *testing.T) {
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, name := range []string{"tallyhouse-replica.service", "tallyhouse-edge.service", "tallyhouse-backup.service"} {
 		path := filepath.Join(t.TempDir(), name)
-		unit := strings.Replace(read(t, "systemd/"+name), "/usr/local/bin/tallyhouse", localtest.Binary(t), 1)
+		unit := strings.Replace(read(t, "systemd/"+name), "ExecStart=tallyhouse", "ExecStart="+localtest.Binary(t), 1)
 		os.WriteFile(path, []byte(unit), 0o644)
 		if out := check(t, "systemd", "", "systemd-analyze", "verify", path); strings.Contains(out, name) {
 			t.Error(out) // a misspelt key is only a warning

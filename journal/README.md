@@ -584,3 +584,4 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1970: [A partition ends the connection](1970-a-partition-ends-the-connection.md)
 - 1971: [Backups in S3](1971-backups-in-s3.md)
 - 1972: [Four of five after a power cut](1972-four-of-five-after-a-power-cut.md)
+- 1973: [Import, and the release](1973-import-and-the-release.md)

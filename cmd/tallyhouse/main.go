@@ -19,9 +19,6 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/process/spool"
 )
 
-// version is set by the Makefile.
-var version = "devel"
-
 var root = &cobra.Command{
 	Use:   "tallyhouse",
 	Short: "A durable, linearizable store for budgets, rate limits and reservations",
@@ -30,7 +27,7 @@ To see it work, run "tallyhouse demo". To try it yourself, run "tallyhouse dev".
 
 Every flag can also come from the environment (--max-disk from TALLYHOUSE_MAX_DISK)
 or from the YAML file named by --config (max-disk: 8GiB), in that order.`,
-	Version:       version,
+	Version:       ownVersion(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 	PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {

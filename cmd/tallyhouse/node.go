@@ -89,7 +89,7 @@ func (n *nodeFlags) resolve() (server.Config, error) {
 		return n.config, fmt.Errorf("--log-format is text or json, not %q", n.logFormat)
 	}
 	n.startLog(level)
-	n.config.Version = version
+	n.config.Version = ownVersion()
 	return n.config, nil
 }
 
