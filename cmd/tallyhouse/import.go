@@ -21,9 +21,9 @@ func init() { root.AddCommand(importCommand()) }
 
 func importCommand() *cobra.Command {
 	var (
-		caller   callerFlags
-		to       string
-		patterns []string
+		caller       callerFlags
+		to, password string
+		patterns     []string
 	)
 	cmd := &cobra.Command{
 		Use:   "import redis://HOST:PORT[/DB] --to ADDR",
@@ -32,7 +32,7 @@ func importCommand() *cobra.Command {
 differs. It fails if there is any. It only reads from Redis, which may be any node of a cluster.
 
 It replaces keys of the same name, so it can be repeated until gateways spend here.
-Use rediss:// for TLS. Redis's password is in the URL, or in REDISCLI_AUTH.`,
+Use rediss:// for TLS. Redis's password is in the URL, or in TALLYHOUSE_REDIS_PASSWORD.`,
 		Example: "  tallyhouse import redis://old:6379 --match 'budget:*' --to edge0:7379",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -40,7 +40,7 @@ Use rediss:// for TLS. Redis's password is in the URL, or in REDISCLI_AUTH.`,
 			if err != nil { // whose text may have the password
 				return errors.New("give Redis's address as redis://user:password@host:6379/0, with odd characters escaped as in any URL")
 			}
-			from.Password = cmp.Or(from.Password, os.Getenv("REDISCLI_AUTH"))
+			from.Password = cmp.Or(from.Password, password)
 			target, err := caller.overRESP(to)
 			if err != nil {
 				return err
@@ -63,6 +63,7 @@ Use rediss:// for TLS. Redis's password is in the URL, or in REDISCLI_AUTH.`,
 	flags := cmd.Flags()
 	flags.StringVar(&to, "to", "127.0.0.1:7379", "an edge's or a replica's --listen `address`")
 	flags.StringArrayVar(&patterns, "match", []string{"*"}, "copy the keys that match this `pattern`; may be repeated")
+	flags.StringVar(&password, "redis-password", "", "Redis's `password`; give it in the environment, where other users cannot see it")
 	caller.declare(flags)
 	return cmd
 }
