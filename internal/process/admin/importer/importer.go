@@ -81,6 +81,7 @@ func (j *job) scan(ctx context.Context, use pageFunc) error {
 	from := connect(*j.From)
 	defer from.Close()
 	// A server that hides INFO may still be asked for its slots, and only a cluster has any.
+	//lint:ignore SA1019 Redis 6 has no CLUSTER SHARDS.
 	slots, err := from.ClusterSlots(ctx).Result()
 	if err != nil && !strings.Contains(from.Info(ctx, "cluster").Val(), "cluster_enabled:1") {
 		return j.scanNode(ctx, from, use)
