@@ -36,7 +36,11 @@ func (l *endings) bytes() int64 { return l.count * endingBytes }
 
 // find returns where the first ending that is not before x is, or would be added to its block.
 func (l *endings) find(x ending) (block, at int) {
-	block = sort.Search(len(l.bounds), func(i int) bool { return !l.bounds[i].before(x) })
+	if last := len(l.bounds) - 1; last > 4 && l.bounds[last-4].before(x) {
+		block = last - 3
+	}
+	bounds := l.bounds[block:]
+	block += sort.Search(len(bounds), func(i int) bool { return !bounds[i].before(x) })
 	if block < len(l.blocks) {
 		list := l.blocks[block]
 		at = sort.Search(len(list), func(i int) bool { return !list[i].before(x) })

@@ -7,13 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 )
 
-var benchFeed = flag.Int64("feed", 16<<20, "the bytes of the feed of events in BenchmarkWholeCall, or 0 for none")
+var benchFeed = flag.Int64("feed", 16<<20, "the bytes of the feed of events in benchmarks, or 0 for none")
 
 var feedConfig = Config{Chunks: 4, FeedBytes: 1 << 20}
 
@@ -196,5 +197,30 @@ func TestEndingsAgainstASortedSlice(t *testing.T) {
 				want = slices.Delete(want, at, at+1)
 			}
 		}
+	}
+}
+
+// BenchmarkRefusals is the worst case: 300,000 commands a second, all refused, on a million keys.
+func BenchmarkRefusals(b *testing.B) {
+	for _, line := range []string{"debit %s 1", "window %s 2 1 60000"} {
+		b.Run(line[:5], func(b *testing.B) {
+			config := benchConfig
+			config.FeedBytes = *benchFeed
+			m, now, cmds := NewMachine(config), epoch, make([]command.Command, 1<<20)
+			defer m.Close()
+			for i := range cmds {
+				cmds[i] = parse(fmt.Sprintf(line, fmt.Sprintf("tenant%d:user:%016x", i%7, rand.Uint64())))
+			}
+			var inBarriers time.Duration
+			for i := 0; i < b.N; i += 32 {
+				if now += 32 * command.Second / 300_000; now >= m.Clock()+command.Second {
+					began := time.Now()
+					m.Barrier(now)
+					inBarriers += time.Since(began)
+				}
+				m.Apply(cmds[i%len(cmds):][:32], now, nil)
+			}
+			b.ReportMetric(float64(inBarriers.Microseconds())/float64(m.Moment().Era), "µs/barrier")
+		})
 	}
 }

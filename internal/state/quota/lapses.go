@@ -2,7 +2,6 @@ package quota
 
 import (
 	"bytes"
-	"hash/crc32"
 
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
@@ -18,7 +17,17 @@ const mostLapsesAtAWrite = 256
 // In an ending, a few bits of a hash of the hold's key lie above the position of its record.
 const positionBits = 44
 
-func ownerBits(key []byte) uint64 { return uint64(crc32.Checksum(key, castagnoli)) << positionBits }
+// ownerBits only spares a write some looks at other keys' holds that end in the same nanosecond. So a few words of the key will do.
+func ownerBits(key []byte) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	var mixed uint64
+	if last := len(key) - 8; last >= 0 {
+		mixed = (le.Uint64(key)*odd+le.Uint64(key[last/2:]))*odd + le.Uint64(key[last:])
+	} else {
+		mixed = uint56(key)
+	}
+	return mixed * odd >> positionBits << positionBits
+}
 
 func endingOf(record *table.Key, h hold) ending {
 	key, _ := splitHoldName(record.Name)
