@@ -581,6 +581,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1790: [A lost close is read off its receipt](1790-a-lost-close-is-read-off-its-receipt.md)
 - 1791: [Three stories that had gone blind](1791-three-stories-that-had-gone-blind.md)
 - 1800: [The main job after the first rebuild](1800-the-main-job-after-the-first-rebuild.md)
+- 1950: [A sliding window](1950-a-sliding-window.md)
+- 1951: [A feed of events](1951-a-feed-of-events.md)
 - 1970: [A partition ends the connection](1970-a-partition-ends-the-connection.md)
 - 1971: [Backups in S3](1971-backups-in-s3.md)
 - 1972: [Four of five after a power cut](1972-four-of-five-after-a-power-cut.md)

@@ -91,8 +91,8 @@ func declareBench(f *pflag.FlagSet, b *bench.Bench) {
 	// Watching splits the waits by what the replicas were doing. It is off because it needs their addresses; turn it on for
 	// --max-slowdown. There is no gain to measure (journal/130).
 	f.StringSliceVar(&c.Watch, "watch", nil, "replicas' RESP `addresses`, to split the waits by checkpoints and catch-up")
-	// A consumer shows what reading the feed costs, which is too little to measure (journal/1951). It is off because other stores
-	// have no feed; turn it on to test one under load.
+	// A consumer shows that no event comes twice. It is off because other stores have no feed; turn it on to test ours under
+	// load. There is no gain to measure (journal/1951).
 	f.BoolVar(&c.Events, "events", false, "follow the feed of events meanwhile, and count them")
 	// A record lets "check" judge every answer. It is off because the file grows with each command; turn it on in fault tests.
 	// Its cost to the generator was not measured here; journal/22 has the judging.
