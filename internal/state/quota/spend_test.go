@@ -218,3 +218,14 @@ func TestCustomersAreServedWhereNothingNewIsTaken(t *testing.T) {
 		}
 	}
 }
+
+// The key has no counter that would remember the time.
+func TestNoCommandFallsBackIntoAPeriodThatWasSeenToEnd(t *testing.T) {
+	m := NewMachine(worldConfig)
+	apply(m, parse("plan set p 100 0 1000"), epoch)
+	apply(m, parse("spend 100 b=p"), at(990))
+	apply(m, parse("spend 0 b=p"), at(1001))
+	if got := apply(m, parse("spend 1 b=p"), at(995)).String(); got != "[1 99 1 999 1]" {
+		t.Errorf("a spend with an older stamp gets %s", got)
+	}
+}
