@@ -3,6 +3,7 @@ package quota
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -96,6 +97,9 @@ func (s *spending) open(first int) error {
 		if *src = (source{asked: ops[i].N, end: end}); !ops[i].UsesBooks() {
 			continue
 		}
+		if s.hadOtherPlan(i) {
+			return errMixedPlans
+		}
 		if err := s.e.loadTerms(&plan, &ops[i]); err != nil {
 			return err
 		}
@@ -109,6 +113,18 @@ func (s *spending) open(first int) error {
 		s.sources[i].account = cmp.Or(s.sources[i].account, firstAccount)
 	}
 	return nil
+}
+
+var errMixedPlans = errors.New("two checks give one key different plans; use a key for each")
+
+// hadOtherPlan reports that an earlier check would count its use in the same books.
+func (s *spending) hadOtherPlan(i int) bool {
+	for earlier := range i {
+		if op := &s.all.ops[earlier]; s.all.cellOf[earlier] == s.all.cellOf[i] && op.UsesBooks() && !bytes.Equal(op.Facts, s.all.ops[i].Facts) {
+			return true
+		}
+	}
+	return false
 }
 
 // loadTerms reads a source's plan, with the calendar that it is to follow.

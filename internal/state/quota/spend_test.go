@@ -229,3 +229,35 @@ func TestNoCommandFallsBackIntoAPeriodThatWasSeenToEnd(t *testing.T) {
 		t.Errorf("a spend with an older stamp gets %s", got)
 	}
 }
+
+// A Go client encodes its own commands. Whichever of them pass validation must answer within their bounds,
+// and those of a spender must leave the counters with no more than they had.
+func TestSpendsWithAlteredBytes(t *testing.T) {
+	t.Parallel()
+	valid := 0
+	for seed := range uint64(300) {
+		w, m := newWorld(firstSeedWithPlans+seed), NewMachine(worldConfig)
+		for _, line := range []string{"plan set a 5 2 month31", "plan set b 5 2 month1", "mset a 9, b 9, c 9, d 9"} {
+			apply(m, parse(line), epoch)
+		}
+		for range 200 {
+			c := w.underPlans()
+			if c[w.IntN(len(c))] ^= 1 << w.IntN(8); c.Validate() != nil || c.Kind() == command.KindPlan ||
+				slices.ContainsFunc(slices.Collect(c.Ops()), func(op command.Op) bool { return op.Access() == command.AccessAdmin }) {
+				continue
+			}
+			valid++
+			if reply := apply(m, c, w.stamp()); !reply.Valid() || len(reply) > maxReplyBytes(unnumbered(c).Decoded().Parts) {
+				t.Fatalf("seed %d: %v gets %v", seed, c, reply)
+			}
+		}
+		for _, key := range []string{"a", "b", "c", "d"} {
+			if reply := apply(m, parse("debit "+key+" 10"), command.LatestStamp).String(); strings.HasPrefix(reply, "[1 ") {
+				t.Fatalf("seed %d: %s had 9, and a debit of 10 gets %s", seed, key, reply)
+			}
+		}
+	}
+	if valid < 10_000 {
+		t.Errorf("only %d were valid", valid)
+	}
+}
