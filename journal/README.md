@@ -581,6 +581,8 @@ Each says how the bug showed, what caused it, how it was mended, which test show
 - 1790: [A lost close is read off its receipt](1790-a-lost-close-is-read-off-its-receipt.md)
 - 1791: [Three stories that had gone blind](1791-three-stories-that-had-gone-blind.md)
 - 1800: [The main job after the first rebuild](1800-the-main-job-after-the-first-rebuild.md)
+- 1930: [Where plans and books live](1930-where-plans-and-books-live.md)
+- 1931: [Credits in order, and books that close](1931-credits-in-order.md)
 - 1950: [A sliding window](1950-a-sliding-window.md)
 - 1951: [A feed of events](1951-a-feed-of-events.md)
 - 1970: [A partition ends the connection](1970-a-partition-ends-the-connection.md)
