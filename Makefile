@@ -5,7 +5,7 @@
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
 BINARY = bin/tallyhouse
 
-.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
+.PHONY: build release test-release build-hooks test lint unit test-all lint-others race-build test-simulated test-race test-alone test-rounds tools sim sim-strict sim-hostile sim-losses sim-scripts sim-tenants sim-followers sim-members sim-splits mutants fuzz faults faults-long faults-brief faults-threads faults-hostile faults-scripts faults-fronts faults-shares faults-storms storms-known interfaces faults-upgrade faults-starts faults-upkeep faults-sizes faults-large outside soak storms main-job p99 benchmarks compare kubernetes spec spec-quick clean
 
 # One static binary, compiled with the help of a profile (scripts/profile). That
 # is not named default.pgo, so that plain builds and tests stay quick.
@@ -82,6 +82,9 @@ sim-tenants:
 
 sim-members:
 	go run ./internal/lab/sim/simulate -members -seeds 1000 $(ARGS)
+
+sim-splits:
+	go run ./internal/lab/sim/simulate -splits -seeds 1000 $(ARGS)
 
 sim-followers:
 	go run ./internal/lab/sim/simulate -followers -seeds 2000 $(ARGS)

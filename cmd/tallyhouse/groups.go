@@ -33,10 +33,8 @@ func (f *groupFlags) ownership() (*slot.Ownership, error) {
 		}
 		return nil, nil
 	}
-	for _, prefix := range f.together { // a slip could never be mended, since the list is fixed for good
-		if strings.HasSuffix(prefix, "*") {
-			return nil, fmt.Errorf("--together takes plain prefixes with no *, as in acme:,shop:, and not %q", prefix)
-		}
+	if err := checkPrefixes(f.together); err != nil {
+		return nil, err
 	}
 	store, err := slot.NewStore(f.store, f.together)
 	if err != nil {
@@ -47,4 +45,14 @@ func (f *groupFlags) ownership() (*slot.Ownership, error) {
 		return nil, err
 	}
 	return slot.NewOwnership(store, ranges...)
+}
+
+// checkPrefixes catches a slip that could never be mended, since the list is fixed for good.
+func checkPrefixes(together []string) error {
+	for _, prefix := range together {
+		if strings.HasSuffix(prefix, "*") {
+			return fmt.Errorf("--together takes plain prefixes with no *, as in acme:,shop:, and not %q", prefix)
+		}
+	}
+	return nil
 }

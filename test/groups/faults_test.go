@@ -3,9 +3,7 @@ package groups
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,12 +12,9 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
-	"github.com/tallyhouse/tallyhouse/internal/lab/check"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
-	"github.com/tallyhouse/tallyhouse/internal/lab/workload"
-	"github.com/tallyhouse/tallyhouse/workloads"
 )
 
 func all(processes []*local.Process, act func(*local.Process)) {
@@ -116,44 +111,10 @@ func TestCountersStayExactWhileReplicasGroupsAndEdgesFail(t *testing.T) {
 	config := threeGroups(3)
 	config.Edges, config.Binary = 2, localtest.PlainBinary(t)
 	c := localtest.Start(t, config)
-	edges, record := []string{c.Edges[0].Addr, c.Edges[1].Addr}, filepath.Join(t.TempDir(), "record")
-	spec, err := workloads.Load("metered")
-	must(t, err)
-	spec.ScaleKeys(0.001)
-	spec.TagKeys()
-	spec.SetRate(1500)
-	spec.SetSeconds(30)
-	spec.Connections = 30
-	recorder, err := check.CreateRecord(record, 0)
-	must(t, err)
-
-	var work sync.WaitGroup
-	var over atomic.Bool
-	beginFaults := sync.OnceFunc(func() { work.Go(func() { defer over.Store(true); bringFaults(t, c) }) })
-	for way, list := range []string{c.List(local.RESP), strings.Join(edges, ",")} {
-		goClient := dial(t, list)
-		for _, tag := range tags {
-			work.Go(func() { countWithIDs(t, goClient, fmt.Sprint(tag, "ids", way), &over) })
-			work.Go(func() { countPlainly(t, goClient, fmt.Sprint(tag, "plain", way), &over) })
-		}
-	}
-	result, err := workload.Run(t.Context(), workload.Config{
-		Spec: spec, Addresses: edges, Recorder: recorder, Backlog: 8,
-		Progress: func(p workload.Progress) {
-			if p.Stage == "sending" {
-				beginFaults()
-			}
-		},
-	})
-	beginFaults()
-	work.Wait()
-	must(t, errors.Join(err, recorder.Close()))
-	report := result.Report()
-	t.Logf("%d requests, failures %v, audit %+v", report.Overall.Requests, report.Failures, report.Audit)
-	if must(t, report.Err()); report.Audit.Keys == 0 || report.Failures["CROSSSLOT"] > 0 || report.Overall.Failed == 0 || report.Overall.Failed > report.Overall.Requests/2 {
+	report := load{rate: 1500, seconds: 30}.run(t, c, func() { bringFaults(t, c) })
+	if report.Overall.Failed == 0 || report.Overall.Failed > report.Overall.Requests/2 {
 		t.Error("the run proves nothing")
 	}
-	t.Log(tool(t, true, "", "check", record))
 }
 
 func bringFaults(t *testing.T, c *local.Cluster) {

@@ -18,6 +18,8 @@ const Level = slog.LevelDebug - 4
 const (
 	// Resumed says that the state is now that of a cut: base.
 	Resumed = "loaded the saved state"
+	// Founded (cluster): at the barrier that it has just passed, the replica has become a voter of the child of that name.
+	Founded = "founded a child"
 	// Proposed says that this replica has proposed a batch of commands: batch.
 	Proposed = "proposed a batch"
 	// Guessed says that a coordinator keeps a late stamp, since nobody can say whether it was answered: batch.

@@ -48,6 +48,8 @@ type Cluster struct {
 	// Replicas has those of each group in turn.
 	Replicas []*Process
 	Edges    []*Process
+	// Followers stay here whatever they become.
+	Followers []*Process
 
 	config Config
 	ports  *ports
@@ -172,8 +174,8 @@ func (c *Cluster) foundOnce() error {
 	return os.WriteFile(marker, []byte(size), 0o640)
 }
 
-// Processes lists the replicas, then the edges.
-func (c *Cluster) Processes() []*Process { return slices.Concat(c.Replicas, c.Edges) }
+// Processes lists the replicas, the followers and then the edges.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Replicas, c.Followers, c.Edges) }
 
 // Addrs lists the replicas' RESP addresses.
 func (c *Cluster) Addrs() []string { return each(c.Replicas, RESP) }

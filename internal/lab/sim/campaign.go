@@ -166,6 +166,8 @@ type clients struct {
 	stopped bool
 	// command draws the next one.
 	command func() spoken
+	// connect, if set, makes all the connections.
+	connect func() *conn
 }
 
 func newClients(w *world) *clients {
@@ -214,6 +216,8 @@ func (c *clients) conn() *conn {
 	i := c.rand.IntN(len(c.conns))
 	switch {
 	case c.conns[i] != nil && !c.conns[i].broken:
+	case c.connect != nil:
+		c.conns[i] = c.connect()
 	case i/2 < len(c.edges):
 		c.conns[i] = c.edges[i/2].dial()
 	default:

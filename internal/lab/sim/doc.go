@@ -30,6 +30,8 @@
 // With -followers, the cluster has followers, which meet faults of their own (followers.go).
 // With -members, they become its voters, and faults are aimed at each step of that (members.go).
 //
+// With -splits, followers become groups of their own (splits.go), behind edges that route (stores.go).
+//
 // With -hostile, a seed has another first act (hostile.go). Most fill a store of
 // real size, and then meet hostile clients (siege.go), a thin link (thin.go) or a
 // change of the bounds.

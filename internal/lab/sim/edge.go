@@ -9,8 +9,10 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/serving/route"
 	"github.com/tallyhouse/tallyhouse/internal/serving/session"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // edge runs the production client logic over links that lose packs and replies.
@@ -22,47 +24,63 @@ type edge struct {
 	nextFlush alarm
 	// heldUntil holds back its packs, as TCP does through a partition.
 	heldUntil time.Duration
+	// machines is by link.
+	machines []int
+	// These are set if it is only one of the ways of an edge that routes.
+	store *storeEdge
+	group *route.Group
 }
 
 // edgeLink is one connection to a process. It is nil in edge.links while down.
 type edgeLink struct {
-	process *process
-	source  replica.Source
+	index     int
+	process   *process
+	source    replica.Source
+	arrivesAt time.Duration
+	slots     *slot.Ownership
+}
+
+func (w *world) edgeConfig(replicas int) session.Config {
+	config := session.Config{Replicas: replicas, Timeout: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
+	config.SessionLife, config.HasUsers = cmp.Or(w.sessionLife, config.SessionLife), w.scripted
+	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
+	return config
 }
 
 func (w *world) newEdge() *edge {
-	config := session.Config{Replicas: w.reachable(), Timeout: cmp.Or(w.deadline, 200*ms), Deadline: 5 * cmp.Or(w.deadline, 200*ms), SessionLife: pick(w.rand, 100*ms, time.Hour)}
-	config.SessionLife, config.HasUsers = cmp.Or(w.sessionLife, config.SessionLife), w.scripted
-	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
-	e := &edge{w: w, cluster: session.New(config), links: make([]*edgeLink, w.reachable()), loss: pick(w.rand, 0, 0.05, 0.3)}
+	e := &edge{w: w, cluster: session.New(w.edgeConfig(w.reachable())), links: make([]*edgeLink, w.reachable()), loss: pick(w.rand, 0, 0.05, 0.3)}
+	for id := range e.links {
+		e.machines = append(e.machines, id)
+	}
 	e.reconnect()
 	return e
 }
 
 // reconnect runs again and again.
 func (e *edge) reconnect() {
-	for id := range e.links {
-		if p := e.w.addressee(id).process; e.links[id] == nil && p != nil && !p.paused {
-			e.connect(p)
+	for index, id := range e.machines {
+		if p := e.w.addressee(id).process; e.links[index] == nil && p != nil && !p.paused {
+			e.connect(index, p)
 		}
 	}
 	e.w.after(50*ms, e.reconnect)
 }
 
-func (e *edge) connect(p *process) {
-	l := &edgeLink{process: p}
+func (e *edge) connect(index int, p *process) {
+	l := &edgeLink{index: index, process: p}
 	l.source.Deliver = func(replies submit.Pack) {
 		replies = bytes.Clone(replies)
-		e.travel(l, func() { e.cluster.Receive(e.w.now, p.id, replies) })
+		e.travel(l, func() { e.cluster.Receive(e.w.now, index, replies) })
 	}
 	p.hangUps = append(p.hangUps, func() { e.drop(l) })
-	e.links[p.id] = l
-	e.cluster.LinkUp(e.w.now, p.id, p.pong())
+	e.links[index] = l
+	e.cluster.LinkUp(e.w.now, index, e.pongOf(p))
+	e.hearPong(index, e.pongOf(p), e.slotsOf(p))
 	e.wake(0)
 }
 
 func (e *edge) drop(l *edgeLink) {
-	if id := l.process.id; e.links[id] == l {
+	if id := l.index; e.links[id] == l {
 		e.links[id] = nil
 		e.cluster.LinkDown(e.w.now, id)
 		e.wake(0)
@@ -79,8 +97,14 @@ func (e *edge) travel(l *edgeLink, arrive func()) {
 		e.w.reached["lost a reply to an edge"]++
 		return
 	}
-	e.w.after(e.w.delay+e.w.upTo(e.w.jitter), func() {
-		if e.links[l.process.id] == l {
+	slots, takes := e.slotsOf(l.process), e.w.delay+e.w.upTo(e.w.jitter)
+	if e.store != nil { // a process may change its cluster's name, so pongs must keep their order, as they do in TCP
+		takes = max(takes, l.arrivesAt-e.w.now)
+		l.arrivesAt = e.w.now + takes
+	}
+	e.w.after(takes, func() {
+		if e.links[l.index] == l {
+			e.hearSlots(l, slots)
 			arrive()
 			e.wake(0)
 		}
@@ -103,23 +127,39 @@ func (e *edge) dial() *conn {
 	return c
 }
 
-func (e *edge) wake(delay time.Duration) { e.nextFlush.set(e.w, delay, e.flush) }
+func (e *edge) wake(delay time.Duration) {
+	if e.store == nil {
+		e.nextFlush.set(e.w, delay, e.flush)
+	} else {
+		e.group.Input()
+		e.store.wake(delay)
+	}
+}
 
 func (e *edge) ping(replicas []int) {
 	for _, id := range replicas {
 		l := e.links[id]
 		e.w.after(e.w.delay, func() {
 			l.process.do(func() {
-				pong := l.process.pong()
-				e.travel(l, func() { e.cluster.Pong(e.w.now, id, pong) })
+				pong := e.pongOf(l.process)
+				e.travel(l, func() {
+					e.cluster.Pong(e.w.now, id, pong)
+					e.hearPong(id, pong, l.slots)
+				})
 			})
 		})
 	}
 }
 
 func (e *edge) flush() {
+	effects := e.cluster.Flush(e.w.now)
+	e.perform(effects)
+	e.w.deliver(effects.Answers)
+	e.wake(max(effects.Next-e.w.now, 20*us))
+}
+
+func (e *edge) perform(effects *session.Effects) {
 	w := e.w
-	effects := e.cluster.Flush(w.now)
 	e.ping(effects.Questions)
 	for _, s := range effects.Sends {
 		l, commands, timeout := e.links[s.Replica], submit.Pack(bytes.Clone(s.Commands)), s.Timeout
@@ -138,9 +178,11 @@ func (e *edge) flush() {
 		})
 	}
 	e.ping(effects.Pings)
-	for _, a := range effects.Answers {
+}
+
+func (w *world) deliver(answers []session.Answer) {
+	for _, a := range answers {
 		hear, replies := a.Source.Owner.(func(submit.Pack)), bytes.Clone(a.Replies)
 		w.after(0, func() { hear(replies) })
 	}
-	e.wake(max(effects.Next-w.now, 20*us))
 }

@@ -107,7 +107,7 @@ func (w *world) formatForFounder(m *machine) {
 func (w *world) checkName(id int, name lineage.Name) {
 	if !w.name.Complete() {
 		w.name = name
-	} else if name.Complete() && name != w.name {
+	} else if name.Complete() && name != w.name && w.children[name.Cluster] == nil {
 		w.failf("replica %d is in cluster %v, and the others in %v", id, name, w.name)
 	}
 }

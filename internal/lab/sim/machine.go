@@ -74,6 +74,8 @@ type machine struct {
 	// hollow is set from when it gives up its state until it has installed another.
 	hollow bool
 	zombie bool
+	// follows, if set, is in its flags in place of the first voters.
+	follows []string
 	// rivalled means that two machines have started with its id at once. Either
 	// may then lose, and the other's disk counts as damaged for good.
 	rivalled bool

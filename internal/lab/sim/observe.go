@@ -42,7 +42,12 @@ func (p *process) observe(message string, values []any) {
 		return
 	}
 	switch message {
+	case tracelog.Founded:
+		p.learner.branchOff(values[0].(uint64))
+		p.rebooted = true // a follower has no marker
+		p.reach(message)
 	case tracelog.Resumed:
+		p.learner.belongTo(values[1].(uint64))
 		p.observer.resumed(values[0].(uint64))
 	case tracelog.Proposed:
 		p.w.oracle.times.proposed(p.w, values[0].(*paxos.Batch))

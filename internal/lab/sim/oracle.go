@@ -39,6 +39,8 @@ type oracle struct {
 	timeAgreed bool
 	// reigns has the formats that have been in force, oldest first.
 	reigns []reign
+	// bornAt is the base at which a child has left its parent.
+	bornAt uint64
 }
 
 // attempt is what the copies of a numbered command have in common.

@@ -36,7 +36,12 @@ func (p *process) giveFlags() {
 	for id := range p.w.replicas {
 		s.Peers = append(s.Peers, address(id))
 	}
-	if p.knowsOneVoter {
+	if p.w.children != nil {
+		s.Self.Clients = s.Self.Address
+	}
+	if p.follows != nil {
+		s.Peers = p.follows
+	} else if p.knowsOneVoter {
 		s.Peers = s.Peers[p.id%p.w.replicas:][:1]
 	}
 	if p.ties.ID = roster.Nobody; !s.Follow {
@@ -47,6 +52,7 @@ func (p *process) giveFlags() {
 // Connect implements replica.Env.
 func (p *process) Connect(t replica.Ties) {
 	switch p.ties = t; {
+	case p.w.children != nil:
 	case t.Voters.Epoch > p.w.roster.Epoch:
 		p.w.roster = t.Voters
 	case t.Voters.Epoch == p.w.roster.Epoch && t.Voters.Key() != p.w.roster.Key():

@@ -19,15 +19,15 @@ type transcript struct {
 	narrator *paxos.Narrator
 	start    time.Duration
 	// routes says on which links each thing was said, and said lists those things in order.
-	routes map[utterance][]route
+	routes map[utterance][]hop
 	said   []utterance
 	// answered holds the requests whose replies have been printed.
 	answered map[string]bool
 	// repeated holds what has been said on each link.
-	repeated map[route]map[string]bool
+	repeated map[hop]map[string]bool
 }
 
-type route struct{ from, to int }
+type hop struct{ from, to int }
 
 type utterance struct {
 	at     time.Duration
@@ -36,12 +36,12 @@ type utterance struct {
 
 // watch begins a transcript, in a cluster that is at rest.
 func (s *story) watch([]string) {
-	t := &transcript{routes: map[utterance][]route{}, answered: map[string]bool{}, repeated: map[route]map[string]bool{}}
+	t := &transcript{routes: map[utterance][]hop{}, answered: map[string]bool{}, repeated: map[hop]map[string]bool{}}
 	t.narrator = paxos.NewNarrator(s.coordinator().process.node.Status().Base, s.nameOf)
 	decoder := replica.NewDecoder(keyed.Key{})
 	s.tap = func(from, to int, data []byte) {
 		if frame := must(replica.ParseFrame(bytes.Clone(data), decoder, format.Supported)).Protocol(); frame != nil {
-			t.note(s, route{from, to}, t.narrator.Describe(frame))
+			t.note(s, hop{from, to}, t.narrator.Describe(frame))
 		}
 	}
 	s.runFor(heartbeat) // to learn what every heartbeat repeats
@@ -58,7 +58,7 @@ func (s *story) nameOf(command []byte) string {
 }
 
 // note leaves out what only repeats an earlier message on the same link.
-func (t *transcript) note(s *story, r route, phrases []string) {
+func (t *transcript) note(s *story, r hop, phrases []string) {
 	if t.repeated[r] == nil {
 		t.repeated[r] = map[string]bool{}
 	}
@@ -107,12 +107,12 @@ func (s *story) messages([]string) {
 }
 
 // summarize writes some links as "12 > 03". A * is all the other replicas that are running.
-func (s *story) summarize(routes []route) (summary []string) {
+func (s *story) summarize(routes []hop) (summary []string) {
 	senders := map[string]string{}
 	for _, from := range s.machines {
 		to, all := "", true
 		for _, m := range s.machines {
-			if slices.Contains(routes, route{from.id, m.id}) {
+			if slices.Contains(routes, hop{from.id, m.id}) {
 				to += fmt.Sprint(m.id)
 			} else if m != from && m.process != nil {
 				all = false

@@ -42,7 +42,9 @@ type world struct {
 	links     [][]link
 	oracle    *oracle
 	name      lineage.Name
-	requests  []*request
+	// children has the oracle of each group that a split has founded, by its name. It is nil unless the run has splits.
+	children map[uint64]*oracle
+	requests []*request
 	// leap is how far clocks may have taken the cluster's time ahead, and
 	// clockError how far from true time either way. Only clocks.go sets them.
 	leap, clockError time.Duration

@@ -10,6 +10,7 @@
 //	            POST /admin/backup       take a checkpoint and stream it
 //	            POST /admin/activate     put the ?format= in force, if every replica has it
 //	            POST /admin/members    make the ?peers= the voters, and wait until they serve
+//	                 /admin/split/..     the steps of the split command
 //	            POST /admin/vouch        say that the folder is not an old copy
 //	            GET  /debug/pprof/       profiles
 //
@@ -57,8 +58,9 @@ type Config struct {
 	Usage   *usage.Meter
 	// NotReady says why ordinary writes cannot succeed now.
 	NotReady func() health.Reason
-	// Replica is nil on an edge.
-	Replica Replica
+	// These are nil on an edge.
+	Replica  Replica
+	Splitter Splitter
 	// Follows, if set, reports that the Replica is a follower at present.
 	Follows func() bool
 	// Callers, if set, lists the edges and Go clients that are connected to the replica.
@@ -109,6 +111,7 @@ func New(ctx context.Context, config Config) http.Handler {
 		mux.Handle("POST /admin/activate", s.forAdmins("activate", s.serveActivate))
 		mux.Handle("POST /admin/members", s.forAdmins("members", s.serveMembers))
 		mux.Handle("POST /admin/vouch", s.forAdmins("vouch", s.serveVouch))
+		s.routeSplits(mux)
 	}
 	// A browser that has shown an admin's credential for the status page would
 	// show it again for a form on any other site.

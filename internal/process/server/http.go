@@ -66,6 +66,7 @@ func (n *node) routes(b backend) http.Handler {
 		Audit:        n.audit,
 		Usage:        n.usage,
 		NotReady:     b.notReady,
+		Splitter:     b.splitter,
 		Replica:      b.replica,
 		Follows:      b.follows,
 		Callers:      n.native.Roster.Callers,

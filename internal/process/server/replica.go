@@ -49,6 +49,7 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 		Browser:  server,
 		fence:    server.Fence,
 		replica:  server,
+		splitter: server,
 		follows:  server.Follows,
 		notReady: untilDone(ctx, server.NotReady),
 		cluster:  server.Cluster,

@@ -67,6 +67,7 @@ type backend struct {
 	format   func() format.Number
 	info     func() []resp.Field
 	replica  admin.Replica // nil on an edge
+	splitter admin.Splitter
 	// follows reports that it takes no commands at present, even when it is ready.
 	follows func() bool
 }

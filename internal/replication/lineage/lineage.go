@@ -56,3 +56,8 @@ func (n Name) Write(w *wire.Writer) {
 
 // Read reads what Write wrote.
 func Read(r *wire.Reader) Name { return Name{r.Fixed(), r.Fixed()} }
+
+// OfChild returns the name of a group that is split from this cluster. born tells it from the others that are.
+func (n Name) OfChild(born uint64) Name {
+	return Name{n.Founding, Founded(0, fmt.Append(nil, n.Cluster, born)).Founding}
+}

@@ -40,8 +40,7 @@ func (p *proposer) ProposeStop(next roster.Roster, stamp int64) (position uint64
 // has passed since, or if a Join beside it shows that some replica has restarted. Two of them void each other.
 func (b *base) stopAmong(barriers []*Batch, at moment) (next *roster.Roster) {
 	for _, barrier := range barriers {
-		onTime := barrier.era == b.eraStart && at.time != 0 && at.time-barrier.Stamp < int64(timeouts.LateStop)
-		switch counts := barrier.stop != nil && onTime && barrier.stop.Epoch == b.roster.Epoch+1; {
+		switch counts := barrier.stop != nil && b.isOnTime(barrier, at) && barrier.stop.Epoch == b.roster.Epoch+1; {
 		case barrier.Kind == Join, counts && next != nil:
 			return nil
 		case counts:
@@ -49,6 +48,10 @@ func (b *base) stopAmong(barriers []*Batch, at moment) (next *roster.Roster) {
 		}
 	}
 	return next
+}
+
+func (b *base) isOnTime(barrier *Batch, at moment) bool {
+	return barrier.era == b.eraStart && at.time != 0 && at.time-barrier.Stamp < int64(timeouts.LateStop)
 }
 
 // Successor returns the roster of the Stop that has just been learned.

@@ -177,6 +177,7 @@ func (l *learner) settle(c *chosen) *settlement {
 	delete(l.proposal.extensions, c.index)
 	if barriers != nil {
 		l.base.successor = l.base.stopAmong(barriers, c.moment)
+		l.base.amend(barriers, c.moment)
 		l.passBarrier(barriers, out)
 	}
 	return out
@@ -204,7 +205,6 @@ func (l *learner) passBarrier(batches []*Batch, out *settlement) {
 			l.base.activate(b)
 		}
 	}
-	l.base.amend(batches)
 	out.Barrier.Format = l.base.format
 	out.gone = l.lanes.closeSuperseded(out.gone)
 	l.base.eraStart = l.base.length

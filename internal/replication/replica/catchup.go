@@ -157,16 +157,21 @@ type historyLearner struct {
 	*paxos.Node
 	room    *room
 	applier *applier
+	// branched means that the rest of the excerpt in hand is of a history that this Node has left.
+	branched bool
 }
 
 func (l *historyLearner) StepExcerpt(from int, h paxos.Excerpt) (rest paxos.Excerpt, useful bool) {
-	for {
+	for l.branched = false; ; {
 		l.room.tellProtocol()
 		rest, index := l.Node.StepExcerpt(from, h)
 		if index == 0 {
 			return rest, true
 		}
 		for l.applier.learnOrdered() && l.Base() < index {
+		}
+		if l.branched {
+			return nil, false
 		}
 		if l.Base() < index { // that extension must be offered again
 			l.room.tellProtocol()

@@ -21,6 +21,7 @@ type donor struct {
 	saved   *savedState
 	// barriers replaces a part of the log that is found to be damaged.
 	barriers *barriers
+	place    *place
 
 	streams *catchup.Donor
 	// While surveying, the log's index lacks what it holds from before the start.
@@ -44,7 +45,7 @@ func (d *donor) offer() catchup.Offer {
 // offer leaves out a state that is known to be wrong.
 func (n *Node) offer() catchup.Offer {
 	offer := n.donor.offer()
-	if n.referee.outvoted {
+	if n.referee.outvoted || n.saved.isParents() {
 		offer.Offer = checkpoint.Offer{}
 	}
 	return offer
@@ -52,6 +53,10 @@ func (n *Node) offer() catchup.Offer {
 
 func (d *donor) hear(from int, m *catchup.Request) {
 	newest := catchup.Newest{Cut: d.saved.store.View().Head.ID, LogStart: d.log.start}
+	if o := d.place.ownership; m.IsHistory() && m.Base == 0 && o != nil && o.Born != 0 {
+		d.streams.Hear(from, m, catchup.Index{}, catchup.Newest{Cut: 1}) // a child's history begins as its parent's
+		return
+	}
 	if m.IsHistory() {
 		d.deferred[from] = nil
 		if _, known := d.log.index.Start(m.Base, newest); d.surveying && !known && m.Bytes > 0 {

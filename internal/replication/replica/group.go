@@ -36,3 +36,10 @@ func (n *Node) Ownership() *slot.Ownership {
 	}
 	return n.place.ownership
 }
+
+func describeSplit(o *slot.Ownership) string {
+	if stage := o.Stage(); stage != slot.StageWhole && stage != slot.StageSettled {
+		return string(stage)
+	}
+	return ""
+}

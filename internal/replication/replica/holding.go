@@ -36,13 +36,13 @@ func (n *Node) hold(f *loadedFolder) {
 	n.saved = &savedState{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, store: f.store}
 	n.room = &room{life: l, paxos: n.paxos, executor: n.executor, log: n.log, saved: n.saved}
 	n.barriers = &barriers{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, saved: n.saved, room: n.room}
-	n.place = &place{life: l, executor: n.executor, ownership: f.ownership, encoded: f.cover.Identity.Ownership}
+	n.place = &place{life: l, executor: n.executor, ownership: f.ownership, encoded: f.cover.Identity.Ownership, knownAt: f.cover.Base}
 	n.applier = &applier{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, room: n.room, barriers: n.barriers, enter: n.enter,
-		place: n.place, secrets: f.cover.Identity.Secrets, format: f.cover.Format,
+		place: n.place, branchOff: n.branchOff, secrets: f.cover.Identity.Secrets, format: f.cover.Format,
 	}
 	n.fetcher = &fetcher{
-		life: l, paxos: n.paxos, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{n.paxos, n.room, n.applier},
+		life: l, paxos: n.paxos, sender: n.sender, log: n.log, saved: n.saved, room: n.room, learner: historyLearner{Node: n.paxos, room: n.room, applier: n.applier},
 		history: n.Handover.history, offers: make([]catchup.Offer, roster.FirstSeat), receiver: f.store.NewReader(),
 	}
 	n.scrubber = &scrubber{life: l, wal: f.wal, store: f.store, barriers: n.barriers, dueAt: n.now + n.ScrubPeriod}

@@ -33,6 +33,8 @@ type applier struct {
 	// enter begins the next epoch: see epoch.go.
 	enter func(cover paxos.Cover, cut func())
 
+	branchOff func() (cover paxos.Cover, named bool)
+
 	commands []command.Command
 	samples  keySamples
 	// named means that the label has been given the name that the history decided.
@@ -94,9 +96,15 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 			return
 		}
 	}
-	a.place.adopt(a.paxos.State().Identity.Ownership)
+	amended := a.place.adopt(a.paxos.State().Identity.Ownership, a.paxos.Base())
 	a.executor.Barrier(command.Time(b.Stamp))
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
+	if amended {
+		if cover, named := a.branchOff(); named {
+			a.enter(cover, func() { a.barriers.pass(b.Kind) })
+			return
+		}
+	}
 	if b.Stop {
 		a.enter(a.paxos.Cover().Under(a.paxos.Successor()), func() { a.barriers.pass(b.Kind) })
 		return

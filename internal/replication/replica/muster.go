@@ -24,6 +24,8 @@ type muster struct {
 	addresses []string
 	// keepsAbsent lets a voter that is away keep its place. It will have to join as an empty one would.
 	keepsAbsent bool
+	// apart is for followers that are to be another group. The voters then have nothing to prepare.
+	apart bool
 	// answers is by the link that each came on. This Node's own is under its id.
 	answers [roster.FirstSeat + follow.Seats]heardCandidacy
 	// The last invitations were to the plan with that key.
@@ -65,12 +67,14 @@ func (m *muster) invite(n *Node, plan roster.Roster) {
 		return
 	}
 	m.key, m.invitedAt = plan.Key(), n.now
-	m.answers[n.seat.id] = heardCandidacy{n.consider(n.seat.id, plan), n.now}
+	if !m.apart {
+		m.answers[n.seat.id] = heardCandidacy{n.consider(n.seat.id, plan), n.now}
+	}
 	w := n.sender.begin(kindInvitation)
 	plan.Write(&w)
 	for to := range m.answers {
 		fellow, follower := to < n.Protocol.Replicas && to != n.seat.id, to >= roster.FirstSeat
-		if fellow || follower && slices.Contains(m.addresses, n.followers.Address(to-roster.FirstSeat)) {
+		if fellow && !m.apart || follower && slices.Contains(m.addresses, n.followers.Address(to-roster.FirstSeat)) {
 			n.env.Send(to, w, false)
 		}
 	}
@@ -104,6 +108,8 @@ func (m *muster) plan(n *Node) (roster.Roster, error) {
 			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Was: id})
 		case answer == nil:
 			return roster.Roster{}, n.whySilent(address)
+		case !m.apart && slices.ContainsFunc(n.place.founders().Members, func(f roster.Member) bool { return f.Disk == answer.Disk }):
+			return roster.Roster{}, fmt.Errorf("%s has been given to the new group of a split; %w", address, ErrUnchanged)
 		case answer.barred:
 			return roster.Roster{}, fmt.Errorf("%s has a follower's certificate, which cannot vote: put a replica's in its place, "+
 				"from 'tallyhouse certs --replica-hosts', which needs no restart; %w", address, ErrUnchanged)

@@ -108,7 +108,7 @@ func (n *Node) wire(f *loadedFolder) {
 	n.referee = &referee{life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, saved: n.saved, barriers: n.barriers}
 	n.donor = &donor{
 		life: l, beacons: beacons, log: n.log, saved: n.saved, barriers: n.barriers,
-		streams: catchup.NewDonor(n.catchUpConfig(), f.wal, f.store),
+		place: n.place, streams: catchup.NewDonor(n.catchUpConfig(), f.wal, f.store),
 	}
 	n.readiness = &readiness{
 		life: l, paxos: n.paxos, beacons: beacons, log: n.log, saved: n.saved, room: n.room, flights: n.flights, intake: n.intake, barriers: n.barriers,
@@ -231,6 +231,7 @@ func (n voter) chores() {
 	n.scrubber.callRoll()
 	n.flights.giveUpBefore(n.now - n.GiveUp - classicTrips*distance)
 	n.tendFollowers()
+	n.saveFounding()
 	n.heal()
 	n.reporter.report()
 	n.stopIfLogIsWedged()

@@ -123,6 +123,7 @@ func (n *Node) load(kept *keptLabel) error {
 	err := f.load(&n.Settings, n.env)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
 		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
+		n.forgetChild()
 	}
 	if err != nil {
 		f.close()
@@ -130,7 +131,7 @@ func (n *Node) load(kept *keptLabel) error {
 	}
 	n.take(n.seatUnder(f.cover.Roster))
 	n.recallTime(l.lag)
-	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base))
+	n.trace.Print(tracelog.Resumed, slog.Uint64("base", f.cover.Base), slog.Uint64("cluster", f.cover.Identity.Cluster))
 	n.standing.become(replaying)
 	n.hold(f)
 	n.wire(f)

@@ -144,6 +144,7 @@ type Server struct {
 	retied   chan struct{}
 	cluster  atomic.Uint64
 	closing  atomic.Bool
+	surveyor atomic.Pointer[surveyor]
 	deposed  atomic.Bool
 	done     chan struct{}
 	err      error

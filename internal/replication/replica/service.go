@@ -42,6 +42,9 @@ type serverSource struct {
 }
 
 func (p *serverSource) Submit(commands submit.Pack, terms submit.Terms) {
+	if v := p.server.surveyor.Load(); v != nil {
+		v.note(commands, terms)
+	}
 	terms.Epoch = p.server.env.start
 	p.server.mailbox.postCommands(&p.source, commands, terms)
 }

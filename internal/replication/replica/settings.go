@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
 	"github.com/tallyhouse/tallyhouse/internal/replication/clock"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/disk"
@@ -96,6 +97,8 @@ type Handover struct {
 	loaders loaders
 	// leaps outlast a Node, as the commands that have waited through them do.
 	leaps clock.Leaps
+	// child is the name of the group that one of them has founded, though perhaps not durably.
+	child lineage.Name
 	// ownership is for other goroutines, which must have it before any reply that follows its barrier.
 	ownership atomic.Pointer[slot.Ownership]
 }

@@ -109,6 +109,8 @@ type Status struct {
 
 	// Group is there if the cluster is one of several in a store.
 	Group *Group `json:"group,omitempty"`
+	// Split is the stage of one that is under way.
+	Split string `json:"split,omitempty"`
 
 	CatchUp *CatchUp     `json:"catch_up,omitempty"`
 	Peers   []PeerStatus `json:"peers"`

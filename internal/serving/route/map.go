@@ -66,7 +66,9 @@ type word struct {
 func (g *Group) Hear(replica int, pong session.Pong, ownership *slot.Ownership) {
 	said := word{pong.Cluster, ownership}
 	// A replica on an empty folder learns its cluster's name before it learns whether that is a group.
-	if pong.Cluster == 0 || ownership == nil && !pong.Ready || g.said[replica] == said {
+	// And a child's may once have been a voter of its parent.
+	unsure := ownership == nil || g.parent != nil && ownership.Born != g.claim.Born
+	if pong.Cluster == 0 || unsure && !pong.Ready || g.said[replica] == said {
 		return
 	}
 	g.said[replica] = said

@@ -18,7 +18,7 @@ var replyNoWithdrawal = command.AppendError(nil, command.CodeTryAgain, "the stor
 // kin is for a group that the Router was not given, but has heard of from its parent.
 type kin struct {
 	parent *Group
-	// begun means that it has been in use. dropped means that its split was undone, or that it is one of those given.
+	// begun means that it has been in use. dropped means that it was undone or replaced, or that it is one of those given.
 	begun, dropped bool
 }
 
@@ -43,8 +43,13 @@ func (r *Router) followSplits(now time.Duration) {
 	}
 	r.inUse = nil
 	for _, g := range r.groups {
-		if g.parent != nil && !g.dropped && (g.wasUndone() || r.wasGiven(g.claim.Born)) {
+		switch {
+		case g.parent == nil || g.dropped:
+		case g.wasUndone():
 			g.dropped = true
+			g.Input().GiveUp(now, command.GroupDown)
+		default:
+			g.dropped = r.wasGiven(g.claim.Born)
 		}
 		if !g.inUse() {
 			continue
@@ -73,7 +78,7 @@ func (r *Router) follow(parent *Group, child slot.Child) {
 
 func (g *Group) wasUndone() bool {
 	o := g.parent.claim.Ownership
-	return !g.begun && o != nil && o.Version > g.claim.Born && !slices.ContainsFunc(o.Children, func(c slot.Child) bool { return c.Born == g.claim.Born })
+	return o != nil && o.Version > g.claim.Born && !slices.ContainsFunc(o.Children, func(c slot.Child) bool { return c.Born == g.claim.Born })
 }
 
 func (r *Router) wasGiven(born uint64) bool {

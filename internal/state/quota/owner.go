@@ -26,8 +26,10 @@ type place struct {
 func (m *Machine) SetOwnership(o *slot.Ownership) {
 	m.place.ownership, m.place.judges = o, o.Refuses()
 	if kept := o.Kept(); kept != m.place.kept.encoded {
-		m.place.kept, m.place.sheddingLaps, m.spareVitals.moment.Kept = parseKept(kept), 1, kept
-		m.outlook.doubt()
+		if m.place.kept, m.spareVitals.moment.Kept = parseKept(kept), kept; kept != slot.KeepsAll {
+			m.place.sheddingLaps = 1
+			m.outlook.doubt()
+		}
 	}
 }
 
@@ -100,7 +102,7 @@ type keptSlots struct {
 	slots *slot.Ownership
 }
 
-// parseKept keeps everything if it cannot read what to keep.
+// parseKept keeps everything unless it is given an Ownership.
 func parseKept(encoded string) keptSlots {
 	slots, _ := slot.ParseOwnership(encoded)
 	return keptSlots{encoded, slots}

@@ -12,10 +12,10 @@ import (
 // Summary is a machine's totals at one moment, for a goroutine that may not touch it.
 type Summary struct {
 	// These are what the machine's methods of the same names returned.
-	Clock              command.Time
-	Keys, ChangedBytes int64
-	SessionsFullness   float64
-	WantsBarrier       bool
+	Clock                  command.Time
+	Keys, ChangedBytes     int64
+	SessionsFullness       float64
+	WantsBarrier, Shedding bool
 
 	// Format is the one in force.
 	Format format.Number
@@ -56,7 +56,7 @@ func (m *Machine) Summarize(s *Summary) {
 	m.ledger.copyTo(&s.ledger)
 	*s = Summary{
 		Format: m.format, Writes: m.writes.atBarrier, Contests: m.contests, Clock: m.clock, Keys: m.Keys(), ChangedBytes: m.ChangedBytes(),
-		Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(),
+		Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
 		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.deadlines.bytes()-m.openHolds.bytes(), 0),

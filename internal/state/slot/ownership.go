@@ -150,3 +150,6 @@ func readTexts(r *wire.Reader) (texts []string) {
 	}
 	return texts
 }
+
+// VersionOrZero may be asked of nil.
+func (o *Ownership) VersionOrZero() uint64 { return cmp.Or(o, &Ownership{}).Version }

@@ -80,6 +80,15 @@ func NewSet(ranges ...Range) (Set, error) {
 	return set, set.check()
 }
 
+// ParseSet reads what ParseRanges does.
+func ParseSet(text string) (Set, error) {
+	ranges, err := ParseRanges(text)
+	if err != nil {
+		return nil, err
+	}
+	return NewSet(ranges...)
+}
+
 func (set Set) check() error {
 	if len(set) == 0 || len(set) > maxRanges {
 		return fmt.Errorf("a group has 1 to %d ranges of slots, not %d", maxRanges, len(set))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -13,7 +14,8 @@ import (
 //	whole ─Count─▶ counted ─Try─▶ tried ─Plan─▶ planned ─Cede─▶ ceded ─Release─▶ settled
 //	                                   settled ─Plan─▶
 //
-// Undo goes back from any stage before ceded. A slot that has been ceded never returns. spec/split.pml is the model.
+// Undo goes back from any stage before ceded. A slot that has been ceded never returns,
+// but until it is released, Replace can give it to another child. spec/split.pml is the model.
 
 // State says how far a child's slots have left their parent. The values are stored.
 type State uint8
@@ -105,7 +107,11 @@ const (
 	VerbCede    Verb = "cede"
 	VerbRelease Verb = "release"
 	VerbUndo    Verb = "undo"
+	VerbReplace Verb = "replace"
 )
+
+// NamesMembers reports whether a Step needs its Child's Members and Addresses.
+func (v Verb) NamesMembers() bool { return v == VerbPlan || v == VerbCede || v == VerbReplace }
 
 var stagesBefore = map[Verb][]Stage{
 	VerbCount:   {StageWhole, StageCounted, StageTried},
@@ -113,15 +119,16 @@ var stagesBefore = map[Verb][]Stage{
 	VerbPlan:    {StageTried, StageSettled},
 	VerbCede:    {StagePlanned},
 	VerbRelease: {StageCeded},
+	VerbReplace: {StageCeded},
 	VerbUndo:    {StageCounted, StageTried, StagePlanned},
 }
 
 // Step is one change of an Ownership.
 type Step struct {
 	Verb Verb
-	// Now is the cluster's time. Versions follow it, so that children of different parents can be put in order.
-	Now uint64
-	// Cluster and Prefixes are for VerbCount, and Child is for VerbPlan.
+	// Version is the next. It should follow the time, so that children of different parents can be put in order.
+	Version uint64
+	// Cluster and Prefixes are for VerbCount.
 	Cluster  uint64
 	Prefixes []string
 	Child    Child
@@ -132,8 +139,11 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 	if !slices.Contains(stagesBefore[step.Verb], o.Stage()) {
 		return nil, fmt.Errorf("a split has no step %q from the stage %q", step.Verb, o.Stage())
 	}
+	if step.Version <= o.VersionOrZero() || step.Version > math.MaxInt64 {
+		return nil, fmt.Errorf("version %d cannot follow %d", step.Version, o.VersionOrZero())
+	}
 	next := *cmp.Or(o, &Ownership{Ranges: Set{Part(0, 1)}})
-	next.Version, next.Children = max(next.Version+1, step.Now), slices.Clone(next.Children)
+	next.Version, next.Children = step.Version, slices.Clone(next.Children)
 	var err error
 	switch child := next.Leaving(); step.Verb {
 	case VerbCount:
@@ -146,6 +156,11 @@ func (o *Ownership) After(step Step) (*Ownership, error) {
 		next.Children, err = append(next.Children, step.Child), o.CheckGift(step.Child.Ranges)
 	case VerbCede:
 		next.Rule, next.Ranges, child.State = Final, o.without(child.Ranges), Frozen
+		if child.Members = step.Child.Members; !slices.Equal(child.Addresses, step.Child.Addresses) {
+			err = fmt.Errorf("the edges were told of %q, and the followers now listen at %q", child.Addresses, step.Child.Addresses)
+		}
+	case VerbReplace:
+		child.Born, child.Addresses, child.Members = next.Version, step.Child.Addresses, step.Child.Members
 	case VerbRelease:
 		child.State, child.Members = Released, ""
 	case VerbUndo:
@@ -168,8 +183,8 @@ func (o *Ownership) CheckGift(gift Set) error {
 		return fmt.Errorf("this group owns slots %s, and not %s", o.Ranges, foreign)
 	}
 	rest := o.without(gift)
-	if len(rest) == 0 {
-		return errors.New("a group must keep at least one slot")
+	if len(rest) == 0 || len(gift) == 0 {
+		return errors.New("each side of a split needs at least one slot")
 	}
 	return cmp.Or(gift.check(), rest.check())
 }
@@ -186,10 +201,16 @@ func (o *Ownership) OfChild() *Ownership {
 	return &Ownership{Store: o.Store, Version: o.Version, Born: o.Leaving().Born, Ranges: o.Leaving().Ranges}
 }
 
-// Kept is an encoded Ownership of the slots whose keys the group must keep. It is empty if it can have no others.
+// KeepsAll is what Kept returns for a cluster that has begun a split, and has yet to release a slot.
+const KeepsAll = "*"
+
+// Kept is an encoded Ownership of the slots whose keys the group must keep. It is empty if no split has ever begun.
 func (o *Ownership) Kept() string {
-	if o == nil || o.Born == 0 && !slices.ContainsFunc(o.Children, func(c Child) bool { return c.State == Released }) {
+	switch {
+	case o.VersionOrZero() <= 1:
 		return ""
+	case o.Born == 0 && !slices.ContainsFunc(o.Children, func(c Child) bool { return c.State == Released }):
+		return KeepsAll
 	}
 	leaving := cmp.Or(o.Leaving(), &Child{}).Ranges
 	return (&Ownership{Store: o.Store, Ranges: SetOf(func(s Slot) bool { return o.Owns(s) || leaving.Has(s) })}).Encode()

@@ -13,7 +13,7 @@ import (
 func after(t *testing.T, o *Ownership, verbs ...Verb) *Ownership {
 	t.Helper()
 	for _, verb := range verbs {
-		next, err := o.After(Step{Verb: verb, Cluster: 7, Child: Child{Ranges: Set{Part(1, 2)}, Addresses: []string{"child:7379"}, Members: "m"}})
+		next, err := o.After(Step{Verb: verb, Version: o.VersionOrZero() + 1, Cluster: 7, Child: Child{Ranges: Set{Part(1, 2)}, Addresses: []string{"child:7379"}, Members: "m"}})
 		if err == nil {
 			o, err = ParseOwnership(next.Encode())
 		}
@@ -64,6 +64,7 @@ func TestASplitRefusesWhatMakesNoSense(t *testing.T) {
 		{tried, plan(Part(1, 2), "nowhere"), "host:port"},
 		{nil, Step{Verb: VerbCount, Prefixes: []string{"a", "ab"}}, "also covers"},
 	} {
+		c.step.Version = 100
 		if _, err := c.from.After(c.step); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s from %s: got %v, want %q", c.step.Verb, c.from.Stage(), err, c.want)
 		}
@@ -99,5 +100,19 @@ func TestARestoredClusterLeadsToNoChild(t *testing.T) {
 	}
 	if o := after(t, planned, VerbCede).Restored(); o.Stage() != StageCeded || o.Leaving().Addresses != nil {
 		t.Errorf("got %+v", o)
+	}
+}
+
+func TestHalfGoesByTheLoadAndThenByTheSlots(t *testing.T) {
+	all, v := Set{Part(0, 4)}, NewSurvey()
+	if got := v.Half(all).String(); got != "2048-4095" {
+		t.Errorf("an idle group would give %s", got)
+	}
+	v.Load[10], v.Load[20], v.Load[30], v.Load[4000] = 30, 20, 45, 5
+	if half := v.Half(all); v.LoadOf(half) != 45 && v.LoadOf(half) != 50 {
+		t.Errorf("%s has %d%% of the load", half, v.LoadOf(half))
+	}
+	if got := v.Half(Set{{5, 5}}); got != nil {
+		t.Errorf("half of one slot is %s", got)
 	}
 }

@@ -34,6 +34,7 @@ func main() {
 	tenants := flag.Bool("tenants", false, "run the seeds in which tenants take their shares of a full store")
 	followers := flag.Bool("followers", false, "run the seeds in which the cluster has followers")
 	members := flag.Bool("members", false, "run the seeds in which the voters are changed, by operators and by spares")
+	splits := flag.Bool("splits", false, "run the seeds in which the cluster is split")
 	strict := flag.Bool("strict", false, "run the plain seeds with every start strict, as by default")
 	// This shows that nothing breaks when hashes collide. It is off because seeds that fill a store cannot run so; turn it on
 	// after a change to what is hashed. The entry journal/491 has what it found.
@@ -57,6 +58,8 @@ func main() {
 		run = sim.RunFollowers
 	} else if *members {
 		run = sim.RunMembers
+	} else if *splits {
+		run = sim.RunSplits
 	} else if *losses {
 		run = sim.RunLosses
 		debug.SetGCPercent(100)

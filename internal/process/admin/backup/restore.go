@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/storage/checkpoint"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
 // Restore says where a backup goes. Run for every replica with the same backup, Rewind
@@ -81,7 +82,11 @@ func (r Restore) From(backup io.Reader, progress Progress) (Summary, error) {
 		cover.Format = format.Supported.Newest
 		origin = fmt.Append(origin, " ", cover.Format) // a folder that kept the format is of another cluster
 	}
-	summary.Format = cover.Format
+	ownership, err := slot.ParseOwnership(cover.Identity.Ownership)
+	if err != nil {
+		return summary, err
+	}
+	summary.Format, cover.Identity.Ownership = cover.Format, ownership.Restored().Encode()
 	cut.Cover, cut.Checkpoint = cover.Refounded().Encode(), true
 	if cut.Clock -= command.Time(by); cut.Clock < 0 || cut.Clock > command.LatestStamp || by%time.Millisecond != 0 {
 		return summary, fmt.Errorf("cannot rewind a backup of %s by %v: give whole milliseconds, and no more than leads to 1970, or forward to 2160",

@@ -30,7 +30,7 @@ func notes(s replica.Status) (notes []string) {
 	return notes
 }
 
-// refusals continues a summary with what the cluster has no room for.
+// refusals continues a summary with what the cluster has no room for, or has left undone.
 func refusals(members []Member) (text string) {
 	anywhere := func(refuses func(replica.Status) bool) bool {
 		return slices.ContainsFunc(members, func(m Member) bool { return m.Report != nil && refuses(m.Report.Status) })
@@ -40,6 +40,9 @@ func refusals(members []Member) (text string) {
 	}
 	if anywhere(func(s replica.Status) bool { return s.RefusesNewSessions }) {
 		text += "; there is no room for client sessions, so new edges and Go clients cannot write"
+	}
+	if anywhere(func(s replica.Status) bool { return s.Split != "" }) {
+		text += "; a split is unfinished, so run 'tallyhouse split' again if it has stopped"
 	}
 	return text
 }

@@ -77,6 +77,7 @@ func readCut(r *wire.Reader) Cut {
 const sharesDigester, sharesWithPrevious, sharesKept = 1, 2, 4
 
 // leastGainFromPrevious is more than the end of any cover of format 7, whose catalogs may share only with their head.
+// A cut that has Kept is of a later one.
 const leastGainFromPrevious = 600
 
 // writeBeside leaves out what the cut shares with the catalog's head, or with the cut that is listed before it: its Digester,
@@ -84,13 +85,13 @@ const leastGainFromPrevious = 600
 func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
 	var flags byte
 	shared := sharedEnd(c.Cover, head.Cover)
-	if more := sharedEnd(c.Cover, previous.Cover); more >= shared+leastGainFromPrevious {
+	if more := sharedEnd(c.Cover, previous.Cover); more >= shared+leastGainFromPrevious || more > shared && c.Kept != "" {
 		shared, flags = more, sharesWithPrevious
 	}
 	if c.Cover = c.Cover[:len(c.Cover)-shared]; c.Digester == head.Digester {
 		c.Digester, flags = quota.Digester{}, flags|sharesDigester
 	}
-	if c.Kept != "" && c.Kept == head.Kept {
+	if c.Kept != "" && c.Kept == previous.Kept {
 		c.Kept, flags = "", flags|sharesKept
 	}
 	c.write(w)
@@ -117,7 +118,7 @@ func readCutBeside(r *wire.Reader, head, previous *Cut) Cut {
 		c.Digester = head.Digester
 	}
 	if flags&sharesKept != 0 {
-		c.Kept = head.Kept
+		c.Kept = previous.Kept
 	}
 	return c
 }

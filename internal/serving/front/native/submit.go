@@ -142,7 +142,10 @@ func (c *serverConn) submitRun(commands submit.Pack, free int) (rest submit.Pack
 }
 
 func (c *serverConn) terms() submit.Terms {
-	return submit.Terms{User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age(), Date: c.date}
+	return submit.Terms{
+		User: c.user.Name(), For: c.sentFor, Timeout: cmp.Or(c.timeout, c.user.Deadline()), Age: c.out.Conn.Age(), Date: c.date,
+		Routed: c.version >= frame.FormatVersion,
+	}
 }
 
 // vet says why a command may not run, if it may not.

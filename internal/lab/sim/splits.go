@@ -1,0 +1,306 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// This file splits a cluster once or twice, while gateways and Go clients go on through edges. Each split has an accident
+// aimed at one of its steps. Each group has an oracle, and the judge holds the whole store to one history. No slot may ever have two
+// owners. In the end every key must be served, and only its owner may keep it. Without an accident, no request may fail.
+
+// RunSplits is Run for splits.
+func RunSplits(seed uint64, trace io.Writer) Result {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	shape, calm := randomShape(rng), seed%4 == 0
+	shape.replicas, shape.logBytes = pick(rng, 1, 3, 3, 3, 5), max(shape.logBytes, 64<<10)
+	shape.stateBytes = 104 << 10 // and so twice the room for the catalog, whose covers have slots of their real size
+	if calm {
+		shape.loss, shape.deadline, shape.sessionHorizon, shape.changesBytes = 0, time.Second, time.Hour, 1<<20
+		shape.keysBytes, shape.stateBytes, shape.logBytes, shape.checkpointBytes = 1<<20, 2<<20, 1<<20, 0
+	}
+	s := &splits{changes: newChanges(shape, rng, trace), calm: calm}
+	return s.run(seed, func() {
+		s.rehearsals, s.children, s.groups = rehearsals{}, map[uint64]*oracle{}, [][]*machine{s.machines}
+		s.settle()
+		s.startClients()
+		keys, spare := slices.Concat(plainKeys, []string{richPrefix}), s.followers
+		rng.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+		for rounds := 1 + rng.IntN(2); rounds > 0 && len(spare) > 0 && s.err == nil; rounds-- {
+			given, size := 1+rng.IntN(min(len(keys), 2)), pick(rng, 1, 3, 3, 3)
+			if size > len(spare) {
+				size = 1
+			}
+			s.split(keys[:given], spare[:size])
+			keys, spare = keys[given:], spare[size:]
+		}
+		s.conclude()
+	})
+}
+
+// richPrefix keeps the keys together that commands use together.
+const richPrefix = "r"
+
+type splits struct {
+	*changes
+	calm  bool
+	edges []*storeEdge
+	// groups has the parent first.
+	groups [][]*machine
+	// version is that of the last step that was taken.
+	version uint64
+}
+
+func (s *splits) startClients() {
+	for range 2 {
+		loss := pick(s.rand, 0, 0.05, 0.3)
+		if s.calm {
+			loss, s.sessionLife = 0, time.Hour
+		}
+		s.edges = append(s.edges, s.newStoreEdge(loss))
+	}
+	s.runFor(100 * ms)
+	s.clients = &clients{world: s.world, conns: make([]*conn, 8), command: s.randomCommand, connect: func() *conn {
+		if s.chance(0.3) {
+			return s.dialAsGoClient(s.edges)
+		}
+		return pick(s.rand, s.edges...).dial()
+	}}
+	var again func()
+	again = func() {
+		s.clients.burst()
+		s.checkOwners()
+		s.after(s.upTo(80*ms), again)
+	}
+	again()
+}
+
+// checkOwners allows only for the word of a parent's replica that has yet to pass the barrier. The judge shows that it serves nothing by it.
+func (s *splits) checkOwners() {
+	claims := []slot.Claim{{}} // for the groups that are down
+	for _, m := range s.all {
+		if o := m.slots(); o != nil && !slices.ContainsFunc(claims[1:], func(c slot.Claim) bool { return c.Ownership.Born == o.Born }) {
+			claims = append(claims, slot.Claim{Who: address(m.id), Heard: true, MayLag: o.Born == 0, Ownership: o})
+		}
+	}
+	if _, err := slot.NewMap(claims); err != nil {
+		s.failf("%w", err)
+	}
+}
+
+// slots is nil unless the machine serves.
+func (m *machine) slots() *slot.Ownership {
+	if !m.ready() || !m.process.votes() {
+		return nil
+	}
+	return m.process.node.Ownership()
+}
+
+var splitSteps = []string{
+	"proposed to count", "became counted", "proposed to try", "became tried", "proposed to plan", "became planned",
+	"proposed to cede", "proposed to cede", "became ceded", "became ceded", tracelog.Founded, tracelog.Founded, "was seeded", "proposed to release", "became settled",
+}
+
+func (s *splits) split(keys []string, child []*machine) {
+	store := slot.Store{Prefixes: []string{richPrefix}}
+	step := replica.SplitStep{Prefixes: store.Prefixes, Followers: addressesOf(child), Slots: slot.SetOf(func(at slot.Slot) bool {
+		return slices.ContainsFunc(keys, func(key string) bool { return store.OfKey([]byte(key)) == at })
+	})}
+	s.aimAtSplit(child)
+	verbs := []slot.Verb{slot.VerbCount, slot.VerbTry, slot.VerbPlan}
+	if len(s.groups) > 1 {
+		verbs = verbs[2:]
+	}
+	if s.chance(0.2) {
+		verbs = slices.Concat(verbs[:1+s.rand.IntN(len(verbs))], []slot.Verb{slot.VerbUndo}, verbs)
+	}
+	for _, step.Verb = range append(verbs, slot.VerbCede) {
+		s.take(step, nil)
+		s.runFor(s.upTo(200 * ms))
+	}
+	s.awaitChild(step, child)
+	if s.groups = append(s.groups, child); len(child) > 1 && !s.calm && s.chance(0.3) {
+		s.replaceMember(pick(s.rand, child...), child)
+	}
+	s.tidy(child)
+	step.Verb = slot.VerbRelease
+	s.take(step, nil)
+	s.mendAll()
+	s.tidy(s.machines)
+}
+
+func (s *splits) aimAtSplit(child []*machine) {
+	accident := pick(s.rand, s.cutPower, s.blackOut, s.blackOut, s.tearWrite, s.pauseOne, s.partition, s.holdAnEdge,
+		func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(child) }, func(*machine) { s.cutPowerOf(s.machines) })
+	if s.calm {
+		accident = func(*machine) {}
+	}
+	s.aim(pick(s.rand, splitSteps...), accident)
+	aimed := s.trap
+	s.trap = func(m *machine, path string) {
+		if aimed(m, path); slices.Contains(splitSteps, path) {
+			s.after(0, s.clients.burst)
+		}
+	}
+}
+
+// cutPowerOf may last for longer than the others keep their history.
+func (s *splits) cutPowerOf(group []*machine) {
+	outage := pick(s.rand, 100*ms, 3*time.Second, 10*time.Second)
+	for _, m := range group {
+		m.crash()
+		s.soon(outage, m.start)
+	}
+}
+
+func (s *splits) holdAnEdge(*machine) {
+	s.edges[0].ways[0].heldUntil = s.now + s.upTo(time.Second)
+}
+
+// drive has one serving machine of a group after another work on something, as the split command does.
+func (s *splits) drive(failure string, group []*machine, begin func() func(*replica.Node) bool, needless func() bool) {
+	var p *process
+	var advance func(*replica.Node) bool
+	var done bool
+	var until time.Duration
+	began := s.now
+	defer func() { s.clients.stopped = false }()
+	s.await(failure, func() bool {
+		// With the tiniest logs, seven followers can outrun their donors. A split then rightly waits until the load lets up.
+		s.clients.stopped = s.now > began+recoveryLimit/2
+		if m := pick(s.rand, group...); (p == nil || p.dead || s.now > until) && m.ready() && m.process.votes() {
+			p, advance, until = m.process, begin(), s.now+timeouts.SplitMuster
+		}
+		if p != nil && !p.dead && !p.paused {
+			p.do(func() { done = advance(p.node) })
+		}
+		s.runFor(timeouts.LookEvery)
+		return done || needless != nil && needless()
+	})
+}
+
+func (s *splits) take(step replica.SplitStep, needless func() bool) {
+	step.From, step.Version = s.version, uint64(s.trueTime())
+	s.drive("the step "+string(step.Verb)+" is not taken", s.machines, func() func(*replica.Node) bool {
+		a := &replica.Amendment{SplitStep: step}
+		return func(n *replica.Node) bool {
+			switch err := a.Advance(n); {
+			case errors.Is(err, replica.ErrNoStep):
+				s.failf("%w", err)
+			case err != nil:
+				s.tracef("the step %s waits: %v", step.Verb, err)
+			default:
+				s.reach("took the step " + string(step.Verb))
+				s.version = step.Version
+			}
+			return s.version == step.Version
+		}
+	}, needless)
+}
+
+func (s *splits) mendAll() {
+	s.runUntil(recoveryLimit, func() bool { return s.pending == 0 })
+	for _, m := range s.all {
+		m.disk.FailAfter(1 << 30)
+		m.start()
+	}
+}
+
+// awaitChild keeps asking to replace the child, which must be granted only if that can never serve.
+func (s *splits) awaitChild(step replica.SplitStep, child []*machine) {
+	serves := func() bool {
+		return slices.ContainsFunc(child, func(m *machine) bool {
+			return m.slots() != nil && m.process.learner.eraStart > m.process.learner.bornAt
+		})
+	}
+	hasMissed := func(m *machine) bool {
+		return m.ready() && !m.process.votes() && m.process.node.Ownership().VersionOrZero() == s.version
+	}
+	s.mendAll()
+	for step.Verb = slot.VerbReplace; !serves() && s.err == nil; {
+		s.take(step, func() bool {
+			if others := slices.DeleteFunc(slices.Clone(child), hasMissed); 2*len(others) < len(child) {
+				for _, m := range others {
+					if m.process != nil && m.process.votes() {
+						s.reach("emptied the folder of a child that had no majority")
+						m.wipe()
+						m.start()
+					}
+				}
+			}
+			for _, m := range child { // as the runbook says when one is lost, and the rest have rebooted
+				m.attended = m.attended || slices.ContainsFunc(child, hasMissed)
+			}
+			return serves()
+		})
+	}
+	s.await("the child's members do not all serve", func() bool {
+		for _, m := range child {
+			if hasMissed(m) {
+				s.replaceMember(m, child)
+			}
+		}
+		return !slices.ContainsFunc(child, func(m *machine) bool { return m.slots() == nil })
+	})
+}
+
+func (s *splits) replaceMember(m *machine, child []*machine) {
+	s.reach("gave a child an empty disk")
+	m.wipe()
+	m.follows = addressesOf(child)
+	for _, other := range child {
+		other.attended = other != m
+	}
+	m.start()
+}
+
+func (s *splits) tidy(group []*machine) {
+	s.drive("a group saves no checkpoint", group, func() func(*replica.Node) bool { return new(replica.Tidying).Advance }, nil)
+}
+
+func (s *splits) conclude() {
+	s.trap = nil
+	s.mendAll()
+	s.clients.stopped, s.loss = true, 0
+	s.await("not every machine is ready", func() bool { return !slices.ContainsFunc(s.all, func(m *machine) bool { return !m.ready() }) })
+	s.runFor(time.Second)
+	for _, r := range s.requests {
+		if s.calm && !r.ran() {
+			s.failf("without any accident, %v got %v", r.args, r.reply)
+		}
+	}
+	fresh := s.newStoreEdge(0).dial()
+	for _, key := range slices.Concat(plainKeys, richKeys) {
+		var r *request
+		s.await("nobody serves "+key, func() bool {
+			if r == nil || r.reply != nil && !r.ran() && s.now > r.answeredAt+heartbeat {
+				r = fresh.send(get(key).args, get(key).command)
+			}
+			return r.ran()
+		})
+	}
+	s.await("keys are kept twice", func() bool { return s.keysKept() <= len(plainKeys)+len(richKeys)+1 })
+	for _, m := range s.followers {
+		m.kill()
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.children)) {
+		s.children[name].checkUnfinished()
+	}
+	s.finish()
+}
+
+func (s *splits) keysKept() (keys int) {
+	for _, group := range s.groups {
+		keys += int(group[0].process.node.Status().Keys)
+	}
+	return keys
+}

@@ -1,0 +1,86 @@
+package split
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/replica"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// finish takes a split on from where the slots have been ceded.
+func (s *run) finish(ctx context.Context) error {
+	if s.ChildLost {
+		if err := s.replace(ctx, s.To); err != nil {
+			return err
+		}
+	}
+	s.say("waiting for the new group's first checkpoint")
+	var child *group
+	err := s.parent.await(ctx, s.Wait, func() (err error) {
+		child, err = s.saveChild(ctx)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the new group has not saved its keys, so the old one keeps them: start its replicas and run this again, or see --child-lost: %w", err)
+	}
+	if err := s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbRelease}); err != nil {
+		return err
+	}
+	s.say("freeing the room of the keys that have moved")
+	if err := s.parent.await(ctx, s.Wait, func() error { return s.parent.save(ctx, s.Wait) }); err != nil {
+		return err
+	}
+	if err := child.await(ctx, timeouts.SplitNews, child.whoIsAway); err != nil {
+		s.say("in the new group, %v: start it, or replace it as any lost machine", err)
+	}
+	s.say(`The split is done, and edges and Go clients use the new group.
+A backup of the old group alone now lacks those slots. Add to the --http of backup and status:
+  /%s
+Before a machine is replaced, also give
+  the new group's replicas  --follow %s
+  the edges                 --replicas ../%s`,
+		child.list(func(c roster.Contact) string { return c.HTTP }),
+		child.list(func(c roster.Contact) string { return c.Address }),
+		child.list(func(c roster.Contact) string { return c.Clients }))
+	return nil
+}
+
+// saveChild founds the child anew if all its members have missed their barrier, and are still followers.
+func (s *run) saveChild(ctx context.Context) (*group, error) {
+	if s.parent.ownership.Stage() != slot.StageCeded {
+		return nil, errRival
+	}
+	leaving := s.parent.ownership.Leaving()
+	members, _ := roster.Parse([]byte(leaving.Members))
+	child := &group{client: s.parent.client, addrs: s.ChildHTTP}
+	for _, m := range members.Members {
+		child.addrs = append(child.addrs, m.HTTP)
+	}
+	switch err := child.look(ctx); {
+	case len(child.addrs) == 0:
+		return nil, lasting{errors.New("name its replicas in --child-http")}
+	case err != nil && len(members.Members) > 0 && s.parent.state.ChildMissed && whyNotReady(s.parent.state, members.Addresses()) == nil:
+		return nil, errors.Join(err, s.replace(ctx, members.Addresses()))
+	case err != nil:
+		return nil, err
+	case child.ownership == nil || child.ownership.Born != leaving.Born:
+		return nil, fmt.Errorf("%s is of another group", child.speaker)
+	}
+	return child, child.save(ctx, s.Wait)
+}
+
+func (s *run) replace(ctx context.Context, named []string) error {
+	followers, err := s.awaitFollowers(ctx, named)
+	if err == nil {
+		err = s.parent.step(ctx, replica.SplitStep{Verb: slot.VerbReplace, Followers: followers, ChildLost: s.ChildLost})
+	}
+	if err == nil {
+		s.say("the slots now belong to %s, with the keys as they were when they left", strings.Join(followers, ","))
+	}
+	return err
+}

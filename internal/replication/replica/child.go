@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
+	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
+	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// To the followers that it names, the barrier which cedes slots is a Stop (epoch.go). But the parent's history goes
+// on beside theirs, with the same numbers. So they take another name, and keep nothing of the parent's from beyond it.
+
+// founders returns the voters of the child that has frozen slots. It is zero if there is none, or if they are not known.
+func (p *place) founders() (members roster.Roster) {
+	if p.ownership.Stage() == slot.StageCeded {
+		members, _ = roster.Parse([]byte(p.ownership.Leaving().Members))
+	}
+	return members
+}
+
+// branchOff takes an ownership that a barrier has just put in force. If that names this Node's disk, it returns the child's cover.
+func (n *Node) branchOff() (cover paxos.Cover, named bool) {
+	members := n.place.founders()
+	if !slices.ContainsFunc(members.Members, func(m roster.Member) bool { return m.Disk == n.Protocol.Disk }) {
+		return cover, false
+	}
+	ownership := n.place.ownership.OfChild()
+	name := n.Name().OfChild(ownership.Born)
+	n.trace.Print(tracelog.Founded, slog.Uint64("cluster", name.Cluster))
+	cover = n.paxos.Cover().Under(members)
+	cover.Identity.Cluster, cover.Identity.Ownership = name.Cluster, ownership.Encode()
+
+	n.fetcher.leaveParent()
+	n.place.adopt(cover.Identity.Ownership, cover.Base)
+	n.beacons.Adopt(name)
+	n.label.rename(name)
+	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base
+	return cover, true
+}
+
+// leaveParent drops the history that it has read ahead, and any chunks of a transfer that it had given up.
+func (f *fetcher) leaveParent() {
+	f.learner.branched = true
+	f.history.Stop(f.request)
+	if f.saved.store.View().Fetching() && !f.saved.hollow() {
+		f.background(StateWorker, func() error { return f.saved.store.ForgetAfter(0) }, func() {})
+	}
+}
+
+// isParents reports that the saved state is still from before the child, so that whoever loaded it would be the parent's.
+func (s *savedState) isParents() bool { return s.offer.Head < s.foundedAt }
+
+// saveFounding is a chore. It lets the first commands through before it asks for a state that others can fetch.
+func (n voter) saveFounding() {
+	if n.saved.isParents() && n.now > n.excusedUntil && !n.saved.manager.Saving() {
+		n.barriers.wantCheckpoint()
+	}
+}
+
+// forgetChild follows the loading of a state. If that is a parent's, the label or an earlier Node may know
+// of a child's voters. But only the log says whether this disk has founded it.
+func (n *Node) forgetChild() {
+	if l := &n.label.label; n.Name().Foreign(l.name) || n.Name().Foreign(n.Handover.child) {
+		n.Handover.newest, n.Handover.child, l.voters, l.address = roster.Roster{}, lineage.Name{}, "", ""
+	}
+}

@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// This file is the parent's side of a split, and child.go the child's. docs/internals/split.md has the whole.
+
+// SplitStep is a request for one step.
+type SplitStep struct {
+	Verb slot.Verb `json:"verb"`
+	// It takes the ownership From one version to another, and so is taken at most once.
+	From    uint64 `json:"from"`
+	Version uint64 `json:"version"`
+
+	Prefixes  []string `json:"prefixes,omitempty"`
+	Slots     slot.Set `json:"slots,omitempty"`
+	Followers []string `json:"followers,omitempty"`
+	// ChildLost is an operator's word that the child which is to be replaced will never run again.
+	ChildLost bool `json:"child_lost,omitempty"`
+}
+
+// ErrNoStep marks the obstacles to an Amendment that waiting will not remove.
+var ErrNoStep = errors.New("that step of the split has not been taken")
+
+var (
+	errStepProposed = errors.New("a step of the split has been proposed, and may yet be taken")
+	errOtherVersion = errors.New("this replica has other slots than the step is to follow")
+)
+
+// Amendment is a SplitStep on its way.
+type Amendment struct {
+	SplitStep
+	muster muster
+	// proposer is the Node that has proposed the barrier, if one has, at that position of its lane.
+	proposer *Node
+	position uint64
+}
+
+// Advance takes it further. It returns nil once the step is in force here, and until then why it is not.
+func (a *Amendment) Advance(n *Node) error {
+	if n.standing == blank || n.err != nil {
+		return ErrLoading
+	}
+	switch version := n.Ownership().VersionOrZero(); {
+	case version == a.Version && a.Version != a.From:
+		return nil
+	case version != a.From:
+		return errOtherVersion
+	case !n.seat.votes():
+		return ErrFollower
+	case a.proposer == n && n.paxos.Settled() < a.position:
+		return errStepProposed
+	case !n.barriers.orderly() || !n.room.forBatch():
+		return errors.New("this replica is not in touch with a working majority")
+	case n.paxos.Format() < follow.LeastFormat:
+		return fmt.Errorf("a split needs format %d: finish the upgrade with 'tallyhouse activate'; %w", follow.LeastFormat, ErrNoStep)
+	}
+	return a.propose(n)
+}
+
+func (a *Amendment) propose(n *Node) error {
+	step := slot.Step{Verb: a.Verb, Version: a.Version, Cluster: n.Name().Cluster, Prefixes: a.Prefixes, Child: slot.Child{Ranges: a.Slots}}
+	if a.Verb.NamesMembers() {
+		members, obstacle := a.gather(n)
+		if obstacle != nil {
+			return obstacle
+		}
+		step.Child.Members = string(members.Encode())
+		for _, m := range members.Members {
+			step.Child.Addresses = append(step.Child.Addresses, m.Clients)
+		}
+	}
+	next, err := n.Ownership().After(step)
+	if err != nil {
+		return fmt.Errorf("%w; %w", err, ErrNoStep)
+	}
+	a.proposer, a.position = n, n.paxos.ProposeAmendment(next.Encode(), int64(n.beacons.Stamp(n.executor.Summary().Clock)))
+	n.trace.Print("proposed to " + string(a.Verb))
+	return errStepProposed
+}
+
+// gather returns the child's voters, once they are ready.
+func (a *Amendment) gather(n *Node) (members roster.Roster, err error) {
+	err = cmp.Or(roster.CheckAddresses(a.Followers), roster.CheckSize(len(a.Followers)))
+	if slices.ContainsFunc(a.Followers, func(address string) bool { return n.seat.voters.Find(address) != roster.Nobody }) {
+		err = errors.New("a voter cannot be in the new group too")
+	}
+	if err != nil {
+		return members, fmt.Errorf("%w; %w", err, ErrNoStep)
+	}
+	if a.Verb == slot.VerbReplace && !a.ChildLost && !n.childHasMissed() {
+		return members, errors.New("the new group may have begun to serve")
+	}
+	a.muster.addresses, a.muster.apart = a.Followers, true
+	if members, err = a.muster.advance(n); errors.Is(err, ErrUnchanged) {
+		err = fmt.Errorf("%w, and %w", err, ErrNoStep)
+	}
+	return members, err
+}
+
+// childHasMissed reports that most of the disks which a cede has named still follow, from beyond it. They
+// have fetched a later state in place of that barrier, so the child has never had a majority, and never will.
+func (n *Node) childHasMissed() bool {
+	members, missed := n.place.founders().Members, 0
+	for _, m := range members {
+		for f := range n.followers.All(n.now) {
+			if f.Disk == m.Disk && f.Base > n.place.knownAt {
+				missed++
+				break
+			}
+		}
+	}
+	return 2*missed > len(members)
+}
+
+// SplitState is what a voter tells the split command.
+type SplitState struct {
+	Cluster uint64 `json:"cluster"`
+	// Now is the cluster's time.
+	Now       uint64           `json:"now"`
+	Ownership []byte           `json:"ownership"`
+	Voters    []SplitVoter     `json:"voters"`
+	Followers []FollowerStatus `json:"followers"`
+	// Tenants has the prefixes of each that is configured.
+	Tenants map[string][]string `json:"tenants"`
+	// ChildMissed means that the child may be replaced without loss.
+	ChildMissed bool `json:"child_missed"`
+}
+
+// SplitVoter is one of the Voters.
+type SplitVoter struct {
+	roster.Contact
+	AtWork bool `json:"at_work"`
+}
+
+// SplitAnswer has the state after a step, or the reason why that will not be taken.
+type SplitAnswer struct {
+	State   SplitState `json:"state"`
+	Refusal string     `json:"refusal,omitempty"`
+}
+
+// SplitState fails unless this is a voter that serves.
+func (s *Server) SplitState() (state SplitState, err error) {
+	looking := s.look(func(n *Node) { state, err = n.splitState(), n.whyNotServing() })
+	return state, cmp.Or(looking, err)
+}
+
+func (n *Node) splitState() SplitState {
+	state := SplitState{
+		Cluster: n.Name().Cluster, Now: uint64(n.Stamp()), Ownership: []byte(n.place.encoded), Followers: n.Status().Followers,
+		Tenants: map[string][]string{}, ChildMissed: n.childHasMissed(),
+	}
+	for id, m := range n.seat.voters.Members {
+		state.Voters = append(state.Voters, SplitVoter{m.Contact, n.isAtWork(id)})
+	}
+	for _, t := range n.tenants().All() {
+		state.Tenants[t.Name] = t.Prefixes
+	}
+	return state
+}
+
+// TakeSplitStep waits a moment for what is in the way to pass.
+func (s *Server) TakeSplitStep(ctx context.Context, step SplitStep) (answer SplitAnswer, obstacle error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.SplitMuster)
+	defer cancel()
+	amendment := Amendment{SplitStep: step}
+	err := s.await(ctx, func(n *Node) bool {
+		defer s.mailbox.loop.Wake()
+		if obstacle = amendment.Advance(n); errors.Is(obstacle, ErrNoStep) {
+			answer.Refusal, obstacle = obstacle.Error(), nil
+		} else if obstacle == nil {
+			answer.State = n.splitState()
+		}
+		return obstacle == nil || obstacle == errOtherVersion
+	})
+	return answer, cmp.Or(obstacle, err)
+}
+
+// SaveOwnSlots waits for a Tidying, for as long as the replica serves.
+func (s *Server) SaveOwnSlots(ctx context.Context) error {
+	var tidying Tidying
+	var obstacle error
+	err := s.await(ctx, func(n *Node) bool {
+		obstacle = n.whyNotServing()
+		return obstacle != nil || tidying.Advance(n)
+	})
+	return cmp.Or(obstacle, err)
+}
+
+func (n *Node) whyNotServing() error {
+	if n.Ready() {
+		return nil
+	}
+	return fmt.Errorf("it is not ready (%s)", n.NotReady().Explain())
+}
+
+// Tidying waits until a replica has freed the keys of other groups, and most voters have then merged the same checkpoint.
+type Tidying struct{ after uint64 }
+
+// Advance reports whether that is so.
+func (t *Tidying) Advance(n *Node) (done bool) {
+	if !n.Ready() || !n.seat.votes() || n.place.unapplied > 0 || n.executor.Summary().Shedding {
+		return false
+	}
+	if t.after == 0 {
+		t.after = n.barriers.wantCheckpoint()
+		n.referee.await(t.after)
+	}
+	n.referee.askAgain()
+	return n.referee.confirmedAt > t.after
+}

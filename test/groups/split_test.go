@@ -1,0 +1,201 @@
+package groups
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/local"
+	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
+	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
+	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
+)
+
+func oneCluster(replicas int) local.Config {
+	config := threeGroups(replicas)
+	config.Groups = 1
+	return config
+}
+
+func follow(t *testing.T, c *local.Cluster, voters []*local.Process) []*local.Process {
+	t.Helper()
+	followers, err := c.AddFollowers(voters, len(voters))
+	must(t, err)
+	must(t, c.Start(localtest.Context(t)))
+	return followers
+}
+
+func splitOf(group []*local.Process, flags ...string) []string {
+	return append([]string{"split", "--http", local.Join(group, local.HTTP), "--watch", "500ms"}, flags...)
+}
+
+// fill makes a counter with a hold for each of so many customers.
+func fill(t *testing.T, edge gateway, customers int) {
+	pipe := edge.Pipeline()
+	for i := range customers {
+		pipe.Set(t.Context(), fmt.Sprint("c", i), 100, 0)
+		pipe.Do(t.Context(), "TH.RESERVE", fmt.Sprint("c", i), "h", 30, 600_000)
+	}
+	_, err := pipe.Exec(t.Context())
+	must(t, err)
+}
+
+func keysOn(t *testing.T, p *local.Process) int64 {
+	s, err := p.Status(t.Context())
+	must(t, err)
+	return s.Keys
+}
+
+func TestAClusterGrowsToThreeGroupsAndIsRestored(t *testing.T) {
+	t.Parallel()
+	const customers = 3000
+	c := localtest.Start(t, oneCluster(1))
+	edge, goClient := connect(t, c.Edges[0]), dial(t, c.List(local.RESP))
+	fill(t, edge, customers)
+	edge.expect("TH.ONCE id 600000 INCRBY {a} 5", "5", "TH.ONCE old 600000 INCRBY {a} 1", "6")
+	seen, cursor := edge.Scan(t.Context(), 0, "", 100).Val()
+
+	child := follow(t, c, c.Replicas)
+	tool(t, true, "slots 8192-16383 now belong to", splitOf(c.Replicas)...)
+	edge.expect("TH.ONCE id 600000 INCRBY {a} 5", "5", "TH.FORGET old", "1", "TH.ONCE old 600000 INCRBY {a} 1", "7", "MGET {a} {b}", "CROSSSLOT")
+	connect(t, c.Replicas[0]).expect("GET {a}", "WRONGGROUP")
+	for more := []string(nil); cursor != 0; seen = append(seen, more...) {
+		more, cursor = edge.Scan(t.Context(), cursor, "", 100).Val()
+	}
+	if slices.Sort(seen); len(slices.Compact(seen)) != customers+1 {
+		t.Errorf("a scan across the split saw %d keys", len(seen))
+	}
+
+	grandchild := follow(t, c, child)
+	tool(t, true, "slots 12288-16383 now belong to", splitOf(child)...)
+	if first, second, third := keysOn(t, c.Replicas[0]), keysOn(t, child[0]), keysOn(t, grandchild[0]); first+second+third != customers+1 || third < customers/5 {
+		t.Errorf("the groups keep %d, %d and %d keys", first, second, third)
+	}
+	if got, err := goClient.Incr(t.Context(), "{a}", 1); got != 8 {
+		t.Errorf("the Go client got %d, %v", got, err)
+	}
+
+	c.Kill()
+	must(t, c.Start(localtest.Context(t)))
+	backup, config := filepath.Join(t.TempDir(), "backup"), threeGroups(1)
+	tool(t, true, "", "backup", backup, "--http", c.Replicas[0].HTTP+"/"+child[0].HTTP+"/"+grandchild[0].HTTP)
+	config.Backup = backup
+	for _, store := range []*local.Cluster{c, localtest.Start(t, config)} {
+		edge = connect(t, store.Edges[0])
+		edge.expect("INCR {a}", "9", "DBSIZE", fmt.Sprint(customers+1))
+		for i := range 20 {
+			edge.ask(fmt.Sprint("TH.SETTLE c", i, " h 10"))
+			edge.expect(fmt.Sprint("GET c", i), "90")
+		}
+	}
+}
+
+// keepSending repeats a command until the result is called, which returns the last reply.
+func keepSending(g gateway, line string) (stop func() string) {
+	last := make(chan string)
+	go func() {
+		for ; g.t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			select {
+			case last <- g.ask(line):
+				return
+			default:
+			}
+		}
+	}()
+	return func() string { return <-last }
+}
+
+func TestASplitFirstSaysWhatItWouldRefuse(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	c := localtest.Start(t, oneCluster(1))
+	tool(t, false, "start as many with 'serve --follow'", splitOf(c.Replicas)...)
+	child := follow(t, c, c.Replicas)
+	for flags, want := range map[string]string{
+		"--slots 0-16383": "at least one slot", "--slots 9-3": "slots are ranges", "--tenant nobody": "no tenant", "--together a*": "plain prefixes",
+		"--together a,ab": "also covers", "--to " + c.Replicas[0].Peer: "not among this group's followers", "--child-lost": "keeps no keys", "--watch 0s": "above zero",
+	} {
+		tool(t, false, want, splitOf(c.Replicas, strings.Fields(flags)...)...)
+	}
+
+	edge, long := connect(t, c.Edges[0]), "--watch=4s"
+	stop := keepSending(connect(t, c.Replicas[0]), "INCR direct")
+	tool(t, false, "could get WRONGGROUP", splitOf(c.Replicas, long)...)
+	stop()
+	stop = keepSending(edge, "MSET acme:a 1 acme:b 2")
+	tool(t, false, `keys "acme:a" "acme:b"`, splitOf(c.Replicas, long)...)
+	tool(t, true, "would refuse none", splitOf(c.Replicas, long, "--check", "--together", "acme:")...)
+	edge.expect("MSET a 1 b 2", "OK")
+
+	tool(t, true, "The split is done", splitOf(c.Replicas, "--tenant", "acme:")...)
+	if reply := stop(); reply != "OK" || keysOn(t, child[0]) != 2 {
+		t.Errorf("the tenant gets %s, and its group has %d keys", reply, keysOn(t, child[0]))
+	}
+	tool(t, false, "cannot change what it keeps together", splitOf(c.Replicas, "--check", "--tenant", "other:")...)
+	tool(t, false, "at least one slot", splitOf(child, "--check")...)
+}
+
+func TestASplitWithTLSAndUsers(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	const secret = "a-secret-that-is-long-enough"
+	dir, config := t.TempDir(), oneCluster(1)
+	write := func(name, text string) string {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		return filepath.Join(dir, name)
+	}
+	secretFile, ops := write("secret", secret), "users:\n  - {name: ops, role: admin, secret_file: secret}\n"
+	users := write("users.yaml", ops+"  - {name: edge, role: admin, secret_file: secret}\n  - {name: app, role: spend, secret_file: secret}\n"+
+		"tenants:\n  - {name: acme, prefixes: ['acme:']}\n")
+	tool(t, true, "", "certs", "--dir", dir, "--replica-hosts", "a,b", "--follower-hosts", "x", "--edge-hosts", "e")
+	ca := filepath.Join(dir, "ca.crt")
+	as := func(name, users string) []string {
+		return []string{"--users", users, "--tls-ca", ca, "--tls-cert", filepath.Join(dir, name+".crt"), "--tls-key", filepath.Join(dir, name+".key")}
+	}
+	c := localtest.New(t, config)
+	child, err := c.AddFollowers(c.Replicas, 1)
+	must(t, err)
+	restart := func(p *local.Process, flags ...string) {
+		p.Kill()
+		p.Flags = flags
+		p.Client, err = status.Caller{User: "ops", SecretFile: secretFile, CA: ca}.Client()
+		must(t, errors.Join(err, p.Start(), p.WaitReady(localtest.Context(t))))
+	}
+	split := func(user string) []string {
+		return splitOf(c.Replicas, "--tenant", "acme", "--user", user, "--secret-file", secretFile, "--tls-ca", ca)
+	}
+	restart(c.Replicas[0], append(as("replica0", users), config.ServeFlags...)...)
+	restart(c.Edges[0], append(as("edge0", users), "--user", "edge", "--secret-file", secretFile)...)
+	edge := gateway{t, redis.NewClient(&redis.Options{Addr: c.Edges[0].Addr, Username: "ops", Password: secret, TLSConfig: &tls.Config{RootCAs: authority(t, ca)}})}
+	defer edge.Close()
+	edge.expect("SET acme:budget 100", "OK")
+
+	restart(child[0], append(as("follower0", users), config.ServeFlags...)...)
+	tool(t, false, "needs an admin", split("app")...)
+	tool(t, false, "follower's certificate", split("ops")...)
+	restart(child[0], append(as("replica1", write("few.yaml", ops)), config.ServeFlags...)...)
+	tool(t, false, `of user "edge"`, split("ops")...)
+	edge.expect("MSET a 1 b 2", "OK")
+	restart(child[0], append(as("replica1", users), config.ServeFlags...)...)
+	tool(t, true, "The split is done", split("ops")...)
+	if edge.expect("TH.DEBIT acme:budget 30", "[1 70]"); keysOn(t, child[0]) != 1 {
+		t.Errorf("the tenant's group has %d keys", keysOn(t, child[0]))
+	}
+}
+
+func authority(t *testing.T, file string) *x509.CertPool {
+	text, err := os.ReadFile(file)
+	must(t, err)
+	pool := x509.NewCertPool()
+	pool.AppendCertsFromPEM(text)
+	return pool
+}
