@@ -174,7 +174,7 @@ func TestASplitWithTLSAndUsers(t *testing.T) {
 		return splitOf(c.Replicas, "--tenant", "acme", "--user", user, "--secret-file", secretFile, "--tls-ca", ca)
 	}
 	restart(c.Replicas[0], append(as("replica0", users), config.ServeFlags...)...)
-	restart(c.Edges[0], append(as("edge0", users), "--user", "edge", "--secret-file", secretFile)...)
+	restart(c.Edges[0], append(as("edge", users), "--user", "edge", "--secret-file", secretFile)...)
 	edge := gateway{t, redis.NewClient(&redis.Options{Addr: c.Edges[0].Addr, Username: "ops", Password: secret, TLSConfig: &tls.Config{RootCAs: authority(t, ca)}})}
 	defer edge.Close()
 	edge.expect("SET acme:budget 100", "OK")

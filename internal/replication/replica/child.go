@@ -68,3 +68,9 @@ func (n *Node) forgetChild() {
 		n.Handover.newest, n.Handover.child, l.voters, l.address = roster.Roster{}, lineage.Name{}, "", ""
 	}
 }
+
+// isChildOf reports a name that a fellow voter may still bear, because it has yet to reach the barrier.
+func (n *Node) isChildOf(other lineage.Name) bool {
+	o := n.Ownership()
+	return o != nil && other.OfChild(o.Born) == n.Name()
+}

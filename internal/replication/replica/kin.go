@@ -22,7 +22,7 @@ func (n *Node) Name() lineage.Name { return n.beacons.Name() }
 // Refused says that the process at a peer's address is of another cluster.
 func (n *Node) Refused(peer int, theirs lineage.Name) {
 	switch {
-	case !n.Name().Foreign(theirs):
+	case !n.Name().Foreign(theirs), peer < roster.FirstSource && n.isChildOf(theirs):
 	case peer >= roster.FirstSource:
 		n.scout.foreignAt[peer-roster.FirstSource] = n.env.Now()
 	case peer < n.Protocol.Replicas:

@@ -47,12 +47,16 @@ func (ks *keyspace) shows(space table.Space, name []byte) bool {
 	return !has || ks.serves(key)
 }
 
-// keyOfRecord returns the key whose slot a record goes with. An id has none, and stays on both sides of a split.
+// keyOfRecord returns the key whose slot a record goes with. An id or a plan has none, and stays on both sides of a split.
 func keyOfRecord(space table.Space, name []byte) (key []byte, has bool) {
-	if space == spaceHolds {
-		name, _ = splitHoldName(name)
+	switch space {
+	case spaceOnce:
+		return command.BooksOf(name)
+	case spaceHolds:
+		key, _ = splitHoldName(name)
+		return key, true
 	}
-	return name, space == spaceKeys || space == spaceHolds
+	return name, space == spaceKeys
 }
 
 // misplacement returns why the group may not run a job, if it may not.
