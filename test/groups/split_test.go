@@ -167,8 +167,9 @@ func TestASplitWithTLSAndUsers(t *testing.T) {
 	restart := func(p *local.Process, flags ...string) {
 		p.Kill()
 		p.Flags = flags
-		p.Client, err = status.Caller{User: "ops", SecretFile: secretFile, CA: ca}.Client()
-		must(t, errors.Join(err, p.Start(), p.WaitReady(localtest.Context(t))))
+		p.Client = status.NewClient(&tls.Config{RootCAs: authority(t, ca)})
+		p.Client.Authorization = "Bearer ops:" + secret
+		must(t, errors.Join(p.Start(), p.WaitReady(localtest.Context(t))))
 	}
 	split := func(user string) []string {
 		return splitOf(c.Replicas, "--tenant", "acme", "--user", user, "--secret-file", secretFile, "--tls-ca", ca)

@@ -104,7 +104,10 @@ func (g *fakeGroup) answer(now time.Duration) {
 	}
 	for done := 0; len(g.unread) > 0 && (g.perStep == 0 || done < g.perStep); done++ {
 		tag, cmd, rest, _ := g.unread.Next()
-		if g.unread = rest; g.ignores == nil || !g.ignores(cmd) {
+		g.unread = rest
+		if refusal := g.ownership.Refusal(cmd); refusal != nil {
+			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, refusal))
+		} else if g.ignores == nil || !g.ignores(cmd) {
 			g.Input().Receive(now, 0, submit.Pack(nil).Append(tag, g.store.Do(cmd)))
 		}
 	}

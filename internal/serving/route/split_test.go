@@ -1,0 +1,130 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// splitting is a world whose router is given only the first group. A split gives the key a to the second.
+type splitting struct {
+	*world
+	parent, child *fakeGroup
+}
+
+func newSplitting(t *testing.T) splitting {
+	w := newWorld(t, "")
+	w.groups = w.groups[:2]
+	w.groups[0].ownership = nil
+	w.router = New([]*Group{w.groups[0].Group}, "")
+	w.router.Reach = func([]string) *Group { return w.groups[1].Group }
+	return splitting{w.connect(0), w.groups[0], w.groups[1]}
+}
+
+// pass takes some steps, of which the router hears only the last.
+func (s splitting) pass(verbs ...slot.Verb) {
+	for _, verb := range verbs {
+		o := s.parent.ownership
+		s.parent.ownership, _ = o.After(slot.Step{
+			Verb: verb, Version: o.VersionOrZero() + 2, Cluster: 1, Child: slot.Child{Ranges: slot.Set{slot.Part(1, 2)}, Addresses: []string{"child:1"}},
+		})
+	}
+	s.child.ownership = s.parent.ownership.OfChild()
+	s.parent.HearSlots(0, s.parent.ownership)
+}
+
+func (s splitting) plan() {
+	s.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan)
+	s.run(time.Millisecond)
+}
+
+// hold keeps the parent's replies back until the result is called.
+func (s splitting) hold() (release func()) {
+	s.parent.perStep = -1
+	return func() { s.parent.perStep = 0 }
+}
+
+func TestACommandGoesToTheChildOnlyOnceTheParentHasRefusedIt(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	release := s.hold()
+	early := s.incr(2)
+	s.run(time.Millisecond)
+	s.pass(slot.VerbCede)
+	s.run(time.Millisecond)
+	waiting := s.incr(2)
+	s.expect(waiting, "")
+	s.connect(1).expect(waiting, "1")
+	s.expect(early, "")
+	release()
+	s.expect(early, "2")
+}
+
+func TestAChainDoesNotOvertakeItselfByWayOfTheChild(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	s.hold()
+	s.terms.Chain = 1
+	s.expect(s.incr(2), "")
+	s.pass(slot.VerbCede)
+	s.connect(1).expect(s.incr(2), command.ChainBroken.String())
+}
+
+func TestAnIDIsForgottenInAChildThatWasFoundedMeanwhile(t *testing.T) {
+	s, forgotten := newSplitting(t), false
+	s.plan()
+	s.child.ignores = func(cmd command.Command) bool {
+		op, _ := cmd.Op()
+		forgotten = forgotten || op.Kind == command.KindForget
+		return false
+	}
+	release := s.hold()
+	forget := s.send(command.KindForget, "id")
+	s.pass(slot.VerbCede)
+	s.connect(1)
+	release()
+	if s.expect(forget, "0"); !forgotten {
+		t.Error("the child keeps the id")
+	}
+}
+
+func TestAnEdgeThatHasMissedTheWholeSplitDoubtsWhatEveryGroupShouldRun(t *testing.T) {
+	s := newSplitting(t)
+	forget, kept, moved := s.send(command.KindForget, "id"), s.incr(0), s.incr(2)
+	s.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede)
+	s.expect(forget, "UNKNOWN")
+	s.expect(kept, "1")
+	s.connect(1).expect(moved, "1")
+}
+
+func TestAWithdrawalIsNotLeftToTheWrongGroup(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	s.pass(slot.VerbCede)
+	s.connect(1).replies = []string{""}
+	withdrawal := command.AppendWithdrawal(nil, command.NewSessionID(command.Time(zero.UnixNano()), 1), 1, 0)
+	s.router.Submit(s.now, &s.source, submit.Pack(nil).Append(0, withdrawal), s.terms)
+	s.expect(0, replyNoWithdrawal.String())
+}
+
+func TestAPlanThatIsUndoneLeavesOneCluster(t *testing.T) {
+	s := newSplitting(t)
+	s.plan()
+	s.pass(slot.VerbUndo)
+	if s.expect(s.incr(2), "1"); !s.child.Dropped() || s.router.View().Stage != Whole {
+		t.Errorf("the view is %+v", s.router.View())
+	}
+}
+
+func TestAScanGoesOnThroughTheFirstSplit(t *testing.T) {
+	const place, wholeCursor = 12345, 1<<52 | 12345
+	s := newSplitting(t)
+	s.plan()
+	s.pass(slot.VerbCede)
+	if group, inner := SplitCursor(s.connect(1).router.View().StoreCursor(wholeCursor)); group != 0 || inner != command.LengthenCursor(place) {
+		t.Errorf("it goes on in group %d at %x", group, inner)
+	}
+}

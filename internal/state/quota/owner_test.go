@@ -1,0 +1,125 @@
+package quota
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/slot"
+)
+
+// parent is a machine whose split gives away the key a, and keeps b.
+type parent struct {
+	*Machine
+	t       *testing.T
+	session command.SessionID
+}
+
+func newParent(t *testing.T) *parent {
+	return &parent{NewMachine(Config{Chunks: 4}), t, command.NewSessionID(epoch, 1)}
+}
+
+func (p *parent) pass(verbs ...slot.Verb) {
+	for _, verb := range verbs {
+		o := p.place.ownership
+		next, err := o.After(slot.Step{Verb: verb, Version: o.VersionOrZero() + 2, Child: slot.Child{Ranges: slot.Set{slot.Part(1, 2)}}})
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		p.SetOwnership(next)
+		p.Barrier(0)
+	}
+}
+
+func (p *parent) cede() { p.pass(slot.VerbCount, slot.VerbTry, slot.VerbPlan, slot.VerbCede) }
+
+func (p *parent) expect(reply command.Reply, start string) {
+	if p.t.Helper(); !strings.HasPrefix(reply.String(), start) {
+		p.t.Errorf("got %v, want %s", reply, start)
+	}
+}
+
+func onKey(kind command.Kind, key string) command.Command {
+	return command.Op{Kind: kind, Key: []byte(key), N: 1}.Append(nil)
+}
+
+func TestARetryGetsItsReplyBeforeItsSlotOrItsKeyIsLookedAt(t *testing.T) {
+	p := newParent(t)
+	apply(p.Machine, command.Op{Kind: command.KindSet, Key: []byte("a"), N: 5, TTLMs: 10}.Append(nil), at(0))
+	incr, add := numbered(onKey(command.KindIncrBy, "a"), p.session, 1, 0), numbered(onKey(command.KindAdd, "a"), p.session, 2, 0)
+	late := numbered(onKey(command.KindIncrBy, "a"), p.session, 3, 0)
+	apply(p.Machine, incr, at(1))
+	apply(p.Machine, add, at(1))
+	p.cede()
+	before := entries(snapshot(p.Machine))
+	for want, c := range map[string]command.Command{"6": incr, "OK": add, "WRONGGROUP": late} {
+		p.expect(p.RememberedOr(c, command.WrongGroup(0)), want)
+		p.expect(apply(p.Machine, c, at(1)), want)
+	}
+	p.expect(apply(p.Machine, onKey(command.KindDebit, "a"), at(1)), "WRONGGROUP")
+	if after := entries(snapshot(p.Machine)); len(after) != len(before) {
+		t.Errorf("a refusal is remembered: %v", after)
+	}
+	p.expect(apply(p.Machine, add, at(20)), "OK")
+
+	p.expect(apply(p.Machine, numbered(onKey(command.KindIncrBy, "b"), p.session, 4, 3), at(20)), "1")
+	p.Barrier(0)
+	sweepAll(p.Machine)
+	p.expect(p.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
+	p.Barrier(at(3_600_000))
+	sweepAll(p.Machine)
+	p.expect(p.RememberedOr(incr, command.WrongGroup(0)), "UNKNOWN")
+}
+
+func TestWhatATrialHasRefusedDoesNotRunOnceThatIsUndone(t *testing.T) {
+	p := newParent(t)
+	both := func(number uint64) command.Reply {
+		crossing := groupOf(command.KindMulti, onKey(command.KindIncrBy, "a"), onKey(command.KindIncrBy, "b"))
+		return apply(p.Machine, numbered(crossing, p.session, number, 0), at(0))
+	}
+	p.pass(slot.VerbCount)
+	p.expect(both(1), "[1 1]")
+	p.pass(slot.VerbTry)
+	p.expect(both(1), "[1 1]")
+	p.expect(both(2), "CROSSSLOT")
+	p.pass(slot.VerbUndo)
+	p.expect(both(2), "CROSSSLOT")
+	p.expect(both(3), "[2 2]")
+}
+
+func TestFrozenKeysAreKeptAndReleasedOnesFreed(t *testing.T) {
+	p := newParent(t)
+	for i := range 100 {
+		for _, key := range []string{fmt.Sprint("{a}", i), fmt.Sprint("{b}", i)} {
+			apply(p.Machine, onceOf(key, 60_000, onKey(command.KindIncrBy, key)), at(0))
+		}
+	}
+	for _, key := range []string{"a", "b"} {
+		apply(p.Machine, onKey(command.KindIncrBy, key), at(0))
+		for _, hold := range []string{"{a}", "{b}"} {
+			apply(p.Machine, command.Op{Kind: command.KindReserve, Key: []byte(key), Hold: []byte(hold), TTLMs: 60_000}.Append(nil), at(0))
+		}
+	}
+	expectRecords := func(m *Machine, keys, holds int64) {
+		t.Helper()
+		sweepAll(m)
+		if got := []int64{m.Keys(), m.table.Usage(spaceHolds).Records, m.table.Usage(spaceOnce).Records}; !slices.Equal(got, []int64{keys, holds, 200}) || m.Shedding() {
+			t.Errorf("it has %d keys, holds and ids", got)
+		}
+	}
+	p.cede()
+	expectRecords(p.Machine, 202, 4)
+	expectRecords(restore(t, p.config, snapshot(p.Machine)), 202, 4)
+	if _, listed := p.Scan(0, 1000); len(listed) == 0 || slices.ContainsFunc(listed, func(key []byte) bool { return slices.Contains(key, 'a') }) {
+		t.Errorf("it lists %s", listed)
+	}
+
+	p.pass(slot.VerbRelease)
+	unswept := snapshot(p.Machine)
+	expectRecords(restore(t, p.config, unswept), 101, 2)
+	if expectRecords(p.Machine, 101, 2); !slices.Equal(digests(t, unswept), digests(t, stateOf(p.Machine))) {
+		t.Error("a replica that has swept differs from one that has not")
+	}
+}
