@@ -56,7 +56,7 @@ func TestTheReferenceHasEveryCommandOfTheStateMachine(t *testing.T) {
 
 // commands are in the order of the reference.
 var commands = []string{
-	"serve", "edge", "init", "certs", "status", "members", "activate", "vouch", "backup", "restore", "promote", "export", "import",
+	"serve", "edge", "init", "certs", "status", "members", "split", "activate", "vouch", "backup", "restore", "promote", "export", "import",
 	"dev", "demo", "bench", "bench merge", "bench echo", "check",
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/tallyhouse/tallyhouse/client"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local"
 	"github.com/tallyhouse/tallyhouse/internal/lab/local/localtest"
 	"github.com/tallyhouse/tallyhouse/internal/lab/longtest"
@@ -62,12 +63,15 @@ func TestAClusterGrowsToThreeGroupsAndIsRestored(t *testing.T) {
 	edge, goClient := connect(t, c.Edges[0]), dial(t, c.List(local.RESP))
 	fill(t, edge, customers)
 	edge.expect("TH.ONCE id 600000 INCRBY {a} 5", "5", "TH.ONCE old 600000 INCRBY {a} 1", "6")
+	edge.expect("TH.DEBIT {a}before 1", "[0 0]")
 	seen, cursor := edge.Scan(t.Context(), 0, "", 100).Val()
 
 	child := follow(t, c, c.Replicas)
 	tool(t, true, "slots 8192-16383 now belong to", splitOf(c.Replicas)...)
 	edge.expect("TH.ONCE id 600000 INCRBY {a} 5", "5", "TH.FORGET old", "1", "TH.ONCE old 600000 INCRBY {a} 1", "7", "MGET {a} {b}", "CROSSSLOT")
 	connect(t, c.Replicas[0]).expect("GET {a}", "WRONGGROUP")
+	edge.expect("TH.DEBIT {a}after 1", "[0 0]")
+	wantEvents(t, &client.EventQuery{}, "refused {a}after, refused {a}before", false, goClient)
 	for more := []string(nil); cursor != 0; seen = append(seen, more...) {
 		more, cursor = edge.Scan(t.Context(), cursor, "", 100).Val()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/replication/lineage"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
 )
 
@@ -36,6 +37,7 @@ func (n *Node) branchOff() (cover paxos.Cover, named bool) {
 
 	n.fetcher.leaveParent()
 	n.place.adopt(cover.Identity.Ownership, cover.Base)
+	n.executor.Do((*quota.Machine).ForgetEvents, nil)
 	n.beacons.Adopt(name)
 	n.label.rename(name)
 	n.Handover.newest, n.Handover.child, n.labelled, n.saved.foundedAt = roster.Roster{}, name, 0, cover.Base

@@ -26,6 +26,7 @@
 //	savedState  saved.go     cuts, and what they free
 //	room        room.go      whether the log and the executor can take more
 //	barriers    barrier.go   when the state is cut, and on a voter when a barrier is due
+//	place       place.go     the slots that the cluster owns; split.go and child.go change them
 //	applier     learn.go     from what the protocol has chosen to the executor
 //	fetcher     catchup.go   catching up from the log of one of its donors.go, or in transfer.go from its state
 //	scrubber    scrub.go     finding damage to the label and the log
@@ -54,5 +55,5 @@
 // shared out, and package timeouts has every wait. formats.go takes a replica through an upgrade,
 // and detour.go takes its start round a broken link.
 //
-// The shell around a Node is server.go, service.go, browse.go, mailbox.go and realenv.go.
+// The shell around a Node is server.go, service.go, splitting.go, browse.go, mailbox.go and realenv.go.
 package replica

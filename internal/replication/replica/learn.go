@@ -96,10 +96,9 @@ func (a *applier) applyBarrier(b paxos.Barrier) {
 			return
 		}
 	}
-	amended := a.place.adopt(a.paxos.State().Identity.Ownership, a.paxos.Base())
 	a.executor.Barrier(command.Time(b.Stamp))
 	a.trace.Print(tracelog.Passed, slog.Uint64("base", a.paxos.Base()), slog.Any("barrier", b))
-	if amended {
+	if amended := a.place.adopt(a.paxos.State().Identity.Ownership, a.paxos.Base()); amended {
 		if cover, named := a.branchOff(); named {
 			a.enter(cover, func() { a.barriers.pass(b.Kind) })
 			return

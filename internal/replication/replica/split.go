@@ -2,12 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -149,12 +147,6 @@ type SplitAnswer struct {
 	Refusal string     `json:"refusal,omitempty"`
 }
 
-// SplitState fails unless this is a voter that serves.
-func (s *Server) SplitState() (state SplitState, err error) {
-	looking := s.look(func(n *Node) { state, err = n.splitState(), n.whyNotServing() })
-	return state, cmp.Or(looking, err)
-}
-
 func (n *Node) splitState() SplitState {
 	state := SplitState{
 		Cluster: n.Name().Cluster, Now: uint64(n.Stamp()), Ownership: []byte(n.place.encoded), Followers: n.Status().Followers,
@@ -167,34 +159,6 @@ func (n *Node) splitState() SplitState {
 		state.Tenants[t.Name] = t.Prefixes
 	}
 	return state
-}
-
-// TakeSplitStep waits a moment for what is in the way to pass.
-func (s *Server) TakeSplitStep(ctx context.Context, step SplitStep) (answer SplitAnswer, obstacle error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts.SplitMuster)
-	defer cancel()
-	amendment := Amendment{SplitStep: step}
-	err := s.await(ctx, func(n *Node) bool {
-		defer s.mailbox.loop.Wake()
-		if obstacle = amendment.Advance(n); errors.Is(obstacle, ErrNoStep) {
-			answer.Refusal, obstacle = obstacle.Error(), nil
-		} else if obstacle == nil {
-			answer.State = n.splitState()
-		}
-		return obstacle == nil || obstacle == errOtherVersion
-	})
-	return answer, cmp.Or(obstacle, err)
-}
-
-// SaveOwnSlots waits for a Tidying, for as long as the replica serves.
-func (s *Server) SaveOwnSlots(ctx context.Context) error {
-	var tidying Tidying
-	var obstacle error
-	err := s.await(ctx, func(n *Node) bool {
-		obstacle = n.whyNotServing()
-		return obstacle != nil || tidying.Advance(n)
-	})
-	return cmp.Or(obstacle, err)
 }
 
 func (n *Node) whyNotServing() error {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net"
@@ -22,7 +23,8 @@ type group struct {
 	retold bool
 	// cluster is the name of the one that was then in use.
 	cluster uint64
-	// hangUp ends the links of a group that the edge was not given.
+	// hangUp ends the life of the links of a group that the edge was not given.
+	life   context.Context
 	hangUp func()
 }
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 )
@@ -62,7 +63,7 @@ func (e *Edge) addLink(g *group, address string) {
 	if replica < 0 {
 		replica, g.links = len(g.links), append(g.links, nil)
 	}
-	ctx, hangUp := context.WithCancel(e.life)
+	ctx, hangUp := context.WithCancel(cmp.Or(g.life, e.life))
 	l := &link{group: g, replica: replica, address: address, hangUp: hangUp}
 	g.links[replica] = l
 	g.Repoint(replica, address)

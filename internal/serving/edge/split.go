@@ -25,11 +25,11 @@ func (e *Edge) reach(ctx context.Context, addresses []string) *route.Group {
 	tuning := e.config.Tuning
 	tuning.Cluster = 0
 	g := newGroup(addresses, tuning)
-	ctx, g.hangUp = context.WithCancel(ctx)
+	g.life, g.hangUp = context.WithCancel(ctx)
 	e.groups = append(e.groups, g)
 	e.config.Log.Info("connecting to the group of a split", "replicas", addresses)
 	for _, l := range g.links {
-		e.running.Go(func() { e.keepConnected(ctx, l) })
+		e.running.Go(func() { e.keepConnected(g.life, l) })
 	}
 	return g.Group
 }
