@@ -101,16 +101,22 @@ func TestASplitUnderLoadFailsNoRequest(t *testing.T) {
 	child := follow(t, c, c.Replicas)
 	report := l.run(t, c, func() {
 		time.Sleep(2 * time.Second)
-		before, began := keysOn(t, c.Replicas[0]), time.Now()
+		before, began := roomOf(t, c.Replicas[0]), time.Now()
 		if !*unsplit {
 			t.Log(tool(t, true, "The split is done", splitOf(c.Replicas)...))
 		}
-		t.Logf("in %v, %d keys became %d and %d", time.Since(began), before, keysOn(t, c.Replicas[0]), keysOn(t, child[0]))
+		t.Logf("in %v, %s became %s, and %s", time.Since(began), before, roomOf(t, c.Replicas[0]), roomOf(t, child[0]))
 	})
 	t.Logf("miss share %.4f%%, p99 %.1f ms, longest wait %.0f ms", 100*report.WorstMissShare, report.Overall.P99Ms, report.LongestWaitMs)
 	if report.Overall.Failed > 0 || *rate > 0 && report.WorstMissShare > 0.001 {
 		t.Error("the split was noticed")
 	}
+}
+
+func roomOf(t *testing.T, p *local.Process) string {
+	s, err := p.Status(t.Context())
+	must(t, err)
+	return fmt.Sprintf("%d keys (%.1f%% full, %d MiB of disk)", s.Keys, 100*s.Fullness, s.DiskBytes>>20)
 }
 
 // awaitStage returns as soon as any of some processes has logged it.

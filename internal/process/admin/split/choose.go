@@ -44,7 +44,7 @@ func (s *run) choose() (c choice, err error) {
 	prefixes, isConfigured := s.parent.state.Tenants[s.Tenant]
 	if !isConfigured && s.Tenant != "" {
 		if last := s.Tenant[len(s.Tenant)-1:]; !strings.Contains(":}/.-_|", last) {
-			return c, fmt.Errorf("the users file has no tenant %q; to name keys by their prefix, end it with its separator, as in acme:", s.Tenant)
+			return c, fmt.Errorf("the users file has no tenant %q; to name keys by their prefix, end it with its separator, as in 'acme:'", s.Tenant)
 		}
 		prefixes = []string{s.Tenant}
 	}
