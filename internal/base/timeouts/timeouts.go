@@ -189,9 +189,9 @@ const (
 	// RESPStall closes a connection that does not read its replies, or does not log in. It
 	// outlasts a pause for garbage collection, and a person who types AUTH.
 	RESPStall = 30 * time.Second
-	// RESPLinger is how long a finished connection waits for the client to close. If we closed first, with
+	// Linger is how long a finished connection waits for the client to close. If we closed first, with
 	// input unread, the kernel would reset the connection, and the client could lose the last reply.
-	RESPLinger = 500 * time.Millisecond
+	Linger = 500 * time.Millisecond
 	// RESPBrowse ends a SCAN or its like that cannot finish. It allows for GiveUp, since a scan may wait for a barrier.
 	RESPBrowse = 5 * time.Second
 	// SpreadScript is how long a replica waits for its peers to confirm a script. Most likely the client's next command takes longer to reach them.
@@ -200,8 +200,8 @@ const (
 	AskAboutScript = time.Second
 	// RESPPurge is when TH.PURGE stops beginning new pages, so that it answers before clients time out.
 	RESPPurge = time.Second
-	// RESPAcceptRetry follows a failed accept. The process is most likely out of files, which passes, and each failure is logged.
-	RESPAcceptRetry = 100 * time.Millisecond
+	// AcceptRetry follows a failed accept. The process is most likely out of files, which passes, and each failure is logged.
+	AcceptRetry = 100 * time.Millisecond
 )
 
 // Clients of HTTP.

@@ -48,6 +48,7 @@ type link interface {
 	// forbidWaiting makes read fail with ErrParked where it would wait. It reports false if it cannot.
 	forbidWaiting(bool) bool
 	isStamped() bool
+	hasNews() bool
 	// write needs Conn.writing.
 	write([]byte) error
 	wait(until time.Time)
@@ -62,6 +63,7 @@ type link interface {
 	ages() (oldest, newest time.Duration)
 	notBefore() time.Time
 	arrival() Arrival
+	need(Arrival) Arrival
 	setReadDeadline(time.Time)
 	closeWrite() error
 	// interrupt follows the setting of Conn.closed.
@@ -175,7 +177,13 @@ func (c *Conn) NotBefore() time.Time { return c.notBefore() }
 
 // Arrival returns that of the bytes that were last read. It is zero unless the socket came from Watch.
 // From the first call on, each read takes two more system calls.
-func (c *Conn) Arrival() Arrival { return c.arrival() }
+func (c *Conn) Arrival() Arrival { return c.need(c.arrival()) }
+
+// PeekArrival is Arrival for a server that does not know yet whether anything depends on it.
+func (c *Conn) PeekArrival() Arrival { return c.arrival() }
+
+// Need says that something does, and returns the arrival. If that is in doubt, later ones will be less so. Anyone may call it.
+func (c *Conn) Need(a Arrival) Arrival { return c.need(a) }
 
 // IsStamped reports that the kernel has dated the last read, and that the peer has neither closed its side
 // nor sent an urgent byte, which would have renewed that date. It takes two system calls.
@@ -195,12 +203,21 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 // ReadArrived is Read for input that has already arrived. It returns zero if there is
 // none, or if the system cannot tell. Any error is left for the next Read to find.
-func (c *Conn) ReadArrived(p []byte) (n int) {
-	if c.forbidWaiting(true) {
-		n, _ = c.Read(p)
-		c.forbidWaiting(false)
-	}
+func (c *Conn) ReadArrived(p []byte) int {
+	n, _ := c.TryRead(p)
 	return n
+}
+
+// HasNews reports that the loop has seen input, or its end, since the socket was last read.
+func (c *Conn) HasNews() bool { return c.hasNews() }
+
+// TryRead is Read, but returns ErrParked where that would wait, or if the system cannot tell.
+func (c *Conn) TryRead(p []byte) (int, error) {
+	if !c.forbidWaiting(true) {
+		return 0, ErrParked
+	}
+	defer c.forbidWaiting(false)
+	return c.Read(p)
 }
 
 // ErrParked is for ReadOrPark. It passes for a timeout, which is the one error that TLS gets over.

@@ -5,8 +5,9 @@ import (
 	"sync"
 )
 
-// spareCoroutines are kept by a set. One is enough for any number of servers that park as soon as they have run.
-const spareCoroutines = 8
+// spareCoroutines are kept by a set at most, and no more than it has connections to pay for their stacks. One is enough
+// for any number of servers that park as soon as they have run, but an HTTP handler keeps its own until it has its reply.
+const spareCoroutines = 512
 
 // coroutine runs one server after another.
 type coroutine struct {
@@ -44,21 +45,22 @@ func (all *coroutines) take(c *Conn) (co *coroutine) {
 	return co
 }
 
-func (all *coroutines) giveBack(co *coroutine) {
+func (all *coroutines) giveBack(co *coroutine, kept int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if len(all.spare) == spareCoroutines {
-		co.stop()
-		return
-	}
 	all.spare = append(all.spare, co)
+	all.keep(kept)
 }
 
 func (all *coroutines) stop() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, co := range all.spare {
-		co.stop()
+	all.keep(0)
+}
+
+func (all *coroutines) keep(most int) {
+	for last := len(all.spare) - 1; last >= most; last-- {
+		all.spare[last].stop()
+		all.spare = all.spare[:last]
 	}
-	all.spare = nil
 }

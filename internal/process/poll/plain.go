@@ -36,22 +36,25 @@ func (p *plain) chargeTo(string) {}
 func (p *plain) uses(prefetch.Span)          {}
 func (p *plain) forbidWaiting(bool) bool     { return false }
 func (p *plain) isStamped() bool             { return false }
+func (p *plain) hasNews() bool               { return false }
 func (p *plain) prefer()                     {}
 func (p *plain) ages() (_, _ time.Duration)  { return 0, 0 }
 func (p *plain) setReadDeadline(t time.Time) { p.socket.SetReadDeadline(t) }
 
-func (p *plain) notBefore() time.Time {
-	if w, ok := p.socket.(*Watched); ok {
-		return w.Arrival().Earliest
-	}
-	return time.Time{}
-}
+func (p *plain) notBefore() time.Time { return p.arrival().Earliest }
 
 func (p *plain) arrival() Arrival {
 	if w, ok := p.socket.(*Watched); ok {
-		return w.Need(w.Arrival())
+		return w.Arrival()
 	}
 	return Arrival{}
+}
+
+func (p *plain) need(a Arrival) Arrival {
+	if w, ok := p.socket.(*Watched); ok {
+		return w.Need(a)
+	}
+	return a
 }
 
 func (p *plain) read(b []byte) (int, error) {

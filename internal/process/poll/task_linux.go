@@ -196,7 +196,7 @@ func (t *task) resume() (alive bool) {
 	if t.coroutine.resume(); t.coroutine.conn != nil {
 		return true
 	}
-	t.set.coroutines.giveBack(t.coroutine)
+	t.set.coroutines.giveBack(t.coroutine, min(int(t.set.count.Load()), spareCoroutines))
 	t.coroutine, t.isReading = nil, true
 	return t.conn.server != nil
 }
@@ -230,6 +230,8 @@ func (t *task) aside(f func()) {
 	}
 	f()
 }
+
+func (t *task) hasNews() bool { return t.readable.Load() || t.ended.Load() }
 
 func (t *task) isAway() bool { return !t.set.owner.Load().isLoop() }
 
@@ -330,8 +332,14 @@ func (t *task) arrival() Arrival {
 	if !t.datesReads {
 		t.arrived, t.datesReads = t.socket.arrival(t.readAfter), true
 	}
-	t.watched.needOfListener(t.arrived)
-	return t.set.system.vigil.note(t.arrived)
+	return t.arrived
+}
+
+func (t *task) need(a Arrival) Arrival {
+	if t.watched != nil {
+		t.watched.needOfListener(a)
+	}
+	return t.set.system.vigil.note(a)
 }
 
 // tryRead forgets an end that the socket does not bear out, or read would spin. It does so

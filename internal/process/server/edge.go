@@ -105,7 +105,8 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 	if err != nil {
 		return nil, err
 	}
-	listener = n.counted("grpc", limit.Door(listener), false)
+	counted := &limit.Listener{Listener: limit.Door(listener), Places: n.connections, AdmitsWhenFull: n.guard.Users != nil}
+	n.countConnections("grpc", counted.Stats)
 	server := envoy.New(envoy.Config{
 		Backend:          envoy.ByDomain{Backend: e, Store: e.Store},
 		Rules:            folder,
@@ -127,7 +128,7 @@ func (n *node) serveGRPC(b backend, e *edge.Edge, addr, rulesDir string) (stop f
 	stopped := make(chan struct{})
 	n.run("--grpc", func() error {
 		defer close(stopped)
-		return server.Serve(ctx, listener)
+		return server.Serve(ctx, counted)
 	})
 	return func() { cancel(); <-stopped }, nil
 }

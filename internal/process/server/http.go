@@ -2,10 +2,8 @@ package server
 
 import (
 	"errors"
-	"log/slog"
 	"net/http"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin"
 	"github.com/tallyhouse/tallyhouse/internal/process/admin/status"
 	"github.com/tallyhouse/tallyhouse/internal/process/audit"
@@ -14,20 +12,16 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/web"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web/httpd"
 )
 
 func (n *node) serveHTTP(b backend) {
-	n.http = &http.Server{
-		Handler:        n.screen(n.routes(b)),
-		ReadTimeout:    timeouts.HTTPRequest,
-		WriteTimeout:   timeouts.HTTPResponse,
-		IdleTimeout:    timeouts.HTTPIdle,
-		MaxHeaderBytes: 32 << 10,
-		ConnState:      limit.EndRequest,
-		ConnContext:    limit.WithConn,
-		ErrorLog:       slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
-	}
-	port := limit.Meter(n.counted("http", limit.Lobby(poll.Watch(n.httpPort), lobbySize()), true), n.requestBytes, n.guard.Certs.Server())
+	n.http = httpd.NewServer(httpd.Config{
+		Handler: n.screen(n.routes(b)), IsQuick: web.IsQuick, Loop: n.loop,
+		Places: n.connections, Bytes: n.requestBytes, TLS: n.guard.Certs.Server(), Log: n.Log,
+	})
+	port := limit.Lobby(poll.Watch(n.httpPort), lobbySize())
+	n.countConnections("http", n.http.Stats)
 	n.collect(func(m admin.Scrape) {
 		m.Gauge("http_request_bytes", "Size of the HTTP requests being read or answered.", float64(n.requestBytes.Stats().Held))
 	})
@@ -42,12 +36,11 @@ func (n *node) screen(next http.Handler) http.Handler {
 		var user *auth.User
 		callers, err := web.Callers(n.guard.Users, r)
 		for _, user = range callers {
-			if err = limit.TrustRequest(r, user); err == nil {
+			if err = httpd.Trust(r, user); err == nil {
 				break
 			}
 		}
-		// A connection that pipelines would otherwise keep its thread for 10 ms.
-		if limit.GiveWay(r); errors.Is(err, share.ErrUserLimit) {
+		if errors.Is(err, share.ErrUserLimit) {
 			auth.AuditLogin(n.audit, audit.OverHTTP(r.RemoteAddr, user.Name()), err)
 			w.Header().Set("Connection", "close")
 			web.Refuse(w, err)

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"math"
-	"net"
 	"runtime/debug"
 	"syscall"
 
@@ -133,13 +132,10 @@ func allowedFiles() int {
 // lobbySize is how many new HTTP connections may be open before they are counted.
 func lobbySize() int { return min(largestLobby, allowedFiles()/lobbysPart) }
 
-// counted puts a port's connections under the process's limit.
-func (n *node) counted(name string, port net.Listener, servesProbes bool) net.Listener {
-	listener := &limit.Listener{Listener: port, Places: n.connections, AdmitsWhenFull: servesProbes || n.guard.Users != nil}
+func (n *node) countConnections(name string, stats func() (open int64, refused uint64)) {
 	n.collect(func(m admin.Scrape) {
-		open, refused := listener.Stats()
+		open, refused := stats()
 		m.Gauge(name+"_connections", "Open connections on --"+name+".", float64(open))
 		m.Counter(name+"_connections_refused_total", "Connections on --"+name+" that were over the limit.", refused)
 	})
-	return listener
 }

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +31,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/native"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/resp"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web/httpd"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
 	"github.com/tallyhouse/tallyhouse/internal/state/slot"
@@ -101,7 +101,7 @@ type node struct {
 	resp               *resp.Server
 	native             *native.Server
 	scripts            library.Library
-	http               *http.Server
+	http               *httpd.Server
 	metrics            *prometheus.Registry
 	metricsFor         func(*auth.User) prometheus.Gatherer // nil without gRPC
 	// These count what every front end holds.

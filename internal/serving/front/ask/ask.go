@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
@@ -56,26 +57,27 @@ func Run(ctx context.Context, backend submit.Backend, user *auth.User, commands 
 	for i, cmd := range commands {
 		pack = pack.Append(uint64(i), cmd)
 	}
-	replies, due, done := make([]command.Reply, len(commands)), len(commands), make(chan struct{})
+	replies := make([]command.Reply, len(commands))
+	var due atomic.Int64
+	due.Store(int64(len(commands)))
+	waiter := waiterOf(ctx)
 
-	// A source for each request, not each connection: the requests that share
-	// an HTTP/2 connection are strangers, and must not queue behind each other.
+	// A source for each request, so that what its caller has given up is dropped from the queue.
 	source := backend.Open(func(delivered submit.Pack) {
 		for tag, reply, rest, ok := delivered.Next(); ok; tag, reply, rest, ok = rest.Next() {
-			replies[tag] = slices.Clone(reply)
-			if due--; due == 0 {
-				close(done)
+			if replies[tag] = slices.Clone(reply); due.Add(-1) == 0 {
+				waiter.Wake()
 			}
 		}
 	})
 	defer source.Close()
 	source.Submit(pack, Terms(ctx, user))
-	select {
-	case <-done:
-		return replies, nil
-	case <-ctx.Done():
-		return nil, &Error{command.CodeUnknown, "the caller stopped waiting; the command may still take effect"}
+	for deadline, _ := ctx.Deadline(); due.Load() > 0; waiter.Wait(deadline) {
+		if ctx.Err() != nil {
+			return nil, &Error{command.CodeUnknown, "the caller stopped waiting; the command may still take effect"}
+		}
 	}
+	return replies, nil
 }
 
 // Terms returns those of a request: the context's deadline, or else the user's.

@@ -57,13 +57,8 @@ type door struct {
 // giveWay comes before each Accept of a server that has a goroutine for each connection. It lets those go first.
 func giveWay(port net.Listener) {
 	runtime.Gosched()
-	switch p := port.(type) {
-	case *door:
-		if p.accepted++; p.accepted%inARound == 0 && p.isNarrow() {
-			awaitPoll()
-		}
-	case *lobby:
-		if p.turns%inARound == 0 && p.len() > narrowest {
+	if d, ok := port.(*door); ok {
+		if d.accepted++; d.accepted%inARound == 0 && d.isNarrow() {
 			awaitPoll()
 		}
 	}

@@ -383,7 +383,7 @@ func FuzzConnection(f *testing.F) {
 		defer s.Close()
 		var sent bytes.Buffer
 		near, _ := net.Pipe()
-		s.admit(recorded{near, bytes.NewReader(input), &sent})
+		s.entrance.Enter(recorded{near, bytes.NewReader(input), &sent}, s.admit)
 		s.speaking.Wait()
 
 		near, _ = net.Pipe()

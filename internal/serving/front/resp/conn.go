@@ -137,7 +137,7 @@ func (c *conn) finish() (last phase, buffered []byte) {
 // linger lets the client close first. Closing a socket with unread input
 // resets it, which can destroy replies that the client has not read yet.
 func (c *conn) linger() {
-	c.socket.SetDeadline(time.Now().Add(timeouts.RESPLinger))
+	c.socket.SetDeadline(time.Now().Add(timeouts.Linger))
 	if c.socket.CloseWrite() == nil {
 		io.Copy(io.Discard, c.socket)
 	}

@@ -87,7 +87,7 @@ func onFakeClock(t *testing.T, config Config, test func(t *testing.T, s *Server,
 		defer s.Close()
 		test(t, s, func() *wire {
 			near, far := net.Pipe()
-			s.admit(far)
+			s.entrance.Enter(far, s.admit)
 			return wrap(t, near)
 		})
 	})

@@ -52,7 +52,7 @@ func (r *reader) resume() bool {
 	return true
 }
 
-func (r *reader) reading() bool { return r.phase == open && !r.server.draining.Load() }
+func (r *reader) reading() bool { return r.phase == open && !r.server.entrance.IsClosed() }
 
 func (r *reader) readUntilNudged() error {
 	for {

@@ -3,19 +3,15 @@ package resp
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"iter"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/poll"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit/share"
@@ -23,24 +19,20 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/script/library"
 )
 
-// enteringForEachThread new connections, with their greetings, are about a millisecond's work.
-const enteringForEachThread = 4
-
 // Server answers Redis clients. Its methods are safe for concurrent use.
 type Server struct {
 	config  Config
 	limits  Limits
 	started time.Time
 
-	// draining is set once, under mu. No connection is added after it.
-	draining atomic.Bool
+	// No connection is added once the entrance is closed.
+	entrance *limit.Entrance
 	// closed ends with the server, and cancels its SCANs and its sweep.
 	closed context.Context
 	cancel context.CancelFunc
 
-	mu        sync.Mutex
-	listeners []net.Listener
-	conns     map[*conn]struct{}
+	mu    sync.Mutex
+	conns map[*conn]struct{}
 	// speaking counts the connections that are neither closed nor handed over.
 	speaking sync.WaitGroup
 
@@ -53,9 +45,6 @@ type Server struct {
 	// reserve pays for replies that their users' buffers have no room for.
 	reserve *share.Pool
 
-	// entering has a token for each connection that has been accepted, and has yet to have its first turn. So new
-	// connections wait in the same line as the others, a few at a time, and cannot crowd them out.
-	entering  chan struct{}
 	newcomers admit.Newcomers
 
 	lender  lender
@@ -86,7 +75,7 @@ func NewServer(config Config) *Server {
 	s.answering, s.surveying, s.loading = share.NewTurns(1), share.NewTurns(1), share.NewTurns(1)
 	s.planning, s.ranking = share.NewTurns(16), share.NewTurns(1)
 	s.scripts, s.parsing = cmp.Or(config.Scripts, new(library.Library)), newParsingBudget()
-	s.entering = make(chan struct{}, enteringForEachThread*runtime.GOMAXPROCS(0))
+	s.entrance = limit.NewEntrance(config.Loop, config.Log)
 	s.closed, s.cancel = context.WithCancel(context.Background())
 	go s.sweepUntilClosed()
 	return s
@@ -95,54 +84,26 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until the server stops, and then returns nil.
 // It closes the listener, which should be a plain one: see Config.TLS.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = limit.Door(poll.Watch(listener))
-	defer listener.Close()
-	s.mu.Lock()
-	s.listeners = append(s.listeners, listener)
-	s.mu.Unlock()
-	for !s.draining.Load() {
-		switch socket, err := listener.Accept(); {
-		case err == nil:
-			s.admit(socket)
-		case s.draining.Load():
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default:
-			s.config.Log.Warn("cannot accept a connection", "error", err)
-			time.Sleep(timeouts.RESPAcceptRetry)
-		}
-	}
-	return nil
+	return s.entrance.Serve(limit.Door(poll.Watch(listener)), s.admit)
 }
 
-func (s *Server) admit(accepted net.Conn) {
-	s.entering <- struct{}{}
-	socket := s.config.Loop.Adopt(accepted)
+func (s *Server) admit(socket *poll.Conn) (server func()) {
 	place := s.config.Connections.Claim(socket.RemoteAddr(), func() { socket.Close() })
 	if !s.takePlace(place) {
 		place.Close()
 		s.count.rejected.Add(1)
-		s.start(socket, func() { io.WriteString(socket, "-ERR "+share.ErrFull.Error()+"\r\n") })
-		return
+		return func() { io.WriteString(socket, "-ERR "+share.ErrFull.Error()+"\r\n") }
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.draining.Load() {
+	if s.entrance.IsClosed() {
 		place.Close()
-		s.start(socket, func() {})
-		return
+		return func() {}
 	}
 	c := newConn(s, socket, place, s.count.accepted.Add(1))
 	s.conns[c] = struct{}{}
 	s.speaking.Add(1)
-	s.start(socket, c.serve)
-}
-
-func (s *Server) start(socket *poll.Conn, server func()) {
-	socket.Go(func() {
-		<-s.entering
-		server()
-	})
+	return c.serve
 }
 
 // takePlace lets a stranger into a full room, since its login may make another
@@ -179,15 +140,6 @@ func (s *Server) connections() iter.Seq[*conn] {
 	}
 }
 
-func (s *Server) stopAccepting() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.draining.Store(true)
-	for _, listener := range s.listeners {
-		listener.Close()
-	}
-}
-
 // Shutdown stops accepting and reading, answers every command that has been
 // read, and closes the connections. So a command without an answer has not
 // run. If ctx ends first, it closes them at once and returns ctx's error.
@@ -195,7 +147,7 @@ func (s *Server) stopAccepting() {
 // Connections that were handed to Config.Native are left for it to drain, or
 // for Close.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopAccepting()
+	s.entrance.Close()
 	defer s.cancel()
 	defer context.AfterFunc(ctx, s.Close)()
 	for c := range s.connections() {
@@ -209,7 +161,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // Close ends every connection now. Commands that are unanswered may still run.
 func (s *Server) Close() {
-	s.stopAccepting()
+	s.entrance.Close()
 	s.cancel()
 	for c := range s.connections() {
 		c.mu.Lock()

@@ -85,7 +85,7 @@ func TestAPipelineBeyondTheLimitWaitsInTheSocket(t *testing.T) {
 func TestCommandsMayArriveAByteAtATime(t *testing.T) {
 	s, _ := start(t, Config{})
 	near, far := net.Pipe()
-	s.admit(far)
+	s.entrance.Enter(far, s.admit)
 	w, long := wrap(t, near), strings.Repeat("x", 3*firstInputBytes)
 	for _, b := range []byte(frame("ECHO", long) + "PING\r\n") {
 		must(w.Write([]byte{b}))
@@ -96,7 +96,7 @@ func TestCommandsMayArriveAByteAtATime(t *testing.T) {
 func TestAClientMaySendEverythingBeforeItReads(t *testing.T) {
 	s, _ := start(t, Config{})
 	near, far := net.Pipe() // which, unlike a socket, buffers nothing
-	s.admit(far)
+	s.entrance.Enter(far, s.admit)
 	w := wrap(t, near)
 	w.send(slices.Repeat([]string{"TH.ADD k 1"}, 50_000)...)
 	w.expect(slices.Repeat([]string{"OK"}, 50_000)...)

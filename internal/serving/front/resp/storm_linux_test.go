@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/serving/admit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
 	"github.com/tallyhouse/tallyhouse/internal/serving/submit"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
@@ -21,11 +22,11 @@ func TestABusyLoopTakesFewNewConnections(t *testing.T) {
 	})
 	<-busy
 	var clients []*wire
-	for range cap(s.entering) + 20 {
+	for range limit.EnteringAtOnce() + 20 {
 		clients = append(clients, dial(t, addr))
 	}
 	time.Sleep(100 * time.Millisecond)
-	if accepted := int(s.count.accepted.Load()); accepted > cap(s.entering) {
+	if accepted := int(s.count.accepted.Load()); accepted > limit.EnteringAtOnce() {
 		t.Errorf("%d of %d were accepted", accepted, len(clients))
 	}
 	close(free)

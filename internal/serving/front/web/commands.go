@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
-	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web/httpd"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -145,12 +145,12 @@ func (a api) runOnceFor(r *http.Request, user *auth.User, cmd command.Command, d
 // runDated has a command's id and holds judged as of the request's arrival.
 func (a api) runDated(r *http.Request, user *auth.User, cmd command.Command) (command.Reply, error) {
 	if cmd.Kind() == command.KindOnce {
-		at, doubt := limit.Arrival(r)
+		at, doubt := httpd.Arrival(r)
 		cmd.AddDoubt(doubt)
 		r = r.WithContext(ask.WithArrival(r.Context(), at))
 	}
 	if cmd.Validate() == nil && cmd.MayReserve() {
-		at, doubt := limit.Arrival(r)
+		at, doubt := httpd.Arrival(r)
 		r = r.WithContext(ask.WithEarliest(r.Context(), at.Add(-doubt)))
 	}
 	return a.run(r, user, cmd)

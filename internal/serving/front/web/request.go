@@ -16,7 +16,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/process/auth"
 	"github.com/tallyhouse/tallyhouse/internal/serving/front/ask"
-	"github.com/tallyhouse/tallyhouse/internal/serving/front/limit"
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/web/httpd"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -31,18 +31,31 @@ const shortBodyBytes = 4 << 10
 // decoded one at a time, or a few dozen would leave the loop no core. Users take turns.
 func (a api) decode(r *http.Request, user *auth.User, use func(arguments) error) error {
 	body, err := io.ReadAll(r.Body)
-	if errors.Is(err, limit.ErrNoRoom) {
-		return &ask.Error{Code: command.CodeTryAgain, Text: limit.ErrNoRoom.Error()}
+	if errors.Is(err, httpd.ErrNoRoom) {
+		return &ask.Error{Code: command.CodeTryAgain, Text: httpd.ErrNoRoom.Error()}
 	} else if err != nil {
 		return badRequest("the body must arrive within %v and be at most %d bytes", timeouts.HTTPRequest, maxBodyBytes)
 	}
-	if len(body) > shortBodyBytes {
+	if len(body) <= shortBodyBytes {
+		return parse(body, use)
+	}
+	return a.parseAside(r, user, body, use)
+}
+
+func (a api) parseAside(r *http.Request, user *auth.User, body []byte, use func(arguments) error) (err error) {
+	httpd.Aside(r, func() {
 		if !a.decoding.Take(user.Name(), r.Context().Done()) {
-			return &ask.Error{Code: command.CodeTryAgain, Text: "too many long requests are waiting"}
+			err = &ask.Error{Code: command.CodeTryAgain, Text: "too many long requests are waiting"}
+			return
 		}
 		defer a.decoding.Release()
 		runtime.Gosched() // or each would pass its thread straight to the next
-	}
+		err = parse(body, use)
+	})
+	return err
+}
+
+func parse(body []byte, use func(arguments) error) error {
 	var args arguments
 	if err := json.Unmarshal(body, &args); err != nil {
 		return badRequest("the body must be one JSON object")

@@ -15,7 +15,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
@@ -58,7 +60,7 @@ type api struct {
 }
 
 // New returns the handler for everything under /v1/. TLS, and the limits on
-// connections, headers and idle time, belong to the http.Server around it.
+// connections, headers and idle time, belong to the server around it.
 func New(config Config) http.Handler {
 	if config.Buffers == nil {
 		config.Buffers = share.NewPool(math.MaxInt32)
@@ -87,6 +89,13 @@ func New(config Config) http.Handler {
 		w.Write(openAPI)
 	})
 	return mux
+}
+
+// IsQuick is for httpd.Config. It is true of the requests that only run commands.
+func IsQuick(r *http.Request) bool {
+	name, isOurs := strings.CutPrefix(r.URL.Path, "/v1/")
+	_, isSingle := operations[name]
+	return isOurs && (isSingle || slices.Contains([]string{"gate", "all", "hold", "close", "spend", "get"}, name))
 }
 
 // action does the work of an endpoint, and returns the body of its response.

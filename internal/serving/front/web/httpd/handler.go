@@ -1,0 +1,121 @@
+package httpd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime/debug"
+	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
+	"github.com/tallyhouse/tallyhouse/internal/process/auth"
+)
+
+type connKey struct{}
+
+// connOf returns nil for a request of some other server.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
+// Trust makes a request's connection, and its bytes, the user's. What finds no room stays a stranger's.
+func Trust(r *http.Request, user *auth.User) error {
+	c := connOf(r)
+	err := c.place.Trust(user, user.MaxConnections())
+	if err == nil {
+		c.user.Store(user)
+		_ = c.input.meter.claim.Trust(user, 0)
+	}
+	return err
+}
+
+// Aside lets a quick handler do something that blocks, or takes long.
+func Aside(r *http.Request, f func()) {
+	if c := connOf(r); c != nil && r.Context().Value(apartKey{}) == nil {
+		c.socket.Aside(f)
+	} else {
+		f()
+	}
+}
+
+// Arrival returns when a request reached the machine, and how much earlier that
+// may have been. After a pause of the process, it is long before the request was seen.
+func Arrival(r *http.Request) (at time.Time, doubt time.Duration) {
+	c := connOf(r)
+	if c == nil || c.input.date().Latest.IsZero() {
+		return time.Now(), 0
+	}
+	arrived := c.socket.Need(c.input.date())
+	return arrived.Latest, arrived.Doubt()
+}
+
+// handle reports false if the handler has panicked.
+func (c *conn) handle(w *response, r *http.Request) (ok bool) {
+	defer func() {
+		if failure := recover(); failure != nil && failure != http.ErrAbortHandler {
+			c.server.config.Log.Error("an HTTP handler has panicked", "client", c.remote, "panic", failure, "stack", string(debug.Stack()))
+		}
+	}()
+	c.server.config.Handler.ServeHTTP(w, r)
+	return true
+}
+
+func (c *conn) handleOnLoop(w *response, r *http.Request) (ok bool) {
+	*r = *r.WithContext(c.onLoop)
+	return c.handle(w, r)
+}
+
+// Wake is for ask.Waiter.
+func (c *conn) Wake() { c.socket.Wake() }
+
+// Wait is for ask.Waiter. It ends the connection's context if the client has gone.
+func (c *conn) Wait(until time.Time) {
+	// A read may give way, and so use up a Wake. The caller must therefore look again between it and the next wait.
+	if c.socket.Wait(until); c.socket.Closed() || c.input.hasEnded() {
+		c.cancel()
+	}
+}
+
+type apartKey struct{}
+
+// handleApart runs the handler on a goroutine, and meanwhile watches the socket for it.
+func (c *conn) handleApart(w *response, r *http.Request) (ok bool) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxUnwantedBytes))
+	if errors.Is(err, ErrNoRoom) {
+		http.Error(w, ErrNoRoom.Error(), http.StatusServiceUnavailable)
+	} else if err != nil {
+		http.Error(w, fmt.Sprintf("the body must arrive within %v and be at most %d bytes", timeouts.HTTPRequest, maxUnwantedBytes), http.StatusBadRequest)
+	}
+	if err != nil {
+		return true
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	c.input.date()
+	c.socket.SetReadDeadline(time.Time{})
+	c.Wake() // the client may have gone already
+
+	ctx, cancel := context.WithCancel(context.WithValue(c.life, apartKey{}, true))
+	defer cancel()
+	handled, stirred := make(chan bool, 1), make(chan struct{}, 1)
+	w.stirred = stirred
+	go func() {
+		c.place.GiveWay()
+		handled <- c.handle(w, r.WithContext(ctx))
+		c.socket.Wake()
+	}()
+	for len(handled) == 0 {
+		if c.Wait(time.Time{}); c.socket.Closed() {
+			close(stirred)
+			return false
+		}
+		if len(stirred) == 0 {
+			stirred <- struct{}{}
+		}
+	}
+	ok, w.stirred = <-handled, nil
+	return ok
+}
