@@ -57,7 +57,7 @@ func (a api) parseAside(r *http.Request, user *auth.User, body []byte, use func(
 
 func parse(body []byte, use func(arguments) error) error {
 	var args arguments
-	if err := json.Unmarshal(body, &args); err != nil {
+	if !json.Valid(body) || args.UnmarshalJSON(body) != nil {
 		return badRequest("the body must be one JSON object")
 	}
 	return use(args)
@@ -117,15 +117,15 @@ func setField(op *command.Op, name string, value json.RawMessage) (err error) {
 }
 
 func text(name string, value json.RawMessage) ([]byte, error) {
-	var s string
-	if json.Unmarshal(value, &s) != nil {
+	s, ok := unquote(value)
+	if !ok {
 		return nil, badRequest("%q must be a string", name)
 	}
 	// The decoder turns all that is not Unicode into U+FFFD, which would make one name of many.
 	if !utf8.Valid(value) || hasLoneSurrogate(value) {
 		return nil, badRequest("%q must be valid Unicode, in UTF-8", name)
 	}
-	return []byte(s), nil
+	return s, nil
 }
 
 // hasLoneSurrogate looks in a well-formed JSON string for an escape that is half of a pair.

@@ -1,0 +1,107 @@
+package web
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
+)
+
+// encoding/json goes through a map by reflection, which took a fifth of a request's time. So objects are
+// taken apart and put together here. It still says what is valid, and reads and writes all that is not plain.
+
+var errNoObject = errors.New("not a JSON object")
+
+// UnmarshalJSON takes valid JSON, to which the values then point.
+func (args *arguments) UnmarshalJSON(valid []byte) error {
+	rest := skipSeparators(valid)
+	if rest[0] == 'n' {
+		return nil
+	} else if rest[0] != '{' {
+		return errNoObject
+	}
+	*args = arguments{}
+	for rest = skipSeparators(rest[1:]); rest[0] != '}'; {
+		var quoted, value []byte
+		quoted, rest = cutValue(rest)
+		value, rest = cutValue(rest)
+		name, _ := unquote(quoted)
+		(*args)[string(name)] = value
+	}
+	return nil
+}
+
+func isSeparator(c byte) bool { return c <= ' ' || c == ',' || c == ':' }
+
+func skipSeparators(valid []byte) []byte {
+	for isSeparator(valid[0]) {
+		valid = valid[1:]
+	}
+	return valid
+}
+
+// cutValue takes the rest of a valid object, from the start of a name or a value.
+func cutValue(valid []byte) (value, rest []byte) {
+	for at, depth, inString := 0, 0, false; ; at++ {
+		switch c := valid[at]; {
+		case c == '\\':
+			at++
+		case c == '"':
+			inString = !inString
+		case inString:
+		case depth == 0 && (c == '}' || isSeparator(c)):
+			return valid[:at:at], skipSeparators(valid[at:])
+		case c == '{' || c == '[':
+			depth++
+		case c == '}' || c == ']':
+			depth--
+		}
+	}
+}
+
+// unquote reports false for a value that is no string. It may leave bytes that are not UTF-8.
+func unquote(value []byte) (text []byte, ok bool) {
+	if len(value) >= 2 && value[0] == '"' && bytes.IndexFunc(value[1:], needsEscape) == len(value)-2 && value[len(value)-1] == '"' {
+		return slices.Clip(value[1 : len(value)-1]), true
+	}
+	var s string
+	err := json.Unmarshal(value, &s)
+	return []byte(s), err == nil
+}
+
+func needsEscape(c rune) bool { return c < ' ' || c == '"' || c == '\\' }
+
+// appendJSON gives what json.Marshal does.
+func appendJSON(out []byte, value any) []byte {
+	switch v := value.(type) {
+	case bool:
+		return strconv.AppendBool(out, v)
+	case int64:
+		return strconv.AppendInt(out, v, 10)
+	case object:
+		if names := plainNames(make([]string, 0, 8), v); len(names) > 0 {
+			for i, name := range names {
+				out = append(append(append(out, "{,"[min(i, 1)], '"'), name...), '"', ':')
+				out = appendJSON(out, v[name])
+			}
+			return append(out, '}')
+		}
+	}
+	encoded, _ := json.Marshal(value)
+	return append(out, encoded...)
+}
+
+// plainNames appends an object's names in order, or returns nil if any is more than a word.
+func plainNames(names []string, o object) []string {
+	for name := range o {
+		for _, c := range []byte(name) {
+			if c < '_' || c > 'z' {
+				return nil
+			}
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return names
+}
