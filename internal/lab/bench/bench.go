@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/check"
@@ -47,6 +48,7 @@ func (b *Bench) Run(ctx context.Context, out, log io.Writer) error {
 	if err := b.configure(log); err != nil {
 		return err
 	}
+	debug.SetGCPercent(400) // a collection holds up the generator, and that is charged to the store
 	result, err := workload.Run(ctx, b.Config)
 	if b.Config.Recorder != nil {
 		err = errors.Join(err, b.Config.Recorder.Close())

@@ -55,6 +55,8 @@ const (
 func (n *node) limitEdge() {
 	n.setLimits(EdgeConnections, edgeRequestBytes)
 	most := EdgeMemoryBytes(n.Limits.MaxConnections, n.guard.Certs.Server() != nil)
+	// An edge's heap is small, and full of pointers. At Go's default, HTTP requests had it collected many times a second.
+	debug.SetGCPercent(400)
 	debug.SetMemoryLimit(min(most-edgeProgramBytes, debug.SetMemoryLimit(-1)))
 	n.Log.Info("limits", "max_memory_bytes", most)
 }
