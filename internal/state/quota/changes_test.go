@@ -5,7 +5,6 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 )
 
@@ -51,24 +50,26 @@ func TestChangesTakeWhatTheyAreCountedAt(t *testing.T) {
 	}
 }
 
-func TestReplacedChangesAreLeftOutButStillCount(t *testing.T) {
-	defer keyed.Weaken()() // so that names must be compared
+func TestBandsHaveTheNewestChangeFirstAndFewOfTheOthers(t *testing.T) {
 	m, balances := NewMachine(Config{Chunks: 2}), map[string]int64{}
-	for i := range 2000 {
-		key := fmt.Sprint("k", i/4%100)
+	for i := range 20_000 { // enough keys for some to share a hash
+		key := fmt.Sprint("k", i/4%2000)
 		apply(m, parse("incrby "+key+" 1"), epoch)
 		balances[key]++
 	}
-	counted, changes, saved := m.ChangedBytes(), m.TakeChanges(), map[string]int64{}
-	for _, block := range changes.Blocks {
+	changes, saved := m.TakeChanges(), map[string]int64{}
+	bands := changes.Bands(m.config.SavedChunks())
+	read, replaced, _ := bands.Deal(changes.Bytes())
+	for i, block := range bands.Blocks {
 		for len(block) > 0 {
 			var e Entry
-			_, name, value, rest := CutChange(block)
-			e.decode(name, value)
-			saved[string(e.Key)], block = int64(e.Balance.lo), rest
+			chunk, name, value, rest := CutChange(block)
+			if block = rest; e.decode(name, value) && saved[string(e.Key)] == 0 && i < bands.BlocksThrough(chunk) {
+				saved[string(e.Key)] = int64(e.Balance.lo)
+			}
 		}
 	}
-	if !maps.Equal(saved, balances) || changes.Bytes() != counted || changes.BlockBytes() > counted/3 {
-		t.Errorf("%d bytes count for %d and take %d, and the last changes are %v", counted, changes.Bytes(), changes.BlockBytes(), saved)
+	if !maps.Equal(saved, balances) || read != changes.Bytes() || replaced < read*3/4 {
+		t.Errorf("of %d bytes it read %d and left out %d, and the newest changes are %v", changes.Bytes(), read, replaced, saved)
 	}
 }

@@ -131,15 +131,22 @@ func TestChangesAreCheckedFromTheMomentTheyAreMade(t *testing.T) {
 			m.Guard(func() { apply(m, w.op(command.KindAdd), epoch) })
 		}
 		harmed := seed%2 == 0
-		kept := [][]byte{m.changes.open}
-		for _, b := range m.changes.bands {
-			kept = append(append(kept, b.blocks...), b.filling)
-		}
-		if b := pick(w, slices.DeleteFunc(kept, func(b []byte) bool { return len(b) == 0 })...); harmed {
+		if b := pick(w, append(m.changes.Blocks, m.changes.open)...); harmed && seed%4 == 0 {
 			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
 		}
-		changes := new(Changes)
-		intact := m.Guard(func() { changes = m.TakeChanges() }) == nil
+		changes := m.TakeChanges().Bands(worldConfig.SavedChunks())
+		_, _, intact := changes.Deal(1)
+		if seed%4 == 2 {
+			dealt := slices.Clone(changes.Blocks)
+			for _, t := range changes.tapes {
+				dealt = append(dealt, t.open)
+			}
+			b := pick(w, slices.DeleteFunc(dealt, func(b []byte) bool { return len(b) == 0 })...)
+			b[w.IntN(len(b))] ^= 1 << w.IntN(8)
+		}
+		for intact && !changes.Dealt() {
+			_, _, intact = changes.Deal(1000)
+		}
 		for block := range changes.Blocks {
 			intact = intact && changes.Intact(block)
 		}

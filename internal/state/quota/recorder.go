@@ -18,7 +18,7 @@ func (rec *recorder) changedKey(key *table.Key, v *value) {
 	if !SavesChanges {
 		return
 	}
-	rec.changes.open = rec.appendKeyEntry(rec.changes.beginKey(key, len(key.Name)+keyEntryBytes+holdSetEntryBytes+len(v.data)), key.Name, v)
+	rec.changes.open = rec.appendKeyEntry(rec.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes+holdSetEntryBytes+len(v.data)), key.Name, v)
 	rec.sumWrite(key, v)
 }
 
@@ -27,7 +27,7 @@ func (rec *recorder) changedPlainCounter(key *table.Key, last command.Time, bala
 	if !SavesChanges {
 		return
 	}
-	dst := append(appendName(rec.changes.beginKey(key, len(key.Name)+keyEntryBytes), spaceKeys, key.Name), 0)
+	dst := append(appendName(rec.changes.begin(key.Chunk(), len(key.Name)+keyEntryBytes), spaceKeys, key.Name), 0)
 	start := len(dst)
 	if last <= rec.clock {
 		dst = append(dst, byte(EntryCounter))

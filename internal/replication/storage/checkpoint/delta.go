@@ -10,8 +10,8 @@ import (
 // syncBytes is the least that is worth a sync of its own. See journal entry 15.
 const syncBytes = 64 << 10
 
-// delta turns the changes before a cut into a segment. The machine keeps changes in bands, each
-// for a run of chunks (quota.Changes). A delta makes two passes over each band: the first lists
+// delta turns the changes before a cut into a segment. It deals them out into bands, each
+// for a run of chunks. Then it makes two passes over each band: the first lists
 // where each chunk's changes are, and the second keeps the last change of each name.
 type delta struct {
 	cut      Cut
@@ -20,9 +20,10 @@ type delta struct {
 
 	// The rest belongs to the worker.
 	acknowledged *quota.Acknowledged
+	bands        *quota.Bands
 	block, chunk int
 	writer       *segmentWriter
-	// doneBytes counts the changes once for each pass.
+	// doneBytes counts the changes once for the dealing, and once for each pass.
 	// listedBytes is those that have had the first, and not the second.
 	doneBytes, listedBytes int64
 	committed              bool
@@ -30,22 +31,29 @@ type delta struct {
 	late bool
 }
 
-func (d *delta) totalBytes() int64 { return 2 * d.changes.BlockBytes() }
+func (d *delta) totalBytes() int64 { return 3 * d.changes.Bytes() }
 
-// places says where each chunk's changes are, oldest first: a block, then an offset. One delta after another uses it.
+// places says where each chunk's changes are, newest first: a block, then an offset. One delta after another uses it.
 type places [][]uint32
+
+var errDamagedChanges = fmt.Errorf("%w: the changes that were to be saved are damaged", ErrMemoryDiffers)
 
 // step does about so many bytes of the work, and commits the delta at its end.
 func (d *delta) step(r *Reader, listed places, bytes int64) error {
 	s := r.store
 	if d.writer == nil {
 		d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
-		d.acknowledged = quota.NewAcknowledged(d.cut.Moment)
+		d.acknowledged, d.bands = quota.NewAcknowledged(d.cut.Moment), d.changes.Bands(s.Chunks)
 	}
 	for until := d.doneBytes + bytes; d.chunk < s.Chunks && d.doneBytes < until; {
-		if d.block < d.changes.BlocksThrough(d.chunk) {
-			if !d.changes.Intact(d.block) {
-				return fmt.Errorf("%w: the changes that were to be saved are damaged", ErrMemoryDiffers)
+		if !d.bands.Dealt() {
+			readBytes, replacedBytes, intact := d.bands.Deal(until - d.doneBytes)
+			if d.doneBytes += readBytes + 2*replacedBytes; !intact {
+				return errDamagedChanges
+			}
+		} else if d.block < d.bands.BlocksThrough(d.chunk) {
+			if !d.bands.Intact(d.block) {
+				return errDamagedChanges
 			}
 			d.list(listed)
 			d.block++
@@ -57,6 +65,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 		return d.writer.flush(syncBytes)
 	}
 	d.committed = true
+	d.bands.Release()
 	return s.commitSegment(d.writer, d.enter)
 }
 
@@ -64,7 +73,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 func (d *delta) addRun(r *Reader, listed places) error {
 	s, end := r.store, d.chunk+1
 	wide := d.late && s.Threads > 1 && d.listedBytes <= s.RunBytes
-	for wide && end < s.Chunks && d.changes.BlocksThrough(end) == d.block {
+	for wide && end < s.Chunks && d.bands.BlocksThrough(end) == d.block {
 		end++
 	}
 	results, err := r.foldRun(run{d.chunk, end}, d.writer, func(r *Reader, chunk int) folded { return d.gather(r, &listed[chunk]) })
@@ -79,7 +88,7 @@ func (d *delta) addRun(r *Reader, listed places) error {
 }
 
 func (d *delta) list(places places) {
-	block := d.changes.Blocks[d.block]
+	block := d.bands.Blocks[d.block]
 	for rest := block; len(rest) > 0; {
 		chunk, name, value, after := quota.CutChange(rest)
 		d.acknowledged.Note(name, value)
@@ -95,12 +104,12 @@ func (d *delta) gather(r *Reader, listed *[]uint32) folded {
 	const lookahead, usualPlaces, usualChangeBytes = 12, 4096, 96
 	places, acknowledged, readBytes := *listed, *d.acknowledged, 0
 	change := func(i int) []byte {
-		return d.changes.Blocks[places[i]/quota.MaxChangeOffset][places[i]%quota.MaxChangeOffset:]
+		return d.bands.Blocks[places[i]/quota.MaxChangeOffset][places[i]%quota.MaxChangeOffset:]
 	}
 	r.fold.begin(quota.FilterForChanges(d.cut.Moment), min(len(places), usualPlaces))
-	for i := len(places) - 1; i >= 0; i-- {
-		if i >= lookahead {
-			ahead := change(i - lookahead)
+	for i := range places {
+		if i+lookahead < len(places) {
+			ahead := change(i + lookahead)
 			table.PrefetchBytes(ahead[:min(len(ahead), usualChangeBytes)])
 		}
 		at := change(i)
