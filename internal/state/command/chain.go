@@ -50,8 +50,9 @@ func (p Predecessors) Append(distance uint64) Predecessors { return binary.Appen
 
 // Distances yields what was appended.
 func (p Predecessors) Distances(yield func(distance uint64) bool) {
-	r := Reader{data: p}
-	for !r.Done() && yield(r.Uvarint()) {
+	for at, more := 0, true; more && at < len(p); {
+		distance, next := uvarintAt(p, at)
+		at, more = next, yield(distance)
 	}
 }
 
@@ -107,11 +108,15 @@ func isValidChain(number uint64, after Predecessors, inner Command) bool {
 	if string(inner) == DoNothing {
 		return len(after) == 0
 	}
+	return after.areValidFor(number) && inner.MayBeChained()
+}
+
+func (p Predecessors) areValidFor(number uint64) bool {
 	count := 0
-	for distance := range after.Distances { // a malformed one is zero
+	for distance := range p.Distances { // a malformed one is zero
 		if count++; distance == 0 || distance >= number || count > MaxPredecessors {
 			return false
 		}
 	}
-	return inner.MayBeChained()
+	return true
 }

@@ -191,16 +191,20 @@ func (c Command) unnumbered() []byte {
 }
 
 // Numbering reads the head of a numbered command. Only a chained one has predecessors.
-func (r *Reader) Numbering(n *Numbering) Predecessors {
-	n.Chained = r.Byte()&flagsBit != 0
-	if id := r.Take(uint64(len(n.Session))); id != nil {
-		n.Session = SessionID(id)
+func (r *Reader) Numbering(n *Numbering) (after Predecessors) {
+	data, at := r.data, r.at+1+len(n.Session)
+	if at > len(data) {
+		r.fail()
+		return nil
 	}
-	n.Number = r.Uvarint()
-	if n.Acked = n.Number - r.Uvarint(); n.Chained {
-		return r.Bytes()
+	n.Chained, n.Session = data[r.at]&flagsBit != 0, SessionID(data[r.at+1:])
+	number, at := uvarintAt(data, at)
+	unacked, at := uvarintAt(data, at)
+	if n.Number, n.Acked = number, number-unacked; n.Chained {
+		after, at = bytesAt(data, at)
 	}
-	return nil
+	r.moveTo(at)
+	return after
 }
 
 // Group reads the head of a group, which that many parts follow.

@@ -68,8 +68,10 @@ func (d *Decoded) Decode(c Command) { d.Parts = d.DecodeBehind(d.Parts[:0], c) }
 
 // DecodeBehind is Decode for one of many commands, whose parts lie end to end. It appends its own to the others.
 func (d *Decoded) DecodeBehind(others Parts, c Command) Parts {
-	r := Reader{data: c}
-	d.readHead(&r)
+	var r Reader
+	r.data = c
+	d.readNumbering(&r)
+	d.readMode(&r)
 	all := r.appendParts(others)
 	d.Parts = all[len(others):]
 	return all
@@ -77,7 +79,37 @@ func (d *Decoded) DecodeBehind(others Parts, c Command) Parts {
 
 // DecodeForLog is Decode for any bytes. It is like Validate, but takes commits and refuses calls.
 func (d *Decoded) DecodeForLog(c Command) error {
-	v := validator{forLog: true, keepsParts: true, parts: d.Parts[:0]}
+	if d.decodeLoneCharge(c) {
+		return nil
+	}
+	return d.decodeAnyForLog(c)
+}
+
+// decodeLoneCharge is a short cut for most of all traffic: one check, add or settle, with no flags. All that
+// it accepts is valid. For anything else the validator, which defines what it must do, takes over.
+func (d *Decoded) decodeLoneCharge(c Command) (valid bool) {
+	const charges = 1<<KindAdd | 1<<KindDebit | 1<<KindTake | 1<<KindWindow | 1<<KindSlide | 1<<KindReserve | 1<<KindSettle
+	var r Reader
+	r.data = c
+	if d.readNumbering(&r); r.Done() || uint64(charges)>>c[r.at]&1 == 0 {
+		return false
+	}
+	d.Parts = slices.Grow(d.Parts[:0], 1)[:1]
+	p, n := &d.Parts[0], &d.Numbering
+	p.Bytes, p.Count, p.inner = r.Rest(), 0, 0
+	d.readMode(&r)
+	if r.Op(&p.Op); r.broken || !r.Done() || p.validate() != nil {
+		return false
+	}
+	if !d.Numbered {
+		return true
+	}
+	return n.isValid() && (n.Chained && d.Predecessors.areValidFor(n.Number) || !n.Chained && p.N != 0)
+}
+
+func (d *Decoded) decodeAnyForLog(c Command) error {
+	var v validator
+	v.forLog, v.keepsParts, v.parts = true, true, d.Parts[:0]
 	if err := v.validate(c); err != nil {
 		return err
 	}
@@ -86,11 +118,14 @@ func (d *Decoded) DecodeForLog(c Command) error {
 	return nil
 }
 
-func (d *Decoded) readHead(r *Reader) {
+func (d *Decoded) readNumbering(r *Reader) {
 	d.Command, d.Numbering, d.Predecessors = r.data, Numbering{}, nil
 	if d.Numbered = r.Kind() == KindNumbered; d.Numbered {
 		d.Predecessors = r.Numbering(&d.Numbering)
 	}
+}
+
+func (d *Decoded) readMode(r *Reader) {
 	if d.Mode = r.Mode(); d.Command.IsStrict() {
 		d.Mode = ModeWrite
 	}

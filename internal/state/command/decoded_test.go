@@ -27,3 +27,32 @@ func FuzzBothDecodersAgree(f *testing.F) {
 		}
 	})
 }
+
+func TestTheShortCutTakesOnlyWhatTheValidatorTakes(t *testing.T) {
+	taken := 0
+	try := func(c Command) {
+		var got, want Decoded
+		if !got.decodeLoneCharge(c) {
+			return
+		}
+		if taken++; want.decodeAnyForLog(c) != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%x is %+v, and to the validator %+v", []byte(c), got, want)
+		}
+	}
+	for kind := KindAdd; kind < OpKindsEnd; kind++ {
+		op := Op{Kind: kind, Key: []byte("k"), Hold: []byte("h"), N: 1, Limit: 5, PeriodMs: 1000, TTLMs: 9}.Append(nil)
+		for _, c := range []Command{op, AppendNumbered(nil, op, SessionID{1}, 9, 2), AppendChained(nil, op, Numbering{Number: 9}, Predecessors{1, 4})} {
+			for i := range c {
+				try(c[:i])
+				try(append(c[:i+1:i+1], c[i:]...))
+				for range 256 { // which leaves the byte as it was
+					c[i]++
+					try(c)
+				}
+			}
+		}
+	}
+	if taken < 10_000 {
+		t.Errorf("it took only %d commands", taken)
+	}
+}

@@ -270,26 +270,36 @@ func (op Op) Append(dst []byte) Command {
 func (r *Reader) Op(op *Op) {
 	first := r.Byte()
 	*op = Op{}
-	op.Kind, op.Key = Kind(first&kindMask), r.Bytes()
-	has := shapes[first&kindMask].fields
+	data, at, has := r.data, r.at, shapes[first&kindMask].fields
+	op.Kind = Kind(first & kindMask)
+	op.Key, at = bytesAt(data, at)
+	var x uint64
 	if first&flagsBit != 0 {
-		if op.Flags = Flags(min(r.Uvarint(), 1<<16-1)); op.Flags.Any(FlagFacts | FlagPlan) {
-			op.Facts = r.Bytes()
+		x, at = uvarintAt(data, at)
+		if op.Flags = Flags(min(x, 1<<16-1)); op.Flags.Any(FlagFacts | FlagPlan) {
+			op.Facts, at = bytesAt(data, at)
 		}
 	}
 	if has&HasHold != 0 {
-		op.Hold = r.Bytes()
+		op.Hold, at = bytesAt(data, at)
 	}
 	if has&HasN != 0 {
-		op.N = r.Varint()
+		x, at = uvarintAt(data, at)
+		op.N = signed(x)
 	}
 	if has&HasRate != 0 {
-		op.Limit, op.PeriodMs = r.Varint(), r.Varint()
+		x, at = uvarintAt(data, at)
+		op.Limit = signed(x)
+		x, at = uvarintAt(data, at)
+		op.PeriodMs = signed(x)
 	}
 	if has&HasBurst != 0 {
-		op.Burst = r.Varint()
+		x, at = uvarintAt(data, at)
+		op.Burst = signed(x)
 	}
 	if has&HasTTL != 0 {
-		op.TTLMs = r.Varint()
+		x, at = uvarintAt(data, at)
+		op.TTLMs = signed(x)
 	}
+	r.moveTo(at)
 }

@@ -46,30 +46,19 @@ func (r *Reader) Byte() byte {
 
 // Uvarint reads a number in its shortest spelling.
 func (r *Reader) Uvarint() uint64 {
-	if i := r.at; i < len(r.data) && r.data[i] < 0x80 { // most lengths and amounts
-		r.at++
-		return uint64(r.data[i])
-	}
-	var x uint64
-	for i, shift := r.at, uint(0); i < len(r.data) && shift < 64; i, shift = i+1, shift+7 {
-		b := r.data[i]
-		x |= uint64(b&0x7f) << (shift & 63)
-		if b == 0 && shift > 0 || b > 1 && shift == 63 {
-			break // padding, or bits beyond the 64th, would give one command two spellings
-		}
-		if b < 0x80 {
-			r.at = i + 1
-			return x
-		}
-	}
-	r.fail()
-	return 0
+	x, next := uvarintAt(r.data, r.at)
+	r.moveTo(next)
+	return x
 }
 
 // Varint is Uvarint for a number with a sign.
-func (r *Reader) Varint() int64 {
-	x := r.Uvarint()
-	return int64(x>>1) ^ -int64(x&1)
+func (r *Reader) Varint() int64 { return signed(r.Uvarint()) }
+
+// moveTo takes the place that one of the functions in scan.go has returned.
+func (r *Reader) moveTo(next int) {
+	if r.at = next; next > len(r.data) {
+		r.fail()
+	}
 }
 
 // Uint64 reads a number of eight bytes.

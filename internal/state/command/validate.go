@@ -101,7 +101,7 @@ func (v *validator) validate(c Command) error {
 		if v.after = v.Numbering(n); v.broken {
 			return errMalformed
 		}
-		if n.Acked >= n.Number || n.Number-n.Acked > MaxUnacked {
+		if !n.isValid() {
 			return errNumber
 		}
 	}
@@ -125,6 +125,8 @@ func (v *validator) validate(c Command) error {
 	}
 	return nil
 }
+
+func (n *Numbering) isValid() bool { return n.Acked < n.Number && n.Number-n.Acked <= MaxUnacked }
 
 // command checks the next command, which is a part of parent if that is not zero.
 func (v *validator) command(parent Kind) error {
