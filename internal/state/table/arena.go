@@ -62,10 +62,13 @@ func (a *arena) ResidentBytes() int64 { return int64(len(a.memory)) }
 
 // link is that of the page whose first item lies at first.
 func (a *arena) link(first offset) offset {
-	stored := binary.LittleEndian.Uint64(a.memory[first-linkBytes:])
+	return unsealLink(binary.LittleEndian.Uint64(a.memory[first-linkBytes:]))
+}
+
+func unsealLink(stored uint64) offset {
 	to := offset(stored & (1<<linkBits - 1))
 	if stored != sealedLink(to) {
-		panic(Damage("the link of a page"))
+		panic(Damage("the link to a page or a hole"))
 	}
 	return to
 }
@@ -103,6 +106,7 @@ type slab struct {
 	items int64
 	// lastPosition is that of the last item, if it is a record. Zero means that it has to be worked out.
 	lastPosition Position
+	holes        *holes
 }
 
 // push adds an item to the slab and returns its place.

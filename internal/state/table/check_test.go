@@ -113,15 +113,17 @@ func TestEveryBitOfARecordAndOfItsSlotIsChecked(t *testing.T) {
 
 func TestADamagedSlotDoesNotLeadToAnOldValue(t *testing.T) {
 	table := New(Config{Chunks: 1})
-	var keys [3]Key
+	var keys [mostHoles + 3]Key
 	for i := range keys {
-		table.Hash(&keys[i], 0, fmt.Append(nil, i))
+		table.Hash(&keys[i], 0, fmt.Append(nil, 10+i))
 		table.Put(&keys[i], []byte("old"))
 	}
-	k := &keys[2]
+	k := &keys[len(keys)-1]
 	table.Get(k)
 	before := k.slot
-	table.Delete(&keys[0]) // which moves the last record
+	for i := range mostHoles + 1 { // which moves the last record
+		table.Delete(&keys[i])
+	}
 	table.Put(k, []byte("new"))
 	s := table.segmentAt(k.position)
 	s.slots[s.indexOf(k.position.tag(), k.slot.offset())] = before

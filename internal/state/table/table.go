@@ -3,8 +3,8 @@
 // Nothing here takes longer as the table grows, and the garbage collector has
 // nothing to look at:
 //
-//   - Records lie in slabs, one for each size. A slab has no holes, because its
-//     last record moves into the place of a deleted one. So there is never
+//   - Records lie in slabs, one for each size. A slab has only a few holes, because its
+//     last record moves into any others (holes.go). So there is never
 //     anything to compact, and an emptied page can serve any size (arena.go).
 //     Small records of neighbouring chunks lie together (zone.go).
 //   - The index is split by hash into chunks, and each chunk into segments of
@@ -230,10 +230,8 @@ func (t *Table) putAnew(k *Key, value []byte) {
 		copy(t.memory[old:], r)
 		return
 	}
-	at := t.push(s, classBytes(class))
-	s.lastPosition = k.position
+	at := t.place(s, classBytes(class), k.position)
 	copy(t.memory[at:], r)
-	t.prefetch(at+offset(size), min(size, 2*cacheLineBytes)) // for the slab's next record
 	if k.slot == 0 {
 		t.insert(k.position, at)
 	} else {
@@ -262,21 +260,6 @@ func (t *Table) Delete(k *Key) {
 	t.account(k, t.memory[hole:], -1)
 	t.remove(k.position, hole)
 	t.vacate(k.Chunk(), hole)
-}
-
-// vacate frees a record that has been checked, and has no slot any more. The last of its slab takes its place.
-func (t *Table) vacate(chunk int, hole offset) {
-	class := classOf(record(t.memory[hole:]).bytes())
-	s := t.slabs.of(class, chunk)
-	if s.last != hole {
-		r, position := t.record(s.last), t.lastPosition(s)
-		t.repoint(position, s.last, hole)
-		t.noteMove(position)
-		copy(t.memory[hole:], r[:r.bytes()])
-	}
-	record(t.memory[s.last:]).void()
-	t.pop(s, classBytes(class))
-	t.expectMove(s, classBytes(class))
 }
 
 // repoint makes a record's slot lead to another place.
