@@ -11,3 +11,16 @@ line:
 	CMPQ       AX, BX
 	JLS        line
 	RET
+
+TEXT ·each(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), BX
+	LEAQ (AX)(BX*8), BX
+
+address:
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+	CMPQ       AX, BX
+	JCS        address
+	RET

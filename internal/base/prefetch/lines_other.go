@@ -3,3 +3,5 @@
 package prefetch
 
 func lines(_, _ uintptr) {}
+
+func each([]uintptr) {}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/format"
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/events"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
@@ -62,7 +63,7 @@ type Machine struct {
 
 	// Scratch space for the commands in hand.
 	jobs    []job
-	burst   table.Burst
+	burst   prefetch.Burst
 	finding Finding
 	sought  []command.Parts
 }

@@ -3,6 +3,7 @@ package quota
 import (
 	"slices"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
@@ -294,7 +295,7 @@ func (all *sessions) newLog() []byte {
 }
 
 // expectLogs asks for those that so many commands are likely to begin.
-func (all *sessions) expectLogs(b *table.Burst, commands int) {
+func (all *sessions) expectLogs(b *prefetch.Burst, commands int) {
 	for _, log := range all.spareLogs[max(len(all.spareLogs)-1-commands/pageNumbers, 0):] {
 		b.AddBytes(log[:pageLogBytes])
 		b.AddBytes(log[pageLogBytes/3 : pageLogBytes])

@@ -3,6 +3,8 @@ package table
 import (
 	"cmp"
 	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
 
 // Expect notes a key that is about to be looked up. It must stay as it is until FetchExpected.
@@ -28,14 +30,15 @@ func (t *Table) FetchExpected() {
 	for _, x := range all {
 		p := x.key.position
 		if d := &t.chunks[p.chunk()]; int(p.tag()>>(d.shift&31)) < len(d.entries) {
-			b.Add(unsafe.Pointer(&d.entries[p.tag()>>(d.shift&31)]))
+			b.Add(uintptr(unsafe.Pointer(&d.entries[p.tag()>>(d.shift&31)])))
 		}
 	}
 	b.Fetch()
 	for i, x := range all {
 		all[i].segment = t.segmentOffset(x.key.position)
 		first := t.address(slotOffset(all[i].segment, home(x.key.position.tag())))
-		b.addresses = append(b.addresses, first, first+typicalProbeBytes)
+		b.Add(first)
+		b.Add(first + typicalProbeBytes)
 	}
 	b.Fetch()
 	for _, x := range all {
@@ -48,7 +51,7 @@ func (t *Table) expectRecord(k *Key, segment offset) {
 	const typicalNameBytes, typicalValueBytes = 48, 33
 	if k.likely, k.likelyAt = t.likelySlot(segment, k.position.tag()), 0; k.likely != 0 {
 		k.likelyAt = t.version
-		t.burst.addRun(t.address(k.likely.offset()), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
+		t.burst.AddRun(t.address(k.likely.offset()), headerBytes+cmp.Or(len(k.Name), typicalNameBytes)+typicalValueBytes)
 	}
 	if segment != 0 && (k.likely == 0 || k.Name == nil) {
 		t.expectChecks(segment, home(k.position.tag()))
@@ -66,27 +69,20 @@ func (t *Table) expectMove(s *slab, itemBytes int) {
 	if segment := t.segmentOffset(position); segment != 0 {
 		t.expectChecks(segment, home(position.tag()))
 	}
-	if t.burst.addRun(t.address(s.last-min(s.last, offset(itemBytes))), itemBytes); len(t.burst.addresses) > mostAddresses {
+	if t.burst.AddRun(t.address(s.last-min(s.last, offset(itemBytes))), itemBytes); t.burst.Len() > mostAddresses {
 		t.burst.Fetch()
 	}
 }
 
 // expectChecks asks for what it takes to change a slot, or to be sure that a key is absent.
 func (t *Table) expectChecks(segment offset, slot int) {
-	t.burst.addRun(t.address(segment), int(unsafe.Offsetof(t.segment(0).rowChecks))+(slot/rowSlots+1)*4)
-	t.burst.addRun(t.address(slotOffset(segment, slot-slot%rowSlots)), rowSlots*8)
+	t.burst.AddRun(t.address(segment), int(unsafe.Offsetof(t.segment(0).rowChecks))+(slot/rowSlots+1)*4)
+	t.burst.AddRun(t.address(slotOffset(segment, slot-slot%rowSlots)), rowSlots*8)
 }
 
 // address is for a Burst, so the place need not have been checked.
 func (a *arena) address(at offset) uintptr {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(a.memory))) + uintptr(at)
-}
-
-// PrefetchBytes asks for b, which must not be empty. Of a long one it asks only for
-// the start: whoever reads on from there is followed by the processor itself.
-func PrefetchBytes(b []byte) {
-	const mostBytes = 8 * cacheLineBytes
-	prefetch(unsafe.Pointer(&b[0]), unsafe.Pointer(&b[min(len(b), mostBytes)-1]))
 }
 
 // likelySlot is the first slot with the tag, or zero.
@@ -104,6 +100,6 @@ func (t *Table) likelySlot(segment offset, tag uint32) slot {
 
 // prefetch asks for a run of bytes, whose place need not have been checked.
 func (a *arena) prefetch(at offset, bytes int) {
-	last := min(int(at)+bytes, len(a.memory)) - 1
-	prefetch(unsafe.Pointer(&a.memory[min(int(at), last)]), unsafe.Pointer(&a.memory[last]))
+	end := min(int(at)+bytes, len(a.memory))
+	prefetch.Slice(a.memory[min(int(at), end):end])
 }

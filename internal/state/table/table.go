@@ -24,6 +24,7 @@ import (
 	"slices"
 
 	"github.com/tallyhouse/tallyhouse/internal/base/keyed"
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 )
 
 // Space is one of four separate name spaces.
@@ -68,7 +69,7 @@ type Table struct {
 	filling             filling
 	watcher             Watcher
 	expected            []expectation
-	burst               Burst
+	burst               prefetch.Burst
 	// page is the memory of what slotsFrom last returned.
 	page []slot
 	// fresh is where Put makes a record.

@@ -3,8 +3,8 @@ package checkpoint
 import (
 	"fmt"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/quota"
-	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // syncBytes is the least that is worth a sync of its own. See journal entry 15.
@@ -110,7 +110,7 @@ func (d *delta) gather(r *Reader, listed *[]uint32) folded {
 	for i := range places {
 		if i+lookahead < len(places) {
 			ahead := change(i + lookahead)
-			table.PrefetchBytes(ahead[:min(len(ahead), usualChangeBytes)])
+			prefetch.Slice(ahead[:min(len(ahead), usualChangeBytes)])
 		}
 		at := change(i)
 		_, name, value, rest := quota.CutChange(at)

@@ -1,9 +1,0 @@
-//go:build !amd64 && !arm64
-
-package table
-
-import "unsafe"
-
-func prefetch(_, _ unsafe.Pointer) {}
-
-func prefetchEach([]uintptr) {}
