@@ -100,7 +100,8 @@ type Manager struct {
 
 type waitingDelta struct {
 	delta
-	pace pace
+	hurried bool
+	pace    pace
 	// taken means that the machine has reached the cut, and given up its changes.
 	taken bool
 }
@@ -258,8 +259,11 @@ func (k *Manager) Cut(id uint64, cover []byte, checkpoint bool, logStart, logEnd
 func (k *Manager) Await(cut uint64) { k.awaited = max(k.awaited, cut+1) }
 
 // Suspend ends the merge and the scrub's copy, so that the store can receive
-// bundles. It reports false while a step or a cut has yet to be waited for.
+// bundles. It reports false while a step or a cut has yet to be waited for, and hurries the cuts.
 func (k *Manager) Suspend() bool {
+	for _, d := range k.waiting {
+		d.hurried = true
+	}
 	if k.busy || k.Saving() {
 		return false
 	}
@@ -359,7 +363,7 @@ func (k *Manager) late(p pace, share float64, doneBytes, totalBytes int64) bool 
 func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	next := max(float64(k.machine.ChangedBytes())/float64(k.ChangesBytes/3), float64(k.sinceLog(d.pace.log))/float64(k.DeltaLogBytes))
 	share := next / 0.75
-	if hurry || len(k.waiting) > 1 || k.Full() {
+	if hurry || d.hurried || len(k.waiting) > 1 || k.Full() {
 		share = allDue
 	}
 	bytes := k.stepBytes(&d.pace, share, d.doneBytes, d.totalBytes())
