@@ -6,7 +6,7 @@ import (
 )
 
 // The rules of TH.HOLD and TH.CLOSE. The name is an id, whose entry lists what the hold has
-// drawn from each key, or else is the receipt of its close. On a counter it has an ordinary hold.
+// drawn from each key, or else is the receipt of its close. On a counter it has a hold, under a name that TH.SETTLE does not find.
 
 // How long a receipt lasts without KEEP, and how long a lapsed hold is remembered.
 const receiptMs, lapsedMs = 30_000, 30_000
@@ -14,6 +14,8 @@ const receiptMs, lapsedMs = 30_000, 30_000
 // joint is what such a clause has besides its checks.
 type joint struct {
 	name string
+	// holdName is what its counters know it by.
+	holdName string
 	// id indexes the command's keys.
 	id     int32
 	closes bool
@@ -40,6 +42,7 @@ func (p *parser) joint(r reply, closes bool) clause {
 		p.failed = p.failed || !r.rejected() && (a.has(flagVerdictOnly) || a.verb != verbDebit && a.verb != verbSpend && a.verb != verbTake && a.verb != verbWindow && a.verb != verbSlide)
 	}
 	c.joint, j.id = j, p.keyNamed(onceKey(j.name))
+	j.holdName = "\x00joint " + j.name
 	return c
 }
 
@@ -94,8 +97,8 @@ func (c *clause) mayFind(open bool, s state, now span) bool {
 		return !open
 	}
 	for _, a := range c.actions {
-		_, held := s[a.key].findHold(c.joint.name)
-		if _, lapsed := s[a.key].findClosing(lapseMark(c.joint.name)); open && lapsed || !open && held {
+		_, held := s[a.key].findHold(c.joint.holdName)
+		if _, lapsed := s[a.key].findClosing(lapseMark(c.joint.holdName)); open && lapsed || !open && held {
 			return false
 		}
 	}
@@ -175,7 +178,7 @@ func (c *clause) raise(before state, open bool, now span) (state, bool) {
 			return nil, false
 		}
 		if d.kind == counter {
-			e = e.holdingMore(hold{j.name, a.n, end, true})
+			e = e.holdingMore(hold{j.holdName, a.n, end, true})
 		}
 		s[a.key] = d.add(&a, e, j, now)
 		id.draws = append(id.draws, d)
@@ -210,7 +213,7 @@ func (c *clause) close(before state, open bool, now span) (state, bool) {
 		}
 		switch d := c.drawOf(i, before, open); d.kind {
 		case counter:
-			s[a.key] = d.settleCounter(a.n, s[a.key], j.name)
+			s[a.key] = d.settleCounter(a.n, s[a.key], j.holdName)
 		case window:
 			s[a.key] = d.settleWindow(&a, s[a.key], now)
 		case sliding:

@@ -199,7 +199,7 @@ func (c *clause) raiseSpend(first int, s state, open bool, end, now span) (draws
 		if shares[i] += more[i]; more[i] > 0 {
 			s[key] = s[key].credit(-more[i])
 		}
-		s[key] = s[key].holdingMore(hold{c.joint.name, more[i], end, true})
+		s[key] = s[key].holdingMore(hold{c.joint.holdName, more[i], end, true})
 		draws = append(draws, draw{key: c.joint.keys[first+i], kind: counter, amount: shares[i]})
 	}
 	return draws, ok && a.showsSpent(s, a.spend.grants(short), shares, now)
@@ -217,7 +217,7 @@ func (c *clause) closeSpend(first int, s state, open bool, now span) bool {
 	for i, src := range a.spend.sources {
 		d := draw{amount: shares[i]}
 		shares[i] = min(shares[i]+more[i], unpaid)
-		s[src.key] = d.settleCounter(src.useAllowance(s, shares[i], now), s[src.key], c.joint.name)
+		s[src.key] = d.settleCounter(src.useAllowance(s, shares[i], now), s[src.key], c.joint.holdName)
 		unpaid -= shares[i]
 	}
 	return a.showsSpent(s, true, shares, now)

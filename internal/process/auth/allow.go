@@ -52,6 +52,9 @@ func (u *User) Allow(cmd command.Command) error {
 		cmd.Restrict(r.actFor, r.accessTo)
 		cmd.Retrail(r.extendTrail)
 	}
+	if cmd.IsRelease() {
+		return nil // a key's admin may take back its holds, whoever has named them
+	}
 	return u.allowIDs(r, cmd)
 }
 

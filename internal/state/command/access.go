@@ -28,11 +28,11 @@ func (op Op) Access() Access {
 			return AccessSpend // it takes room
 		}
 	case KindDebit:
-		if op.N == 0 {
+		if op.N == 0 && !op.Flags.Any(FlagHeld|FlagActual) {
 			return AccessRead
 		}
 		if op.Flags.Any(FlagRefund) {
-			return AccessAdmin // a top-up
+			return AccessAdmin // a top-up, or a release
 		}
 	}
 	return shapes[op.Kind&kindMask].access

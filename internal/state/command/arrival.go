@@ -166,7 +166,7 @@ func (c Command) MayReserve() bool {
 		return kind == KindReserve
 	}
 	for op := range c.Ops() {
-		if op.Kind == KindReserve {
+		if op.Kind == KindReserve || op.Kind == KindDebit && op.Flags.Any(FlagHeld) {
 			return true
 		}
 	}

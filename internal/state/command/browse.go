@@ -48,3 +48,18 @@ func (l Listing) Removal(item Reply) Command {
 	hold, _, _ := rest.Next()
 	return Op{Kind: KindSettle, Key: name.Bytes, Hold: hold.Bytes}.Append(nil)
 }
+
+// ReleaseOf is Removal for a listed hold that a TH.SETTLE has not found, since it is a part of a joint hold.
+func ReleaseOf(item Reply) Command {
+	settle, _ := Listing{Of: Holds}.Removal(item).Op()
+	return Release(settle.Hold, settle.Key)
+}
+
+// IsRemnant reports whether a listed hold has no time left, since it went with its counter. It is there only to be released.
+func IsRemnant(hold Reply) bool {
+	var last Reply
+	for last = range hold.Elements() {
+	}
+	msLeft, _, _ := last.CutInt()
+	return msLeft == 0
+}

@@ -12,10 +12,12 @@ import (
 // Its name is an id, so each command is a group behind the head of a TH.ONCE, and nowhere else. The name therefore
 // conflicts, obeys prefixes and counts for a tenant as any id does, and each try is dated.
 //
-//	TH.HOLD   name, the hold's life;    KindHold of KindReserve, KindTake and KindWindow
-//	TH.CLOSE  name, the receipt's life; KindClose of KindSettle, KindTake and KindWindow, all with FlagActual
-//
-// On a budget it is an ordinary hold of the same name, which its op spells out.
+//	TH.HOLD    name, the hold's life;    KindHold of limits, and of KindDebit with FlagHeld
+//	TH.CLOSE   name, the receipt's life; KindClose of limits and KindDebit, all with FlagActual
+//	a release  name;                     KindClose of one KindDebit of nothing, with FlagHeld and FlagRefund
+
+// FlagHeld marks the budgets of a TH.HOLD.
+const FlagHeld = FlagKeepTTL
 
 // ReceiptLifeMs is how long a TH.CLOSE is remembered, unless it asks for longer.
 const ReceiptLifeMs = 30_000
@@ -36,9 +38,8 @@ func (j Joint) AppendHead(dst []byte, checks int) Command {
 func (j Joint) AppendCheck(dst []byte, check Op) Command {
 	if j.Kind == KindClose {
 		check.Flags = FlagActual | check.Flags&SourceFlags&^FlagUpTo
-	}
-	if check.Kind == KindDebit {
-		check.Kind, check.Hold, check.TTLMs = j.Kind.onBudget(), j.Name, j.LifeMs
+	} else if check.Kind == KindDebit {
+		check.Flags |= FlagHeld
 	}
 	return check.Append(dst)
 }
@@ -52,12 +53,22 @@ func (k Kind) IsLimit() bool { return k == KindTake || k == KindWindow || k == K
 // FitsInJoint reports whether AppendCheck takes a check of this kind.
 func (k Kind) FitsInJoint() bool { return k == KindDebit || k.IsLimit() }
 
-// onBudget is the kind of a joint command's parts on counters.
-func (k Kind) onBudget() Kind {
-	if k == KindHold {
-		return KindReserve
-	}
-	return KindSettle
+// Release returns the command that gives one budget back what a joint hold has of it. Its reply is [found].
+func Release(name, key []byte) Command {
+	head := Joint{KindClose, name, ReceiptLifeMs}.AppendHead(nil, 1)
+	return Op{Kind: KindDebit, Flags: FlagHeld | FlagRefund, Key: key}.Append(head)
+}
+
+// Releases reports whether the op is that of a Release.
+func (op *Op) Releases() bool {
+	return op.Kind == KindDebit && op.Flags == FlagHeld|FlagRefund && op.N == 0
+}
+
+// IsRelease reports whether a valid command came from Release.
+func (c Command) IsRelease() bool {
+	var op Op
+	r := c.Body()
+	return r.Kind() == KindOnce && r.NextOp(&op) && op.Releases()
 }
 
 // JointKind returns KindHold or KindClose for such a command without a number, and otherwise zero.
@@ -104,7 +115,7 @@ func (v *validator) jointCommand(j Joint) error {
 	}
 	keys := make([][]byte, 0, 8)
 	for i := range checks {
-		own, err := v.jointCheck(j)
+		own, err := v.jointCheck(j, checks)
 		if err != nil {
 			return fmt.Errorf("check %d: %w", checkNumber(v.data[start:], i), err)
 		}
@@ -117,7 +128,7 @@ func (v *validator) jointCommand(j Joint) error {
 	return nil
 }
 
-func (v *validator) jointCheck(j Joint) (key []byte, err error) {
+func (v *validator) jointCheck(j Joint, checks int) (key []byte, err error) {
 	if v.Done() || v.data[v.at]&strictBit != 0 {
 		return nil, errMalformed
 	}
@@ -125,10 +136,12 @@ func (v *validator) jointCheck(j Joint) (key []byte, err error) {
 	op, flags := v.beginOp(), Flags(0)
 	if v.endPart(index, start); j.Kind == KindClose {
 		flags = FlagActual
+	} else if op.Kind == KindDebit {
+		flags = FlagHeld
 	}
-	isOwnHold := op.Kind == j.Kind.onBudget() && bytes.Equal(op.Hold, j.Name) && (op.Kind == KindSettle || op.TTLMs == j.LifeMs)
+	isRelease := j.Kind == KindClose && checks == 1 && op.Releases()
 	switch {
-	case op.Flags&^SourceFlags != flags, !isOwnHold && !op.Kind.IsLimit():
+	case op.Flags&^SourceFlags != flags && !isRelease, !op.Kind.FitsInJoint():
 		return nil, errMalformed
 	case !ValidName(op.Key):
 		return nil, errKey

@@ -172,5 +172,6 @@ func (m *Machine) runWrite(j *job) {
 	default:
 		m.write(j.Parts)
 	}
-	m.stamp, m.opened = stamp, m.opened[:0]
+	m.stamp = stamp
+	m.endHolds()
 }

@@ -168,7 +168,7 @@ func booksChangeBytes(op *command.Op) int {
 // A full store must go on serving its customers, though their promotions have expired and their allowances need no
 // counter. So a missing key is small growth: only a debt or a hold makes it, or for a moment the start of a period.
 func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most need) found {
-	if op.Kind != command.KindReserve {
+	if !op.Flags.Any(command.FlagHeld) {
 		f.need = min(f.need, needSmallGrowth)
 	}
 	if f.need = ks.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {

@@ -17,14 +17,14 @@ func (m *Machine) Sessions() int { return len(m.sessions.byID) }
 // so one from any replica is good on any other.
 func (m *Machine) Scan(cursor uint64, count int) (next uint64, keys [][]byte) {
 	now := max(m.clock, m.stamp)
-	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed bool) {
+	next = m.walk(cursor, count, func(space table.Space, name, b []byte) (listed int) {
 		if space != spaceKeys {
-			return false
+			return 0
 		}
 		var v value
 		v.decode(b)
-		if listed = v.kind != EntryNothing && v.deadline() > now; listed {
-			keys = append(keys, bytes.Clone(name))
+		if v.kind != EntryNothing && v.deadline() > now {
+			keys, listed = append(keys, bytes.Clone(name)), 1
 		}
 		return listed
 	})
@@ -32,14 +32,14 @@ func (m *Machine) Scan(cursor uint64, count int) (next uint64, keys [][]byte) {
 }
 
 // walk shows records to visit until it has listed about count, or seen enough for one call.
-func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, name, b []byte) (listed bool)) (next uint64) {
+func (m *Machine) walk(cursor uint64, count int, visit func(space table.Space, name, b []byte) (listed int)) (next uint64) {
 	// Every call reads a segment of many chunks, so a large table gives no tiny pages.
 	const leastFromLargeTable = 256
 	count = max(count, 1, int(min(m.table.Records()/int64(m.config.Chunks), leastFromLargeTable)))
 	date, place := m.splitCursor(cursor)
 	next = m.table.Scan(place, func(space table.Space, name, b []byte) (enough bool) {
-		if m.shows(space, name) && visit(space, name, b) {
-			count--
+		if m.shows(space, name) {
+			count -= visit(space, name, b)
 		}
 		return count <= 0
 	})

@@ -29,9 +29,9 @@ type collector struct {
 	keys  [32]table.Key
 }
 
-// sweptHold points into the table.
+// sweptHold points into the table. A part of a joint hold has no name, since it has no record.
 type sweptHold struct {
-	name []byte
+	key, name []byte
 	hold
 }
 
@@ -85,9 +85,16 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 	if s.visited++; s.isGarbage(space, b) || s.place.kept.lacks(space, name) {
 		s.add(space, name)
 	} else if space == spaceHolds && !decodeHold(b).isTombstone() {
-		s.holds = append(s.holds, sweptHold{name, decodeHold(b)})
+		key, _ := splitHoldName(name)
+		s.holds = append(s.holds, sweptHold{key, name, decodeHold(b)})
 	} else {
 		s.ends = min(s.ends, s.unlistedEnd(space, b))
+	}
+	if space == spaceOnce && s.deadlines.scattered() {
+		record := decodeRemembered(b)
+		for part := range record.heldBudgets {
+			s.holds = append(s.holds, sweptHold{key: s.keyOfDraw(part), hold: part.hold(record.end())})
+		}
 	}
 }
 
@@ -95,25 +102,32 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 func (s *collector) visitHolds() {
 	for holds := range slices.Chunk(s.holds, len(s.keys)) {
 		for i, h := range holds {
-			key, _ := splitHoldName(h.name)
-			s.table.Hash(&s.keys[i], spaceKeys, key)
+			s.table.Hash(&s.keys[i], spaceKeys, h.key)
 			s.table.Expect(&s.keys[i])
 		}
 		s.table.FetchExpected()
 		for i, h := range holds {
-			var owner value
-			if owner.decode(s.table.Get(&s.keys[i])); !owner.owns(h.hold, s.clock) {
-				s.add(spaceHolds, h.name)
-			} else if s.deadlines.scattered() {
-				owner.holds.root = s.deadlines.gather(owner.holds.root, h.deadline)
-				s.putValue(&s.keys[i], &owner) // of the same size, so no record moves
-			}
-			if owner.owns(h.hold, s.clock) {
-				s.ends = min(s.ends, owner.mayDisownAt(h.hold))
-			}
+			s.visitHold(h, &s.keys[i])
 		}
 	}
 	s.holds = s.holds[:0]
+}
+
+func (s *collector) visitHold(h sweptHold, key *table.Key) {
+	var owner value
+	owner.decode(s.table.Get(key))
+	owned := owner.owns(h.hold, s.clock)
+	if owned && s.deadlines.scattered() {
+		owner.holds.root = s.deadlines.gather(owner.holds.root, h.deadline)
+		s.putValue(key, &owner) // of the same size, so no record moves
+	}
+	switch {
+	case h.name == nil:
+	case owned:
+		s.ends = min(s.ends, owner.mayDisownAt(h.hold))
+	default:
+		s.add(spaceHolds, h.name)
+	}
 }
 
 // mayDisownAt is zero for a hold that has lapsed by its key's own time, since nobody will count it again.
@@ -168,10 +182,7 @@ func (s *collector) unlistedEnd(space table.Space, b []byte) (ends command.Time)
 func (s *collector) reclaim(space table.Space, name []byte) {
 	key := &s.partKey
 	if s.table.Hash(key, space, name); space != spaceKeys {
-		if space == spaceHolds {
-			s.unlistHold(key)
-		}
-		s.table.Delete(key)
+		s.discard(space, key)
 		return
 	}
 	var c cell
@@ -188,7 +199,7 @@ func (s *collector) reclaim(space table.Space, name []byte) {
 
 // sweepNodes frees at most so many nodes of holds that have lapsed or were dropped.
 func (s *collector) sweepNodes(most int) {
-	before := s.deadlines.bytes()
+	before := s.unpaidNodeBytes()
 	s.deadlines.reclaimNodes(most)
-	s.pace.reclaimed(Footprint{MemoryBytes: before - s.deadlines.bytes()})
+	s.pace.reclaimed(Footprint{MemoryBytes: before - s.unpaidNodeBytes()})
 }

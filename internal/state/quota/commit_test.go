@@ -107,7 +107,11 @@ func TestACommitIsItsCommandOrNothing(t *testing.T) {
 				if grown := m.ChangedBytes() - changed; grown > int64(MaxChangeBytes(commit.Decoded())) {
 					t.Fatalf("seed %d: the commit of %v made %d bytes of changes", seed, c, grown)
 				}
-				want := apply(twin, c.Strict(), ranAt)
+				alone := c.Strict()
+				if c.Kind() == command.KindOnce && c.Arrival() == 0 {
+					alone.SetArrival(ranAt) // as in its draft, though a write to its key may have passed that time since
+				}
+				want := apply(twin, alone, ranAt)
 				if want.NeedsRunner() || bytes.Contains(reply, []byte("cannot wrap")) {
 					continue
 				}

@@ -27,6 +27,7 @@ type Draft struct {
 	maxValueBytes int
 	// stamp is that of the next command, and loadedAt the latest time for which records were copied.
 	stamp, loadedAt command.Time
+	standIns        standIns
 
 	// Of the command in hand, whose time is m.stamp.
 	expected Reads
@@ -101,7 +102,7 @@ func (reads Reads) With(c command.Command) (all Reads, grew bool) {
 
 // NewDraft returns a draft that can be used again and again.
 func NewDraft() *Draft {
-	d := &Draft{m: NewMachine(Config{Chunks: 1})}
+	d := &Draft{m: NewMachine(Config{Chunks: 1}), standIns: standIns{map[string]command.Time{}, map[[2]string]bool{}}}
 	d.m.draft = d
 	return d
 }
@@ -116,6 +117,8 @@ func (d *Draft) Begin(from *Machine, stamp command.Time) {
 	m.SetFormat(from.format)
 	m.clock, d.stamp, d.loadedAt = from.clock, min(stamp, command.LatestStamp), 0
 	clear(d.contents)
+	clear(d.standIns.endingAt)
+	clear(d.standIns.left)
 	d.contents, d.loadedBytes, d.maxValueBytes = d.contents[:0], 0, from.config.maxValueBytes()
 }
 
@@ -162,42 +165,9 @@ func (d *Draft) loadKey(from *Machine, name []byte) {
 		c.data = d.keep(bytes.Clone(c.data))
 	}
 	if c.holds.root != 0 {
-		d.summarizeHolds(from, &c.value)
+		d.summarizeHolds(from, name, &c.value)
 	}
 	d.m.put(&cell{value: c.value, key: key})
-}
-
-// summarizeHolds gives a value that was copied a tree of the draft's own. One node stands
-// for all the holds that have ended by the command's time, and one for those that have not.
-func (d *Draft) summarizeHolds(from *Machine, v *value) {
-	past := from.deadlines.sumUpTo(v.holds.root, from.clock)
-	ending := from.deadlines.sumUpTo(v.holds.root, d.loadedAt).minus(past)
-	open, root := from.deadlines.countAfter(v.holds.root, d.loadedAt), nodeID(0)
-	if open > 0 {
-		root = d.m.deadlines.insert(root, command.Never, from.deadlines.sum(v.holds.root).minus(past).minus(ending), open)
-	}
-	if ending.positive() {
-		root = d.m.deadlines.insert(root, d.loadedAt, ending, 1)
-	}
-	v.balance = v.balance.plus(past)
-	d.m.deadlines.install(&v.holds, root)
-}
-
-// loadHold copies a tombstone, or an open hold, which then leaves the node that stands for the others.
-func (d *Draft) loadHold(from *Machine, op *command.Op) {
-	var c cell
-	d.m.fetch(&c, d.key(op.Key))
-	source, key := from.holdKey(op.Key, op.Hold), d.m.holdKey(op.Key, op.Hold)
-	switch h, open := from.findHold(&source, &c); {
-	case d.m.table.Get(&key) != nil: // an earlier command has had it copied
-	case open:
-		d.m.putHold(&key, h)
-		others := d.m.deadlines.remove(c.holds.root, command.Never, h.amount)
-		d.m.deadlines.install(&c.holds, d.m.deadlines.add(others, h.deadline, h.amount))
-		d.m.put(&c)
-	case h.isClosed(from.clock):
-		d.m.putHold(&key, h)
-	}
 }
 
 func (d *Draft) loadID(from *Machine, id []byte) {
@@ -206,6 +176,7 @@ func (d *Draft) loadID(from *Machine, id []byte) {
 		d.m.table.Hash(&d.m.partKey, spaceOnce, id)
 		d.m.putRemembered(&d.m.partKey, decodeRemembered(b))
 		d.loadedBytes += len(b)
+		d.loadDraws(id, decodeRemembered(b))
 	}
 }
 
@@ -237,7 +208,8 @@ func (d *Draft) Start(reads Reads, ticks int) {
 	clear(d.writes)
 	d.expected, d.writes, d.usedTime, d.versions, d.watched = reads, d.writes[:0], false, d.versions[:0], nil
 	d.lead = command.Time(ticks) * draftStep
-	m.stamp, m.opened, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, m.opened[:0], d.lead
+	m.stamp, d.leadLeft = m.timeOfReads(reads, d.stamp)+d.lead, d.lead
+	m.endHolds()
 	d.stamp, d.insists, d.repeated = d.stamp+draftStep, 0, false
 	d.facts = d.facts[:0]
 	for i := range reads {

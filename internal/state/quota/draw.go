@@ -9,6 +9,10 @@ import "github.com/tallyhouse/tallyhouse/internal/state/command"
 type draw struct {
 	amount int64
 
+	// Of a budget's amount, so much is held in its counter's set of that generation.
+	held       int64
+	generation uint64
+
 	// The rest is for a bucket or a window. At most refundable can go back.
 	refundable int64
 	// at is the end of the window in which that was counted, or the time from which a bucket has been regaining it.
@@ -24,19 +28,12 @@ const bucketDrawBytes = 3*8 + 8 + turnoverBytes
 // The most that the reply of a TH.CLOSE takes: found, and the head of its array.
 const receiptHeadBytes = 2 + 2
 
-// receiptBytes is the same for each check: [1, balance] or [1, remaining, 0, reset_after_ms].
-func receiptBytes(kind EntryKind) int {
-	if kind == EntryCounter {
-		return 2 + 2 + 11
-	}
-	return 2 + 2 + 11 + 2 + 8
-}
+// limitReceiptBytes is the same for each limit: [1, remaining, 0, reset_after_ms]. A budget may be a SPEND.
+const limitReceiptBytes = 2 + 2 + 11 + 2 + 8
 
-// append stores a time as its distance from the hold's end, since a restore may move that.
+// append is for a limit. It stores a time as its distance from the hold's end, since a restore may move that.
 func (d *draw) append(dst []byte, kind EntryKind, end command.Time) []byte {
-	if dst = le.AppendUint64(dst, uint64(d.amount)); kind != EntryCounter {
-		dst = le.AppendUint64(le.AppendUint64(dst, uint64(d.refundable)), uint64(d.at-end))
-	}
+	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, uint64(d.amount)), uint64(d.refundable)), uint64(d.at-end))
 	if kind == EntryBucket {
 		dst = appendUint56(le.AppendUint64(dst, uint64(d.fastest)), uint64(d.turnover))
 	}
@@ -44,9 +41,7 @@ func (d *draw) append(dst []byte, kind EntryKind, end command.Time) []byte {
 }
 
 func (d *draw) decode(r *command.Reader, kind EntryKind, end command.Time) {
-	if *d = (draw{amount: int64(r.Uint64())}); kind != EntryCounter {
-		d.refundable, d.at = int64(r.Uint64()), end+command.Time(r.Uint64())
-	}
+	*d = draw{amount: int64(r.Uint64()), refundable: int64(r.Uint64()), at: end + command.Time(r.Uint64())}
 	if kind == EntryBucket {
 		d.fastest, d.turnover = Worth(r.Uint64()), Turnover(uint56(r.Take(turnoverBytes)))
 	}

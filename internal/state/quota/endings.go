@@ -122,3 +122,10 @@ func (l *endings) dropThrough(time command.Time) {
 		l.tidy(0)
 	}
 }
+
+func (l *endings) anyBetween(first, last command.Time) bool {
+	for at := range l.from(ending{time: first}) {
+		return at.time <= last
+	}
+	return false
+}

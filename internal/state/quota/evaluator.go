@@ -20,6 +20,7 @@ type evaluator struct {
 	checks    *checks
 	jointHold *jointHold
 	opened    []openedHold
+	disowned  [][]byte // the names of joint holds
 	usage     *usage.Sheet
 	answers   bool // its reply is asked for
 }

@@ -138,6 +138,7 @@ func (m *Machine) closeEvents(clock command.Time) {
 		m.feed.Barrier(clock, m.changedEvents)
 	}
 	m.openHolds.dropThrough(clock)
+	m.jointHolds.dropThrough(clock)
 }
 
 // ForgetEvents empties the feed just after a barrier, in a group that has been split off there.

@@ -124,7 +124,7 @@ func (s *collector) deleteExpired() (more bool) {
 	}
 	s.table.FetchExpected()
 	for i := range ended {
-		if space, b := s.table.GetAt(&s.keys[i]); b != nil && space != spaceKeys && s.isGarbage(space, b) {
+		if space, b := s.table.GetAt(&s.keys[i]); b != nil && isListable(space, b) && s.isGarbage(space, b) {
 			s.table.Delete(&s.keys[i])
 		} else if b != nil || s.table.AnySpilled() {
 			s.noteEnd(ended[i], s.clock) // it may be there, behind another
@@ -139,4 +139,9 @@ func (s *collector) deleteExpiredUpTo(most int) (more bool) {
 		more = s.deleteExpired()
 	}
 	return more
+}
+
+// isListable reports whether a record is of a kind that expiries has, and can go with no more ado.
+func isListable(space table.Space, b []byte) bool {
+	return space == spaceHolds || space == spaceOnce && !decodeRemembered(b).isOpenHold()
 }

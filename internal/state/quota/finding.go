@@ -105,6 +105,9 @@ func (ks *keyspace) find(dst Finding, p command.Parts, stamp command.Time, most 
 
 // findID looks for the id of a TH.ONCE. It also returns the most that the command behind that can need.
 func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f found, ofBody need) {
+	if p[1].Kind == command.KindClose && p[2].Releases() {
+		return found{paidBytes: int32(onceGrowth(p).MemoryBytes)}, needNothing
+	}
 	key, once, body := ks.keyOf(&p[0].Op), p[0].Bytes, p[1].Bytes
 	first, earliest := decodeRemembered(ks.table.Get(key)), min(cmp.Or(once.Arrival(), now), now)-command.Time(once.Doubt())
 	f.repeat = first.reply != nil && first.deadline > earliest && ks.isFingerprintOf(first.fingerprint, body)
@@ -114,7 +117,7 @@ func (ks *keyspace) findID(p command.Parts, now command.Time, most need) (f foun
 	} else if ks.findOpenHold(first, body, now) {
 		need, ofBody = needRenewal, needSmallGrowth // one of its buckets or windows may have ended
 	}
-	f.need = ks.orCrowded(min(most, need), key, key.Name, rememberedBytes+maxReplyBytes(p[1:]))
+	f.need = ks.orCrowded(min(most, need), key, key.Name, rememberedBytes+maxReplyBytes(p[1:])+int(drawsGrowth(p[1:]).SnapshotBytes))
 	if need == needRenewal {
 		f.paidBytes = int32(onceGrowth(p).MemoryBytes)
 	}

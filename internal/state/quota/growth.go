@@ -31,7 +31,7 @@ func mayCreate(op *command.Op) bool {
 		return spent(op) > 0
 	case command.KindWatch:
 		return op.N > 0
-	case command.KindDebit, command.KindSettle:
+	case command.KindDebit:
 		return op.N > 0 && op.Flags != 0 || op.UsesBooks()
 	case command.KindPlan:
 		return op.Flags.Any(command.FlagPlan)
@@ -88,7 +88,7 @@ func opGrowth(op *command.Op) Footprint {
 
 // onceGrowth bounds the record of a TH.ONCE's id.
 func onceGrowth(once command.Parts) Footprint {
-	return named(onceMemoryBytes, onceEntryBytes, len(once[0].Key)+maxOutcomeBytes(once))
+	return named(onceMemoryBytes, onceEntryBytes, len(once[0].Key)+maxOutcomeBytes(once)).plus(drawsGrowth(once[1:]))
 }
 
 // outcomeGrowth bounds what a reply adds to a page that exists.

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
-// Each hold is a record of its own, named by its key and its name, so a key
+// Each hold of TH.RESERVE is a record of its own, named by its key and its name, so a key
 // with a million holds is spread over all chunks like anything else.
 //
 // The counter itself has only a holdSet. With it, any number of holds lapse or
@@ -32,7 +32,10 @@ type hold struct {
 const holdBytes = 24
 
 // openedHold points into the command in hand.
-type openedHold struct{ key, name []byte }
+type openedHold struct {
+	key, name []byte
+	joint     bool
+}
 
 func decodeHold(b []byte) hold {
 	return hold{command.Time(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
@@ -73,8 +76,12 @@ func splitHoldName(both []byte) (key, name []byte) {
 }
 
 // owner is the value of the key that a hold's record names.
-func (ks *keyspace) owner(holdName []byte) (v value) {
+func (ks *keyspace) owner(holdName []byte) value {
 	name, _ := splitHoldName(holdName)
+	return ks.valueOf(name)
+}
+
+func (ks *keyspace) valueOf(name []byte) (v value) {
 	var key table.Key
 	ks.table.Hash(&key, spaceKeys, name)
 	v.decode(ks.table.Get(&key))
@@ -124,18 +131,21 @@ func (e *evaluator) judgeRepeat(op *command.Op, held int64) verdict {
 }
 
 // openHold remembers an amount that has just been debited.
-func (e *evaluator) openHold(op *command.Op, c *cell) { e.addHold(op, c, c.now.PlusMs(op.TTLMs), op.N) }
+func (e *evaluator) openHold(op *command.Op, c *cell) {
+	key, h := e.holdKeyOf(op), e.addHold(c, openedHold{key: op.Key, name: op.Hold}, c.now.PlusMs(op.TTLMs), op.N)
+	e.writeHold(key, h)
+	e.noteEnd(key.Position(), min(h.deadline, c.deadline()))
+}
 
-// addHold writes the record of the hold that an op names, and puts it in its counter's tree.
-func (e *evaluator) addHold(op *command.Op, c *cell, deadline command.Time, amount int64) {
+// addHold puts a hold in its counter's set.
+func (e *evaluator) addHold(c *cell, names openedHold, deadline command.Time, amount int64) hold {
 	if c.holds.root == 0 {
 		c.holds.generation = uint64(c.now) + 1
 	}
-	key, h := e.holdKeyOf(op), hold{deadline, amount, c.holds.generation}
-	e.writeHold(key, h)
-	e.noteEnd(key.Position(), min(deadline, c.deadline()))
-	e.opened = append(e.opened, openedHold{op.Key, op.Hold})
+	h := hold{deadline, amount, c.holds.generation}
+	e.opened = append(e.opened, names)
 	e.deadlines.enter(&c.holds, h)
+	return h
 }
 
 func (e *evaluator) settle(op *command.Op, c *cell) {
@@ -214,6 +224,10 @@ func (e *evaluator) dropHolds(c *cell) {
 	for _, h := range e.opened {
 		if !bytes.Equal(h.key, c.key.Name) {
 			others = append(others, h)
+			continue
+		}
+		if h.joint {
+			e.disown(h)
 			continue
 		}
 		key := e.holdKey(h.key, h.name)

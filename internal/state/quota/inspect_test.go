@@ -28,6 +28,9 @@ func listedHolds(m *Machine, key string, stamp command.Time) (count, amount int6
 		var items [][]byte
 		l.Cursor, items = m.List(l, stamp)
 		for _, item := range items {
+			if command.IsRemnant(item) {
+				continue
+			}
 			count, amount = count+1, amount+intOf(slices.Collect(command.Reply(item).Elements())[2])
 		}
 		if l.Cursor == 0 {

@@ -9,11 +9,11 @@ import (
 )
 
 // A joint hold (TH.HOLD, TH.CLOSE) has one record, under its name among the ids. While it is open, that
-// has a hash of its keys and what it has drawn from each. The close replaces it with a receipt, which is the
+// has its budgets' keys, a hash of the other keys, and what it has drawn from each. The close replaces it with a receipt, which is the
 // record that any TH.ONCE leaves, and is never larger.
 //
-// On each budget it also has an ordinary hold, so the amount comes back at its end with no command. Buckets and
-// windows get no record and nothing back at a lapse: they recover by themselves.
+// It is among the holds of each budget (see held.go), so the amount comes back at its end with no command. Buckets and
+// windows get nothing back at a lapse: they recover by themselves.
 
 // lapsedLife is how long the draws of a lapsed hold are remembered, so that a late close does not
 // charge its buckets and windows twice. It must be the same on every replica.
@@ -36,13 +36,10 @@ type jointHold struct {
 	record *table.Key
 	now    command.Time
 
-	keysHash uint64
-	end      command.Time // zero if there was no record
-	draws    [command.MaxChecks]draw
-	// budgets has each counter's ordinary hold. Its deadline is zero unless it is open.
-	budgets [command.MaxChecks]hold
+	end   command.Time // zero if there was no record
+	draws [command.MaxChecks]draw
 
-	byKey   []int // the checks, in the order in which the record has them
+	order   drawOrder
 	scratch []byte
 }
 
@@ -58,6 +55,8 @@ func (e *evaluator) joint(p command.Parts) {
 	}
 	body, first := p[1].Bytes, j.lookUp(e.keyOf(&p[0].Op), earliest)
 	switch {
+	case p[2].Releases():
+		e.release(j.record, &p[2].Op)
 	case first.reply == nil || first.isOpenHold():
 		j.run(p[1:], first, latest, p[0].TTLMs)
 	case body.Kind() == command.KindHold:
@@ -83,10 +82,13 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	e, body := j.e, group[0].Bytes
 	e.openChecks(&j.checks, group)
 	j.now = max(e.stamp, e.clock)
-	j.byKey = sortByKey(j.byKey[:0], j.ops)
-	j.scratch = spellKeys(j.scratch[:0], j.ops, j.byKey)
-	j.keysHash = e.fingerprint(j.scratch)
-	sameKeys := j.loadDraws(held)
+	j.order.arrange(&e.keyspace, j.ops)
+	stored := decodeRemembered(e.table.Get(j.record))
+	sameKeys := held.reply == nil && !stored.pins(e.clock) || j.order.fits(stored, j.ops)
+	if !sameKeys {
+		held = remembered{}
+	}
+	j.loadDraws(held)
 	switch badPlan := e.openSpends(&j.checks, j.draws[:]); {
 	case !sameKeys:
 		e.out = command.AppendError(e.out, command.CodeErr, textOtherKeys)
@@ -105,56 +107,85 @@ func (j *jointHold) run(group command.Parts, held remembered, arrival command.Ti
 	}
 }
 
-// sortByKey lists the indexes of the checks, so that the order in which they were given does not matter.
-func sortByKey(dst []int, ops []command.Op) []int {
+// drawOrder lists the checks of a joint command as its record has them, so that the order in which they were given does not matter.
+type drawOrder struct {
+	budgets, limits []int
+	// hash stands for the keys and kinds of the limits.
+	hash    uint64
+	spelled []byte
+}
+
+func (o *drawOrder) arrange(ks *keyspace, ops []command.Op) {
+	o.budgets, o.limits = o.budgets[:0], o.limits[:0]
 	for i := range ops {
-		dst = append(dst, i)
+		if ops[i].Kind.IsLimit() {
+			o.limits = append(o.limits, i)
+		} else {
+			o.budgets = append(o.budgets, i)
+		}
 	}
-	slices.SortFunc(dst, func(a, b int) int { return bytes.Compare(ops[a].Key, ops[b].Key) })
-	return dst
+	byKey := func(a, b int) int { return bytes.Compare(ops[a].Key, ops[b].Key) }
+	slices.SortFunc(o.budgets, byKey)
+	slices.SortFunc(o.limits, byKey)
+	o.spelled = append(o.spelled[:0], 0) // no command starts so, and so none has its fingerprint
+	for _, i := range o.limits {
+		o.spelled = command.AppendBytes(append(o.spelled, byte(needs[ops[i].Kind])), ops[i].Key)
+	}
+	o.hash = ks.fingerprint(o.spelled)
 }
 
-// spellKeys appends the keys and their kinds. No command starts as this does, so none has its fingerprint.
-func spellKeys(dst []byte, ops []command.Op, byKey []int) []byte {
-	dst = append(dst, 0)
-	for _, i := range byKey {
-		dst = command.AppendBytes(append(dst, byte(needs[ops[i].Kind])), ops[i].Key)
+// fits reports whether an open hold has the same keys and kinds.
+func (o *drawOrder) fits(held remembered, ops []command.Op) bool {
+	budgets, rest := held.draws()
+	if budgets != len(o.budgets) || held.fingerprint != o.hash {
+		return false
 	}
-	return dst
+	var b budgetDraw
+	for _, i := range o.budgets {
+		if b, rest = cutBudgetDraw(rest); b == nil || !b.isOf(ops[i].Key) {
+			return false
+		}
+	}
+	return true
 }
 
-// loadDraws reads the record, which may be none, and reports false if it is for other keys.
-func (j *jointHold) loadDraws(held remembered) (sameKeys bool) {
+// loadDraws reads a record that fits, or none.
+func (j *jointHold) loadDraws(held remembered) {
 	if held.reply == nil {
 		clear(j.draws[:len(j.ops)])
 		j.end = 0
-		return true
+		return
 	}
-	stored, _, _ := held.reply.Next()
-	r := command.NewReader(stored.Bytes)
-	j.end = held.deadline - lapsedLife
-	for _, i := range j.byKey {
+	j.end = held.end()
+	_, rest := held.draws()
+	var b budgetDraw
+	for _, i := range j.order.budgets {
+		b, rest = cutBudgetDraw(rest)
+		j.draws[i] = b.draw()
+	}
+	r := command.NewReader(rest)
+	for _, i := range j.order.limits {
 		j.draws[i].decode(&r, needs[j.ops[i].Kind], j.end)
 	}
-	return held.fingerprint == j.keysHash
 }
 
-// saveDraws writes the record, whose size depends only on the kinds of the keys. So a raise needs no room for it.
+// saveDraws writes the record, whose size depends only on the keys and their kinds. So a raise needs no room for it.
 func (j *jointHold) saveDraws() {
-	b, size := j.scratch[:0], receiptHeadBytes
-	for _, i := range j.byKey {
-		kind := needs[j.ops[i].Kind]
-		b, size = j.draws[i].append(b, kind, j.end), size+receiptBytes(kind)
-		if j.ops[i].Flags.Any(command.FlagSpend) {
-			size += spendReplyBytes - receiptBytes(kind)
-		}
+	b, size := append(j.scratch[:0], byte(len(j.order.budgets))), receiptHeadBytes
+	for _, i := range j.order.budgets {
+		b = j.e.appendBudgetDraw(b, &j.draws[i], j.ops[i].Key, len(j.ops))
 	}
+	for _, i := range j.order.limits {
+		b = j.draws[i].append(b, needs[j.ops[i].Kind], j.end)
+	}
+	size += len(j.order.budgets)*spendReplyBytes + len(j.order.limits)*limitReceiptBytes
 	b = append(b, make([]byte, max(size-len(b), 0))...) // the room for its receipt
 	j.scratch = command.AppendBytes(append(b, byte(command.TypeDraws)), b)
-	j.save(remembered{j.end + lapsedLife, j.keysHash, j.scratch[len(b):]})
+	j.save(remembered{j.end + lapsedLife, j.order.hash, j.scratch[len(b):]})
 }
 
 func (j *jointHold) save(record remembered) {
+	j.e.noteJointLapse(j.record.Name, decodeRemembered(j.e.table.Get(j.record)), j.now)
 	j.e.putRemembered(j.record, record)
 	j.e.changedOnce(j.record, record)
 }
@@ -164,34 +195,28 @@ func (first remembered) isOpenHold() bool {
 	return len(first.reply) > 0 && command.Type(first.reply[0]) == command.TypeDraws
 }
 
-// review finds out how much of each draw is still held, and whether TH.SETTLE has closed the hold on a budget.
-func (j *jointHold) review() (anySettled bool) {
-	for i := range j.ops {
-		op, c := &j.ops[i], &j.cells[i]
-		if needs[op.Kind] != EntryCounter {
-			j.draws[i].review(op, c)
-			continue
-		}
-		key := j.e.holdKeyOf(op)
-		h, open := j.e.findHold(key, c)
-		if anySettled = anySettled || h.isClosed(j.e.clock); !open {
-			h = hold{}
+// review finds out how much of each draw is still held.
+func (j *jointHold) review() {
+	for _, i := range j.order.limits {
+		j.draws[i].review(&j.ops[i], &j.cells[i])
+	}
+	for _, i := range j.order.budgets {
+		if c := &j.cells[i]; !c.owns(j.holdOn(i), c.now) {
+			j.draws[i] = draw{amount: j.draws[i].amount}
 		}
 		if j.end <= j.now {
 			j.draws[i].amount = 0 // it came back at the lapse
 		}
-		j.budgets[i], j.draws[i].amount = h, max(j.draws[i].amount, h.amount)
 	}
-	return anySettled
 }
+
+// holdOn is what a budget's counter has for this hold.
+func (j *jointHold) holdOn(i int) hold { return hold{j.end, j.draws[i].held, j.draws[i].generation} }
 
 // raise runs TH.HOLD, as a TH.ALL of what is not held yet.
 func (j *jointHold) raise(end command.Time) {
 	e := j.e
-	if anySettled := j.review(); anySettled {
-		e.out = appendClosedHold(e.out)
-		return
-	}
+	j.review()
 	granted := j.judgeRaise()
 	if j.overflows(granted) {
 		e.out = appendOverflow(e.out)
@@ -206,13 +231,13 @@ func (j *jointHold) raise(end command.Time) {
 	if j.end == 0 {
 		j.startTurnovers()
 	}
-	j.end = end
 	for i := range j.ops {
 		op := &j.ops[i]
 		if j.draws[i].add(op, &j.cells[i]); op.Kind == command.KindDebit {
-			j.raiseBudget(i)
+			j.raiseBudget(i, end)
 		}
 	}
+	j.end = end
 	j.saveDraws()
 }
 
@@ -230,10 +255,7 @@ func (j *jointHold) startTurnovers() {
 // check that adds nothing has room, even if others have overdrawn its key meanwhile.
 func (j *jointHold) judgeRaise() (granted bool) {
 	for i := range j.ops {
-		op := &j.ops[i]
-		if op.N = max(op.N-j.draws[i].amount, 0); op.Kind == command.KindReserve {
-			op.Kind = command.KindDebit
-		}
+		j.ops[i].N = max(j.ops[i].N-j.draws[i].amount, 0)
 	}
 	j.e.judgeAll(&j.checks)
 	granted = true
@@ -246,15 +268,15 @@ func (j *jointHold) judgeRaise() (granted bool) {
 	return granted
 }
 
-// raiseBudget puts what has just been debited in the counter's ordinary hold, and moves its end.
-func (j *jointHold) raiseBudget(i int) {
-	e, op, c, old := j.e, &j.ops[i], &j.cells[i], j.budgets[i]
-	amount, end := old.amount+op.N, max(old.deadline, j.end)
-	if amount == 0 || amount == old.amount && end == old.deadline {
+// raiseBudget adds what has just been debited to what the counter holds, and moves its end.
+func (j *jointHold) raiseBudget(i int, end command.Time) {
+	e, op, c, d, old := j.e, &j.ops[i], &j.cells[i], &j.draws[i], j.holdOn(i)
+	if d.held += op.N; d.held == 0 || op.N == 0 && end == j.end {
 		return
 	}
 	c.change()
-	if e.addHold(op, c, end, amount); old.deadline != 0 {
+	d.generation = e.addHold(c, openedHold{op.Key, j.record.Name, true}, end, d.held).generation
+	if old.amount > 0 {
 		e.deadlines.leave(&c.holds, old)
 	}
 }
@@ -266,7 +288,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 		j.spending.settle()
 	}
 	for i := range j.ops {
-		if j.ops[i].Kind == command.KindSettle && !j.settledBalance(i).fits() {
+		if j.ops[i].Kind == command.KindDebit && !j.settledBalance(i).fits() {
 			e.out = appendOverflow(e.out)
 			return
 		}
@@ -275,7 +297,7 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 	e.out = command.AppendInt(command.AppendArray(e.out, 1+j.count()), oneIf(j.end > j.now))
 	for i := range j.ops {
 		op, c := &j.ops[i], &j.cells[i]
-		if op.Kind == command.KindSettle {
+		if op.Kind == command.KindDebit {
 			j.closeBudget(i)
 		} else {
 			j.draws[i].settle(op, c)
@@ -293,25 +315,19 @@ func (j *jointHold) close(fingerprint uint64, lifeMs int64) {
 // settledBalance gives back only what the counter's own hold has. The rest of the draw was
 // paid by a counter that has been deleted or has expired, and is neither refunded nor charged again.
 func (j *jointHold) settledBalance(i int) Int128 {
-	held := j.budgets[i].amount
+	held := j.draws[i].held
 	due := max(j.ops[i].N-(j.draws[i].amount-held), 0)
 	return j.cells[i].balance.plus(wide(held - due))
 }
 
 func (j *jointHold) closeBudget(i int) {
-	e, op, c, h := j.e, &j.ops[i], &j.cells[i], j.budgets[i]
-	if balance := j.settledBalance(i); balance != c.balance || h.deadline != 0 {
+	c, h := &j.cells[i], j.holdOn(i)
+	if balance := j.settledBalance(i); balance != c.balance || h.amount > 0 {
 		c.become(EntryCounter)
 		c.balance = balance
 	}
-	if h.deadline == 0 {
-		return
-	}
-	e.deadlines.leave(&c.holds, h)
-	if key := e.holdKeyOf(op); j.end != 0 {
-		e.remove(spaceHolds, key) // the receipt keeps late tries out
-	} else {
-		e.closeHold(key, j.now) // TH.RESERVE opened it, and does not look for receipts
+	if h.amount > 0 {
+		j.e.deadlines.leave(&c.holds, h)
 	}
 }
 
@@ -322,5 +338,7 @@ func (ks *keyspace) findOpenHold(held remembered, body command.Command, now comm
 		return false
 	}
 	ops := slices.Collect(body.Ops())
-	return held.fingerprint == ks.fingerprint(spellKeys(nil, ops, sortByKey(nil, ops)))
+	var order drawOrder
+	order.arrange(ks, ops)
+	return order.fits(held, ops)
 }

@@ -22,11 +22,11 @@ type keyspace struct {
 	place    place
 
 	// Derived, and different from replica to replica.
-	deadlines   deadlineTrees
-	removedKeys int64 // records of EntryNothing
-	expiries    expiries
-	openHolds   endings // if there is a feed
-	outlook     outlook
+	deadlines             deadlineTrees
+	removedKeys           int64 // records of EntryNothing
+	expiries              expiries
+	openHolds, jointHolds endings // if there is a feed
+	outlook               outlook
 	census
 
 	// Scratch space.
@@ -44,4 +44,14 @@ func newKeyspace(config Config) keyspace {
 		deadlines: deadlineTrees{nodePool: nodePool{table: records}}, census: census{config: config, table: records},
 		expiries: expiries{byTick: map[int64]*[]table.Position{}}, outlook: newOutlook(config, records),
 	}
+}
+
+// discard deletes the record of a hold or an id.
+func (ks *keyspace) discard(space table.Space, key *table.Key) {
+	if space == spaceHolds {
+		ks.unlistHold(key)
+	} else {
+		ks.replaceID(key, remembered{})
+	}
+	ks.table.Delete(key)
 }

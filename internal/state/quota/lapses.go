@@ -10,6 +10,7 @@ import (
 
 // Each replica sweeps when it likes, so the sweeper cannot report a lapse. Whichever passes a
 // hold's end first does: the agreed clock at a barrier, or the time of its key at a write.
+// For a joint hold, that write is one that replaces its record.
 
 // mostLapsesAtAWrite keeps a command from waiting for the lapses of a gateway that has died.
 const mostLapsesAtAWrite = 256
@@ -82,18 +83,67 @@ func (ks *keyspace) noteLapsesThrough(clock command.Time) {
 	count := lapseCount{left: events.MostAtABarrier + 1}
 	var owner value
 	for at := range ks.openHolds.from(ending{}) {
-		if at.time > clock {
-			return
+		if at.time > clock || count.left <= 0 {
+			break
 		}
-		if ks.noteLapsesAt(at, &count, func(name []byte) *value { owner = ks.owner(name); return &owner }); count.left <= 0 {
-			ks.feed.LoseAny()
-			return
+		ks.noteLapsesAt(at, &count, func(name []byte) *value { owner = ks.owner(name); return &owner })
+	}
+	count.last = ending{}
+	for at := range ks.jointHolds.from(ending{}) {
+		if at.time > clock || count.left <= 0 {
+			break
+		}
+		ks.noteJointLapsesAt(at, &count)
+	}
+	if count.left <= 0 {
+		ks.feed.LoseAny()
+	}
+}
+
+// relistJointHold is for a name whose record is being replaced.
+func (ks *keyspace) relistJointHold(name *table.Key, old, next remembered) {
+	if ks.feed == nil {
+		return
+	}
+	if old.pins(ks.clock) {
+		ks.jointHolds.remove(ending{old.end(), uint64(name.Position())})
+	}
+	if next.pins(ks.clock) {
+		ks.jointHolds.add(ending{next.end(), uint64(name.Position())})
+	}
+}
+
+func (ks *keyspace) noteJointLapsesAt(at ending, count *lapseCount) {
+	if at == count.last {
+		return
+	}
+	count.last = at
+	ks.table.VisitAt(table.Position(at.place), spaceOnce, func(name, b []byte) {
+		if record := decodeRemembered(b); record.end() == at.time {
+			count.left -= ks.noteJointLapse(name, record, at.time)
+		}
+	})
+}
+
+// noteJointLapse reports each budget of a hold that has lapsed between the agreed clock and now, and returns how many.
+func (ks *keyspace) noteJointLapse(name []byte, record remembered, now command.Time) (noted int) {
+	if end := record.end(); end > now || end <= ks.clock || !ks.hasFeed() {
+		return 0
+	}
+	for b := range record.heldBudgets {
+		if key := ks.keyOfDraw(b); key != nil && ks.serves(key) {
+			ks.feed.Note(&events.Event{Kind: events.Lapsed, Time: record.end(), Key: key, Hold: name, Amount: b.held()})
+			noted++
 		}
 	}
+	return noted
 }
 
 // noteLapsesOf is for a write, before it brings the counter up to its time.
 func (ks *keyspace) noteLapsesOf(key []byte, v value, now command.Time) {
+	if !ks.openHolds.anyBetween(v.holds.soonest, now) {
+		return // only joint holds have lapsed, if any
+	}
 	count, own := lapseCount{left: mostLapsesAtAWrite}, ownerBits(key)
 	ownerOf := func(name []byte) *value {
 		if other, _ := splitHoldName(name); !bytes.Equal(other, key) {

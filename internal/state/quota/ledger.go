@@ -84,6 +84,9 @@ func (l *ledger) countStored(space table.Space, name, b []byte) {
 	if space == spaceKeys && isSliding(b) {
 		room = room.plus(slidingFootprint)
 	}
+	if space == spaceOnce {
+		room = room.plus(budgetDrawFootprint.times(decodeRemembered(b).countBudgets()))
+	}
 	l.count(space, name, room)
 }
 
@@ -131,8 +134,9 @@ type census struct {
 	recount *recount // nil unless the tenants have changed
 	crowds  crowds
 
-	turnovers int64 // buckets that have one
-	slidings  int64 // sliding windows
+	turnovers   int64 // buckets that have one
+	slidings    int64 // sliding windows
+	budgetDraws int64 // in the records of joint holds
 }
 
 // recount makes the ledger of other tenants, by a walk through the table in short steps.

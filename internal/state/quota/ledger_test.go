@@ -44,7 +44,7 @@ func TestTheTenantsRoomAddsUpToTheMachines(t *testing.T) {
 			sum = sum.plus(used)
 		}
 		want := m.recordsFootprint()
-		if want.MemoryBytes += m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes) - m.deadlines.bytes() - m.openHolds.bytes(); sum != want {
+		if want.MemoryBytes += m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes) - m.unpaidNodeBytes() - m.openHolds.bytes(); sum != want {
 			t.Fatalf("the tenants have %+v, and the machine %+v", sum, want)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // [key, [start, end, whether it is closed, used, allowance, balance, others] ...]. The prefix applies in every database, and a key is as it is stored.
 func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, items [][]byte) {
 	now := max(m.clock, stamp)
-	next = m.walk(l.Cursor, l.Count, func(space table.Space, name, b []byte) (listed bool) {
+	next = m.walk(l.Cursor, l.Count, func(space table.Space, name, b []byte) (listed int) {
 		var item command.Reply
 		switch {
 		case space == spaceOnce && l.Of == command.Books:
@@ -25,20 +25,23 @@ func (m *Machine) List(l command.Listing, stamp command.Time) (next uint64, item
 			if ends := decodeRemembered(b).deadline; ends > now && bytes.HasPrefix(name, l.Prefix) && !command.IsMarkedID(name) {
 				item = command.AppendInt(command.AppendBulk(command.AppendArray(nil, 2), name), ceilMs(ends-now))
 			}
+		case space == spaceOnce && l.Of == command.Holds:
+			before := len(items)
+			items = m.listDraws(items, name, decodeRemembered(b), l.Prefix, now)
+			return len(items) - before
 		case space == spaceHolds && l.Of == command.Holds:
 			key, hold := splitHoldName(name)
 			if _, inDatabase := command.SplitKey(key); !bytes.HasPrefix(inDatabase, l.Prefix) {
 				break
 			}
 			if h, owner := decodeHold(b), m.owner(name); owner.owns(h, now) {
-				item = command.AppendBulk(command.AppendBulk(command.AppendArray(nil, 4), key), hold)
-				item = command.AppendInt(command.AppendInt(item, h.amount), ceilMs(h.deadline-now))
+				item = holdItem(key, hold, h, now)
 			}
 		}
 		if item != nil {
 			items = append(items, item)
 		}
-		return item != nil
+		return int(oneIf(item != nil))
 	})
 	return next, items
 }
@@ -57,4 +60,26 @@ func (ks *keyspace) listBooks(id []byte, record remembered, prefix []byte) (item
 		item = command.AppendInts(item, p.start, p.end, oneIf(command.Time(0).PlusMs(p.end) <= ks.clock), p.used(), p.allowance, p.balance, p.others)
 	}
 	return item
+}
+
+func holdItem(key, name []byte, h hold, now command.Time) command.Reply {
+	item := command.AppendBulk(command.AppendBulk(command.AppendArray(nil, 4), key), name)
+	return command.AppendInt(command.AppendInt(item, h.amount), ceilMs(h.deadline-now))
+}
+
+// listDraws appends a joint hold's budgets. One whose counter is gone still pins the name: see command.IsRemnant.
+func (ks *keyspace) listDraws(items [][]byte, name []byte, record remembered, prefix []byte, now command.Time) [][]byte {
+	for b := range record.heldBudgets {
+		key, h := ks.keyOfDraw(b), b.hold(record.end())
+		if key == nil || h.deadline <= now || !ks.serves(key) {
+			continue
+		}
+		if _, inDatabase := command.SplitKey(key); bytes.HasPrefix(inDatabase, prefix) {
+			if owner := ks.valueOf(key); !owner.owns(h, now) {
+				h = hold{}
+			}
+			items = append(items, holdItem(key, name, h, now))
+		}
+	}
+	return items
 }

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -15,6 +16,8 @@ type loader struct {
 	spareBatches []*table.Batch
 	// bareSets counts the counters that say that they have holds, and have been given none yet.
 	bareSets int
+	// jointHolds has the names of the open ones, each behind its length. Their counters may come later.
+	jointHolds []byte
 }
 
 // Resume sets the moment of a machine that has applied nothing, and is about to be loaded.
@@ -43,6 +46,10 @@ func (m *Machine) Load(chunk int, entries []byte) (err error) {
 
 // Loaded checks that the chunks made a whole.
 func (m *Machine) Loaded() error {
+	for names := command.NewReader(m.loader.jointHolds); !names.Done(); {
+		m.loadJointHold(names.Bytes())
+	}
+	m.loader.jointHolds = nil
 	if m.feed != nil {
 		m.feed.Loaded(m.clock)
 	}
@@ -69,7 +76,8 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	var key table.Key
 	var sessions []Entry
 	var opaque Footprint
-	var turnovers, slidings int64
+	var turnovers, slidings, budgetDraws int64
+	var jointHolds []byte
 	var lastID command.Time
 	removed, sets, ledger := 0, 0, emptyLedger(m.ledger.tenants)
 	err := ReadEntries(entries, func(e *Entry) error {
@@ -86,7 +94,10 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 		case EntryOnce:
 			m.table.Hash(&key, spaceOnce, e.Key)
 			b := batch.Add(&key, rememberedBytes+len(e.Reply))
-			remembered{e.Deadline, e.Fingerprint, e.Reply}.encode(b)
+			e.remembered().encode(b)
+			if budgetDraws += e.remembered().countBudgets(); e.remembered().pins(m.clock) {
+				jointHolds = command.AppendBytes(jointHolds, e.Key)
+			}
 			ledger.countStored(spaceOnce, e.Key, b)
 			lastID = max(lastID, e.Deadline)
 		default:
@@ -120,6 +131,7 @@ func (m *Machine) loadOwners(chunk int, entries []byte) error {
 	l.spareBatches, l.bareSets, m.removedKeys = append(l.spareBatches, batch), l.bareSets+sets, m.removedKeys+int64(removed)
 	m.expiries.leaveOut(0, lastID.Plus(idGrace), m.clock)
 	m.opaque, m.turnovers, m.slidings = m.opaque.plus(opaque), m.turnovers+turnovers, m.slidings+slidings
+	l.jointHolds, m.budgetDraws = append(l.jointHolds, jointHolds...), m.budgetDraws+budgetDraws
 	for i, room := range ledger.used {
 		m.ledger.add(i, room)
 	}
@@ -147,7 +159,6 @@ func (m *Machine) loadDependent(chunk int, e *Entry) error {
 	return nil
 }
 
-// loadHold takes an open hold off its counter's balance again.
 func (m *Machine) loadHold(e *Entry) {
 	var c cell
 	m.table.Hash(&m.partKey, spaceKeys, e.Key)
@@ -157,7 +168,27 @@ func (m *Machine) loadHold(e *Entry) {
 		return
 	}
 	key := m.holdKey(e.Key, e.Hold)
-	if m.putHold(&key, h); h.deadline <= c.last {
+	m.putHold(&key, h)
+	m.reenter(&c, h)
+}
+
+func (m *Machine) loadJointHold(id []byte) {
+	var name table.Key
+	m.table.Hash(&name, spaceOnce, id)
+	record := decodeRemembered(bytes.Clone(m.table.Get(&name)))
+	m.relistJointHold(&name, remembered{}, record)
+	for b := range record.heldBudgets {
+		var c cell
+		m.table.Hash(&m.partKey, spaceKeys, bytes.Clone(m.keyOfDraw(b)))
+		if m.load(&c, &m.partKey); c.owns(b.hold(record.end()), m.clock) {
+			m.reenter(&c, b.hold(record.end()))
+		}
+	}
+}
+
+// reenter takes one of a counter's holds off its balance again.
+func (m *Machine) reenter(c *cell, h hold) {
+	if h.deadline <= c.last {
 		return // it has lapsed by its key's own time, though not yet by the agreed clock
 	}
 	if c.holds.root == 0 {
@@ -165,5 +196,5 @@ func (m *Machine) loadHold(e *Entry) {
 	}
 	m.deadlines.enter(&c.holds, h)
 	c.balance = c.balance.minus(wide(h.amount))
-	m.put(&c)
+	m.put(c)
 }

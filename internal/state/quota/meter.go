@@ -27,11 +27,10 @@ type limitMeter interface {
 	refund(d *draw, op *command.Op, c *cell, unused int64)
 }
 
-// meters has a row for each kind of op that is a check, or a part of TH.CLOSE.
+// meters has a row for each kind of op that is a check.
 var meters = [command.OpKindsEnd]meter{
 	command.KindDebit:   budgetMeter{},
 	command.KindReserve: budgetMeter{},
-	command.KindSettle:  budgetMeter{},
 	command.KindTake:    bucketMeter{},
 	command.KindWindow:  windowMeter{},
 	command.KindSlide:   slidingMeter{},

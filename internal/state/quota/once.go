@@ -30,10 +30,13 @@ func decodeRemembered(b []byte) remembered {
 }
 
 func (ks *keyspace) putRemembered(key *table.Key, first remembered) {
+	ks.replaceID(key, first)
 	b := ks.spaceToEncode(rememberedBytes + len(first.reply))
 	first.encode(b)
 	ks.table.Put(key, b)
-	if !first.isOpenHold() {
+	if first.isOpenHold() { // which seldom lives to its end
+		ks.noteEnd(key.Position(), first.deadline.Plus(idGrace))
+	} else {
 		ks.expectEnd(key, first.deadline.Plus(idGrace))
 	}
 }
@@ -109,7 +112,7 @@ func (e *evaluator) once(p command.Parts) {
 	key, ttlMs, body := e.keyOf(&p[0].Op), p[0].TTLMs, p[1:]
 	cmd, now := body[0].Bytes, max(e.stamp, e.clock)
 	switch first := decodeRemembered(e.table.Get(key)); {
-	case first.reply == nil || first.deadline <= earliest:
+	case first.reply == nil || first.deadline <= earliest && !first.pins(e.clock):
 		start := len(e.out)
 		e.write(body)
 		if len(e.out)-start > maxOnceReplyBytes { // only in a commit, and no runner makes such a one
@@ -125,9 +128,16 @@ func (e *evaluator) once(p command.Parts) {
 	}
 }
 
+const textPinned = "the id is an open hold; close it, or TH.PURGE HOLDS"
+
 // forget runs TH.FORGET.
 func (e *evaluator) forget(key *table.Key) {
-	e.out = command.AppendInt(e.out, oneIf(decodeRemembered(e.table.Get(key)).deadline > max(e.stamp, e.clock)))
+	first := decodeRemembered(e.table.Get(key))
+	if first.pins(e.clock) {
+		e.out = command.AppendError(e.out, command.CodeErr, textPinned)
+		return
+	}
+	e.out = command.AppendInt(e.out, oneIf(first.deadline > max(e.stamp, e.clock)))
 	e.remove(spaceOnce, key)
 }
 
@@ -137,6 +147,9 @@ func (cm *committer) appendIDFacts(dst []byte, key *table.Key) []byte {
 	now := max(cm.stamp, cm.clock)
 	if b := cm.table.Get(key); b != nil && idKept(decodeRemembered(b).deadline, now) {
 		dst = append(dst, b...)
+	}
+	if decodeRemembered(cm.table.Get(key)).pins(cm.clock) {
+		dst = append(dst, 1)
 	}
 	return le.AppendUint64(dst, uint64(now))
 }

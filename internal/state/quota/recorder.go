@@ -56,10 +56,9 @@ func (rec *recorder) remove(space table.Space, key *table.Key) {
 	chunk := key.Chunk()
 	if space == spaceHolds {
 		chunk = rec.holdChunk(key)
-		rec.unlistHold(key)
 	}
 	if SavesChanges {
 		rec.changes.open = append(appendName(rec.changes.begin(chunk, len(key.Name)+entryFrameBytes), space, key.Name), 0)
 	}
-	rec.table.Delete(key)
+	rec.discard(space, key)
 }

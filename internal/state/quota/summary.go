@@ -59,6 +59,6 @@ func (m *Machine) Summarize(s *Summary) {
 		Feed: m.feedSize(), SessionsFullness: m.SessionsFullness(), WantsBarrier: m.WantsBarrier(), Shedding: m.Shedding(),
 		records: m.recordsFootprint(), sessions: m.sessions.Footprint, overfullPages: m.sessions.overfullPages,
 		sessionOwners: int64(len(m.sessions.byOwner)), anyCrowded: m.table.AnyCrowded(),
-		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.deadlines.bytes()-m.openHolds.bytes(), 0),
+		ledger: s.ledger, claims: m.claims.lists, sparedNodeBytes: max(m.table.Usage(spaceHolds).Records*(nodeBytes+endingBytes)-m.unpaidNodeBytes()-m.openHolds.bytes(), 0),
 	}
 }

@@ -18,6 +18,7 @@ func MaxChangeBytes(d *command.Decoded) int {
 	if kind := d.Kind(); kind.IsOp() && kind != command.KindReserve && kind != command.KindSettle {
 		return bytes + chunkBytes + len(d.Body()) + keyEntryBytes + holdSetEntryBytes + slidingChangeBytes(&p[0].Op)
 	}
+	bytes += disownedChangeBytes(p)
 	if d.Kind() == command.KindCommit { // its reply is counted, and a value is saved once
 		growth := recordsGrowth(p).SnapshotBytes
 		return bytes + int(growth) + touchedBytes(p)

@@ -196,6 +196,12 @@ func (w *world) op(kind command.Kind) command.Command {
 
 // joint mostly gives a key the same kind, so that later commands fit the hold. Its names are those of holds and ids too.
 func (w *world) joint() command.Command {
+	switch w.IntN(24) {
+	case 0:
+		return command.Release([]byte(pick(w, "x", "y")), []byte("a"))
+	case 1:
+		return groupOf(command.KindMulti, w.joint(), parse("del a"), parse("set a 9"), w.joint())
+	}
 	kinds := []command.Kind{command.KindDebit, command.KindTake, command.KindWindow, command.KindDebit}
 	if w.nowMs/64%2 == 1 {
 		kinds[1] = command.KindSlide

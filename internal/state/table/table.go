@@ -158,8 +158,11 @@ func (t *Table) Hash(k *Key, space Space, name []byte) {
 
 // position is a keyed hash, since clients choose names and see tags as cursors.
 func (t *Table) position(space Space, name []byte) Position {
-	return Position(t.hashKeys[space].Sum(name) >> (t.shift & 63))
+	return t.PositionOfHash(t.hashKeys[space].Sum(name))
 }
+
+// PositionOfHash takes the hash of a name under its space's key. Only the top of it counts.
+func (t *Table) PositionOfHash(hash uint64) Position { return Position(hash >> (t.shift & 63)) }
 
 // Chunk is the chunk that the key belongs to.
 func (k *Key) Chunk() int { return k.position.chunk() }

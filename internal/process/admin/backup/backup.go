@@ -149,6 +149,9 @@ func (s *Summary) count(e *quota.Entry) {
 	case kind == quota.EntryHold:
 		s.Holds++
 	}
+	for range e.HeldParts {
+		s.Holds++
+	}
 }
 
 func utc(t command.Time) time.Time { return time.Unix(0, int64(t)).UTC() }

@@ -66,30 +66,16 @@ func (x Export) Write(w io.Writer, backup io.Reader, progress Progress) (Summary
 		}
 		return writeBooks(e, write)
 	}
-	// A counter with holds waits for them, since its entry leaves them in its balance.
-	waiting := map[string]*quota.Entry{}
-	_, summary, err := read(backup, progress, func(e *quota.Entry) error {
-		_, name := command.SplitKey(e.Key)
-		switch counter := waiting[string(e.Key)]; {
-		case !bytes.HasPrefix(name, []byte(x.Prefix)):
+	held := heldCounters{write: writeEntry, waiting: map[string]*quota.Entry{}}
+	cut, summary, err := read(backup, progress, func(e *quota.Entry) error {
+		held.noteJointHold(e)
+		if _, name := command.SplitKey(e.Key); !bytes.HasPrefix(name, []byte(x.Prefix)) {
 			return nil
-		case e.Kind == quota.EntryCounter && e.Generation != 0:
-			kept := *e
-			kept.Key = bytes.Clone(e.Key)
-			waiting[string(e.Key)] = &kept
-			return nil
-		case e.Kind == quota.EntryHold && counter != nil:
-			if e.Deadline <= counter.Time {
-				return nil // it has come back already
-			}
-			counter.Balance = counter.Balance.Plus(-e.Amount)
 		}
-		return writeEntry(e)
+		return held.add(e)
 	})
-	for _, counter := range waiting {
-		if err == nil {
-			err = writeEntry(counter)
-		}
+	if err == nil {
+		err = held.finish(cut.Clock)
 	}
 	if err != nil {
 		return summary, err

@@ -122,7 +122,7 @@ func rewind(e *quota.Entry, by time.Duration) (kept bool) {
 	if e.Time = back(e.Time); e.ExpiresMs != 0 {
 		e.ExpiresMs = max(min(e.ExpiresMs, math.MaxInt64+min(by.Milliseconds(), 0))-by.Milliseconds(), 1)
 	}
-	e.Generation = min(e.Generation, firstGeneration)
+	e.MoveGenerations(back)
 	return e.Kind != quota.EntrySession && e.Kind != quota.EntryOutcome && e.Kind != quota.EntryClaims
 }
 

@@ -73,6 +73,9 @@ func showPage(r *request, l command.Listing) error {
 	if err != nil {
 		return err
 	}
+	if l.Of == command.Holds {
+		items = slices.DeleteFunc(items, func(item []byte) bool { return command.IsRemnant(item) })
+	}
 	r.reply.array(2)
 	r.reply.text(strconv.FormatUint(next, 10))
 	r.reply.array(len(items))
@@ -134,23 +137,33 @@ func purgePages(r *request, l command.Listing) error {
 
 // removeListed returns how many of the items were still there.
 func removeListed(r *request, l command.Listing, items [][]byte) (removed int64, err error) {
+	left, err := removeEach(r, items, l.Removal)
+	if err == nil && len(left) > 0 && l.Of == command.Holds {
+		left, err = removeEach(r, left, command.ReleaseOf)
+	}
+	return int64(len(items) - len(left)), err
+}
+
+// removeEach returns the items that their commands did not find.
+func removeEach(r *request, items [][]byte, removal func(command.Reply) command.Command) (left [][]byte, err error) {
 	removals := make([]command.Command, len(items))
 	for i, item := range items {
-		removals[i] = l.Removal(item)
+		removals[i] = removal(item)
 	}
 	var replies []command.Reply
 	user := r.user
 	r.unlocked(func() { replies, err = ask.Run(r.server.closed, r.server.config.Backend, user, removals...) })
-	for _, reply := range replies {
-		// ERR is a balance that would overflow. That hold stays, and must not stop the rest.
+	for i, reply := range replies {
+		// ERR is a balance that would overflow, or the name of an open hold. That stays, and must not stop the rest.
 		if code := reply.Code(); code != 0 && code != command.CodeErr && code != command.CodeWrongType {
-			return 0, ask.Failure(reply)
+			return nil, ask.Failure(reply)
 		}
-		if l.Of == command.Holds {
-			_, reply, _ = reply.CutArray()
+		if _, fields, isArray := reply.CutArray(); isArray {
+			reply = fields
 		}
-		found, _, _ := reply.CutInt()
-		removed += found
+		if found, _, _ := reply.CutInt(); found == 0 {
+			left = append(left, items[i])
+		}
 	}
-	return removed, err
+	return left, err
 }

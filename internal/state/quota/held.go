@@ -1,0 +1,241 @@
+package quota
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// What a joint hold holds of a budget is in that counter's tree of deadlines, as any hold is. But it has no record of its own: the
+// name's record lists it. So the trees are rebuilt from that record, which must stay while a counter may count on it. See pins.
+
+// budgetDraw is one budget's part of an open hold's record:
+//
+//	all that was drawn, what the counter holds of that, the generation of its set, the length of the key, the key
+//
+// A record has no room for very many long keys. Those have the length zero, and then most of their hash and a KeyDigest.
+type budgetDraw []byte
+
+const (
+	budgetHeadBytes = 3*8 + 1
+	keyHashBytes    = 6
+	longKeyBytes    = keyHashBytes + len(KeyDigest{})
+	// mostDrawsBytes leaves room for a type, a length and the count of the budgets.
+	mostDrawsBytes = maxOnceReplyBytes - 4
+
+	_ = uint(mostDrawsBytes/command.MaxChecks - budgetHeadBytes - longKeyBytes)
+)
+
+// budgetDrawFootprint is what one may take outside its record. It is paid for when the hold opens.
+var budgetDrawFootprint = Footprint{holdSetBytes + filterBytesPerHoldSet + nodeBytes + endingBytes, holdSetEntryBytes}
+
+// KeyDigest stands for a key. Two keys are confused only if their secret hashes are alike too.
+type KeyDigest [15]byte
+
+// DigestOfKey is the start of its SHA-256.
+func DigestOfKey(key []byte) KeyDigest {
+	sum := sha256.Sum256(key)
+	return KeyDigest(sum[:])
+}
+
+// appendBudgetDraw is for a hold with so many checks.
+func (ks *keyspace) appendBudgetDraw(dst []byte, d *draw, key []byte, checks int) []byte {
+	dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, uint64(d.amount)), uint64(d.held)), d.generation)
+	if len(key) <= min(mostDrawsBytes/checks-budgetHeadBytes, math.MaxUint8) {
+		return append(append(dst, byte(len(key))), key...)
+	}
+	hash, digest := le.AppendUint64(nil, ks.hashKeys.positions[spaceKeys].Sum(key)), DigestOfKey(key)
+	return append(append(append(dst, 0), hash[8-keyHashBytes:]...), digest[:]...)
+}
+
+// cutBudgetDraw is safe on any bytes, and returns nil if they are too few.
+func cutBudgetDraw(b []byte) (first budgetDraw, rest []byte) {
+	size := budgetHeadBytes + longKeyBytes
+	if len(b) >= budgetHeadBytes && b[budgetHeadBytes-1] != 0 {
+		size = budgetHeadBytes + int(b[budgetHeadBytes-1])
+	}
+	if len(b) < size {
+		return nil, nil
+	}
+	return b[:size], b[size:]
+}
+
+func (b budgetDraw) draw() draw {
+	return draw{amount: int64(le.Uint64(b)), held: b.held(), generation: le.Uint64(b[16:])}
+}
+
+func (b budgetDraw) held() int64 { return int64(le.Uint64(b[8:])) }
+
+func (b budgetDraw) set(d draw) {
+	le.PutUint64(b, uint64(d.amount))
+	le.PutUint64(b[8:], uint64(d.held))
+	le.PutUint64(b[16:], d.generation)
+}
+
+// hold is what its counter's tree has for it.
+func (b budgetDraw) hold(end command.Time) hold { return hold{end, b.held(), le.Uint64(b[16:])} }
+
+// spelledKey is nil if it has only a digest.
+func (b budgetDraw) spelledKey() []byte {
+	if b[budgetHeadBytes-1] == 0 {
+		return nil
+	}
+	return b[budgetHeadBytes:]
+}
+
+func (b budgetDraw) digest() KeyDigest { return KeyDigest(b[budgetHeadBytes+keyHashBytes:]) }
+
+func (b budgetDraw) isOf(key []byte) bool {
+	if own := b.spelledKey(); own != nil {
+		return bytes.Equal(own, key)
+	}
+	return b.digest() == DigestOfKey(key)
+}
+
+// keyOfDraw may point into the table. It is nil if the key is not spelled out, and is gone.
+func (ks *keyspace) keyOfDraw(b budgetDraw) (key []byte) {
+	if key = b.spelledKey(); key != nil {
+		return key
+	}
+	var hash [8]byte
+	copy(hash[8-keyHashBytes:], b[budgetHeadBytes:])
+	ks.table.VisitAt(ks.table.PositionOfHash(le.Uint64(hash[:])), spaceKeys, func(name, stored []byte) {
+		var v value
+		if v.decode(stored); v.deadline() > ks.clock && b.isOf(name) {
+			key = name
+		}
+	})
+	return key
+}
+
+// draws returns what an open hold's record has: its budgets, and behind them its limits. Any other record has none.
+func (first remembered) draws() (budgets int, b []byte) {
+	if !first.isOpenHold() {
+		return 0, nil
+	}
+	r := command.NewReader(first.reply[1:])
+	if b = r.Bytes(); len(b) == 0 {
+		return 0, nil
+	}
+	return int(b[0]), b[1:]
+}
+
+func (first remembered) countBudgets() int64 {
+	budgets, _ := first.draws()
+	return int64(budgets)
+}
+
+// heldBudgets yields the draws that held something when the record was written. They point into it.
+func (first remembered) heldBudgets(yield func(budgetDraw) bool) {
+	var b budgetDraw
+	for left, rest := first.draws(); left > 0; left-- {
+		if b, rest = cutBudgetDraw(rest); b == nil || b.held() > 0 && !yield(b) {
+			return
+		}
+	}
+}
+
+// end is when an open hold lapses.
+func (first remembered) end() command.Time { return first.deadline - lapsedLife }
+
+// pins reports whether some counter may still count on the record, at that agreed clock. A
+// command that does not write those counters may then neither remove nor replace it.
+func (first remembered) pins(clock command.Time) bool {
+	for range first.heldBudgets {
+		return first.end() > clock
+	}
+	return false
+}
+
+// copyOfDraw returns a copy of a name's record, and in that its draw on a counter, or nil if it holds nothing there.
+func (ks *keyspace) copyOfDraw(name *table.Key, key []byte) (remembered, budgetDraw) {
+	record := decodeRemembered(bytes.Clone(ks.table.Get(name)))
+	for b := range record.heldBudgets {
+		if b.isOf(key) {
+			return record, b
+		}
+	}
+	return record, nil
+}
+
+// replaceID must be told of what an id's record is about to become. That is zero if it is deleted.
+func (ks *keyspace) replaceID(name *table.Key, next remembered) {
+	old := decodeRemembered(ks.table.Get(name))
+	if !old.isOpenHold() && !next.isOpenHold() {
+		return
+	}
+	if more := next.countBudgets() - old.countBudgets(); more != 0 {
+		ks.budgetDraws += more
+		ks.countForTenant(spaceOnce, name.Position(), name.Name, budgetDrawFootprint.times(more))
+	}
+	ks.relistJointHold(name, old, next)
+}
+
+// unpaidNodeBytes is what the trees take beyond the nodes that joint holds have paid for.
+func (ks *keyspace) unpaidNodeBytes() int64 {
+	return max(ks.deadlines.bytes()-ks.budgetDraws*nodeBytes, 0)
+}
+
+// drawsGrowth bounds what a command behind an id needs for its budgets, beyond the room for its reply.
+func drawsGrowth(body command.Parts) (growth Footprint) {
+	if body[0].Kind != command.KindHold {
+		return growth
+	}
+	for op := range body.Ops {
+		if op.Kind == command.KindDebit {
+			growth = growth.plus(named(budgetDrawFootprint.MemoryBytes, budgetDrawFootprint.SnapshotBytes, len(op.Key)))
+		}
+	}
+	return growth
+}
+
+// HeldPart is what a joint hold has held of one counter. It counts only while the counter has that Generation.
+type HeldPart struct {
+	// Key is nil if Digest stands for it.
+	Key        []byte
+	Digest     KeyDigest
+	Deadline   command.Time
+	Amount     int64
+	Generation uint64
+}
+
+// HeldParts yields those of an id that is the name of a joint hold.
+func (e *Entry) HeldParts(yield func(HeldPart) bool) {
+	record := e.remembered()
+	for b := range record.heldBudgets {
+		part := HeldPart{Key: b.spelledKey(), Deadline: record.end(), Amount: b.held(), Generation: b.draw().generation}
+		if part.Key == nil {
+			part.Digest = b.digest()
+		}
+		if !yield(part) {
+			return
+		}
+	}
+}
+
+// MoveGenerations is for a restore that moves the time, from which generations are made.
+func (e *Entry) MoveGenerations(move func(command.Time) command.Time) {
+	moved := func(generation uint64) uint64 { return uint64(max(move(command.Time(generation)), 1)) }
+	if e.Generation != 0 {
+		e.Generation = moved(e.Generation)
+	}
+	if e.remembered().isOpenHold() {
+		e.Reply = bytes.Clone(e.Reply)
+	}
+	for b := range e.remembered().heldBudgets {
+		d := b.draw()
+		d.generation = moved(d.generation)
+		b.set(d)
+	}
+}
+
+// remembered is the record of an id, and zero for any other entry.
+func (e *Entry) remembered() remembered {
+	if e.Kind != EntryOnce {
+		return remembered{}
+	}
+	return remembered{e.Deadline, e.Fingerprint, e.Reply}
+}

@@ -1,0 +1,70 @@
+package quota
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// The two ways in which a joint hold loses one budget while it stays open.
+
+// release gives back what a hold has of one budget, as if it had never drawn on it. It is for TH.PURGE.
+func (e *evaluator) release(name *table.Key, op *command.Op) {
+	record, b := e.copyOfDraw(name, op.Key)
+	found := b != nil && record.end() > max(e.stamp, e.clock)
+	if e.out = command.AppendInts(e.out, oneIf(found)); !found {
+		return
+	}
+	c, h := &e.alone, b.hold(record.end())
+	if e.openForWrite(c, e.keyOf(op)); c.owns(h, c.now) {
+		c.change()
+		c.balance = c.balance.Plus(h.amount)
+		e.deadlines.leave(&c.holds, h)
+	}
+	e.store(c)
+	b.set(draw{})
+	e.putRemembered(name, record)
+	e.changedOnce(name, record)
+}
+
+// disown is for a counter that is dropped by the very command that drew on it: see dropHolds.
+// A command may drop many, so it lists the record among the changes only at its end.
+func (e *evaluator) disown(h openedHold) {
+	var name table.Key
+	e.table.Hash(&name, spaceOnce, h.name)
+	record, b := e.copyOfDraw(&name, h.key)
+	if b == nil {
+		return
+	}
+	b.set(draw{amount: b.draw().amount})
+	e.putRemembered(&name, record)
+	if !slices.ContainsFunc(e.disowned, func(other []byte) bool { return bytes.Equal(other, h.name) }) {
+		e.disowned = append(e.disowned, h.name)
+	}
+}
+
+// endHolds follows a whole command.
+func (e *evaluator) endHolds() {
+	for _, id := range e.disowned {
+		e.table.Hash(&e.partKey, spaceOnce, id)
+		if b := e.table.Get(&e.partKey); b != nil {
+			e.changedOnce(&e.partKey, decodeRemembered(b))
+		}
+	}
+	e.opened, e.disowned = e.opened[:0], e.disowned[:0]
+}
+
+// disownedChangeBytes bounds what endHolds lists.
+func disownedChangeBytes(p command.Parts) (bytes int) {
+	if kind := p[0].Kind; kind != command.KindMulti && kind != command.KindCommit {
+		return 0
+	}
+	for i := range p {
+		if p[i].Kind == command.KindHold {
+			bytes += chunkBytes + int(onceGrowth(p.At(i-1)).SnapshotBytes)
+		}
+	}
+	return bytes
+}
