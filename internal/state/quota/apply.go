@@ -75,6 +75,7 @@ func (m *Machine) fetchCommands(batches []Batch, i int) (fetched int) {
 // runGroup runs the jobs that have been prepared.
 func (m *Machine) runGroup(batches []Batch) {
 	m.table.FetchExpected()
+	m.expectHolds()
 	for i := range m.jobs {
 		j := &m.jobs[i]
 		batch := &batches[j.batch]

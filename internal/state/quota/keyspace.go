@@ -34,6 +34,7 @@ type keyspace struct {
 	partKey, partHold table.Key
 	marked            markedKey
 	holdName          []byte
+	descents          descents
 	encoded           []byte
 }
 

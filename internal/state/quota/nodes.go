@@ -114,9 +114,14 @@ func (p *nodePool) push(stack *nodeID, id nodeID) {
 	n.holds, *stack = uint32(*stack), id
 }
 
+// unchecked reads nothing of the page. To index it would test its start for nil, and that misses the cache.
 func (p *nodePool) unchecked(id nodeID) *node {
-	page := p.blocks[id.block()].loan.Bytes
-	return &(*[blockNodes]node)(unsafe.Pointer(&page[firstNodeAt]))[id%(1<<nodeBits)-1]
+	return (*node)(unsafe.Add(unsafe.Pointer(p.blocks[id.block()].loan.Bytes), firstNodeAt+int64(id%(1<<nodeBits)-1)*nodeBytes))
+}
+
+// has reports whether any number is a place in one of the pages.
+func (p *nodePool) has(id nodeID) bool {
+	return id%(1<<nodeBits)-1 < blockNodes && id.block() < len(p.blocks) && p.blocks[id.block()].loan.Bytes != nil
 }
 
 // bytes leaves out the rest of one started page, which is among the table's fixed bytes.

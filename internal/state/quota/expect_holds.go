@@ -1,0 +1,69 @@
+package quota
+
+import (
+	"unsafe"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/table"
+)
+
+// descents go down many trees of deadlines together, a level at a time, so that their misses of the cache overlap.
+type descents struct {
+	open  []descent
+	burst table.Burst
+}
+
+type descent struct {
+	at     nodeID
+	toward command.Time
+}
+
+// expectHolds brings in the nodes that the commands of the plan are likely to pass, once their records have been fetched.
+func (ks *keyspace) expectHolds() {
+	if ks.deadlines.nodes == 0 {
+		return
+	}
+	jointEnd := command.Never
+	for i := range ks.plan.parts {
+		switch op := &ks.plan.parts[i].Op; {
+		case op.Kind.IsJoint():
+			if jointEnd = command.Never; op.Kind == command.KindClose {
+				jointEnd = decodeRemembered(ks.table.Get(ks.keyOf(&ks.plan.parts[i-1].Op))).end()
+			}
+		case op.Kind == command.KindDebit && op.Flags.Any(command.FlagHeld|command.FlagActual):
+			ks.descend(op, jointEnd)
+		case op.Kind == command.KindReserve:
+			ks.descend(op, command.Never)
+		case op.Kind == command.KindSettle:
+			if b := ks.table.Get(ks.holdKeyOf(op)); b != nil {
+				ks.descend(op, decodeHold(b).deadline)
+			}
+		}
+	}
+	ks.descents.finish(&ks.deadlines.nodePool)
+}
+
+func (ks *keyspace) descend(op *command.Op, toward command.Time) {
+	var v value
+	if v.decode(ks.table.Get(ks.keyOf(op))); v.holds.root != 0 {
+		ks.descents.open = append(ks.descents.open, descent{v.holds.root, toward})
+	}
+}
+
+// finish checks no node, so it must end whatever they hold.
+func (d *descents) finish(pool *nodePool) {
+	const deepest = 32
+	for depth := 0; len(d.open) > 0; depth++ {
+		for _, each := range d.open {
+			d.burst.Add(unsafe.Pointer(pool.unchecked(each.at)))
+		}
+		d.burst.Fetch()
+		left := d.open[:0]
+		for _, each := range d.open {
+			if each.at = pool.unchecked(each.at).toward(each.toward); depth < deepest && pool.has(each.at) {
+				left = append(left, each)
+			}
+		}
+		d.open = left
+	}
+}
