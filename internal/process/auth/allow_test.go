@@ -104,3 +104,15 @@ func TestANumberedCallIsNeverLoweredToARead(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeysAdminReleasesAJointHold(t *testing.T) {
+	users := must(LoadUsers(usersFile(t,
+		"{name: spender, role: spend, prefixes: [''], secret_file: s}",
+		"{name: other, role: admin, prefixes: ['theirs:'], secret_file: s}",
+		"{name: admin, role: admin, prefixes: ['mine:'], secret_file: s}")))
+	for _, name := range []string{"spender", "other", "admin"} {
+		if err := must(users.Authenticate(name, secret)).Allow(command.Release([]byte("theirs:call"), []byte("mine:budget"))); (err == nil) != (name == "admin") {
+			t.Errorf("%s gets %v", name, err)
+		}
+	}
+}

@@ -94,3 +94,23 @@ func TestOnlyAnAdminListsAndPurges(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminPurgesJointHoldsAndThenTheirNames(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: smallBounds})
+	edge := connect(t, c.Edges[0])
+	must(t, edge.MSet(t.Context(), "a:kept", 10, "a:deleted", 10).Err())
+	must(t, edge.Do(t.Context(), "TH.HOLD", "call", hourMs, "DEBIT", "a:kept", 4, "DEBIT", "a:deleted", 4).Err())
+	must(t, edge.Del(t.Context(), "a:deleted").Err())
+	for _, step := range []struct {
+		command, what string
+		want          int64
+	}{{"TH.LIST", "HOLDS", 1}, {"TH.PURGE", "IDS", 0}, {"TH.PURGE", "HOLDS", 2}, {"TH.LIST", "HOLDS", 0}, {"TH.PURGE", "IDS", 1}} {
+		if got := everyPage(t, edge, step.command, step.what, ""); got != step.want {
+			t.Errorf("%+v gives %d", step, got)
+		}
+	}
+	if left := get(t, edge, "a:kept"); left != 10 {
+		t.Errorf("the budget is %d", left)
+	}
+}

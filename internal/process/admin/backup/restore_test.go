@@ -255,3 +255,28 @@ func TestABackupKeepsJointHoldsAndTheirReceipts(t *testing.T) {
 		t.Errorf("the repeat of a close from before the backup gets %s", got)
 	}
 }
+
+func TestOnlyTheCountersThatHaveAJointHoldExportAndRestoreIt(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{Replicas: 1, ServeFlags: smallBounds})
+	client, long := connect(t, c.Replicas[0]), strings.Repeat("k", 300)
+	for _, args := range [][]any{
+		{"MSET", "again", 100, long, 100}, {"TH.HOLD", "first", 3_600_000, "DEBIT", "again", 30, "DEBIT", long, 30},
+		{"DEL", "again"}, {"SET", "again", 10}, {"TH.HOLD", "second", 3_600_000, "DEBIT", "again", 4},
+	} {
+		must(t, client.Do(t.Context(), args...).Err())
+	}
+	path, _ := save(t, c.Replicas[0])
+	p := c.Replicas[0]
+	c.Kill()
+	must(t, p.Wipe())
+	tallyhouse(t, "restore", path, "--id=0", "--peers", p.Peer, "--data", p.Dir, "--rewind=1s")
+	must(t, c.Start(localtest.Context(t)))
+	rewound, _ := save(t, p)
+	want := []string{"again,counter,6,", "again,hold,4,second,", "key,", long + ",counter,70,", long + ",hold,30,first,"}
+	for _, path := range []string{path, rewound} {
+		if got := sortedLines(tallyhouse(t, "export", path)); !slices.EqualFunc(got, want, strings.HasPrefix) {
+			t.Errorf("the export is %q", got)
+		}
+	}
+}
