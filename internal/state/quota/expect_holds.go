@@ -3,14 +3,14 @@ package quota
 import (
 	"unsafe"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/prefetch"
 	"github.com/tallyhouse/tallyhouse/internal/state/command"
-	"github.com/tallyhouse/tallyhouse/internal/state/table"
 )
 
 // descents go down many trees of deadlines together, a level at a time, so that their misses of the cache overlap.
 type descents struct {
 	open  []descent
-	burst table.Burst
+	burst prefetch.Burst
 }
 
 type descent struct {
@@ -55,7 +55,7 @@ func (d *descents) finish(pool *nodePool) {
 	const deepest = 32
 	for depth := 0; len(d.open) > 0; depth++ {
 		for _, each := range d.open {
-			d.burst.Add(unsafe.Pointer(pool.unchecked(each.at)))
+			d.burst.Add(uintptr(unsafe.Pointer(pool.unchecked(each.at))))
 		}
 		d.burst.Fetch()
 		left := d.open[:0]
