@@ -54,11 +54,11 @@ func (s *collector) advance() {
 const longPageRecords, shortPageRecords = 1024, 256
 
 // sweepWhereDue sweeps the next page that may have garbage. If none may, it sweeps a short one, for the little that the outlook misses.
-func (s *collector) sweepWhereDue() (reclaimed int) {
+func (s *collector) sweepWhereDue(records int) (reclaimed int) {
 	if s.allQuiet = s.skipQuiet(1) == 1; s.allQuiet {
 		return s.sweepPage(shortPageRecords)
 	}
-	return s.sweepPage(longPageRecords)
+	return s.sweepPage(records)
 }
 
 // sweepPage sweeps about so many records.

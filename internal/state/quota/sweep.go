@@ -84,7 +84,7 @@ func (m *Machine) Sweep() (more bool) {
 	// A page is several steps' work, and even an empty one has a segment of many chunks to read. So it
 	// is followed by steps that rest, unless it has shown that there is much to reclaim.
 	if s.resting -= haste * stepRecords; s.resting <= 0 && !expiring {
-		reclaimed = s.records.sweepWhereDue()
+		reclaimed = s.records.sweepWhereDue(max(haste*stepRecords, longPageRecords))
 		visited = s.records.visited
 		s.resting = max(visited, m.config.Chunks)
 	}
