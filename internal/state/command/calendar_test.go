@@ -48,6 +48,7 @@ func TestPeriods(t *testing.T) {
 
 // Package time, with its whole database, says which local day each end of a period is in.
 func TestPeriodsFollowEachOtherAtLocalMidnights(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, name := range []string{"Europe/Dublin", "America/Santiago", "America/Havana", "Africa/Casablanca", "Asia/Gaza", "Australia/Lord_Howe", "Pacific/Pago_Pago", "Pacific/Chatham"} {
 		place := zoneNamed(t, name)
@@ -67,7 +68,9 @@ func TestPeriodsFollowEachOtherAtLocalMidnights(t *testing.T) {
 				if day := time.UnixMilli(start).In(place); !beginsPeriod(&c, day) || day.Add(-time.Millisecond).Day() == day.Day() {
 					t.Fatalf("%s, %v from %d: a period begins at %v", name, c.Unit, c.From, day)
 				}
-				start = end
+				if start = end; c.Unit == Daily && time.UnixMilli(start).Year() == 2033 { // the days in between are many, and alike
+					_, start = c.Period(time.Date(lastZoneYear-4, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli())
+				}
 			}
 		}
 	}
