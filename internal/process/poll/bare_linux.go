@@ -20,8 +20,8 @@ type Bare struct {
 func (l *watchedListener) AcceptBare() (b Bare, ok bool) {
 	at := now()
 	l.raw.Control(func(port uintptr) {
-		fd, _, err := unix.Accept4(int(port), unix.SOCK_CLOEXEC)
-		if b, ok = (Bare{fd, l, l.emptyAt}), err == nil; err == unix.EAGAIN {
+		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, port, 0, 0, unix.SOCK_CLOEXEC, 0, 0)
+		if b, ok = (Bare{int(fd), l, l.emptyAt}), errno == 0; errno == unix.EAGAIN {
 			l.emptyAt = at
 		}
 	})
@@ -39,6 +39,25 @@ func (b Bare) Info() *unix.TCPInfo {
 
 // Close leaves its input unread.
 func (b Bare) Close() { unix.Close(b.fd) }
+
+// Census asks about many connections in one system call. Its zero value is ready for use.
+type Census struct {
+	descriptors []unix.PollFd
+	left        []bool
+}
+
+// HaveLeft says of each whether its client has closed its side. The answer lasts until the next call.
+func (c *Census) HaveLeft(all ...Bare) []bool {
+	c.descriptors, c.left = c.descriptors[:0], c.left[:0]
+	for _, b := range all {
+		c.descriptors = append(c.descriptors, unix.PollFd{Fd: int32(b.fd), Events: unix.POLLRDHUP})
+	}
+	_, err := unix.Poll(c.descriptors, 0)
+	for _, d := range c.descriptors {
+		c.left = append(c.left, err == nil && d.Revents != 0)
+	}
+	return c.left
+}
 
 // Conn returns what Accept would have. It fails if the connection has been reset.
 func (b Bare) Conn() (net.Conn, error) {

@@ -14,6 +14,8 @@ const (
 	// One turn in oldestShare is for whoever has waited so long, or keeps others out of a full lobby.
 	// In a storm that turn is mostly lost, since its caller is about to give up.
 	oldestShare = 4
+	// sweepEvery is a tenth of a usual caller's patience. A sweep of a full lobby takes about half a millisecond.
+	sweepEvery = 10 * time.Millisecond
 )
 
 // Lobby lets the newest connection in first while there is a crowd, of which it holds up to size. The port must be from poll.Watch.
@@ -23,6 +25,7 @@ const (
 //
 // A Door gets there by leaving most dials unanswered. That does not suit HTTP's clients: short of connections, they give
 // each to the request that has waited longest, and lose it when that gives up a moment later.
+// So the lobby empties the kernel's queue before it lets anybody in, and spends as little as it can on those who leave.
 func Lobby(port net.Listener, size int) net.Listener {
 	if watched, ok := port.(barePort); ok {
 		return &lobby{barePort: watched, size: size}
@@ -44,15 +47,16 @@ type lobby struct {
 	// guests are in order of arrival.
 	guests []guest
 	// turns counts those that have been let in.
-	turns uint
+	turns   uint
+	sweptAt time.Time
+	bares   []poll.Bare // room for a sweep
+	census  poll.Census
 }
 
 type guest struct {
 	poll.Bare
 	since time.Time
 }
-
-func (g guest) hasLeft() bool { return givenUp(g.Info()) }
 
 // isSpare means that its client keeps it for later requests, and has made none on it, or has only just.
 // Such a one is no lost turn, and would never leave by itself.
@@ -81,12 +85,11 @@ func (l *lobby) next() (guest, bool) {
 	if len(l.guests) == 0 && queuedAt(l) <= narrowest {
 		return guest{}, false
 	}
-	// Closing many takes a while, in which the newest would grow old. So it fills up after each.
-	for l.fill(); len(l.guests) > 0; l.fill() {
+	for l.fill(); len(l.guests) > 0; {
 		crowd := len(l.guests) > narrowest
 		due := len(l.guests) == l.size || time.Since(l.guests[0].since) > longestInLobby
 		g := l.take(!crowd || due && (l.turns%oldestShare == 0 || l.guests[0].isSpare()))
-		if !crowd || !g.hasLeft() {
+		if !crowd || !l.census.HaveLeft(g.Bare)[0] {
 			l.turns++
 			return g, true
 		}
@@ -95,21 +98,35 @@ func (l *lobby) next() (guest, bool) {
 	return guest{}, false
 }
 
-// fill empties the kernel's queue, as far as there is room, or the oldest have left theirs.
+// fill empties the kernel's queue, as far as there is room.
 func (l *lobby) fill() {
-	for range l.size {
-		if len(l.guests) == l.size {
-			if !l.guests[0].hasLeft() {
-				return
-			}
-			l.take(true).Close()
-		}
+	if len(l.guests) > narrowest && time.Since(l.sweptAt) >= sweepEvery {
+		l.sweep()
+	}
+	for len(l.guests) < l.size {
 		bare, ok := l.AcceptBare()
 		if !ok {
 			return
 		}
 		l.guests = append(l.guests, guest{bare, time.Now()})
 	}
+}
+
+// sweep closes the guests that have left.
+func (l *lobby) sweep() {
+	l.sweptAt, l.bares = time.Now(), l.bares[:0]
+	for _, g := range l.guests {
+		l.bares = append(l.bares, g.Bare)
+	}
+	staying := l.guests[:0]
+	for i, hasLeft := range l.census.HaveLeft(l.bares...) {
+		if hasLeft {
+			l.guests[i].Close()
+		} else {
+			staying = append(staying, l.guests[i])
+		}
+	}
+	l.guests = staying
 }
 
 func (l *lobby) take(oldest bool) (g guest) {
@@ -119,12 +136,6 @@ func (l *lobby) take(oldest bool) (g guest) {
 		g, l.guests = l.guests[last], l.guests[:last]
 	}
 	return g
-}
-
-func (l *lobby) len() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.guests)
 }
 
 // Close closes the port first, so that no more guests come.

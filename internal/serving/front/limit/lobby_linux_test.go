@@ -48,8 +48,7 @@ func TestInACrowdTheNewestGetsInFirstAndAllMayDial(t *testing.T) {
 	if !slices.Contains(requests, "newest") {
 		t.Errorf("these got in first: %q", requests)
 	}
-	for l.len() > 0 {
-		giveWay(l)
+	for len(l.guests) > 0 {
 		requests = append(requests, next(t, l))
 	}
 	all := strings.Join(requests, ",")
@@ -58,6 +57,22 @@ func TestInACrowdTheNewestGetsInFirstAndAllMayDial(t *testing.T) {
 	}
 	if now := infoOf(l).Sacked; now != usual {
 		t.Errorf("the kernel's queue may hold %d, where it was %d", now, usual)
+	}
+}
+
+// A client that is short of connections gives each to a request that is about to give up.
+func TestThoseWhoLeaveAtOnceMakeRoomBehindOneWhoStays(t *testing.T) {
+	l := newLobby(t, 2*crowd)
+	gather(t, l, crowd, "waiting")
+	for _, conn := range gather(t, l, crowd, "given up") {
+		conn.Close()
+	}
+	time.Sleep(leastPatienceMs * time.Millisecond)
+	l.fill()
+	gather(t, l, crowd, "newest")
+	time.Sleep(sweepEvery)
+	if requests := nextTwo(t, l); !slices.Contains(requests, "newest") || queuedAt(l) > 0 {
+		t.Errorf("%q got in first, and %d are left outside", requests, queuedAt(l))
 	}
 }
 
@@ -124,8 +139,8 @@ func TestAFewGetInInOrderThoughTheyHaveLeft(t *testing.T) {
 func TestALobbyHoldsNoMoreThanItsSizeAndClosesWithItsPort(t *testing.T) {
 	l := newLobby(t, crowd)
 	conns := gather(t, l, 2*crowd, "waiting")
-	if next(t, l); l.len() != crowd-1 {
-		t.Errorf("it holds %d", l.len())
+	if next(t, l); len(l.guests) != crowd-1 {
+		t.Errorf("it holds %d", len(l.guests))
 	}
 	l.Close()
 	for _, conn := range conns {
