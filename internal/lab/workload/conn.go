@@ -41,7 +41,7 @@ func (c *conn) write(p []byte) int {
 	if c.tunnel != nil {
 		return c.tunnel.write(p)
 	}
-	n, _ := unix.Write(c.fd, p)
+	n, _ := send(c.fd, p)
 	return max(n, 0)
 }
 
@@ -49,7 +49,7 @@ func (c *conn) read(p []byte) (int, error) {
 	if c.tunnel != nil {
 		return c.tunnel.Read(p)
 	}
-	return unix.Read(c.fd, p)
+	return receive(c.fd, p)
 }
 
 func (w *worker) newConn(g *gateway) *conn {

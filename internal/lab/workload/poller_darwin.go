@@ -46,3 +46,5 @@ func (p *poller) wait(ready []int, timeout time.Duration) []int {
 }
 
 func doze(d time.Duration) { time.Sleep(d) }
+
+var send, receive = unix.Write, unix.Read

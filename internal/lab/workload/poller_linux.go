@@ -2,6 +2,7 @@ package workload
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,4 +51,16 @@ func doze(d time.Duration) {
 	if spec := unix.NsecToTimespec(int64(d)); d > 0 {
 		unix.Nanosleep(&spec, nil)
 	}
+}
+
+func send(fd int, p []byte) (int, error)    { return transfer(unix.SYS_SENDTO, fd, p) }
+func receive(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p) }
+
+// transfer cannot block, so it passes by Go's scheduler, and the kernel's layer for files.
+func transfer(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
