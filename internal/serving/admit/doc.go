@@ -9,7 +9,7 @@
 //   - credit.go: only so much may be in flight. What waits inside the cluster can
 //     be neither refused nor overtaken, so a backlog is kept here instead.
 //     By part.go, each user is sure of an equal part of it. On an edge, calls.go
-//     limits the scripts of deep pipelines as well.
+//     limits the scripts of deep pipelines as well. By courtesy.go, loaders get less while other users are slow.
 //   - deadline.go: a command that has waited too long is refused, and charges
 //     nothing. A deep pipeline that names no deadline may wait for any time.
 //   - inflow.go: a pipeline is deep if its backlog is long, and was sent at once.

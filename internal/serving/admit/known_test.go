@@ -3,7 +3,6 @@ package admit
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
@@ -35,26 +34,4 @@ func TestLoadersThatPaceThemselvesAreNotRefused(t *testing.T) {
 			})
 		})
 	}
-}
-
-// What is in flight cannot be overtaken, and a busy host can slow it at any moment.
-func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
-	t.Parallel()
-	latePercent := func(pipelines int) int {
-		m := newModel(t)
-		m.speed = func(now time.Duration) float64 { return during(0, 50*ms, 0.2, 1)(now % (250 * ms)) }
-		lone := m.add(8, &group{user: "lone", rate: steady(200)})
-		m.add(pipelines, &group{user: "loader", depth: 1000})
-		m.run(4 * second)
-		return 100 * sum(&lone.missed, second, 3*second) / sum(&lone.asked, second, 3*second)
-	}
-	if late := latePercent(0); late > 0 {
-		t.Fatalf("alone, %d%% take over 20 ms", late)
-	}
-	knownbug.Expect(t, "On a busy host, deep pipelines make another user's commands late.", func() error {
-		if late := latePercent(4); late > 1 {
-			return fmt.Errorf("%d%% take over 20 ms", late)
-		}
-		return nil
-	})
 }

@@ -145,6 +145,7 @@ func (m *model) run(until time.Duration) {
 				m.forward(c.Tag)
 			}
 		}
+		m.Resume()
 		m.Deliver(func(_ *Source, replies submit.Pack) {
 			for tag, reply, rest, ok := replies.Next(); ok; tag, reply, rest, ok = rest.Next() {
 				m.reply(tag, reply)

@@ -44,13 +44,14 @@ type Queue struct {
 	// boundedBytes is the part of bytes that counts against Config.Bytes.
 	queued, bytes, boundedBytes int
 	// movedAt is when Next last returned a command, of headBytes and headCost.
-	movedAt, sweptAt    time.Duration
-	headBytes, headCost int
+	movedAt, sweptAt, tendedAt time.Duration
+	headBytes, headCost        int
 	// queuedAt is when the newest command was queued, and the others are from Excuse.
 	queuedAt, excused, grace time.Duration
 
 	interval interval
 	credit   credit
+	courtesy courtesy
 
 	replied          []*Source
 	spares           spares
@@ -101,7 +102,9 @@ func (q *Queue) Submit(now time.Duration, s *Source, commands submit.Pack, terms
 		count, cost = count+1, cost+command.Command(cmd).Cost()
 	}
 	q.offered, q.refused = q.offered+uint64(count+terms.Refused), q.refused+uint64(terms.Refused)
-	s.opening = s.opening || s.owed == 0
+	if s.owed == 0 {
+		s.opening, s.isTimed, s.openedAt = true, true, now-terms.Age
+	}
 	s.owed += count
 	if s.yieldsUntil = 0; terms.Yields > 0 {
 		s.yieldsUntil = now + terms.Yields
@@ -221,7 +224,7 @@ func (q *Queue) adjust(s *Source, commands, bytes int, deep bool) {
 }
 
 // Next returns the command whose turn it is, and leaves it in the queue. It
-// refuses those before it that are late.
+// refuses those before it that are late, and may Postpone loaders.
 func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
 	for turn := q.config.Turn; q.queued > 0; {
 		u := q.users.next(turn)
@@ -242,7 +245,12 @@ func (q *Queue) Next(now time.Duration) (c Command, ok bool) {
 			q.remove(s, 1, size)
 			continue
 		}
-		q.movedAt, q.headBytes, q.headCost = now, len(s.commands)-s.taken-len(rest), command.Command(body).Cost()
+		cost := command.Command(body).Cost()
+		if q.courtesy.holds(now, s, cost) {
+			q.Postpone()
+			continue
+		}
+		q.movedAt, q.headBytes, q.headCost = now, len(s.commands)-s.taken-len(rest), cost
 		return Command{s, tag, body, q.headCost, a.at, q.deadline(s), a.earliest, a.date, a.queuedAt, s.mayPass(), a.persistent, a.sentFor, &u.holding}, true
 	}
 	return Command{}, false
@@ -257,6 +265,7 @@ func (q *Queue) Take() {
 		s.spent += yieldCost
 	}
 	u.demand.sent += q.headCost
+	q.courtesy.sent(q.movedAt, s, q.headCost)
 	q.interval.deep = q.interval.deep || s.backlogged()
 	if q.remove(s, 1, q.headBytes); s.empty() {
 		u.sources.endTurn(q.config.Turn)
@@ -359,7 +368,7 @@ func (q *Queue) sweep(visit func(*Source)) {
 // Call it at the start of each turn.
 func (q *Queue) Tend(now time.Duration, refusal command.Reply) {
 	w, idle := &q.interval, q.queued+q.credit.inFlight == 0
-	w.idle = w.idle || idle
+	w.idle, q.tendedAt = w.idle || idle, now
 	if length := now - w.began; length >= intervalLength && w.answered > 0 || length >= memory && idle {
 		q.endInterval(now)
 	}
@@ -382,6 +391,7 @@ func (q *Queue) endInterval(now time.Duration) {
 		c.tighten()
 	}
 	c.grant(w)
+	q.courtesy.follow(w)
 	*w = interval{began: now, overloaded: overloaded, pressed: pressed}
 
 	q.known = slices.DeleteFunc(q.known, func(u *user) bool {
@@ -432,6 +442,10 @@ func (q *Queue) Disown(s *Source) { s.owed, s.opening = s.owed-1, false }
 // Deliver hands over the replies so far. They are valid until the queue's next call.
 func (q *Queue) Deliver(deliver func(*Source, submit.Pack)) {
 	for _, s := range q.replied {
+		if s.isTimed && !s.opening {
+			s.isTimed = false
+			q.courtesy.timed(q.tendedAt, s, q.credit.baseline)
+		}
 		if !s.closed {
 			deliver(s, s.replies)
 		}

@@ -35,8 +35,11 @@ type Source struct {
 	owed, queued int
 	// opening means that nothing has been answered since it was last owed nothing.
 	opening bool
-	closed  bool
-	user    *user
+	// The wait from openedAt to that first answer has yet to be counted if isTimed is set.
+	isTimed  bool
+	openedAt time.Duration
+	closed   bool
+	user     *user
 	// calmFor is its user's, for other goroutines.
 	calmFor atomic.Pointer[atomic.Int64]
 	place[*Source]
@@ -104,6 +107,8 @@ type user struct {
 	calmFor  atomic.Int64
 	holding  Holding
 	activeAt time.Duration
+	// loadsUntil is a while after it last sent for a deep pipeline that names no deadline.
+	loadsUntil time.Duration
 	// loneLoader is the latest source that may be a loader. Until crowdedUntil there have lately been several.
 	loneLoader   *Source
 	crowdedUntil time.Duration

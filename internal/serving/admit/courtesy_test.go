@@ -1,0 +1,33 @@
+package admit
+
+import (
+	"testing"
+	"time"
+)
+
+// What is in flight cannot be overtaken, and a busy host can slow it at any moment.
+func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	m.speed = func(now time.Duration) float64 { return during(0, 50*ms, 0.2, 1)(now % (250 * ms)) }
+	lone, loader := m.add(8, &group{user: "lone", rate: steady(200)}), m.add(4, &group{user: "loader", depth: 1000})
+	m.run(4 * second)
+	if late := sum(&lone.missed, second, 3*second); late > 0 || loader.refusals > 0 {
+		t.Errorf("%d of %d requests took over 20 ms, and %d of the loader's were refused", late, sum(&lone.asked, second, 3*second), loader.refusals)
+	}
+}
+
+// The other user's requests are old when they come, so nothing that the loader does can help.
+func TestASlowUserCostsLoadersOnlyPartOfTheirRateAndOnlyMeanwhile(t *testing.T) {
+	t.Parallel()
+	m := newModel(t)
+	loader := m.add(4, &group{user: "loader", depth: 1000})
+	for m.run(second); m.now < 3*second; m.run(m.now + intervalLength) {
+		m.courtesy.timed(m.now, &Source{user: new(user)}, 0)
+	}
+	m.run(19 * second)
+	free, held, after := sum(&loader.good, 0, second), sum(&loader.good, 2*second, 3*second), sum(&loader.good, 18*second, 19*second)
+	if held < free/4 || held > free/2 || after < free*95/100 || loader.refusals > 0 {
+		t.Errorf("it loaded %d a second, then %d, and then %d, with %d refusals", free, held, after, loader.refusals)
+	}
+}
