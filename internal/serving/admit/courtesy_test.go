@@ -1,20 +1,33 @@
 package admit
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyhouse/tallyhouse/internal/lab/knownbug"
 )
 
 // What is in flight cannot be overtaken, and a busy host can slow it at any moment.
-func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
-	t.Parallel()
+func besideALoader(t *testing.T, user string) error {
 	m := newModel(t)
 	m.speed = func(now time.Duration) float64 { return during(0, 50*ms, 0.2, 1)(now % (250 * ms)) }
-	lone, loader := m.add(8, &group{user: "lone", rate: steady(200)}), m.add(4, &group{user: "loader", depth: 1000})
-	m.run(4 * second)
-	if late := sum(&lone.missed, second, 3*second); late > 0 || loader.refusals > 0 {
-		t.Errorf("%d of %d requests took over 20 ms, and %d of the loader's were refused", late, sum(&lone.asked, second, 3*second), loader.refusals)
+	lone, loader := m.add(8, &group{user: user, rate: steady(200)}), m.add(4, &group{user: "loader", depth: 1000})
+	if m.run(4 * second); loader.refusals > 0 {
+		t.Errorf("%d of the loader's commands were refused", loader.refusals)
 	}
+	if late := sum(&lone.missed, second, 3*second); late > 0 {
+		return fmt.Errorf("%d of %d requests took over 20 ms", late, sum(&lone.asked, second, 3*second))
+	}
+	return nil
+}
+
+func TestDeepPipelinesMakeNobodyElseLate(t *testing.T) {
+	t.Parallel()
+	if err := besideALoader(t, "lone"); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "On a busy host, a bulk load makes way only for other users of its own edge.", func() error { return besideALoader(t, "loader") })
 }
 
 // The other user's requests are old when they come, so nothing that the loader does can help.
