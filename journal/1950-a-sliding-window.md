@@ -11,7 +11,7 @@ kept a log in a sorted set, by a script, which grows with the limit.
 |---|---|---|---|
 | Two counts, the last period's weighted by its overlap | fits the 33 bytes that every key is counted for | nearly twice the limit, if the last period's grants came at its end | for up to a period, if they came at its start |
 | Counts packed into those 33 bytes, as many as the limit's bits allow | the same | the limit | by 1/16 of a period for a limit of 100, but 1/5 for two million |
-| **17 counts, one for each sixteenth of the period** | 150 bytes more are counted; a limit under 128 really takes at most 22 | the limit | by 1/16 of a period |
+| **17 counts, one for each sixteenth of the period** | about 215 bytes more are counted; a limit under 128 really takes at most 22 | the limit | by 1/16 of a period |
 
 The first is the usual one, but its worst case is that of the fixed window, so it cannot keep the promise for which people want it. The second has an error that
 depends on the limit, which is hard to state. We reasoned about both and built neither. The third is exactly a log in which each grant is dated at the end of its step, in whole numbers,
