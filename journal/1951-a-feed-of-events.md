@@ -37,7 +37,7 @@ These are shares of the executor's time in a profile, since the difference betwe
 | | |
 |---|---|
 | `metered` (`workload.BenchmarkReplay`) | 1.5%, or about 20 ns a command, before the saving below. It is nearly all the list of open holds. |
-| whole calls (`quota.BenchmarkWholeCall`), with a record for each of three budgets | 3.9% at first. 2.5% with three words of the key in place of its CRC, and a search that begins near the list's end. |
+| whole calls (`quota.BenchmarkWholeCall`), with a record for each of three budgets | 3.9% at first. 2.5% with three words of the key in place of its CRC, and a search that begins near the list's end. 1.1% now that a hold is one record. |
 | every command refused, on a million keys (`quota.BenchmarkRefusals`) | 231 ns became 363 for budgets, and 238 became 327 for limits. A barrier then takes 1.7 ms and 0.2 ms. |
 
 Neither mix has refusals, so the third line is what bounds a real one. That barrier is why one takes only 2,048 events.
