@@ -28,7 +28,7 @@ Five replicas took 8,000 commands a second of calls on 100,000 customers, with p
 ## What it costs
 
 `BenchmarkSpend`, on 200,000 customers and one shared AMD core: a `TH.ALL` of two debits 0.83 µs, a `SPEND` on two credits 1.1, on an allowance 1.4, and on a promotion that has gone, an allowance and prepaid credit 2.4.
-An eighth of the last is the cache misses of the books, which overlap with no other command's. A `TH.ALL` without a `SPEND` took 1.21 µs before and 1.13 after, as medians of eight runs that spread over 0.85 to 1.49.
+Fetching the books with the keys of a whole group of commands then took those last two from 1.46 to 1.09, and from 2.22 to 1.95, as medians of five. A `TH.ALL` without a `SPEND` took 1.21 µs before and 1.13 after, as medians of eight runs that spread over 0.85 to 1.49.
 
 ## Testing
 

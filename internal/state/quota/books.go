@@ -102,25 +102,26 @@ func (b *books) turnTo(calendar *command.Calendar, nowMs int64) {
 // account is a key's books while a command works on them.
 type account struct {
 	books
-	record markedKey
+	record *table.Key // nil until it is loaded
 	// found is the record's deadline, or zero if there is none. kept is the one that it will get.
 	found, kept command.Time
 	// allowance and alerts are the plan's, and drawnBefore is what the command found gone of that.
 	allowance, drawnBefore int64
 	alerts                 []byte
 	// turned means that the command opened a period.
-	loaded, turned, changed bool
-	encoded                 []byte
+	turned, changed bool
+	encoded         []byte
 }
 
-// load reads the books, whose record has been named, and brings them to the cell's time.
-func (a *account) load(ks *keyspace, c *cell, p *command.Plan) {
-	record := decodeRemembered(ks.table.Get(&a.record.Key))
+// load reads the books that an op uses, and brings them to the cell's time.
+func (a *account) load(ks *keyspace, op *command.Op, c *cell, p *command.Plan) {
+	a.record = ks.booksKeyOf(op)
+	record := decodeRemembered(ks.table.Get(a.record))
 	if record.deadline <= c.now {
 		record = remembered{}
 	}
 	a.decode(record.contents(command.TypeBooks))
-	a.found, a.kept, a.loaded = record.deadline, record.deadline, true
+	a.found, a.kept = record.deadline, record.deadline
 	// Only a restore that puts the time back can make it earlier than the open period.
 	now := c.nowMs()
 	if a.turned = now >= a.open.end || now < a.open.start; a.turned {
@@ -144,12 +145,9 @@ func (a *account) save(rec *recorder, c *cell) {
 	contents := a.append(a.encoded[:0])
 	a.encoded = command.AppendBytes(append(contents, byte(command.TypeBooks)), contents)
 	record := remembered{deadline: a.kept, reply: a.encoded[len(contents):]}
-	rec.putRemembered(&a.record.Key, record)
-	rec.changedOnce(&a.record.Key, record)
+	rec.putRemembered(a.record, record)
+	rec.changedOnce(a.record, record)
 }
-
-// deleteBooks runs a KindDel with FlagBooks.
-func (e *evaluator) deleteBooks(key []byte) { e.forget(e.marked.nameBooks(e.table, key)) }
 
 // booksFootprint bounds the record of the books that an op uses.
 func booksFootprint(op *command.Op) Footprint {
@@ -174,7 +172,7 @@ func (ks *keyspace) findSource(op *command.Op, key *table.Key, f found, most nee
 	if f.need = ks.needAmongCrowds(op, key, min(most, f.need)); !op.UsesBooks() {
 		return f
 	}
-	record, ofBooks := ks.marked.nameBooks(ks.table, op.Key), needNew
+	record, ofBooks := ks.booksKeyOf(op), needNew
 	f.paidBytes = max(f.paidBytes-int32(booksFootprint(op).MemoryBytes), 0)
 	if b := ks.table.Get(record); decodeRemembered(b).deadline > ks.clock {
 		ofBooks = needSmallGrowth

@@ -32,7 +32,7 @@ type keyspace struct {
 	// Scratch space.
 	plan              plan
 	partKey, partHold table.Key
-	marked            markedKey
+	planKey           planKey
 	holdName          []byte
 	descents          descents
 	encoded           []byte

@@ -16,7 +16,7 @@ type plan struct {
 	holdNames []byte
 }
 
-// namedRecords are a part's key or id, and its hold if it names one.
+// namedRecords are a part's key or id, and its hold if it names one. A part with a plan has its books in place of a hold.
 type namedRecords struct{ key, hold table.Key }
 
 func (p *plan) reset() { p.parts, p.named, p.holdNames = p.parts[:0], p.named[:0], p.holdNames[:0] }
@@ -43,6 +43,11 @@ func (ks *keyspace) hashNames(parts command.Parts) {
 			start := len(p.holdNames)
 			p.holdNames = appendHoldName(p.holdNames, op.Key, op.Hold)
 			ks.table.Hash(&named.hold, spaceHolds, p.holdNames[start:])
+			ks.table.Expect(&named.hold)
+		} else if op.UsesBooks() {
+			start := len(p.holdNames)
+			p.holdNames = command.AppendBooksID(p.holdNames, op.Key)
+			ks.table.Hash(&named.hold, spaceOnce, p.holdNames[start:])
 			ks.table.Expect(&named.hold)
 		}
 	}
@@ -72,6 +77,9 @@ func (ks *keyspace) keyOf(op *command.Op) *table.Key {
 	ks.table.Hash(&ks.partKey, spaceOf(op.Kind), op.Key)
 	return &ks.partKey
 }
+
+// booksKeyOf is keyOf for the books that an op of the plan uses.
+func (ks *keyspace) booksKeyOf(op *command.Op) *table.Key { return &ks.plan.named[op.Place-1].hold }
 
 // holdKeyOf is keyOf for the hold that an op names.
 func (ks *keyspace) holdKeyOf(op *command.Op) *table.Key {

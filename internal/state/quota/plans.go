@@ -14,20 +14,14 @@ const markedHeadBytes = 1 + 2
 
 const _ = uint(maxOnceReplyBytes - markedHeadBytes - command.MaxPlanBytes)
 
-// markedKey names the record of a plan or of books, in memory of its own.
-type markedKey struct {
+// planKey names the record of a plan, in memory of its own.
+type planKey struct {
 	table.Key
 	id []byte
 }
 
-func (k *markedKey) namePlan(t *table.Table, name []byte) *table.Key {
+func (k *planKey) name(t *table.Table, name []byte) *table.Key {
 	k.id = command.AppendPlanID(k.id[:0], name)
-	t.Hash(&k.Key, spaceOnce, k.id)
-	return &k.Key
-}
-
-func (k *markedKey) nameBooks(t *table.Table, key []byte) *table.Key {
-	k.id = command.AppendBooksID(k.id[:0], key)
 	t.Hash(&k.Key, spaceOnce, k.id)
 	return &k.Key
 }
@@ -43,13 +37,13 @@ func (first remembered) contents(of command.Type) []byte {
 
 // loadPlan reports whether there is such a plan. It then points into the table.
 func (ks *keyspace) loadPlan(p *command.Plan, name []byte) (found bool) {
-	return p.Decode(decodeRemembered(ks.table.Get(ks.marked.namePlan(ks.table, name))).contents(command.TypePlan))
+	return p.Decode(decodeRemembered(ks.table.Get(ks.planKey.name(ks.table, name))).contents(command.TypePlan))
 }
 
 // planOp runs TH.PLAN.
 func (e *evaluator) planOp(op *command.Op) {
 	var p command.Plan
-	found, key := e.loadPlan(&p, op.Key), &e.marked.Key
+	found, key := e.loadPlan(&p, op.Key), &e.planKey.Key
 	switch {
 	case op.Flags.Any(command.FlagPlan):
 		record := remembered{deadline: command.Never, reply: command.AppendBytes([]byte{byte(command.TypePlan)}, op.Facts)}
@@ -97,5 +91,5 @@ func (ks *keyspace) findPlan(set *command.Op) found {
 	if ks.loadPlan(new(command.Plan), set.Key) {
 		need = needSmallGrowth
 	}
-	return found{need: ks.orCrowded(need, &ks.marked.Key, set.Key, rememberedBytes+markedHeadBytes+len(set.Facts))}
+	return found{need: ks.orCrowded(need, &ks.planKey.Key, set.Key, rememberedBytes+markedHeadBytes+len(set.Facts))}
 }

@@ -19,7 +19,7 @@ func (e *evaluator) executeRedis(op *command.Op, c *cell) {
 		e.clear(c)
 	case command.KindDel:
 		if op.UsesBooks() {
-			e.deleteBooks(op.Key)
+			e.forget(e.booksKeyOf(op))
 			return
 		}
 		e.out = command.AppendInt(e.out, oneIf(c.exists()))

@@ -60,7 +60,9 @@ func (e *evaluator) openSpends(all *checks, draws []draw) error {
 		*s = spending{e: e, all: all, sources: make([]source, command.MaxChecks), accounts: make([]account, command.MaxChecks)}
 	}
 	s.draws = draws
-	s.fetchBooks()
+	for i := range all.cells {
+		s.accounts[i].record, s.accounts[i].changed = nil, false
+	}
 	for i := range all.ops {
 		if all.ops[i].Flags.Any(command.FlagSpend) {
 			if err := s.open(i); err != nil {
@@ -71,17 +73,6 @@ func (e *evaluator) openSpends(all *checks, draws []draw) error {
 	s.reckon()
 	s.noteFunds()
 	return nil
-}
-
-// fetchBooks lets their cache misses overlap.
-func (s *spending) fetchBooks() {
-	for i := range s.all.ops {
-		a := &s.accounts[s.all.cellOf[i]]
-		if a.loaded, a.changed = false, false; s.all.ops[i].UsesBooks() {
-			s.e.table.Expect(a.record.nameBooks(s.e.table, s.all.ops[i].Key))
-		}
-	}
-	s.e.table.FetchExpected()
 }
 
 // open readies the sources of the SPEND that begins at an index.
@@ -103,8 +94,8 @@ func (s *spending) open(first int) error {
 		if err := s.e.loadTerms(&plan, &ops[i]); err != nil {
 			return err
 		}
-		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.cellOf[i]]; !src.account.loaded {
-			src.account.load(&s.e.keyspace, s.cell(i), &plan)
+		if src.allowance, src.account = plan.Allowance, &s.accounts[s.all.cellOf[i]]; src.account.record == nil {
+			src.account.load(&s.e.keyspace, &ops[i], s.cell(i), &plan)
 		}
 		firstAccount = cmp.Or(firstAccount, src.account)
 	}
