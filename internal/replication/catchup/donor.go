@@ -37,6 +37,9 @@ type Donor struct {
 	opened uint64 // numbers the streams
 	// restUntil is when the worker may go on with bundles.
 	restUntil time.Duration
+	// foldsForFollower keeps the other followers' bundles waiting, so the first that is asked about gets all that it can use.
+	// A transfer ends only if it outruns the changes, and several that shared the worker evenly might all go on for ever.
+	foldsForFollower bool
 	// behind is how far folding has fallen behind its least pace. At its last step, foldedAt, the log ended at foldedAtEnd.
 	behind, foldedAt time.Duration
 	foldedAtEnd      wal.Position
@@ -125,7 +128,7 @@ type Step struct {
 func (d *Donor) Next(now time.Duration, peer int, logEnd wal.Position) (step Step, ok bool) {
 	r := &d.peers[peer]
 	s := d.due(now, r, logEnd)
-	if s == nil {
+	if s == nil || !s.IsHistory() && peer >= d.Replicas && d.foldsForFollower {
 		return step, false
 	}
 	bytes := leastStepBytes
@@ -136,6 +139,7 @@ func (d *Donor) Next(now time.Duration, peer int, logEnd wal.Position) (step Ste
 	if s.IsHistory() {
 		return Step{Read: func() (*Piece, error) { return d.readHistory(s, logEnd, bytes) }}, true
 	}
+	d.foldsForFollower = d.foldsForFollower || peer >= d.Replicas
 	d.oweForGrowth(now, logEnd)
 	s.stepBytes = 0
 	return Step{Read: func() (*Piece, error) { return d.readBundle(s, bytes) }, Bundle: true, Yields: d.behind < timeouts.DonorStarved, doneBytes: &s.stepBytes}, true
@@ -179,6 +183,7 @@ func (d *Donor) due(now time.Duration, r *recipient, logEnd wal.Position) (oldes
 // stalled and not working.
 func (d *Donor) Done(now time.Duration, peer int, step Step, took time.Duration) {
 	if d.peers[peer].busy = false; step.Bundle {
+		d.foldsForFollower = d.foldsForFollower && peer < d.Replicas
 		rest, allowed := min(took, d.Timeout), timeFor(max(*step.doneBytes, leastStepBytes))
 		d.restUntil = max(d.restUntil, now) + rest
 		d.behind = min(max(d.behind+took+rest-allowed, 0), 2*timeouts.DonorStarved)

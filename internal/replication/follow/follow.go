@@ -111,6 +111,7 @@ type Bulletin struct {
 	Offer           catchup.Offer
 	// History shows whether the follower's is a part of the voter's.
 	History paxos.Witness
+	Tip     paxos.Tip
 	// Room is what the cluster may fill with keys.
 	Room quota.Footprint
 	// These are as in a beacon.Testimony.
@@ -138,6 +139,7 @@ func (b *Bulletin) Write(w *wire.Writer) {
 	w.Fixed(uint64(b.Time))
 	b.Offer.Write(w)
 	b.History.Write(w)
+	b.Tip.Write(w)
 	w.Uint(uint64(b.Room.MemoryBytes))
 	w.Uint(uint64(b.Room.SnapshotBytes))
 	w.Int(len(b.Checkpoints))
@@ -152,7 +154,7 @@ func ReadBulletin(r *wire.Reader) *Bulletin {
 	b := &Bulletin{
 		asked: readAsking(r), Member: r.Bool(), Serving: r.Bool(), Coordinator: r.Bool(), Copy: r.Bool(), Merging: r.Bool(),
 		Epoch: r.Uint(), ID: r.Below(paxos.MaxReplicas), Voters: roster.Read(r),
-		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r), History: paxos.ReadWitness(r),
+		Base: r.Uint(), Time: command.Time(r.Fixed()), Offer: catchup.ReadOffer(r), History: paxos.ReadWitness(r), Tip: paxos.ReadTip(r),
 		Room:        quota.Footprint{MemoryBytes: int64(r.Uint()), SnapshotBytes: int64(r.Uint())},
 		Checkpoints: make([]checkpoint.Name, r.Below(3)),
 	}

@@ -105,6 +105,15 @@ func (c Cover) Rekeyed(rest []byte) Cover {
 
 func (c Cover) mayCloseStamps() bool { return c.Format >= format.Eight && c.sinceBarrier > 0 }
 
+// partsBesideJoined names each lane by how it differs from its replica's joined one. It is its own inverse.
+func (c Cover) partsBesideJoined() []part {
+	parts := slices.Clone(c.parts)
+	for i, p := range parts {
+		parts[i].lane.Incarnation ^= c.joined[p.lane.Replica]
+	}
+	return parts
+}
+
 // Encode returns the form that ParseCover reads.
 func (c Cover) Encode() []byte {
 	var w wire.Writer
@@ -112,8 +121,12 @@ func (c Cover) Encode() []byte {
 	w.Fixed(c.Identity.Cluster)
 	w.Fixed(c.Identity.Secrets.FormerSeed)
 	c.origin.write(&w)
-	c.joined.Write(&w)
-	writeParts(&w, c.parts)
+	joined, parts := c.joined, c.parts
+	if c.Roster.Epoch != 0 { // its incarnations are long, so they go to the end
+		joined, parts = rejoin.Incarnations{}, c.partsBesideJoined()
+	}
+	joined.Write(&w)
+	writeParts(&w, parts)
 	w.Uint(c.sinceBarrier)
 	c.chosenIn.write(&w)
 	c.Format.Write(&w)
@@ -135,6 +148,7 @@ func (c Cover) Encode() []byte {
 		c.terms.write(&w)
 	}
 	if c.Roster.Epoch != 0 {
+		c.joined.Write(&w)
 		c.Roster.Write(&w)
 	}
 	return w
@@ -173,7 +187,8 @@ func ParseCover(b []byte) (Cover, error) {
 	if c.Format >= format.Eight && len(r.Rest()) > 0 {
 		c.Identity.Ownership = string(r.Bytes())
 		if len(r.Rest()) > 0 {
-			c.Roster = roster.Read(r)
+			c.joined, c.Roster = rejoin.ReadIncarnations(r), roster.Read(r)
+			c.parts = c.partsBesideJoined()
 		}
 		r.Require(c.Identity.Ownership != "" || c.Roster.Epoch != 0)
 	}

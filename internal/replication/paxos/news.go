@@ -1,6 +1,10 @@
 package paxos
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/base/wire"
+)
 
 // Every heartbeat names the last extension of its sender's base, by its index and the ballot
 // that built it. Equal names mean equal histories. So a replica can tell from that name alone
@@ -43,5 +47,31 @@ func (r *receiver) NextIsOnItsWay() bool {
 	})
 }
 
-// AcceptedLength is that of the base and the tail together.
-func (r *receiver) AcceptedLength() uint64 { return r.base.length + uint64(len(r.acceptor.tail)) }
+// Tip is that name, for a replica that gets no heartbeats from its sender.
+type Tip struct {
+	base             uint64
+	origin, chosenIn ballot
+}
+
+// Tip names the last extension of the base.
+func (r *receiver) Tip() Tip { return Tip{r.base.length, r.base.origin, r.base.chosenIn} }
+
+// HearTip is hearBase for one. A voter that has accepted a Stop may hear in no other way that it was chosen.
+func (r *receiver) HearTip(t Tip) {
+	r.hearBase(&status{base: t.base, baseOrigin: t.origin, chosenIn: t.chosenIn})
+}
+
+// Lacks is LacksChosen for one.
+func (r *receiver) Lacks(t Tip) bool {
+	return t.base > r.base.length && !r.acceptor.inTail(t.base, t.origin)
+}
+
+// Write encodes it.
+func (t Tip) Write(w *wire.Writer) {
+	w.Uint(t.base)
+	t.origin.write(w)
+	t.chosenIn.write(w)
+}
+
+// ReadTip reads what Write wrote.
+func ReadTip(r *wire.Reader) Tip { return Tip{r.Uint(), readBallot(r), readBallot(r)} }

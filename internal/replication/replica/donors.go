@@ -50,13 +50,13 @@ func (d donors) offer(peer int) catchup.Offer {
 }
 
 // lacksChosen reports proof that this Node's state is not the newest, without which it may not be replaced.
-//
-// The Stop itself is no proof to a voter that may have accepted it. But once a source is
-// beyond that, a majority of the new voters holds the whole history.
 func (d donors) lacksChosen() bool {
-	stop := d.Handover.newest.Since
-	mayHoldStop := d.scout.isBehind() && d.paxos.AcceptedLength() >= stop && d.scout.watch.Furthest(d.now) <= stop
-	return d.paxos.LacksChosen() || d.sourceIsAhead() && !mayHoldStop
+	for peer := roster.FirstSource; peer < roster.FirstSeat; peer++ {
+		if d.paxos.Lacks(d.scout.watch.Voter(d.now, peer).Tip) {
+			return true
+		}
+	}
+	return d.paxos.LacksChosen()
 }
 
 func (d donors) sourceIsAhead() bool {

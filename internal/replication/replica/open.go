@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhouse/tallyhouse/internal/base/format"
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/base/tracelog"
 	"github.com/tallyhouse/tallyhouse/internal/replication/catchup"
@@ -120,7 +121,7 @@ func (n *Node) load(kept *keptLabel) error {
 	n.Protocol.Disk = l.salt
 	n.recallVoters(l)
 	f := &loadedFolder{label: l}
-	err := f.load(&n.Settings, n.env)
+	err := f.load(&n.Settings, n.env, &kept.durable)
 	if cluster := f.cover.Identity.Cluster; cluster != 0 {
 		n.beacons.Adopt(lineage.Name{Founding: l.name.Founding, Cluster: cluster})
 		n.forgetChild()
@@ -153,8 +154,9 @@ type loadedFolder struct {
 }
 
 // load keeps whatever it has opened or read, even if it fails.
-func (f *loadedFolder) load(s *Settings, env Env) (err error) {
+func (f *loadedFolder) load(s *Settings, env Env, labelled *format.Highest) (err error) {
 	options := s.Bounds.storeOptions()
+	options.ChainsCuts = func() bool { return labelled.Get() >= format.Eight }
 	options.GiveWay, options.LoadBytes, options.CheckLoad = env.GiveWay, s.Bounds.ChangesBytes/2, s.Bounds.holdAtLoad
 	options.Threads, options.RunBytes, options.Each = s.CleanupThreads, min(s.Bounds.ChangesBytes/8, 16*mib), env.Each
 	if f.store, err = checkpoint.Open(s.Folder, options); err != nil {

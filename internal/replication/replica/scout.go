@@ -166,6 +166,9 @@ func (n *Node) hearBulletin(from int, b *follow.Bulletin) {
 		n.Lost(from)
 		return
 	}
+	if n.standing != blank {
+		n.paxos.HearTip(b.Tip)
+	}
 	if s.watch.Hear(n.now, from, b); b.Member && n.Handover.newest.Find(s.sources[from-roster.FirstSource]) != roster.Nobody {
 		s.heardAt = n.now
 	}

@@ -195,7 +195,7 @@ func (v *View) segments() layers {
 
 const formatVersion = 3
 
-func (v *View) encode() []byte {
+func (v *View) encode(chains bool) []byte {
 	var w wire.Writer
 	w.Int(formatVersion)
 	w.Int(v.chunks)
@@ -219,6 +219,8 @@ func (v *View) encode() []byte {
 		w.Bool(sameCut)
 		if s.span.write(&w); !sameCut {
 			s.cut.writeBeside(&w, &v.Head, &previous)
+		}
+		if chains && !sameCut {
 			previous = s.cut
 		}
 		w.Uint(uint64(s.trimmedBytes))

@@ -11,15 +11,16 @@ import (
 // When a history forgets its oldest terms, the head's cover no longer ends as the earlier cuts' do.
 func TestCutsKeepALongEndOnceThoughTheHeadLacksIt(t *testing.T) {
 	const cuts = 100
-	for endBytes, mostEach := range map[int]int{2000: 50, leastGainFromPrevious - 1: leastGainFromPrevious + 50} {
+	for endBytes, mostEach := range map[int]int{2000: 50, 200: 50} {
 		var w wire.Writer
 		var written []Cut
 		head, previous := Cut{Cover: []byte("head")}, Cut{}
 		for id := range uint64(cuts) {
 			cut := Cut{ID: id, Cover: slices.Concat([]byte{byte(id)}, bytes.Repeat([]byte{0xff}, endBytes))}
 			cut.writeBeside(&w, &head, &previous)
-			if readableByFormat7 := w[len(w)-1] <= 1; id > 0 && readableByFormat7 != (endBytes < leastGainFromPrevious) {
-				t.Fatalf("with an end of %d bytes, the flags are %d", endBytes, w[len(w)-1])
+			var unchained wire.Writer
+			if cut.writeBeside(&unchained, &head, &Cut{}); unchained[len(unchained)-1] > 1 {
+				t.Fatalf("with an end of %d bytes, format 7 would get the flags %d", endBytes, unchained[len(unchained)-1])
 			}
 			written, previous = append(written, cut), cut
 		}

@@ -76,16 +76,12 @@ func readCut(r *wire.Reader) Cut {
 // The flags that say what a listed cut shares.
 const sharesDigester, sharesWithPrevious, sharesKept = 1, 2, 4
 
-// leastGainFromPrevious is more than the end of any cover of format 7, whose catalogs may share only with their head.
-// A cut that has Kept is of a later one.
-const leastGainFromPrevious = 600
-
 // writeBeside leaves out what the cut shares with the catalog's head, or with the cut that is listed before it: its Digester,
-// and the end of its cover, which holds the cluster's secrets and terms. A catalog lists many cuts, and counts towards the disk's bound.
+// and the end of its cover, which holds the cluster's secrets, terms and voters. A catalog lists many cuts, and counts towards the disk's bound.
 func (c Cut) writeBeside(w *wire.Writer, head, previous *Cut) {
 	var flags byte
 	shared := sharedEnd(c.Cover, head.Cover)
-	if more := sharedEnd(c.Cover, previous.Cover); more >= shared+leastGainFromPrevious || more > shared && c.Kept != "" {
+	if more := sharedEnd(c.Cover, previous.Cover); more > shared {
 		shared, flags = more, sharesWithPrevious
 	}
 	if c.Cover = c.Cover[:len(c.Cover)-shared]; c.Digester == head.Digester {

@@ -43,6 +43,8 @@ type Options struct {
 	Each     func(n int, work func(i int) error) error
 	// LoadBytes is about how much Load has in memory at once. Zero means no limit.
 	LoadBytes int64
+	// ChainsCuts reports that a catalog's cuts may share with each other. In format 7, or if it is nil, they share only with the head.
+	ChainsCuts func() bool
 	// CheckLoad, unless it is nil, is called after each such part. Its error ends the Load.
 	CheckLoad func(*quota.Machine) error
 }
@@ -67,6 +69,8 @@ func (o Options) blockBytes() int64 {
 
 // segmentBytes is the size at which a merge commits an image and begins the next.
 func (o Options) segmentBytes() int64 { return min(o.Bytes/64, 64<<20) }
+
+func (o Options) chainsCuts() bool { return o.ChainsCuts != nil && o.ChainsCuts() }
 
 // maxDeltas bounds the catalog, and the reads that a chunk takes, when deltas are
 // tiny. That many make a merge due, and that many more are kept for peers.
@@ -163,7 +167,7 @@ func (s *Store) PutBack() error {
 	if err := disk.PutBack(s.folder, dataName, s.file); err != nil || !s.saved || !disk.IsMissing(s.folder, catalogName) {
 		return err
 	}
-	return disk.WriteAtomic(s.folder, catalogName, s.View().encode())
+	return disk.WriteAtomic(s.folder, catalogName, s.View().encode(s.chainsCuts()))
 }
 
 // Close closes the state file. There is nothing to flush.
@@ -190,7 +194,7 @@ func (s *Store) commit(change func(v *View)) error {
 	view := *s.View()
 	change(&view)
 	view.tidy(s.Options)
-	data := view.encode()
+	data := view.encode(s.chainsCuts())
 	if err := disk.WriteAtomic(s.folder, catalogName, data); err != nil {
 		return err
 	}

@@ -176,7 +176,7 @@ func FuzzCatalog(f *testing.F) {
 	h := newHistory(1).fill(0, 60).churn(3, 60)
 	donor, n := newNode(f, h).follow(h.last()), newNode(f, h).merge(2).follow(3)
 	n.fetchOne(donor, h.last())
-	f.Add(n.View().encode())
+	f.Add(n.View().encode(true))
 	f.Fuzz(func(t *testing.T, catalog []byte) {
 		folder := n.disk.Clone()
 		check(t, disk.WriteAtomic(folder, catalogName, catalog))
