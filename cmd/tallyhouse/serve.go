@@ -50,8 +50,8 @@ After "members set" its folder says which of the two it is, so its flags may sta
 			if own.ElectionTimeout != 0 && own.ElectionTimeout < time.Millisecond {
 				return errors.New("--election-timeout must be at least 1ms")
 			}
-			if own.SpareAfter != 0 && own.SpareAfter < time.Second {
-				return errors.New("--spare-after must be at least 1s")
+			if own.SpareAfter != 0 && own.SpareAfter < timeouts.LeastSpareAfter {
+				return fmt.Errorf("--spare-after must be at least %v", timeouts.LeastSpareAfter)
 			}
 			config, err := shared.resolve()
 			if err != nil {

@@ -97,6 +97,10 @@ func TestEveryProcessKeepsItsOldFlags(t *testing.T) {
 	f.must(os.RemoveAll(f.path(next[0].name)))
 	f.start(next[0])
 	holds(next[0], f.edges[0])
+	f.run("status --wait 60s --http %s"+asOps, next[1].http)
+	if view := f.edges[0].get("/status"); !strings.Contains(view, next[2].http) {
+		t.Errorf("the edge shows %s", view)
+	}
 
 	// Flags that have been brought up to date do too, but a folder keeps its address.
 	next[1].kill()
@@ -144,4 +148,33 @@ func TestAnUnsafeOrUnreadyChangeIsRefusedWithItsReason(t *testing.T) {
 	}
 	f.await("the new certificate lets it vote", func() bool { return f.command(with(barred.peer)).Run() == nil })
 	f.must(barred.client.Incr(t.Context(), "n").Err())
+}
+
+func TestAClusterThatHasMovedIsBackedUpAndItsRetiredVotersArePromoted(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 3, "")
+	old, next, fresh := f.machines[:3], f.machines[3:], f.hosts("x")
+	f.set(old[0], next)
+	f.must(next[0].client.Set(t.Context(), "n", 70, 0).Err())
+	f.run("backup moved.backup --http %s,%s"+asOps, old[0].http, old[1].http)
+	old[0].awaitAllOf(next[0])
+	f.await("it has a record", func() bool {
+		_, err := os.Stat(f.path(old[0].name + "/standby"))
+		return err == nil
+	})
+	f.cutPower(f.machines...)
+
+	f.run("restore moved.backup %s", fresh[0].as(fresh))
+	f.run("backup last.backup --salvage %s", old[0].name)
+	f.refuses("only a follower can be promoted", "promote last.backup %s", next[0].as(next))
+	f.run("promote last.backup %s", old[0].as(old[:1]))
+	for _, cluster := range [][]*host{fresh, old[:1]} {
+		startVoters(cluster)
+		awaitReady(cluster...)
+		if got := cluster[0].client.Get(t.Context(), "n"); got.Val() != "70" || cluster[0].info("epoch") != "0" {
+			t.Errorf("%s answers %v", cluster[0].name, got)
+		}
+	}
+	f.start(next[0])
+	next[0].exitsWith("have been promoted")
 }

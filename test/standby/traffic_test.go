@@ -54,7 +54,7 @@ func newFleet(t *testing.T, voters, followers int, followersFlags string) *fleet
 	for _, h := range f.edges {
 		line := fmt.Sprintf("edge --replicas %s --listen %s --http %s --users users.yaml --tls-cert certs/edge.crt --tls-key certs/edge.key --deadline 10s --exit-with-parent",
 			strings.Join(replicas, ","), h.listen, h.http)
-		f.must(h.process.Start(h.command(line+asOps), h.path(h.name+".log"), nil))
+		f.must(h.process.Start(h.command(line+asOps+" --replicas-http "+f.machines[0].http), h.path(h.name+".log"), nil))
 	}
 	awaitReady(slices.Concat(f.machines, f.edges)...)
 	return f
@@ -62,7 +62,7 @@ func newFleet(t *testing.T, voters, followers int, followersFlags string) *fleet
 
 func (f *fleet) start(hosts ...*host) {
 	for _, h := range hosts {
-		h.start(f.flags[h]+" --marker-dir "+f.markersOf(h), "replica0")
+		h.start(f.flags[h]+" --replicas-http "+f.machines[0].http+" --marker-dir "+f.markersOf(h), "replica0")
 	}
 }
 

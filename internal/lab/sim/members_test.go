@@ -281,3 +281,17 @@ func TestAChangeNeedsTheNewFormat(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestASpareThatCannotBeReachedKeepsNoOtherFromItsPlace(t *testing.T) {
+	withPool(t, func(c *changes) { c.spareAfter = time.Second }, func(c *changes) {
+		first := c.coordinator().id
+		victim, other := c.all[(first+1)%3], (first+2)%3
+		c.sever(other, 3)
+		victim.crash()
+		c.await("no spare takes its place", func() bool { return c.roster.Epoch == 1 })
+		if slices.Contains(c.voters(), c.all[3]) {
+			t.Errorf("the voters are %v", c.roster.Addresses())
+		}
+		c.mendAll()
+	})
+}

@@ -69,6 +69,8 @@ type Config struct {
 	// them. Without it a replica's view has only what its peers tell it.
 	ReplicasHTTP []string
 	Client       status.Client
+	// VotersHTTP, if set, returns what has taken the place of that list, once the voters have been changed.
+	VotersHTTP func() []string
 	// Buffers pays for pages until they have been read.
 	Buffers *share.Pool
 	// Metrics is served, with the process's and the replica's figures added.

@@ -20,3 +20,13 @@ func (s *server) serveMembers(w http.ResponseWriter, r *http.Request) {
 	}
 	writeJSON(w, map[string]any{"peers": peers})
 }
+
+// replicasToAsk keeps a list of several groups, since this process may know only one of them.
+func (s *server) replicasToAsk() []string {
+	if s.VotersHTTP != nil && !strings.Contains(strings.Join(s.ReplicasHTTP, ","), "/") {
+		if present := s.VotersHTTP(); len(present) > 0 {
+			return present
+		}
+	}
+	return s.ReplicasHTTP
+}

@@ -24,7 +24,7 @@ func (s *server) serveView(w http.ResponseWriter, r *http.Request, user *auth.Us
 		client := s.Client
 		client.Authorization = r.Header.Get("Authorization")
 		var err error
-		if view, _, err = client.GatherView(r.Context(), s.ReplicasHTTP, func(group int) int { return max(secondsOf(r, group), status.JudgedSeconds) }); err != nil {
+		if view, _, err = client.GatherView(r.Context(), s.replicasToAsk(), func(group int) int { return max(secondsOf(r, group), status.JudgedSeconds) }); err != nil {
 			http.Error(w, "--replicas-http: "+err.Error(), http.StatusInternalServerError)
 			return
 		}

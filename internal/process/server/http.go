@@ -64,6 +64,7 @@ func (n *node) routes(b backend) http.Handler {
 		Follows:      b.follows,
 		Callers:      n.native.Roster.Callers,
 		ReplicasHTTP: n.ReplicasHTTP,
+		VotersHTTP:   b.votersHTTP,
 		Client:       status.NewClient(n.guard.Certs.Client()),
 		Buffers:      n.buffers,
 		Metrics:      n.metrics,

@@ -45,17 +45,18 @@ func RunReplica(ctx context.Context, config Config, own replica.Config) error {
 	n.scripts.Spread = server.SpreadScript
 	n.limitReplica(server.FrontBytes())
 	n.serve(backend{
-		Backend:  server,
-		Browser:  server,
-		fence:    server.Fence,
-		replica:  server,
-		splitter: server,
-		follows:  server.Follows,
-		notReady: untilDone(ctx, server.NotReady),
-		cluster:  server.Cluster,
-		group:    server.Ownership,
-		format:   server.Format,
-		info:     func() []resp.Field { return replicaInfo(server.Status()) },
+		Backend:    server,
+		Browser:    server,
+		fence:      server.Fence,
+		replica:    server,
+		votersHTTP: server.VotersHTTP,
+		follows:    server.Follows,
+		notReady:   untilDone(ctx, server.NotReady),
+		cluster:    server.Cluster,
+		group:      server.Ownership,
+		format:     server.Format,
+		info:       func() []resp.Field { return replicaInfo(server.Status()) },
+		splitter:   server,
 	})
 	go tellClientsOfVoters(server, n.native)
 
@@ -85,9 +86,10 @@ func tellClientsOfVoters(server *replica.Server, clients *native.Server) {
 	told := false
 	server.WatchTies(func(t *replica.Ties) {
 		if told = told || t.Voters.Epoch+t.Planned.Epoch != 0; told {
-			clients.TellVoters(&frame.VoterList{
-				Cluster: t.Cluster, Epoch: t.Voters.Epoch, FromVoter: t.ID != roster.Nobody, Present: t.Voters.Clients(), Planned: t.Planned.Clients(),
-			})
+			list := &frame.VoterList{Cluster: t.Cluster, Epoch: t.Voters.Epoch, FromVoter: t.ID != roster.Nobody}
+			list.Present, list.HTTP = t.Voters.OtherPorts()
+			list.Planned, _ = t.Planned.OtherPorts()
+			clients.TellVoters(list)
 		}
 	})
 }

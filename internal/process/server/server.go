@@ -60,14 +60,15 @@ type Config struct {
 type backend struct {
 	submit.Backend
 	submit.Browser
-	fence    submit.Fence // nil on an edge
-	notReady func() health.Reason
-	cluster  func() uint64
-	group    func() *slot.Ownership
-	format   func() format.Number
-	info     func() []resp.Field
-	replica  admin.Replica // nil on an edge
-	splitter admin.Splitter
+	fence      submit.Fence // nil on an edge
+	notReady   func() health.Reason
+	cluster    func() uint64
+	group      func() *slot.Ownership
+	format     func() format.Number
+	info       func() []resp.Field
+	replica    admin.Replica // nil on an edge
+	votersHTTP func() []string
+	splitter   admin.Splitter
 	// follows reports that it takes no commands at present, even when it is ready.
 	follows func() bool
 }

@@ -112,7 +112,7 @@ func (n *Node) prepareFor(plan roster.Roster) {
 // plannedID is roster.Nobody unless the plan names this very process.
 func (n *Node) plannedID() int {
 	plan := n.candidate.plan
-	if id := plan.Find(n.Self.Address); id != roster.Nobody && n.process != 0 && plan.Members[id].Process == n.process {
+	if id := plan.Find(n.Self.Address); id != roster.Nobody && n.process != 0 && plan.Members[id].Process == n.process && plan.Members[id].Contact == n.Self {
 		return id
 	}
 	return roster.Nobody

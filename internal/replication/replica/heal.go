@@ -19,7 +19,7 @@ type healer struct {
 	// deadFor is by id. It counts only while this replica serves, and by the clock that leaves out its stalls.
 	deadFor  [paxos.MaxReplicas]time.Duration
 	lookedAt time.Duration
-	// change is the present attempt, which began at triedAt. Each that fails moves the choice of spares on by one.
+	// change is the present attempt, which began at triedAt. After a failure the spares are tried singly, in turn.
 	change   *Change
 	triedAt  time.Duration
 	failures int
@@ -40,12 +40,11 @@ func (n voter) heal() {
 	if h.change == nil || !slices.Equal(wanted, h.change.muster.addresses) {
 		n.trace.Print("began to heal")
 		n.Log.Warn("replacing dead voters by spares", "voters", strings.Join(wanted, ","))
-		h.change, h.triedAt, n.muster = &Change{muster: muster{addresses: wanted, keepsAbsent: true}}, n.now, nil
+		h.change, h.triedAt = &Change{muster: muster{addresses: wanted, heals: true}}, n.now
 	}
 	if obstacle := h.change.Advance(n.Node); n.now-h.triedAt > timeouts.Muster {
 		n.Log.Error("cannot replace dead voters by spares", "cause", obstacle)
-		// The rest lets an operator's change have its turn.
-		*h = healer{lookedAt: h.lookedAt, failures: h.failures + 1}
+		h.change, h.failures = nil, h.failures+1
 	}
 }
 
@@ -65,13 +64,16 @@ func (h *healer) count(n *Node) {
 func (h *healer) choose(n *Node) (wanted []string) {
 	var spares []follow.Report
 	for f := range n.followers.All(n.now) {
-		if f.SpareAfter > 0 && f.NotReady == health.None {
+		if timeouts.LeastSpareAfter <= f.SpareAfter && f.SpareAfter <= slices.Max(h.deadFor[:]) && f.NotReady == health.None {
 			spares = append(spares, f)
 		}
 	}
 	addresses, deadFor := n.seat.voters.Addresses(), h.deadFor
-	for i := range spares {
-		spare, longest := spares[(i+h.failures)%len(spares)], slices.Max(deadFor[:])
+	if h.failures > 0 && len(spares) > 0 {
+		spares = spares[h.failures%len(spares):][:1]
+	}
+	for _, spare := range spares {
+		longest := slices.Max(deadFor[:])
 		if id := slices.Index(deadFor[:], longest); longest >= spare.SpareAfter && !slices.Contains(addresses, spare.Address) {
 			addresses[id], deadFor[id], wanted = spare.Address, 0, addresses
 		}

@@ -22,8 +22,8 @@ import (
 // Those links prove that the addresses lead to those processes, and that their certificates may vote.
 type muster struct {
 	addresses []string
-	// keepsAbsent lets a voter that is away keep its place. It will have to join as an empty one would.
-	keepsAbsent bool
+	// heals lets a voter that is away keep its place, though it will have to join as an empty one would. Such a muster yields to any other.
+	heals bool
 	// apart is for followers that are to be another group. The voters then have nothing to prepare.
 	apart bool
 	// answers is by the link that each came on. This Node's own is under its id.
@@ -45,7 +45,7 @@ var errRivalChange = errors.New("another change of members is being prepared")
 
 // advance is for a voter. It returns the roster for as long as all in it are ready, and otherwise why one is not.
 func (m *muster) advance(n *Node) (roster.Roster, error) {
-	if other := n.muster; other != m && other != nil && n.now-other.advancedAt < n.Protocol.Timeouts.DeadWhenNoisy() {
+	if other := n.muster; other != m && other != nil && !other.heals && n.now-other.advancedAt < n.Protocol.Timeouts.DeadWhenNoisy() {
 		return roster.Roster{}, errRivalChange
 	}
 	n.muster, m.advancedAt = m, n.now
@@ -104,7 +104,7 @@ func (m *muster) plan(n *Node) (roster.Roster, error) {
 	var members []roster.Member
 	for _, address := range m.addresses {
 		switch answer, id := m.answerOf(n, address), n.seat.voters.Find(address); {
-		case m.keepsAbsent && id != roster.Nobody && !n.isAtWork(id):
+		case m.heals && id != roster.Nobody && !n.isAtWork(id):
 			members = append(members, roster.Member{Contact: n.seat.voters.Members[id].Contact, Was: id})
 		case answer == nil:
 			return roster.Roster{}, n.whySilent(address)

@@ -166,6 +166,12 @@ func (s *Server) WatchTies(tell func(*Ties)) {
 	}
 }
 
+// VotersHTTP returns their HTTP ports. Those are known only once the voters have been changed.
+func (s *Server) VotersHTTP() []string {
+	_, addresses := s.ties.Load().Voters.OtherPorts()
+	return addresses
+}
+
 // SetMembers makes the processes at some peer ports the voters, and returns once they all serve. It waits a while for them to get ready.
 func (s *Server) SetMembers(ctx context.Context, addresses []string) error {
 	change, obstacle := NewChange(addresses)

@@ -74,14 +74,14 @@ func (r Roster) Addresses() (addresses []string) {
 	return addresses
 }
 
-// Clients lists the ports for clients, as far as they are known.
-func (r Roster) Clients() (addresses []string) {
+// OtherPorts lists those, as far as they are known.
+func (r Roster) OtherPorts() (clients, http []string) {
 	for _, m := range r.Members {
 		if m.Clients != "" {
-			addresses = append(addresses, m.Clients)
+			clients, http = append(clients, m.Clients), append(http, m.HTTP)
 		}
 	}
-	return addresses
+	return clients, http
 }
 
 // Key tells a roster from others that were planned for its epoch, and stays the same once it is chosen. The first epoch's is zero.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/tallyhouse/tallyhouse/internal/serving/front/native/frame"
 )
 
 // After a change of members the replicas say where the voters are. An edge adds links to those, and drops them again when they
@@ -15,20 +17,20 @@ func (g *group) hasList(l *link) bool {
 }
 
 // newestLists returns what the links have been told of the latest epoch of the cluster in use.
-func (g *group) newestLists() (present, all []string) {
+func (g *group) newestLists() (newest *frame.VoterList, all []string) {
 	var epoch uint64
 	for _, l := range g.links {
 		if t := l.told; g.hasList(l) && t.Epoch >= epoch {
 			if t.Epoch > epoch {
 				epoch, all = t.Epoch, nil
 			}
-			present, all = t.Present, append(all, t.Present...)
+			newest, all = t, append(all, t.Present...)
 			if l.client != nil {
 				all = append(all, t.Planned...)
 			}
 		}
 	}
-	return present, all
+	return newest, all
 }
 
 // followVoters runs in a turn.
@@ -36,7 +38,7 @@ func (e *Edge) followVoters(g *group) {
 	if !slices.ContainsFunc(g.links, g.hasList) {
 		return // which keeps the links that have led to a restored cluster
 	}
-	present, wanted := g.newestLists()
+	newest, wanted := g.newestLists()
 	for _, l := range g.links {
 		if l.hangUp != nil && !slices.Contains(wanted, l.address) {
 			l.hangUp()
@@ -49,7 +51,7 @@ func (e *Edge) followVoters(g *group) {
 		}
 	}
 	for _, l := range g.links {
-		l.unlisted = l.dropped || !slices.Contains(present, l.address) && (len(present) > 0 || l.hangUp != nil)
+		l.unlisted = l.dropped || !slices.Contains(newest.Present, l.address) && (len(newest.Present) > 0 || l.hangUp != nil)
 	}
 	g.Input().List(func(replica int) bool { return !g.links[replica].unlisted })
 }
@@ -71,4 +73,14 @@ func (e *Edge) addLink(g *group, address string) {
 		e.keepConnected(ctx, l)
 		e.inbox.post(event{kind: linkEnded, link: l}, nil)
 	})
+}
+
+// VotersHTTP returns the HTTP ports of a lone cluster's voters, once those have been changed.
+func (e *Edge) VotersHTTP() []string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if newest, _ := e.groups[0].newestLists(); newest != nil && len(e.groupsInUse()) == 1 {
+		return newest.HTTP
+	}
+	return nil
 }

@@ -2,8 +2,8 @@ package frame
 
 import "github.com/tallyhouse/tallyhouse/internal/base/wire"
 
-// MaxListed is the most addresses in a VoterList: those of the largest cluster, and of its successors.
-const MaxListed = 14
+// maxVoters is the size of the largest cluster.
+const maxVoters = 7
 
 // VoterList says where a cluster's clients find it, once its members have changed or are about to.
 type VoterList struct {
@@ -13,6 +13,8 @@ type VoterList struct {
 	FromVoter bool
 	// Present is empty until the first change. Planned are those who may be next.
 	Present, Planned []string
+	// HTTP has the present ones' ports for operators.
+	HTTP []string
 }
 
 // Encode returns the payload of a Voters frame.
@@ -21,7 +23,7 @@ func (v *VoterList) Encode() []byte {
 	w.Uint(v.Cluster)
 	w.Uint(v.Epoch)
 	w.Bool(v.FromVoter)
-	for _, addresses := range [][]string{v.Present, v.Planned} {
+	for _, addresses := range [][]string{v.Present, v.Planned, v.HTTP} {
 		w.Int(len(addresses))
 		for _, address := range addresses {
 			w.Bytes([]byte(address))
@@ -34,8 +36,8 @@ func (v *VoterList) Encode() []byte {
 func ReadVoterList(payload []byte) (*VoterList, error) {
 	r := wire.NewReader(payload)
 	v := &VoterList{Cluster: r.Uint(), Epoch: r.Uint(), FromVoter: r.Bool()}
-	for _, addresses := range []*[]string{&v.Present, &v.Planned} {
-		for range r.Below(MaxListed/2 + 1) {
+	for _, addresses := range []*[]string{&v.Present, &v.Planned, &v.HTTP} {
+		for range r.Below(maxVoters + 1) {
 			*addresses = append(*addresses, string(r.Bytes()))
 		}
 	}
