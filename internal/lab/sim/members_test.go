@@ -295,3 +295,18 @@ func TestASpareThatCannotBeReachedKeepsNoOtherFromItsPlace(t *testing.T) {
 		c.mendAll()
 	})
 }
+
+func TestTheSecondVoterToDieDoesNotWaitTwice(t *testing.T) {
+	withPool(t, func(c *changes) { c.spareAfter = 3 * time.Second }, func(c *changes) {
+		c.mustSet(0, 1, 2, 3, 4)
+		first := c.coordinator().id
+		for _, m := range []*machine{c.all[(first+1)%5], c.all[(first+2)%5]} {
+			m.crash()
+			c.runFor(time.Second)
+		}
+		if c.runFor(c.spareAfter); c.roster.Epoch != 3 {
+			t.Errorf("the voters are %v", c.roster.Addresses())
+		}
+		c.mendAll()
+	})
+}

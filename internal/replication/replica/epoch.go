@@ -36,7 +36,7 @@ func (n *Node) seatUnder(r roster.Roster) seat {
 
 // take sets all that follows from a seat, but for the parts that a blank Node lacks. It returns the Lag on the disk.
 func (n *Node) take(s seat) (saved clock.Lag) {
-	n.seat, n.role = s, voter{n}
+	n.seat, n.role, n.healer = s, voter{n}, n.healer.carriedOver(n.seat.voters, s.voters)
 	n.Protocol.ID, n.Protocol.Replicas = s.id, len(s.voters.Members)
 	if !s.votes() { // it learns from lanes of any id, and its own means nothing
 		n.Protocol.ID, n.Protocol.Replicas, n.role = 0, paxos.MaxReplicas, newFollower(n)
@@ -45,7 +45,7 @@ func (n *Node) take(s seat) (saved clock.Lag) {
 		n.Bounds.divideAmong(n.Protocol.Replicas)
 	}
 	n.scout.watch.Enter(s.voters.Epoch)
-	n.scout.heardAt, n.healer, n.untied = n.now, healer{}, true
+	n.scout.heardAt, n.untied = n.now, true
 	return n.beacons.Among(n.Protocol.ID, n.Protocol.Replicas)
 }
 

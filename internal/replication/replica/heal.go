@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhouse/tallyhouse/internal/base/timeouts"
 	"github.com/tallyhouse/tallyhouse/internal/replication/follow"
 	"github.com/tallyhouse/tallyhouse/internal/replication/paxos"
+	"github.com/tallyhouse/tallyhouse/internal/replication/roster"
 )
 
 // healer puts spares in the places of voters that have long been dead. That is an ordinary Change, so a wrong
@@ -25,12 +26,22 @@ type healer struct {
 	failures int
 }
 
+// carriedOver keeps the count of a dead voter that stays, so that it does not wait twice.
+func (h *healer) carriedOver(from, to roster.Roster) (next healer) {
+	for id, m := range to.Members {
+		if was := from.Find(m.Address); was != roster.Nobody && m.Process == 0 {
+			next.deadFor[id] = h.deadFor[was]
+		}
+	}
+	return next
+}
+
 // heal is a chore.
 func (n voter) heal() {
 	h := &n.healer
 	h.count(n.Node)
 	var wanted []string
-	if slices.Max(h.deadFor[:]) > 0 && n.paxos.State().Coordinator {
+	if slices.Max(h.deadFor[:]) > 0 && n.now >= n.excusedUntil && n.paxos.State().Coordinator {
 		wanted = h.choose(n.Node)
 	}
 	if wanted == nil {
@@ -50,7 +61,9 @@ func (n voter) heal() {
 
 func (h *healer) count(n *Node) {
 	elapsed, serving := n.paxos.Listened()-h.lookedAt, n.obstacle() == health.None
-	h.lookedAt += elapsed
+	if h.lookedAt += elapsed; n.now < n.excusedUntil {
+		return // new peers are taken to hear everybody, until they have spoken
+	}
 	for id := range n.Protocol.Replicas {
 		if id == n.seat.id || n.paxos.HeardByAnyone(id) {
 			h.deadFor[id] = 0

@@ -125,6 +125,8 @@ type Client struct {
 	// No command needs a look before reviewAt. flying is also tidied once it has reviewAtLength.
 	reviewAt       time.Duration
 	reviewAtLength int
+	// wayOpened means that a link has become ready since the last review. Commands that had nowhere to go need wait no longer.
+	wayOpened bool
 
 	pace      bucket
 	gathering gathering

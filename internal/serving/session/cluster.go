@@ -63,9 +63,12 @@ func (c *Client) hearPong(now time.Duration, l *link, pong Pong) {
 
 // believe acts on a link's last pong.
 func (c *Client) believe(now time.Duration, l *link) {
-	usable := c.usable(l)
+	usable, was := c.usable(l), l.ready
 	if c.setReady(now, l, usable); usable {
 		c.setClock(l) // only a replica in touch with a majority knows the time
+	}
+	if usable && !was {
+		c.wayOpened, c.sweptAt, c.reviewAt = true, now-sweepEvery, now
 	}
 }
 

@@ -18,21 +18,26 @@ func (c *Client) overdueAfter(sends int) time.Duration {
 	return c.jitter(max(timeouts.LeastResend, 2*c.hedgeDelay()) * time.Duration(1+sends/4))
 }
 
-// reroute finds another way for a command whose copy on from has failed. A
-// replica that was not asked yet gets it at once, and free: this copy replaces
-// one, and adds no load.
+// reroute finds another way for a command whose copy on from has failed.
 func (c *Client) reroute(now time.Duration, cmd *pending, from *link) {
 	if cmd.open > 0 && cmd.last != from {
 		return
 	}
 	if c.waitOutOutage(now, cmd); !cmd.mayRun() && cmd.refusal != nil && now > cmd.patientUntil {
 		c.giveUp(now, cmd)
-	} else if target := c.pick(now, cmd.asked, Slow); target != nil {
-		c.stats.Reroutes++
-		c.send(now, cmd, target)
-	} else {
+	} else if !c.offerElsewhere(now, cmd) {
 		cmd.retryAt = now + c.jitter(min(timeouts.FirstRetry<<min(cmd.sends, 16), timeouts.LongestRetry))
 	}
+}
+
+// offerElsewhere gives a command to a replica that was not asked yet, at once and free: this copy replaces one, and adds no load.
+func (c *Client) offerElsewhere(now time.Duration, cmd *pending) bool {
+	target := c.pick(now, cmd.asked, Slow)
+	if target != nil {
+		c.stats.Reroutes++
+		c.send(now, cmd, target)
+	}
+	return target != nil
 }
 
 // sweep looks at every unanswered command now and then, which is cheaper than
@@ -66,7 +71,7 @@ func (c *Client) reviewAll(now time.Duration) {
 			}
 		}
 	}
-	c.flying, c.reviewAtLength = unanswered, max(leastLength, 4*len(unanswered))
+	c.flying, c.reviewAtLength, c.wayOpened = unanswered, max(leastLength, 4*len(unanswered)), false
 }
 
 func (c *Client) review(now time.Duration, cmd *pending) {
@@ -84,6 +89,7 @@ func (c *Client) review(now time.Duration, cmd *pending) {
 		}
 	case now >= cmd.giveUpAt, refusedAllRound && now > cmd.patientUntil:
 		c.giveUp(now, cmd)
+	case c.wayOpened && cmd.open == 0 && cmd.last.health(now) >= NotReady && c.offerElsewhere(now, cmd):
 	case now >= cmd.retryAt:
 		c.retry(now, cmd)
 	}
