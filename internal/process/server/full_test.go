@@ -126,3 +126,25 @@ func TestNewKeysNeedRoomOnEveryReplica(t *testing.T) {
 	raise(c.Replicas[2])
 	eventually(t, "a new key is taken", func() bool { return client.Set(ctx, "new", 1, 0).Err() == nil })
 }
+
+// An add must be looked up there, and a debit need not. A stall of the host may break a few chains too.
+func TestAFullStoreKeepsAnEdgesChainsInOrder(t *testing.T) {
+	longtest.Mark(t)
+	t.Parallel()
+	const rounds, broken = 40, "edge_chains_broken_total"
+	c := localtest.Start(t, local.Config{Replicas: 1, Edges: 1, ServeFlags: []string{"--max-disk=16MiB"}})
+	replica := connect(t, c.Replicas[0])
+	must(t, replica.Set(t.Context(), "k", 0, 0).Err())
+	fill(t, replica, func(name string) []any { return []any{"TH.ONCE", name, hourMs, "EXISTS", "k"} })
+	for range rounds {
+		batch := connect(t, c.Edges[0]).Pipeline()
+		for _, name := range []string{"TH.ADD", "TH.DEBIT", "TH.ADD"} {
+			batch.Do(t.Context(), name, "k", 1)
+		}
+		_, err := batch.Exec(localtest.Context(t))
+		must(t, err)
+	}
+	if got, chains := get(t, replica, "k"), metric(t, c.Edges[0], broken); got != rounds || chains > rounds/4 || metric(t, c.Edges[0], "edge_commands_chained_total") == 0 {
+		t.Errorf("the key is %d, and %v chains were broken", got, chains)
+	}
+}

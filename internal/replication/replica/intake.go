@@ -269,7 +269,7 @@ func (in *intake) addNext(f *flight, stamp command.Time) bool {
 		in.queue.Served(c.Cost)
 	case !hasCall && in.yield(&c, stamp):
 		return true
-	case heldBack:
+	case heldBack, !hasCall && in.lookups.hasPredecessorOf(&in.inHand):
 		taken = in.lookups.add(c)
 	case hasCall:
 		in.run(&c)

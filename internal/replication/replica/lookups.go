@@ -33,6 +33,13 @@ type lookups struct {
 	spareBytes int
 	// ahead counts, by source, the commands here that the source's later ones must not pass.
 	ahead map[*admit.Source]int
+	// chained counts the copies of each chained command here. Its followers must not pass it either, or their chain would break.
+	chained map[chainedNumber]int
+}
+
+type chainedNumber struct {
+	session command.SessionID
+	number  uint64
 }
 
 // lookupGroup is the commands that were set aside in one turn, and are one task for the executor.
@@ -59,11 +66,24 @@ type lookup struct {
 const lookupOverheadBytes = 128
 
 // leads reports whether the later commands of a source must stay behind this one. An edge or
-// a Go client, which numbers its writes, relies on no order. So a tenant holds up no other that shares its edge.
+// a Go client, which numbers its writes, relies on no order but that of its chains. So a tenant holds up no other that shares its edge.
 func leads(cmd command.Command) bool { return cmd.Kind() != command.KindNumbered || cmd.IsCommit() }
 
 // holdsBack reports whether a source's next command must be set aside too, to keep its place.
 func (l *lookups) holdsBack(s *admit.Source) bool { return len(l.groups) > 0 && l.ahead[s] > 0 }
+
+// hasPredecessorOf reports whether a command must be set aside too, since it follows one that is here.
+func (l *lookups) hasPredecessorOf(c *command.Decoded) bool {
+	if len(l.chained) == 0 {
+		return false
+	}
+	for distance := range c.Predecessors.Distances {
+		if l.chained[chainedNumber{c.Numbering.Session, c.Numbering.Number - distance}] > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // add copies a command, or reports that there is no room for it.
 func (l *lookups) add(c admit.Command) bool {
@@ -124,9 +144,16 @@ func (l *lookups) count(c *admit.Command, sign int) {
 	l.queue.Fly(sign * c.Cost)
 	c.Holding.Cost += sign * c.Cost
 	if leads(c.Body) {
-		if l.ahead[c.Source] += sign; l.ahead[c.Source] == 0 {
-			delete(l.ahead, c.Source)
-		}
+		addToCount(l.ahead, c.Source, sign)
+	}
+	if n, _, _ := command.Command(c.Body).Numbering(); n.Chained {
+		addToCount(l.chained, chainedNumber{n.Session, n.Number}, sign)
+	}
+}
+
+func addToCount[K comparable](counts map[K]int, key K, more int) {
+	if counts[key] += more; counts[key] == 0 {
+		delete(counts, key)
 	}
 }
 

@@ -98,7 +98,7 @@ func (n *Node) wire(f *loadedFolder) {
 		admission: admission, byPosition: map[uint64]*flight{},
 	}
 	n.applier.flights, n.fetcher.donors, n.followers.Waits = n.flights, donors{l, n.paxos, beacons, n.scout}, n.Protocol.Timeouts
-	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}}
+	n.lookups = &lookups{life: l, executor: n.executor, queue: n.clients.queue, admission: admission, ahead: map[*admit.Source]int{}, chained: map[chainedNumber]int{}}
 	n.intake = &intake{
 		life: l, paxos: n.paxos, executor: n.executor, beacons: beacons, log: n.log, room: n.room, queue: n.clients.queue, runner: n.clients.runner, flights: n.flights,
 		lookups: n.lookups, admission: admission, unsettled: unsettledChanges{laneBytes: n.Bounds.laneChangeBytes(replicas), mostBytes: n.Bounds.LaneAddedBytes},
