@@ -23,15 +23,21 @@ type delta struct {
 	bands        *quota.Bands
 	block, chunk int
 	writer       *segmentWriter
-	// doneBytes counts the changes once for the dealing, and once for each pass.
-	// listedBytes is those that have had the first, and not the second.
-	doneBytes, listedBytes int64
-	committed              bool
+	// work is what has been done. listedBytes of the changes have been listed, and not folded yet.
+	work, listedBytes int64
+	committed         bool
 	// late lets a step use several threads.
 	late bool
 }
 
-func (d *delta) totalBytes() int64 { return 3 * d.changes.Bytes() }
+// The work that each pass does on a byte.
+const dealWork, listWork, foldWork = 1, 1, 2
+
+func (d *delta) doneBytes() int64 { return d.work / foldWork }
+
+func (d *delta) totalBytes() int64 {
+	return d.changes.Bytes() * (dealWork + listWork + foldWork) / foldWork
+}
 
 // places says where each chunk's changes are, newest first: a block, then an offset. One delta after another uses it.
 type places [][]uint32
@@ -45,10 +51,10 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 		d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
 		d.acknowledged, d.bands = quota.NewAcknowledged(d.cut.Moment), d.changes.Bands(s.Chunks)
 	}
-	for until := d.doneBytes + bytes; d.chunk < s.Chunks && d.doneBytes < until; {
+	for until := d.work + bytes*foldWork; d.chunk < s.Chunks && d.work < until; {
 		if !d.bands.Dealt() {
-			readBytes, replacedBytes, intact := d.bands.Deal(until - d.doneBytes)
-			if d.doneBytes += readBytes + 2*replacedBytes; !intact {
+			readBytes, replacedBytes, intact := d.bands.Deal(until - d.work)
+			if d.work += readBytes*dealWork + replacedBytes*(listWork+foldWork); !intact {
 				return errDamagedChanges
 			}
 		} else if d.block < d.bands.BlocksThrough(d.chunk) {
@@ -82,7 +88,7 @@ func (d *delta) addRun(r *Reader, listed places) error {
 	}
 	for _, f := range results {
 		d.writer.addFolded(d.chunk, f)
-		d.chunk, d.doneBytes, d.listedBytes = d.chunk+1, d.doneBytes+f.readBytes, d.listedBytes-f.readBytes
+		d.chunk, d.work, d.listedBytes = d.chunk+1, d.work+f.readBytes*foldWork, d.listedBytes-f.readBytes
 	}
 	return nil
 }
@@ -95,7 +101,7 @@ func (d *delta) list(places places) {
 		places[chunk] = append(places[chunk], uint32(d.block*quota.MaxChangeOffset+len(block)-len(rest)))
 		rest = after
 	}
-	d.doneBytes += int64(len(block))
+	d.work += int64(len(block)) * listWork
 	d.listedBytes += int64(len(block))
 }
 

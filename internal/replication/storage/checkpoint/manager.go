@@ -366,8 +366,8 @@ func (k *Manager) advanceDelta(d *waitingDelta, hurry bool) (stepped bool) {
 	if hurry || d.hurried || len(k.waiting) > 1 || k.Full() {
 		share = allDue
 	}
-	bytes := k.stepBytes(&d.pace, share, d.doneBytes, d.totalBytes())
-	late := k.late(d.pace, share-deltaLag, d.doneBytes, d.totalBytes())
+	bytes := k.stepBytes(&d.pace, share, d.doneBytes(), d.totalBytes())
+	late := k.late(d.pace, share-deltaLag, d.doneBytes(), d.totalBytes())
 	if bytes == 0 || !late && k.mergeIsLate() {
 		return false
 	}

@@ -1,0 +1,24 @@
+package checkpoint
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallyhouse/tallyhouse/internal/state/command"
+	"github.com/tallyhouse/tallyhouse/internal/state/quota"
+)
+
+func TestADeltaFindsDamageBetweenItsSteps(t *testing.T) {
+	t.Parallel()
+	n, m := newNode(t, newHistory(1)), quota.NewMachine(quota.Config{Chunks: 1})
+	m.Apply([]command.Command{command.Op{Kind: command.KindAdd, Key: []byte("k"), N: 1}.Append(nil)}, 1, nil)
+	k, d := n.manager, delta{cut: Cut{ID: n.View().Head.ID + 1}, changes: m.TakeChanges()}
+	if err := d.step(k.reader, k.listed, 1); err != nil || !d.bands.Dealt() {
+		t.Fatalf("the first step did not deal the changes out: %v", err)
+	}
+	block := d.bands.Blocks[0]
+	block[len(block)-1] ^= 4
+	if err := d.step(k.reader, k.listed, 1<<20); !errors.Is(err, ErrMemoryDiffers) {
+		t.Errorf("the next gives %v", err)
+	}
+}
