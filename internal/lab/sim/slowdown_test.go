@@ -66,18 +66,22 @@ func checkpointSlowdown(t *testing.T, diskBytesPerSecond int64) (usual, during t
 		s.do("checkpoint 0")
 		during = s.p99(func() bool { return s.machines[0].status().CheckpointID == merged })
 	})
+	t.Logf("at %d MiB a second, p99 went from %v to %v", diskBytesPerSecond>>20, usual, during)
 	return usual, during
 }
 
 func TestP99StaysWithinTwiceTheUsualDuringACheckpoint(t *testing.T) {
 	longtest.Mark(t)
 	t.Parallel()
-	if usual, during := checkpointSlowdown(t, 2000<<20); during > 2*usual {
-		t.Errorf("on a fast disk, p99 went from %v to %v", usual, during)
+	const fastDisk, commonVolume = 2000 << 20, 125 << 20
+	for _, speed := range []int64{fastDisk, commonVolume} {
+		if usual, during := checkpointSlowdown(t, speed); during > 2*usual {
+			t.Errorf("at %d MiB a second, p99 more than doubled", speed>>20)
+		}
 	}
 	knownbug.Expect(t, "Cleanup can more than double p99.", func() error {
-		const commonVolume = 125 << 20
-		if usual, during := checkpointSlowdown(t, commonVolume); during > 2*usual {
+		const littleToSpare = 25 << 20
+		if usual, during := checkpointSlowdown(t, littleToSpare); during > 2*usual {
 			return fmt.Errorf("p99 went from %v to %v", usual, during)
 		}
 		return nil

@@ -33,6 +33,7 @@ type logWriter struct {
 	index      catchup.Index
 	spareGroup []byte
 	preparing  bool
+	lastSync   time.Duration
 	// unconfirmed means that nothing on the disk may say that the group from wroteAt is durable.
 	unconfirmed bool
 	wroteAt     time.Duration
@@ -88,7 +89,8 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 	at := w.end
 	w.end, w.spareGroup = wal.After(at, len(group)), nil
 	w.indexHistory()
-	var took time.Duration
+	var began, ended time.Duration
+	sealedAt := w.env.Now()
 	oneSync := w.maySyncOnce()
 	write := w.marked(func() error {
 		if oneSync {
@@ -97,13 +99,14 @@ func (w *logWriter) write(evenIfNobodyWaits bool) {
 		return w.wal.Write(at, group)
 	})
 	w.background(LogWorker, func() error {
-		start := w.env.Now()
-		defer func() { took = w.env.Now() - start }()
+		began = w.env.Now()
+		defer func() { ended = w.env.Now() }()
 		return write()
 	}, func() {
-		w.Totals.syncWaits.Observe(took)
+		w.Totals.syncWaits.Observe(ended - began)
 		w.durable, w.spareGroup = w.end, group
 		w.wroteAt, w.unconfirmed = w.now, w.wal.WantsConfirm()
+		w.lastSync = ended - sealedAt
 		w.Totals.syncs++
 		w.paxos.Synced()
 	})
@@ -161,7 +164,7 @@ func (w *logWriter) prepareSpare() {
 func (w *logWriter) syncing() bool { return w.durable < w.end }
 
 func (w *logWriter) state() checkpoint.LogState {
-	return checkpoint.LogState{End: w.end, Durable: w.durable}
+	return checkpoint.LogState{End: w.end, Durable: w.durable, LastSync: w.lastSync}
 }
 
 // restate has the protocol log again all that it must remember beyond its base.

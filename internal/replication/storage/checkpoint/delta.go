@@ -51,6 +51,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 		d.writer = s.newWriter(span{since: s.View().Head.ID, cut: d.cut})
 		d.acknowledged, d.bands = quota.NewAcknowledged(d.cut.Moment), d.changes.Bands(s.Chunks)
 	}
+	d.writer.suit(bytes)
 	for until := d.work + bytes*foldWork; d.chunk < s.Chunks && d.work < until; {
 		if !d.bands.Dealt() {
 			readBytes, replacedBytes, intact := d.bands.Deal(until - d.work)
@@ -68,7 +69,7 @@ func (d *delta) step(r *Reader, listed places, bytes int64) error {
 		}
 	}
 	if d.chunk < s.Chunks {
-		return d.writer.flush(syncBytes)
+		return d.writer.flushPieces()
 	}
 	d.committed = true
 	d.bands.Release()

@@ -52,7 +52,11 @@ type Totals struct {
 }
 
 // LogState is how far the replica's log is written, and how far it is durable.
-type LogState struct{ End, Durable uint64 }
+type LogState struct {
+	End, Durable uint64
+	// LastSync is how long the latest group took to become durable.
+	LastSync time.Duration
+}
 
 // Machine is a state machine that runs on another goroutine.
 type Machine interface {
@@ -80,6 +84,7 @@ type Manager struct {
 	cutAtLog, mergeFromLog uint64
 
 	inflow inflow
+	stride stride
 
 	merge     *merge
 	mergePace pace
@@ -280,6 +285,9 @@ func (k *Manager) Trouble() error { return k.trouble }
 // Advance gives the worker its next step, if one is due. hurry means that the
 // log is short of room, or that the replica has nothing else to do.
 func (k *Manager) Advance(now time.Duration, log LogState, hurry bool) {
+	if log.Durable != k.log.Durable {
+		k.stride.noteSync(now, log.LastSync, k.store.WrittenBytes())
+	}
 	k.now, k.log = now, log
 	k.Totals.PeakChangesBytes = max(k.Totals.PeakChangesBytes, k.machine.ChangedBytes()+k.waitingBytes)
 	k.advanceScrub()
@@ -312,9 +320,6 @@ func (k *Manager) fits(d *waitingDelta) bool {
 	return d.writer != nil || k.store.mayAdd(u, bytes) && !k.store.tooMuchToFold(u.fullestChunkBytes/2)
 }
 
-// A step is long enough to be worth its hand-over, and short enough not to hold up the log's syncs.
-const leastStepBytes, mostStepBytes = 256 << 10, 4 << 20
-
 // stepBytes returns how many bytes of a delta or a merge to do now, or zero if it is ahead of
 // its schedule. share is the part of it that should be done by now.
 //
@@ -327,7 +332,7 @@ func (k *Manager) stepBytes(p *pace, share float64, doneBytes, totalBytes int64)
 		return 0
 	}
 	p.steppedAt, p.steppedFromBytes = k.now, doneBytes
-	return min(max(due-doneBytes, min(leastStepBytes, k.ChangesBytes/16)), mostStepBytes, k.ChangesBytes/4)
+	return min(max(due-doneBytes, min(k.stride.bytesAt(k.now), k.ChangesBytes/16)), mostStepBytes, k.ChangesBytes/4)
 }
 
 func (k *Manager) leastBytesSince(at time.Duration) int64 {

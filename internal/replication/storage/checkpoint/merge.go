@@ -19,11 +19,11 @@ type merge struct {
 	readyChunks int
 
 	// The rest belongs to the worker.
-	filter     *quota.Filter
-	writer     *segmentWriter
-	digests    []uint64 // of the chunks that are done
-	doneBytes  int64
-	pieceBytes int
+	filter    *quota.Filter
+	writer    *segmentWriter
+	digests   []uint64 // of the chunks that are done
+	doneBytes int64
+	stepBytes int64
 	// late lets a step use several threads.
 	late bool
 	// lastImage is the one that was committed last.
@@ -53,9 +53,9 @@ func newMerge(v *View, cut Cut) *merge {
 
 // step folds about so many bytes. It cannot fold less than a chunk, which in a full store is over a
 // megabyte, and a sync of the log would wait behind all of that. So it writes in pieces that suit
-// the step which was asked for. On a slow disk the merge falls behind, and so the pieces grow.
+// the step which was asked for.
 func (m *merge) step(r *Reader, bytes int64) error {
-	m.pieceBytes = max(int(bytes/2), syncBytes)
+	m.stepBytes = bytes
 	var chunks run
 	for until := m.doneBytes + bytes; m.doneBytes < until && !m.committed; {
 		chunks = m.nextRun(r)
@@ -70,7 +70,7 @@ func (m *merge) step(r *Reader, bytes int64) error {
 	if m.writer == nil || chunks.end-chunks.first > 1 { // it is written beside the next run
 		return nil
 	}
-	return m.writer.flush(syncBytes)
+	return m.writer.flushPieces()
 }
 
 // nextRun never has both owners and dependents, since the filter must see all owners first.
@@ -152,7 +152,9 @@ func (m *merge) image(s *Store) *segmentWriter {
 	if m.writer == nil {
 		m.writer = s.newWriter(span{first: len(m.digests), cut: m.cut})
 	}
-	m.writer.pieceBytes = m.pieceBytes
+	if m.stepBytes != 0 { // a restore takes no steps
+		m.writer.suit(m.stepBytes)
+	}
 	return m.writer
 }
 

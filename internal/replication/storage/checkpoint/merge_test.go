@@ -168,12 +168,12 @@ func TestALateMergeGoesBeforeADeltaThatIsNot(t *testing.T) {
 // The log's syncs wait for whatever has been written before them.
 func TestAMergeWritesALargeChunkInPiecesUnlessItIsBehind(t *testing.T) {
 	t.Parallel()
-	const chunkBytes = 3 * leastStepBytes / 2
+	const chunkBytes = 3 * usualStepBytes / 2
 	var entries []byte
 	for i := 0; len(entries) < chunkBytes; i++ {
 		entries = (&quota.Entry{Kind: quota.EntryCounter, Key: keyName(i)}).Append(entries)
 	}
-	for stepBytes, inPieces := range map[int64]bool{leastStepBytes: true, mostStepBytes: false} {
+	for stepBytes, inPieces := range map[int64]bool{usualStepBytes: true, mostStepBytes: false} {
 		s, err := Open(disktest.NewMemory(), Options{Chunks: 2, Bytes: 64 << 20})
 		check(t, err)
 		cut, chunks := Cut{ID: 1}, [][]byte{entries, nil}
@@ -184,7 +184,7 @@ func TestAMergeWritesALargeChunkInPiecesUnlessItIsBehind(t *testing.T) {
 		}
 		read, err := r.Read(0, cut.ID, m.filter)
 		check(t, err)
-		if (file.mostBytes <= leastStepBytes/2) != inPieces || file.unsyncedBytes > 0 || !bytes.Equal(read, entries) {
+		if (file.mostBytes <= usualStepBytes/2) != inPieces || file.unsyncedBytes > 0 || !bytes.Equal(read, entries) {
 			t.Errorf("in steps of %d bytes, a sync found %d, and %d were left", stepBytes, file.mostBytes, file.unsyncedBytes)
 		}
 	}

@@ -159,7 +159,7 @@ func TestAMergeThatPassesRotLeavesItDamagedAndClaimsNoDigest(t *testing.T) {
 	n.rot(7)
 	m := newMerge(n.View(), n.View().Head)
 	for m.passesRot = true; !m.committed; {
-		check(t, m.step(n.NewReader(), leastStepBytes))
+		check(t, m.step(n.NewReader(), usualStepBytes))
 	}
 	if _, err := open(t, n.history, n.disk); !errors.Is(err, ErrDamaged) || n.View().Merged != before {
 		t.Errorf("a start gives %v, and the merged checkpoint went from %v to %v", err, before, n.View().Merged)
