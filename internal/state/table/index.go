@@ -227,8 +227,12 @@ func (t *Table) register(at offset) {
 	}
 }
 
+// segmentsShift moves segments to the end of their page. Each then begins just after a page of the system
+// does, and not just before, so that its head and its slots take one walk of the page tables.
+func (t *Table) segmentsShift() offset { return (t.pageBytes - linkBytes) % offset(segmentBytes) }
+
 func (t *Table) newSegment(first Position, depth uint32) *segment {
-	at := t.push(&t.segments, segmentBytes)
+	at := t.push(&t.segments, segmentBytes) + t.segmentsShift()
 	*t.segment(at) = segment{}
 	t.segment(at).setHead(first, depth, 0)
 	t.register(at)
@@ -299,10 +303,11 @@ func (t *Table) merge(s *segment) {
 	at := t.segmentOffset(s.first)
 	s.setHead(min(s.first, other.first), s.depth-1, s.used)
 	t.register(at)
-	if last := t.segments.last; last != hole {
+	last := t.segments.last + t.segmentsShift()
+	if last != hole {
 		*other = *t.segment(last)
 		t.register(hole)
 	}
-	t.segment(t.segments.last).headCheck++ // so that a damaged directory cannot lead to this copy
+	t.segment(last).headCheck++ // so that a damaged directory cannot lead to this copy
 	t.pop(&t.segments, segmentBytes)
 }
