@@ -119,7 +119,8 @@ func (d *Decoded) decodeAnyForLog(c Command) error {
 }
 
 func (d *Decoded) readNumbering(r *Reader) {
-	d.Command, d.Numbering, d.Predecessors = r.data, Numbering{}, nil
+	d.Command, d.Predecessors = r.data, nil
+	d.Numbering = Numbering{} // by itself, or it is built on the stack and then copied
 	if d.Numbered = r.Kind() == KindNumbered; d.Numbered {
 		d.Predecessors = r.Numbering(&d.Numbering)
 	}

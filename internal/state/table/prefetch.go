@@ -28,6 +28,11 @@ func (t *Table) FetchExpected() {
 	all, b := t.expected, &t.burst
 	t.expected = all[:0]
 	for _, x := range all {
+		d := &t.chunks[x.key.Chunk()]
+		b.AddRun(uintptr(unsafe.Pointer(d)), int(unsafe.Offsetof(d.records)))
+	}
+	b.Fetch()
+	for _, x := range all {
 		p := x.key.position
 		if d := &t.chunks[p.chunk()]; int(p.tag()>>(d.shift&31)) < len(d.entries) {
 			b.Add(uintptr(unsafe.Pointer(&d.entries[p.tag()>>(d.shift&31)])))
