@@ -90,7 +90,7 @@ func (s *collector) noteGarbage(space table.Space, name, b []byte) {
 	} else {
 		s.ends = min(s.ends, s.unlistedEnd(space, b))
 	}
-	if space == spaceOnce && s.deadlines.scattered() {
+	if space == spaceOnce && s.wastesNodes() {
 		record := decodeRemembered(b)
 		for part := range record.heldBudgets {
 			s.holds = append(s.holds, sweptHold{key: s.keyOfDraw(part), hold: part.hold(record.end())})
@@ -117,7 +117,7 @@ func (s *collector) visitHold(h sweptHold, key *table.Key) {
 	var owner value
 	owner.decode(s.table.Get(key))
 	owned := owner.owns(h.hold, s.clock)
-	if owned && s.deadlines.scattered() {
+	if owned && s.wastesNodes() {
 		owner.holds.root = s.deadlines.gather(owner.holds.root, h.deadline)
 		s.putValue(key, &owner) // of the same size, so no record moves
 	}
