@@ -183,6 +183,8 @@ An entry tells what was true when it was written, and a later one may replace it
 
 ## Version 0.2
 
+- 1850: [A joint hold is one record](1850-a-joint-hold-is-one-record.md)
+- 1851: [A full store, a deleted key's holds, and scripts with holds](1851-full-stores-deleted-holds-and-scripts-with-holds.md)
 - 1600: [Decode a command once](1600-decode-a-command-once.md)
 - 1601: [Sweeping a store that is nearly full](1601-sweeping-a-nearly-full-store.md)
 - 1602: [Executors that own their keys](1602-executors-that-own-their-keys.md)
