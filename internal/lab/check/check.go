@@ -61,6 +61,17 @@ type Options struct {
 	// Patience is how many steps a search may take without getting further.
 	// Zero means DefaultPatience.
 	Patience int
+	// stop is closed once nobody waits for the report, which is then worthless.
+	stop <-chan struct{}
+}
+
+func (o *Options) stopped() bool {
+	select {
+	case <-o.stop:
+		return true
+	default:
+		return false
+	}
 }
 
 // DefaultPatience is about a second of searching in vain.
@@ -75,6 +86,9 @@ func Recording(ops []Op, options Options) Report {
 
 	report := Report{Commands: int64(len(ops))}
 	for name, commands := range partition(ops, &report) {
+		if options.stopped() {
+			break
+		}
 		g := newGroup(name, commands, options, &report)
 		if g != nil {
 			g.judge(&report)

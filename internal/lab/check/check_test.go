@@ -229,12 +229,17 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestGivingUpIsNotAPass(t *testing.T) {
+// oddSumOfEvenAdds is wrong, but a search would have to try every subset to know.
+func oddSumOfEvenAdds() []Op {
 	var text string
 	for i := range 40 {
 		text += "1 9 0 | TH.ADD k " + strconv.Itoa((i*i*37%1000-500)*2) + " | OK\n"
 	}
-	report := Recording(story(text+"1 9 0 | GET k | =1"), Options{Patience: 1000})
+	return story(text + "1 9 0 | GET k | =1")
+}
+
+func TestGivingUpIsNotAPass(t *testing.T) {
+	report := Recording(oddSumOfEvenAdds(), Options{Patience: 1000})
 	if err := report.Err(); !errors.Is(err, ErrUndecided) {
 		t.Fatalf("got %v", err)
 	}

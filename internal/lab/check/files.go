@@ -204,6 +204,7 @@ func (d *dealer) judge(ctx context.Context) (Report, error) {
 	)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(cmp.Or(d.options.Workers, min(runtime.GOMAXPROCS(0), 8)))
+	d.options.stop = ctx.Done()
 	for shard := range d.shards {
 		workers.Go(func() error {
 			if ctx.Err() != nil {
@@ -215,7 +216,7 @@ func (d *dealer) judge(ctx context.Context) (Report, error) {
 			defer mu.Unlock()
 			report.merge(part)
 			d.options.Progress("judging", report.Commands, d.total)
-			return err
+			return cmp.Or(err, ctx.Err())
 		})
 	}
 	err := workers.Wait()

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -69,5 +71,14 @@ func TestAnUnfinishedRecordIsRefused(t *testing.T) {
 		if _, err := Files(t.Context(), []string{path}, FileOptions{}); err == nil {
 			t.Fatalf("accepted %d bytes of %d", length, len(whole))
 		}
+	}
+}
+
+func TestASearchEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	endless := FileOptions{Options: Options{Patience: math.MaxInt}}
+	if _, err := Files(ctx, []string{writeRecord(t, 0, oddSumOfEvenAdds())}, endless); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("got %v", err)
 	}
 }

@@ -193,7 +193,7 @@ func (s *search) run(patience int) result {
 		if s.placed > s.deepest {
 			s.deepest, s.steps, s.stuck = s.placed, 0, Finding{}
 		}
-		if s.steps > patience && s.stuck.Why != "" {
+		if s.steps > patience && s.stuck.Why != "" || s.options.stopped() {
 			return gaveUp
 		}
 		if s.descend(from) {
